@@ -256,7 +256,8 @@ test-timed: runtime
 
 # Every fault workload that has ever failed, and then some from fresh seeds. Each takes about a minute.
 RUNS ?= 30
+DERAILED ?= 10
 AT_ONCE ?= 2
 .PHONY: test-faults
 test-faults: build
-	@printf '%s\n' $(wildcard internal/lab/e2e/testdata/faults/*.json) $$(yes fresh | head -n $(RUNS)) | xargs -r -n 1 -P $(AT_ONCE) tools/faults.sh
+	@printf '%s\n' $(wildcard internal/lab/e2e/testdata/faults/*.json) $$(yes fresh | head -n $(RUNS)) $$(yes derail | head -n $(DERAILED)) | xargs -r -n 1 -P $(AT_ONCE) tools/faults.sh

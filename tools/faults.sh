@@ -1,11 +1,12 @@
 #!/bin/sh
-# Runs one fault workload for "make test-faults": a kept file, or "fresh" for a new seed.
+# Runs one fault workload for "make test-faults": a kept file, "fresh" for a new seed, or "derail" for a new attack on consensus.
 # The workload of a seed that fails is kept, so that it runs again even if the generator changes.
 kept=internal/lab/e2e/testdata/faults
-if [ "$1" = fresh ]; then
+if [ "$1" = fresh ] || [ "$1" = derail ]; then
 	seed=$(od -An -N4 -tu4 /dev/urandom | tr -d ' ')
 	name=$seed
-	set -- --seed "$seed"
+	[ "$1" = derail ] && family=--derail
+	set -- --seed "$seed" $family
 else
 	name=$(basename "$1" .json)
 fi
@@ -17,7 +18,7 @@ if bin/tallyboard bench faults "$@" >"$log" 2>&1; then
 fi
 if [ -n "$seed" ]; then
 	mkdir -p $kept
-	bin/tallyboard bench faults --seed "$seed" --show >"$kept/$seed.json"
+	bin/tallyboard bench faults "$@" --show >"$kept/$seed.json"
 fi
 echo "FAILED  $name: see $log, and commit $kept/$name.json with the fix"
 exit 1

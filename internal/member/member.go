@@ -78,7 +78,7 @@ func Run(ctx context.Context, c *Config, log *slog.Logger, options ...Option) er
 	}
 	defer stopMonitor()
 	for {
-		m := &member{config: c, key: key, log: log, calls: joined(options), ownClock: ownClock(options), health: health, replication: newReplication(log)}
+		m := &member{config: c, key: key, log: log, calls: joined(options), ownClock: ownClock(options), tamper: tampering(options), health: health, replication: newReplication(log)}
 		m.life, m.fail = context.WithCancelCause(ctx)
 		health.Ask(func(context.Context) error { return recovery.ErrStarting })
 		health.AskWhole(m.replication.check)
@@ -111,6 +111,7 @@ type member struct {
 	log         *slog.Logger
 	calls       []connect.Interceptor // for every call that it serves, or makes to a peer
 	ownClock    func() time.Time
+	tamper      consensus.Tamper
 	health      *monitor.Health
 	replication *replication
 
@@ -287,6 +288,7 @@ func (m *member) startConsensus(listen string) (*consensus.Node, error) {
 		Log:    m.log,
 		Fail:   m.fail,
 		Now:    m.clock.Agreed,
+		Tamper: m.tamper,
 
 		RoundTrip: m.mesh.RoundTrip(m.life, trust.Latest()),
 	}, m.replica)

@@ -88,6 +88,7 @@ workload to the same.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	seed := cmd.Flags().Int64("seed", 0, "the seed (default: a fresh one)")
+	derail := cmd.Flags().Bool("derail", false, "draw from the family of seeds in which members attack consensus")
 	show := cmd.Flags().Bool("show", false, "print the workload's file, and run nothing")
 	options := a.benchOptions()
 	tapFlag(cmd, options)
@@ -96,6 +97,9 @@ workload to the same.`,
 			*seed = time.Now().UnixNano() % 1e9
 		}
 		w := workload.Generate(*seed)
+		if *derail {
+			w = workload.GenerateDerailing(*seed)
+		}
 		if len(args) > 0 {
 			w, err = workload.Load(args[0])
 			if err != nil {

@@ -118,7 +118,7 @@ func RunMember(ctx context.Context, config string, log *slog.Logger) error {
 		return err
 	}
 	member.FitProcess()
-	return member.Run(ctx, cfg, log, member.WithInterceptors(interceptors...), member.WithClock(l.now))
+	return member.Run(ctx, cfg, log, member.WithInterceptors(interceptors...), member.WithClock(l.now), member.WithTampering(newDerailer(l).change))
 }
 
 // RunHospital is [hospital.Run] on a settings file.

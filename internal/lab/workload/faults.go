@@ -55,12 +55,15 @@ const (
 	Bluff    Action = "bluff"
 	Censor   Action = "censor"
 	Mislead  Action = "mislead"
+	Derail   Action = "derail"
 )
 
 var (
 	anyNode      = []Action{Kill, Pause, Cut, Slow, Wipe, Rollback}
 	memberLies   = []Action{Cheat, Discard, Bluff, Censor, Mislead}
 	hospitalLies = []Action{Cheat, Stall, Copy, Split}
+	// consensusLies are a member's. Only [GenerateDerailing] draws them, so that other seeds keep their faults.
+	consensusLies = []Action{Derail}
 	// inferenceLies are a hospital's, and have an effect only where inference is proved: the first, only on a sample.
 	inferenceLies = []Action{Recommit, Favour}
 )

@@ -74,6 +74,30 @@ func Generate(seed int64) *Workload {
 	return w
 }
 
+// GenerateDerailing is [Generate] for another family of seeds, in which members attack consensus.
+// With 4 members the quorum has no slack, and with 22 they are not all linked.
+//
+// For the first half of the run, f members lie and nothing else goes wrong with any. In the second they share
+// the f places with other faults, and an outage may make members replay what the liars have sent.
+func GenerateDerailing(seed int64) *Workload {
+	rng, w := draw.Stream(seed, "generated attacks on consensus"), Generate(seed)
+	w.About = fmt.Sprintf("Attacks on consensus drawn from seed %d.", seed)
+	w.Members = pick(rng, 4, 12, 22)
+	w.Threshold = 2*w.Members/3 + 1
+	faulty := (w.Members - 1) / 3
+	w.Faults = slices.DeleteFunc(w.Faults, func(f Fault) bool { return !f.Who.IsHospital() })
+	w.Faults = append(w.Faults, Fault{At: 1, For: new(Seconds(generatedLength/2 - 1)), Who: Member, Count: faulty, Do: Derail})
+	if rng.IntN(outageEvery) == 0 {
+		w.Faults = append(w.Faults, Fault{At: generatedLength / 2, For: new(Seconds(1)), Who: Member, Count: w.Members, Do: Kill})
+	}
+	for range 12 * faulty {
+		f := Fault{Who: pick(rng, Member, Proposer), Count: 1 + rng.IntN(faulty), Do: pick(rng, Derail, pick(rng, anyNode...))}
+		w.addWithin(faulty, timed(rng, f))
+	}
+	slices.SortStableFunc(w.Faults, func(a, b Fault) int { return int(10 * (a.At - b.At)) })
+	return w
+}
+
 // prove has a challenge prove inference. A proof costs more than all else in a report,
 // so that challenge gets fewer arrivals, and smaller trees are sent.
 func (w *Workload) prove(c *Challenge) {

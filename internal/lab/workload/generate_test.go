@@ -45,3 +45,35 @@ func TestGeneratedWorkloadsArePlayableAndWithinF(t *testing.T) {
 		}
 	}
 }
+
+func TestGeneratedAttacksOnConsensusArePlayableAndWithinF(t *testing.T) {
+	sizes := map[int]bool{}
+	for seed := range int64(100) {
+		file, _ := json.Marshal(GenerateDerailing(seed))
+		w, err := Parse(file)
+		if err == nil {
+			_, err = Draw(w)
+		}
+		if err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+		for _, f := range w.Faults {
+			sizes[w.Members] = sizes[w.Members] || f.Do == Derail
+			hit := 0
+			for _, other := range w.Faults {
+				if !other.Who.IsHospital() && other.At <= f.At && f.At.Duration() < other.End() {
+					hit += other.Count
+				}
+			}
+			if outage := hit == f.Count && f.Do == Kill; !f.Who.IsHospital() && hit > (w.Members-1)/3 && !outage {
+				t.Errorf("seed %d: %d of %d members are at fault at %v s", seed, hit, w.Members, f.At)
+			}
+		}
+		if slices.ContainsFunc(Generate(seed).Faults, func(f Fault) bool { return f.Do == Derail }) {
+			t.Errorf("seed %d of the first family has changed", seed)
+		}
+	}
+	if !sizes[4] || !sizes[12] || !sizes[22] {
+		t.Errorf("consensus is attacked among %v members", sizes)
+	}
+}

@@ -160,8 +160,8 @@ func (w *Workload) validateFault(p *problems, key string, f Fault) {
 	}
 	oneOf(p, key+"who", f.Who, Member, Proposer, Hospital, LargestHospital)
 	within(p, key+"count", f.Count, 1, w.nodes(f.Who))
-	oneOf(p, key+"do", f.Do, slices.Concat(anyNode, hospitalLies, inferenceLies, memberLies[1:])...)
-	if member, hospital := slices.Contains(memberLies, f.Do), slices.Contains(slices.Concat(hospitalLies, inferenceLies), f.Do); f.Who.IsHospital() {
+	oneOf(p, key+"do", f.Do, slices.Concat(anyNode, hospitalLies, inferenceLies, memberLies[1:], consensusLies)...)
+	if member, hospital := slices.Contains(slices.Concat(memberLies, consensusLies), f.Do), slices.Contains(slices.Concat(hospitalLies, inferenceLies), f.Do); f.Who.IsHospital() {
 		p.require(hospital || !member, key+"do", "%q is only for members", f.Do)
 	} else {
 		p.require(member || !hospital, key+"do", "%q is only for hospitals", f.Do)

@@ -37,6 +37,7 @@ type reactor struct {
 	p2p.Reactor
 	allLinked func() bool  // whether every member dials every other
 	conflicts *conflicts   // is given each precommit
+	tamper    Tamper       // or nil
 	voters    int          // how many members vote
 	decided   atomic.Int64 // the last block that this member has run
 
@@ -46,14 +47,14 @@ type reactor struct {
 }
 
 // wrapReactor is for a node that has not started.
-func (n *Node) wrapReactor() error {
+func (n *Node) wrapReactor(tamper Tamper) error {
 	const name = "CONSENSUS"
 	inner, ok := n.node.Switch().Reactor(name)
 	if !ok {
 		return errors.New("this version of CometBFT has no reactor named " + name)
 	}
 	r := newReactor(inner, int64(n.app.machine.Head().Height), func() bool { return len(n.app.links()) <= mostPeers })
-	r.voters, r.conflicts = len(n.app.machine.Roster().Members), &n.conflicts
+	r.voters, r.conflicts, r.tamper = len(n.app.machine.Roster().Members), &n.conflicts, tamper
 	n.node.Switch().RemoveReactor(name, inner)
 	n.node.Switch().AddReactor(name, r)
 	n.app.committed = r.committed
@@ -80,6 +81,9 @@ func (r *reactor) GetChannels() []*p2p.ChannelDescriptor {
 
 // InitPeer is for CometBFT, which from then on sends to the peer through what it returns.
 func (r *reactor) InitPeer(peer p2p.Peer) p2p.Peer {
+	if r.tamper != nil {
+		peer = tamperedPeer{peer, r.tamper}
+	}
 	return r.Reactor.InitPeer(&heldPeer{Peer: peer, reactor: r})
 }
 

@@ -21,6 +21,7 @@ does not take.
 ## Tests
 
 `TestAMemberThatSkipsARoundAfterADecisionCatchesUp` and `TestATwinThatFallsBehindCatchesUp` failed without the fix. The test of twins is unchanged.
+With this fix and that of L35 it passed 20 of 20 runs, and 20 of 20 with member-3 started 3 s late.
 
 Tests that changed: the first waits for the answers to its claims of a quorum, where it slept for 200 ms.
 

@@ -17,7 +17,8 @@ prevoted for and that anyone has precommitted (`consensus/again.go`). The locked
 
 ## Tests
 
-`TestARecalledLockDoesNotStopALedgerThatNeedsTheMember` failed without the fix.
+`TestARecalledLockDoesNotStopALedgerThatNeedsTheMember` failed without the fix. The fix at first cast the precommit as a peer had recalled it, and
+that peer could change its index, or add an extension too large to log: `TestARecalledLockIsCastAgainWithNothingThatAPeerAdded`.
 
 ## Cost
 

@@ -19,6 +19,7 @@ A list of votes of the wrong length is dropped. Only the reactor for consensus i
 ## Tests
 
 `TestNothingThatALiarSendsStopsAMemberOrFillsItsLog` sends 12,000 messages of every kind, and failed without the fixes, since a member crashed as in [L1](L1-wild-time.md). What reading found has no test of its own.
+`tallyboard bench faults --derail` is a new family of seeds, in which f of 4, 12 or 22 members attack consensus under load.
 
 ## Cost
 

@@ -53,6 +53,8 @@ type Status struct {
 
 	// Previous is the team's tally before this one, or 0.
 	Previous uint64 `json:"-"`
+	// Entrant is the tally that goes to the challenge's final for being the team's latest. It is 0 if there is no final, or the team has chosen.
+	Entrant uint64 `json:"-"`
 
 	at      mark         // the checkpoint that proves it
 	grounds wire.Grounds // on which it was set aside
@@ -221,6 +223,9 @@ func statusOf(v *ledger.View, t *wire.Tally) (*Status, error) {
 	}
 	if noise := s.Spec.Noise; noise != nil {
 		status.ScoresLeft = new(int(noise.ScoresPerTeam) - int(ledger.ScoresUsed(s.Team, s.Spec.Name)))
+	}
+	if entrant := ledger.EntrantOf(s.Team, s.Spec.Name); entrant.GetChosen() == 0 {
+		status.Entrant = ledger.Entered(entrant)
 	}
 	if s.Stage != ledger.Published {
 		return status, nil

@@ -23,7 +23,7 @@ What remains with the 32 bins of a challenge with noise is W31.
 Tests that changed:
 - `Client.Submit`, the helpers and tests that build a submission, the checker, and the benchmark's malformed models waive their bins, and so are counted as before.
   `TestThePagesInABrowser` and the two tests of every kind of target read an AUROC, and bring those edges as their own.
-- `institutions.txtar`, `offline.txtar`, `up.txtar` and the systemd guest gained `--sample`. `offline.txtar` expects no trial without one. Three end-to-end tests of `submit` gained `--force`.
+- `TestInferenceIsProved`, `institutions.txtar`, `offline.txtar`, `up.txtar` and the systemd guest gained `--sample`. `offline.txtar` expects no trial without one. Three end-to-end tests of `submit` gained `--force`.
 - Python's consortiums of two classes have a sample. `test_without_a_sample_…` wants a refusal, and then 0.002 where it had 0.004.
 - `trial.TestAScoreThatWouldBeFarOffIsStopped` lost its case of no sample. `binning`'s tests of several tables no longer fall back on standard bins.
 

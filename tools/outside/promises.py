@@ -497,7 +497,8 @@ def metrics(h):
         for group in board["answer"]["groups"]:
             scores = [h.scores[ref] for ref in references(group["scores"])]
             values = [-math.inf if v is None else v for v in (s["metrics"][board["answer"]["rank_by"]] for s in scores)]
-            yield values == sorted(values, reverse=True) and all(set(s["hospitals"]) == set(group["hospitals"]) for s in scores), f"a table of {board['challenge']} is mixed or out of order"
+            places = [("rank" in listed, value) for listed, value in zip(group["scores"], values)]  # those with no rank come last
+            yield places == sorted(places, reverse=True) and all(set(s["hospitals"]) == set(group["hospitals"]) for s in scores), f"a table of {board['challenge']} is mixed or out of order"
 
 
 @promise("D16", "A receipt verifies offline, and not with one bit changed.")

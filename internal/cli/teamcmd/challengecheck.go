@@ -11,6 +11,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/cli"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
@@ -111,6 +112,7 @@ func (c *checkedChallenge) write(w io.Writer) {
 		fmt.Fprintln(w)
 		if f.TooNoisy {
 			fmt.Fprintf(w, "WARNING: noise adds more than %.3g to %s, which is too much to rank models by.\n", f.Tolerable, c.spec.RankBy)
+			fmt.Fprintf(w, "Above %g, or a tenth of an error, scores leave a figure out, and get no rank by it.\n", metrics.MostNoise)
 		}
 		if len(f.Remedies) == 0 {
 			fmt.Fprintln(w, "No one change is enough: allow far fewer teams and scores, or find more records.")

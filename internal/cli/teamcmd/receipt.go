@@ -160,7 +160,7 @@ func (a *app) verify() *cobra.Command {
 	}
 	cli.RequiredFlag(cmd, &trustFile, "trust", cli.TrustUsage)
 	cmd.Flags().BoolVar(&full, "full", false, "refuse a short receipt")
-	cmd.Flags().StringVar(&modelFile, "model", "", "also check that this `FILE` is the model, and with it the proofs of inference")
+	cmd.Flags().StringVar(&modelFile, "model", "", "also check that this `FILE` is the one that was submitted, and with it the proofs of inference")
 	return cmd
 }
 

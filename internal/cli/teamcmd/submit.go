@@ -57,6 +57,7 @@ A model whose published score would be far from its exact one is not sent.`,
 		if err != nil {
 			return err
 		}
+		a.warnIfNotEntered(ctx, c, status)
 		if wait.on {
 			a.Note("saved as submission %d; %s", status.Tally, allowance(status))
 			return a.await(cmd.Context(), c, status, wait)
@@ -65,6 +66,13 @@ A model whose published score would be far from its exact one is not sent.`,
 		return a.printStatus(status)
 	})
 	return cmd
+}
+
+// warnIfNotEntered is for a model that was sent before. It stays the same submission, and so does not become the team's latest.
+func (a *app) warnIfNotEntered(ctx context.Context, c *cli.Connection, status *client.Status) {
+	if status.Entrant != 0 && status.Entrant != status.Tally {
+		a.Note("warning: submission %d is the team's entry for the final, and this is submission %d. To send this one, run \"tallyboard final choose %d\".", status.Entrant, status.Tally, status.Tally)
+	}
 }
 
 func readModel(path string) ([]byte, error) {

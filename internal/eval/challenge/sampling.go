@@ -19,7 +19,8 @@ const (
 	// AllRecords asks for exact proofs.
 	AllRecords ProofSample = 0
 	// DefaultProofSample lets under 0.3% of the records through misreported, however many there are.
-	DefaultProofSample ProofSample = 8000
+	// The worst case is one record more than this, of which every second one is proved.
+	DefaultProofSample ProofSample = 14_000
 )
 
 // UnmarshalTOML implements [toml.Unmarshaler].

@@ -2,6 +2,7 @@ package quantize
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"math/bits"
@@ -78,6 +79,10 @@ var (
 	maxHiddenDrift = Drift{Share: 1.0 / 16, Origin: 1.0 / 4} // of a model with a hidden layer
 )
 
+// Scores can be tiny where real records lie, and large elsewhere on wide scales, so that neither limit binds. So a drift
+// at the origin of over leastOriginThatDecides may be at most mostOfNearestGap times the scores' differences near it.
+const leastOriginThatDecides, mostOfNearestGap = 1.0 / 1024, 16
+
 // checkDrift refuses a model whose file could be far from its integer model in any head, and returns the worst drift.
 func (r *rounder) checkDrift() (worst Drift, _ error) {
 	// Each head takes a pass over the network. Tracing has paid for one.
@@ -88,6 +93,9 @@ func (r *rounder) checkDrift() (worst Drift, _ error) {
 		return Drift{}, r.err
 	}
 	p := r.probe()
+	if slices.Max(p.undecided) > probeCount/2 {
+		return Drift{}, errors.New("rounding could decide one of its comparisons for most records. Compare with a threshold that they do not lie on")
+	}
 	for i := range r.heads {
 		drift, err := r.driftOf(&r.heads[i], p)
 		if err != nil {
@@ -115,6 +123,8 @@ func (r *rounder) driftOf(h *head, p *probes) (Drift, error) {
 		return drift, fmt.Errorf("rounding could make the file and its integer model differ, by %.2g times the spread of its scores, where %.2g is allowed. %s", drift.Share, limit.Share, advice)
 	case !(drift.Origin <= limit.Origin):
 		return drift, fmt.Errorf("rounding could make the file and its integer model differ, by %.2g in a score, where %.2g is allowed. %s", drift.Origin, limit.Origin, advice)
+	case worst.origin > mostOfNearestGap*p.nearestGap(h) && drift.Origin > leastOriginThatDecides:
+		return drift, fmt.Errorf("rounding could make the file and its integer model differ, by far more than its scores do on records with small features. %s", advice)
 	}
 	return drift, nil
 }

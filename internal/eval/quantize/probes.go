@@ -1,6 +1,7 @@
 package quantize
 
 import (
+	"math"
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
@@ -14,7 +15,13 @@ type probes struct {
 	open         []uint32 // by unit, a bit for each probe at which its value is above 0
 	// By unit, for each score: how far it is from the next of its head, or from 0 if it is alone there.
 	differences []extent
+	// By unit: the same differences at the last few probes alone, which lie nearest to 0.
+	nearest []extent
+	// By unit, for a comparison: at how many probes the file's rounding could decide it.
+	undecided []int
 }
+
+const nearestProbes = 3
 
 type extent struct{ least, most float64 }
 
@@ -29,14 +36,18 @@ func (e *extent) include(x float64, isFirst bool) {
 
 func (r *rounder) probe() *probes {
 	p := &probes{sums: make([]extent, len(r.units)), values: make([]extent, len(r.units)), open: make([]uint32, len(r.units))}
-	p.differences = make([]extent, len(r.units))
+	p.differences, p.nearest, p.undecided = make([]extent, len(r.units)), make([]extent, len(r.units)), make([]int, len(r.units))
 	r.integer.Evaluator().Values(probeRecords(r.integer), func(record int, values []int64) {
 		for at, u := range r.order {
 			placed := &r.placed[u]
 			p.values[u].include(float64(values[at])*placed.step/r.multiplier, record == 0)
 			p.open[u] |= uint32(min(max(values[at], 0), 1)) << record
 			if placed.integer != nil {
-				p.sums[u].include(float64(placed.integer.Sum(values))*placed.sumStep/r.multiplier, record == 0)
+				sum := float64(placed.integer.Sum(values)) * placed.sumStep / r.multiplier
+				p.sums[u].include(sum, record == 0)
+				if unit := &r.units[u]; unit.kind == intmodel.Step && !unit.whole && math.Abs(sum) < unit.sum.noise.box {
+					p.undecided[u]++
+				}
 			}
 		}
 		for i := range r.heads {
@@ -46,7 +57,9 @@ func (r *rounder) probe() *probes {
 				if len(scores) > 1 {
 					score -= scores[(c+1)%len(scores)]
 				}
-				p.differences[h.first+c].include(float64(score)*r.scoreStep(h)/r.multiplier, record == 0)
+				difference := float64(score) * r.scoreStep(h) / r.multiplier
+				p.differences[h.first+c].include(difference, record == 0)
+				p.nearest[h.first+c].include(difference, record <= probeCount-nearestProbes)
 			}
 		}
 	})
@@ -62,6 +75,14 @@ func (p *probes) spreadOf(h *head) (spread, gap float64) {
 	slices.Sort(spreads)
 	slices.Sort(gaps)
 	return spreads[len(spreads)/2], gaps[len(gaps)/2]
+}
+
+// nearestGap returns the greatest difference between a head's scores at the probes that lie nearest to 0.
+func (p *probes) nearestGap(h *head) (gap float64) {
+	for _, d := range p.nearest[h.first:][:len(h.scores)] {
+		gap = max(gap, d.most, -d.least)
+	}
+	return gap
 }
 
 // probeRecords returns records that are drawn evenly from the box. In the second half, neighbouring features

@@ -4,16 +4,12 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/eval/model"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // Promise 130. The scores are small on real records, so the error from the file's constants is under its absolute
 // limit. A large unit that real records leave at 0 widens the spread, so it is under the relative one too.
 func TestAFileThatGivesTheOppositeClassesIsNotProved(t *testing.T) {
-	if bugtest.StillOpen(t, "W8") {
-		return
-	}
 	wide := &wire.Scale{Decimals: 3, Low: -8_000_000, High: 8_000_000} // the default scale
 	scales := []*wire.Scale{wide, wide}
 	content := file(func(g graph) string {

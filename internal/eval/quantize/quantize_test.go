@@ -53,7 +53,7 @@ func file(build func(graph) string) []byte {
 	return g.Model().Bytes()
 }
 
-// convert uses so many standard bins.
+// convert uses so many placeholders for bins.
 func convert(file []byte, bins int) (*intmodel.Model, error) {
 	return convertWith(file, must(binning.New(&wire.Target{Bins: uint32(bins)}, nil)))
 }
@@ -145,7 +145,7 @@ var provable = map[string]func(graph) string{
 			signs = append(signs, 0.45-0.9*float32(bits.OnesCount(i/8&((i+3)%8))%2))
 		}
 		x, mix, biases := g.op("MatMul", g.x, g.matrix(2, wave(16)...)), g.matrix(8, signs...), g.list(wave(8)...)
-		for range 18 {
+		for range 22 {
 			x = g.op("Relu", g.op("Add", g.op("MatMul", x, mix), biases))
 		}
 		return g.risks(g.op("MatMul", x, g.matrix(8, wave(9)[1:]...)))

@@ -5,7 +5,6 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 )
 
 // Promise 130: a file whose rounding could take it far from its integer model is not proved. docs/models.md adds that for linear
@@ -14,9 +13,6 @@ import (
 // A third logit takes part in a softmax, and is then dropped. Where it is large, the other two are equal in a float32,
 // so the file gives class 0 to whichever patients the team likes. The integer model does not have that logit at all.
 func TestALogitThatIsDroppedAfterASoftmaxCannotChangeTheFilesClass(t *testing.T) {
-	if bugtest.StillOpen(t, "W8") {
-		return
-	}
 	for _, op := range []string{"Softmax", "LogSoftmax"} {
 		t.Run(op, func(t *testing.T) {
 			checkAgreesIfProved(t, func(g graph) string {
@@ -29,9 +25,6 @@ func TestALogitThatIsDroppedAfterASoftmaxCannotChangeTheFilesClass(t *testing.T)
 
 // The compared sum is the same for most records, and rounding decides on which side of the threshold that is.
 func TestRoundingCannotFlipAComparisonForMostRecords(t *testing.T) {
-	if bugtest.StillOpen(t, "W8") {
-		return
-	}
 	checkAgreesIfProved(t, func(g graph) string {
 		corner := g.op("Relu", g.op("Sub", g.op("MatMul", g.x, g.matrix(2, 1, 0)), g.list(5)))
 		large := g.op("Add", corner, g.list(4096))

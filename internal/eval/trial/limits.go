@@ -52,7 +52,7 @@ func (r *Result) holdToLimits(layout counts.Layout, labels []int, outputs []floa
 			r.FarOff = fmt.Errorf("%s: %s", words, whyMoved(outputs))
 		case math.Abs(published-inBins) > gap/2:
 			r.FarOff = fmt.Errorf("%s: the integer model, which is what is scored, differs from yours. %s", words, integerAdvice)
-		case bins >= counts.NoisyBins:
+		case bins >= counts.NoisyBins && !r.ownBins:
 			r.FarOff = fmt.Errorf("%s: its %d bins of risk cannot show it more closely", words, bins)
 		case bins > 2: // with two, nobody expects otherwise
 			r.warn("%s, because its %d bins of risk are too coarse.", words, bins)

@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -76,8 +77,11 @@ func TestInferenceIsProved(t *testing.T) {
 	checkProvedReceipt(c, first.Data, k.linear(1).file, k.linear(2).file)
 	path, modelPath := c.write("first.receipt", first.Data), c.write("first.onnx", k.linear(1).file)
 	expect(0, "but the proofs were not", "verify", path)
-	expect(0, "exactly the model's results on every record", "verify", path, "--model", modelPath)
-	expect(0, "the same class for 100.00%", "model", "check", modelPath, "--challenge", "sepsis")
+	expect(0, "exactly the integer model's results on every record", "verify", path, "--model", modelPath)
+	expect(0, "The file itself is not proved", "verify", path, "--model", modelPath)
+	sample := filepath.Join(c.Dir, "sample.csv")
+	ok(t, k.sets[0].Save(sample))
+	expect(0, "the same class for 100.00%", "model", "check", modelPath, "--challenge", "sepsis", "--sample", sample)
 
 	// Where proofs are required, another model is refused with the reason, and takes no quota.
 	_, err := team.Submit(c.ctx, c.Teams[0].Key, "strict", unprovable(t, strict.linear(1)).file, "")

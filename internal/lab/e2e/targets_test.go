@@ -322,6 +322,13 @@ func TestAllKindsOfTargetTogetherUpToTheFinal(t *testing.T) {
 	c.admitFile(file)
 	c.restart(c.Hospitals...)
 	c.awaitFinal(func(f *client.Final) bool { return len(f.Panel.Seats) == hospitals })
+	c.await(func() error { // a hospital that is killed before its second enrolment comes back as a latecomer, and is missed by no score
+		_, panel, err := c.Client.Challenge(c.ctx, "sepsis")
+		if err == nil && len(panel.Seats) < hospitals {
+			err = fmt.Errorf("%d hospitals have enrolled", len(panel.Seats))
+		}
+		return err
+	})
 	ok(t, c.Client.Invite(c.ctx, "sepsis", c.Teams[0].Key.TeamCard(c.Teams[0].Name)))
 	ok(t, c.Client.Open(c.ctx, "sepsis"))
 

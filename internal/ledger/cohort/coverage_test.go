@@ -6,14 +6,11 @@ import (
 	"testing"
 )
 
-var coverageRuns = flag.Int("coverage-runs", 0, "challenges to simulate for each kind of absence")
+var coverageRuns = flag.Int("coverage-runs", 2, "challenges to simulate for each kind of absence")
 
 // TestCoverage simulates challenges among 40 hospitals, beside the rule of summing whoever
 // reported. With -v it prints figures of journal/2027-01-04-cohort-rule.md.
 func TestCoverage(t *testing.T) {
-	if *coverageRuns == 0 {
-		t.Skip("a measurement: set -coverage-runs")
-	}
 	const hospitals = 40
 	r := Rule{5, zipf(hospitals)}
 	total := float64(r.recordsOf(upTo(hospitals)))

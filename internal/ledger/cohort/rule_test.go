@@ -138,12 +138,12 @@ func TestLargeCellSplitsNearTheBound(t *testing.T) {
 
 func TestChurnExposesNobody(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		r := Rule{rapid.IntRange(2, 5).Draw(t, "k"), rapid.SliceOfN(sizes, 15, 32).Draw(t, "records")}
+		r := Rule{rapid.IntRange(2, 5).Draw(t, "k"), rapid.SliceOfN(sizes, 15, 40).Draw(t, "records")}
 		var h History
 		var cohorts [][]int
 		var waiting []int
 		enrolled := 0
-		for range 12 {
+		for range 20 {
 			joining := rapid.IntRange(0, len(r.Records)-enrolled).Draw(t, "joining")
 			waiting, enrolled = append(waiting, upTo(enrolled + joining)[enrolled:]...), enrolled+joining
 			if r.CanForm(waiting) {

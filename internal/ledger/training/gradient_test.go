@@ -89,7 +89,7 @@ func TestAnyKHospitalsAddTheStatedNoise(t *testing.T) {
 		return noise
 	}
 	sum := make([]float64, noisy.Parameters)
-	for hospital := range byte(5) {
+	for hospital := range byte(4) { // the fifth knows its own
 		for i, x := range noiseOf(records, hospital) {
 			sum[i] += x
 		}
@@ -100,7 +100,7 @@ func TestAnyKHospitalsAddTheStatedNoise(t *testing.T) {
 	}
 	// Replacing a record moves the sum by two clipping norms, and ρ = Δ²/2σ².
 	if rho := 1e9 * (2 * clipUnits) * (2 * clipUnits) / (2 * variance); rho > 1.08*cost || rho < 0.85*cost {
-		t.Errorf("the noise of five hospitals costs %.0f, and the job says %d", rho, cost)
+		t.Errorf("the noise of four hospitals costs %.0f, and the job says %d", rho, cost)
 	}
 	if !slices.Equal(noiseOf(records, 0), noiseOf(records, 0)) {
 		t.Error("a second report has fresh noise, which would average out")

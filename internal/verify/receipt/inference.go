@@ -71,9 +71,9 @@ func (c *check) inference() (string, error) {
 			return "", err
 		}
 	}
-	claim := "that its counts are exactly the model's results on every record that it enrolled"
+	claim := "that its counts are exactly the integer model's results on every record that it enrolled"
 	if sampling := ledger.SamplingOfScore(c.Tally); ledger.IsSampled(sampling) {
-		claim = fmt.Sprintf("that its counts are the totals of results to which it had committed, and that those are the model's on a sample of at least one record in %d, drawn by the members' coin", sampling.Stride)
+		claim = fmt.Sprintf("that its counts are the totals of results to which it had committed, and that those are the integer model's on a sample of at least one record in %d, drawn by the members' coin", sampling.Stride)
 	}
 	quorumsWord := "a quorum of members vouched for each hospital's proof " + claim + ". "
 	switch err := cmp.Or(c.inferences.err, cmp.Or(c.inferences.flaws...)); {
@@ -94,7 +94,7 @@ func (c *check) inference() (string, error) {
 	case c.inferences.model == nil:
 		return quorumsWord + "The receipt holds them, but the proofs were not checked here: that takes the model's file, which is the team's to share", nil
 	}
-	return fmt.Sprintf("the model's file gives the integer model that a quorum named, and each of the %d hospitals proved %s", len(c.Forms), claim), nil
+	return fmt.Sprintf("the model's file gives the integer model that a quorum named, and each of the %d hospitals proved %s. The file itself is not proved, and may behave otherwise", len(c.Forms), claim), nil
 }
 
 // boundCovers reports whether a score's bound holds for these strides. It is worked out from the stride

@@ -4,7 +4,6 @@ import (
 	"math"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -13,12 +12,13 @@ import (
 
 // A score says which ε the scores so far amount to. That is the ε of Gaussian noise, which bounded noise reaches only over many scores.
 func TestTheEpsilonSpentByAFirstScoreHoldsAtTheStatedDelta(t *testing.T) {
-	if bugtest.StillOpen(t, "W23") {
-		return
-	}
-	for _, delta := range []float64{1e-6, 1e-8} {
+	for _, c := range []struct {
+		delta  float64
+		scores uint32
+	}{{1e-6, 5}, {1e-8, 5}, {1e-8, 50}, {1e-8, 1000}, {1e-3, 5}} {
+		delta := c.delta
 		budget, _ := privacy.Budget(8, delta)
-		spec := &wire.ChallengeSpec{Targets: []*wire.Target{{Classes: []string{"no", "yes"}}}, MinHospitals: 5, Noise: &wire.Noise{Budget: budget, Delta: delta, Teams: 3, ScoresPerTeam: 5}}
+		spec := &wire.ChallengeSpec{Targets: []*wire.Target{{Classes: []string{"no", "yes"}}}, MinHospitals: 5, Noise: &wire.Noise{Budget: budget, Delta: delta, Teams: 3, ScoresPerTeam: c.scores}}
 		width := ledger.SizeNoise(spec, 5).Width
 		epsilon := score.BudgetOf(spec.Noise, width.Cost(1, 5)).EpsilonSpent
 

@@ -4,7 +4,6 @@ import (
 	"math"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
@@ -97,9 +96,6 @@ func TestASubmissionWithoutBinsIsRefusedOrGetsItsAUROC(t *testing.T) {
 
 // A board keeps the best score of all teams, and an organiser can invite made-up ones that send one model.
 func TestTheBoundOfASampleAllowsForEveryTryOnTheBoard(t *testing.T) {
-	if bugtest.StillOpen(t, "W23") {
-		return
-	}
 	spec := &wire.ChallengeSpec{Targets: []*wire.Target{{Classes: []string{"no", "yes"}}}, RankBy: "accuracy", Noise: templateNoise()}
 	panel, everyone := fortyHospitals(2_000_000)
 	s, err := Of(spec, panel, &wire.Row{

@@ -39,7 +39,7 @@ func OutlookOf(spec *wire.ChallengeSpec, records uint64, shares []float64) Outlo
 	case sample == 0 || sample >= records:
 		return Outlook{Words: "Inference is proved exactly, on every record, wherever such a proof fits in a report."}
 	}
-	sampling, tries := ledger.SamplingFor(spec, records, sample), triesIn(spec, spec.ClosesMs)
+	sampling, tries := ledger.SamplingFor(spec, records, sample), triesIn(spec, 1)
 	shareAt := func(stride uint32) float64 {
 		return float64(inference.Bound(int(stride), 1, 0, uint64(tries))) / float64(records)
 	}
@@ -50,7 +50,7 @@ func OutlookOf(spec *wire.ChallengeSpec, records uint64, shares []float64) Outlo
 		effect = ", and accuracy could move as far"
 	}
 	o.Words = fmt.Sprintf("Inference is proved on a sample of about %s records of each score. Up to %s of its records could be misreported%s. "+
-		"More would pass with a chance below one in a million, in the best of a team's %s tries; absent hospitals raise the bound.",
+		"More would pass with a chance below one in a million, in the best of %s tries by all teams; absent hospitals raise the bound.",
 		grouped(sample), percent(o.Misreported), effect, grouped(uint64(tries)))
 	if hasClasses && shares == nil && len(spec.RareClasses) == 0 {
 		o.Words += fmt.Sprintf(" For a class that is a tenth of the records, sensitivity and AUROC could move by %.3f, and for a hundredth by %.2f.", min(10*o.Misreported, 1), min(100*o.Misreported, 1))

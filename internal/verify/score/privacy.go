@@ -46,7 +46,7 @@ type Budget struct {
 func BudgetOf(noise *wire.Noise, spent uint64) Budget {
 	return Budget{
 		Epsilon: privacy.RoundEpsilon(privacy.Epsilon(noise.Budget, noise.Delta)), Delta: noise.Delta,
-		EpsilonSpent: privacy.Epsilon(spent, noise.Delta), ShareSpent: float64(spent) / float64(max(noise.Budget, 1)),
+		EpsilonSpent: privacy.EpsilonOfScores(spent, noise.Budget, noise.Delta), ShareSpent: float64(spent) / float64(max(noise.Budget, 1)),
 		ShareLeft: float64(noise.LeftPerMille) / 1000,
 	}
 }

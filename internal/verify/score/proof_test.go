@@ -25,10 +25,10 @@ func TestAScoreSaysHowMuchOfItIsProved(t *testing.T) {
 	}{
 		{spec, &wire.Row{Cohort: everyone}, None, 2_000_000, 0, "is not proved"},
 		{spec, &wire.Row{Cohort: everyone, Sampling: &wire.Sampling{Stride: 1, RareStride: 1}}, Exact, 0, 0, "on every record, 2,000,000 in all"},
-		{spec, &wire.Row{Cohort: everyone, Sampling: sampled, Entered: 1}, Sampled, 3720, 0.186, "Up to 3,720 records (0.19%) could be misreported"},
-		{spec, &wire.Row{Cohort: everyone[5:], Sampling: sampled, Entered: 1}, Sampled, 7921, 0.39605, "with 5 of the hospitals absent"},
-		{spec, &wire.Row{Cohort: everyone, Sampling: sampled}, Sampled, 5531, 0.27655, "by 0.1383. More would pass with a chance below one in a million, even if all hospitals colluded, in the best of a team's 1,200 tries"},
-		{rare, &wire.Row{Cohort: everyone, Sampling: &wire.Sampling{Stride: 485, RareStride: 16}}, Sampled, 10488, 0.0168, "up to 336 of the rare classes"},
+		{spec, &wire.Row{Cohort: everyone, Sampling: sampled, Entered: 1}, Sampled, 6988, 0.3494, "Up to 6,988 records (0.35%) could be misreported"},
+		{spec, &wire.Row{Cohort: everyone[5:], Sampling: sampled, Entered: 1}, Sampled, 11189, 0.55945, "with 5 of the hospitals absent"},
+		{spec, &wire.Row{Cohort: everyone, Sampling: sampled}, Sampled, 6988, 0.3494, "by 0.1747. More would pass with a chance below one in a million, even if all hospitals colluded, in the best of 360,000 tries by all teams"},
+		{rare, &wire.Row{Cohort: everyone, Sampling: &wire.Sampling{Stride: 485, RareStride: 16}}, Sampled, 13252, 0.0212, "up to 424 of the rare classes"},
 	} {
 		c.row.Counts = []uint64{1_900_000, 80_000, 5000, 15_000}
 		s, err := Of(c.spec, panel, c.row)

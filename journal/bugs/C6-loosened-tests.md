@@ -16,7 +16,7 @@ The tests were changed in place of the system.
 | `quantize`'s capped network | has 22 layers again, and passes. |
 | `cohort.TestChurnExposesNobody` | has 40 hospitals and 20 outages again. |
 | `cohort.TestCoverage` | runs in `make test` again. |
-| `native.TestRandomEnsemblesMatchTheRuntime` | has 1,000 seeds again, of which a third must be compared. |
+| `TestRandomEnsemblesMatchTheRuntime` | passed with 1,000 seeds again, of which a third were compared. It has since gone, with the evaluator that it tested. |
 | `score.TestSwampedCountsGiveNothingImpossible` | checks only ranges, so `metrics.TestWhateverNoiseLeavesIsNearAndCovered` checks the values. |
 | `hospital.TestDeliver` | is unchanged. It holds the quorum's acknowledgement to the first limits, and the return to the exact simulated moment. A delivery must outlast its quorum, since one acknowledgement may be a lie. |
 | `e2e.TestTheCoinsRequestNamesNoHospital` | is unchanged, since it already has a case without time slots that must be found out. |

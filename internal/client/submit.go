@@ -66,6 +66,9 @@ func (c *Client) Submit(ctx context.Context, team *identity.Key, challenge strin
 	return c.SubmitWithBins(ctx, team, challenge, model, binning.Waived(), title)
 }
 
+// slowestBytesPerMs is the speed of an upload for which a submission's expiry still leaves time: 256 kbit/s.
+const slowestBytesPerMs = 32
+
 // SubmitWithBins signs a model and its bins of risk with a team's key, and returns once a state proof shows
 // that they are saved. Sending both to the same challenge again is harmless, and takes no more quota.
 func (c *Client) SubmitWithBins(ctx context.Context, team *identity.Key, challenge string, model []byte, bins *wire.Bins, title string) (*Status, error) {
@@ -87,10 +90,12 @@ func (c *Client) SubmitWithBins(ctx context.Context, team *identity.Key, challen
 	go present()
 	c.findNear(ctx)
 	for failures := 0; ; failures++ {
+		submission.ExpiresMs = c.expiry() + int64(len(model)/slowestBytesPerMs)
 		status, err := c.submit(ctx, id, &wire.SubmitRequest{Submission: team.Sign(c.trust.ID, submission), Model: model})
 		if refusal, _ := err.(*wire.Refusal); refusal.GetReason() == wire.Reason_REASON_WRONG_DAY {
 			// Our clock is off, or it is midnight and the members' clocks differ for a moment.
 			submission.Day = refusal.Day
+			_ = c.CatchUp(ctx) // for the ledger's time; the next try reports any trouble
 			wait.For(ctx, backoff(failures))
 			continue
 		}

@@ -73,10 +73,10 @@ func (v *View) HospitalName(key []byte) (string, error) {
 	return party.Name, nil
 }
 
-// Ballot returns the approvals of a motion so far.
+// Ballot returns the approvals of a motion that stand.
 func (v *View) Ballot(motionID []byte) (_ *wire.Ballot, err error) {
 	defer catch(&err)
-	return ballots.edit(v, bytesID(motionID)), nil
+	return standing(ballots.edit(v, bytesID(motionID)), v.at.TimeMs), nil
 }
 
 // Hospital returns an admitted hospital.

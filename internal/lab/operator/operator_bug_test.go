@@ -94,9 +94,6 @@ func TestNoHospitalReportsOnItsOldRecordsAfterADisasterWhateverItsSettingsLeaveO
 }
 
 func TestASwitchOfRulesCanBeCalledOffASecondTime(t *testing.T) {
-	if bugtest.StillOpen(t, "L21") {
-		return
-	}
 	follow(t, "call-off-twice.sh")
 }
 

@@ -47,7 +47,7 @@ func JobSpec(challenge string, rounds uint32, roundCost uint64) *wire.JobSpec {
 
 // Train returns a team's start of a job.
 func (c *Consortium) Train(team string, spec *wire.JobSpec) []byte {
-	return c.Entry(team, &wire.Entry{Step: &wire.Entry_Train{Train: spec}})
+	return c.Entry(team, &wire.Entry{ExpiresMs: c.expiry(), Step: &wire.Entry_Train{Train: spec}})
 }
 
 // Stop returns a team's stop of a job.

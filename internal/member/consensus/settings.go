@@ -26,6 +26,8 @@ const (
 	bufferedEvents    = 64
 
 	shortestBlock = 150 * time.Millisecond
+	// longestRest keeps an idle ledger's time from standing still. Its next block would otherwise take what expired weeks ago.
+	longestRest = ledger.RequestLifeMs * time.Millisecond / 2
 )
 
 // blockBytes bounds a block. Every member vouches for every report, so a score's entries grow with their number.
@@ -68,6 +70,7 @@ func newSettings(c Config) (*config.Config, error) {
 
 	// A dead proposer costs one TimeoutPropose. The deltas let a slow network through in a later round.
 	s.Consensus.CreateEmptyBlocks = false
+	s.Consensus.CreateEmptyBlocksInterval = longestRest
 	// The pause after a block keeps members who are close together from spending their cores on tiny
 	// blocks. Members who are far apart need less of it, since a block takes them two round trips anyway.
 	s.Consensus.TimeoutCommit = max(shortestBlock-2*c.RoundTrip, 5*time.Millisecond)

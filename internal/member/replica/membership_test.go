@@ -75,7 +75,7 @@ func TestTryKnowsWhatDayItIs(t *testing.T) {
 		for rounds := range uint32(ledger.DailyJobs) {
 			c.Accept(c.Stop("ada", c.Start("ada", ledgertest.JobSpec("sepsis", rounds+2, 0))))
 		}
-		another := c.Train("ada", ledgertest.JobSpec("sepsis", 1, 0))
+		another := c.Entry("ada", &wire.Entry{Step: &wire.Entry_Train{Train: ledgertest.JobSpec("sepsis", 1, 0)}}) // which never expires
 		if err := ledger.Try(c.Store, c.At, another); wire.ReasonOf(err) != wire.Reason_REASON_QUOTA {
 			t.Fatalf("by the ledger's own time, the verdict is %v", err)
 		}

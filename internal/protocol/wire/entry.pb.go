@@ -614,6 +614,8 @@ type Entry struct {
 	// Makes a second sending differ from the first, so that no cache drops it.
 	// Replays are refused by what an entry says, never by this.
 	Nonce uint64 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// If set, it is void after this time, so that nobody can keep one that was refused and send it when it would count.
+	ExpiresMs int64 `protobuf:"varint,13,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
 	// Types that are valid to be assigned to Step:
 	//
 	//	*Entry_Approve
@@ -674,6 +676,13 @@ func (*Entry) Descriptor() ([]byte, []int) {
 func (x *Entry) GetNonce() uint64 {
 	if x != nil {
 		return x.Nonce
+	}
+	return 0
+}
+
+func (x *Entry) GetExpiresMs() int64 {
+	if x != nil {
+		return x.ExpiresMs
 	}
 	return 0
 }
@@ -3754,7 +3763,8 @@ type Submission struct {
 	Day uint32 `protobuf:"varint,4,opt,name=day,proto3" json:"day,omitempty"`
 	// The file's size, so that a hospital can fetch many small models at once. It may be left out.
 	ModelBytes    uint32 `protobuf:"varint,5,opt,name=model_bytes,json=modelBytes,proto3" json:"model_bytes,omitempty"`
-	Bins          *Bins  `protobuf:"bytes,90,opt,name=bins,proto3" json:"bins,omitempty"` // needed if the challenge has bins; empty to waive them
+	ExpiresMs     int64  `protobuf:"varint,6,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"` // as in an Entry
+	Bins          *Bins  `protobuf:"bytes,90,opt,name=bins,proto3" json:"bins,omitempty"`                            // needed if the challenge has bins; empty to waive them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3820,6 +3830,13 @@ func (x *Submission) GetDay() uint32 {
 func (x *Submission) GetModelBytes() uint32 {
 	if x != nil {
 		return x.ModelBytes
+	}
+	return 0
+}
+
+func (x *Submission) GetExpiresMs() int64 {
+	if x != nil {
+		return x.ExpiresMs
 	}
 	return 0
 }
@@ -4487,9 +4504,11 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\fendorsements\x18\x02 \x03(\v2\x1a.tallyboard.v1.EndorsementR\fendorsements\"C\n" +
 	"\vEndorsement\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xb2\b\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xd1\b\n" +
 	"\x05Entry\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x123\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1d\n" +
+	"\n" +
+	"expires_ms\x18\r \x01(\x03R\texpiresMs\x123\n" +
 	"\aapprove\x18\x02 \x01(\v2\x17.tallyboard.v1.ApprovalH\x00R\aapprove\x125\n" +
 	"\bwithdraw\x18\f \x01(\v2\x17.tallyboard.v1.ApprovalH\x00R\bwithdraw\x122\n" +
 	"\adealing\x18\x03 \x01(\v2\x16.tallyboard.v1.DealingH\x00R\adealing\x12,\n" +
@@ -4739,7 +4758,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\tchallenge\x18\x01 \x01(\tR\tchallenge\x12'\n" +
 	"\x04team\x18\x02 \x01(\v2\x13.tallyboard.v1.CardR\x04team\"$\n" +
 	"\x04Open\x12\x1c\n" +
-	"\tchallenge\x18\x01 \x01(\tR\tchallenge\"\xb2\x01\n" +
+	"\tchallenge\x18\x01 \x01(\tR\tchallenge\"\xd1\x01\n" +
 	"\n" +
 	"Submission\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\tR\tchallenge\x12\x14\n" +
@@ -4747,7 +4766,9 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x05title\x18\x03 \x01(\tR\x05title\x12\x10\n" +
 	"\x03day\x18\x04 \x01(\rR\x03day\x12\x1f\n" +
 	"\vmodel_bytes\x18\x05 \x01(\rR\n" +
-	"modelBytes\x12'\n" +
+	"modelBytes\x12\x1d\n" +
+	"\n" +
+	"expires_ms\x18\x06 \x01(\x03R\texpiresMs\x12'\n" +
 	"\x04bins\x18Z \x01(\v2\x13.tallyboard.v1.BinsR\x04bins\"F\n" +
 	"\x04Bins\x12\x14\n" +
 	"\x05edges\x18\x01 \x03(\x02R\x05edges\x12\x14\n" +

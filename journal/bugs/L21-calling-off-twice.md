@@ -1,0 +1,23 @@
+# L21: calling off a switch of rules a second time said "passed", and the switch happened
+
+**Status:** fixed in pass 1
+
+## How it showed
+Members put an upgrade off twice. The second time each was told "passed", nothing was posted, and the switch took effect for good.
+
+## Cause
+A motion is named by its bytes, and its ballot stayed passed. Every call-off has the same bytes.
+
+## Fix
+Only the latest switch stays passed. When another passes, the ballot of the one before is emptied and its turn rises, so old approvals cannot be sent again.
+
+## Tests
+`operator.ASwitchOfRulesCanBeCalledOffASecondTime`, and the new `EverySwitchOfRulesCanBeCalledOffAndMadeAgain`, each seen to fail without the fix.
+
+Tests that changed: the first passed once without the fix, since its scores need not reach the height of the switch. It now also requires that no switch is still to come.
+
+## Cost
+One more field in the agenda.
+
+## What was tried and failed
+Nothing.

@@ -96,6 +96,13 @@ func TestATestSetNeverShutsItsHospitalOutOfTheFinal(t *testing.T) {
 	if next := nextToEnrol([]*standing{test, final}, nil); next != test {
 		t.Errorf("after the final's enrolment, the next is %v", next)
 	}
+	for path, finalFirst := range map[string]bool{"final.csv": true, "": false} {
+		test, final = listed()
+		test.keyEpoch, test.enrolment, final.enrolment, final.path = 2, &wire.Enrolment{KeyEpoch: 1}, &wire.Enrolment{KeyEpoch: 1}, path
+		if next := nextToEnrol([]*standing{test, final}, nil); (next == final) != finalFirst {
+			t.Errorf("under a new key, with the final's records in %q, the first is %v", path, next)
+		}
+	}
 }
 
 func TestCommitmentNeedsOnlyTheKeyAndTheRecords(t *testing.T) {

@@ -84,6 +84,9 @@ func (s *step) enrol(hospital *wire.Hospital, enrol *wire.Enrol) error {
 			return err
 		}
 	}
+	if follows && isFinal(enrol.Panel) && s.mayHaveFetchedModels(name, challenge) {
+		return wire.Refuse(wire.Reason_REASON_CLOSED, "%s may have seen the models of %s, so it is too late to enrol for the final under the new key; remove final_records from the settings", name, panel.Challenge)
+	}
 	if err := CheckSetSize(enrol.Panel, challenge.Spec, e.Records); err != nil {
 		return err
 	}
@@ -122,6 +125,28 @@ func (s *step) enrol(hospital *wire.Hospital, enrol *wire.Enrol) error {
 		s.formCell(enrol.Panel)
 	}
 	return nil
+}
+
+// MayFetchModel refuses a tally's model to a hospital that has no seat on its panel, or one that is still under an earlier key.
+// Nothing shows that the class counts under the new key are the old ones, so it could fit those to the models that it had seen.
+func (v *View) MayFetchModel(t *wire.Tally, hospital string) (err error) {
+	defer catch(&err)
+	e, err := v.Enrolment(t.Panel, hospital)
+	if err == nil && e.KeyEpoch != v.keyEpochOf(t) {
+		return errEarlierKey(hospital)
+	}
+	return err
+}
+
+func errEarlierKey(hospital string) error {
+	return wire.Refuse(wire.Reason_REASON_NOT_OPEN, "%s enrolled under an earlier key, and must enrol again", hospital)
+}
+
+// mayHaveFetchedModels reports whether a challenge with a final has a submission that members would give to a hospital.
+func (v *View) mayHaveFetchedModels(hospital string, challenge *wire.Challenge) bool {
+	name := challenge.Spec.Name
+	e := enrolments.get(v, pairID(TestPanel(name), hospital))
+	return e != nil && e.KeyEpoch == challenge.KeyEpoch && len(finals.get(v, name).GetTeams()) > 0
 }
 
 func sameRecords(a, b *wire.Enrolment) bool {

@@ -1,0 +1,21 @@
+# S12: while the ledger's time stood still, a wait of 10 s took half an hour
+
+**Status:** fixed in pass 1
+
+## How it showed
+With over f clocks behind the ledger, a silent hospital held all scores for 9,901 blocks.
+
+## Cause
+Each such block added 1 ms to the timers.
+
+## Fix
+It adds 50 ms, which is a third of the shortest block.
+
+## Tests
+`AnAbsentHospitalCostsOneWaitWhileTheLedgersTimeStandsStill`, seen to fail first.
+
+## Cost
+Such a wait still takes about three times as long as it should. It was not run on real nodes.
+
+## What was tried and failed
+Nothing.

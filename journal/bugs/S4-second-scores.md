@@ -1,0 +1,30 @@
+# S4: second scores filled the queue, blocked each other, stalled an honest hospital, or were dropped
+
+**Status:** fixed in pass 1
+
+## How it showed
+One hospital's claims began 2,000 second scores, and every team was turned away. One withheld report stopped all others. An old second score made a busy hospital stalled.
+With no budget to spare at that moment, a submission left the queue for good.
+
+## Cause
+A second score that was "stuck" took no room, and nothing bounded those. A stalled hospital allowed only one. Reports on newer work counted as passing one over. The budget was asked after the queue had been shortened.
+
+## Fix
+At most eight collect on a panel, whatever they wait for. No report passes over a second score. A submission stays in the queue while no budget is spare, until the challenge has closed and nothing is reserved.
+A second score that can no longer be wider, or that needs a hospital which has used up its coin, is dropped, with a status of its own.
+
+## Tests
+Seen to fail first: `OneHospitalsClaimsBeginNoMoreThanEightSecondScores`, `OneWithheldSecondScoreDoesNotHoldUpTheOthers`, `ASecondScoreThatWaitsItsTurnStallsNoHospital`,
+`AScoreIsScoredAgainOnceTheBudgetHasSomeToSpare`, `ScoresThatWereRankedApartAreScoredAgainOnceTheCloseFreesTheBudget` and `tallies.OneHospitalsClaimsTurnNoSubmissionAway`.
+
+Tests that changed:
+- `audit.SecondScoresSpendOnlyWhatIsSpare` wants the rest in the queue, where it wanted the queue empty.
+- `ALiarOwesASecondScoreOnlyIfItCanDoWithoutItsCoin` wants a liar asked again after a false report, and the tally dropped after two commitments.
+- `rescoring.txt` begins the next second score while a hospital is barred.
+- The simulation and the history checker allow a queue with no budget to spare. The checker allows a dropped second score only with two commitments on record.
+
+## Cost
+A hospital that withholds eight second scores still stops its panel's, as it could by withholding all. One that is too large to prove every record can get each dropped, and goes on record each time.
+
+## What was tried and failed
+Requiring a second cohort to hold the first: after a revocation there may be none.

@@ -1,0 +1,21 @@
+# S9: a claim of an overrun on a proved model cut a cohort from 40 to 5
+
+**Status:** fixed in pass 1
+
+## How it showed
+One hospital claimed an overrun on a rival's proved model, and its whole cell of 35 was left out.
+
+## Cause
+The rules took a claim on any submission, though no honest hospital makes one on an integer model.
+
+## Fix
+They ignore a claim on a tally that has a proof due. Such a hospital stalls like any other.
+
+## Tests
+`AClaimOfAnOverrunOnAProvedModelDoesNotTakeAWholeCellOut`, seen to fail first.
+
+## Cost
+None.
+
+## What was tried and failed
+Treating a few claims on unproved models as plain absence: one team then used up every split of 40 hospitals with 7 submissions.

@@ -1,0 +1,21 @@
+# W15: a published score's coverage and bound changed when a hospital enrolled later
+
+**Status:** fixed in pass 1
+
+## How it showed
+A score said that up to 1,353 records could be misreported. After five latecomers it said 2,044.
+
+## Cause
+Both were worked out from the panel as it is now.
+
+## Fix
+The seal and the row hold the number of seats, and a score reads only those.
+
+## Tests
+`ALatecomerChangesNothingThatAPublishedScoreSaysOfItsProof` and `score.ALatecomerDoesNotChangeWhatAnOldScoreSaysOfItsProof`, both seen to fail first.
+
+## Cost
+A new field in each seal and row.
+
+## What was tried and failed
+Nothing.

@@ -1,0 +1,21 @@
+# W19: a hospital brought 99% of a final's records after the close
+
+**Status:** fixed in pass 1
+
+## How it showed
+It enrolled 100,000 records beside ten hospitals of 100, when the finalists were known.
+
+## Cause
+A final took new seats until its seal, and one of everyone had no 75% limit.
+
+## Fix
+After the close it takes a seat only while it is held or has no cohort, and [the limit](P2-first-cell.md) always holds.
+
+## Tests
+`NoHospitalBringsRecordsToAFinalThatHasBegunWithEnough`, seen to fail first. `final-heavy.txt` is as it was: its latecomer joins a final that is held.
+
+## Cost
+A hospital that is late for a final stays out of it. One that rescues a held final can still bring up to 75% of its records.
+
+## What was tried and failed
+Nothing.

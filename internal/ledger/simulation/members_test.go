@@ -45,6 +45,7 @@ func (w *world) membersAct() {
 			m.lostOne = !m.lostOne && !w.healed() && w.chance(10)
 			if !m.lostOne {
 				w.vouch(m.id, vouch)
+				w.sendTrimmed(m.id, vouch)
 			}
 		}
 	}
@@ -55,6 +56,13 @@ func (w *world) membersAct() {
 		if !w.healed() && len(w.ordered) > 0 && w.chance(25) {
 			w.send(parcel{entry: pick(w, w.ordered...)})
 		}
+	}
+}
+
+// sendTrimmed sends what is new in a vouch by itself, as a member does if the rules refuse the whole as padded.
+func (w *world) sendTrimmed(member uint32, vouch *wire.Vouch) {
+	if wire.ReasonOf(ledger.Try(w.Store, w.At, w.Vouch(member, vouch))) == wire.Reason_REASON_QUOTA {
+		w.vouch(member, ledgertest.Must(w.view.Trim(member, vouch)))
 	}
 }
 

@@ -18,7 +18,7 @@ as bytes come, and not only while tallies are completed.
 member at a time. Smaller ones had not. `TestAWipedMemberOnASlowLinkGetsAnOrdinaryModelBack` is the same test with 7 MiB at 20 Mbit/s, and was seen to fail without the fix.
 
 ## Cost
-A liar that sends junk fast enough holds a fetch until it reaches the limit on size, where it was passed over after 300 ms. One that drips
+A liar that sends junk fast enough holds a fetch for 1.8 s, and each further liar for twice as long, where each was passed over after 300 ms. One that drips
 holds a fetch that nobody else can serve for a second for each 64 KiB.
 
 ## What was tried and failed

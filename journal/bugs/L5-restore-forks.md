@@ -27,7 +27,8 @@ And no block records whose turn it is to propose, so a lone source is believed o
 `TestNothingIsLostIfTheSurvivorStartsFirst`, `TestMembersThatAreRestoredByTheGuideAreNotRecordedAsLiars` and
 `TestALedgerStartsFromBackupsOfDifferentAges`, each seen to fail without the fix. New with the fix: `TestOnePeerThatProvesAHeightIsBelievedAndRemembered`,
 `TestAFalseProofKeepsNoMemberFromVoting`, `TestALongerHistoryThatWasLeftIsNotBelieved`, `TestASnapshotFromOneMemberNeedsTheSignaturesOfMoreThanF`,
-`TestACertifiedStateCanBeGivenAfterARestart`, `TestOneSurvivorBringsBackMembersOnEmptyDisks` and `TestOneMemberCannotGiveAFalseStateOfConsensus`.
+`TestACertifiedStateCanBeGivenAfterARestart`, `TestOneSurvivorBringsBackMembersOnEmptyDisks`,
+`TestASurvivorThatCameFromASnapshotBringsBackRecentBackups` and `TestOneMemberCannotGiveAFalseStateOfConsensus`.
 
 Tests that changed: the operators' scripts take their ports from a list, and run side by side. A failed set-up now fails a marked test.
 `TestAMemberThatLostItsDiskInMidRoundEndsTheRound` posts its entry directly, since `Client.Invite` now reads the ledger first, and that test has no quorum then.

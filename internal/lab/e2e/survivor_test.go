@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -37,6 +38,39 @@ func TestOneSurvivorBringsBackMembersOnEmptyDisks(t *testing.T) {
 		c.receiptFrom(c.doors(nil)[i+1], early)
 		c.expectInLog(n, "the snapshot is restored")
 	}
+	c.scoreOver(5, c.submit(k.linear(1)))
+	c.audit()
+}
+
+// The backups are too near for a snapshot to be worth while, but the survivor has no votes for the blocks that follow them.
+func TestASurvivorThatCameFromASnapshotBringsBackRecentBackups(t *testing.T) {
+	k := newTask("sepsis", 5)
+	c := start(t, setup{tasks: []*task{k}})
+	c.grow(140)
+	backups, survivor := t.TempDir(), c.Members[0]
+	each(c.Members[1:], (*local.Node).Kill)
+	for _, n := range c.Members[1:] {
+		ok(t, os.CopyFS(filepath.Join(backups, n.Name), os.DirFS(n.Data())))
+	}
+	c.restart(c.Members[1:]...)
+	late := c.submit(k.linear(0))
+	c.scoreOver(5, late)
+	whole := timesInLog(survivor, "fully replicated")
+	c.wipe(survivor)
+	c.receiptFrom(c.doors(nil)[0], late)
+	c.await(func() error { return atLeast(whole+1, timesInLog(survivor, "fully replicated"), "starts have become whole") })
+	c.Members[3].Kill()
+	c.grow(2)
+
+	each(c.Members[:3], (*local.Node).Kill)
+	for _, n := range c.Members[1:] {
+		ok(t, os.RemoveAll(n.Data()))
+		ok(t, os.CopyFS(n.Data(), os.DirFS(filepath.Join(backups, n.Name))))
+	}
+	ok(t, survivor.Start())
+	c.await(func() error { _, err := c.recoveryOf(0).GetLastVotes(c.ctx, new(wire.Empty)); return err })
+	c.restart(c.Members[1:]...)
+	c.receiptFrom(c.doors(nil)[1], late)
 	c.scoreOver(5, c.submit(k.linear(1)))
 	c.audit()
 }

@@ -45,7 +45,9 @@ func (r *Recovery) Rebuild(ctx context.Context) error {
 	}
 	r.Log.Info("fetching the ledger and its recent blobs; this member neither votes nor answers until it has them")
 	began := time.Now()
-	r.awaitHeight(ctx, r.decided)
+	if err := r.awaitHeight(ctx, r.decided); err != nil {
+		return err
+	}
 	var (
 		rebuild       = r.Blobs.NewRebuild()
 		held, missing int
@@ -81,27 +83,30 @@ func (r *Recovery) Rebuild(ctx context.Context) error {
 
 // awaitHeight waits for as long as blocks come, until this member has caught up. For a height that it has been
 // shown it waits in any case, since it can sign nothing before then.
-func (r *Recovery) awaitHeight(ctx context.Context, decided uint64) {
+func (r *Recovery) awaitHeight(ctx context.Context, decided uint64) error {
 	for {
 		advanced := r.Replica.Advanced()
 		if r.Replica.Head().Height >= decided && r.Replica.Behind() <= fetchLag {
-			return
+			return nil
 		}
 		select {
 		case <-advanced:
 		case <-time.After(rebuildPatience):
 			if _, err := r.askPeers(ctx); err != nil {
-				return
+				return nil
 			}
 			if wait.Closed(advanced) || r.fetchBlocks(ctx) {
 				continue
 			}
 			if r.Replica.Head().Height >= r.proved() {
-				return
+				return nil
 			}
-			r.logUnreachable()
+			// The one member that is ahead may itself have come from a snapshot, and lack the votes for the blocks before that.
+			if err := r.restore(ctx, 0); err != nil {
+				return err
+			}
 		case <-ctx.Done():
-			return
+			return nil
 		}
 	}
 }

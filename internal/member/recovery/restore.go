@@ -149,7 +149,7 @@ func (r *Recovery) restore(ctx context.Context, assured uint64) error {
 			began = time.Now()
 		}
 	}
-	if ctx.Err() == nil && r.proved() > r.startHeight {
+	if ctx.Err() == nil && r.proved() > r.Height() {
 		r.logUnreachable()
 	}
 	return ctx.Err()
@@ -203,7 +203,7 @@ func (s *restoration) from(ctx context.Context, source mesh.Source, kind snapsho
 	}
 	stall.Stop()
 	at := first.Checkpoint
-	if at.GetHeight()+snapshotLag/2 < kind.near {
+	if at.GetHeight()+snapshotLag/2 < kind.near || at.GetHeight() <= s.Height() {
 		return fmt.Errorf("its snapshot is old, from height %d", at.GetHeight())
 	}
 	checked, err := kind.check(ctx, source, first)

@@ -11,6 +11,8 @@ import (
 const (
 	// While a fetch gets bytes at hedgeRate, nobody else is asked. That rate is halved for each member that is, down to leastHedgeRate.
 	hedgeRate, leastHedgeRate = 4 << 20, 256 << 10
+	// Those bytes may be a liar's junk. So another member is asked after so many delays in any case, which doubles each time.
+	aloneDelays = 6
 	// Each slowestFetch bytes that have come, of one answer, give a fetch another second.
 	slowestFetch = 64 << 10
 )
@@ -53,8 +55,11 @@ func Fetch[C, T any](ctx context.Context, candidates []C, delay, patience time.D
 	var (
 		received    = make([]atomic.Int64, len(candidates))
 		order       = make([]int, len(candidates))
-		began, last = time.Now(), int64(0)
+		began       = time.Now()
+		last        int64 // all that had come at the last look
 		rate        = float64(hedgeRate)
+		alone       = aloneDelays * delay
+		asked, came = began, began
 	)
 	for i := range order {
 		order[i] = i
@@ -64,17 +69,20 @@ func Fetch[C, T any](ctx context.Context, candidates []C, delay, patience time.D
 		for i := range received {
 			total, most = total+received[i].Load(), max(most, received[i].Load())
 		}
-		if time.Since(began) > patience+time.Duration(most/slowestFetch)*time.Second {
+		news := total - last
+		if news > 0 {
+			last, came = total, time.Now()
+		}
+		if time.Since(came) > patience || time.Since(began) > patience+time.Duration(most/slowestFetch)*time.Second {
 			cancel(errors.Join(errTooSlow, context.DeadlineExceeded))
 		}
-		news := total - last
-		last = total
-		if float64(news) >= rate*delay.Seconds() {
+		switch {
+		case float64(news) >= rate*delay.Seconds() && time.Since(asked) < alone:
 			return false
+		case news > 0:
+			rate, alone = max(rate/2, leastHedgeRate), min(2*alone, time.Hour)
 		}
-		if news > 0 {
-			rate = max(rate/2, leastHedgeRate)
-		}
+		asked = time.Now()
 		return true
 	}
 	return hedge(ctx, order, delay, lagging, func(ctx context.Context, i int) (T, error) {

@@ -19,6 +19,7 @@ Tests that changed: those of package `native` and of `sandbox/native_test.go` we
 
 ## Cost
 Not measured again. The evaluator had saved about 39% of the machine in `burst.json`, whose models are unproved, and ran trees up to ten times faster. Proved scores never used it.
+Forests of 101 MiB take a hospital and its sandbox 2.1 GiB, as before.
 The benchmark's floor for an unproved model is now the runtime. Promises D102 to D105 described the evaluator, and lapse with it, but for D104's time slot.
 
 ## What was tried and failed

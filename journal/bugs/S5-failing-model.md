@@ -20,6 +20,7 @@ A model that fails at K hospitals for good has no score. Its status says that it
 ## Tests
 `sandbox.TestAnAdmittedModelFitsTheMemoryThatItIsGiven` was seen to fail without the fix. `e2e.TestAModelThatOutgrowsItsSandboxMakesNoHospitalAbsent` is the attack on real nodes.
 New: `e2e.TestAModelThatKeepsFailingMakesNoHospitalAbsent`, `hospital.TestNoModelIsTriedForEver` and `sandbox.TestAChildThatHangsAtTheUsualPriorityIsAnError`.
+Without the fix, the first had not finished when it was stopped after two minutes. The other two use what the fix added.
 
 ## Cost
 A hospital that is short of memory for one model makes a public claim, and its cell may be left out of that score. Packing was not measured apart from [P1](P1-one-record-changes-others.md).

@@ -130,7 +130,17 @@ func (t *tracer) truth(e element) element {
 	if e.test != nil {
 		return t.anyOf(*e.test, e.test.threshold)
 	}
-	return element{form: t.add(unit{kind: intmodel.Step, sum: t.minus(e.among[1], e.among[0]), size: everywhere(1)})}
+	return element{form: t.add(unit{kind: intmodel.Step, sum: t.testable(t.minus(e.among[1], e.among[0])), size: everywhere(1)})}
+}
+
+// testable returns a sum that is about to be compared with a threshold, and fails unless it is made of features and
+// exact tests of them. An activation or a tree gives one value for a whole region of records. If that value is on
+// the threshold, a rounding error decides for all of them at once, where the drift allows only for a threshold that moves a little.
+func (t *tracer) testable(sum form) form {
+	if slices.ContainsFunc(sum.terms, func(term term) bool { return term.unit >= t.features && !t.units[term.unit].whole }) {
+		t.fail(errors.New("it compares what an activation, a tree or a comparison of sums gave, which rounding could change for many records at once; test features, or sums of them"))
+	}
+	return sum
 }
 
 func compare(mode ensemble.Mode) func(s step, a, b element) element {

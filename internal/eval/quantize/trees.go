@@ -152,7 +152,7 @@ func (r forestReader) split(n *ensemble.Node, thresholds []float64) (_ treeNode,
 		r.fail(errors.New("a tree asks whether a sum is equal to something, which rounding could change"))
 	}
 	if _, known := r.sums[n.Feature]; !known {
-		sum := r.number(*in)
+		sum := r.testable(r.number(*in))
 		r.add(unit{kind: intmodel.Linear, sum: sum, size: sum.size, bits: testedBits})
 		r.sums[n.Feature] = len(r.units) - 1
 	}

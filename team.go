@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
@@ -86,7 +87,7 @@ func (t *Team) chooseBins(ctx context.Context, e Entry) (*wire.Bins, error) {
 	}
 	spec := admitted.Spec
 	if target.WithBins(target.Tables(spec.Targets)) == 0 || len(e.Risks) > 0 {
-		return binning.ChooseAll(spec, e.Risks), nil
+		return binning.ChooseAll(spec, e.Risks), checkRisks(spec, e.Risks)
 	}
 	admission, err := proving.Admit(spec, e.Model, nil)
 	if err != nil {
@@ -103,7 +104,26 @@ func (t *Team) chooseBins(ctx context.Context, e Entry) (*wire.Bins, error) {
 	if err != nil {
 		return nil, err
 	}
-	return binning.ChooseAll(spec, admission.Proved.Risks(integers)), nil
+	return binning.ChooseAll(spec, admission.Proved.Risks(integers)), checkRisks(spec, admission.Proved.Outputs(integers))
+}
+
+// mostHeld is the share of a model's risks that may lie outside 0 to 1. They are counted as 0 or 1, and so lose their order.
+const mostHeld = 0.05
+
+// checkRisks refuses a raw logit. It takes what [binning.ChooseAll] does.
+func checkRisks(spec *wire.ChallengeSpec, outputs []float32) error {
+	tables := slices.DeleteFunc(target.Tables(spec.Targets), func(t target.Table) bool { return !t.HasBins() })
+	held := make([]float64, len(tables))
+	for i := 0; i < len(outputs) && len(tables) > 0; i++ {
+		t := i % len(tables)
+		if tables[t].Kind == target.Risk && (outputs[i] < -1e-4 || outputs[i] > 1+1e-4) {
+			held[t]++
+		}
+		if held[t] > mostHeld*float64(len(outputs)/len(tables)) {
+			return wire.Refuse(wire.Reason_REASON_BAD_MODEL, "many of the model's risks are outside 0 to 1, so its AUROC would be far off; if it gives a logit, end it with a Sigmoid")
+		}
+	}
+	return nil
 }
 
 // Wait returns a submission's score as soon as it is published, with its receipt checked. The proofs

@@ -21,7 +21,8 @@ The tests were changed in place of the system.
 | `hospital.TestDeliver` | is unchanged. It holds the quorum's acknowledgement to the first limits, and the return to the exact simulated moment. A delivery must outlast its quorum, since one acknowledgement may be a lie. |
 | `e2e.TestTheCoinsRequestNamesNoHospital` | is unchanged, since it already has a case without time slots that must be found out. |
 
-Two timed tests outside `make test` are still weak. `e2e.TestRunningTimeNamesNoHospital` lets 6 right guesses of 10 pass. `e2e.TestHeavyModelsAtMostDoubleAnHonestWait` ignores the slowest wait, and sends no large circuit, which is S16.
+Two timed tests outside `make test` are stricter, and have not been run since, for they need an idle machine. `e2e.TestRunningTimeNamesNoHospital` also adds up the guesses of its four attacks.
+`e2e.TestHeavyModelsAtMostDoubleAnHonestWait` also holds the slowest wait. It sends no large circuit, which is S16.
 
 ## Tests
 As above. The first two failed with their first limits until W5 was fixed.

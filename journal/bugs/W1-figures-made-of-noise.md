@@ -18,12 +18,13 @@ Formulas divided by sums that were all noise. Nothing looked at how wide a figur
 
 ## Tests
 `score.TestAConstantModelDoesNotBeatAGoodOneThroughNoise` was seen to fail. The other five that came with the bug already passed, since an earlier change had mended the case of two classes.
-New: `metrics.TestWhateverNoiseLeavesIsNearAndCovered`, `metrics.TestIntervalsHoldWhereAFigureIsOftenUndefined` (seen to fail) and `score.TestNoTryOfAConstantModelOutranksAGoodOneByAnyFigure`.
+New: `metrics.TestWhateverNoiseLeavesIsNearAndCovered`, `metrics.TestIntervalsHoldWhereAFigureIsOftenUndefined` (seen to fail), `metrics.TestNoiseLiftsNoConstantTimeOrNumberClearOfChance` and `score.TestNoTryOfAConstantModelOutranksAGoodOneByAnyFigure`.
 
 Tests that changed:
 - `metrics.TestAClassThatNoiseSwampsWidensTheMeansInterval` wanted 0.9 shown for a true 0.6. It is now `TestAClassThatNoiseSwampsLeavesTheMeanOut`.
 - `board.TestScoresAreRankedOnlyWithinACohort` and `board.TestCSV` expect no rank for a score with no figure.
 - Python's `test_a_score_with_noise_says_so` expects the warning.
+- The outside check of a board's order wants the scores with a rank first, and each part best first. It takes `not_ranked` to be about the board, as `rank` is.
 - The tests that used the standard bins bring the same edges as their own.
 
 ## Cost

@@ -12,7 +12,7 @@ The program guessed where it lacked records.
 ## Fix
 - The ledger refuses a submission that leaves its bins out. The made-up records are deleted, and `submit` says what to give it.
 - `--force` still sends such a model, with the bins waived. Its records are counted in placeholders, which have the old edges, and no figure or curve rests on those.
-- The trial stops a gap of 0.002 in AUROC, 0.01 in average precision or 0.001 in the Brier score, if it is more than chance on that sample. With no runtime, it looks for a raw logit in the integer model.
+- The trial stops a gap of 0.002 in AUROC, 0.01 in average precision or 0.001 in the Brier score, if it is more than chance on that sample. With no runtime, it looks for a raw logit in the integer model. So does the Go package.
 - AUROC's interval widens with what the bins leave unordered. With noise, bins that leave over 0.15 open give no figure.
 
 What remains with the 32 bins of a challenge with noise is W31.

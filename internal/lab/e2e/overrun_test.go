@@ -159,6 +159,7 @@ func TestRunningTimeNamesNoHospital(t *testing.T) {
 	k := traitTask(100_000)
 	c := startOnOneCoreEach(t, k)
 	c.scoreOver(victims, c.submitAs(0, k.constant(0)))
+	rightInAll := 0
 	for name, build := range map[string]func(modeltest.Trait) []byte{
 		"denormal numbers":      func(t modeltest.Trait) []byte { return t.Denormal(128, 8) },
 		"unbalanced trees":      func(t modeltest.Trait) []byte { return t.Unbalanced(400, 20) },
@@ -183,6 +184,10 @@ func TestRunningTimeNamesNoHospital(t *testing.T) {
 		if right >= 7 { // chance does so less than once in a thousand runs
 			t.Errorf("%s tell which hospital has the trait", name)
 		}
+		rightInAll += right
+	}
+	if rightInAll >= 17 { // which chance does as seldom, and a weaker leak in all four would
+		t.Errorf("%d of 40 guesses were right, and chance gives 8", rightInAll)
 	}
 }
 
@@ -231,7 +236,7 @@ func TestHeavyModelsAtMostDoubleAnHonestWait(t *testing.T) {
 			}
 			during := waits(2, ledger.DailyQuota)
 			t.Logf("before the attack: %v\nduring it: %v", before, during)
-			for _, rank := range []int{len(before) / 2, len(before) * 9 / 10} {
+			for _, rank := range []int{len(before) / 2, len(before) * 9 / 10, len(before) - 1} {
 				if during[rank] > 2*before[rank] {
 					t.Errorf("wait %d of %d went from %v to %v", rank+1, len(before), before[rank], during[rank])
 				}

@@ -191,3 +191,43 @@ func (o outcomeCase) sampledConcordance(r *rand.Rand) float64 {
 	}
 	return right / pairs
 }
+
+// Each noisy score is of two like targets, so that it also has a mean. The constant model tries each of its bins.
+func TestNoiseLiftsNoConstantTimeOrNumberClearOfChance(t *testing.T) {
+	for _, c := range cohorts {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			r, names, steps := rand.New(rand.NewPCG(1, 2)), []string{"mae", "rmse", "r2"}, 24
+			if c.isTime {
+				names, steps = []string{"c_index"}, 8
+			}
+			good := c.records(r, 200_000).countIn(c.records(r, 2000).chosen(steps, 16))
+			truth := byName(must(good.Metrics()))
+			for sigma := 2.0; sigma < 3000; sigma *= 2 {
+				seen := newTally()
+				for try := range 160 {
+					constant := good
+					constant.Histogram = nil
+					for _, row := range good.values().rows {
+						constant.Histogram = append(constant.Histogram, make([]uint64, 16))
+						constant.Histogram[len(constant.Histogram)-1][try%16] = uint64(row)
+					}
+					other := withNoise(r, constant, sigma)
+					other.Of = 1
+					blind := must(Score(withNoise(r, constant, sigma), other))[:1+try/16%2]
+					honest := must(Score(withNoise(r, good, sigma)))
+					seen.add(honest[0].Figures, truth)
+					for _, name := range names {
+						if figure := new(blind.Overall()).Named(name); blind.Standing(name, figure) == Clear {
+							t.Fatalf("with a sigma of %v, a constant's %s of %v is taken for better than chance", sigma, name, *figure)
+						}
+						if sigma <= 4 && honest.Standing(name, honest[0].Figures.Named(name)) != Clear {
+							t.Fatalf("with a sigma of %v, a good model has no rank by %s: %+v", sigma, name, honest[0].Figures.LeftOut)
+						}
+					}
+				}
+				seen.require(t, fmt.Sprint("sigma ", sigma))
+			}
+		})
+	}
+}

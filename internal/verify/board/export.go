@@ -27,11 +27,11 @@ func (b *Board) WriteCSV(w io.Writer) error {
 	out.Write(b.header(shown))
 	for i, group := range b.Groups {
 		for _, s := range group.Scores {
-			out.Write(append([]string{strconv.Itoa(i + 1), strings.Trim(s.Place(), "-")}, b.cells(shown, s.Score, 0)...))
+			out.Write(append([]string{strconv.Itoa(i + 1), strings.Trim(s.Place(), "-")}, b.cells(shown, s.Score, 0, s.NotRanked)...))
 		}
 	}
 	for _, s := range b.Replaced {
-		out.Write(append([]string{"", ""}, b.cells(shown, s.Score, s.RescoredAs)...))
+		out.Write(append([]string{"", ""}, b.cells(shown, s.Score, s.RescoredAs, "")...))
 	}
 	out.Flush()
 	return out.Error()
@@ -43,7 +43,7 @@ func (b *Board) header(shown []metrics.Metric) []string {
 		header = append(header, m.Name, m.Name+"_low", m.Name+"_high")
 	}
 	header = append(header, "records", "coverage", "tally", "submission", "model_sha256", "saved", "published", "hospitals",
-		"inference_proved", "proof", "misreported_at_most", "privacy", "sigma", "epsilon_spent", "rescores", "rescored_as")
+		"inference_proved", "proof", "misreported_at_most", "privacy", "sigma", "epsilon_spent", "not_ranked", "rescores", "rescored_as")
 	for _, name := range hidden(shown) {
 		header = append(header, "bins_could_hide_"+name)
 	}
@@ -60,7 +60,7 @@ func (b *Board) header(shown []metrics.Metric) []string {
 }
 
 // cells returns a score's line, from the team on.
-func (b *Board) cells(shown []metrics.Metric, s *score.Score, rescoredAs uint64) []string {
+func (b *Board) cells(shown []metrics.Metric, s *score.Score, rescoredAs uint64, notRanked string) []string {
 	cells := []string{text(s.Team), text(s.Title)}
 	for _, m := range shown {
 		cells = append(cells, figureCells(&s.Metrics, m.Name)...)
@@ -68,7 +68,7 @@ func (b *Board) cells(shown []metrics.Metric, s *score.Score, rescoredAs uint64)
 	cells = append(cells, strconv.FormatUint(s.Records, 10), number(s.Coverage), strconv.FormatUint(s.Tally, 10),
 		s.Submission, s.Model, s.Saved.Format(time.RFC3339), s.Published.Format(time.RFC3339), text(strings.Join(s.Hospitals, " ")),
 		strconv.FormatBool(s.InferenceProved), string(s.Proof.Extent), strconv.FormatUint(s.Proof.Misreported, 10),
-		s.Privacy.Kind, number(s.Privacy.Sigma), number(s.Privacy.EpsilonSpent), tallyCell(s.Rescores), tallyCell(rescoredAs))
+		s.Privacy.Kind, number(s.Privacy.Sigma), number(s.Privacy.EpsilonSpent), notRanked, tallyCell(s.Rescores), tallyCell(rescoredAs))
 	for _, name := range hidden(shown) {
 		cell := ""
 		if most, found := s.Metrics.BinsCouldHide[name]; found {

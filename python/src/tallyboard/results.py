@@ -189,7 +189,7 @@ class Table(Figures):
     counts: pd.DataFrame
     """Records by their truth, and by their predicted class or the prediction that stands for their bin."""
     curve: pd.DataFrame | None
-    """The points to plot, in these columns.
+    """The points to plot, in these columns. It is None if noise or bins could put them far off.
 
     For a risk, the ROC curve: false_positive_rate and true_positive_rate.
     For a time, the Kaplan-Meier curves: risk, which names the group, time, survival, low, high and at_risk.
@@ -354,6 +354,8 @@ def _table(raw: Json) -> Table:
 
 def _curve(raw: Json) -> pd.DataFrame | None:
     if raw["kind"] == "risk":
+        if raw["metrics"]["auroc"] is None:  # whatever leaves that out would put the curve far off too
+            return None
         # Noise cancels only among the signed counts, and then it can make a rate fall or leave its range.
         above = np.cumsum(np.pad(np.array(raw.get("signed", raw)["histogram"])[:, ::-1], [(0, 0), (1, 0)]), axis=1)
         rates = np.maximum.accumulate((above / np.maximum(above[:, -1:], 1)).clip(0, 1), axis=1)

@@ -14,7 +14,7 @@ An interval was that of the table's figure, and not of the model's.
 The rule of W1 holds for times, numbers and means too. The trial warns from a gap of 2% in MAE.
 
 ## Tests
-`metrics.TestIntervalsHoldTheExactFigures` has 20 populations in both sizes of table.
+`metrics.TestIntervalsHoldTheExactFigures` has 20 populations in both sizes of table, and was seen to fail with the widening taken out.
 
 Tests that changed: `metrics.TestCoverage`, `TestCoverageOfTimesAndNumbers` and `TestCoverageOfAMeanOverLabels` hold an interval against the table's own figure, from both sides.
 They keep their limits, and take the interval before it is widened. `score.TestErrorAndCoverageAtFullSize` holds AUROC's interval against the exact AUROC.

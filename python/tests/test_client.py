@@ -102,7 +102,7 @@ def test_proofs_of_inference_are_checked_with_the_model(tmp_path: Path) -> None:
     with running(tmp_path, patients(200, 2, 1), ["well", "ill"], settings, sample=False) as up:
         team, model = up.teams[0], tree(0, depth=5)
         named = LogisticRegression().fit(up.records[["ward", "age"]], up.records.label.map({0: "well", 1: "ill"}))
-        assert team.check(named, sample=up.records).inference_proved, "putting features in order must not cost the proof"
+        assert team.check(named, sample=up.records).inference_proved, "reordering must not cost the proof"
         with pytest.raises(tallyboard.NotFound, match="ask its organiser"):
             team.sample()
         assert team.check(model, sample=up.records).agreement == 1

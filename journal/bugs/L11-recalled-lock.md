@@ -28,3 +28,7 @@ After f failed rounds, a liar's precommit can waste every other round at that he
 
 Letting the lock end on a quorum of prevotes for no block is not safe, since a member with a recalled lock prevotes for none itself.
 Proposing such a block from the first failed round would let one liar spoil every honest turn.
+
+One case needs the absent member back, and no rule can be safe without it: another honest member is locked on a different block from an
+earlier round, and only the lost disk held the absent member's prevote. To each of the two locked members that looks just like a history in
+which one member lies and the absent one has decided the block that it is locked on. It is one fault more than f.

@@ -18,7 +18,7 @@ minute exits, so that its supervisor can start it again.
 ## Tests
 
 `TestOneMembersManyDoubleVotesDoNotStopTheOthers` and the new `TestOnlyWhatConsensusTakesInIsLogged` failed without the fix.
-`TestAFloodOfDoubleVotesDoesNotHoldUpTheLedger` passed without it, since the gossip of evidence had been removed, but one entry took 21 s.
+`TestAFloodOfDoubleVotesDoesNotHoldUpTheLedger` passed without it, since the gossip of evidence had been removed, but one entry took 21 s. It now takes 0.2 s.
 `TestAMemberThatCannotStopExits` tests the wait alone, and not a real member that hangs.
 
 Tests that changed: the first offers entries to every member, and not to one. It had relied on a timer of key generation, now gone, to keep the others making blocks.

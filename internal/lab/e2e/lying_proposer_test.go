@@ -249,15 +249,15 @@ func TestABlocksTimeIsNotBeforeEveryHonestVote(t *testing.T) {
 func TestALiarThatGivesEachMemberOneVoteGoesOnRecord(t *testing.T) {
 	c := start(t, setup{tasks: []*task{newTask("sepsis", 5)}})
 	height, order := c.atRest()
-	a, b, told := order[1], order[2], order[3]
-	liar := c.takeOver(order[0], height, a, b, told)
-	told.Pause() // so that the others need the liar's precommit, and one of them proposes the next block with it
+	honest, told := order[1:], order[3]
+	liar := c.takeOver(order[0], height, honest...)
 	block := liar.block()
 	id, proposal := liar.proposal(0, block, liar.encode(block))
-	liar.send(to(a, b), append(proposal, liar.vote(0, prevote, id), liar.vote(0, precommit, id))...)
-	liar.awaitDecided(a)
-	liar.awaitDecided(b)
-	told.Resume()
+	liar.send(honest, liar.vote(0, precommit, id))
+	for _, n := range honest { // so that whoever proposes the next block has it
+		c.awaitVoteOf(order[0], n, height)
+	}
+	liar.send(honest, proposal...)
 	liar.awaitDecided(told)
 	c.grow(4)
 

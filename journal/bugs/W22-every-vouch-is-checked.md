@@ -29,7 +29,16 @@ Tests that changed:
 
 ## Cost
 In a rush, twelve members check each proof of inference where five did, and twelve check each row proof where nine did. A member that was
-idle did so already. The form of a vouch changed.
+idle did so already. The form of a vouch changed. Promises D106 and D107 now hold because no member stands by.
+
+Twelve members and ten hospitals shared four cores of a busy machine, with 80 proved submissions in 20 s. Three alternating runs each:
+
+| | a member's CPU for a score, in ms | scores an hour | median wait, in s |
+| --- | --- | --- | --- |
+| before | 107, 103, 105 | 4,893, 5,043, 4,970 | 31.7, 29.4, 30.7 |
+| after | 121, 130, 116 | 4,560, 4,304, 4,919 | 34.4, 35.9, 29.8 |
+
+Checking is a larger part of the work with 40 hospitals, so a full rush will lose more. That was not run.
 
 ## What was tried and failed
 Nothing.

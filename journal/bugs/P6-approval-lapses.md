@@ -17,6 +17,9 @@ posts the rest. The guide now asks for `hospital.toml` in the backup.
 `TestAHospitalThatIsRestoredStillRequiresItsApproval`, `TestAHospitalThatPausesAChallengeStillRequiresItsApproval` and
 `TestAHospitalThatIsAwayStillRequiresItsApproval`, each seen to fail without the fix, and the new `TestOnlyAnOperatorsOwnWordLiftsAnApproval`.
 
+Tests that changed: the script now needs a refusal that names the hospital's approval, where any failure to submit passed. All the operators'
+scripts submit with `--force`, since `submit` now holds back a model whose bins blur its AUROC.
+
 ## Cost
 A hospital that has left for good bars new teams until it is revoked. An operator who approves a team while the node is stopped must run one command.
 

@@ -21,7 +21,7 @@ Tests that changed:
 - The second wanted such a hospital to enrol with a warning. It now wants a refusal and no seat, and then the same warning with the overruling.
 - The lab publishes a sample when the challenge is admitted, as members do. It used to wait for the opening, so its hospitals were never compared.
 - The hospitals of `tallyboard up` and the demo, which are rehearsals, have the setting. So do those of `e2e.TestGuides`, each of which has its own lengths of stay,
-  and those of `final_test.go`, whose sample is one row many times over.
+  the one in `correct-two-files.sh`, which changes a unit, and those of `final_test.go`, whose sample is one row many times over.
 
 ## Cost
 A hospital whose patients differ much from the sample's must now say so before it can enrol.

@@ -47,13 +47,9 @@ func ruledSets(writesZero bool, sizes ...int) (sets []*records.Set, accuracy flo
 	return sets, accuracy
 }
 
-// readAccuracy submits a tree that gives the rule's answer as a risk of 0 or 1 wherever feature a is at most
+// readAccuracyOn submits a tree that gives the rule's answer as a risk of 0 or 1 wherever feature a is at most
 // the limit, and 0.5 elsewhere. It returns the accuracy that the published bins show.
-func readAccuracy(t *testing.T, sets []*records.Set, limit float32) float64 {
-	return readAccuracyOn(t, taskOf("sepsis", sets), limit, nil)
-}
-
-// readAccuracyOn lets configure change each hospital's settings.
+// It lets configure change each hospital's settings.
 func readAccuracyOn(t *testing.T, k *task, limit float32, configure func(*hospital.Config)) float64 {
 	k = k.withNoise(300, 600)
 	k.file.Inference, k.file.DefaultScale = "required", &challenge.Scale{Min: -8, Max: 8, Decimals: new(0)}

@@ -58,7 +58,9 @@ func TestASurvivorThatCameFromASnapshotBringsBackRecentBackups(t *testing.T) {
 	whole := timesInLog(survivor, "fully replicated")
 	c.wipe(survivor)
 	c.receiptFrom(c.doors(nil)[0], late)
-	c.await(func() error { return atLeast(whole+1, timesInLog(survivor, "fully replicated"), "starts have become whole") })
+	c.await(func() error {
+		return atLeast(whole+1, timesInLog(survivor, "fully replicated"), "starts have become whole")
+	})
 	c.Members[3].Kill()
 	c.grow(2)
 

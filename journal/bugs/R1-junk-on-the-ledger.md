@@ -13,7 +13,8 @@ Members offered consensus whatever a peer sent, and kept each block whole. One g
 - A vouch, or a list of unreachable hospitals, is refused unless about an eighth of it counts. A sign of life has at most 32 claims.
   A member whose vouch is refused so sends what still counts by itself, at once. Otherwise liars could bury its word on one hospital among stale items.
 - Approvals, withdrawals, enrolments, consents and choices have a daily allowance, and so do offers that no honest member joins. No pending score waits for those.
-- A member charges each peer for the entries that it brings, until they are accepted. Past 1 MiB it tries them first, and past 4 MiB it drops them.
+- A member charges each peer for the entries that it brings, until they are accepted. Past 1 MiB it tries them first, and past 4 MiB it drops all but the smallest.
+  What a peer only passes on has an account of its own. At first it had none, so a liar that posted copies through an honest member could have held back that member's vouches.
 
 What is left is bounded. Consensus keeps its last 500 blocks whole, so a lying proposer's turns can hold 1.5 MiB each: 63 MiB among 12 members, which does not grow.
 A liar can have one false item accepted for each seat of each tally, with its padding, and one tick or sign of life for each key in each block.
@@ -21,7 +22,7 @@ A liar can have one false item accepted for each seat of each tally, with its pa
 ## Tests
 `e2e.OneMemberCannotFillTheOthersDisksWithJunk` and `e2e.OneLyingMemberCannotFillTheLedgerWithJunk`, both seen to fail first. New: `ALyingProposerLeavesNoJunkInTheHistory`,
 `OneGoodItemCarriesNoPadding`, `WhatCanBeRepeatedForEverHasADailyAllowance`, `OneMemberCannotBringInOffersForEver`, `tallies.AnItemAmongStaleOnesIsSentAgainByItself`,
-`submitter.APeerIsTrustedOnlyWhileItsEntriesAreAccepted` and `e2e.SignedJunkStaysOutOfTheLedgerAndMostlyOutOfConsensus`. `ledgertest` now runs every block that has a
+`submitter.APeerIsTrustedOnlyWhileItsEntriesAreAccepted`, `submitter.WhatOthersPostThroughAPeerKeepsOutNoVouchAndNoSignOfLife` and `e2e.SignedJunkStaysOutOfTheLedgerAndMostlyOutOfConsensus`. `ledgertest` now runs every block that has a
 refused entry again without it, in every test, and requires the same checkpoint.
 
 Tests that changed:

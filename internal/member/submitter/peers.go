@@ -1,11 +1,14 @@
 package submitter
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"sync"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // A refused entry is kept in no ledger, but it takes room in a block, and consensus stores its last few hundred blocks
@@ -18,16 +21,21 @@ const (
 	// since many copies of one entry each pass a try. A member can always propose its own.
 	trustedDebt = 1 << 20
 	mostDebt    = 4 << 20
+	// An entry as small as a sign of life is never dropped, since others can run up a peer's debt by what they post through it.
+	smallEntry = 320
 
 	rememberedCharges = 40_000
 )
 
 // Carry offers consensus an entry that a peer has brought, unless too many of that peer's have been refused.
 // try returns the verdict that the entry would get next.
-func (s *Submitter) Carry(from uint32, entry []byte, try func([]byte) error) {
+func (s *Submitter) Carry(peer *wire.Member, entry []byte, try func([]byte) error) {
 	hash := sha256.Sum256(entry)
 	if !s.debts.charges.Contains(hash) {
-		if owed := s.debts.owed(from) + len(entry); owed > mostDebt || (owed > trustedDebt && try(entry) != nil) {
+		signed, _ := wire.Decode[wire.Signed](entry)
+		from := account{peer: peer.Id, relayed: !bytes.Equal(signed.GetAuthor(), peer.Card.Key)}
+		owed := s.debts.owed(from) + len(entry)
+		if (owed > mostDebt && len(entry) > smallEntry) || (owed > trustedDebt && try(entry) != nil) {
 			return
 		}
 		s.debts.charge(from, hash, len(entry))
@@ -41,39 +49,46 @@ type debts struct {
 	charges *lru.Cache[[sha256.Size]byte, charge] // each entry is charged once, to the first that brings it
 
 	mu      sync.Mutex
-	clearAt map[uint32]time.Time // when each peer will have been forgiven all
+	clearAt map[account]time.Time // when each peer will have been forgiven all
+}
+
+// A peer has one account for its own entries and one for those that it passes on, so that nobody else can keep its vouches out.
+type account struct {
+	peer    uint32
+	relayed bool
 }
 
 type charge struct {
-	peer  uint32
+	from  account
 	bytes int
 }
 
 func newDebts() *debts {
 	charges, _ := lru.New[[sha256.Size]byte, charge](rememberedCharges) // fails only for a size of 0
-	return &debts{now: time.Now, charges: charges, clearAt: map[uint32]time.Time{}}
+	return &debts{now: time.Now, charges: charges, clearAt: map[account]time.Time{}}
 }
 
-func (d *debts) owed(peer uint32) int { return d.add(peer, 0) }
+func (d *debts) owed(from account) int { return d.add(from, 0) }
 
-func (d *debts) charge(peer uint32, hash [sha256.Size]byte, bytes int) {
-	d.charges.Add(hash, charge{peer, bytes})
-	d.add(peer, bytes)
+func (d *debts) charge(from account, hash [sha256.Size]byte, bytes int) {
+	d.charges.Add(hash, charge{from, bytes})
+	d.add(from, bytes)
 }
 
 func (d *debts) refund(hash [sha256.Size]byte) {
 	if c, ok := d.charges.Peek(hash); ok {
-		d.charges.Add(hash, charge{peer: c.peer})
-		d.add(c.peer, -c.bytes)
+		d.charges.Add(hash, charge{from: c.from})
+		d.add(c.from, -c.bytes)
 	}
 }
 
 // add changes a peer's debt, and returns it.
-func (d *debts) add(peer uint32, bytes int) int {
+func (d *debts) add(from account, bytes int) int {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := d.now()
-	left := max(max(d.clearAt[peer].Sub(now), 0)+time.Duration(bytes)*time.Second/forgivenPerSecond, 0)
-	d.clearAt[peer] = now.Add(left)
+	left := max(d.clearAt[from].Sub(now), 0) + time.Duration(bytes)*time.Second/forgivenPerSecond
+	left = min(max(left, 0), mostDebt/forgivenPerSecond*time.Second)
+	d.clearAt[from] = now.Add(left)
 	return int(left.Seconds() * forgivenPerSecond)
 }

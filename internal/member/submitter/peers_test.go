@@ -26,7 +26,7 @@ func TestAPeerIsTrustedOnlyWhileItsEntriesAreAccepted(t *testing.T) {
 		send := func(from uint32) {
 			entry := make([]byte, size)
 			rand.Read(entry)
-			s.Carry(from, entry, func([]byte) error { tries++; return c.tried })
+			s.Carry(&wire.Member{Id: from, Card: &wire.Card{Key: []byte("peer")}}, entry, func([]byte) error { tries++; return c.tried })
 			s.Committed(&wire.Block{Entries: [][]byte{entry}}, []error{c.ordered})
 		}
 		for range sent {
@@ -40,6 +40,26 @@ func TestAPeerIsTrustedOnlyWhileItsEntriesAreAccepted(t *testing.T) {
 		send(1)
 		if offered != c.offered+2 || tries != c.tries {
 			t.Errorf("after %s, another peer pays, or this one pays for good", name)
+		}
+	}
+}
+
+// A liar posts many copies of one good entry through an honest member, which passes them all on.
+func TestWhatOthersPostThroughAPeerKeepsOutNoVouchAndNoSignOfLife(t *testing.T) {
+	offered, now, peer := 0, time.Now(), &wire.Member{Card: &wire.Card{Key: []byte("peer")}}
+	s := New(nil, nil, nil, func([]byte) error { offered++; return nil })
+	s.debts.now = func() time.Time { return now }
+	carries := func(author string, size int) bool {
+		signed, before := &wire.Signed{Author: []byte(author), Payload: make([]byte, size)}, offered
+		rand.Read(signed.Payload)
+		s.Carry(peer, wire.Encode(signed), func([]byte) error { return nil })
+		return offered > before
+	}
+	for carries("liar", smallEntry) {
+	}
+	for range 100 {
+		if !carries("peer", 5000) || !carries("hospital", 200) {
+			t.Fatal("a vouch or a sign of life is dropped")
 		}
 	}
 }

@@ -16,7 +16,8 @@ relays, offers, uploads and pulls too, or one member with room could fill the re
 ## Tests
 `e2e.TestMembersWithNearlyFullDisksTurnTeamsAwayAndFinishWhatIsSaved`, which failed without the fix.
 
-R7 also names a member that reached 2,204 MiB in [the proved rush](../2027-01-04-proved-rush.md), on an earlier commit. That rush needs
+R7 also names a member that reached 2,204 MiB in [the proved rush](../2027-01-04-proved-rush.md), on an earlier commit. Its cause was
+found and mended there, and `tallies.TestAStoredReportIsNotKeptInMemory` guards that. That rush needs
 many machines, and was not run again. In a cut-down one on four cores, with 12 members, 40 hospitals and 1,200 submissions in two minutes,
 1,106 were waiting at the end, and the largest member had peaked at 872 MiB. So it did not show, which does not prove that it cannot.
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 
 	"github.com/parquet-go/parquet-go"
@@ -39,8 +40,11 @@ func readParquet(file *io.SectionReader, b *builder) (err error) {
 	if err != nil {
 		return err
 	}
-	cursors := make([]cursor, len(columns))
+	cursors, spans := make([]cursor, len(columns)), durations(table)
 	for i, c := range columns {
+		if slices.Contains(spans, c.name) {
+			return fmt.Errorf("column %q holds durations; convert them to numbers in the challenge's unit", c.name)
+		}
 		cursors[i], err = newCursor(c, fields[c.index])
 		if err != nil {
 			return err

@@ -42,6 +42,10 @@ type Prediction struct {
 // probabilitySlack allows for rounding in a sum of many single-precision terms.
 const probabilitySlack = 1e-4
 
+// RoundedSlack takes its place where no score is negative. Naive Bayes subtracts logarithms in the thousands,
+// so in 32 bits its probabilities miss a sum of 1 by thousandths.
+const RoundedSlack = 0.01
+
 // Predict applies the one rule by which a batch's raw outputs become
 // predictions, which it fills, one record after another. Pass nil for an output that the model does not have. An error
 // means that the slices do not match o, which no model can cause.
@@ -106,7 +110,7 @@ func againstRest(predictions []Prediction, scores []float64, failed bool) {
 	}
 	for class, score := range scores {
 		risk := predictions[class].Risk / exponentials
-		if max(math.Abs(total-1), -least) <= probabilitySlack {
+		if max(math.Abs(total-1)/RoundedSlack, -least/probabilitySlack) <= 1 {
 			risk = min(max(score, 0), 1)
 		}
 		switch {
@@ -157,7 +161,7 @@ func risk(class int64, scores []float64) float64 {
 		return float64(class)
 	case len(scores) == 1:
 		return scores[0]
-	case math.Abs(scores[0]+scores[1]-1) <= probabilitySlack:
+	case math.Abs(scores[0]+scores[1]-1) <= probabilitySlack, max(math.Abs(scores[0]+scores[1]-1)-RoundedSlack, -scores[0], -scores[1]) <= 0:
 		return scores[1]
 	}
 	return 1 / (1 + steadyExp(scores[0]-scores[1]))

@@ -111,7 +111,7 @@ func (t *tracer) areProbabilities(forms []form) bool {
 		return f.bias < 0 || slices.ContainsFunc(f.terms, func(t term) bool { return t.weight < 0 })
 	})
 	isOne := max(1-totals.least, totals.most-1) <= probabilitySlack
-	mayBeOne := totals.least-1 <= probabilitySlack && 1-totals.most <= probabilitySlack
+	mayBeOne := totals.least-1 <= model.RoundedSlack && 1-totals.most <= model.RoundedSlack
 	switch {
 	case ofForests && positive && isOne:
 		return true

@@ -53,6 +53,9 @@ Run it before you send the file, since its noise and its proofs cannot be change
 		for _, warning := range outlook.Warnings {
 			a.Note("warning: %s", warning)
 		}
+		if coarse := file.CoarseScales(spec); coarse != nil {
+			a.Note("warning: the scales of %q are coarse for the sample, so models that rely on those features will be stopped. Give each a narrower range under scales.", coarse)
+		}
 		if spec.Sample == nil && spec.Targets[0].Bins > 0 {
 			a.Note("warning: with no sample, each team must fit its model's bins to records of its own, and cannot submit without them. Even 200 public records prevent that.")
 		}

@@ -81,13 +81,13 @@ The model does not leave this machine, and no quota is used.`,
 		if errors.Is(err, trial.ErrNoSample) {
 			err = fmt.Errorf("%w. Give --sample, with records like the hospitals'", err)
 		}
-		if errors.Is(err, trial.ErrNoSample) || (errors.Is(err, trial.ErrNoRuntime) && runtime.GOOS != "linux" && report.Trial.FarOff == nil) {
+		if report.Trial != nil && report.Trial.Result != nil && report.Trial.FarOff != nil {
+			return wire.Refuse(wire.Reason_REASON_BAD_MODEL, "the model passed admission, but %v", report.Trial.FarOff)
+		}
+		if errors.Is(err, trial.ErrNoSample) || (errors.Is(err, trial.ErrNoRuntime) && runtime.GOOS != "linux") {
 			a.Note("warning: %v", err)
 			report.Trial = nil
 			return a.Print(report, report.write)
-		}
-		if err == nil || (errors.Is(err, trial.ErrNoRuntime) && report.Trial.FarOff != nil) {
-			err = verdict(spec, report.Trial.Result)
 		}
 		if err != nil {
 			return err
@@ -97,19 +97,6 @@ The model does not leave this machine, and no quota is used.`,
 		return a.Print(report, report.write)
 	}
 	return cmd
-}
-
-// verdict refuses a model that passes admission, and is still not worth a unit of quota.
-func verdict(spec *wire.ChallengeSpec, t *trial.Result) error {
-	switch {
-	case t.Failed == t.Records:
-		return wire.Refuse(wire.Reason_REASON_BAD_MODEL,
-			"the model passed admission, but gave an error or NaN on all %d records; if submitted, it would use quota and be scored as always predicting %s",
-			t.Records, trial.Fallback(spec))
-	case t.FarOff != nil:
-		return wire.Refuse(wire.Reason_REASON_BAD_MODEL, "the model passed admission, but %v", t.FarOff)
-	}
-	return nil
 }
 
 // findSpec returns a challenge's terms, and the records to try a model on.

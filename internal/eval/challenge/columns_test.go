@@ -155,3 +155,24 @@ func TestCountsOfCellsFitTheDefaultsWithNoSample(t *testing.T) {
 		}
 	}
 }
+
+func TestAFeatureInSmallUnitsGetsAFinerScaleOrAWarning(t *testing.T) {
+	folder := t.TempDir()
+	writeIn(t, folder, "sample.csv", "age,ward,platelets,y\n61,None,0.00021,no\n70,None,0.00087,yes\n55,None,,no\n")
+	for terms, want := range map[string][]string{"": nil, "default_scale = { min = -8000, max = 8000 }": {"platelets"}} {
+		file, err := ReadFile(writeIn(t, folder, "challenge.toml", wards+terms))
+		if err != nil {
+			t.Fatal(err)
+		}
+		spec, err := file.Spec()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := file.CoarseScales(spec); !slices.Equal(got, want) || spec.Scales[0].Decimals != 3 {
+			t.Errorf("with %q the scales are %v, and those of %q are coarse", terms, spec.Scales, got)
+		}
+		if again, err := Read(writeIn(t, folder, "again.toml", string(FileOf(spec).Encode()))); err != nil || !proto.Equal(again, spec) {
+			t.Errorf("with %q its own file gives %v, %v", terms, again, err)
+		}
+	}
+}

@@ -58,9 +58,9 @@ func (f *File) setInference(spec *wire.ChallengeSpec) error {
 			return fmt.Errorf("there is a scale for %q, which is not one of the features", name)
 		}
 	}
-	sizes := f.sampleSizes(spec)
+	columns := f.sampleColumns(spec)
 	for i, c := range ledger.Dictionary(spec) {
-		s, err := f.scaleOf(c, sizes[i])
+		s, err := f.scaleOf(c, columns[i])
 		if err != nil {
 			return fmt.Errorf("the scale of %q: %w", c.Name, err)
 		}
@@ -69,21 +69,35 @@ func (f *File) setInference(spec *wire.ChallengeSpec) error {
 	return f.setSampling(spec)
 }
 
-// scaleOf returns the scale of a feature whose values in the sample reach so far from 0. Where they pass the default
+// scaleOf returns the scale of a feature that has these values in the sample. Where they pass the default
 // scale, as platelet counts do, it is widened by powers of ten until it holds ten times as much, at the cost of decimals.
-func (f *File) scaleOf(c *wire.Column, size float64) (*wire.Scale, error) {
+// Where it is too coarse for them, it is narrowed in the same way, as long as it holds a hundred times as much.
+func (f *File) scaleOf(c *wire.Column, values []float32) (*wire.Scale, error) {
 	if len(c.Categories) > 0 {
 		if f.Scales[c.Name] != nil {
 			return nil, errors.New("categories need none; leave it out")
 		}
 		return ledger.CategoryScale(c), nil
 	}
-	usual := defaultScale
+	usual, size := defaultScale, 0.0
+	for _, value := range values {
+		size = max(size, math.Abs(float64(value)))
+	}
 	if size == 0 {
 		size = sizeByName(c)
 	}
 	for size > defaultScale.Max && usual.Max < 10*size {
 		usual.Min, usual.Max = 10*usual.Min, 10*usual.Max
+	}
+	for narrower := usual; narrower.Max >= 100*size; narrower = (Scale{Min: usual.Min / 10, Max: usual.Max / 10}) {
+		s, err := narrower.spec()
+		if err != nil {
+			break
+		}
+		usual = narrower
+		if !isCoarse(s, values, fineSteps) {
+			break
+		}
 	}
 	s, err := cmp.Or(f.Scales[c.Name], f.DefaultScale, &usual).spec()
 	if err != nil {
@@ -117,22 +131,48 @@ func sizeByName(c *wire.Column) float64 {
 	return 0
 }
 
-// sampleSizes returns each feature's greatest size in the sample, or 0. A bad sample is reported when it is hashed.
-func (f *File) sampleSizes(spec *wire.ChallengeSpec) []float64 {
-	sizes := make([]float64, len(spec.Features))
-	if f.Sample == "" {
-		return sizes
+// A scale is fine for a feature whose standard deviation is fineSteps of its steps, and coarse for one with under fewSteps.
+const fineSteps, fewSteps = 300, 30
+
+// isCoarse reports whether a scale changes some values, and their standard deviation is under so many of its steps.
+func isCoarse(s *wire.Scale, values []float32, steps float64) bool {
+	var sum, squares float64
+	changed := false
+	for _, value := range values {
+		n, _ := scale.Round(s, value)
+		changed = changed || float32(scale.Value(s, n)) != value
+		sum, squares = sum+float64(value), squares+float64(value)*float64(value)
+	}
+	count := float64(len(values))
+	return changed && math.Sqrt(max(squares/count-sum*sum/count/count, 0)) < steps*scale.Value(s, 1)
+}
+
+// CoarseScales returns the features whose scales round away much of what sets the sample's records apart.
+func (f *File) CoarseScales(spec *wire.ChallengeSpec) (features []string) {
+	for i, values := range f.sampleColumns(spec) {
+		if i < len(spec.Scales) && isCoarse(spec.Scales[i], values, fewSteps) {
+			features = append(features, spec.Features[i])
+		}
+	}
+	return features
+}
+
+// sampleColumns returns the values that each feature has in the sample, if any. A bad sample is reported when it is hashed.
+func (f *File) sampleColumns(spec *wire.ChallengeSpec) [][]float32 {
+	columns := make([][]float32, len(spec.Features))
+	if f.Sample == "" || len(columns) == 0 {
+		return columns
 	}
 	set, err := LoadSample(f.Sample, spec)
 	if err != nil {
-		return sizes
+		return columns
 	}
 	for i, value := range set.Features {
-		if size := math.Abs(float64(value)); size > sizes[i%len(sizes)] {
-			sizes[i%len(sizes)] = size
+		if !math.IsNaN(float64(value)) {
+			columns[i%len(columns)] = append(columns[i%len(columns)], value)
 		}
 	}
-	return sizes
+	return columns
 }
 
 func (s *Scale) spec() (*wire.Scale, error) {

@@ -3,6 +3,7 @@ package trial
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
@@ -24,7 +25,7 @@ const beyondChance, jackknifeParts = 2.5, 20
 
 // holdToLimits stops a model if a figure of a layout's only table passes its limit. The labels must have both classes.
 func (r *Result) holdToLimits(layout counts.Layout, labels []int, outputs []float64, own, scored answers) {
-	bins := layout.Tables[0].Bins
+	bins, earlier := layout.Tables[0].Bins, r.FarOff
 	for _, limit := range limits {
 		// without returns the exact and the published figure without one part of the records, or NaN.
 		without := func(part int, a answers) (exact, published float64) {
@@ -51,16 +52,36 @@ func (r *Result) holdToLimits(layout counts.Layout, labels []int, outputs []floa
 		case math.Abs(moved) > gap/2:
 			r.FarOff = fmt.Errorf("%s: %s", words, whyMoved(outputs))
 		case math.Abs(published-inBins) > gap/2:
-			r.FarOff = fmt.Errorf("%s: the integer model, which is what is scored, differs from yours. %s", words, integerAdvice)
+			r.FarOff = fmt.Errorf("%s: %s differs from yours. %s", words, whatIsScored, integerAdvice)
 		case bins >= counts.NoisyBins && !r.ownBins:
 			r.FarOff = fmt.Errorf("%s: its %d bins of risk cannot show it more closely", words, bins)
 		case bins > 2: // with two, nobody expects otherwise
 			r.warn("%s, because its %d bins of risk are too coarse.", words, bins)
 		}
-		if r.FarOff != nil {
+		if r.FarOff != earlier {
 			return
 		}
 	}
+}
+
+// lostInScoring holds a model to the limits on labels that are drawn from its own risks, if what is scored often falls in another bin.
+func lostInScoring(layout counts.Layout, outputs []float64, own, scored answers) error {
+	rng, labels, inBins, same := rand.New(rand.NewPCG(0, 0)), make([]int, len(outputs)), make([]float64, len(outputs)), 0.0
+	for i, risk := range outputs {
+		bin := layout.Outcome(0, own.classes[i], own.risks[i])
+		_, binned := layout.Prediction(0, bin)
+		labels[i], inBins[i] = int(one(rng.Float64() < risk)), float64(binned)
+		same += one(bin == layout.Outcome(0, scored.classes[i], scored.risks[i]))
+	}
+	if same >= leastBinAgreement*float64(len(outputs)) {
+		return nil
+	}
+	drawn := new(Result)
+	drawn.holdToLimits(layout, labels, inBins, own, scored)
+	if drawn.FarOff == nil {
+		return nil
+	}
+	return fmt.Errorf("if the outcomes were as its own risks say, then %w", drawn.FarOff)
 }
 
 const noPart = -1

@@ -1,16 +1,16 @@
-//go:build linux && cgo && unported
+//go:build linux && cgo
 
 package trial
 
 import (
 	"math"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -18,14 +18,12 @@ func termsOfOneFeature(threshold float32) *wire.ChallengeSpec {
 	return must((&challenge.File{
 		Name: "trial", OrganiserKey: "3b6a27bcceb6a42d62a3a8d02a6f0d73653215771de243a63ac048a18b59da29",
 		Features: []string{"x"}, Label: "died", Classes: []string{"no", "yes"}, Noise: challenge.NoNoise(), Threshold: threshold,
+		Inference: challenge.InferenceProvable,
 	}).Spec())
 }
 
 // A public sample must hold no real patient, and shuffling each column is the usual way to make one.
 func TestARawLogitIsStoppedEvenIfTheSamplesLabelsSayNothing(t *testing.T) {
-	if bugtest.StillOpen(t, "W10") {
-		return
-	}
 	spec, b := termsOfOneFeature(0), onnx.NewBuilder()
 	b.Output(b.Op("Identity", []string{b.Input("x", onnx.DataType_FLOAT, 1)}), onnx.DataType_FLOAT, 1)
 	sent := 0
@@ -44,9 +42,6 @@ func TestARawLogitIsStoppedEvenIfTheSamplesLabelsSayNothing(t *testing.T) {
 
 // Two votes in a hundred are a risk of 0.02, which is not above 0.02: neither in scikit-learn nor in ONNX Runtime.
 func TestAForestsVotesOnTheThresholdAreNotAboveIt(t *testing.T) {
-	if bugtest.StillOpen(t, "W11") {
-		return
-	}
 	spec, b := termsOfOneFeature(0.02), onnx.NewBuilder()
 	var trees []onnx.Tree
 	sample := &records.Set{Schema: challenge.Schema(spec)}
@@ -64,24 +59,22 @@ func TestAForestsVotesOnTheThresholdAreNotAboveIt(t *testing.T) {
 
 // Each leaf gives both classes their shares, so the two scores add up to 1, and the second is the risk.
 func TestTwoSumsOfLeavesThatAddUpToOneAreNotProvedAsLogits(t *testing.T) {
-	if bugtest.StillOpen(t, "W13") {
-		return
-	}
 	spec, b := termsOfOneFeature(0), onnx.NewBuilder()
 	tree := onnx.Tree{{Threshold: 0, Left: 1, Right: 2}, {Weights: []float32{0.875, 0.125}}, {Weights: []float32{0.25, 0.75}}}
 	_, scores := b.Forest(b.Input("x", onnx.DataType_FLOAT, 1), []onnx.Tree{tree}, 2, "NONE")
 	b.Output(scores, onnx.DataType_FLOAT, 2)
-	r := must(Run(t.Context(), spec, b.Model().Bytes(), patients(spec, rand.New(rand.NewPCG(1, 2))), nil))
-	if r.FarOff == nil && math.Abs(*r.Metrics.Brier-*r.Exact.Brier) > 0.001 {
-		t.Errorf("the Brier score would be published as %.4f, and the file's is %.4f; the warnings are %q", *r.Metrics.Brier, *r.Exact.Brier, r.Warnings)
+	sample := patients(spec, rand.New(rand.NewPCG(1, 2)))
+	r := must(Run(t.Context(), spec, b.Model().Bytes(), sample, nil))
+	if r.FarOff == nil && math.Abs(*r.Metrics.Brier-r.Exact["brier"]) > 0.001 {
+		t.Errorf("the Brier score would be published as %.4f, and the file's is %.4f; the warnings are %q", *r.Metrics.Brier, r.Exact["brier"], r.Warnings)
+	}
+	if r.BinAgreement != nil && *r.BinAgreement < 1 {
+		t.Errorf("the integer model gives the file's bin to %.0f%% of the records", 100**r.BinAgreement)
 	}
 }
 
 // The feature is so small that the default scale rounds most of it away.
 func TestTheCheckOfAModelThatIsNotProvedShowsWhatRoundingCosts(t *testing.T) {
-	if bugtest.StillOpen(t, "W12") {
-		return
-	}
 	spec, b := termsOfOneFeature(0), onnx.NewBuilder()
 	sample := patients(spec, rand.New(rand.NewPCG(1, 2)))
 	want := exactOf(sample.Labels, widen(sample.Features)).AUROC
@@ -92,6 +85,27 @@ func TestTheCheckOfAModelThatIsNotProvedShowsWhatRoundingCosts(t *testing.T) {
 	b.Output(b.Op("Abs", []string{b.Op("Sigmoid", []string{logit})}), onnx.DataType_FLOAT, 1) // Abs is not proved
 	r := must(Run(t.Context(), spec, b.Model().Bytes(), sample, nil))
 	if math.Abs(*r.Metrics.AUROC-want) > farOff && r.FarOff == nil && len(r.Warnings) == 0 {
-		t.Errorf("AUROC is %.3f. With no warning it would be published as %.3f, and the exact figure is given as %.3f", want, *r.Metrics.AUROC, r.Exact.AUROC)
+		t.Errorf("AUROC is %.3f. With no warning it would be published as %.3f, and the exact figure is given as %.3f", want, *r.Metrics.AUROC, r.Exact["auroc"])
+	}
+	if math.Abs(r.Exact["auroc"]-want) > 1e-5 {
+		t.Errorf("the exact AUROC is given as %v, and is %v", r.Exact["auroc"], want)
+	}
+	for _, labels := range [][]int{sample.Labels, nil} {
+		sample.Labels = labels
+		if r := must(Run(t.Context(), spec, b.Model().Bytes(), sample, nil)); r.FarOff == nil || !strings.Contains(r.FarOff.Error(), "scales") {
+			t.Errorf("with %d labels, got %v", len(labels), r.FarOff)
+		}
+	}
+}
+
+func TestAModelThatAnswersNoRecordIsStoppedWithOrWithoutASample(t *testing.T) {
+	spec, b := termsOfOneFeature(0), onnx.NewBuilder()
+	x := b.Input("x", onnx.DataType_FLOAT, 1)
+	zero := b.Op("Sub", []string{x, x})
+	b.Output(b.Op("Div", []string{zero, zero}), onnx.DataType_FLOAT, 1)
+	for _, sample := range []*records.Set{patients(spec, rand.New(rand.NewPCG(1, 2))), nil} {
+		if r, _ := Run(t.Context(), spec, b.Model().Bytes(), sample, nil); r.FarOff == nil || !strings.Contains(r.FarOff.Error(), "error or NaN on all") {
+			t.Errorf("got %v", r.FarOff)
+		}
 	}
 }

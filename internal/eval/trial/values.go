@@ -41,7 +41,7 @@ func (r *Result) judgeValues(layout counts.Layout, rows []int, truths []float32,
 	case name == "c_index" && figures.Intervals[name][1] < 0.5:
 		r.FarOff = fmt.Errorf("its C-index on the sample is %.3f, which is worse than chance. A risk must be higher for an earlier event, so negate a predicted time", shown)
 	case math.Abs(shown-*inBins.Named(name)) > tolerated:
-		r.FarOff = fmt.Errorf("%s: the integer model, which is what is scored, differs from yours. %s", gap, integerAdvice)
+		r.FarOff = fmt.Errorf("%s: %s differs from yours. %s", gap, whatIsScored, integerAdvice)
 	case math.Abs(shown-exact) > tolerated || (name == "mae" && math.Abs(shown-exact) > coarseShare*exact):
 		r.warn("%s, because the challenge's table of %d rows and %d bins is too coarse for it.", gap, layout.Tables[0].Rows, layout.Tables[0].Columns)
 	}

@@ -23,9 +23,16 @@ class Consortium:
     """All the hospitals' together, with the class's number in the column label."""
     teams: list[tallyboard.Client]
     running: dict[str, Any]
+    sample: pd.DataFrame
+    """The same records as the hospitals' files have them, with the class's name."""
 
     def matrix(self, predicted: npt.ArrayLike) -> Any:
         return confusion_matrix(self.records.label, predicted).tolist()
+
+
+def named(records: pd.DataFrame, classes: Sequence[str] | None) -> pd.DataFrame:
+    """Returns records with each class's name in place of its number."""
+    return records.assign(label=np.array(classes)[records.label.astype(int)]) if classes else records
 
 
 @contextmanager
@@ -45,11 +52,11 @@ def running(
     Unless the settings name a sample or none is wanted, two classes get one, to which bins can be fitted.
     """
     if sample and len(classes or ()) == 2 and "sample.csv" not in settings:
-        records.head(2000).to_csv(folder / "sample.csv", index=False)
+        named(records, classes).head(2000).to_csv(folder / "sample.csv", index=False)
         settings = 'sample = "sample.csv"\n' + settings
     (folder / "records").mkdir()
     for h in range(hospitals):
-        records[h::hospitals].to_csv(folder / "records" / f"h{h}.csv", index=False)
+        named(records, classes)[h::hospitals].to_csv(folder / "records" / f"h{h}.csv", index=False)
     names = json.dumps(features or [name for name in records if name != "label"])
     target = f'label = "label"\nclasses = {json.dumps(classes)}\nlanes = 2\n' if classes else ""
     (folder / "challenge.toml").write_text(f'name = "trial"\nfeatures = {names}\n{target}noise = {noise}\n{settings}')
@@ -65,7 +72,7 @@ def running(
             about = json.loads(b"".join(lines))
             assert "error" not in about, about["error"]
             teams = [tallyboard.Client(trust=folder / about["trust"], key=folder / key) for key in about["team_keys"]]
-            yield Consortium(records, teams, about)
+            yield Consortium(records, teams, about, named(records, classes))
         finally:
             up.terminate()
 

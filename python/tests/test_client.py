@@ -17,11 +17,11 @@ import tallyboard
 from tallyboard import _program
 
 from conftest import AS_FLOATS
-from consortium import Consortium, patients, running
+from consortium import Consortium, named, patients, running
 
 
 def tree(seed: int, depth: int = 3) -> Any:
-    training = patients(300, 2, 100 + seed)
+    training = named(patients(300, 2, 100 + seed), ["well", "ill"])
     return DecisionTreeClassifier(max_depth=depth, random_state=0).fit(training.drop(columns="label"), training.label)
 
 
@@ -40,7 +40,7 @@ def test_a_file_is_scored_once_and_its_receipt_is_checked(two: Consortium, monke
     assert (score.title, score.records, len(score.hospitals), score.coverage) == ("--wait", 4000, 5, 1)
     assert score.intervals["auroc"][0] < score.metrics["auroc"] < score.intervals["auroc"][1]
     assert "does not prove" in repr(score)
-    assert team.check(tree(0), sample=two.records, bins=score.bins).metrics == score.metrics
+    assert team.check(tree(0), sample=two.sample, bins=score.bins).metrics == score.metrics
     again = team.submit(tree(0), wait=False)
     assert (again.number, again.quota_left) == (score.number, 19)
 
@@ -50,6 +50,11 @@ def test_a_file_is_scored_once_and_its_receipt_is_checked(two: Consortium, monke
     score.receipt.write_bytes(forged)
     with pytest.raises(tallyboard.BadReceipt, match="Do not rely on this one"):
         team.verify(score.receipt)
+
+
+def test_a_published_score_needs_no_patience(two: Consortium) -> None:
+    score = two.teams[0].submit(tree(0), progress=None)
+    assert two.teams[0].wait(score.number, patience=0).metrics == score.metrics
 
 
 def test_each_error_has_its_type_and_a_way_out(two: Consortium, monkeypatch: pytest.MonkeyPatch) -> None:
@@ -87,12 +92,12 @@ def test_a_raw_logit_is_stopped_and_its_risk_is_scored_as_scikit_learn_would(two
         {{ y = Gemm(x, w, b) }}""")
     for call in team.check, team.submit:
         with pytest.raises(tallyboard.BadModel, match=r"would be published as 0\.\d+, and is really.*Sigmoid"):
-            call(raw, sample=two.records)
-    assert team.submit(raw, sample=two.records, force=True, wait=False).number
+            call(raw, sample=two.sample)
+    assert team.submit(raw, sample=two.sample, force=True, wait=False).number
 
     exact = roc_auc_score(y, fitted.predict_proba(x[fitted.feature_names_in_])[:, 1])
-    assert team.check(fitted, sample=two.records).exact["auroc"] == pytest.approx(exact, abs=1e-5)
-    score = team.submit(fitted, sample=two.records.head(500).drop(columns="label"))
+    assert team.check(fitted, sample=two.sample).exact["auroc"] == pytest.approx(exact, abs=1e-5)
+    score = team.submit(fitted, sample=two.sample.head(500))
     assert abs(score.metrics["auroc"] - exact) < min(0.002, score.bins_could_hide["auroc"])
 
 
@@ -101,13 +106,13 @@ def test_proofs_of_inference_are_checked_with_the_model(tmp_path: Path) -> None:
     settings = "default_scale = { min = -100, max = 250, decimals = 1 }\nproof_sample = 100"
     with running(tmp_path, patients(200, 2, 1), ["well", "ill"], settings, sample=False) as up:
         team, model = up.teams[0], tree(0, depth=5)
-        named = LogisticRegression().fit(up.records[["ward", "age"]], up.records.label.map({0: "well", 1: "ill"}))
-        assert team.check(named, sample=up.records).inference_proved, "reordering must not cost the proof"
+        by_name = LogisticRegression().fit(up.records[["ward", "age"]], up.records.label.map({0: "well", 1: "ill"}))
+        assert team.check(by_name, sample=up.sample).inference_proved, "reordering must not cost the proof"
         with pytest.raises(tallyboard.NotFound, match="ask its organiser"):
             team.sample()
-        assert team.check(model, sample=up.records).agreement == 1
-        score = team.submit(model, sample=up.records)
-        assert score.matrix.to_numpy().tolist() == up.matrix(model.predict(up.records.drop(columns="label")))
+        assert team.check(model, sample=up.sample).agreement == 1
+        score = team.submit(model, sample=up.sample)
+        assert score.matrix.to_numpy().tolist() == up.matrix(model.predict(up.records.drop(columns="label")) == "ill")
         assert score.inference_proved and score.inference_checked
         assert score.proof.extent == "sampled" and 0 < score.proof.misreported_at_most < score.records
         assert score.could_move["accuracy"] == score.proof.misreported_at_most / score.records
@@ -162,6 +167,8 @@ def test_a_submission_that_is_set_aside_ends_its_wait(tmp_path: Path) -> None:
         _program.run(["member", "set-aside", str(saved.number), "--reason=requested", f"--config={settings}"])
         with pytest.raises(tallyboard.SetAside, match="its team asked for that; it will never be scored"):
             team.wait(saved)
+        with pytest.raises(tallyboard.SetAside):
+            team.wait(saved, patience=0)
         assert team.leaderboard().empty
 
 

@@ -87,7 +87,7 @@ def up(request: pytest.FixtureRequest) -> Any:
 
 
 def expect_counts(up: Consortium, model: Any, predicted: Any, risks: Any) -> None:
-    score = up.teams[0].submit(model, sample=up.records, progress=None)
+    score = up.teams[0].submit(model, sample=up.sample, progress=None)
     assert score.matrix.to_numpy().tolist() == up.matrix(predicted)
     if score.histogram is not None:
         # Each record is in its risk's bin, or within rounding of that bin's edge.
@@ -162,5 +162,5 @@ def test_what_cannot_be_converted_takes_no_quota(three: Consortium) -> None:
         with pytest.raises(tallyboard.ConversionError, match=words):
             team.submit(model)
     with pytest.raises(tallyboard.BadModel):
-        team.submit(KNeighborsClassifier().fit(x, y))
-    assert team.submit(LogisticRegression().fit(x, y), wait=False).quota_left == 19
+        team.submit(KNeighborsClassifier().fit(x, y), sample=three.sample)
+    assert team.submit(LogisticRegression().fit(x, y), sample=three.sample, wait=False).quota_left == 19

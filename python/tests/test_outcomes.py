@@ -27,6 +27,7 @@ from consortium import Consortium, running
 
 FEATURES, LABELS, GRADES = ["age", "ward", "lactate"], ["sepsis", "bleed", "fall"], ["low", "medium", "high"]
 COLUMNS = 'sample = "sample.csv"\nmissing = true\ncolumns.ward.categories = ["surgical", "medical", "cardiac"]\n'
+COLUMNS += "columns.age.missing = false\n"  # lifelines has no imputer, and could not be proved otherwise
 TIME = '{ label = "days", event = "died" }'
 NUMBER = '{ label = "stay", min = 0, max = 90, unit = "days" }'
 

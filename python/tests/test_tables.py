@@ -1,6 +1,5 @@
 """A frame with text and gaps goes through each library, and is scored as that library predicts, with a proof."""
 
-import warnings
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
@@ -31,7 +30,7 @@ from xgboost import XGBClassifier
 
 import tallyboard
 
-from consortium import Consortium, running
+from consortium import Consortium, named, running
 from consortium import patients as plain_patients
 
 # Not in alphabetical order, as a library would have them. No training record is from the last.
@@ -76,7 +75,7 @@ TRAINING = patients(3000, 2, WARDS[:-1])
 @pytest.fixture(scope="module")
 def wards(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Consortium]:
     folder = tmp_path_factory.mktemp("wards")
-    TRAINING.to_csv(folder / "sample.csv", index=False)
+    named(TRAINING, ["well", "ill"]).to_csv(folder / "sample.csv", index=False)
     with running(folder, patients(1500, 1, WARDS), ["well", "ill"], SETTINGS) as up:
         yield up
 
@@ -136,7 +135,7 @@ def check(wards: Consortium, model: Any, records: pd.DataFrame) -> None:
 def test_a_pipeline_takes_text_and_gaps(wards: Consortium, name: str) -> None:
     np.random.seed(0)  # for the target encoder's folds: a risk within 1e-6 of one half may be rounded either way
     sample = wards.teams[0].sample()
-    model = PIPELINES[name]().fit(sample.drop(columns="label"), sample.label)
+    model = PIPELINES[name]().fit(sample.drop(columns="label"), (sample.label == "ill").astype(int))
     check(wards, model, wards.records.drop(columns="label"))
 
 
@@ -162,7 +161,7 @@ def test_xgboost_keeps_its_splits_on_values_with_more_decimals_than_the_scales(t
     records = patients(3000, 3, WARDS).assign(lactate=lambda t: t.lactate / 9.008, age=lambda t: t.age / 3.7)
     features = records.drop(columns="label") if encoded else records[NUMBERS]
     model = (PIPELINES["XGBoost"]() if encoded else XGBClassifier()).fit(features[::2], records.label[::2])
-    records[::2].to_csv(tmp_path / "sample.csv", index=False)
+    named(records[::2], ["well", "ill"]).to_csv(tmp_path / "sample.csv", index=False)
     with running(tmp_path, records, ["well", "ill"], SETTINGS) as up:
         check(up, model, features)
 
@@ -195,9 +194,7 @@ def test_adaboost_calibrated_and_one_against_the_rest_classifiers_are_proved(tmp
     with running(tmp_path, records, ["a", "b", "c"][:classes], "") as up:
         for last in models:
             model = make_pipeline(StandardScaler(), last).fit(features[:1000], records.label[:1000])
-            with warnings.catch_warnings():
-                warnings.filterwarnings("ignore", ".*within 32-bit rounding")
-                score = up.teams[0].submit(model, sample=records, progress=None)
+            score = up.teams[0].submit(model, sample=up.sample, progress=None)
             assert score.inference_proved
             assert abs(score.matrix.to_numpy() - up.matrix(model.predict(features))).sum() / 2 <= 0.005 * len(records)
             if classes == 2:

@@ -67,24 +67,21 @@ func (b *builder) reject(cell *RowError) error {
 // rejectedBytes is the room that a bad cell is charged, which ends the reading of a small file that claims endless ones.
 const rejectedBytes = 32
 
-// spellings are all the ways in which a cell can name one of some classes or subgroups.
+// spellings are the names of some classes, subgroups or categories, each with its index. An index is never taken
+// for a name, since each hospital numbers them in its own way: one's 0 may be another's 1.
 type spellings map[string]int
 
 func spellingsOf(names []string) spellings {
 	s := spellings{}
-	indicesAreClear := true
 	for i, name := range names {
 		s[name] = i
-		if n, err := strconv.ParseFloat(name, 64); err == nil && n != float64(i) {
-			indicesAreClear = false
-		}
-	}
-	if indicesAreClear {
-		for i := range names {
-			s[strconv.Itoa(i)] = i
-		}
 	}
 	return s
+}
+
+// notOneOf returns the error for a cell that has none of some names.
+func notOneOf(kind string, names []string) error {
+	return fmt.Errorf("not one of the %s %q; write the name itself, and no code of your own", kind, names)
 }
 
 func (s spellings) find(text string) (index int, ok bool) {
@@ -120,11 +117,7 @@ func (b *builder) featureColumn(i int) column {
 		c.scale = schema.Scales[i]
 	}
 	if names := about.Categories; len(names) > 0 {
-		// An index is not taken for a name, since another hospital may number its categories differently.
-		c.categories, c.unknown = spellings{}, fmt.Errorf("not one of the categories %q", names)
-		for index, name := range names {
-			c.categories[name] = index
-		}
+		c.categories, c.unknown = spellingsOf(names), fmt.Errorf("not one of the categories %q", names)
 		if len(names) > 20 {
 			c.unknown = fmt.Errorf("not one of the %d categories that \"tallyboard challenge show\" lists", len(names))
 		}

@@ -12,8 +12,7 @@ import (
 
 // Load reads a labelled set from a .csv, .parquet or .npz file, or from a folder of images or signals.
 //
-// A label is a class's name or its index. Indices are refused when the names
-// are themselves other numbers, since a label could then mean two classes.
+// A label is a class's name, and never its index.
 // Features are rounded to float32. One that is infinite is refused, and so is one that is
 // empty or NaN unless its [Column] allows that. The error is then a [*BadCells], which lists them all.
 //

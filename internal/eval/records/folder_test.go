@@ -92,7 +92,7 @@ func TestEveryFormOfTheSameImagesGivesOneSet(t *testing.T) {
 		"pictures":  pictures,
 		"mixed":     folderOf(t, "y,file\nill,a.png\nwell,b.npy\n", map[string][]byte{"a.png": pngOf(0), "b.npy": npyOf("<f4", "3, 4, 6", floatsOf(pixelsOf(1)))}),
 		"one array": folderOf(t, "y\nill\nwell\n", map[string][]byte{arrayFile: npyOf("|u1", "2, 3, 4, 6", both)}),
-		"archive":   tempFile(t, "set.npz", npzOf(map[string][]byte{"images": npyOf("<f4", "2, 3, 4, 6", floatsOf(both)), "y": npyOf("|u1", "2,", []byte{1, 0})})),
+		"archive":   tempFile(t, "set.npz", npzOf(map[string][]byte{"images": npyOf("<f4", "2, 3, 4, 6", floatsOf(both)), "y": npyOf("<U4", "2,", []rune("ill\x00well"))})),
 	} {
 		set := mustLoad(t, path, schema)
 		values, err := set.Values()

@@ -1,7 +1,6 @@
 package records
 
 import (
-	"fmt"
 	"math"
 	"slices"
 	"strconv"
@@ -10,7 +9,7 @@ import (
 // A Grouping divides records into subgroups by one column, which may also be a feature.
 type Grouping struct {
 	Column string
-	// Values names the subgroups. Without Cuts, a cell holds one of them or its index, as a label does.
+	// Values names the subgroups. Without Cuts, a cell holds one of them, as a label does.
 	Values []string
 	// Cuts are for a column of numbers: where each subgroup after the first begins, rising.
 	Cuts []float32
@@ -36,7 +35,7 @@ func (g Grouping) subgroupOf(text string, spellings spellings) (int, error) {
 		if value, ok := spellings.find(text); ok {
 			return value, nil
 		}
-		return 0, fmt.Errorf("not one of the subgroups %q", g.Values)
+		return 0, notOneOf("subgroups", g.Values)
 	}
 	x, err := strconv.ParseFloat(text, 64)
 	if err != nil || math.IsNaN(x) {

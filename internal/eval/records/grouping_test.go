@@ -24,7 +24,7 @@ func TestSubgroups(t *testing.T) {
 		}
 		return Load(path, schema)
 	}
-	set, err := load("50,no,f,20\n50.1,yes,m,30\n70,no,1.0,29\n")
+	set, err := load("50,no,f,20\n50.1,yes,m,30\n70,no,m,29\n")
 	if err != nil || !slices.Equal(set.Strata, []int{0, 9, 10}) || !slices.Equal(set.Kinds(), []int{0, 19, 20}) {
 		t.Fatalf("got %+v, %v", set, err)
 	}
@@ -36,7 +36,7 @@ func TestSubgroups(t *testing.T) {
 			t.Errorf("%s came back as %+v, %v", name, again, err)
 		}
 	}
-	if other, _ := load("50,no,m,20\n50.1,yes,m,30\n70,no,1.0,29\n"); other.Commitment([32]byte{}) == set.Commitment([32]byte{}) {
+	if other, _ := load("50,no,m,20\n50.1,yes,m,30\n70,no,m,29\n"); other.Commitment([32]byte{}) == set.Commitment([32]byte{}) {
 		t.Error("the commitment does not bind a record's subgroup")
 	}
 	for _, row := range []string{"50,no,secret,20\n", "50,no,f,secret\n", "50,no,f,NaN\n", "50,no,,20\n"} {

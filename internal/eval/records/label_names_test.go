@@ -1,5 +1,3 @@
-//go:build unported
-
 package records_test
 
 import (
@@ -8,17 +6,14 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/eval/records"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // schema.json allows only the names. A hospital's own codes need not follow the challenge's order: in
 // scikit-learn's breast cancer table, 0 is malignant. Categories of features are refused for that reason.
 func TestAHospitalsOwnCodesAreNotTakenForClassesOrSubgroups(t *testing.T) {
-	if bugtest.StillOpen(t, "W3") {
-		return
-	}
 	schema := records.Schema{
-		Features: []string{"x"}, Label: "tumour", Classes: []string{"benign", "malignant"},
+		Features: []string{"x"}, Targets: []*wire.Target{{Label: "tumour", Classes: []string{"benign", "malignant"}}},
 		Groupings: []records.Grouping{{Column: "sex", Values: []string{"female", "male"}}},
 	}
 	for what, text := range map[string]string{

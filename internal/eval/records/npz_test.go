@@ -10,7 +10,7 @@ import (
 )
 
 var imageSchema = Schema{
-	Features: strings.Fields("a b c d e f g h i j k l"), Shape: []int{3, 2, 2}, Targets: []*wire.Target{{Label: "outcome", Classes: []string{"well", "ill"}}},
+	Features: strings.Fields("a b c d e f g h i j k l"), Shape: []int{3, 2, 2}, Targets: []*wire.Target{{Label: "outcome", Classes: []string{"0", "1"}}},
 	Groupings: []Grouping{{Column: "sex", Values: []string{"female", "male"}}},
 }
 

@@ -92,13 +92,13 @@ func TestFormatsAgree(t *testing.T) {
 		Messages []string `parquet:"notes,list"`
 		ID       int64    `parquet:"id"`
 		Age      uint32   `parquet:"age"`
-		Outcome  float64  `parquet:"outcome"`
+		Outcome  string   `parquet:"outcome"`
 		BMI      *float64 `parquet:"bmi,optional,snappy"`
 	}
 	want := &Set{Schema: schema, Features: []float32{22.1, 3e9, 0, 7}, Labels: []int{1, 0}, IDs: []string{"11", "12"}}
 	for _, path := range []string{
-		csvFile(t, "\uFEFF\"id\",age, outcome,note,bmi\r\n11,3000000000,ill,\"two\nlines\", 22.1\r\n12,7,0.0,,-0"),
-		parquetFile(t, row{[]string{"a", "b"}, 11, 3e9, 1, new(22.1)}, row{nil, 12, 7, 0, new(math.Copysign(0, -1))}),
+		csvFile(t, "\uFEFF\"id\",age, outcome,note,bmi\r\n11,3000000000,ill,\"two\nlines\", 22.1\r\n12,7,well,,-0"),
+		parquetFile(t, row{[]string{"a", "b"}, 11, 3e9, "ill", new(22.1)}, row{nil, 12, 7, "well", new(math.Copysign(0, -1))}),
 	} {
 		got := mustLoad(t, path, schema)
 		if !reflect.DeepEqual(got, want) || math.Signbit(float64(got.Features[2])) {
@@ -127,9 +127,9 @@ func TestBadRowIsNamed(t *testing.T) {
 	type row struct {
 		Age     *float64 `parquet:"age,optional"`
 		BMI     float32  `parquet:"bmi"`
-		Outcome int32    `parquet:"outcome"`
+		Outcome string   `parquet:"outcome"`
 	}
-	good := row{Age: new(1.0)}
+	good := row{Age: new(1.0), Outcome: "well"}
 	for name, c := range map[string]struct{ path, want string }{
 		"empty":            {csvFile(t, start+"b,,2,ill"), `row 2 (line 3), column "age": the cell is empty`},
 		"text":             {csvFile(t, start+"b,1,secret,ill"), `column "bmi": not a number`},
@@ -140,9 +140,9 @@ func TestBadRowIsNamed(t *testing.T) {
 		"index too large":  {csvFile(t, start+"b,1,2,2"), `column "outcome": not one of`},
 		"no id":            {csvFile(t, start+",1,2,ill"), `column "id": the cell is empty`},
 		"short":            {csvFile(t, start+"b,1,2"), `row 2 (line 3): wrong number of fields`},
-		"Parquet null":     {parquetFile(t, good, row{}), `row 2, column "age": the cell is empty`},
-		"Parquet NaN":      {parquetFile(t, good, row{Age: new(math.NaN())}), `column "age": not a finite`},
-		"Parquet negative": {parquetFile(t, good, row{Age: new(1.0), Outcome: -1}), `column "outcome": not one of`},
+		"Parquet null":     {parquetFile(t, good, row{Outcome: "well"}), `row 2, column "age": the cell is empty`},
+		"Parquet NaN":      {parquetFile(t, good, row{Age: new(math.NaN()), Outcome: "well"}), `column "age": not a finite`},
+		"Parquet negative": {parquetFile(t, good, row{Age: new(1.0), Outcome: "-1"}), `column "outcome": not one of`},
 	} {
 		_, err := Load(c.path, schema)
 		bad, ok := errors.AsType[*RowError](err)

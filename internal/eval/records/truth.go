@@ -40,7 +40,7 @@ func (b *builder) truthColumns(t *wire.Target) []column {
 	return []column{{name: t.Label, addText: func(text string) error {
 		class, ok := classes.find(text)
 		if !ok {
-			return fmt.Errorf("not one of the classes %q", t.Classes)
+			return notOneOf("classes", t.Classes)
 		}
 		b.set.Labels = append(b.set.Labels, class)
 		return nil

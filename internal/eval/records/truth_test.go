@@ -29,7 +29,7 @@ func loadTargets(t *testing.T, text string) (*Set, error) {
 }
 
 func TestEachTargetHasItsOwnTruth(t *testing.T) {
-	set, err := loadTargets(t, "stay,died,x,grade,days\n0.9,1,1,c,30\n10,False,7,a,30.5\n6.1,1.0,2,1,4000\n")
+	set, err := loadTargets(t, "stay,died,x,grade,days\n0.9,1,1,c,30\n10,False,7,a,30.5\n6.1,1.0,2,b,4000\n")
 	if err != nil {
 		t.Fatal(err)
 	}

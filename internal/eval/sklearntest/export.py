@@ -72,7 +72,7 @@ def export_task(directory, name, classes):
     features = [f"x{i}" for i in range(FEATURES)]
     path = directory / f"{name}.csv"
     header = ",".join(features + ["label"])
-    np.savetxt(path, np.column_stack([x, y]), fmt="%.9g", delimiter=",", header=header, comments="")
+    np.savetxt(path, np.column_stack([x, y]), fmt=["%.9g"] * x.shape[1] + ["c%d"], delimiter=",", header=header, comments="")
     return {
         "name": name,
         "path": str(path),

@@ -41,7 +41,7 @@ func (k *task) inFolders(shape []uint32, write func(h int, folder string) (fileC
 			table = []byte("id,outcome,file\n")
 		}
 		for i, label := range k.sets[h].Labels {
-			table = fmt.Appendf(table, "%s,%d,%d.png\n", k.sets[h].IDs[i], label, i)
+			table = fmt.Appendf(table, "%s,%s,%d.png\n", k.sets[h].IDs[i], k.file.Classes[label], i)
 		}
 		return k.file.Name, os.WriteFile(filepath.Join(folder, "labels.csv"), table, 0o600)
 	}}

@@ -1,6 +1,8 @@
 """Records to try a model on, as DataFrames with a column for each feature."""
 
+from collections.abc import Sequence
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pandas as pd
@@ -45,16 +47,52 @@ def as_scored(sample: pd.DataFrame, challenge: Challenge) -> pd.DataFrame:
     """Returns the records on the challenge's scales, if it has any: hospitals show a model nothing else."""
     _require_features(sample, challenge)
     scales = challenge.raw.get("scales", {})
-    return sample.assign(
-        **{name: sample[name].astype(float).clip(s["min"], s["max"]).round(s["decimals"]) for name, s in scales.items()}
-    )
+    held = {name: sample[name].astype("float32").astype(float) for name in scales}
+    return sample.assign(**{n: held[n].clip(s["min"], s["max"]).round(s["decimals"]) for n, s in scales.items()})
 
 
 def as_csv(sample: pd.DataFrame, challenge: Challenge) -> bytes:
     if not challenge.features:
         raise SetupError("these records are too large for a table; give the path of an .npz file or of a folder")
     _require_features(sample, challenge)
-    return sample.to_csv(index=False).encode()
+    named = challenge.categories | {t.label: list(t.classes) for t in challenge.targets if t.classes}
+    cells = {column: by_name(sample[column], names) for column, names in named.items() if column in sample}
+    return sample.assign(**cells).to_csv(index=False).encode()
+
+
+def by_name(cells: "pd.Series[Any]", names: Sequence[str]) -> "pd.Series[Any]":
+    """Gives back their names to classes or categories that pandas has read as numbers or truth values."""
+    name_of = dict(zip(map(spelling, as_read(names)), names, strict=True)) | dict(zip(names, names, strict=True))
+    return cells.astype(object).map(lambda cell: name_of.get(spelling(cell), cell), na_action="ignore")
+
+
+def as_read(names: Sequence[str]) -> list[Any]:
+    """Returns names as pandas reads them from a file: as numbers or truth values, if they all are."""
+    if {name.lower() for name in names} == {"true", "false"}:
+        return [name.lower() == "true" for name in names]
+    try:
+        return [float(name) for name in names]
+    except ValueError:
+        return list(names)
+
+
+def spelling(value: Any) -> str:
+    whole = isinstance(value, float | np.floating) and float(value).is_integer()
+    return str(int(value) if whole else value)
+
+
+def stirred(sample: pd.DataFrame, challenge: Challenge) -> pd.DataFrame:
+    """Returns other records of the same values, the same each time, with every category that hospitals may hold."""
+    random = np.random.default_rng(0)
+    records = pd.DataFrame({name: sample[name].to_numpy()[random.choice(len(sample), 1000)] for name in sample})
+    for name, categories in challenge.categories.items():
+        records[name] = random.choice(categories, len(records))
+    return records
+
+
+def with_gaps(records: pd.DataFrame, challenge: Challenge) -> pd.DataFrame:
+    random = np.random.default_rng(1)
+    return records.assign(**{n: records[n].mask(random.random(len(records)) < 0.1) for n in challenge.may_be_missing})
 
 
 def _require_features(sample: pd.DataFrame, challenge: Challenge) -> None:

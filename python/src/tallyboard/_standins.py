@@ -36,6 +36,23 @@ def with_last_step(model: Any, step: Any) -> Any:
     return changed
 
 
+def without_searches(model: Any) -> Any:
+    """Returns the model that a search found, also where the search is a pipeline's last step."""
+    last = last_step(model)
+    return without_searches(with_last_step(model, last.best_estimator_)) if hasattr(last, "best_estimator_") else model
+
+
+def given_the_records(model: Any) -> list[Any]:
+    """Returns the fitted models to which a wrapper hands on its records as they are."""
+    if hasattr(model, "steps"):
+        return [step for _, step in model.steps if step not in (None, "passthrough")][:1]
+    if hasattr(model, "calibrated_classifiers_"):
+        return [each.estimator for each in model.calibrated_classifiers_]
+    if type(model).__name__.startswith(("Voting", "Stacking", "OneVs", "MultiOutput")):
+        return list(getattr(model, "estimators_", []))
+    return [getattr(model, name) for name in ("best_estimator_", "regressor_") if hasattr(model, name)]
+
+
 def one_for_each_target(model: Any) -> list[Any]:
     """Returns the models within one that fits each target apart, each after the same first steps, or else only it."""
     last = last_step(model)
@@ -85,6 +102,24 @@ def predict_numbers(model: Any, records: Any, is_time: bool) -> Any:
         return model.predict(records)
     risks = model.predict_proba(records)
     return np.column_stack([each[:, 1] for each in risks]) if isinstance(risks, list) else risks
+
+
+def as_classifier(model: Any) -> Any:
+    """Returns a logistic regression in place of a linear classifier whose own converter gives wrong risks, or none.
+
+    That of a discriminant analysis doubles the log odds of two classes. A margin, as an SVM's, is no probability, and
+    only its order counts. Large ones would all be a risk of 1, so they are taken as distances from the boundary.
+    """
+    from sklearn.linear_model import LogisticRegression
+
+    is_margin = library(model) == "sklearn" and hasattr(model, "coef_") and not hasattr(model, "predict_proba")
+    if (not is_margin or hasattr(model, "kernel")) and type(model).__name__ != "LinearDiscriminantAnalysis":
+        return model
+    weights, standin = np.atleast_2d(model.coef_), LogisticRegression()
+    size = max(np.linalg.norm(weights, axis=1).max(), 1) if is_margin else 1
+    standin.coef_, standin.intercept_ = weights / size, np.resize(model.intercept_, len(weights)) / size
+    standin.classes_, standin.n_features_in_ = model.classes_, weights.shape[1]
+    return standin
 
 
 def as_regressor(model: Any) -> Any:

@@ -1,9 +1,11 @@
 """Keeps trees' decisions the same when their numbers go from 64 bits to ONNX's 32."""
 
 import copy
+import math
 import re
 from collections import defaultdict
-from typing import Any
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any, NamedTuple
 
 import numpy as np
 import onnx
@@ -11,26 +13,34 @@ import onnx
 # Sums of multiples of this are exact in 32 bits, up to 1.
 _GRID = 2.0**-24
 
+_ORDERS = (b"BRANCH_LT", b"BRANCH_LEQ", b"BRANCH_GT")
 _NODE_LISTS = ["treeids", "nodeids", "modes", "featureids", "values", "truenodeids", "falsenodeids"]
 _TARGET_LISTS = ["treeids", "nodeids", "ids", "weights"]
 
 
-def with_narrow_thresholds(model: Any) -> Any:
-    """Returns a copy in which the trees of LightGBM and of histogram boosting, at any depth, have 32-bit thresholds."""
+def with_narrow_thresholds(model: Any, wide: dict[float, set[float]]) -> Any:
+    """Returns a copy in which the trees of LightGBM and of histogram boosting, at any depth, have 32-bit thresholds.
+
+    It notes in wide what each of those was.
+    """
+
+    def narrow(threshold: float) -> float:
+        wide.setdefault(narrowed := _narrow(threshold), set()).add(threshold)
+        return narrowed
+
+    def narrow_line(line: re.Match[str]) -> str:
+        return " ".join(f"{narrow(float(word)):.17g}" for word in line[0].split())
+
     parts: dict[int, Any] = {}
-    narrowed = copy.deepcopy(model, parts)
+    changed = copy.deepcopy(model, parts)
     for part in list(parts.values()):
         library, kind = type(part).__module__.partition(".")[0], type(part).__name__
         if (library, kind) == ("lightgbm", "Booster"):
             text = re.sub(r"(?m)^tree_sizes=.*\n", "", part.model_to_string())  # they are about to be wrong
-            part.model_from_string(re.sub(r"(?m)(?<=^threshold=).+", _narrow_line, text))
+            part.model_from_string(re.sub(r"(?m)(?<=^threshold=).+", narrow_line, text))
         elif (library, kind) == ("sklearn", "TreePredictor"):
-            part.nodes["num_threshold"] = [_narrow(float(t)) for t in part.nodes["num_threshold"]]
-    return narrowed
-
-
-def _narrow_line(line: re.Match[str]) -> str:
-    return " ".join(f"{_narrow(float(word)):.17g}" for word in line[0].split())
+            part.nodes["num_threshold"] = [narrow(float(t)) for t in part.nodes["num_threshold"]]
+    return changed
 
 
 def _narrow(threshold: float) -> float:
@@ -60,46 +70,112 @@ def keep_ties(model: onnx.ModelProto) -> None:
             attributes["class_weights"].floats[:] = np.floor(weights / _GRID) * _GRID
 
 
-def onto_scales(model: onnx.ModelProto, decimals: dict[int, int]) -> set[int]:
-    """Moves each test x < t to where rounding cannot change it, and returns the features for which that moved any.
+class _Column(NamedTuple):
+    """A tensor's column that holds a feature times a slope, plus an offset."""
+
+    feature: int
+    slope: float = 1.0
+    offset: float = 0.0
+
+
+_Prepare = Callable[[Mapping[int, Sequence[float]]], Any]
+
+
+def onto_scales(
+    model: onnx.ModelProto, decimals: dict[int, int], prepare: _Prepare, wide: Mapping[float, set[float]]
+) -> set[int]:
+    """Moves tests to where rounding cannot change them, and returns the features for which that moved any x < t.
 
     XGBoost's thresholds are training values themselves, such as a pH of 7.4102, and hospitals round every value to its
     scale. Rounded to 7.410, the many records with that very value would fall below the threshold, on the wrong side.
     So it becomes 7.4095, the least value that is rounded as the threshold is.
+
+    Other libraries split midway, as at 1.3 between 1.2 and 1.4. After a scaler, the last bit decides where a record
+    with 1.3 goes, and the file scales in 32 bits. So prepare is asked what the library's own scaler makes of 1.3.
     """
     moved, ensembles = set(), [node for node in model.graph.node if node.op_type.startswith("TreeEnsemble")]
-    features = _features_of_columns(model) if decimals and ensembles else {}
+    tensors = _features_of_columns(model) if ensembles else {}
+    doubtful: dict[_Column, list[tuple[Any, int, float, float]]] = defaultdict(list)
     for node in ensembles:
         lists = {attribute.name: attribute for attribute in node.attribute}
-        columns, thresholds = features.get(node.input[0]), lists["nodes_values"].floats
-        for i, (mode, column) in enumerate(
+        columns, thresholds = tensors.get(node.input[0]), lists["nodes_values"].floats
+        for i, (mode, place) in enumerate(
             zip(lists["nodes_modes"].strings, lists["nodes_featureids"].ints, strict=True)
         ):
-            if columns and mode == b"BRANCH_LT" and (feature := columns[column]) in decimals:
-                rounded = round(thresholds[i], decimals[feature])
-                if np.float32(rounded) != thresholds[i]:
-                    thresholds[i] = rounded - 10.0 ** -decimals[feature] / 2
-                    moved.add(feature)
+            if mode not in _ORDERS or not columns or not (column := columns[place]) or abs(thresholds[i]) > 1e30:
+                continue
+            feature, slope, offset = column
+            is_plain = (slope, offset) == (1, 0)
+            if is_plain and (mode != b"BRANCH_LT" or feature not in decimals):
+                continue
+            value = (thresholds[i] - offset) / slope
+            noise = 5e-7 * (abs(value) + abs(offset / slope)) + 1e-30
+            digits = decimals.get(feature, -math.ceil(math.log10(20 * noise)))
+            rounded, half = round(value, digits), 10.0**-digits / 2
+            if mode != b"BRANCH_LT" and abs(value - rounded) <= 2 * noise:
+                doubtful[column].append((thresholds, i, rounded, half))
+            elif mode != b"BRANCH_LT" or feature not in decimals:
+                # A value that lies on the threshold, such as an imputed one, keeps its side.
+                thresholds[i] = (value + (-noise if mode == b"BRANCH_LT" else noise)) * slope + offset
+            elif not (is_plain and np.float32(rounded) == thresholds[i]):
+                thresholds[i] = (rounded - half) * slope + offset
+                moved.add(feature)
+    for column, tests in doubtful.items():
+        own = _as_prepared(column, sorted({value for _, _, value, _ in tests}), prepare)
+        for thresholds, i, value, half in tests:
+            if thresholds[i] in wide:
+                is_below = own[value] <= min(wide[thresholds[i]], key=lambda each: abs(each - own[value]))
+            else:
+                is_below = float(np.float32(own[value])) <= thresholds[i]
+            side = 1 if is_below else -1
+            thresholds[i] = (value + side * half) * column.slope + column.offset
     return moved
 
 
-def _features_of_columns(model: onnx.ModelProto) -> dict[str, list[int]]:
-    """Returns, by tensor, the feature that each column holds as it is, or else -1."""
+def _as_prepared(column: _Column, values: list[float], prepare: _Prepare) -> dict[float, float]:
+    """Returns what the library's trees get in a column, for each of some values of its feature."""
+    probes = np.array([*values, values[-1] + 1])  # the last tells the column from one that is constant
+    own = probes * column.slope + column.offset
+    prepared = prepare({column.feature: probes.tolist()})
+    if prepared is not None:
+        slack = 1e-6 * (abs(own) + abs(column.offset))
+        own = next((each for each in prepared.T if (abs(each - own) <= slack).all()), own)
+    return dict(zip(values, own.tolist(), strict=False))
+
+
+def _features_of_columns(model: onnx.ModelProto) -> dict[str, list[_Column | None]]:
+    """Returns, by tensor, the feature that each column holds, as it is or after a scaler."""
     graph = onnx.shape_inference.infer_shapes(model).graph
-    constants = {constant.name: constant for constant in graph.initializer}
+    constants = {constant.name: onnx.numpy_helper.to_array(constant) for constant in graph.initializer}
     shapes = {value.name: value.type.tensor_type.shape.dim for value in (*graph.input, *graph.value_info)}
-    features = {name: [-1] * dims[1].dim_value for name, dims in shapes.items() if len(dims) == 2}
-    features[graph.input[0].name] = list(range(len(features[graph.input[0].name])))
+    tensors: dict[str, list[_Column | None]] = {
+        name: [None] * dims[1].dim_value for name, dims in shapes.items() if len(dims) == 2
+    }
+    tensors[graph.input[0].name] = [_Column(i) for i in range(len(tensors[graph.input[0].name]))]
     for node in graph.node:
-        if not node.input or not (columns := features.get(node.input[0])):
+        if not node.input or not (columns := tensors.get(node.input[0])):
             continue
+        other = constants.get(node.input[-1])
         if node.op_type in ("Cast", "Identity", "Imputer"):
-            features[node.output[0]] = columns
-        elif node.op_type in ("Gather", "ArrayFeatureExtractor") and node.input[1] in constants:
-            features[node.output[0]] = [columns[i] for i in onnx.numpy_helper.to_array(constants[node.input[1]]).flat]
-        elif node.op_type == "Concat" and all(map(features.get, node.input)):
-            features[node.output[0]] = [feature for name in node.input for feature in features[name]]
-    return features
+            tensors[node.output[0]] = columns
+        elif node.op_type in ("Gather", "ArrayFeatureExtractor") and other is not None:
+            tensors[node.output[0]] = [columns[i] for i in other.flat]
+        elif node.op_type == "Concat" and all(map(tensors.get, node.input)):
+            tensors[node.output[0]] = [column for name in node.input for column in tensors[name]]
+        elif node.op_type == "Scaler":
+            given = {attribute.name: np.array(attribute.floats) for attribute in node.attribute}
+            tensors[node.output[0]] = _rescaled(columns, given["scale"], -given["offset"] * given["scale"])
+        elif node.op_type in ("Add", "Mul") and other is not None and other.size in (1, len(columns)):
+            tensors[node.output[0]] = _rescaled(columns, *((1, other) if node.op_type == "Add" else (other, 0)))
+    return tensors
+
+
+def _rescaled(columns: list[_Column | None], slopes: Any, offsets: Any) -> list[_Column | None]:
+    steps = (np.resize(numbers, len(columns)).tolist() for numbers in (slopes, offsets))
+    return [
+        _Column(c.feature, c.slope * slope, c.offset * slope + offset) if c and slope > 0 else None
+        for c, slope, offset in zip(columns, *steps, strict=True)
+    ]
 
 
 def convert_adaboost(scope: Any, operator: Any, container: Any) -> None:

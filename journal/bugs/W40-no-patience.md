@@ -1,0 +1,21 @@
+# W40: `wait(patience=0)` raised on a published score
+
+**Status:** fixed in pass 1
+
+## How it showed
+It raised `StillPending` for a score that was long published. So did any patience shorter than the check of the receipt.
+
+## Cause
+Python killed the program when its patience ran out, whatever that was doing.
+
+## Fix
+It then asks for the submission's stage. If that is published or set aside, it lets the program finish.
+
+## Tests
+`test_a_published_score_needs_no_patience`, and a second wait in `test_a_submission_that_is_set_aside_ends_its_wait`. Both were seen to fail without the fix.
+
+## Cost
+`StillPending` comes one request later, and up to ten seconds later if no member answers.
+
+## What was tried and failed
+Nothing.

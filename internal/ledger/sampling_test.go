@@ -149,6 +149,30 @@ func TestASecondCommitmentGoesOnRecord(t *testing.T) {
 	}
 }
 
+func TestTheLedgerKeepsOnlyASeatsFirstCommitment(t *testing.T) {
+	c, form := sampledTally(4)
+	bring := func(signed *wire.Signed) error {
+		return c.Block(c.Vouch(0, &wire.Vouch{Commitments: []*wire.Signed{signed}})).Verdicts[0]
+	}
+	first := form.Commit(c.Key("h0"), wire.Hash([]byte("a")))
+	forged := form.Commit(c.Key("h1"), wire.Hash([]byte("b")))
+	forged.Author = first.Author
+	for name, signed := range map[string]*wire.Signed{
+		"nothing": {}, "a forgery": forged, "a team's": form.Commit(c.Key("ada"), wire.Hash(nil)), "a short digest": form.Commit(c.Key("h0"), []byte("a")),
+		"another tally's": c.Key("h0").Sign(c.Trust.ID, &wire.ResultCommitment{Tally: form.Tally.Number, TallyId: wire.Hash(nil), Digest: wire.Hash(nil)}),
+	} {
+		if bring(signed) == nil {
+			t.Errorf("a member can use up a hospital's coin with %s", name)
+		}
+	}
+	if bring(first) != nil || bring(form.Commit(c.Key("h0"), wire.Hash([]byte("b")))) == nil {
+		t.Error("the first was refused, or a second was taken")
+	}
+	if kept := ledgertest.Must(c.View().FirstCommitment(form)); !proto.Equal(kept, first) {
+		t.Errorf("the ledger has %v", kept)
+	}
+}
+
 func TestAFalseCoinShareGoesOnRecord(t *testing.T) {
 	c, form := sampledTally(4)
 	expose := func(signer string, answer *wire.CoinAnswer) error {

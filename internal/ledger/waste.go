@@ -159,6 +159,11 @@ func (s *step) countItems(member uint32, vouch *wire.Vouch) iter.Seq[*wire.Vouch
 				return
 			}
 		}
+		for i, signed := range vouch.Commitments {
+			if s.noteCommitment(signed) && !yield(&wire.Vouch{Commitments: vouch.Commitments[i : i+1]}) {
+				return
+			}
+		}
 		for i, number := range vouch.Shared {
 			if s.noteShare(member, number) && !yield(&wire.Vouch{Shared: vouch.Shared[i : i+1]}) {
 				return

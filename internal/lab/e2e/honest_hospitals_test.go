@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/client"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -82,9 +81,6 @@ func TestAHospitalThatHasStoppedLyingHoldsNoScoreUp(t *testing.T) {
 
 // With four members t is 3, and a liar gives its share of any coin. So two honest answers make one, and each honest member must give only one.
 func TestAMemberThatLostItsDiskGivesNoSecondCoin(t *testing.T) {
-	if bugtest.StillOpen(t, "W21") {
-		return
-	}
 	k, given := sampledTask(5)
 	c := start(t, setup{tasks: []*task{given}})
 	key := c.keyOf(c.Hospitals[0])

@@ -64,9 +64,6 @@ func adoptRestored(dir string) error {
 	if _, err := os.Stat(path(restoredDir)); errors.Is(err, fs.ErrNotExist) {
 		return os.RemoveAll(path(restoringDir))
 	}
-	if err := copyLastingValues(path(restoredDir, stateDir), path(ledgerDir, stateDir)); err != nil {
-		return err
-	}
 	if err := durable.MkdirAll(path(earlierDir), 0o700); err != nil {
 		return err
 	}
@@ -83,27 +80,6 @@ func adoptRestored(dir string) error {
 		return err
 	}
 	return durable.SyncDir(dir)
-}
-
-// copyLastingValues gives a restored database the values that no snapshot holds, such as the commitments for which
-// this member has tossed a coin. It runs while neither database is in use, so that none can be added too late.
-func copyLastingValues(toDir, fromDir string) error {
-	if _, err := os.Stat(fromDir); errors.Is(err, fs.ErrNotExist) {
-		return nil // an earlier start copied them before it crashed, or the folder was deleted
-	}
-	from, err := statedb.Open(fromDir)
-	if err != nil {
-		return err
-	}
-	values, err := from.ValuesUnder(statedb.LastingPrefix)
-	if err := errors.Join(err, from.Close()); err != nil || len(values) == 0 {
-		return err
-	}
-	to, err := statedb.Open(toDir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(to.PutAll(values), to.Close())
 }
 
 // A restoration is the search for a snapshot. It is for one goroutine.

@@ -107,10 +107,6 @@ func (db *DB) Archive(first uint64, blocks [][]byte) error {
 // Values are the member's own, by name, and no part of the ledger's state. A nil value deletes one.
 type Values map[string][]byte
 
-// LastingPrefix begins the name of each value that neither the ledger nor a peer can give back.
-// A database that is restored from a snapshot takes those over from the one that it replaces.
-const LastingPrefix = "lasting/"
-
 // PutAll stores values, and syncs.
 func (db *DB) PutAll(values Values) error { return db.write(pebble.Sync, values.fill) }
 
@@ -131,18 +127,6 @@ func (values Values) fill(batch *pebble.Batch) error {
 
 // Value returns a value, or nil if there is none.
 func (db *DB) Value(name string) ([]byte, error) { return db.get([]byte(localArea + name)) }
-
-// ValuesUnder returns the values whose names begin with prefix, which must end in a slash.
-func (db *DB) ValuesUnder(prefix string) (Values, error) {
-	values := Values{}
-	from, end := []byte(localArea+prefix), []byte(localArea+prefix)
-	end[len(end)-1]++
-	err := db.scan(from, end, func(key, value []byte) bool {
-		values[string(key[len(localArea):])] = value
-		return true
-	})
-	return values, err
-}
 
 // Close gives the database up. Its files are synced and closed once the last
 // snapshot is released and the last call has returned.

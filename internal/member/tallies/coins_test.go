@@ -1,27 +1,22 @@
-package tallies
+package tallies_test
 
 import (
-	"log/slog"
+	"context"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
-	"github.com/cockroachdb/pebble/vfs"
+	"connectrpc.com/connect"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
-	"github.com/tallyboard/tallyboard/internal/member/membertest"
-	"github.com/tallyboard/tallyboard/internal/member/statedb"
-	"github.com/tallyboard/tallyboard/internal/member/submitter"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-type noPeers struct{ membertest.NoPeers }
+const sampledTally, unprovedTally, unsavedTally = 1, 2, 3
 
-func (noPeers) Peers() int { return 0 }
-
-func TestAMemberAnswersForOneCommitment(t *testing.T) {
+func withASample() *lt.Consortium {
 	c := lt.New(4)
 	spec := c.Spec("sepsis")
 	spec.Inference, spec.Scales, spec.MaxProofCost, spec.ProofSample = wire.Inference_INFERENCE_PROVABLE, []*wire.Scale{{High: 100}}, 1, 100
@@ -30,85 +25,94 @@ func TestAMemberAnswersForOneCommitment(t *testing.T) {
 		offer := &wire.OfferRef{Submission: c.Submission("ada", "sepsis", string(rune('a'+model)), ledger.Day(c.At.TimeMs)), Proof: proof}
 		c.Accept(c.Vouches(c.Quorum(), &wire.Vouch{Offers: []*wire.OfferRef{offer}, ClockMs: c.At.TimeMs})...)
 	}
-	const sampled, unproved, unsaved = 1, 2, 3
-	replica, catchUp := membertest.Replica(t, c, 0)
-	posted := make(chan []byte, 100)
-	start := func() *Worker {
-		entries := submitter.New(c.Member(0), c.Trust.ID, noPeers{}, func(entry []byte) error { posted <- entry; return nil })
-		return lt.Must(New(t.Context(), Config{Replica: replica, Submitter: entries, Log: slog.New(slog.DiscardHandler)}))
+	return c
+}
+
+func (r rig) commitment(hospital string, tally uint64, results byte) *wire.Signed {
+	return r.Key(hospital).Sign(r.Trust.ID, &wire.ResultCommitment{Tally: tally, TallyId: r.Tally(min(tally, unprovedTally)).Id, Digest: wire.Hash([]byte{results})})
+}
+
+// askForCoins sends some commitments at once, and makes blocks until each has an answer or a refusal.
+func (r rig) askForCoins(hospital string, commitments ...*wire.Signed) ([]*wire.Signed, []error) {
+	answers, errs, caller := make([]*wire.Signed, len(commitments)), make([]error, len(commitments)), r.Key(hospital).Public()
+	var done atomic.Int32
+	for i, signed := range commitments {
+		go func() {
+			defer done.Add(1)
+			for again := true; again && r.t.Context().Err() == nil; {
+				answers[i], errs[i] = r.AnswerCommitment(r.t.Context(), caller, signed)
+				again = connect.CodeOf(errs[i]) == connect.CodeResourceExhausted // the blocks were slow
+			}
+		}()
 	}
-	w := start()
+	r.Await("its answers", func() bool { return int(done.Load()) == len(commitments) })
+	return answers, errs
+}
+
+func (r rig) askForCoin(hospital string, commitment *wire.Signed) (*wire.Signed, error) {
+	answers, errs := r.askForCoins(hospital, commitment)
+	return answers[0], errs[0]
+}
+
+func TestAMemberAnswersForOneCommitment(t *testing.T) {
+	r := rigOn(t, withASample())
 	ask := func(hospital string, tally uint64, results byte) error {
-		commitment := &wire.ResultCommitment{Tally: tally, TallyId: c.Tally(min(tally, unproved)).Id, Digest: wire.Hash([]byte{results})}
-		_, err := w.AnswerCommitment(t.Context(), c.Key(hospital).Public(), c.Key(hospital).Sign(c.Trust.ID, commitment))
+		_, err := r.askForCoin(hospital, r.commitment(hospital, tally, results))
 		return err
 	}
 	for name, err := range map[string]error{
-		"a tally that is not saved": ask("h0", unsaved, 0), "a tally with no sample": ask("h0", unproved, 0), "a team": ask("ada", sampled, 0),
+		"a tally that is not saved": ask("h0", unsavedTally, 0), "a tally with no sample": ask("h0", unprovedTally, 0), "a team": ask("ada", sampledTally, 0),
 	} {
 		if err == nil {
 			t.Errorf("there is a coin for %s", name)
 		}
 	}
 
-	// Of many commitments that race, one wins. It still does after a restart.
-	var (
-		race            sync.WaitGroup
-		winners, winner atomic.Int32
-	)
+	// Of many commitments that race, one wins. It still does on an empty disk.
+	var racing []*wire.Signed
 	for results := range byte(20) {
-		race.Go(func() {
-			if ask("h0", sampled, results) == nil {
-				winners.Add(1)
-				winner.Store(int32(results))
-			}
-		})
+		racing = append(racing, r.commitment("h0", sampledTally, results))
 	}
-	race.Wait()
-	if winners.Load() != 1 || len(posted) != 1 {
-		t.Fatalf("%d commitments were answered, and %d entries posted", winners.Load(), len(posted))
+	_, errs := r.askForCoins("h0", racing...)
+	first := slices.Index(errs, nil)
+	if first < 0 || slices.Contains(errs[first+1:], nil) {
+		t.Fatalf("the answers are %v", errs)
 	}
-	w = start()
-	first := byte(winner.Load())
-	if err := ask("h0", sampled, first+1); wire.ReasonOf(err) != wire.Reason_REASON_CONFLICT {
+	r.Await("the lie to go on record", func() bool { return lt.Must(r.View().Directory()).Lies == 1 })
+	r = startRig(t, r.Consortium)
+	if err := ask("h0", sampledTally, byte(first+1)); wire.ReasonOf(err) != wire.Reason_REASON_CONFLICT {
 		t.Errorf("another commitment after a restart: %v", err)
 	}
-	lt.Must(0, ask("h0", sampled, first))
-	lt.Must(0, ask("h1", sampled, first+1))
+	lt.Must(0, ask("h0", sampledTally, byte(first)))
+	lt.Must(0, ask("h1", sampledTally, byte(first+1)))
 
 	// They are kept until the seal, and no longer. A late report may then have any coin.
-	kept := func() int {
-		catchUp()
-		lt.Must(0, replica.Read(w.commitments.forgetSealed))
-		return len(lt.Must(loadCommitments(replica.DB)).firsts)
-	}
-	if n := kept(); n != 2 {
-		t.Errorf("%d commitments are kept before the seal", n)
-	}
 	vouch := new(wire.Vouch)
 	for seat := range uint32(5) {
-		vouch.Reports = append(vouch.Reports, lt.MadeUp(sampled, seat, ""))
+		vouch.Reports = append(vouch.Reports, lt.MadeUp(sampledTally, seat, ""))
 	}
-	c.Accept(append(c.Vouches(c.Quorum(), vouch), <-posted)...)
-	if n := kept(); n != 0 || ask("h0", sampled, first+1) != nil {
-		t.Errorf("%d commitments are kept after the seal, or a late one is refused", n)
+	r.Consortium.Accept(r.Vouches([]uint32{1, 2, 3}, vouch)...)
+	r.CatchUp()
+	kept := lt.Must(r.View().FirstCommitment(lt.Must(r.View().Form(r.Tally(sampledTally), "h0"))))
+	if kept != nil || ask("h0", sampledTally, byte(first+1)) != nil {
+		t.Errorf("%v is kept after the seal, or a late one is refused", kept)
 	}
 }
 
+// Only the ledger is sure to outlast that, so no answer comes without a block, and another member's word there binds this one.
 func TestAnAnsweredCommitmentOutlastsALossOfPower(t *testing.T) {
-	disk := vfs.NewStrictMem()
-	db := lt.Must(statedb.OpenOn(disk, "/"))
-	first, _ := lt.Must(loadCommitments(db)).keepFirst(seatInTally{7, 3}, &wire.Signed{Payload: []byte("first")})
-	lt.Must(0, first.err)
-	disk.SetIgnoreSyncs(true)
-	lt.Must(0, db.Close())
-	db.Wait()
-	disk.ResetToSyncedState()
-	disk.SetIgnoreSyncs(false)
-
-	after := lt.Must(statedb.OpenOn(disk, "/"))
-	defer after.Close()
-	if first, _ := lt.Must(loadCommitments(after)).keepFirst(seatInTally{7, 3}, &wire.Signed{Payload: []byte("second")}); string(first.signed.Payload) != "first" {
-		t.Error("the first commitment was lost")
+	r := rigOn(t, withASample())
+	own, other := r.commitment("h0", sampledTally, 0), r.commitment("h0", sampledTally, 1)
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	if _, err := r.AnswerCommitment(ctx, r.Key("h0").Public(), own); err == nil {
+		t.Fatal("it answered for a commitment that is on no ledger")
 	}
+	r.Consortium.Accept(r.Vouch(1, &wire.Vouch{Commitments: []*wire.Signed{other}}))
+	r.CatchUp()
+	if _, err := r.askForCoin("h0", own); wire.ReasonOf(err) != wire.Reason_REASON_CONFLICT {
+		t.Errorf("the commitment that it saw first, and the ledger did not: %v", err)
+	}
+	lt.Must(r.askForCoin("h0", other))
+	r.Await("the lie to go on record", func() bool { return lt.Must(r.View().Directory()).Lies == 1 })
 }

@@ -114,9 +114,7 @@ func (r *reviewer) reviewQueue(v *ledger.View, agenda *wire.Agenda) error {
 	}
 	r.ticks, r.candidates = 0, 0
 	r.tallyStates.retire(agenda)
-	if err := r.commitments.forgetSealed(v); err != nil {
-		return err
-	}
+	r.commitments.forgetSealed(agenda)
 	wanted := map[string]retriedFetch{}
 	for _, number := range agenda.Collecting {
 		if err := r.reviewReports(v, number, wanted); err != nil {

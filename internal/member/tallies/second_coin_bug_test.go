@@ -6,7 +6,6 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/coin"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -15,9 +14,6 @@ import (
 
 // The published bound rests on one coin for each hospital. One member of four lies, and an honest one comes back on an empty disk.
 func TestAnEmptyDiskGivesNoHospitalASecondCoin(t *testing.T) {
-	if bugtest.StillOpen(t, "W21") {
-		return
-	}
 	const number, liar = 1, 3
 	c := lt.New(4)
 	spec := c.Spec("sepsis")
@@ -32,7 +28,7 @@ func TestAnEmptyDiskGivesNoHospitalASecondCoin(t *testing.T) {
 	// The hospital asks member 0, the liar, and one other honest member, who has not been asked before.
 	coinFor := func(results string, member0 rig, other uint32) (coin.Value, error) {
 		digest := wire.Hash([]byte(results))
-		signed, err := member0.AnswerCommitment(t.Context(), c.Key("h0").Public(), form.Commit(c.Key("h0"), digest))
+		signed, err := member0.askForCoin("h0", form.Commit(c.Key("h0"), digest))
 		if err != nil {
 			return coin.Value{}, err
 		}

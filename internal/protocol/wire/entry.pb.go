@@ -2750,6 +2750,7 @@ type Vouch struct {
 	Decryptions   []*Decryption          `protobuf:"bytes,5,rep,name=decryptions,proto3" json:"decryptions,omitempty"`
 	FalseShares   []*ShareRef            `protobuf:"bytes,6,rep,name=false_shares,json=falseShares,proto3" json:"false_shares,omitempty"`
 	ClockMs       int64                  `protobuf:"varint,7,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"` // the member's own, with offers
+	Commitments   []*Signed              `protobuf:"bytes,70,rep,name=commitments,proto3" json:"commitments,omitempty"`        // hospitals' ResultCommitments, which prove themselves
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2831,6 +2832,13 @@ func (x *Vouch) GetClockMs() int64 {
 		return x.ClockMs
 	}
 	return 0
+}
+
+func (x *Vouch) GetCommitments() []*Signed {
+	if x != nil {
+		return x.Commitments
+	}
+	return nil
 }
 
 // OfferRef is a submission, and what admission made of its model.
@@ -4679,7 +4687,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\bceremony\x18\x01 \x01(\rR\bceremony\x12\x14\n" +
 	"\x04deal\x18\x02 \x01(\fH\x00R\x04deal\x12\x16\n" +
 	"\x05ready\x18\x04 \x01(\bH\x00R\x05readyB\t\n" +
-	"\amessage\"\xd7\x02\n" +
+	"\amessage\"\x90\x03\n" +
 	"\x05Vouch\x12/\n" +
 	"\x06offers\x18\x01 \x03(\v2\x17.tallyboard.v1.OfferRefR\x06offers\x122\n" +
 	"\areports\x18\x02 \x03(\v2\x18.tallyboard.v1.ReportRefR\areports\x12=\n" +
@@ -4687,7 +4695,8 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x06shared\x18\x04 \x03(\x04R\x06shared\x12;\n" +
 	"\vdecryptions\x18\x05 \x03(\v2\x19.tallyboard.v1.DecryptionR\vdecryptions\x12:\n" +
 	"\ffalse_shares\x18\x06 \x03(\v2\x17.tallyboard.v1.ShareRefR\vfalseShares\x12\x19\n" +
-	"\bclock_ms\x18\a \x01(\x03R\aclockMs\"p\n" +
+	"\bclock_ms\x18\a \x01(\x03R\aclockMs\x127\n" +
+	"\vcommitments\x18F \x03(\v2\x15.tallyboard.v1.SignedR\vcommitments\"p\n" +
 	"\bOfferRef\x125\n" +
 	"\n" +
 	"submission\x18\x01 \x01(\v2\x15.tallyboard.v1.SignedR\n" +
@@ -4959,21 +4968,22 @@ var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	39, // 44: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
 	41, // 45: tallyboard.v1.Vouch.decryptions:type_name -> tallyboard.v1.Decryption
 	40, // 46: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
-	3,  // 47: tallyboard.v1.OfferRef.submission:type_name -> tallyboard.v1.Signed
-	33, // 48: tallyboard.v1.OfferRef.proof:type_name -> tallyboard.v1.ProofDue
-	3,  // 49: tallyboard.v1.TwoCommitments.first:type_name -> tallyboard.v1.Signed
-	3,  // 50: tallyboard.v1.TwoCommitments.second:type_name -> tallyboard.v1.Signed
-	4,  // 51: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
-	48, // 52: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
-	50, // 53: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
-	2,  // 54: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
-	37, // 55: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
-	3,  // 56: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	3,  // 47: tallyboard.v1.Vouch.commitments:type_name -> tallyboard.v1.Signed
+	3,  // 48: tallyboard.v1.OfferRef.submission:type_name -> tallyboard.v1.Signed
+	33, // 49: tallyboard.v1.OfferRef.proof:type_name -> tallyboard.v1.ProofDue
+	3,  // 50: tallyboard.v1.TwoCommitments.first:type_name -> tallyboard.v1.Signed
+	3,  // 51: tallyboard.v1.TwoCommitments.second:type_name -> tallyboard.v1.Signed
+	4,  // 52: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
+	48, // 53: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
+	50, // 54: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
+	2,  // 55: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
+	37, // 56: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
+	3,  // 57: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_entry_proto_init() }

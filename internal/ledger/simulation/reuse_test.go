@@ -50,6 +50,11 @@ func playReuse(seed uint64, revokes bool) (events map[string]int, err error) {
 			r.revoke()
 		}
 	}
+	// A hospital that enrolled in the last turn has yet to report, and must do so twice if the noise is then widened.
+	for range 2 {
+		r.look()
+		r.block(r.report())
+	}
 	r.look()
 	r.checkReuse()
 	return r.events, nil
@@ -180,7 +185,7 @@ func (r *reuse) checkReuse() {
 		switch {
 		case t.Seal == nil:
 			leftNoCohort := r.revoked && strings.Contains(ledgertest.Must(r.view.Status(t)).Held, "without its revoked hospitals")
-			r.require(t.Entered != 0 || len(panel.Cells) == 0 || leftNoCohort || ledger.WasGivenUp(t), "tally %d has no cohort, though every hospital that it asks has reported", number)
+			r.require(t.Entered != 0 || len(panel.Cells) == 0 || leftNoCohort || ledger.WasGivenUp(t), "tally %d has no cohort, though every hospital that it asks has reported: %s", number, ledgertest.Must(r.view.Status(t)).Held)
 			r.events["tallies with no cohort"]++
 			continue
 		case t.Entered != 0:

@@ -59,7 +59,7 @@ func TestSchedulesWithNoise(t *testing.T) {
 
 func TestSchedulesOnTheSameRecords(t *testing.T) {
 	playEach(t, seeds(100), func(seed uint64) (map[string]int, error) { return playReuse(seed, true) }, "revocations before any seal on shared records")
-	playEach(t, seeds(100), func(seed uint64) (map[string]int, error) { return playReuse(seed, false) }, "terms or enrolments refused", "seals in a later challenge", "seals beside a withdrawn first challenge",
+	playEach(t, seeds(100, 9563924951258526279), func(seed uint64) (map[string]int, error) { return playReuse(seed, false) }, "terms or enrolments refused", "seals in a later challenge", "seals beside a withdrawn first challenge",
 		"later cohorts that left a hospital out", "tallies with no cohort", "second finals on the same records")
 }
 

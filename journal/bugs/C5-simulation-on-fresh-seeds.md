@@ -12,7 +12,12 @@ In each, a revoked team's tally became an overrun. One was [W18](W18-revoked-tea
 A revoked team's tallies are like any others.
 
 ## Tests
-The six seeds are now among the usual ones. They were not seen to fail again first. SIMRESULT
+The six seeds are now among the usual ones. They were not seen to fail again first.
+Two runs of 1,000 fresh seeds for each kind showed two more faults, both in the simulation.
+
+Tests that changed:
+- Its members now send what is new in a vouch again if the whole is refused as padded, as real ones do. Without that, 27 of 1,000 schedules with changes failed.
+- A schedule on shared records ends with two blocks of reports. In one, a hospital had enrolled in the very last block.
 
 ## Cost
 None.

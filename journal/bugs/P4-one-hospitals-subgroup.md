@@ -20,7 +20,7 @@ None.
 ## What was tried and failed
 These were worked through, and none was built.
 - A least share φ of each hospital's own records passes the test, and keeps no limit. A hospital with s of the records can hold s/(s + φ(1 − s)) of a subgroup, which in a cell of five equals is 96% at φ = 1%.
-  It takes φ ≥ 8% for those five, and more for any others.
+  It takes φ over 8% for those five, and more for any others.
 - A most of 3(K − 1) times `min_subgroup_records` keeps 75% in every cell, though not under patches. By default that is 60 records, which shuts out nearly every hospital.
 - Public sizes for each subgroup would let the cohort rule keep the limit exactly. But they are exact counts on one hospital's patients, outside the privacy budget.
 

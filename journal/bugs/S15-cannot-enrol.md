@@ -10,10 +10,12 @@
 ## Cause
 1. The enrolment was posted once, on one member's word.
 2. The commitments halve whenever the pages double, so their size does not rise with the records, as the check assumed.
+3. A set could be enrolled only while every other enrolled set was there unchanged, even one that could itself still be replaced.
 
 ## Fix
 1. `Client.Enrol` posts until a proof shows the enrolment, as every other write does.
 2. Pages also double while the commitments would not fit.
+3. A set may pass over one that was enrolled after it, is listed and readable, and is not frozen. That one is checked against it in its turn.
 
 ## Tests
 `TestOneMembersFalseWordFailsNoEnrolment`, `TestASetThatPassesTheCheckOfItsSizeCanEnrol` and `TestAHospitalCanCorrectBothItsFilesBeforeTheOpening`. All failed before the fix.

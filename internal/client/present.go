@@ -22,6 +22,7 @@ const (
 type mark struct {
 	link.Seen
 	timeMs int64 // the ledger's, or 0 if it is not known
+	madeMs int64 // this machine's, when it was seen
 }
 
 // CatchUp learns from f+1 members how far the ledger has come, and that they hold what the client has seen.
@@ -53,7 +54,7 @@ func (c *Client) CatchUp(ctx context.Context) error {
 }
 
 func markOf(at *wire.Checkpoint) mark {
-	return mark{link.Seen{Height: at.Height, History: at.History}, at.TimeMs}
+	return mark{link.Seen{Height: at.Height, History: at.History}, at.TimeMs, time.Now().UnixMilli()}
 }
 
 func (c *Client) advance(next mark) {
@@ -70,7 +71,8 @@ func (c *Client) note(next mark) bool {
 	known, caughtUp := c.seen.Load(), c.caughtUp.Load()
 	// The wall clock counts too, since the other stands still while a machine sleeps.
 	lately := caughtUp != nil && max(time.Since(*caughtUp), time.Since(caughtUp.Round(0))) < noRestoreWithin
-	near := known.timeMs != 0 && next.timeMs != 0 && next.timeMs-known.timeMs < noRestoreWithin.Milliseconds()
+	// A ledger's time that is ahead of the clocks stands still, and then says nothing of how much has passed.
+	near := known.timeMs != 0 && next.timeMs != 0 && next.timeMs-min(known.timeMs, known.madeMs) < noRestoreWithin.Milliseconds()
 	if known.Height == 0 || lately || near {
 		c.advance(next)
 	}

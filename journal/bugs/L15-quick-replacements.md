@@ -22,3 +22,10 @@ A replacement takes as long as copying the whole record. The old roster goes on 
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A hostile reading considered chains of replacements, a change that is overruled while its newcomer copies, and tallies that gain reports meanwhile. It found no way to lose a blob
+within the fault bound. The word `ready` does not cover what is saved while the newcomer copies. That is on a quorum's disks, of which one leaves, and the next newcomer waits for it.
+A consortium of one member has no other disk, and was not tried.
+
+The newcomer could never have fetched a long run of empty blocks, and so never have been ready: see [L7](L7-null-detail.md).

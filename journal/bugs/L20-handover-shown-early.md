@@ -19,3 +19,8 @@ Reads pause for one more block at each handover.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A hostile reading found that a client could still be shown the handover's own block. The members told their height just before the change was ready, and a liar then answered
+the read itself. A client now asks again whenever a read has brought it a handover, which costs one more round at each change.
+`client.NoLateAnswerShowsAHandoverEarly` was seen to fail first.

@@ -43,3 +43,10 @@ Opening a share takes about 25 ms, once. No ceremony waits for a silent member a
 
 ## What was tried and failed
 Waiting for every review lets one silent member hold up every ceremony, and operators who pass over the silent are a deadline again.
+
+## Attempts to break the fix
+A hostile reading went through both proofs, the opening of shares, the binding of each hash to its ceremony, dealer and member, deal keys made from
+another's, the rules for late, repeated and bad deals, each limit that a large deal meets on its way, and the specification's equations and sizes. It found no break.
+It wrote no new forger: the dealers that change their own messages are those of the tests above, which were run again.
+
+The changed tests of the ledger, `simulation`, `mixed` and `e2e` are as strict as those that they replaced. The remade vectors and scenarios were not compared line by line.

@@ -21,3 +21,6 @@ A party that holds another copy checks one more quorum of signatures for each ne
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A hostile reading considered handovers that are repeated, out of order, empty, and signed by too many or too few. It found no break.

@@ -22,3 +22,10 @@ None in speed. The rule for decoding is stricter, as the specification now says.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A hostile reading found that the new charge for lists of bytes refused honest answers. An empty block takes 11 to 15 bytes of a page, and was charged 16. So a page of some 40,000
+empty blocks was "malformed": no audit could pass it, and no restored member or newcomer could fetch it. A timer that runs for hours makes that many. A part of a snapshot with very small
+records failed likewise. A string in a list now costs 8 bytes, and the limit of 2^20 parts stays. `wire.AnHonestPageOfSmallPartsIsRead` was seen to fail first, and the tests of floods are unchanged.
+
+Other errors, the ends of streams, headers and compression gave no break.

@@ -20,3 +20,6 @@ asked if the first is slow. A page that stops short of 1 MiB is false.
 
 ## What was tried and failed
 Nothing. A least size for a page would not have been enough, since a liar can fill one with junk.
+
+## Attempts to break the fix
+A hostile reading considered pages that are empty, short, too long, or begin with a false hash, and found no break. But an honest page of empty blocks was refused: see [L7](L7-null-detail.md).

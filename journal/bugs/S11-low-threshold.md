@@ -28,3 +28,7 @@ Promise 48 (D25) loses "or change t", and the quorum rule loses "a consortium ca
 
 ## What was tried and failed
 Nothing. No lower t can keep the promise, since fewer than a quorum commit no block.
+
+## Attempts to break the fix
+A hostile reading found no way to a lower t: the founding, each change and each handover in a receipt go through one check. Two changed tests had been eased a little, and are restored.
+`mixed` had lost a draw, which moved each seed's schedule. In `NoCeremonyHaltsTheLedger` a quarter of the fresh sharings had become refusals, which now come beside them. The others are as strict.

@@ -19,3 +19,6 @@ Among 13 or more members, each hospital opens a stream every 5 s. Liars can stil
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A hostile reading considered liars that claim the best height without news, and liars that hold a stream's end back. The stream that goes round still meets an honest member.

@@ -25,3 +25,7 @@ The rule for the size of a page has changed, but only for sets that could not en
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A hostile reading considered a liar that holds an earlier enrolment back, and posts it in place of a later one with the same revision. The hospital reads the ledger again and compares
+its records, so it confirms nothing false. The new rule for pages was read, and not searched over other sizes.

@@ -21,3 +21,8 @@ A panel has one more field. One with thousands of features can be full at about 
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A hostile reading found that no member could serve such a receipt. It charged twice the state proof to the caller's pool, which for `receipt` and `audit` has 80 MiB, so from 40 MiB on it
+said "try again" for ever. The charge now stops at 60 MiB. The cost is that such a request holds up to 200 MiB, one at a time for strangers or teams, and three for hospitals.
+`api.AnIdleMemberServesTheReceiptOfTheWidestPanel` was seen to fail first. The search for leaks gave no break.

@@ -32,3 +32,9 @@ Each read about the present takes one more round trip, and f+1 small reads. It n
 
 ## What was tried and failed
 Nothing. Catching up once for each command would have left out the Go package, hospitals, and commands that run for long.
+
+## Attempts to break the fix
+A hostile reading followed each call of the client, the commands that confirm a write, the Go package, hospitals, `doctor` and Python. It considered old proofs, a handover in the middle of a call,
+approvals that have lapsed, and an earlier enrolment with the same revision, and found no false confirmation. For the handover, see [L20](L20-handover-shown-early.md).
+`receipt` needs one member within reach. That member must still confirm with a quorum that it is current, as before the fix, since the command first looks the submission up.
+The changed tests are as strict.

@@ -25,3 +25,8 @@ older checkpoint until it has its early blocks. If only one member can be reache
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A hostile reading found that the ledger's time stands still once the members' clocks have been ahead. Any two checkpoints were then "under 10 s apart", and one liar could hide a fork again.
+The 10 s now count from the client's own clock, if the ledger's time is ahead of that. A hospital then asks f+1 members every 10 s, as does one whose clock is that slow.
+`client.TimeThatStandsStillHidesNoFork` was seen to fail first. The changed test is as strict.

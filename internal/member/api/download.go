@@ -66,14 +66,18 @@ func fieldOf(m proto.Message, name protoreflect.Name) protowire.Number {
 // Size returns its length in bytes.
 func (d *Download) Size() int { return d.size }
 
-// Memory returns what the download holds while it is being written.
+// mostCharged is the most that a receipt is charged. That of the widest panel holds more than a whole pool, and could
+// never be served. At this price it takes most of the smallest pool, so there are few at a time.
+const mostCharged = 60 << 20
+
+// Memory returns what the download is charged for what it holds while it is being written.
 func (d *Download) Memory() int {
 	const eachPart = 256 // with its place in the index of an open pack
 	total := 2 * packs.CopyBytes
 	for _, p := range d.parts {
 		total += eachPart + len(p.encoded)
 	}
-	return total
+	return min(total, mostCharged)
 }
 
 // Send writes all of it. After an error, what was written must not pass for the whole.

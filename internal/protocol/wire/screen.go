@@ -14,14 +14,25 @@ var errCostly = errors.New("the message is malformed, or would take too much mem
 // maxParts bounds the messages and the lists' byte strings in one message. Each costs tens of bytes of memory, even if it is empty.
 const maxParts = 1 << 20
 
+// What a message, and a byte string in a list, take from a budget of bytes. An empty block, which is
+// the shortest string that honest lists are full of, has 11 bytes in its list.
+const messageCost, stringCost = 16, 8
+
+// A budget is what is left for the rest of a message.
+type budget struct{ bytes, parts int }
+
+func (b *budget) take(cost int) bool {
+	b.bytes, b.parts = b.bytes-cost, b.parts-1
+	return b.bytes >= 0 && b.parts >= 0
+}
+
 // Unmarshal parses bytes from anyone into m, in time and memory that follow their length.
 // It drops unknown fields. Use Decode for whatever is hashed or signed.
 //
 // The library alone is not enough. It copies a packed list each time that the list's field comes
 // again, so 150 KB can cost gigabytes, and it makes a whole struct for each two-byte empty message.
 func Unmarshal(data []byte, m proto.Message) error {
-	budget := min(4096+len(data)/16, maxParts)
-	if !screen(data, m.ProtoReflect().Descriptor(), &budget) {
+	if !screen(data, m.ProtoReflect().Descriptor(), &budget{bytes: 64<<10 + len(data), parts: maxParts}) {
 		return errCostly
 	}
 	return proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(data, m)
@@ -29,9 +40,8 @@ func Unmarshal(data []byte, m proto.Message) error {
 
 // screen reports whether data repeats only the fields of lists that cannot be packed, and holds
 // no more messages, and byte strings in lists, than the budget. No message of ours can hold itself, so the depth is bounded.
-func screen(data []byte, message protoreflect.MessageDescriptor, budget *int) bool {
-	*budget--
-	if *budget < 0 {
+func screen(data []byte, message protoreflect.MessageDescriptor, left *budget) bool {
+	if !left.take(messageCost) {
 		return false
 	}
 	var seen uint64 // a bit for each known field, by its index
@@ -50,12 +60,12 @@ func screen(data []byte, message protoreflect.MessageDescriptor, budget *int) bo
 			return false
 		}
 		seen |= bit
-		if field.IsList() && field.Kind() == protoreflect.BytesKind {
-			*budget--
+		if field.IsList() && field.Kind() == protoreflect.BytesKind && !left.take(stringCost) {
+			return false
 		}
-		if field.Message() != nil && found.Delimited && !screen(found.Contents, field.Message(), budget) {
+		if field.Message() != nil && found.Delimited && !screen(found.Contents, field.Message(), left) {
 			return false
 		}
 	}
-	return *budget >= 0
+	return true
 }

@@ -1,0 +1,96 @@
+package client_test
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/client"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
+)
+
+// scripted answers each read from the ledger that a test picks for it.
+type scripted struct {
+	wireconnect.UnimplementedPublicServiceHandler
+	pick func(*wire.Query) (*lt.Consortium, error)
+	turn chan struct{} // since a test's ledger is for one goroutine
+}
+
+func (s scripted) Read(_ context.Context, request *wire.ReadRequest) (*wire.StateProof, error) {
+	s.turn <- struct{}{}
+	defer func() { <-s.turn }()
+	c, err := s.pick(request.Query)
+	if err != nil {
+		return nil, link.Send(err)
+	}
+	return c.StateProof(func(v *ledger.View) { _ = v.Answer(request.Query) }), nil
+}
+
+func scriptedClient(t *testing.T, c *lt.Consortium, pick func(*wire.Query) (*lt.Consortium, error)) *client.Client {
+	mux, routes := http.NewServeMux(), link.Routes{API: map[string]string{}}
+	mux.Handle(wireconnect.NewPublicServiceHandler(scripted{pick: pick, turn: make(chan struct{}, 1)}))
+	for _, id := range c.Everyone() {
+		listener, server := must(net.Listen("tcp", "127.0.0.1:0")), link.NewServer(c.Member(id), mux, slog.New(slog.DiscardHandler))
+		go server.ServeTLS(listener, "", "")
+		t.Cleanup(func() { server.Close() })
+		routes.API[lt.MemberName(id)] = listener.Addr().String()
+	}
+	cl := must(client.New(c.Trust, nil, routes))
+	t.Cleanup(cl.Close)
+	return cl
+}
+
+// The members tell their height just before a change is ready. The read itself is then answered from the
+// handover's own block, as a liar can, while the old members' votes are still needed for the next.
+func TestNoLateAnswerShowsAHandoverEarly(t *testing.T) {
+	before := lt.New(4)
+	change := before.Replacement(3, 4)
+	handover := before.Clone()
+	handover.Accept(lt.Each(before.Quorum(), func(m uint32) []byte { return handover.Approve(m, lt.ChangeMotion(change)) })...)
+	handover.Reshare()
+	handover.Accept(lt.Each(before.Quorum(), func(m uint32) []byte { return handover.HandOver(m, change) })...)
+	after := handover.Clone()
+	after.Block()
+
+	var shown, askedAgain bool
+	cl := scriptedClient(t, before, func(query *wire.Query) (*lt.Consortium, error) {
+		switch aboutHeight := query.GetConsortium() == nil; {
+		case aboutHeight && !shown:
+			return before, nil
+		case aboutHeight || askedAgain:
+			askedAgain = true
+			return after, nil
+		}
+		shown = true
+		return handover, nil
+	})
+	if at := must(cl.Consortium(t.Context())).At(); at.Height == handover.At.Height {
+		t.Errorf("roster %d is shown at height %d, and the next block needs a quorum of the old one", at.Roster, at.Height)
+	}
+}
+
+// Once the members' clocks have been ahead, the ledger's time stands still. Two checkpoints are then close by that
+// time, though there was a restore between them. One liar passes on the later one, and the other members would refuse.
+func TestTimeThatStandsStillHidesNoFork(t *testing.T) {
+	var asked atomic.Bool
+	cl := scriptedClient(t, lt.New(4), func(*wire.Query) (*lt.Consortium, error) {
+		asked.Store(true)
+		return nil, wire.Refuse(wire.Reason_REASON_FORK, "the ledger has forked")
+	})
+	ahead := time.Now().Add(24 * time.Hour).UnixMilli()
+	if err := cl.Follow(t.Context(), &wire.Checkpoint{Height: 100, History: wire.Hash([]byte("lost")), TimeMs: ahead}); err != nil {
+		t.Fatal(err)
+	}
+	err := cl.Follow(t.Context(), &wire.Checkpoint{Height: 900, History: wire.Hash([]byte("forked")), TimeMs: ahead + 800})
+	if wire.ReasonOf(err) != wire.Reason_REASON_FORK || cl.Height() != 100 {
+		t.Errorf("the client has moved to height %d with %v; did it ask the members? %t", cl.Height(), err, asked.Load())
+	}
+}

@@ -1,0 +1,51 @@
+package api
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
+)
+
+// The ledger admits a panel whose feature commitments are larger than the strangers' whole pool of memory.
+// "receipt" and "audit" have no key, so they are strangers.
+func TestAnIdleMemberServesTheReceiptOfTheWidestPanel(t *testing.T) {
+	const hospitals = 600
+	c := lt.New(4)
+	spec := c.Spec("genes")
+	spec.Features = nil
+	for i := range 3000 {
+		spec.Features = append(spec.Features, fmt.Sprint("x", i))
+	}
+	spec.Inference, spec.MaxProofCost = wire.Inference_INFERENCE_REQUIRED, 25_000_000
+	spec.Scales = slices.Repeat([]*wire.Scale{{Low: -8_000_000, High: 8_000_000, Decimals: 3}}, len(spec.Features))
+	c.Launch(spec, slices.Repeat([]uint64{8096}, hospitals), "ada")
+	offer := &wire.OfferRef{Submission: c.Submission("ada", spec.Name, "model", ledger.Day(c.At.TimeMs)), Proof: &wire.ProofDue{IntegerModel: wire.Hash(nil), Cost: 1, MostRecords: 1 << 20}}
+	c.Accept(c.Vouches(c.Quorum(), &wire.Vouch{Offers: []*wire.OfferRef{offer}, ClockMs: c.At.TimeMs})...)
+	vouch := new(wire.Vouch)
+	for seat := range uint32(hospitals) {
+		report, _, err := identity.Parse[wire.Report](c.Trust.ID, c.Report(1, seat))
+		lt.Must(0, err)
+		report.Inference = []byte{1} // nothing here checks it
+		vouch.Reports = append(vouch.Reports, c.Keep(1, seat, wire.Encode(c.Key(lt.HospitalName(seat)).Sign(c.Trust.ID, report))))
+	}
+	c.Accept(c.Vouches(c.Quorum(), vouch)...)
+	c.Publish(1)
+	size := len(c.Receipt(1).StateProof.Proof)
+	if size < 80<<20 {
+		t.Fatalf("the state proof has only %d bytes", size)
+	}
+
+	l := rigOn(t, c).dial(nil)
+	api := wireconnect.NewPublicServiceClient(l, l.URL, link.Calling(link.MaxResponse))
+	blob, err := api.GetReceipt(t.Context(), &wire.ReceiptRequest{Tally: 1, WithoutReports: true})
+	if len(blob.GetData()) < size {
+		t.Errorf("with a state proof of %d MB, it sends %d bytes: %v", size/1e6, len(blob.GetData()), err)
+	}
+}

@@ -17,14 +17,15 @@ const fewRecords, enlargedRecords = 2000, 4096
 // ForBins returns the records to fit a model's bins to. That is the sample itself, unless it is a small table.
 //
 // It then makes more, which reach further than the sample does. Each mixes two of the sample's records
-// and stretches the result about the mean, as in a smoothed bootstrap. A feature with few values only takes that of one or the other.
+// and stretches the result about the mean, as in a smoothed bootstrap. A feature with few values only takes that of one or the other,
+// and a value that a tenth of the records share, such as a count of 0, stays as it is.
 func ForBins(spec *wire.ChallengeSpec, sample *records.Set) *records.Set {
 	if len(spec.Shape) > 0 || sample.Len() >= fewRecords {
 		return sample
 	}
 	const fewValues, kept = 10, 0.9
 	rng, width, size := rand.New(rand.NewPCG(0, 0)), len(spec.Features), sample.Len()
-	means, discrete := make([]float64, width), make([]bool, width)
+	means, discrete, shared := make([]float64, width), make([]bool, width), make([][]float32, width)
 	for f, column := range ledger.Dictionary(spec) {
 		var values []float32
 		for i := f; i < len(sample.Features); i += width {
@@ -34,6 +35,11 @@ func ForBins(spec *wire.ChallengeSpec, sample *records.Set) *records.Set {
 		}
 		means[f] /= float64(len(values))
 		slices.Sort(values)
+		for i, tenth := 0, max(size/10, 2); i+tenth < len(values); i++ {
+			if values[i] == values[i+tenth] && !slices.Contains(shared[f], values[i]) {
+				shared[f] = append(shared[f], values[i])
+			}
+		}
 		discrete[f] = len(column.Categories) > 0 || len(slices.Compact(values)) <= fewValues
 	}
 	set := &records.Set{Schema: sample.Schema}
@@ -45,7 +51,7 @@ func ForBins(spec *wire.ChallengeSpec, sample *records.Set) *records.Set {
 			switch {
 			case discrete[f] && rng.Float64() > kept:
 				value = second[f]
-			case discrete[f] || mixed != mixed:
+			case discrete[f] || mixed != mixed || slices.Contains(shared[f], value):
 			case len(spec.Scales) == 0:
 				value = mixed
 			default:

@@ -42,10 +42,38 @@ func (r *Result) judgeValues(layout counts.Layout, rows []int, truths []float32,
 		r.FarOff = fmt.Errorf("its C-index on the sample is %.3f, which is worse than chance. A risk must be higher for an earlier event, so negate a predicted time", shown)
 	case math.Abs(shown-*inBins.Named(name)) > tolerated:
 		r.FarOff = fmt.Errorf("%s: %s differs from yours. %s", gap, whatIsScored, integerAdvice)
+	case name == "c_index" && !r.ownBins && concordanceIsOff(layout, rows, truths, own, scored):
+		r.FarOff = fmt.Errorf("%s: the challenge's table of %d rows and %d bins cannot show it more closely", gap, layout.Tables[0].Rows, layout.Tables[0].Columns)
 	case math.Abs(shown-exact) > tolerated || (name == "mae" && math.Abs(shown-exact) > coarseShare*exact):
 		r.warn("%s, because the challenge's table of %d rows and %d bins is too coarse for it.", gap, layout.Tables[0].Rows, layout.Tables[0].Columns)
 	}
 	return nil
+}
+
+// concordanceLimit returns how far a C-index may be from the exact one. A table has 24 bins by default, and 16 with noise.
+// With fewer, the organiser has chosen a coarse figure.
+func concordanceLimit(bins int) float64 {
+	switch {
+	case bins >= 24:
+		return farOff / 2
+	case bins >= 16:
+		return farOff
+	}
+	return math.Inf(1)
+}
+
+// concordanceIsOff reports whether the C-index passes its limit, by a gap that is more than chance.
+func concordanceIsOff(layout counts.Layout, rows []int, times []float32, own, scored answers) bool {
+	gapWithout := func(part int) float64 {
+		_, figures, err := score(layout, omit(rows, part), answers{omit(scored.classes, part), omit(scored.risks, part)})
+		exact, isDefined := exactConcordance(omit(times, part), omit(rows, part), omit(own.risks, part))["c_index"]
+		if err != nil || !isDefined || figures.Named("c_index") == nil {
+			return math.NaN()
+		}
+		return *figures.Named("c_index") - exact
+	}
+	gap := math.Abs(gapWithout(noPart))
+	return gap > concordanceLimit(layout.Tables[0].Columns) && gap > beyondChance*jackknife(gapWithout)
 }
 
 func exactErrors(truths, predictions []float32) map[string]float64 {

@@ -2,8 +2,15 @@ package trial
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 func TestTheExactCIndexCountsEveryComparablePair(t *testing.T) {
@@ -24,6 +31,29 @@ func TestTheExactCIndexCountsEveryComparablePair(t *testing.T) {
 		got, defined := exactConcordance(times, rows, risks)["c_index"]
 		if defined != (pairs > 0) || (defined && got != right/pairs) {
 			t.Fatalf("on %d records it is %v, and pair by pair %v", records, got, right/pairs)
+		}
+	}
+}
+
+func TestACIndexThatItsBinsPutFarOffIsStopped(t *testing.T) {
+	random, spec := rand.New(rand.NewPCG(1, 2)), &wire.Target{Label: "days", Event: "died", Bins: 24}
+	var own answers
+	var times []float32
+	for range 4000 {
+		risk := random.NormFloat64()
+		own.classes, own.risks, times = append(own.classes, 0), append(own.risks, float32(risk)), append(times, float32(random.ExpFloat64()*math.Exp(-risk)))
+	}
+	for step := range 12 {
+		spec.Grid = append(spec.Grid, slices.Sorted(slices.Values(times))[(step+1)*len(times)/12-1])
+	}
+	var rows []int
+	for _, time := range times {
+		rows = append(rows, target.Outcome(spec.Grid, time, true))
+	}
+	for stopped, risks := range map[bool][]float32{false: own.risks, true: {2, 3}} {
+		layout := must(ledger.LayoutWith(&wire.ChallengeSpec{Targets: []*wire.Target{spec}}, binning.Choose(spec, false, risks)))
+		if r := new(Result); r.judgeValues(layout, rows, times, own, own) != nil || (r.FarOff != nil) != stopped {
+			t.Errorf("in bins for %d risks, got %v", len(risks), r.FarOff)
 		}
 	}
 }

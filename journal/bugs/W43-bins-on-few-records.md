@@ -1,0 +1,21 @@
+# W43: on a few hundred test records, bins can move an AUROC by more than 0.002
+
+**Status:** open. If all the hospitals together have only a few hundred records, a published AUROC can differ from the library's own by about 0.003 with no refusal; that is within the score's `bins_could_hide`.
+
+## How it showed
+In the survey for W2, 3 of 37 models on scikit-learn's diabetes table, with 221 test records, were off by 0.0021 to 0.0027. None was on the six other tables.
+
+## Cause
+Records in one bin count as tied. What that costs depends on which few records happen to share a bin, and those are the hospitals', so no trial on a sample can tell.
+
+## Fix
+None. The figure's own 95% interval is about twenty times as wide as the gap.
+
+## Tests
+`test_auroc_is_within_its_limit_on_a_few_hundred_records`, which is marked as expected to fail.
+
+## Cost
+None.
+
+## What was tried and failed
+Better fitted bins (W42) moved the gaps about, and did not shrink them. Leaving the figure out whenever bins could hide 0.002 would leave out nearly every AUROC.

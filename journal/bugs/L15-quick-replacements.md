@@ -26,6 +26,6 @@ Nothing.
 ## Attempts to break the fix
 A hostile reading considered chains of replacements, a change that is overruled while its newcomer copies, and tallies that gain reports meanwhile. It found no way to lose a blob
 within the fault bound. The word `ready` does not cover what is saved while the newcomer copies. That is on a quorum's disks, of which one leaves, and the next newcomer waits for it.
-A consortium of one member has no other disk, and was not tried.
+A consortium of one member has no other disk. Four runs that replaced it while a team submitted lost nothing, but none had a slow link.
 
 The newcomer could never have fetched a long run of empty blocks, and so never have been ready: see [L7](L7-null-detail.md).

@@ -16,6 +16,7 @@ the newest roster, and not from the one that was known at the start.
 `TestOneMemberCannotHoldASnapshotUp`. It was seen to fail without the fix, once it was changed as follows.
 
 Tests that changed: its ledger also holds a sample of 4 MiB. Parts had grown to 1 MiB, so the old one was sent in two, and the test passed by luck.
+Its set-up also writes that sample to the file from which the lab now publishes it.
 
 ## Cost
 A snapshot that takes an honest source over 10 s is begun f+1 times for each doubling. Not measured.

@@ -30,6 +30,9 @@ And no block records whose turn it is to propose, so a lone source is believed o
 `TestACertifiedStateCanBeGivenAfterARestart`, `TestOneSurvivorBringsBackMembersOnEmptyDisks`,
 `TestASurvivorThatCameFromASnapshotBringsBackRecentBackups` and `TestOneMemberCannotGiveAFalseStateOfConsensus`.
 
+The outside check's `survivor-hiccups`, `most-disks-old`, `most-disks-very-old` and `most-disks-old-of-12` held with seeds 1, 2, 3, 7 and 4242.
+Only seed 2 was run again after the last change here, and no fresh seed was run.
+
 Tests that changed: the operators' scripts take their ports from a list, and run side by side. A failed set-up now fails a marked test.
 `TestAMemberThatLostItsDiskInMidRoundEndsTheRound` posts its entry directly, since `Client.Invite` now reads the ledger first, and that test has no quorum then.
 

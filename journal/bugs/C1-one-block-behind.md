@@ -32,3 +32,8 @@ A liar can cause one round of small calls a second.
 ## What was tried and failed
 
 With fetching alone the test of twins hung once more, for another reason: see [L35](L35-double-votes-unseen.md).
+
+## Attempts to break the fix
+
+A hostile reading tried a liar that claims to be ahead and never answers a call for blocks. That delays the next fetch by up to 10 s each time, and no longer,
+so it was left. Nothing was run for this. The changed test is as strict.

@@ -21,7 +21,7 @@ consensus at all: see [L2](L2-two-encodings.md).
 `TestAProposalWithAWildTimeStopsNoMember`, `TestOneLiarCannotMoveTheLedgersTime` and `TestALiarsClockCannotMakeAVoteUnsignable` failed without the fix.
 
 Tests that changed: the script of the second needs honest members to beat a timeout of 600 ms, and could wait for ever if they did not. It now
-notices that, makes the same checks, and attacks a new consortium, up to four times. It posts its first entry at one member, since a client now needs a quorum before it posts. Its checks and limits are as they were.
+notices that, makes the same checks, and attacks a new consortium, up to twelve times. It fails if no attack came in time. It posts its first entry at one member, since a client now needs a quorum before it posts. Its checks and limits are as they were.
 
 ## Cost
 
@@ -30,3 +30,9 @@ None.
 ## What was tried and failed
 
 Nothing.
+
+## Attempts to break the fix
+
+A hostile reading tried a liar's vote whose time overflows the sorting of the median, a liar's clock far ahead, and votes that were withheld. It found nothing.
+With the fix taken out, `TestOneLiarCannotMoveTheLedgersTime` failed at its first try in both cases. But it had been eased: it passed if all four tries came
+too late, and so had tested nothing. It now fails then.

@@ -29,3 +29,7 @@ The log of one height is read once more at each start.
 ## What was tried and failed
 
 Nothing.
+
+## Attempts to break the fix
+
+A hostile reading found nothing more. The changed test only posts one more entry, and is as strict.

@@ -1,6 +1,6 @@
 # L11: a recalled lock stopped a ledger that needed that member
 
-**Status:** fixed in pass 1
+**Status:** open. If f members are away and one more loses its disk in the middle of a round, the ledger can, rarely, wait until one of the absent members is back; nothing is lost.
 
 ## How it showed
 
@@ -32,3 +32,11 @@ Proposing such a block from the first failed round would let one liar spoil ever
 One case needs the absent member back, and no rule can be safe without it: another honest member is locked on a different block from an
 earlier round, and only the lost disk held the absent member's prevote. To each of the two locked members that looks just like a history in
 which one member lies and the absent one has decided the block that it is locked on. It is one fault more than f.
+
+## Attempts to break the fix
+
+A hostile reading found a neighbouring case, [L57](L57-lock-behind-an-earlier-block.md), which is fixed.
+
+It also reopened this bug for the case above. That is one fault more than f, but so was the first case, and the documents say that scoring goes on while a quorum is up.
+`TestARecalledLockAndAnEarlierOneDoNotStopALedgerThatNeedsBoth` shows it, and is marked. No rule over the present messages can mend it. It would take a member
+that precommits a block only once others have stored the prevotes for it, which is one more round trip for each block. That was not tried.

@@ -28,3 +28,8 @@ Each part of a block is hashed twice. That was not measured.
 ## What was tried and failed
 
 A bound for each peer would still drop votes that a filled peer passes on, and a replay could then miss a lock.
+
+## Attempts to break the fix
+
+A hostile reading compared a replay with the live run for each kind of entry: late votes, votes of later rounds, second votes, refused blocks and a member's own parts.
+It found no difference that changes a lock. The changed test sends more, with the same limits, so it is as strict. Nothing was run for this.

@@ -29,3 +29,8 @@ None.
 ## What was tried and failed
 
 Going by whether a proposal names an earlier round is not enough. CometBFT takes any quorum in that round for it, even one for no block.
+
+## Attempts to break the fix
+
+A hostile reading looked for an honest block that is refused for good: one that is proposed again, to a member that missed its first round, and around a handover.
+It found none, since each new proposal gathers the f+1 prevotes that the next needs. With the check of the median taken out, the changed test failed 3 times of 3, by about 160 ms.

@@ -28,3 +28,7 @@ The rules accept more signatures as evidence. A false report takes an entry of i
 ## What was tried and failed
 
 Nothing.
+
+## Attempts to break the fix
+
+A hostile reading looked for a pair of votes that consensus reports and the ledger refuses, which would take a liar's one place. It found none. Checkpoints and accusations were not attacked.

@@ -28,3 +28,8 @@ An invalid block now costs the timeout for a proposal, as a silent proposer does
 
 A hook on one of CometBFT's log lines worked, but came after the message was logged. Go can replace only a whole module, so a patch would have meant
 carrying megabytes of CometBFT. The screen uses the log of votes, which was ours already.
+
+## Attempts to break the fix
+
+A hostile reading tried a part under another's index, to have a sound block refused, and each field of the last commit that the block's hash leaves out.
+It found nothing. Nothing was run for this.

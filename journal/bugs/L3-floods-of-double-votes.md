@@ -30,3 +30,8 @@ None.
 ## What was tried and failed
 
 Nothing.
+
+## Attempts to break the fix
+
+A hostile reading looked for other stores that double votes can fill, and found none. With CometBFT's pool put back, `TestOnlyWhatConsensusTakesInIsLogged` fails.
+The other two tests pass then, so that one is what guards the fix. The change to the first test eases nothing.

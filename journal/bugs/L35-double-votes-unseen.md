@@ -26,3 +26,7 @@ Up to 512 precommits are held for each peer. A signature is checked only if it c
 ## What was tried and failed
 
 Nothing.
+
+## Attempts to break the fix
+
+A hostile reading tried precommits with wild indexes, heights and rounds against the comparison, and found nothing. Nothing was run for this.

@@ -26,3 +26,7 @@ None.
 ## What was tried and failed
 
 Nothing.
+
+## Attempts to break the fix
+
+A hostile reading looked for a vote that a replay counts and the live run did not, or the reverse. It found none from a peer. Nothing was run for this.

@@ -21,7 +21,7 @@ members with the same state, and blocks with their votes are kept for only 500 h
 - A proof whose time is before the member's own last block is of a history that was left. It is logged, and not followed.
 
 Two things cannot be checked. A quorum that never hears from the survivor cannot know of it, so the guide says to start survivors first.
-And no block records whose turn it is to propose, so a lone source is believed on that. A lie there costs rounds, and decides no block.
+And no block records whose turn it is to propose, so after a replacement a lone source is believed on that: see [L56](L56-false-turns.md).
 
 ## Tests
 `TestNothingIsLostIfTheSurvivorStartsFirst`, `TestMembersThatAreRestoredByTheGuideAreNotRecordedAsLiars` and
@@ -42,3 +42,8 @@ fetches one block from each peer, and syncs one more file if it is behind. There
 
 ## What was tried and failed
 Believing the greatest height unproved confirmed the cause, and lets one liar silence any member that starts.
+
+## Attempts to break the fix
+
+A hostile reading found two ways for one liar to stop the ledger: [L55](L55-proof-for-other-voters.md) and [L56](L56-false-turns.md). It found no fork within the bound on faults,
+and no use for a retired quorum's votes against a member that knows of the handover. The changes to the operators' scripts were not checked.

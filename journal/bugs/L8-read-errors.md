@@ -26,3 +26,7 @@ at each move.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+
+A hostile reading followed a failed read through each step of a move and of a discard, in the pack and in the old volume. Each leaves the file. Nothing was run for this.

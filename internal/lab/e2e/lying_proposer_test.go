@@ -106,7 +106,10 @@ func TestOneLiarCannotMoveTheLedgersTime(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			// The attack needs honest members to beat their timeouts. If they do not, its outcome is checked all the same, and it is made again.
-			for try, landed := 0, false; try < 4 && !landed && !t.Failed(); try++ {
+			for try, landed := 0, false; !landed && !t.Failed(); try++ {
+				if try == 12 {
+					t.Fatal("the attack never came in time, so nothing was tested")
+				}
 				t.Run(fmt.Sprint("try ", try), func(t *testing.T) { // which waits for the parallel test within it
 					t.Run("attack", func(t *testing.T) { landed = tryToMoveTheTime(t, years) })
 				})

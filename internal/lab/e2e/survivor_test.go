@@ -9,6 +9,7 @@ import (
 	cmtstate "github.com/cometbft/cometbft/proto/tendermint/state"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/member/consensus"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
@@ -103,6 +104,7 @@ func TestOneMemberCannotGiveAFalseStateOfConsensus(t *testing.T) {
 		"other last voters":     func(s *cmtstate.State) { s.LastValidators.Validators[0].VotingPower = 100 },
 		"other voters":          func(s *cmtstate.State) { s.Validators.Validators[0].VotingPower = 100 },
 		"other voters after it": func(s *cmtstate.State) { s.NextValidators.Validators[0].VotingPower = 100 },
+		"other turns":           passTurn,
 	} {
 		var (
 			s   cmtstate.State
@@ -116,5 +118,46 @@ func TestOneMemberCannotGiveAFalseStateOfConsensus(t *testing.T) {
 		if consensus.CheckBootstrapState(c.Trust, good.Checkpoint, lie) == nil {
 			t.Errorf("it took a state with %s", name)
 		}
+	}
+}
+
+// passTurn swaps two members' turns to propose. A member that goes by that rejects their proposals from then on.
+func passTurn(s *cmtstate.State) {
+	a, b := s.NextValidators.Validators[0], s.NextValidators.Validators[1]
+	a.ProposerPriority, b.ProposerPriority = b.ProposerPriority+1, a.ProposerPriority-1
+}
+
+// The turns then depend on the height of each replacement, and no handover names that.
+func TestOneMemberCannotGiveFalseTurnsAfterAReplacement(t *testing.T) {
+	if bugtest.StillOpen(t, "L56") {
+		return
+	}
+	c := start(t, setup{tasks: []*task{newTask("sepsis", 5)}})
+	newcomer, card, err := c.Newcomer("newcomer")
+	ok(t, err)
+	c.Members[3].Kill()
+	c.restart(newcomer)
+	ok(t, c.Change(c.ctx, &wire.Change{Threshold: 3, Retire: c.Members[3].Name, Admit: card}))
+	c.grow(2)
+	var lie *wire.BootstrapState
+	c.await(func() (err error) {
+		lie, err = c.recoveryOf(0).GetBootstrapState(c.ctx, &wire.Moment{Height: c.Client.Height()})
+		return err
+	})
+	own, err := c.recoveryOf(0).GetLastVotes(c.ctx, new(wire.Empty))
+	ok(t, err)
+	trust, err := c.Trust.Extend(own.Handovers)
+	ok(t, err)
+	if err := consensus.CheckBootstrapState(trust, lie.Checkpoint, lie); err != nil {
+		bugtest.SetUpFailed(t, err)
+	}
+
+	var s cmtstate.State
+	ok(t, s.Unmarshal(lie.State))
+	passTurn(&s)
+	lie.State, err = s.Marshal()
+	ok(t, err)
+	if consensus.CheckBootstrapState(trust, lie.Checkpoint, lie) == nil {
+		t.Error("it took a state with other turns")
 	}
 }

@@ -23,6 +23,8 @@ type reproposer struct {
 	types.PrivValidator
 	consensus *cmtconsensus.State
 	prevoted  []heldBlock // at this height, and at most one for each round
+	valid     heldBlock   // CometBFT's own choice, which is proposed at the other turns
+	validAt   position    // when it made that choice
 }
 
 type heldBlock struct {
@@ -39,8 +41,15 @@ func (r *reproposer) SignVote(chain string, vote *cmtproto.Vote) error {
 	if vote.Type == cmtproto.PrevoteType && !known && c.ProposalBlock.HashesTo(vote.BlockID.Hash) {
 		r.prevoted = append(r.prevoted, heldBlock{c.ProposalBlock, proposedID(c), c.ProposalBlockParts})
 	}
-	if vote.Type == cmtproto.PrecommitType && c.ValidRound < 0 {
+	if vote.Type == cmtproto.PrecommitType {
+		// The lock may be later than the last quorum that this member saw, so CometBFT's choice must give way too.
+		if at := (position{Height: c.Height, Round: c.ValidRound}); at != r.validAt {
+			r.valid, r.validAt = heldBlock{Block: c.ValidBlock, parts: c.ValidBlockParts}, at
+		}
 		next := r.choose(int(vote.Round) + 1)
+		if next.Block == nil {
+			next = r.valid
+		}
 		c.ValidBlock, c.ValidBlockParts = next.Block, next.parts // which it proposes in place of a new one
 	}
 	return r.PrivValidator.SignVote(chain, vote)

@@ -49,15 +49,22 @@ func Prove(trust *identity.Trust, decision *wire.Decision, above uint64) (*Proof
 		roster = trust.Latest()
 		chain  = ledger.ChainID(trust.ID)
 	)
-	err = votersOf(roster.Members).VerifyCommit(chain, p.id, commit.Height, commit)
+	checkBy := func(members []*wire.Member) (err error) {
+		voters := votersOf(members)
+		if err := voters.VerifyCommit(chain, p.id, commit.Height, commit); err != nil {
+			return err
+		}
+		p.block, _, err = decodeBlock(decision.Block, p.id.PartSetHeader)
+		// No vote names its place in the list. Listed for other voters, the same votes could be believed and never adopted.
+		if err == nil && !bytes.Equal(p.block.ValidatorsHash, voters.Hash()) {
+			return errors.New("the block names other voters")
+		}
+		return err
+	}
+	err = checkBy(roster.Members)
 	if err != nil && len(roster.Retired) > 0 {
-		former := slices.Concat(roster.Members[:len(roster.Members)-1], roster.Retired[len(roster.Retired)-1:])
-		p.ByFormer, err = true, votersOf(former).VerifyCommit(chain, p.id, commit.Height, commit)
+		p.ByFormer, err = true, checkBy(slices.Concat(roster.Members[:len(roster.Members)-1], roster.Retired[len(roster.Retired)-1:]))
 	}
-	if err != nil {
-		return nil, err
-	}
-	p.block, _, err = decodeBlock(decision.Block, p.id.PartSetHeader)
 	if err != nil {
 		return nil, err
 	}
@@ -73,8 +80,17 @@ func votersOf(members []*wire.Member) *types.ValidatorSet {
 	return types.NewValidatorSet(voters)
 }
 
+// foundersAt returns the founders with their turns at a height. Those repeat once everyone has had one.
+func foundersAt(founders *wire.Roster, height uint64) *types.ValidatorSet {
+	voters := votersOf(founders.Members)
+	for range (height - 1) % uint64(len(founders.Members)) {
+		voters.IncrementProposerPriority(1)
+	}
+	return voters
+}
+
 // CheckBootstrapState stands in for the agreement of f+1 members that [Plant] needs, given a checkpoint that is known
-// to be true. It checks everything but whose turn it is to propose, which no block records, and on which no decision depends.
+// to be true. Once a member has been replaced it cannot check whose turn it is to propose, which no block records: see L56 in journal/bugs.
 func CheckBootstrapState(trust *identity.Trust, at *wire.Checkpoint, bootstrapState *wire.BootstrapState) error {
 	given, _, err := decodeBootstrapState(bootstrapState)
 	if err != nil {
@@ -97,6 +113,9 @@ func CheckBootstrapState(trust *identity.Trust, at *wire.Checkpoint, bootstrapSt
 		return err
 	}
 	s.LastValidators, s.Validators, s.NextValidators = given.LastValidators, given.Validators, given.NextValidators
+	if len(roster.Retired) == 0 {
+		s.LastValidators, s.Validators, s.NextValidators = foundersAt(roster, at.Height), foundersAt(roster, at.Height+1), foundersAt(roster, at.Height+2)
+	}
 	follow(&s, last.id, &last.block.Header, len(last.block.Txs))
 	if !bytes.Equal(s.Bytes(), bootstrapState.State) ||
 		!bytes.Equal(s.LastValidators.Hash(), last.block.ValidatorsHash) ||

@@ -6,6 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cometbft/cometbft/crypto/ed25519"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
 	"google.golang.org/protobuf/proto"
 
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -51,6 +54,44 @@ func TestAFalseProofKeepsNoMemberFromVoting(t *testing.T) {
 		if s.prevote(c.At.Height+1) == nil {
 			t.Errorf("it believed %s", name)
 		}
+	}
+}
+
+// A vote does not name its place in the list of voters. Around a replacement, a liar can list the former voters' votes
+// in the new voters' order. No member can adopt the block with that list, so one that believed it would wait for ever.
+func TestAProofThatListsItsVotesForOtherVotersIsNotBelieved(t *testing.T) {
+	c := lt.New(4)
+	m, moved := decided(t, c), false
+	for retired := range uint32(4) {
+		later, lie := c.Clone(), survivor(t, c, 1)
+		later.Change(later.Replacement(retired, 4))
+		lie.Handovers = later.Certify(later.At).Handovers
+
+		var commit cmtproto.Commit
+		lt.Must(0, commit.Unmarshal(lie.Last.Commit))
+		var addresses [][]byte
+		for _, member := range later.Roster().Members {
+			addresses = append(addresses, ed25519.PubKey(member.Card.VoteKey).Address())
+		}
+		slices.SortFunc(addresses, bytes.Compare)
+		cast, inPlace := slices.Clone(commit.Signatures), true
+		for place, address := range addresses {
+			absent := types.NewCommitSigAbsent()
+			commit.Signatures[place] = *absent.ToProto()
+			if i := slices.IndexFunc(cast, func(s cmtproto.CommitSig) bool { return bytes.Equal(s.ValidatorAddress, address) }); i >= 0 {
+				commit.Signatures[place], inPlace = cast[i], inPlace && i == place
+			}
+		}
+		lie.Last.Commit, moved = lt.Must(commit.Marshal()), moved || !inPlace
+
+		s := newStart(t, m, t.TempDir())
+		lt.Must(0, s.believe(lie))
+		if believed := s.proved() > 0; believed != inPlace {
+			t.Errorf("the votes are in their places: %t, and the proof is believed: %t", inPlace, believed)
+		}
+	}
+	if !moved {
+		t.Error("no replacement moved a vote")
 	}
 }
 

@@ -111,7 +111,7 @@ func (r *Recovery) restore(ctx context.Context, assured uint64) error {
 		if err := s.fromAny(ctx, agreed); err != nil {
 			return err
 		}
-		// One member's state is taken only if no f+1 have one, since it has that member's word on whose turn it is to propose.
+		// One member's state is taken only if no f+1 have one, since after a replacement it has that member's word on whose turn it is to propose.
 		if agreed.near > assured || time.Since(began) > restorePatience/2 {
 			slow := s.slow
 			if err := s.fromAny(ctx, snapshotKind{agreed.near, mesh.Source.GetCertifiedSnapshot, r.certifiedBootstrapState}); err != nil {

@@ -1,0 +1,28 @@
+# L55: around a replacement, a liar's proof could stop members from voting for good
+
+**Status:** fixed in pass 1
+
+## How it showed
+
+A hostile reading of the fix for [L5](L5-restore-forks.md) found it. The former members vote for the first block after a replacement. A liar that alone held a quorum
+of their votes could list those in the order of the new members. A member believed that, signed no more at that height, and could not adopt the block.
+
+## Cause
+
+A proof was checked against the newest members or the former ones, whichever fitted. Adoption goes by the voters of that height.
+
+## Fix
+
+A proof counts only for the voters that its block names.
+
+## Tests
+
+`TestAProofThatListsItsVotesForOtherVotersIsNotBelieved` failed without the fix. It shows the belief. The stop that follows was read, and not run.
+
+## Cost
+
+None.
+
+## What was tried and failed
+
+Nothing.

@@ -24,6 +24,7 @@ Promise 7 loses its exception for the budget, and promise 85 its words "a cohort
 Seen to fail first: `ASubmissionThatIsSavedAfterARevocationIsPaidFor`, `WhatIsSavedAfterARevocationCanBePaidFor`, `AnOutageCostsNoTeamItsScores`, `AnOutageDuringOneTeamsScoresCostsAnotherTeamNone`,
 `OneHospitalsClaimsDoNotSpendOtherTeamsScores`, `AHeldScoreIsSealedOnceOtherSealsHaveFreedItsCost`, `AFinalWithNoisePostponesAFinalistThatLeavesItTooFewHospitals` and `mixed.EveryFeatureTogether`.
 New: `EveryPromisedScorePublishesDuringALongOutage`, `AReportFromBeforeAWideningNeitherCountsNorAccuses`, and on real nodes `e2e.WidenedNoiseIsSummedOnlyFromNewReportsWhileNodesFail`.
+That one fails if members keep their old state, and if hospitals keep their old task.
 `mixed` is part of `make test`, and passed 3,000 fresh worlds, with 2,624 widened seals.
 
 Tests that changed:

@@ -96,3 +96,23 @@ func describe(m *model.Model) string {
 	}
 	return strings.Join(lines, "\n")
 }
+
+// Python writes a CatBoost model's statistics of categories as such trees.
+func TestATreeMayTestAnotherOnlyWhereNoLeafIsNearTheThreshold(t *testing.T) {
+	for threshold, proved := range map[float32]bool{0.5: true, 1: false, 0.99999: false, 1.00001: false, 0: false} {
+		content := file(func(g graph) string {
+			tree := func(x string, threshold float32) string {
+				return g.Op("ai.onnx.ml.TreeEnsembleRegressor", []string{x}, onnx.Int("n_targets", 1),
+					onnx.Ints("nodes_treeids", 0, 0, 0), onnx.Ints("nodes_nodeids", 0, 1, 2), onnx.Ints("nodes_featureids", 0, 0, 0),
+					onnx.Strings("nodes_modes", "BRANCH_LEQ", "LEAF", "LEAF"), onnx.Floats("nodes_values", threshold, 0, 0),
+					onnx.Ints("nodes_truenodeids", 1, 0, 0), onnx.Ints("nodes_falsenodeids", 2, 0, 0),
+					onnx.Ints("target_treeids", 0, 0), onnx.Ints("target_nodeids", 1, 2), onnx.Ints("target_ids", 0, 0), onnx.Floats("target_weights", 0, 1))
+			}
+			return g.risks(tree(tree(g.x, 0.25), threshold))
+		})
+		admitted := must(model.Admit(content, model.Task{Shape: []int{2}, Heads: model.Classifier(2)}))
+		if _, err := Convert(admitted, scales, binningtest.Equal(16)); (err == nil) != proved {
+			t.Errorf("with leaves of 0 and 1, a test at %v gave %v", threshold, err)
+		}
+	}
+}

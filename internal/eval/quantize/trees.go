@@ -40,6 +40,7 @@ type forestReader struct {
 	*forest
 	sums   map[int32]int // the unit made for each input that has no source
 	tested map[int]bool
+	leaves map[int][]float64 // see [forestReader.isClearOf]
 }
 
 // sums reads the node's ensemble, and returns the forms of so many of its sums, with the base values.
@@ -49,7 +50,7 @@ func (s step) sums(width int) []form {
 	if width > intmodel.MaxOutcomes {
 		s.fail(ErrTooLarge)
 	}
-	r := forestReader{s, &forest{width: width}, map[int32]int{}, map[int]bool{}}
+	r := forestReader{s, &forest{width: width}, map[int32]int{}, map[int]bool{}, map[int][]float64{}}
 	var reaches [intmodel.MaxOutcomes]float64
 	for i := 0; i < len(e.Trees) && s.err == nil; i++ {
 		t := r.readTree(&e.Trees[i])
@@ -151,13 +152,39 @@ func (r forestReader) split(n *ensemble.Node, thresholds []float64) (_ treeNode,
 	case isSet || math.IsNaN(thresholds[0]):
 		r.fail(errors.New("a tree asks whether a sum is equal to something, which rounding could change"))
 	}
+	sum := r.number(*in)
+	if !r.isClearOf(sum, thresholds[0]) {
+		r.testable(sum)
+	}
 	if _, known := r.sums[n.Feature]; !known {
-		sum := r.testable(r.number(*in))
 		r.add(unit{kind: intmodel.Linear, sum: sum, size: sum.size, bits: testedBits})
 		r.sums[n.Feature] = len(r.units) - 1
 	}
 	strict := n.Mode == ensemble.Below || n.Mode == ensemble.AtLeast
 	return treeNode{unit: r.sums[n.Feature], threshold: thresholds[0], strict: strict}, n.Mode == ensemble.AtMost || n.Mode == ensemble.Below
+}
+
+// isClearOf reports whether a form is what one tree gives by exact tests, and none of its leaves is near a threshold.
+// No rounding can then change a comparison of the two. A CatBoost model looks up its statistics of categories in this way.
+func (r forestReader) isClearOf(sum form, threshold float64) bool {
+	if len(sum.terms) != 1 || sum.terms[0].weight != 1 || sum.bias != 0 {
+		return false
+	}
+	unit := sum.terms[0].unit
+	f := r.units[unit].forest
+	if f == nil || f.width != 1 || len(f.trees) != 1 {
+		return false
+	}
+	leaves, known := r.leaves[unit]
+	if t := f.trees[0]; !known {
+		if r.spend(termWork*len(t.nodes)) && !slices.ContainsFunc(t.nodes, func(n treeNode) bool { return n.unit >= 0 && !n.exact }) {
+			leaves = slices.Sorted(slices.Values(t.leaves))
+		}
+		r.leaves[unit] = leaves
+	}
+	margin := f.largest / (1 << 14) // leaves keep 20 bits
+	next, _ := slices.BinarySearch(leaves, threshold-margin)
+	return leaves != nil && sum.noise.box < margin/2 && (next == len(leaves) || leaves[next] > threshold+margin)
 }
 
 // splitInOrder returns the node for a test of order. A missing value lies below the scale, and so goes left.

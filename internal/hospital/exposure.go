@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
@@ -216,9 +217,7 @@ func (s *site) publicSample(ctx context.Context, spec *wire.ChallengeSpec) (*rec
 	if spec.Sample == nil {
 		return nil, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
-	file, err := s.client.Sample(ctx, spec)
+	file, err := s.sampleFile(ctx, spec)
 	if err != nil {
 		return nil, err
 	}
@@ -232,6 +231,21 @@ func (s *site) publicSample(ctx context.Context, spec *wire.ChallengeSpec) (*rec
 		return nil, err
 	}
 	return challenge.LoadSample(path, spec)
+}
+
+// sampleFile fetches a sample once, since a hospital that refuses a set tries it again for as long as it is listed.
+// Each part is a question of its own to the ledger, and gets that time, or a hospital on a slow link could never enrol.
+func (s *site) sampleFile(ctx context.Context, spec *wire.ChallengeSpec) ([]byte, error) {
+	if file, found := s.samples.Load(string(spec.Sample.Hash)); found {
+		return file.([]byte), nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, askTimeout*time.Duration(len(spec.Sample.Parts)))
+	defer cancel()
+	file, err := s.client.Sample(ctx, spec)
+	if err == nil {
+		s.samples.Store(string(spec.Sample.Hash), file)
+	}
+	return file, err
 }
 
 // isScored reports whether these are records that models are scored on, and not a training set.

@@ -34,3 +34,14 @@ On a busy machine, ResNet-18 took 29 ms an image for 20, and two small convoluti
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A hostile reading went through the search after a crash, the reading of outputs for numbers, survival and several targets, and the rules on indices and divisors. It found no way for one record
+to change another or to fail a run. The search of graphs had only forests of three classes with every weight, so `sandbox.TestNoRecordAffectsAnotherInRandomForests` adds two classes, regressors,
+base values and missing weights. 6,000 found nothing, and it fails if admission's rule on two classes' leaves is taken out.
+
+Proved linear models, networks and forests were timed on records of zeros, usual ones and random ones. Each step differed by about 15% at most, on a busy machine and in no steady direction.
+A forest of depth 11 would have missed its slot there on all three.
+
+With the fix taken out, along with those of P3 and S5, the test on real nodes read the patient's feature and the hospital's accuracy again, and five of the sandbox's tests, and the one that changed, failed. Tests that would skip on a refusal now fail on one.
+The fix brought [P20](P20-constants-in-every-thread.md). Large images, image bombs and files near 128 MiB were not run.

@@ -24,3 +24,7 @@ A panel with one dominant hospital gives no score until it enrols fewer records 
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A hostile reading of first cells, finals, cells formed anew after a revocation, and histories that challenges share found no sum that escapes the limit. Subgroups still do ([P4](P4-one-hospitals-subgroup.md)).
+A hospital that waits outside loses its say over teams: [P23](P23-approval-while-waiting.md).

@@ -13,10 +13,14 @@ At most 1,024 categories, as for LabelEncoder, and each lookup is charged as a s
 
 ## Tests
 `model.TestRefuses` ("many categories") and `model.TestACategoryIsChargedAScanOfItsTable`. The two attacks on real nodes, `TestTheLedgerDoesNotShowAtWhichHospitalsAModelCallsManyPatientsIll` and
-`TestAModelThatIsAdmittedAsCheapGetsItsScore`, now end with a refusal at admission, which they count as a fix. They were not run again on the old code.
+`TestAModelThatIsAdmittedAsCheapGetsItsScore`, require a refusal at admission.
 
 ## Cost
 3 ns a record for each category. A feature with over 1,024 categories is refused.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A skip is no test. Both attacks on real nodes now require the refusal, and then go on with 1,024 colliding categories, on their old assertions. Without the fix, the first is admitted and names the two hospitals again.
+The second's list of 1.4 million was refused without the fix too, by the limit on any attribute. So it now also tries 65,536, and fails without the fix because that is admitted.

@@ -22,3 +22,6 @@ Each reading of the files compares every pair of sets by features too. Not measu
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A hostile reading found that the bound on chance holds for sets of any sizes, and no order of enrolments that avoids the check. Patients under new ids still pass if one shared column differs, or no column has the same name.

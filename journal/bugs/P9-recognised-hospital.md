@@ -28,3 +28,7 @@ A hospital whose patients differ much from the sample's must now say so before i
 
 ## What was tried and failed
 Nothing, for the reason above.
+
+## Attempts to break the fix
+The refusal shut out honest hospitals in two ways, and missed a quirk in a third of the records: [P21](P21-refused-by-luck.md) and [P22](P22-sample-on-a-slow-link.md). Hospitals that differ mildly in 30 columns pass.
+A challenge with no sample, or with under 20 records in it, is still not checked.

@@ -27,3 +27,7 @@ A hospital that is short of memory for one model makes a public claim, and its c
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+With the fix taken out, the attack on real nodes made 12 of 12 hospitals absent, and `TestAModelThatKeepsFailingMakesNoHospitalAbsent` showed an absent hospital. A hostile reading found that a task which rests or
+is given up holds nothing that others need. It found no proved model that fails only at a hospital, so none that would be tried for ever; nothing would bound that. See also [P20](P20-constants-in-every-thread.md).

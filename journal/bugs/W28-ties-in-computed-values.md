@@ -25,3 +25,6 @@ Trees stacked on other models' outputs, or on a network's hidden layer, are no l
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+The part of `make provable` that needs neither PyTorch nor CatBoost was run: all 25 kinds of model are still proved, on each of four tables and both scales. A hostile reading of the rule found no way around it.

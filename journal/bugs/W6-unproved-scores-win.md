@@ -32,3 +32,6 @@ A model that cannot be proved is refused on default terms. A challenge on images
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A hostile reading of the ranking, of amendments, and of later challenges on the same records found no way to rank an unproved score first, or to have one run without the hospital's consent.

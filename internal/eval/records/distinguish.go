@@ -9,6 +9,9 @@ import (
 const (
 	// tellingAUROC is where a classifier counts as telling two sets apart, and tellingColumnAUROC where a column counts as helping.
 	tellingAUROC, tellingColumnAUROC = 0.7, 0.6
+	// A part of a set stands out if it is this share of it, and so many times rarer in the other. Either set must be
+	// large enough to hold fewestInPart such records, at that share, for luck not to explain it.
+	tellingPart, rarerBy, fewestInPart = 0.15, 10, 25
 
 	quantiles = 16
 	// mostValues and mostCompared bound the work, and fewestCompared is the least that gives an answer.
@@ -19,7 +22,7 @@ const (
 type Difference struct {
 	// AUROC is on records that the classifier was not trained on: 0.5 is chance, and 1 is always.
 	AUROC float64 `json:"auroc"`
-	// Telling means that this is high, and by more than luck.
+	// Telling means that this is high, and by more than luck, or that one column marks a part of the first set as its own.
 	Telling bool `json:"telling"`
 	// Columns are those that tell the sets apart by themselves, the most telling first.
 	Columns []string `json:"columns"`
@@ -42,16 +45,19 @@ func Distinguish(a, b *Set) *Difference {
 		return nil
 	}
 	total := [2][]float64{make([]float64, len(rows[0])/2), make([]float64, len(rows[1])/2)}
-	// Three standard errors of an AUROC under chance (Mann and Whitney), since many columns are tried.
-	luck := 3 * math.Sqrt((1/float64(len(total[0]))+1/float64(len(total[1])))/12)
+	// Luck is three standard errors of an AUROC under chance (Mann and Whitney). The luckiest of many columns goes further.
+	standardError := math.Sqrt((1/float64(len(total[0])) + 1/float64(len(total[1]))) / 12)
+	luck, columnLuck := 3*standardError, math.Sqrt(3*3+2*math.Log(float64(len(names))))*standardError
 
 	d, byColumn := &Difference{Columns: []string{}}, map[string]float64{}
 	for column, name := range names {
 		evidence := evidenceOf(rows, column)
 		byColumn[name] = auroc(evidence)
-		if byColumn[name] >= max(tellingColumnAUROC, 0.5+luck) {
+		marked := marksAPart(evidence)
+		if marked || byColumn[name] >= max(tellingColumnAUROC, 0.5+columnLuck) {
 			d.Columns = append(d.Columns, name)
 		}
+		d.Telling = d.Telling || marked
 		for set := range total {
 			for i, e := range evidence[set] {
 				total[set][i] += e
@@ -63,8 +69,23 @@ func Distinguish(a, b *Set) *Difference {
 	if len(d.Columns) > 0 { // many columns that say nothing can drown one that says much
 		d.AUROC = max(d.AUROC, byColumn[d.Columns[0]])
 	}
-	d.Telling = d.AUROC >= max(tellingAUROC, 0.5+luck)
+	d.Telling = d.Telling || d.AUROC >= max(tellingAUROC, 0.5+luck)
 	return d
+}
+
+// marksAPart reports whether many records of the first set have values that the second hardly has. A model reads
+// a hospital's result from those alone, though even two fifths of its records make no telling AUROC.
+func marksAPart(evidence [2][]float64) bool {
+	var shares [2]float64
+	for set, all := range evidence {
+		for _, e := range all {
+			if e >= math.Log(rarerBy) {
+				shares[set] += 1 / float64(len(all))
+			}
+		}
+	}
+	fewest := min(len(evidence[0]), len(evidence[1]))
+	return shares[0] >= max(tellingPart, rarerBy*shares[1]) && shares[0]*float64(fewest) >= fewestInPart
 }
 
 // spread returns at most so many rows, from all through the set.

@@ -20,7 +20,7 @@ func droppedAxis(b *onnx.Builder, x string, ones ...int) string {
 func changedByOneRecord(t *testing.T, file []byte) (changed, of int) {
 	m, err := model.Admit(file, model.Task{Shape: []int{1}, Heads: model.Classifier(2)})
 	if err != nil {
-		t.Skipf("admission refuses the model, which is a fix: %v", err)
+		t.Fatal(err)
 	}
 	const records = 20_000
 	pool, values := testPool(t, Options{}, Probe()), make([]float32, records)

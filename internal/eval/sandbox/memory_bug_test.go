@@ -38,7 +38,7 @@ func TestAnAdmittedModelFitsTheMemoryThatItIsGiven(t *testing.T) {
 	file := packedColumns(4, 16)
 	m, err := model.Admit(file, model.Task{Shape: []int{4}, Heads: model.Classifier(2)})
 	if err != nil {
-		t.Skipf("admission refuses the model, which is a fix: %v", err)
+		t.Fatal(err)
 	}
 	pool, features := testPool(t, Options{}, Probe()), testFeatures(t, normals(4*100), 4)
 	t.Logf("%d bytes, cost %d, and the child may grow by %d MiB", len(file), m.Cost, requestFor(m, 100, 1).memoryBytes>>20)
@@ -46,5 +46,23 @@ func TestAnAdmittedModelFitsTheMemoryThatItIsGiven(t *testing.T) {
 		if _, err := pool.Run(t.Context(), m, features, 1); err != nil {
 			t.Errorf("try %d: %v", try+1, err)
 		}
+	}
+}
+
+// The optimiser is off, so each thread computes the graph's constants for itself, in every batch.
+func TestThreadsThatComputeLargeConstantsKeepToTheMemoryOfARun(t *testing.T) {
+	const constants, each = 10, 16 << 20
+	b := onnx.NewBuilder()
+	x := b.Input("x", onnx.DataType_FLOAT, 4)
+	for range constants {
+		b.Op("ConstantOfShape", []string{b.Constant(onnx.NewTensor([]int64{each / 4}, 1))})
+	}
+	b.Output(b.Op("Gather", []string{x, b.Constant(onnx.NewTensor([]int64{0}, 1))}, onnx.Int("axis", 1)), onnx.DataType_FLOAT, 1)
+	m, err := model.Admit(b.Model().Bytes(), model.Task{Shape: []int{4}, Heads: model.Classifier(2)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if threads := requestFor(m, 500_000, 64).Threads; threads*constants*each > batchesBytes {
+		t.Errorf("a file of %d bytes gets %d threads, whose constants take %d MiB", len(m.Runnable()), threads, threads*constants*each>>20)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -27,8 +28,7 @@ func collidingCategories(count int, buckets int64) *onnx.Attribute {
 }
 
 // slowWherePositive calls a record ill if its feature d is positive, and then also looks up a number in the one full bucket.
-func slowWherePositive() []byte {
-	const count, buckets = 42_044, 85_229
+func slowWherePositive(count int, buckets int64) []byte {
 	b := onnx.NewBuilder()
 	x := b.Input("x", onnx.DataType_FLOAT, features)
 	list := func(values ...int64) string { return b.Constant(onnx.NewTensor(values, len(values))) }
@@ -44,11 +44,20 @@ func onDefaultTerms(k *task) *task {
 	return k.withNoise(300, 600)
 }
 
-func (c *cluster) submitUnlessRefused(k *task, file []byte) (id []byte, tally uint64) {
-	status, err := c.Client.Submit(c.ctx, c.Teams[0].Key, k.file.Name, file, "")
-	if wire.ReasonOf(err) == wire.Reason_REASON_BAD_MODEL {
-		c.t.Skipf("admission refuses the model, which is a fix: %v", err)
+// mostCategories is what admission allows, and theirBuckets the size of the runtime's table for so many.
+const mostCategories, theirBuckets = 1024, 1109
+
+// submitColliding requires a model with so many categories to be refused, and then submits the same attack with the most that are allowed.
+func (c *cluster) submitColliding(k *task, build func(count int, buckets int64) []byte, count int, buckets int64) (id []byte, tally uint64) {
+	status, err := c.Client.Submit(c.ctx, c.Teams[0].Key, k.file.Name, build(count, buckets), "")
+	if err == nil {
+		c.t.Errorf("a model with %d categories was admitted", count)
+		return status.ID, status.Tally
 	}
+	if wire.ReasonOf(err) != wire.Reason_REASON_BAD_MODEL || !strings.Contains(err.Error(), fmt.Sprint(count, " categories")) {
+		c.t.Fatalf("it was refused for another reason: %v", err)
+	}
+	status, err = c.Client.Submit(c.ctx, c.Teams[0].Key, k.file.Name, build(mostCategories, theirBuckets), "")
 	ok(c.t, err)
 	return status.ID, status.Tally
 }
@@ -74,7 +83,7 @@ func TestTheLedgerDoesNotShowAtWhichHospitalsAModelCallsManyPatientsIll(t *testi
 	}
 	k := onDefaultTerms(taskOf("sepsis", sets))
 	c := start(t, setup{tasks: []*task{k}})
-	_, tally := c.submitUnlessRefused(k, slowWherePositive())
+	_, tally := c.submitColliding(k, slowWherePositive, 42_044, 85_229)
 	var claimed []int
 	c.await(func() error {
 		claimed = nil
@@ -97,18 +106,23 @@ func TestTheLedgerDoesNotShowAtWhichHospitalsAModelCallsManyPatientsIll(t *testi
 func TestAModelThatIsAdmittedAsCheapGetsItsScore(t *testing.T) {
 	k := onDefaultTerms(newTask("sepsis", 5))
 	c := start(t, setup{tasks: []*task{k}})
-	b := onnx.NewBuilder()
-	x := b.Input("x", onnx.DataType_FLOAT, features)
-	list := func(values ...int64) string { return b.Constant(onnx.NewTensor(values, len(values))) }
-	b.Op(onnx.DomainML+".OneHotEncoder", []string{list(1)}, collidingCategories(1_447_153, 1_447_153))
-	b.Output(b.Op("Abs", []string{b.Op("Gather", []string{x, list(0)}, onnx.Int("axis", 1))}), onnx.DataType_FLOAT, 1)
-	file := b.Model().Bytes()
-	id, _ := c.submitUnlessRefused(k, file)
+	build := func(count int, buckets int64) []byte {
+		b := onnx.NewBuilder()
+		x := b.Input("x", onnx.DataType_FLOAT, features)
+		list := func(values ...int64) string { return b.Constant(onnx.NewTensor(values, len(values))) }
+		b.Op(onnx.DomainML+".OneHotEncoder", []string{list(1)}, collidingCategories(count, buckets))
+		b.Output(b.Op("Abs", []string{b.Op("Gather", []string{x, list(0)}, onnx.Int("axis", 1))}), onnx.DataType_FLOAT, 1)
+		return b.Model().Bytes()
+	}
+	if _, err := c.Client.Submit(c.ctx, c.Teams[0].Key, k.file.Name, build(1_447_153, 1_447_153), ""); wire.ReasonOf(err) != wire.Reason_REASON_BAD_MODEL {
+		t.Errorf("a list that is too long for any attribute gives %v", err)
+	}
+	id, _ := c.submitColliding(k, build, 1<<16, 85_229)
 	ctx, cancel := context.WithTimeout(c.ctx, 3*time.Minute)
 	defer cancel()
 	if _, err := c.Client.WaitPublished(ctx, id, nil); err != nil {
 		status, err := c.Client.Status(c.ctx, id)
 		ok(t, err)
-		t.Errorf("after 3 minutes a model of %d bytes has no score on 430 records: %s; %s", len(file), status.WaitsFor, status.Held)
+		t.Errorf("after 3 minutes the model has no score on 430 records: %s; %s", status.WaitsFor, status.Held)
 	}
 }

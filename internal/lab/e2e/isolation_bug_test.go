@@ -11,7 +11,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
-	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // crashing builds a model whose label is the given one, and which makes the runtime fault on any record
@@ -73,9 +72,6 @@ func TestWithNoiseNoModelReadsAPatientOrAHospital(t *testing.T) {
 	// counts returns, by true class, the records that a model put in class 0 and in class 1.
 	counts := func(file []byte) (table [2][2]float64) {
 		status, err := c.Client.Submit(c.ctx, c.Teams[0].Key, k.file.Name, file, "")
-		if wire.ReasonOf(err) == wire.Reason_REASON_BAD_MODEL {
-			t.Skipf("admission refuses the model, which is a fix: %v", err)
-		}
 		ok(t, err)
 		r, err := c.Client.Wait(c.ctx, status.ID, nil)
 		ok(t, err)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
-	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // packedColumns multiplies by some constant columns of 1 MiB, each in four kinds of node. Admission charges six times
@@ -61,9 +60,6 @@ func TestAModelThatOutgrowsItsSandboxMakesNoHospitalAbsent(t *testing.T) {
 
 	file := packedColumns(features, 8)
 	bad, err := c.Client.Submit(c.ctx, c.Teams[0].Key, k.file.Name, file, "")
-	if wire.ReasonOf(err) == wire.Reason_REASON_BAD_MODEL {
-		t.Skipf("admission refuses the model, which is a fix: %v", err)
-	}
 	ok(t, err)
 	time.Sleep(80 * time.Second) // the stall time is 60 s
 	status, err := c.Client.Status(c.ctx, bad.ID)

@@ -1,0 +1,33 @@
+package ledger_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// The hospital requires its approval before any team has joined. It is too large for the first cell, and gets one when others like it enrol.
+func TestAHospitalThatWaitsForACellRunsNoModelOfATeamThatItRefused(t *testing.T) {
+	if bugtest.StillOpen(t, "P23") {
+		return
+	}
+	c := lt.New(4)
+	c.Launch(c.Spec("sepsis"), append(equalSets(5, 100), 5000), "ada")
+	nobody := &wire.Consent{Panel: ledger.TestPanel("sepsis"), Revision: 1, Policy: &wire.Policy{RequiresApproval: true}}
+	c.Accept(c.Entry("h5", &wire.Entry{Step: &wire.Entry_Consent{Consent: nobody}}))
+	if _, err := c.View().CheckSubmission(c.Submission("ada", "sepsis", "1", ledger.Day(c.At.TimeMs))); wire.ReasonOf(err) == wire.Reason_REASON_NOT_ALLOWED {
+		return
+	}
+	number := c.Save("ada", "sepsis", "1")
+	for _, seat := range seatsUpTo(6, 10) {
+		c.Pass(c.HospitalMotion(lt.HospitalName(seat)))
+		c.Accept(c.Enrol(lt.HospitalName(seat), "sepsis", 5000, 0))
+	}
+	if duty := ledger.DutyOn(lt.Must(c.View().Hospital("h5")), ledger.TestPanel("sepsis")); slices.Contains(duty.Owed, number) {
+		t.Error("the hospital owes a report to a team that joined against its refusal")
+	}
+}

@@ -34,4 +34,5 @@ Nothing.
 ## Attempts to break the fix
 
 A hostile reading looked for other stores that double votes can fill, and found none. With CometBFT's pool put back, `TestOnlyWhatConsensusTakesInIsLogged` fails.
-The other two tests pass then, so that one is what guards the fix. The change to the first test eases nothing.
+With a store that keeps evidence put back, `TestOneMembersManyDoubleVotesDoNotStopTheOthers` deadlocks. So each half of the fix has a test that fails without it.
+The change to the first test eases nothing.

@@ -46,4 +46,4 @@ Believing the greatest height unproved confirmed the cause, and lets one liar si
 ## Attempts to break the fix
 
 A hostile reading found two ways for one liar to stop the ledger: [L55](L55-proof-for-other-voters.md) and [L56](L56-false-turns.md). It found no fork within the bound on faults,
-and no use for a retired quorum's votes against a member that knows of the handover. The changes to the operators' scripts were not checked.
+and no use for a retired quorum's votes against a member that knows of the handover. The two operators' scripts of this bug are unchanged, and what changed in their library eases nothing.

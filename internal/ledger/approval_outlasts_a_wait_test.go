@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -12,9 +11,6 @@ import (
 
 // The hospital requires its approval before any team has joined. It is too large for the first cell, and gets one when others like it enrol.
 func TestAHospitalThatWaitsForACellRunsNoModelOfATeamThatItRefused(t *testing.T) {
-	if bugtest.StillOpen(t, "P23") {
-		return
-	}
 	c := lt.New(4)
 	c.Launch(c.Spec("sepsis"), append(equalSets(5, 100), 5000), "ada")
 	nobody := &wire.Consent{Panel: ledger.TestPanel("sepsis"), Revision: 1, Policy: &wire.Policy{RequiresApproval: true}}
@@ -29,5 +25,10 @@ func TestAHospitalThatWaitsForACellRunsNoModelOfATeamThatItRefused(t *testing.T)
 	}
 	if duty := ledger.DutyOn(lt.Must(c.View().Hospital("h5")), ledger.TestPanel("sepsis")); slices.Contains(duty.Owed, number) {
 		t.Error("the hospital owes a report to a team that joined against its refusal")
+	}
+	approving := &wire.Consent{Panel: nobody.Panel, Revision: 2, Policy: &wire.Policy{RequiresApproval: true, Teams: []string{"ada"}}}
+	c.Accept(c.Entry("h5", &wire.Entry{Step: &wire.Entry_Consent{Consent: approving}}))
+	if duty := ledger.DutyOn(lt.Must(c.View().Hospital("h5")), ledger.TestPanel("sepsis")); !slices.Contains(duty.Owed, number) {
+		t.Error("the hospital has approved the team, and is still left out")
 	}
 }

@@ -15,7 +15,7 @@ The ledger notes each team that joins against such a hospital's policy. The hosp
 `ledger.TestAHospitalThatWaitsForACellRunsNoModelOfATeamThatItRefused` failed before the fix. It now also checks that the hospital enters once it approves.
 
 ## Cost
-A seat and a duty each have one more field. Latecomers who need such a hospital for their cell wait for it.
+Promise 124 is reworded: such a hospital cannot keep a team out, and stays out itself. A seat and a duty each have one more field. Latecomers who need such a hospital for their cell wait for it.
 
 ## What was tried and failed
 Nothing. To ask every seat again would bring S2 back.

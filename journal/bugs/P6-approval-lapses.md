@@ -27,4 +27,4 @@ A hospital that has left for good bars new teams until it is revoked. An operato
 Nothing.
 
 ## Attempts to break the fix
-A hostile reading found no old or shortened settings at a start that lift an approval. The ledger ignores that of a hospital which is in no cell: [P23](P23-approval-while-waiting.md).
+A hostile reading found no old or shortened settings at a start that lift an approval. The ledger then ignored that of a hospital which is in no cell: [P23](P23-approval-while-waiting.md).

@@ -26,7 +26,7 @@ var (
 	parties          = newTable[wire.Party]("party/")             // by public key
 	ballots          = newTable[wire.Ballot]("ballot/")           // by the motion's id
 	backlogs         = newTable[wire.Backlog]("backlog/")         // by the member's id
-	allowances       = newTable[wire.Allowance]("allowance/")     // by public key
+	allowances       = newTable[wire.Allowance]("allowance/")     // by public key, or by a member's and then a team's
 	hospitals        = newTable[wire.Hospital]("hospital/")       // by name
 	teams            = newTable[wire.Team]("team/")               // by name
 	challenges       = newTable[wire.Challenge]("challenge/")     // by name

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"iter"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -28,6 +29,9 @@ const (
 	// dailyLoneOffers bounds the offers that one member brings in and no honest one need have vouched for. With a team's
 	// key, a liar could make those up for ever. A member that has reached it still joins the offers that others bring in.
 	dailyLoneOffers = 4096
+	// A team can use that up at honest members, with submissions that expire before their peers see them.
+	// So a member may always bring in this many of each team's.
+	dailyLoneOffersOfTeam = 2 * DailyQuota
 )
 
 func isPadded(counted, all int) bool { return all > paddingFactor*counted+paddingSlack }
@@ -67,21 +71,33 @@ func (s *step) allowanceOf(key []byte) *wire.Allowance {
 	return &wire.Allowance{Day: Day(s.at.TimeMs)}
 }
 
-func (s *step) mayBringOffer(member uint32) bool {
-	return s.allowanceOf(identity.MemberByID(s.roster, member).GetCard().GetKey()).LoneOffers < dailyLoneOffers
+// loneAccounts returns the names of a member's allowance, and of the one that it has for a team.
+func (s *step) loneAccounts(member uint32, teamKey []byte) (own, forTeam []byte) {
+	own = identity.MemberByID(s.roster, member).GetCard().GetKey()
+	return own, slices.Concat(own, teamKey)
+}
+
+func (s *step) mayBringOffer(member uint32, teamKey []byte) bool {
+	own, forTeam := s.loneAccounts(member, teamKey)
+	return s.allowanceOf(own).LoneOffers < dailyLoneOffers || s.allowanceOf(forTeam).LoneOffers < dailyLoneOffersOfTeam
 }
 
 // countLone charges the member that brought an offer in, and gives that back with the vouch that makes f+1.
 func (s *step) countLone(offer *wire.Offer) {
-	key := identity.MemberByID(s.roster, offer.Vouchers[0]).GetCard().GetKey()
-	allowance := s.allowanceOf(key)
-	if len(offer.Vouchers) == 1 {
-		allowance.LoneOffers++
+	own, forTeam := s.loneAccounts(offer.Vouchers[0], offer.Submission.Author)
+	for _, key := range [][]byte{own, forTeam} {
+		allowance := s.allowanceOf(key)
+		if len(offer.Vouchers) == 1 {
+			allowance.LoneOffers++
+		}
+		if len(offer.Vouchers) == s.faulty+1 && allowance.LoneOffers > 0 {
+			allowance.LoneOffers--
+		}
+		allowances.put(s.View, bytesID(key), allowance)
 	}
-	if len(offer.Vouchers) == s.faulty+1 && allowance.LoneOffers > 0 {
-		allowance.LoneOffers--
+	if s.allowanceOf(forTeam).LoneOffers == 0 {
+		allowances.remove(s.View, bytesID(forTeam))
 	}
-	allowances.put(s.View, bytesID(key), allowance)
 }
 
 // vouch counts each item by itself. One that is stale or false is passed over and spoils no other,

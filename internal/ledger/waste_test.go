@@ -128,3 +128,28 @@ func TestOneMemberCannotBringInOffersForEver(t *testing.T) {
 	c.Accept(c.Vouches([]uint32{0, 3, 1}, &wire.Vouch{Offers: []*wire.OfferRef{offer}, ClockMs: c.At.TimeMs})...)
 	c.Tally(1)
 }
+
+// A team's submissions expire as one member takes them, so no other joins. That member is honest, and so are all four.
+func TestOneTeamCannotUseUpTheMembersOffersForTheOthers(t *testing.T) {
+	c := lt.New(4)
+	c.Launch(c.Spec("sepsis"), equalSets(5, 10), "ada", "eve")
+	for round := range 110 {
+		var vouches [][]byte
+		for member := range uint32(4) {
+			vouch := &wire.Vouch{ClockMs: c.At.TimeMs}
+			for i := range 40 {
+				vouch.Offers = append(vouch.Offers, &wire.OfferRef{Submission: c.Submission("eve", "sepsis", fmt.Sprint(round, member, i), ledger.Day(c.At.TimeMs))})
+			}
+			vouches = append(vouches, c.Vouch(member, vouch))
+		}
+		c.Block(vouches...)
+		runFor(c, 20_500)
+	}
+	for i := range ledger.DailyQuota {
+		offer := &wire.OfferRef{Submission: c.Submission("ada", "sepsis", fmt.Sprint(i), ledger.Day(c.At.TimeMs))}
+		c.Block(c.Vouches([]uint32{0, 1, 2}, &wire.Vouch{Offers: []*wire.OfferRef{offer}, ClockMs: c.At.TimeMs})...)
+	}
+	if saved := lt.Must(c.View().Agenda()).Tallies; saved != ledger.DailyQuota {
+		t.Errorf("another team has had %d submissions saved", saved)
+	}
+}

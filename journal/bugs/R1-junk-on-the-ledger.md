@@ -37,3 +37,7 @@ needed item can take one more block. Neither was measured. Refused entries are n
 
 ## What was tried and failed
 Trying every peer's entry first stops neither a lying proposer nor copies of one good entry. An allowance for vouches could stop all scores until midnight.
+
+## Attempts to break the fix
+A hostile reading found that one team could use up every honest member's allowance of offers, and so stop all submissions until midnight: R23, which is fixed.
+It found no way to keep an honest vouch out by padding or by a peer's debt. Of the changed tests it compared only those in `retries_test.go`, whose assertions are the same.

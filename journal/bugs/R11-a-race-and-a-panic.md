@@ -20,3 +20,7 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A hostile reading found nothing. It did find a change to a test that was not listed. The planted bug "a bad model is refused for another reason" in `bugs.toml`
+had its pattern narrowed, because the refusal after a panic made the old one match twice. It edits the same line as before, so it is as strict.

@@ -29,3 +29,6 @@ fetch of the true one by 2 s, unless more than f members have vouched for that.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A hostile reading found that a liar could hide a seat's report behind another seat's: R24, which is fixed. It found no way to have more kept than before.

@@ -31,3 +31,8 @@ API is served by `golang.org/x/net/http2` in place of the copy of it in Go's lib
 ## What was tried and failed
 Hanging up alone left 3 GiB, since all the calls had their goroutines before any handler ran. The rate of frames alone left 1.1 GiB, since
 calls on a closed connection lasted until the last of its buffered frames had been read.
+
+## Attempts to break the fix
+A hostile reading found that a connection could hold far more than 100 kB (R20), that a flood closed hospitals' connections (R21), that one party could
+take its group's whole rate of frames (R22), and that connections to the pages failed (R27). Those are fixed, and the numbers of connections above have changed.
+The sum of the bounds is still open: R26. The four tests lost only their marks.

@@ -26,3 +26,7 @@ A member in that state vouches for no submission, so it counts as down for savin
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A hostile reading found no way to stop saved work. The estimate takes every collecting tally to be as large as the new one, and counts reports that are
+stored already. So with a long queue and a wide panel, a member can say that its disk is nearly full well before it is. That was not changed.

@@ -20,3 +20,7 @@ About 130 bytes a second for each peer and each tally that is decrypting.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A hostile reading tried, on paper, a restart before and after the coin, a resharing meanwhile, and 100 members with a long queue. It found nothing.
+The test passed again.

@@ -42,3 +42,8 @@ Checking is a larger part of the work with 40 hospitals, so a full rush will los
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A hostile reading found no path to a vouch that skips a proof. It checked the three planted builds that were deleted. Two planted faults in standby, or forced it, and that is gone.
+The third had the rules count a proof that no member had checked. Nothing records checkers now, and planted builds remain for a report that counts on one member's word,
+and for a false proof of inference that passes. So nothing that still exists lost its planted bug.

@@ -27,3 +27,8 @@ One round trip among members before such a refusal. Not measured.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A hostile reading looked for other ways in which a member that is behind could call a good report false: a later enrolment, a widening of the noise,
+a new key, and the evidence of another member's accusation. It found none: enrolments are frozen before a tally exists, and each of the others ends in a refusal that is no verdict.
+The changed tests were not compared.

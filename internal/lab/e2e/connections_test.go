@@ -2,11 +2,17 @@ package e2e
 
 import (
 	"bytes"
+	"context"
+	"crypto/rand"
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -15,7 +21,12 @@ import (
 	"golang.org/x/net/http2/hpack"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
+	"github.com/tallyboard/tallyboard/internal/lab/local"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
 )
@@ -61,7 +72,7 @@ func TestAStrangersIdleConnectionsCannotExhaustAMembersMemory(t *testing.T) {
 		go io.Copy(io.Discard, conn)
 		var headers bytes.Buffer
 		encoder := hpack.NewEncoder(&headers)
-		for _, field := range [][2]string{{":method", "HEAD"}, {":scheme", "https"}, {":authority", "member"}, {":path", "/"}, {"padding", string(bytes.Repeat([]byte("~"), 15<<10))}} {
+		for _, field := range [][2]string{{":method", "HEAD"}, {":scheme", "https"}, {":authority", "member"}, {":path", "/"}, {"padding", string(bytes.Repeat([]byte("~"), link.MaxHeaderBytes-512))}} {
 			encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]})
 		}
 		framer.WriteSettings()
@@ -142,4 +153,89 @@ func TestAStrangersUnreadPingsCannotExhaustAMembersMemory(t *testing.T) {
 		}
 		time.Sleep(25 * time.Second)
 	})
+}
+
+// holdHeads keeps so many connections to the first member open until the test ends, from a few addresses. On each it shows the
+// certificates, and begins a request with as many empty headers as are read. It makes each connection again once that is closed.
+func (c *cluster) holdHeads(connections int, shown ...tls.Certificate) {
+	head := []byte("GET / HTTP/1.1\r\n")
+	for i := 0; len(head) < link.MaxHeaderBytes+4000; i++ {
+		head = fmt.Appendf(head, "%s:\n", strconv.FormatInt(int64(i), 36))
+	}
+	a := &attack{flood: c.newFlood()}
+	var tried sync.WaitGroup
+	for i := range connections {
+		tried.Add(1)
+		done := sync.OnceFunc(tried.Done)
+		a.start(func(ctx context.Context) error {
+			defer done()
+			from := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 1, 0, byte(1+i%4))}, Timeout: 10 * time.Second}
+			dialer := tls.Dialer{NetDialer: from, Config: &tls.Config{InsecureSkipVerify: true, Certificates: shown}}
+			conn, err := dialer.DialContext(ctx, "tcp", c.Trust.Genesis.Members[0].ApiAddress)
+			if err != nil {
+				return err
+			}
+			defer conn.Close()
+			defer context.AfterFunc(ctx, func() { conn.Close() })()
+			conn.Write(head)
+			done()
+			_, err = io.Copy(io.Discard, conn)
+			return err
+		})
+		time.Sleep(time.Millisecond)
+	}
+	tried.Wait()
+}
+
+func TestAStrangersCertificatesAndHeadersCannotExhaustAMembersMemory(t *testing.T) {
+	key, template := identity.NewKey(), &x509.Certificate{URIs: slices.Repeat([]*url.URL{{Path: "a"}}, 9000)}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key.Signer())
+	ok(t, err)
+	k := newTask("sepsis", 5)
+	c := start(t, setup{tasks: []*task{k}})
+	c.holdHeads(1000, tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key.Signer()})
+	c.holdHeads(3000)
+	c.scoreOver(5, c.submit(k.linear(0)))
+	t.Logf("a member reached %d MiB", c.checkMembersMemory()>>20)
+}
+
+// One team fills the visitors' connections and the strangers' pool. It sends 20 models whose relays wait for three paused members,
+// and meanwhile uploads files that are costly to admit.
+func TestOneTeamThatFillsEveryBoundAtOnceLeavesAMemberWithinItsMemory(t *testing.T) {
+	if bugtest.StillOpen(t, "R26") {
+		return
+	}
+	ledgertest.AvoidMidnight(patience)
+	k := newTask("sepsis", 5)
+	c := start(t, setup{members: 12, tasks: []*task{k, wideTask()}, patience: 8 * time.Minute})
+	each(c.Hospitals, (*local.Node).Kill) // they have no part in this
+	each(c.Members[9:], (*local.Node).Pause)
+	defer each(c.Members[9:], (*local.Node).Resume)
+	team, victim, files := c.Teams[1].Key, c.Trust.Genesis.Members[0], swellingFiles()
+	c.holdHeads(1900)
+	a := &attack{flood: c.newFlood()}
+	for range 60 {
+		a.hold(a.dial(nil, victim, nil), heldRequest-1)
+	}
+	d, models := c.doors(team)[0], k.linears(0, ledger.DailyQuota)
+	a.add("models", 2, func(ctx context.Context, n int) error {
+		for _, m := range models[n*len(models)/2:][:len(models)/2] {
+			_, _ = d.Submit(ctx, c.request(team, padded(m, 16<<20-4096)))
+		}
+		return nil
+	})
+	for _, file := range files {
+		signed := team.Sign(c.Trust.ID, &wire.Submission{
+			Challenge: "wide", Model: wire.Hash(file), ModelBytes: uint32(len(file)), Bins: new(wire.Bins), Day: ledger.Day(time.Now().UnixMilli()),
+		})
+		for range 5 { // an upload can be evicted
+			if err := upload(c.ctx, d, signed, file, true); err == nil || link.Refusal(err) != nil {
+				break
+			}
+		}
+		if peak := c.peakMiBOf(c.Members[0]); peak >= memberLimit>>20 {
+			t.Fatalf("a member reached %d MiB", peak)
+		}
+	}
+	t.Logf("a member reached %d MiB", c.peakMiBOf(c.Members[0]))
 }

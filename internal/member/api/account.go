@@ -78,7 +78,11 @@ func errNoRoom() error {
 func (s *Server) metered(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		owner := s.ownerOf(r)
-		link.Own(r.Context(), owner)
+		if owner[0] == members || owner[0] == hospitals {
+			link.Keep(r.Context(), owner)
+		} else {
+			link.Own(r.Context(), owner)
+		}
 		link.Pace(r.Context(), pacedAs(owner))
 		ctx, cancel := context.WithCancel(r.Context())
 		defer cancel()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/coin"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/member/blobs"
 	"github.com/tallyboard/tallyboard/internal/member/membertest"
@@ -152,6 +153,17 @@ func TestAMemberKeepsOnlyTheFirstOfAHospitalsRivalReports(t *testing.T) {
 	if r.Worker.Blobs.Holds(blobs.Evidence(id, progress.Candidates[10].Hash)) || r.Worker.Blobs.Holds(blobs.Evidence(id, progress.Accusations[10].Evidence)) {
 		t.Error("it keeps the last of eleven too")
 	}
+}
+
+// This member has missed the first hospital's report. A liar has named the second hospital's for that seat, and was first.
+func TestAnotherSeatsReportHidesNoGoodOne(t *testing.T) {
+	r := newRig(t)
+	number := r.save()
+	other := r.Report(number, 1)
+	lt.Must(0, r.deliver(1, other))
+	r.Consortium.Accept(r.Vouch(3, &wire.Vouch{Reports: []*wire.ReportRef{{Tally: number, Seat: 0, Hash: wire.Hash(other)}}}))
+	r.Consortium.Accept(r.Vouches([]uint32{1, 2}, &wire.Vouch{Reports: []*wire.ReportRef{{Tally: number, Seat: 0, Hash: r.Hold(r.Report(number, 0))}}})...)
+	r.Await("the good one to count", func() bool { return ledger.Counted(r.progress(number), 0) != nil })
 }
 
 func TestAMemberJoinsADisputeOverAPublishedTallysReport(t *testing.T) {

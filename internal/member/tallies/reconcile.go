@@ -207,8 +207,11 @@ func (r *reviewer) wantCandidates(d *tallyState, rivals []*wire.Candidate, wante
 	}
 	sure := slices.IndexFunc(rivals, func(c *wire.Candidate) bool { return r.sponsorOf(c.Vouchers) == honestSponsor })
 	for rank, c := range rivals {
-		if d.reports[blobs.Hash(c.Hash)] != nil {
-			return
+		if held := d.reports[blobs.Hash(c.Hash)]; held != nil {
+			if held.seat == c.Seat {
+				return
+			}
+			continue // a liar has named another seat's report
 		}
 		if rank == sure {
 			rank = 0

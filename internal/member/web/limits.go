@@ -20,6 +20,8 @@ const (
 	bytesPerSecond    = 4 << 20
 	bytesBurst        = 32 << 20
 	memoryBytes       = 64 << 20 // for the requests under way
+	// Each connection can hold 250 kB of parsed headers. HTTP/1 allows 4 KiB more of those than this.
+	maxConnections, maxHeaderBytes = 512, 4 << 10
 	// confirmGap keeps visitors from using up the rate at which peers take this member's messages.
 	confirmGap = 100 * time.Millisecond
 )

@@ -41,7 +41,8 @@ func Serve(c Config, site *Site) (stop func(), err error) {
 		ReadTimeout:    10 * time.Second,
 		WriteTimeout:   5 * time.Minute,
 		IdleTimeout:    time.Minute,
-		MaxHeaderBytes: 16 << 10,
+		MaxHeaderBytes: maxHeaderBytes,
+		ConnState:      link.ConnChanged,
 		Protocols:      protocols,
 		ErrorLog:       slog.NewLogLogger(site.log.Handler(), slog.LevelDebug), // failed handshakes are anybody's to cause
 	}
@@ -52,7 +53,7 @@ func Serve(c Config, site *Site) (stop func(), err error) {
 		}
 		server.TLSConfig = &tls.Config{GetCertificate: files.get}
 	}
-	listener, err := link.Listen(c.Listen)
+	listener, err := link.ListenFor(c.Listen, maxConnections)
 	if err != nil {
 		return nil, fmt.Errorf("serving the web pages (listen, under [web], sets another address): %w", err)
 	}

@@ -1,9 +1,12 @@
 package web
 
 import (
+	"bufio"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -63,5 +66,24 @@ func TestASiteWithACertificate(t *testing.T) {
 	write("certificate", "CERTIFICATE", []byte("half written"))
 	if first == nil || renewed == first || aMinuteOn() != renewed {
 		t.Error("the files must be read again, and a bad renewal must leave the certificate as it was")
+	}
+}
+
+// A browser, or a proxy in front, sends one request after another on one connection.
+func TestAConnectionToThePagesOutlastsManyRequests(t *testing.T) {
+	free := ledgertest.Must(net.Listen("tcp", "127.0.0.1:0"))
+	free.Close()
+	config := Config{Listen: free.Addr().String()}
+	defer ledgertest.Must(Serve(config, newMember(t, ledgertest.Found(1, 1)).site))()
+	conn := ledgertest.Must(net.Dial("tcp", config.Listen))
+	defer conn.Close()
+	answers := bufio.NewReader(conn)
+	for i := range 20 {
+		fmt.Fprintf(conn, "GET / HTTP/1.1\r\nHost: m\r\nCookie: %s\r\n\r\n", strings.Repeat("a", 4<<10))
+		response, err := http.ReadResponse(answers, nil)
+		if err != nil || response.StatusCode != http.StatusOK {
+			t.Fatalf("request %d got %v: %v", i, response, err)
+		}
+		ledgertest.Must(io.Copy(io.Discard, response.Body))
 	}
 }

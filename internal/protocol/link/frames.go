@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"iter"
 	"net"
 	"net/http"
 	"time"
@@ -17,6 +18,8 @@ import (
 const (
 	// frameRate is for all the connections that share a name in their [Pacing]. It allows 10,000 calls a second.
 	frameRate, frameBurst = 50_000, 10_000
+	// One team among a challenge's, or one address among the strangers', gets one of so many parts of that.
+	partsOfFrames = 2
 	// A frame of data, or one that makes room for some, counts as one, and any other as costlyFrame.
 	costlyFrame = 5
 	// A new connection's first call does not wait for that rate, if no more than so many frames come before it.
@@ -57,15 +60,23 @@ func (c *framedConn) Read(p []byte) (int, error) {
 		return 0, net.ErrClosed // TLS may still hold a thousand calls, and none would end before the last was read
 	}
 	if c.left > 0 {
-		n, err := c.Conn.Read(p[:min(len(p), c.left)])
+		n, err := c.read(p[:min(len(p), c.left)])
 		c.left -= n
 		return n, err
 	}
-	n, err := c.Conn.Read(p[:min(len(p), frameHeaderBytes-len(c.header))])
+	n, err := c.read(p[:min(len(p), frameHeaderBytes-len(c.header))])
 	c.header = append(c.header, p[:n]...)
 	if h := c.header; len(h) == frameHeaderBytes {
 		c.header, c.left = h[:0], int(h[0])<<16|int(h[1])<<8|int(h[2])
 		c.await(http2.FrameType(h[3]))
+	}
+	return n, err
+}
+
+func (c *framedConn) read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if n > 0 {
+		c.own.used()
 	}
 	return n, err
 }
@@ -85,6 +96,20 @@ func (c *framedConn) await(kind http2.FrameType) {
 	if kind == http2.FrameData || kind == http2.FrameWindowUpdate {
 		cost = 1
 	}
-	pacing := cmp.Or(c.own.pacing.Load(), &unnamed)
-	time.Sleep(c.own.from.frames.Reserve(cmp.Or(pacing.Group, pacing.Party), cost))
+	for wait := range c.own.turnsOfFrame(cost) {
+		time.Sleep(wait)
+	}
+}
+
+// turnsOfFrame yields the wait for the party's turn, and then that for the turn of all who share its rate.
+// So one party's many connections do not all queue for that.
+func (c *conn) turnsOfFrame(cost int) iter.Seq[time.Duration] {
+	pacing := cmp.Or(c.pacing.Load(), &unnamed)
+	all, party := cmp.Or(pacing.Group, pacing.Party), c.origin
+	if pacing.Group != "" {
+		party = pacing.Party
+	}
+	return func(yield func(time.Duration) bool) {
+		_ = yield(c.from.partyFrames.Reserve(all+" "+party, cost)) && yield(c.from.frames.Reserve(all, cost))
+	}
 }

@@ -43,6 +43,8 @@ const (
 	memberWriteTimeout = 30 * time.Second
 	// visitorsIdle is how long a caller without a key keeps a link that it is not using.
 	visitorsIdle = 45 * time.Second
+	// maxCertificateBytes is about three times ours.
+	maxCertificateBytes = 1 << 10
 )
 
 // Routes says how to reach members, where that differs from their cards.
@@ -140,20 +142,25 @@ const ReceiveWindow = 2 << 20
 func NewServer(self *identity.Key, handler http.Handler, log *slog.Logger) *http.Server {
 	server := &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			handler.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, peerKey(r.TLS))))
+			r = r.WithContext(context.WithValue(r.Context(), callerKey{}, peerKey(r.TLS)))
+			if own, _ := r.Context().Value(connKey{}).(*conn); r.ProtoMajor == 1 {
+				r.Body = usingReader{r.Body, own}
+			}
+			handler.ServeHTTP(w, r)
 		}),
 		TLSConfig: &tls.Config{
 			MinVersion:   tls.VersionTLS13,
 			Certificates: []tls.Certificate{certificate(self)},
 			// TLS makes a caller that shows a certificate prove that it holds the key in it.
 			ClientAuth:             tls.RequestClientCert,
+			VerifyPeerCertificate:  checkCertificateSize,
 			SessionTicketsDisabled: true,
 		},
 		ConnContext:       withConn,
-		ConnState:         connChanged,
+		ConnState:         ConnChanged,
 		ReadHeaderTimeout: 2 * dialTimeout,
 		IdleTimeout:       5 * time.Minute,
-		MaxHeaderBytes:    16 << 10,
+		MaxHeaderBytes:    MaxHeaderBytes,
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams: 1024,
 			// Each connection keeps a buffer as large as its largest frame, which is 1 MiB by default.
@@ -168,6 +175,14 @@ func NewServer(self *identity.Key, handler http.Handler, log *slog.Logger) *http
 	}
 	paceFrames(server)
 	return server
+}
+
+// checkCertificateSize refuses more than ours needs. A connection keeps what its caller showed, parsed, at up to 50 times its size.
+func checkCertificateSize(shown [][]byte, _ [][]*x509.Certificate) error {
+	if len(shown) > 1 || (len(shown) == 1 && len(shown[0]) > maxCertificateBytes) {
+		return fmt.Errorf("a caller may show one certificate, of at most %d bytes", maxCertificateBytes)
+	}
+	return nil
 }
 
 type callerKey struct{}

@@ -3,9 +3,11 @@ package link
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"net/netip"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,15 +15,26 @@ import (
 )
 
 const (
-	// maxConnections is three for each of a thousand hospitals, and two thousand for clients. Each can keep 100 kB of buffers.
-	maxConnections = 5120
+	// Each connection can keep 100 kB of buffers, and a hostile one more. Those of members and hospitals have a pool
+	// of their own, with three for each of a thousand hospitals, so that no flood from visitors closes one.
+	maxVisitors, maxKept = 2048, 4096
+	// maxKeptByOne is for one member or hospital, which needs a few.
+	maxKeptByOne = 128
 	// A handshake costs about half a millisecond, so one address gets at most a tenth of a core,
 	// and one network four times that.
 	handshakesPerSecond = 200
 	handshakeBurst      = 4000
 	networkShare        = 4
-	// maxHandshakeBytes is ample for ours, of about 3 kB. TLS alone would hold 256 kB for each connection.
-	maxHandshakeBytes = 32 << 10
+	// maxUnusedBytes bounds what is read from a connection while nothing comes of it, which is ample for a handshake or a
+	// record. TLS alone would hold 256 kB for each connection, even after its handshake.
+	maxUnusedBytes = 32 << 10
+	// maxHelloBytes is for the hellos of TLS, which can take twelve times their size once parsed. Ours has under 2 kB.
+	// It holds until the server has written more than a request for another hello.
+	maxHelloBytes, retryRequestBytes = 8 << 10, 128
+	// handshakeRecord is the first byte of TLS.
+	handshakeRecord = 22
+	// MaxHeaderBytes is for a request's headers, which can take twenty times their size. HTTP/1 allows 4 KiB more.
+	MaxHeaderBytes = 2 << 10
 
 	// These are the bytes that are read in a second from all the connections that share a name in their [Pacing].
 	// A group's rate is several parties', so that no one party can use it up.
@@ -34,7 +47,10 @@ const (
 
 // Listen returns a listener for NewServer's server. When it has too many connections, it closes the
 // oldest of whoever has the most. A connection counts against its address until Own says whose it is.
-func Listen(address string) (net.Listener, error) {
+func Listen(address string) (net.Listener, error) { return ListenFor(address, maxVisitors) }
+
+// ListenFor is [Listen] with room for so many visitors. Its server needs [ConnChanged].
+func ListenFor(address string, visitors int) (net.Listener, error) {
 	// The kernel finds a caller that has gone in half a minute, and wakes no process to do so.
 	config := net.ListenConfig{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 15 * time.Second, Interval: 5 * time.Second, Count: 3}}
 	inner, err := config.Listen(context.Background(), "tcp", address)
@@ -43,33 +59,44 @@ func Listen(address string) (net.Listener, error) {
 	}
 	return &listener{
 		Listener:  inner,
-		pool:      fair.NewPool(maxConnections),
+		visitors:  fair.NewPool(visitors),
+		kept:      fair.NewPool(maxKept),
 		addresses: fair.NewRates(handshakesPerSecond, handshakeBurst),
 		networks:  fair.NewRates(networkShare*handshakesPerSecond, networkShare*handshakeBurst),
 		parties:   fair.NewRates(partyRate, partyRate),
 		groups:    fair.NewRates(groupRate, groupRate),
-		frames:    fair.NewRates(frameRate, frameBurst),
+
+		frames:      fair.NewRates(frameRate, frameBurst),
+		partyFrames: fair.NewRates(frameRate/partsOfFrames, frameBurst/partsOfFrames),
 	}, nil
 }
 
 type listener struct {
 	net.Listener
-	pool                *fair.Pool
+	visitors, kept      *fair.Pool
 	addresses, networks *fair.Rates // of handshakes
 	parties, groups     *fair.Rates // of bytes
-	frames              *fair.Rates
+	frames, partyFrames *fair.Rates
 }
 
 type conn struct {
 	net.Conn
-	claim *fair.Claim
-	from  *listener
+	from   *listener
+	origin string
 
-	pacing         atomic.Pointer[Pacing]
-	established    atomic.Bool
-	closed         atomic.Bool
-	handshakeBytes int // read so far; TLS lets one goroutine read at a time
-	unnamedBytes   int // read since the handshake, and before Pace
+	mu    sync.Mutex
+	pool  *fair.Pool
+	claim *fair.Claim
+
+	pacing      atomic.Pointer[Pacing]
+	established atomic.Bool
+	closed      atomic.Bool
+	unused      atomic.Int64 // bytes read since something last came of them
+	written     atomic.Int64
+
+	// One goroutine reads at a time.
+	begun, isTLS bool
+	unnamedBytes int // read since the handshake, and before Pace
 }
 
 func (l *listener) Accept() (net.Conn, error) {
@@ -78,9 +105,10 @@ func (l *listener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		c, remote := &conn{Conn: inner, from: l}, inner.RemoteAddr().String()
-		if l.addresses.Take(Origin(remote), 1) == 0 && l.networks.Take(network(remote), 1) == 0 {
-			c.claim = l.pool.Claim(Stranger(remote), 1, func() { go inner.Close() })
+		remote := inner.RemoteAddr().String()
+		c := &conn{Conn: inner, from: l, origin: Origin(remote), pool: l.visitors}
+		if l.addresses.Take(c.origin, 1) == 0 && l.networks.Take(network(remote), 1) == 0 {
+			c.claim = c.pool.Claim(Stranger(remote), 1, c.evict)
 		}
 		if c.claim != nil {
 			return c, nil
@@ -89,21 +117,56 @@ func (l *listener) Accept() (net.Conn, error) {
 	}
 }
 
+func (c *conn) evict() { go c.Conn.Close() }
+
 func (c *conn) Read(b []byte) (int, error) {
-	if c.established.Load() {
-		n, err := c.Conn.Read(b)
-		if pacing := c.pacingAfter(n); pacing != nil && n >= smallRead {
-			// The party's turn comes first, so that its many connections do not all queue for the group's.
-			waitFor(c.from.parties, pacing.Party, n)
-			waitFor(c.from.groups, pacing.Group, n)
-		}
+	most := int64(maxUnusedBytes)
+	if !c.begun || (c.isTLS && c.written.Load() <= retryRequestBytes) {
+		most = maxHelloBytes
+	}
+	room := most - c.unused.Load()
+	if room <= 0 {
+		return 0, errors.New("the handshake, or a request's head, is too long")
+	}
+	n, err := c.Conn.Read(b[:min(int64(len(b)), room)])
+	c.unused.Add(int64(n))
+	if n > 0 && !c.begun {
+		c.begun, c.isTLS = true, b[0] == handshakeRecord
+	}
+	if !c.established.Load() {
 		return n, err
 	}
-	if c.handshakeBytes >= maxHandshakeBytes {
-		return 0, errors.New("the handshake is too long")
+	if pacing := c.pacingAfter(n); pacing != nil && n >= smallRead {
+		// The party's turn comes first, so that its many connections do not all queue for the group's.
+		waitFor(c.from.parties, pacing.Party, n)
+		waitFor(c.from.groups, pacing.Group, n)
 	}
-	n, err := c.Conn.Read(b)
-	c.handshakeBytes += n
+	return n, err
+}
+
+func (c *conn) Write(b []byte) (int, error) {
+	c.written.Add(int64(len(b)))
+	return c.Conn.Write(b)
+}
+
+// used says that what has been read so far has passed through TLS. It does nothing for nil.
+func (c *conn) used() {
+	if c != nil {
+		c.unused.Store(0)
+	}
+}
+
+// A usingReader is a body of HTTP/1, or a stream. It calls [conn.used] for each piece.
+type usingReader struct {
+	io.ReadCloser
+	own *conn
+}
+
+func (r usingReader) Read(p []byte) (int, error) {
+	n, err := r.ReadCloser.Read(p[:min(len(p), maxUnusedBytes/4)]) // a body in chunks fills all of p before it returns
+	if n > 0 {
+		r.own.used()
+	}
 	return n, err
 }
 
@@ -132,7 +195,9 @@ func waitFor(rates *fair.Rates, name string, bytes int) {
 
 func (c *conn) Close() error {
 	c.closed.Store(true)
+	c.mu.Lock()
 	c.claim.Release()
+	c.mu.Unlock()
 	return c.Conn.Close()
 }
 
@@ -176,17 +241,46 @@ func withConn(ctx context.Context, c net.Conn) context.Context {
 	return context.WithValue(ctx, connKey{}, ownConn(c))
 }
 
-func connChanged(c net.Conn, state http.ConnState) {
+// ConnChanged is the ConnState of a server on one of our listeners.
+func ConnChanged(c net.Conn, state http.ConnState) {
 	if own := ownConn(c); own != nil && state != http.StateNew {
 		own.established.Store(true)
+		own.used()
 	}
 }
 
 // Own charges the connection of a request to its owner from now on.
 func Own(ctx context.Context, owner fair.Owner) {
 	if c, _ := ctx.Value(connKey{}).(*conn); c != nil {
-		c.claim.Transfer(owner)
+		c.charge(c.from.visitors, owner)
 	}
+}
+
+// Keep is [Own] for a member or a hospital. It closes a connection that is one too many for its owner.
+func Keep(ctx context.Context, owner fair.Owner) {
+	if c, _ := ctx.Value(connKey{}).(*conn); c != nil {
+		c.charge(c.from.kept, owner)
+	}
+}
+
+func (c *conn) charge(pool *fair.Pool, owner fair.Owner) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if pool == c.pool || c.closed.Load() {
+		c.claim.Transfer(owner)
+		return
+	}
+	var claim *fair.Claim
+	if pool != c.from.kept || pool.Held(owner) < maxKeptByOne {
+		claim = pool.Claim(owner, 1, c.evict)
+	}
+	if claim == nil {
+		c.closed.Store(true)
+		c.evict()
+		return
+	}
+	c.claim.Release()
+	c.pool, c.claim = pool, claim
 }
 
 // Pacing names the connections with which one shares its rates of reading. An empty name sets no limit.

@@ -120,7 +120,7 @@ func Accept(w http.ResponseWriter, r *http.Request, limit int, refusal error) (*
 		return nil, err
 	}
 	// A caller sends nothing before the verdict, so the server's own reader holds nothing of the stream.
-	buffered.Reader.Reset(conn)
+	buffered.Reader.Reset(usingReader{conn, ownConn(conn)})
 	s, verdict := newStream(r.URL.Path, conn, buffered.Reader, limit), new(wire.Failure)
 	if refusal != nil {
 		verdict = FailureOf(refusal)

@@ -1,0 +1,31 @@
+# R20: each of a stranger's connections could hold a megabyte and more
+
+**Status:** fixed in pass 1
+
+## How it showed
+A hostile reading of R3's fix found four ways, and a test showed that the server kept each. A certificate with 9,000 names, a hello with 14,000
+protocols and a request with 3,000 empty headers each have under 32 KiB, and by estimate take 250 kB to 1.5 MB once parsed. After its handshake, TLS also
+gathered 256 kB of a message that never ended. A listener kept 5,120 such connections.
+
+## Cause
+A connection was counted as 100 kB. Its bytes were bounded only during the handshake, and only as they came.
+
+## Fix
+- A caller may show one certificate, of 1 KiB. Its hellos have 8 KiB. Headers have 2 KiB at the API and 4 KiB at the pages, and HTTP/1.1 allows 4 KiB more.
+- At any time, at most 32 KiB are read from a connection while nothing comes out of TLS.
+- Strangers and teams have 2,048 connections (R21), and the pages 512.
+
+3,000 connections with as many headers as are read now take a member to about 800 MiB. What is left is R26.
+
+## Tests
+`link.TestNoConnectionIsKeptWhoseGreetingSwellsWhenParsed` and `link.TestNoConnectionIsKeptThatNeverEndsAMessageOfTLS` failed without the fix.
+`e2e.TestAStrangersCertificatesAndHeadersCannotExhaustAMembersMemory` and `link.TestLongBodiesAndMessagesPassTheListener` guard it; the first was run only with it.
+
+Tests that changed: `e2e.TestAStrangersIdleConnectionsCannotExhaustAMembersMemory` pads its header to just under the new limit. With its 15 KiB
+every connection would have been closed, and the test would have shown nothing.
+
+## Cost
+A browser that sends over 8 KiB of cookies gets no page. Speed was not measured.
+
+## What was tried and failed
+Nothing.

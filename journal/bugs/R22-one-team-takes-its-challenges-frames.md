@@ -1,0 +1,23 @@
+# R22: one team could slow the other teams of its challenge to two frames a second
+
+**Status:** fixed in pass 1
+
+## How it showed
+A hostile reading of R3's fix found it. With a frame waiting on each of 5,000 connections, any other frame of that challenge's teams
+would wait half a second, and a model of 1 MiB has 64. One address could do the same to all strangers.
+
+## Cause
+Bytes wait for their party's turn before their group's. Frames had only the group's.
+
+## Fix
+A frame first waits for its team's turn, or else its address's, at half of the rate. Two teams of one challenge, or two addresses, can still
+use the whole rate up, and slow the rest of their own group.
+
+## Tests
+`link.TestOneTeamsFramesLeaveRoomForItsChallengesOtherTeams`, which failed without the fix. It tests the rates alone: no flood was run.
+
+## Cost
+One party can make 5,000 calls a second, where it could make 10,000.
+
+## What was tried and failed
+Nothing.

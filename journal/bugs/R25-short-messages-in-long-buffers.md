@@ -1,0 +1,22 @@
+# R25: one hospital's short messages could each hold 8 MiB
+
+**Status:** fixed in pass 1
+
+## How it showed
+A hostile reading found it. A hospital sends a request of 8 MiB, announces a short one on another stream, and stalls. The short one is charged
+128 KiB, and gets the long one's buffer. By estimate its credit allows 768 MiB of those.
+
+## Cause
+Streams shared one pool of buffers, of any size.
+
+## Fix
+A buffer of over 256 KiB is not kept.
+
+## Tests
+`link.TestAShortMessageHoldsNoLongOnesBuffer`, which failed without the fix. The attack was not run against a member.
+
+## Cost
+Each longer message has a buffer made for it. Not measured.
+
+## What was tried and failed
+Nothing.

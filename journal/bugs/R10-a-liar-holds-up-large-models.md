@@ -22,3 +22,8 @@ A slow member can begin a second download of a model once f+1 others have it. Mo
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A hostile reading found no way to keep a model from a member while an honest holder is up: each relay from that holder starts a pull of its own, which ends the rest.
+If every honest holder is down for about 40 s, a liar can bring a pull down to its slowest rate, and keep it for over two hours after they are back.
+A relay ends that for a submission, but nothing does for a repair. That takes more than f faults at once. It was not run, and not changed.

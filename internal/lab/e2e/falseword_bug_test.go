@@ -333,6 +333,7 @@ func TestOneMemberCannotHoldASnapshotUp(t *testing.T) {
 	bulky, sample := proto.CloneOf(c.Challenges[0]), make([]byte, ledger.MaxSampleBytes)
 	bulky.Name, bulky.Sample = "bulky", ledger.SampleOf("sample.csv", sample)
 	c.Challenges = append(c.Challenges, bulky)
+	ok(t, os.MkdirAll(filepath.Join(c.Dir, "challenges"), 0o700))
 	ok(t, os.WriteFile(filepath.Join(c.Dir, "challenges", "bulky-sample.csv"), sample, 0o644)) // where Admit looks for it
 	ok(t, c.Admit(c.ctx))
 	ok(t, c.Client.PublishSample(c.ctx, bulky.Name, sample))

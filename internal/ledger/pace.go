@@ -20,16 +20,29 @@ const (
 )
 
 // idleAfter returns a hospital's stall timer for a duty, once it has delivered on t, which it owed as another or the same.
+// A claim of an overrun on t earns what the delivery would, and the delivery then earns nothing more.
 func (s *step) idleAfter(duty, delivered *wire.Duty, t *wire.Tally) uint32 {
 	if !s.lags(duty) {
 		return 0
 	}
-	if len(duty.Owed) > longestLag {
+	if len(duty.Owed) > longestLag || Overruns(delivered, t.Number) {
 		return duty.IdleMs
 	}
 	records := panels.must(s.View, t.Panel).Seats[delivered.Seat].Records
 	earnedMs := s.specOf(duty.Panel).StallMs/reportsPerStall + provingMs(s.specOf(t.Panel), t, records)
 	return duty.IdleMs - min(duty.IdleMs, earnedMs)
+}
+
+// overrunAfter is idleAfter for the timer of overruns, as a hospital delivers the oldest of them.
+// It could otherwise claim a whole queue, and release one score each time that the timer was about to run out.
+func (s *step) overrunAfter(duty *wire.Duty) uint32 {
+	if len(duty.Overruns) < 2 || isFinal(duty.Panel) || !s.isOverdue(tallies.must(s.View, numberID(duty.Overruns[1]))) {
+		return 0
+	}
+	if len(duty.Owed) > longestLag {
+		return duty.OverrunMs
+	}
+	return duty.OverrunMs - min(duty.OverrunMs, s.specOf(duty.Panel).StallMs/reportsPerStall)
 }
 
 // oldestSubmission is oldestDue, but nil for a finalist or a round of training. Those wait for a hospital at any pace.
@@ -43,7 +56,11 @@ func (s *step) oldestSubmission(duty *wire.Duty) *wire.Tally {
 // lags reports whether a hospital keeps an old submission waiting.
 func (s *step) lags(duty *wire.Duty) bool {
 	oldest := s.oldestSubmission(duty)
-	return oldest != nil && s.at.TimeMs-oldest.Saved.TimeMs > lagStalls*int64(s.specOf(duty.Panel).StallMs) && s.isMostlyReported(oldest)
+	return oldest != nil && s.isOverdue(oldest)
+}
+
+func (s *step) isOverdue(t *wire.Tally) bool {
+	return s.at.TimeMs-t.Saved.TimeMs > lagStalls*int64(s.specOf(t.Panel).StallMs) && s.isMostlyReported(t)
 }
 
 // isMostlyReported reports whether K hospitals have reported on a tally, and three for each that it still waits for.

@@ -28,7 +28,7 @@ func (r *Record) checkRescoring(scores []*wire.Tally) Check {
 			c.find("tally %d scores submission %d for a third time", t.Number, first.Number)
 		case first.Result == nil || first.Result.At.GetHeight() > t.Saved.GetHeight() || len(first.Seal.GetCohort()) >= len(r.panels[t.Panel].GetSeats()):
 			c.find("tally %d began when submission %d had no score that left a hospital out", t.Number, first.Number)
-		case t.Seal != nil && (r.recordsIn(t) <= r.recordsIn(first) || (!r.hasRevoked(t.Panel) && !isWider(t.Seal.Cohort, first.Seal.Cohort))):
+		case t.Seal != nil && (r.recordsIn(t) <= r.recordsIn(first) || (r.hasEveryone(t.Panel) && !isWider(t.Seal.Cohort, first.Seal.Cohort))):
 			c.find("tally %d is over no wider a cohort than submission %d, whose place it takes", t.Number, first.Number)
 		}
 		rescored[t.Rescores] = true
@@ -48,6 +48,11 @@ func (r *Record) recordsIn(t *wire.Tally) (records uint64) {
 		}
 	}
 	return records
+}
+
+// hasEveryone reports whether a panel can sum all the hospitals in its history. Otherwise its widest cohort need not hold a narrower one.
+func (r *Record) hasEveryone(panel string) bool {
+	return !r.hasRevoked(panel) && r.panels[panel].GetSharedHistory() == ""
 }
 
 func isWider(cohort, than []uint32) bool {

@@ -185,7 +185,7 @@ func (r *reuse) checkReuse() {
 		switch {
 		case t.Seal == nil:
 			leftNoCohort := r.revoked && strings.Contains(ledgertest.Must(r.view.Status(t)).Held, "without its revoked hospitals")
-			r.require(t.Entered != 0 || len(panel.Cells) == 0 || leftNoCohort || ledger.WasGivenUp(t), "tally %d has no cohort, though every hospital that it asks has reported: %s", number, ledgertest.Must(r.view.Status(t)).Held)
+			r.require(t.Entered != 0 || len(panel.Cells) == 0 || leftNoCohort || (r.revoked && ledger.WasGivenUp(t)), "tally %d has no cohort, though every hospital that it asks has reported: %s", number, ledgertest.Must(r.view.Status(t)).Held)
 			r.events["tallies with no cohort"]++
 			continue
 		case t.Entered != 0:

@@ -75,25 +75,27 @@ func (l *letter) discard(signed *wire.Signed) {
 	}
 }
 
-// expiry returns the time after which a request that is signed now is void. The ledger's own time stands in for a clock that is slow.
-func (c *Client) expiry() int64 {
-	return max(time.Now().UnixMilli(), c.seen.Load().timeMs) + ledger.RequestLifeMs
-}
-
 // enact posts an entry until a proved read shows its effect. So it is safe to call again.
 func (c *Client) enact(ctx context.Context, entry *wire.Entry, query *wire.Query, done func(*ledger.View) bool) error {
 	if err := c.CatchUp(ctx); err != nil {
 		return err
 	}
+	life := lifetime{client: c}
 	for failures := 0; ; failures++ {
-		entry.ExpiresMs = c.expiry()
+		entry.ExpiresMs = life.expiry()
 		carrier, err := c.post(ctx, entry)
 		if err != nil && wire.ReasonOf(err) != wire.Reason_REASON_REPLAYED {
 			return err
 		}
+		refusal, _ := err.(*wire.Refusal)
 		view, err := c.Read(ctx, query)
 		if err != nil || done(view) {
 			return err
+		}
+		if refusal.GetMessage() == ledger.EntryExpired {
+			if err := life.lapsed(entry.ExpiresMs); err != nil {
+				return err
+			}
 		}
 		if carrier != nil {
 			carrier.bench(0)

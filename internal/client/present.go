@@ -48,6 +48,7 @@ func (c *Client) CatchUp(ctx context.Context) error {
 		if c.Trust().Epoch() == request.Roster {
 			c.advance(markOf(newest))
 			c.caughtUp.Store(&began)
+			c.ledgerMs.Store(newest.TimeMs)
 			return nil
 		}
 	}

@@ -89,11 +89,17 @@ func (c *Client) SubmitWithBins(ctx context.Context, team *identity.Key, challen
 	})
 	go present()
 	c.findNear(ctx)
+	life := lifetime{client: c}
 	for failures := 0; ; failures++ {
-		submission.ExpiresMs = c.expiry() + int64(len(model)/slowestBytesPerMs)
+		submission.ExpiresMs = life.expiry() + int64(len(model)/slowestBytesPerMs)
 		status, err := c.submit(ctx, id, &wire.SubmitRequest{Submission: team.Sign(c.trust.ID, submission), Model: model})
 		if refusal, _ := err.(*wire.Refusal); refusal.GetReason() == wire.Reason_REASON_WRONG_DAY {
 			// Our clock is off, or it is midnight and the members' clocks differ for a moment.
+			if refusal.Day == submission.Day {
+				if err := life.lapsed(submission.ExpiresMs); err != nil {
+					return nil, err
+				}
+			}
 			submission.Day = refusal.Day
 			_ = c.CatchUp(ctx) // for the ledger's time; the next try reports any trouble
 			wait.For(ctx, backoff(failures))

@@ -34,3 +34,6 @@ About 20 s of one core in `make test`.
 
 ## What was tried and failed
 See W31.
+
+## Attempts to break the fix
+A hostile reading compared `hospital.TestDeliver` with its first form. It has the same cases and limits, and pins the return to one moment, so it is as strict. The other restored tests were not run again, but for the first two.

@@ -18,7 +18,7 @@ outage of the ledger bears the time at which the outage began.
 
 ## Tests
 `AJobThatWasRefusedCannotBeStartedByOthersWeeksLater` and `ASubmissionThatWasRefusedCannotTakeATeamsPlaceInTheFinal`, both seen to fail first.
-New: `OneLiarCannotPassAMotionOnOldApprovals` and `e2e.ClientsSignRequestsThatExpire`. The idle ledger's block was tried once, with a shorter rest, and has no test.
+New: `OneLiarCannotPassAMotionOnOldApprovals` and `e2e.ClientsSignRequestsThatExpire`.
 
 Tests that changed: `ledgertest` signs an expiry as clients do, the parties in `mixed` do so by their own clock, and the teams in `simulation` sign again once it has passed. `replica.TryKnowsWhatDayItIs` tries one job two days late, so that one is signed with none.
 
@@ -27,3 +27,6 @@ New fields in entries, submissions and ballots. 288 more blocks on an idle day. 
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A hostile reading found that a client whose clock is slow could hang on an idle ledger, which is W58. `consensus.TestAnIdleLedgersTimeGoesOn` now tests the idle ledger's blocks.

@@ -32,3 +32,7 @@ A team needs records or risks to get an AUROC. `model check` does not run a mode
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A hostile reading fitted 4 to 64 bins to unlabelled samples that were tiny, shifted, too narrow and too wide. AUROC's interval held in all but one case, with 4 bins.
+Those of average precision and the Brier score often missed, which is W55. With exact counts such figures are still given, with those wider intervals.

@@ -25,3 +25,7 @@ A few more kinds of file cannot be proved.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A hostile reading converted 270 untrained networks of 1 to 12 hidden layers, with three activations and three kinds of start. The new check of drift refused none.
+Scores, receipts and boards say nothing false of the deep files. The page's verifier, the demo, the template and three documents still spoke of "the model's results", and now say the integer model's.

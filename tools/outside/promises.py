@@ -498,6 +498,8 @@ def metrics(h):
             scores = [h.scores[ref] for ref in references(group["scores"])]
             values = [-math.inf if v is None else v for v in (s["metrics"][board["answer"]["rank_by"]] for s in scores)]
             places = [("rank" in listed, value) for listed, value in zip(group["scores"], values)]  # those with no rank come last
+            yield all("rank" in listed for listed, s, value in zip(group["scores"], scores, values)
+                      if s["privacy"]["kind"] == "exact" and value > -math.inf), f"an exact score on {board['challenge']} has a figure and no rank"
             yield places == sorted(places, reverse=True) and all(set(s["hospitals"]) == set(group["hospitals"]) for s in scores), f"a table of {board['challenge']} is mixed or out of order"
 
 

@@ -140,7 +140,7 @@ func (t *tour) start(ctx context.Context) error {
 
 func (t *tour) submit(ctx context.Context) error {
 	t.say("Three teams each send an ONNX model. Every hospital runs it, counts its right and wrong answers, encrypts the counts, " +
-		"and proves that they are exactly that model's results on the records that it enrolled. The members add up the encrypted counts, and decrypt only the total. The last team waits for its score.")
+		"and proves that they are exactly its integer form's results on the records that it enrolled. The members add up the encrypted counts, and decrypt only the total. The last team waits for its score.")
 	_, models := t.consortium.Samples(demoChallenge)
 	for i, model := range models {
 		args := []string{"submit", t.short(model), "--challenge", demoChallenge,

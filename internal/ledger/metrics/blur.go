@@ -18,10 +18,15 @@ func (m Metric) blur(t *table, value float64) (below, above float64) {
 		open := max(unordered(t), 0)
 		skill := math.Abs(value - 0.5)
 		lost := min(open*open*max(3*skill/max(0.5-skill, 1e-9), 16*open), open)
+		if open > mostUnordered {
+			lost = open
+		}
 		return either(lost, lost*min(4*open, 1), value)
 	case "average_precision":
 		open := max(unordered(t), 0)
-		return 0, hiddenByPooling(t, 1) + (1-value)*min(4*open*open, 1)
+		return 0, hiddenByPooling(t, 1) + (1-value)*min(4*open*open, 1) + blurOfPrecision(t)
+	case "brier":
+		return blurOfBrier(t)
 	case "c_index":
 		// The pairs whose order is unknown count as half right. The better the others are ordered, the better are they.
 		open := hiddenByIntervals(t)["c_index"]
@@ -30,9 +35,55 @@ func (m Metric) blur(t *table, value float64) (below, above float64) {
 		lost := open * max(skill*skill/2, blind)
 		return either(lost, lost*blind, value)
 	case "mae", "rmse", "r2", "mean_error":
-		return m.blurOfNumber(t, value)
+		below, above = m.blurOfNumber(t, value)
+		worstBelow, worstAbove := m.worstOfNumber(t, value, m.Name == "mae" && below > mostRounding*value)
+		return max(below, worstBelow), max(above, worstAbove)
 	}
 	return 0, 0
+}
+
+// blurOfPrecision takes a part of what each bin would add if its positive records came first. That part grows with the model's
+// skill, and with the bin's share of the records that are flagged with it, for then it spans more of their risks.
+func blurOfPrecision(t *table) (gain float64) {
+	var found, flagged float64
+	for bin := topBin(t); bin >= 0; bin-- {
+		to := bin + 1
+		if flagged == 0 {
+			to = len(t.columns)
+		}
+		positives := max(total(t.cells[1][bin:to]), 0)
+		records := positives + max(total(t.cells[0][bin:to]), 0)
+		if records > 0 && !t.bins.IsTied(bin) {
+			most := interpolatedPrecisions(found, flagged, positives, positives).value - interpolatedPrecisions(found, flagged, positives, records).value
+			gain += float64(most * records / (flagged + records))
+		}
+		found, flagged = found+positives, flagged+records
+	}
+	area, _ := auroc(t)
+	if math.IsNaN(area) { // no negative record can be seen
+		return 0
+	}
+	skill := clip(2*area-1, 0)
+	gain *= 1.3 * skill * skill * skill / t.rows[1]
+	return gain * (1 + min(gain/mostBlur, 1)) // bins that hide much hide some of the skill too
+}
+
+// blurOfBrier moves the risk that stands for each bin as far as the bin allows. Bins that fit err in no common direction, so
+// their squares are added, and the sum nears the worst case only when a few wide bins hold the records.
+func blurOfBrier(t *table) (below, above float64) {
+	var sorted float64 // what a calibrated model gains by its order within bins
+	for bin, records := range t.columns {
+		if math.IsNaN(t.divisor(records, 2)) || t.bins.IsTied(bin) {
+			continue
+		}
+		from, to := t.bins.Range(bin)
+		low, high, share, rate := float64(from), float64(to), records/t.total, clip(t.cells[1][bin]/records, 0)
+		nearest, seen := min(max(rate, low), high), square(t.risk(bin)-rate)
+		below += square(share * (seen - square(nearest-rate)))
+		above += square(share * (max(square((low+t.risk(bin))/2-rate), square((high+t.risk(bin))/2-rate)) - seen))
+		sorted += float64(share * min(square(high-low)/12, (nearest-low)*(high-nearest)))
+	}
+	return 1.5*root(below) + sorted, root(above)
 }
 
 // either returns a concordance's blur, given that away from one half and that towards it.
@@ -59,15 +110,52 @@ func unorderedNoise(t *table) float64 {
 	return math.Sqrt(t.noise.variance*squares) / max(2*t.rows[0]*t.rows[1], 1)
 }
 
-// blurOfNumber takes the rounding of the truth and of the prediction to add an error of its own to each record's (Sheppard, 1898).
-// A table can also flatter a model by as much, as when the outer bins draw its wildest predictions in.
-func (m Metric) blurOfNumber(t *table, value float64) (below, above float64) {
-	// A truth that lies half way between two values of the grid always goes the same way, which shifts its row's by up to ties.
-	byRow, ties, byBin := make([]float64, len(t.rows)), make([]float64, len(t.rows)), make([]float64, len(t.columns))
+// An estimate says too little once rounding makes up mostRounding of the squared error, or an outer bin has mostOutside times an equal share.
+const mostRounding, mostOutside = 0.25, 2.5
+
+// worstOfNumber is the blur if every record lies in the best corner of its cell, or in the worst. That is for a model which is
+// finer than its table, or has left its bins. Any other gets only the best case of its outer bins, whose few records can decide a squared error.
+func (m Metric) worstOfNumber(t *table, value float64, isCoarse bool) (below, above float64) {
+	last := len(t.columns) - 1
+	isOuter := func(bin int) bool { return bin == 0 || bin == last }
+	byRow, byBin := t.roundings()
+	added, _ := t.mean(func(row, bin int) float64 { return byRow[row] + byBin[bin] })
+	squares, _ := meanLoss(square)(t)
+	for bin, records := range t.columns { // the records of a crowded bin can all lie at its far end
+		low, high := t.predictionRange(bin)
+		added += square(records / t.total * max(t.risk(bin)-low, high-t.risk(bin)))
+	}
+	isCoarse = isCoarse || added > mostRounding*squares || max(t.columns[0], t.columns[last]) > mostOutside*t.total/float64(last+1)+z*t.noiseInColumn(0)
+	loss := map[string]func(float64) float64{"mae": math.Abs, "rmse": square, "r2": square, "mean_error": signed}[m.Name]
+	extreme := func(isBest bool) float64 {
+		mean, _ := t.mean(func(row, bin int) float64 {
+			truthLow, truthHigh := t.truthRange(row)
+			low, high := t.predictionRange(bin)
+			least, most := low-truthHigh, high-truthLow
+			switch {
+			case !isCoarse && (!isBest || !isOuter(bin) || m.Name == "mean_error"):
+				return loss(t.risk(bin) - t.truth(row))
+			case isBest:
+				return min(loss(least), loss(min(max(0, least), most)))
+			}
+			return max(loss(least), loss(most))
+		})
+		return mean
+	}
+	best, worst := extreme(true), extreme(false)
+	if m.Name == "r2" {
+		spread, _ := variance(t)
+		return (worst - squares) / spread, (squares - best) / spread
+	}
+	return value - m.finish(best), m.finish(worst) - value
+}
+
+// roundings returns the mean square by which each row, and each bin, rounds its records.
+func (t *table) roundings() (byRow, byBin []float64) {
+	byRow, byBin = make([]float64, len(t.rows)), make([]float64, len(t.columns))
 	for row := range byRow {
 		low, high := t.truthRange(row)
 		byRow[row] = (high-low)*(high-low+2*float64(t.target.Resolution))/12 + square((low+high)/2-t.truth(row))
-		ties[row] = min(high-low, float64(t.target.Resolution)) / 2
 	}
 	for bin := range byBin {
 		low, high := t.predictionRange(bin)
@@ -80,13 +168,31 @@ func (m Metric) blurOfNumber(t *table, value float64) (below, above float64) {
 			byBin[bin] = square(high-low) / 12
 		}
 	}
+	return byRow, byBin
+}
+
+// blurOfNumber takes the rounding of the truth and of the prediction to add an error of its own to each record's (Sheppard, 1898).
+// A table can also flatter a model by as much, as when the outer bins draw its wildest predictions in.
+func (m Metric) blurOfNumber(t *table, value float64) (below, above float64) {
+	// A truth that lies half way between two values of the grid always goes the same way, which shifts its row's by up to ties.
+	// Truths that are heaped on round values can shift a row by all of its width, but not every row the same way.
+	byRow, byBin := t.roundings()
+	ties, heaps := make([]float64, len(t.rows)), 0.0
+	for row := range byRow {
+		low, high := t.truthRange(row)
+		ties[row] = min(high-low, float64(t.target.Resolution)) / 2
+		heaps += float64(3 * byRow[row] * square(t.rows[row]/t.total))
+	}
+	for bin, records := range t.columns {
+		heaps += float64(3 * byBin[bin] * square(records/t.total))
+	}
 	mean := func(of func(row, bin int, miss float64) float64) float64 {
 		mean, _ := t.mean(func(row, bin int) float64 { return of(row, bin, t.risk(bin)-t.truth(row)) })
 		return math.Abs(mean)
 	}
 	added := mean(func(row, bin int, _ float64) float64 { return byRow[row] + byBin[bin] })
 	if m.Name == "mean_error" { // a bin's prediction is the mean of a sample's, and a cell's records crowd to one side
-		shift := 0.1*root(added) + mean(func(row, _ int, _ float64) float64 { return ties[row] })
+		shift := max(0.1*root(added), root(heaps)) + mean(func(row, _ int, _ float64) float64 { return ties[row] })
 		return shift, shift
 	}
 	squares := max(mean(func(_, _ int, miss float64) float64 { return square(miss) }), math.SmallestNonzeroFloat32)

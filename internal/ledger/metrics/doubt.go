@@ -24,19 +24,21 @@ const (
 )
 
 // A doubt is the standard deviation that noise gives a figure, and the greatest at which the figure is shown.
-type doubt struct{ deviation, tolerated float64 }
+// pooled is the part of it that only ever lowers the figure.
+type doubt struct{ deviation, tolerated, pooled float64 }
 
 // doubtOf takes a formula's value and slope on a table with noise.
 func (m Metric) doubtOf(t *table, value float64, slope slope) doubt {
 	if slope == nil {
-		return doubt{calibrationFloor(t), MostNoise}
+		return doubt{deviation: calibrationFloor(t), tolerated: MostNoise}
 	}
-	d := doubt{m.deviation(t, value, slope), MostNoise}
+	d := doubt{deviation: m.deviation(t, value, slope), tolerated: MostNoise}
 	switch m.Name {
 	case "mcc": // its slopes mean little while few records can be seen to be flagged
 		d.tolerated = min(d.tolerated, d.deviation*secondClearest(t.columns, t.noiseInColumn)/swampedWithin)
 	case "average_precision":
-		d.deviation = math.Hypot(d.deviation, hiddenByPooling(t, 0))
+		d.pooled = hiddenByPooling(t, 0)
+		d.deviation = math.Hypot(d.deviation, d.pooled)
 	case "brier", "mae", "rmse":
 		d.tolerated = mostNoiseShare * max(m.finish(value), t.baselines()[m.Name])
 	case "mean_error":
@@ -67,9 +69,14 @@ func (all *Metrics) withhold(m *Metric, d doubt) {
 		return
 	}
 	if ends, found := all.Intervals[m.Name]; found {
-		more := 0.8 * z * d.deviation * max(2*d.deviation/d.tolerated-1, 0)
+		more := z * d.deviation * (nearLimit(d.deviation, d.tolerated) - 1)
 		all.Intervals[m.Name] = Interval{m.clip(ends[0] - more), m.clip(ends[1] + more)}
 	}
+}
+
+// nearLimit is the factor by which such an interval's allowance for noise grows.
+func nearLimit(deviation, tolerated float64) float64 {
+	return 1 + 0.8*max(2*deviation/tolerated-1, 0)
 }
 
 func (all *Metrics) leaveOut(m *Metric, reason string) {

@@ -138,7 +138,7 @@ func (m *Metrics) addInterval(metric *Metric, value float64, s samples) {
 	if metric.HasUnit {
 		most = mostBlurShare * value
 	}
-	if max(below, above) > most && metric.Ranks {
+	if max(below, above) > max(most, slack) && metric.Ranks {
 		m.Blurred = append(m.Blurred, metric.Name)
 	}
 }

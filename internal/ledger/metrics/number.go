@@ -137,10 +137,19 @@ func observedPoint(t *table, from, to int) (ObservedPoint, bool) {
 		squares += float64((max(count, 0) + float64(t.noise.variance*float64(to-from))) * square(t.truth(row)-p.Observed))
 		ofNoise += float64(t.noise.variance * float64(to-from) * square(t.truth(row)-p.Observed))
 	}
-	if math.Sqrt(ofNoise)/records > MostNoise*(t.truth(len(counts)-1)-t.truth(0)) {
+	// Noise that draws a point towards the middle of the grid also makes it look surer, so it is judged where the model put it too.
+	var atPredicted float64
+	for row := range counts {
+		atPredicted += float64(t.noise.variance * float64(to-from) * square(t.truth(row)-min(max(p.Predicted, t.truth(0)), t.truth(len(counts)-1))))
+	}
+	deviation, tolerated := math.Sqrt(max(ofNoise, atPredicted))/records, MostNoise*(t.truth(len(counts)-1)-t.truth(0))
+	if deviation > tolerated {
 		return ObservedPoint{}, false
 	}
 	reach := z * math.Sqrt(squares) / records
+	if deviation > 0 {
+		reach *= nearLimit(deviation, tolerated)
+	}
 	within := func(value float64) float64 { return min(max(value, t.truth(0)), t.truth(len(counts)-1)) }
 	p.Interval, p.Observed = Interval{within(p.Observed - reach), within(p.Observed + reach)}, within(p.Observed)
 	p.Predicted = min(max(p.Predicted, t.risk(from)), t.risk(to-1))

@@ -146,14 +146,16 @@ func doubtOfMean(name string, shares []share) (mean doubt) {
 		if name == "calibration_error" { // its noise is a bias, which does not average out
 			mean.deviation = max(mean.deviation, d.deviation)
 		}
+		mean.pooled += float64(s.weight * d.pooled)
 	}
+	mean.deviation = max(mean.deviation, mean.pooled)
 	return mean
 }
 
 // intervalOfMean errs on the wide side. The tables count the same patients, and do not show how one patient's labels go together,
-// so their sampling errors are added up as if they always pointed the same way. Their noise is independent, and averages out.
+// so their sampling errors are added up as if they always pointed the same way. Their noise is independent, and mostly averages out.
 func (m *Metric) intervalOfMean(value float64, shares []share) (Interval, bool) {
-	var sampling [2]float64
+	var sampling, bias [2]float64
 	var noiseSquared float64
 	for _, s := range shares {
 		ends, ok := s.rough.Intervals[m.Name]
@@ -162,11 +164,17 @@ func (m *Metric) intervalOfMean(value float64, shares []share) (Interval, bool) 
 		}
 		noise := z * s.doubts[m.Name].deviation
 		noiseSquared += square(s.weight * noise)
+		own := **m.field(&s.rough)
 		for side, end := range ends {
-			sampling[side] += float64(s.weight * root(square(end-**m.field(&s.rough))-square(noise)))
+			sampling[side] += float64(s.weight * root(square(end-own)-square(noise)))
 		}
+		// Noise does not average out where it is clipped: a figure at the end of its range is drawn in by 0.4 of a deviation.
+		for side, room := range [2]float64{own - m.least, m.clip(math.Inf(1)) - own} {
+			bias[side] += float64(s.weight * 0.2 * max(noise-room/2, 0))
+		}
+		bias[1] += float64(s.weight * s.doubts[m.Name].pooled)
 	}
-	reach := func(side int) float64 { return math.Sqrt(square(sampling[side]) + noiseSquared) }
+	reach := func(side int) float64 { return math.Sqrt(square(sampling[side])+noiseSquared) + bias[side] }
 	return Interval{m.clip(value - reach(0)), m.clip(value + reach(1))}, true
 }
 

@@ -162,8 +162,8 @@ type SurvivalPoint struct {
 func survivalCurve(t *table, from, to int) SurvivalCurve {
 	atRisk, bins := total(t.columns[from:to]), float64(to-from)
 	curve := SurvivalCurve{Records: uint64(max(atRisk, 0)), Points: []SurvivalPoint{}}
-	survival, shown, variance := 1.0, 1.0, 0.0 // the last is of the logarithm
-	var ofNoise float64                        // its part that comes of noise
+	survival, shown, variance := 1.0, 1.0, 0.0 // the last is Greenwood's, of the logarithm
+	slopes := make([]float64, len(t.rows))     // of the estimate, by a count in each row
 	for i, end := range t.target.Grid {
 		events, censored := total(t.events(i)[from:to]), total(t.censored(i)[from:to])
 		exposed := t.divisor(atRisk-float64(censored*(1-t.tiedShare(i)))/2, 2*bins*float64(t.intervals()-i))
@@ -171,18 +171,20 @@ func survivalCurve(t *table, from, to int) SurvivalCurve {
 			break
 		}
 		hazard := min(events/exposed, 1)
+		for row := range slopes { // a later record is at risk in every interval up to its own, so its noise adds up over them
+			inExposed := one(row >= 2*i) - one(row == 2*i)*(1-t.tiedShare(i))/2
+			slopes[row] = float64(slopes[row]*(1-hazard)) - survival*(one(row == 2*i+1)-float64(hazard*inExposed))/exposed
+		}
+		noise := math.Sqrt(t.noise.variance * bins * dot(slopes, slopes))
 		survival *= 1 - hazard
 		if hazard < 1 {
-			laterDraws := 2 * bins * float64(t.intervals()-i-1)
-			noise := t.noise.variance * (bins + laterDraws*hazard*hazard/((1-hazard)*(1-hazard))) / (exposed * exposed)
-			variance += max(hazard, 0)/(exposed*(1-hazard)) + noise
-			ofNoise += noise
+			variance += max(hazard, 0) / (exposed * (1 - hazard))
 		}
-		if survival*math.Sqrt(ofNoise) > MostNoise || t.noise.variance*bins > square(2*MostNoise*exposed) {
+		if noise > MostNoise || t.noise.variance*bins > square(2*MostNoise*exposed) {
 			break
 		}
 		shown = min(shown, max(survival, 0)) // only noise could make it rise
-		reach := z * survival * math.Sqrt(variance)
+		reach := z * math.Hypot(survival*math.Sqrt(variance), noise*nearLimit(noise, MostNoise))
 		ends := Interval{min(max(survival-reach, 0), shown), min(survival+reach, 1)}
 		if reach == 0 { // no events yet, or no survivors
 			ends = wilson(shown*exposed, exposed)

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"os"
 	"path/filepath"
 	"time"
@@ -70,7 +71,7 @@ func newSettings(c Config) (*config.Config, error) {
 
 	// A dead proposer costs one TimeoutPropose. The deltas let a slow network through in a later round.
 	s.Consensus.CreateEmptyBlocks = false
-	s.Consensus.CreateEmptyBlocksInterval = longestRest
+	s.Consensus.CreateEmptyBlocksInterval = cmp.Or(c.rest, longestRest)
 	// The pause after a block keeps members who are close together from spending their cores on tiny
 	// blocks. Members who are far apart need less of it, since a block takes them two round trips anyway.
 	s.Consensus.TimeoutCommit = max(shortestBlock-2*c.RoundTrip, 5*time.Millisecond)

@@ -157,7 +157,7 @@ func (s *Score) swampedClass() string {
 			if figures.Sensitivity != nil || t.AgainstRest || !s.Privacy.HasNoise() {
 				continue
 			}
-			return fmt.Sprintf("The noise swamps the records whose %s is %q, so figures that rest on them are left out. ", t.Label, t.Classes[class]) +
+			return fmt.Sprintf("The noise swamps the records whose %s is %q, so some of that class's own figures are left out. ", t.Label, t.Classes[class]) +
 				"A challenge that allows fewer scores, or has more such records, would be sharper."
 		}
 	}

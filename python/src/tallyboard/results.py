@@ -216,7 +216,7 @@ class Result(Figures):
 
 @dataclass(frozen=True)
 class Proof:
-    """How far hospitals proved that a score's counts are the model's results."""
+    """How far hospitals proved that a score's counts are the integer model's results."""
 
     extent: Literal["exact", "sampled", "none"]
     records: int

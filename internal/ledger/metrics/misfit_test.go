@@ -1,0 +1,243 @@
+package metrics
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+func requireCovered(t *testing.T, setting string, m Metrics, truth map[string]float64) {
+	t.Helper()
+	for name, want := range truth {
+		if ends, given := m.Intervals[name]; given && (want < ends[0]-1e-6 || ends[1]+1e-6 < want) {
+			t.Errorf("%s: %s is %.4f for %.4f, in %.4f", setting, name, *m.Named(name), want, ends)
+		}
+	}
+}
+
+// A weak model's sensitivity is 0 on each label, and noise can only raise that.
+func TestAMeansIntervalAllowsForNoiseThatIsClipped(t *testing.T) {
+	for _, c := range []struct{ prevalence, skill float64 }{{0.02, 0.3}, {0.02, 1.2}, {0.3, 1.2}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			r, counts := rand.New(rand.NewPCG(3, 4)), expected(c.prevalence, c.skill, 4e6)
+			truth := byName(must(counts.Metrics()))
+			for sigma := 100.0; sigma < 1e5; sigma *= 1.5 {
+				seen := newTally()
+				for range 100 {
+					labels := make([]Counts, 14)
+					for i := range labels {
+						labels[i] = withNoise(r, counts, sigma)
+						labels[i].Of = i
+					}
+					seen.add(must(Score(labels...)).Overall(), truth)
+				}
+				seen.require(t, fmt.Sprintf("sigma %.0f", sigma))
+			}
+		})
+	}
+}
+
+// Each point is held against that of the same bins without noise.
+func TestCurvesOfTimesAndNumbersAllowForNoise(t *testing.T) {
+	for _, c := range cohorts {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			r := rand.New(rand.NewPCG(1, 2))
+			like := c.records(r, 2000).chosen(24, 16)
+			if c.isTime {
+				like = c.records(r, 2000).chosen(8, 16)
+			}
+			counts := c.records(r, 400_000).countIn(like)
+			exact := counts.values()
+			for sigma := 20.0; sigma < 5000; sigma *= 1.5 {
+				seen := newTally()
+				hold := func(want float64, ends Interval) {
+					seen.given["a point"]++
+					seen.missed["a point"] += one(want < ends[0] || ends[1] < want)
+				}
+				for range 200 {
+					noisy := withNoise(r, counts, sigma).values()
+					for _, g := range noisy.groups(riskGroups + (predictionGroups-riskGroups)*int(one(!c.isTime))) {
+						if !c.isTime {
+							want, _ := observedPoint(exact, g.from, g.to)
+							if p, given := observedPoint(noisy, g.from, g.to); given {
+								hold(want.Observed, p.Interval)
+							}
+							continue
+						}
+						want, got := survivalCurve(exact, g.from, g.to).Points, survivalCurve(noisy, g.from, g.to).Points
+						for i := range min(len(want), len(got)) {
+							hold(want[i].Survival, got[i].Interval)
+						}
+					}
+				}
+				seen.require(t, fmt.Sprintf("sigma %.0f", sigma))
+			}
+		})
+	}
+}
+
+// figuresOfRisks works out those of the exact risks.
+func figuresOfRisks(labels []int, risks []float32) map[string]float64 {
+	order := make([]int, len(risks))
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(risks[b], risks[a]) })
+	var found, alarms, right, precisions, squares float64
+	for _, i := range order {
+		label := float64(labels[i])
+		found, alarms = found+label, alarms+1-label
+		right, precisions, squares = right+(1-label)*found, precisions+label*found/(found+alarms), squares+square(float64(risks[i])-label)
+	}
+	return map[string]float64{"auroc": right / (found * alarms), "average_precision": precisions / found, "brier": squares / (found + alarms)}
+}
+
+// The bins are fitted to a sample that is tiny, or whose log odds are shifted, or spread otherwise than the records'.
+func TestIntervalsHoldInBinsThatDoNotFit(t *testing.T) {
+	samples := []struct {
+		shift, spread float64
+		records       int
+	}{{0, 1, 2000}, {0, 1, 20}, {-2, 1, 2000}, {2, 1, 2000}, {-5, 1, 2000}, {5, 1, 2000}, {0, 0.1, 2000}, {-3, 0.1, 2000}, {0, 4, 2000}}
+	for _, prevalence := range []float64{0.3, 0.02} {
+		for _, skill := range []float64{0.5, 1.2, 3} {
+			t.Run(fmt.Sprint(prevalence, " ", skill), func(t *testing.T) {
+				t.Parallel()
+				r, p, usual := rand.New(rand.NewPCG(1, 2)), patients(prevalence, skill), math.Log(prevalence/(1-prevalence))
+				labels, risks := make([]int, 500_000), make([]float32, 500_000)
+				for i := range risks {
+					label, _, risk := p.draw(r)
+					labels[i], risks[i] = label, float32(risk)
+				}
+				truth := figuresOfRisks(labels, risks)
+				for _, s := range samples {
+					var sample []float32
+					for _, risk := range risks[:s.records] {
+						odds := (math.Log(float64(risk)/(1-float64(risk)))-usual)*s.spread + usual + s.shift
+						sample = append(sample, float32(1/(1+math.Exp(-odds))))
+					}
+					for _, bins := range []int{4, 8, 32, 64} {
+						table := target.Tables([]*wire.Target{target.Numbered(2, bins)})[0]
+						c := emptyCounts(table, binning.Choose(table.Target, bins == 32, sample))
+						for i, risk := range risks {
+							class := int(one(risk > 0.5))
+							c.Histogram[labels[i]][c.Bins.Of(risk, class)]++
+							c.Matrix[labels[i]][class]++
+						}
+						requireCovered(t, fmt.Sprint(bins, " bins from ", s), must(c.Metrics()), truth)
+					}
+				}
+			})
+		}
+	}
+}
+
+// requireNumberCovered fits the bins to a sample whose predictions are scaled by a factor.
+func requireNumberCovered(t *testing.T, sample, test outcomeCase, factor float32) {
+	sample.Truths[0], sample.Truths[1] = slices.Min(test.Truths), slices.Max(test.Truths)
+	for i := range sample.Predictions {
+		sample.Predictions[i] *= factor
+	}
+	truth, n := test.naive(), float64(len(test.Truths))
+	var mean, squares, bias float64
+	for i, x := range test.Truths {
+		mean, squares, bias = mean+x/n, squares+x*x/n, bias+(float64(test.Predictions[i])-x)/n
+	}
+	truth["r2"], truth["mean_error"] = 1-square(truth["rmse"])/(squares-mean*mean), bias
+	for _, size := range [][2]int{{64, 64}, {24, 16}} {
+		requireCovered(t, fmt.Sprint(size, " at ", factor), must(test.countIn(sample.chosen(size[0], size[1])).Metrics()), truth)
+	}
+}
+
+func TestIntervalsHoldOnOddNumbers(t *testing.T) {
+	// Each gives a truth and a prediction, from two normal draws and the size of the model's error.
+	for name, draw := range map[string]func(r *rand.Rand, known, miss float64) (float64, float64){
+		"costs": func(_ *rand.Rand, x, e float64) (float64, float64) {
+			return math.Exp(7 + 1.6*x + e), math.Exp(7 + 1.6*x)
+		},
+		"heaped":  func(_ *rand.Rand, x, e float64) (float64, float64) { return 10 * math.Round(13+1.5*x+e), 130 + 15*x },
+		"uniform": func(_ *rand.Rand, x, e float64) (float64, float64) { return 50*math.Erfc(x) + 10*e, 50 * math.Erfc(x) },
+		"mostly none": func(r *rand.Rand, x, e float64) (float64, float64) {
+			if r.Float64() < 0.7 {
+				return 0, math.Abs(e)
+			}
+			return min(math.Exp(2+x+e/2), 500), math.Exp(2 + x)
+		},
+		"doses": func(r *rand.Rand, _, e float64) (float64, float64) {
+			dose := []float64{2.5, 5, 7.5, 10, 20, 40}[r.IntN(6)]
+			return dose, dose + e
+		},
+		"grades": func(r *rand.Rand, _, e float64) (float64, float64) {
+			grade := float64(r.IntN(5))
+			return grade, grade + e
+		},
+		"two groups": func(r *rand.Rand, x, e float64) (float64, float64) {
+			known := float64(100*r.IntN(2)) + x
+			return known + e, known
+		},
+	} {
+		for _, miss := range []float64{0, 0.02, 0.2, 1} {
+			t.Run(fmt.Sprint(name, " ", miss), func(t *testing.T) {
+				t.Parallel()
+				r, c := rand.New(rand.NewPCG(1, 2)), cohort{name, false, func(r *rand.Rand) (float64, bool, float64) {
+					truth, prediction := draw(r, r.NormFloat64(), miss*r.NormFloat64())
+					return truth, false, prediction
+				}}
+				test := c.records(r, 200_000)
+				requireNumberCovered(t, c.records(r, 2000), test, 1)
+				requireNumberCovered(t, c.records(r, 2000), test, 0.6)
+			})
+		}
+	}
+}
+
+// One prediction in 5,000 is twenty times too large, and the sample has none of those.
+func TestARareWildPredictionShowsInRMSE(t *testing.T) {
+	if bugtest.StillOpen(t, "W56") {
+		return
+	}
+	r, c := rand.New(rand.NewPCG(1, 2)), cohorts[3]
+	sample, test := c.records(r, 2000), c.records(r, 200_000)
+	for i := 0; i < len(test.Predictions); i += 5000 {
+		test.Predictions[i] *= 20
+	}
+	requireNumberCovered(t, sample, test, 1)
+}
+
+// Widening every interval would pass the tests above.
+func TestAnOrdinaryScoreIsNotCalledBlurred(t *testing.T) {
+	for _, records := range []int{300, 3000, 100_000} {
+		r := rand.New(rand.NewPCG(1, 2))
+		for _, c := range cohorts[3:] {
+			if m := must(c.records(r, records).countIn(c.records(r, 2000).chosen(64, 64)).Metrics()); m.Blurred != nil {
+				t.Errorf("%s on %d records: %v", c.name, records, m.Blurred)
+			}
+		}
+		for _, p := range []population{patients(0.3, 0.5), patients(0.3, 3), patients(0.1, 1.2), patients(0.02, 1.2), patients(0.02, 3)} {
+			risks := make([]float32, 2000)
+			for i := range risks {
+				_, _, risk := p.draw(r)
+				risks[i] = float32(risk)
+			}
+			table := target.Tables([]*wire.Target{target.Numbered(2, 64)})[0]
+			c := emptyCounts(table, binning.Choose(table.Target, false, risks))
+			for range records {
+				label, class, risk := p.draw(r)
+				c.Histogram[label][c.Bins.Of(float32(risk), class)]++
+				c.Matrix[label][class]++
+			}
+			if m := must(c.Metrics()); m.Blurred != nil {
+				t.Errorf("%s on %d records: %v", p.name, records, m.Blurred)
+			}
+		}
+	}
+}

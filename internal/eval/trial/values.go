@@ -57,7 +57,7 @@ func concordanceLimit(bins int) float64 {
 	case bins >= 24:
 		return farOff / 2
 	case bins >= 16:
-		return farOff
+		return 2 * farOff
 	}
 	return math.Inf(1)
 }

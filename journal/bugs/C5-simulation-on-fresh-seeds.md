@@ -24,3 +24,6 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A hostile reading made a revoked team's tallies overruns again, and four of the six seeds failed. The two changes to the simulation excuse nothing.

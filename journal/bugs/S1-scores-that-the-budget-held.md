@@ -43,3 +43,10 @@ Fewer than K claims of an overrun do not force wider noise, so with little to sp
 
 ## What was tried and failed
 Refusing to spend promised budget, and no more, published 2 of 40 scores while one hospital of ten was away. Sizing all noise for K makes it 2.9 times as wide at 40 hospitals.
+
+## Attempts to break the fix
+A hostile reading followed a report with the old width through the rules, members' running sums and disputes, the hospital's tasks, the audit and receipts, and found no way to sum, vouch for or accuse one.
+Each report has fresh randomness for its ciphertexts and proofs, and noise from its own seed, so two of them cannot be subtracted. Each widening is for a tenth fewer hospitals at least, or for K, so they end.
+A final that had to postpone a finalist could still wait for the budget: see [S30](S30-final-held-by-its-budget.md).
+
+The changes to `mixed`, the simulation, the history checker and the two scenarios are those that the new rules need. The checker does not ask whether a widening was called for, only that its width suits some cohort.

@@ -25,3 +25,6 @@ A postponed finalist can hold a report that was counted before its hospital's ke
 ## What was tried and failed
 The open case was argued, and not built. The other finalists' sums over the whole cohort are public, so this one can only be sealed without a whole cell of K or more. It would then cover other patients,
 and could not be ranked with them, against promise 65's one cohort. Without postponing, one finalist stalls every final until operators act, against the same promise.
+
+## Attempts to break the fix
+A hostile reading of revocations during a final, and of the refusal, found nothing beyond the open case. The simulation and `mixed` excuse only a finalist that a revoked hospital of the cohort had not finished.

@@ -25,3 +25,7 @@ A hospital that takes 59 s over each report still adds that to each wait, and in
 ## What was tried and failed
 Absence for being far behind, whatever the pace, left an honest hospital out of 88 of 200 scores in a rush. A shrinking stall time could keep one with long runs out for good, so it was not built.
 Counting a stall as its block begins let proposers who held a report back count it against the hospital, as `censors.txt` showed. It now counts after the block's entries.
+
+## Attempts to break the fix
+A hostile reading set the same pace with claims of overruns, and a slower one: see [S31](S31-pace-set-by-claims.md).
+By reading, a hospital clears its count of stalls with one report in time, so it can cost every other score a whole wait. That is less than it gets by taking 59 s over each.

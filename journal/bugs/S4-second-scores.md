@@ -28,3 +28,7 @@ A hospital that withholds eight second scores still stops its panel's, as it cou
 
 ## What was tried and failed
 Requiring a second cohort to hold the first: after a revocation there may be none.
+
+## Attempts to break the fix
+A hostile reading found no way past the limit of eight, or to lose a place in the queue. On shared records a second score could be no wider than the first: see [S32](S32-second-scores-on-shared-records.md).
+The changed tests are as strict.

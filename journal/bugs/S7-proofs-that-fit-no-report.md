@@ -26,3 +26,7 @@ Small hospitals prove more of their records on a large model than they did. A su
 
 ## What was tried and failed
 Nothing. Beginning the tally again for a latecomer was not built, since it would give every hospital another try.
+
+## Attempts to break the fix
+A hostile reading found that members, hospitals and receipts all take a seat's strides from its form.
+The history checker had come to pass any report without a coin where only the larger seats are sampled. It now works out for each seat whether a coin is due. The other changed tests are as strict.

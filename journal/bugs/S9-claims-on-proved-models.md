@@ -19,3 +19,6 @@ None.
 
 ## What was tried and failed
 Treating a few claims on unproved models as plain absence: one team then used up every split of 40 hospitals with 7 submissions.
+
+## Attempts to break the fix
+A hostile reading found that such a claim changes no timer but that of silence. Claims on models that are not proved could set the pace: see [S31](S31-pace-set-by-claims.md).

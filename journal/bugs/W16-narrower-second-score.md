@@ -19,3 +19,6 @@ A second score can have the stage `dropped`.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A hostile reading found a second score that was no wider than the first on shared records: see [S32](S32-second-scores-on-shared-records.md).

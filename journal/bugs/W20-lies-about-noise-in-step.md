@@ -19,3 +19,6 @@ None now. A liar can still widen the noise, though not aim it. Each score's word
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A hostile reading gave all hospitals the same signs again, and the test failed three times of three, with counts off by 17 σ.

@@ -25,3 +25,7 @@ Each sampled score waits for one more block, and puts about 200 bytes for each h
 
 ## What was tried and failed
 Nothing was built besides. If a rebuilt member abstained, then with f members down no pending tally would get a coin. Hospitals could post their own commitments, at an entry each where members need one for all.
+
+## Attempts to break the fix
+A hostile reading found no second coin by another encoding, another sharing, a member that is behind or a widening, which keeps the first commitment. No member can forge one, and a refused one changes nothing.
+The changed tests are as strict about coins. That a race of commitments makes a member post only one entry is no longer checked, only that one lie goes on record.

@@ -99,8 +99,8 @@ func (q *inquiry) decided(m *wire.Moment) time.Time {
 }
 
 // checkInference looks at the proofs of inference in a receipt that is otherwise good.
-func (o *observer) checkInference(r *wire.Receipt, t *wire.Tally, data []byte) {
-	without, err := checkCoinsIn(r, t, len(r.StateProof.GetCertificate().GetEndorsements()))
+func (o *observer) checkInference(r *wire.Receipt, t *wire.Tally, panel *wire.Panel, data []byte) {
+	without, err := checkCoinsIn(r, t, panel, len(r.StateProof.GetCertificate().GetEndorsements()))
 	if err != nil {
 		o.found(Finding{OneCoin, fmt.Sprintf("%s gave a receipt of tally %d that verifies, and %v", o.member, t.Number, err)})
 	}

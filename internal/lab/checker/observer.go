@@ -144,7 +144,7 @@ func (o *observer) readNewestReceipt(ctx context.Context, _ *rand.Rand) {
 
 // readReceipt returns the receipt of a published tally, if the member gives a good one.
 func (o *observer) readReceipt(ctx context.Context, of *wire.Tally) *wire.Receipt {
-	r, data := new(wire.Receipt), []byte(nil)
+	r, panel, data := new(wire.Receipt), new(wire.Panel), []byte(nil)
 	ask := func(ctx context.Context) (*wire.StateProof, error) {
 		blob, err := o.api.GetReceipt(ctx, &wire.ReceiptRequest{Submission: of.Id, MinHeight: of.Result.GetAt().GetHeight()})
 		data = blob.GetData()
@@ -155,6 +155,7 @@ func (o *observer) readReceipt(ctx context.Context, of *wire.Tally) *wire.Receip
 	}
 	c := o.call(ctx, Call{Kind: Receipt, Number: of.Number}, ask, func(c *Call, s *state) {
 		c.Tally = s.tally(of.Number)
+		s.read(panel, "panel/%s", of.Panel)
 		if s.err == nil {
 			s.err = o.checkReceipt(r, c.Tally, data)
 		}
@@ -162,7 +163,7 @@ func (o *observer) readReceipt(ctx context.Context, of *wire.Tally) *wire.Receip
 	if !c.answered() {
 		return nil
 	}
-	o.checkInference(r, c.Tally, data)
+	o.checkInference(r, c.Tally, panel, data)
 	return r
 }
 

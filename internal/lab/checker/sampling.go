@@ -122,20 +122,20 @@ func (q *inquiry) checkReportsWithoutCoins() {
 
 // checkCoinsIn wants a quorum's shares in each report on a sampled tally, and returns the places of those that have no coin at all.
 // Those must prove every record, which is checked with the receipt.
-// Where only the larger seats are sampled, a report without a coin is a smaller one's.
-func checkCoinsIn(r *wire.Receipt, t *wire.Tally, quorum int) (without []int, _ error) {
-	want := 0
-	if isSampled(t) {
-		want = 32 + 132*quorum
-	}
+// Whatever the tally's strides, a seat is sampled if its whole proof would not fit.
+func checkCoinsIn(r *wire.Receipt, t *wire.Tally, panel *wire.Panel, quorum int) (without []int, _ error) {
 	for i, blob := range r.Reports {
+		want := 0
+		if t.Sampling.GetStride() > 1 || (t.Proof != nil && panel.Seats[t.Seal.Cohort[i]].Records > uint64(t.Proof.MostRecords)) {
+			want = 32 + 132*quorum
+		}
 		report, err := reportIn(blob)
 		if err != nil {
 			return nil, err
 		}
-		if t.Sampling.GetStride() > 1 && report.Coin == nil {
+		if want > 0 && report.Coin == nil {
 			without = append(without, i)
-		} else if size := len(report.Coin.GetProof()); report.Coin != nil && size != want {
+		} else if size := len(report.Coin.GetProof()); size != want {
 			return nil, fmt.Errorf("the coin of report %d has %d bytes, where it should have %d", i, size, want)
 		}
 	}

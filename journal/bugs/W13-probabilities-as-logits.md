@@ -9,19 +9,19 @@ A forest whose leaves give each class a share was proved with a softmax on top: 
 The conversion could not see that two sums of leaves add up to 1. And in 32 bits, naive Bayes misses a sum of 1 by more than the 0.0001 that was allowed.
 
 ## Fix
-Two sums of leaves are read as several are: as probabilities if they always add up to 1, and not proved if they may. Scores of which none is negative may
+Two sums of leaves are read as several are: as probabilities if they always add up to 1, and not proved if they may. A classifier's scores that come from an Exp, as those of naive Bayes do, may
 miss 1 by 0.01, with any number of classes.
 
 ## Tests
-`trial.TwoSumsOfLeavesThatAddUpToOneAreNotProvedAsLogits`, a new case of `model.Predict`, and `test_probabilities_that_round_past_a_sum_of_one_are_not_taken_for_logits`.
+`trial.TwoSumsOfLeavesThatAddUpToOneAreNotProvedAsLogits`, `model.OnlyExponentialsAreTakenForRoundedProbabilities`, and `test_probabilities_that_round_past_a_sum_of_one_are_not_taken_for_logits`.
 Each was seen to fail without the fix.
 
 **Tests that changed.** The first passed once the trial stopped gaps in the Brier score, so it now also demands the file's own bins. The last no longer takes a
-refusal. The simple model in `lab/clear` follows the new rule.
+refusal.
 
 ## Cost
-The rule for reading outputs changed. A record whose two logits happen to be positive and within 0.01 of a sum of 1 is read as probabilities; the band was 0.0001.
-Its class stays the same. The trial shows that for a proved model, whose integer model reads logits throughout.
+The rule for reading outputs changed, for scores that come from an Exp.
 
 ## What was tried and failed
-Nothing.
+The first fix allowed 0.01 for any scores that were not negative. Ordinary logits fall that near by chance, and those records got a wrong risk. The outside check
+found that in *latecomers*, on five seeds of five. So the graph decides now, and not the record.

@@ -100,7 +100,7 @@ func (g *graph) addClassifier(declared []*onnx.Value, classes int) (Outputs, err
 		case isLabel && outputs.Label == "":
 			outputs.Label, err = g.expose(name, i64)
 		case isScores && outputs.Scores == "":
-			outputs.Width = int(v.shape.elements())
+			outputs.Width, outputs.Rounded = int(v.shape.elements()), g.comesFromExp(name)
 			outputs.Scores, err = g.expose(name, f64)
 		case isLabel || isScores:
 			err = fmt.Errorf("the output %.60q is the second of its kind; %s", output.Name, want)
@@ -112,6 +112,20 @@ func (g *graph) addClassifier(declared []*onnx.Value, classes int) (Outputs, err
 		}
 	}
 	return outputs, nil
+}
+
+// comesFromExp reports whether a value is the result of an Exp, but for its type and shape.
+func (g *graph) comesFromExp(name string) bool {
+	for _, node := range slices.Backward(g.runnable.Node) {
+		if !slices.Contains(node.Output, name) {
+			continue
+		}
+		if !slices.Contains([]string{"Identity", "Cast", "Reshape", "Flatten", "Squeeze"}, node.OpType) {
+			return node.OpType == "Exp"
+		}
+		name = node.Input[0]
+	}
+	return false
 }
 
 // expose makes a value an output of the runnable file.

@@ -15,6 +15,8 @@ type Outputs struct {
 	// no scores, or a score for each of two classes. Only such a model has a label.
 	Width int
 	Heads []Head
+	// Rounded means that the scores come from an Exp, and so are no logits: see [RoundedSlack].
+	Rounded bool
 }
 
 // Tables returns, for each of a record's predictions, how many classes it tells apart, or 0 if it is a number.
@@ -42,9 +44,17 @@ type Prediction struct {
 // probabilitySlack allows for rounding in a sum of many single-precision terms.
 const probabilitySlack = 1e-4
 
-// RoundedSlack takes its place where no score is negative. Naive Bayes subtracts logarithms in the thousands,
-// so in 32 bits its probabilities miss a sum of 1 by thousandths.
+// RoundedSlack takes its place where the scores come from an Exp. Naive Bayes subtracts logarithms in the thousands,
+// so in 32 bits its probabilities miss a sum of 1 by thousandths. Other models' logits often fall that near by chance.
 const RoundedSlack = 0.01
+
+// slack returns by how much probabilities may miss a sum of 1.
+func (o Outputs) slack() float64 {
+	if o.Rounded {
+		return RoundedSlack
+	}
+	return probabilitySlack
+}
 
 // Predict applies the one rule by which a batch's raw outputs become
 // predictions, which it fills, one record after another. Pass nil for an output that the model does not have. An error
@@ -87,10 +97,10 @@ func (o Outputs) Predict(predictions []Prediction, labels []int64, scores []floa
 			case h.Classes != 2:
 				own[0] = Prediction{Class: int(class)}
 			default:
-				own[0] = withRisk(class, row)
+				own[0] = withRisk(class, row, o.slack())
 			}
 			if h.AgainstRest {
-				againstRest(own[1:][:h.Classes], row, own[0].Failed)
+				againstRest(own[1:][:h.Classes], row, own[0].Failed, o.slack())
 			}
 		}
 		column, table = column+width, table+1
@@ -102,7 +112,7 @@ func (o Outputs) Predict(predictions []Prediction, labels []int64, scores []floa
 }
 
 // againstRest sets the risk of each class. It works out the softmax either way, so that its time does not show which applies.
-func againstRest(predictions []Prediction, scores []float64, failed bool) {
+func againstRest(predictions []Prediction, scores []float64, failed bool, slack float64) {
 	least, greatest, total, exponentials := slices.Min(scores), slices.Max(scores), 0.0, 0.0
 	for class, score := range scores {
 		predictions[class].Risk = steadyExp(score - greatest)
@@ -110,7 +120,7 @@ func againstRest(predictions []Prediction, scores []float64, failed bool) {
 	}
 	for class, score := range scores {
 		risk := predictions[class].Risk / exponentials
-		if max(math.Abs(total-1)/RoundedSlack, -least/probabilitySlack) <= 1 {
+		if max(math.Abs(total-1)/slack, -least/probabilitySlack) <= 1 {
 			risk = min(max(score, 0), 1)
 		}
 		switch {
@@ -124,8 +134,8 @@ func againstRest(predictions []Prediction, scores []float64, failed bool) {
 	}
 }
 
-func withRisk(class int64, scores []float64) Prediction {
-	r := risk(class, scores)
+func withRisk(class int64, scores []float64, slack float64) Prediction {
+	r := risk(class, scores, slack)
 	if math.IsNaN(r) { // the softmax of two equal infinities
 		return Prediction{Failed: true}
 	}
@@ -155,13 +165,13 @@ func likeliest(scores []float64) (class int64, numbers bool) {
 // risk judges whether scores are probabilities from this record alone: to look
 // at the whole batch would let one record change another's risk. Two that add up to 1 count
 // even if one is negative, or a linear model's risk would fall where its score rises past 1.
-func risk(class int64, scores []float64) float64 {
+func risk(class int64, scores []float64, slack float64) float64 {
 	switch {
 	case len(scores) == 0:
 		return float64(class)
 	case len(scores) == 1:
 		return scores[0]
-	case math.Abs(scores[0]+scores[1]-1) <= probabilitySlack, max(math.Abs(scores[0]+scores[1]-1)-RoundedSlack, -scores[0], -scores[1]) <= 0:
+	case math.Abs(scores[0]+scores[1]-1) <= slack:
 		return scores[1]
 	}
 	return 1 / (1 + steadyExp(scores[0]-scores[1]))

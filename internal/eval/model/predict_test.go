@@ -28,7 +28,7 @@ func TestPredict(t *testing.T) {
 		{"rounded probabilities", 2, nil, []float64{-1e-7, 1 + 1e-7}, Prediction{Class: 1, Risk: 1}},
 		{"logits", 2, nil, []float64{math.Log(3), 0}, Prediction{Class: 0, Risk: 0.25}},
 		{"probabilities out of range", 2, nil, []float64{-1, 2}, Prediction{Class: 1, Risk: 1}},
-		{"probabilities that 32 bits have rounded", 2, nil, []float64{0.101, 0.9}, Prediction{Class: 1, Risk: 0.9}},
+		{"positive logits that nearly add up to one", 2, nil, []float64{0.101, 0.9}, Prediction{Class: 1, Risk: 1 / (1 + math.Exp(0.101-0.9))}},
 		{"logits that nearly add up to one", 2, nil, []float64{-1, 2.001}, Prediction{Class: 1, Risk: 1 / (1 + math.Exp(-3.001))}},
 		{"logits between zero and one", 2, nil, []float64{0.25, 0.25}, Prediction{Class: 0, Risk: 0.5}},
 		{"huge logits", 2, nil, []float64{1e300, -1e300}, Prediction{Class: 0, Risk: 0}},

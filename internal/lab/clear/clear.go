@@ -298,7 +298,7 @@ func risksOf(scores []float32) (risks []float64) {
 		total, exponentials = total+float64(score), exponentials+math.Exp(float64(score))
 	}
 	for _, score := range scores {
-		if math.Abs(total-1) <= 0.01 && slices.Min(scores) >= -1e-4 {
+		if math.Abs(total-1) <= 1e-4 && slices.Min(scores) >= -1e-4 {
 			risks = append(risks, float64(score))
 		} else {
 			risks = append(risks, math.Exp(float64(score))/exponentials)

@@ -23,3 +23,6 @@ holds a fetch that nobody else can serve for a second for each 64 KiB.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A hostile reading of `link.Fetch`, with no run, found no way for junk or a drip to keep an honest member from being asked, beyond the cost above.

@@ -19,3 +19,6 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A hostile reading, with no run, found that each failure goes to the back, so none can starve another. The loop could still be stopped by the archive: see L61.

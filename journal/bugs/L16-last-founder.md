@@ -20,3 +20,8 @@ One new call. After the first handover, a silent member is sent the chain every 
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A hostile reading gave the check behind `Introduce` empty and partial handovers, and 80,000 with a changed byte. None was taken, and none made it panic. True ones, sent one
+at a time, cause one new start each at most. Whoever holds a quorum of a retired roster's keys can now bring a false handover to a member on an empty disk from any address. The
+threat model has that case, and a newer trust file prevents it.

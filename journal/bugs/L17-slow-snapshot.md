@@ -23,3 +23,7 @@ A snapshot that takes an honest source over 10 s is begun f+1 times for each dou
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A hostile reading, with no run, found that one liar can double the time for a certified snapshot by itself. That happens only in a round in which no honest member gives a
+snapshot, and the honest ones are asked again after each.

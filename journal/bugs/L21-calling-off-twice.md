@@ -21,3 +21,6 @@ One more field in the agenda.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+With only the line that empties the earlier ballot taken out, the script failed for the bug's own reason: "the switch still stands". It keeps its earlier check, so it is stricter than before.

@@ -24,3 +24,6 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A hostile reading, with no run, went through every `--out` and `--receipt`. Flags from profiles and variables are guarded too, and an organiser cannot choose the name of a downloaded sample.

@@ -15,7 +15,7 @@ the disk.
   before it writes, and again before it deletes. While storage that holds evidence lacks the mark, the member is not whole.
 - Reads that may reach the archive have turns of their own.
 
-The first start must find the storage mounted, as the guide says: nothing tells a bare mount point from a folder that is meant.
+The first start must find the storage mounted, as the guide says: see L60.
 
 ## Tests
 `TestEvidenceStaysInTheDataFolderWhileTheArchiveIsNotMounted`, `TestAnOpenChallengeNeverWaitsForTheArchive` and
@@ -26,3 +26,6 @@ Two small files in the data folder, and one on the storage. An operator who repl
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A hostile reading found that a first start, or one on an empty data folder, still marks a bare mount point (L60), and that storage which hangs still stopped repair (L61).

@@ -19,3 +19,6 @@ Step 9 of the published rule changed, and with it the digests of some integer mo
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A hostile reading set forests of 10 and 50 trees, and bagging, against thresholds of 0.1, 0.2 and 0.3, proved and not. All nine matrices were the library's own.

@@ -44,5 +44,15 @@ boosting behind a scaler, whose thresholds were then mended. Of 299 fitted class
 These are refused and not mended, since their converters are wrong: XGBoost on a sparse matrix; LightGBM with `linear_tree`, `sigmoid`, `zero_as_missing`,
 `reg_sqrt` or as a forest, and within a calibration or a stack; CatBoost with `boost_from_average`; and some SGD models of several classes.
 
-Two guesses remain. A model that was fitted on an array takes the features in the challenge's order. And if the classes are listed in sorted order and the sample has
-no true labels, a model's numbers are taken for their places. Both are the documented terms, as for an ONNX file.
+A model that was fitted on an array takes the features in the challenge's order, if the sample has them so too. Those are the documented terms, as for an ONNX file.
+
+## Attempts to break the fix
+A hostile reading ran 18 other pipelines of the four libraries on four other real tables, and eight on three tables with samples of 1 to 5,400 records. It found W65 and W66, and these, which are fixed:
+- **The guess at sorted classes gave W3's own wrong answer.** With the classes benign and malignant, and a sample without labels, a model that was fitted on scikit-learn's
+  column was accepted upside down. True labels, of the team's sample or else the challenge's, must now confirm the numbers, unless the names are numbers or such as "no" and "yes".
+  So a weak model that knows its classes only by number may need `force=True`. See `test_numbers_for_sorted_classes_need_true_labels`.
+- **An array that was cut from the sample was fed in another order,** if the sample's columns are not in the challenge's. That is now refused. See
+  `test_an_array_from_a_sample_in_another_order_is_refused`. Both tests were seen to fail without their fix.
+- A `PowerTransformer` that overflows in 32 bits ended the check with a bare `ValueError`. It is now a `ConversionError`. That was seen by hand, and has no test.
+
+Default histogram boosting was refused on one table with five decimals, with the advice to round it. The changed tests were not compared line by line.

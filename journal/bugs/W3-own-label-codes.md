@@ -24,3 +24,7 @@ Files that held numbers for named classes must be exported again.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A hostile reading followed labels, subgroups, categories and events through the reader, and found no index that is taken for a name. Classes named "1" to "3" were
+scored rightly for models that knew them as 0 to 2, and as 1 to 3. The same fault on the team's side was still there: see W2.

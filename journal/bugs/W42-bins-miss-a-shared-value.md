@@ -21,3 +21,6 @@ Such models get other bins than before.
 ## What was tried and failed
 The stop alone did not find this case: on the sample itself, the gap was 0.0015. A limit of 0.005 for 16 bins too stopped a good model in well fitted bins.
 So did 0.01: the model of `e2e.TestEveryKindOfTargetIsScoredWithProofsAndNoise` is off by 0.0102 in the table that goes with noise, and a team can do nothing about that. Such a gap is warned of.
+
+## Attempts to break the fix
+A hostile reading tried samples of 1, 5, 20 and 100 records, with a class as the target. One of 60 cases missed a limit for its sample's size: an average precision by 0.0101, from one record. Large samples did worse: see W66.

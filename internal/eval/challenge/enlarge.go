@@ -12,15 +12,16 @@ import (
 )
 
 // A sample of fewer than fewRecords is too small to show where a model's highest risks lie, and is enlarged to enlargedRecords.
+// A larger one gains as many.
 const fewRecords, enlargedRecords = 2000, 4096
 
-// ForBins returns the records to fit a model's bins to. That is the sample itself, unless it is a small table.
+// ForBins returns the records to fit a model's bins to. Of images, that is the sample itself.
 //
-// It then makes more, which reach further than the sample does. Each mixes two of the sample's records
+// Of a table it makes more, which reach further than the sample does, and which the model cannot know by heart. Each mixes two of the sample's records
 // and stretches the result about the mean, as in a smoothed bootstrap. A feature with few values only takes that of one or the other,
 // and a value that a tenth of the records share, such as a count of 0, stays as it is.
 func ForBins(spec *wire.ChallengeSpec, sample *records.Set) *records.Set {
-	if len(spec.Shape) > 0 || sample.Len() >= fewRecords {
+	if len(spec.Shape) > 0 {
 		return sample
 	}
 	const fewValues, kept = 10, 0.9
@@ -43,8 +44,11 @@ func ForBins(spec *wire.ChallengeSpec, sample *records.Set) *records.Set {
 		discrete[f] = len(column.Categories) > 0 || len(slices.Compact(values)) <= fewValues
 	}
 	set := &records.Set{Schema: sample.Schema}
+	if size >= fewRecords {
+		set.Features = slices.Clone(sample.Features)
+	}
 	for i := range enlargedRecords {
-		first, second, stretch := sample.Features[i%size*width:], sample.Features[rng.IntN(size)*width:], 0.85+rng.ExpFloat64()/4
+		first, second, stretch := sample.Features[i*max(size, enlargedRecords)/enlargedRecords%size*width:], sample.Features[rng.IntN(size)*width:], 0.85+rng.ExpFloat64()/4
 		for f, mean := range means {
 			value := first[f]
 			mixed := float32(mean + stretch*(kept*(float64(value)-mean)+math.Sqrt(1-kept*kept)*(float64(second[f])-mean)))

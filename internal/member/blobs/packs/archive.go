@@ -7,12 +7,20 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
+	"time"
 )
 
 // An archive keeps the tables that it has last read in memory: so many, with so many entries in all, and always the newest.
 const (
 	cachedTables  = 16
 	cachedEntries = 1 << 19
+)
+
+// A read that has not ended after readPatience finds nothing. It cannot be stopped, so while mostHung such reads last, no other begins.
+const (
+	readPatience = 30 * time.Second
+	mostHung     = 8
 )
 
 // An Archive keeps packs that no longer grow, many to a file, on storage that may be slow or fail.
@@ -26,6 +34,9 @@ type Archive struct {
 	// Mounted returns an error unless the folder is on the storage that is meant to hold it. A move asks before it
 	// writes, and again before it deletes.
 	Mounted func() error
+	// Patience is how long a read may take, except by [Archive.Copy], whose writer may be the slow one.
+	Patience time.Duration
+	hung     atomic.Int32 // reads that have outlasted it, and go on
 
 	// Tests replace these to fail the storage.
 	write  func(f *os.File, b []byte) (int, error)
@@ -44,28 +55,52 @@ type cachedTable struct {
 // NewArchive returns the archive in dir, without touching the storage. [Archive.Move] makes dir, but never
 // its parent, whose absence may mean that the storage is not mounted.
 func NewArchive(dir string) *Archive {
-	return &Archive{dir: dir, Mounted: func() error { return nil }, write: (*os.File).Write, sync: (*os.File).Sync, rename: os.Rename}
+	return &Archive{dir: dir, Mounted: func() error { return nil }, Patience: readPatience, write: (*os.File).Write, sync: (*os.File).Sync, rename: os.Rename}
+}
+
+// patiently returns what read does, or [ErrMissing] if that fails or the storage hangs.
+func patiently[T any](a *Archive, read func() (T, error)) (none T, _ error) {
+	if a.hung.Load() >= mostHung {
+		return none, ErrMissing
+	}
+	var (
+		found T
+		err   error
+		done  = make(chan struct{})
+	)
+	go func() {
+		defer close(done)
+		found, err = read()
+	}()
+	select {
+	case <-done:
+		if err == nil {
+			return found, nil
+		}
+	case <-time.After(a.Patience):
+		a.hung.Add(1)
+		go func() {
+			<-done
+			a.hung.Add(-1)
+		}()
+	}
+	return none, ErrMissing
 }
 
 // Get returns the blob with this hash, or [ErrMissing].
-func (a *Archive) Get(name string, packID, hash Hash) (blob []byte, _ error) {
-	err := a.use(name, packID, hash, func(v volume, e entry) (err error) {
-		blob, err = v.read(e)
-		return err
+func (a *Archive) Get(name string, packID, hash Hash) ([]byte, error) {
+	return patiently(a, func() (blob []byte, _ error) {
+		err := a.use(name, packID, hash, func(v volume, e entry) (err error) {
+			blob, err = v.read(e)
+			return err
+		})
+		return blob, err
 	})
-	if err != nil {
-		return nil, ErrMissing
-	}
-	return blob, nil
 }
 
 // Check reads a blob in pieces, and returns its size if it is intact, or else [ErrMissing].
 func (a *Archive) Check(name string, packID, hash Hash) (int, error) {
-	size, err := a.Copy(io.Discard, name, packID, hash)
-	if err != nil {
-		return 0, ErrMissing
-	}
-	return size, nil
+	return patiently(a, func() (int, error) { return a.Copy(io.Discard, name, packID, hash) })
 }
 
 // Copy writes a blob in pieces. It finds damage only after writing it, so call [Archive.Check] first.
@@ -82,15 +117,18 @@ func (a *Archive) Copy(w io.Writer, name string, packID, hash Hash) (size int, _
 }
 
 // Index returns the hashes of a pack's blobs, without reading the blobs.
-func (a *Archive) Index(name string, packID Hash) (hashes []Hash) {
-	v, err := a.open(name)
-	if err != nil {
-		return nil
-	}
-	defer v.file.Close()
-	for _, e := range v.of(packID) {
-		hashes = append(hashes, e.Hash)
-	}
+func (a *Archive) Index(name string, packID Hash) []Hash {
+	hashes, _ := patiently(a, func() (hashes []Hash, _ error) {
+		v, err := a.open(name)
+		if err != nil {
+			return nil, err
+		}
+		defer v.file.Close()
+		for _, e := range v.of(packID) {
+			hashes = append(hashes, e.Hash)
+		}
+		return hashes, nil
+	})
 	return hashes
 }
 

@@ -1,0 +1,21 @@
+# L61: an archive that hung stopped all repair, and a return from a lost disk
+
+**Status:** fixed in pass 1
+
+## How it showed
+In a hostile reading of L9's fix. With a named pipe for a volume, a rebuild and the repair loop waited for ever.
+
+## Cause
+Both look in the archive before they ask a peer, and a read of a file has no time limit.
+
+## Fix
+A read that takes over 30 s counts as missing, so the blob is fetched. While eight such reads last, no other begins.
+
+## Tests
+`TestRepairAndRebuildDoWithoutAnArchiveThatHangs`, which was seen to fail without the time limit.
+
+## Cost
+While the archive hangs, its evidence comes back to the data folder, as it does while that is not mounted. A move still waits for the storage, and so does a download that has begun.
+
+## What was tried and failed
+Nothing.

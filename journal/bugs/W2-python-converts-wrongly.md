@@ -47,7 +47,7 @@ These are refused and not mended, since their converters are wrong: XGBoost on a
 A model that was fitted on an array takes the features in the challenge's order, if the sample has them so too. Those are the documented terms, as for an ONNX file.
 
 ## Attempts to break the fix
-A hostile reading ran 18 other pipelines of the four libraries on four other real tables, and eight on three tables with samples of 1 to 5,400 records. It found W65 and W66, and these, which are fixed:
+A hostile reading ran 18 other pipelines of the four libraries on four other real tables, and five on three tables, two of them made up, with samples of 1 to 5,400 records. It found W65 and W66, and these, which are fixed:
 - **The guess at sorted classes gave W3's own wrong answer.** With the classes benign and malignant, and a sample without labels, a model that was fitted on scikit-learn's
   column was accepted upside down. True labels, of the team's sample or else the challenge's, must now confirm the numbers, unless the names are numbers or such as "no" and "yes".
   So a weak model that knows its classes only by number may need `force=True`. See `test_numbers_for_sorted_classes_need_true_labels`.

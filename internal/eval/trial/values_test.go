@@ -2,11 +2,13 @@ package trial
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
@@ -55,5 +57,34 @@ func TestACIndexThatItsBinsPutFarOffIsStopped(t *testing.T) {
 		if r := new(Result); r.judgeValues(layout, rows, times, own, own) != nil || (r.FarOff != nil) != stopped {
 			t.Errorf("in bins for %d risks, got %v", len(risks), r.FarOff)
 		}
+	}
+}
+
+// The table that goes with noise has 16 bins, and 18 rows.
+func TestACIndexInSixteenBinsIsCloseOrStopped(t *testing.T) {
+	if bugtest.StillOpen(t, "W45") {
+		return
+	}
+	random, spec := rand.New(rand.NewPCG(1, 2)), &wire.Target{Label: "days", Event: "died", Bins: 16}
+	var own answers
+	var times []float32
+	for range 8000 {
+		risk := random.NormFloat64()
+		own.classes, own.risks, times = append(own.classes, 0), append(own.risks, float32(risk)), append(times, float32(random.ExpFloat64()*math.Exp(-2*risk)))
+	}
+	for step := range 8 {
+		spec.Grid = append(spec.Grid, slices.Sorted(slices.Values(times))[(step+1)*len(times)/8-1])
+	}
+	var rows []int
+	for _, time := range times {
+		rows = append(rows, target.Outcome(spec.Grid, time, true))
+	}
+	layout, r := must(ledger.LayoutWith(&wire.ChallengeSpec{Targets: []*wire.Target{spec}}, binning.Choose(spec, false, own.risks))), new(Result)
+	_, figures, err := score(layout, rows, own)
+	if err := errors.Join(err, r.judgeValues(layout, rows, times, own, own)); err != nil {
+		bugtest.SetUpFailed(t, err)
+	}
+	if shown := *figures.Named("c_index"); math.Abs(shown-r.Exact["c_index"]) > 0.005 && r.FarOff == nil {
+		t.Errorf("a C-index of %.4f would be published as %.4f, with the interval %.4f", r.Exact["c_index"], shown, figures.Intervals["c_index"])
 	}
 }

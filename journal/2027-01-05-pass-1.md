@@ -1,0 +1,31 @@
+# Correctness, pass 1
+
+Ten hostile readings of ba3a578 found 90 bugs. This is the first of four passes over them, and it adds no feature. Each bug has a file in [bugs](bugs), which says how it showed,
+what caused it, what the fix cost, and which tests changed. Those that are open are the README's [known issues](../README.md#known-issues).
+
+## How an open bug is kept honest
+
+Its test begins with `bugtest.StillOpen`, which runs it in a process of its own and expects it to fail. A skip would rot, and an inverted assertion would pass on a broken set-up.
+A marked test that passes does not fail, since some bugs are races, and `make test` ends with how each one went. `TestTheKnownIssuesTheMarksAndTheJournalAgree` holds the three lists together.
+
+## What was taken out
+
+Each of these was there for speed or for choice, and could not be made right.
+
+| what | why |
+| --- | --- |
+| our own evaluator of unproved models, in the hospital's process | one panic would have stopped every hospital: P10 |
+| members on standby, and checkers who took turns | a member vouched for what it had not checked: W22 |
+| the runtime's optimiser | it let one record change the others: P1 |
+| reviews and complaints in key generation | a pause and f liars lost the key: L4 |
+| a threshold below the quorum | t members could not publish: S11 |
+| made-up records, to fit bins to | figures were far off: W5 |
+
+## Fixes that broke something
+
+A second hostile reading of the fixes, and the [outside check](2027-01-05-outside-check.md), found that several had brought bugs of their own. The first fix of W13 misread ordinary logits.
+That of L7 refused honest pages of empty blocks. That of S2 let a team past a hospital's refusal (P23). That of L5 let a liar mislead a member that was being restored (L55, and L56, which is partly open).
+
+## The golden ledger
+
+The rules and formats changed in place, since nothing has been released. So the golden ledger and its receipts were made again, and no longer guard anything from before this pass.

@@ -26,3 +26,6 @@ None.
 ## What was tried and failed
 
 Nothing.
+
+`TestAProofThatListsItsVotesForOtherVotersIsNotBelieved` failed in about one run of 25, when its random keys let no replacement move a vote.
+It now draws new keys until one does. Its assertions are the same.

@@ -27,3 +27,8 @@ once on honest word, where 64 were. Not measured.
 ## What was tried and failed
 At first a free slot waited for the next review, and fetched offers counted against their team's rate of models. With that,
 `e2e.TestFloodsAreToldToWaitAndStarveNobody` failed once: the flooding team's offers were not all saved. Both were undone.
+
+## Attempts to break the fix
+A hostile reading found no way to take another sponsor's slots or to hold up a large report. The fake streams gained only the step that spools.
+Both causes of the failure of `TestFloodsAreToldToWaitAndStarveNobody` are gone from the code. It then passed 19 times of 19, six of them on one core.
+It still reads the flooding team's quota once, without waiting, so only the time that the honest scores take keeps it from a race.

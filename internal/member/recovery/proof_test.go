@@ -60,8 +60,18 @@ func TestAFalseProofKeepsNoMemberFromVoting(t *testing.T) {
 // A vote does not name its place in the list of voters. Around a replacement, a liar can list the former voters' votes
 // in the new voters' order. No member can adopt the block with that list, so one that believed it would wait for ever.
 func TestAProofThatListsItsVotesForOtherVotersIsNotBelieved(t *testing.T) {
+	// Keys are random, and with some of them no replacement moves a vote.
+	for range 20 {
+		if tryListingVotesForOthers(t) {
+			return
+		}
+	}
+	t.Error("no replacement moved a vote")
+}
+
+func tryListingVotesForOthers(t *testing.T) (moved bool) {
 	c := lt.New(4)
-	m, moved := decided(t, c), false
+	m := decided(t, c)
 	for retired := range uint32(4) {
 		later, lie := c.Clone(), survivor(t, c, 1)
 		later.Change(later.Replacement(retired, 4))
@@ -90,9 +100,7 @@ func TestAProofThatListsItsVotesForOtherVotersIsNotBelieved(t *testing.T) {
 			t.Errorf("the votes are in their places: %t, and the proof is believed: %t", inPlace, believed)
 		}
 	}
-	if !moved {
-		t.Error("no replacement moved a vote")
-	}
+	return moved
 }
 
 // The members went on from their backups. A folder from before the disaster must not take one of them back.

@@ -22,3 +22,6 @@ see that the model runs. Where there are no bins, it stops a model of which over
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A hostile reading sent a linear model as a probability, stretched past 0 and 1, and in per cent. The last was stopped, and the others were within 0.001 of their AUROC.

@@ -23,3 +23,8 @@ with a greater one cannot enrol it.
 
 ## What was tried and failed
 Stopping alone refused ordinary forests on scikit-learn's breast cancer table, whose features go down to 0.001. Hence the finer scales.
+
+## Attempts to break the fix
+A hostile reading sent three models, each fitted and as a file, on features of about 0.001 in a challenge with no sample. **Python's `submit` still rounded a DataFrame before
+it gave that to the trial,** so a forest's file was published 0.10 below its AUROC, with no word. It now leaves a file's sample unrounded.
+`test_a_file_is_tried_on_the_teams_sample_before_that_is_rounded` was seen to fail without that.

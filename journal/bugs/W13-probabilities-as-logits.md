@@ -25,3 +25,6 @@ The rule for reading outputs changed, for scores that come from an Exp.
 ## What was tried and failed
 The first fix allowed 0.01 for any scores that were not negative. Ordinary logits fall that near by chance, and those records got a wrong risk. The outside check
 found that in *latecomers*, on five seeds of five. So the graph decides now, and not the record.
+
+## Attempts to break the fix
+A hostile reading sent two linear outputs that add up to 1, and to 1.01, of which some are negative. The first was read as probabilities. The second was read as logits, by the rule, and kept its AUROC.

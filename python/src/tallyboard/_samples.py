@@ -45,10 +45,15 @@ def at_random(challenge: Challenge) -> pd.DataFrame:
 
 def as_scored(sample: pd.DataFrame, challenge: Challenge) -> pd.DataFrame:
     """Returns the records on the challenge's scales, if it has any: hospitals show a model nothing else."""
+    held = within_scales(sample, challenge)
+    return held.assign(**{n: held[n].round(s["decimals"]) for n, s in challenge.raw.get("scales", {}).items()})
+
+
+def within_scales(sample: pd.DataFrame, challenge: Challenge) -> pd.DataFrame:
+    """Returns the records in 32 bits, and in the range of each scale, but not rounded to it."""
     _require_features(sample, challenge)
-    scales = challenge.raw.get("scales", {})
-    held = {name: sample[name].astype("float32").astype(float) for name in scales}
-    return sample.assign(**{n: held[n].clip(s["min"], s["max"]).round(s["decimals"]) for n, s in scales.items()})
+    scales = challenge.raw.get("scales", {}).items()
+    return sample.assign(**{n: sample[n].astype("float32").astype(float).clip(s["min"], s["max"]) for n, s in scales})
 
 
 def as_csv(sample: pd.DataFrame, challenge: Challenge) -> bytes:

@@ -37,4 +37,4 @@ Leaving figures out is not enough by itself: near the limit a good model's can b
 A hostile reading swept the noise for means over 3 and 14 labels, for times and numbers in whole scores and subgroups, and for the points of three kinds of curve.
 Means and two of the curves covered too little, which is W57. By reading alone, it found no bins that lift a model which ignores the patient to a rank.
 The tutorial's `diagnosis` and `mortality` still get figures and ranks. The warning of a swamped class said that all figures which rest on it are left out, beside a balanced accuracy, and is reworded.
-The changed tests are as strict, but for the outside check of a board's order, which would have passed a board with no ranks. It now wants a rank for each exact score that has the figure.
+The changed tests are as strict, but for the outside check of a board's order, which would have passed a board with no ranks. It now wants a rank for each score that has the figure, unless noise could account for that.

@@ -483,6 +483,24 @@ def extent_of_proofs(h):
                and (proof["misreported_at_most"] == 0) == (due == "exact")), f"tally {score['tally']} states {proof}, and {due} was due"
 
 
+def best_by_luck(score, figure):
+    """The most that noise could make of a model that ignores the patient. The documents say five standard deviations of at most 0.04.
+    This estimate of one is rough, so it allows six, within that limit."""
+    if score["privacy"]["kind"] == "exact":
+        return -math.inf
+    value = score["metrics"][figure]
+    if figure == "auroc":
+        counts = np.array(score["signed"]["histogram"])
+        rows = counts.sum(1, keepdims=True)
+        below = (counts.cumsum(1) - counts / 2) / rows
+        chance, slopes = 0.5, (np.array([1 - below[1], below[0]]) - value) / rows
+    else:  # balanced accuracy
+        counts = np.array(score["signed"]["matrix"])
+        rows, classes = counts.sum(1, keepdims=True), len(counts)
+        chance, slopes = 1 / classes, (np.eye(classes) - counts.diagonal()[:, None] / rows) / rows / classes
+    return chance + min(6 * score["privacy"]["sigma"] * np.linalg.norm(slopes), 5 * 0.04)
+
+
 @promise("D15", "Metrics follow from the counts, and a board ranks each cohort by itself, best first.")
 def metrics(h):
     for score in h.scores.values():
@@ -498,8 +516,9 @@ def metrics(h):
             scores = [h.scores[ref] for ref in references(group["scores"])]
             values = [-math.inf if v is None else v for v in (s["metrics"][board["answer"]["rank_by"]] for s in scores)]
             places = [("rank" in listed, value) for listed, value in zip(group["scores"], values)]  # those with no rank come last
-            yield all("rank" in listed for listed, s, value in zip(group["scores"], scores, values)
-                      if s["privacy"]["kind"] == "exact" and value > -math.inf), f"an exact score on {board['challenge']} has a figure and no rank"
+            for score, (ranked, value) in zip(scores, places):
+                if not ranked and value > -math.inf:
+                    yield value <= best_by_luck(score, board["answer"]["rank_by"]), f"tally {score['tally']} has no rank, though noise cannot account for its {value:.3f}"
             yield places == sorted(places, reverse=True) and all(set(s["hospitals"]) == set(group["hospitals"]) for s in scores), f"a table of {board['challenge']} is mixed or out of order"
 
 
@@ -582,7 +601,7 @@ def final(h):
         yield len({frozenset(s["hospitals"]) for s in finalists}) <= 1 and all(seconds(s["published"]) >= closes for s in finalists), f"the final of {name} is early, or has two cohorts"
 
 
-@promise("D25", "A quorum can replace a member or change t, while scoring goes on.")
+@promise("D25", "A quorum can replace a member or deal fresh shares, while scoring goes on.")
 def change_of_members(h):
     for c in (c for c in h.closing("consortium") if "answer" in c):
         names = {m["name"] for m in c["answer"]["members"]}
@@ -590,6 +609,9 @@ def change_of_members(h):
             yield e["node"] in names and e["replaces"] not in names, f"in the end the members are {sorted(names)}"
         for e in h.of["threshold"]:
             yield c["answer"]["threshold"] == e["threshold"], f"in the end t is {c['answer']['threshold']}"
+            # t was the quorum already, so only the roster's number shows that the change was carried out.
+            due = min(shown["answer"]["roster"] for shown in h.calls if shown["command"] == "consortium" and "answer" in shown) + len(h.of["newcomer"]) + 1
+            yield c["answer"]["roster"] >= due, f"in the end the roster is number {c['answer']['roster']}, so no fresh shares were dealt"
 
 
 @promise("D26", "Only f+1 members set a submission aside, only before its seal, and it is then never scored.")

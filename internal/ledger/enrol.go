@@ -129,13 +129,18 @@ func (s *step) enrol(hospital *wire.Hospital, enrol *wire.Enrol) error {
 
 // MayFetchModel refuses a tally's model to a hospital that has no seat on its panel, or one that is still under an earlier key.
 // Nothing shows that the class counts under the new key are the old ones, so it could fit those to the models that it had seen.
+// A finalist may still be scored on the test sets, so a seat there must have moved too.
 func (v *View) MayFetchModel(t *wire.Tally, hospital string) (err error) {
 	defer catch(&err)
 	e, err := v.Enrolment(t.Panel, hospital)
-	if err == nil && e.KeyEpoch != v.keyEpochOf(t) {
+	if err != nil {
+		return err
+	}
+	test := enrolments.get(v, pairID(TestPanel(ChallengeOf(t.Panel)), hospital))
+	if e.KeyEpoch != v.keyEpochOf(t) || (test != nil && test.KeyEpoch != e.KeyEpoch) {
 		return errEarlierKey(hospital)
 	}
-	return err
+	return nil
 }
 
 func errEarlierKey(hospital string) error {

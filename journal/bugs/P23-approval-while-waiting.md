@@ -19,3 +19,7 @@ Promise 124 is reworded: such a hospital cannot keep a team out, and stays out i
 
 ## What was tried and failed
 Nothing. To ask every seat again would bring S2 back.
+
+## Attempts to break the fix
+A hostile reading went through finals, shared records, cells that are formed anew and a stalled hospital's late reports, and found no way to make such a hospital run a refused team's model.
+A test now takes it through a revocation and a final. The status of a score that waited for it was false: see [S34](S34-status-hid-an-approval.md).

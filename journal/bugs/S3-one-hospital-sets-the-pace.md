@@ -28,4 +28,5 @@ Counting a stall as its block begins let proposers who held a report back count 
 
 ## Attempts to break the fix
 A hostile reading set the same pace with claims of overruns, and a slower one: see [S31](S31-pace-set-by-claims.md).
-By reading, a hospital clears its count of stalls with one report in time, so it can cost every other score a whole wait. That is less than it gets by taking 59 s over each.
+A hospital clears its count of stalls with one report in time, so it can cost every other score a whole wait. That is less than it gets by taking 59 s over each, which no rule can forbid, so it is no further bug.
+`AHospitalThatClearsItsStallsCostsLessThanASlowOne` holds it to six tenths of that.

@@ -20,3 +20,6 @@ None beyond that of a widening.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A hostile reading went through the choice of the fallback and the widening after it, and found nothing. It ran no new case.

@@ -23,3 +23,7 @@ A liar can still hold a queue for ten stall times and more, once, while there is
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A hostile reading went through claims made singly, all at once and on several panels, and found no faster way to hold a queue. It ran no new case.
+Both timers look only at the next tally, so one on which most hospitals are still at work resets them. That takes a team's heavy model between each two others, where an honest hospital is as slow.

@@ -28,3 +28,6 @@ found that in *latecomers*, on five seeds of five. So the graph decides now, and
 
 ## Attempts to break the fix
 A hostile reading sent two linear outputs that add up to 1, and to 1.01, of which some are negative. The first was read as probabilities. The second was read as logits, by the rule, and kept its AUROC.
+
+A hostile reading of the second fix found the same wrong score with named classes, with several targets and in a vote: see [W70](W70-rounded-probabilities-behind-a-gather.md).
+The integer model cannot disagree, since no class's scores that come from an Exp are proved.

@@ -26,6 +26,6 @@ A hospital that leaves its final's records out of its settings during a change o
 Keeping a challenge on the key under which it was admitted would break the no-dealer rule. A proof that two keys' ciphertexts hold the same counts would be stronger, and was not built.
 
 ## Attempts to break the fix
-A hostile reading found no way for a seat under an earlier key to get a model before the close. After it, a hospital that has moved only its final's records gets the finalists, and can still move its test set.
+A hostile reading found no way for a seat under an earlier key to get a model before the close. After it, a hospital that has moved only its final's records got the finalists, and could still move its test set: see [W71](W71-a-finalist-before-the-test-set.md).
 The replaced test is weaker than its first form, as the fix is:
 it allows other class counts under the new key, from a hospital that has been given no model.

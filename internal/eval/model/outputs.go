@@ -27,7 +27,9 @@ func (g *graph) addOutputs(declared []*onnx.Value, heads []Head) (Outputs, error
 func (g *graph) addScores(declared []*onnx.Value, heads []Head) (Outputs, error) {
 	outputs := Outputs{Heads: heads}
 	var columns, names []string
+	var widths []int
 	for _, h := range heads {
+		widths = append(widths, h.Width())
 		outputs.Width, columns = outputs.Width+h.Width(), append(columns, h.describe())
 	}
 	want := fmt.Sprintf("give floating-point outputs that side by side have the shape [N, %d]: %s", outputs.Width, strings.Join(columns, ", then "))
@@ -63,6 +65,7 @@ func (g *graph) addScores(declared []*onnx.Value, heads []Head) (Outputs, error)
 			return Outputs{}, err
 		}
 	}
+	outputs.Rounded = g.comesFromExp(outputs.Scores, widths...)
 	g.runnable.Output = append(g.runnable.Output, declare(outputs.Scores, g.values[outputs.Scores]))
 	return outputs, nil
 }
@@ -100,7 +103,8 @@ func (g *graph) addClassifier(declared []*onnx.Value, classes int) (Outputs, err
 		case isLabel && outputs.Label == "":
 			outputs.Label, err = g.expose(name, i64)
 		case isScores && outputs.Scores == "":
-			outputs.Width, outputs.Rounded = int(v.shape.elements()), g.comesFromExp(name)
+			outputs.Width = int(v.shape.elements())
+			outputs.Rounded = g.comesFromExp(name, outputs.Width)
 			outputs.Scores, err = g.expose(name, f64)
 		case isLabel || isScores:
 			err = fmt.Errorf("the output %.60q is the second of its kind; %s", output.Name, want)
@@ -114,18 +118,48 @@ func (g *graph) addClassifier(declared []*onnx.Value, classes int) (Outputs, err
 	return outputs, nil
 }
 
-// comesFromExp reports whether a value is the result of an Exp, but for its type and shape.
-func (g *graph) comesFromExp(name string) bool {
-	for _, node := range slices.Backward(g.runnable.Node) {
-		if !slices.Contains(node.Output, name) {
-			continue
+// comesFromExp reports whether each head's part of some scores is the result of an Exp, in any type, shape and order, or an average with one.
+func (g *graph) comesFromExp(scores string, widths ...int) (heads []bool) {
+	whole := map[string]bool{}
+	joined := map[string][]bool{} // by column, for values that put several side by side
+	columnsOf := func(name string) []bool {
+		if known, ok := joined[name]; ok {
+			return known
 		}
-		if !slices.Contains([]string{"Identity", "Cast", "Reshape", "Flatten", "Squeeze"}, node.OpType) {
-			return node.OpType == "Exp"
-		}
-		name = node.Input[0]
+		return slices.Repeat([]bool{whole[name]}, int(g.values[name].shape.elements()))
 	}
-	return false
+	isWhole := func(name string) bool { return whole[name] }
+	isWeight := func(name string) bool { return !g.values[name].shape.batched() && g.values[name].shape.elements() == 1 }
+	for _, node := range g.runnable.Node {
+		in, name := node.Input, node.Output[0]
+		switch made := g.values[name].shape; node.OpType {
+		case "Exp":
+			whole[name] = true
+		case "Identity", "Cast", "Reshape", "Flatten", "Squeeze":
+			whole[name] = whole[in[0]]
+			if known, ok := joined[in[0]]; ok && len(known) == int(made.elements()) {
+				joined[name] = known
+			}
+		case "Unsqueeze", "Gather", "Slice", "ArrayFeatureExtractor", "ReduceMean":
+			whole[name] = whole[in[0]]
+		case "Mul", "Div":
+			whole[name] = whole[in[0]] && isWeight(in[1])
+		case "Sum", "Mean": // a vote, whose other members need not be naive Bayes
+			whole[name] = slices.ContainsFunc(in, isWhole)
+		case "Concat":
+			whole[name] = !slices.ContainsFunc(in, func(part string) bool { return !whole[part] })
+			if len(made) == 2 && made[0] == batch && made[1] <= g.values[scores].shape.elements() {
+				for _, part := range in {
+					joined[name] = append(joined[name], columnsOf(part)...)
+				}
+			}
+		}
+	}
+	columns := columnsOf(scores)
+	for _, width := range widths {
+		heads, columns = append(heads, !slices.Contains(columns[:width], false)), columns[width:]
+	}
+	return heads
 }
 
 // expose makes a value an output of the runnable file.

@@ -15,8 +15,8 @@ type Outputs struct {
 	// no scores, or a score for each of two classes. Only such a model has a label.
 	Width int
 	Heads []Head
-	// Rounded means that the scores come from an Exp, and so are no logits: see [RoundedSlack].
-	Rounded bool
+	// Rounded says which heads' scores come from an Exp, and so are no logits: see [RoundedSlack]. If it is empty, none do.
+	Rounded []bool
 }
 
 // Tables returns, for each of a record's predictions, how many classes it tells apart, or 0 if it is a number.
@@ -48,9 +48,9 @@ const probabilitySlack = 1e-4
 // so in 32 bits its probabilities miss a sum of 1 by thousandths. Other models' logits often fall that near by chance.
 const RoundedSlack = 0.01
 
-// slack returns by how much probabilities may miss a sum of 1.
-func (o Outputs) slack() float64 {
-	if o.Rounded {
+// slack returns by how much a head's probabilities may miss a sum of 1.
+func (o Outputs) slack(head int) float64 {
+	if head < len(o.Rounded) && o.Rounded[head] {
 		return RoundedSlack
 	}
 	return probabilitySlack
@@ -78,8 +78,8 @@ func (o Outputs) Predict(predictions []Prediction, labels []int64, scores []floa
 		return fmt.Errorf("%d labels and %d scores are not this model's outputs for %d records", len(labels), len(scores), records)
 	}
 	column, table := 0, 0
-	for _, h := range o.Heads {
-		width := o.Width
+	for head, h := range o.Heads {
+		width, slack := o.Width, o.slack(head)
 		if len(o.Heads) > 1 {
 			width = h.Width()
 		}
@@ -97,10 +97,10 @@ func (o Outputs) Predict(predictions []Prediction, labels []int64, scores []floa
 			case h.Classes != 2:
 				own[0] = Prediction{Class: int(class)}
 			default:
-				own[0] = withRisk(class, row, o.slack())
+				own[0] = withRisk(class, row, slack)
 			}
 			if h.AgainstRest {
-				againstRest(own[1:][:h.Classes], row, own[0].Failed, o.slack())
+				againstRest(own[1:][:h.Classes], row, own[0].Failed, slack)
 			}
 		}
 		column, table = column+width, table+1

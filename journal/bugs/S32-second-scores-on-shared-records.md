@@ -23,6 +23,6 @@ Checking a submission on shared records now chooses a cohort. That was not timed
 Nothing.
 
 ## Attempts to break the fix
-A hostile reading ran 120 random histories on shared records, with absences, latecomers and about 1,800 second scores. No second score waited, and the audit passed each history that ran to its end.
+A hostile reading ran 120 random histories on shared records, with absences, latecomers and over 1,600 second scores. No second score waited, and the audit passed each history that ran to its end.
 One stopped where the later challenge had no safe cohort at all, and said so. The audit still wants strictly more records, which is the ledger's own rule there.
 It no longer notices a second score on shared records that has more records and leaves out a hospital that it could have had.

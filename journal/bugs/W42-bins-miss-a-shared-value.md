@@ -10,7 +10,7 @@ A sample of under 2,000 records is enlarged before bins are fitted, by smoothing
 node, and smoothing spread them out. Also, a C-index that its bins put off was only ever warned of, and only from 0.01.
 
 ## Fix
-A value that a tenth of the sample shares stays as it is. A gap in the C-index that is more than chance stops a model: from 0.005 with the default 24 bins, and from 0.02 with 16.
+A value that a tenth of the sample shares stays as it is. A gap in the C-index that is more than chance stops a model: from 0.005 with the default 24 bins, and since [W45](W45-c-index-in-sixteen-bins.md) with 16 too.
 
 ## Tests
 `challenge.AnEnlargedSampleKeepsAValueThatManyRecordsShare` and `trial.ACIndexThatItsBinsPutFarOffIsStopped`. Each was seen to fail without its fix.
@@ -20,7 +20,7 @@ Such models get other bins than before.
 
 ## What was tried and failed
 The stop alone did not find this case: on the sample itself, the gap was 0.0015. A limit of 0.005 for 16 bins too stopped a good model in well fitted bins.
-So did 0.01: the model of `e2e.TestEveryKindOfTargetIsScoredWithProofsAndNoise` is off by 0.0102 in the table that goes with noise, and a team can do nothing about that. Such a gap is warned of.
+So did 0.01: the model of `e2e.TestEveryKindOfTargetIsScoredWithProofsAndNoise` was off by 0.0102 in the table that goes with noise, before the extrapolation of W45.
 
 ## Attempts to break the fix
 A hostile reading tried samples of 1, 5, 20 and 100 records, with a class as the target. One of 60 cases missed a limit for its sample's size: an average precision by 0.0101, from one record. Large samples did worse: see W66.

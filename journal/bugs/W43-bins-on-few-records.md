@@ -19,3 +19,5 @@ None.
 
 ## What was tried and failed
 Better fitted bins (W42) moved the gaps about, and did not shrink them. Leaving the figure out whenever bins could hide 0.002 would leave out nearly every AUROC.
+The table also gives the standard deviation of the gap, if the order within each bin is random. In a simulation with 48 equal bins, leaving AUROC out once three of those pass 0.002 caught every miss
+on 221 records, but left out 99.85% of the figures, of which 2% missed. On 400 records it left out 2%, and caught none of the 0.15% that missed. On 800 none missed. So it is no better than refusing every small challenge.

@@ -32,6 +32,10 @@ func (r *Result) judgeValues(layout counts.Layout, rows []int, truths []float32,
 		r.Exact = exactConcordance(truths, rows, own.risks)
 	}
 	exact, isDefined := r.Exact[name]
+	if reason := cmp.Or(figures.LeftOut[name], inBins.LeftOut[name]); reason != "" && !layout.Binning[0].Unfitted {
+		r.FarOff = fmt.Errorf("on the sample, its %s cannot be given, because %s", metrics.Find(name).Title, reason)
+		return nil
+	}
 	if !isDefined || figures.Named(name) == nil {
 		return nil
 	}
@@ -53,11 +57,8 @@ func (r *Result) judgeValues(layout counts.Layout, rows []int, truths []float32,
 // concordanceLimit returns how far a C-index may be from the exact one. A table has 24 bins by default, and 16 with noise.
 // With fewer, the organiser has chosen a coarse figure.
 func concordanceLimit(bins int) float64 {
-	switch {
-	case bins >= 24:
+	if bins >= 16 {
 		return farOff / 2
-	case bins >= 16:
-		return 2 * farOff
 	}
 	return math.Inf(1)
 }

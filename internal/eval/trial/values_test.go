@@ -8,7 +8,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
@@ -62,9 +61,6 @@ func TestACIndexThatItsBinsPutFarOffIsStopped(t *testing.T) {
 
 // The table that goes with noise has 16 bins, and 18 rows.
 func TestACIndexInSixteenBinsIsCloseOrStopped(t *testing.T) {
-	if bugtest.StillOpen(t, "W45") {
-		return
-	}
 	random, spec := rand.New(rand.NewPCG(1, 2)), &wire.Target{Label: "days", Event: "died", Bins: 16}
 	var own answers
 	var times []float32
@@ -82,7 +78,7 @@ func TestACIndexInSixteenBinsIsCloseOrStopped(t *testing.T) {
 	layout, r := must(ledger.LayoutWith(&wire.ChallengeSpec{Targets: []*wire.Target{spec}}, binning.Choose(spec, false, own.risks))), new(Result)
 	_, figures, err := score(layout, rows, own)
 	if err := errors.Join(err, r.judgeValues(layout, rows, times, own, own)); err != nil {
-		bugtest.SetUpFailed(t, err)
+		t.Fatal(err)
 	}
 	if shown := *figures.Named("c_index"); math.Abs(shown-r.Exact["c_index"]) > 0.005 && r.FarOff == nil {
 		t.Errorf("a C-index of %.4f would be published as %.4f, with the interval %.4f", r.Exact["c_index"], shown, figures.Intervals["c_index"])

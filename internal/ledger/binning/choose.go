@@ -61,6 +61,8 @@ func Choose(t *wire.Target, noisy bool, risks []float32) *wire.Bins {
 	switch {
 	case t.Event != "":
 		return ChooseValues(int(t.Bins), risks, nil)
+	case len(t.Grid) > 0 && !noisy && t.Bins >= FewestWithSpares:
+		return chooseWithSpares(int(t.Bins), risks, t.Grid)
 	case len(t.Grid) > 0:
 		return ChooseValues(int(t.Bins), risks, t.Grid)
 	}

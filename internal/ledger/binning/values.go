@@ -112,16 +112,10 @@ func cubeRootSpacing(sorted []float64, least, most float64) func(share float64) 
 // ChooseValues returns so many bins for a model that gave these predictions on some records, or nil if there are none.
 // grid is that of a number, and nil for a time to an event.
 func ChooseValues(bins int, predictions []float32, grid []float32) *wire.Bins {
-	var seen []float64
-	for _, p := range predictions {
-		if math.Abs(float64(p)) < math.MaxFloat32/8 { // neither NaN nor so large that the range would overflow
-			seen = append(seen, float64(p))
-		}
-	}
+	seen := sortedValues(predictions)
 	if len(seen) == 0 {
 		return nil
 	}
-	slices.Sort(seen)
 	runs := divideEvenly(pointsForValues(seen, grid), float32(math.Inf(1)), bins)
 	chosen := new(wire.Bins)
 	for bin, run := range runs {
@@ -134,16 +128,66 @@ func ChooseValues(bins int, predictions []float32, grid []float32) *wire.Bins {
 	return chosen
 }
 
+func sortedValues(predictions []float32) (seen []float64) {
+	for _, p := range predictions {
+		if math.Abs(float64(p)) < math.MaxFloat32/8 { // neither NaN nor so large that the range would overflow
+			seen = append(seen, float64(p))
+		}
+	}
+	slices.Sort(seen)
+	return seen
+}
+
+// reach returns the range over which bins are spread.
+func reach(seen []float64, grid []float32) (least, most float64) {
+	lowest, highest := seen[0], seen[len(seen)-1]
+	width := max(highest-lowest, math.Abs(highest)/100, 1e-6)
+	if grid == nil {
+		return lowest - width/4, highest + width/4
+	}
+	return min(lowest-width/50, max(lowest-width/2, float64(grid[0]))), max(highest+width/50, min(highest+width, float64(grid[len(grid)-1])))
+}
+
+// A number with exact counts and at least FewestWithSpares bins has Spares of them at either end, where the sample gives no reason
+// to expect a record. Otherwise a wild prediction would count as an ordinary one. With noise, a few records could not be seen there.
+const Spares, FewestWithSpares = 3, 32
+
+// WildBeyond returns the predictions that lie a quarter of a grid's range past its ends, and so miss every truth by that much.
+func WildBeyond(grid []float32) (low, high float32) {
+	first, last := float64(grid[0]), float64(grid[len(grid)-1])
+	return float32(max(first-(last-first)/4, -math.MaxFloat32/2)), float32(min(last+(last-first)/4, math.MaxFloat32/2))
+}
+
+// chooseWithSpares is [ChooseValues] with the [Spares]. The outermost holds only wild predictions. The others have two edges, which
+// bound their records' errors, and the first is narrow, since the long tail of an ordinary model can reach it.
+func chooseWithSpares(bins int, predictions []float32, grid []float32) *wire.Bins {
+	usual := ChooseValues(bins-2*Spares, predictions, grid)
+	if usual == nil {
+		return nil
+	}
+	seen := sortedValues(predictions)
+	least, most := reach(seen, grid)
+	below, above := reach(seen, nil)
+	down := func(x float32) float32 { return math.Nextafter32(x, -math.MaxFloat32) }
+	up := func(x float32) float32 { return math.Nextafter32(x, math.MaxFloat32) }
+	low, high, step := down(float32(min(least, below))), up(float32(max(most, above))), float32(seen[0]-below)
+	lowest, highest := WildBeyond(grid)
+	lowest, highest = min(lowest, low-step), max(highest, high+step)
+	lower, higher := min(low*0.75+lowest/4, down(low)), max(high*0.75+highest/4, up(high))
+	lowest, highest = min(lowest, down(lower)), max(highest, up(higher))
+	return &wire.Bins{
+		Edges: slices.Concat([]float32{lowest, lower, low}, usual.Edges, []float32{high, higher, highest}),
+		Risks: slices.Concat([]float32{lowest, lower, low}, usual.Risks, []float32{up(high), up(higher), up(highest)}),
+	}
+}
+
 // pointsForValues returns more than [Max] points, which reach past the predictions seen, as a larger test set does.
 // A C-index needs only the order, so most of its weight is on quantiles, a little more on the higher risks, where the
 // events are. A number's is spaced as in [ValueGrid].
 func pointsForValues(seen []float64, grid []float32) (points []point) {
-	lowest, highest := seen[0], seen[len(seen)-1]
-	width := max(highest-lowest, math.Abs(highest)/100, 1e-6)
-	least, most, onSeen := lowest-width/4, highest+width/4, 0.97
+	least, most := reach(seen, grid)
+	onSeen := 0.97
 	if grid != nil {
-		least = min(lowest-width/50, max(lowest-width/2, float64(grid[0])))
-		most = max(highest+width/50, min(highest+width, float64(grid[len(grid)-1])))
 		onSeen = 0.05
 	}
 	n := float64(len(seen))

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 func TestResolution(t *testing.T) {
@@ -53,6 +55,23 @@ func TestChosenValuesAreValidBins(t *testing.T) {
 					if !(b.Risks[i] <= edge && edge < b.Risks[i+1]) {
 						t.Fatalf("%s: edge %v is not between %v and %v", name, edge, b.Risks[i], b.Risks[i+1])
 					}
+				}
+			}
+		}
+	}
+}
+
+func TestSpareBinsAreValidAndHoldNoneOfTheSample(t *testing.T) {
+	for _, predictions := range [][]float32{{0}, {-1e6}, {1, 2, 3}, {1000, 1000.0001}, {-4e37, 4e37}, {4e37}, {1e-30, 1e30}} {
+		for _, grid := range [][]float32{{0, 1, 5}, {-3e38, 3e38}, {1e6, 1e6 + 1}} {
+			spec := &wire.Target{Bins: FewestWithSpares, Grid: grid}
+			bins, err := New(spec, Choose(spec, false, predictions))
+			if err != nil {
+				t.Fatalf("%v on %v: %v", predictions, grid, err)
+			}
+			for _, p := range predictions {
+				if bin := bins.Of(p, 0); bin < Spares || bin >= bins.Len()-Spares {
+					t.Errorf("%v on %v is in bin %d", p, grid, bin)
 				}
 			}
 		}

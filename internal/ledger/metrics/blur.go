@@ -33,7 +33,10 @@ func (m Metric) blur(t *table, value float64) (below, above float64) {
 		skill := min(math.Abs(value-0.5)/max(0.5-open, 1e-9), 1)
 		blind := min(open*(0.5+4*open), 1) // which reaches 1 before the table says nothing
 		lost := open * max(skill*skill/2, blind)
-		return either(lost, lost*blind, value)
+		// What was extrapolated is not there at all if the model orders no pair within an interval.
+		counted, _ := concordance(t)
+		below, above = either(lost, lost*blind, value)
+		return below + max(value-counted, 0), above + max(counted-value, 0)
 	case "mae", "rmse", "r2", "mean_error":
 		below, above = m.blurOfNumber(t, value)
 		worstBelow, worstAbove := m.worstOfNumber(t, value, m.Name == "mae" && below > mostRounding*value)
@@ -115,9 +118,10 @@ const mostRounding, mostOutside = 0.25, 2.5
 
 // worstOfNumber is the blur if every record lies in the best corner of its cell, or in the worst. That is for a model which is
 // finer than its table, or has left its bins. Any other gets only the best case of its outer bins, whose few records can decide a squared error.
+// A spare bin always gets both cases.
 func (m Metric) worstOfNumber(t *table, value float64, isCoarse bool) (below, above float64) {
-	last := len(t.columns) - 1
-	isOuter := func(bin int) bool { return bin == 0 || bin == last }
+	first, last := t.spares(), len(t.columns)-1-t.spares()
+	isOuter := func(bin int) bool { return bin == first || bin == last }
 	byRow, byBin := t.roundings()
 	added, _ := t.mean(func(row, bin int) float64 { return byRow[row] + byBin[bin] })
 	squares, _ := meanLoss(square)(t)
@@ -125,7 +129,7 @@ func (m Metric) worstOfNumber(t *table, value float64, isCoarse bool) (below, ab
 		low, high := t.predictionRange(bin)
 		added += square(records / t.total * max(t.risk(bin)-low, high-t.risk(bin)))
 	}
-	isCoarse = isCoarse || added > mostRounding*squares || max(t.columns[0], t.columns[last]) > mostOutside*t.total/float64(last+1)+z*t.noiseInColumn(0)
+	isCoarse = isCoarse || added > mostRounding*squares || max(t.columns[first], t.columns[last]) > mostOutside*t.total/float64(last-first+1)+z*t.noiseInColumn(0)
 	loss := map[string]func(float64) float64{"mae": math.Abs, "rmse": square, "r2": square, "mean_error": signed}[m.Name]
 	extreme := func(isBest bool) float64 {
 		mean, _ := t.mean(func(row, bin int) float64 {
@@ -133,7 +137,7 @@ func (m Metric) worstOfNumber(t *table, value float64, isCoarse bool) (below, ab
 			low, high := t.predictionRange(bin)
 			least, most := low-truthHigh, high-truthLow
 			switch {
-			case !isCoarse && (!isBest || !isOuter(bin) || m.Name == "mean_error"):
+			case !isCoarse && first <= bin && bin <= last && (!isBest || !isOuter(bin) || m.Name == "mean_error"):
 				return loss(t.risk(bin) - t.truth(row))
 			case isBest:
 				return min(loss(least), loss(min(max(0, least), most)))
@@ -160,9 +164,9 @@ func (t *table) roundings() (byRow, byBin []float64) {
 	for bin := range byBin {
 		low, high := t.predictionRange(bin)
 		switch bin { // an outer bin holds a tail
-		case 0:
+		case t.spares():
 			byBin[bin] = 2 * square(high-t.risk(bin))
-		case len(byBin) - 1:
+		case len(byBin) - 1 - t.spares():
 			byBin[bin] = 2 * square(t.risk(bin)-low)
 		default:
 			byBin[bin] = square(high-low) / 12

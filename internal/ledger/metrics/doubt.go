@@ -21,6 +21,7 @@ const (
 	tooNoisy = "noise could put it far off"
 	noBins   = "the submission brought no bins"
 	badBins  = "its bins do not fit the model's risks on these records"
+	strayed  = "some predictions lie so far beyond those that its bins were fitted to that their errors are unknown"
 )
 
 // A doubt is the standard deviation that noise gives a figure, and the greatest at which the figure is shown.

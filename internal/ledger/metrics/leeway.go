@@ -93,11 +93,18 @@ func (t *Scored) Leeway(most []uint64) map[string]float64 {
 // survivalLeeway lets each misreported record be the one that is in the most pairs, and turn every one of them.
 // Which pairs can be compared follows from the truth alone.
 func survivalLeeway(t *table, moved float64) map[string]float64 {
-	comparable, most := pairsOf(t).comparable, 0.0
-	for _, row := range comparable {
-		most = max(most, row[0])
+	turned := func(t *table) float64 {
+		comparable, most := pairsOf(t).comparable, 0.0
+		for _, row := range comparable {
+			most = max(most, row[0])
+		}
+		return moved * most / (t.sum(comparable) / 2)
 	}
-	return map[string]float64{"c_index": clip(moved*most/(t.sum(comparable)/2), 0)}
+	bound := turned(t)
+	if joined, weight := t.joinedIntervals(); weight > 0 {
+		bound += float64(weight * (bound + turned(joined)))
+	}
+	return map[string]float64{"c_index": clip(bound, 0)}
 }
 
 // numberLeeway moves each misreported record between the bins that are best and worst for its truth.

@@ -104,6 +104,10 @@ func compute(from map[source]samples) (m Metrics, doubts map[string]doubt) {
 			m.leaveOut(metric, reason)
 			continue
 		}
+		if metric.source == numberTable && metric.isDecidedByStrays(s.seen) {
+			m.leaveOut(metric, strayed)
+			continue
+		}
 		value, slope := metric.formula(s.seen)
 		isNoisy := s.seen.noise.variance > 0
 		if defined(value) == nil {

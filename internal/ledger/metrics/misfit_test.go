@@ -200,7 +200,7 @@ func TestIntervalsHoldOnOddNumbers(t *testing.T) {
 	}
 }
 
-// One prediction in 5,000 is twenty times too large, and the sample has none of those.
+// One prediction in 5,000 is twenty times too large, and the sample has none of those. The smaller table, which goes with noise, has no spare bins.
 func TestARareWildPredictionShowsInRMSE(t *testing.T) {
 	if bugtest.StillOpen(t, "W56") {
 		return
@@ -211,6 +211,79 @@ func TestARareWildPredictionShowsInRMSE(t *testing.T) {
 		test.Predictions[i] *= 20
 	}
 	requireNumberCovered(t, sample, test, 1)
+}
+
+// The errors of a model with a few wild predictions are near the truth, or are left out, and then so is a mean with them in it.
+func TestWildPredictionsSpoilNoErrorWithExactCounts(t *testing.T) {
+	for _, c := range cohorts[3:] {
+		r := rand.New(rand.NewPCG(1, 2))
+		like, tame := c.records(r, 2000).chosen(64, 64), c.records(r, 50_000)
+		other := tame.countIn(like)
+		other.Of = 1
+		if m := must(other.Metrics()); m.LeftOut != nil {
+			t.Errorf("%s, with no wild prediction: %v", c.name, m.LeftOut)
+		}
+		for _, every := range []int{100, 1000, 5000, 50_000} {
+			for _, factor := range []float32{-1e6, -20, -1, 0, 1.5, 2, 5, 20, 1e6} {
+				test := tame
+				test.Predictions = slices.Clone(tame.Predictions)
+				for i := 0; i < len(test.Predictions); i += every {
+					test.Predictions[i] *= factor
+				}
+				setting, tables := fmt.Sprint(c.name, ", one in ", every, " times ", factor), must(Score(test.countIn(like), other))
+				m, mean := tables[0].Figures, tables.Overall()
+				requireCovered(t, setting, m, test.naive())
+				for name, want := range test.naive() {
+					switch got := m.Named(name); {
+					case got == nil && (m.LeftOut[name] != strayed || mean.LeftOut[name] != strayed || mean.Named(name) != nil):
+						t.Errorf("%s: %s is left out with %v, and its mean with %v", setting, name, m.LeftOut, mean.LeftOut)
+					case got != nil && math.Abs(*got/want-1) > mostBlurShare:
+						t.Errorf("%s: %s is %.4f for %.4f", setting, name, *got, want)
+					}
+				}
+			}
+		}
+	}
+}
+
+// requireCIndexNear counts a model's patients in the table that goes with noise.
+func requireCIndexNear(t *testing.T, skill, meanFollowUp float64) {
+	o := followed("", skill, 3000, meanFollowUp).records(rand.New(rand.NewPCG(1, 2)), 10_000)
+	o.Sample = 2000
+	m, exact := must(o.countIn(o.chosen(8, 16)).Metrics()), o.naive()
+	requireCovered(t, fmt.Sprint(skill, " for ", meanFollowUp), m, exact)
+	if m.CIndex != nil && math.Abs(*m.CIndex-exact["c_index"]) > 0.005 {
+		t.Errorf("with a skill of %v and a follow-up of %v, a C-index of %.4f is given as %.4f", skill, meanFollowUp, exact["c_index"], *m.CIndex)
+	}
+}
+
+func TestAGoodModelsCIndexIsCloseInEightIntervals(t *testing.T) {
+	for _, skill := range []float64{0.5, 1, 1.5} {
+		for _, meanFollowUp := range []float64{300, 9000, 1e9} {
+			requireCIndexNear(t, skill, meanFollowUp)
+		}
+	}
+}
+
+// Nobody is censored, and the C-index is 0.88. Only a trial on a sample with true labels stops such a model.
+func TestAVeryStrongModelsCIndexIsCloseOrLeftOut(t *testing.T) {
+	if bugtest.StillOpen(t, "W45") {
+		return
+	}
+	requireCIndexNear(t, 3, 1e9)
+}
+
+// The model tells the first interval from the rest and knows nothing more, so extrapolation flatters it.
+func TestTheIntervalOfACIndexAllowsForItsExtrapolation(t *testing.T) {
+	for _, days := range []float64{125, 375, 500} {
+		r, c := rand.New(rand.NewPCG(1, 2)), cohort{"", true, func(r *rand.Rand) (float64, bool, float64) {
+			time := 1000 * r.Float64()
+			return time, true, one(time < days) + r.Float64()/100
+		}}
+		test := c.records(r, 200_000)
+		m := must(test.countIn(c.records(r, 20_000).chosen(8, 16)).Metrics())
+		requireCovered(t, fmt.Sprint(days), m, map[string]float64{"c_index": test.sampledConcordance(r)})
+	}
 }
 
 // Widening every interval would pass the tests above.

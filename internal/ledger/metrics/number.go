@@ -1,6 +1,10 @@
 package metrics
 
-import "math"
+import (
+	"math"
+
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+)
 
 // The formulas on a table of a number, whose rows are the values of its grid and whose columns are bins of the prediction.
 // Each figure is that of the records with their truth rounded to the grid, and their prediction replaced by its bin's.
@@ -81,6 +85,40 @@ func (t *table) predictionRange(bin int) (low, high float64) {
 		high = float64(t.bins.Edges[bin])
 	}
 	return low, high
+}
+
+// spares returns how many bins at either end are [binning.Spares], which shows in where the outer ones begin.
+func (t *table) spares() int {
+	low, high := binning.WildBeyond(t.target.Grid)
+	if edges := t.bins.Edges; t.noise.variance > 0 || len(t.columns) < binning.FewestWithSpares || edges[0] > low || edges[len(edges)-1] < high {
+		return 0
+	}
+	return binning.Spares
+}
+
+// isDecidedByStrays reports whether the records in the spare bins could put a figure far off. One is enough in an outer bin, which has no end.
+func (m Metric) isDecidedByStrays(t *table) bool {
+	spares, last := t.spares(), len(t.columns)-1
+	if spares == 0 {
+		return false
+	}
+	if t.columns[0] > 0 || t.columns[last] > 0 {
+		return true
+	}
+	loss, finish, baseline := math.Abs, signed, t.baselines()["mae"]
+	if m.Name == "rmse" || m.Name == "r2" {
+		loss, finish, baseline = square, root, t.baselines()["rmse"]
+	}
+	seen, _ := meanLoss(loss)(t)
+	worst, _ := t.mean(func(row, bin int) float64 {
+		if spares <= bin && bin <= last-spares {
+			return loss(t.risk(bin) - t.truth(row))
+		}
+		low, high := t.predictionRange(bin)
+		return max(loss(low-t.truth(row)), loss(high-t.truth(row)))
+	})
+	// Any doubt is a large share of a near-perfect model's error, and its interval already has the worst case of every cell.
+	return finish(worst)-finish(seen) > mostBlurShare*max(finish(seen), baseline/2)
 }
 
 // hiddenByRounding puts every record in the best corner of its cell, and then in the worst.

@@ -63,7 +63,7 @@ func (tables Tables) shares(m *Metric) (shares []share) {
 		case *m.field(&t.rough) != nil:
 			shares = append(shares, share{Scored: t})
 			inTarget[t.Of]++
-		case t.Signed != nil || m.source == anyMatrix || m.source == binaryMatrix:
+		case t.Signed != nil || t.rough.LeftOut[m.Name] != "" || m.source == anyMatrix || m.source == binaryMatrix:
 			return nil
 		}
 	}

@@ -1,6 +1,10 @@
 package metrics
 
-import "math"
+import (
+	"math"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
 
 // The formulas on a table of survival. Each interval of time has a row for the records that were censored in it, and then
 // one for those that had the event. The columns are bins of rising risk.
@@ -77,8 +81,61 @@ func (t *table) sum(each [][]float64) (sum float64) {
 	return sum
 }
 
-// cIndex is Harrell's concordance index. Its slopes give the usual variance of a ratio of U-statistics.
+// fewestExtrapolated is the number of intervals from which they are short enough for [cIndex] to extrapolate.
+const fewestExtrapolated = 8
+
+// cIndex is Harrell's concordance index. What is lost of it by not knowing the order within an interval grows with the square of
+// the interval's length. So it adds a third of what would be lost as well if the intervals were twice as long (Richardson, 1911).
+// It does not do so for the bins, since a team chooses those, and could gain by it.
 func cIndex(t *table) (float64, slope) {
+	value, fineSlope := concordance(t)
+	joined, weight := t.joinedIntervals()
+	if weight == 0 {
+		return value, fineSlope
+	}
+	coarse, coarseSlope := concordance(joined)
+	return value + float64(weight*(value-coarse)), func(row, bin int) float64 {
+		return float64((1+weight)*fineSlope(row, bin)) - float64(weight*coarseSlope(t.joinedRow(row), bin))
+	}
+}
+
+// joinedIntervals returns the table with its intervals joined in pairs, and its weight in [cIndex]. That is less than
+// a third if an interval holds few times, and 0 if each holds one, for then nothing was lost.
+func (t *table) joinedIntervals() (joined *table, weight float64) {
+	grid := t.target.Grid
+	if len(grid) < fewestExtrapolated {
+		return nil, 0
+	}
+	longer := &wire.Target{Resolution: t.target.Resolution}
+	for i, end := range grid {
+		weight += (1 - square(t.tiedShare(i))) / float64(3*len(grid))
+		if i%2 == 1 || i == len(grid)-1 {
+			longer.Grid = append(longer.Grid, end)
+		}
+	}
+	joined = &table{target: longer, rows: make([]float64, 2*len(longer.Grid)+2), columns: make([]float64, len(t.columns))}
+	for range joined.rows {
+		joined.cells = append(joined.cells, make([]float64, len(t.columns)))
+	}
+	for row, counts := range t.cells {
+		for bin, count := range counts {
+			joined.add(t.joinedRow(row), bin, count)
+		}
+	}
+	return joined, weight
+}
+
+// joinedRow returns a row's place among the joined intervals. The last interval, which has no end, stays by itself.
+func (t *table) joinedRow(row int) int {
+	interval := row / 2
+	if interval == len(t.target.Grid) {
+		interval++
+	}
+	return interval/2*2 + row%2
+}
+
+// concordance is the index on the pairs of [pairsOf]. Its slopes give the usual variance of a ratio of U-statistics.
+func concordance(t *table) (float64, slope) {
 	var events float64
 	for i := range t.intervals() {
 		events += t.rows[2*i+1]

@@ -18,6 +18,8 @@ None. On so few positives, the template's noise has these figures left out (W1).
 None.
 
 ## What was tried and failed
-Moving a tenth of the bins to the highest risks still missed on a rare outcome, and then on a common one too. More bins were not tried: at 32, noise alone takes 0.0019 of the 0.002 that `score.TestErrorAndCoverageAtFullSize` allows.
+Moving a tenth of the bins to the highest risks still missed on a rare outcome, and then on a common one too. More bins add noise: at 32, noise alone takes 0.0019 of the 0.002 that `score.TestErrorAndCoverageAtFullSize` allows.
 Four other spacings were tried on two seeds. That of exact counts did best, and still missed average precision on 3 of 80 models, by up to 0.012, while its noise was 0.0024.
 The present one misses on the second seed by more: 0.006 of AUROC, and 0.033 of average precision. No stop was built: a sample without labels does not show that an outcome is rare.
+More bins have since been tried, in the same spacing, on the first seed and before noise. Of 40 models, 4 missed with 32 bins, 1 with 40, and none with 48 (at worst 0.0018 and 0.0075) or 64.
+What is left is to take 48 by default, and measure what their noise costs. That changes the size of every report with noise, and the limit above leaves next to no room.

@@ -24,8 +24,12 @@ func TestNoModelIsTriedForEver(t *testing.T) {
 	task := &task{hospital: new(hospital)}
 	task.form.Tally = &wire.Tally{Team: "ada"}
 	var rested time.Duration
-	for !errors.Is(task.claimOverrun(errModelFails), errGivenUp) {
-		rested += restAfter(task.overruns)
+	for began := time.Now(); !errors.Is(task.claimFailure(began.Add(rested)), errGivenUp); {
+		rest := restAfter(rested)
+		if rested < 10*time.Minute && rest > time.Minute {
+			t.Fatalf("trouble with the machine for %v holds a score for %v more", rested, rest)
+		}
+		rested += rest
 		if rested > 24*time.Hour {
 			t.Fatalf("it is still tried after %v", rested)
 		}

@@ -39,10 +39,11 @@ type task struct {
 	stage  atomic.Int32
 
 	// Once the task has started, only its own goroutine uses these.
-	turn       turn
-	tier       tier
-	overruns   int // how many attempts have overrun
-	failedRuns int // and how many have ended in an error of the sandbox's
+	turn         turn
+	tier         tier
+	overruns     int       // how many attempts have overrun
+	failedRuns   int       // and how many have ended in an error of the sandbox's
+	failingSince time.Time // when the model was first blamed for that
 }
 
 func (t *task) reached() stage { return stage(t.stage.Load()) }
@@ -73,7 +74,7 @@ func (t *task) run(ctx context.Context, modelMemory *permit) {
 		t.log.Warn("could not report; will try again", "tally", t.form.Tally.Number, "reason", err)
 		rest := wait.Backoff(failures, 250*time.Millisecond, 15*time.Second)
 		if errors.Is(err, errModelFails) {
-			rest = restAfter(t.overruns)
+			rest = restAfter(time.Since(t.failingSince))
 		}
 		if !wait.For(ctx, rest) {
 			return

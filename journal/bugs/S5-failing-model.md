@@ -11,8 +11,8 @@ The runtime kept packed copies of constants, of up to 64 times their size. And a
 ## Fix
 - Constants are not packed.
 - A run that fails three times, or once the hospital is near a stall, while the sandbox still runs a model of our own, is claimed as an overrun. The hospital stays present.
-  It tries again after 10 s, and then eight times as long each time.
-- After six overruns, by time or by failure, the model is given up until a restart. The claim stays, and nothing is counted.
+  It tries again after 10 s, or after a tenth of the time for which the model has been failing.
+- After six overruns, or half a day of failing, the model is given up until a restart. The claim stays, and nothing is counted.
 - A child that hangs at the usual priority is such a failure after 10 s. It used to be started again every ten minutes.
 
 A model that fails at K hospitals for good has no score. Its status says that it has overrun, and members can set it aside.
@@ -26,7 +26,8 @@ Without the fix, the first had not finished when it was stopped after two minute
 A hospital that is short of memory for one model makes a public claim, and its cell may be left out of that score. Packing was not measured apart from [P1](P1-one-record-changes-others.md).
 
 ## What was tried and failed
-Nothing.
+The first fix rested eight times as long after each failure, and gave up after six. The outside check's *sick-sandboxes*, with seed 611030, showed that 12 s of trouble with the machine then held an
+honest score for 80 s. `TestNoModelIsTriedForEver` now also bounds the rests. Such trouble can still bring a claim against an innocent model, since a killed child cannot be told from one that the model killed.
 
 ## Attempts to break the fix
 With the fix taken out, the attack on real nodes made 12 of 12 hospitals absent, and `TestAModelThatKeepsFailingMakesNoHospitalAbsent` showed an absent hospital. A hostile reading found that a task which rests or

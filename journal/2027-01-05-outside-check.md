@@ -35,12 +35,54 @@ does not name `inference`, and `allow_unproved_models = true` at each hospital. 
 defaults. Seven scenarios then ran again, and held. Since unproved scores now have a table of their own, most scenarios wait their whole 40 s for
 second scores before the last survey.
 
-**Not done:** other seeds; any scenario for D81 to D119; and members or hospitals that lie, other than twins.
+**Not done then:** other seeds; any scenario for D81 to D119; and members or hospitals that lie, other than twins.
+
+### Between the two checks
+
+Single scenarios ran while the fixes were made. Their counts were not kept, so the table below lacks them.
+
+- *latecomers* **broke B4 and D28** on seeds 1, 2, 3, 7 and 4242, through the first fix of [W13](bugs/W13-probabilities-as-logits.md), which has since been replaced.
+- *calm* and *replace-of-12* (seed 3) each **broke B10** once, over the new field `not_ranked`. A board gives it in place of `rank`, and the judge took it for part of the score.
+- The runs for [L5](bugs/L5-restore-forks.md) are in its file.
+
+### The second check
+
+After most of the fixes, all 48 scenarios ran with the fresh seed 611030, eight at a time, on 32 cores that other work overloaded. The eight that had
+failed before, or that restore most members, ran beside them with seeds 1, 3 and 4242, and three of those with 2 and 7 too.
+**Of these 78 runs, one broke promises.** No saved submission was lost, and no count was wrong. The fixes that came after commit C are not covered.
+
+*sick-sandboxes* **broke B8 and D3**. Nothing was published for 45 s with every node up, and four scores came over 60 s after the last fault.
+The fix of [S5](bugs/S5-failing-model.md) held each error of a sandbox against the model, even where the child was killed before it had one. If the hospital's
+own trial then happened to pass, it rested the model for 10 s, and after one more such error for 80 s. The next rest would have been over ten minutes.
+
+An independent reading went through every edit to the check since it came in.
+
+| edit | verdict |
+| --- | --- |
+| `inference = "provable"`, `allow_unproved_models = true` | Just the settings that a fix added. |
+| *sick-sandboxes* and its model | An addition. The other scenarios draw the same models as before. |
+| B10 lets `not_ranked` change | As strict: like `rank`, it depends on the other scores of the board. |
+| D15 lists scores with no rank last | **Eased, and restored.** Any noisy score could have lost its rank and stood below worse ones. The judge now works out the noise itself, and wants a rank unless that could account for the figure. Two more doctored histories show it. |
+| *replace-of-12* is refused t = 7, and then asks for the quorum | Allowed, but **eased, and restored.** t was the quorum already, so D25 would have held had the change never been carried out. The judge now wants the roster's number to rise. |
+
+The histories of all 78 runs were judged again by the stricter D15 and D25, and held.
+
+The same reading went through the promises. In the frozen list only D25's words changed. But these no longer stand as they were listed:
+
+- D62: a hospital that is in no cell cannot keep a team out, and stays out itself, so approval can change a cohort ([P23](bugs/P23-approval-while-waiting.md)).
+- D102, D103, D105 and half of D104 lapsed with the evaluator that they describe ([P10](bugs/P10-models-in-the-hospitals-process.md)).
+- D106 and D107 say nothing, since no member stands by ([W22](bugs/W22-every-vouch-is-checked.md)).
+- D114's "nearly always with none" lapsed: with no sample, a model is not sent.
+- D15 and D69: with noise, a figure may be left out and a score may have no rank ([W1](bugs/W1-figures-made-of-noise.md)).
+- D46 is broken for large circuits ([S16](bugs/S16-large-circuits-wait.md)).
+
+**Still not done:** any scenario for D81 to D119, and members or hospitals that lie, other than twins.
 
 ### Every run
 
 Commit A is "Fetch a block that gossip fails to bring, name the cure for a damaged manifest, and pause a node that is starting".
 Commit B is "Record the first pass of the outside check, and have it kill sandboxes at work again", which has this pass's first fixes.
+Commit C is "Take only exponentials for rounded probabilities, so that no logits are misread".
 "Held" means that no promise which the scenario tries was broken.
 
 | date | commit | seed | scenario | saved | scores | faults | result | bug |
@@ -102,3 +144,82 @@ Commit B is "Record the first pass of the outside check, and have it kill sandbo
 | 2027-01-05 | B | 1 | replace-of-4 | 35 | 35 | 14 | held |  |
 | 2027-01-05 | B | 1 | close-in-an-outage | 16 | 22 | 7 | held |  |
 | 2027-01-05 | B | 1 | lost-disks | 71 | 71 | 23 | held |  |
+| 2027-01-05 | C | 611030 | calm | 39 | 39 | 0 | held |  |
+| 2027-01-05 | C | 611030 | quiet-ledger | 6 | 6 | 31 | held |  |
+| 2027-01-05 | C | 611030 | sick-sandboxes | 90 | 90 | 9 | **broke B8, D3** | the fix of S5 |
+| 2027-01-05 | C | 611030 | sick-hospitals | 91 | 92 | 10 | held |  |
+| 2027-01-05 | C | 611030 | churn-of-4 | 105 | 105 | 44 | held |  |
+| 2027-01-05 | C | 611030 | churn-of-12 | 53 | 58 | 66 | held |  |
+| 2027-01-05 | C | 611030 | bad-links | 96 | 96 | 4 | held |  |
+| 2027-01-05 | C | 611030 | outages | 114 | 114 | 10 | held |  |
+| 2027-01-05 | C | 611030 | mayhem-of-4 | 114 | 114 | 134 | held |  |
+| 2027-01-05 | C | 611030 | lost-disks | 73 | 73 | 23 | held |  |
+| 2027-01-05 | C | 611030 | most-disks-old | 37 | 37 | 8 | held |  |
+| 2027-01-05 | C | 611030 | most-disks-lost | 40 | 40 | 14 | held |  |
+| 2027-01-05 | C | 611030 | lost-disks-of-12 | 29 | 29 | 24 | held |  |
+| 2027-01-05 | C | 611030 | long-partition | 16 | 16 | 5 | held |  |
+| 2027-01-05 | C | 611030 | mayhem-of-7 | 68 | 68 | 152 | held |  |
+| 2027-01-05 | C | 611030 | most-disks-very-old | 74 | 74 | 8 | held |  |
+| 2027-01-05 | C | 611030 | survivor-hiccups | 86 | 86 | 9 | held |  |
+| 2027-01-05 | C | 611030 | most-disks-old-of-12 | 62 | 62 | 24 | held |  |
+| 2027-01-05 | C | 611030 | power-cuts | 94 | 94 | 56 | held |  |
+| 2027-01-05 | C | 611030 | dying-disks | 131 | 131 | 19 | held |  |
+| 2027-01-05 | C | 611030 | crashes-in-recovery | 123 | 123 | 49 | held |  |
+| 2027-01-05 | C | 611030 | full-disks | 119 | 120 | 41 | held |  |
+| 2027-01-05 | C | 611030 | twins | 124 | 124 | 10 | held |  |
+| 2027-01-05 | C | 611030 | long-absence | 160 | 160 | 2 | held |  |
+| 2027-01-05 | C | 611030 | gone-for-good | 38 | 42 | 11 | held |  |
+| 2027-01-05 | C | 611030 | twins-from-the-start | 105 | 105 | 10 | held |  |
+| 2027-01-05 | C | 611030 | latecomers | 31 | 46 | 13 | held |  |
+| 2027-01-05 | C | 611030 | tight-budget | 80 | 110 | 1 | held |  |
+| 2027-01-05 | C | 611030 | dropouts | 62 | 108 | 18 | held |  |
+| 2027-01-05 | C | 611030 | twins-that-fall-silent | 174 | 174 | 4 | held |  |
+| 2027-01-05 | C | 611030 | quota-race | 60 | 60 | 8 | held |  |
+| 2027-01-05 | C | 611030 | large-models | 26 | 26 | 17 | held |  |
+| 2027-01-05 | C | 611030 | burst | 288 | 288 | 23 | held |  |
+| 2027-01-05 | C | 611030 | backlog | 2060 | 2060 | 17 | held |  |
+| 2027-01-05 | C | 611030 | low-threshold | 4 | 8 | 1 | held |  |
+| 2027-01-05 | C | 611030 | close-in-an-outage | 19 | 25 | 7 | held |  |
+| 2027-01-05 | C | 611030 | awkward-final | 15 | 18 | 16 | held |  |
+| 2027-01-05 | C | 611030 | new-key | 20 | 20 | 1 | held |  |
+| 2027-01-05 | C | 611030 | final | 57 | 73 | 51 | held |  |
+| 2027-01-05 | C | 611030 | replace-of-4 | 43 | 43 | 13 | held |  |
+| 2027-01-05 | C | 611030 | newcomer-never-comes | 26 | 26 | 9 | held |  |
+| 2027-01-05 | C | 611030 | replace-of-12 | 29 | 29 | 35 | held |  |
+| 2027-01-05 | C | 611030 | motions | 28 | 27 | 7 | held |  |
+| 2027-01-05 | C | 611030 | resharing-of-4 | 144 | 144 | 54 | held |  |
+| 2027-01-05 | C | 611030 | resharing-of-7 | 91 | 91 | 95 | held |  |
+| 2027-01-05 | C | 611030 | self-test | 38 | 55 | 3 | held |  |
+| 2027-01-05 | C | 611030 | handover-at-the-close | 37 | 61 | 8 | held |  |
+| 2027-01-05 | C | 611030 | two-handovers | 80 | 95 | 58 | held |  |
+| 2027-01-05 | C | 1 | low-threshold | 4 | 8 | 1 | held |  |
+| 2027-01-05 | C | 1 | tight-budget | 80 | 110 | 1 | held |  |
+| 2027-01-05 | C | 1 | latecomers | 28 | 37 | 13 | held |  |
+| 2027-01-05 | C | 1 | most-disks-very-old | 77 | 77 | 8 | held |  |
+| 2027-01-05 | C | 1 | replace-of-12 | 23 | 23 | 33 | held |  |
+| 2027-01-05 | C | 1 | most-disks-old | 41 | 41 | 8 | held |  |
+| 2027-01-05 | C | 1 | survivor-hiccups | 91 | 91 | 9 | held |  |
+| 2027-01-05 | C | 1 | most-disks-old-of-12 | 63 | 63 | 24 | held |  |
+| 2027-01-05 | C | 2 | low-threshold | 4 | 8 | 1 | held |  |
+| 2027-01-05 | C | 2 | tight-budget | 80 | 109 | 1 | held |  |
+| 2027-01-05 | C | 2 | latecomers | 18 | 25 | 13 | held |  |
+| 2027-01-05 | C | 3 | low-threshold | 4 | 8 | 1 | held |  |
+| 2027-01-05 | C | 3 | tight-budget | 80 | 109 | 1 | held |  |
+| 2027-01-05 | C | 3 | latecomers | 30 | 48 | 13 | held |  |
+| 2027-01-05 | C | 3 | most-disks-very-old | 71 | 71 | 8 | held |  |
+| 2027-01-05 | C | 3 | replace-of-12 | 26 | 26 | 27 | held |  |
+| 2027-01-05 | C | 3 | most-disks-old | 45 | 45 | 8 | held |  |
+| 2027-01-05 | C | 3 | survivor-hiccups | 75 | 75 | 9 | held |  |
+| 2027-01-05 | C | 3 | most-disks-old-of-12 | 60 | 60 | 24 | held |  |
+| 2027-01-05 | C | 7 | low-threshold | 4 | 8 | 1 | held |  |
+| 2027-01-05 | C | 7 | tight-budget | 80 | 110 | 1 | held |  |
+| 2027-01-05 | C | 7 | latecomers | 40 | 52 | 13 | held |  |
+| 2027-01-05 | C | 4242 | low-threshold | 4 | 8 | 1 | held |  |
+| 2027-01-05 | C | 4242 | tight-budget | 80 | 110 | 1 | held |  |
+| 2027-01-05 | C | 4242 | latecomers | 40 | 67 | 13 | held |  |
+| 2027-01-05 | C | 4242 | most-disks-very-old | 78 | 78 | 8 | held |  |
+| 2027-01-05 | C | 4242 | replace-of-12 | 27 | 27 | 32 | held |  |
+| 2027-01-05 | C | 4242 | most-disks-old | 42 | 42 | 8 | held |  |
+| 2027-01-05 | C | 4242 | survivor-hiccups | 79 | 79 | 9 | held |  |
+| 2027-01-05 | C | 4242 | most-disks-old-of-12 | 65 | 65 | 24 | held |  |
+| 2027-01-05 | C | 1 | self-test, with the stricter judge | 41 | 65 | 3 | held |  |

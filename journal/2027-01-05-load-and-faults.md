@@ -1,0 +1,39 @@
+# The first pass's fixes under load and faults
+
+Everything ran at `ae3e6c1`, on 12 cores of a 32-core machine whose load was between 120 and 500. Other work used those cores too, and two of these runs often went side by side.
+**No count was wrong, nothing saved was lost, and no node crashed. Three runs failed, each by breaking promise 20:** nothing is pending 60 s after the last fault.
+No code, limit or workload was changed.
+
+| run | result |
+| --- | --- |
+| `make demo` | passed |
+| `make test-final`, seed 1245844770 | passed |
+| Six fresh fault seeds: 1549282166, 2356987068, 1072572381, 2047974950, 420619687, 4205127284 | passed; the slowest drained in 13 s |
+| Seed 911018435 of the attacks on consensus, with 4 members | passed |
+| Seed 3580541801 of those attacks, with 22 members, now kept | **failed**, and passed when run once more |
+| `desk-private-faults.json`, which is new in `workloads/` | **failed twice** |
+| Five end-to-end tests of training, ten times each | passed |
+| The 26 files in `workloads/` | each parses, and gives a sound plan |
+| The 50 entries of `make test-planted` | each applies and compiles; none was run |
+| `wide.json` | **not run**: the machine had no room for 1,000 more nodes |
+
+## The runs that failed
+
+Each was run a second time, unchanged, to see whether it followed the cores that it got. Those are its CPU time over its length.
+
+| run | cores that it got | scored | drained after the last fault |
+| --- | --- | --- | --- |
+| seed 3580541801 | 2.9 | 54 of 54 | **60.9 s** |
+| the same | about 4.4 | 54 of 54 | 14.1 s |
+| `desk-private-faults.json` | 3.3 | **68 of 382** | **not within the run** |
+| the same | 8.8 | 382 of 382 | **101.5 s** |
+
+The seed's scores came steadily from 10 s after its last fault, and two were under a second late.
+
+`desk-private-faults.json` is meant for 32 cores, and its second run took 2,400 CPU-seconds. After the first run's clock had stopped, its ledger went on at about a tally a second
+until the nodes were stopped. In the second, a stalled hospital held every seal for 80 s, and the 250 scores that had queued then came at about three a second.
+All were proved, 90 were scored again over everyone, and every count matched the clear with its noise.
+
+We take the cause to be too few cores, and found no other in the logs. That is an inference: **`desk-private-faults.json` has not passed on this code,** and needs a run on an idle machine.
+
+The search of these runs for stalls is in [S17](bugs/S17-unexplained-stalls.md).

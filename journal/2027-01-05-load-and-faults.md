@@ -34,6 +34,8 @@ The seed's scores came steadily from 10 s after its last fault, and two were und
 until the nodes were stopped. In the second, a stalled hospital held every seal for 80 s, and the 250 scores that had queued then came at about three a second.
 All were proved, 90 were scored again over everyone, and every count matched the clear with its noise.
 
-We take the cause to be too few cores, and found no other in the logs. That is an inference: **`desk-private-faults.json` has not passed on this code,** and needs a run on an idle machine.
+We take the cause to be too few cores, and found no other in the logs. That is an inference. A third run of `desk-private-faults.json`, unchanged, had all 32 cores but for
+the end of the end-to-end tests, and passed: 382 of 382 scored, nothing wrong or lost, no promise broken, and nothing pending after the last fault. Its p99 was 78 s, and a member took 1,011 MiB.
+That run was after the rest of this pass's fixes.
 
 The search of these runs for stalls is in [S17](bugs/S17-unexplained-stalls.md).

@@ -10,7 +10,7 @@ No code, limit or workload was changed.
 | `make test-final`, seed 1245844770 | passed |
 | Six fresh fault seeds: 1549282166, 2356987068, 1072572381, 2047974950, 420619687, 4205127284 | passed; the slowest drained in 13 s |
 | Seed 911018435 of the attacks on consensus, with 4 members | passed |
-| Seed 3580541801 of those attacks, with 22 members, now kept | **failed**, and passed when run once more |
+| Seed 3580541801 of those attacks, with 22 members, now kept | **failed**, and passed when run once more, and again at a later commit |
 | `desk-private-faults.json`, which is new in `workloads/` | **failed twice** |
 | Five end-to-end tests of training, ten times each | passed |
 | The 26 files in `workloads/` | each parses, and gives a sound plan |
@@ -29,6 +29,8 @@ Each was run a second time, unchanged, to see whether it followed the cores that
 | the same | 8.8 | 382 of 382 | **101.5 s** |
 
 The seed's scores came steadily from 10 s after its last fault, and two were under a second late.
+It ran a third time, unchanged, at `708d9f4`, free to use all 32 cores but beside thirteen scenarios of the outside check. It got about 6.6 cores and passed:
+54 of 54 scored, nothing wrong or lost, no promise broken, and drained 19.9 s after the last fault. No fix was aimed at it, so this does not undo the first run's failure.
 
 `desk-private-faults.json` is meant for 32 cores, and its second run took 2,400 CPU-seconds. After the first run's clock had stopped, its ledger went on at about a tally a second
 until the nodes were stopped. In the second, a stalled hospital held every seal for 80 s, and the 250 scores that had queued then came at about three a second.

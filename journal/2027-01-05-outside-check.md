@@ -9,6 +9,8 @@ setting that a fix adds, and each such edit is listed here.
 
 ## Pass 1
 
+**The latest check, [the third](#the-third-check), found D18 broken in one of 49 runs.** The first follows here.
+
 The list and the check came into the repository. The list gained D81 to D119, for what the documents have promised since ba3a578. The check
 needed no change to speak the present formats.
 
@@ -49,7 +51,7 @@ Single scenarios ran while the fixes were made. Their counts were not kept, so t
 
 After most of the fixes, all 48 scenarios ran with the fresh seed 611030, eight at a time, on 32 cores that other work overloaded. The eight that had
 failed before, or that restore most members, ran beside them with seeds 1, 3 and 4242, and three of those with 2 and 7 too.
-**Of these 78 runs, one broke promises.** No saved submission was lost, and no count was wrong. The fixes that came after commit C are not covered.
+**Of these 78 runs, one broke promises.** No saved submission was lost, and no count was wrong. The fixes that came after commit C are left to the third check.
 
 *sick-sandboxes* **broke B8 and D3**. Nothing was published for 45 s with every node up, and four scores came over 60 s after the last fault.
 The fix of [S5](bugs/S5-failing-model.md) held each error of a sandbox against the model, even where the child was killed before it had one. If the hospital's
@@ -78,11 +80,30 @@ The same reading went through the promises. In the frozen list only D25's words 
 
 **Still not done:** any scenario for D81 to D119, and members or hospitals that lie, other than twins.
 
+### The third check
+
+At commit E, which has the replaced fix of S5, all 48 scenarios ran once with the fresh seed 346713, twelve at a time, on 32 cores that other work shared. *sick-sandboxes* ran beside
+them with seed 611030, and held. **Of these 49 runs, one broke a promise, through a bug that is not fixed at commit E.** No saved submission was lost, and no count was wrong.
+
+*mayhem-of-4* **broke D18**, and with it D52: an honest member whose disk had been emptied went on record as having "voted twice at height 45". It was not run again.
+The cause is read from the logs and the code, and has not been reproduced:
+
+1. Two of the four members were stopped. So only one peer could hear the member's vote in round 0 of that height.
+2. The member lost its disk. That one peer was stopped just before the member started again, and the other two were back.
+3. `askPeers` in `member/recovery` waits for enough peers to make a quorum, and 200 ms more. Those two knew of no such vote, so the member voted in that round again, differently.
+4. The peer came back, met both votes, and reported them.
+
+The fix of [L10](bugs/L10-all-restart-together.md) covers only peers that answer.
+
+Before this check, whoever replaced the fix of S5 ran *sick-sandboxes* and *sick-hospitals* with seed 611030, and reported that both held. The table has those two runs on that word, without counts.
+
 ### Every run
 
 Commit A is "Fetch a block that gossip fails to bring, name the cure for a damaged manifest, and pause a node that is starting".
 Commit B is "Record the first pass of the outside check, and have it kill sandboxes at work again", which has this pass's first fixes.
 Commit C is "Take only exponentials for rounded probabilities, so that no logits are misread".
+Commit D is "Try a failing model again soon after trouble with the machine has passed", which replaced the fix of S5.
+Commit E is "Record that the desk with proofs, noise and faults holds on enough cores".
 "Held" means that no promise which the scenario tries was broken.
 
 | date | commit | seed | scenario | saved | scores | faults | result | bug |
@@ -223,3 +244,54 @@ Commit C is "Take only exponentials for rounded probabilities, so that no logits
 | 2027-01-05 | C | 4242 | survivor-hiccups | 79 | 79 | 9 | held |  |
 | 2027-01-05 | C | 4242 | most-disks-old-of-12 | 65 | 65 | 24 | held |  |
 | 2027-01-05 | C | 1 | self-test, with the stricter judge | 41 | 65 | 3 | held |  |
+| 2027-01-05 | D | 611030 | sick-sandboxes | | | | held, as reported with the fix |  |
+| 2027-01-05 | D | 611030 | sick-hospitals | | | | held, as reported with the fix |  |
+| 2027-01-05 | E | 611030 | sick-sandboxes | 90 | 90 | 9 | held |  |
+| 2027-01-05 | E | 346713 | sick-sandboxes | 90 | 90 | 9 | held |  |
+| 2027-01-05 | E | 346713 | calm | 39 | 39 | 0 | held |  |
+| 2027-01-05 | E | 346713 | quiet-ledger | 6 | 6 | 31 | held |  |
+| 2027-01-05 | E | 346713 | lost-disks | 60 | 60 | 23 | held |  |
+| 2027-01-05 | E | 346713 | sick-hospitals | 91 | 92 | 10 | held |  |
+| 2027-01-05 | E | 346713 | churn-of-4 | 98 | 98 | 51 | held |  |
+| 2027-01-05 | E | 346713 | mayhem-of-7 | 52 | 52 | 162 | held |  |
+| 2027-01-05 | E | 346713 | mayhem-of-4 | 108 | 108 | 136 | **broke D18** | new: see the third check |
+| 2027-01-05 | E | 346713 | churn-of-12 | 49 | 49 | 55 | held |  |
+| 2027-01-05 | E | 346713 | lost-disks-of-12 | 18 | 18 | 24 | held |  |
+| 2027-01-05 | E | 346713 | bad-links | 95 | 95 | 4 | held |  |
+| 2027-01-05 | E | 346713 | most-disks-lost | 37 | 37 | 14 | held |  |
+| 2027-01-05 | E | 346713 | most-disks-old | 30 | 30 | 8 | held |  |
+| 2027-01-05 | E | 346713 | outages | 108 | 108 | 10 | held |  |
+| 2027-01-05 | E | 346713 | long-partition | 15 | 15 | 5 | held |  |
+| 2027-01-05 | E | 346713 | most-disks-very-old | 63 | 63 | 8 | held |  |
+| 2027-01-05 | E | 346713 | survivor-hiccups | 68 | 68 | 9 | held |  |
+| 2027-01-05 | E | 346713 | most-disks-old-of-12 | 52 | 52 | 24 | held |  |
+| 2027-01-05 | E | 346713 | power-cuts | 87 | 87 | 56 | held |  |
+| 2027-01-05 | E | 346713 | dying-disks | 135 | 135 | 19 | held |  |
+| 2027-01-05 | E | 346713 | crashes-in-recovery | 112 | 112 | 49 | held |  |
+| 2027-01-05 | E | 346713 | full-disks | 110 | 111 | 50 | held |  |
+| 2027-01-05 | E | 346713 | latecomers | 20 | 30 | 13 | held |  |
+| 2027-01-05 | E | 346713 | gone-for-good | 31 | 33 | 11 | held |  |
+| 2027-01-05 | E | 346713 | twins-from-the-start | 97 | 97 | 10 | held |  |
+| 2027-01-05 | E | 346713 | twins | 122 | 122 | 10 | held |  |
+| 2027-01-05 | E | 346713 | tight-budget | 80 | 110 | 1 | held |  |
+| 2027-01-05 | E | 346713 | long-absence | 150 | 150 | 2 | held |  |
+| 2027-01-05 | E | 346713 | quota-race | 60 | 60 | 4 | held |  |
+| 2027-01-05 | E | 346713 | backlog | 2060 | 2060 | 16 | held |  |
+| 2027-01-05 | E | 346713 | dropouts | 53 | 98 | 18 | held |  |
+| 2027-01-05 | E | 346713 | twins-that-fall-silent | 167 | 167 | 4 | held |  |
+| 2027-01-05 | E | 346713 | burst | 288 | 391 | 26 | held |  |
+| 2027-01-05 | E | 346713 | large-models | 16 | 16 | 15 | held |  |
+| 2027-01-05 | E | 346713 | new-key | 20 | 20 | 1 | held |  |
+| 2027-01-05 | E | 346713 | low-threshold | 4 | 8 | 1 | held |  |
+| 2027-01-05 | E | 346713 | awkward-final | 15 | 18 | 16 | held |  |
+| 2027-01-05 | E | 346713 | close-in-an-outage | 15 | 21 | 7 | held |  |
+| 2027-01-05 | E | 346713 | newcomer-never-comes | 13 | 13 | 9 | held |  |
+| 2027-01-05 | E | 346713 | replace-of-4 | 36 | 36 | 14 | held |  |
+| 2027-01-05 | E | 346713 | final | 43 | 55 | 41 | held |  |
+| 2027-01-05 | E | 346713 | replace-of-12 | 18 | 18 | 31 | held |  |
+| 2027-01-05 | E | 346713 | motions | 20 | 19 | 11 | held |  |
+| 2027-01-05 | E | 346713 | self-test | 31 | 49 | 3 | held |  |
+| 2027-01-05 | E | 346713 | resharing-of-4 | 146 | 146 | 58 | held |  |
+| 2027-01-05 | E | 346713 | resharing-of-7 | 86 | 86 | 108 | held |  |
+| 2027-01-05 | E | 346713 | handover-at-the-close | 36 | 69 | 8 | held |  |
+| 2027-01-05 | E | 346713 | two-handovers | 80 | 95 | 47 | held |  |

@@ -254,7 +254,7 @@ Commit E is "Record that the desk with proofs, noise and faults holds on enough 
 | 2027-01-05 | E | 346713 | sick-hospitals | 91 | 92 | 10 | held |  |
 | 2027-01-05 | E | 346713 | churn-of-4 | 98 | 98 | 51 | held |  |
 | 2027-01-05 | E | 346713 | mayhem-of-7 | 52 | 52 | 162 | held |  |
-| 2027-01-05 | E | 346713 | mayhem-of-4 | 108 | 108 | 136 | **broke D18** | new: see the third check |
+| 2027-01-05 | E | 346713 | mayhem-of-4 | 108 | 108 | 136 | **broke D18** | [L62](bugs/L62-witness-away.md) |
 | 2027-01-05 | E | 346713 | churn-of-12 | 49 | 49 | 55 | held |  |
 | 2027-01-05 | E | 346713 | lost-disks-of-12 | 18 | 18 | 24 | held |  |
 | 2027-01-05 | E | 346713 | bad-links | 95 | 95 | 4 | held |  |

@@ -82,7 +82,7 @@ Start with the first three.
 | [playing-faults](2027-01-04-playing-faults.md) | cutting, slowing and corrupting real nodes without root |
 | [history-checker](2027-01-04-history-checker.md) | an outsider's check of what clients saw against each promise |
 | [history-check](2027-01-04-history-check.md) | that check after noise, samples and second scores: a lost coin that held tallies for ever, and which fault tests had eased |
-| [pass-1](2027-01-05-pass-1.md) | the first pass over 90 known bugs: what was taken out, what the fixes broke, and what they cost |
+| [pass-1](2027-01-05-pass-1.md) | the first pass over 90 known bugs: what was taken out, and what the fixes broke |
 | [outside-check](2027-01-05-outside-check.md) | the frozen list of promises held against real processes: every run, and the bug behind each breach |
 | [load-and-faults](2027-01-05-load-and-faults.md) | the first pass's fixes under load and faults on a crowded machine, and three runs that drained too late |
 | [end-to-end-tests](2027-01-04-end-to-end-tests.md) | tests on real processes, and whether they can fail |

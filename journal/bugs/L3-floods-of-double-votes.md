@@ -36,3 +36,6 @@ Nothing.
 A hostile reading looked for other stores that double votes can fill, and found none. With CometBFT's pool put back, `TestOnlyWhatConsensusTakesInIsLogged` fails.
 With a store that keeps evidence put back, `TestOneMembersManyDoubleVotesDoNotStopTheOthers` deadlocks. So each half of the fix has a test that fails without it.
 The change to the first test eases nothing.
+
+## A race in its test
+`TestOneMembersManyDoubleVotesDoNotStopTheOthers` failed once under the race detector. It added to its list of members while one that had started read that list. It now makes the list first, as its neighbours do, and nothing else changed.

@@ -8,6 +8,7 @@ import (
 	cmtconsensus "github.com/cometbft/cometbft/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -55,6 +56,37 @@ func TestAMemberThatLostItsDiskSignsNothingTwiceWhenAllRestart(t *testing.T) {
 	time.Sleep(watchFor)
 	if lie, err := c.Client.Lie(c.ctx, 1); err == nil {
 		t.Errorf("%s is on record as a liar: double votes %v", lie.Liar.Name, lie.DoubleSigning.GetVotes())
+	}
+}
+
+// Nobody lies here either. The only peer that heard a member's vote is away while that member comes back on an empty disk.
+func TestAMemberThatLostItsDiskSignsNothingTwiceWhileItsOnlyWitnessIsAway(t *testing.T) {
+	if bugtest.StillOpen(t, "L62") {
+		return
+	}
+	c := start(t, setup{tasks: []*task{newTask("sepsis", 5)}})
+	height, order := c.atRest()
+	proposer, away, holder, wiped := order[0], order[1], order[2], order[3]
+	proposer.Kill()
+	away.Kill()
+	c.offerAt(wiped)
+	c.awaitVoteOf(wiped, holder, height)
+	holder.Pause()
+	wiped.Kill()
+	ok(t, os.RemoveAll(wiped.Data()))
+
+	ups := timesInLog(wiped, "member is up")
+	c.restart(wiped, away, proposer)
+	c.await(func() error { return atLeast(ups+1, timesInLog(wiped, "member is up"), "starts have ended") })
+	away.Kill() // so that the round cannot end before the witness has heard the second vote
+	c.offerAt(proposer)
+	c.awaitVoteOf(wiped, proposer, height)
+	holder.Resume()
+	ok(t, c.inviteWithin(2*goesOnWithin))
+	c.grow(4)
+	time.Sleep(watchFor)
+	if lie, err := c.Client.Lie(c.ctx, 1); err == nil {
+		t.Errorf("%s is on record as a liar", lie.Liar.Name)
 	}
 }
 

@@ -23,8 +23,10 @@ func TestOneMembersManyDoubleVotesDoNotStopTheOthers(t *testing.T) {
 	g.cut, g.dark = make(chan struct{}), make(chan struct{})
 	g.syncsLeft.Store(-1)
 	var members []*wire.Member
-	for id := range uint32(4) {
+	for range 4 { // all of them first, since a site that has started reads the list
 		g.sites = append(g.sites, &site{grid: g, now: time.Now, disk: vfs.NewStrictMem()})
+	}
+	for id := range uint32(4) {
 		members = append(members, g.sites[id].start(id))
 	}
 	for _, s := range g.sites {

@@ -26,6 +26,20 @@ Each of these was there for speed or for choice, and could not be made right.
 A second hostile reading of the fixes, and the [outside check](2027-01-05-outside-check.md), found that several had brought bugs of their own. The first fix of W13 misread ordinary logits.
 That of L7 refused honest pages of empty blocks. That of S2 let a team past a hospital's refusal (P23). That of L5 let a liar mislead a member that was being restored (L55, and L56, which is partly open).
 
+## What the fixes cost
+
+Three alternating runs of each commit, on an idle machine of 32 cores. No run had a wrong or a lost score, or broke a promise. ebaac34 has most of this pass's fixes, and also
+the cheaper proofs that came just after ba3a578, so the desk's figures do not show the fixes' cost apart. Its workload sets its own sample, so they leave out the larger default of W23 too.
+
+| | ba3a578 | ebaac34 |
+| --- | --- | --- |
+| `burst.json`, scores an hour | 21,065, 21,838, 20,835 | 11,897, 12,338, 12,195 |
+| `burst.json`, CPU-seconds a score | 5.0, 4.8, 5.0 | 8.7, 8.1, 8.4 |
+| `desk-private.json`, p99 in seconds | 32.1, 30.7, 30.5 | 27.3, 26.2, 27.4 |
+| `desk-private.json`, CPU-seconds a score | 25.5, 24.2, 23.6 | 22.4, 23.2, 22.1 |
+
+**A burst of unproved models is 42% slower.** We did not find out how much of that each fix costs. The desk overloaded this machine with either commit.
+
 ## The golden ledger
 
 The rules and formats changed in place, since nothing has been released. So the golden ledger and its receipts were made again, and no longer guard anything from before this pass.

@@ -1,10 +1,12 @@
 package member
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 
 	"github.com/tallyboard/tallyboard/internal/host/config"
+	"github.com/tallyboard/tallyboard/internal/member/blobs"
 	"github.com/tallyboard/tallyboard/internal/member/web"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 )
@@ -62,6 +64,18 @@ func (c *Config) archiveOf(key []byte) string {
 		return ""
 	}
 	return filepath.Join(c.Archive, fmt.Sprintf("%.8x", key))
+}
+
+// MarkArchive lets the member with this key use the storage that is now at its archive's folder: see [blobs.MarkArchive].
+func (c *Config) MarkArchive(key []byte, plain bool) error {
+	if c.Archive == "" {
+		return errors.New("the settings name no archive; add the setting archive first")
+	}
+	err := blobs.MarkArchive(c.archiveOf(key), c.Data, plain)
+	if errors.Is(err, blobs.ErrMayBeBare) {
+		return fmt.Errorf(`%w; mount it and run "tallyboard member mark-archive", or add --plain-folder to that if nothing will ever be mounted over this folder`, err)
+	}
+	return err
 }
 
 // Write saves the settings.

@@ -1,22 +1,30 @@
-# L60: a first start takes a bare mount point for the archive's storage
+# L60: a first start took a bare mount point for the archive's storage
 
-**Status:** open. If the archive's storage is not in `/etc/fstab`, and is not mounted at a member's first start with it or on an empty data folder, evidence moves to the bare mount point, where a later mount hides it.
+**Status:** fixed in pass 1
 
 ## How it showed
-In a hostile reading of L9's fix. The files stay under the mount point. Once the storage is mounted, the member says that it is not whole, and fetches them from its peers.
+In a hostile reading of L9's fix. If the storage was away at a member's first start with it, or at a start on an empty data folder, evidence moved to the bare mount point,
+where a later mount hid it.
 
 ## Cause
-The first start leaves its mark on whatever folder it finds.
+The first start left its mark on whatever folder it found.
 
 ## Fix
-In part. It leaves no mark, and moves nothing, while `/etc/fstab` lists a mount point above the folder that is not mounted.
+A running member never makes the mark. `member init` and `member mark-archive` do, and only on a mount point whose file system is not the data folder's.
+Any other folder takes the operator's word, `--plain-folder`, and even that is refused while `/etc/fstab` lists a mount point above the folder that is not mounted.
+Without a mark, `init` and the log both warn, and the evidence stays in the data folder.
 
 ## Tests
-`TestAFirstStartMovesNothingToAListedMountPointThatIsBare`, which was seen to fail without the fix. `TestAFirstStartMovesNothingToAnUnlistedMountPointThatIsBare` is marked as expected to fail.
+`TestAFirstStartMovesNothingToAnUnlistedMountPointThatIsBare`, which was marked and was seen to fail without the fix. New with the fix:
+`TestAFolderWithNoStorageOfItsOwnIsMarkedOnlyOnTheOperatorsWord`, and some lines of `profiles.txtar`.
+
+Tests that changed: each that needs evidence to move now marks its archive first, and asserts what it did before. Those are
+`TestOnlyFinishedTalliesOfClosedChallengesMoveAndAScrubMendsThem`, `TestEvidenceStaysInTheDataFolderWhileTheArchiveIsNotMounted`, `TestAFirstStartMovesNothingToAListedMountPointThatIsBare`,
+`TestRepairAndRebuildDoWithoutAnArchiveThatHangs`, `TestAHospitalCannotMoveTheArchiveBackToTheDataFolder`, `TestAClosedChallengeIsServedFromTheArchive`,
+the set-up in `termsfaults_test.go`, `archive-not-mounted.sh`, and the outside check's set-up of a member.
 
 ## Cost
-None.
+One more command for an operator whose archive is a plain folder, or is added after `init`.
 
 ## What was tried and failed
-An unlisted mount point that is bare is the same in every way as a plain folder, which is a valid archive. What is left to try is that the operator makes the mark by hand,
-which changes how every archive is set up.
+Reading `/etc/fstab` alone. An unlisted mount point that is bare is the same in every way as a plain folder.

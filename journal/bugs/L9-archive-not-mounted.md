@@ -15,7 +15,7 @@ the disk.
   before it writes, and again before it deletes. While storage that holds evidence lacks the mark, the member is not whole.
 - Reads that may reach the archive have turns of their own.
 
-The first start must find the storage mounted, as the guide says: see L60.
+Since [L60](L60-first-start-unmounted.md) the operator makes the mark, and the data folder holds no note of it.
 
 ## Tests
 `TestEvidenceStaysInTheDataFolderWhileTheArchiveIsNotMounted`, `TestAnOpenChallengeNeverWaitsForTheArchive` and

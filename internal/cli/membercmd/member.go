@@ -24,7 +24,7 @@ import (
 
 func (a *app) member() *cobra.Command {
 	admit := cli.Group("admit", "Approve a hospital or a challenge; it takes f+1 members", a.admitHospitals(), a.admitChallenge())
-	return cli.Group("member", "Run one of the consortium's members", a.memberInit(), a.memberRun(), admit, a.memberReplace(), a.memberThreshold(), a.memberRules(), a.memberAmend(), a.memberRevoke(), a.memberSetAside())
+	return cli.Group("member", "Run one of the consortium's members", a.memberInit(), a.memberRun(), a.memberMarkArchive(), admit, a.memberReplace(), a.memberThreshold(), a.memberRules(), a.memberAmend(), a.memberRevoke(), a.memberSetAside())
 }
 
 func (a *app) memberInit() *cobra.Command {
@@ -68,7 +68,37 @@ func (a *app) memberInit() *cobra.Command {
 		if err := cfg.Write(*files.Config); err != nil {
 			return err
 		}
+		if *archive != "" {
+			fromHere := member.Config{Archive: *archive, Data: files.Data}
+			if err := fromHere.MarkArchive(key.Public(), false); err != nil {
+				a.Note("warning: no evidence moves to the archive yet: %s", err)
+			}
+		}
 		return a.PrintInit(files, card.Name, trust)
+	}
+	return cmd
+}
+
+func (a *app) memberMarkArchive() *cobra.Command {
+	cmd := &cobra.Command{Use: "mark-archive", Short: "Let a member use the storage that is now at its archive's folder", Args: cobra.NoArgs}
+	cmd.Long = `Let a member use the storage that is now at its archive's folder. A member moves evidence only to storage that
+has this mark, since a mount point whose storage is away looks like any other folder.`
+	config := cli.ConfigFlag(cmd, "member")
+	plain := cmd.Flags().Bool("plain-folder", false, "the archive is not itself a mount point, and nothing will be mounted over it")
+	cmd.RunE = func(*cobra.Command, []string) error {
+		cfg, err := member.ReadConfig(*config)
+		if err != nil {
+			return err
+		}
+		key, err := identity.ReadKey(cfg.Key)
+		if err != nil {
+			return err
+		}
+		if err := cfg.MarkArchive(key.Public(), *plain); err != nil {
+			return err
+		}
+		a.Note("marked %s; the member moves evidence there within ten minutes", cfg.Archive)
+		return nil
 	}
 	return cmd
 }

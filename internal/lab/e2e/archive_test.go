@@ -11,12 +11,18 @@ import (
 	"github.com/tallyboard/tallyboard/internal/member"
 )
 
+func withArchive(folder string) func(*local.Consortium, int, *member.Config) error {
+	return func(c *local.Consortium, i int, cfg *member.Config) error {
+		cfg.Archive = folder
+		return cfg.MarkArchive(c.Trust.Genesis.Members[i].Key, true)
+	}
+}
+
 func TestAClosedChallengeIsServedFromTheArchive(t *testing.T) {
 	closed, open := newTask("sepsis", 5), newTask("stroke", 5)
 	storage := t.TempDir() // one for all, in which each member must keep its own copy
 	c := start(t, setup{tasks: []*task{closed, open}, configure: func(c *local.Consortium, i int, cfg *member.Config) error {
-		cfg.Archive = storage
-		return withMonitor(c, i, cfg)
+		return errors.Join(withArchive(storage)(c, i, cfg), withMonitor(c, i, cfg))
 	}})
 	saved, stays := c.submitAll(closed.linears(0, 3)...), c.submit(open.linear(0))
 	c.scoreOver(5, append(saved, stays)...)

@@ -19,7 +19,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/lab/rogue"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/member"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
@@ -41,7 +40,7 @@ func TestChangingTermsKeepTheirPromisesUnderFaultsAndLoad(t *testing.T) {
 	changing, heavy, storage := newTask("stroke", 10), traitTask(100_000), t.TempDir()
 	c := startRogues(t, setup{
 		tasks: []*task{changing, heavy}, challenges: []local.Challenge{everyKindOfTarget(t, "outcomes")},
-		configure: func(_ *local.Consortium, _ int, cfg *member.Config) error { cfg.Archive = storage; return nil },
+		configure: withArchive(storage),
 	})
 	c.tell(rogue.Underrate, c.Hospitals...)
 	overrun, began := c.submitAs(0, heavy.heavy(0)), time.Now()

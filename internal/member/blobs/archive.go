@@ -84,7 +84,7 @@ func (k *Keeper) KeepArchive(ctx context.Context) {
 
 // moveToArchive looks only at the packs in the data folder, so its work does not grow with the archive.
 func (k *Keeper) moveToArchive(ctx context.Context) error {
-	if err := k.markStorage(); err != nil {
+	if err := k.checkMounted(); err != nil {
 		return err
 	}
 	ids, err := k.evidence.Packs()

@@ -16,6 +16,7 @@ func TestOnlyFinishedTalliesOfClosedChallengesMoveAndAScrubMendsThem(t *testing.
 	unfinished := c.Tally(c.Save("ada", "sepsis", "unfinished"))
 	k := c.keepers[1]
 	k.Archive = filepath.Join(t.TempDir(), "own")
+	lt.Must(0, MarkArchive(k.Archive, k.Dir, true))
 	k.catchUp()
 	k.restart(t)
 	lt.Must(0, k.PutModel([]byte("unfinished")))

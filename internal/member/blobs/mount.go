@@ -11,24 +11,27 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 )
 
-// The archive's setting is often a mount point, which is there even when its storage is not. So at its first start
-// with an archive a member leaves a mark on the storage, and then notes that in its data folder. From then on it
-// moves evidence only to storage that has the mark. A crash between the two writes leaves a first start.
-// So does a lost data folder. A first start can tell that storage is away only if the system's table lists it.
+// The archive's setting is often a mount point, which is there even when its storage is not, and then looks like any
+// other folder. So a member moves evidence only to storage that has its mark, and never makes that mark while it runs.
+// Its operator does, with [MarkArchive].
 
 const (
-	markSuffix = ".mounted"       // the mark lies beside this member's folder in the archive
-	markedFile = "archive-marked" // in the data folder; it holds the path that was marked
-	usedFile   = "archive-used"   // in the data folder, from just before the first move
+	markSuffix = ".mounted"     // the mark lies beside this member's folder in the archive
+	usedFile   = "archive-used" // in the data folder, from just before the first move
 
 	watchMountEvery = 5 * time.Second
 )
 
 var errArchiveAway = errors.New("the storage of its archive is not mounted")
+
+// ErrMayBeBare means that an archive's folder cannot be told from a mount point whose storage is away.
+var ErrMayBeBare = errors.New("no storage of its own is mounted there")
 
 // The file systems that are meant to be mounted, and those that are. Tests replace these.
 var mountsMeant, mountsMade = "/etc/fstab", "/proc/self/mounts"
@@ -63,29 +66,34 @@ func checkMeantMounts(folder string) error {
 	return nil
 }
 
-func (k *Keeper) checkMounted() error {
-	if _, err := os.Stat(k.Archive + markSuffix); err != nil {
-		return fmt.Errorf("%w; if it has been replaced for good, delete %s: %w", errArchiveAway, filepath.Join(k.Dir, markedFile), err)
+// MarkArchive lets the member with this data folder move evidence to its own folder in an archive. The archive must be a mount point
+// with a file system other than the data folder's, unless the operator says that it is a plain folder, over which nothing will be mounted.
+func MarkArchive(own, data string, plain bool) error {
+	archive := filepath.Dir(own)
+	if err := checkMeantMounts(archive); err != nil {
+		return err
 	}
-	return nil
+	// The kernel resolves "..", since the archive may be a link.
+	if device := deviceOf(archive); !plain && (device == deviceOf(archive+"/..") || device == deviceOf(data)) {
+		return fmt.Errorf("%s: %w", archive, ErrMayBeBare)
+	}
+	return durable.WriteFile(own+markSuffix, nil, 0o600)
 }
 
-// markStorage marks the archive's storage unless this member has before, and then checks that the mark is there.
-func (k *Keeper) markStorage() error {
-	marked, err := os.ReadFile(filepath.Join(k.Dir, markedFile))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+// deviceOf returns the file system on which a folder is, or would be made.
+func deviceOf(folder string) uint64 {
+	var stat unix.Stat_t
+	for unix.Stat(folder, &stat) != nil && folder != filepath.Dir(folder) {
+		folder = filepath.Dir(folder)
 	}
-	if string(marked) == k.Archive {
-		return k.checkMounted()
+	return uint64(stat.Dev)
+}
+
+func (k *Keeper) checkMounted() error {
+	if _, err := os.Stat(k.Archive + markSuffix); err != nil {
+		return fmt.Errorf(`%w, or is new and needs "tallyboard member mark-archive": %w`, errArchiveAway, err)
 	}
-	if err := checkMeantMounts(filepath.Dir(k.Archive)); err != nil {
-		return err
-	}
-	if err := durable.WriteFile(k.Archive+markSuffix, nil, 0o600); err != nil {
-		return err
-	}
-	return durable.WriteFile(filepath.Join(k.Dir, markedFile), []byte(k.Archive), 0o600)
+	return nil
 }
 
 func (k *Keeper) archiveIsUsed() bool {

@@ -20,8 +20,8 @@ members with the same state, and blocks with their votes are kept for only 500 h
   block is therefore stored with the newest certificate and with the values that it overwrites, and the source reads back through those.
 - A proof whose time is before the member's own last block is of a history that was left. It is logged, and not followed.
 
-Two things cannot be checked. A quorum that never hears from the survivor cannot know of it, so the guide says to start survivors first.
-And no block records whose turn it is to propose, so after a replacement a lone source is believed on that: see [L56](L56-false-turns.md).
+One thing cannot be checked. A quorum that never hears from the survivor cannot know of it, so the guide says to start survivors first.
+No block records whose turn it is to propose, so that is checked against the restored state: see [L56](L56-false-turns.md).
 
 ## Tests
 `TestNothingIsLostIfTheSurvivorStartsFirst`, `TestMembersThatAreRestoredByTheGuideAreNotRecordedAsLiars` and

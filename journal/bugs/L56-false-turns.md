@@ -1,6 +1,6 @@
 # L56: the lone source of a snapshot could lie about whose turn it is to propose
 
-**Status:** open. Once a member has been replaced, a liar that alone gives a snapshot to a member that is far behind can make it reject honest proposals until its data folder is emptied, and a ledger that needs that member then waits.
+**Status:** fixed in pass 1
 
 ## How it showed
 
@@ -13,18 +13,20 @@ No block and no checkpoint records the turns.
 
 ## Fix
 
-Until the first replacement the turns follow from the height, and are now checked. After it they depend on the height of every replacement, which no handover names.
+The roster in the ledger's state has the height of each replacement. Once a snapshot is restored, and before it is used, the turns are worked out from
+those heights and compared with the ones that came with it. A source that gave others is passed over.
 
 ## Tests
 
-The new case "other turns" in `TestOneMemberCannotGiveAFalseStateOfConsensus` failed without the fix. `TestOneMemberCannotGiveFalseTurnsAfterAReplacement` is marked.
-Both show what is accepted. The wait that follows was read, and not run.
+`TestOneMemberCannotGiveFalseTurnsAfterAReplacement`, which was marked, and the case "other turns" in `TestOneMemberCannotGiveAFalseStateOfConsensus` were seen to fail without the fix.
+Both show what is accepted. The wait that follows was read, and not run. `TestTheTurnsFollowFromTheHeightsOfTheReplacements` is new, and compares the shortcut with CometBFT's own steps.
+
+Tests that changed: the first two now call both checks, since the turns have moved to a second one. Their cases are the same.
 
 ## Cost
 
-None.
+One more field in the roster, so the state after a replacement has another root. False turns show only once the whole snapshot has been fetched.
 
 ## What was tried and failed
 
-Nothing. What is left to try: keep the height of each handover in the ledger's state, and work the turns out from those once the snapshot is restored.
-To refuse a lone source after a replacement would bring L5 back.
+A first fix checked the turns only until the first replacement. To refuse a lone source after one would bring L5 back.

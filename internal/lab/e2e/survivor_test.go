@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,9 +10,9 @@ import (
 	cmtstate "github.com/cometbft/cometbft/proto/tendermint/state"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/member/consensus"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
@@ -86,6 +87,11 @@ func (c *cluster) recoveryOf(member int) wireconnect.RecoveryServiceClient {
 	return wireconnect.NewRecoveryServiceClient(l, l.URL)
 }
 
+// checkAlone makes the checks of a member that takes the state of consensus from one peer.
+func (c *cluster) checkAlone(trust *identity.Trust, given *wire.BootstrapState) error {
+	return errors.Join(consensus.CheckBootstrapState(trust, given.Checkpoint, given), consensus.CheckTurns(c.roster(), given))
+}
+
 func TestOneMemberCannotGiveAFalseStateOfConsensus(t *testing.T) {
 	c := start(t, setup{tasks: []*task{newTask("sepsis", 5)}})
 	c.grow(1)
@@ -94,7 +100,7 @@ func TestOneMemberCannotGiveAFalseStateOfConsensus(t *testing.T) {
 		good, err = c.recoveryOf(0).GetBootstrapState(c.ctx, &wire.Moment{Height: c.Client.Height()})
 		return err
 	})
-	ok(t, consensus.CheckBootstrapState(c.Trust, good.Checkpoint, good))
+	ok(t, c.checkAlone(c.Trust, good))
 	for name, spoil := range map[string]func(*cmtstate.State){
 		"another chain":         func(s *cmtstate.State) { s.ChainID += "x" },
 		"another last block":    func(s *cmtstate.State) { s.LastBlockID.Hash[0] ^= 1 },
@@ -115,7 +121,7 @@ func TestOneMemberCannotGiveAFalseStateOfConsensus(t *testing.T) {
 		spoil(&s)
 		lie.State, err = s.Marshal()
 		ok(t, err)
-		if consensus.CheckBootstrapState(c.Trust, good.Checkpoint, lie) == nil {
+		if c.checkAlone(c.Trust, lie) == nil {
 			t.Errorf("it took a state with %s", name)
 		}
 	}
@@ -127,11 +133,8 @@ func passTurn(s *cmtstate.State) {
 	a.ProposerPriority, b.ProposerPriority = b.ProposerPriority+1, a.ProposerPriority-1
 }
 
-// The turns then depend on the height of each replacement, and no handover names that.
+// The turns then depend on the height of each replacement, which only the ledger's state names.
 func TestOneMemberCannotGiveFalseTurnsAfterAReplacement(t *testing.T) {
-	if bugtest.StillOpen(t, "L56") {
-		return
-	}
 	c := start(t, setup{tasks: []*task{newTask("sepsis", 5)}})
 	newcomer, card, err := c.Newcomer("newcomer")
 	ok(t, err)
@@ -148,16 +151,14 @@ func TestOneMemberCannotGiveFalseTurnsAfterAReplacement(t *testing.T) {
 	ok(t, err)
 	trust, err := c.Trust.Extend(own.Handovers)
 	ok(t, err)
-	if err := consensus.CheckBootstrapState(trust, lie.Checkpoint, lie); err != nil {
-		bugtest.SetUpFailed(t, err)
-	}
+	ok(t, c.checkAlone(trust, lie))
 
 	var s cmtstate.State
 	ok(t, s.Unmarshal(lie.State))
 	passTurn(&s)
 	lie.State, err = s.Marshal()
 	ok(t, err)
-	if consensus.CheckBootstrapState(trust, lie.Checkpoint, lie) == nil {
+	if c.checkAlone(trust, lie) == nil {
 		t.Error("it took a state with other turns")
 	}
 }

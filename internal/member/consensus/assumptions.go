@@ -36,7 +36,7 @@ import (
 //
 // These would cost time, or stop the member with an error:
 //
-//  10. Its state after a block can be built from stored parts, and is the same on every member (bootstrap.go).
+//  10. Its state after a block can be built from stored parts, and is the same on every member (bootstrap.go, proposers.go).
 //     TestADeadMemberIsReplacedFromASnapshotAndTheThresholdChanges
 //  11. It reads its timeouts afresh, on the goroutine that signs (pace.go).
 //     TestTimeoutsFollowTheUsualStep

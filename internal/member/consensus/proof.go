@@ -80,17 +80,8 @@ func votersOf(members []*wire.Member) *types.ValidatorSet {
 	return types.NewValidatorSet(voters)
 }
 
-// foundersAt returns the founders with their turns at a height. Those repeat once everyone has had one.
-func foundersAt(founders *wire.Roster, height uint64) *types.ValidatorSet {
-	voters := votersOf(founders.Members)
-	for range (height - 1) % uint64(len(founders.Members)) {
-		voters.IncrementProposerPriority(1)
-	}
-	return voters
-}
-
 // CheckBootstrapState stands in for the agreement of f+1 members that [Plant] needs, given a checkpoint that is known
-// to be true. Once a member has been replaced it cannot check whose turn it is to propose, which no block records: see L56 in journal/bugs.
+// to be true. No block records whose turn it is to propose, so the caller must also call [CheckTurns] once it has the state.
 func CheckBootstrapState(trust *identity.Trust, at *wire.Checkpoint, bootstrapState *wire.BootstrapState) error {
 	given, _, err := decodeBootstrapState(bootstrapState)
 	if err != nil {
@@ -113,9 +104,6 @@ func CheckBootstrapState(trust *identity.Trust, at *wire.Checkpoint, bootstrapSt
 		return err
 	}
 	s.LastValidators, s.Validators, s.NextValidators = given.LastValidators, given.Validators, given.NextValidators
-	if len(roster.Retired) == 0 {
-		s.LastValidators, s.Validators, s.NextValidators = foundersAt(roster, at.Height), foundersAt(roster, at.Height+1), foundersAt(roster, at.Height+2)
-	}
 	follow(&s, last.id, &last.block.Header, len(last.block.Txs))
 	if !bytes.Equal(s.Bytes(), bootstrapState.State) ||
 		!bytes.Equal(s.LastValidators.Hash(), last.block.ValidatorsHash) ||

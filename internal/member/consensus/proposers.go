@@ -1,12 +1,15 @@
 package consensus
 
 import (
+	"bytes"
+	"errors"
 	"slices"
 
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // Proposers returns the founding members' ids in the order in which they are due to propose the
@@ -27,4 +30,62 @@ func Proposers(trust *identity.Trust, height uint64) []int {
 	}
 	first := (height - 1) % uint64(len(order))
 	return slices.Concat(order[first:], order[:first])
+}
+
+// CheckTurns checks whose turn it is to propose in a bootstrap state, against the roster in the ledger's state at that height.
+// A member that went by other turns would reject honest proposals for good.
+func CheckTurns(roster *wire.Roster, bootstrapState *wire.BootstrapState) error {
+	given, _, err := decodeBootstrapState(bootstrapState)
+	if err != nil {
+		return err
+	}
+	s := *given
+	for i, set := range []**types.ValidatorSet{&s.LastValidators, &s.Validators, &s.NextValidators} {
+		*set, err = votersAt(roster, uint64(s.LastBlockHeight)+uint64(i))
+		if err != nil {
+			return err
+		}
+	}
+	if !bytes.Equal(s.Bytes(), bootstrapState.State) {
+		return errors.New("it gives other turns to propose than the ledger's")
+	}
+	return nil
+}
+
+// votersAt returns the voters at a height with their turns, as CometBFT works them out block by block.
+func votersAt(roster *wire.Roster, height uint64) (*types.ValidatorSet, error) {
+	if len(roster.RetiredHeights) != len(roster.Retired) {
+		return nil, errors.New("the roster does not say when each member left")
+	}
+	everyone, size := identity.PastAndPresent(roster), len(roster.Members)
+	slices.SortFunc(everyone, func(a, b *wire.Member) int { return int(a.Id) - int(b.Id) })
+	voters, at := votersOf(everyone[:size]), uint64(1)
+	for i, handover := range roster.RetiredHeights {
+		if handover+Lag > height {
+			break
+		}
+		passTurns(voters, handover+Lag-1-at)
+		at = handover + Lag - 1
+		left, came := ed25519.PubKey(roster.Retired[i].Card.VoteKey), ed25519.PubKey(everyone[size+i].Card.VoteKey)
+		if err := voters.UpdateWithChangeSet([]*types.Validator{types.NewValidator(left, 0), types.NewValidator(came, 1)}); err != nil {
+			return nil, err
+		}
+	}
+	passTurns(voters, height-at)
+	return voters, nil
+}
+
+// passTurns moves the turns on by so many heights. Soon after a replacement they repeat once everyone has had one.
+func passTurns(voters *types.ValidatorSet, heights uint64) {
+	size := uint64(voters.Size())
+	for heights > 0 {
+		before, steps := voters.Copy(), min(heights, size)
+		for range steps {
+			voters.IncrementProposerPriority(1)
+		}
+		heights -= steps
+		if bytes.Equal(before.ProposerPriorityHash(), voters.ProposerPriorityHash()) {
+			heights %= size
+		}
+	}
 }

@@ -16,8 +16,10 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/member/consensus"
 	"github.com/tallyboard/tallyboard/internal/member/mesh"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
@@ -111,7 +113,7 @@ func (r *Recovery) restore(ctx context.Context, assured uint64) error {
 		if err := s.fromAny(ctx, agreed); err != nil {
 			return err
 		}
-		// One member's state is taken only if no f+1 have one, since after a replacement it has that member's word on whose turn it is to propose.
+		// One member's state is taken only if no f+1 have one, since its certified state may be older.
 		if agreed.near > assured || time.Since(began) > restorePatience/2 {
 			slow := s.slow
 			if err := s.fromAny(ctx, snapshotKind{agreed.near, mesh.Source.GetCertifiedSnapshot, r.certifiedBootstrapState}); err != nil {
@@ -204,6 +206,9 @@ func (s *restoration) from(ctx context.Context, source mesh.Source, kind snapsho
 		err = consensus.Plant(db, at, bootstrapState)
 		if err == nil {
 			err = replica.Restore(db, at, next)
+			if err == nil {
+				err = checkTurns(db, at, bootstrapState)
+			}
 			break
 		}
 	}
@@ -214,6 +219,15 @@ func (s *restoration) from(ctx context.Context, source mesh.Source, kind snapsho
 		err = replica.KeepCertificate(db, &wire.Certificate{Checkpoint: at, Endorsements: first.Endorsements})
 	}
 	return errors.Join(err, db.Close())
+}
+
+// checkTurns needs the restored state, which alone says when each member was replaced.
+func checkTurns(db *statedb.DB, at *wire.Checkpoint, bootstrapState *wire.BootstrapState) error {
+	roster, err := ledger.NewView(at, merkle.New(db)).Roster()
+	if err != nil {
+		return err
+	}
+	return consensus.CheckTurns(roster, bootstrapState)
 }
 
 // isCertified reports whether f+1 present members have signed a snapshot's checkpoint. A quorum of any

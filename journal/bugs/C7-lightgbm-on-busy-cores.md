@@ -1,0 +1,27 @@
+# C7: the Python tests crawled on busy cores
+
+**Status:** fixed in pass 1
+
+## How it showed
+
+Beside other work that kept every core busy, `make test` spent twelve minutes in the Python tests and had not finished them, with ten cores spinning. A slower machine could have passed CI's limit.
+
+## Cause
+
+LightGBM takes one thread for each core unless it is given `n_jobs`, whatever `OMP_NUM_THREADS` says. Its threads spin while they wait for each other. One function of the tests gave none.
+
+## Fix
+
+That function asks for one thread, as the others do.
+
+## Tests
+
+No new one, since no test asserts a speed. The tests that use it fit the same models to the same records.
+
+## Cost
+
+None.
+
+## What was tried and failed
+
+Nothing.

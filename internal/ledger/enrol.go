@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
@@ -19,7 +20,9 @@ const (
 // EnrolmentStatement returns what the class counts of an enrolment must prove.
 func EnrolmentStatement(consortium []byte, panel string, spec *wire.ChallengeSpec, e *wire.Enrolment) (*tally.Statement, error) {
 	context := wire.Digest("enrolment", consortium, []byte(panel), e.Key, e.Commitment, binary.BigEndian.AppendUint64(nil, e.Records))
-	return EnrolmentLayout(panel, spec).EnrolmentStatement(context, e.Records)
+	layout := EnrolmentLayout(panel, spec)
+	layout.Stated = e.Subgroups
+	return layout.EnrolmentStatement(context, e.Records)
 }
 
 // CheckSetSize refuses a set of so many records on one of a challenge's panels.
@@ -59,7 +62,7 @@ func (s *step) enrol(hospital *wire.Hospital, enrol *wire.Enrol) error {
 		return rethrow(err)
 	}
 	challenge, name := challenges.must(s.View, panel.Challenge), hospital.Card.Name
-	e := &wire.Enrolment{Seat: uint32(len(panel.Seats)), Key: hospital.Card.Key, Commitment: enrol.Commitment, Records: enrol.Records, KeyEpoch: challenge.KeyEpoch}
+	e := &wire.Enrolment{Seat: uint32(len(panel.Seats)), Key: hospital.Card.Key, Commitment: enrol.Commitment, Records: enrol.Records, Subgroups: enrol.Subgroups, KeyEpoch: challenge.KeyEpoch}
 	if len(enrol.FeatureCommitments) > 0 {
 		e.FeatureCommitments = wire.Hash(enrol.FeatureCommitments)
 	}
@@ -112,10 +115,10 @@ func (s *step) enrol(hospital *wire.Hospital, enrol *wire.Enrol) error {
 	enrolments.put(s.View, pairID(enrol.Panel, name), e)
 	features.put(s.View, pairID(enrol.Panel, name), &wire.FeatureCommitments{Points: enrol.FeatureCommitments})
 	if earlier != nil {
-		panel.Seats[e.Seat].Records = e.Records
+		panel.Seats[e.Seat].Records, panel.Seats[e.Seat].Subgroups = e.Records, e.Subgroups
 		return nil
 	}
-	panel.Seats = append(panel.Seats, &wire.Seat{Hospital: name, Records: e.Records})
+	panel.Seats = append(panel.Seats, &wire.Seat{Hospital: name, Records: e.Records, Subgroups: e.Subgroups})
 	hospital.Duties = append(hospital.Duties, &wire.Duty{Panel: enrol.Panel, Seat: e.Seat})
 	if isFinal(enrol.Panel) {
 		for _, t := range s.unsealed(s.finalOn(enrol.Panel)) {
@@ -155,12 +158,15 @@ func (v *View) mayHaveFetchedModels(hospital string, challenge *wire.Challenge) 
 }
 
 func sameRecords(a, b *wire.Enrolment) bool {
-	return a.Records == b.Records && bytes.Equal(a.Commitment, b.Commitment) && bytes.Equal(a.FeatureCommitments, b.FeatureCommitments)
+	return a.Records == b.Records && slices.Equal(a.Subgroups, b.Subgroups) && bytes.Equal(a.Commitment, b.Commitment) && bytes.Equal(a.FeatureCommitments, b.FeatureCommitments)
 }
 
 // checkClassCounts returns the anchors of an enrolment. It is the one proof that the rules check
 // themselves: it is small, and comes once for each hospital and panel.
 func (s *step) checkClassCounts(enrol *wire.Enrol, challenge *wire.Challenge, e *wire.Enrolment) ([]byte, error) {
+	if want := EnrolmentLayout(enrol.Panel, challenge.Spec).Subgroups(); len(e.Subgroups) != want {
+		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "an enrolment in %s states the rounded sizes of %d subgroups", enrol.Panel, want)
+	}
 	key, err := s.Key(challenge.KeyEpoch)
 	if err != nil {
 		return nil, rethrow(err)

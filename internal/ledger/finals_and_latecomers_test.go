@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -80,9 +79,6 @@ func TestAHospitalJustWithinTheLimitCannotStallALaterFinal(t *testing.T) {
 }
 
 func TestAHospitalJustWithinTheLimitCannotStallAFinalThatIsAdmittedAfterwards(t *testing.T) {
-	if bugtest.StillOpen(t, "S33") {
-		return
-	}
 	laterFinalWithoutTheLargest(t, false)
 }
 

@@ -26,5 +26,5 @@ A panel with one dominant hospital gives no score until it enrols fewer records 
 Nothing.
 
 ## Attempts to break the fix
-A hostile reading of first cells, finals, cells formed anew after a revocation, and histories that challenges share found no sum that escapes the limit. Subgroups still do ([P4](P4-one-hospitals-subgroup.md)).
+A hostile reading of first cells, finals, cells formed anew after a revocation, and histories that challenges share found no sum that escapes the limit. Subgroups still did ([P4](P4-one-hospitals-subgroup.md)).
 A hospital that waited outside at first lost its say over teams: [P23](P23-approval-while-waiting.md).

@@ -33,6 +33,6 @@ Counting a revoked hospital as one record: it was then 99.6% of the difference b
 
 ## Attempts to break the fix
 A hostile reading went through cells that are formed anew, on shared records and beside a job, and 3,000 fresh schedules on shared records passed. It found no new way to end a challenge's scores.
-A hospital with nearly 75% of a final can leave a later final on the same records without a cohort: see [S33](S33-a-later-final-needs-the-largest.md).
+A hospital with nearly 75% of a final could leave a later final on the same records without a cohort: see [S33](S33-a-later-final-needs-the-largest.md).
 
 The scenarios and the twin are as strict. In the schedules on shared records, a dropped second score was excused even with no revocation, and no longer is. Those take the ledger's word that revocations have left no cohort.

@@ -1,6 +1,6 @@
 # S33: a hospital with nearly 75% of a final can stall a later final on the same records
 
-**Status:** open. If a challenge reuses the records of a final that is sealed already, and one hospital held nearly 75% of that final, the later final waits until that hospital reports or K new ones enrol.
+**Status:** fixed in pass 1
 
 ## How it showed
 One hospital of 41 held 75%, reported on the first final, and not on the later one. That never had a cohort, against promise 65.
@@ -9,14 +9,15 @@ One hospital of 41 held 75%, reported on the first final, and not on the later o
 The first final's cohort becomes the first cell, and was not held to the rule of [S2](S2-one-hospital-ends-a-challenge.md) that such a cell can be split without its largest hospital.
 
 ## Fix
-In part. A first final whose records are shared by the time of its seal is held to that rule.
+Every first final is held to that rule, as every test panel is. A later challenge can be admitted at any time, so it cannot matter whether there is one yet.
 
 ## Tests
-`ledger.AHospitalJustWithinTheLimitCannotStallALaterFinal`, seen to fail first. `AHospitalJustWithinTheLimitCannotStallAFinalThatIsAdmittedAfterwards` is expected to fail.
+`ledger.AHospitalJustWithinTheLimitCannotStallALaterFinal` and `AHospitalJustWithinTheLimitCannotStallAFinalThatIsAdmittedAfterwards`, both seen to fail first.
 
 ## Cost
-Such a first final leaves out a very large hospital that it would have had.
+A final of 2K hospitals or more leaves out one so large that no split could hide it, though nobody may ever reuse the records. Among ten that are otherwise equal, that is one with over 57%,
+and among 41 one with over 72%. A test panel with the same sizes leaves it out too, and `challenge open` warns of both.
 
 ## What was tried and failed
-Once the first final is published, any sum without that hospital would expose it. To hold every final to the rule would end the bug, but would cost finals
-that nobody reuses most of their records, so it was not built.
+At first only a final whose records were shared by the time of its seal was held to the rule, to spare the others that cost. That left the bug for a challenge that is admitted afterwards.
+To refuse such a challenge would also have ended it, but its organiser could then do nothing about that.

@@ -35,13 +35,15 @@ type challengeInfo struct {
 	// Amended has the time of each amendment, and Approvers the hospitals without whose approval no team joins.
 	Amended   []time.Time `json:"amended"`
 	Approvers []string    `json:"approvers"`
-	// TooLarge names the hospitals that are in no score, since each would hold too many of its records. Unbalanced
+	// TooLarge names the hospitals that are in no score, since each would hold too many of its records, or of a subgroup's. Unbalanced
 	// means that the others are too few for one, so that every score waits for more hospitals.
 	TooLarge   []string `json:"too_large,omitempty"`
 	Unbalanced bool     `json:"unbalanced,omitempty"`
 	// Budget is that of the scores until the close, if they have noise.
 	Budget *score.Budget `json:"budget,omitempty"`
-	spec   *wire.ChallengeSpec
+
+	spec        *wire.ChallengeSpec
+	whyTooLarge string
 }
 
 func readChallenge(ctx context.Context, c *cli.Connection, name string) (*challengeInfo, error) {
@@ -62,7 +64,8 @@ func readChallenge(ctx context.Context, c *cli.Connection, name string) (*challe
 		info.Amended = append(info.Amended, time.UnixMilli(at.TimeMs).UTC())
 	}
 	info.Open = info.Phase == ledger.Open
-	info.TooLarge, info.Unbalanced = ledger.TooLarge(admitted.Spec, panel, false)
+	info.TooLarge, info.Unbalanced = ledger.TooLarge(admitted.Spec, panel)
+	info.whyTooLarge = ledger.DescribeTooLarge(admitted.Spec, panel)
 	for _, seat := range panel.Seats {
 		info.Hospitals = append(info.Hospitals, seat.Hospital)
 		info.Records += seat.Records
@@ -117,7 +120,7 @@ func (c *challengeInfo) write(w io.Writer) {
 	c.writeTimes(w)
 	fmt.Fprintf(w, "hospitals\t%d with %d records: %s\n", len(c.Hospitals), c.Records, cli.Few(c.Hospitals))
 	if len(c.TooLarge) > 0 {
-		fmt.Fprintf(w, "\t%s\n", ledger.DescribeTooLarge(c.TooLarge, c.Unbalanced))
+		fmt.Fprintf(w, "\t%s\n", c.whyTooLarge)
 	}
 	if ledger.NeedsEveryHospital(c.spec, len(c.Hospitals)-len(c.TooLarge)) {
 		fmt.Fprintf(w, "\twith fewer than %d, every score needs every hospital, and waits while one is away\n", 2*c.MinHospitals)
@@ -253,7 +256,7 @@ func (a *app) challengeOpen() *cobra.Command {
 that enrol later join only in groups of min_hospitals. "tallyboard challenge show" says who has enrolled.`,
 		Args: cobra.ExactArgs(1),
 	}
-	early := cmd.Flags().Bool("early", false, "open it though too few hospitals have enrolled for a score, or one holds too many of the records")
+	early := cmd.Flags().Bool("early", false, "open it though too few hospitals have enrolled for a score, or one holds too many of the records or of a subgroup")
 	a.Online(cmd, "organiser", func(ctx context.Context, c *cli.Connection, args []string) error {
 		info, err := readChallenge(ctx, c, args[0])
 		if err != nil {
@@ -263,7 +266,7 @@ that enrol later join only in groups of min_hospitals. "tallyboard challenge sho
 			return fmt.Errorf("a score takes %d hospitals, and %d have enrolled; opening cannot be undone, so wait for the others, or add --early", info.MinHospitals, len(info.Hospitals))
 		}
 		if len(info.TooLarge) > 0 && !*early {
-			return fmt.Errorf("%s. Opening cannot be undone, so ask for fewer records there or wait for more hospitals, or add --early", ledger.DescribeTooLarge(info.TooLarge, info.Unbalanced))
+			return fmt.Errorf("%s. Opening cannot be undone, so ask for fewer records there or wait for more hospitals, or add --early", info.whyTooLarge)
 		}
 		if final, err := c.Final(ctx, args[0]); err == nil {
 			a.warnOfFinal(info.spec, final.Panel)
@@ -288,7 +291,7 @@ func (a *app) warnOfFinal(spec *wire.ChallengeSpec, panel *wire.Panel) {
 		a.Note("warning: %d hospitals have enrolled records for the final, and it takes %d. Those that have joined without them cannot add them from now on.",
 			len(panel.Seats), spec.MinHospitals)
 	}
-	if large, unbalanced := ledger.TooLarge(spec, panel, true); len(large) > 0 {
-		a.Note("warning: in the final, %s.", ledger.DescribeTooLarge(large, unbalanced))
+	if why := ledger.DescribeTooLarge(spec, panel); why != "" {
+		a.Note("warning: in the final, %s.", why)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
+	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -59,8 +60,24 @@ func (p *Panel) mayBeCell(g group) bool { return p.hides(g, 3, 4) }
 // roomy reports whether this part is one that a split prefers.
 func (p *Panel) roomy(g group) bool { return p.hides(g, 5, 7) }
 
-// hides reports whether g has K seats, of which none holds more than so many parts of the records.
+// hides reports whether g has K seats, of which none holds more than so many parts of the records, or can of a subgroup's.
 func (p *Panel) hides(g group, parts, of uint64) bool {
+	layout := counts.Layout{LeastInSubgroup: uint64(p.Spec.GetMinSubgroupRecords())}
+	for subgroup := range p.Seats[0].Subgroups {
+		rangeOf := func(seat uint32) (least, most uint64) {
+			return layout.SubgroupRange(p.Seats[seat].Subgroups[subgroup], p.Seats[seat].Records)
+		}
+		var all uint64
+		for _, seat := range g {
+			least, _ := rangeOf(seat)
+			all += least
+		}
+		for _, seat := range g {
+			if least, most := rangeOf(seat); of*most > parts*(all-least+most) {
+				return false
+			}
+		}
+	}
 	return len(g) >= p.k() && of*p.Seats[slices.MaxFunc(g, p.byRecords)].Records <= parts*p.records(g)
 }
 

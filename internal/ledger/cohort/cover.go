@@ -15,6 +15,9 @@ func (r Rule) cover(h History, absent []int) []int {
 			s.best = append(s.best, cell...)
 		}
 	}
+	if r.WholeCells {
+		return s.best
+	}
 	s.bestRecords = r.recordsOf(s.best)
 
 	// The newest patch comes first, since it was most likely made for this absence.

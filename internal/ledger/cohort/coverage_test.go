@@ -12,7 +12,7 @@ var coverageRuns = flag.Int("coverage-runs", 2, "challenges to simulate for each
 // reported. With -v it prints figures of journal/2027-01-04-cohort-rule.md.
 func TestCoverage(t *testing.T) {
 	const hospitals = 40
-	r := Rule{5, zipf(hospitals)}
+	r := Rule{K: 5, Records: zipf(hospitals)}
 	total := float64(r.recordsOf(upTo(hospitals)))
 	for _, c := range []struct{ absent, unreliable, outages, scores int }{
 		{1, 40, 200, 1}, {4, 40, 200, 1}, {4, 6, 200, 1}, {4, 40, 10, 30}, {4, 40, 50, 30}, {2, 40, 50, 30}, {1, 40, 50, 30}, {4, 6, 50, 30},

@@ -29,7 +29,7 @@ func outages(r Rule, absent, count int, seed uint64) (h History, cohorts [][]int
 }
 
 func TestAPatchNeedsALastingAbsenceAndIsUsedAgain(t *testing.T) {
-	r := Rule{5, slices.Repeat([]uint64{100}, 25)}
+	r := Rule{K: 5, Records: slices.Repeat([]uint64{100}, 25)}
 	h := History{Cells: slices.Collect(slices.Chunk(upTo(25), 5))}
 	for i, step := range []struct {
 		absent           []int
@@ -69,7 +69,7 @@ func TestUnsafePatchesAreRefused(t *testing.T) {
 		{"a cell less the patch is five, of which one holds 80%", 1000, [][]int{{2, 3, 4, 5, 10, 15}}, true, false},
 		{"the same twice", 100, [][]int{{0, 5, 10, 15, 20}, {0, 5, 10, 15, 20}}, false, false},
 	} {
-		r := Rule{5, slices.Concat([]uint64{c.first}, others)}
+		r := Rule{K: 5, Records: slices.Concat([]uint64{c.first}, others)}
 		var patches []set
 		spread := true
 		for _, patch := range c.patches {
@@ -84,7 +84,7 @@ func TestUnsafePatchesAreRefused(t *testing.T) {
 
 // Later seals must leave the cells and patches as safe as they were when each patch was admitted.
 func TestEveryHistoryPassesBothTests(t *testing.T) {
-	r := Rule{5, zipf(40)}
+	r := Rule{K: 5, Records: zipf(40)}
 	for seed := range uint64(3) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		h := oneCell(40)
@@ -117,11 +117,11 @@ func TestAPatchIsCheckedOnTheCellsOfOlderPatches(t *testing.T) {
 		outages [][]int
 	}{
 		{
-			Rule{5, []uint64{20, 1, 3, 7, 1, 13, 32, 90, 229, 319, 11, 33, 67, 1, 1, 10, 12, 39, 1, 6, 2, 4, 25, 30, 2, 33, 11, 87, 280, 352}},
+			Rule{K: 5, Records: []uint64{20, 1, 3, 7, 1, 13, 32, 90, 229, 319, 11, 33, 67, 1, 1, 10, 12, 39, 1, 6, 2, 4, 25, 30, 2, 33, 11, 87, 280, 352}},
 			[][]int{{24}, {28}, {2, 14, 16, 19, 26, 28}, {0, 12, 14, 23, 28}, {12, 23}},
 		},
 		{
-			Rule{3, []uint64{1, 1000, 1, 100, 1, 300, 300, 1000, 100, 1000, 100, 1000, 100, 300, 1, 1000, 400, 1, 300, 1, 1}},
+			Rule{K: 3, Records: []uint64{1, 1000, 1, 100, 1, 300, 300, 1000, 100, 1000, 100, 1000, 100, 300, 1, 1000, 400, 1, 300, 1, 1}},
 			[][]int{{7, 8, 20}, {5, 19}, {0, 16, 19}, {11, 13, 16, 19}, {2, 4, 5}},
 		},
 	} {
@@ -143,7 +143,7 @@ func TestAPatchIsCheckedOnTheCellsOfOlderPatches(t *testing.T) {
 }
 
 func TestASearchThatWasPutOffIsMadeOnce(t *testing.T) {
-	r, reported := Rule{5, slices.Repeat([]uint64{100}, 25)}, allBut(0, 5, 10, 15)
+	r, reported := Rule{K: 5, Records: slices.Repeat([]uint64{100}, 25)}, allBut(0, 5, 10, 15)
 	h := History{Cells: slices.Collect(slices.Chunk(upTo(25), 5))}
 	for range 3 {
 		_, h, _ = r.Choose(h, reported)
@@ -156,7 +156,7 @@ func TestASearchThatWasPutOffIsMadeOnce(t *testing.T) {
 }
 
 func TestACutCellIsNotSplit(t *testing.T) {
-	r := Rule{5, slices.Repeat([]uint64{100}, 20)}
+	r := Rule{K: 5, Records: slices.Repeat([]uint64{100}, 20)}
 	h := History{Cells: [][]int{upTo(10), upTo(20)[10:]}, Patches: [][]int{{0, 1, 2, 10, 11}}}
 	// Leaving out 0 and 3 to 6 alone would be a fair split, but of a cell that the patch relies on.
 	if cohort, next, _, _ := r.ChooseAndPatch(h, allBut(0, 3)); len(cohort) != 10 || len(next.Cells) != 2 {
@@ -168,7 +168,7 @@ func TestACutCellIsNotSplit(t *testing.T) {
 func TestPatchesAgainstEveryCombination(t *testing.T) {
 	cells := [][]int{{0, 1, 2, 3}, {4, 5, 6, 7}, {8, 9, 10, 11}}
 	rapid.Check(t, func(t *rapid.T) {
-		r := Rule{rapid.IntRange(2, 4).Draw(t, "k"), rapid.SliceOfN(rapid.Uint64Range(1, 20), 12, 12).Draw(t, "records")}
+		r := Rule{K: rapid.IntRange(2, 4).Draw(t, "k"), Records: rapid.SliceOfN(rapid.Uint64Range(1, 20), 12, 12).Draw(t, "records")}
 		lists := rapid.SliceOfN(rapid.SliceOfNDistinct(rapid.IntRange(0, 11), 3, 6, rapid.ID), 1, 2).Draw(t, "patches")
 		var patches []set
 		spread := true
@@ -214,7 +214,7 @@ func TestExposedDecidesPatchedHistories(t *testing.T) {
 			continue
 		}
 		for seed := range uint64(max(*patchRuns, 1)) {
-			r := Rule{c.k, zipf(c.hospitals)}
+			r := Rule{K: c.k, Records: zipf(c.hospitals)}
 			h, cohorts := outages(r, c.absent, 20, seed)
 			if leak, err := exposed(cohorts, r.K, maxLeakWork/4); leak != nil || err != nil {
 				t.Errorf("%v, seed %d: leak %v, error %v", c, seed, leak, err)

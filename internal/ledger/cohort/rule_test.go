@@ -68,7 +68,7 @@ func TestChoose(t *testing.T) {
 		{"the absent one holds more", []uint64{1, 1, 1, 1, 1, 1, 1, 1, 1, 13}, [][]int{upTo(10)}, []int{9}, nil, "would expose"},
 		{"a present one holds more", []uint64{13, 1, 1, 1, 1, 1, 1, 1, 1, 1}, [][]int{upTo(10)}, []int{9}, nil, "would expose"},
 	} {
-		got, _, err := Rule{5, c.records}.Choose(History{Cells: c.cells}, allBut(c.absent...))
+		got, _, err := Rule{K: 5, Records: c.records}.Choose(History{Cells: c.cells}, allBut(c.absent...))
 		if !slices.Equal(got, c.want) || (err == nil) != (c.why == "") || err != nil && !strings.Contains(err.Error(), c.why) {
 			t.Errorf("%s: got %v, %v", c.name, got, err)
 		}
@@ -76,7 +76,7 @@ func TestChoose(t *testing.T) {
 }
 
 func TestCanForm(t *testing.T) {
-	r := Rule{3, []uint64{1, 1, 6, 7}}
+	r := Rule{K: 3, Records: []uint64{1, 1, 6, 7}}
 	if !r.CanForm([]int{0, 1, 2}) {
 		t.Error("refused exactly 75%")
 	}
@@ -89,7 +89,7 @@ func TestCanForm(t *testing.T) {
 
 func TestSplitAgainstBruteForce(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		r := Rule{rapid.IntRange(1, 5).Draw(t, "k"), rapid.SliceOfN(sizes, 6, 11).Draw(t, "records")}
+		r := Rule{K: rapid.IntRange(1, 5).Draw(t, "k"), Records: rapid.SliceOfN(sizes, 6, 11).Draw(t, "records")}
 		all := upTo(len(r.Records))
 		// The most records kept when one hospital is absent, by any split and by one that leaves room.
 		best, bestRoomy := make([]uint64, len(all)), make([]uint64, len(all))
@@ -121,7 +121,7 @@ func TestSplitAgainstBruteForce(t *testing.T) {
 // The bounded search must not give up on a large cell.
 func TestLargeCellSplitsNearTheBound(t *testing.T) {
 	for _, n := range []int{40, 1000} {
-		r := Rule{5, zipf(n)}
+		r := Rule{K: 5, Records: zipf(n)}
 		for absent := range 10 {
 			_, h, err := r.Choose(oneCell(n), allBut(absent))
 			cells := h.Cells
@@ -138,7 +138,7 @@ func TestLargeCellSplitsNearTheBound(t *testing.T) {
 
 func TestChurnExposesNobody(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		r := Rule{rapid.IntRange(2, 5).Draw(t, "k"), rapid.SliceOfN(sizes, 15, 40).Draw(t, "records")}
+		r := Rule{K: rapid.IntRange(2, 5).Draw(t, "k"), Records: rapid.SliceOfN(sizes, 15, 40).Draw(t, "records")}
 		var h History
 		var cohorts [][]int
 		var waiting []int

@@ -9,8 +9,8 @@ var (
 )
 
 // EnrolmentCounts returns the counts of an enrolment, from the records' kinds: how many records are in each
-// row of each table; the same for each subgroup; and by how many each subgroup exceeds the least allowed.
-// If one falls short, the error is a [*ThinError].
+// row of each table; the same for each subgroup; and by how many each subgroup exceeds the least of its range.
+// If one has fewer than LeastInSubgroup, the error is a [*ThinError].
 func (l Layout) EnrolmentCounts(kinds []int) ([]uint64, error) {
 	if err := l.Validate(); err != nil {
 		return nil, err
@@ -38,7 +38,11 @@ func (l Layout) EnrolmentCounts(kinds []int) ([]uint64, error) {
 		if records < l.LeastInSubgroup {
 			return nil, &ThinError{subgroup}
 		}
-		counts = append(counts, records-l.LeastInSubgroup)
+		least, most, err := l.rangeOf(subgroup, uint64(len(kinds)/len(l.Tables)))
+		if err != nil || records < least || records > most {
+			return nil, errStated
+		}
+		counts = append(counts, records-least)
 	}
 	return counts, nil
 }

@@ -41,6 +41,10 @@ type Layout struct {
 	Groupings       []int  // how many subgroups each has
 	LeastInSubgroup uint64 // how many records every hospital must hold of each
 
+	// Stated has one hospital's rounded size of each subgroup: see sizes.go. Only an enrolment needs them,
+	// and without them it proves no more than LeastInSubgroup.
+	Stated []uint64
+
 	// Binning has the submission's bins for each table, or nil for a table that has none.
 	// Only counting and a report's statement need them.
 	Binning []*binning.Bins

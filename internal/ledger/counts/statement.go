@@ -9,8 +9,8 @@ import (
 )
 
 // EnrolmentStatement says that the encrypted counts of each table's rows add up to a hospital's number of records,
-// that each grouping's add up to those, and that no subgroup has too few records. So every sum
-// of a subgroup's counts draws on every hospital in its cohort. They become the anchors of its reports.
+// that each grouping's add up to those, and that each subgroup's size is in the range that the hospital states. So every sum
+// of a subgroup's counts draws on every hospital in its cohort, as far as the rule against subtraction counts on. They become the anchors of its reports.
 func (l Layout) EnrolmentStatement(context []byte, records uint64) (*tally.Statement, error) {
 	if err := l.Admits(records); err != nil {
 		return nil, err
@@ -22,11 +22,16 @@ func (l Layout) EnrolmentStatement(context []byte, records uint64) (*tally.State
 	}
 	l.constrainGroupings(s, rows)
 	for subgroup := range l.Subgroups() {
+		least, most, err := l.rangeOf(subgroup, records)
+		if err != nil {
+			return nil, err
+		}
+		s.Bounds[l.rowCounts()+subgroup] = most - least
 		// Every table has the same excess, so all agree on the subgroup's size.
 		excess := tally.Term{Index: l.rowCounts() + subgroup, Coefficient: -1}
 		for _, table := range sections {
 			terms := append(run((1+subgroup)*rows+table.firstRow, table.Rows), excess)
-			s.Constraints = append(s.Constraints, tally.Constraint{Terms: terms, Total: int64(l.LeastInSubgroup)})
+			s.Constraints = append(s.Constraints, tally.Constraint{Terms: terms, Total: int64(least)})
 		}
 	}
 	return s, nil

@@ -26,6 +26,7 @@ func kinds(records uint64, layout counts.Layout) []int {
 // enrolled returns the arguments of tally.Key.Enrol.
 func (c *Consortium) enrolled(hospital, panel string, spec *wire.ChallengeSpec, e *wire.Enrolment) (*tally.Statement, []uint64, [32]byte) {
 	layout := ledger.EnrolmentLayout(panel, spec)
+	layout.Stated = e.Subgroups
 	return Must(ledger.EnrolmentStatement(c.Trust.ID, panel, spec, e)),
 		Must(layout.EnrolmentCounts(kinds(e.Records, layout))),
 		c.Key(hospital).Derive("test enrolment")
@@ -45,8 +46,11 @@ func (c *Consortium) enrolment(hospital, challenge, panel string, records uint64
 	v := c.View()
 	admitted := Must(v.Challenge(challenge))
 	e := &wire.Enrolment{Key: c.Key(hospital).Public(), Commitment: wire.Hash(fmt.Append(nil, hospital, records)), Records: records}
+	if layout := ledger.EnrolmentLayout(panel, admitted.Spec); layout.Subgroups() > 0 {
+		e.Subgroups = Must(layout.RoundSubgroups(kinds(records, layout), func(int) uint64 { return records }))
+	}
 	proved := Must(Must(v.Key(admitted.KeyEpoch)).Enrol(c.enrolled(hospital, panel, admitted.Spec, e)))
-	enrol := &wire.Enrol{Panel: panel, Revision: revision, Commitment: e.Commitment, Records: records, ClassCounts: proved}
+	enrol := &wire.Enrol{Panel: panel, Revision: revision, Commitment: e.Commitment, Records: records, ClassCounts: proved, Subgroups: e.Subgroups}
 	if ledger.HasFeatureCommitments(panel, admitted.Spec) {
 		// Any points will do, since the rules check no proof of inference.
 		size := Must(ledger.Schema(admitted.Spec).EnrolmentSize(int(records)))

@@ -3481,6 +3481,7 @@ type Enrol struct {
 	Commitment         []byte                 `protobuf:"bytes,3,opt,name=commitment,proto3" json:"commitment,omitempty"`
 	Records            uint64                 `protobuf:"varint,4,opt,name=records,proto3" json:"records,omitempty"`
 	ClassCounts        []byte                 `protobuf:"bytes,5,opt,name=class_counts,json=classCounts,proto3" json:"class_counts,omitempty"`                       // encrypted and proved
+	Subgroups          []uint64               `protobuf:"varint,6,rep,packed,name=subgroups,proto3" json:"subgroups,omitempty"`                                      // the size of each, rounded; class_counts proves that the true size is near
 	FeatureCommitments []byte                 `protobuf:"bytes,40,opt,name=feature_commitments,json=featureCommitments,proto3" json:"feature_commitments,omitempty"` // for a test set in a challenge that proves inference
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -3547,6 +3548,13 @@ func (x *Enrol) GetRecords() uint64 {
 func (x *Enrol) GetClassCounts() []byte {
 	if x != nil {
 		return x.ClassCounts
+	}
+	return nil
+}
+
+func (x *Enrol) GetSubgroups() []uint64 {
+	if x != nil {
+		return x.Subgroups
 	}
 	return nil
 }
@@ -4745,7 +4753,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\x12\x1b\n" +
 	"\tshare_set\x18\x03 \x01(\fR\bshareSet\x12\x18\n" +
 	"\asharing\x18\x04 \x01(\rR\asharing\x12\x12\n" +
-	"\x04coin\x18P \x01(\fR\x04coin\"\xc7\x01\n" +
+	"\x04coin\x18P \x01(\fR\x04coin\"\xe5\x01\n" +
 	"\x05Enrol\x12\x14\n" +
 	"\x05panel\x18\x01 \x01(\tR\x05panel\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\rR\brevision\x12\x1e\n" +
@@ -4753,7 +4761,8 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"commitment\x18\x03 \x01(\fR\n" +
 	"commitment\x12\x18\n" +
 	"\arecords\x18\x04 \x01(\x04R\arecords\x12!\n" +
-	"\fclass_counts\x18\x05 \x01(\fR\vclassCounts\x12/\n" +
+	"\fclass_counts\x18\x05 \x01(\fR\vclassCounts\x12\x1c\n" +
+	"\tsubgroups\x18\x06 \x03(\x04R\tsubgroups\x12/\n" +
 	"\x13feature_commitments\x18( \x01(\fR\x12featureCommitments\"F\n" +
 	"\aWorking\x12\x1f\n" +
 	"\vseen_height\x18\x01 \x01(\x04R\n" +

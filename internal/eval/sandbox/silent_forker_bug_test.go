@@ -1,0 +1,40 @@
+package sandbox
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
+)
+
+// The ledger calls a hospital stalled after a minute, so a forker that has fallen silent must not take that long to replace.
+func TestASilentForkerDoesNotStallTheHospital(t *testing.T) {
+	if bugtest.StillOpen(t, "X10") {
+		return
+	}
+	pool := testPool(t, Options{}, Probe())
+	pid, err := unix.Getpgid(nextChild(pool).os.Pid) // the forker leads the children's process group
+	if err == nil {
+		err = unix.Kill(pid, unix.SIGSTOP)
+	}
+	if err != nil {
+		bugtest.SetUpFailed(t, err)
+	}
+	defer unix.Kill(pid, unix.SIGKILL)
+
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		for range 3 { // more than the children that are waiting
+			_ = pool.Check(context.Background()) // a run may fail, since the hospital tries it again
+		}
+	}()
+	select {
+	case <-done:
+	case <-time.After(30 * time.Second):
+		t.Error("every run has waited for half of the stall time")
+	}
+}

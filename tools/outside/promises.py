@@ -9,6 +9,7 @@ import math
 import numpy as np
 
 import models
+import targets
 from history import History, references, seconds
 
 Finding = collections.namedtuple("Finding", "promise held detail")
@@ -45,6 +46,8 @@ def expectations(h):
         if "expect" in c and c.get("reason") not in UNKNOWN:
             outcome = c["reason"] or "an error with no reason" if "error" in c else None
             yield Finding(c["expect"]["promise"], outcome in c["expect"]["reasons"], f"{describe(h, c)}; expected one of {c['expect']['reasons']}")
+        if "must_fail" in c:
+            yield Finding(c["must_fail"], "error" in c, describe(h, c))
         if "deadline" in c:
             name, limit = c["deadline"]
             score = h.last_scores.get(c.get("answer", {}).get("tally"))
@@ -92,14 +95,32 @@ def closing_time(h, challenge):
     return max(filter(None, times), default=math.inf)
 
 
-def cohort_records(h, score, site=None):
+def cohort_columns(h, score, columns, site=None):
     tables = [h.panel(score)[name] for name in set(score["hospitals"])]
-    x, y, sites = (np.concatenate([t[column] for t in tables]) for column in ("x", "y", "site"))
+    sites = np.concatenate([t["site"] for t in tables])
     keep = sites == site if site is not None else sites >= 0
-    return x[keep], y[keep]
+    return {column: np.concatenate([t[column] for t in tables])[keep] for column in columns}
+
+
+def cohort_records(h, score, site=None):
+    return tuple(cohort_columns(h, score, ["x", "y"], site).values())
+
+
+def predicts(h, score):
+    return h.challenges[score["challenge"]].get("predicts")
+
+
+def target_tables(h, score, part, site=None):
+    """For each of several targets: its name, its table as shown, the field that has its counts, and the least and most that those can be."""
+    records = cohort_columns(h, score, ["x", "y", *targets.COLUMNS], site)
+    for name, terms, table in zip(predicts(h, score), score["tables"], part["tables"], strict=True):
+        yield name, table, "matrix" if name == "grade" else "histogram", *targets.tables(h.models[score["model_sha256"]], name, records, terms)
 
 
 def counts_are_exact(h, score, part, site=None):
+    if predicts(h, score):
+        return all((least.cumsum(1) <= np.cumsum(table[field], 1)).all() and (np.cumsum(table[field], 1) <= most.cumsum(1)).all() and part["records"] == least.sum()
+                   for _, table, field, least, most in target_tables(h, score, part, site))
     model, (x, y) = h.models[score["model_sha256"]], cohort_records(h, score, site)
     if part["records"] != len(y) or part["matrix"] != models.matrix(model, x, y).tolist():
         return False
@@ -113,7 +134,10 @@ def counts_are_exact(h, score, part, site=None):
 def noisy_scores(h):
     """Each score that should have noise, with its true counts, its noise, and how many records lie on an edge."""
     for score in h.scores.values():
-        if h.challenges[score["challenge"]]["noise"] and "signed" in score:
+        if h.challenges[score["challenge"]]["noise"] and predicts(h, score):
+            for _, table, field, true, other in target_tables(h, score, score):
+                yield score, true.ravel(), (table["signed"][field] - true).ravel(), np.abs(true - other).sum()
+        elif h.challenges[score["challenge"]]["noise"] and "signed" in score:
             model, (x, y) = h.models[score["model_sha256"]], cohort_records(h, score)
             if "bins" in score:
                 true, other = models.histograms(model, x, y, score["bins"]["edges"])
@@ -293,6 +317,10 @@ def no_subtraction(h):
     panels = collections.defaultdict(set)
     for score in h.scores.values():
         panels[score["challenge"], score["final"]].add(frozenset(score["hospitals"]))
+    return exposures(h, panels)
+
+
+def exposures(h, panels):
     names = h.setup["hospitals"]
     for (challenge, _), cohorts in panels.items():
         sums = np.array([[name in cohort for name in names] for cohort in cohorts], float)
@@ -389,7 +417,7 @@ def recovery(h):
 def nobody_healthy_is_left_out(h):
     for score in h.scores.values():
         start, end = seconds(score["saved"]) - 30, seconds(score["published"])
-        if not any(f["node"] in h.setup["hospitals"] and f["began"] <= end + 5 and start <= f["ended"] for f in h.faults):
+        if not h.stay_out(score["challenge"]) and not any(f["node"] in h.setup["hospitals"] and f["began"] <= end + 5 and start <= f["ended"] for f in h.faults):
             absent = h.everyone(score) - set(score["hospitals"])
             yield not absent, f"tally {score['tally']}, published at {h.when(end)}, leaves out {sorted(absent)}"
 
@@ -404,7 +432,7 @@ def second_scores(h):
         if score.get("rescores"):
             first = h.last_scores.get(score["rescores"])
             sound = first and is_first(first) and whose(first) == whose(score) and first.get("bins") == score.get("bins") and seconds_of[first["tally"]] == 1
-            everyone = set(score["hospitals"]) >= h.everyone(score) or revoked(h) & set(h.panel(score))
+            everyone = set(score["hospitals"]) >= h.everyone(score) or revoked(h) & set(h.panel(score)) or h.stay_out(score["challenge"])
             yield sound and everyone and first["records"] < score["records"], f"tally {score['tally']} over {len(score['hospitals'])} hospitals scores {score['rescores']} again"
 
 
@@ -415,7 +443,7 @@ def nothing_stays_apart(h):
         if not scores or not budget_to_spare(h, board["challenge"]):
             continue
         newest = max(scores, key=lambda s: s["tally"])
-        widest = set(newest["hospitals"]) if h.gone & h.everyone(newest) else h.everyone(newest)
+        widest = set(newest["hospitals"]) if h.gone & h.everyone(newest) or h.stay_out(board["challenge"]) else h.everyone(newest)
         for score in scores:
             if score["team"] not in revoked(h):
                 yield not set(score["hospitals"]) < widest, f"tally {score['tally']} is still ranked apart, over {len(score['hospitals'])} of {len(widest)} hospitals"
@@ -428,7 +456,12 @@ def budget_to_spare(h, challenge):
     promised = noise["teams"] * noise["scores_per_team"]
     spent = max(s["privacy"]["budget_spent"] for s in h.scores.values() if s["challenge"] == challenge and not s["final"])
     saved = sum(s["challenge"] == challenge for s in h.last_statuses.values())
-    return (1 - spent) * 1.05 * promised - (promised - saved) >= 2
+    return (1 - spent / part_of_the_budget(noise)) * 1.05 * promised - (promised - saved) >= 2
+
+
+def part_of_the_budget(noise):
+    """All of it, unless challenges share their records."""
+    return noise.get("takes", 1 - noise.get("leaves", 0))
 
 
 @promise("D11", "Every count has its noise, with no bias and the variance that was paid for.")
@@ -452,18 +485,24 @@ def noise_is_fresh(h):
             yield owners.setdefault(key, score["tally"]) == score["tally"], f"tallies {owners[key]} and {score['tally']} have the same {what}"
 
 
+def share_spent(terms, scores):
+    """What some scores of one challenge cost, as a share of the whole budget of their records."""
+    alpha = 1 + np.logspace(-2, 4, 5000)
+    rho = ((terms["noise"]["epsilon"] - np.log(1 - 1 / alpha) + np.log(1e-6 * alpha) / (alpha - 1)) / alpha).max()
+    counts = (1 + terms["subgroups"]) * max(1, len(terms.get("predicts", [])))
+    return sum(counts * 1.02 * len(s["hospitals"]) / (len(s["hospitals"]) - 1) / s["privacy"]["sigma"] ** 2 for s in scores) / rho
+
+
 @promise("D13", "A privacy budget is never passed, nor a team's number of scores.")
 def budget(h):
     for name, terms in h.challenges.items():
         if not terms["noise"]:
             continue
-        alpha = 1 + np.logspace(-2, 4, 5000)
-        rho = ((terms["noise"]["epsilon"] - np.log(1 - 1 / alpha) + np.log(1e-6 * alpha) / (alpha - 1)) / alpha).max()
         for final in (False, True):
             scores = [s for s in h.last_scores.values() if (s["challenge"], s["final"]) == (name, final) and s["privacy"]["sigma"]]
-            cost = sum((1 + terms["subgroups"]) * 1.02 * len(s["hospitals"]) / (len(s["hospitals"]) - 1) / s["privacy"]["sigma"] ** 2 for s in scores) / rho
+            cost = share_spent(terms, scores)
             stated = max((s["privacy"]["budget_spent"] for s in scores), default=0)
-            yield cost <= 1 and cost <= stated * 1.001, f"the scores of {name} cost {cost:.4f} of its budget, and state {stated:.4f}"
+            yield cost <= part_of_the_budget(terms["noise"]) and cost <= stated * 1.001, f"the scores of {name} cost {cost:.4f} of its budget, and state {stated:.4f}"
         saved = collections.Counter(s["team"] for s in h.last_statuses.values() if s["challenge"] == name)
         for team, count in saved.items():
             yield count <= terms["noise"]["scores_per_team"], f"{team} has {count} submissions to {name}"
@@ -477,7 +516,7 @@ def extent_of_proofs(h):
     for score in h.scores.values():
         sample, proof = h.challenges[score["challenge"]]["proof_sample"], score["proof"]
         enrolled = sum(len(t["y"]) for t in h.panel(score).values())
-        due = "none" if not sample or h.models[score["model_sha256"]]["kind"] == "product" else "exact" if score["final"] or enrolled <= sample else "sampled"
+        due = "none" if not sample or not models.can_be_proved(h.models[score["model_sha256"]]) else "exact" if score["final"] or enrolled <= sample else "sampled"
         enough = {"none": 0, "exact": score["records"], "sampled": score["records"] // math.ceil(enrolled / (sample or 1))}[due]
         yield (proof["extent"] == due and score["inference_proved"] == (due != "none") and proof["records"] >= enough
                and (proof["misreported_at_most"] == 0) == (due == "exact")), f"tally {score['tally']} states {proof}, and {due} was due"
@@ -488,6 +527,8 @@ def best_by_luck(score, figure):
     This estimate of one is rough, so it allows six, within that limit."""
     if score["privacy"]["kind"] == "exact":
         return -math.inf
+    if "tables" in score:  # the noise in these is not worked out, so only that limit is held, and none for an error
+        return math.inf if figure == "mae" else 0.5 + 5 * 0.04
     value = score["metrics"][figure]
     if figure == "auroc":
         counts = np.array(score["signed"]["histogram"])
@@ -504,17 +545,18 @@ def best_by_luck(score, figure):
 @promise("D15", "Metrics follow from the counts, and a board ranks each cohort by itself, best first.")
 def metrics(h):
     for score in h.scores.values():
-        if score["privacy"]["kind"] == "exact":
-            counts = np.array(score["matrix"])
+        for table in (t for t in score.get("tables", [score]) if score["privacy"]["kind"] == "exact" and t.get("kind") not in ("survival", "number")):
+            counts = np.array(table["matrix"])
             wanted = {"accuracy": counts.trace() / counts.sum(), "balanced_accuracy": (counts.diagonal() / counts.sum(1)).mean()}
-            if "histogram" in score:
-                negative, positive = np.array(score["histogram"])
+            if "histogram" in table:
+                negative, positive = np.array(table["histogram"])
                 wanted["auroc"] = positive @ (negative.cumsum() - negative / 2) / positive.sum() / negative.sum()
-            yield all(math.isclose(score["metrics"][k], v, abs_tol=1e-9) for k, v in wanted.items()), f"tally {score['tally']} should have {wanted}"
+            yield all(math.isclose(table["metrics"][k], v, abs_tol=1e-9) for k, v in wanted.items()), f"tally {score['tally']} should have {wanted}"
     for board in h.last_boards:
         for group in board["answer"]["groups"]:
             scores = [h.scores[ref] for ref in references(group["scores"])]
-            values = [-math.inf if v is None else v for v in (s["metrics"][board["answer"]["rank_by"]] for s in scores)]
+            sign = -1 if board["answer"]["rank_by"] == "mae" else 1
+            values = [-math.inf if v is None else sign * v for v in (s["metrics"].get(board["answer"]["rank_by"]) for s in scores)]
             places = [("rank" in listed, value) for listed, value in zip(group["scores"], values)]  # those with no rank come last
             for score, (ranked, value) in zip(scores, places):
                 if not ranked and value > -math.inf:
@@ -537,7 +579,7 @@ def audit(h):
 
 @promise("D18", "No honest party goes on record as a liar.")
 def no_false_accusation(h):
-    twins = {e["node"] for e in h.of["twin"] if e["node"] in h.members}
+    twins = {e["node"] for e in h.of["twin"] if e["node"] in h.members} | {e["node"] for e in h.of["lie"]}
     for c in h.closing("consortium"):
         if "answer" in c:
             honest = [lie for lie in c["answer"]["lies"] if not twins & {v for v in lie.values() if isinstance(v, str)}]
@@ -639,10 +681,116 @@ def bins_and_subgroups(h):
         terms = h.challenges[score["challenge"]]
         if terms["bins"] and h.models[score["model_sha256"]]["own_bins"]:
             yield np.allclose(score["bins"]["edges"], models.even_bins(terms["bins"])["edges"]), f"tally {score['tally']} has other bins"
+        if predicts(h, score) and h.models[score["model_sha256"]]["own_bins"]:
+            edges = [edge for table in score["tables"] for edge in table.get("bins", {}).get("edges", [])]
+            yield np.allclose(edges, targets.own_bins(terms["predicts"], terms["noise"])["edges"]), f"tally {score['tally']} has other bins"
         if terms["subgroups"] and not terms["noise"]:
             parts = {part["value"]: part for part in score["subgroups"]}
             yield all(counts_are_exact(h, score, parts[value], site) for site, value in enumerate(models.SUBGROUPS)), f"a subgroup of tally {score['tally']} differs from the clear"
 
 
-TITLES["D29"] = "f+1 members can revoke a key, which can then do nothing more."
+@promise("D29", "f+1 members can revoke a key, which can then do nothing more.")
+def revocation(h):
+    sent = first_sent(h)
+    for e, score in itertools.product(h.of["revoked"], h.scores.values()):
+        if e["node"] in h.setup["hospitals"] and sent.get(whose(score), 0) > e["at"]:
+            yield e["node"] not in score["hospitals"], f"tally {score['tally']} names {e['node']}, which was revoked before it was sent"
+
+
+@promise("D32", "While f members lie, every question gets its answer, and not another's.")
+def despite_lying_members(h):
+    for e in (e for e in h.of["liar"] if e["node"] in h.members):
+        yield any(lie["node"] == e["node"] for lie in h.of["lie"]), f"{e['node']} told no lie, so the scenario shows nothing"
+    for c in h.calls:
+        if c.get("despite_lies"):
+            yield "answer" in c, describe(h, c)
+        if "about" in c and "answer" in c:
+            tallies = {h.scores[ref]["tally"] for ref in references(c["answer"])}
+            yield c["about"] in tallies, f"{describe(h, c)}; it asked about tally {c['about']}, and was shown the scores {tallies}"
+
+
+@promise("D33", "A false report never counts, and whoever signs false proofs goes on record.")
+def false_reports(h):
+    true = {(e["node"], e["tally"]) for e in h.of["true report"]}
+    for node, tally in {(e["node"], e["tally"]) for e in h.of["lie"] if e["about"] == "report"} - true:
+        yield node not in h.last_scores.get(tally, {}).get("hospitals", []), f"tally {tally} names {node}, which sent only false reports on it"
+    for c in (c for c in h.closing("consortium") if "answer" in c):
+        for node in {e["node"] for e in h.of["lie"] if e["how"] in ("swapped counts", "copied", "flipped inference", "copied inference")}:
+            yield any(lie["name"] == node for lie in c["answer"]["lies"]), f"{node} signed false proofs, and is not on record"
+
+
 TITLES["D34"] = "A hospital can show on its premises that its report was true."
+TITLES["D39"] = "A hospital with other records than it enrolled holds no score up. B4 and B7 show that it is in none."
+TITLES["D44"] = "A model that could mix records, signal by failing or reach outside is refused."
+TITLES["D46"] = "Heavy models do not hold up an honest one."
+TITLES["D60"] = "Test sets freeze at the opening."
+
+
+@promise("D72", "With --json, a command that fails prints its error as JSON.")
+def errors_are_json(h):
+    for c in h.calls:
+        if "error" in c:
+            yield "only_on_stderr" not in c, f"{c['command']} at {h.when(c['sent'])} printed no error as JSON, and said {c.get('only_on_stderr')!r}"
+
+
+@promise("D84", "A bad time or number enrols nothing, and the error names its place and quotes no value.")
+def bad_records(h):
+    for c in (c for c in h.calls if c["command"] == "enrol" and "column" in c):
+        error = c.get("only_on_stderr") or c.get("error", "")
+        yield c["column"] in error and any(f" {c['row'] + first}" in error for first in (0, 1)) and not (c["value"] and c["value"] in error), describe(h, c)
+
+
+def unforced(h, name):
+    """The exact scores of a target whose submissions the client did not stop, with the truths and the predictions."""
+    sent = {c["model"] for c in h.confirmed if c.get("unforced")}
+    for score in h.scores.values():
+        if score["model_sha256"] in sent and predicts(h, score) == [name] and score["privacy"]["kind"] == "exact":
+            records = cohort_columns(h, score, ["x", *targets.COLUMNS])
+            yield score, records, targets.outputs(h.models[score["model_sha256"]], name, records["x"])[:, 0]
+
+
+@promise("D85", "With a labelled sample and exact counts, the C-index is within 0.005 of Harrell's on the exact risks.")
+def c_index(h):
+    for score, records, risks in unforced(h, "time"):
+        exact, shown = targets.c_index(records["time"], records["died"], risks), score["metrics"].get("c_index")
+        yield shown is not None and abs(shown - exact) <= 0.005, f"tally {score['tally']} has the C-index {shown}, and not {exact:.4f}"
+
+
+@promise("D86", "With a labelled sample and exact counts, MAE and RMSE are within 2% of the exact ones.")
+def errors_of_a_number(h):
+    for score, records, predictions in unforced(h, "stay"):
+        misses = predictions - records["stay"]
+        for figure, exact in [("mae", np.abs(misses).mean()), ("rmse", np.sqrt((misses ** 2).mean()))]:
+            shown = score["metrics"].get(figure)
+            yield shown is not None and abs(shown / exact - 1) <= 0.02, f"tally {score['tally']} has the {figure} {shown}, and not {exact:.4f}"
+
+
+@promise("D87", "A score's figure is the mean over the targets that have it.")
+def mean_over_targets(h):
+    for score in (s for s in h.scores.values() if predicts(h, s) and s["privacy"]["kind"] == "exact"):
+        for figure in ("auroc", "accuracy", "brier", "c_index", "mae"):
+            if each := [t["metrics"][figure] for t in score["tables"] if t["metrics"].get(figure) is not None]:
+                yield math.isclose(score["metrics"][figure], np.mean(each)), f"tally {score['tally']} has the {figure} {score['metrics'][figure]}, and its tables {each}"
+
+
+TITLES["D90"] = "A survival model whose risks run the wrong way is stopped."
+
+
+@promise("D97", "Over all challenges on the same records, no combination of sums covers fewer than K hospitals.")
+def no_subtraction_across_challenges(h):
+    shared, panels = {terms.get("same_records_as") for terms in h.challenges.values()}, collections.defaultdict(set)
+    for score in h.scores.values():
+        if (first := h.first_on_its_records(score["challenge"])) in shared:
+            panels[first, score["final"]].add(frozenset(score["hospitals"]))
+    return exposures(h, panels)
+
+
+@promise("D98", "The scores of all challenges on the same records keep to one budget.")
+def one_budget(h):
+    for first in {terms.get("same_records_as") for terms in h.challenges.values() if terms["noise"]} - {None}:
+        cost = sum(share_spent(terms, [s for s in h.last_scores.values() if s["challenge"] == name and not s["final"]])
+                   for name, terms in h.challenges.items() if h.first_on_its_records(name) == first)
+        yield cost <= 1, f"the scores on the records of {first} cost {cost:.4f} of their budget"
+
+
+TITLES["D99"] = "Records under noise never serve exact counts."

@@ -20,3 +20,6 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A test with several labels found [S42](S42-baseline-of-an-empty-label.md). The warning of `submit` was only read.

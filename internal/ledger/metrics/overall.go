@@ -53,6 +53,11 @@ type share struct {
 	weight float64
 }
 
+// isPassedOver reports whether the records themselves leave a table's figure undefined, so that a mean goes without it.
+func (t *Scored) isPassedOver(m *Metric) bool {
+	return *m.field(&t.rough) == nil && t.Signed == nil && t.rough.LeftOut[m.Name] == "" && m.source != anyMatrix && m.source != binaryMatrix
+}
+
 // shares returns the tables that a metric is the mean of, or nil if it is undefined.
 func (tables Tables) shares(m *Metric) (shares []share) {
 	inTarget := map[int]float64{}
@@ -63,7 +68,7 @@ func (tables Tables) shares(m *Metric) (shares []share) {
 		case *m.field(&t.rough) != nil:
 			shares = append(shares, share{Scored: t})
 			inTarget[t.Of]++
-		case t.Signed != nil || t.rough.LeftOut[m.Name] != "" || m.source == anyMatrix || m.source == binaryMatrix:
+		case !t.isPassedOver(m):
 			return nil
 		}
 	}
@@ -196,14 +201,19 @@ func (tables Tables) NoiseError(name string) *float64 {
 	return new(math.Sqrt(variance))
 }
 
-// Baseline is the mean of the tables' [Counts.Baseline].
+// Baseline is the mean of [Counts.Baseline] over the tables that a figure is the mean of. It is nil if one of those has none.
 func (tables Tables) Baseline(name string) *float64 {
 	var sum float64
 	var inTarget [target.MaxTables][]float64
 	for _, t := range tables {
-		if figure := t.Baseline(name); figure != nil && Find(name).source.isIn(t.Table) {
-			inTarget[t.Of] = append(inTarget[t.Of], *figure)
+		if m := Find(name); !m.source.isIn(t.Table) || t.isPassedOver(m) {
+			continue
 		}
+		figure := t.Baseline(name)
+		if figure == nil {
+			return nil
+		}
+		inTarget[t.Of] = append(inTarget[t.Of], *figure)
 	}
 	var targets float64
 	for _, figures := range inTarget {

@@ -4,6 +4,7 @@ import (
 	"math"
 	"testing"
 
+	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
 	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -21,6 +22,26 @@ func TestTheBaselineHoldsWhenAClassHasNoRecords(t *testing.T) {
 	}
 	for _, name := range []string{"balanced_accuracy", "macro_f1"} {
 		if got, want := *s.Baseline(name), *constant.Named(name); math.Abs(got-want) > 1e-12 {
+			t.Errorf("%s: the baseline is %.4f, and a model that ignores the patient gets %.4f", name, got, want)
+		}
+	}
+}
+
+// A mean over labels passes over one that no record has, and so must its baseline.
+func TestTheBaselineHoldsWhenALabelHasNoRecords(t *testing.T) {
+	tables := target.Tables([]*wire.Target{target.Numbered(2, 2), target.Numbered(2, 2)})
+	var constant []metrics.Counts
+	for i, positives := range []uint64{40, 0} {
+		cells := [][]uint64{{100 - positives, 0}, {positives, 0}}
+		constant = append(constant, metrics.Counts{Table: tables[i], Matrix: cells, Histogram: cells, Bins: binningtest.Equal(2)})
+	}
+	s, err := resultOf(constant)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range []string{"average_precision", "auroc", "accuracy"} {
+		// Among so few records, a random order has an average precision a little over the prevalence.
+		if got, want := *s.Baseline(name), *s.Metrics.Named(name); math.Abs(got-want) > 0.02 {
 			t.Errorf("%s: the baseline is %.4f, and a model that ignores the patient gets %.4f", name, got, want)
 		}
 	}

@@ -19,3 +19,6 @@ A new field in each seal and row.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A reading of every use of a panel's seats in scores, boards and receipts found one more, which a test confirmed: [S43](S43-a-receipt-counted-latecomers.md).

@@ -87,6 +87,9 @@ func (s *step) enrol(hospital *wire.Hospital, enrol *wire.Enrol) error {
 			return err
 		}
 	}
+	if earlier == nil && enrol.Panel == TestPanel(panel.Challenge) && s.mayHaveFetchedFinalists(hospital, panel.Challenge) && !s.testNeedsHospitals(enrol.Panel) {
+		return wire.Refuse(wire.Reason_REASON_CLOSED, "%s has closed, and %s may have seen its finalists, so it takes this test set only if a score is held for want of hospitals; the final is not affected", panel.Challenge, name)
+	}
 	if follows && isFinal(enrol.Panel) && s.mayHaveFetchedModels(name, challenge) {
 		return wire.Refuse(wire.Reason_REASON_CLOSED, "%s may have seen the models of %s, so it is too late to enrol for the final under the new key; remove final_records from the settings", name, panel.Challenge)
 	}
@@ -155,6 +158,20 @@ func (v *View) mayHaveFetchedModels(hospital string, challenge *wire.Challenge) 
 	name := challenge.Spec.Name
 	e := enrolments.get(v, pairID(TestPanel(name), hospital))
 	return e != nil && e.KeyEpoch == challenge.KeyEpoch && len(finals.get(v, name).GetTeams()) > 0
+}
+
+// mayHaveFetchedFinalists reports whether members would give a hospital the models of a challenge's final.
+// Each is also a submission, which may still be pending on the test sets or be scored again.
+func (v *View) mayHaveFetchedFinalists(hospital *wire.Hospital, challenge string) bool {
+	return DutyOn(hospital, FinalPanel(challenge)) != nil && len(finals.get(v, challenge).GetTallies()) > 0
+}
+
+// testNeedsHospitals reports whether a test panel has a submission that cannot be sealed with the hospitals that it has.
+func (s *step) testNeedsHospitals(panel string) bool {
+	return s.widestCohort(panel) == nil || slices.ContainsFunc(s.agenda.Collecting, func(number uint64) bool {
+		t := tallies.must(s.View, numberID(number))
+		return t.Panel == panel && t.Rescores == 0 && progresses.get(s.View, numberID(number)).GetHeld()
+	})
 }
 
 func sameRecords(a, b *wire.Enrolment) bool {

@@ -133,3 +133,62 @@ func TestAScoreThatWaitsForAnApprovalSaysSo(t *testing.T) {
 		}
 	}
 }
+
+// A revocation has left five hospitals no cohort. Five more have enrolled, and one of those has not approved the only team.
+func TestAScoreThatWaitsForALatecomersApprovalSaysSo(t *testing.T) {
+	c := lt.New(4)
+	c.Launch(c.Spec("sepsis"), equalSets(5, 100), "ada")
+	consent := func(revision uint32, teams ...string) []byte {
+		return c.Entry("h5", &wire.Entry{Step: &wire.Entry_Consent{Consent: &wire.Consent{
+			Panel: ledger.TestPanel("sepsis"), Revision: revision, Policy: &wire.Policy{RequiresApproval: true, Teams: teams},
+		}}})
+	}
+	c.Pass(c.HospitalMotion("h5"))
+	c.Accept(c.Enrol("h5", "sepsis", 100, 0), consent(1))
+	countReports(c, seatsUpTo(0, 5), c.Save("ada", "sepsis", "1"))
+	number := c.Save("ada", "sepsis", "2")
+	c.Accept(renouncing(c, "h0"))
+	for _, seat := range seatsUpTo(6, 10) {
+		c.Pass(c.HospitalMotion(lt.HospitalName(seat)))
+		c.Accept(c.Enrol(lt.HospitalName(seat), "sepsis", 100, 0))
+	}
+	if why := whyItWaits(c, number); !strings.Contains(why, "h5") || !strings.Contains(why, "approv") {
+		t.Errorf("five new hospitals have enrolled, and the status is %q", why)
+	}
+	c.Accept(consent(2, "ada"))
+	countReports(c, seatsUpTo(5, 10), number)
+	runFor(c, 70_000)
+	if c.Tally(number).Seal == nil {
+		t.Errorf("after the approval, it waits: %s", whyItWaits(c, number))
+	}
+}
+
+// Four latecomers wait for a fifth. That one has a seat only in the final, so from the close on it can fetch the finalists.
+func TestNoHospitalChoosesItsTestSetOnceItHasTheFinalists(t *testing.T) {
+	c := lt.New(4)
+	spec := c.Spec("sepsis")
+	spec.ClosesMs, spec.FinalPatienceMs = c.At.TimeMs+600_000, spec.StallMs
+	c.Launch(spec, equalSets(5, 100), "ada")
+	c.Pass(c.HospitalMotion("h9"))
+	c.Accept(c.EnrolFinal("h9", "sepsis", 100))
+	for _, seat := range seatsUpTo(5, 9) {
+		c.Pass(c.HospitalMotion(lt.HospitalName(seat)))
+		c.Accept(c.Enrol(lt.HospitalName(seat), "sepsis", 100, 0))
+	}
+	pending := c.Save("ada", "sepsis", "1")
+	c.BlockAt(spec.ClosesMs, 0)
+	fetched := c.View().MayFetchModel(c.Tally(lt.Must(c.View().Final("sepsis")).Tallies[0]), "h9") == nil
+	c.Block(c.Enrol("h9", "sepsis", 1000, 0))
+	if fetched && slices.Contains(ledger.DutyOn(lt.Must(c.View().Hospital("h9")), "sepsis/test").GetOwed(), pending) {
+		t.Fatal("a hospital fetched a model, and then chose over half of the records on which that is scored")
+	}
+
+	// A score that cannot come without new hospitals still gets them.
+	countReports(c, seatsUpTo(1, 5), pending)
+	runFor(c, 70_000)
+	c.Accept(c.Enrol("h9", "sepsis", 1000, 0))
+	countReports(c, seatsUpTo(5, 10), pending)
+	if c.Tally(pending).Seal == nil {
+		t.Errorf("five latecomers have reported: %s", whyItWaits(c, pending))
+	}
+}

@@ -235,3 +235,17 @@ func playWards(random *rand.Rand) (c *lt.Consortium, all []ward) {
 	}
 	return c, all
 }
+
+// Nine hospitals are too few to split the first challenge's cell.
+func TestALaterChallengeThatCannotHideASubgroupSaysSo(t *testing.T) {
+	c, all := lt.New(4), append([]ward{{500, 5}}, wards(8, ward{5, 500})...)
+	launchWards(c, c.Spec("sepsis"), all)
+	scoreWith(c, "sepsis", seatsUpTo(0, 9))
+	later := byAge(c.Spec("stroke"))
+	later.SameRecordsAs = "sepsis"
+	launchWards(c, later, all)
+	waiting := scoreWith(c, "stroke", seatsUpTo(0, 9))
+	if why := whyItWaits(c, waiting.Number); waiting.Seal != nil || !strings.Contains(why, `h0, whose share of the records in which age is "child"`) {
+		t.Errorf("the seal is %v, and the status %q", waiting.Seal, why)
+	}
+}

@@ -18,7 +18,7 @@ On shared records, a challenge joins a cell only if that hides its own subgroups
 ## Tests
 Seen to fail with the ranges ignored: `ledger.NoHospitalHoldsNearlyAllOfASubgroup`, `AScoreWaitsUntilASubgroupCanBeHidden`, `NoDifferenceOfScoresIsOneHospitalsSubgroup`,
 `ALaterChallengeHidesItsOwnSubgroups` and `NoCombinationOfSumsIsOneHospitalsSubgroup`. The last holds true sizes against an exact linear program, and also failed with other challenges' subgroups ignored.
-`cohort.ChurnExposesNoSubgroup` was seen to fail with patches unchecked. New with the statement: `ledger.AHospitalCannotMisstateASubgroup`, `counts.AStatedSizeIsProved`,
+`ALaterChallengeThatCannotHideASubgroupSaysSo` failed while the status blamed only the other challenge. `cohort.ChurnExposesNoSubgroup` was seen to fail with patches unchecked. New with the statement: `ledger.AHospitalCannotMisstateASubgroup`, `counts.AStatedSizeIsProved`,
 `counts.NoStatedSizeIsAnExactCount`, `cohort.OrdinarySubgroupsLeaveRoomToSplit`, and on real nodes `e2e.AHospitalThatHoldsMostOfASubgroupIsLeftOut`.
 
 Tests that changed:
@@ -31,6 +31,7 @@ Tests that changed:
   One patient changes the chance of a subgroup's statement by one in 8 at a small size, and by about 8 in the size at a larger one.
 - The ranges make the limit about 70% of a subgroup, and lower for subgroups of a few dozen records. So an absence can take more records along. With sizes as in the workloads, cohorts kept at least 85% of what they had.
 - No new patches are made on records that a challenge with subgroups shares with another. A later challenge with subgroups uses no old ones.
+  If it cannot split a specialist hospital off the first one's cell, it waits and says so, though `challenge open` had warned only that the hospital would be left out.
 
 ## What was tried and failed
 These were worked through, and not built.

@@ -23,8 +23,17 @@ Tests that changed: the simulation allows a revoked hospital's counted report on
 A postponed finalist can hold a report that was counted before its hospital's key was revoked, as the other finalists do.
 
 ## What was tried and failed
-The open case was argued, and not built. The other finalists' sums over the whole cohort are public, so this one can only be sealed without a whole cell of K or more. It would then cover other patients,
-and could not be ranked with them, against promise 65's one cohort. Without postponing, one finalist stalls every final until operators act, against the same promise.
+A trial sealed such a finalist over the widest part of the final's cohort that the rule against subtraction allows. The marked test passed, with 5 hospitals of 10, and a panel of 40 kept 35.
+But that score is on other patients than the rest, so it has no rank among them, and its receipt rightly failed for breaking promise 65's one cohort. With 9 hospitals it still waited. The trial was undone.
+
+No rule can give that finalist a rank:
+1. Suppose that fewer than K hospitals have finished finalist X, and all have finished the others. The ledger cannot tell whether more ever will.
+2. By promise 65, X must not stall the final. So the others are published over some cohort C of K or more, and some hospital h in C has not finished X.
+3. Now h is lost for good. Only h had its records, so nobody can ever work out X's result on them, nor therefore on C.
+4. A rank compares results on the same patients, so it would take all the finalists' sums over a new cohort without h. That gives the final two cohorts, and changes a published ranking.
+   And if C is the whole panel and has fewer than 2K, a finalist's two sums differ by fewer than K hospitals, which exposes them.
+
+Only step 2 is a choice. Without it, one team stalls the final for all the others until operators act. With it, the loss is one finalist's, and takes both a model that hospitals could not finish and a revocation.
 
 ## Attempts to break the fix
 A hostile reading of revocations during a final, and of the refusal, found nothing beyond the open case. The simulation and `mixed` excuse only a finalist that a revoked hospital of the cohort had not finished.

@@ -19,3 +19,7 @@ Such a wait still takes about three times as long as it should. It was not run o
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+On the rules alone, a wait of 10 s took 199 blocks whether each added 0 or 1 ms, and 4,951 blocks if each added 2 ms. No honest clock gives such times. A liar can choose them only beside a clock
+that is far behind, and the two must be over f together. That is outside the fault bound, so it was left.

@@ -20,3 +20,6 @@ None. No rule reads the status.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A test of the same wait on a panel that revocations had left without a cohort found [S41](S41-status-hid-a-latecomers-approval.md).

@@ -24,3 +24,7 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A hostile reading found that a hospital can still put off the fetch of its own report, by sending a member its old ones. That gains it nothing over withholding the report, and the wait after a seal
+is 2 s at most. Nothing was run.

@@ -19,3 +19,6 @@ A hospital that is in a cell and stays away still thins the others' sample by it
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A hostile reading tried hospitals that are too large, that withhold an approval, that are revoked, and that stay out of a challenge on shared records. None is in the widest cohort, so none thins the sample. Nothing was run.

@@ -21,3 +21,7 @@ A revoked team's saved models keep their turn, unless they do overrun or the mem
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A hostile reading found no rule by which a team's revocation still touches a score. A real overrun's timer in a final does run while the hospital works for another panel, but it would
+otherwise never end on a busy one. The fresh worlds of `mixed`, in which teams revoke themselves, left no healthy hospital out of a final.

@@ -19,3 +19,7 @@ A hospital that is late for a final stays out of it. One that rescues a held fin
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A hostile reading tried an enrolment in the block of the close, a new key, and a late approval, and found nothing. Two hospitals that rescue a held final can together bring nearly all its records, as they could before the close.
+The same attack on the test panel is [S40](S40-a-test-set-after-the-finalists.md).

@@ -30,3 +30,4 @@ Nothing.
 
 ## Attempts to break the fix
 A hostile reading found that a client whose clock is slow could hang on an idle ledger, which is W58. `consensus.TestAnIdleLedgersTimeGoesOn` now tests the idle ledger's blocks.
+A second reading tried a liar's last vouch for an old offer, the replay of a lapsed approval, and requests signed by hospitals. Each meets an expiry.

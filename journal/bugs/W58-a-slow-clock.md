@@ -21,3 +21,6 @@ Such a request can be brought back for up to twenty minutes.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A hostile reading tried a clock that is slow by days, a liar that calls every request expired, and a large upload, and found nothing. Nothing was run.

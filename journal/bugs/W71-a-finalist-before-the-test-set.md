@@ -20,3 +20,6 @@ A hospital that has taken its test set out of its settings during a change of ke
 
 ## What was tried and failed
 To refuse the late move instead would shut an honest hospital that was down until the close out of the scores that wait for it. That was not built.
+
+## Attempts to break the fix
+A test of a hospital with no test seat at all found [S40](S40-a-test-set-after-the-finalists.md). The other orders of moving the two seats were only read.

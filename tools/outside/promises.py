@@ -723,7 +723,12 @@ TITLES["D34"] = "A hospital can show on its premises that its report was true."
 TITLES["D39"] = "A hospital with other records than it enrolled holds no score up. B4 and B7 show that it is in none."
 TITLES["D44"] = "A model that could mix records, signal by failing or reach outside is refused."
 TITLES["D46"] = "Heavy models do not hold up an honest one."
-TITLES["D60"] = "Test sets freeze at the opening."
+
+
+@promise("D60", "Test sets freeze at the opening.")
+def one_set_is_frozen(h):
+    for e in h.of["frozen"]:
+        yield len(e["accepted"]) == 1, f"of two sets of {e['node']}, those in {e['accepted']} pass for the enrolled one"
 
 
 @promise("D72", "With --json, a command that fails prints its error as JSON.")

@@ -1,6 +1,7 @@
 package hospital
 
 import (
+	"math"
 	"os"
 	"runtime"
 
@@ -14,5 +15,5 @@ func FitProcess(cfg *Config) {
 	if os.Getenv("GOMAXPROCS") == "" && cfg.cores() < runtime.GOMAXPROCS(0) {
 		runtime.GOMAXPROCS(cfg.cores() + 1)
 	}
-	heap.Pace(64<<20, 64<<20, 0.25)
+	heap.Pace(64<<20, 64<<20, 0.25, math.MaxInt64/2)
 }

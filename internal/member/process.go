@@ -4,8 +4,13 @@ import (
 	"os"
 	"runtime"
 
+	"github.com/tallyboard/tallyboard/internal/host/fair"
 	"github.com/tallyboard/tallyboard/internal/host/heap"
 )
+
+// budgetBytes is for all that others can make a member hold. ceilingBytes is for that, the member's own heap and the garbage.
+// The rest of 1 GiB is for the program and the database's caches: see docs/reference/bounds.md.
+const budgetBytes, ceilingBytes = 704 << 20, 832 << 20
 
 // cores is how many a member uses for each kind of work. More would only spin, and join in each collection.
 var cores = min(runtime.GOMAXPROCS(0), 8)
@@ -17,5 +22,6 @@ func FitProcess() {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(2 * cores)
 	}
-	heap.Pace(256<<20, 320<<20, 0.5)
+	fair.Memory.Limit(budgetBytes)
+	heap.Pace(256<<20, 320<<20, 0.5, ceilingBytes)
 }

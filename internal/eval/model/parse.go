@@ -46,6 +46,16 @@ func parse(file []byte) (*onnx.Model, error) {
 	return m, nil
 }
 
+// AdmissionBytes estimates the most memory that [Admit] takes beside the file: for what is parsed, for its trees, and for the copy to run.
+func AdmissionBytes(file []byte) int {
+	most := min(maxExpansion*len(file)+parseAllowance, maxParsedBytes)
+	left := most
+	if scan(file, new(onnx.Model).ProtoReflect().Descriptor(), &left) != nil {
+		return 0 // it is refused before anything is parsed
+	}
+	return (most-left)*3/2 + len(file)
+}
+
 // scan walks an encoded message without allocating, and refuses it if decoding
 // it would be costly. Two bytes can stand for a whole empty message, and the
 // decoder copies a list for each packed piece of it, which is quadratic.

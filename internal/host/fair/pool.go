@@ -3,13 +3,14 @@
 // A party alone may use everything. Under pressure, whoever holds the most gives way, so there are
 // no per-party limits to tune. Parties that cost nothing to make, such as teams and addresses, are
 // grouped by something that does, and each group counts as one party among the groups: see [Owner].
+// Pools of memory also share one [Budget], so that filling them all gains nothing.
 // Everything here is safe for concurrent use, and bounded in memory.
 package fair
 
 import (
 	"container/list"
+	"math"
 	"slices"
-	"sync"
 	"time"
 )
 
@@ -22,9 +23,11 @@ const patience = time.Second
 
 // Pool shares a fixed amount of something that is held for a while, such as connections or memory.
 type Pool struct {
-	mu   sync.Mutex
-	size int
-	root holder
+	budget  *Budget // whose lock is for the pool and its claims
+	size    int
+	spared  int // see PoolSparing
+	charged int // to the budget
+	root    holder
 }
 
 // A holder is a party or a group, with all the claims beneath it.
@@ -48,8 +51,8 @@ type Claim struct {
 	places  []*list.Element
 }
 
-// NewPool returns a pool of this size.
-func NewPool(size int) *Pool { return &Pool{size: size} }
+// NewPool returns a pool of this size, which shares no [Budget].
+func NewPool(size int) *Pool { return NewBudget(math.MaxInt).Pool(size) }
 
 // Claim takes a part of the pool, or returns nil if there is no room. To make room it evicts the oldest
 // claims of whoever holds more than owner would, comparing the widest groups first. If nobody does and owner
@@ -58,8 +61,8 @@ func NewPool(size int) *Pool { return &Pool{size: size} }
 //
 // evict is called with the pool locked, never after Release has returned, and must not wait.
 func (p *Pool) Claim(owner Owner, size int, evict func()) *Claim {
-	p.mu.Lock()
-	defer p.mu.Unlock()
+	p.budget.mu.Lock()
+	defer p.budget.mu.Unlock()
 	c := &Claim{pool: p, since: time.Now(), evict: evict}
 	c.join(owner)
 	if !c.grow(size) {
@@ -71,8 +74,8 @@ func (p *Pool) Claim(owner Owner, size int, evict func()) *Claim {
 
 // Held returns how much a party or a group holds.
 func (p *Pool) Held(owner Owner) int {
-	p.mu.Lock()
-	defer p.mu.Unlock()
+	p.budget.mu.Lock()
+	defer p.budget.mu.Unlock()
 	h := &p.root
 	for _, name := range owner {
 		h = h.members[name]
@@ -86,8 +89,8 @@ func (p *Pool) Held(owner Owner) int {
 // Grow adds to a claim by the rules of [Pool.Claim], and reports whether there was room.
 // A negative size gives some back. It is false for a claim that was evicted.
 func (c *Claim) Grow(size int) bool {
-	c.pool.mu.Lock()
-	defer c.pool.mu.Unlock()
+	c.pool.budget.mu.Lock()
+	defer c.pool.budget.mu.Unlock()
 	return c.holders != nil && c.grow(size)
 }
 
@@ -100,24 +103,47 @@ func (c *Claim) grow(size int) bool {
 		if victim == nil {
 			return false
 		}
-		victim.leave()
-		victim.evict()
+		victim.giveWay()
+	}
+	for b := c.pool.budget; c.charge(size) > max(b.size-b.used, 0); {
+		victim := b.victim(c.pool.charged + c.charge(size))
+		if victim == nil {
+			victim = c.victim(size)
+		}
+		if victim == nil {
+			return false
+		}
+		victim.giveWay()
 	}
 	c.size += size
+	c.count(size)
+	return true
+}
+
+// charge returns how much of the budget it would take for the claim to grow by size.
+func (c *Claim) charge(size int) int {
+	held := c.holders[min(1, len(c.holders)-1)].size
+	return max(held+size-c.pool.spared, 0) - max(held-c.pool.spared, 0)
+}
+
+// count adds to what the claim's holders hold.
+func (c *Claim) count(size int) {
+	c.pool.budget.charge(c.pool, c.charge(size))
 	for _, h := range c.holders {
 		h.size += size
 	}
-	return true
+}
+
+func (c *Claim) giveWay() {
+	c.leave()
+	c.evict()
 }
 
 // victim returns the claim that must give way for c to grow by size, or nil.
 func (c *Claim) victim(size int) *Claim {
 	for i, own := range c.holders[1:] {
 		if largest := c.holders[i].largest(); largest.size > own.size+size {
-			for len(largest.members) > 0 {
-				largest = largest.largest()
-			}
-			return largest.claims.Front().Value.(*Claim)
+			return largest.victim()
 		}
 	}
 	if party := c.holders[len(c.holders)-1]; party.claims.Len() > 1 {
@@ -135,6 +161,14 @@ func (c *Claim) victim(size int) *Claim {
 	return nil
 }
 
+// victim returns the oldest claim of the party that holds most.
+func (h *holder) victim() *Claim {
+	for len(h.members) > 0 {
+		h = h.largest()
+	}
+	return h.claims.Front().Value.(*Claim)
+}
+
 func (h *holder) largest() (largest *holder) {
 	for _, member := range h.members {
 		if largest == nil || member.size > largest.size {
@@ -146,15 +180,15 @@ func (h *holder) largest() (largest *holder) {
 
 // Release gives the claim back. It does nothing the second time, or after an eviction.
 func (c *Claim) Release() {
-	c.pool.mu.Lock()
-	defer c.pool.mu.Unlock()
+	c.pool.budget.mu.Lock()
+	defer c.pool.budget.mu.Unlock()
 	c.leave()
 }
 
 // Transfer puts the claim under another owner, for when its holder turns out to be known.
 func (c *Claim) Transfer(owner Owner) {
-	c.pool.mu.Lock()
-	defer c.pool.mu.Unlock()
+	c.pool.budget.mu.Lock()
+	defer c.pool.budget.mu.Unlock()
 	same := func(h *holder, name string) bool { return h.name == name }
 	if c.holders != nil && !slices.EqualFunc(c.holders[1:], owner, same) {
 		c.leave()
@@ -174,15 +208,17 @@ func (c *Claim) join(owner Owner) {
 		}
 		c.holders = append(c.holders, group.members[name])
 	}
+	c.count(c.size)
 	for _, h := range c.holders {
-		h.size += c.size
 		c.places = append(c.places, h.claims.PushBack(c))
 	}
 }
 
 func (c *Claim) leave() {
+	if c.holders != nil {
+		c.count(-c.size)
+	}
 	for i, h := range c.holders {
-		h.size -= c.size
 		h.claims.Remove(c.places[i])
 		if i > 0 && h.claims.Len() == 0 {
 			delete(c.holders[i-1].members, h.name)

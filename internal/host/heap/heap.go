@@ -5,12 +5,14 @@
 package heap
 
 import (
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -21,23 +23,55 @@ import (
 const costly, roomStep = 0.25, 1.25
 
 // Pace lets about room bytes of garbage gather between collections, or a share of the live heap if that is
-// more. Under a load at which collecting gets costly, it allows up to mostRoom. Only near the end of the
-// machine's memory does the collector work harder than that. Pace does nothing if GOGC or GOMEMLIMIT is set.
-func Pace(room, mostRoom int64, share float64) {
+// more. Under a load at which collecting gets costly, it allows up to mostRoom. The collector works harder than that only
+// near the end of the machine's memory, or where garbage would take the process past ceiling. Pace does nothing if GOGC or GOMEMLIMIT is set.
+func Pace(room, mostRoom int64, share float64, ceiling int64) {
 	if os.Getenv("GOGC")+os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
 	if machine := machineBytes(); machine > 0 {
 		room, mostRoom = min(room, machine/8), min(mostRoom, machine/8)
-		debug.SetMemoryLimit(machine / 10 * 9)
+		setLimit(&limits.machine, machine/10*9)
 	}
-	(&pacer{least: room, most: mostRoom, room: room, share: share, at: time.Now()}).follow()
+	(&pacer{least: room, most: mostRoom, room: room, share: share, ceiling: ceiling, at: time.Now()}).follow()
+}
+
+// limits are the reasons to keep the process small. The least of them holds.
+var limits = struct {
+	sync.Mutex
+	machine, ceiling, work int64
+}{machine: debug.SetMemoryLimit(-1), ceiling: math.MaxInt64, work: math.MaxInt64}
+
+func setLimit(which *int64, bytes int64) {
+	limits.Lock()
+	defer limits.Unlock()
+	*which = bytes
+	debug.SetMemoryLimit(min(limits.machine, limits.ceiling, limits.work))
+}
+
+// limitFor returns the ceiling for a process that needs so much. It always leaves a tenth for garbage.
+// A process that needs far more than the ceiling has none, since collecting harder would not bring it back there.
+func limitFor(needed, ceiling int64) int64 {
+	if needed > ceiling+ceiling/4 {
+		return math.MaxInt64
+	}
+	return max(ceiling, needed+needed/10)
+}
+
+// needed returns the live heap, and what the runtime holds beside it that no collection would free.
+func needed() (bytes int64) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/memory/classes/metadata/other:bytes"}}
+	metrics.Read(samples)
+	for _, sample := range samples {
+		bytes += int64(sample.Value.Uint64())
+	}
+	return bytes
 }
 
 // A pacer belongs to whichever cleanup runs it, and there is one at a time.
 type pacer struct {
-	least, most, room int64
-	share             float64
+	least, most, room, ceiling int64
+	share                      float64
 
 	at    time.Time // of the last collection
 	spent float64   // on marking until then, in seconds, apart from cores that had nothing else to do
@@ -50,9 +84,8 @@ func Within(bytes int64, work func() error) error {
 	debug.FreeOSMemory()
 	held := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
 	metrics.Read(held)
-	usual := debug.SetMemoryLimit(-1)
-	debug.SetMemoryLimit(min(usual, int64(held[0].Value.Uint64()-held[1].Value.Uint64())+bytes))
-	defer debug.SetMemoryLimit(usual)
+	setLimit(&limits.work, int64(held[0].Value.Uint64()-held[1].Value.Uint64())+bytes)
+	defer setLimit(&limits.work, math.MaxInt64)
 	defer debug.FreeOSMemory()
 	return work()
 }
@@ -65,6 +98,7 @@ func (p *pacer) follow() {
 	p.adapt((spent - p.spent) / time.Since(p.at).Seconds())
 	p.at, p.spent = time.Now(), spent
 	debug.SetGCPercent(percent(int64(samples[0].Value.Uint64()), p.room, p.share))
+	setLimit(&limits.ceiling, limitFor(needed(), p.ceiling))
 	runtime.AddCleanup(new(*byte), (*pacer).follow, p)
 }
 

@@ -21,7 +21,6 @@ import (
 	"golang.org/x/net/http2/hpack"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -202,9 +201,6 @@ func TestAStrangersCertificatesAndHeadersCannotExhaustAMembersMemory(t *testing.
 // One team fills the visitors' connections and the strangers' pool. It sends 20 models whose relays wait for three paused members,
 // and meanwhile uploads files that are costly to admit.
 func TestOneTeamThatFillsEveryBoundAtOnceLeavesAMemberWithinItsMemory(t *testing.T) {
-	if bugtest.StillOpen(t, "R26") {
-		return
-	}
 	ledgertest.AvoidMidnight(patience)
 	k := newTask("sepsis", 5)
 	c := start(t, setup{members: 12, tasks: []*task{k, wideTask()}, patience: 8 * time.Minute})

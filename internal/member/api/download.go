@@ -8,12 +8,14 @@ import (
 	"errors"
 	"io"
 	"math"
+	"os"
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/host/fair"
 	"github.com/tallyboard/tallyboard/internal/member/blobs"
 	"github.com/tallyboard/tallyboard/internal/member/blobs/packs"
@@ -24,14 +26,16 @@ import (
 // a protobuf message, in which the blobs stay on disk until the caller reads them. So a receipt of 17 MB
 // takes no more memory than its state proof, however slowly it is read.
 type Download struct {
-	keeper *blobs.Keeper
-	parts  []part
-	size   int
+	keeper  *blobs.Keeper
+	parts   []part
+	size    int
+	spooled int // of those bytes
 }
 
-// A part is some encoded bytes, and then a blob if there is one.
+// A part is some encoded bytes, and then a blob or a scratch file if there is one.
 type part struct {
 	encoded []byte
+	spooled *os.File // closed once it is sent, or else by the collector
 	blob    *blobs.Ref
 }
 
@@ -41,11 +45,26 @@ func (d *Download) addFields(m proto.Message) {
 	d.parts, d.size = append(d.parts, part{encoded: encoded}), d.size+len(encoded)
 }
 
+// spoolFields is addFields for a message that is too large to hold while the caller reads it.
+func (d *Download) spoolFields(m proto.Message) error {
+	file, err := durable.Scratch(d.keeper.Dir)
+	if err != nil {
+		return err
+	}
+	size, err := file.WriteAt(wire.Encode(m), 0)
+	if err != nil {
+		file.Close()
+		return err
+	}
+	d.parts, d.size, d.spooled = append(d.parts, part{spooled: file}), d.size+size, d.spooled+size
+	return nil
+}
+
 // addBlobs adds blobs of these sizes as the values of a field.
 func (d *Download) addBlobs(field protowire.Number, refs []blobs.Ref, sizes []int) {
 	for i, size := range sizes {
 		head := fieldHead(field, size)
-		d.parts, d.size = append(d.parts, part{head, &refs[i]}), d.size+len(head)+size
+		d.parts, d.size = append(d.parts, part{encoded: head, blob: &refs[i]}), d.size+len(head)+size
 	}
 }
 
@@ -66,14 +85,14 @@ func fieldOf(m proto.Message, name protoreflect.Name) protowire.Number {
 // Size returns its length in bytes.
 func (d *Download) Size() int { return d.size }
 
-// mostCharged is the most that a receipt is charged. That of the widest panel holds more than a whole pool, and could
-// never be served. At this price it takes most of the smallest pool, so there are few at a time.
+// mostCharged is the most that a receipt is charged. That of the widest panel is larger than a whole pool, and waits
+// in a scratch file. At this price it takes most of the smallest pool, so there are few such files at a time.
 const mostCharged = 60 << 20
 
 // Memory returns what the download is charged for what it holds while it is being written.
 func (d *Download) Memory() int {
 	const eachPart = 256 // with its place in the index of an open pack
-	total := 2 * packs.CopyBytes
+	total := 2*packs.CopyBytes + d.spooled
 	for _, p := range d.parts {
 		total += eachPart + len(p.encoded)
 	}
@@ -85,6 +104,10 @@ func (d *Download) Send(w io.Writer) error {
 	buffered := bufio.NewWriterSize(w, packs.CopyBytes)
 	for _, p := range d.parts {
 		_, err := buffered.Write(p.encoded)
+		if err == nil && p.spooled != nil {
+			_, err = io.Copy(buffered, p.spooled)
+			p.spooled.Close()
+		}
 		if err == nil && p.blob != nil {
 			err = d.keeper.Copy(buffered, *p.blob)
 		}

@@ -26,8 +26,8 @@ const (
 // limits keeps a flood from any one party, or from strangers, from starving the others.
 // What it turns away is told when to try again, and nothing that was saved is ever dropped.
 type limits struct {
-	// memory is for requests under way, in bytes. Each class has a pool of its own, so nothing that
-	// teams or strangers do can take room from hospitals or from the other members.
+	// memory is for requests under way, in bytes. Each class has a pool of its own, and nothing that
+	// teams or strangers do can take a hospital's or another member's ordinary needs: see sparedBytes.
 	memory  map[string]*fair.Pool
 	leaving map[string]chan struct{} // by class too: see maxLeaving
 	feeds   feeds
@@ -35,6 +35,7 @@ type limits struct {
 	cores *fair.Turns // for state proofs and admission, which leave half of the machine to checking reports
 	disk  *fair.Turns // for reading blobs, which need not wait behind those
 	bulk  *fair.Turns // for reading large models, which no other blob must wait behind
+	wide  *fair.Turns // for the state proofs of the widest panels: see wideProofBytes
 	cold  *fair.Turns // for reading the archive, whose storage may hang
 
 	// Each of these is by the key that signed the thing, whoever brings it.
@@ -49,6 +50,9 @@ type limits struct {
 	remakes                       *fair.Rates // shares of published tallies
 }
 
+// sparedBytes is how much of a peer's calls stays outside the budget, beside its stream. A hospital, which fetches models, has four times that.
+const sparedBytes = 1 << 20
+
 func newLimits(peers, cores int) *limits {
 	// Each peer holds a stream of messages for good.
 	streams := peers * budgetOf(link.GossipStream).answer
@@ -60,14 +64,15 @@ func newLimits(peers, cores int) *limits {
 		leaving: leaving,
 		// Each pool fits the largest request, and that of hospitals two lasting ones from each of 2,000.
 		memory: map[string]*fair.Pool{
-			members:        fair.NewPool(96<<20 + streams),
-			hospitals:      fair.NewPool(208 << 20),
-			teams:          fair.NewPool(112 << 20),
-			link.Strangers: fair.NewPool(80 << 20),
+			members:        fair.Memory.PoolSparing(96<<20+streams, sparedBytes+budgetOf(link.GossipStream).answer),
+			hospitals:      fair.Memory.PoolSparing(208<<20, 4*sparedBytes),
+			teams:          fair.Memory.Pool(112 << 20),
+			link.Strangers: fair.Memory.Pool(80 << 20),
 		},
 		cores: fair.NewTurns(max(cores/2, 2)),
 		disk:  fair.NewTurns(2),
 		bulk:  fair.NewTurns(2),
+		wide:  fair.NewTurns(1),
 		cold:  fair.NewTurns(2),
 
 		posts: fair.NewRates(50, 2000),

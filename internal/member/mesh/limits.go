@@ -14,8 +14,8 @@ import (
 const (
 	// relayBytes is for the relays under way, each of which has a copy of its model, and callBytes more.
 	relayBytes, callBytes = 128 << 20, 32 << 10
-	// answerBytes is for the answers that are being read. Their buffers take up to three times as much.
-	answerBytes = 64 << 20
+	// answerBytes is for the answers that are being read. Each is charged answerCopies times its size, for its buffers.
+	answerBytes, answerCopies = 192 << 20, 3
 )
 
 var errNoRoom = errors.New("too many large answers are on their way from other members")
@@ -53,7 +53,7 @@ type chargedBody struct {
 
 func (b chargedBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
-	if !b.claim.Grow(n) {
+	if !b.claim.Grow(answerCopies * n) {
 		b.end(errNoRoom)
 		return 0, errNoRoom
 	}

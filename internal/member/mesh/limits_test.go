@@ -22,7 +22,7 @@ func (e endless) RoundTrip(*http.Request) (*http.Response, error) {
 
 func TestAPeersLongAnswersGiveWayToAnothers(t *testing.T) {
 	const size = 1 << 20
-	pool := fair.NewPool(size)
+	pool := fair.NewPool(answerCopies * size)
 	call := func(peer string) io.Reader {
 		request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+peer, new(bytes.Buffer))
 		request.Header.Set("Content-Type", "application/proto")

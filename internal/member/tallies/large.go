@@ -30,6 +30,8 @@ const (
 	uploadBytes = 2 << 30
 	// admissionBytes is about what the admission of the costliest file takes.
 	admissionBytes = 560 << 20
+	// fetchedBytes bounds the offered models that are being fetched, or wait to be admitted.
+	fetchedBytes = 128 << 20
 	// maxPulls bounds the models that wait to be pulled, and rememberedLarge those that have been admitted.
 	maxPulls, rememberedLarge = 256, 4096
 )
@@ -38,6 +40,8 @@ type largeModels struct {
 	// Both pools are shared by challenge and then by team, so made-up teams take room only from their own challenge.
 	// Pulls are first shared by sponsor.
 	uploads, pulls *fair.Pool
+	// This is shared like pulls. It is for the models that are fetched into memory, whose submissions need not state a size.
+	fetched *fair.Pool
 	// This is by largeKey. To hold a model is not enough: its hash is public, and another team could name it.
 	admitted *lru.Cache[string, *wire.ProofDue]
 	pulling  sync.Map // by pullKey: what ends each pull
@@ -50,7 +54,7 @@ type pullKey struct {
 }
 
 func newLargeModels() *largeModels {
-	l := &largeModels{uploads: fair.NewPool(uploadBytes), pulls: fair.NewPool(maxPulls)}
+	l := &largeModels{uploads: fair.NewPool(uploadBytes), pulls: fair.NewPool(maxPulls), fetched: fair.Memory.Pool(fetchedBytes)}
 	l.admitted, _ = lru.New[string, *wire.ProofDue](rememberedLarge) // it refuses only a size below 1
 	return l
 }

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/host/fair"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -16,7 +18,15 @@ func isLarge(due *wire.ProofDue) bool { return time.Duration(due.GetCost()) > la
 
 // A soleModel keeps a member to one large model in memory for its checks. A report holds its model while it waits for
 // its batch, so reports on twenty such tallies would otherwise hold gigabytes, whatever the cache lets go.
+// While the model is in use it is out of the cache, and the room of large admissions pays for it and for its checks.
 type soleModel struct {
+	room *fair.Room
+
+	// These belong to the user that holds loading, or to the holder of mu while there is no user.
+	loading   sync.Mutex
+	model     *proving.Model
+	leaveRoom func()
+
 	mu    sync.Mutex
 	tally string // its id
 	users int
@@ -29,7 +39,7 @@ func (s *soleModel) use(ctx context.Context, tally []byte, cache *modelCache) (r
 	for {
 		free, joined := s.join(string(tally), cache)
 		if joined {
-			return s.leave, nil
+			return func() { s.leave(cache) }, nil
 		}
 		select {
 		case <-free:
@@ -55,11 +65,35 @@ func (s *soleModel) join(tally string, cache *modelCache) (free <-chan struct{},
 	return nil, true
 }
 
-func (s *soleModel) leave() {
+// load returns the model to one of its users, once there is room for it. It calls compile if the cache lacked it.
+func (s *soleModel) load(ctx context.Context, cache *modelCache, compile func() (*proving.Model, error)) (_ *proving.Model, err error) {
+	s.loading.Lock()
+	defer s.loading.Unlock()
+	if s.leaveRoom == nil {
+		s.leaveRoom, err = s.room.EnterAfter(ctx, admissionBytes, func() {
+			s.model, _ = cache.Get(s.tally)
+			cache.Remove(s.tally)
+		})
+	}
+	if err == nil && s.model == nil {
+		s.model, err = compile()
+	}
+	return s.model, err
+}
+
+func (s *soleModel) leave(cache *modelCache) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.users--
-	if s.users == 0 {
-		close(s.free)
+	if s.users > 0 {
+		return
 	}
+	if s.leaveRoom != nil {
+		s.leaveRoom()
+	}
+	if s.model != nil {
+		cache.add([]byte(s.tally), s.model)
+	}
+	s.model, s.leaveRoom = nil, nil
+	close(s.free)
 }

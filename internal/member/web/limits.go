@@ -50,7 +50,7 @@ func newLimits() *limits {
 	return &limits{
 		visitors: fair.NewRates(visitorPerSecond, visitorBurst),
 		requests: rate.NewLimiter(requestsPerSecond, 2*visitorBurst),
-		memory:   fair.NewPool(memoryBytes),
+		memory:   fair.Memory.Pool(memoryBytes),
 		turns:    fair.NewTurns(1),
 		core:     rate.NewLimiter(coreShare*1e6, int(coreBurst.Microseconds())),
 		bytes:    rate.NewLimiter(bytesPerSecond, bytesBurst),

@@ -40,7 +40,11 @@ func paceFrames(server *http.Server) {
 		if base, ok := handler.(interface{ BaseContext() context.Context }); ok {
 			options.Context = base.BaseContext()
 		}
-		h2.ServeConn(&framedConn{Conn: secure, own: ownConn(secure), left: len(http2.ClientPreface), free: firstFrames}, options)
+		own := ownConn(secure)
+		if own != nil {
+			own.memory.Grow(http2ConnBytes - connBytes)
+		}
+		h2.ServeConn(&framedConn{Conn: secure, own: own, left: len(http2.ClientPreface), free: firstFrames}, options)
 	}
 }
 

@@ -18,6 +18,9 @@ const (
 	// Each connection can keep 100 kB of buffers, and a hostile one more. Those of members and hospitals have a pool
 	// of their own, with three for each of a thousand hospitals, so that no flood from visitors closes one.
 	maxVisitors, maxKept = 2048, 4096
+	// A visitor's connection is charged for the most that it can hold. Most of that is the parsed headers of
+	// HTTP/1, which it may speak until its handshake has chosen HTTP/2.
+	connBytes, http2ConnBytes = 288 << 10, 160 << 10
 	// maxKeptByOne is for one member or hospital, which needs a few.
 	maxKeptByOne = 128
 	// A handshake costs about half a millisecond, so one address gets at most a tenth of a core,
@@ -60,6 +63,7 @@ func ListenFor(address string, visitors int) (net.Listener, error) {
 	return &listener{
 		Listener:  inner,
 		visitors:  fair.NewPool(visitors),
+		memory:    fair.Memory.Pool(visitors * connBytes),
 		kept:      fair.NewPool(maxKept),
 		addresses: fair.NewRates(handshakesPerSecond, handshakeBurst),
 		networks:  fair.NewRates(networkShare*handshakesPerSecond, networkShare*handshakeBurst),
@@ -74,6 +78,7 @@ func ListenFor(address string, visitors int) (net.Listener, error) {
 type listener struct {
 	net.Listener
 	visitors, kept      *fair.Pool
+	memory              *fair.Pool  // of the visitors' connections
 	addresses, networks *fair.Rates // of handshakes
 	parties, groups     *fair.Rates // of bytes
 	frames, partyFrames *fair.Rates
@@ -84,9 +89,10 @@ type conn struct {
 	from   *listener
 	origin string
 
-	mu    sync.Mutex
-	pool  *fair.Pool
-	claim *fair.Claim
+	mu     sync.Mutex
+	pool   *fair.Pool
+	claim  *fair.Claim
+	memory *fair.Claim // released once it is kept
 
 	pacing      atomic.Pointer[Pacing]
 	established atomic.Bool
@@ -111,7 +117,11 @@ func (l *listener) Accept() (net.Conn, error) {
 			c.claim = c.pool.Claim(Stranger(remote), 1, c.evict)
 		}
 		if c.claim != nil {
-			return c, nil
+			c.memory = l.memory.Claim(Stranger(remote), connBytes, c.evict)
+			if c.memory != nil {
+				return c, nil
+			}
+			c.claim.Release()
 		}
 		inner.Close()
 	}
@@ -198,6 +208,7 @@ func (c *conn) Close() error {
 	c.mu.Lock()
 	c.claim.Release()
 	c.mu.Unlock()
+	c.memory.Release()
 	return c.Conn.Close()
 }
 
@@ -268,6 +279,7 @@ func (c *conn) charge(pool *fair.Pool, owner fair.Owner) {
 	defer c.mu.Unlock()
 	if pool == c.pool || c.closed.Load() {
 		c.claim.Transfer(owner)
+		c.memory.Transfer(owner)
 		return
 	}
 	var claim *fair.Claim
@@ -280,6 +292,7 @@ func (c *conn) charge(pool *fair.Pool, owner fair.Owner) {
 		return
 	}
 	c.claim.Release()
+	c.memory.Release()
 	c.pool, c.claim = pool, claim
 }
 

@@ -1,0 +1,113 @@
+package fair
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// Memory is the budget of this process's memory, in bytes. It has no limit until the process sets one.
+var Memory = NewBudget(math.MaxInt)
+
+// A Budget is shared by several pools and rooms, whose own sizes may add up to more. When it is full, the pool
+// that holds most of it gives way, and within that pool the party that holds most.
+type Budget struct {
+	mu    sync.Mutex // for all its pools too
+	size  int
+	used  int
+	pools []*Pool // those that are charged for something
+}
+
+// NewBudget returns a budget of this size.
+func NewBudget(size int) *Budget { return &Budget{size: size} }
+
+// Limit sets the budget's size. It must be more than that of all its rooms.
+func (b *Budget) Limit(size int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.size = size
+}
+
+// Pool returns a pool of this size within the budget.
+func (b *Budget) Pool(size int) *Pool { return b.PoolSparing(size, 0) }
+
+// PoolSparing is [Budget.Pool] for parties that cannot be made up. What each holds, up to spared, is outside the budget.
+// So nothing that happens in another pool can take that from it.
+func (b *Budget) PoolSparing(size, spared int) *Pool {
+	return &Pool{budget: b, size: size, spared: spared}
+}
+
+func (b *Budget) charge(p *Pool, size int) {
+	if size != 0 && p.charged == 0 {
+		b.pools = append(b.pools, p)
+	}
+	p.charged += size
+	b.used += size
+	if size != 0 && p.charged == 0 {
+		b.pools = slices.DeleteFunc(b.pools, func(other *Pool) bool { return other == p })
+	}
+}
+
+// victim returns the claim that must give way first, among the pools that are charged more than so much, or nil.
+func (b *Budget) victim(above int) *Claim {
+	var largest *Pool
+	for _, p := range b.pools {
+		if p.charged > above {
+			largest, above = p, p.charged
+		}
+	}
+	if largest == nil {
+		return nil
+	}
+	return largest.root.victim()
+}
+
+// A Room is a part of a budget for work that cannot be evicted. Whoever enters it waits for those who came before,
+// and then takes what it needs from the pools.
+type Room struct {
+	budget *Budget
+	size   int
+	free   *semaphore.Weighted
+}
+
+// Room returns a room of this size.
+func (b *Budget) Room(size int) *Room {
+	return &Room{budget: b, size: size, free: semaphore.NewWeighted(int64(size))}
+}
+
+// EnterAfter takes so much of the room, or all of it if that is less, until leave is called.
+// It calls gather once the wait is over, for the caller to take what it needs out of a cache before that gives way.
+func (r *Room) EnterAfter(ctx context.Context, size int, gather func()) (leave func(), _ error) {
+	size = min(size, r.size)
+	if err := r.free.Acquire(ctx, int64(size)); err != nil {
+		return nil, err
+	}
+	gather()
+	r.budget.reserve(size)
+	return func() {
+		r.budget.reserve(-size)
+		r.free.Release(int64(size))
+	}, nil
+}
+
+// Do runs work within so much of the room.
+func (r *Room) Do(ctx context.Context, size int, work func() error) error {
+	leave, err := r.EnterAfter(ctx, size, func() {})
+	if err != nil {
+		return err
+	}
+	defer leave()
+	return work()
+}
+
+func (b *Budget) reserve(size int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.used += size
+	for b.used > b.size && len(b.pools) > 0 {
+		b.victim(0).giveWay()
+	}
+}

@@ -1,0 +1,68 @@
+package fair
+
+import (
+	"testing"
+	"testing/synctest"
+)
+
+// fill claims one unit at a time, for as long as there is room. It returns how many of those are still held.
+func fill(p *Pool, owner string) (held *int) {
+	held = new(int)
+	for p.Claim(Owner{owner}, 1, func() { *held-- }) != nil {
+		*held++
+	}
+	return held
+}
+
+func TestPoolsThatAreAllFilledShareTheirBudget(t *testing.T) {
+	b := NewBudget(90)
+	first := fill(b.Pool(80), "flood")
+	if *first != 80 {
+		t.Fatalf("a pool alone holds %d", *first)
+	}
+	second, third := fill(b.Pool(80), "flood"), fill(b.Pool(80), "flood")
+	if *first+*second+*third != 90 || min(*first, *second, *third) < 29 {
+		t.Errorf("they hold %d, %d and %d", *first, *second, *third)
+	}
+}
+
+func TestARoomTakesFromTheFloodAndNotFromWhatIsSpared(t *testing.T) {
+	b := NewBudget(100)
+	visitors, known := b.Pool(100), b.PoolSparing(100, 10)
+	visitors.Claim(Owner{"honest"}, 5, func() { t.Error("an honest visitor gave way") })
+	for _, name := range []string{"a", "b", "c", "d"} {
+		known.Claim(Owner{name}, 10, func() { t.Error("what is spared gave way") })
+	}
+	flood, greedy := fill(visitors, "flood"), fill(known, "greedy")
+	_ = b.Room(80).Do(t.Context(), 80, func() error {
+		if 5+*flood+*greedy-10 != 20 {
+			t.Errorf("beside the room, a flood holds %d and a known party %d", *flood, *greedy)
+		}
+		return nil
+	})
+	if more := fill(visitors, "flood"); *more+*flood+*greedy-10 != 95 {
+		t.Errorf("afterwards there is room for %d more", *more)
+	}
+}
+
+func TestACacheGivesWayToARoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := NewBudget(100)
+		c := NewCache[int, bool](b, 50)
+		for key := range 6 {
+			c.Add(key, true, 10)
+		}
+		c.Add(6, true, 51)
+		expect := func(first int) {
+			synctest.Wait()
+			for key := range 7 {
+				if held, _ := c.Get(key); held != (first <= key && key < 6) {
+					t.Errorf("it should hold %d to 5, and for %d says %v", first, key, held)
+				}
+			}
+		}
+		expect(1)
+		_ = b.Room(80).Do(t.Context(), 80, func() error { return nil })
+		expect(4)
+	})
+}

@@ -5,6 +5,8 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -12,6 +14,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
 	"github.com/tallyboard/tallyboard/internal/verify/receipt"
 )
 
@@ -41,8 +44,9 @@ func (c *Client) receipt(ctx context.Context, id []byte, reports func(*wire.Tall
 	roster, short := c.Trust().Epoch(), reports == nil
 	request := &wire.ReceiptRequest{Submission: id, MinHeight: c.Height(), WithoutReports: true, Short: short}
 	fetched, err := ask(ctx, c, &c.downloads,
-		func(ctx context.Context, m *member) (*wire.Blob, error) { return m.api.GetReceipt(ctx, request) },
-		func(blob *wire.Blob) (_ *Receipt, err error) {
+		func(ctx context.Context, m *member) (*heldBlob, error) { return c.fetchReceipt(ctx, m, request) },
+		func(blob *heldBlob) (_ *Receipt, err error) {
+			blob.release()
 			if !short {
 				blob.Data, err = c.withReports(blob.Data, id, reports)
 				if err != nil {
@@ -69,6 +73,51 @@ func (c *Client) receipt(ctx context.Context, id []byte, reports func(*wire.Tall
 		return nil, err
 	}
 	return fetched, nil
+}
+
+// ordinaryReceiptBytes is ample for a receipt without its reports, unless its panel is very wide.
+const ordinaryReceiptBytes = 8 << 20
+
+// A heldBlob keeps its member from sending another wide receipt, until it is released or its call ends.
+type heldBlob struct {
+	*wire.Blob
+	release func()
+}
+
+// fetchReceipt takes a wide receipt only from a member that has more than an ordinary one to send. It takes one at a time from
+// each, and no more than the panel's feature commitments explain. A liar could otherwise answer every call with the widest.
+func (c *Client) fetchReceipt(ctx context.Context, m *member, request *wire.ReceiptRequest) (*heldBlob, error) {
+	get := func(ctx context.Context, capped link.Capped) (*wire.Blob, error) {
+		return wireconnect.NewPublicServiceClient(capped, m.link.URL, link.Calling(capped.Bytes)).GetReceipt(ctx, request)
+	}
+	var received atomic.Int64
+	blob, err := get(link.WithProgress(ctx, &received), link.Capped{Link: m.charged, Bytes: c.ordinaryReceipt})
+	if received.Load() <= int64(c.ordinaryReceipt) {
+		return &heldBlob{blob, func() {}}, err
+	}
+	featureBytes, err := lookUpFact(ctx, c, aboutSubmission(request.Submission), func(v *ledger.View) (uint64, error) {
+		t, err := v.Submission(request.Submission)
+		if err != nil || t.Proof == nil || request.Short {
+			return 0, err
+		}
+		panel, err := v.Panel(t.Panel)
+		return panel.GetFeatureBytes(), err
+	})
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case m.wide <- struct{}{}:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	release := sync.OnceFunc(func() { <-m.wide })
+	context.AfterFunc(ctx, release)
+	blob, err = get(ctx, link.Capped{Link: m.link, Bytes: min(link.MaxRequest+int(featureBytes), link.MaxResponse)})
+	if err != nil {
+		release()
+	}
+	return &heldBlob{blob, release}, err
 }
 
 var errAnotherReceipt = errors.New("the receipt is for another submission")

@@ -1,4 +1,4 @@
-package mesh
+package link
 
 import (
 	"bytes"
@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/host/fair"
-	"github.com/tallyboard/tallyboard/internal/protocol/link"
 )
 
 // endless answers every call with a body that has no end.
@@ -22,11 +21,11 @@ func (e endless) RoundTrip(*http.Request) (*http.Response, error) {
 
 func TestAPeersLongAnswersGiveWayToAnothers(t *testing.T) {
 	const size = 1 << 20
-	pool := fair.NewPool(answerCopies * size)
+	pool := fair.NewPool(AnswerCopies * size)
 	call := func(peer string) io.Reader {
 		request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+peer, new(bytes.Buffer))
 		request.Header.Set("Content-Type", "application/proto")
-		response, err := chargedLink{&link.Link{Client: &http.Client{Transport: endless{}}}, pool, fair.Owner{peer}}.Do(request)
+		response, err := Charged{&Link{Client: &http.Client{Transport: endless{}}}, pool, fair.Owner{peer}}.Do(request)
 		if err != nil {
 			t.Fatal(err)
 		}

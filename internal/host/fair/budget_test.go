@@ -3,6 +3,7 @@ package fair
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 )
 
 // fill claims one unit at a time, for as long as there is room. It returns how many of those are still held.
@@ -64,5 +65,16 @@ func TestACacheGivesWayToARoom(t *testing.T) {
 		expect(1)
 		_ = b.Room(80).Do(t.Context(), 80, func() error { return nil })
 		expect(4)
+	})
+}
+
+func TestAFullBudgetLetsNoPartyEvictWhatAnotherIsSpared(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := NewBudget(10)
+		known := b.PoolSparing(100, 5)
+		known.Claim(Owner{"honest"}, 1, func() { t.Error("what is spared gave way") })
+		fill(b.Pool(10), "flood")
+		time.Sleep(2 * patience)
+		known.Claim(Owner{"greedy"}, 20, func() {})
 	})
 }

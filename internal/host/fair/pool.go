@@ -110,7 +110,7 @@ func (c *Claim) grow(size int) bool {
 		if victim == nil {
 			victim = c.victim(size)
 		}
-		if victim == nil {
+		if victim == nil || victim.isSpared() {
 			return false
 		}
 		victim.giveWay()
@@ -125,6 +125,9 @@ func (c *Claim) charge(size int) int {
 	held := c.holders[min(1, len(c.holders)-1)].size
 	return max(held+size-c.pool.spared, 0) - max(held-c.pool.spared, 0)
 }
+
+// isSpared reports whether the claim's party holds nothing of the budget.
+func (c *Claim) isSpared() bool { return c.pool.spared > 0 && c.holders[1].size <= c.pool.spared }
 
 // count adds to what the claim's holders hold.
 func (c *Claim) count(size int) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"net"
 	"net/http"
 	"os"
 	"sync"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/host/fair"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
 )
 
 const (
@@ -219,6 +221,47 @@ func (b requestBody) Read(p []byte) (int, error) {
 		return 0, err
 	}
 	return n, err
+}
+
+// gathering has a service's requests arrive whole before Connect reads them. Connect reads into the buffer of some earlier
+// call, of up to 8 MiB, which a caller who stalls would hold uncharged. An upload's messages are short, and it pays for those.
+func gathering(path string, service http.Handler) (string, http.Handler) {
+	return path, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		const envelopeBytes = 5 // of gRPC, and of Connect's streams
+		if r.URL.Path != wireconnect.PublicServiceUploadProcedure {
+			r.Body = gather(r.Body, budgetOf(r.URL.Path).request+envelopeBytes+1)
+		}
+		service.ServeHTTP(w, r)
+	})
+}
+
+// A gatheredBody gives its pieces, which it lets go of one by one, and then the error that ended the reading of them.
+type gatheredBody struct {
+	io.Closer
+	pieces net.Buffers
+	err    error
+}
+
+// gather reads no more than so many bytes of a body.
+func gather(body io.ReadCloser, most int) *gatheredBody {
+	g, from := &gatheredBody{Closer: body}, io.LimitReader(body, int64(most))
+	for size := 1 << 10; g.err == nil; size = min(2*size, 64<<10) {
+		piece := make([]byte, 0, size)
+		for len(piece) < size && g.err == nil {
+			var n int
+			n, g.err = from.Read(piece[len(piece):size])
+			piece = piece[:len(piece)+n]
+		}
+		g.pieces = append(g.pieces, piece)
+	}
+	return g
+}
+
+func (g *gatheredBody) Read(p []byte) (int, error) {
+	if n, err := g.pieces.Read(p); n > 0 || err == nil {
+		return n, nil
+	}
+	return 0, g.err
 }
 
 func (a *account) Write(p []byte) (int, error) {

@@ -93,17 +93,17 @@ func (s *Server) Handler() http.Handler {
 	isMember := func(ctx context.Context) error { _, err := s.callingMember(ctx); return err }
 	isHospital := func(ctx context.Context) error { _, err := s.callingHospital(ctx); return err }
 	mux := http.NewServeMux()
-	path, handler := wireconnect.NewRecoveryServiceHandler(recoveryAPI{s}, options)
+	path, handler := gathering(wireconnect.NewRecoveryServiceHandler(recoveryAPI{s}, options))
 	mux.Handle(path, only(handler, isMember))
 	mux.Handle(wireconnect.RecoveryServiceGetLastVotesProcedure, handler)
 	mux.Handle(wireconnect.RecoveryServiceIntroduceProcedure, only(handler, s.Recovery.Waiting))
-	path, handler = wireconnect.NewPeerServiceHandler(peerAPI{s}, options)
+	path, handler = gathering(wireconnect.NewPeerServiceHandler(peerAPI{s}, options))
 	mux.Handle(path, only(handler, isMember, s.Recovery.Following))
 	mux.Handle(link.GossipStream, s.streams(peerAPI{s}.gossip, isMember, s.Recovery.Following))
-	path, handler = wireconnect.NewHospitalServiceHandler(hospitalAPI{s}, options)
+	path, handler = gathering(wireconnect.NewHospitalServiceHandler(hospitalAPI{s}, options))
 	mux.Handle(path, only(s.unforked(handler), s.Recovery.CaughtUp, isHospital))
 	mux.Handle(link.RequestsStream, s.streams(hospitalAPI{s}.requests, s.Recovery.CaughtUp, isHospital))
-	path, handler = wireconnect.NewPublicServiceHandler(publicAPI{s}, options)
+	path, handler = gathering(wireconnect.NewPublicServiceHandler(publicAPI{s}, options))
 	mux.Handle(path, only(s.unforked(handler), s.Recovery.CaughtUp))
 	// Members that are rebuilding may each hold blobs that another waits for.
 	mux.Handle(wireconnect.PublicServiceGetEvidenceProcedure, only(handler, func(ctx context.Context) error {

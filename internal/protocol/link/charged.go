@@ -36,7 +36,7 @@ func (l Charged) Do(request *http.Request) (*http.Response, error) {
 	// An empty claim is never refused.
 	claim := l.Pool.Claim(l.Owner, 0, func() { cancel(errNoRoom) })
 	context.AfterFunc(ctx, claim.Release)
-	response.Body = chargedBody{response.Body, claim, cancel}
+	response.Body = &chargedBody{ReadCloser: response.Body, claim: claim, end: cancel}
 	return response, nil
 }
 
@@ -44,18 +44,34 @@ type chargedBody struct {
 	io.ReadCloser
 	claim *fair.Claim
 	end   context.CancelCauseFunc
+
+	received, charged int
 }
 
-func (b chargedBody) Read(p []byte) (int, error) {
+// Read first charges for the room that is left in the caller's buffer. Connect may have kept that from a longer answer.
+func (b *chargedBody) Read(p []byte) (int, error) {
+	if err := b.charge(b.received + cap(p)); err != nil {
+		return 0, err
+	}
 	n, err := b.ReadCloser.Read(p)
-	if !b.claim.Grow(AnswerCopies * n) {
-		b.end(errNoRoom)
-		return 0, errNoRoom
+	b.received += n
+	if err := b.charge(AnswerCopies * b.received); err != nil {
+		return 0, err
 	}
 	return n, err
 }
 
-func (b chargedBody) Close() error {
+// charge raises the claim to a size.
+func (b *chargedBody) charge(size int) error {
+	if !b.claim.Grow(max(size-b.charged, 0)) {
+		b.end(errNoRoom)
+		return errNoRoom
+	}
+	b.charged = max(b.charged, size)
+	return nil
+}
+
+func (b *chargedBody) Close() error {
 	defer b.end(nil)
 	return b.ReadCloser.Close()
 }

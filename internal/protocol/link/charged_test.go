@@ -45,3 +45,25 @@ func TestAPeersLongAnswersGiveWayToAnothers(t *testing.T) {
 		t.Errorf("its first answer goes on: %v", err)
 	}
 }
+
+func TestAStalledAnswerPaysForTheBufferThatItWasGiven(t *testing.T) {
+	pool := fair.NewPool(1 << 20)
+	request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, "https://liar", new(bytes.Buffer))
+	request.Header.Set("Content-Type", "application/proto")
+	response, err := Charged{&Link{Client: &http.Client{Transport: endless{}}}, pool, fair.Owner{"liar"}}.Do(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := response.Body.Read(make([]byte, 1, 512<<10)); err != nil || pool.Held(nil) < 512<<10 {
+		t.Errorf("it is charged %d bytes: %v", pool.Held(nil), err)
+	}
+}
+
+// Connect would hand such a codec the buffer of an earlier and longer message, to hold for as long as its reader stalls.
+func TestNoMessageIsEncodedIntoARecycledBuffer(t *testing.T) {
+	if _, appends := any(codec{}).(interface {
+		MarshalAppend([]byte, any) ([]byte, error)
+	}); appends {
+		t.Error("the codec appends")
+	}
+}

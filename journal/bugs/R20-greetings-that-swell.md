@@ -15,7 +15,7 @@ A connection was counted as 100 kB. Its bytes were bounded only during the hands
 - At any time, at most 32 KiB are read from a connection while nothing comes out of TLS.
 - Strangers and teams have 2,048 connections (R21), and the pages 512.
 
-3,000 connections with as many headers as are read now take a member to about 800 MiB. What is left is R26.
+3,000 connections with as many headers as are read then took a member to about 800 MiB. What was left was R26.
 
 ## Tests
 `link.TestNoConnectionIsKeptWhoseGreetingSwellsWhenParsed` and `link.TestNoConnectionIsKeptThatNeverEndsAMessageOfTLS` failed without the fix.
@@ -29,3 +29,8 @@ A browser that sends over 8 KiB of cookies gets no page. Speed was not measured.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A reading of the handshake and of both kinds of request found no further way to make a connection swell, but the 100 kB that one was counted as was still too little:
+R26's fix charges each for the most that it can hold. The floods of idle connections and of long headers were run again with that. The changed test is as strict
+as before, since its header is the longest that a member now reads, and the test of certificates and headers covers longer ones.

@@ -20,3 +20,7 @@ No consortium of 988 hospitals was run with this.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+By reading only. Hospitals in league can fill the pool of 4,096, but then give way before one that holds three. A flood can close a connection that is still
+in its handshake only if that is over a second old, or comes from the flood's own network. Nothing was found.

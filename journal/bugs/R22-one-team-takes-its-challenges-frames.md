@@ -21,3 +21,7 @@ One party can make 5,000 calls a second, where it could make 10,000.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+By reading only. A team that is in several challenges gets half of each one's rate, and no more of any. Connections that have made no request share a rate, which two
+addresses can use up, but a first call does not wait for it, and with 2,048 connections the frame after that waits a fifth of a second, once. Nothing was found.

@@ -23,3 +23,7 @@ A small record for a member and a team, while the member has such an offer of th
 
 ## What was tried and failed
 A cap on each team's part of the 4,096 would not do, since an organiser can invite any number of teams.
+
+## Attempts to break the fix
+By reading only. Nobody but a team can use up its own 40: a saved or refused submission that a liar sends again gets no vouch. A slow pull of a large model can use them up
+at one member, but each member that has pulled the model then brings the offer in itself. Liars cannot win an offer back, which takes f+1 vouches. Nothing was found.

@@ -20,3 +20,7 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+By reading only. A liar that names a report of another tally, or one of another seat that the member lacks, delays the next rival by 2 s and uses its own slots.
+What is fetched is taken for the seat that signed it, under that hospital's own bounds. Accusations are not looked up by hash. Nothing was found.

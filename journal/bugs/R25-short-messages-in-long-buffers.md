@@ -20,3 +20,6 @@ Each longer message has a buffer made for it. Not measured.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+Streams held. But the library that serves all other calls recycles buffers of up to 8 MiB in the same way, and a test showed a stranger's stalled request holding one: R32.

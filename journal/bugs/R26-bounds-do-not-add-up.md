@@ -1,26 +1,39 @@
 # R26: one team that fills several bounds at once takes a member past 1 GiB
 
-**Status:** open. A team that floods a member with connections and requests while it uploads a large model can take that member past 1 GiB of memory.
+**Status:** fixed in pass 1
 
 ## How it showed
 A hostile reading of R3's and R4's fixes ran their attacks together. One team held 1,900 connections with long headers, filled the strangers' pool,
 sent models of 16 MiB while three members of twelve were paused, and uploaded files that are costly to admit. The test stopped at 1,100 MiB.
 
 ## Cause
-Each bound in [bounds.md](../../docs/reference/bounds.md) holds by itself, and they add up to more than 1 GiB. One team is a stranger too, so it can fill
-the visitors' connections, the pools of calls, the relays and a large admission together. These come on top, and were not run: the pages' connections, 256 MiB of
-compiled models, and eight fetched models of up to 32 MiB whose submissions state no size. Hospitals in league can also fill the intake, at 512 KiB
-each, and the cache of feature commitments, at about 480 MiB for a panel. No single hospital can fill either.
+Each bound in [bounds.md](../../docs/reference/bounds.md) held by itself, and they added up to about 3 GiB. One team is a stranger too, so it could fill
+the visitors' connections, the pools of calls, the relays and a large admission together. These came on top: the pages' connections, compiled models, decoded feature
+commitments, fetched models whose submissions state no size, several ordinary admissions at eight times their files, the checks of a large circuit, and the widest receipts.
 
 ## Fix
-None yet. How far past 1 GiB it can go was not measured.
+- All those pools and caches share one budget of 704 MiB (`fair.Budget`). When it is full, the pool that holds most gives way. A visitor's connection is charged for
+  the most that it can hold. What an honest hospital or member needs for its calls stays outside, so no flood evicts it.
+- Work that cannot be evicted takes its memory from that budget first. Large admissions, the checks of a large circuit and the proof of a very wide receipt share a
+  room of 560 MiB, and ordinary admissions one of 64 MiB. A wide receipt then waits in a scratch file.
+- The collector keeps the heap to 832 MiB while it can.
+
+By the page's arithmetic one party can now take a member to 1,014 MiB at most. The attack reached 892 and 894 MiB, garbage included. The parts that come on top
+go through the same budget, and were not added to the attack. Many hospitals in league can still fill the intake, at 512 KiB each, as the threat model says.
 
 ## Tests
-`e2e.TestOneTeamThatFillsEveryBoundAtOnceLeavesAMemberWithinItsMemory`, marked as expected to fail.
+`e2e.TestOneTeamThatFillsEveryBoundAtOnceLeavesAMemberWithinItsMemory` failed without the fix, at 1,126 MiB. It lost only its mark.
+The tests in `fair/budget_test.go` and `heap.TestTheCeilingNeverLeavesTooLittleForGarbage` are of the new parts.
 
 ## Cost
-None.
+- While a large model is admitted or its proofs are checked, all the pools together have 80 to 144 MiB. Callers are told to try again sooner, and compiled models
+  and feature commitments may have to be made again.
+- Large admissions and the checks of large circuits now wait for each other. So does a model that would parse to over about 30 MiB, such as a forest of 6 MiB.
+- At most three ordinary admissions with a circuit run at once.
+- A member with 500 MiB to 1 GiB of live data collects more often.
+
+None of this was timed.
 
 ## What was tried and failed
-R20 and R21 cut what connections can hold, which was not enough. The largest part of that is Go's parsing of HTTP/1.1 headers, which cannot be held to less than 4 KiB.
-A fix would have a large admission take its room from the other pools, or run in a process of its own.
+R20 and R21 cut what connections can hold, which was not enough. Smaller fixed pools cannot do either: beside a large admission they would have to be too small for
+a rush. Admitting in a process of its own would only have moved the memory.

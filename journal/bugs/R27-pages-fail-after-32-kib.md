@@ -19,3 +19,6 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+By reading only. The count of unused bytes starts again with each request, and the pages read no bodies. Nothing was found.

@@ -35,4 +35,4 @@ calls on a closed connection lasted until the last of its buffered frames had be
 ## Attempts to break the fix
 A hostile reading found that a connection could hold far more than 100 kB (R20), that a flood closed hospitals' connections (R21), that one party could
 take its group's whole rate of frames (R22), and that connections to the pages failed (R27). Those are fixed, and the numbers of connections above have changed.
-The sum of the bounds is still open: R26. The four tests lost only their marks.
+The sum of the bounds was R26. The four tests lost only their marks.

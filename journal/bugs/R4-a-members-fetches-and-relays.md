@@ -35,5 +35,5 @@ seal is sent again after a second. A member under load collects garbage more oft
 Nothing.
 
 ## Attempts to break the fix
-A hostile reading found that a stream's short message could hold a long one's buffer: R25, which is fixed. Models of 8 to 32 MiB that state no size are
-still fetched into memory, eight at once: see R26. The tests lost only their marks.
+A hostile reading found that a stream's short message could hold a long one's buffer: R25, which is fixed. Models of 8 to 32 MiB that state no size were
+still fetched into memory, eight at once: R26's fix charges for those. The tests lost only their marks.

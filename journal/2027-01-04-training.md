@@ -62,6 +62,7 @@ chi-square from σ = 1 to 2^18. Our ε is within 0.1% of dp-accounting's Rényi 
 A proof bounds each count, not their norm. With the natural bound, a liar could pull √d times as hard as an honest hospital, which is 45
 at the largest model. Hospitals therefore cut their sums to a box that holds this to 4. The cut costs no privacy. We did not
 measure accuracy without it, but the tables include it. The room for noise, 14σ in each count, remains, and only a proof of the norm would close it.
+A coin has since taken the choice of its direction away: [P8](bugs/P8-training-noise.md).
 
 ## Opening
 

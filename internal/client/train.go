@@ -142,10 +142,19 @@ func (c *Client) JobReceipt(ctx context.Context, id []byte, file io.Writer) (*jo
 		return nil, err
 	}
 	for number, more := replay.Next(); more; number, more = replay.Next() {
-		request := &wire.ReceiptRequest{Tally: number, MinHeight: c.Height()}
+		// The reports come apart, as for a score, since those of a wide cohort would not fit in one answer.
+		request := &wire.ReceiptRequest{Tally: number, MinHeight: c.Height(), WithoutReports: true}
 		round, err := ask(ctx, c, &c.downloads,
 			func(ctx context.Context, m *member) (*wire.Blob, error) { return m.api.GetReceipt(ctx, request) },
-			func(blob *wire.Blob) ([]byte, error) { return blob.Data, replay.Round(blob.Data) })
+			func(blob *wire.Blob) ([]byte, error) {
+				whole, err := c.withReports(blob.Data, replay.NextID(), func(t *wire.Tally) ([][]byte, error) {
+					return c.reports(ctx, t.Number, t.GetSeal().GetReports())
+				})
+				if err != nil {
+					return nil, err
+				}
+				return whole, replay.Round(whole)
+			})
 		if err == nil {
 			err = jobreceipt.WritePart(file, round)
 		}

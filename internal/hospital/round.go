@@ -36,6 +36,7 @@ func (t *task) train(ctx context.Context, modelMemory *permit) error {
 	round, records := t.form.Tally, training.Records{Features: t.set.records.Features, Labels: t.set.records.Labels}
 	counts := plan.Counts(round.Round, t.form.Job.Weights, records, t.key.Derive("training secret", t.form.Consortium, round.Id))
 	runtime.KeepAlive(t.set)
+	t.alterNoise(counts[plan.Decrypted(round.Round):])
 	proved, err := t.form.Key.Report(statement, counts, nil)
 	if err != nil {
 		return err

@@ -215,12 +215,17 @@ func (t *task) inProversTurn(ctx context.Context, encrypt func() error) error {
 // withNoise returns all that a report encrypts: the true counts, and then their noise if the tally has any.
 func (t *task) withNoise(counts []uint64) []uint64 {
 	noise := t.form.Noise(t.key, counts)
+	t.alterNoise(noise)
+	return slices.Concat(counts, noise)
+}
+
+// alterNoise applies any [WithNoise].
+func (t *task) alterNoise(noise []uint64) {
 	for _, option := range t.options {
 		if option.noise != nil {
 			option.noise(&t.form, noise)
 		}
 	}
-	return slices.Concat(counts, noise)
 }
 
 // deliver sends a report to the members, and keeps trying for as long as the ledger shows that it is owed.

@@ -41,6 +41,7 @@ func (h *History) Check() []Finding {
 		q.checkCoins()
 		q.checkReportsWithoutCoins()
 		q.checkJobs()
+		q.checkNoiseInRounds()
 		q.checkRescoring()
 		for _, p := range h.Ledger.Panels {
 			if p.First == nil {

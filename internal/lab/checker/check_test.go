@@ -242,6 +242,10 @@ func TestEachBreachIsFoundAndNothingElse(t *testing.T) {
 		"a round too few":                 {func(s *scene) { s.train(everyone, 10, 12, 14).Spec.Rounds++ }, promises{JobsGoOn}},
 		"a round that starts late":        {func(s *scene) { s.train(everyone, 10, 12, 16); s.Ledger.Tallies[2].Saved = s.moment(13) }, promises{JobsGoOn}},
 		"a job that stops itself":         {func(s *scene) { s.train(everyone, 10, 12, 14).Stopped = new(wire.Cause_CAUSE_SPLIT) }, promises{JobsGoOn}},
+		"rounds with noise":               {play: func(s *scene) { s.trainWithNoise() }},
+		"a round with too little noise":   {func(s *scene) { s.trainWithNoise()[1].NoiseWidth-- }, promises{NoiseAsSaid}},
+		"a round without a coin":          {func(s *scene) { s.trainWithNoise()[1].Result.Coin = nil }, promises{FreshCoin}},
+		"two rounds with one coin":        {func(s *scene) { r := s.trainWithNoise(); r[1].Result.Coin = r[0].Result.Coin }, promises{FreshCoin}},
 		"a round without the healthy":     {func(s *scene) { s.train(everyone[5:], 10, 12, 14) }, promises{HealthyKeepPlace}},
 	} {
 		t.Run(name, func(t *testing.T) {

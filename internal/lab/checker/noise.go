@@ -96,7 +96,7 @@ func (q *inquiry) checkBudget(p *Panel, sealed []*wire.Tally) {
 	}
 }
 
-// checkNoiseCoins wants a new coin for each score. A hospital that knew one beforehand could aim its noise.
+// checkNoiseCoins wants a new coin for each of these tallies. A hospital that knew one beforehand could aim its noise.
 func (q *inquiry) checkNoiseCoins(published []*wire.Tally) {
 	tossedFor := map[string]uint64{}
 	for _, t := range published {

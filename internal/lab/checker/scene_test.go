@@ -205,6 +205,17 @@ func (s *scene) train(cohort group, heights ...uint64) *wire.Job {
 	return job
 }
 
+// trainWithNoise adds a job with two parameters, and returns its two rounds with noise.
+func (s *scene) trainWithNoise() []*wire.Tally {
+	s.train(everyone, 10, 12, 14, 16).Spec.RoundCost = 50_000_000
+	rounds := s.Ledger.Tallies[len(s.Ledger.Tallies)-2:]
+	for _, t := range rounds {
+		t.NoiseWidth, t.Result.Counts, t.Result.Coin = 3243, make([]uint64, 2), hash(t.Id)
+		s.vouch(t.Result.At.Height, 3, &wire.Vouch{Decryptions: []*wire.Decryption{{Tally: t.Number, Counts: t.Result.Counts}}})
+	}
+	return rounds
+}
+
 // ask adds a call, made at some time and truly answered from some height. The result is good until the next is added.
 func (s *scene) ask(member string, kind Kind, seconds, height uint64) *Call {
 	c := Call{

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -73,6 +74,26 @@ func (q *inquiry) checkJobs() {
 			q.broken(NeverLost, "job %.6x had started, and is gone", c.Job)
 		}
 	}
+}
+
+// checkNoiseInRounds follows "Noise" under "Training" in docs/reference/protocol.md: each round has the σ that its job pays for, and a coin of its own.
+func (q *inquiry) checkNoiseInRounds() {
+	var tossed []*wire.Tally
+	for _, t := range q.Ledger.Tallies {
+		if !isRound(t) || t.Result == nil {
+			continue
+		}
+		var sigma uint64
+		if cost := q.Ledger.Jobs[string(t.Job)].GetSpec().GetRoundCost(); cost > 0 && t.Round > 0 {
+			sensitivity := 2049 + uint64(math.Ceil(math.Sqrt(float64(len(t.Result.Counts)))))
+			variance := sensitivity * sensitivity * 500_000_000 / cost / uint64(q.Ledger.Panels[t.Panel].k()-1)
+			sigma, tossed = max(uint64(math.Sqrt(float64(variance)))+1, 32), append(tossed, t)
+		}
+		if uint64(t.NoiseWidth) != sigma {
+			q.broken(NoiseAsSaid, "tally %d has noise with a σ of %d, and its job calls for %d", t.Number, t.NoiseWidth, sigma)
+		}
+	}
+	q.checkNoiseCoins(tossed)
 }
 
 // checkRounds finds jobs that stood still while a quorum and a cohort were up.

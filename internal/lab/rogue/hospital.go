@@ -149,6 +149,12 @@ func (h *rogueHospital) skew(form *ledger.Form, noise []uint64) {
 	if h.lie() != Skew {
 		return
 	}
+	if form.Job != nil {
+		for i := range noise {
+			noise[i] = 2 * privacy.Tail * uint64(form.Tally.NoiseWidth)
+		}
+		return
+	}
 	clear(noise)
 	for cell := 0; cell < len(noise); cell += len(form.Spec.Targets[0].Classes) + 1 {
 		noise[cell] = privacy.Width(form.Tally.NoiseWidth).Bound()

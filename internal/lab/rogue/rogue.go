@@ -44,7 +44,7 @@ const Underrate workload.Action = "underrate"
 const Misfit workload.Action = "misfit"
 
 // Skew makes a hospital choose its noise to flatter a model: the most that it can prove
-// on the right answers, and none on the wrong ones. It is for challenges without bins.
+// on the right answers, and none on the wrong ones. It is for challenges without bins. In a round of training, it puts the most on every count.
 const Skew workload.Action = "skew"
 
 // ClockAhead and ClockBehind put a member's clock two hours ahead, or 90 seconds behind.

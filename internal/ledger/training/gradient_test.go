@@ -82,8 +82,9 @@ func TestAnyKHospitalsAddTheStatedNoise(t *testing.T) {
 	noisy, exact := testPlan(199, 0, 10, 1000, cost), testPlan(199, 0, 10, 1000, 0)
 	weights, records := make([]int64, noisy.Parameters), Records{make([]float32, 199), []int{3}}
 	noiseOf := func(records Records, secret byte) (noise []float64) {
-		clean := exact.Counts(1, weights, records, [32]byte{})
-		for i, count := range noisy.Counts(1, weights, records, [32]byte{secret}) {
+		clean, counts := exact.Counts(1, weights, records, [32]byte{}), noisy.Counts(1, weights, records, [32]byte{secret})
+		for i := range clean {
+			count := counts[i] + counts[len(clean)+i] // as it is summed
 			noise = append(noise, float64(int64(count)-noisy.offset(1)-(int64(clean[i])-exact.offset(1))))
 		}
 		return noise

@@ -20,7 +20,10 @@ const (
 	maxPull = 4
 )
 
-// Decrypted returns how many counts a round has. All of them are decrypted.
+// A report with noise has it in ciphertexts of its own, after the counts, as a score's does. Noise must be allowed to reach
+// 14σ, and in one ciphertext with the gradient a liar could use all that room to steer the model. Apart, the tally's coin picks its signs.
+
+// Decrypted returns how many counts a round has. All of them are decrypted, and only with their noise if they have any.
 func (p *Plan) Decrypted(round uint32) int {
 	if round == 0 {
 		return lots
@@ -28,13 +31,35 @@ func (p *Plan) Decrypted(round uint32) int {
 	return p.Parameters
 }
 
+// Sigma returns the standard deviation of each hospital's noise in a round, or 0 if it has none.
+func (p *Plan) Sigma(round uint32) uint32 {
+	if round == 0 {
+		return 0
+	}
+	return uint32(p.sigma)
+}
+
+// NoisedPlaces returns the places in a report of the counts that get noise, or nil if none does.
+func (p *Plan) NoisedPlaces(round uint32) (places []int) {
+	if p.Sigma(round) == 0 {
+		return nil
+	}
+	for place := range p.Parameters {
+		places = append(places, place)
+	}
+	return places
+}
+
 // Statement returns what the report of a hospital with so many records must prove.
 func (p *Plan) Statement(context []byte, round uint32, records uint64) *tally.Statement {
-	bound := uint64(maxLot)
-	if round > 0 {
-		bound = 2 * uint64(p.offset(records))
+	if round == 0 {
+		return &tally.Statement{Context: context, Bounds: slices.Repeat([]uint64{maxLot}, lots)}
 	}
-	return &tally.Statement{Context: context, Bounds: slices.Repeat([]uint64{bound}, p.Decrypted(round))}
+	bounds := slices.Repeat([]uint64{2 * uint64(p.reach(records))}, p.Parameters)
+	if !p.Exact() {
+		bounds = append(bounds, slices.Repeat([]uint64{2 * uint64(p.noiseMean())}, p.Parameters)...)
+	}
+	return &tally.Statement{Context: context, Bounds: bounds}
 }
 
 // reach bounds each entry of a hospital's gradient. Cutting two gradients to it never takes them
@@ -43,11 +68,14 @@ func (p *Plan) reach(records uint64) int64 {
 	return int64(records * min(clipUnits, maxPull*clipUnits/ceilSqrt(uint64(p.Parameters))))
 }
 
-// offset is the count that stands for zero.
-func (p *Plan) offset(records uint64) int64 { return p.reach(records) + privacy.Tail*int64(p.sigma) }
+// noiseMean is the noise that stands for zero.
+func (p *Plan) noiseMean() int64 { return privacy.Tail * int64(p.sigma) }
 
-// Counts returns a hospital's counts for a round that starts from these weights. secret must be
-// uniform, known to this hospital alone, and for this round of this job alone.
+// offset is what a hospital adds to each decrypted count if its gradient and its noise are zero.
+func (p *Plan) offset(records uint64) int64 { return p.reach(records) + p.noiseMean() }
+
+// Counts returns a hospital's counts for a round that starts from these weights, and then their noise if the round has any.
+// secret must be uniform, known to this hospital alone, and for this round of this job alone.
 //
 // The noise follows from the secret and the gradient. So a hospital that lost its disk reports the
 // same counts again, and never the same noise over two different gradients.
@@ -60,14 +88,15 @@ func (p *Plan) Counts(round uint32, weights []int64, records Records, secret [32
 		}
 		return counts
 	}
-	n := uint64(len(records.Labels))
-	gradient, reach, offset := p.gradient(weights, records), p.reach(n), p.offset(n)
-	noise := make([]int64, len(counts))
-	if !p.Exact() {
-		noise = privacy.Noise([32]byte(wire.Digest("noise", secret[:], Bytes(gradient))), p.sigma, len(counts))
-	}
+	gradient, reach := p.gradient(weights, records), p.reach(uint64(len(records.Labels)))
 	for i := range counts {
-		counts[i] = uint64(offset + clamp(gradient[i], reach) + noise[i])
+		counts[i] = uint64(reach + clamp(gradient[i], reach))
+	}
+	if p.Exact() {
+		return counts
+	}
+	for _, noise := range privacy.Noise([32]byte(wire.Digest("noise", secret[:], Bytes(gradient))), p.sigma, p.Parameters) {
+		counts = append(counts, uint64(p.noiseMean()+noise))
 	}
 	return counts
 }

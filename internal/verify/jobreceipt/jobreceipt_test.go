@@ -122,3 +122,40 @@ func TestAJobsReceiptAfterChangesOfKeysAndMembers(t *testing.T) {
 		t.Errorf("once the team has another key: %v", err)
 	}
 }
+
+func TestAJobsReceiptProvesItsNoiseAndItsCoins(t *testing.T) {
+	c := ledgertest.New(4)
+	c.LaunchTraining(c.Spec("sepsis"), 5, &wire.Policy{AnyTeam: true, Budget: 1e9}, "ada")
+	id := c.Start("ada", ledgertest.JobSpec("sepsis", 2, 50_000_000))
+	c.PlayRounds(id, 2)
+	first, number := c.Tally(c.Job(id).Tallies[1]), c.LatestRound(id)
+	c.Collect(number)
+	c.Change(c.Replacement(0, 4))
+	c.Publish(number)
+	if trained, err := jobreceipt.Verify(c.Trust, bytes.NewReader(jobFile(jobParts(c, id)...))); err != nil || trained.Epsilon == nil {
+		t.Fatalf("got %+v, %v", trained, err)
+	}
+	for name, flaw := range map[string]struct {
+		spoil func(*wire.Tally)
+		step  string
+	}{
+		"no coin":            {func(t *wire.Tally) { t.Result.Coin = nil }, "round 2, reports"},
+		"an earlier coin":    {func(t *wire.Tally) { t.Result.Coin = first.Result.Coin }, "round 2, shares"},
+		"no noise":           {func(t *wire.Tally) { t.NoiseWidth = 0 }, "round 2, reports"},
+		"noise of another σ": {func(t *wire.Tally) { t.NoiseWidth-- }, "round 2, reports"},
+	} {
+		forged := c.Clone()
+		ledgertest.Forge(forged, fmt.Sprint("tally/", number), flaw.spoil)
+		_, err := jobreceipt.Verify(c.Trust, bytes.NewReader(jobFile(jobParts(forged, id)...)))
+		if failure, ok := errors.AsType[*receipt.Failure](err); !ok || failure.Step != flaw.step {
+			t.Errorf("%s: got %v, want a failure at %q", name, err, flaw.step)
+		}
+	}
+
+	// Nor does a hospital report on a round whose noise is not its job's.
+	form := ledgertest.Must(c.View().Form(c.Tally(number), "h0"))
+	form.Tally.NoiseWidth = 0
+	if _, err := form.Statement(); err == nil {
+		t.Error("a round without its noise has a statement")
+	}
+}

@@ -26,9 +26,9 @@ import (
 // NotProved lists what a job's receipt does not prove. Show it wherever a trained model is handed over.
 var NotProved = []string{
 	"That each hospital really computed its update from its records: it could report one that is within bounds but false.",
-	"That each hospital added its noise. Epsilon holds for a round if at least the challenge's minimum of hospitals did, and kept it secret.",
+	"That each hospital added its noise. Epsilon holds for a round if at least the challenge's minimum of hospitals did, and kept it secret. One that sends other noise can widen it, though not aim it.",
 	"That the enrolled records are real patients, or rightly labelled.",
-	"That nobody colluded: as many members as it takes to decrypt a sum can together decrypt any report, which has only its own share of the noise.",
+	"That nobody colluded: as many members as it takes to decrypt a sum can together decrypt any report, without its noise.",
 	"That the rule against subtraction held over other jobs; \"tallyboard audit\" checks that.",
 }
 
@@ -126,6 +126,9 @@ func (r *Replay) Next() (tally uint64, more bool) {
 	return r.Job.Tallies[r.round], true
 }
 
+// NextID returns the id that that tally must have.
+func (r *Replay) NextID() []byte { return ledger.RoundID(r.Job.Id, r.round, r.state.Weights) }
+
 // Round checks the next round's receipt in full, and takes its sum into the weights.
 // After an error it can be called again, with another.
 func (r *Replay) Round(data []byte) error {
@@ -170,7 +173,7 @@ func (r *Replay) Finish() (*Trained, error) {
 		}
 	}
 	t.Steps = append(r.passed,
-		receipt.Step{Name: "rounds", Detail: fmt.Sprintf("in each of the %d rounds and in round 0, the key came from the recorded key generation, a cohort of at least %d hospitals was sealed, each signed its report and proved it within bounds, and the published counts are the plaintext of their sum",
+		receipt.Step{Name: "rounds", Detail: fmt.Sprintf("in each of the %d rounds and in round 0, the key came from the recorded key generation, a cohort of at least %d hospitals was sealed, each signed its report and proved it within bounds, and the published counts are the plaintext of their sum, with the signs of any noise picked by the members' coin",
 			t.Rounds, r.Latest.Spec.MinHospitals)},
 		receipt.Step{Name: "weights", Detail: "the first weights follow from the lots that hospitals drew in round 0, and each step from them was computed again here"},
 		receipt.Step{Name: "model", Detail: "the model file was written here from the last weights, and has the SHA-256 " + t.ModelHash},

@@ -87,7 +87,7 @@ func Clear(plan *training.Plan, lots []uint64, hospitals []training.Records) ([]
 			var secret [32]byte
 			rand.Read(secret[:])
 			for i, count := range plan.Counts(round, state.Weights, own, secret) {
-				sum[i] += count
+				sum[i%len(sum)] += count // honest noise is symmetric, so it needs no coin
 			}
 			cohort = append(cohort, uint64(len(own.Labels)))
 		}

@@ -1,10 +1,13 @@
 package hospital
 
 import (
+	"bytes"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
@@ -131,11 +134,15 @@ func listings(challenges []Challenge) (_ []listing, err error) {
 //
 // A team that joins stays for good, so a moment's lapse cannot be undone. Silence therefore lifts nothing. Nor do the settings
 // that a node finds at its start, which may be an old copy: with mayBeOld, they can only take teams off the list.
+// The same goes for a training policy, since a sum that has been decrypted cannot be taken back.
 func (st *standing) policyToPost(mayBeOld bool) (_ *wire.Policy, stricter bool) {
 	posted := st.consent.GetPolicy()
 	switch {
 	case st.retired && !st.isScored():
 		return nil, false
+	case mayBeOld && !st.isScored() && st.policy != nil && st.consent.GetRevision() > 0:
+		both := allowedByBoth(st.policy, posted)
+		return both, !proto.Equal(both, st.policy)
 	case !posted.GetRequiresApproval() || !st.isScored():
 		return st.policy, false
 	case st.policy == nil && (mayBeOld || !st.liftsApproval):
@@ -147,7 +154,24 @@ func (st *standing) policyToPost(mayBeOld bool) (_ *wire.Policy, stricter bool) 
 	return st.policy, false
 }
 
-// approvalText changes whenever what a listing says of approval does.
+// allowedByBoth returns the training policy of the settings, less what the posted one does not allow.
+func allowedByBoth(settings, posted *wire.Policy) *wire.Policy {
+	both := proto.CloneOf(settings)
+	both.Budget, both.ExactSums = min(both.Budget, posted.GetBudget()), both.ExactSums && posted.GetExactSums()
+	switch {
+	case posted.GetAnyTeam():
+	case settings.AnyTeam:
+		both.AnyTeam, both.Teams, both.Jobs = false, posted.GetTeams(), posted.GetJobs()
+	default:
+		both.Teams = slices.DeleteFunc(both.Teams, func(team string) bool { return !slices.Contains(posted.GetTeams(), team) })
+		both.Jobs = slices.DeleteFunc(both.Jobs, func(id []byte) bool {
+			return !slices.ContainsFunc(posted.GetJobs(), func(other []byte) bool { return bytes.Equal(id, other) })
+		})
+	}
+	return both
+}
+
+// approvalText changes whenever what a listing says of approval, or of the jobs that it joins, does.
 func (l listing) approvalText() string {
-	return fmt.Sprint(l.liftsApproval, l.policy != nil, l.policy.GetTeams())
+	return fmt.Sprint(l.liftsApproval, l.policy != nil, wire.Encode(l.policy))
 }

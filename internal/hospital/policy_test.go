@@ -53,3 +53,37 @@ func TestRecordsThatAreListedWithoutReportingServeNoOtherChallenge(t *testing.T)
 		wantError(t, next.problem, want)
 	}
 }
+
+// The operator has since taken a team off the list, lowered the budget and turned exact sums off.
+func TestOldSettingsAllowNoMoreTrainingThanTheLedgerHas(t *testing.T) {
+	job, other := wire.Hash(nil), wire.Hash([]byte("other"))
+	now := &wire.Policy{Teams: []string{"owls"}, Jobs: [][]byte{job}, Budget: 5}
+	open := &wire.Policy{AnyTeam: true, Teams: []string{"owls"}, Budget: 9, ExactSums: true}
+	for name, c := range map[string]struct {
+		posted, settings, want *wire.Policy
+	}{
+		"the same":           {now, now, now},
+		"the same, for all":  {open, open, open},
+		"any team":           {now, open, now},
+		"more names":         {now, &wire.Policy{Teams: []string{"larks", "owls"}, Jobs: [][]byte{other, job}, Budget: 5}, now},
+		"less":               {open, now, now},
+		"no training":        {now, nil, nil},
+		"after a withdrawal": {nil, open, nil},
+	} {
+		st := &standing{
+			listing: listing{challenge: "sepsis", panel: "sepsis/training", policy: c.settings},
+			consent: &wire.Consent{Revision: 2, Policy: c.posted},
+		}
+		same := func(a, b *wire.Policy) bool { return slices.Equal(wire.Encode(a), wire.Encode(b)) }
+		if got, stricter := st.policyToPost(true); !same(got, c.want) || stricter == same(c.want, c.settings) {
+			t.Errorf("%s: at a start it posts %v, and stricter is %v", name, got, stricter)
+		}
+		if got, _ := st.policyToPost(false); !same(got, c.settings) {
+			t.Errorf("%s: on the operator's word it posts %v", name, got)
+		}
+		st.consent = new(wire.Consent)
+		if got, _ := st.policyToPost(true); !same(got, c.settings) {
+			t.Errorf("%s: its first policy is %v", name, got)
+		}
+	}
+}

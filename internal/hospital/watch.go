@@ -129,7 +129,10 @@ func (w *watcher) settle(ctx context.Context) bool {
 	delete(w.said, "ledger")
 	settled := true
 	for _, st := range standings {
-		if st.keepsApproval {
+		if st.keepsApproval && !st.isScored() {
+			w.say(slog.LevelWarn, "policy in "+st.panel, "the settings allow more training than the ledger has, and may be an old copy, so no more is allowed; "+
+				"if they are right, run \"tallyboard hospital enrol\"", "panel", st.panel)
+		} else if st.keepsApproval {
 			w.say(slog.LevelWarn, "approval in "+st.panel, "teams still need this hospital's approval as the ledger lists it; "+
 				"to change that, set require_approval and approved_teams, and run \"tallyboard hospital enrol\"", "panel", st.panel)
 		}

@@ -68,6 +68,14 @@ func Amended(old *wire.ChallengeSpec, a *wire.Amendment) (*wire.ChallengeSpec, e
 	return spec, CheckSpec(spec)
 }
 
+// SameButForAmendments reports whether two specs agree in all that no amendment can change.
+func SameButForAmendments(a, b *wire.ChallengeSpec) bool {
+	b = proto.CloneOf(b)
+	b.Title, b.Description, b.Contact = a.Title, a.Description, a.Contact
+	b.ClosesMs, b.EarlierClosesMs, b.MaxModelBytes, b.MaxModelCost = a.ClosesMs, a.EarlierClosesMs, a.MaxModelBytes, a.MaxModelCost
+	return proto.Equal(a, b)
+}
+
 // reschedule moves a challenge's appointment to its new close, or drops it if the challenge is withdrawn.
 func (s *step) reschedule(challenge *wire.Challenge, spec *wire.ChallengeSpec, withdraw bool) {
 	s.agenda.Timetable = slices.DeleteFunc(s.agenda.Timetable, func(next *wire.Appointment) bool {

@@ -282,3 +282,24 @@ func TestStoppedJobsMakeNoHospitalAbsent(t *testing.T) {
 		t.Errorf("h0 is absent: %v", duty)
 	}
 }
+
+func TestNoRoundIsMostlyOneHospitals(t *testing.T) {
+	for hospitals, words := range map[uint32]string{5: "h0 holds over 75% of the training records", 6: ""} {
+		c := lt.New(4)
+		c.Pass(lt.ChallengeMotion(c.Spec("sepsis")))
+		for seat := range hospitals {
+			name, records := lt.HospitalName(seat), uint64(12)
+			if seat == 0 {
+				records = 1000
+			}
+			c.Pass(c.HospitalMotion(name))
+			c.Accept(c.EnrolTraining(name, "sepsis", records), c.Consent(name, "sepsis", tenRounds()))
+		}
+		c.Accept(c.Invite("sepsis", "ada"), c.Open("sepsis"))
+		if words != "" {
+			wantJobRefusal(t, c, c.Train("ada", titled("", 1)), wire.Reason_REASON_NOT_OPEN, words)
+		} else if seats := c.Job(c.Start("ada", titled("", 1))).Seats; slices.Contains(seats, 0) {
+			t.Errorf("the job has the seats %v", seats)
+		}
+	}
+}

@@ -11,7 +11,7 @@ Nothing looked at the disk before a write failed.
 ## Fix
 A member keeps a reserve of a tenth of its disk, and at most 8 GiB. It takes a submission only if the model, its reports and those of the
 tallies that are collecting would leave that much. Otherwise it says that its disk is nearly full, and when to try again. That holds for
-relays, offers, uploads and pulls too, or one member with room could fill the rest. A team's training job needs the reserve alone.
+relays, offers, uploads and pulls too, or one member with room could fill the rest. For training jobs, see [S51](S51-a-job-fills-the-disks.md).
 
 ## Tests
 `e2e.TestMembersWithNearlyFullDisksTurnTeamsAwayAndFinishWhatIsSaved`, which failed without the fix.

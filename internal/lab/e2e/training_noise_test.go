@@ -19,12 +19,11 @@ import (
 // The first hospital sends the most noise that it can on every count. Each sum must be the gradients in the clear plus
 // the one draw that the hospitals' keys give, with the coin's signs, through a lost disk, a handover and a restart of every member.
 func TestEachRoundHasOneDrawOfNoiseWhoseSignsACoinPicks(t *testing.T) {
-	c := startTrial(t, "cancer", hospital.Training{Teams: []string{hospital.AnyTeam}, Epsilon: 8, Delta: 1e-6})
+	c := layOutTrial(t, "cancer", hospital.Training{Teams: []string{hospital.AnyTeam}, Epsilon: 8, Delta: 1e-6})
 	cheat := c.Hospitals[0]
-	cheat.Kill()
 	cheat.Wrapper = rogue.Command
 	ok(t, rogue.Tell(cheat.Folder, rogue.Skew))
-	c.restart(cheat)
+	ok(t, c.Up(c.ctx, nil))
 
 	f := c.data.Job("logistic")
 	f.ExactSums, f.Epsilon, f.Delta, f.LearningRate, f.Rounds = false, 8, 1e-6, 0.001, 500 // it is stopped long before

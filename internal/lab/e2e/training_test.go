@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
@@ -34,8 +35,14 @@ type trial struct {
 }
 
 func startTrial(t *testing.T, name string, policy hospital.Training) *trial {
+	c := layOutTrial(t, name, policy)
+	ok(t, c.Up(c.ctx, nil))
+	return c
+}
+
+func layOutTrial(t *testing.T, name string, policy hospital.Training) *trial {
 	d := trainingtest.Deal(t, name, 0)
-	c := start(t, setup{hospitals: len(d.Training), challenges: []local.Challenge{{
+	c := layOut(t, setup{hospitals: len(d.Training), challenges: []local.Challenge{{
 		// A hospital that is killed is waited for, or the sums would not be those of the clear.
 		File:    &challenge.File{Name: name, Noise: challenge.NoNoise(), Features: d.Schema.Features, Label: d.Schema.Targets[0].Label, Classes: d.Schema.Targets[0].Classes, Silence: "5m", Stall: "5m", Inference: challenge.InferenceOff},
 		Records: func(h int, _ string) (string, error) { return d.TestFiles[h], nil },
@@ -252,4 +259,75 @@ func TestATrainingSetMustNotOverlapATestSet(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), "shares records with") {
 		t.Errorf("got %v", err)
 	}
+}
+
+// An operator withdraws a team and turns exact sums off, and the hospital is then restored with its earlier settings.
+func TestARestoreAllowsNoTrainingThatWasWithdrawn(t *testing.T) {
+	c := startTrial(t, "cancer", hospital.Training{Teams: []string{hospital.AnyTeam}, Epsilon: 8, Delta: 1e-6, AllowExactSums: true})
+	n := c.Hospitals[0]
+	cfg, err := hospital.ReadConfig(n.Config())
+	ok(t, err)
+	old := cfg.Challenges[0].Training
+	posted := func(revision uint32) (consent *wire.Consent) {
+		c.await(func() error {
+			view, err := c.Client.Read(c.ctx, &wire.Query{About: &wire.Query_Hospital{Hospital: cfg.Name}})
+			ok(t, err)
+			consent, err = view.Consent("cancer/training", cfg.Name)
+			ok(t, err)
+			return atLeast(int(revision), int(consent.Revision), "policies are posted")
+		})
+		return consent
+	}
+	set := func(training hospital.Training) {
+		cfg.Challenges[0].Training = training
+		ok(t, cfg.Write(n.Config()))
+	}
+	set(hospital.Training{Records: old.Records, Teams: []string{"owls"}, Epsilon: 1, Delta: 1e-6})
+	posted(2)
+
+	n.Kill()
+	set(old)
+	readyBefore := timesInLog(n, "enrolled and ready to report")
+	c.restart(n)
+	c.await(func() error {
+		return atLeast(readyBefore+2, timesInLog(n, "enrolled and ready to report"), "sets are ready")
+	})
+	if consent := posted(2); consent.Revision != 2 {
+		t.Fatalf("the restored hospital has posted %v", consent.Policy)
+	}
+	c.expectInLog(n, "allow more training than the ledger has")
+
+	// Taking the table out of a running node's settings and putting it back is the operator's own word.
+	set(hospital.Training{})
+	posted(3)
+	set(old)
+	if policy := posted(4).Policy; !policy.AnyTeam || !policy.ExactSums {
+		t.Errorf("the running hospital has posted %v", policy)
+	}
+}
+
+// Nothing holds a job's rounds back once it has started, and all members store the same.
+func TestMembersTakeNoJobThatWouldFillTheirDisks(t *testing.T) {
+	c := layOutTrial(t, "cancer", exactSums)
+	c.smallDisk(c.Members[0])
+	ok(t, c.Up(c.ctx, nil))
+	post := func(team int, rounds uint32) error {
+		f := c.data.Job("network")
+		f.Hidden, f.Rounds = 4, rounds
+		key := c.Teams[team].Key
+		entry := &wire.Entry{ExpiresMs: time.Now().Add(time.Minute).UnixMilli(), Step: &wire.Entry_Train{Train: c.plan(f).Spec}}
+		_, err := c.doors(key)[0].Post(c.ctx, key.SignEntry(c.Trust.ID, entry))
+		return err
+	}
+	wantNoRoom := func(err error) {
+		t.Helper()
+		if err == nil || !strings.Contains(err.Error(), "disk is nearly full") {
+			t.Fatalf("got %v", err)
+		}
+	}
+	// The disk has 32 MiB, and a round takes an eighth of one.
+	wantNoRoom(post(0, 500))
+	each(c.Hospitals, (*local.Node).Kill)
+	ok(t, post(0, 64))
+	wantNoRoom(post(1, 64))
 }

@@ -42,8 +42,8 @@ func (w *Worker) CheckDisk(bytes uint64) error {
 // diskWarningEvery keeps teams that try again from filling the log.
 const diskWarningEvery = time.Minute
 
-// checkDiskFor is CheckDisk for a submission's model and reports, and for the reports of the tallies that are collecting.
-// It takes those to be as large as its own.
+// checkDiskFor is CheckDisk for a submission's model and reports, for the reports of the tallies that are collecting,
+// which it takes to be as large as its own, and for what is left of the training jobs.
 func (w *Worker) checkDiskFor(request *ledger.Request, modelBytes int) error {
 	spec := request.Challenge.Spec
 	layout := ledger.Layout(spec)
@@ -62,5 +62,67 @@ func (w *Worker) checkDiskFor(request *ledger.Request, modelBytes int) error {
 	if err != nil {
 		return err
 	}
-	return w.CheckDisk(uint64(modelBytes + reports*report))
+	jobs, err := replica.Get(w.Replica, runningJobsBytes)
+	if err != nil {
+		return err
+	}
+	return w.CheckDisk(uint64(modelBytes+reports*report) + jobs)
+}
+
+// CheckDiskForJob is CheckDisk for every round of a new training job and of those that are running, since nothing holds
+// a round back. It wants that room twice, so that jobs leave as much for submissions as they take.
+func (w *Worker) CheckDiskForJob(spec *wire.JobSpec) error {
+	bytes, err := replica.Get(w.Replica, func(v *ledger.View) (uint64, error) {
+		panel, err := v.Panel(ledger.TrainingPanel(spec.Challenge))
+		if err != nil {
+			return 0, err
+		}
+		own, err := roundsBytes(v, spec, spec.Rounds, len(panel.Seats))
+		if err != nil {
+			return 0, err
+		}
+		running, err := runningJobsBytes(v)
+		return own + running, err
+	})
+	if err != nil {
+		return err
+	}
+	return w.CheckDisk(2 * bytes)
+}
+
+// runningJobsBytes returns about what the rounds that jobs have yet to finish will take.
+func runningJobsBytes(v *ledger.View) (total uint64, _ error) {
+	agenda, err := v.Agenda()
+	if err != nil {
+		return 0, err
+	}
+	for _, id := range agenda.Jobs {
+		job, err := v.Job(id)
+		if err != nil {
+			return 0, err
+		}
+		bytes, err := roundsBytes(v, job.Spec, job.Spec.Rounds+1-max(job.Finished, 1), len(job.Seats))
+		if err != nil {
+			return 0, err
+		}
+		total += bytes
+	}
+	return total, nil
+}
+
+// roundsBytes returns about what the reports of so many hospitals take in so many rounds of a job.
+func roundsBytes(v *ledger.View, spec *wire.JobSpec, rounds uint32, hospitals int) (uint64, error) {
+	challenge, err := v.Challenge(spec.Challenge)
+	if err != nil {
+		return 0, err
+	}
+	plan, err := ledger.CheckJob(spec, challenge.Spec)
+	if err != nil {
+		return 0, err
+	}
+	ciphertexts := plan.Parameters
+	if !plan.Exact() {
+		ciphertexts *= 2
+	}
+	return uint64(rounds) * uint64(hospitals) * uint64(ciphertexts) * ciphertextBytes, nil
 }

@@ -159,3 +159,25 @@ func TestAJobsReceiptProvesItsNoiseAndItsCoins(t *testing.T) {
 		t.Error("a round without its noise has a statement")
 	}
 }
+
+// A client fetches the head and then each round, which for a long job takes minutes.
+func TestAnAmendmentBetweenItsPartsDoesNotSpoilAJobsReceipt(t *testing.T) {
+	c := ledgertest.New(4)
+	c.LaunchTraining(c.Spec("sepsis"), 5, &wire.Policy{AnyTeam: true, ExactSums: true}, "ada")
+	id := c.Start("ada", ledgertest.JobSpec("sepsis", 1, 0))
+	c.PlayRounds(id, 2)
+	head := jobParts(c, id)[0]
+	amendment := &wire.Amendment{Challenge: "sepsis", Revision: 1, Title: new("Sepsis, again"), Contact: new("ward 4"), MaxModelBytes: 2 << 20}
+	c.Pass(&wire.Motion{To: &wire.Motion_AmendChallenge{AmendChallenge: amendment}})
+	verify := func(c *ledgertest.Consortium) error {
+		_, err := jobreceipt.Verify(c.Trust, bytes.NewReader(jobFile(append([][]byte{head}, jobParts(c, id)[1:]...)...)))
+		return err
+	}
+	if err := verify(c); err != nil {
+		t.Error(err)
+	}
+	ledgertest.Forge(c, "challenge/sepsis", func(c *wire.Challenge) { c.Spec.Features[0] = "another" })
+	if failure, ok := errors.AsType[*receipt.Failure](verify(c)); !ok || failure.Step != "round 0, place" {
+		t.Errorf("with a change that no amendment can make, got %v", failure)
+	}
+}

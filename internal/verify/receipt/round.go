@@ -23,7 +23,8 @@ func (v *Verifier) VerifyRound(data []byte, roster uint32, job *ledger.JobStatus
 		if !bytes.Equal(t.Job, job.Job.Id) || t.Round != round || !bytes.Equal(t.Id, ledger.RoundID(t.Job, round, weights)) {
 			return "", errors.New("this is not the job's next round, on the weights that the earlier ones give")
 		}
-		if t.Panel != ledger.TrainingPanel(c.spec.Name) || !proto.Equal(c.spec, job.Latest.Spec) || !proto.Equal(c.job.Spec, job.Job.Spec) {
+		// The round's receipt is fetched after the job's, and the challenge may have been amended in between.
+		if t.Panel != ledger.TrainingPanel(c.spec.Name) || !ledger.SameButForAmendments(c.spec, job.Latest.Spec) || !proto.Equal(c.job.Spec, job.Job.Spec) {
 			return "", errors.New("the round ran on other terms than the job's")
 		}
 		return "", ledger.CheckSpec(c.spec)

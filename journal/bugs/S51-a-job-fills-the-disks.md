@@ -1,0 +1,26 @@
+# S51: one training job could fill every member's disk
+
+**Status:** fixed in pass 1
+
+## How it showed
+A hostile reading found it. A member with a disk of 32 MiB took a job whose reports need 60 MB. The largest job at 40 hospitals stores 5.6 GB on every member,
+and each team may start five a day. Members whose disks are full must stop, and they all store the same.
+
+## Cause
+[R7](R7-disks-fill-together.md) asked only that the reserve was untouched when a job started. Its rounds then follow by rule, and nothing holds them back.
+
+## Fix
+A member takes a job only if its rounds, and those that running jobs have left, would fit twice beside the reserve. So jobs leave as much for submissions as they take.
+A submission must leave room for the running jobs too.
+
+## Tests
+`e2e.TestMembersTakeNoJobThatWouldFillTheirDisks`, seen to fail without the fix.
+
+Tests that changed: `startTrial` was split, so that a test can change a node before it starts.
+
+## Cost
+A job that would just fit is turned away, and its team is told why. Only the member that a team asks makes this check, and not the ledger's rules. So a member with more room
+than the others, or one that lies, can still start a job for a team, and so can several members at the same moment.
+
+## What was tried and failed
+Nothing.

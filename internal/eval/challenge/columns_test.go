@@ -194,3 +194,19 @@ func TestAnEnlargedSampleKeepsAValueThatManyRecordsShare(t *testing.T) {
 		t.Errorf("%.0f%% of the records have the value that 42%% of the sample has", 100*share)
 	}
 }
+
+// A sample never has the greatest value that a hospital holds, and a scale cannot be changed later.
+func TestADefaultScaleHasRoomBeyondTheSample(t *testing.T) {
+	for values, held := range map[[2]string]float32{{"0", "799"}: 7990, {"0", "801"}: 8010, {"105", "7900"}: 11_140, {"105", "8001"}: 80_010, {"1950", "2020"}: 2000.127} {
+		folder := t.TempDir()
+		writeIn(t, folder, "sample.csv", fmt.Sprintf("age,ward,platelets,y\n61,None,%s,no\n70,None,%s,yes\n", values[0], values[1]))
+		spec, err := Read(writeIn(t, folder, "challenge.toml", wards))
+		if err != nil {
+			t.Fatal(err)
+		}
+		integers, err := Integers(spec, &records.Set{Schema: Schema(spec), Features: []float32{61, 0, held}})
+		if err != nil || Values(spec, integers)[2] != held {
+			t.Errorf("with %v in the sample, the scale %v does not keep %v: %v", values, spec.Scales[2], held, err)
+		}
+	}
+}

@@ -71,6 +71,7 @@ func (f *File) setInference(spec *wire.ChallengeSpec) error {
 
 // scaleOf returns the scale of a feature that has these values in the sample. Where they pass the default
 // scale, as platelet counts do, it is widened by powers of ten until it holds ten times as much, at the cost of decimals.
+// So it is if they come within nine times their range of its end, since hospitals hold greater values than any sample. Years do not.
 // Where it is too coarse for them, it is narrowed in the same way, as long as it holds a hundred times as much.
 func (f *File) scaleOf(c *wire.Column, values []float32) (*wire.Scale, error) {
 	if len(c.Categories) > 0 {
@@ -86,7 +87,8 @@ func (f *File) scaleOf(c *wire.Column, values []float32) (*wire.Scale, error) {
 	if size == 0 {
 		size = sizeByName(c)
 	}
-	for size > defaultScale.Max && usual.Max < 10*size {
+	isTight := size > defaultScale.Max || (len(values) > 0 && size+9*float64(slices.Max(values)-slices.Min(values)) > defaultScale.Max)
+	for isTight && usual.Max < 10*size {
 		usual.Min, usual.Max = 10*usual.Min, 10*usual.Max
 	}
 	for narrower := usual; narrower.Max >= 100*size; narrower = (Scale{Min: usual.Min / 10, Max: usual.Max / 10}) {

@@ -7,12 +7,13 @@ import (
 	"github.com/parquet-go/parquet-go"
 )
 
-// durations returns the names of the columns that hold spans of time. Parquet has no such type, so Arrow, which pandas,
+// durations returns the names of the columns that hold spans of time, or pandas' periods. Parquet has no such types, so Arrow, which pandas,
 // Polars and R write through, stores each as a plain count of ticks, and says what it is only in a schema of its own.
 // That is a FlatBuffer. A damaged one panics, as the library does on a damaged file.
 func durations(table *parquet.File) (names []string) {
 	const (
 		messageHeader, schemaFields, fieldName, fieldType = 2, 1, 0, 2 // places in Arrow's Message.fbs and Schema.fbs
+		fieldMetadata, pairValue                          = 6, 1
 		durationType                                      = 18
 	)
 	text, _ := table.Lookup("ARROW:schema")
@@ -28,9 +29,16 @@ func durations(table *parquet.File) (names []string) {
 	fields := b.follow(b.member(schema, schemaFields))
 	for i := range b.number(fields) {
 		field := b.follow(fields + 4 + 4*i)
-		if kind := b.member(field, fieldType); kind != field && b[kind] == durationType {
-			name := b.follow(b.member(field, fieldName))
-			names = append(names, string(b[name+4:][:b.number(name)]))
+		kind := b.member(field, fieldType)
+		isTime := kind != field && b[kind] == durationType
+		if pairs := b.member(field, fieldMetadata); pairs != field {
+			pairs = b.follow(pairs)
+			for j := range b.number(pairs) {
+				isTime = isTime || string(b.text(b.follow(pairs+4+4*j), pairValue)) == "pandas.period"
+			}
+		}
+		if isTime {
+			names = append(names, string(b.text(field, fieldName)))
 		}
 	}
 	return names
@@ -42,6 +50,16 @@ func (b flatBuffer) number(at int) int { return int(int32(binary.LittleEndian.Ui
 
 // follow returns the place that the offset at this one points to.
 func (b flatBuffer) follow(at int) int { return at + b.number(at) }
+
+// text returns a table's i-th member, which is a string, or nil if it has none.
+func (b flatBuffer) text(table, i int) []byte {
+	at := b.member(table, i)
+	if at == table {
+		return nil
+	}
+	at = b.follow(at)
+	return b[at+4:][:b.number(at)]
+}
 
 // member returns the place of a table's i-th member, or that of the table itself if it has none.
 func (b flatBuffer) member(table, i int) int {

@@ -90,6 +90,14 @@ func (s spellings) find(text string) (index int, ok bool) {
 		// Data frames often hold whole numbers as floats.
 		index, ok = s[strings.TrimSuffix(text, ".0")]
 	}
+	if word := strings.ToLower(text); !ok && (word == "true" || word == "false") {
+		// Parquet, pandas and R each spell a truth value in their own way.
+		for _, name := range []string{word, strings.ToUpper(word[:1]) + word[1:], strings.ToUpper(word)} {
+			if index, ok = s[name]; ok {
+				break
+			}
+		}
+	}
 	return index, ok
 }
 

@@ -43,7 +43,7 @@ func readParquet(file *io.SectionReader, b *builder) (err error) {
 	cursors, spans := make([]cursor, len(columns)), durations(table)
 	for i, c := range columns {
 		if slices.Contains(spans, c.name) {
-			return fmt.Errorf("column %q holds durations; convert them to numbers in the challenge's unit", c.name)
+			return fmt.Errorf("column %q holds durations or periods; convert them to numbers in the challenge's unit", c.name)
 		}
 		cursors[i], err = newCursor(c, fields[c.index])
 		if err != nil {

@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
+import lightgbm
 import numpy as np
 import pandas as pd
 import pytest
@@ -16,16 +17,20 @@ from sklearn.ensemble import (
     GradientBoostingClassifier,
     HistGradientBoostingClassifier,
     RandomForestClassifier,
+    VotingClassifier,
 )
+from sklearn.frozen import FrozenEstimator
 from sklearn.impute import SimpleImputer
 from sklearn.linear_model import LogisticRegression
 from sklearn.metrics import roc_auc_score
+from sklearn.model_selection import FixedThresholdClassifier
 from sklearn.multiclass import OneVsRestClassifier
 from sklearn.neural_network import MLPClassifier
 from sklearn.pipeline import make_pipeline
-from sklearn.preprocessing import OneHotEncoder, OrdinalEncoder, StandardScaler, TargetEncoder
+from sklearn.preprocessing import OneHotEncoder, OrdinalEncoder, QuantileTransformer, StandardScaler, TargetEncoder
 from sklearn.svm import LinearSVC
 from sklearn.tree import DecisionTreeClassifier
+from SurvSet.data import SurvLoader
 from xgboost import XGBClassifier
 
 import tallyboard
@@ -223,3 +228,112 @@ def test_an_unknown_category_in_a_sample_is_named_by_its_place(wards: Consortium
     sample.loc[3, "ward"] = "attic"
     with pytest.raises(tallyboard.SetupError, match='row 4 of the sample, column "ward": "attic" is not one of'):
         wards.teams[0].check(model, sample=sample)
+
+
+@pytest.fixture(scope="module")
+def arteries(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Consortium]:
+    """A real table, with truth values and codes that the challenge takes for numbers. Only some features have gaps."""
+    raw = SurvLoader().load_dataset(ds_name="smarto")["df"]
+    table = raw[["num_age", "num_systbp", "num_homoc", "num_ldl"]].rename(columns=lambda name: name[4:])
+    table = table.assign(
+        sex=raw.fac_sex.astype(str).radd("sex "),
+        aneurysm=raw.fac_aaa.astype(str) == str(raw.fac_aaa.iloc[0]),
+        decade=(raw.num_age // 10).mask(raw.num_homoc.isna()),
+        label=raw.event.astype(int),
+    )
+    terms = f"columns.sex.categories = {sorted(set(table.sex))}\n"
+    terms += "".join(f"columns.{name}.missing = true\n" for name in table if table[name].isna().any())
+    with running(tmp_path_factory.mktemp("arteries"), table, ["well", "ill"], terms) as up:
+        yield up
+
+
+def small_forest() -> Any:
+    return RandomForestClassifier(9, max_depth=5, random_state=0)
+
+
+def small_xgboost() -> Any:
+    return XGBClassifier(n_estimators=20, n_jobs=1)
+
+
+def small_lightgbm() -> Any:
+    return LGBMClassifier(n_estimators=20, verbose=-1, n_jobs=1)
+
+
+def filled_one_hot() -> Any:
+    return make_pipeline(SimpleImputer(strategy="most_frequent"), one_hot().set_params(sparse_output=False))
+
+
+def text_first(model: Any) -> Any:
+    return after(one_hot(), filled(), model, ["sex"])
+
+
+ORDINARY: dict[str, Callable[[], Any]] = {
+    "one-hot truth values": lambda: after(one_hot(), filled(), LogisticRegression(), ["sex", "aneurysm"]),
+    "forest on filled one-hot codes": lambda: after(filled_one_hot(), filled(), small_forest(), ["sex", "decade"]),
+    "XGBoost on filled one-hot codes": lambda: after(filled_one_hot(), filled(), small_xgboost(), ["sex", "decade"]),
+    "LightGBM behind the mean and a scaler": lambda: text_first(small_lightgbm()),
+    "soft vote": lambda: text_first(
+        VotingClassifier([("a", LogisticRegression()), ("b", small_forest())], voting="soft", weights=[2, 1])
+    ),
+}
+
+
+def require_proved_as_it_predicts(up: Consortium, model: Any, risks: Any) -> None:
+    checked = up.teams[0].check(model, sample=up.sample)
+    assert checked.inference_proved
+    assert checked.metrics["auroc"] == pytest.approx(roc_auc_score(up.records.label, risks), abs=0.002)
+
+
+@pytest.mark.parametrize("name", ORDINARY)
+def test_an_ordinary_pipeline_is_not_refused(arteries: Consortium, name: str) -> None:
+    features = arteries.records.drop(columns="label")
+    model = ORDINARY[name]().fit(features[::2], arteries.records.label[::2])
+    require_proved_as_it_predicts(arteries, model, model.predict_proba(features)[:, 1])
+
+
+def test_xgboost_takes_a_column_of_truth_values(arteries: Consortium) -> None:
+    features = arteries.records[["age", "aneurysm"]]
+    model = small_xgboost().fit(features, arteries.records.label)
+    require_proved_as_it_predicts(arteries, model, model.predict_proba(features)[:, 1])
+
+
+def test_a_frozen_model_can_be_calibrated(arteries: Consortium) -> None:
+    features, labels = arteries.records[["age", "aneurysm"]], arteries.records.label
+    frozen = FrozenEstimator(small_forest().fit(features[::2], labels[::2]))
+    model = CalibratedClassifierCV(frozen).fit(features[1::2], labels[1::2])
+    require_proved_as_it_predicts(arteries, model, model.predict_proba(features)[:, 1])
+
+
+def test_a_booster_that_may_train_on_keeps_its_best_iteration(arteries: Consortium) -> None:
+    features, labels = arteries.records[["age", "ldl"]], arteries.records.label
+    training, other = (lightgbm.Dataset(features[half::2], labels[half::2]) for half in (0, 1))
+    settings = {"objective": "binary", "verbose": -1, "num_threads": 1, "early_stopping_round": 10}
+    booster = lightgbm.train(settings, training, valid_sets=[other], keep_training_booster=True)
+    require_proved_as_it_predicts(arteries, booster, booster.predict(features))
+
+
+ADVICE: dict[str, Callable[[], Any]] = {
+    "use a StandardScaler": lambda: after(
+        one_hot(), make_pipeline(SimpleImputer(), QuantileTransformer(n_quantiles=4)), LogisticRegression(), ["sex"]
+    ),
+    'method="sigmoid"': lambda: text_first(CalibratedClassifierCV(LogisticRegression(), method="isotonic", cv=2)),
+    "inside a CalibratedClassifierCV": lambda: CalibratedClassifierCV(text_first(LogisticRegression()), cv=2),
+    "submit the classifier within": lambda: text_first(FixedThresholdClassifier(LogisticRegression(), threshold=0.1)),
+    "aneurysm is a number.*Leave it out": lambda: after(
+        ordinal().set_params(unknown_value=-1), filled(), small_forest(), ["sex", "aneurysm"]
+    ),
+}
+
+
+@pytest.mark.parametrize("advice", ADVICE)
+def test_a_refusal_says_which_step_to_change(arteries: Consortium, advice: str) -> None:
+    model = ADVICE[advice]().fit(arteries.records.drop(columns="label"), arteries.records.label)
+    with pytest.raises(tallyboard.ConversionError, match=advice):
+        arteries.teams[0].check(model)
+
+
+def test_a_number_that_was_given_the_dtype_category_is_named(two: Consortium) -> None:
+    features = two.records[["age", "ward"]].astype({"ward": int}).astype({"ward": "category"})
+    for model in small_xgboost().set_params(enable_categorical=True), small_lightgbm():
+        with pytest.raises(tallyboard.ConversionError, match=r"ward as categories|category to no column"):
+            two.teams[0].check(model.fit(features, two.records.label))

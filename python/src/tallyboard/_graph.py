@@ -34,6 +34,13 @@ class Match:
     table: dict[float, float]
     default: float
     if_missing: float
+    """It is the default if the feature is never missing, since a proof cannot look up a test that nothing passes."""
+
+    @property
+    def is_one_test(self) -> bool:
+        """Whether it only asks if the feature has one value, or none. A proved tree can split on no other."""
+        others = [value for value in self.table.values() if value != self.default]
+        return not others or (len(others) == 1 and self.if_missing in (self.default, *others))
 
 
 @dataclass(frozen=True)
@@ -122,11 +129,15 @@ def _match(graph: onnx.GraphProto, source: Match, feature: str, result: str) -> 
         nodes.append(helper.make_node(op, inputs, [f"{result}_{len(nodes)}"], **attributes))
         return str(nodes[-1].output[0])
 
-    tests = [("Equal", [feature, number(key)], value) for key, value in source.table.items() if value != source.default]
-    if source.if_missing != source.default or not tests:
+    table = {key: value for key, value in source.table.items() if value != source.default}
+    alike = [float(key) for key, value in table.items() if value == source.if_missing]
+    if alike:
+        feature = apply("Imputer", feature, domain=_ML, imputed_value_floats=alike[:1], replaced_value_float=np.nan)
+    tests = [("Equal", [feature, number(key)], value) for key, value in table.items()]
+    if source.if_missing != source.default and not alike:
         tests.append(("IsNaN", [feature], source.if_missing))
     parts: list[str] = []
-    for op, inputs, value in tests:
+    for op, inputs, value in tests or [("Equal", [feature, number(0)], source.default)]:
         # A lookup of the test's result, unlike a Where, lets a proof follow a tree's later splits on it exactly.
         passed, base = apply("Cast", apply(op, *inputs), to=TensorProto.FLOAT), 0 if parts else source.default
         parts.append(f"{result}_part_{len(parts)}")

@@ -27,6 +27,12 @@ def last_step(model: Any) -> Any:
     return last_step(model.steps[-1][1]) if hasattr(model, "steps") else model
 
 
+def parts_of(model: Any) -> list[Any]:
+    """Returns a copy of a model, and then copies of every object in it."""
+    parts: dict[int, Any] = {}
+    return [copy.deepcopy(model, parts), *parts.values()]
+
+
 def with_last_step(model: Any, step: Any) -> Any:
     """Returns a pipeline that shares all its other steps with this one, or else the step itself."""
     if not hasattr(model, "steps"):
@@ -51,6 +57,16 @@ def given_the_records(model: Any) -> list[Any]:
     if type(model).__name__.startswith(("Voting", "Stacking", "OneVs", "MultiOutput")):
         return list(getattr(model, "estimators_", []))
     return [getattr(model, name) for name in ("best_estimator_", "regressor_") if hasattr(model, name)]
+
+
+def simplify(model: Any) -> None:
+    """Takes out of a model, which must be a copy, settings that change no prediction but stop the converter."""
+    last = last_step(model)
+    if type(last).__name__ == "VotingClassifier":
+        last.flatten_transform, last.weights = False, None if last.weights is None else np.asarray(last.weights, float)
+    for each in getattr(last, "calibrated_classifiers_", []):
+        if type(each.estimator).__name__ == "FrozenEstimator":
+            each.estimator = each.estimator.estimator
 
 
 def one_for_each_target(model: Any) -> list[Any]:

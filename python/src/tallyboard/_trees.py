@@ -76,6 +76,8 @@ class _Column(NamedTuple):
     feature: int
     slope: float = 1.0
     offset: float = 0.0
+    fill: float | None = None
+    """What an imputer takes the feature to be where it is missing."""
 
 
 _Prepare = Callable[[Mapping[int, Sequence[float]]], Any]
@@ -92,6 +94,7 @@ def onto_scales(
 
     Other libraries split midway, as at 1.3 between 1.2 and 1.4. After a scaler, the last bit decides where a record
     with 1.3 goes, and the file scales in 32 bits. So prepare is asked what the library's own scaler makes of 1.3.
+    It is also asked about a gap that is filled with the mean. That is scaled to about 0, where LightGBM always splits.
     """
     moved, ensembles = set(), [node for node in model.graph.node if node.op_type.startswith("TreeEnsemble")]
     tensors = _features_of_columns(model) if ensembles else {}
@@ -104,7 +107,7 @@ def onto_scales(
         ):
             if mode not in _ORDERS or not columns or not (column := columns[place]) or abs(thresholds[i]) > 1e30:
                 continue
-            feature, slope, offset = column
+            feature, slope, offset, fill = column
             is_plain = (slope, offset) == (1, 0)
             if is_plain and (mode != b"BRANCH_LT" or feature not in decimals):
                 continue
@@ -112,10 +115,12 @@ def onto_scales(
             noise = 5e-7 * (abs(value) + abs(offset / slope)) + 1e-30
             digits = decimals.get(feature, -math.ceil(math.log10(20 * noise)))
             rounded, half = round(value, digits), 10.0**-digits / 2
-            if mode != b"BRANCH_LT" and abs(value - rounded) <= 2 * noise:
+            if mode != b"BRANCH_LT" and fill is not None and abs(value - fill) <= 2 * noise:
+                doubtful[column].append((thresholds, i, fill, noise))
+            elif mode != b"BRANCH_LT" and abs(value - rounded) <= 2 * noise:
                 doubtful[column].append((thresholds, i, rounded, half))
             elif mode != b"BRANCH_LT" or feature not in decimals:
-                # A value that lies on the threshold, such as an imputed one, keeps its side.
+                # A value that lies on the threshold keeps its side.
                 thresholds[i] = (value + (-noise if mode == b"BRANCH_LT" else noise)) * slope + offset
             elif not (is_plain and np.float32(rounded) == thresholds[i]):
                 thresholds[i] = (rounded - half) * slope + offset
@@ -136,7 +141,7 @@ def _as_prepared(column: _Column, values: list[float], prepare: _Prepare) -> dic
     """Returns what the library's trees get in a column, for each of some values of its feature."""
     probes = np.array([*values, values[-1] + 1])  # the last tells the column from one that is constant
     own = probes * column.slope + column.offset
-    prepared = prepare({column.feature: probes.tolist()})
+    prepared = prepare({column.feature: [math.nan if probe == column.fill else probe for probe in probes.tolist()]})
     if prepared is not None:
         slack = 1e-6 * (abs(own) + abs(column.offset))
         own = next((each for each in prepared.T if (abs(each - own) <= slack).all()), own)
@@ -156,14 +161,22 @@ def _features_of_columns(model: onnx.ModelProto) -> dict[str, list[_Column | Non
         if not node.input or not (columns := tensors.get(node.input[0])):
             continue
         other = constants.get(node.input[-1])
-        if node.op_type in ("Cast", "Identity", "Imputer"):
+        given = {attribute.name: np.array(attribute.floats) for attribute in node.attribute}
+        if node.op_type in ("Cast", "Identity"):
             tensors[node.output[0]] = columns
+        elif node.op_type in ("Equal", "LabelEncoder", "Sum"):  # no shape is inferred behind an Imputer
+            tensors.setdefault(node.output[0], [None] * len(columns))
+        elif node.op_type == "Imputer":
+            fills = np.resize(given["imputed_value_floats"], len(columns)).tolist()
+            tensors[node.output[0]] = [
+                c._replace(fill=(fill - c.offset) / c.slope) if c and c.fill is None else c
+                for c, fill in zip(columns, fills, strict=True)
+            ]
         elif node.op_type in ("Gather", "ArrayFeatureExtractor") and other is not None:
             tensors[node.output[0]] = [columns[i] for i in other.flat]
         elif node.op_type == "Concat" and all(map(tensors.get, node.input)):
             tensors[node.output[0]] = [column for name in node.input for column in tensors[name]]
         elif node.op_type == "Scaler":
-            given = {attribute.name: np.array(attribute.floats) for attribute in node.attribute}
             tensors[node.output[0]] = _rescaled(columns, given["scale"], -given["offset"] * given["scale"])
         elif node.op_type in ("Add", "Mul") and other is not None and other.size in (1, len(columns)):
             tensors[node.output[0]] = _rescaled(columns, *((1, other) if node.op_type == "Add" else (other, 0)))
@@ -173,7 +186,7 @@ def _features_of_columns(model: onnx.ModelProto) -> dict[str, list[_Column | Non
 def _rescaled(columns: list[_Column | None], slopes: Any, offsets: Any) -> list[_Column | None]:
     steps = (np.resize(numbers, len(columns)).tolist() for numbers in (slopes, offsets))
     return [
-        _Column(c.feature, c.slope * slope, c.offset * slope + offset) if c and slope > 0 else None
+        _Column(c.feature, c.slope * slope, c.offset * slope + offset, c.fill) if c and slope > 0 else None
         for c, slope, offset in zip(columns, *steps, strict=True)
     ]
 

@@ -19,3 +19,7 @@ It then asks for the submission's stage. If that is published or set aside, it l
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+Against four real members, a published score was waited for with 25 patiences from 0 to 0.4 s, and each call gave a score whose receipt verified. A pending one raised `StillPending`, and an unknown one
+`NotFound`. A program that was killed while it saved left a hidden temporary file beside the receipt, and a patience of infinity printed a thread's traceback. Neither changed a result.

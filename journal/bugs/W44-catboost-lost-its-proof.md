@@ -19,3 +19,7 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+Of 6,000 random pairs of trees, with leaves from 1e-44 to 1e37, thresholds beside them and terms that cancel between them, 2,814 were proved, and each gave its file's classes on both leaves.
+Six CatBoost models with `cat_features` on two real tables were proved, and were within the limits.

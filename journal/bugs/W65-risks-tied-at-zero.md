@@ -21,3 +21,6 @@ Some overconfident models are refused whose figures would have been within the l
 
 ## What was tried and failed
 Nothing. A softmax over two sums would keep the digits near 0. It was not tried, since it changes the file and the circuit of nearly every boosted model.
+
+## Attempts to break the fix
+It broke on real nodes, for a model that was fitted on most of its sample. [W90](W90-tied-risks-behind-labels.md) takes away the exception for labels, and lowers the limit.

@@ -20,3 +20,7 @@ The trial runs a model on 4,096 more records, which was not timed. Models get ot
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+On real nodes, forests, extra trees, boosting and networks were sent with their own 2,000 to 6,000 training records as the sample, on five real tables. None that the runtime did not tie at 0 or 1
+passed a limit: the worst gaps were 0.001 in AUROC, 0.006 in average precision and 0.0003 in the Brier score.

@@ -20,3 +20,7 @@ Logits that end in a Sum or a Mean with an exponential among its terms are taken
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+Four kinds of naive Bayes were sent to real nodes, and one of them bagged, boosted, stacked, calibrated and set against the rest, with two and four named classes. Many were refused, since 32 bits do not follow them.
+No published figure came from reading probabilities as logits. One was off for another reason: see [W90](W90-tied-risks-behind-labels.md).

@@ -117,7 +117,7 @@ func (r *rounder) driftOf(h *head, p *probes) (Drift, error) {
 		// A model that gives every record the same scores has no spread, and then need only keep their order.
 		drift.Share = worst.box / cmp.Or(p.spreadOf(h))
 	}
-	const advice = "Take out large terms that cancel, and very large or very small factors. If it has none, the challenge's scales may be too wide for it"
+	const advice = "Take out large terms that cancel, and very large or very small factors. If it has none, the challenge's scales may be too wide for it, or it may need fewer layers or smaller weights"
 	switch {
 	case !(drift.Share <= limit.Share):
 		return drift, fmt.Errorf("rounding could make the file and its integer model differ, by %.2g times the spread of its scores, where %.2g is allowed. %s", drift.Share, limit.Share, advice)

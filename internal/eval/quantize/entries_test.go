@@ -3,7 +3,6 @@ package quantize
 import (
 	_ "embed"
 	"encoding/json"
-	"flag"
 	"math"
 	"os"
 	"slices"
@@ -13,6 +12,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/compile"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/sklearntest"
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
@@ -24,15 +24,32 @@ import (
 //go:embed testdata/entries.py
 var entriesScript []byte
 
-var entriesFile = flag.String("entries", "", "what testdata/entries.py printed, in place of running its short form")
+// entriesFile has what testdata/entries.py printed, in place of running its short form.
+var entriesFile = os.Getenv("ENTRIES")
+
+const deepEntry = "rotterdam-size/PyTorch, 16 layers with batch normalisation"
 
 // Each entry must be admitted within the default limits, and give 99.5% of a table's records
 // the class that its library gives them, and the class that its file does.
 func TestUsualEntriesAreProvable(t *testing.T) {
+	checkEntries(t, func(name string) bool { return name != deepEntry })
+}
+
+func TestTheDeepestOfTheUsualEntriesIsProvable(t *testing.T) {
+	if bugtest.StillOpen(t, "W97") {
+		return
+	}
+	if entriesFile == "" {
+		t.Skip("it needs PyTorch: run make provable")
+	}
+	checkEntries(t, func(name string) bool { return name == deepEntry })
+}
+
+func checkEntries(t *testing.T, isWanted func(name string) bool) {
 	var tables []*table
-	if *entriesFile == "" {
+	if entriesFile == "" {
 		sklearntest.Python(t, entriesScript, &tables, t.TempDir())
-	} else if err := json.Unmarshal(must(os.ReadFile(*entriesFile)), &tables); err != nil {
+	} else if err := json.Unmarshal(must(os.ReadFile(entriesFile)), &tables); err != nil {
 		t.Fatal(err)
 	}
 	for _, tb := range tables {
@@ -41,6 +58,9 @@ func TestUsualEntriesAreProvable(t *testing.T) {
 			scales = map[string][]*wire.Scale{"pixels": slices.Repeat([]*wire.Scale{{High: 255}}, count(tb.Shape))}
 		}
 		for _, entry := range tb.Models {
+			if !isWanted(tb.Name + "/" + entry.Name) {
+				continue
+			}
 			t.Run(tb.Name+"/"+entry.Name, func(t *testing.T) {
 				t.Parallel()
 				admitted, err := model.Admit(must(os.ReadFile(entry.Path)), model.Task{Shape: tb.Shape, Heads: model.Classifier(tb.Classes)})

@@ -93,8 +93,8 @@ func (s spellings) find(text string) (index int, ok bool) {
 	if word := strings.ToLower(text); !ok && (word == "true" || word == "false") {
 		// Parquet, pandas and R each spell a truth value in their own way.
 		for _, name := range []string{word, strings.ToUpper(word[:1]) + word[1:], strings.ToUpper(word)} {
-			if index, ok = s[name]; ok {
-				break
+			if index, ok := s[name]; ok {
+				return index, true
 			}
 		}
 	}

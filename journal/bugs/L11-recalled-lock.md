@@ -40,3 +40,7 @@ A hostile reading found a neighbouring case, [L57](L57-lock-behind-an-earlier-bl
 It also reopened this bug for the case above. That is one fault more than f, but so was the first case, and the documents say that scoring goes on while a quorum is up.
 `TestARecalledLockAndAnEarlierOneDoNotStopALedgerThatNeedsBoth` shows it, and is marked. No rule over the present messages can mend it. It would take a member
 that precommits a block only once others have stored the prevotes for it, which is one more round trip for each block. That was not tried.
+
+A later look, by reading, found one rule that would end this case with no new round trip: the recalled lock ends once enough peers to make a quorum with this member have precommitted something else in every round up to the lock's.
+It is safe only with fewer than f liars, since f of them could sign both ways, and so talk a member out of a lock on a decided block. That would trade a wait for a fork, and weaken the promise that a lock is kept, so it was not made.
+The skip rounds of [L62](L62-witness-away.md) do not help, since they keep every lock. The marked test still fails with them.

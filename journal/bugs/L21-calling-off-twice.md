@@ -24,3 +24,5 @@ Nothing.
 
 ## Attempts to break the fix
 With only the line that empties the earlier ballot taken out, the script failed for the bug's own reason: "the switch still stands". It keeps its earlier check, so it is stricter than before.
+
+In a second try, about 250 switches and call-offs were passed in random order, in a run, and after each the last 60 approvals were sent again, with those that had never been needed. The switch in force was always the last that passed.

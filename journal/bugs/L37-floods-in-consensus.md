@@ -28,3 +28,8 @@ During a flood, other warnings from consensus appear only at the debug level.
 ## What was tried and failed
 
 Nothing.
+
+## Attempts to break the fix
+
+The other messages that carry a list of votes or parts were read against gossip, and no second loop without a pause was found. The flood test was run again, and passes.
+Three of the fixes had no test. `TestAPeerReachesOnlyConsensusAndOnlyWithSmallMessages` and `TestAListOfVotesOfTheWrongLengthIsDropped` now cover them, and were seen to fail without them.

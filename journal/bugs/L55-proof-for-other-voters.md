@@ -29,3 +29,8 @@ Nothing.
 
 `TestAProofThatListsItsVotesForOtherVotersIsNotBelieved` failed in about one run of 25, when its random keys let no replacement move a vote.
 It now draws new keys until one does. Its assertions are the same.
+
+## Attempts to break the fix
+
+Each bit of a true block's list of votes was flipped in turn, in a run. Of those lists, 17 still passed the check of their signatures, and each of them could be adopted and read back as a quorum.
+A reading of the cases with two replacements, or a change of threshold after one, found nothing more.

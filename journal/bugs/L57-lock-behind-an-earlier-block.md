@@ -26,3 +26,8 @@ As in L11, a liar's precommit can waste every other round after f have failed.
 ## What was tried and failed
 
 Nothing.
+
+## Attempts to break the fix
+
+The skip rounds of [L62](L62-witness-away.md) could have taken from a proposer all the turns at which it proposes a block again. `TestSkipRoundsLeaveEachProposerBothKindsOfTurn` shows that they do not, for any number
+of members, and this bug's test passes with them. By reading, a liar's precommits can add blocks to the random choice, and cannot take the locked one out of it.

@@ -19,3 +19,8 @@ While the archive hangs, its evidence comes back to the data folder, as it does 
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+
+In a run, 40 callers at once read a volume that hung. All returned, and once the storage answered, no read or goroutine was left. The bound of eight counts only reads that have outlasted their
+time, so 47 hung at once; the callers' own turns bound that number. A reading of every use of the archive found no other wait than the two under "Cost".

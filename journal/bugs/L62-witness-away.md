@@ -1,6 +1,6 @@
 # L62: a member that lost its disk votes twice, if whoever heard its last vote is away
 
-**Status:** open. If a member loses its disk in the middle of a round, and comes back while the only members that heard its last vote are away, it can vote twice and go on record as a liar, though it is honest.
+**Status:** fixed in pass 1
 
 ## How it showed
 The outside check's *mayhem-of-4*, with seed 346713, broke D18. Nothing was lost or miscounted, and the ledger did not fork.
@@ -9,13 +9,25 @@ The outside check's *mayhem-of-4*, with seed 346713, broke D18. Nothing was lost
 A member on an empty disk asks its peers for its last votes, and goes on once a quorum has answered. The fix of [L10](L10-all-restart-together.md) covers only peers that answer.
 
 ## Fix
-None yet.
+A member cannot tell that its disk is current, and a peer may be away or hold a vote back. So after every start it signs nothing in the rounds that it can have reached (`consensus/skip.go`).
+- It can have reached a round only on a quorum's votes in the one before, and one of the peers that answer is in every quorum. Each answer now has the latest vote that the peer has heard from every member.
+  One vote for a wild round counts only as far as f+1 members bear it out. The first round of the next height is in doubt too, if a peer has precommitted a block.
+- The others usually decide that block without it. If they need it, they skip those rounds. Every seventh round (eleventh or thirteenth, if seven divides the number of members) is a skip round,
+  in which an honest member signs only one fixed precommit for no block. That conflicts with nothing, and so may be cast early, on any disk. A quorum of them takes consensus past that round, with every lock intact.
+- The member in doubt casts that vote once the ledger has work. The others join it only if their round has been stuck for a second, which grows with each skip.
 
 ## Tests
-`e2e.TestAMemberThatLostItsDiskSignsNothingTwiceWhileItsOnlyWitnessIsAway` is expected to fail, and failed in four runs of four.
+`e2e.TestAMemberThatLostItsDiskSignsNothingTwiceWhileItsOnlyWitnessIsAway` failed in four runs of four without the fix, and only its mark is gone. New with the fix:
+`TestAStartIsSilentInTheFirstRoundsWhateverItsPeersRecall`, `TestAStartIsSilentInEveryRoundThatItCanHaveReached`, `TestASkipRoundHasOneVoteWhichBindsNobody`,
+`TestALedgerThatNeedsAMemberInDoubtSkipsItsRounds`, `TestARestartKeepsALockThatWasTakenAfterManySkips` and `TestSkipRoundsLeaveEachProposerBothKindsOfTurn`.
+
+Tests that changed: the helper `prevote` in package `recovery` asks for a vote in round 7, and no longer in round 0, where every start is now silent. Its callers test which heights may be signed, and assert what they did.
 
 ## Cost
-None.
+The first block of a consortium, and the first after a start that the ledger needs, is decided in round 7 or later, and comes about half a second to two seconds later. A second block may too.
+A member that has started is silent for one or two blocks. A height that fails six rounds loses the seventh. A liar can make an idle ledger decide an empty block about every second, and where
+one step takes over a second it can make the first few tries at each block fail. `LastVotes` has one more field.
 
 ## What was tried and failed
-Nothing: it was found at the end of pass 1. What is left to try is to sign nothing at that one height until every peer has answered or the height is decided. A ledger that needs this member would then wait for the absent ones.
+To be silent until the height is decided stops a ledger that needs the member. To join at a later round is not enough, since no round ends without a quorum's votes in it.
+A first version ended the doubt once every peer had answered. A liar could then hold back a vote that was cast after a backup at the same height.

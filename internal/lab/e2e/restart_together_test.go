@@ -8,7 +8,6 @@ import (
 	cmtconsensus "github.com/cometbft/cometbft/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -61,9 +60,6 @@ func TestAMemberThatLostItsDiskSignsNothingTwiceWhenAllRestart(t *testing.T) {
 
 // Nobody lies here either. The only peer that heard a member's vote is away while that member comes back on an empty disk.
 func TestAMemberThatLostItsDiskSignsNothingTwiceWhileItsOnlyWitnessIsAway(t *testing.T) {
-	if bugtest.StillOpen(t, "L62") {
-		return
-	}
 	c := start(t, setup{tasks: []*task{newTask("sepsis", 5)}})
 	height, order := c.atRest()
 	proposer, away, holder, wiped := order[0], order[1], order[2], order[3]

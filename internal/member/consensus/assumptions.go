@@ -56,6 +56,8 @@ import (
 //     TestRandomLinksWithstandLiarsInConsensus
 //  19. It proposes its ValidBlock whenever it has one, and holds its state's lock while it asks about a proposal (again.go).
 //     TestARecalledLockDoesNotStopALedgerThatNeedsTheMember
+//  20. A quorum's precommits take it to any later round. It opens such a round for a new sender before it checks the vote (skip.go).
+//     TestARestartKeepsALockThatWasTakenAfterManySkips
 
 // reviewedVersion is the version of CometBFT whose source was read for those assumptions.
 const reviewedVersion = "v0.40.1"

@@ -25,8 +25,8 @@ const signerKey = "consensus/signed"
 //
 // Its last vote goes to disk with the [voteLog]. But a disk can be old or empty, and a member cannot tell by looking.
 // So before it starts, a member asks its peers what they last heard from it, and passes that to
-// [Signer.RestoreVotes]. A peer cannot forge a vote, only leave one out. Unlike waiting for a few blocks
-// to go by, this never holds up a ledger that needs this member's vote to make them.
+// [Signer.RestoreVotes]. A peer cannot forge a vote, only leave one out or be away, which [Signer.Doubt] allows for.
+// Unlike waiting for a few blocks to go by, this never stops a ledger that needs this member's vote to make them.
 type Signer struct {
 	db     *statedb.DB
 	key    ed25519.PrivKey
@@ -36,6 +36,7 @@ type Signer struct {
 
 	// These are set before consensus starts.
 	spent position          // nothing is signed here or earlier
+	doubt doubt             // nor in these rounds
 	cast  func(*types.Vote) // hands consensus a vote that it did not ask for, without waiting
 
 	mu          sync.Mutex
@@ -51,6 +52,7 @@ type memory struct {
 	Time time.Time // the timestamp in Text
 	Text []byte    // what it signed at that position
 	Lock []byte    // its last precommit for a block
+	Skip position  // its furthest vote in a skip round, which may be after At
 }
 
 // position orders everything that a member signs.
@@ -90,7 +92,7 @@ func OpenSigner(db *statedb.DB, key *identity.Key, trust *identity.Trust) (*Sign
 	}
 	// A snapshot comes with no votes, and none is needed for the heights that it has decided.
 	if int64(stored) > s.last.At.Height {
-		s.last = memory{At: after(stored)}
+		s.last = memory{At: after(stored), Skip: s.last.Skip}
 	}
 	return s, nil
 }
@@ -131,14 +133,18 @@ func (s *Signer) RestoreVotes(votes [][]byte, decided uint64) (forgotten bool) {
 		if isLock(vote) && at.after(locked) {
 			s.lock, locked = newLock(vote), at
 		}
-		if at.after(s.last.At) {
-			forgotten = true
-			if at.after(s.spent) {
-				s.spent = at
-			}
+		forgotten = forgotten || s.lacks(vote)
+		// That goes for a vote in a skip round too, since a peer that holds it no longer recalls the ones before.
+		if at.after(s.last.At) && at.after(s.spent) {
+			s.spent = at
 		}
 	}
 	return forgotten
+}
+
+// lacks reports whether a vote is later than all that the signer remembers.
+func (s *Signer) lacks(vote *types.Vote) bool {
+	return positionOf(vote).after(s.last.At) && (!s.isSkip(vote.Round) || positionOf(vote).after(s.last.Skip))
 }
 
 var errSpent = errors.New("this member has signed here or later, or has lost its disk and may not sign here")
@@ -150,7 +156,7 @@ func (s *Signer) GetPubKey() (crypto.PubKey, error) { return s.key.PubKey(), nil
 func (s *Signer) SignProposal(chain string, proposal *cmtproto.Proposal) (err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.withholding {
+	if s.withholding || s.isSkip(proposal.Round) {
 		return errSpent
 	}
 	text := func() []byte { return types.ProposalSignBytes(chain, proposal) }
@@ -188,6 +194,9 @@ func (s *Signer) abstain(chain string, vote cmtproto.Vote) {
 }
 
 func (s *Signer) signVote(chain string, vote *cmtproto.Vote) (err error) {
+	if s.isSkip(vote.Round) {
+		return s.signSkip(chain, vote)
+	}
 	if s.lock.rulesOut(vote.Height, vote.BlockID.Hash) {
 		if vote.Type != cmtproto.PrecommitType || vote.Round <= s.lock.Round {
 			return errSpent
@@ -207,7 +216,7 @@ func (s *Signer) signVote(chain string, vote *cmtproto.Vote) (err error) {
 // back, and gives the same signature if the rest of the text is the same too.
 func (s *Signer) sign(at position, stamp *time.Time, text func() []byte) ([]byte, error) {
 	switch {
-	case !at.after(s.spent) || s.last.At.after(at):
+	case !at.after(s.spent) || s.doubt.covers(at) || s.last.At.after(at):
 		return nil, errSpent
 	case at == s.last.At:
 		*stamp = s.last.Time

@@ -52,10 +52,12 @@ func (s *testStart) hearFrom(answers ...*wire.LastVotes) error {
 	return s.FetchLastVotes(s.life)
 }
 
-// prevote returns the member's signed vote at a height, or nil if its signer gives none.
-func (s *testStart) prevote(height uint64) []byte {
+// prevote returns the member's signed vote at a height, in a round that it cannot have reached before, or nil if its signer gives none.
+func (s *testStart) prevote(height uint64) []byte { return s.prevoteIn(height, 7) }
+
+func (s *testStart) prevoteIn(height uint64, round int32) []byte {
 	address := lt.Must(s.Signer.GetPubKey()).Address()
-	vote := &cmtproto.Vote{Type: cmtproto.PrevoteType, Height: int64(height), Timestamp: time.Now(), ValidatorAddress: address}
+	vote := &cmtproto.Vote{Type: cmtproto.PrevoteType, Height: int64(height), Round: round, Timestamp: time.Now(), ValidatorAddress: address}
 	if s.Signer.SignVote(ledger.ChainID(s.member.Trust.ID), vote) != nil {
 		return nil
 	}
@@ -119,6 +121,19 @@ func TestOnePeerThatHoldsAForgottenVoteShowsThatTheDiskIsOld(t *testing.T) {
 	lt.Must(0, s.hearFrom(current, current))
 	if s.prevote(next+1) != nil {
 		t.Error("a second start voted before it had rebuilt")
+	}
+}
+
+// The disk may be a copy from this very height, and a peer that is away, or lies, may hold a later vote.
+func TestAStartIsSilentInTheFirstRoundsWhateverItsPeersRecall(t *testing.T) {
+	m := decided(t, lt.New(4))
+	next, current := m.At.Height+1, &wire.LastVotes{Height: m.At.Height}
+	for _, answers := range [][]*wire.LastVotes{{current, current}, {current, current, current}} {
+		s := newStart(t, m, t.TempDir())
+		lt.Must(0, s.hearFrom(answers...))
+		if s.prevoteIn(next, 0) != nil || s.prevote(next) == nil || s.prevoteIn(next+1, 0) == nil {
+			t.Errorf("with %d answers, it is not silent in just the rounds that it can have reached", len(answers))
+		}
 	}
 }
 

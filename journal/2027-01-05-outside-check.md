@@ -9,7 +9,7 @@ setting that a fix adds, and each such edit is listed here.
 
 ## Pass 1
 
-**The latest check, [the third](#the-third-check), found D18 broken in one of 49 runs.** The first follows here.
+**The latest check, [the fourth](#the-fourth-check), found D8, D18 and D72 broken, and nothing lost or miscounted.** The first follows here.
 
 The list and the check came into the repository. The list gained D81 to D119, for what the documents have promised since ba3a578. The check
 needed no change to speak the present formats.
@@ -97,6 +97,47 @@ The fix of [L10](bugs/L10-all-restart-together.md) covers only peers that answer
 
 Before this check, whoever replaced the fix of S5 ran *sick-sandboxes* and *sick-hospitals* with seed 611030, and reported that both held. The table has those two runs on that word, without counts.
 
+### The fourth check
+
+All of it ran on ten cores, with up to thirteen scenarios at a time, which overloaded them. **No saved submission was lost, and no count was wrong.** No run that broke a promise was repeated to make it pass.
+
+The check as it stood at ba3a578 stops in its set-up, for want of the two settings. It differed from the one here only by the edits that are listed above, and by pinning its packages.
+
+At commit F, all 48 scenarios ran with the fresh seed 727297. **Seven broke a promise, five of them by the judge's own fault.**
+
+| promise | what was seen | bug |
+| --- | --- | --- |
+| D18 | In *mayhem-of-4* an honest member whose disk had been emptied "voted twice at height 178". One peer was paused while it asked for its votes. That peer was back 0.2 s before the member voted, but was not asked again. | [L62](bugs/L62-witness-away.md) |
+| D8 | In *sick-hospitals* a score took 118 s. A hospital had run no model for a minute. | [X10](bugs/X10-sandboxes-wait-a-minute.md) |
+| D14 | Five scenarios drew one linear model whose two logits always add up to 1.0078. It was scored rightly, with no proof, and said so. [models.md](../docs/reference/models.md#proved-models) excepted such a model already at ba3a578, and the judge did not know that. | the judge's |
+
+Then, at the same commit, the scenarios of restored and replaced members ran with seeds 1, 2, 3, 7, 4242 and three fresh ones, and *tight-budget*, *latecomers* and *low-threshold* with the first five. **All 55 runs held.**
+
+**Twelve scenarios are new.** The runs from while they were written are in the table too. One of those that stopped, of *same-records*, was judged all the same, and showed
+two mistakes in the new judgements: a label's NaN was not given the default class, and `budget_spent` was taken for a share of the challenge's part. It holds now that those are mended.
+
+| scenario | what it adds |
+| --- | --- |
+| *lying-member*, *lying-members-of-7* | f members give teams, readers, hospitals and the audit stale, garbled and made-up answers, false refusals and false coin shares, and drop reports |
+| *lying-hospitals* | signed false reports of eight kinds, and several commitments for one tally |
+| *swapped-records*, *two-sets-under-one-key* | records that change after enrolment, and twins with other records, before the opening and after |
+| *revoked-under-noise*, *revoked-before-a-final* | revocations while small budgets are used up, and one that leaves no cohort |
+| *hostile-models* | 22 models that must be refused, and models that give NaN or crawl |
+| *several-targets*, *time-and-number*, *same-records*, *images* | D81, D83 to D87, D89, D90, D92 to D94 and D97 to D99, some only in part |
+
+*time-and-number* **broke D72**: [X11](bugs/X11-partly-enrolled.md). Its first run counted that under D84, since the check did not yet keep what a command says on stderr.
+
+These edits touch the scenarios that were there. No limit, timing, load or seed changed, and they draw the same models as before.
+
+| edit | verdict |
+| --- | --- |
+| `member mark-archive`, after `member init`, by the fix of L60 | Read independently: just the step that the fix added, without which no evidence would be archived. |
+| D14 wants no proof of two logits whose weights are opposites and whose biases add up to 1 ± 1/128, and a proof of every other linear model or network | The five histories hold under it, and two doctored ones show that it is strict both ways. **It has had no independent reading yet.** |
+| D18 sees up to 1,000 lies, and not the last 20. D29 wants no revoked hospital in a later score. D72 wants every error as JSON | Stricter, with a doctored history for D29 and for D72. |
+| D18 excuses a node that told a lie. D7, D9 and D10 count a hospital that stays out of a challenge on the same records as gone. D13 holds such a challenge to its part of the budget | Only new scenarios have such nodes or challenges. |
+
+**Still not done:** members that lie to each other, other than twins; a hospital that makes a false proof of its own; wrong clocks and upgrades; and D82, D88, D91, D95, D96, D100, D101 and D110 to D119, but for a part of D116.
+
 ### Every run
 
 Commit A is "Fetch a block that gossip fails to bring, name the cure for a damaged manifest, and pause a node that is starting".
@@ -104,6 +145,8 @@ Commit B is "Record the first pass of the outside check, and have it kill sandbo
 Commit C is "Take only exponentials for rounded probabilities, so that no logits are misread".
 Commit D is "Try a failing model again soon after trouble with the machine has passed", which replaced the fix of S5.
 Commit E is "Record that the desk with proofs, noise and faults holds on enough cores".
+Commit F is "Record what the fixes cost in speed".
+Commit G is "Extend the outside check with nodes that lie, revocations under noise, hostile models, several targets and shared records".
 "Held" means that no promise which the scenario tries was broken.
 
 | date | commit | seed | scenario | saved | scores | faults | result | bug |
@@ -295,3 +338,138 @@ Commit E is "Record that the desk with proofs, noise and faults holds on enough 
 | 2027-01-05 | E | 346713 | resharing-of-7 | 86 | 86 | 108 | held |  |
 | 2027-01-05 | E | 346713 | handover-at-the-close | 36 | 69 | 8 | held |  |
 | 2027-01-05 | E | 346713 | two-handovers | 80 | 95 | 47 | held |  |
+| 2027-01-05 | F | 1 | calm, by the check as it stood at ba3a578 | | | | stopped in its set-up: hospitals rightly refused unproved models | none |
+| 2027-01-05 | F | 727297 | sick-sandboxes | 72 | 72 | 9 | held |  |
+| 2027-01-05 | F | 727297 | calm | 39 | 39 | 0 | held |  |
+| 2027-01-05 | F | 727297 | quiet-ledger | 6 | 6 | 31 | held |  |
+| 2027-01-05 | F | 727297 | churn-of-4 | 95 | 103 | 57 | **broke D14** | the judge's |
+| 2027-01-05 | F | 727297 | sick-hospitals | 91 | 141 | 10 | **broke D8** | [X10](bugs/X10-sandboxes-wait-a-minute.md) |
+| 2027-01-05 | F | 727297 | bad-links | 78 | 78 | 4 | held |  |
+| 2027-01-05 | F | 727297 | churn-of-12 | 49 | 49 | 57 | held |  |
+| 2027-01-05 | F | 727297 | outages | 97 | 97 | 10 | held |  |
+| 2027-01-05 | F | 727297 | mayhem-of-4 | 92 | 92 | 138 | **broke D18** | [L62](bugs/L62-witness-away.md) |
+| 2027-01-05 | F | 727297 | long-partition | 16 | 16 | 5 | held |  |
+| 2027-01-05 | F | 727297 | most-disks-lost | 38 | 38 | 14 | held |  |
+| 2027-01-05 | F | 727297 | lost-disks-of-12 | 27 | 27 | 24 | held |  |
+| 2027-01-05 | F | 727297 | lost-disks | 60 | 60 | 23 | held |  |
+| 2027-01-05 | F | 727297 | mayhem-of-7 | 60 | 60 | 162 | **broke D14** | the judge's |
+| 2027-01-05 | F | 727297 | most-disks-old | 33 | 33 | 8 | held |  |
+| 2027-01-05 | F | 727297 | most-disks-very-old | 62 | 62 | 8 | **broke D14** | the judge's |
+| 2027-01-05 | F | 727297 | survivor-hiccups | 68 | 68 | 9 | **broke D14** | the judge's |
+| 2027-01-05 | F | 727297 | most-disks-old-of-12 | 57 | 57 | 24 | held |  |
+| 2027-01-05 | F | 727297 | power-cuts | 78 | 78 | 56 | held |  |
+| 2027-01-05 | F | 727297 | dying-disks | 109 | 109 | 19 | held |  |
+| 2027-01-05 | F | 727297 | crashes-in-recovery | 107 | 107 | 49 | held |  |
+| 2027-01-05 | F | 727297 | full-disks | 107 | 112 | 47 | held |  |
+| 2027-01-05 | F | 727297 | long-absence | 142 | 142 | 2 | **broke D14** | the judge's |
+| 2027-01-05 | F | 727297 | twins | 109 | 109 | 10 | held |  |
+| 2027-01-05 | F | 727297 | gone-for-good | 35 | 35 | 17 | held |  |
+| 2027-01-05 | F | 727297 | twins-from-the-start | 90 | 90 | 10 | held |  |
+| 2027-01-05 | F | 727297 | latecomers | 27 | 33 | 13 | held |  |
+| 2027-01-05 | F | 727297 | tight-budget | 80 | 106 | 1 | held |  |
+| 2027-01-05 | F | 727297 | twins-that-fall-silent | 154 | 154 | 4 | held |  |
+| 2027-01-05 | F | 727297 | dropouts | 56 | 90 | 18 | held |  |
+| 2027-01-05 | F | 727297 | quota-race | 60 | 60 | 10 | held |  |
+| 2027-01-05 | F | 727297 | large-models | 25 | 25 | 17 | held |  |
+| 2027-01-05 | F | 727297 | burst | 288 | 307 | 21 | held |  |
+| 2027-01-05 | F | 727297 | low-threshold | 4 | 8 | 1 | held |  |
+| 2027-01-05 | F | 727297 | close-in-an-outage | 12 | 18 | 7 | held |  |
+| 2027-01-05 | F | 727297 | final | 40 | 55 | 41 | held |  |
+| 2027-01-05 | F | 727297 | awkward-final | 14 | 17 | 17 | held |  |
+| 2027-01-05 | F | 727297 | new-key | 20 | 20 | 1 | held |  |
+| 2027-01-05 | F | 727297 | replace-of-4 | 43 | 43 | 16 | held |  |
+| 2027-01-05 | F | 727297 | replace-of-12 | 28 | 28 | 28 | held |  |
+| 2027-01-05 | F | 727297 | newcomer-never-comes | 33 | 33 | 9 | held |  |
+| 2027-01-05 | F | 727297 | backlog | 2060 | 2060 | 16 | held |  |
+| 2027-01-05 | F | 727297 | resharing-of-4 | 123 | 123 | 42 | held |  |
+| 2027-01-05 | F | 727297 | resharing-of-7 | 70 | 70 | 55 | held |  |
+| 2027-01-05 | F | 727297 | motions | 30 | 29 | 11 | held |  |
+| 2027-01-05 | F | 727297 | handover-at-the-close | 26 | 49 | 8 | held |  |
+| 2027-01-05 | F | 727297 | two-handovers | 73 | 105 | 39 | held |  |
+| 2027-01-05 | F | 727297 | self-test | 34 | 49 | 3 | held |  |
+| 2027-01-05 | F | 1 | most-disks-old-of-12 | 85 | 85 | 24 | held |  |
+| 2027-01-05 | F | 1 | survivor-hiccups | 120 | 120 | 9 | held |  |
+| 2027-01-05 | F | 1 | replace-of-12 | 29 | 29 | 26 | held |  |
+| 2027-01-05 | F | 1 | most-disks-very-old | 98 | 98 | 8 | held |  |
+| 2027-01-05 | F | 1 | most-disks-old | 39 | 39 | 8 | held |  |
+| 2027-01-05 | F | 1 | tight-budget | 80 | 106 | 1 | held |  |
+| 2027-01-05 | F | 1 | latecomers | 37 | 57 | 13 | held |  |
+| 2027-01-05 | F | 1 | low-threshold | 4 | 8 | 1 | held |  |
+| 2027-01-05 | F | 2 | most-disks-old-of-12 | 38 | 38 | 24 | held |  |
+| 2027-01-05 | F | 2 | survivor-hiccups | 63 | 63 | 9 | held |  |
+| 2027-01-05 | F | 2 | replace-of-12 | 20 | 20 | 36 | held |  |
+| 2027-01-05 | F | 2 | most-disks-very-old | 53 | 53 | 8 | held |  |
+| 2027-01-05 | F | 2 | most-disks-old | 20 | 20 | 8 | held |  |
+| 2027-01-05 | F | 2 | tight-budget | 80 | 106 | 1 | held |  |
+| 2027-01-05 | F | 2 | latecomers | 18 | 28 | 13 | held |  |
+| 2027-01-05 | F | 2 | low-threshold | 4 | 8 | 1 | held |  |
+| 2027-01-05 | F | 3 | most-disks-old-of-12 | 76 | 76 | 24 | held |  |
+| 2027-01-05 | F | 3 | survivor-hiccups | 84 | 84 | 9 | held |  |
+| 2027-01-05 | F | 3 | replace-of-12 | 32 | 32 | 27 | held |  |
+| 2027-01-05 | F | 3 | most-disks-very-old | 96 | 96 | 8 | held |  |
+| 2027-01-05 | F | 3 | most-disks-old | 43 | 43 | 8 | held |  |
+| 2027-01-05 | F | 3 | tight-budget | 80 | 106 | 1 | held |  |
+| 2027-01-05 | F | 3 | latecomers | 30 | 55 | 13 | held |  |
+| 2027-01-05 | F | 3 | low-threshold | 4 | 8 | 1 | held |  |
+| 2027-01-05 | F | 7 | most-disks-old-of-12 | 84 | 84 | 24 | held |  |
+| 2027-01-05 | F | 7 | survivor-hiccups | 91 | 91 | 9 | held |  |
+| 2027-01-05 | F | 7 | replace-of-12 | 41 | 41 | 31 | held |  |
+| 2027-01-05 | F | 7 | most-disks-very-old | 103 | 103 | 8 | held |  |
+| 2027-01-05 | F | 7 | most-disks-old | 45 | 45 | 8 | held |  |
+| 2027-01-05 | F | 7 | tight-budget | 80 | 106 | 1 | held |  |
+| 2027-01-05 | F | 7 | latecomers | 40 | 63 | 13 | held |  |
+| 2027-01-05 | F | 7 | low-threshold | 4 | 8 | 1 | held |  |
+| 2027-01-05 | F | 4242 | most-disks-old-of-12 | 79 | 79 | 24 | held |  |
+| 2027-01-05 | F | 4242 | survivor-hiccups | 112 | 112 | 9 | held |  |
+| 2027-01-05 | F | 4242 | replace-of-12 | 33 | 33 | 29 | held |  |
+| 2027-01-05 | F | 4242 | most-disks-very-old | 87 | 87 | 8 | held |  |
+| 2027-01-05 | F | 4242 | most-disks-old | 40 | 40 | 8 | held |  |
+| 2027-01-05 | F | 4242 | tight-budget | 80 | 106 | 1 | held |  |
+| 2027-01-05 | F | 4242 | latecomers | 40 | 54 | 13 | held |  |
+| 2027-01-05 | F | 4242 | low-threshold | 4 | 8 | 1 | held |  |
+| 2027-01-05 | F | 351140 | most-disks-old-of-12 | 56 | 56 | 24 | held |  |
+| 2027-01-05 | F | 351140 | survivor-hiccups | 79 | 79 | 9 | held |  |
+| 2027-01-05 | F | 351140 | replace-of-12 | 24 | 24 | 35 | held |  |
+| 2027-01-05 | F | 351140 | most-disks-very-old | 69 | 69 | 8 | held |  |
+| 2027-01-05 | F | 351140 | most-disks-old | 34 | 34 | 8 | held |  |
+| 2027-01-05 | F | 889356 | most-disks-old-of-12 | 60 | 60 | 24 | held |  |
+| 2027-01-05 | F | 889356 | survivor-hiccups | 67 | 67 | 9 | held |  |
+| 2027-01-05 | F | 889356 | replace-of-12 | 20 | 20 | 33 | held |  |
+| 2027-01-05 | F | 889356 | most-disks-very-old | 63 | 63 | 8 | held |  |
+| 2027-01-05 | F | 889356 | most-disks-old | 32 | 32 | 8 | held |  |
+| 2027-01-05 | F | 730034 | most-disks-old-of-12 | 72 | 72 | 24 | held |  |
+| 2027-01-05 | F | 730034 | survivor-hiccups | 81 | 81 | 9 | held |  |
+| 2027-01-05 | F | 730034 | replace-of-12 | 28 | 28 | 34 | held |  |
+| 2027-01-05 | F | 730034 | most-disks-very-old | 85 | 85 | 8 | held |  |
+| 2027-01-05 | F | 730034 | most-disks-old | 45 | 45 | 8 | held |  |
+| 2027-01-05 | F | 1 | time-and-number, while it was written |  |  |  | stopped by a slip in the new scenario | none |
+| 2027-01-05 | F | 1 | hostile-models, while it was written | 49 | 49 | 4 | held |  |
+| 2027-01-05 | F | 1 | several-targets, while it was written |  |  |  | stopped by a slip in the new scenario | none |
+| 2027-01-05 | F | 1 | same-records, while it was written |  |  |  | stopped by a slip in the new scenario | none |
+| 2027-01-05 | F | 1 | lying-member, while it was written | 48 | 48 | 1 | held |  |
+| 2027-01-05 | F | 1 | lying-hospitals, while it was written | 33 | 64 | 4 | held |  |
+| 2027-01-05 | F | 1 | revoked-under-noise, while it was written | 74 | 74 | 11 | held |  |
+| 2027-01-05 | F | 1 | swapped-records, while it was written | 38 | 55 | 12 | held |  |
+| 2027-01-05 | F | 1 | revoked-before-a-final, while it was written | 48 | 55 | 16 | held |  |
+| 2027-01-05 | F | 1 | time-and-number, while it was written |  |  |  | stopped by a slip in the new scenario | none |
+| 2027-01-05 | F | 1 | several-targets, while it was written |  |  |  | stopped by a slip in the new scenario | none |
+| 2027-01-05 | F | 1 | same-records, while it was written |  |  |  | stopped by a slip in the new scenario | none |
+| 2027-01-05 | F | 1 | time-and-number, while it was written | 24 | 24 | 13 | **broke D84** | [X11](bugs/X11-partly-enrolled.md) |
+| 2027-01-05 | F | 1 | lying-member, while it was written | 48 | 48 | 1 | held |  |
+| 2027-01-05 | F | 1 | lying-members-of-7, while it was written | 48 | 48 | 2 | held |  |
+| 2027-01-05 | F | 1 | time-and-number | 24 | 24 | 13 | **broke D72** | [X11](bugs/X11-partly-enrolled.md) |
+| 2027-01-05 | F | 1 | same-records | 54 | 76 | 3 | held |  |
+| 2027-01-05 | F | 1 | several-targets | 25 | 39 | 27 | held |  |
+| 2027-01-05 | F | 1 | self-test, with the new judge | 41 | 67 | 3 | held |  |
+| 2027-01-05 | G | 1 | two-sets-under-one-key | 29 | 29 | 2 | held |  |
+| 2027-01-05 | G | 1 | images | 41 | 43 | 9 | held |  |
+| 2027-01-05 | G | 776657 | lying-member | 58 | 58 | 1 | held |  |
+| 2027-01-05 | G | 776657 | lying-members-of-7 | 56 | 56 | 2 | held |  |
+| 2027-01-05 | G | 776657 | lying-hospitals | 33 | 64 | 4 | held |  |
+| 2027-01-05 | G | 776657 | swapped-records | 48 | 66 | 12 | held |  |
+| 2027-01-05 | G | 776657 | revoked-under-noise | 74 | 74 | 15 | held |  |
+| 2027-01-05 | G | 776657 | revoked-before-a-final | 48 | 55 | 14 | held |  |
+| 2027-01-05 | G | 776657 | hostile-models | 55 | 55 | 6 | held |  |
+| 2027-01-05 | G | 776657 | time-and-number | 24 | 24 | 9 | **broke D72** | [X11](bugs/X11-partly-enrolled.md) |
+| 2027-01-05 | G | 776657 | several-targets | 35 | 50 | 23 | held |  |
+| 2027-01-05 | G | 776657 | same-records | 54 | 77 | 3 | held |  |

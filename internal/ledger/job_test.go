@@ -303,3 +303,24 @@ func TestNoRoundIsMostlyOneHospitals(t *testing.T) {
 		}
 	}
 }
+
+// Each member holds a round's noise in memory until the seal, and a job can wait for a hospital for ever.
+func TestRunningJobsAreLimitedInSizeTogether(t *testing.T) {
+	const hospitals, fit = 60, 14 // a job has 1,999 parameters
+	var teams []string
+	for i := range fit + 1 {
+		teams = append(teams, "team-"+strings.Repeat("i", i+1))
+	}
+	c := lt.New(4)
+	c.LaunchTraining(c.Spec("sepsis"), hospitals, &wire.Policy{AnyTeam: true, Budget: 20 * roundCost}, teams...)
+	large := titled("", 1)
+	large.Architecture, large.Hidden = wire.Architecture_ARCHITECTURE_NETWORK, 666
+	var running []byte
+	for _, team := range teams[:fit] {
+		running = c.Start(team, large)
+	}
+	wantJobRefusal(t, c, c.Train(teams[fit], large), wire.Reason_REASON_QUOTA, "room in the members' memory")
+	wantRoundsSpent(t, c, 0, fit)
+	c.Accept(c.Stop(teams[fit], c.Start(teams[fit], titled("small", 1))), c.Stop(teams[fit-1], running))
+	c.Start(teams[fit], large)
+}

@@ -34,6 +34,8 @@ A report with noise has twice the ciphertexts. For 330 parameters and 30 rounds,
 | CPU of the whole run, with its two scores | 12.1, 14.1, 12.4 s | 17.7, 19.2, 17.5 s |
 | the receipt | 10.8 MB | 18.0 MB |
 
+A member also holds each hospital's noise until the coin is known, which needed a bound: [S52](S52-many-jobs-fill-memory.md).
+
 t members who collude could read a hospital's gradient with its own share of the noise. They can now read it with none, as they can its counts for a score.
 
 A liar can still widen the noise, by sending 14σ with the coin's sign: 6.3 times among five hospitals. A score's bounded noise would leave it less,

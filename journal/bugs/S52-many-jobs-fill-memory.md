@@ -1,0 +1,22 @@
+# S52: many training jobs at once could fill every member's memory
+
+**Status:** fixed in pass 1
+
+## How it showed
+A hostile reading of the fix for [P8](P8-training-noise.md) found it, by arithmetic. A member holds 6.4 MB for a round of 2,000 parameters at 40 hospitals, where it held 0.6 MB.
+If 300 teams each started such a job, and the rounds waited for a hospital, that was 1.9 GB.
+
+## Cause
+Each hospital's noise is kept until the coin is known, and only the number of teams bounded the jobs.
+
+## Fix
+The rules refuse a job that would take all running jobs past 128 MiB of that. A job that runs alone is not held to it.
+
+## Tests
+`ledger.TestRunningJobsAreLimitedInSizeTogether`, seen to fail without the fix. It checks the rule, and measures no memory.
+
+## Cost
+At 40 hospitals, 20 jobs of 2,000 parameters can run at once, or 127 of 330. That many teams could keep others' jobs out, until hospitals take them off their policies or members revoke them.
+
+## What was tried and failed
+Nothing.

@@ -12,7 +12,8 @@ import (
 
 // briefNames returns up to three figures that sum up some tables in a line. JSON has them all.
 func briefNames(tables []target.Table) (names []string) {
-	wanted := []string{"auroc", "c_index", "mae", "rmse", "r2", "average_precision", "brier", "accuracy", "balanced_accuracy", "macro_f1"}
+	wanted := []string{"auroc", "c_index", "mae", "rmse", "r2", "clipped_mae", "clipped_rmse", "clipped_r2",
+		"average_precision", "brier", "accuracy", "balanced_accuracy", "macro_f1"}
 	switch {
 	case len(tables) == 1 && tables[0].Kind == target.Risk && !tables[0].AgainstRest:
 		wanted = []string{"auroc", "sensitivity", "specificity"}

@@ -134,7 +134,6 @@ func (f *File) Spec() (_ *wire.ChallengeSpec, err error) {
 		PerRecord:     f.PerRecord,
 		MaxModelBytes: cmp.Or(f.MaxModelBytes, model.DefaultMaxBytes),
 		MaxModelCost:  cmp.Or(f.MaxModelCost, model.DefaultMaxCost),
-		RankBy:        f.RankBy,
 	}
 	spec.SilenceMs, err = milliseconds("silence", f.Silence, defaultSilence)
 	if err != nil {
@@ -165,9 +164,7 @@ func (f *File) Spec() (_ *wire.ChallengeSpec, err error) {
 		return nil, err
 	}
 	f.setLanes(spec)
-	if f.RankBy == "" {
-		spec.RankBy = defaultRanking(spec.Targets[0])
-	}
+	spec.RankBy = ranking(spec.Targets, f.RankBy)
 	if err := f.setInference(spec); err != nil {
 		return nil, err
 	}

@@ -96,7 +96,7 @@ func NewForecast(spec *wire.ChallengeSpec, p Population) (*Forecast, error) {
 
 func forecastMetrics(spec *wire.ChallengeSpec) []string {
 	names := []string{spec.RankBy}
-	for _, name := range []string{"auroc", "accuracy", "balanced_accuracy", "sensitivity", "c_index", "mae", "rmse"} {
+	for _, name := range []string{"auroc", "accuracy", "balanced_accuracy", "sensitivity", "c_index", "clipped_mae", "clipped_rmse"} {
 		if metrics.Find(name).Applies(target.Tables(spec.Targets)...) && name != spec.RankBy {
 			names = append(names, name)
 		}

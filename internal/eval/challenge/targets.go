@@ -12,6 +12,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -90,7 +91,27 @@ func (f *File) setTargets(spec *wire.ChallengeSpec) error {
 			break
 		}
 	}
+	clipNumbers(spec)
 	return nil
+}
+
+// clipNumbers marks every number as clipped if the table of any has no spare bins, and so cannot show a rare wild prediction.
+// They are marked alike, so that a mean over them has one name.
+func clipNumbers(spec *wire.ChallengeSpec) {
+	numbers := slices.DeleteFunc(target.Tables(spec.Targets), func(t target.Table) bool { return t.Kind != target.Number })
+	hasFewBins := slices.ContainsFunc(numbers, func(t target.Table) bool { return t.Bins < binning.FewestWithSpares })
+	for _, t := range numbers {
+		t.Clipped = spec.Noise != nil || hasFewBins
+	}
+}
+
+// ranking returns the name under which a challenge with these targets has the figure that its file ranks by, which may be empty.
+func ranking(targets []*wire.Target, rankBy string) string {
+	rankBy = cmp.Or(rankBy, defaultRanking(targets[0]))
+	if m := metrics.Find(target.ClippedPrefix + rankBy); m != nil && m.Applies(target.Tables(targets)...) {
+		return m.Name
+	}
+	return rankBy
 }
 
 // spec fills in the defaults, with their steps and bins divided by divisor. sample is a path, or empty.

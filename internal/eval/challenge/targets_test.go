@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -94,6 +95,34 @@ func TestTargetsThatCannotWorkAreRefusedInPlainWords(t *testing.T) {
 	} {
 		if _, err := specEndingIn(t, lines); err == nil || !strings.Contains(err.Error(), says) {
 			t.Errorf("%s\nwant %q, got %v", lines, says, err)
+		}
+	}
+}
+
+// Only exact counts with spare bins can show a rare wild prediction, so any other table has its errors, and its rank, under other names.
+func TestErrorsThatCannotShowAWildPredictionAreNamedClipped(t *testing.T) {
+	for _, c := range []struct {
+		noisy        bool
+		bins         uint32
+		rankBy, want string
+	}{
+		{false, 64, "", "mae"}, {false, 32, "r2", "r2"}, {false, 16, "", "clipped_mae"}, {true, 16, "", "clipped_mae"},
+		{true, 64, "rmse", "clipped_rmse"}, {true, 16, "clipped_r2", "clipped_r2"},
+	} {
+		f := File{Name: "c", OrganiserKey: strings.Repeat("00", 32), Features: []string{"x"}, RankBy: c.rankBy, Noise: NoNoise(), Targets: []Target{
+			{Label: "a", Grid: []float32{0, 1, 2}}, {Label: "b", Grid: []float32{0, 1, 2}, Bins: &c.bins},
+		}}
+		if c.noisy {
+			f.Noise = &Noise{Epsilon: 8, Teams: 30}
+		}
+		spec, err := f.Spec()
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, m := range metrics.Of(ledger.Layout(spec).Tables) {
+			if spec.RankBy != c.want || strings.HasPrefix(m.Name, "clipped_") != strings.HasPrefix(c.want, "clipped_") {
+				t.Errorf("%+v ranks by %s, and has %s", c, spec.RankBy, m.Name)
+			}
 		}
 	}
 }

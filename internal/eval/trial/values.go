@@ -26,8 +26,8 @@ func (r *Result) judgeValues(layout counts.Layout, rows []int, truths []float32,
 	}
 	name, tolerated := "c_index", farOff
 	if layout.Tables[0].Kind == target.Number {
-		r.Exact = exactErrors(truths, own.risks)
-		name, tolerated = "mae", farOffShare*r.Exact["mae"]
+		r.Exact, name = exactErrors(layout, truths, own.risks), layout.Tables[0].Figure("mae")
+		tolerated = farOffShare * r.Exact[name]
 	} else {
 		r.Exact = exactConcordance(truths, rows, own.risks)
 	}
@@ -48,7 +48,7 @@ func (r *Result) judgeValues(layout counts.Layout, rows []int, truths []float32,
 		r.FarOff = fmt.Errorf("%s: %s differs from yours. %s", gap, whatIsScored, integerAdvice)
 	case name == "c_index" && !r.ownBins && concordanceIsOff(layout, rows, truths, own, scored):
 		r.FarOff = fmt.Errorf("%s: the challenge's table of %d rows and %d bins cannot show it more closely", gap, layout.Tables[0].Rows, layout.Tables[0].Columns)
-	case math.Abs(shown-exact) > tolerated || (name == "mae" && math.Abs(shown-exact) > coarseShare*exact):
+	case math.Abs(shown-exact) > tolerated || (name != "c_index" && math.Abs(shown-exact) > coarseShare*exact):
 		r.warn("%s, because the challenge's table of %d rows and %d bins is too coarse for it.", gap, layout.Tables[0].Rows, layout.Tables[0].Columns)
 	}
 	return nil
@@ -77,14 +77,20 @@ func concordanceIsOff(layout counts.Layout, rows []int, times []float32, own, sc
 	return gap > concordanceLimit(layout.Tables[0].Columns) && gap > beyondChance*jackknife(gapWithout)
 }
 
-func exactErrors(truths, predictions []float32) map[string]float64 {
+// exactErrors returns those of a layout's only table, with no rounding.
+func exactErrors(layout counts.Layout, truths, predictions []float32) map[string]float64 {
+	table, values := layout.Tables[0], layout.Binning[0].Risks
 	var absolute, squared float64
 	for i, truth := range truths {
-		miss := float64(predictions[i]) - float64(truth)
+		prediction := predictions[i]
+		if table.Clipped {
+			prediction = min(max(prediction, values[0]), values[len(values)-1])
+		}
+		miss := float64(prediction) - float64(truth)
 		absolute, squared = absolute+math.Abs(miss), squared+miss*miss
 	}
 	n := float64(len(truths))
-	return map[string]float64{"mae": absolute / n, "rmse": math.Sqrt(squared / n)}
+	return map[string]float64{table.Figure("mae"): absolute / n, table.Figure("rmse"): math.Sqrt(squared / n)}
 }
 
 // exactConcordance returns Harrell's C-index, or nil if no two records can be compared. A record had the event if its row is odd.

@@ -32,9 +32,9 @@ func TestEveryKindOfTargetIsShown(t *testing.T) {
 	model := modelFor([]string{"days", "edema", "grade", "stay"}, 0).Model().Bytes()
 	_, r := c.scoreOf("ward", model)
 	receipt, m := c.write("ward.receipt", r.Data), r.Score.Metrics
-	cIndex, mae, auroc := fmt.Sprintf("%.4f", *m.CIndex), fmt.Sprintf("%.4f", *m.MAE), fmt.Sprintf("%.4f", *m.AUROC)
+	cIndex, mae, auroc := fmt.Sprintf("%.4f", *m.CIndex), fmt.Sprintf("%.4f", *m.ClippedMAE), fmt.Sprintf("%.4f", *m.AUROC)
 
-	for _, words := range []string{"C-index " + cIndex, "mean AUROC " + auroc, "MAE " + mae, "grade=severe", `still free of "died"`, "observed of stay (days)"} {
+	for _, words := range []string{"C-index " + cIndex, "mean AUROC " + auroc, "clipped MAE " + mae, "grade=severe", `still free of "died"`, "observed of stay (days)"} {
 		c.expect(words, "verify", receipt)
 	}
 	c.expect("ranked by c_index", "leaderboard", "--challenge", "ward")
@@ -44,7 +44,7 @@ func TestEveryKindOfTargetIsShown(t *testing.T) {
 	ok(t, err)
 	public, err := trust.Verify(r.Data, model)
 	ok(t, err)
-	if last := public.Tables[len(public.Tables)-1]; last.Kind != "number" || last.Metrics["mae"].Value != *m.MAE || !(public.CouldMove["c_index"] > 0) {
+	if last := public.Tables[len(public.Tables)-1]; last.Kind != "number" || last.Metrics["clipped_mae"].Value != *m.ClippedMAE || !(public.CouldMove["c_index"] > 0) {
 		t.Errorf("the Go package gives %+v", public.Tables)
 	}
 

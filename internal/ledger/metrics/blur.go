@@ -11,7 +11,7 @@ const mostBlur, mostBlurShare = 0.02, 0.04
 
 // blur returns how far the exact figure may lie below and above the one on this table.
 func (m Metric) blur(t *table, value float64) (below, above float64) {
-	switch m.Name {
+	switch m.plain() {
 	case "auroc":
 		// Smooth risks in B equal bins leave about 1/2B open, and lose a multiple of its square that grows with the skill. Once most
 		// records share a bin, the table says nothing of the model.
@@ -39,7 +39,7 @@ func (m Metric) blur(t *table, value float64) (below, above float64) {
 		return below + max(value-counted, 0), above + max(counted-value, 0)
 	case "mae", "rmse", "r2", "mean_error":
 		below, above = m.blurOfNumber(t, value)
-		worstBelow, worstAbove := m.worstOfNumber(t, value, m.Name == "mae" && below > mostRounding*value)
+		worstBelow, worstAbove := m.worstOfNumber(t, value, m.plain() == "mae" && below > mostRounding*value)
 		return max(below, worstBelow), max(above, worstAbove)
 	}
 	return 0, 0
@@ -130,14 +130,14 @@ func (m Metric) worstOfNumber(t *table, value float64, isCoarse bool) (below, ab
 		added += square(records / t.total * max(t.risk(bin)-low, high-t.risk(bin)))
 	}
 	isCoarse = isCoarse || added > mostRounding*squares || max(t.columns[first], t.columns[last]) > mostOutside*t.total/float64(last-first+1)+z*t.noiseInColumn(0)
-	loss := map[string]func(float64) float64{"mae": math.Abs, "rmse": square, "r2": square, "mean_error": signed}[m.Name]
+	loss := map[string]func(float64) float64{"mae": math.Abs, "rmse": square, "r2": square, "mean_error": signed}[m.plain()]
 	extreme := func(isBest bool) float64 {
 		mean, _ := t.mean(func(row, bin int) float64 {
 			truthLow, truthHigh := t.truthRange(row)
 			low, high := t.predictionRange(bin)
 			least, most := low-truthHigh, high-truthLow
 			switch {
-			case !isCoarse && first <= bin && bin <= last && (!isBest || !isOuter(bin) || m.Name == "mean_error"):
+			case !isCoarse && first <= bin && bin <= last && (!isBest || !isOuter(bin) || m.plain() == "mean_error"):
 				return loss(t.risk(bin) - t.truth(row))
 			case isBest:
 				return min(loss(least), loss(min(max(0, least), most)))
@@ -147,7 +147,7 @@ func (m Metric) worstOfNumber(t *table, value float64, isCoarse bool) (below, ab
 		return mean
 	}
 	best, worst := extreme(true), extreme(false)
-	if m.Name == "r2" {
+	if m.plain() == "r2" {
 		spread, _ := variance(t)
 		return (worst - squares) / spread, (squares - best) / spread
 	}
@@ -195,12 +195,12 @@ func (m Metric) blurOfNumber(t *table, value float64) (below, above float64) {
 		return math.Abs(mean)
 	}
 	added := mean(func(row, bin int, _ float64) float64 { return byRow[row] + byBin[bin] })
-	if m.Name == "mean_error" { // a bin's prediction is the mean of a sample's, and a cell's records crowd to one side
+	if m.plain() == "mean_error" { // a bin's prediction is the mean of a sample's, and a cell's records crowd to one side
 		shift := max(0.1*root(added), root(heaps)) + mean(func(row, _ int, _ float64) float64 { return ties[row] })
 		return shift, shift
 	}
 	squares := max(mean(func(_, _ int, miss float64) float64 { return square(miss) }), math.SmallestNonzeroFloat32)
-	if m.Name == "mae" { // rounding adds to an absolute error only where it can change the error's sign
+	if m.plain() == "mae" { // rounding adds to an absolute error only where it can change the error's sign
 		gained := mean(func(row, bin int, miss float64) float64 {
 			reach := root(3 * (byRow[row] + byBin[bin]))
 			return square(max(reach-math.Abs(miss), 0)) / max(2*reach, math.SmallestNonzeroFloat32)
@@ -209,7 +209,7 @@ func (m Metric) blurOfNumber(t *table, value float64) (below, above float64) {
 		return shift + max(3*gained, value*(1-root(1-1.5*added/squares))), shift + root(squares+added) - root(squares)
 	}
 	shift := mean(func(row, _ int, miss float64) float64 { return 2 * ties[row] * miss })
-	if m.Name == "rmse" {
+	if m.plain() == "rmse" {
 		return value - root(squares-1.5*added-shift), root(squares+added+shift) - value
 	}
 	spread, _ := variance(t)

@@ -3,6 +3,7 @@ package metrics
 import (
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 )
@@ -34,6 +35,7 @@ const (
 	riskHistogram
 	survivalTable
 	numberTable
+	clippedTable
 )
 
 func (s source) isIn(t target.Table) bool {
@@ -47,8 +49,11 @@ func (s source) isIn(t target.Table) bool {
 	case survivalTable:
 		return t.Kind == target.Survival
 	}
-	return t.Kind == target.Number
+	return t.Kind == target.Number && t.Clipped == (s == clippedTable)
 }
+
+// plain returns the metric's name without [target.ClippedPrefix]. A clipped error has the formula and the interval of the plain one.
+func (m Metric) plain() string { return strings.TrimPrefix(m.Name, target.ClippedPrefix) }
 
 // Applies reports whether any of these tables has this metric.
 func (m Metric) Applies(tables ...target.Table) bool {
@@ -57,7 +62,7 @@ func (m Metric) Applies(tables ...target.Table) bool {
 
 // TitleIn returns the title of the figure of a whole score with these tables, which says if it is a mean.
 func (m Metric) TitleIn(tables []target.Table) string {
-	if m.isMeanIn(tables) && m.Name != "mean_error" {
+	if m.isMeanIn(tables) && m.plain() != "mean_error" {
 		return "mean " + m.Title
 	}
 	return m.Title
@@ -161,5 +166,23 @@ var All = []Metric{
 		Name: "mean_error", Title: "mean error", HasUnit: true, least: -math.MaxFloat32, source: numberTable,
 		Meaning: "The prediction less the truth, on average. Above 0, the model predicts too much.",
 		formula: meanLoss(signed), field: func(m *Metrics) **float64 { return &m.MeanError },
+	}, {
+		Name: "clipped_mae", Title: "clipped MAE", Ranks: true, LowerIsBetter: true, HasUnit: true, source: clippedTable,
+		Meaning: "Mean absolute error" + onceClipped + " Lower is better.",
+		formula: meanLoss(math.Abs), field: func(m *Metrics) **float64 { return &m.ClippedMAE },
+	}, {
+		Name: "clipped_rmse", Title: "clipped RMSE", Ranks: true, LowerIsBetter: true, HasUnit: true, rooted: true, source: clippedTable,
+		Meaning: "Root mean squared error" + onceClipped + " Lower is better.",
+		formula: meanLoss(square), field: func(m *Metrics) **float64 { return &m.ClippedRMSE },
+	}, {
+		Name: "clipped_r2", Title: "clipped R²", Ranks: true, least: -math.MaxFloat32, source: clippedTable,
+		Meaning: "The share of the truth's variance that the model explains" + onceClipped,
+		formula: rSquared, field: func(m *Metrics) **float64 { return &m.ClippedR2 },
+	}, {
+		Name: "clipped_mean_error", Title: "clipped mean error", HasUnit: true, least: -math.MaxFloat32, source: clippedTable,
+		Meaning: "The prediction less the truth, on average" + onceClipped,
+		formula: meanLoss(signed), field: func(m *Metrics) **float64 { return &m.ClippedMeanError },
 	},
 }
+
+const onceClipped = ", once each prediction is held between the values of the lowest and the highest bin. A rare wild prediction does not show in it."

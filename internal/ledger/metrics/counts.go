@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
@@ -109,6 +110,12 @@ func (c Counts) samples() map[source]samples {
 			s.padded = c.values()
 			pad(s.padded)
 		}
+		switch {
+		case c.Clipped:
+			return map[source]samples{clippedTable: s}
+		case from == numberTable && seen.spares() == 0 && seen.mayHoldWild(): // bins that the team supplied still give what they can
+			return map[source]samples{numberTable: s, clippedTable: s}
+		}
 		return map[source]samples{from: s}
 	}
 	var from map[source]samples
@@ -207,7 +214,7 @@ func (c Counts) Baseline(name string) *float64 {
 			return nil
 		}
 	}
-	return lookUp(t.baselines(), name)
+	return lookUp(t.baselines(), strings.TrimPrefix(name, target.ClippedPrefix))
 }
 
 // truths returns a table whose rows hold the records of each truth.

@@ -3,6 +3,9 @@ package metrics
 import (
 	"math"
 	"slices"
+	"strings"
+
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 )
 
 const (
@@ -18,10 +21,11 @@ const (
 
 // These are the reasons for which a figure is left out. Each follows "because".
 const (
-	tooNoisy = "noise could put it far off"
-	noBins   = "the submission brought no bins"
-	badBins  = "its bins do not fit the model's risks on these records"
-	strayed  = "some predictions lie so far beyond those that its bins were fitted to that their errors are unknown"
+	tooNoisy  = "noise could put it far off"
+	noBins    = "the submission brought no bins"
+	badBins   = "its bins do not fit the model's risks on these records"
+	strayed   = "some predictions lie so far beyond those that its bins were fitted to that their errors are unknown"
+	unbounded = "some predictions may lie in its lowest or its highest bin, which have no end, so their errors are unknown"
 )
 
 // A doubt is the standard deviation that noise gives a figure, and the greatest at which the figure is shown.
@@ -34,14 +38,14 @@ func (m Metric) doubtOf(t *table, value float64, slope slope) doubt {
 		return doubt{deviation: calibrationFloor(t), tolerated: MostNoise}
 	}
 	d := doubt{deviation: m.deviation(t, value, slope), tolerated: MostNoise}
-	switch m.Name {
+	switch m.plain() {
 	case "mcc": // its slopes mean little while few records can be seen to be flagged
 		d.tolerated = min(d.tolerated, d.deviation*secondClearest(t.columns, t.noiseInColumn)/swampedWithin)
 	case "average_precision":
 		d.pooled = hiddenByPooling(t, 0)
 		d.deviation = math.Hypot(d.deviation, d.pooled)
 	case "brier", "mae", "rmse":
-		d.tolerated = mostNoiseShare * max(m.finish(value), t.baselines()[m.Name])
+		d.tolerated = mostNoiseShare * max(m.finish(value), t.baselines()[m.plain()])
 	case "mean_error":
 		d.tolerated = mostNoiseShare * max(math.Abs(value), t.baselines()["rmse"])
 	case "r2":
@@ -152,7 +156,7 @@ func (c Counts) bestBlind(name string) (figure, deviation float64) {
 		case "macro_f1":
 			return 1 / float64(len(t.rows))
 		}
-		return t.baselines()[name]
+		return t.baselines()[strings.TrimPrefix(name, target.ClippedPrefix)]
 	}
 	figure = blind()
 	slopes := make([]float64, len(t.rows))

@@ -164,14 +164,16 @@ func TestIntervalsHoldTheExactFigures(t *testing.T) {
 				truth["r2"], truth["mean_error"] = 1-square(truth["rmse"])/(spread-mean*mean), bias
 			}
 			for _, size := range sizes {
-				m := must(test.countIn(sample.chosen(size[0], size[1])).Metrics())
-				for name, want := range truth {
+				counts := test.countIn(sample.chosen(size[0], size[1]))
+				m := must(counts.Metrics())
+				for plain, want := range truth {
+					name := counts.Figure(plain)
 					got, ends := *m.Named(name), m.Intervals[name]
 					t.Logf("%v: %s is %.4f for %.4f, in %.4f", size, name, got, want, ends)
 					if want < ends[0] || ends[1] < want {
 						t.Errorf("%v: %s is %.4f, and its interval is %.4f", size, name, want, ends)
 					}
-					if isError := name == "mae" || name == "rmse"; isError && math.Abs(got/want-1) > mostBlurShare && !slices.Contains(m.Blurred, name) {
+					if isError := plain == "mae" || plain == "rmse"; isError && math.Abs(got/want-1) > mostBlurShare && !slices.Contains(m.Blurred, name) {
 						t.Errorf("%v: %s is %.4f for %.4f, and nothing says so", size, name, got, want)
 					}
 				}
@@ -197,7 +199,7 @@ func TestNoiseLiftsNoConstantTimeOrNumberClearOfChance(t *testing.T) {
 	for _, c := range cohorts {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
-			r, names, steps := rand.New(rand.NewPCG(1, 2)), []string{"mae", "rmse", "r2"}, 24
+			r, names, steps := rand.New(rand.NewPCG(1, 2)), []string{"clipped_mae", "clipped_rmse", "clipped_r2"}, 24
 			if c.isTime {
 				names, steps = []string{"c_index"}, 8
 			}

@@ -45,7 +45,7 @@ func (m Metric) interval(value float64, s samples) Interval {
 	}
 	// A few long stays make most of a squared error, and a test set that lacks them understates both it and its variance. So the
 	// interval of a number leans towards the long tail (Johnson, 1978), and keeps the plain interval's end on the other side.
-	if m.source == numberTable {
+	if m.source >= numberTable {
 		seen, seenReach, _ := m.spread(s.seen)
 		low, high = min(low+lean, seen-seenReach), max(high+lean, seen+seenReach)
 	}

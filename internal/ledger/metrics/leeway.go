@@ -83,8 +83,10 @@ func (t *Scored) Leeway(most []uint64) map[string]float64 {
 		bounds = survivalLeeway
 	}
 	for name, bound := range bounds(t.values(), float64(most[0])) {
-		if t.rough.Named(name) != nil && defined(bound) != nil {
-			leeway[name] = bound
+		for _, name := range []string{name, target.ClippedPrefix + name} {
+			if t.rough.Named(name) != nil && defined(bound) != nil {
+				leeway[name] = bound
+			}
 		}
 	}
 	return leeway

@@ -51,6 +51,13 @@ type Metrics struct {
 	R2        *float64 `json:"r2,omitempty"`
 	MeanError *float64 `json:"mean_error,omitempty"`
 
+	// These take the place of the last four where the target is clipped. They are the errors of
+	// the model with each prediction held between the values that stand for its outer bins.
+	ClippedMAE       *float64 `json:"clipped_mae,omitempty"`
+	ClippedRMSE      *float64 `json:"clipped_rmse,omitempty"`
+	ClippedR2        *float64 `json:"clipped_r2,omitempty"`
+	ClippedMeanError *float64 `json:"clipped_mean_error,omitempty"`
+
 	// Intervals are by name. Every defined figure has one, but for the calibration error.
 	Intervals map[string]Interval `json:"intervals"`
 	Classes   []Class             `json:"classes"`
@@ -104,8 +111,8 @@ func compute(from map[source]samples) (m Metrics, doubts map[string]doubt) {
 			m.leaveOut(metric, reason)
 			continue
 		}
-		if metric.source == numberTable && metric.isDecidedByStrays(s.seen) {
-			m.leaveOut(metric, strayed)
+		if reason := metric.strays(s.seen); reason != "" {
+			m.leaveOut(metric, reason)
 			continue
 		}
 		value, slope := metric.formula(s.seen)
@@ -179,7 +186,7 @@ func (m *Metrics) addDetails(from map[source]samples) {
 			}
 		case survivalTable:
 			m.BinsCouldHide = hiddenByIntervals(s.seen)
-		case numberTable:
+		case numberTable, clippedTable:
 			m.BinsCouldHide = hiddenByRounding(s.seen)
 		}
 	}
@@ -229,7 +236,8 @@ func Headline(tables []target.Table, rankBy string, n int) []Metric {
 	names := []string{"auroc", "accuracy", "balanced_accuracy", "macro_f1", "mcc"}
 	switch {
 	case !target.IsOneLabel(tables) || tables[0].AgainstRest:
-		names = []string{"auroc", "c_index", "mae", "rmse", "r2", "average_precision", "brier", "mean_error", "accuracy", "balanced_accuracy", "macro_f1"}
+		names = []string{"auroc", "c_index", "mae", "rmse", "r2", "clipped_mae", "clipped_rmse", "clipped_r2",
+			"average_precision", "brier", "mean_error", "clipped_mean_error", "accuracy", "balanced_accuracy", "macro_f1"}
 	case tables[0].Rows == 2:
 		names = []string{"sensitivity", "specificity", "auroc", "accuracy", "f1"}
 	}

@@ -147,15 +147,24 @@ func requireNumberCovered(t *testing.T, sample, test outcomeCase, factor float32
 	for i := range sample.Predictions {
 		sample.Predictions[i] *= factor
 	}
-	truth, n := test.naive(), float64(len(test.Truths))
-	var mean, squares, bias float64
-	for i, x := range test.Truths {
-		mean, squares, bias = mean+x/n, squares+x*x/n, bias+(float64(test.Predictions[i])-x)/n
-	}
-	truth["r2"], truth["mean_error"] = 1-square(truth["rmse"])/(squares-mean*mean), bias
 	for _, size := range [][2]int{{64, 64}, {24, 16}} {
-		requireCovered(t, fmt.Sprint(size, " at ", factor), must(test.countIn(sample.chosen(size[0], size[1])).Metrics()), truth)
+		counts := test.countIn(sample.chosen(size[0], size[1]))
+		requireCovered(t, fmt.Sprint(size, " at ", factor), must(counts.Metrics()), test.errorsIn(counts.Bins))
 	}
+}
+
+// errorsIn works out the errors record by record, both as they are and with the predictions clipped to some bins.
+func (o outcomeCase) errorsIn(bins *binning.Bins) map[string]float64 {
+	all, n := map[string]float64{}, float64(len(o.Truths))
+	for prefix, ends := range map[string][2]float32{"": {-math.MaxFloat32, math.MaxFloat32}, "clipped_": {bins.Risks[0], bins.Risks[bins.Len()-1]}} {
+		var mean, squares, bias, absolute, squared float64
+		for i, x := range o.Truths {
+			miss := float64(min(max(o.Predictions[i], ends[0]), ends[1])) - x
+			mean, squares, bias, absolute, squared = mean+x/n, squares+x*x/n, bias+miss/n, absolute+math.Abs(miss)/n, squared+miss*miss/n
+		}
+		all[prefix+"mae"], all[prefix+"rmse"], all[prefix+"r2"], all[prefix+"mean_error"] = absolute, math.Sqrt(squared), 1-squared/(squares-mean*mean), bias
+	}
+	return all
 }
 
 func TestIntervalsHoldOnOddNumbers(t *testing.T) {
@@ -202,15 +211,26 @@ func TestIntervalsHoldOnOddNumbers(t *testing.T) {
 
 // One prediction in 5,000 is twenty times too large, and the sample has none of those. The smaller table, which goes with noise, has no spare bins.
 func TestARareWildPredictionShowsInRMSE(t *testing.T) {
-	if bugtest.StillOpen(t, "W56") {
-		return
-	}
 	r, c := rand.New(rand.NewPCG(1, 2)), cohorts[3]
 	sample, test := c.records(r, 2000), c.records(r, 200_000)
 	for i := 0; i < len(test.Predictions); i += 5000 {
 		test.Predictions[i] *= 20
 	}
 	requireNumberCovered(t, sample, test, 1)
+
+	// Neither a target that lacks its mark, nor bins that a team made without spares, nor noise lets a plain error through.
+	unmarked, own := sample.chosen(24, 16), sample.chosen(64, 64)
+	unmarked.Clipped, own.Bins = false, must(binning.New(own.Target, binning.ChooseValues(64, sample.Predictions, own.Grid)))
+	for name, counts := range map[string]Counts{
+		"marked": withNoise(r, test.countIn(sample.chosen(24, 16)), 2), "unmarked": test.countIn(unmarked), "own bins": test.countIn(own),
+		"noise": withNoise(r, test.countIn(sample.chosen(64, 64)), 0.1),
+	} {
+		m, truth := must(counts.Metrics()), test.errorsIn(counts.Bins)
+		requireCovered(t, name, m, truth)
+		if m.MAE != nil || m.RMSE != nil || m.R2 != nil || m.MeanError != nil || m.ClippedRMSE == nil || m.BinsCouldHide["clipped_rmse"] == 0 {
+			t.Errorf("%s: got %v, and left out %v", name, m.Intervals, m.LeftOut)
+		}
+	}
 }
 
 // The errors of a model with a few wild predictions are near the truth, or are left out, and then so is a mean with them in it.

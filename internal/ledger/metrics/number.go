@@ -96,15 +96,26 @@ func (t *table) spares() int {
 	return binning.Spares
 }
 
-// isDecidedByStrays reports whether the records in the spare bins could put a figure far off. One is enough in an outer bin, which has no end.
-func (m Metric) isDecidedByStrays(t *table) bool {
+// mayHoldWild reports whether a record may lie in an outer bin. Those have no end, so nothing bounds its miss. Noise is there to hide one record.
+func (t *table) mayHoldWild() bool {
+	return t.noise.variance > 0 || t.columns[0] > 0 || t.columns[len(t.columns)-1] > 0
+}
+
+// strays says why a few wild predictions could put an error that is not clipped far off, or is empty.
+func (m Metric) strays(t *table) string {
+	switch {
+	case m.source != numberTable:
+	case t.spares() > 0 && (t.mayHoldWild() || m.isDecidedBySpares(t)):
+		return strayed
+	case t.mayHoldWild():
+		return unbounded
+	}
+	return ""
+}
+
+// isDecidedBySpares reports whether the records in the spare bins could put a figure far off.
+func (m Metric) isDecidedBySpares(t *table) bool {
 	spares, last := t.spares(), len(t.columns)-1
-	if spares == 0 {
-		return false
-	}
-	if t.columns[0] > 0 || t.columns[last] > 0 {
-		return true
-	}
 	loss, finish, baseline := math.Abs, signed, t.baselines()["mae"]
 	if m.Name == "rmse" || m.Name == "r2" {
 		loss, finish, baseline = square, root, t.baselines()["rmse"]
@@ -137,7 +148,8 @@ func hiddenByRounding(t *table) Hidden {
 	if math.IsNaN(t.inAll()) {
 		return nil
 	}
-	return Hidden{"mae": hide(math.Abs, signed), "rmse": hide(square, root)}
+	mae, rmse := hide(math.Abs, signed), hide(square, root)
+	return Hidden{"mae": mae, "rmse": rmse, "clipped_mae": mae, "clipped_rmse": rmse}
 }
 
 // root is the square root of a mean square, which only noise can make negative.

@@ -73,6 +73,7 @@ func (o outcomeCase) chosen(steps, bins int) Counts {
 	t, resolution := &wire.Target{Bins: uint32(bins)}, binning.Resolution(o.Truths[:n])
 	t.Resolution = float32(resolution)
 	if o.Events == nil { // an organiser's bounds leave some room
+		t.Clipped = bins < binning.FewestWithSpares
 		t.Grid = binning.ValueGrid(o.Truths[:n], steps, math.Floor(slices.Min(o.Truths)), math.Ceil(1.1*slices.Max(o.Truths)), resolution)
 	} else {
 		var times []float64
@@ -109,7 +110,7 @@ func (o outcomeCase) lossless() (all []Counts) {
 	}
 	if o.Labels+o.Classes == 0 {
 		t := &wire.Target{Bins: 32, Grid: binning.ValueGrid(nil, 12, -3, 8, 1)}
-		return []Counts{o.countIn(emptyCounts(target.Tables([]*wire.Target{t})[0], binning.ChooseValues(32, slices.Repeat(o.Predictions, 2), t.Grid)))}
+		return []Counts{o.countIn(emptyCounts(target.Tables([]*wire.Target{t})[0], binning.Choose(t, false, slices.Repeat(o.Predictions, 2))))}
 	}
 	targets := slices.Repeat([]*wire.Target{target.Numbered(cmp.Or(o.Classes, 2), 8)}, cmp.Or(o.Labels, 1))
 	bins := binning.Between(binningtest.Equal(8).Edges...)
@@ -328,7 +329,7 @@ func TestCoverageOfTimesAndNumbers(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
 			r := rand.New(rand.NewPCG(1, 2))
-			like, names := c.records(r, 2000).chosen(24, 16), []string{"mae", "rmse", "r2", "mean_error"}
+			like, names := c.records(r, 2000).chosen(24, 16), []string{"clipped_mae", "clipped_rmse", "clipped_r2", "clipped_mean_error"}
 			if c.isTime {
 				like, names = c.records(r, 2000).chosen(8, 16), []string{"c_index"}
 			}
@@ -343,7 +344,7 @@ func TestCoverageOfTimesAndNumbers(t *testing.T) {
 				}
 				for _, name := range names {
 					most := size.most
-					if name == "r2" && size.sigma > 0 { // a ratio of two noisy sums, which is known to be cautious
+					if name == "clipped_r2" && size.sigma > 0 { // a ratio of two noisy sums, which is known to be cautious
 						most = 1
 					}
 					seen.require(t, fmt.Sprint(c.name, ", ", size.records, " records, sigma ", size.sigma), size.least, most, name)

@@ -140,6 +140,17 @@ func (t Table) Heading() string {
 	return t.Label + " (" + t.Unit + ")"
 }
 
+// ClippedPrefix begins the name of each figure of a number whose target is clipped.
+const ClippedPrefix = "clipped_"
+
+// Figure returns the name under which the table has an error of a number, such as "mae".
+func (t Table) Figure(plain string) string {
+	if t.Clipped {
+		return ClippedPrefix + plain
+	}
+	return plain
+}
+
 // HasBins reports whether the table's columns are bins, which each submission places.
 func (t Table) HasBins() bool { return t.Kind != Class }
 
@@ -217,8 +228,8 @@ func checkClass(t *wire.Target) error {
 		return errors.New("a threshold needs two classes and bins of risk")
 	case !(t.Threshold < 1) || math.Signbit(float64(t.Threshold)):
 		return fmt.Errorf("the threshold is a risk between 0 and 1, such as 0.05, not %v", t.Threshold)
-	case t.Unit != "" || t.Resolution != 0:
-		return errors.New("a class has no unit or resolution")
+	case t.Unit != "" || t.Resolution != 0 || t.Clipped:
+		return errors.New("a class has no unit or resolution, and is not clipped")
 	}
 	return nil
 }
@@ -237,6 +248,8 @@ func checkGrid(t *wire.Target) error {
 		return fmt.Errorf("its grid must have 2 to %d values, not %d", MaxGrid, len(t.Grid))
 	case !(0 <= t.Resolution && t.Resolution <= maxGridValue):
 		return fmt.Errorf("its resolution is a step such as 1, or 0 for none, and not %v", t.Resolution)
+	case t.Event != "" && t.Clipped:
+		return errors.New("only a number is clipped, and not a time")
 	case t.Event != "" && t.Grid[0] < 0:
 		return errors.New("a time cannot be negative, so neither can the end of an interval")
 	}

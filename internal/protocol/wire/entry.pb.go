@@ -2036,9 +2036,12 @@ type Target struct {
 	Event     string  `protobuf:"bytes,6,opt,name=event,proto3" json:"event,omitempty"` // the column that says whether the event happened then, or follow-up ended
 	// These rise. A number is rounded to the nearest of them. For a time, each ends an interval,
 	// and a last interval holds all later times.
-	Grid          []float32 `protobuf:"fixed32,7,rep,packed,name=grid,proto3" json:"grid,omitempty"`
-	Unit          string    `protobuf:"bytes,8,opt,name=unit,proto3" json:"unit,omitempty"`
-	Resolution    float32   `protobuf:"fixed32,9,opt,name=resolution,proto3" json:"resolution,omitempty"` // to which the truth is recorded, such as 1 for whole days; 0 if it is continuous
+	Grid       []float32 `protobuf:"fixed32,7,rep,packed,name=grid,proto3" json:"grid,omitempty"`
+	Unit       string    `protobuf:"bytes,8,opt,name=unit,proto3" json:"unit,omitempty"`
+	Resolution float32   `protobuf:"fixed32,9,opt,name=resolution,proto3" json:"resolution,omitempty"` // to which the truth is recorded, such as 1 for whole days; 0 if it is continuous
+	// A number's errors are given as those of the model with its predictions clipped to its bins, and are named so.
+	// That is for a table which cannot show a rare wild prediction: one with noise, or with few bins.
+	Clipped       bool `protobuf:"varint,10,opt,name=clipped,proto3" json:"clipped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2134,6 +2137,13 @@ func (x *Target) GetResolution() float32 {
 		return x.Resolution
 	}
 	return 0
+}
+
+func (x *Target) GetClipped() bool {
+	if x != nil {
+		return x.Clipped
+	}
+	return false
 }
 
 // Noise is the privacy budget that all of a challenge's scores share, and how many scores it is for.
@@ -4637,7 +4647,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x14min_subgroup_records\x18\" \x01(\rR\x12minSubgroupRecords\x12*\n" +
 	"\x11final_patience_ms\x18# \x01(\rR\x0ffinalPatienceMs\x12*\n" +
 	"\x05noise\x18P \x01(\v2\x14.tallyboard.v1.NoiseR\x05noise\x12'\n" +
-	"\x0fsame_records_as\x18\xdc\x01 \x01(\tR\rsameRecordsAs\"\xed\x01\n" +
+	"\x0fsame_records_as\x18\xdc\x01 \x01(\tR\rsameRecordsAs\"\x87\x02\n" +
 	"\x06Target\x12\x14\n" +
 	"\x05label\x18\x01 \x01(\tR\x05label\x12\x12\n" +
 	"\x04bins\x18\x02 \x01(\rR\x04bins\x12\x18\n" +
@@ -4649,7 +4659,9 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x04unit\x18\b \x01(\tR\x04unit\x12\x1e\n" +
 	"\n" +
 	"resolution\x18\t \x01(\x02R\n" +
-	"resolution\"\x9a\x01\n" +
+	"resolution\x12\x18\n" +
+	"\aclipped\x18\n" +
+	" \x01(\bR\aclipped\"\x9a\x01\n" +
 	"\x05Noise\x12\x16\n" +
 	"\x06budget\x18\x01 \x01(\x04R\x06budget\x12\x14\n" +
 	"\x05delta\x18\x02 \x01(\x01R\x05delta\x12\x14\n" +

@@ -11,7 +11,7 @@ import pandas as pd
 
 Json = Mapping[str, Any]
 
-_BRIEF = ("auroc", "average_precision", "c_index", "mae", "rmse", "accuracy", "balanced_accuracy")
+_BRIEF = ("auroc", "average_precision", "c_index", "mae", "rmse", "clipped_mae", "accuracy", "balanced_accuracy")
 
 
 @dataclass(frozen=True)

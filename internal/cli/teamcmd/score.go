@@ -92,6 +92,9 @@ func writeMetrics(w io.Writer, tables []target.Table, m *metrics.Metrics, couldM
 	if m.CalibrationFloor != nil {
 		fmt.Fprintf(w, "  from noise alone\t%s\t-\n", figure(m.CalibrationFloor))
 	}
+	if m.ClippedMAE != nil || m.ClippedRMSE != nil {
+		fmt.Fprint(w, "\nA clipped error holds each prediction between the values of the lowest and the highest bin. A rare wild one does not show in it.\n")
+	}
 	if hidden := m.BinsCouldHide; hidden != nil {
 		fmt.Fprintf(w, "\nThe bins could hide at most %s.\n", hidden)
 	}

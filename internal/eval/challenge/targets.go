@@ -44,7 +44,7 @@ type Target struct {
 type tableSize struct{ steps, bins int }
 
 var (
-	survivalSize = map[bool]tableSize{false: {12, 24}, true: {8, 16}}
+	survivalSize = map[bool]tableSize{false: {12, 24}, true: {8, 24}}
 	numberSize   = map[bool]tableSize{false: {64, 64}, true: {24, 16}}
 )
 

@@ -54,11 +54,10 @@ func (r *Result) judgeValues(layout counts.Layout, rows []int, truths []float32,
 	return nil
 }
 
-// concordanceLimit returns how far a C-index may be from the exact one. A table has 24 bins by default, and 16 with noise.
-// With fewer, the organiser has chosen a coarse figure.
+// concordanceLimit returns how far a C-index may be from the exact one.
 func concordanceLimit(bins int) float64 {
-	if bins >= 16 {
-		return farOff / 2
+	if bins >= metrics.FewestForConcordance {
+		return metrics.MostConcordanceGap
 	}
 	return math.Inf(1)
 }

@@ -59,7 +59,7 @@ func TestACIndexThatItsBinsPutFarOffIsStopped(t *testing.T) {
 	}
 }
 
-// The table that goes with noise has 16 bins, and 18 rows.
+// The smallest table that is held to the limit has 16 bins, and 18 rows.
 func TestACIndexInSixteenBinsIsCloseOrStopped(t *testing.T) {
 	random, spec := rand.New(rand.NewPCG(1, 2)), &wire.Target{Label: "days", Event: "died", Bins: 16}
 	var own answers

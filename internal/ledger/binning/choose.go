@@ -33,7 +33,7 @@ var exactShares = shares{quantiles: 0.36, top: 0.27, widths: 0.13, beyond: 0.16,
 // With noise, every bin's count of positive records is off by the same amount, and a positive record in a low bin costs
 // AUROC four times what one in a high bin gains. So these keep few bins, and hardly any empty ones, at the low end.
 // They were measured too; see journal/2027-01-04-noise.md.
-var noisyShares = shares{quantiles: 0.08, upper: 0.56, top: 0.2, widths: 0.1, beyond: 0.04, fixed: 0.02}
+var noisyShares = shares{quantiles: 0.12, upper: 0.48, top: 0.22, widths: 0.12, beyond: 0.04, fixed: 0.02}
 
 // ChooseAll returns what a submission brings to a challenge, given its model's predictions on some records.
 // These are one record after another, each with a risk or number for every table that has bins.

@@ -119,7 +119,11 @@ func ChooseValues(bins int, predictions []float32, grid []float32) *wire.Bins {
 	runs := divideEvenly(pointsForValues(seen, grid), float32(math.Inf(1)), bins)
 	chosen := new(wire.Bins)
 	for bin, run := range runs {
-		chosen.Risks = append(chosen.Risks, meanOf(run))
+		mean, tied := meanOf(run)
+		chosen.Risks = append(chosen.Risks, mean)
+		if tied && grid == nil {
+			chosen.Tied = append(chosen.Tied, uint32(bin))
+		}
 		if bin+1 < len(runs) {
 			last, next := run[len(run)-1].risk, runs[bin+1][0].risk
 			chosen.Edges = append(chosen.Edges, float32((float64(last)+float64(next))/2))
@@ -215,19 +219,20 @@ func pointsForValues(seen []float64, grid []float32) (points []point) {
 	return merged
 }
 
-// meanOf returns the prediction that stands for a run: the mean of those seen, drawn towards its middle as in [standIn].
-func meanOf(run []point) float32 {
+// meanOf is [standIn] for predictions on any scale.
+func meanOf(run []point) (_ float32, tied bool) {
 	var sum float64
 	var records, commonest int
 	for _, p := range run {
 		sum, records, commonest = sum+float64(p.risk)*float64(p.records), records+p.records, max(commonest, p.records)
 	}
 	first, last, pull := run[0].risk, run[len(run)-1].risk, 4.0
-	if isTied(commonest, records) {
+	tied = isTied(commonest, records)
+	if tied {
 		pull = 0
 	}
 	mean := (sum + pull*(float64(first)+float64(last))/2) / (float64(records) + pull)
-	return min(max(float32(mean), first), last)
+	return min(max(float32(mean), first), last), tied
 }
 
 // isTied reports whether most of a bin's records have one prediction, given how many have the commonest.

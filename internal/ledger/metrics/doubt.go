@@ -24,6 +24,7 @@ const (
 	tooNoisy  = "noise could put it far off"
 	noBins    = "the submission brought no bins"
 	badBins   = "its bins do not fit the model's risks on these records"
+	tooFine   = "the model orders the patients more finely than the challenge's table can show"
 	strayed   = "some predictions lie so far beyond those that its bins were fitted to that their errors are unknown"
 	unbounded = "some predictions may lie in its lowest or its highest bin, which have no end, so their errors are unknown"
 )
@@ -105,6 +106,8 @@ func (t *table) misfit() string {
 		return noBins
 	case t.target == nil && t.noise.variance > 0 && len(t.columns) > fewBins && unordered(t) > mostUnordered+swampedWithin*unorderedNoise(t):
 		return badBins
+	case t.target.GetEvent() != "" && len(t.columns) >= FewestForConcordance && lostWithinBins(t) > MostConcordanceGap:
+		return tooFine
 	}
 	return ""
 }

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -209,7 +208,8 @@ func TestIntervalsHoldOnOddNumbers(t *testing.T) {
 	}
 }
 
-// One prediction in 5,000 is twenty times too large, and the sample has none of those. The smaller table, which goes with noise, has no spare bins.
+// One prediction in 5,000 is twenty times too large, and the sample has none of those. The smaller table, which goes with noise, has no spare bins,
+// so its errors are those of the clipped model, and must be named so.
 func TestARareWildPredictionShowsInRMSE(t *testing.T) {
 	r, c := rand.New(rand.NewPCG(1, 2)), cohorts[3]
 	sample, test := c.records(r, 2000), c.records(r, 200_000)
@@ -266,7 +266,7 @@ func TestWildPredictionsSpoilNoErrorWithExactCounts(t *testing.T) {
 	}
 }
 
-// requireCIndexNear counts a model's patients in the table that goes with noise.
+// requireCIndexNear counts a model's patients in the smallest table that is held to the limit.
 func requireCIndexNear(t *testing.T, skill, meanFollowUp float64) {
 	o := followed("", skill, 3000, meanFollowUp).records(rand.New(rand.NewPCG(1, 2)), 10_000)
 	o.Sample = 2000
@@ -285,12 +285,45 @@ func TestAGoodModelsCIndexIsCloseInEightIntervals(t *testing.T) {
 	}
 }
 
-// Nobody is censored, and the C-index is 0.88. Only a trial on a sample with true labels stops such a model.
+// Nobody is censored, and the C-index is 0.88.
 func TestAVeryStrongModelsCIndexIsCloseOrLeftOut(t *testing.T) {
-	if bugtest.StillOpen(t, "W45") {
-		return
-	}
 	requireCIndexNear(t, 3, 1e9)
+}
+
+// In the default tables, with noise and without, a C-index is close whenever it is given, and is given up to 0.9 at least.
+func TestACIndexInADefaultTableIsCloseOrLeftOut(t *testing.T) {
+	for _, skill := range []float64{1, 2, 3, 3.5, 4, 5, 8, 15} {
+		for _, meanFollowUp := range []float64{300, 9000, 1e9} {
+			o := followed("", skill, 3e4, 10*meanFollowUp).records(rand.New(rand.NewPCG(1, 2)), 8000)
+			o.Sample = 2000
+			exact := o.naive()["c_index"]
+			for _, steps := range []int{8, 12} {
+				switch m := must(o.countIn(o.chosen(steps, 24)).Metrics()); {
+				case m.CIndex == nil && (exact < 0.9 || m.LeftOut["c_index"] != tooFine):
+					t.Errorf("in %d intervals, a C-index of %.4f is left out: %v", steps, exact, m.LeftOut)
+				case m.CIndex != nil && math.Abs(*m.CIndex-exact) > 0.005:
+					t.Errorf("in %d intervals, a C-index of %.4f is given as %.4f", steps, exact, *m.CIndex)
+				}
+			}
+		}
+	}
+}
+
+// Bins lose nothing of a strong model that has a few grades, and coarse ones of a team's own still give a figure with its bound.
+func TestACIndexIsGivenForGradesAndInCoarseBins(t *testing.T) {
+	o := followed("", 8, 3000, 1e12).records(rand.New(rand.NewPCG(1, 2)), 8000)
+	o.Sample = 2000
+	coarse := o.chosen(12, 24)
+	coarse.Bins = must(binning.New(coarse.Target, binning.ChooseValues(24, []float32{-100, -50, 0, 50, 100}, nil)))
+	for i, risk := range o.Predictions {
+		o.Predictions[i] = float32(math.Floor(10 * math.Erfc(-float64(risk)/8/math.Sqrt2)))
+	}
+	for name, like := range map[string]Counts{"20 grades": o.chosen(12, 24), "coarse bins": coarse} {
+		m := must(o.countIn(like).Metrics())
+		if m.CIndex == nil || math.Abs(*m.CIndex-o.naive()["c_index"]) > m.BinsCouldHide["c_index"] {
+			t.Errorf("%s: got %v, and left out %v", name, m.Intervals, m.LeftOut)
+		}
+	}
 }
 
 // The model tells the first interval from the rest and knows nothing more, so extrapolation flatters it.
@@ -331,6 +364,29 @@ func TestAnOrdinaryScoreIsNotCalledBlurred(t *testing.T) {
 			if m := must(c.Metrics()); m.Blurred != nil {
 				t.Errorf("%s on %d records: %v", p.name, records, m.Blurred)
 			}
+		}
+	}
+}
+
+// A strong model that was shrunk hard keeps its risks close to one half, so the spacings that go by risk give it next to no bins.
+func TestBinsForNoiseShowAShrunkModelOfACommonOutcome(t *testing.T) {
+	for _, skill := range []float64{1.2, 1.5, 1.8, 2.1} {
+		r := rand.New(rand.NewPCG(1, 2))
+		labels, risks := make([]int, 300_000), make([]float32, 300_000)
+		for i := range risks {
+			labels[i] = i % 2
+			risks[i] = float32(0.5 + (r.NormFloat64()+skill*(float64(labels[i])-0.5))/200)
+		}
+		table := target.Tables([]*wire.Target{target.Numbered(2, 32)})[0]
+		c := emptyCounts(table, binning.Choose(table.Target, true, risks[:2000]))
+		for i, risk := range risks {
+			class := int(one(risk > 0.5))
+			c.Histogram[labels[i]][c.Bins.Of(risk, class)]++
+			c.Matrix[labels[i]][class]++
+		}
+		got, want := *must(c.Metrics()).AUROC, figuresOfRisks(labels, risks)["auroc"]
+		if math.Abs(got-want) > 0.002 {
+			t.Errorf("an AUROC of %.4f is given as %.4f", want, got)
 		}
 	}
 }

@@ -84,8 +84,12 @@ func (t *table) sum(each [][]float64) (sum float64) {
 // fewestExtrapolated is the number of intervals from which they are short enough for [cIndex] to extrapolate.
 const fewestExtrapolated = 8
 
+// extrapolated is the share of what longer intervals would lose that [cIndex] adds. It would be a third if a model told as little
+// apart within each interval. It tells more in the first and the last, which hold the tails, and a strong one all the more: 0.37 to 0.5 was measured.
+const extrapolated = 0.45
+
 // cIndex is Harrell's concordance index. What is lost of it by not knowing the order within an interval grows with the square of
-// the interval's length. So it adds a third of what would be lost as well if the intervals were twice as long (Richardson, 1911).
+// the interval's length. So it adds a part of what would be lost as well if the intervals were twice as long (Richardson, 1911).
 // It does not do so for the bins, since a team chooses those, and could gain by it.
 func cIndex(t *table) (float64, slope) {
 	value, fineSlope := concordance(t)
@@ -100,15 +104,17 @@ func cIndex(t *table) (float64, slope) {
 }
 
 // joinedIntervals returns the table with its intervals joined in pairs, and its weight in [cIndex]. That is less than
-// a third if an interval holds few times, and 0 if each holds one, for then nothing was lost.
+// extrapolated if an interval holds few times, and 0 if each holds one, for then nothing was lost.
 func (t *table) joinedIntervals() (joined *table, weight float64) {
 	grid := t.target.Grid
 	if len(grid) < fewestExtrapolated {
 		return nil, 0
 	}
 	longer := &wire.Target{Resolution: t.target.Resolution}
+	var within float64 // an interval counts by its pairs of events, since one time can hold very many
 	for i, end := range grid {
-		weight += (1 - square(t.tiedShare(i))) / float64(3*len(grid))
+		pairs := square(t.rows[2*i+1]) + 1
+		weight, within = weight+float64(pairs*(1-square(t.tiedShare(i)))), within+pairs
 		if i%2 == 1 || i == len(grid)-1 {
 			longer.Grid = append(longer.Grid, end)
 		}
@@ -122,7 +128,7 @@ func (t *table) joinedIntervals() (joined *table, weight float64) {
 			joined.add(t.joinedRow(row), bin, count)
 		}
 	}
-	return joined, weight
+	return joined, extrapolated * weight / within
 }
 
 // joinedRow returns a row's place among the joined intervals. The last interval, which has no end, stays by itself.
@@ -149,6 +155,32 @@ func concordance(t *table) (float64, slope) {
 	return value, func(row, bin int) float64 {
 		return (p.concordant[row][bin] - float64(value*p.comparable[row][bin])) / comparable
 	}
+}
+
+// A C-index is held within MostConcordanceGap of the exact one in a table with FewestForConcordance bins or more.
+// With fewer, the organiser has chosen a coarse figure.
+const MostConcordanceGap, FewestForConcordance = 0.005, 16
+
+// lostWithinBins estimates what the C-index loses because a model goes on ordering the records within bins that fit it. A bin
+// holds half as many pairs as it makes with a neighbour, a third as well ordered, and they count as half right. Three fifths
+// more are for the outer bins, and for what extrapolation leaves of a strong model.
+//
+// A tied bin loses nothing. A crowded one does not fit, and is left to the interval and the bound, as for any bins that a team supplies.
+func lostWithinBins(t *table) float64 {
+	fits := func(bin int) bool { return !t.bins.IsTied(bin) && t.columns[bin] <= 3*t.total/float64(len(t.columns)) }
+	var right, wrong, unknown float64
+	later := append([]float64(nil), t.columns...)
+	for i := range t.intervals() {
+		for bin := range later {
+			later[bin] -= t.censored(i)[bin] + t.events(i)[bin]
+			if bin > 0 && fits(bin-1) && fits(bin) {
+				right, wrong = right+float64(t.events(i)[bin]*later[bin-1]), wrong+float64(t.events(i)[bin-1]*later[bin])
+				unknown += float64(t.events(i)[bin] * t.events(i)[bin-1] * (1 - t.tiedShare(i)))
+			}
+		}
+	}
+	skill := (math.Abs(right-wrong) - float64(3*root(right+wrong))) / max(right+wrong, 1) // as far as it is beyond chance
+	return 1.6 * clip(skill, 0) * (right + wrong + unknown) / 12 / (t.sum(pairsOf(t).comparable) / 2)
 }
 
 // hiddenByIntervals takes every pair whose order the table does not show to be right, and then every one to be wrong.

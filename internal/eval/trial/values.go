@@ -62,6 +62,10 @@ func concordanceLimit(bins int) float64 {
 	return math.Inf(1)
 }
 
+// concordanceBeyondChance is [beyondChance] for a C-index. On a few hundred records chance alone often takes its gap
+// past the limit, so nothing but this keeps an ordinary model from being stopped.
+const concordanceBeyondChance = 3.5
+
 // concordanceIsOff reports whether the C-index passes its limit, by a gap that is more than chance.
 func concordanceIsOff(layout counts.Layout, rows []int, times []float32, own, scored answers) bool {
 	gapWithout := func(part int) float64 {
@@ -73,7 +77,7 @@ func concordanceIsOff(layout counts.Layout, rows []int, times []float32, own, sc
 		return *figures.Named("c_index") - exact
 	}
 	gap := math.Abs(gapWithout(noPart))
-	return gap > concordanceLimit(layout.Tables[0].Columns) && gap > beyondChance*jackknife(gapWithout)
+	return gap > concordanceLimit(layout.Tables[0].Columns) && gap > concordanceBeyondChance*jackknife(gapWithout)
 }
 
 // exactErrors returns those of a layout's only table, with no rounding.

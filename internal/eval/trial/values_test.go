@@ -84,3 +84,28 @@ func TestACIndexInSixteenBinsIsCloseOrStopped(t *testing.T) {
 		t.Errorf("a C-index of %.4f would be published as %.4f, with the interval %.4f", r.Exact["c_index"], shown, figures.Intervals["c_index"])
 	}
 }
+
+// On many records this table is within 0.001 of this model. On 400, the order of a few events within an interval moves it by more, by chance.
+func TestASmallSampleStopsNoOrdinaryCIndexByChance(t *testing.T) {
+	spec, stopped := &wire.Target{Label: "days", Event: "died", Bins: 24, Grid: binning.TimeGrid(nil, 8, 900, 0)}, 0
+	for seed := range uint64(500) {
+		random := rand.New(rand.NewPCG(seed, 2))
+		var own answers
+		var times []float32
+		var rows []int
+		for range 400 {
+			risk := 0.8 * random.NormFloat64()
+			event, end := 300*random.ExpFloat64()/math.Exp(risk), 900*random.Float64()
+			own.classes, own.risks, times = append(own.classes, 0), append(own.risks, float32(risk)), append(times, float32(min(event, end)))
+			rows = append(rows, target.Outcome(spec.Grid, float32(min(event, end)), event <= end))
+		}
+		layout, r := must(ledger.LayoutWith(&wire.ChallengeSpec{Targets: []*wire.Target{spec}}, binning.Choose(spec, true, own.risks))), new(Result)
+		if err := r.judgeValues(layout, rows, times, own, own); err != nil {
+			t.Fatal(err)
+		}
+		stopped += int(one(r.FarOff != nil))
+	}
+	if stopped > 1 {
+		t.Errorf("%d of 500 samples stop the model", stopped)
+	}
+}

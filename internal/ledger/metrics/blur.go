@@ -13,18 +13,14 @@ const mostBlur, mostBlurShare = 0.02, 0.04
 func (m Metric) blur(t *table, value float64) (below, above float64) {
 	switch m.plain() {
 	case "auroc":
-		// Smooth risks in B equal bins leave about 1/2B open, and lose a multiple of its square that grows with the skill. Once most
-		// records share a bin, the table says nothing of the model.
-		open := max(unordered(t), 0)
-		skill := math.Abs(value - 0.5)
-		lost := min(open*open*max(3*skill/max(0.5-skill, 1e-9), 16*open), open)
-		if open > mostUnordered {
-			lost = open
-		}
-		return either(lost, lost*min(4*open, 1), value)
+		return blurOfOrder(unordered(t), value)
 	case "average_precision":
 		open := max(unordered(t), 0)
-		return 0, hiddenByPooling(t, 1) + (1-value)*min(4*open*open, 1) + blurOfPrecision(t)
+		blind := (1 - value) * min(4*open*open, 1)
+		if area, _ := auroc(t); area < 0.5 { // a model that is the wrong way round is so within its bins too
+			below = value * min(2*open, 1)
+		}
+		return below, hiddenByPooling(t, 1) + blind + blurOfPrecision(t)
 	case "brier":
 		return blurOfBrier(t)
 	case "c_index":
@@ -36,13 +32,25 @@ func (m Metric) blur(t *table, value float64) (below, above float64) {
 		// What was extrapolated is not there at all if the model orders no pair within an interval.
 		counted, _ := concordance(t)
 		below, above = either(lost, lost*blind, value)
-		return below + max(value-counted, 0), above + max(counted-value, 0)
+		binsBelow, binsAbove := blurOfOrder(unorderedInTime(t), value)
+		return below + binsBelow + max(value-counted, 0), above + binsAbove + max(counted-value, 0)
 	case "mae", "rmse", "r2", "mean_error":
 		below, above = m.blurOfNumber(t, value)
 		worstBelow, worstAbove := m.worstOfNumber(t, value, m.plain() == "mae" && below > mostRounding*value)
 		return max(below, worstBelow), max(above, worstAbove)
 	}
 	return 0, 0
+}
+
+// blurOfOrder is the blur of a concordance, of which so much rests on the order within bins. Smooth risks in B equal bins leave about 1/2B open,
+// and lose a multiple of its square that grows with the skill. Once most records share a bin, the table says nothing of the model.
+func blurOfOrder(open, value float64) (below, above float64) {
+	open, skill := max(open, 0), math.Abs(value-0.5)
+	lost := min(open*open*max(3*skill/max(0.5-skill, 1e-9), 16*open), open)
+	if open > mostUnordered {
+		lost = open
+	}
+	return either(lost, lost*min(4*open, 1), value)
 }
 
 // blurOfPrecision takes a part of what each bin would add if its positive records came first. That part grows with the model's
@@ -75,6 +83,9 @@ func blurOfPrecision(t *table) (gain float64) {
 // their squares are added, and the sum nears the worst case only when a few wide bins hold the records.
 func blurOfBrier(t *table) (below, above float64) {
 	var sorted float64 // what a calibrated model gains by its order within bins
+	isSparse := func(bin int, beside float64) bool {
+		return bin < 0 || bin == len(t.columns) || t.columns[bin] < beside/4
+	}
 	for bin, records := range t.columns {
 		if math.IsNaN(t.divisor(records, 2)) || t.bins.IsTied(bin) {
 			continue
@@ -83,7 +94,15 @@ func blurOfBrier(t *table) (below, above float64) {
 		low, high, share, rate := float64(from), float64(to), records/t.total, clip(t.cells[1][bin]/records, 0)
 		nearest, seen := min(max(rate, low), high), square(t.risk(bin)-rate)
 		below += square(share * (seen - square(nearest-rate)))
-		above += square(share * (max(square((low+t.risk(bin))/2-rate), square((high+t.risk(bin))/2-rate)) - seen))
+		// A bin that reaches out into risks which no record has holds all of its own at the other edge.
+		lowest, highest := (low+t.risk(bin))/2, (high+t.risk(bin))/2
+		if isSparse(bin+1, records) {
+			lowest = low
+		}
+		if isSparse(bin-1, records) {
+			highest = high
+		}
+		above += square(share * (max(square(lowest-rate), square(highest-rate)) - seen))
 		sorted += float64(share * min(square(high-low)/12, (nearest-low)*(high-nearest)))
 	}
 	return 1.5*root(below) + sorted, root(above)
@@ -105,6 +124,25 @@ func unordered(t *table) (share float64) {
 		}
 	}
 	return share / max(2*t.rows[0]*t.rows[1], 1)
+}
+
+// unorderedInTime is [unordered] for a C-index.
+func unorderedInTime(t *table) (share float64) {
+	later := append([]float64(nil), t.columns...)
+	for i := range t.intervals() {
+		for bin := range later {
+			later[bin] -= t.censored(i)[bin] + t.events(i)[bin]
+			if !t.bins.IsTied(bin) {
+				share += float64(t.events(i)[bin] * (later[bin] + (t.censored(i)[bin]+t.events(i)[bin])/2))
+			}
+		}
+	}
+	return share / max(t.sum(pairsOf(t).comparable), 1)
+}
+
+// unorderedInTimeNoise is at least about the standard deviation that noise gives [unorderedInTime].
+func unorderedInTimeNoise(t *table) float64 {
+	return math.Sqrt(t.noise.variance*float64(len(t.rows))*dot(t.columns, t.columns)) / max(t.sum(pairsOf(t).comparable), 1)
 }
 
 // unorderedNoise is about the standard deviation that noise gives [unordered].

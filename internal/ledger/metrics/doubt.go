@@ -106,7 +106,10 @@ func (t *table) misfit() string {
 		return noBins
 	case t.target == nil && t.noise.variance > 0 && len(t.columns) > fewBins && unordered(t) > mostUnordered+swampedWithin*unorderedNoise(t):
 		return badBins
-	case t.target.GetEvent() != "" && len(t.columns) >= FewestForConcordance && lostWithinBins(t) > MostConcordanceGap:
+	case t.target.GetEvent() == "":
+	case t.noise.variance > 0 && len(t.columns) > fewBins && unorderedInTime(t) > mostUnordered+swampedWithin*unorderedInTimeNoise(t):
+		return badBins
+	case len(t.columns) >= FewestForConcordance && lostWithinBins(t) > MostConcordanceGap+unorderedInTimeNoise(t):
 		return tooFine
 	}
 	return ""

@@ -390,3 +390,50 @@ func TestBinsForNoiseShowAShrunkModelOfACommonOutcome(t *testing.T) {
 		}
 	}
 }
+
+// The bins are fitted to risks that are shifted, or spread otherwise than the records'. With noise, the worst of them give no figure.
+func TestTheIntervalOfACIndexHoldsInBinsThatDoNotFit(t *testing.T) {
+	for _, c := range []cohort{followed("middling", 1, 3000, 9000), followed("strong", 4, 3000, 9000), followed("few die", 3, 3e4, 300)} {
+		r := rand.New(rand.NewPCG(1, 2))
+		test := c.records(r, 100_000)
+		truth := map[string]float64{"c_index": test.sampledConcordance(r)}
+		for _, s := range [][2]float32{{4, 1}, {-4, 1}, {0, 0.2}, {0, 5}, {0, 30}} {
+			sample := c.records(r, 2000)
+			for i, risk := range sample.Predictions {
+				sample.Predictions[i] = s[0] + s[1]*risk
+			}
+			counts := test.countIn(sample.chosen(8, 24))
+			requireCovered(t, fmt.Sprint(c.name, s), must(counts.Metrics()), truth)
+			if m := must(withNoise(r, counts, 10).Metrics()); s[1] == 30 && m.LeftOut["c_index"] != badBins {
+				t.Errorf("%s: with noise, got %v and left out %v", c.name, m.Intervals, m.LeftOut)
+			}
+		}
+	}
+}
+
+// One model is the wrong way round, and the other keeps its risks near one half. Each is also scored on its lowest and its highest risks alone, as in a subgroup.
+func TestIntervalsHoldForReversedAndShrunkModels(t *testing.T) {
+	for _, factor := range []float64{-1, 0.02} {
+		r, p := rand.New(rand.NewPCG(1, 2)), patients(0.3, 1.5)
+		var sample []float32
+		labels, risks := map[bool][]int{}, map[bool][]float32{}
+		for range 300_000 {
+			label, _, risk := p.draw(r)
+			odds := math.Log(risk / (1 - risk))
+			group, given := odds+r.NormFloat64() > 0, float32(1/(1+math.Exp(-factor*odds)))
+			sample, labels[group], risks[group] = append(sample, given), append(labels[group], label), append(risks[group], given)
+		}
+		for group := range labels {
+			for _, bins := range []int{8, 32, 64} {
+				table := target.Tables([]*wire.Target{target.Numbered(2, bins)})[0]
+				c := emptyCounts(table, binning.Choose(table.Target, bins == 32, sample[:2000]))
+				for i, risk := range risks[group] {
+					class := int(one(risk > 0.5))
+					c.Histogram[labels[group][i]][c.Bins.Of(risk, class)]++
+					c.Matrix[labels[group][i]][class]++
+				}
+				requireCovered(t, fmt.Sprint(factor, group, bins), must(c.Metrics()), figuresOfRisks(labels[group], risks[group]))
+			}
+		}
+	}
+}

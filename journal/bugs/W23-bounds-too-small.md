@@ -26,3 +26,7 @@ On default terms, hospitals prove and members check 75% more records. That was n
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A separate script composed the exact loss of privacy in 1,430 cases: 1 to 200 scores, one or three tables, 5 or 8 hospitals, ε from 0.5 to 32 and δ from 10⁻⁸ to 10⁻³. At the ε that the same formula gives, δ was at most 0.29 of the stated one.
+By reading: the chances of all tallies add up to the stated one, and a tally that begins again with wider noise keeps its coin, and so gives no further try.

@@ -22,3 +22,6 @@ Wider intervals, and a few less points, with noise only.
 
 ## What was tried and failed
 Adding up each interval's noise on the estimate itself, and not on its logarithm, still covered 91%.
+
+## Attempts to break the fix
+Means were run over 14 unlike labels, 14 near-perfect ones, 8 times and 8 numbers, with and without a known number of records, at a σ from 5 to 25,000. Every figure kept its coverage. The curves were only read.

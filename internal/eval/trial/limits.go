@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 )
 
 // limits are how far a published figure may be from the one on the model's own risks, noise aside.
@@ -42,7 +43,8 @@ func (r *Result) holdToLimits(layout counts.Layout, labels []int, outputs []floa
 		if !(gap > limit.most) || (limit.name == "brier" && !areRisks(outputs)) {
 			continue
 		}
-		if !(gap > beyondChance*jackknife(func(part int) float64 { e, p := without(part, scored); return p - e })) {
+		chance := beyondChance * jackknife(func(part int) float64 { e, p := without(part, scored); return p - e })
+		if !(gap > chance) {
 			continue
 		}
 		words := fmt.Sprintf("on the sample, its %s would be published as %.4f, and is really %.4f", metrics.Find(limit.name).Title, published, exact)
@@ -53,6 +55,8 @@ func (r *Result) holdToLimits(layout counts.Layout, labels []int, outputs []floa
 			r.FarOff = fmt.Errorf("%s: %s", words, whyMoved(outputs))
 		case math.Abs(published-inBins) > gap/2:
 			r.FarOff = fmt.Errorf("%s: %s differs from yours. %s", words, whatIsScored, integerAdvice)
+		case bins >= counts.NoisyBins && bins < target.MaxBins && !r.ownBins && gap-chance <= limit.most:
+			// So few bins lose most of the limit of any model. That the gap is not 0 thus says nothing of its passing the limit.
 		case bins >= counts.NoisyBins && !r.ownBins:
 			r.FarOff = fmt.Errorf("%s: its %d bins of risk cannot show it more closely", words, bins)
 		case bins > 2: // with two, nobody expects otherwise

@@ -1,12 +1,17 @@
 package trial
 
 import (
+	"math"
 	"math/rand/v2"
 	"strings"
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
+	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 func TestAGapPastItsLimitStopsAModelUnlessItIsChanceOrTheTeamsOwnBins(t *testing.T) {
@@ -42,5 +47,43 @@ func TestAGapPastItsLimitStopsAModelUnlessItIsChanceOrTheTeamsOwnBins(t *testing
 		if (r.FarOff == nil) != (c.stop == "") || (r.FarOff != nil && !strings.Contains(r.FarOff.Error(), c.stop)) || (len(r.Warnings) > 0) != c.warns {
 			t.Errorf("%s: got %v, and the warnings %q", name, r.FarOff, r.Warnings)
 		}
+	}
+}
+
+// The bins of a challenge with noise lose about half of the limit of any ordinary model, and chance adds as much on a small sample.
+func TestASmallSampleStopsNoOrdinaryModelInTheBinsForNoise(t *testing.T) {
+	spec, stopped := target.Numbered(2, counts.NoisyBins), 0
+	for seed := range uint64(500) {
+		random := rand.New(rand.NewPCG(seed, 2))
+		var own answers
+		var labels []int
+		for range 1000 {
+			risk := 1 / (1 + math.Exp(-1.5*random.NormFloat64()))
+			own.classes, own.risks, labels = append(own.classes, int(one(risk > 0.5))), append(own.risks, float32(risk)), append(labels, int(one(random.Float64() < risk)))
+		}
+		layout, r := must(ledger.LayoutWith(&wire.ChallengeSpec{Targets: []*wire.Target{spec}}, binning.Choose(spec, true, own.risks))), new(Result)
+		r.holdToLimits(layout, labels, widen(own.risks), own, own)
+		stopped += int(one(r.FarOff != nil))
+	}
+	if stopped > 1 {
+		t.Errorf("%d of 500 samples stop the model", stopped)
+	}
+}
+
+// The bins were fitted to risks that lie five times as wide apart.
+func TestBinsForNoiseThatDoNotFitStillStopAModel(t *testing.T) {
+	spec, random := target.Numbered(2, counts.NoisyBins), rand.New(rand.NewPCG(1, 2))
+	var own answers
+	var labels []int
+	var wide []float32
+	for range 2000 {
+		chance := random.Float64()
+		labels, wide = append(labels, int(one(random.Float64() < chance))), append(wide, float32(chance))
+		own.classes, own.risks = append(own.classes, int(one(chance > 0.5))), append(own.risks, float32(0.5+(chance-0.5)/5))
+	}
+	layout, r := must(ledger.LayoutWith(&wire.ChallengeSpec{Targets: []*wire.Target{spec}}, binning.Choose(spec, true, wide))), new(Result)
+	r.holdToLimits(layout, labels, widen(own.risks), own, own)
+	if r.FarOff == nil {
+		t.Error("it is not stopped")
 	}
 }

@@ -1,6 +1,6 @@
 # X10: after a signal to its sandboxes, a hospital can run no model for a minute
 
-**Status:** open. If the process that a hospital's sandboxes are copied from falls silent, the hospital runs no unproved model for a minute, and scores are sealed without it; nothing is lost or miscounted.
+**Status:** fixed in pass 1
 
 ## How it showed
 The outside check's *sick-hospitals*, with seed 727297 on overloaded cores, broke D8: a score took 118 s, where 100 are allowed. One hospital, whose sandboxes were getting
@@ -14,13 +14,13 @@ the trial of a new forker's first child. Each wait is allowed `forkTimeout`, a m
 Which of the two waits it was, and why the signals did not end it, is not known. Two trials with 17,000 signalled processes did not bring it back.
 
 ## Fix
-None yet.
+Both waits end after 10 s, as that for a child does, and the forker is then replaced. Only a pool's first forker still has a minute, since no run waits for it.
 
 ## Tests
-`sandbox.TestASilentForkerDoesNotStallTheHospital` stops the forker, and is expected to fail. It was seen to.
+`sandbox.TestASilentForkerDoesNotStallTheHospital` stops the forker. It was seen to fail without the fix, and has lost its mark.
 
 ## Cost
-None.
+On a machine so busy that a forker cannot start in 10 s, runs fail until it can.
 
 ## What was tried and failed
-No fix was tried. An ordinary child counts as hung after 10 s without progress on a core. Those two waits could be held to the same.
+Why the forker or its first child fell silent is still not known. The fix bounds the harm of that.

@@ -1,6 +1,10 @@
 package intmodel
 
-import "github.com/tallyboard/tallyboard/internal/crypto/intmodel/walk"
+import (
+	"math/bits"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/intmodel/walk"
+)
 
 // These are picoseconds for one record, fitted to the AVX2 kernels. They are whole numbers so that every machine adds them up alike.
 const (
@@ -10,9 +14,10 @@ const (
 	perPiece   = 120
 	perKey     = 4000 // for each feature, in a model with trees
 	perTree    = 1000
-	perLevel   = 500 // of a tree's deepest path
-	perVector  = 60  // for each number in a row of a leaf
-	perLine    = 4   // for each 64 bytes of a tree, to bring it into the cache
+	perLevel   = 500  // of a tree's deepest path
+	perVector  = 60   // for each number in a row of a leaf
+	perPadding = 1500 // for reading the clock, in a tree whose walk is padded
+	perLine    = 4    // for each 64 bytes of a tree, to bring it into the cache
 )
 
 // cachedValues is about how many columns fit a processor's second cache. A weight on more costs three times as much.
@@ -20,7 +25,7 @@ const cachedValues = 4096
 
 // Cost estimates the nanoseconds that an [Evaluator] takes for one record.
 func (m *Model) Cost() int {
-	work, values := perFeature*len(m.Features), len(m.Features)
+	work, values, warmings := perFeature*len(m.Features), len(m.Features), maxBlocks/m.blocksTogether()
 	for _, h := range m.Heads {
 		work += perPiece * h.Outcomes()
 	}
@@ -36,26 +41,76 @@ func (m *Model) Cost() int {
 		for j := range l.Units {
 			work += perUnit + perWeight*len(l.Units[j].Inputs) + perPiece*len(l.Table.Slopes)
 		}
-		for _, t := range l.Trees {
-			row := 1
-			if t.Width > 1 {
-				row = walk.RowWidth(len(l.Units))
+		columns := l.columns()
+		for j := range l.Trees {
+			steps, misses := l.Trees[j].walking(len(l.Units), columns)
+			work += steps + misses + perLine*l.Trees[j].bytes(len(l.Units))/64*warmings
+			if misses > 0 {
+				work += perPadding
 			}
-			work += perTree + perLevel*t.Depth() + perVector*row + perLine*len(t.Nodes)*(8+2*row)/64
 		}
 	}
 	return (work + 999) / 1000
 }
 
-// Depth returns the most splits on the way to a leaf of a valid tree.
-func (t *Tree) Depth() (deepest int) {
+// cachedBytes is about how much of a tree and its columns a processor's first cache holds.
+const cachedBytes = 24 << 10
+
+// walking returns the picoseconds that a record's walk takes in the first cache, and the most that misses of that cache add.
+// Those grow with the tree and with its forest's columns, and with how many ways a block's records can go at each level.
+func (t *Tree) walking(units, columns int) (steps, misses int) {
+	const mostWays, mostDoublings = 16, 6
+	steps = perTree + perVector*t.row(units)
+	doublings, ways := min(bits.Len(uint((t.bytes(units)+columns*4*walk.Block)/cachedBytes)), mostDoublings), 0
+	for _, splits := range t.levels() {
+		steps, ways = steps+perLevel, ways+min(splits, mostWays)
+	}
+	if doublings > 0 {
+		misses = (1 + doublings) * (perLevel*ways/mostWays + perVector*t.row(units))
+	}
+	return steps, misses
+}
+
+// row returns how many numbers the evaluator keeps for each leaf, in a layer of so many units.
+func (t *Tree) row(units int) int {
+	if t.Width > 1 {
+		return walk.RowWidth(units)
+	}
+	return 1
+}
+
+func (t *Tree) bytes(units int) int { return len(t.Nodes) * (8 + 2*t.row(units)) }
+
+// columns returns how many different values the layer's trees test.
+func (l *Layer) columns() int {
+	tested := map[int32]bool{}
+	for _, t := range l.Trees {
+		for _, node := range t.Nodes {
+			if node != Leaf {
+				tested[node.Input] = true
+			}
+		}
+	}
+	return len(tested)
+}
+
+// levels returns how many splits a valid tree has at each depth.
+func (t *Tree) levels() (splits []int) {
 	depths := append(make([]int, 0, 32), 0) // of the subtrees that are still to come
 	for _, node := range t.Nodes {
 		depth := depths[len(depths)-1]
-		depths, deepest = depths[:len(depths)-1], max(deepest, depth)
-		if node != Leaf {
-			depths = append(depths, depth+1, depth+1)
+		depths = depths[:len(depths)-1]
+		if node == Leaf {
+			continue
 		}
+		if depth == len(splits) {
+			splits = append(splits, 0)
+		}
+		splits[depth]++
+		depths = append(depths, depth+1, depth+1)
 	}
-	return deepest
+	return splits
 }
+
+// Depth returns the most splits on the way to a leaf of a valid tree.
+func (t *Tree) Depth() int { return len(t.levels()) }

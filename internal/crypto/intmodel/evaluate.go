@@ -14,8 +14,8 @@ type column [walk.Block]float64
 
 // Evaluator runs a model on records, a block at a time. A hospital's running time is public, so the
 // instructions that it runs depend only on the model and the number of records. The only addresses
-// that depend on a record are those of a tree's walk. A tree is first brought into the cache, but a forest
-// of large trees can still take a sixth longer on varied records than on equal ones.
+// that depend on a record are those of a tree's walk. A tree is first brought into the cache. If it
+// and its columns outgrow the first cache, varied records could still take twice as long as equal ones, so its walk is padded.
 //
 // It is not safe for concurrent use. [Evaluator.Clone] makes another cheaply.
 type Evaluator struct {
@@ -27,6 +27,17 @@ type Evaluator struct {
 // A model with trees is run on several blocks at once, so that bringing a tree into the cache takes
 // a small part of the time. Their values then take at most maxBlockValues columns.
 const maxBlocks, maxBlockValues = 16, 4096
+
+func (m *Model) blocksTogether() int {
+	if !slices.ContainsFunc(m.Layers, func(l Layer) bool { return l.Kind == Forest }) {
+		return 1
+	}
+	values := len(m.Features)
+	for i := range m.Layers {
+		values += len(m.Layers[i].Units)
+	}
+	return min(max(maxBlockValues/values, 1), maxBlocks)
+}
 
 // A plan is a model in the form that the kernels read. It is immutable.
 type plan struct {
@@ -62,10 +73,7 @@ func (m *Model) Evaluator() *Evaluator {
 	for i := range m.Layers {
 		p.layers, p.values = append(p.layers, planLayer(&m.Layers[i])), p.values+len(m.Layers[i].Units)
 	}
-	p.together = 1
-	if slices.ContainsFunc(m.Layers, func(l Layer) bool { return l.Kind == Forest }) {
-		p.together = min(max(maxBlockValues/p.values, 1), maxBlocks)
-	}
+	p.together = m.blocksTogether()
 	for i := range m.Heads {
 		p.heads = append(p.heads, planHead(&m.Heads[i]))
 	}

@@ -2,6 +2,7 @@ package intmodel
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel/walk"
 )
@@ -21,6 +22,7 @@ type forestTree struct {
 	first  int
 	single bool
 	leaves []int32
+	padded time.Duration // what a block's walk is made to take, or 0 if its time hardly depends on the records
 }
 
 // forestScratch holds one block's keys and sums.
@@ -66,6 +68,11 @@ func newForest(l *Layer) *forest {
 		}
 		f.trees = append(f.trees, t)
 	}
+	for i := range f.trees {
+		if steps, misses := l.Trees[i].walking(len(l.Units), len(f.inputs)); misses > 0 {
+			f.trees[i].padded = time.Duration((steps + misses) * walk.Block / 1000)
+		}
+	}
 	return f
 }
 
@@ -87,7 +94,7 @@ func (f *forest) run(scratch []forestScratch, blocks [][]column, first int) {
 		t.Warm()
 		walk.Warm(t.leaves)
 		for b := range blocks {
-			f.add(t, &scratch[b])
+			f.addPadded(t, &scratch[b])
 		}
 	}
 	for b, values := range blocks {
@@ -108,6 +115,19 @@ func (f *forest) start(s *forestScratch, values []column) {
 		for lane, value := range &values[input] {
 			keys[lane] = keyOf(int32(value))
 		}
+	}
+}
+
+// addPadded keeps the core busy until a block has had its tree's time. A hospital's time slot would not do, since other
+// programs can make a run miss that. They seldom interrupt so short a step, so they stretch a padded run alike on any records.
+func (f *forest) addPadded(t *forestTree, s *forestScratch) {
+	if t.padded == 0 {
+		f.add(t, s)
+		return
+	}
+	began := time.Now()
+	f.add(t, s)
+	for looks := t.padded; looks > 0 && time.Since(began) < t.padded; looks-- { // which ends even if the clock stands still
 	}
 }
 

@@ -24,7 +24,9 @@ const (
 	// parentFD is the child's end of the socket.
 	parentFD = C.PARENT_FD
 
-	forkTimeout = time.Minute
+	// Every run waits while a forker is asked or tried, so one that is silent has hung as soon as a child would have.
+	// A pool's first has longer, since it may have to read the runtime from a slow disk, and no run waits yet.
+	forkTimeout, firstForkTimeout = hungAfter * patience, time.Minute
 )
 
 // A forker is the parent's hold on the process that children are copied from: see forker.c.
@@ -32,6 +34,7 @@ const (
 type forker struct {
 	control *os.File
 	kill    func()
+	timeout time.Duration // for an answer
 }
 
 // startForker returns without waiting for it to be ready. It is killed when ctx ends,
@@ -68,7 +71,7 @@ func startForker(ctx context.Context, running *sync.WaitGroup, library string, s
 			process.Wait() // the next fork finds out
 		}
 	})
-	f := &forker{control: ours, kill: kill}
+	f := &forker{control: ours, kill: kill, timeout: forkTimeout}
 	err = <-started
 	if err == nil {
 		_, err = ours.Write(trial)
@@ -82,7 +85,7 @@ func startForker(ctx context.Context, running *sync.WaitGroup, library string, s
 
 // fork makes a child whose socket to its parent is theirs.
 func (f *forker) fork(theirs *os.File, at priority) (*os.Process, error) {
-	f.control.SetDeadline(time.Now().Add(forkTimeout))
+	f.control.SetDeadline(time.Now().Add(f.timeout))
 	if err := sendDescriptor(f.control, theirs, byte(at)); err != nil {
 		return nil, err
 	}

@@ -94,6 +94,11 @@ func (p *Pool) startFirst() error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.idle = time.AfterFunc(p.options.IdleTimeout, p.release)
+	forker, err := p.testedForker(firstForkTimeout)
+	if err != nil {
+		return err
+	}
+	p.forker = forker
 	return p.fill(1) // the first run brings the others
 }
 
@@ -200,14 +205,14 @@ func (p *Pool) start() (child *process, err error) {
 		}
 		p.forker.discard() // it may have been killed
 	}
-	p.forker, err = p.testedForker()
+	p.forker, err = p.testedForker(forkTimeout)
 	if err != nil {
 		return nil, err
 	}
 	return startProcess(p.ctx, &p.running, p.forker, p.priority())
 }
 
-func (p *Pool) testedForker() (*forker, error) {
+func (p *Pool) testedForker(timeout time.Duration) (*forker, error) {
 	trial, err := trialModel()
 	if err != nil {
 		return nil, err
@@ -216,9 +221,11 @@ func (p *Pool) testedForker() (*forker, error) {
 	if err != nil {
 		return nil, err
 	}
+	f.timeout = timeout
 	child, err := startProcess(p.ctx, &p.running, f, usual)
+	f.timeout = forkTimeout
 	if err == nil {
-		defer time.AfterFunc(forkTimeout, child.kill).Stop()
+		defer time.AfterFunc(timeout, child.kill).Stop()
 		err = selfTest(child, trial)
 	}
 	if err != nil {

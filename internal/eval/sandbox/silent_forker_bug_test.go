@@ -6,22 +6,17 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 )
 
 // The ledger calls a hospital stalled after a minute, so a forker that has fallen silent must not take that long to replace.
 func TestASilentForkerDoesNotStallTheHospital(t *testing.T) {
-	if bugtest.StillOpen(t, "X10") {
-		return
-	}
 	pool := testPool(t, Options{}, Probe())
 	pid, err := unix.Getpgid(nextChild(pool).os.Pid) // the forker leads the children's process group
 	if err == nil {
 		err = unix.Kill(pid, unix.SIGSTOP)
 	}
 	if err != nil {
-		bugtest.SetUpFailed(t, err)
+		t.Fatal(err)
 	}
 	defer unix.Kill(pid, unix.SIGKILL)
 

@@ -170,3 +170,58 @@ func ManyUnits(features, side, sums int) []byte {
 	b.Output(b.Op("Sigmoid", []string{b.Op("MatMul", []string{b.Op("Flatten", []string{rows}), ramp(0.1/float32(sums), side*sums, 1)})}), onnx.DataType_FLOAT, 1)
 	return b.Model().Bytes()
 }
+
+// SenseBatch adds up 2²⁴ and 299 ones for each record of x, which is [N, 1], and returns how many of the ones were not lost to rounding.
+// That depends on the order of the sum, which ONNX Runtime chooses by N. On x86-64 it is 172 if N is over 64, and otherwise at most 44.
+func SenseBatch(onto *onnx.Builder, x string) string {
+	const terms = 300
+	b, ones := builder{onto}, slices.Repeat([]float32{1}, 2*terms)
+	row := slices.Concat([]float32{1 << 24}, ones[:terms-1])
+	wide := b.op("Add", b.op("Sub", x, x), b.Constant(onnx.NewTensor(row, terms)))
+	sums := b.op("Transpose", b.Op("Gemm", []string{b.Constant(onnx.NewTensor(ones, 2, terms)), wide}, onnx.Int("transB", 1)))
+	first := b.Op("Gather", []string{sums, b.Constant(onnx.NewTensor([]int64{0}, 1))}, onnx.Int("axis", 1))
+	return b.op("Sub", first, b.Constant(onnx.NewTensor(row[:1])))
+}
+
+// Sprawling is a forest of very deep trees, which test hundreds of sums of the features. Records with the trait take
+// many paths, and so read more of those sums than a processor's first cache holds. All others take one path, which reads four.
+func (t Trait) Sprawling(trees int) []byte {
+	const columns, fan, depth = 384, 6, 250
+	random, weights := rand.New(rand.NewPCG(uint64(trees), 0)), make([]float32, Features*columns)
+	for i := range weights {
+		switch feature, column := i/columns, i%columns; {
+		case feature == column:
+			weights[i] = 1
+		case column >= Features && feature != int(t):
+			weights[i] = float32(random.IntN(7) - 3)
+		}
+	}
+	forest := make([]onnx.Tree, trees)
+	for i := range forest {
+		var add func(level int, hasTrait bool) int
+		add = func(level int, hasTrait bool) int {
+			at := len(forest[i])
+			forest[i] = append(forest[i], onnx.TreeNode{Weights: []float32{float32(random.IntN(64)) / 8192}})
+			var split onnx.TreeNode
+			switch {
+			case level == depth:
+				return at
+			case level == 0:
+				split = onnx.TreeNode{Feature: int(t), Threshold: 100, Left: add(1, false), Right: add(1, true)}
+			case !hasTrait:
+				split = onnx.TreeNode{Feature: Features + level%4, Threshold: float32(500 - level), Left: add(level+1, false), Right: add(depth, false)}
+			case level <= fan:
+				split = onnx.TreeNode{Feature: (int(t) + level) % Features, Left: add(level+1, true), Right: add(level+1, true)}
+			default:
+				split = onnx.TreeNode{Feature: Features + random.IntN(columns-Features), Threshold: float32(500 - level), Left: add(level+1, true), Right: add(depth, true)}
+			}
+			forest[i][at] = split
+			return at
+		}
+		add(0, false)
+	}
+	b := builder{onnx.NewBuilder()}
+	_, scores := b.Forest(b.times(b.Input("x", onnx.DataType_FLOAT, Features), weights, columns), forest, 2, "LOGISTIC")
+	b.Output(scores, onnx.DataType_FLOAT, 2)
+	return b.Model().Bytes()
+}

@@ -268,7 +268,7 @@ func Assess(ctx context.Context, cfg *Config) (exposures []*Exposure, _ error) {
 		if st.path != "" && st.problem != nil && st.problem != errUnenrolled && st.problem != errRetired {
 			problems = errors.Join(problems, fmt.Errorf("%s: %w", st.panel, st.problem))
 		}
-		if st.set == nil || !st.isScored() {
+		if st.set == nil || !st.isScored() || st.retired {
 			continue
 		}
 		exposure, err := s.exposure(ctx, st, standings)

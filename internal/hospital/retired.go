@@ -1,21 +1,27 @@
 package hospital
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/host/durable"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// A ledger that has forked has forgotten some of what was spent on the records of its challenges. The operator says so with
-// report = false. That must not lapse if the line is forgotten or lost, so the data folder remembers it too, in empty files.
+// A ledger that has forked has forgotten some of what was spent on the records of its challenges, and perhaps whole challenges.
+// The operator says so with report = false. That must not lapse if the line is forgotten or lost, so the data folder remembers too.
 
 const (
-	servedFolder  = "served"  // names each challenge that the node has been ready to report on
-	retiredFolder = "retired" // names each that it reports on no more, unless the settings say report = true
-	forkedFile    = "forked"  // f+1 members have refused the history that the hospital had seen
+	servedFolder  = "served"  // has a file for each panel that the node has been ready to report on: its commitment, and then its terms
+	retiredFolder = "retired" // names each challenge that it reports on no more, unless the settings say report = true
+	forkedFolder  = "forked"  // names each that a fork retired, until the settings are seen without report = true, which may be from before
 )
 
 func exists(path string) bool {
@@ -23,8 +29,8 @@ func exists(path string) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-// note makes an empty file in the data folder, and returns once it is synced.
-func (s *site) note(names ...string) error {
+// note makes a file in the data folder, unless it is there, and returns once it is synced.
+func (s *site) note(content []byte, names ...string) error {
 	path := filepath.Join(s.data, filepath.Join(names...))
 	if exists(path) {
 		return nil
@@ -32,38 +38,94 @@ func (s *site) note(names ...string) error {
 	if err := durable.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	return durable.WriteFile(path, nil, 0o600)
+	return durable.WriteFile(path, content, 0o600)
 }
 
-// retireAfterFork retires every challenge that was served, if the operator has since chosen the new history by
-// deleting what the hospital had seen. Call it before that is written again. After a crash, the next call finishes.
+func (s *site) servedChallenges() ([]os.DirEntry, error) {
+	served, err := os.ReadDir(filepath.Join(s.data, servedFolder))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return served, err
+}
+
+// servedOn returns the commitment and the terms of the records that were served on a panel, or nils.
+func (s *site) servedOn(panel string) (commitment []byte, _ *wire.ChallengeSpec, _ error) {
+	path := filepath.Join(s.data, servedFolder, panel)
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil, nil
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	spec, err := wire.Decode[wire.ChallengeSpec](content[min(wire.HashSize, len(content)):])
+	if err != nil || ledger.CheckSpec(spec) != nil {
+		return nil, nil, fmt.Errorf("%s is damaged; restore it from a backup", path)
+	}
+	return content[:wire.HashSize], spec, nil
+}
+
+// retireAfterFork retires every challenge that was served, if the operator has since chosen a new history by deleting what the
+// hospital had seen. It need not have met the fork itself. After a crash, the next call finishes.
 func (s *site) retireAfterFork() error {
-	if !exists(filepath.Join(s.data, forkedFile)) || exists(s.keptSeen) {
+	if exists(s.keptSeen) {
 		return nil
 	}
-	served, err := os.ReadDir(filepath.Join(s.data, servedFolder))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	served, err := s.servedChallenges()
+	for _, challenge := range served {
+		err = errors.Join(err, s.note(nil, forkedFolder, challenge.Name()), s.note(nil, retiredFolder, challenge.Name()))
+	}
+	if err != nil || len(served) == 0 {
 		return err
 	}
-	for _, challenge := range served {
-		if err := s.note(retiredFolder, challenge.Name()); err != nil {
-			return err
-		}
+	return durable.WriteFile(s.keptSeen, fmt.Appendln(nil, link.Seen{History: []byte{0}}), 0o600) // nothing yet, so that this is done once
+}
+
+// isRetired also notes that the settings have been without report = true, so that the line counts if it is written now.
+func (s *site) isRetired(l listing, all []listing) bool {
+	forked := filepath.Join(s.data, forkedFolder, l.challenge)
+	if !slices.ContainsFunc(all, func(other listing) bool { return other.challenge == l.challenge && other.revived }) {
+		_ = os.Remove(forked) // if it stays, so does the challenge's retirement
 	}
-	return os.Remove(filepath.Join(s.data, forkedFile))
+	return l.retired || exists(forked) || (!l.revived && exists(filepath.Join(s.data, retiredFolder, l.challenge)))
 }
 
-func (s *site) isRetired(l listing) bool {
-	return l.retired || (!l.revived && exists(filepath.Join(s.data, retiredFolder, l.challenge)))
-}
-
-// noteStanding keeps what a later start must know of a set, whatever its settings then say.
+// noteStanding keeps what a later start must know of a set, whatever its settings or the ledger then say.
 func (s *site) noteStanding(st *standing) error {
 	switch {
 	case st.retired:
-		return s.note(retiredFolder, st.challenge)
-	case st.problem == nil:
-		return s.note(servedFolder, st.challenge)
+		return s.note(nil, retiredFolder, st.challenge)
+	case st.problem != nil || !st.open || exists(filepath.Join(s.data, servedFolder, st.panel)):
+		return nil
+	}
+	// What it has seen goes first, or a restart would take the lack of it for the operator's choice.
+	if err := s.client.SyncSeen(s.keptSeen); err != nil {
+		return err
+	}
+	return s.note(slices.Concat(st.set.commitment, wire.Encode(st.set.spec)), servedFolder, st.panel)
+}
+
+// checkServed refuses a new set unless all those that were ever served are listed, to be checked against it.
+func (s *site) checkServed(st *standing, all []*standing) error {
+	served, err := s.servedChallenges()
+	if err != nil {
+		return err
+	}
+	for _, challenge := range served {
+		for _, panel := range []string{ledger.TestPanel(challenge.Name()), ledger.FinalPanel(challenge.Name()), ledger.TrainingPanel(challenge.Name())} {
+			commitment, _, err := s.servedOn(panel)
+			if err != nil {
+				return err
+			}
+			isListed := func(other *standing) bool {
+				return other.panel == panel && other.set != nil && bytes.Equal(other.set.commitment, commitment)
+			}
+			if commitment != nil && !slices.ContainsFunc(all, isListed) {
+				return fmt.Errorf("cannot check that %s shares no record with those that served %s before the ledger forked; list exactly those, with report = false, "+
+					"or if they are gone for good and none is used again, delete %s", st.path, panel, filepath.Join(s.data, servedFolder, panel))
+			}
+		}
 	}
 	return nil
 }

@@ -26,3 +26,6 @@ One setting.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+Three ways round it were found on real nodes, and fixed: see [P42](P42-spent-records-after-a-fork.md). The changed script was read against the guide, and asks for more than it did.

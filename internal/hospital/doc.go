@@ -16,7 +16,7 @@
 //	task         fetches, runs, proves, logs and delivers one report      task.go, recordset.go
 //	             or, for a round of training, checks, computes and proves round.go, policy.go
 //	             with a proof of inference, it commits and gets a coin    inference.go, coin.go
-//	scheduler    says which task gets memory and cores next               scheduler.go, semaphore.go
+//	scheduler    says which task gets memory and cores next               scheduler.go, semaphore.go, longproofs.go
 //	time slot    hides how long a model took, and lets a long run yield   slot.go, run.go, rehearse.go
 //	audit log    keeps on disk what an audit needs                        auditlog.go, audit.go
 //	broadcaster  takes reports to every member, as each has room          broadcaster.go, route.go

@@ -174,6 +174,9 @@ func (t *task) onYieldedCores(ctx context.Context, name string, step proving.Ste
 	return runSlot(ctx, t.proverSpeed.slotFor(step, cores), func() error { return run(parallel.WithGate(ctx, gate), cores) }, y.advance)
 }
 
+// compiling is about what a long proof takes however few records it has.
+const compiling = time.Second
+
 // expectedProof estimates the work of a task's proof of inference from the ledger alone, so that a costly model
 // is neither compiled nor held in memory while it waits for its tier. It is 0 if no proof is due.
 func (t *task) expectedProof() time.Duration {

@@ -1,42 +1,172 @@
 package hospital
 
 import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/host/bugtest"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// One team spends its quota on proofs of 20 s. Half a minute later another sends a large forest, whose proof takes 5 s. Time is simulated.
+// A provingHospital does long proofs in simulated time, beside a stall timer that runs as the ledger's does.
+// It fails its test if that runs out, or if two circuits are ever in memory.
+type provingHospital struct {
+	*hospital
+	t     *testing.T
+	cores time.Duration
+	spec  *wire.ChallengeSpec
+
+	mu         sync.Mutex
+	owed       []*wire.Tally
+	progressed time.Time
+	grace      time.Duration
+	proving    bool
+}
+
+func simulateProofs(t *testing.T, cores int, play func(h *provingHospital)) {
+	synctest.Test(t, func(t *testing.T) {
+		h := &provingHospital{hospital: &hospital{scheduler: newScheduler(cores), duties: new(latest[*duties])}, t: t, cores: time.Duration(cores), spec: &wire.ChallengeSpec{StallMs: 60_000}}
+		go func() {
+			for wait.For(t.Context(), time.Second) {
+				h.change(func() {})
+			}
+		}()
+		play(h)
+	})
+}
+
+// change is a block of the ledger.
+func (h *provingHospital) change(apply func()) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if len(h.owed) == 0 {
+		h.progressed, h.grace = time.Now(), 0
+	}
+	if idle := time.Since(h.progressed); idle >= time.Minute+h.grace {
+		h.t.Errorf("the hospital is stalled after %v", idle)
+	}
+	apply()
+	duty := &wire.Duty{IdleMs: uint32(time.Since(h.progressed).Milliseconds()), GraceMs: uint32(h.grace.Milliseconds())}
+	h.duties.set(&duties{record: &wire.Hospital{Duties: []*wire.Duty{duty}}})
+}
+
+// prove returns how long it was until a proof, which takes all the cores so long, was done.
+func (h *provingHospital) prove(team string, teamTasks int, takes time.Duration) time.Duration {
+	began := time.Now()
+	tally := &wire.Tally{Team: team, Proof: new(wire.ProofDue), Saved: &wire.Moment{TimeMs: began.UnixMilli()}}
+	k := &task{hospital: h.hospital, form: ledger.Form{Tally: tally, Spec: h.spec}, turn: firstTurn(tally, h.spec, teamTasks), tier: long, proofWork: takes * h.cores}
+	h.change(func() { h.owed, h.grace = append(h.owed, tally), max(h.grace, 2*k.proofWork) })
+	for err := errChangedTier; errors.Is(err, errChangedTier); {
+		room := h.scheduler.queueForTier(k)
+		err = inRoom(h.t.Context(), room, func(ctx context.Context) error {
+			must(room.wait(h.t.Context()))
+			h.change(func() {
+				if h.proving {
+					h.t.Error("two large circuits are in memory")
+				}
+				h.proving = true
+			})
+			wait.For(ctx, takes)
+			return ctx.Err()
+		})
+		h.change(func() {
+			h.proving = false
+			if err == nil && tally.Saved.TimeMs-h.owed[0].Saved.TimeMs <= int64(h.spec.StallMs) {
+				h.progressed = time.Now()
+			}
+			h.owed = slices.DeleteFunc(h.owed, func(other *wire.Tally) bool { return err == nil && other == tally })
+		})
+		room.release()
+	}
+	return time.Since(began)
+}
+
+// spendQuota returns once a team's proofs of 20 s are all done.
+func (h *provingHospital) spendQuota() {
+	var attack sync.WaitGroup
+	for i := range ledger.DailyQuota {
+		attack.Go(func() { h.prove("eve", i, 20*time.Second) })
+	}
+	attack.Wait()
+}
+
+// One team spends its quota on proofs of 20 s. Half a minute later, or after longer than the stall time, another sends a large forest, whose proof takes 5 s.
 func TestOneTeamsLargeCircuitsAtMostDoubleAnothersWait(t *testing.T) {
+	const honest = 5 * time.Second
+	for _, after := range []time.Duration{30 * time.Second, 201 * time.Second} {
+		simulateProofs(t, 4, func(h *provingHospital) {
+			var attack sync.WaitGroup
+			attack.Go(h.spendQuota)
+			time.Sleep(after)
+			if waited := h.prove("ada", 0, honest); waited > 2*honest {
+				t.Errorf("a proof of %v was done after %v", honest, waited)
+			}
+			attack.Wait()
+		})
+	}
+}
+
+// Here honest proofs come every 15 s. The ledger takes none of them for progress while the hostile ones are owed.
+func TestOneTeamsLargeCircuitsAtMostDoubleEveryWaitOfASteadyStream(t *testing.T) {
 	if bugtest.StillOpen(t, "S16") {
 		return
 	}
-	const hostile, honest = 20 * time.Second, 5 * time.Second
-	synctest.Test(t, func(t *testing.T) {
-		h, spec := &hospital{scheduler: newScheduler(4)}, &wire.ChallengeSpec{StallMs: 60_000}
-		prove := func(teamTasks int, takes time.Duration) {
-			tally := &wire.Tally{Proof: new(wire.ProofDue), Saved: &wire.Moment{TimeMs: time.Now().UnixMilli()}}
-			k := &task{hospital: h, form: ledger.Form{Tally: tally, Spec: spec}, turn: firstTurn(tally, spec, teamTasks), tier: long}
-			room := h.scheduler.queueForTier(k)
-			defer room.release()
-			must(room.wait(t.Context()))
-			time.Sleep(takes)
+	const honest = 5 * time.Second
+	simulateProofs(t, 4, func(h *provingHospital) {
+		var all sync.WaitGroup
+		all.Go(h.spendQuota)
+		for i := range 30 {
+			time.Sleep(15 * time.Second)
+			all.Go(func() {
+				if waited := h.prove(fmt.Sprint("team ", i), 0, honest); waited > 2*honest {
+					t.Errorf("a proof of %v was done after %v", honest, waited)
+				}
+			})
 		}
-		var attack sync.WaitGroup
-		for i := range ledger.DailyQuota {
-			attack.Go(func() { prove(i, hostile) })
-		}
-		time.Sleep(30 * time.Second)
-		began := time.Now()
-		prove(0, honest)
-		if waited := time.Since(began); waited > 2*honest {
-			t.Errorf("a proof of %v was done after %v", honest, waited)
-		}
-		attack.Wait()
+		all.Wait()
 	})
+}
+
+// A team sends its short proofs one at a time, so that each would end an honest long one.
+func TestShortProofsThatGoFirstAtMostDoubleALongOnesWait(t *testing.T) {
+	const honest = 30 * time.Second
+	for _, every := range []time.Duration{time.Second, 5 * time.Second, 20 * time.Second, 28 * time.Second} {
+		simulateProofs(t, 4, func(h *provingHospital) {
+			var attack sync.WaitGroup
+			attack.Go(func() {
+				for range ledger.DailyQuota {
+					time.Sleep(every)
+					h.prove("eve", 0, 2*time.Second)
+				}
+			})
+			if waited := h.prove("ada", 0, honest); waited > 2*honest+ledger.DailyQuota*handOver {
+				t.Errorf("with a short proof every %v, one of %v was done after %v", every, honest, waited)
+			}
+			attack.Wait()
+		})
+	}
+}
+
+func TestNoOrderOfLongProofsStallsAHospital(t *testing.T) {
+	for seed := range uint64(40) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		simulateProofs(t, 1<<random.IntN(4), func(h *provingHospital) {
+			var all sync.WaitGroup
+			for range 60 {
+				time.Sleep(time.Duration(random.ExpFloat64() * float64(seed) * float64(time.Second)))
+				team, takes := fmt.Sprint(random.IntN(1+random.IntN(10))), time.Second<<random.IntN(8)
+				all.Go(func() { h.prove(team, 0, takes) })
+			}
+			all.Wait()
+		})
+	}
 }

@@ -13,7 +13,7 @@ import (
 
 // train is an attempt at a round of a training job. No code of the team's runs, so it needs no
 // sandbox, and the counts follow from the identity key and the ledger, so it needs no audit record.
-func (t *task) train(ctx context.Context, modelMemory *permit) error {
+func (t *task) train(ctx context.Context, modelMemory room) error {
 	modelMemory.release()
 	plan, err := t.form.Plan()
 	if err != nil {

@@ -26,7 +26,7 @@ const (
 	longRun  = 500 * time.Millisecond
 	// A proof of inference is long if it would take all the cores more than this. That is about how far
 	// each of a team's tasks sets the next one back, so a team's shorter proofs build up no queue for others.
-	longProof = time.Second
+	longestOrdinaryProof = time.Second
 	// So is one that costs more than this for each record. Its circuit takes hundreds of megabytes
 	// however few the records are, and however many the cores.
 	largeCircuit = 1300 * time.Microsecond
@@ -49,14 +49,15 @@ type scheduler struct {
 	proofWork atomic.Int64
 	// A task in the long or the overrun tier holds the tier in place of model memory, so that however
 	// many of them wait, there is room for ordinary ones. Long proofs and long runs do not wait for each other.
-	longTier, longProofTier, largeTier, overrunTier semaphore
+	longTier, largeTier, overrunTier semaphore
+	longProofTier                    proofTier
 }
 
 func newScheduler(cores int) *scheduler {
 	return &scheduler{
 		modelMemory: semaphore{capacity: modelMemoryUnits}, admission: semaphore{capacity: largestModelUnits}, outbox: semaphore{capacity: outboxBytes},
 		cores: semaphore{capacity: cores}, provers: semaphore{capacity: cores},
-		longTier: semaphore{capacity: 1}, longProofTier: semaphore{capacity: 1}, largeTier: semaphore{capacity: 1}, overrunTier: semaphore{capacity: 1},
+		longTier: semaphore{capacity: 1}, longProofTier: proofTier{cores: cores}, largeTier: semaphore{capacity: 1}, overrunTier: semaphore{capacity: 1},
 	}
 }
 
@@ -104,10 +105,10 @@ func (s *scheduler) queueToFetch(t turn, form *ledger.Form) *permit {
 
 // queueForTier asks for room for a task's model in its tier. Of the tasks that have overrun, those
 // that have done so least often go first, so an endless one keeps no other from its turn.
-func (s *scheduler) queueForTier(t *task) *permit {
+func (s *scheduler) queueForTier(t *task) room {
 	switch {
 	case t.tier == long && t.form.Tally.Proof != nil:
-		return s.longProofTier.queue(t.turn.due, 1, 1)
+		return s.longProofTier.queue(&longProof{team: t.form.Tally.Team, due: t.turn.due, work: t.proofWork, slack: t.slack, setBack: &t.setBack})
 	case t.tier == long:
 		return s.longTier.queue(t.turn.due, 1, 1)
 	case t.tier == large:
@@ -154,7 +155,7 @@ func (s *scheduler) isLongRun(work time.Duration) bool {
 }
 
 func (s *scheduler) isLongProof(work time.Duration) bool {
-	return work > longProof*time.Duration(s.cores.capacity)
+	return work > longestOrdinaryProof*time.Duration(s.cores.capacity)
 }
 
 // beginProof counts an ordinary proof of inference with so much work as under way, until end is called.

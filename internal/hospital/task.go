@@ -41,20 +41,27 @@ type task struct {
 	// Once the task has started, only its own goroutine uses these.
 	turn         turn
 	tier         tier
-	overruns     int       // how many attempts have overrun
-	failedRuns   int       // and how many have ended in an error of the sandbox's
-	failingSince time.Time // when the model was first blamed for that
+	overruns     int           // how many attempts have overrun
+	firstFailure time.Time     // when the first ended in an error
+	failingSince time.Time     // when the model was first blamed for that
+	proofWork    time.Duration // estimated for one core here, once it is known
+
+	setBack time.Duration // in the tier of long proofs, whose lock guards it
 }
 
 func (t *task) reached() stage { return stage(t.stage.Load()) }
 func (t *task) reach(s stage)  { t.stage.Store(int32(s)) }
 
-// run starts over after any trouble with the machine, so that such trouble never becomes a count.
-func (t *task) run(ctx context.Context, modelMemory *permit) {
+func (t *task) run(ctx context.Context, modelMemory room) {
 	attempt := t.score
 	if t.form.Job != nil {
 		attempt = t.train
 	}
+	t.persist(ctx, modelMemory, attempt)
+}
+
+// persist starts over after any trouble with the machine, so that such trouble never becomes a count.
+func (t *task) persist(ctx context.Context, modelMemory room, attempt func(context.Context, room) error) {
 	for failures := 0; ; {
 		err := attempt(ctx, modelMemory)
 		if err == nil || ctx.Err() != nil {
@@ -86,18 +93,28 @@ func (t *task) run(ctx context.Context, modelMemory *permit) {
 
 // score makes one attempt at a report on a submission: it fetches the model, computes the report, logs it and delivers it.
 // Every task takes the semaphores in the same order, so no two can deadlock: model memory, admission, outbox, cores, provers.
-func (t *task) score(ctx context.Context, modelMemory *permit) error {
+func (t *task) score(ctx context.Context, modelMemory room) error {
 	defer modelMemory.release()
-	m, err := t.fetch(ctx, modelMemory)
-	if err != nil {
+	var (
+		outbox *permit
+		blob   []byte
+		kept   auditRecord
+	)
+	err := inRoom(ctx, modelMemory, func(ctx context.Context) error {
+		m, err := t.fetch(ctx, modelMemory)
+		if err != nil {
+			return err
+		}
+		_, outbox, err = t.enterOutbox(ctx)
+		if err != nil {
+			return err
+		}
+		blob, kept, err = t.compute(ctx, m)
 		return err
+	})
+	if outbox != nil {
+		defer outbox.release()
 	}
-	_, outbox, err := t.enterOutbox(ctx)
-	if err != nil {
-		return err
-	}
-	defer outbox.release()
-	blob, kept, err := t.compute(ctx, m)
 	if err != nil {
 		return err
 	}
@@ -108,7 +125,7 @@ func (t *task) score(ctx context.Context, modelMemory *permit) error {
 		return err
 	}
 	t.reach(delivering)
-	return t.deliver(ctx, blob)
+	return t.failedHere(ctx, t.deliver(ctx, blob))
 }
 
 // enterOutbox waits for room in the outbox, which bounds the memory of reports that the ledger has yet to count.
@@ -126,7 +143,7 @@ func (t *task) enterOutbox(ctx context.Context) (*tally.Statement, *permit, erro
 	return statement, outbox, nil
 }
 
-func (t *task) fetch(ctx context.Context, modelMemory *permit) (none subject, _ error) {
+func (t *task) fetch(ctx context.Context, modelMemory room) (none subject, _ error) {
 	defer steps.Time("fetch")()
 	if t.isLarge() && t.moveTo(large) {
 		return none, errChangedTier
@@ -137,6 +154,7 @@ func (t *task) fetch(ctx context.Context, modelMemory *permit) (none subject, _ 
 	if t.tierFor(0) == overrun && t.moveTo(overrun) {
 		return none, errChangedTier
 	}
+	t.proofWork = t.proverSpeed.scale(t.expectedProof()) + compiling
 	if t.moveTo(t.tierForProof(t.expectedProof())) {
 		return none, errChangedTier
 	}
@@ -168,7 +186,8 @@ func (t *task) fetch(ctx context.Context, modelMemory *permit) (none subject, _ 
 	if err != nil {
 		return none, err
 	}
-	return t.admit(amended.Spec, file)
+	m, err := t.admit(amended.Spec, file)
+	return m, t.failedHere(ctx, err)
 }
 
 // admit compiles only a small circuit in the ordinary tier. A file of 70 kB can multiply out to hundreds of megabytes,
@@ -187,7 +206,8 @@ func (t *task) admit(spec *wire.ChallengeSpec, file []byte) (subject, error) {
 
 func (t *task) compute(ctx context.Context, m subject) (blob []byte, kept auditRecord, err error) {
 	if m.proved != nil {
-		return t.computeProved(ctx, m.proved)
+		blob, kept, err = t.computeProved(ctx, m.proved)
+		return blob, kept, t.failedHere(ctx, err)
 	}
 	counts, err := t.count(ctx, m)
 	if err != nil {

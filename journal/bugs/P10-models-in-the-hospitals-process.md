@@ -25,3 +25,6 @@ The benchmark's floor for an unproved model is now the runtime. Promises D102 to
 ## What was tried and failed
 Moving it into the child was considered, and not built. The hospital needs the compiled program's cost for the time slot, so it would still have compiled the model itself.
 And the evaluator copied the rounding of the runtime's optimiser, which is now off.
+
+## Attempts to break the fix
+By reading, every model that is not proved reaches `sandbox.Pool`, in a report, an audit and `hospital results` alike. Running models there found [P40](P40-known-by-its-size.md), which the evaluator did not cause.

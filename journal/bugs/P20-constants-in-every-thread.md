@@ -19,3 +19,6 @@ A model that transposes or casts large weights runs on fewer cores. Not measured
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A graph with large constants was run with a thread for each of 64 cores, and got six, which took 819 MiB. But eight such runs could go at once: see [P43](P43-bulky-runs-together.md).

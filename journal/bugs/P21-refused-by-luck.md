@@ -22,3 +22,7 @@ A hospital that lacks a value in 15% of its records, where the sample hardly eve
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+On mixed columns, with 20 to 5,000 records on either side and up to 1,000 columns, none of 240 honest sets was refused. A quirk in 20% of the records was found in 59 of 60 sets when both sides had 400 or more.
+With 100 or fewer on either side, one in 35% was mostly missed, as this file says.

@@ -20,3 +20,6 @@ Up to 4 MiB for each challenge that a hospital has tried to enrol in since it st
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+By reading only. The kept file is found by its hash. While a slow link fetches a sample, the hospital does not notice that another challenge has opened, and a fetch that fails starts from its first part.

@@ -20,3 +20,6 @@ A large circuit on few records now waits for the long tier, and its file is fetc
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+On real nodes, three teams sent 48 networks just within the ordinary tier and six large ones while a hospital was down. It reported on all 54, and peaked at 1,121 MiB.

@@ -32,3 +32,5 @@ honest score for 80 s. `TestNoModelIsTriedForEver` now also bounds the rests. Su
 ## Attempts to break the fix
 With the fix taken out, the attack on real nodes made 12 of 12 hospitals absent, and `TestAModelThatKeepsFailingMakesNoHospitalAbsent` showed an absent hospital. A hostile reading found that a task which rests or
 is given up holds nothing that others need. It found no proved model that fails only at a hospital, so none that would be tried for ever; nothing would bound that. See also [P20](P20-constants-in-every-thread.md).
+An attempt on the second fix found that brief trouble still brought a claim ([S55](S55-innocent-model-blamed.md)), so the count of three failures is gone. With a planted error, a proved model was tried for ever ([S56](S56-proved-model-tried-for-ever.md)),
+and makes its hospital absent ([S57](S57-failing-proved-model.md)).

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/lab/rogue"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -119,6 +121,44 @@ func TestAModelThatKeepsFailingMakesNoHospitalAbsent(t *testing.T) {
 	c.scoreOver(victims, c.submitAs(1, k.constant(0)))
 	c.tell(rogue.Underrate, c.Hospitals...)
 	c.scoreOver(victims, failing)
+}
+
+// The runs fail several times, as when something on the machine kills them, but for a small part of the stall time.
+func TestBriefTroubleWithAMachineBringsNoClaimAgainstAModel(t *testing.T) {
+	k := traitTask(100)
+	k.file.Stall = "1h"
+	c := startRogues(t, setup{tasks: []*task{k}})
+	sick := c.Hospitals[:1]
+	c.tell(rogue.Misfit, sick...)
+	innocent := c.submitAs(0, k.heavy(0))
+	c.await(func() error { return atLeast(4, c.countInLogs("will try again", sick), "runs have failed") })
+	c.tell("", sick...)
+	if record, _ := c.presence(k, 0); len(record.Duties[0].Overruns) > 0 || c.countInLogs("keeps failing", sick) > 0 {
+		t.Error("the hospital has blamed the model")
+	}
+	c.scoreOver(victims, innocent)
+}
+
+// No proved model is known that fails at a hospital. The ledger ignores a claim on one, or a liar could cut its cohort.
+func TestAProvedModelThatKeepsFailingMakesNoHospitalAbsent(t *testing.T) {
+	if bugtest.StillOpen(t, "S57") {
+		return
+	}
+	k, given := provingTask("sepsis", "required", victims)
+	given.file.Silence, given.file.Stall = "4s", "8s"
+	c := startRogues(t, setup{tasks: []*task{given}})
+	c.tell(rogue.Misfit, c.Hospitals...)
+	failing := c.submit(k.linear(0))
+	c.await(func() error {
+		record, absent := c.presence(k, 0)
+		if absent {
+			t.Fatal("the hospital is absent")
+		}
+		if !ledger.Overruns(record.Duties[0], failing.tally) {
+			return errors.New("the ledger still waits for the hospital")
+		}
+		return nil
+	})
 }
 
 func TestOperatorsSetASubmissionAside(t *testing.T) {

@@ -81,6 +81,9 @@ func (h *rogueHospital) underrate(m *model.Model) {
 // falsify tells the smallest lie that is certain to be caught: about one record under an exact proof, and about all under a sample.
 // The hospital then commits, asks for its coin, encrypts and proves as it always does, so its row proof is good, and so are its totals.
 func (h *rogueHospital) falsify(ctx context.Context, tally uint64, results *proving.Results) (*proving.Results, error) {
+	if h.lie() == Misfit {
+		return nil, errors.New("this hospital cannot prove the model")
+	}
 	if lie := h.lie(); lie != Favour && (lie != workload.Cheat || tally%2 == 0) {
 		h.swapped.Delete(tally)
 		return results, nil

@@ -39,7 +39,7 @@ const Favour = workload.Favour
 // this stands for a hole in the cost model.
 const Underrate workload.Action = "underrate"
 
-// Misfit makes every run of a costly model end in an error at a hospital, while other models run. It tells no lie:
+// Misfit makes every run of a costly model, and every proof of inference, end in an error at a hospital, while other models run. It tells no lie:
 // this stands for a way to fail that nobody knows of.
 const Misfit workload.Action = "misfit"
 

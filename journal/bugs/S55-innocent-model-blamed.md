@@ -12,7 +12,7 @@ The fix for [S5](S5-failing-model.md) made the claim at the third failure, which
 The count is gone. A hospital claims only once the model has been failing for a quarter of the stall time, or the ledger has waited that long for it. If its own trial model fails too, that time starts again.
 
 ## Tests
-`e2e.TestBriefTroubleWithAMachineBringsNoClaimAgainstAModel`, seen to fail without the fix.
+`e2e.TestBriefTroubleWithAMachineBringsNoClaimAgainstAModel`, seen to fail without the fix. The outside check's *sick-hospitals* and *sick-sandboxes* were then run once with seed 611030, and held.
 
 ## Cost
 A model that does fail is claimed after 15 to 30 s by default, where it took one.

@@ -21,10 +21,13 @@ A member cannot tell that its disk is current, and a peer may be away or hold a 
 `TestAStartIsSilentInTheFirstRoundsWhateverItsPeersRecall`, `TestAStartIsSilentInEveryRoundThatItCanHaveReached`, `TestASkipRoundHasOneVoteWhichBindsNobody`,
 `TestALedgerThatNeedsAMemberInDoubtSkipsItsRounds`, `TestARestartKeepsALockThatWasTakenAfterManySkips` and `TestSkipRoundsLeaveEachProposerBothKindsOfTurn`.
 
+The outside check was run once after the fix, with seed 346713: *mayhem-of-4*, *lost-disks*, *most-disks-lost* and *most-disks-old* held, with no lie on record and stalls of at most 5, 6, 2 and 1 s.
+The first two had also held on the first version below. No consortium of more than 22 members was run.
+
 Tests that changed: the helper `prevote` in package `recovery` asks for a vote in round 7, and no longer in round 0, where every start is now silent. Its callers test which heights may be signed, and assert what they did.
 
 ## Cost
-The first block of a consortium, and the first after a start that the ledger needs, is decided in round 7 or later, and comes about half a second to two seconds later. A second block may too.
+The first block of a consortium, and the first after a start that the ledger needs, is decided in round 7 or later, which by the timeouts is about half a second to two seconds later; that was not measured. A second block may too.
 A member that has started is silent for one or two blocks. A height that fails six rounds loses the seventh. A liar can make an idle ledger decide an empty block about every second, and where
 one step takes over a second it can make the first few tries at each block fail. `LastVotes` has one more field.
 

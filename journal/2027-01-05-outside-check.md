@@ -99,7 +99,7 @@ Before this check, whoever replaced the fix of S5 ran *sick-sandboxes* and *sick
 
 ### The fourth check
 
-All of it ran on ten cores, with up to thirteen scenarios at a time, which overloaded them. **No saved submission was lost, and no count was wrong.** No run that broke a promise was repeated to make it pass.
+All of it ran on ten cores, with up to fifteen scenarios at a time, which overloaded them. **No saved submission was lost, and no count was wrong.** No run that broke a promise was repeated to make it pass.
 
 The check as it stood at ba3a578 stops in its set-up, for want of the two settings. It differed from the one here only by the edits that are listed above, and by pinning its packages.
 
@@ -127,6 +127,11 @@ two mistakes in the new judgements: a label's NaN was not given the default clas
 
 *time-and-number* **broke D72**: [X11](bugs/X11-partly-enrolled.md). Its first run counted that under D84, since the check did not yet keep what a command says on stderr.
 
+At commit H, after further fixes, all 60 scenarios ran with the fresh seed 937418. **Only *time-and-number* broke a promise,** D72 again.
+
+Commit I has the fix of L62. There *mayhem-of-4* ran with both seeds that had shown that bug, and eight scenarios of lost disks and power cuts ran with the fresh seed 709063. All ten held.
+But their longest stalls were 4 to 22 s, where 30 are allowed, against 2 to 5 s at commit H. Whether that is the fix or the load on the machine is not known. Later commits have not been checked.
+
 These edits touch the scenarios that were there. No limit, timing, load or seed changed, and they draw the same models as before.
 
 | edit | verdict |
@@ -147,6 +152,8 @@ Commit D is "Try a failing model again soon after trouble with the machine has p
 Commit E is "Record that the desk with proofs, noise and faults holds on enough cores".
 Commit F is "Record what the fixes cost in speed".
 Commit G is "Extend the outside check with nodes that lie, revocations under noise, hostile models, several targets and shared records".
+Commit H is "Add the last runs to the trial as a new user".
+Commit I is "Stop no ordinary model for what the bins for noise lose of a small sample by chance".
 "Held" means that no promise which the scenario tries was broken.
 
 | date | commit | seed | scenario | saved | scores | faults | result | bug |
@@ -473,3 +480,73 @@ Commit G is "Extend the outside check with nodes that lie, revocations under noi
 | 2027-01-05 | G | 776657 | time-and-number | 24 | 24 | 9 | **broke D72** | [X11](bugs/X11-partly-enrolled.md) |
 | 2027-01-05 | G | 776657 | several-targets | 35 | 50 | 23 | held |  |
 | 2027-01-05 | G | 776657 | same-records | 54 | 77 | 3 | held |  |
+| 2027-01-05 | H | 937418 | handover-at-the-close | 22 | 47 | 8 | held |  |
+| 2027-01-05 | H | 937418 | final | 18 | 31 | 12 | held |  |
+| 2027-01-05 | H | 937418 | churn-of-4 | 100 | 146 | 26 | held |  |
+| 2027-01-05 | H | 937418 | burst | 288 | 303 | 9 | held |  |
+| 2027-01-05 | H | 937418 | several-targets | 26 | 41 | 12 | held |  |
+| 2027-01-05 | H | 937418 | two-handovers | 70 | 136 | 25 | held |  |
+| 2027-01-05 | H | 937418 | twins-that-fall-silent | 199 | 199 | 4 | held |  |
+| 2027-01-05 | H | 937418 | dropouts | 90 | 131 | 18 | held |  |
+| 2027-01-05 | H | 937418 | long-partition | 13 | 13 | 5 | held |  |
+| 2027-01-05 | H | 937418 | backlog | 2060 | 2060 | 11 | held |  |
+| 2027-01-05 | H | 937418 | sick-hospitals | 91 | 92 | 10 | held |  |
+| 2027-01-05 | H | 937418 | mayhem-of-4 | 116 | 116 | 129 | held |  |
+| 2027-01-05 | H | 937418 | churn-of-12 | 68 | 68 | 50 | held |  |
+| 2027-01-05 | H | 937418 | bad-links | 105 | 105 | 4 | held |  |
+| 2027-01-05 | H | 937418 | mayhem-of-7 | 83 | 83 | 155 | held |  |
+| 2027-01-05 | H | 937418 | outages | 120 | 120 | 10 | held |  |
+| 2027-01-05 | H | 937418 | lost-disks-of-12 | 31 | 31 | 24 | held |  |
+| 2027-01-05 | H | 937418 | lost-disks | 85 | 85 | 23 | held |  |
+| 2027-01-05 | H | 937418 | most-disks-very-old | 92 | 92 | 8 | held |  |
+| 2027-01-05 | H | 937418 | survivor-hiccups | 91 | 91 | 9 | held |  |
+| 2027-01-05 | H | 937418 | most-disks-old-of-12 | 82 | 82 | 24 | held |  |
+| 2027-01-05 | H | 937418 | dying-disks | 143 | 143 | 19 | held |  |
+| 2027-01-05 | H | 937418 | power-cuts | 120 | 120 | 56 | held |  |
+| 2027-01-05 | H | 937418 | crashes-in-recovery | 142 | 142 | 49 | held |  |
+| 2027-01-05 | H | 937418 | latecomers | 31 | 48 | 13 | held |  |
+| 2027-01-05 | H | 937418 | full-disks | 149 | 160 | 44 | held |  |
+| 2027-01-05 | H | 937418 | tight-budget | 80 | 106 | 1 | held |  |
+| 2027-01-05 | H | 937418 | quota-race | 60 | 60 | 3 | held |  |
+| 2027-01-05 | H | 937418 | large-models | 22 | 22 | 20 | held |  |
+| 2027-01-05 | H | 937418 | long-absence | 171 | 171 | 2 | held |  |
+| 2027-01-05 | H | 937418 | twins-from-the-start | 109 | 109 | 10 | held |  |
+| 2027-01-05 | H | 937418 | new-key | 20 | 20 | 1 | held |  |
+| 2027-01-05 | H | 937418 | low-threshold | 4 | 8 | 1 | held |  |
+| 2027-01-05 | H | 937418 | awkward-final | 15 | 18 | 23 | held |  |
+| 2027-01-05 | H | 937418 | close-in-an-outage | 17 | 23 | 7 | held |  |
+| 2027-01-05 | H | 937418 | twins | 134 | 134 | 10 | held |  |
+| 2027-01-05 | H | 937418 | replace-of-4 | 46 | 46 | 13 | held |  |
+| 2027-01-05 | H | 937418 | newcomer-never-comes | 26 | 26 | 9 | held |  |
+| 2027-01-05 | H | 937418 | replace-of-12 | 23 | 23 | 33 | held |  |
+| 2027-01-05 | H | 937418 | resharing-of-4 | 157 | 157 | 51 | held |  |
+| 2027-01-05 | H | 937418 | two-sets-under-one-key | 33 | 33 | 2 | held |  |
+| 2027-01-05 | H | 937418 | resharing-of-7 | 98 | 98 | 73 | held |  |
+| 2027-01-05 | H | 937418 | lying-member | 53 | 53 | 1 | held |  |
+| 2027-01-05 | H | 937418 | lying-hospitals | 33 | 64 | 4 | held |  |
+| 2027-01-05 | H | 937418 | swapped-records | 40 | 56 | 12 | held |  |
+| 2027-01-05 | H | 937418 | lying-members-of-7 | 57 | 57 | 2 | held |  |
+| 2027-01-05 | H | 937418 | revoked-under-noise | 74 | 74 | 9 | held |  |
+| 2027-01-05 | H | 937418 | images | 39 | 39 | 10 | held |  |
+| 2027-01-05 | H | 937418 | calm | 39 | 39 | 0 | held |  |
+| 2027-01-05 | H | 937418 | time-and-number | 24 | 24 | 16 | **broke D72** | [X11](bugs/X11-partly-enrolled.md) |
+| 2027-01-05 | H | 937418 | self-test | 42 | 66 | 3 | held |  |
+| 2027-01-05 | H | 937418 | same-records | 54 | 76 | 3 | held |  |
+| 2027-01-05 | H | 937418 | sick-sandboxes | 90 | 90 | 9 | held |  |
+| 2027-01-05 | H | 937418 | revoked-before-a-final | 48 | 54 | 20 | held |  |
+| 2027-01-05 | H | 937418 | hostile-models | 45 | 45 | 8 | held |  |
+| 2027-01-05 | H | 937418 | most-disks-old | 39 | 39 | 8 | held |  |
+| 2027-01-05 | H | 937418 | quiet-ledger | 6 | 6 | 31 | held |  |
+| 2027-01-05 | H | 937418 | most-disks-lost | 45 | 45 | 14 | held |  |
+| 2027-01-05 | H | 937418 | motions | 36 | 35 | 13 | held |  |
+| 2027-01-05 | H | 937418 | gone-for-good | 44 | 50 | 15 | held |  |
+| 2027-01-05 | I | 346713 | mayhem-of-4 | 107 | 114 | 130 | held |  |
+| 2027-01-05 | I | 709063 | most-disks-very-old | 100 | 100 | 8 | held |  |
+| 2027-01-05 | I | 709063 | survivor-hiccups | 99 | 99 | 9 | held |  |
+| 2027-01-05 | I | 709063 | lost-disks | 100 | 100 | 23 | held |  |
+| 2027-01-05 | I | 709063 | mayhem-of-7 | 64 | 64 | 124 | held |  |
+| 2027-01-05 | I | 709063 | most-disks-old-of-12 | 85 | 85 | 24 | held |  |
+| 2027-01-05 | I | 709063 | mayhem-of-4 | 92 | 92 | 111 | held |  |
+| 2027-01-05 | I | 709063 | power-cuts | 163 | 163 | 56 | held |  |
+| 2027-01-05 | I | 709063 | crashes-in-recovery | 198 | 198 | 49 | held |  |
+| 2027-01-05 | I | 727297 | mayhem-of-4 | 94 | 94 | 133 | held |  |

@@ -130,7 +130,9 @@ two mistakes in the new judgements: a label's NaN was not given the default clas
 At commit H, after further fixes, all 60 scenarios ran with the fresh seed 937418. **Only *time-and-number* broke a promise,** D72 again.
 
 Commit I has the fix of L62. There *mayhem-of-4* ran with both seeds that had shown that bug, and eight scenarios of lost disks and power cuts ran with the fresh seed 709063. All ten held.
-But their longest stalls were 4 to 22 s, where 30 are allowed, against 2 to 5 s at commit H. Whether that is the fix or the load on the machine is not known. Later commits have not been checked.
+But their longest stalls were 4 to 22 s, where 30 are allowed, against 2 to 5 s at commit H. Whether that is the fix or the load on the machine is not known.
+
+Commit J has the fix of X10. There *sick-hospitals* and *sick-sandboxes* held with seed 727297, which shows little, since that hang is rare. Nothing else has run since commit I.
 
 These edits touch the scenarios that were there. No limit, timing, load or seed changed, and they draw the same models as before.
 
@@ -154,6 +156,7 @@ Commit F is "Record what the fixes cost in speed".
 Commit G is "Extend the outside check with nodes that lie, revocations under noise, hostile models, several targets and shared records".
 Commit H is "Add the last runs to the trial as a new user".
 Commit I is "Stop no ordinary model for what the bins for noise lose of a small sample by chance".
+Commit J is "Record the outside check of all sixty scenarios, and of the fix for a vote that only an absent member heard".
 "Held" means that no promise which the scenario tries was broken.
 
 | date | commit | seed | scenario | saved | scores | faults | result | bug |
@@ -550,3 +553,5 @@ Commit I is "Stop no ordinary model for what the bins for noise lose of a small 
 | 2027-01-05 | I | 709063 | power-cuts | 163 | 163 | 56 | held |  |
 | 2027-01-05 | I | 709063 | crashes-in-recovery | 198 | 198 | 49 | held |  |
 | 2027-01-05 | I | 727297 | mayhem-of-4 | 94 | 94 | 133 | held |  |
+| 2027-01-05 | J | 727297 | sick-sandboxes | 78 | 78 | 9 | held |  |
+| 2027-01-05 | J | 727297 | sick-hospitals | 91 | 92 | 10 | held |  |

@@ -32,7 +32,9 @@ The tests in `fair/budget_test.go` and `heap.TestTheCeilingNeverLeavesTooLittleF
 - At most three ordinary admissions with a circuit run at once.
 - A member with 500 MiB to 1 GiB of live data collects more often.
 
-None of this was timed.
+None of this was timed. The burst of 400 submissions from 300 teams, cut to 4 members and 8 small hospitals, was all scored, with members at 483 MiB. At its full size on
+three cores, only 16 were refused, as in the smaller run, and 116 of 384 had scores when it was stopped after twelve minutes, with members at about 540 MiB. No panel of 988 was run.
+`e2e.TestLargeCircuitsTakeNoMoreThanTheirShare` took a member to 848 MiB, where it took 767. On three cores it misses its limit on the wait, by as much with the fix as without.
 
 ## What was tried and failed
 R20 and R21 cut what connections can hold, which was not enough. Smaller fixed pools cannot do either: beside a large admission they would have to be too small for

@@ -14,9 +14,14 @@
 
 A program catches no signal if the command is a sibling's, and replaces itself from the thread that signals go to. The lab repeats SIGSTOP until the node has stopped.
 
+That left a narrower race. On busy cores Linux gives the signal to another thread, which the replacement could end before Go's handler had ended the process.
+So `become` first leaves SIGTERM and Ctrl-C to Linux itself, and waits until each other thread has been seen asleep.
+
 ## Tests
 
 `TestANodeEndsOnASIGTERMJustAfterItStarts`, which is new, and `TestANodeCanBePausedJustAfterItStarts`. Both failed without the fix.
+The first, unchanged, also showed the narrower race, once, on a machine with six times as much work as cores. It seldom can: with twelve starts at a time on four busy cores,
+7 of 55,025 signals were lost before the second fix, and none of 59,222 after it.
 
 ## Cost
 

@@ -160,7 +160,7 @@ func TestNoCombinationOfSumsIsOneHospitalsSubgroup(t *testing.T) {
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			c, all := playWards(rand.New(rand.NewPCG(seed, 4)))
+			c, all := playWards(t, rand.New(rand.NewPCG(seed, 4)))
 			sums := map[bool][][]uint32{}
 			for number := range lt.Must(c.View().Agenda()).Tallies {
 				tally := c.Tally(number + 1)
@@ -184,7 +184,7 @@ func TestNoCombinationOfSumsIsOneHospitalsSubgroup(t *testing.T) {
 	}
 }
 
-func playWards(random *rand.Rand) (c *lt.Consortium, all []ward) {
+func playWards(t *testing.T, random *rand.Rand) (c *lt.Consortium, all []ward) {
 	c = lt.New(4)
 	for range 10 + random.IntN(16) {
 		size := 100 + random.IntN(300)
@@ -222,7 +222,10 @@ func playWards(random *rand.Rand) (c *lt.Consortium, all []ward) {
 		}
 		name := specs[random.IntN(len(specs))].Name
 		if _, err := c.View().CheckSubmission(c.Submission("ada", name, "any", ledger.Day(c.At.TimeMs))); err == nil {
-			scoreWith(c, name, present())
+			tally := scoreWith(c, name, present())
+			if hasCells := len(lt.Must(c.View().Panel(tally.Panel)).Cells) > 0; hasCells && len(away) == 0 && tally.Seal == nil {
+				t.Errorf("every hospital has reported, and a score waits: %s", whyItWaits(c, tally.Number))
+			}
 		}
 	}
 	for _, spec := range specs {

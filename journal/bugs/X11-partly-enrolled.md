@@ -1,6 +1,6 @@
 # X11: enrolling in only some challenges prints no error as JSON
 
-**Status:** open. If `hospital enrol --json` fails for one challenge and succeeds for another, it exits with 1 but prints only the successes, and the error goes to stderr.
+**Status:** fixed in pass 1
 
 ## How it showed
 The outside check's *time-and-number* gives one of a hospital's two test sets a bad cell. [api.md](../../docs/reference/api.md#the-command-line) says that a failure prints its
@@ -10,13 +10,13 @@ The outside check's *time-and-number* gives one of a hospital's two test sets a 
 `hospital enrol` and `hospital check` print what succeeded, and then return the error. A command prints only one JSON value.
 
 ## Fix
-None yet.
+With `--json`, both print the error and nothing else. No other command joins a result to an error.
 
 ## Tests
-`e2e.TestEnrollingInOnlySomeChallengesPrintsTheErrorAsJSON` is expected to fail. It was seen to.
+`e2e.TestEnrollingInOnlySomeChallengesPrintsTheErrorAsJSON` was seen to fail without the fix. It lost its mark, and now tries `hospital check` too.
 
 ## Cost
-None.
+A script learns which challenges did succeed only once all do. The error names those that failed.
 
 ## What was tried and failed
-No fix was tried. With `--json`, those two commands could return the error and print nothing else.
+Nothing.

@@ -133,7 +133,7 @@ It enrols nothing, and nothing about the records leaves this machine. Run it bef
 		ctx, cancel := r.Limit(cmd.Context())
 		defer cancel()
 		exposures, err := hospital.Assess(ctx, cfg)
-		if len(exposures) == 0 {
+		if len(exposures) == 0 || (a.JSON && err != nil) { // stdout takes one JSON value, and a failure's is its error
 			return cmp.Or(err, fmt.Errorf("%s lists no test set; add a [[challenge]] table with name and records", *config))
 		}
 		return errors.Join(err, a.Print(exposures, func(w io.Writer) {
@@ -174,7 +174,7 @@ itself. This command says at once what is wrong, and is safe to run again.`,
 				a.Note("warning: %s: %s.", e.Panel, warning)
 			}
 		})
-		if len(enrolments) == 0 {
+		if len(enrolments) == 0 || (a.JSON && err != nil) { // as in hospitalCheck
 			return err
 		}
 		return errors.Join(err, a.Print(enrolments, func(w io.Writer) {

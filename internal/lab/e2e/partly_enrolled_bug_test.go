@@ -5,13 +5,9 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/hospital"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 )
 
 func TestEnrollingInOnlySomeChallengesPrintsTheErrorAsJSON(t *testing.T) {
-	if bugtest.StillOpen(t, "X11") {
-		return
-	}
 	c := startWith(t, setup{tasks: []*task{newTask("sepsis", 6)}}, 5)
 	path := c.Hospitals[5].Config()
 	cfg, err := hospital.ReadConfig(path)
@@ -21,7 +17,10 @@ func TestEnrollingInOnlySomeChallengesPrintsTheErrorAsJSON(t *testing.T) {
 	cfg.Challenges = append(cfg.Challenges, unknown)
 	ok(t, cfg.Write(path))
 
-	if out, code := c.run("hospital", "enrol", "--config", path, "--json"); code != 1 || !strings.Contains(out, `"error":`) {
-		t.Errorf("enrolling ended with %d: %s", code, out)
+	for _, command := range []string{"enrol", "check"} {
+		out, code := c.run("hospital", command, "--config", path, "--json")
+		if code != 1 || !strings.Contains(out, `"error":`) {
+			t.Errorf("hospital %s ended with %d: %s", command, code, out)
+		}
 	}
 }

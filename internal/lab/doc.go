@@ -8,7 +8,7 @@
 //	player    runs one machine's nodes and plays their faults, with relay, rogue and meter
 //	rogue     lying members and hospitals
 //	clear     computes each score in the clear, with none of the hospital's code
-//	floor     times our own evaluators alone, which is the least that a score could cost
+//	floor     times our evaluator of integer models alone, which is the least that a score could cost
 //	probe     a hostile team, which tries to read patients' records from its scores
 //	checker   the history checker, which holds what clients saw against docs/promises.md
 //	golden    a ledger and receipts that earlier code made, and that all later code must accept

@@ -23,15 +23,15 @@ func (a *app) submit() *cobra.Command {
 		Long: `Submit a model to a challenge. The command returns once the submission is saved on the ledger,
 or with --wait once it has a score. Sending the same model again, with the same sample, is safe and takes no more quota.
 
-With two classes, the model first runs here on sample records, so that the bins of risk that it brings suit it.
+The model first runs here on sample records, to try it and to fit the bins that it brings.
 They are the challenge's own, or else those of --sample, and stay on this machine.
-A model whose published score would be far from its exact one is not sent.`,
+A model whose published score would be far from its exact one is not sent, and nor is one that needs bins and has no records to fit them to.`,
 		Args: cobra.ExactArgs(1),
 	}
 	cli.RequiredFlag(cmd, &challenge, "challenge", "the challenge's `NAME`")
 	cmd.Flags().StringVar(&title, "title", "", "a few words for the leaderboard")
 	options := binFlags(cmd)
-	cmd.Flags().BoolVar(&options.force, "force", false, "send the model even if its score would be far off")
+	cmd.Flags().BoolVar(&options.force, "force", false, "send the model even if its score would be far off, or if it has no bins and so gets no figure that needs them")
 	wait := waitFlags(cmd)
 	var remote *cli.Remote
 	remote = a.Online(cmd, "team", func(ctx context.Context, c *cli.Connection, args []string) error {

@@ -1,8 +1,8 @@
 // Package ensemble reads ONNX's TreeEnsembleClassifier and TreeEnsembleRegressor, which store
 // their trees as a dozen parallel lists. [Parse] checks those and turns them into trees.
 //
-// It is the only reader of that format. Admission costs the result, package quantize rounds it
-// to integers, and package native evaluates it.
+// It is the only reader of that format. Admission costs the result, and package quantize rounds it
+// to integers.
 package ensemble
 
 import (

@@ -76,7 +76,7 @@ func NewSecrets(ctx context.Context, plan *workload.Plan, world *synth.World) (*
 			if arrival != cheapest {
 				continue
 			}
-			// The checker's own team sends copies of this one, with the standard bins.
+			// The checker's own team sends copies of this one, and waives their bins.
 			job, s.copied, err = count(nil)
 			if err != nil {
 				return nil, err

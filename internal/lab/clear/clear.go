@@ -127,7 +127,7 @@ func CountAll(ctx context.Context, jobs []Job) ([]Result, error) {
 	return results, nil
 }
 
-// StandardEdges returns the edges of a submission that brings none, as docs/reference/protocol.md defines them.
+// StandardEdges returns the edges of the placeholders in which a submission that waives its bins is counted, as docs/reference/protocol.md defines them.
 func StandardEdges(bins int) (edges []float32) {
 	for k := 1; k < bins; k++ {
 		odds := math.Pow(1+16/float64(bins), float64(k-5*bins/8))
@@ -136,7 +136,7 @@ func StandardEdges(bins int) (edges []float32) {
 	return edges
 }
 
-// Count works out one score on one thread, in so many standard bins. The sets must be labelled and share a schema. The model must take float32
+// Count works out one score on one thread, in so many placeholder bins. The sets must be labelled and share a schema. The model must take float32
 // [N, features], and give float32 probabilities [N, classes] and, if it likes, an int64 label [N].
 func Count(model []byte, sets []*records.Set, bins int) (Result, error) {
 	return Job{Bins: bins}.run(model, sets)

@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// A Agents is the players of a run, as the driver sees them.
+// Agents are the players of a run, as the driver sees them.
 type Agents struct {
 	layout   *Layout
 	notice   *bulletin[Notice]

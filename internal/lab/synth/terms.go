@@ -101,7 +101,7 @@ func (w *World) Bins(challenge int, model []byte) (*wire.Bins, error) {
 }
 
 // Job returns the job of scoring a model in the clear, on a challenge's terms and in these bins, or
-// the standard ones. The caller adds the records.
+// the placeholders. The caller adds the records.
 func (w *World) Job(challenge int, model func() []byte, bins *wire.Bins) (clear.Job, error) {
 	c := w.plan.Challenges[challenge]
 	job := clear.Job{Model: model, Bins: clear.Bins(c.Classes, c.Ciphertexts, c.Noise), Edges: bins.GetEdges(), ClassBins: c.ClassBins, Noise: c.Noise}

@@ -24,7 +24,7 @@ Each of these was there for speed or for choice, and could not be made right.
 ## Fixes that broke something
 
 A second hostile reading of the fixes, and the [outside check](2027-01-05-outside-check.md), found that several had brought bugs of their own. The first fix of W13 misread ordinary logits.
-That of L7 refused honest pages of empty blocks. That of S2 let a team past a hospital's refusal (P23). That of L5 let a liar mislead a member that was being restored (L55, and L56, which is partly open).
+That of L7 refused honest pages of empty blocks. That of S2 let a team past a hospital's refusal (P23). That of L5 let a liar mislead a member that was being restored (L55 and L56).
 
 ## What the fixes cost
 

@@ -12,7 +12,7 @@ The documents were not held against the code.
 
 ## Fix
 Those statements are mended, and `verify` says both things. It compares only the integer model's digest. Package `golden` keeps a ledger and a receipt of each kind.
-Each fix took out its own caveat. The documents have not been read again as a whole since, and `make vulncheck` has still never given a result, since its data cannot be reached.
+Each fix took out its own caveat. The documents were read again as a whole in [X20](X20-stale-documents.md). `make vulncheck` has still never given a result, since its data cannot be reached.
 
 ## Tests
 `proving.TestAdmission` has a new case, which failed before the fix. `TestEveryOldLedgerReplaysToTheSameRoots` and `TestEveryOldReceiptStillProvesTheSame` are the guards.

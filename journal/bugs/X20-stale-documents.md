@@ -1,0 +1,28 @@
+# X20: after the fixes, documents still described what had been taken out
+
+**Status:** fixed in pass 1
+
+## How it showed
+The documents were read as a whole against the code, its `--help` and the other files here.
+- The threat model and two explanations said that four members check a proof of inference, and that a busy one may skip it. A quorum checks it.
+- The specification allowed a threshold below the quorum, and lacked the state key `commitments/`.
+- The spot check's example allowed for one team's tries, and so gave a bound of 5,228 records where a score says 6,824.
+- `submit --help` said that only a model of two classes is tried, and the page on models took a score without a proof for the usual case.
+- No guide said that an approval lapses, and the team's did not say that a figure can be left out or clipped.
+- Promises that the fixes had made were in neither list.
+
+## Cause
+Each fix mended the pages that were nearest to it.
+
+## Fix
+Those statements are mended, and figures from before the fixes say so. The promises are 280 to 293, and D120 to D138. None was weakened.
+
+## Tests
+None is new, since no test reads prose. `go test ./internal` checks the links, and `e2e.TestGuides` the commands. The tutorial's scores and the examples on
+SUPPORT and on survival were run again, and their pages have that output.
+
+## Cost
+None.
+
+## What was tried and failed
+Nothing. The equations of the specification, the published rule for integer models and the figures in bounds.md were read, but not each held against the code.

@@ -25,4 +25,5 @@ SUPPORT and on survival were run again, and their pages have that output.
 None.
 
 ## What was tried and failed
-Nothing. The equations of the specification, the published rule for integer models and the figures in bounds.md were read, but not each held against the code.
+Nothing. The equations of the specification and the published rule for integer models were read, but not held against the code. Of the figures in
+bounds.md, only those that are named constants were.

@@ -139,9 +139,21 @@ These edits touch the scenarios that were there. No limit, timing, load or seed 
 | edit | verdict |
 | --- | --- |
 | `member mark-archive`, after `member init`, by the fix of L60 | Read independently: just the step that the fix added, without which no evidence would be archived. |
-| D14 wants no proof of two logits whose weights are opposites and whose biases add up to 1 ± 1/128, and a proof of every other linear model or network | The five histories hold under it, and two doctored ones show that it is strict both ways. **It has had no independent reading yet.** |
+| D14 wants no proof of two logits whose weights are opposites and whose biases add up to 1 ± 1/128, and a proof of every other linear model or network | The five histories hold under it, and two doctored ones show that it is strict both ways. It is read below. |
 | D18 sees up to 1,000 lies, and not the last 20. D29 wants no revoked hospital in a later score. D72 wants every error as JSON | Stricter, with a doctored history for D29 and for D72. |
 | D18 excuses a node that told a lie. D7, D9 and D10 count a hospital that stays out of a challenge on the same records as gone. D13 holds such a challenge to its part of the budget | Only new scenarios have such nodes or challenges. |
+
+An independent reading went through every edit to the check since the third.
+
+| edit | verdict |
+| --- | --- |
+| D14 and the two logits | As strict. The judge was wrong: models.md excepted "two scores that nearly add up to 1" at ba3a578, and the product's limit was 1/64 then as now. The exception covers only sums that are constant and within that, and the judge wants no proof there. |
+| D15 takes a score's `tables` in place of its own figures, and allows it a rougher bound for luck | **Eased, and restored.** That went by what the system answered, so in the old scenarios a score with such a field would have had its own figures unchecked. It now goes by the challenge's terms, and a doctored history shows it. |
+| D15 takes a missing figure for one that is left out | **Eased, and restored** for challenges with one label, where the judge had failed on that. |
+| The search for plaintext passes over a score with `tables` | **Eased, and restored** in the same way. |
+| D18's lies, D29, D72, and what counts as a score | Stricter. |
+| D18's liars, and D7, D9, D10 and D13 on the same records | As strict: only `liars.py` records a lie, and with no `same_records_as`, `takes` or `leaves` each new term is empty or 1. |
+| The set-up, the clients and the doctored histories | Their defaults give the old scenarios the same records, models, commands and doctors. |
 
 **Still not done:** members that lie to each other, other than twins; a hospital that makes a false proof of its own; wrong clocks and upgrades; and D82, D88, D91, D95, D96, D100, D101 and D110 to D119, but for a part of D116.
 

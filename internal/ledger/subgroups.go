@@ -64,7 +64,7 @@ func (v *View) addSubgroups(c *cohorts, name string) {
 		c.own = c.Rule
 		return
 	}
-	c.own, c.summed = c.Rule, v.summedOn(name)
+	c.own, c.summed, c.isFinal = c.Rule, v.summedOn(name), isFinal(name)
 	c.own.Subgroups = c.byPlace(spec, c.panel, allSeats(c.panel))
 	c.WholeCells = len(spec.Groupings) > 0 && spec.SameRecordsAs != ""
 	for _, sharer := range append(v.othersOnRecords(spec), spec) {
@@ -102,7 +102,7 @@ func (c *cohorts) widestJoining(seats []uint32) ([]uint32, cohort.History) {
 		if slices.ContainsFunc(cell, isSummed) {
 			able = append(able, present...)
 		} else {
-			joining = append(joining, c.own.NewCell(present, len(c.history.Cells) == 1)...)
+			joining = append(joining, c.joinersOf(cell, present)...)
 		}
 	}
 	joined := *c
@@ -115,4 +115,19 @@ func (c *cohorts) widestJoining(seats []uint32) ([]uint32, cohort.History) {
 		joined.Subgroups = append(joined.Subgroups, ofJoining)
 	}
 	return joined.widest(c.seatsOf(append(able, joining...)))
+}
+
+// joinersOf returns those of a cell's present hospitals that this panel's sums can have.
+//
+// A split must suit every panel at once. If this one took the whole of the only cell and left it no such split,
+// any one absence would stall the other challenges too. So its heaviest hospital stays out. A final is sealed once, and stalls no other's scores.
+func (c *cohorts) joinersOf(cell, present []int) []int {
+	isOnly := len(c.history.Cells) == 1
+	joiners, all := c.own.NewCell(present, isOnly), c.Rule
+	all.Subgroups = slices.Concat(c.Subgroups, c.own.Subgroups)
+	if !isOnly || c.isFinal || len(joiners) < len(cell) || !all.NeedsEveryone(cell) {
+		return joiners
+	}
+	heaviest, _ := c.own.Heaviest(joiners)
+	return c.own.NewCell(slices.DeleteFunc(joiners, func(place int) bool { return place == heaviest }), isOnly)
 }

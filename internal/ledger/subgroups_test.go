@@ -252,3 +252,18 @@ func TestALaterChallengeThatCannotHideASubgroupSaysSo(t *testing.T) {
 		t.Errorf("the seal is %v, and the status %q", waiting.Seal, why)
 	}
 }
+
+// For the first challenge h0 needs h1 to h4 beside it, and for the later one h9. Each alone leaves a split, and both together none.
+func TestALaterChallengesSubgroupsLeaveTheFirstOneASplit(t *testing.T) {
+	c := lt.New(4)
+	launchWards(c, byAge(c.Spec("sepsis")), slices.Concat(wards(1, ward{900, 100}), wards(4, ward{110, 890}), wards(5, ward{5, 995})))
+	if cohort := scoreWith(c, "sepsis", seatsUpTo(0, 10)).GetSeal().GetCohort(); len(cohort) != 10 {
+		t.Fatalf("the first score is sealed over %v", cohort)
+	}
+	later := byAge(c.Spec("stroke"))
+	later.SameRecordsAs, later.Groupings[0].Column = "sepsis", "age at onset"
+	launchWards(c, later, slices.Concat(wards(1, ward{400, 600}), wards(8, ward{5, 995}), wards(1, ward{400, 600})))
+	if waiting := scoreWith(c, "sepsis", seatsUpTo(0, 9)); waiting.Seal == nil {
+		t.Errorf("one absence stalls the first challenge: %s", whyItWaits(c, waiting.Number))
+	}
+}

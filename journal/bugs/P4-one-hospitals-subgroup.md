@@ -39,3 +39,10 @@ These were worked through, and not built.
 - A most of 3(K − 1) times `min_subgroup_records` keeps 75% in every cell. By default that is 60 records, which shuts out nearly every hospital.
 - Exact public sizes are counts of one hospital's patients. Fixed bands are too, whenever two subgroups that make up the whole are both at the bottom of theirs.
 - A hospital's own refusal is not enough, since it cannot know how many the others hold.
+
+## Attempts to break the fix
+Random panels of 5 to 40 unequal hospitals, with rare subgroups and specialists, were run through every single absence. That found [P50](P50-a-specialist-stalls-a-challenge.md), and cases made by hand found
+[P51](P51-a-later-challenge-takes-the-last-split.md) and [P52](P52-renamed-subgroups.md). With a subgroup of about 2% and no specialist, 9 of 150 panels of just five hospitals had no cohort, and no panel of ten or more lacked one.
+A reading of cells, patches, finals, shared records, new keys, receipts and the audit found no sum in which one hospital holds over 75% of a subgroup.
+
+Both changed tests were read against their earlier text, and are at least as strict. No workload has subgroups, so the history checker's new lines never run, and after a patch it holds only whole sets to 75%.

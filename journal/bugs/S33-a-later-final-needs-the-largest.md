@@ -21,3 +21,6 @@ and among 41 one with over 72%. A test panel with the same sizes leaves it out t
 ## What was tried and failed
 At first only a final whose records were shared by the time of its seal was held to the rule, to spare the others that cost. That left the bug for a challenge that is admitted afterwards.
 To refuse such a challenge would also have ended it, but its organiser could then do nothing about that.
+
+## Attempts to break the fix
+By reading: a first final now goes through the same code as a test panel's first cell, so it had the flaw of [P50](P50-a-specialist-stalls-a-challenge.md), and has that fix. Nothing else was found.

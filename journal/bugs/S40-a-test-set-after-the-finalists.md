@@ -20,3 +20,6 @@ A hospital that joins a held final after the close has its test set refused, unl
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+By reading only: a test seat under an earlier key, a second revision, and the two seats in the other order are each refused elsewhere. A score that is held only for a moment also lets the test set in, which is within the cost above.

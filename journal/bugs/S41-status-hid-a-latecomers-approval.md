@@ -20,3 +20,6 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+By reading only: the change is to words that are never stored, so it cannot make members differ. Nothing was found.

@@ -19,3 +19,6 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+By reading only: the figure and the baseline now pass over tables by one test. The baseline would panic on the name of no metric, but a board's name is checked when its challenge is admitted.

@@ -19,3 +19,6 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+By reading only: every seal records its seats, and the receipt's state proof covers that number. Nothing was found.

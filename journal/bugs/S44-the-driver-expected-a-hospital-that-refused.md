@@ -26,3 +26,6 @@ Nothing.
 ## The runs
 With the fixes of P4, S33 and S40, `mixed` played 3,000 fresh worlds, and this was their only failure. They were not played again with the changed driver.
 The simulation passed 150 fresh schedules of each kind. Neither draws subgroups, so `ledger.NoCombinationOfSumsIsOneHospitalsSubgroup` played 300 fresh worlds, and passed.
+
+## Attempts to break the fix
+The changed test was read against its earlier text. It excuses a seat only if the ledger has it as objecting and its posted policy refuses a team that has joined, or it is revoked, which was excused before. It now also wants such a seat out, so it is as strict.

@@ -522,12 +522,12 @@ def extent_of_proofs(h):
                and (proof["misreported_at_most"] == 0) == (due == "exact")), f"tally {score['tally']} states {proof}, and {due} was due"
 
 
-def best_by_luck(score, figure):
+def best_by_luck(h, score, figure):
     """The most that noise could make of a model that ignores the patient. The documents say five standard deviations of at most 0.04.
     This estimate of one is rough, so it allows six, within that limit."""
     if score["privacy"]["kind"] == "exact":
         return -math.inf
-    if "tables" in score:  # the noise in these is not worked out, so only that limit is held, and none for an error
+    if predicts(h, score) and "tables" in score:  # the noise in these is not worked out, so only that limit is held, and none for an error
         return math.inf if figure == "mae" else 0.5 + 5 * 0.04
     value = score["metrics"][figure]
     if figure == "auroc":
@@ -545,7 +545,8 @@ def best_by_luck(score, figure):
 @promise("D15", "Metrics follow from the counts, and a board ranks each cohort by itself, best first.")
 def metrics(h):
     for score in h.scores.values():
-        for table in (t for t in score.get("tables", [score]) if score["privacy"]["kind"] == "exact" and t.get("kind") not in ("survival", "number")):
+        tables = [t for t in score.get("tables", [score]) if t.get("kind") not in ("survival", "number")] if predicts(h, score) else [score]
+        for table in tables if score["privacy"]["kind"] == "exact" else []:
             counts = np.array(table["matrix"])
             wanted = {"accuracy": counts.trace() / counts.sum(), "balanced_accuracy": (counts.diagonal() / counts.sum(1)).mean()}
             if "histogram" in table:
@@ -556,11 +557,13 @@ def metrics(h):
         for group in board["answer"]["groups"]:
             scores = [h.scores[ref] for ref in references(group["scores"])]
             sign = -1 if board["answer"]["rank_by"] == "mae" else 1
-            values = [-math.inf if v is None else sign * v for v in (s["metrics"].get(board["answer"]["rank_by"]) for s in scores)]
+            figure = board["answer"]["rank_by"]
+            figures = [s["metrics"].get(figure) if predicts(h, s) else s["metrics"][figure] for s in scores]
+            values = [-math.inf if v is None else sign * v for v in figures]
             places = [("rank" in listed, value) for listed, value in zip(group["scores"], values)]  # those with no rank come last
             for score, (ranked, value) in zip(scores, places):
                 if not ranked and value > -math.inf:
-                    yield value <= best_by_luck(score, board["answer"]["rank_by"]), f"tally {score['tally']} has no rank, though noise cannot account for its {value:.3f}"
+                    yield value <= best_by_luck(h, score, board["answer"]["rank_by"]), f"tally {score['tally']} has no rank, though noise cannot account for its {value:.3f}"
             yield places == sorted(places, reverse=True) and all(set(s["hospitals"]) == set(group["hospitals"]) for s in scores), f"a table of {board['challenge']} is mixed or out of order"
 
 

@@ -68,3 +68,47 @@ func TestOrdinarySubgroupsLeaveRoomToSplit(t *testing.T) {
 		}
 	}
 }
+
+// withSpecialists has n hospitals, largest first. Each has about ten records of each subgroup, but for those whose sizes are given.
+func withSpecialists(n int, subgroups ...map[int]uint64) Rule {
+	r := Rule{K: 5}
+	for h := range uint64(n) {
+		r.Records = append(r.Records, 3000-10*h)
+	}
+	for _, sizes := range subgroups {
+		ranges := slices.Repeat([]Range{{5, 15}}, n)
+		for h, size := range sizes {
+			ranges[h] = Range{size * 9 / 10, size * 11 / 10}
+		}
+		r.Subgroups = append(r.Subgroups, ranges)
+	}
+	return r
+}
+
+func checkThatNobodyIsNeededOrLeftOut(t *testing.T, r Rule) {
+	t.Helper()
+	cell := r.NewCell(upTo(len(r.Records)), true)
+	if len(cell) != len(r.Records) {
+		t.Errorf("the first cell is %v", cell)
+	}
+	for _, absent := range cell {
+		cohort, next, err := r.Choose(History{Cells: [][]int{cell}}, allBut(absent))
+		if err != nil || slices.Contains(cohort, absent) || slices.ContainsFunc(next.Cells, func(cell []int) bool { return !r.CanForm(cell) }) {
+			t.Errorf("without %d, the cohort is %v and the cells are %v: %v", absent, cohort, next.Cells, err)
+		}
+	}
+}
+
+// The three must stay on one side. The search for a split goes by whole sets of records, and runs out of steps before it finds that.
+func TestThreeSpecialistsAreAllScoredAndNoneCanStallTheRest(t *testing.T) {
+	for _, sizes := range [][3]uint64{{1000, 1000, 1100}, {1100, 1000, 1000}, {1000, 1100, 1000}, {500, 500, 1100}} {
+		for _, between := range []int{1, 6, 16} {
+			checkThatNobodyIsNeededOrLeftOut(t, withSpecialists(20, map[int]uint64{0: sizes[0], between: sizes[1], 19: sizes[2]}))
+		}
+	}
+}
+
+// Without hospital 5, the second try runs out of steps too.
+func TestTheSplitThatAdmittedACellServesAnyAbsence(t *testing.T) {
+	checkThatNobodyIsNeededOrLeftOut(t, withSpecialists(30, map[int]uint64{5: 600, 7: 500, 24: 500}, map[int]uint64{2: 500, 17: 1000, 27: 600}))
+}

@@ -24,6 +24,7 @@ type provingHospital struct {
 	t     *testing.T
 	cores time.Duration
 	spec  *wire.ChallengeSpec
+	busy  time.Duration // other programs make each proof take so many times its estimate
 
 	mu         sync.Mutex
 	owed       []*wire.Tally
@@ -34,7 +35,7 @@ type provingHospital struct {
 
 func simulateProofs(t *testing.T, cores int, play func(h *provingHospital)) {
 	synctest.Test(t, func(t *testing.T) {
-		h := &provingHospital{hospital: &hospital{scheduler: newScheduler(cores), duties: new(latest[*duties])}, t: t, cores: time.Duration(cores), spec: &wire.ChallengeSpec{StallMs: 60_000}}
+		h := &provingHospital{hospital: &hospital{scheduler: newScheduler(cores), duties: new(latest[*duties])}, t: t, cores: time.Duration(cores), busy: 1, spec: &wire.ChallengeSpec{StallMs: 60_000}}
 		go func() {
 			for wait.For(t.Context(), time.Second) {
 				h.change(func() {})
@@ -75,7 +76,7 @@ func (h *provingHospital) prove(team string, teamTasks int, takes time.Duration)
 				}
 				h.proving = true
 			})
-			wait.For(ctx, takes)
+			wait.For(ctx, takes*h.busy)
 			return ctx.Err()
 		})
 		h.change(func() {
@@ -163,6 +164,38 @@ func TestNoOrderOfLongProofsStallsAHospital(t *testing.T) {
 			var all sync.WaitGroup
 			for range 60 {
 				time.Sleep(time.Duration(random.ExpFloat64() * float64(seed) * float64(time.Second)))
+				team, takes := fmt.Sprint(random.IntN(1+random.IntN(10))), time.Second<<random.IntN(8)
+				all.Go(func() { h.prove(team, 0, takes) })
+			}
+			all.Wait()
+		})
+	}
+}
+
+// The ledger allows a proof twice what one core should need, so a hospital that gets half of its one core keeps up if it takes them in order.
+func TestProofsThatGoFirstStallNoHospitalOnABusyCore(t *testing.T) {
+	for _, cores := range []int{1, 2} {
+		for _, short := range []time.Duration{2 * time.Second, 10 * time.Second, 30 * time.Second} {
+			simulateProofs(t, cores, func(h *provingHospital) {
+				h.busy = 2
+				var long sync.WaitGroup
+				long.Go(func() { h.prove("ada", 0, 100*time.Second) })
+				time.Sleep(61 * time.Second)
+				h.prove("eve", 0, short)
+				long.Wait()
+			})
+		}
+	}
+}
+
+func TestNoOrderOfLongProofsStallsAHospitalOnBusyCores(t *testing.T) {
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		simulateProofs(t, 1+random.IntN(2), func(h *provingHospital) {
+			h.busy = 2
+			var all sync.WaitGroup
+			for range 40 {
+				time.Sleep(time.Duration(random.ExpFloat64() * float64(5*seed) * float64(time.Second)))
 				team, takes := fmt.Sprint(random.IntN(1+random.IntN(10))), time.Second<<random.IntN(8)
 				all.Go(func() { h.prove(team, 0, takes) })
 			}

@@ -114,8 +114,12 @@ func (t *proofTier) next(loads map[string]time.Duration) (place int) {
 
 // mayPass reports whether p may go before another proof, which would also lose so much work that it has done.
 func (p *longProof) mayPass(other *longProof, lost time.Duration, loads map[string]time.Duration) bool {
-	load := loads[other.team]
-	return loads[p.team] < load && *other.setBack+lost+p.work <= load && p.work+other.work <= other.slack()
+	load, both := loads[other.team], p.work+other.work
+	// Other programs may take half of each core, which the ledger allows for. With two cores or more, the rest still make one.
+	if p.tier.cores == 1 {
+		both *= 2
+	}
+	return loads[p.team] < load && *other.setBack+lost+p.work <= load && both <= other.slack()
 }
 
 func (p *longProof) wait(ctx context.Context) (int, error) {

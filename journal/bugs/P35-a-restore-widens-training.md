@@ -21,3 +21,6 @@ An operator who widens the policy while the node is stopped must run one command
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+By reading only: settings that cannot be parsed, a set that is paused or retired, and a policy that is left with no team or no budget, which the ledger takes. None posts more than the ledger had.

@@ -23,3 +23,7 @@ A run and its time slot take up to 1,023 records more. That is 0.15 s for a mode
 ## What was tried and failed
 Nothing. In 4,000 random graphs no output depended on a record's place in a full batch. Processors of different kinds may round differently too, which could not be tried here.
 That would let a model recognise a hospital, as in [P9](P9-recognised-hospital.md), and the threat model now says so.
+
+## Attempts to break the fix
+Random numbers of records, batch sizes and threads were run with records that make the model fail, often the first of the last batch, which is the one that is copied. Each record got its own result, and no other.
+By reading, the default limits keep a filled batch far within the stall time. The organiser's guide left batches out of its formula for other limits, and now has them.

@@ -23,3 +23,7 @@ Evaluating such a forest takes two to three times as long, and the attack's took
 
 ## What was tried and failed
 Nothing. Forests that are not padded still take up to about 5% longer on varied records. The padding is a fixed time, so a much slower processor can exceed it.
+
+## Attempts to break the fix
+By reading, the padding ends whatever the clock does, and changes no result. The new timed case was then run once, on busy cores, and passed: its best guess was right in 7 of 30 tries, where chance gives 6.
+It was not run without the fix.

@@ -24,3 +24,6 @@ The folder `served` has a new shape. An operator who deletes `seen` for no reaso
 
 ## What was tried and failed
 Nothing. A hospital that loses its data folder as well has only its settings to go by.
+
+## Attempts to break the fix
+By reading only, for honest hospitals that it might retire or refuse: a crash between its writes, a lost folder, and a new key for the challenge. None does.

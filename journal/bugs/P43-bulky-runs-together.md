@@ -20,3 +20,6 @@ Such a model waits for other long runs, and yields to short ones.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+By reading only. Such a run changes its tier once, and stops giving way before the hospital would look stalled.

@@ -31,3 +31,7 @@ A proof that is ended loses what it had done, and the next begins a quarter of a
 - Pausing the hostile proof would need two large circuits in memory, which can take 1.4 GiB each.
 - Putting it off for as long as others come would make an honest hospital absent, since the ledger takes a delivery that passes over much older work for no progress.
   Without that rule, a hospital could hold back one team's score for ever.
+
+## Attempts to break the fix
+In simulated time, with proofs that took twice their estimate, going first stalled a hospital with one core: [S66](S66-going-first-stalls-a-busy-core.md), which is fixed.
+The first test was held against its earlier text, and has the same proofs, times and limit.

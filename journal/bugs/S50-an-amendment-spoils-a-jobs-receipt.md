@@ -20,3 +20,6 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+By reading only. The fields that may differ are those that an amendment changes, and no plan of a job reads one.

@@ -20,7 +20,11 @@ Tests that changed: `startTrial` was split, so that a test can change a node bef
 
 ## Cost
 A job that would just fit is turned away, and its team is told why. Only the member that a team asks makes this check, and not the ledger's rules. So a member with more room
-than the others, or one that lies, can still start a job for a team, and so can several members at the same moment.
+than the others, or one that lies, can still start a job for a team, and so can several members at the same moment ([S65](S65-one-member-starts-a-job.md)).
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+On real nodes, one member with more room started a job that the others could not hold, and they then refused a small submission. That is [S65](S65-one-member-starts-a-job.md), which is open.
+`startTrial` does what it did before.

@@ -20,3 +20,7 @@ At 40 hospitals, 20 jobs of 2,000 parameters can run at once, or 127 of 330. Tha
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+By reading and arithmetic only. A team runs one job of at most 2,000 parameters, so at 40 hospitals it holds a twentieth of the room. It could keep out another job of that size
+only with over 500 hospitals, and all jobs only with over 1,000, for as long as its own runs.

@@ -20,3 +20,6 @@ A model that does fail is claimed after 15 to 30 s by default, where it took one
 ## What was tried and failed
 Telling the two apart by the signal that ended the child was considered. The kernel ends a model that takes too much memory with the signal that an operator would use.
 So longer trouble that spares the trial model still brings a claim. The other choice then is the hospital's absence, and the model is scored once the trouble has passed.
+
+## Attempts to break the fix
+By reading only. The rests between attempts at most double, so the claim comes within half of the stall time. Two brief failures that are far apart count as one long one, and bring a claim.

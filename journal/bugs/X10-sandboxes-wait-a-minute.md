@@ -24,3 +24,6 @@ On a machine so busy that a forker cannot start in 10 s, runs fail until it can.
 
 ## What was tried and failed
 Why the forker or its first child fell silent is still not known. The fix bounds the harm of that.
+
+## Attempts to break the fix
+By reading only. The forker answers before its child lowers its priority, and replacing it ends no run that is under way. The test differs only in its mark, and in how it reports a failed set-up.

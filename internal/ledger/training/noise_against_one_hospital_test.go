@@ -22,7 +22,7 @@ func TestAJobKeepsItsEpsilonAgainstOneOfItsOwnHospitals(t *testing.T) {
 func TestALiarCannotAimItsNoise(t *testing.T) {
 	const records = 100
 	p := testPlan(199, 0, 10, 1000, 20_000_000)
-	furthest := int64(p.Statement(nil, 1, records).Bounds[0]) - p.offset(records)
+	furthest := int64(p.Statement(nil, 1, records).Bounds[0]) - p.reach(records) // which is the count of a gradient of zero
 	if aimed := furthest - p.reach(records); aimed > int64(p.sigma) {
 		t.Errorf("beyond the share of its records, it can move each count by %d sigma in a direction that it chooses", aimed/int64(p.sigma))
 	}

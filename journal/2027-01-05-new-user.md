@@ -28,12 +28,22 @@ All of those are fixed. Every other AUROC, average precision and Brier score was
 ## What it saw and left
 
 - XGBoost gives other risks for a category that it never saw if that is in the column's dtype than if it is a gap. The conversion takes it for a gap, and agreed with the library on every record so
-  given. Against the other way of asking, one AUROC differed by 0.003.
-- On the prices of diamonds, where R² is near 0.98, the grid put MAE up to 8% too high, with a warning to rely on the interval. A ridge regression's RMSE was 1.7% too low with none.
-- A MultiOutputClassifier that was fitted on two weakly related labels in swapped order was scored as its outputs stood. It does not keep their names, and the sample did not show the swap beyond chance.
+  given. Against the other way of asking, one AUROC differed by 0.003 ([W106](bugs/W106-categories-that-xgboost-never-saw.md), since fixed).
+- On the prices of diamonds, where R² is near 0.98, the grid put MAE up to 8% too high, with a warning to rely on the interval ([W105](bugs/W105-errors-of-very-good-models.md)). A ridge regression's RMSE was 1.7% too low with none.
+- A MultiOutputClassifier that was fitted on two weakly related labels in swapped order was scored as its outputs stood. It does not keep their names, and the sample did not show the swap beyond chance ([W107](bugs/W107-swapped-outputs.md)).
 - These are refused, and the message names the step or the operator: FunctionTransformer, PowerTransformer, KBinsDiscretizer, PolynomialFeatures, KNNImputer, a one-hot encoder of fractions in a
   challenge of plain numbers, kernel SVMs, SiLU, CatBoost's regressors and its trees that are not symmetric, and XGBoost with `missing=0`.
 - These are refused with only general advice: `transformer_weights`, XGBoost's dart, LightGBM's `rf` and `zero_as_missing`, and CatBoost with a threshold of its own.
+
+## A later trial with noise
+
+Seven pipelines went to five hospitals that held nassCDS, with proofs required: two logistic regressions, a forest, a network and three kinds of boosting. Five figures of each were held against scikit-learn's.
+
+| noise | records | what was published |
+| --- | --- | --- |
+| the template's: ε of 8, for 300 teams of 600 scores | 22,217 | every figure was left out, with the reason, and no score had a rank |
+| the same | 600,000, drawn from those | all 35 intervals held the library's figure; AUROC was within 0.008 |
+| ε of 8, for 2 teams of 10 scores | 22,217 | all 35 intervals held it; AUROC was within 0.003 |
 
 ## The targets that need PyTorch
 

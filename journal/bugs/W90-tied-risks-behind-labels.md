@@ -30,3 +30,7 @@ More overconfident models are refused whose figures would have been within the l
 
 ## What was tried and failed
 Letting labels excuse only linear models and naive Bayes still let the logistic regression through.
+
+## Attempts to break the fix
+Fifteen ordinary models were run on scikit-learn's table of breast cancer, where risks near 0 and 1 are common, with either class as the positive one. Every published figure was within its limit,
+and only a logistic regression with a tenth of the default penalty was refused for its ties.

@@ -19,3 +19,6 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+Files that pyarrow wrote with periods as a column, as the index and with gaps, and with durations as categories, were all refused. It cannot write periods as categories.

@@ -20,3 +20,6 @@ Such a feature has two decimals in place of three. With such scales, the entries
 
 ## What was tried and failed
 Room for ten times every greatest value would have taken a decimal from calendar years, for nothing.
+
+## Attempts to break the fix
+By reading: gaps are left out of the range, a scale that the organiser gave still wins, and the widening ends. Challenges on five real tables were run with default scales, and every hospital enrolled.

@@ -19,3 +19,6 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+By reading: a name as it stands always wins, so two names that differ only in case stay apart, and no other word is matched loosely.

@@ -19,3 +19,6 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+LightGBM was run on a real table behind four imputers and three scalers, and four kinds of trees behind indicators, and behind a scaler that comes before the imputer. All were within their limits.

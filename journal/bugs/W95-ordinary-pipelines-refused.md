@@ -30,3 +30,7 @@ Some models convert to other bytes than before.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+Some twenty neighbours were run on a real table: one-hot numbers with gaps and with a dropped first value, votes, frozen models, and early stopping with categories. None got a wrong figure.
+A vote that had dropped a model was refused, and so were two kinds of calibration ([W108](W108-votes-and-calibrations.md)).

@@ -21,3 +21,6 @@ One more copy of a model is made. Trees on an ordinal code of a number are refus
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+Running its neighbours found three more refusals whose advice did not help ([W108](W108-votes-and-calibrations.md)). Calibration by temperature, and of a pipeline that ends in a LinearSVC, still get only general advice.

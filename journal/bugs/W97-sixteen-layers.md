@@ -16,6 +16,8 @@ None. The refusal now says that fewer layers may help.
 `quantize.TheDeepestOfTheUsualEntriesIsProvable`, which is marked as expected to fail, and runs only in `make provable`.
 
 **Tests that changed.** That one entry has moved there from `UsualEntriesAreProvable`, with the same checks. The file of entries is named by a variable and not a flag, so that a marked test finds it.
+A second reading found the checks and limits unchanged. It ran both tests on a file with a spoilt entry of that name in each of two tables: only the one table's went to the marked test, and the other still failed.
+While the mark stands, it also hides any other failure of that one entry.
 
 ## Cost
 None.

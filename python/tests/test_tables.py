@@ -275,6 +275,11 @@ ORDINARY: dict[str, Callable[[], Any]] = {
     "soft vote": lambda: text_first(
         VotingClassifier([("a", LogisticRegression()), ("b", small_forest())], voting="soft", weights=[2, 1])
     ),
+    "soft vote that dropped a model": lambda: text_first(
+        VotingClassifier(
+            [("a", LogisticRegression()), ("b", "drop"), ("c", small_forest())], voting="soft", weights=[2, 5, 1]
+        )
+    ),
 }
 
 
@@ -318,6 +323,16 @@ ADVICE: dict[str, Callable[[], Any]] = {
     ),
     'method="sigmoid"': lambda: text_first(CalibratedClassifierCV(LogisticRegression(), method="isotonic", cv=2)),
     "inside a CalibratedClassifierCV": lambda: CalibratedClassifierCV(text_first(LogisticRegression()), cv=2),
+    "LightGBM model without calibration": lambda: text_first(CalibratedClassifierCV(small_lightgbm(), cv=2)),
+    "Calibrate only the last step": lambda: text_first(
+        CalibratedClassifierCV(make_pipeline(StandardScaler(), LogisticRegression()), cv=2)
+    ),
+    "pools no infrequent values": lambda: after(
+        OneHotEncoder(min_frequency=400, handle_unknown="infrequent_if_exist"),
+        filled(),
+        small_forest(),
+        ["sex", "decade"],
+    ),
     "submit the classifier within": lambda: text_first(FixedThresholdClassifier(LogisticRegression(), threshold=0.1)),
     "aneurysm is a number.*Leave it out": lambda: after(
         ordinal().set_params(unknown_value=-1), filled(), small_forest(), ["sex", "aneurysm"]
@@ -337,3 +352,20 @@ def test_a_number_that_was_given_the_dtype_category_is_named(two: Consortium) ->
     for model in small_xgboost().set_params(enable_categorical=True), small_lightgbm():
         with pytest.raises(tallyboard.ConversionError, match=r"ward as categories|category to no column"):
             two.teams[0].check(model.fit(features, two.records.label))
+
+
+def test_xgboost_is_not_scored_on_a_guess_at_a_category_that_it_never_saw(wards: Consortium) -> None:
+    """Given "burns" in a column's dtype, XGBoost answers as for "cardiac", the next name that it knows."""
+    own = TRAINING[TRAINING.ward != "réanimation"]
+    sample = wards.sample[wards.sample.ward != "réanimation"]
+    model = small_xgboost().set_params(enable_categorical=True)
+    model.fit(own[["age", "ward"]].astype({"ward": "category"}), own.label)
+    with pytest.raises(tallyboard.ConversionError, match=r"never saw the category burns.*CategoricalDtype"):
+        wards.teams[0].check(model, sample=sample)
+    wards.teams[0].check(model, sample=sample[sample.ward != "burns"])
+
+    listed = {"ward": pd.CategoricalDtype(list(filter(str.isascii, WARDS)))}
+    model.fit(own[["age", "ward"]].astype(listed), own.label)
+    risks = model.predict_proba(sample[["age", "ward"]].astype(listed))[:, 1]
+    auroc = roc_auc_score(sample.label == "ill", risks)
+    assert wards.teams[0].check(model, sample=sample).metrics["auroc"] == pytest.approx(auroc, abs=0.002)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -434,6 +435,31 @@ func TestIntervalsHoldForReversedAndShrunkModels(t *testing.T) {
 				}
 				requireCovered(t, fmt.Sprint(factor, group, bins), must(c.Metrics()), figuresOfRisks(labels[group], risks[group]))
 			}
+		}
+	}
+}
+
+// Rounding to the default table adds an error of its own, which is a large share of a very good model's. A few far misses
+// take R² under 0.95, and leave MAE nearly as small.
+func TestTheErrorOfAVeryGoodModelIsCloseOrLeftOut(t *testing.T) {
+	if bugtest.StillOpen(t, "W105") {
+		return
+	}
+	for _, farMisses := range []float64{0, 0.02} {
+		r, c := rand.New(rand.NewPCG(1, 2)), cohort{"prices", false, func(r *rand.Rand) (float64, bool, float64) {
+			known := 1 + 0.7*r.NormFloat64()
+			truth := known + 0.03*r.NormFloat64()
+			if r.Float64() < farMisses {
+				truth++
+			}
+			return min(math.Exp(truth), 20), false, min(math.Exp(known), 20)
+		}}
+		sample, test := c.records(r, 2000), c.records(r, 50_000)
+		sample.Truths[0], sample.Truths[1] = slices.Min(test.Truths), slices.Max(test.Truths)
+		counts := test.countIn(sample.chosen(64, 64))
+		m, exact := must(counts.Metrics()), test.errorsIn(counts.Bins)
+		if m.MAE != nil && math.Abs(*m.MAE/exact["mae"]-1) > 0.02 {
+			t.Errorf("at an R² of %.3f, an MAE of %.4f is given as %.4f", exact["r2"], exact["mae"], *m.MAE)
 		}
 	}
 }

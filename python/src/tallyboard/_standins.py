@@ -63,7 +63,8 @@ def simplify(model: Any) -> None:
     """Takes out of a model, which must be a copy, settings that change no prediction but stop the converter."""
     last = last_step(model)
     if type(last).__name__ == "VotingClassifier":
-        last.flatten_transform, last.weights = False, None if last.weights is None else np.asarray(last.weights, float)
+        weights = last._weights_not_none  # without those of the models that were dropped
+        last.flatten_transform, last.weights = False, None if weights is None else np.asarray(weights, float)
     for each in getattr(last, "calibrated_classifiers_", []):
         if type(each.estimator).__name__ == "FrozenEstimator":
             each.estimator = each.estimator.estimator

@@ -68,7 +68,7 @@ def own_bins(names, noisy):
         if name in ("outcome", "second"):
             part = models.even_bins(32)
         elif name != "grade":
-            count = 16 if noisy else {"time": 24, "stay": 64}[name]
+            count = {"time": 24, "stay": 16 if noisy else 64}[name]
             steps = (np.arange(count + 1) - count / 2) * (1 / 4 if name == "time" else 32 / count) + 16 * (name == "stay")
             part = {"edges": steps[1:-1].tolist(), "risks": ((steps[1:] + steps[:-1]) / 2).tolist()}
         else:

@@ -33,3 +33,6 @@ A search of a thousand spacings of 32 bins, within the limit on noise, cut the m
 Leaving figures out by what the table shows was tried too. For AUROC, three standard deviations of the order within bins caught all 9 misses among 140 models at 0.5%, and left out 57. The same rule takes the AUROC and the rank
 from an ordinary model in a challenge with noise on under 2,400 records, or under 8,000 at a prevalence of 5%. For average precision, the loosest rule that was tried caught all 19 and left out 43,
 and also left out 5 of 20 models on 3,000 positive records, none of which missed. Neither was kept.
+
+## Attempts to break the fix
+The new spacing was run on 38 other made-up models. It missed the limit on AUROC where most patients have the outcome: [W100](W100-an-outcome-that-most-have.md).

@@ -33,3 +33,8 @@ Intervals reach lower by what was extrapolated, and the bound on what misreporte
 Lower limits alone refused good models. A weight of a third, as theory has it, left 0.009 at 0.88. Extrapolating over the bins as well left 0.007, and a team, which chooses its bins, could gain by it.
 With 6 intervals and 24 bins, or 12 and 12, the gap at 0.88 was 0.009 and 0.011. An estimate that left out the pairs within one interval missed gaps of 0.009 in 8 intervals.
 Weighing all intervals alike flattered a model by 0.008 where many events fell on the first day.
+
+## Attempts to break the fix
+Of 150 sets of a team's own bins on each of 20 populations, none put a C-index over 0.0013 above the exact one. A team whose model is too fine for the table does get a figure, and so a rank, by marking
+its bins as tied; it was 0.006 to 0.008 too low. Intervals that do not fit the events broke the limit: [W101](W101-events-in-one-interval.md) and [W103](W103-crowded-intervals.md).
+The outside check still brought 16 bins of its own for a time with noise, so *several-targets* had 13 submissions refused. It now brings the 24 that the challenge has, and holds with the same seed.

@@ -38,3 +38,8 @@ With two spare bins at either end, a linear model of kappa in the flchain table 
 A limit of 4% of the error alone left out that of a near-perfect model, so it is now at least 2% of the baseline.
 With noise no bin can help: one record can move RMSE without bound, and the noise is there to hide one record.
 Leaving the errors out there would leave such a challenge nothing to rank by. A bound from the model's own weights was not built: no unproved model has one.
+
+## Attempts to break the fix
+The changed tests were read against their earlier text, and keep their limits. The names were followed by reading through the terminal, the pages, Python, ranks and means, and *several-targets* was run with noise and a final.
+`make test-outcomes` passes. A team that supplies an inner bin which reaches to millions, and states a low value for it, got an RMSE of 10.1 for a true 36.2. That is the error of a model that it could have submitted,
+as for any bins of its own; the figure is marked as blurred, and its interval and its bound reach past 800,000.

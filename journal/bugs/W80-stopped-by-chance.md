@@ -20,3 +20,6 @@ On a small sample, a real gap must be two fifths larger to stop a model.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+The rule was run beside the earlier one on 42 made-up challenges. Where the intervals fit the events, neither let a wrong figure through. Where they do not, this one let far more through: [W101](W101-events-in-one-interval.md).

@@ -25,3 +25,6 @@ Slightly wider intervals. With noise, a survival model whose bins hold most reco
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+On 42 made-up challenges, many with intervals that did not fit the events, every interval that was given held the exact C-index.

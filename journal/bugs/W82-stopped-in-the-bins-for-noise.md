@@ -20,3 +20,6 @@ With 32 to 62 bins, a small sample no longer stops a model whose bins lose only 
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+The rule was run beside the earlier one. It let nearly every real gap of 0.003 through, and was replaced: [W100](W100-an-outcome-that-most-have.md).

@@ -15,10 +15,12 @@ var limits = []struct {
 	name  string
 	most  float64
 	exact func(*exactRisks) float64
+	// expected is the gap that the bins cause on average, if the records have these chances of the outcome. It may be nil.
+	expected func(layout counts.Layout, own answers, chances []float64) float64
 }{
-	{"auroc", 0.002, func(e *exactRisks) float64 { return e.AUROC }},
-	{"average_precision", 0.01, func(e *exactRisks) float64 { return e.AveragePrecision }},
-	{"brier", 0.001, func(e *exactRisks) float64 { return *e.Brier }},
+	{"auroc", 0.002, func(e *exactRisks) float64 { return e.AUROC }, expectedAUROCGap},
+	{"average_precision", 0.01, func(e *exactRisks) float64 { return e.AveragePrecision }, nil},
+	{"brier", 0.001, func(e *exactRisks) float64 { return *e.Brier }, expectedBrierGap},
 }
 
 // A gap must be beyondChance standard errors wide to say anything of other records. Those are found by leaving out each of so many parts in turn.
@@ -55,8 +57,9 @@ func (r *Result) holdToLimits(layout counts.Layout, labels []int, outputs []floa
 			r.FarOff = fmt.Errorf("%s: %s", words, whyMoved(outputs))
 		case math.Abs(published-inBins) > gap/2:
 			r.FarOff = fmt.Errorf("%s: %s differs from yours. %s", words, whatIsScored, integerAdvice)
-		case bins >= counts.NoisyBins && bins < target.MaxBins && !r.ownBins && gap-chance <= limit.most:
-			// So few bins lose most of the limit of any model. That the gap is not 0 thus says nothing of its passing the limit.
+		case bins >= counts.NoisyBins && bins < target.MaxBins && !r.ownBins && gap-chance <= limit.most &&
+			limit.expected != nil && limit.expected(layout, own, smoothChances(labels, own.risks)) <= limit.most:
+			// So few bins lose much of the limit of any model. That the gap is not 0 thus says nothing of its passing the limit.
 		case bins >= counts.NoisyBins && !r.ownBins:
 			r.FarOff = fmt.Errorf("%s: its %d bins of risk cannot show it more closely", words, bins)
 		case bins > 2: // with two, nobody expects otherwise

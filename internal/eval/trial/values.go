@@ -20,7 +20,7 @@ func (r *Result) judgeValues(layout counts.Layout, rows []int, truths []float32,
 	if err != nil {
 		return err
 	}
-	_, figures, err := score(layout, rows, scored)
+	tables, figures, err := score(layout, rows, scored)
 	if err != nil {
 		return err
 	}
@@ -46,7 +46,7 @@ func (r *Result) judgeValues(layout counts.Layout, rows []int, truths []float32,
 		r.FarOff = fmt.Errorf("its C-index on the sample is %.3f, which is worse than chance. A risk must be higher for an earlier event, so negate a predicted time", shown)
 	case math.Abs(shown-*inBins.Named(name)) > tolerated:
 		r.FarOff = fmt.Errorf("%s: %s differs from yours. %s", gap, whatIsScored, integerAdvice)
-	case name == "c_index" && !r.ownBins && concordanceIsOff(layout, rows, truths, own, scored):
+	case name == "c_index" && !r.ownBins && concordanceIsOff(layout, tables[0].GridFits(), rows, truths, own, scored):
 		r.FarOff = fmt.Errorf("%s: the challenge's table of %d rows and %d bins cannot show it more closely", gap, layout.Tables[0].Rows, layout.Tables[0].Columns)
 	case math.Abs(shown-exact) > tolerated || (name != "c_index" && math.Abs(shown-exact) > coarseShare*exact):
 		r.warn("%s, because the challenge's table of %d rows and %d bins is too coarse for it.", gap, layout.Tables[0].Rows, layout.Tables[0].Columns)
@@ -62,12 +62,12 @@ func concordanceLimit(bins int) float64 {
 	return math.Inf(1)
 }
 
-// concordanceBeyondChance is [beyondChance] for a C-index. On a few hundred records chance alone often takes its gap
+// concordanceBeyondChance is [beyondChance] for a C-index in intervals that fit. On a few hundred records chance alone often takes its gap
 // past the limit, so nothing but this keeps an ordinary model from being stopped.
 const concordanceBeyondChance = 3.5
 
 // concordanceIsOff reports whether the C-index passes its limit, by a gap that is more than chance.
-func concordanceIsOff(layout counts.Layout, rows []int, times []float32, own, scored answers) bool {
+func concordanceIsOff(layout counts.Layout, gridFits bool, rows []int, times []float32, own, scored answers) bool {
 	gapWithout := func(part int) float64 {
 		_, figures, err := score(layout, omit(rows, part), answers{omit(scored.classes, part), omit(scored.risks, part)})
 		exact, isDefined := exactConcordance(omit(times, part), omit(rows, part), omit(own.risks, part))["c_index"]
@@ -76,8 +76,11 @@ func concordanceIsOff(layout counts.Layout, rows []int, times []float32, own, sc
 		}
 		return *figures.Named("c_index") - exact
 	}
-	gap := math.Abs(gapWithout(noPart))
-	return gap > concordanceLimit(layout.Tables[0].Columns) && gap > concordanceBeyondChance*jackknife(gapWithout)
+	gap, errors := math.Abs(gapWithout(noPart)), beyondChance
+	if gridFits {
+		errors = concordanceBeyondChance
+	}
+	return gap > concordanceLimit(layout.Tables[0].Columns) && gap > errors*jackknife(gapWithout)
 }
 
 // exactErrors returns those of a layout's only table, with no rounding.

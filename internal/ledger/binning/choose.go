@@ -15,6 +15,8 @@ type shares struct {
 	quantiles float64
 	// upper are quantiles that crowd towards the higher risks, about as the positive records do.
 	upper float64
+	// lower are their mirror image, for the negative records of an outcome that most have.
+	lower float64
 	// top halves the records above each edge at a steady pace. That is where a strong model
 	// puts the positives of a rare outcome, and where average precision is decided.
 	top float64
@@ -34,6 +36,18 @@ var exactShares = shares{quantiles: 0.36, top: 0.27, widths: 0.13, beyond: 0.16,
 // AUROC four times what one in a high bin gains. So these keep few bins, and hardly any empty ones, at the low end.
 // They were measured too; see journal/2027-01-04-noise.md.
 var noisyShares = shares{quantiles: 0.12, upper: 0.48, top: 0.22, widths: 0.12, beyond: 0.04, fixed: 0.02}
+
+// turnedFor moves bins to the low end as the mean of the risks rises past one half. The negative records are
+// then the few, and AUROC is decided among them.
+func (s shares) turnedFor(risks []float32) shares {
+	var mean float64
+	for _, risk := range risks {
+		mean += float64(risk) / float64(len(risks))
+	}
+	s.lower = s.upper * min(max((mean-0.5)/0.3, 0), 1)
+	s.upper -= s.lower
+	return s
+}
 
 // ChooseAll returns what a submission brings to a challenge, given its model's predictions on some records.
 // These are one record after another, each with a risk or number for every table that has bins.
@@ -79,7 +93,7 @@ func Choose(t *wire.Target, noisy bool, risks []float32) *wire.Bins {
 	threshold := Threshold(t)
 	spacing := exactShares
 	if noisy {
-		spacing = noisyShares
+		spacing = noisyShares.turnedFor(seen)
 	}
 	return binsOf(divideEvenly(pointsFor(seen, threshold, spacing), threshold, int(t.Bins)), threshold)
 }
@@ -112,7 +126,7 @@ func pointsFor(seen []float32, threshold float32, s shares) []point {
 	nearEnd := func(further float64) float64 { return math.Log(1+1/(further+floor)) / math.Log(1+n/floor) }
 	for i, risk := range seen {
 		rank := (float64(i) + 0.5) / n
-		points = append(points, point{risk, (s.quantiles+3*s.upper*rank*rank)/n + s.top*nearEnd(n-1-float64(i)), 1})
+		points = append(points, point{risk, (s.quantiles+3*s.upper*rank*rank+3*s.lower*(1-rank)*(1-rank))/n + s.top*nearEnd(n-1-float64(i)), 1})
 	}
 	spread := func(weight, from, to float64, risk func(float64) float64) {
 		const count = 4 * Max

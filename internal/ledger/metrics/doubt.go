@@ -25,6 +25,7 @@ const (
 	noBins    = "the submission brought no bins"
 	badBins   = "its bins do not fit the model's risks on these records"
 	tooFine   = "the model orders the patients more finely than the challenge's table can show"
+	badGrid   = "too many of the events fall in one of the challenge's intervals of time, where their order is unknown"
 	strayed   = "some predictions lie so far beyond those that its bins were fitted to that their errors are unknown"
 	unbounded = "some predictions may lie in its lowest or its highest bin, which have no end, so their errors are unknown"
 )
@@ -107,6 +108,8 @@ func (t *table) misfit() string {
 	case t.target == nil && t.noise.variance > 0 && len(t.columns) > fewBins && unordered(t) > mostUnordered+swampedWithin*unorderedNoise(t):
 		return badBins
 	case t.target.GetEvent() == "":
+	case len(t.columns) >= FewestForConcordance && len(t.target.Grid) >= fewestExtrapolated && sharingIntervals(t) > mostSharing+unorderedInTimeNoise(t):
+		return badGrid
 	case t.noise.variance > 0 && len(t.columns) > fewBins && unorderedInTime(t) > mostUnordered+swampedWithin*unorderedInTimeNoise(t):
 		return badBins
 	case len(t.columns) >= FewestForConcordance && lostWithinBins(t) > MostConcordanceGap+unorderedInTimeNoise(t):

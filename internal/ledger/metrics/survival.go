@@ -183,6 +183,21 @@ func lostWithinBins(t *table) float64 {
 	return 1.6 * clip(skill, 0) * (right + wrong + unknown) / 12 / (t.sum(pairsOf(t).comparable) / 2)
 }
 
+// Eight intervals that fit the events leave the order of up to a seventh of the pairs unknown, and extrapolation makes up for that.
+// Past fitSharing it does so badly for a strong model, and past mostSharing for an ordinary one, so no model has a C-index.
+const fitSharing, mostSharing = 0.175, 0.25
+
+// GridFits reports whether the intervals of a table of survival part its events about as well as those chosen on a sample do.
+func (c Counts) GridFits() bool { return sharingIntervals(c.values()) <= fitSharing }
+
+// sharingIntervals returns the share of the pairs that can be compared whose order in time is unknown. No model or bins can change it.
+func sharingIntervals(t *table) (share float64) {
+	for i := range t.intervals() {
+		share += float64(t.rows[2*i+1] * (t.rows[2*i+1] - 1 + t.rows[2*i]) * (1 - t.tiedShare(i)))
+	}
+	return share / max(t.sum(pairsOf(t).comparable), 1)
+}
+
 // hiddenByIntervals takes every pair whose order the table does not show to be right, and then every one to be wrong.
 func hiddenByIntervals(t *table) Hidden {
 	var right, wrong, couldBeRight, couldBeWrong float64

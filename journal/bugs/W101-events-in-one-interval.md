@@ -1,0 +1,24 @@
+# W101: a C-index was given although most events shared an interval
+
+**Status:** fixed in pass 1
+
+## How it showed
+An organiser gave `max = 900` and no sample, and the typical event came within days. A C-index of 0.692 was published as 0.642, with a wide interval.
+Of 16 samples of 400 records, 12 let that model through, and 1 had before [W80](W80-stopped-by-chance.md). In 8 intervals, a gap of 0.02 passed all 16 under either rule.
+
+## Cause
+[W45](W45-c-index-in-sixteen-bins.md) judges on the published table only what the bins lose. What the intervals lose was left to the trial, whose test of chance is weak just when they lose much.
+
+## Fix
+With 8 intervals and 16 bins or more, the C-index is left out if over a quarter of the pairs share an interval in unknown order. That depends on the records alone, so it is the same for every team.
+The trial's wider allowance for chance now holds only up to a share of 0.175. Intervals that were chosen on a sample had at most 0.143, on 17 real studies, and those chosen from the longest time alone 0.204.
+What is left is [W103](W103-crowded-intervals.md).
+
+## Tests
+`trial.TestNoCIndexIsGivenIfMostEventsShareAnInterval` and `TestIntervalsThatDoNotFitEarnAModelNoAllowanceForChance` were seen to fail.
+
+## Cost
+Such a challenge ranks nobody by the C-index, and a sample with labels stops every model, even a weak one whose figure would have been close.
+
+## What was tried and failed
+Nothing.

@@ -155,6 +155,10 @@ An independent reading went through every edit to the check since the third.
 | D18's liars, and D7, D9, D10 and D13 on the same records | As strict: only `liars.py` records a lie, and with no `same_records_as`, `takes` or `leaves` each new term is empty or 1. |
 | The set-up, the clients and the doctored histories | Their defaults give the old scenarios the same records, models, commands and doctors. |
 
+With the restored judge, *self-test* held with seed 1, and *several-targets* **broke D23** through the check's own fault. Its teams sent 16 bins for a time with noise, and the default had since become 24, so
+they were rightly refused. They now send 24. D15 also learned that a board by `clipped_mae`, the new name of a noisy MAE, puts the least first. After those two edits, which have had no independent reading,
+*several-targets* and *same-records* held with seed 1.
+
 **Still not done:** members that lie to each other, other than twins; a hospital that makes a false proof of its own; wrong clocks and upgrades; and D82, D88, D91, D95, D96, D100, D101 and D110 to D119, but for a part of D116.
 
 ### Every run
@@ -169,6 +173,7 @@ Commit G is "Extend the outside check with nodes that lie, revocations under noi
 Commit H is "Add the last runs to the trial as a new user".
 Commit I is "Stop no ordinary model for what the bins for noise lose of a small sample by chance".
 Commit J is "Record the outside check of all sixty scenarios, and of the fix for a vote that only an absent member heard".
+Commit K is "Let no specialist hospital and no later challenge's subgroups stall a challenge, and restore the judge's hold on old scenarios".
 "Held" means that no promise which the scenario tries was broken.
 
 | date | commit | seed | scenario | saved | scores | faults | result | bug |
@@ -567,3 +572,7 @@ Commit J is "Record the outside check of all sixty scenarios, and of the fix for
 | 2027-01-05 | I | 727297 | mayhem-of-4 | 94 | 94 | 133 | held |  |
 | 2027-01-05 | J | 727297 | sick-sandboxes | 78 | 78 | 9 | held |  |
 | 2027-01-05 | J | 727297 | sick-hospitals | 91 | 92 | 10 | held |  |
+| 2027-01-05 | K | 1 | self-test |  |  |  | held |  |
+| 2027-01-05 | K | 1 | several-targets | 18 | 28 | 27 | **broke D23** | the check's |
+| 2027-01-05 | K | 1 | several-targets, with 24 bins for a time | 26 | 41 | 25 | held |  |
+| 2027-01-05 | K | 1 | same-records, with 24 bins for a time | 54 | 75 | 3 | held |  |

@@ -528,7 +528,7 @@ def best_by_luck(h, score, figure):
     if score["privacy"]["kind"] == "exact":
         return -math.inf
     if predicts(h, score) and "tables" in score:  # the noise in these is not worked out, so only that limit is held, and none for an error
-        return math.inf if figure == "mae" else 0.5 + 5 * 0.04
+        return math.inf if figure in ("mae", "clipped_mae") else 0.5 + 5 * 0.04
     value = score["metrics"][figure]
     if figure == "auroc":
         counts = np.array(score["signed"]["histogram"])
@@ -556,7 +556,7 @@ def metrics(h):
     for board in h.last_boards:
         for group in board["answer"]["groups"]:
             scores = [h.scores[ref] for ref in references(group["scores"])]
-            sign = -1 if board["answer"]["rank_by"] == "mae" else 1
+            sign = -1 if board["answer"]["rank_by"] in ("mae", "clipped_mae") else 1
             figure = board["answer"]["rank_by"]
             figures = [s["metrics"].get(figure) if predicts(h, s) else s["metrics"][figure] for s in scores]
             values = [-math.inf if v is None else sign * v for v in figures]

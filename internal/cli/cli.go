@@ -221,6 +221,14 @@ type SetupError struct{ Err error }
 func (e SetupError) Error() string { return e.Err.Error() }
 func (e SetupError) Unwrap() error { return e.Err }
 
+// FailureOf returns what a result must embed if its command goes on to fail with err, since stdout takes one JSON value. It is nil for nil.
+func (a *App) FailureOf(err error) *Failure {
+	if err == nil {
+		return nil
+	}
+	return new(a.failureOf(err))
+}
+
 func (a *App) failureOf(err error) Failure {
 	f := Failure{Error: err.Error()}
 	switch reason := wire.ReasonOf(err); {

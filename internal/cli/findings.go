@@ -28,7 +28,16 @@ func Survey(ctx context.Context, trustFile string, routes link.Routes) ([]*docto
 }
 
 func (a *App) PrintFindings(findings []doctor.Finding) error {
-	err := a.Print(findings, func(w io.Writer) {
+	var failed error
+	var result any = findings
+	if slices.ContainsFunc(findings, func(f doctor.Finding) bool { return f.Verdict == doctor.Fail }) {
+		failed = errors.New("a check has failed; do what it says, and run this again")
+		result = struct {
+			Findings []doctor.Finding `json:"findings"`
+			*Failure
+		}{findings, a.FailureOf(failed)}
+	}
+	err := a.Print(result, func(w io.Writer) {
 		for _, f := range findings {
 			lead := fmt.Sprintf("%-6s%-14s", f.Verdict, f.Check)
 			for line := range strings.Lines(f.Detail) {
@@ -37,8 +46,5 @@ func (a *App) PrintFindings(findings []doctor.Finding) error {
 			}
 		}
 	})
-	if slices.ContainsFunc(findings, func(f doctor.Finding) bool { return f.Verdict == doctor.Fail }) {
-		return errors.Join(errors.New("a check has failed; do what it says, and run this again"), err)
-	}
-	return err
+	return errors.Join(failed, err)
 }

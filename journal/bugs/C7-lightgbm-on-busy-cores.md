@@ -25,3 +25,8 @@ None.
 ## What was tried and failed
 
 Nothing.
+
+## Attempts to break the fix
+
+By reading only: every fit of LightGBM and CatBoost in the tests, the examples and the scripts that make test data asks for one thread. Some of XGBoost do not,
+and rely on `OMP_NUM_THREADS=1`, which the Makefile sets. The change alters no assertion.

@@ -10,7 +10,7 @@ The outside check's *time-and-number* gives one of a hospital's two test sets a 
 `hospital enrol` and `hospital check` print what succeeded, and then return the error. A command prints only one JSON value.
 
 ## Fix
-With `--json`, both print the error and nothing else. No other command joins a result to an error.
+With `--json`, both print the error and nothing else.
 
 ## Tests
 `e2e.TestEnrollingInOnlySomeChallengesPrintsTheErrorAsJSON` was seen to fail without the fix. It lost its mark, and now tries `hospital check` too.
@@ -20,3 +20,6 @@ A script learns which challenges did succeed only once all do. The error names t
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+Every place where a command prints its result was read. Four more commands printed one and then failed with no `error`: see [L91](L91-a-result-hides-the-error.md).

@@ -75,7 +75,15 @@ func (a *app) printReport(report *bench.Report, err error) error {
 	}
 	report.Summarise(a.Stderr)
 	a.Printed = true
-	return errors.Join(err, json.NewEncoder(a.Stdout).Encode(report), report.Err())
+	err = errors.Join(err, report.Err())
+	result := struct {
+		*bench.Report
+		*cli.Failure
+	}{Report: report}
+	if a.JSON {
+		result.Failure = a.FailureOf(err)
+	}
+	return errors.Join(err, json.NewEncoder(a.Stdout).Encode(result))
 }
 
 func (a *app) benchFaults() *cobra.Command {

@@ -38,17 +38,22 @@ Proofs of inference can be checked only for the models that it is given.`,
 		if err != nil {
 			return fmt.Errorf("the audit could not be finished: %w", err)
 		}
-		err = a.Print(report, func(w io.Writer) {
+		var failed error
+		if !report.Passed {
+			failed = errors.New("the audit failed; keep this output, and show it to the members")
+		}
+		result := struct {
+			*audit.Report
+			*cli.Failure
+		}{report, a.FailureOf(failed)}
+		err = a.Print(result, func(w io.Writer) {
 			writeChecks(w, report.Checks)
 			if report.Passed {
 				fmt.Fprintf(w, "\nThe record of %s is in order up to height %d (%s).\n", c.Founding.Genesis.Name, report.Height, report.Time.Format(cli.TimeFormat))
 				fmt.Fprintln(w, "An audit cannot show that records are real, or that a hospital really ran a model whose inference is not proved.")
 			}
 		})
-		if !report.Passed {
-			return errors.Join(errors.New("the audit failed; keep this output, and show it to the members"), err)
-		}
-		return err
+		return errors.Join(failed, err)
 	})
 	return cmd
 }

@@ -58,19 +58,21 @@ func (a *app) awaitModel(ctx context.Context, c *cli.Connection, id []byte, file
 	if err != nil {
 		return fmt.Errorf("saving the model and its receipt: %w; try again with \"tallyboard train wait %s\"", err, job.Job)
 	}
+	var failed error
+	if trained.Rounds < trained.Planned {
+		failed = fmt.Errorf("the job stopped after %d of %d rounds: %s", trained.Rounds, trained.Planned, job.Stopped)
+	}
 	result := struct {
 		*trainedFiles
 		*jobreceipt.Trained
-	}{files, trained}
+		*cli.Failure
+	}{files, trained, a.FailureOf(failed)}
 	err = a.Print(result, func(w io.Writer) {
 		writeTrained(w, trained)
 		fmt.Fprintf(w, "\nThe model is in %s, ready for \"tallyboard submit\". Its receipt was checked in full, and is in %s.\n", files.Model, files.Receipt)
 		writeAllCautions(w, trained.NotProved)
 	})
-	if trained.Rounds < trained.Planned {
-		return errors.Join(fmt.Errorf("the job stopped after %d of %d rounds: %s", trained.Rounds, trained.Planned, job.Stopped), err)
-	}
-	return err
+	return errors.Join(failed, err)
 }
 
 // jobProgress notes each round once, and more about one that is slow.

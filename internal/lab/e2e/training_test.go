@@ -208,6 +208,7 @@ func TestABudgetOutlivesTheDiskAndBadJobsAreRefused(t *testing.T) {
 		t.Fatal(out)
 	}
 	c.wantFailure("of 500 rounds: its team stopped it", nil, "wait", "--out", "stopped.onnx")
+	c.wantFailure(`"error": "the job stopped after`, nil, "wait", "--json", "--out", "again.onnx")
 	if out, code := c.run("verify", "stopped.receipt", "--trust", c.TrustFile(), "--model", "stopped.onnx"); code != 0 {
 		t.Error(out)
 	}

@@ -23,7 +23,7 @@ Deleting `seen` retires them all, whether or not the hospital met a fork. After 
 The folder `served` has a new shape. An operator who deletes `seen` for no reason must bring each challenge back by hand.
 
 ## What was tried and failed
-Nothing. A hospital that loses its data folder as well has only its settings to go by.
+Nothing. A hospital that loses its data folder as well has only its settings to go by: see [P60](P60-lost-folder-in-a-fork.md).
 
 ## Attempts to break the fix
 By reading only, for honest hospitals that it might retire or refuse: a crash between its writes, a lost folder, and a new key for the challenge. None does.

@@ -85,7 +85,7 @@ type heldBlob struct {
 }
 
 // fetchReceipt takes a wide receipt only from a member that has more than an ordinary one to send. It takes one at a time from
-// each, and no more than the panel's feature commitments explain. A liar could otherwise answer every call with the widest.
+// each, and no more than the panel's enrolments explain. A liar could otherwise answer every call with the widest.
 func (c *Client) fetchReceipt(ctx context.Context, m *member, request *wire.ReceiptRequest) (*heldBlob, error) {
 	get := func(ctx context.Context, capped link.Capped) (*wire.Blob, error) {
 		return wireconnect.NewPublicServiceClient(capped, m.link.URL, link.Calling(capped.Bytes)).GetReceipt(ctx, request)
@@ -95,13 +95,12 @@ func (c *Client) fetchReceipt(ctx context.Context, m *member, request *wire.Rece
 	if received.Load() <= int64(c.ordinaryReceipt) {
 		return &heldBlob{blob, func() {}}, err
 	}
-	featureBytes, err := lookUpFact(ctx, c, aboutSubmission(request.Submission), func(v *ledger.View) (uint64, error) {
+	panelBytes, err := lookUpFact(ctx, c, aboutSubmission(request.Submission), func(v *ledger.View) (int, error) {
 		t, err := v.Submission(request.Submission)
-		if err != nil || t.Proof == nil || request.Short {
+		if err != nil || request.Short {
 			return 0, err
 		}
-		panel, err := v.Panel(t.Panel)
-		return panel.GetFeatureBytes(), err
+		return receipt.PanelBytes(v, t)
 	})
 	if err != nil {
 		return nil, err
@@ -113,7 +112,7 @@ func (c *Client) fetchReceipt(ctx context.Context, m *member, request *wire.Rece
 	}
 	release := sync.OnceFunc(func() { <-m.wide })
 	context.AfterFunc(ctx, release)
-	blob, err = get(ctx, link.Capped{Link: m.link, Bytes: min(link.MaxRequest+int(featureBytes), link.MaxResponse)})
+	blob, err = get(ctx, link.Capped{Link: m.link, Bytes: link.MaxRequest + panelBytes})
 	if err != nil {
 		release()
 	}

@@ -1,9 +1,23 @@
 package client
 
-import "time"
+import (
+	"context"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
 
 // TeachDownloads makes the client take downloads to last so long, as a run of slow answers would.
 func (c *Client) TeachDownloads(typical time.Duration) { c.downloads.typical.Store(int64(typical)) }
 
 // TakeAsWide makes the client take any receipt of over so many bytes for a wide one.
 func (c *Client) TakeAsWide(bytes int) { c.ordinaryReceipt = bytes }
+
+// UncheckedReceipt returns what the first member sends of a receipt, apart from its reports.
+func (c *Client) UncheckedReceipt(ctx context.Context, id []byte) ([]byte, error) {
+	blob, err := c.fetchReceipt(ctx, c.members[0], &wire.ReceiptRequest{Submission: id, WithoutReports: true})
+	if err != nil {
+		return nil, err
+	}
+	return blob.Data, nil
+}

@@ -39,3 +39,7 @@ three cores, only 16 were refused, as in the smaller run, and 116 of 384 had sco
 ## What was tried and failed
 R20 and R21 cut what connections can hold, which was not enough. Smaller fixed pools cannot do either: beside a large admission they would have to be too small for
 a rush. Admitting in a process of its own would only have moved the memory.
+
+## Attempts to break the fix
+A hostile reading followed each lock, room and eviction. It found a deadlock ([R40](R40-an-eviction-locks-the-budget.md)), wide proofs outside the budget ([R41](R41-receipts-with-many-anchors.md)),
+and a way to keep the large room ([R42](R42-late-reports-keep-the-large-room.md)). Hospitals in league are [R44](R44-hospitals-in-league.md). Three more runs of the attack, on four cores of a very busy machine, reached 903, 892 and 899 MiB.

@@ -24,3 +24,7 @@ A call that would take an honest member's answers past 40 MiB fails, and goes to
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+By reading only: large models do not go through this bound, and the longest answer fits it alone, so of calls that crowd each other one always ends. The changed test allows the same bytes as before.
+What a team's models take of a hospital is [R43](R43-the-largest-models-fill-a-hospital.md).

@@ -25,3 +25,7 @@ A receipt with over 8 MiB beside its reports takes 8 MiB and two round trips mor
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+The honest receipt of 660 hospitals with many subgroups was refused, in a test: see [R41](R41-receipts-with-many-anchors.md). By reading, rounds of training, pages of reports and pages of a leaderboard fit their bounds.
+Several of the widest receipts at once are [R45](R45-the-widest-receipts-fill-a-client.md).

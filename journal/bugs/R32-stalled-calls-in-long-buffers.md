@@ -23,3 +23,6 @@ Each request is copied once more, and each answer has a buffer made for it. Not 
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+By reading only: a gathered body is still charged as it arrives, timed, and cut off at its call's limit, and only `Upload` streams its request. Nothing was found.

@@ -15,7 +15,7 @@ func (l Layout) EnrolmentStatement(context []byte, records uint64) (*tally.State
 	if err := l.Admits(records); err != nil {
 		return nil, err
 	}
-	s := &tally.Statement{Context: context, Bounds: slices.Repeat([]uint64{records}, l.rowCounts()+l.Subgroups())}
+	s := &tally.Statement{Context: context, Bounds: slices.Repeat([]uint64{records}, l.Anchors())}
 	sections, rows := l.sections(), l.rows()
 	for _, table := range sections {
 		s.Constraints = append(s.Constraints, tally.Constraint{Terms: run(table.firstRow, table.Rows), Total: int64(records)})
@@ -37,13 +37,16 @@ func (l Layout) EnrolmentStatement(context []byte, records uint64) (*tally.State
 	return s, nil
 }
 
+// Anchors returns how many ciphertexts an enrolment has.
+func (l Layout) Anchors() int { return l.rowCounts() + l.Subgroups() }
+
 // Statement returns what a hospital's report must prove. records and anchors come
 // from its enrolment on the ledger.
 func (l Layout) Statement(context []byte, records uint64, anchors []tally.Anchor) (*tally.Statement, error) {
 	if err := l.admitsReport(records); err != nil {
 		return nil, err
 	}
-	if len(anchors) != l.rowCounts()+l.Subgroups() {
+	if len(anchors) != l.Anchors() {
 		return nil, fmt.Errorf("an enrolment with %d counts does not fit %d rows and %d subgroups", len(anchors), l.rows(), l.Subgroups())
 	}
 	s := &tally.Statement{Context: context, Anchors: anchors, Bounds: slices.Repeat([]uint64{records}, l.Decrypted())}

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -57,9 +58,10 @@ type account struct {
 	hangUp  func()
 	leaving chan struct{} // its class's: a token for each request that is aborted and not done
 
+	aborted atomic.Bool
+
 	mu      sync.Mutex
 	writing bool
-	aborted bool
 	left    bool // it holds a token of leaving
 	done    bool // the handler has returned, so the ResponseWriter must not be touched
 }
@@ -151,14 +153,17 @@ func whileUnread(r *http.Request, step func() error) error {
 	return step()
 }
 
-// abort ends the request. It never waits.
+// abort ends the request. It never waits, since an eviction calls it with the budget locked. So only the first call
+// takes mu: after that, interrupt may hold mu while it closes the connection, which needs the budget's lock.
 func (a *account) abort() {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if a.done || a.aborted {
+	if a.aborted.Swap(true) {
 		return
 	}
-	a.aborted = true
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.done {
+		return
+	}
 	a.cancel()
 	select {
 	case a.leaving <- struct{}{}:

@@ -49,3 +49,17 @@ func TestAnIdleMemberServesTheReceiptOfTheWidestPanel(t *testing.T) {
 		t.Errorf("with a state proof of %d MB, it sends %d bytes: %v", size/1e6, len(blob.GetData()), err)
 	}
 }
+
+// An ordinary turn is outside the budget, and there are up to four. On a panel of 988, this proof would have 50 MiB.
+func TestAProofThatIsWideForItsAnchorsIsBuiltInTheLargeRoom(t *testing.T) {
+	c := lt.New(4)
+	c.Launch(c.ManySubgroupsSpec("regions"), slices.Repeat([]uint64{7560}, 80), "ada")
+	c.Pretend("ada", "regions", "model")
+	d := new(Download)
+	r := rigOn(t, c)
+	d.keeper = r.server.Blobs
+	lt.Must(publicAPI{r.server}.proveScore(t.Context(), &wire.ReceiptRequest{Tally: 1}, d))
+	if d.size <= wideProofBytes || d.spooled != d.size {
+		t.Errorf("of a proof of %d bytes, %d went through the large room to a scratch file", d.size, d.spooled)
+	}
+}

@@ -27,6 +27,7 @@ import (
 
 	"golang.org/x/net/http2"
 
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/host/fair"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -198,6 +199,24 @@ func TestNoFloodOfConnectionsTakesOneFromAThousandHospitals(t *testing.T) {
 	}
 	if lost > 0 {
 		t.Errorf("honest hospitals lost %d connections", lost)
+	}
+}
+
+// Each hospital keeps as many connections as one may. On each it could leave a request's headers unfinished, as a stranger can.
+func TestTheConnectionsOfManyHospitalsFitBesideAMembersBudget(t *testing.T) {
+	if bugtest.StillOpen(t, "R44") {
+		return
+	}
+	l, outside := fakeListening(), 0
+	for i := range 32 * maxKeptByOne {
+		c := must(l.Accept()).(*conn)
+		Keep(withConn(t.Context(), c), fair.Owner{"hospitals", fmt.Sprint(i / maxKeptByOne)})
+		if c.claim.Grow(0) && !c.memory.Grow(0) {
+			outside += connBytes
+		}
+	}
+	if outside >= 1<<30 {
+		t.Errorf("32 hospitals can hold %d MiB that no budget counts", outside>>20)
 	}
 }
 

@@ -1,0 +1,22 @@
+# R40: a caller who stops reading could lock a member's budget for good
+
+**Status:** fixed in pass 1
+
+## How it showed
+An attempt to break R26's fix found it by reading. A caller stops reading, its request runs out of time, and the member closes the connection. If that request
+is evicted at the same moment, the member takes no further connection or call until it is restarted. A stranger can arrange both, and try as often as it likes.
+
+## Cause
+An eviction holds the budget's lock, and took the request's. Closing the connection holds the request's lock, and since R26 takes the budget's, to give the connection's memory back.
+
+## Fix
+Only the first abort of a request takes its lock, and nothing that waits can hold it before then. The other callbacks of evictions were read, and take no lock that is held while the budget's is awaited.
+
+## Tests
+`api.TestEvictingARequestWhoseConnectionIsBeingClosedDoesNotLockTheBudget` forces that order, and failed without the fix. The race was not run against a member's process.
+
+## Cost
+None.
+
+## What was tried and failed
+Nothing.

@@ -1,0 +1,22 @@
+# R41: clients refused the receipts of a wide panel with many subgroups
+
+**Status:** fixed in pass 1
+
+## How it showed
+An attempt to break R31's fix found it. With 12 classes and 63 subgroups an enrolment has 52 KiB of anchors, and a receipt holds each hospital's. From about 650 hospitals on,
+a client refused every honest receipt as too long. A member also built such a proof, of 50 MiB for 988 hospitals, in several ordinary turns at once, outside its budget.
+
+## Cause
+R26 and R31 judged how wide a receipt is by the feature commitments alone.
+
+## Fix
+Both go by `receipt.PanelBytes`, which adds the anchors. The client's further limit of 128 MiB is gone, since 988 hospitals with the most of both have 146 MiB.
+
+## Tests
+`client.TestTheReceiptOfAWidePanelWithManySubgroupsComes` and `api.TestAProofThatIsWideForItsAnchorsIsBuiltInTheLargeRoom` failed without the fix. No receipt of over 128 MiB was run.
+
+## Cost
+A receipt with over 4 MiB of anchors waits for the large room.
+
+## What was tried and failed
+Nothing.

@@ -13,6 +13,10 @@ import (
 
 // withAdvice says what to do about a file that cannot be used, which the system's own words do not.
 func withAdvice(cmd *cobra.Command, err error) error {
+	isFull := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+	if isFull && !strings.Contains(err.Error(), "has room") {
+		return fmt.Errorf("%w; check that the disk has room, then run this again", err)
+	}
 	failed, isPath := errors.AsType[*fs.PathError](err)
 	if !isPath || !strings.HasSuffix(err.Error(), failed.Err.Error()) { // then it has advice already
 		return err

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"runtime"
-	"strconv"
 	"syscall"
 	"time"
 	"unsafe"
@@ -55,10 +55,14 @@ func stopHandling(signals ...syscall.Signal) {
 		}
 	}
 	// A thread that handles one of them does not sleep again before it has ended the process.
-	threads, _ := os.ReadDir("/proc/self/task") // without /proc there is no way to tell
+	threads, _ := os.ReadDir("/proc/self/task")  // without /proc there is no way to tell
+	own, err := os.Readlink("/proc/thread-self") // /proc may be another namespace's, with other numbers than Gettid's
+	if err != nil {
+		return
+	}
 	giveUp := time.Now().Add(handlerPatience)
 	for _, thread := range threads {
-		for thread.Name() != strconv.Itoa(unix.Gettid()) && isAwake(thread.Name()) && time.Now().Before(giveUp) {
+		for thread.Name() != filepath.Base(own) && isAwake(thread.Name()) && time.Now().Before(giveUp) {
 			_ = unix.Nanosleep(&unix.Timespec{Nsec: 100_000}, nil) // time.Sleep would wake the other threads
 		}
 	}

@@ -30,3 +30,7 @@ None.
 ## What was tried and failed
 
 Nothing.
+
+## Attempts to break the fix
+
+Under another namespace's /proc, the second fix waited ten seconds for its own thread: [L81](L81-waiting-for-its-own-thread.md). A reading found no way left for SIGTERM or Ctrl-C to be lost.

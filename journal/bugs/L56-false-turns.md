@@ -30,3 +30,7 @@ One more field in the roster, so the state after a replacement has another root.
 ## What was tried and failed
 
 A first fix checked the turns only until the first replacement. To refuse a lone source after one would bring L5 back.
+
+## Attempts to break the fix
+With the restore's call of the check taken out, neither test of this bug would fail, since both call the check themselves. `TestALoneSourceThatGivesFalseTurnsIsPassedOver` now has a real member restore from such a liar, and was seen to fail without that call.
+The two changed tests keep every case. A reading of how CometBFT loads the voters of a past height found no honest state that the check refuses.

@@ -28,3 +28,7 @@ One more command for an operator whose archive is a plain folder, or is added af
 
 ## What was tried and failed
 Reading `/etc/fstab` alone. An unlisted mount point that is bare is the same in every way as a plain folder.
+
+## Attempts to break the fix
+`member init` was run on a bare folder, a new one, a real mount, a folder inside that, a bind mount of the data's file system, and links to a mount and to a bare folder. Only the mount and the link to it were marked, and the rest gave the warning.
+Each changed test, `archive-not-mounted.sh` and the outside check's set-up were read against their earlier text. They only gain the mark that the first start used to make.

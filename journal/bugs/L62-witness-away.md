@@ -14,7 +14,7 @@ A member cannot tell that its disk is current, and a peer may be away or hold a 
   One vote for a wild round counts only as far as f+1 members bear it out. The first round of the next height is in doubt too, if a peer has precommitted a block.
 - The others usually decide that block without it. If they need it, they skip those rounds. Every seventh round (eleventh or thirteenth, if seven divides the number of members) is a skip round,
   in which an honest member signs only one fixed precommit for no block. That conflicts with nothing, and so may be cast early, on any disk. A quorum of them takes consensus past that round, with every lock intact.
-- The member in doubt casts that vote once the ledger has work. The others join it only if their round has been stuck for a second, which grows with each skip.
+- The member in doubt casts that vote once the ledger has work. The others join it only if their round has been stuck for a second, which grows with each skip of a round that was tried.
 
 ## Tests
 `e2e.TestAMemberThatLostItsDiskSignsNothingTwiceWhileItsOnlyWitnessIsAway` failed in four runs of four without the fix, and only its mark is gone. New with the fix:
@@ -27,10 +27,18 @@ The first two had also held on the first version below. No consortium of more th
 Tests that changed: the helper `prevote` in package `recovery` asks for a vote in round 7, and no longer in round 0, where every start is now silent. Its callers test which heights may be signed, and assert what they did.
 
 ## Cost
-The first block of a consortium, and the first after a start that the ledger needs, is decided in round 7 or later, which by the timeouts is about half a second to two seconds later; that was not measured. A second block may too.
+The first block of a consortium, and the first after a start that the ledger needs, is decided in round 7 or later. A second block may too. With just a quorum up, the first block after one restart came
+0.4, 0.6, 2 and 6 s later than without the silence, among 1, 4, 12 and 22 members. After all had restarted it came 0.4, 1.8, 0 and 3.6 s later. Those are single runs on busy cores, before the fix of [L80](L80-skips-lengthen-waits.md).
 A member that has started is silent for one or two blocks. A height that fails six rounds loses the seventh. A liar can make an idle ledger decide an empty block about every second, and where
 one step takes over a second it can make the first few tries at each block fail. `LastVotes` has one more field.
 
 ## What was tried and failed
 To be silent until the height is decided stops a ledger that needs the member. To join at a later round is not enough, since no round ends without a quorum's votes in it.
 A first version ended the doubt once every peer had answered. A liar could then hold back a vote that was cast after a backup at the same height.
+
+## Attempts to break the fix
+Repeated restarts at one height lengthened each stall without bound: [L80](L80-skips-lengthen-waits.md). Real nodes then ran with just a quorum of honest members, of 4 and of 12, while f liars voted to skip at every
+chance and in wild rounds. No height passed round 2, and a restart among them cost 3 s. No run had two blocks at one height. The helper `prevote` is as strict as it was: in round 0 its refusals would now prove nothing.
+
+A reading found no way for a skip to cost a lock. Replacement was not run. The silence rests on an honest peer that answers and was in the member's quorum. That holds with liars or with absent peers, f in all.
+With f liars and an absent witness besides, the others see just what they would see had nothing been signed, so no rule that goes on with a quorum can tell.

@@ -38,6 +38,7 @@ type pacer struct {
 	propose  time.Duration // the timeout for a proposer that has not gone silent
 	// nextIsAway reports whether the proposer who follows this precommit has gone silent.
 	nextIsAway func(precommit *cmtproto.Vote) bool
+	tried      func(round int32) int32 // see roundsTried; it may be nil
 
 	// pause and othersPause are time.Durations, and the only fields that other goroutines set: see Node.Ease.
 	pause, othersPause atomic.Int64
@@ -54,6 +55,7 @@ func newPacer(signer types.PrivValidator, timeouts *config.ConsensusConfig, next
 // SignVote is for CometBFT.
 func (p *pacer) SignVote(chain string, vote *cmtproto.Vote) error {
 	now := p.now()
+	p.discountSkipped(vote.Round) // even if this member is silent
 	if err := p.PrivValidator.SignVote(chain, vote); err != nil {
 		return err
 	}
@@ -70,6 +72,17 @@ func (p *pacer) SignVote(chain string, vote *cmtproto.Vote) error {
 		p.timeouts.TimeoutPropose = silentPropose
 	}
 	return nil
+}
+
+// discountSkipped makes the timeouts grow with the rounds that were tried. CometBFT multiplies each delta by the round's number.
+func (p *pacer) discountSkipped(round int32) {
+	if p.tried == nil {
+		return
+	}
+	tried, all := time.Duration(p.tried(round))+1, time.Duration(round)+1
+	p.timeouts.TimeoutProposeDelta = p.shortest.TimeoutProposeDelta * tried / all
+	p.timeouts.TimeoutPrevoteDelta = p.shortest.TimeoutPrevoteDelta * tried / all
+	p.timeouts.TimeoutPrecommitDelta = p.shortest.TimeoutPrecommitDelta * tried / all
 }
 
 // recordStep stretches the timeouts by the median of the last few steps. An outage is one very long step, which a median ignores.

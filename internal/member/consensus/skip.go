@@ -28,10 +28,13 @@ import (
 // or if another member has cast it and its own round is stuck.
 
 const (
-	// skipPatience is how long a round must have been stuck. It grows with each skip round, so a liar cannot keep slow members from deciding.
+	// skipPatience is how long a round must have been stuck. It grows with each skip that passed over a round which was
+	// tried, so a liar cannot keep slow members from deciding.
 	skipPatience = time.Second
 	skipRepeat   = 250 * time.Millisecond // since the votes may be lost, or a link be new
 	skipPoll     = 100 * time.Millisecond
+	// Of so many rounds, one counts as tried in any case, so timeouts outgrow any delay even if late votes never arrive.
+	triedOneIn = 32
 )
 
 // skipEvery is the number of rounds from one skip round to the next. It has no factor in common with
@@ -53,6 +56,23 @@ func skipRound(voters int, round int32) int32 {
 
 func (s *Signer) isSkip(round int32) bool {
 	return round%skipEvery(s.voters) == skipEvery(s.voters)-1
+}
+
+// roundsTried counts the rounds before this one, less those that were skipped with no quorum's prevotes, early or late.
+// Those say nothing of how slow the members are. If timeouts grew with them, each restart at a height would lengthen the next wait.
+func roundsTried(votes *cstypes.HeightVoteSet, voters int, round int32) (tried int32) {
+	for r := range round {
+		if votes.Prevotes(r).HasTwoThirdsAny() || !votes.Precommits(skipRound(voters, r)).HasTwoThirdsAny() {
+			tried++
+		}
+	}
+	return max(tried, round/triedOneIn)
+}
+
+// patienceIn returns how long a round must have been stuck before this member joins a skip.
+func patienceIn(now *cstypes.RoundState, voters int) time.Duration {
+	skips := min(now.Round/skipEvery(voters), roundsTried(now.Votes, voters, now.Round))
+	return (skipPatience + 32*Crowding(voters)) * time.Duration(1+skips)
 }
 
 // A doubt is the rounds in which a member may have signed something that it has forgotten.
@@ -152,7 +172,7 @@ func (n *Node) skipWhenStuck(ctx context.Context, signer *Signer, consensus *cmt
 		if step := (position{now.Height, now.Round, int8(now.Step)}); step != at || !waits || now.TriggeredTimeoutPrecommit {
 			at, since = step, time.Now()
 		}
-		stuck := time.Since(since) >= (skipPatience+32*crowding)*time.Duration(1+now.Round/skipEvery(signer.voters))
+		stuck := time.Since(since) >= patienceIn(now, signer.voters)
 		// An idle ledger is left alone. Once it has work, this member need not wait, since its vote alone skips nothing.
 		silent := now.Step >= cstypes.RoundStepPropose && signer.isSilent(now.Height, now.Round)
 		if (stuck || silent) && time.Since(sent) >= skipRepeat+8*crowding {

@@ -16,7 +16,8 @@ func TestAProgramWithProcessIDsOfItsOwnDoesNotWaitForItself(t *testing.T) {
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
 		began := time.Now()
-		if stopHandling(); time.Since(began) >= handlerPatience {
+		stopHandling()
+		if time.Since(began) >= handlerPatience {
 			t.Error("it waited until it gave up")
 		}
 		return

@@ -175,6 +175,7 @@ These runs, which are not in the last table, had seed 709063 and members that lo
 | power-cuts | 3 | not run | 3 |
 
 The stall of 10 s was spent in skips from round 88 on, and that of 7 s in skips up to round 34. The one of 22 s did not come back.
+With both fixes, *mayhem-of-4* also held with the seeds that had shown L62, 346713 and 727297, and *replace-of-4* with 709063. Their longest stalls were 2, 3 and 2 s.
 
 ### Every run
 

@@ -40,5 +40,5 @@ A first version ended the doubt once every peer had answered. A liar could then 
 Repeated restarts at one height lengthened each stall without bound: [L80](L80-skips-lengthen-waits.md). Real nodes then ran with just a quorum of honest members, of 4 and of 12, while f liars voted to skip at every
 chance and in wild rounds. No height passed round 2, and a restart among them cost 3 s. No run had two blocks at one height. The helper `prevote` is as strict as it was: in round 0 its refusals would now prove nothing.
 
-A reading found no way for a skip to cost a lock. Replacement was not run. The silence rests on an honest peer that answers and was in the member's quorum. That holds with liars or with absent peers, f in all.
+A reading found no way for a skip to cost a lock. The outside check's *replace-of-4* held, but no run aimed a lost disk at the very blocks of a handover. The silence rests on an honest peer that answers and was in the member's quorum. That holds with liars or with absent peers, f in all.
 With f liars and an absent witness besides, the others see just what they would see had nothing been signed, so no rule that goes on with a quorum can tell.

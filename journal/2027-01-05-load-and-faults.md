@@ -41,3 +41,17 @@ the end of the end-to-end tests, and passed: 382 of 382 scored, nothing wrong or
 That run was after the rest of this pass's fixes.
 
 The search of these runs for stalls is in [S17](bugs/S17-unexplained-stalls.md).
+
+## After the later fixes
+
+These ran once each, on a machine whose load was about 110. The first two had 12 cores and were at `c67bbd0`. The rest had 10, and were at `426732b`.
+
+| run | result |
+| --- | --- |
+| `training.json` | passed: 50 of 50 scored, and the job done. **It had failed on three busy cores** while the coin of P8 was added, with 18 scores pending and promise 7 broken. |
+| `burst.json` | passed: 384 of 384 scored, and a member took 572 MiB. A run on three cores had been stopped after twelve minutes, with 116 scored. |
+| `make test-final`, seed 2418581986 | passed |
+| Fresh fault seeds 1906819604, 1751693505 and 1375718519 | passed |
+| Fresh attacks on consensus, seeds 3121616189, 585197752 and 889471501 | passed |
+
+`make test` ran three times beside work that kept every core busy, and each run found a bug: [C7](bugs/C7-lightgbm-on-busy-cores.md), the rest of [C4](bugs/C4-signals-at-a-start.md), and [C8](bugs/C8-a-full-disk-without-advice.md).

@@ -156,8 +156,13 @@ An independent reading went through every edit to the check since the third.
 | The set-up, the clients and the doctored histories | Their defaults give the old scenarios the same records, models, commands and doctors. |
 
 With the restored judge, *self-test* held with seed 1, and *several-targets* **broke D23** through the check's own fault. Its teams sent 16 bins for a time with noise, and the default had since become 24, so
-they were rightly refused. They now send 24. D15 also learned that a board by `clipped_mae`, the new name of a noisy MAE, puts the least first. After those two edits, which have had no independent reading,
-*several-targets* and *same-records* held with seed 1.
+they were rightly refused. They now send 24. D15 also learned that a board by `clipped_mae`, the new name of a noisy MAE, puts the least first. After those two edits,
+*several-targets* and *same-records* held with seed 1. An independent reading then went through both, and ran neither scenario again.
+
+| edit | verdict |
+| --- | --- |
+| 24 bins for a time with noise | Just the setting that a fix changed, and as strict. metrics.md gives 24, and these are the very bins that the check sends with exact counts. A number keeps its 16. |
+| D15 and `clipped_mae` | As strict. The new name gets the order and the allowance that `mae` had with noise. As before, nothing checks why a noisy error has no rank. |
 
 **Still not done:** members that lie to each other, other than twins; a hospital that makes a false proof of its own; wrong clocks and upgrades; and D82, D88, D91, D95, D96, D100, D101 and D110 to D119, but for a part of D116.
 

@@ -21,3 +21,7 @@ A cell that has no split is searched up to five times at a seal, where it was tw
 
 ## What was tried and failed
 The second try alone left stalls where there were specialists in two subgroups.
+
+## Attempts to break the fix
+On 48 made-up panels of 988 hospitals with up to 16 subgroups, the first cell took at most 0.15 s on a busy machine. On 24 of them, a seal took at most 10 ms, gave the same cells twice, and never stalled with up to 50 absent.
+Nor did any of 979 single absences on small panels with specialists, and every cell could stand alone. By reading, the search uses no map, clock or float. None of this ran on real nodes.

@@ -20,3 +20,7 @@ Such a later challenge covers fewer hospitals. If the rest cannot be split off e
 
 ## What was tried and failed
 Finals are not held to this. One that was might wait for ever, only to protect a third final that may never come.
+
+## Attempts to break the fix
+By reading, the new test is made only when a panel would join the whole of the only cell, and costs two more searches. Of 1,500 pairs of made-up challenges on 10 to 988 hospitals, with subgroups of 1% to 60%,
+it held none back. Those were run through `NeedsEveryone`, and not through a ledger.

@@ -51,3 +51,4 @@ the threat model assumes that fewer pool their shares, and the list has always s
 
 `TestALiarCannotAimItsNoise` had become less strict without a change to its text, since the offset that it subtracted still holds the noise's 14σ, and a count no longer does.
 It passed with 14σ of room planted in each count's range. It now measures from the count of a zero gradient, and was seen to fail with that room. The other changed tests are as strict as they were.
+A second reading agreed: the test now subtracts 14σ less, so it is stricter, and it failed again with that room planted.

@@ -23,3 +23,7 @@ On one core, a proof goes first only among short ones, so S16 shows more often t
 ## What was tried and failed
 Counting twice on any number of cores was worked out, and would let no proof go before one of the largest. So the margin is half of each core, and a hospital
 that gets less than that can still be stalled sooner than if it took its proofs in order.
+
+## Attempts to break the fix
+Another 240 random orders of 30 proofs, on 1, 2, 3 and 8 cores at half speed, stalled no hospital in simulated time. An independent reading found the harness as strict as it was:
+the slowdown is 1 in every earlier test, and lengthens only the proof, not the time that the ledger allows.

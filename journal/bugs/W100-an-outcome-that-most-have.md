@@ -24,3 +24,6 @@ Its Brier score is closer, and of nine such models, 7 of 216 samples missed some
 
 ## What was tried and failed
 Excusing AUROC alone stopped an ordinary model for its Brier score in 9 samples of 500.
+
+## Attempts to break the fix
+Eleven kinds of made-up model, with rare to common outcomes and some with class weights, were each tried on 40 samples of 300 or 2,000 records. Two of the 440 were stopped, both with class weights, and none let a wrong AUROC through.

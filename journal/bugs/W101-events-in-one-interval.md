@@ -22,3 +22,7 @@ Such a challenge ranks nobody by the C-index, and a sample with labels stops eve
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+It was run on made-up studies with falling, constant and rising hazards, and three kinds of censoring. With a sample, those with a falling or constant hazard kept their C-index, within 0.0012.
+A rising one among short stays lost it: [W120](W120-short-stays-and-late-events.md). With such stays and no sample, 136 of 144 studies had none, which is the cost above; about half of those would have missed the limit.

@@ -21,3 +21,6 @@ Such a model must be fitted again, or sent with `force=True`.
 
 ## What was tried and failed
 Nothing. Following XGBoost's next name was not tried, since that is a slip of its own, and no team means it.
+
+## Attempts to break the fix
+By reading only. The refusal reaches only XGBoost with categories of its own, and goes by the same lookup as the conversion. Nothing was found.

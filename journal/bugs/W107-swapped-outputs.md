@@ -21,3 +21,6 @@ Of the same models in the right order, 3 were refused on 2,000 records, all with
 
 ## What was tried and failed
 Requiring the sample to confirm the order was not built: the same figures show that 200 records often say nothing either way, so it would refuse many honest models.
+
+## Attempts to break the fix
+On real nodes, four models in the right order, heavily shrunk or with class weights, were each checked with five samples: the challenge's, and the team's own with no labels, one label, 150 records, or a label as floats. None was refused.

@@ -20,3 +20,6 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+On real nodes, votes that had dropped their first or their last model, with weights and without, were admitted with a proof and scored as they predict. The team's own model was unchanged. The new advice was only read.

@@ -169,7 +169,7 @@ func (t Target) setGrid(made *wire.Target, sample string, steps int) error {
 	case len(ofEvents) == 0 && !(most > 0):
 		return errors.New("give max, about the longest follow-up, or a sample with events, from which the intervals of time are chosen")
 	default:
-		made.Grid = binning.TimeGrid(ofEvents, steps, most, resolution)
+		made.Grid = binning.TimeGridAmong(values, ofEvents, steps, most, resolution)
 	}
 	return nil
 }

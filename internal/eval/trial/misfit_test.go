@@ -119,3 +119,42 @@ func TestASmallSampleLetsNoWrongCIndexOfAStrongModelThrough(t *testing.T) {
 		t.Errorf("%d of %d samples let a wrong C-index through", wrong, samplesTried)
 	}
 }
+
+// checkCIndexAfterShortStays takes a model whose hazard rises with this shape, while most patients leave within days. The intervals are chosen on its sample.
+func checkCIndexAfterShortStays(t *testing.T, shape float64) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var times, eventTimes []float64
+	var hadEvent []bool
+	var all answers
+	const sample, records = 2000, 60_000
+	for i := range records {
+		risk := 0.8 * random.NormFloat64()
+		event, end := 25*math.Pow(random.ExpFloat64()/math.Exp(risk), 1/shape), 6*random.ExpFloat64()
+		times, hadEvent = append(times, min(event, end)), append(hadEvent, event <= end)
+		all.classes, all.risks = append(all.classes, 0), append(all.risks, float32(risk))
+		if i < sample && event <= end {
+			eventTimes = append(eventTimes, event)
+		}
+	}
+	spec := &wire.Target{Label: "days", Event: "died", Bins: 24, Grid: binning.TimeGridAmong(times[:sample], eventTimes, 8, 0, 0)}
+	rows, narrow := make([]int, records), make([]float32, records)
+	for i, time := range times {
+		rows[i], narrow[i] = target.Outcome(spec.Grid, float32(time), hadEvent[i]), float32(time)
+	}
+	_, figures, err := score(fittedTo(spec, all.risks[:sample]), rows, all)
+	if must(figures, err).CIndex == nil {
+		t.Fatalf("there is no C-index, since %s", figures.LeftOut["c_index"])
+	}
+	if exact := exactConcordance(narrow, rows, all.risks)["c_index"]; math.Abs(*figures.CIndex-exact) > 0.005 {
+		t.Errorf("a C-index of %.4f is given as %.4f", exact, *figures.CIndex)
+	}
+}
+
+func TestARisingHazardAmongShortStaysHasACIndex(t *testing.T) { checkCIndexAfterShortStays(t, 3) }
+
+func TestASteeplyRisingHazardAmongShortStaysHasACIndex(t *testing.T) {
+	if bugtest.StillOpen(t, "W121") {
+		return
+	}
+	checkCIndexAfterShortStays(t, 6)
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -37,6 +38,50 @@ func TimeGrid(eventTimes []float64, steps int, longest, resolution float64) []fl
 		}
 		return times[int(math.Ceil(share*float64(len(times))))-1]
 	})
+}
+
+// crowdedShare is the share of pairs in unknown order from which a grid of 8 intervals or more is worth replacing. Those that fit leave up to a seventh.
+const crowdedShare = 0.175
+
+// TimeGridAmong is [TimeGrid] for a sample whose records, with the event or censored, have these times.
+// If most are censored before the events come, the first interval would hold nearly all of them, and a table
+// could give no C-index. The censored then draw some of the intervals to themselves.
+func TimeGridAmong(times, eventTimes []float64, steps int, longest, resolution float64) []float32 {
+	grid := TimeGrid(eventTimes, steps, longest, resolution)
+	times = slices.Sorted(slices.Values(times))
+	share := sharingIntervals(grid, times, eventTimes)
+	if steps < 8 || share <= crowdedShare {
+		return grid
+	}
+	mixed, drawn := slices.Clone(eventTimes), len(eventTimes)*3/5
+	for i := range drawn {
+		mixed = append(mixed, times[(2*i+1)*len(times)/(2*drawn)])
+	}
+	if other := TimeGrid(mixed, steps, longest, resolution); sharingIntervals(other, times, eventTimes) < share {
+		return other
+	}
+	return grid
+}
+
+// sharingIntervals returns the share of a sample's pairs whose order a table would not show. times must rise.
+func sharingIntervals(grid []float32, times, eventTimes []float64) float64 {
+	upTo := func(end float32) int {
+		return sort.Search(len(times), func(i int) bool { return float32(times[i]) > end })
+	}
+	var unknown, known float64
+	for _, time := range eventTimes {
+		interval, _ := slices.BinarySearch(grid, float32(time))
+		first, last := 0, len(times)
+		if interval > 0 {
+			first = upTo(grid[interval-1])
+		}
+		if interval < len(grid) {
+			last = upTo(grid[interval])
+		}
+		tied := upTo(float32(time)) - sort.SearchFloat64s(times, time)
+		unknown, known = unknown+float64(last-first-tied)/2, known+float64(len(times)-last)
+	}
+	return unknown / max(unknown+known, 1)
 }
 
 // ValueGrid returns up to so many values from least to most, to the nearest of which a true number is rounded.

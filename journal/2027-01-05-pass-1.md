@@ -26,6 +26,10 @@ Each of these was there for speed or for choice, and could not be made right.
 A second hostile reading of the fixes, and the [outside check](2027-01-05-outside-check.md), found that several had brought bugs of their own. The first fix of W13 misread ordinary logits.
 That of L7 refused honest pages of empty blocks. That of S2 let a team past a hospital's refusal (P23). That of L5 let a liar mislead a member that was being restored (L55 and L56).
 
+The later fixes did the same. The one budget of R26 could deadlock a member (R40), and the bounds of R31 refused honest receipts (R41). The skipped rounds of L62 lengthened timeouts (L80).
+The limit on subgroups of P4 could stall a challenge (P50 and P51). Two rules that were eased so as to refuse fewer models let wrong figures through (W100 and W101),
+and mending the second took the C-index from ordinary challenges (W120, and W121, which is open). So a fix whose file has no "Attempts to break the fix" deserves little trust yet.
+
 ## What the fixes cost
 
 Three alternating runs of each commit, on an idle machine of 32 cores. No run had a wrong or a lost score, or broke a promise. ebaac34 has most of this pass's fixes, and also

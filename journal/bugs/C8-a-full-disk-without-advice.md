@@ -25,3 +25,7 @@ None.
 ## What was tried and failed
 
 Nothing.
+
+## Attempts to break the fix
+
+Its test was run again, and passed. By reading, the advice is added before both a node's last line of log and a command's JSON. No real disk was filled.

@@ -28,3 +28,7 @@ Where a liar hurries slow members, their timeouts grow by one round's worth at e
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+The tests of skips passed under the race detector. By reading, the deltas are set and used on the goroutine of consensus alone, and the sets of votes have their own locks.
+Slow members were not run. One that a liar hurries past each round before it has prevoted can leave only the one round in 32 to count. The waits then grow about a fifth as fast as the skips, but still without bound, so the height is decided, though later than before this fix.

@@ -19,3 +19,6 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+Its test was run again, and passed. By reading, the caller keeps its thread, so the number stays its own.

@@ -21,3 +21,7 @@ A member that is slower than the quorum checks the reports that came in time and
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+Its test passed under the race detector, and the rest is by reading. Only a verdict of a false proof accuses, and the second check uses the form of the first, so no way was found to have an honest hospital accused.
+Only reports that arrived before this member saw the seal are checked again, one of a seat at a time unless the ledger names them, so a hospital cannot keep that up. A good one from a stalled hospital is then checked once more, as a late report.

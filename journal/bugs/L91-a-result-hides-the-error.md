@@ -21,3 +21,6 @@ A failed `doctor --json` prints an object with its checks under `findings`, wher
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+By reading only: none of the four results has an `error` or a `reason` of its own, or an encoder that would hide them, and nothing in the repository reads the list that a failed `doctor` printed.

@@ -20,3 +20,6 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+Its test passed under the race detector. A reading of each place that takes the request's lock found none that waits with it before the first abort.

@@ -20,3 +20,6 @@ A receipt with over 4 MiB of anchors waits for the large room.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+By reading: member and client take the size from one function, and the client from proved state, so a liar cannot raise it. The member's test passed under the race detector. No wider receipt was run.

@@ -21,3 +21,6 @@ A stalled hospital that owes several large proofs may have to send some again a 
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+Two hospitals could still keep the room between them: [R50](R50-two-hospitals-keep-the-large-room.md). A reading found no way out of a check that leaves its hospital marked as being checked.

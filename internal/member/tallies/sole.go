@@ -21,6 +21,7 @@ func isLarge(due *wire.ProofDue) bool { return time.Duration(due.GetCost()) > la
 // While the model is in use it is out of the cache, and the room of large admissions pays for it and for its checks.
 type soleModel struct {
 	room *fair.Room
+	late sync.Mutex // see useLate
 
 	// These belong to the user that holds loading, or to the holder of mu while there is no user.
 	loading   sync.Mutex
@@ -47,6 +48,21 @@ func (s *soleModel) use(ctx context.Context, tally []byte, cache *modelCache) (r
 			return nil, context.Cause(ctx)
 		}
 	}
+}
+
+// useLate is use for a report that missed its seal. Those can be sent again without end, so they go one by one.
+// Two hospitals could otherwise see to it that the model always has a user, and keep the room.
+func (s *soleModel) useLate(ctx context.Context, tally []byte, cache *modelCache) (release func(), _ error) {
+	s.late.Lock()
+	leave, err := s.use(ctx, tally, cache)
+	if err != nil {
+		s.late.Unlock()
+		return nil, err
+	}
+	return func() {
+		leave()
+		s.late.Unlock()
+	}, nil
 }
 
 func (s *soleModel) join(tally string, cache *modelCache) (free <-chan struct{}, joined bool) {

@@ -24,3 +24,10 @@ func TestLargeModelsAreUsedOneAtATime(t *testing.T) {
 		(<-second)()
 	})
 }
+
+// UsersOfTheLargeModel returns how many checks share one turn at the large room.
+func (w *Worker) UsersOfTheLargeModel() int {
+	w.inference.largeInUse.mu.Lock()
+	defer w.inference.largeInUse.mu.Unlock()
+	return w.inference.largeInUse.users
+}

@@ -9,7 +9,7 @@ setting that a fix adds, and each such edit is listed here.
 
 ## Pass 1
 
-**The latest check, [the fourth](#the-fourth-check), found D8, D18 and D72 broken, and nothing lost or miscounted.** The first follows here.
+**The latest check, [the fifth](#the-fifth-check), found no promise broken, but the check's own self-test could not finish.** The first follows here.
 
 The list and the check came into the repository. The list gained D81 to D119, for what the documents have promised since ba3a578. The check
 needed no change to speak the present formats.
@@ -182,6 +182,26 @@ These runs, which are not in the last table, had seed 709063 and members that lo
 The stall of 10 s was spent in skips from round 88 on, and that of 7 s in skips up to round 34. The one of 22 s did not come back.
 With both fixes, *mayhem-of-4* also held with the seeds that had shown L62, 346713 and 727297, and *replace-of-4* with 709063. Their longest stalls were 2, 3 and 2 s.
 
+### The fifth check
+
+It ran on 32 cores that other work overloaded, and nothing in the check changed for it. **No promise was broken in the 104 runs that were judged.** No run was repeated.
+
+At commit L, 43 of the 60 scenarios ran with the fresh seed 595982, eight at a time, and held. Then the last fixes were in, and that run was stopped to free the cores.
+Eight scenarios were cut short and not judged, and the table names them. Nine had not begun: *two-sets-under-one-key*, *revoked-under-noise*, *revoked-before-a-final*, *hostile-models*,
+*several-targets*, *time-and-number*, *same-records*, *images* and *self-test*.
+
+At commit M, after the last fixes, all 60 ran with the fresh seed 360106, fourteen at a time. *time-and-number* ran beside them with seed 937418, which had shown
+[X11](bugs/X11-partly-enrolled.md), and held. The longest stall was 10 s, in *sick-sandboxes*. No other was over 5 s.
+
+**The run of all 60 still ended in an error, through the check's own fault,** and printed no table by promise. The history of *self-test* could not be doctored:
+
+1. At most 16 teams wait for a score at once. All 16 places were taken just after two members came back.
+2. So the submission that is made while a hospital is down did not wait for its score. The hospital was back after 4 s, and all 40 scores had all 12 hospitals.
+3. Four of the 37 doctors need a score that lacks a hospital, or its second score. Three found none and raised an error, and `absent_hospital_is_named` changed nothing.
+
+The kept history was then judged by itself. It holds, and the other 33 doctored histories are caught. So this check did not show that the judge catches those four.
+That race in *self-test* is not mended. What the fourth check left undone is still not done.
+
 ### Every run
 
 Commit A is "Fetch a block that gossip fails to bring, name the cure for a damaged manifest, and pause a node that is starting".
@@ -195,6 +215,8 @@ Commit H is "Add the last runs to the trial as a new user".
 Commit I is "Stop no ordinary model for what the bins for noise lose of a small sample by chance".
 Commit J is "Record the outside check of all sixty scenarios, and of the fix for a vote that only an absent member heard".
 Commit K is "Let no specialist hospital and no later challenge's subgroups stall a challenge, and restore the judge's hold on old scenarios".
+Commit L is "Say what to do whichever write meets a full disk".
+Commit M is "Check late reports on large circuits one by one, so two hospitals cannot keep the large room (R50), and record attempts to break the newest fixes".
 "Held" means that no promise which the scenario tries was broken.
 
 | date | commit | seed | scenario | saved | scores | faults | result | bug |
@@ -597,3 +619,115 @@ Commit K is "Let no specialist hospital and no later challenge's subgroups stall
 | 2027-01-05 | K | 1 | several-targets | 18 | 28 | 27 | **broke D23** | the check's |
 | 2027-01-05 | K | 1 | several-targets, with 24 bins for a time | 26 | 41 | 25 | held |  |
 | 2027-01-05 | K | 1 | same-records, with 24 bins for a time | 54 | 75 | 3 | held |  |
+| 2027-01-05 | L | 595982 | sick-sandboxes | 90 | 90 | 9 | held |  |
+| 2027-01-05 | L | 595982 | calm | 39 | 39 | 0 | held |  |
+| 2027-01-05 | L | 595982 | quiet-ledger | 6 | 6 | 31 | held |  |
+| 2027-01-05 | L | 595982 | sick-hospitals | 91 | 92 | 10 | held |  |
+| 2027-01-05 | L | 595982 | churn-of-4 | 118 | 118 | 50 | held |  |
+| 2027-01-05 | L | 595982 | churn-of-12 | 67 | 67 | 55 | held |  |
+| 2027-01-05 | L | 595982 | bad-links | 114 | 114 | 4 | held |  |
+| 2027-01-05 | L | 595982 | outages | 121 | 121 | 10 | held |  |
+| 2027-01-05 | L | 595982 | mayhem-of-4 | 124 | 124 | 145 | held |  |
+| 2027-01-05 | L | 595982 | lost-disks | 83 | 83 | 23 | held |  |
+| 2027-01-05 | L | 595982 | mayhem-of-7 | 81 | 81 | 162 | held |  |
+| 2027-01-05 | L | 595982 | lost-disks-of-12 | 37 | 37 | 24 | held |  |
+| 2027-01-05 | L | 595982 | long-partition | 16 | 16 | 5 | held |  |
+| 2027-01-05 | L | 595982 | most-disks-old | 45 | 45 | 8 | held |  |
+| 2027-01-05 | L | 595982 | most-disks-lost | 45 | 45 | 14 | held |  |
+| 2027-01-05 | L | 595982 | most-disks-very-old | 83 | 83 | 8 | held |  |
+| 2027-01-05 | L | 595982 | most-disks-old-of-12 | 70 | 70 | 24 | held |  |
+| 2027-01-05 | L | 595982 | survivor-hiccups | 86 | 86 | 9 | held |  |
+| 2027-01-05 | L | 595982 | dying-disks | 145 | 145 | 19 | held |  |
+| 2027-01-05 | L | 595982 | crashes-in-recovery | 122 | 122 | 49 | held |  |
+| 2027-01-05 | L | 595982 | power-cuts | 119 | 119 | 56 | held |  |
+| 2027-01-05 | L | 595982 | full-disks | 123 | 131 | 41 | held |  |
+| 2027-01-05 | L | 595982 | long-absence | 167 | 167 | 2 | held |  |
+| 2027-01-05 | L | 595982 | twins | 131 | 131 | 10 | held |  |
+| 2027-01-05 | L | 595982 | gone-for-good | 45 | 49 | 9 | held |  |
+| 2027-01-05 | L | 595982 | latecomers | 41 | 62 | 13 | held |  |
+| 2027-01-05 | L | 595982 | tight-budget | 80 | 110 | 1 | held |  |
+| 2027-01-05 | L | 595982 | twins-from-the-start | 118 | 118 | 10 | held |  |
+| 2027-01-05 | L | 595982 | dropouts | 75 | 131 | 18 | held |  |
+| 2027-01-05 | L | 595982 | twins-that-fall-silent | 184 | 184 | 4 | held |  |
+| 2027-01-05 | L | 595982 | quota-race | 60 | 60 | 2 | held |  |
+| 2027-01-05 | L | 595982 | large-models | 26 | 26 | 18 | held |  |
+| 2027-01-05 | L | 595982 | burst | 288 | 288 | 30 | held |  |
+| 2027-01-05 | L | 595982 | low-threshold | 4 | 8 | 1 | held |  |
+| 2027-01-05 | L | 595982 | backlog | 2060 | 2060 | 15 | held |  |
+| 2027-01-05 | L | 595982 | new-key | 20 | 20 | 1 | held |  |
+| 2027-01-05 | L | 595982 | close-in-an-outage | 16 | 22 | 7 | held |  |
+| 2027-01-05 | L | 595982 | awkward-final | 15 | 18 | 22 | held |  |
+| 2027-01-05 | L | 595982 | final | 57 | 76 | 51 | held |  |
+| 2027-01-05 | L | 595982 | replace-of-4 | 48 | 48 | 14 | held |  |
+| 2027-01-05 | L | 595982 | replace-of-12 | 29 | 29 | 36 | held |  |
+| 2027-01-05 | L | 595982 | newcomer-never-comes | 31 | 31 | 9 | held |  |
+| 2027-01-05 | L | 595982 | motions | 32 | 31 | 14 | held |  |
+| 2027-01-05 | L | 595982 | resharing-of-4 |  |  |  | stopped to free the cores, and not judged |  |
+| 2027-01-05 | L | 595982 | resharing-of-7 |  |  |  | stopped to free the cores, and not judged |  |
+| 2027-01-05 | L | 595982 | two-handovers |  |  |  | stopped to free the cores, and not judged |  |
+| 2027-01-05 | L | 595982 | handover-at-the-close |  |  |  | stopped to free the cores, and not judged |  |
+| 2027-01-05 | L | 595982 | lying-member |  |  |  | stopped to free the cores, and not judged |  |
+| 2027-01-05 | L | 595982 | lying-members-of-7 |  |  |  | stopped to free the cores, and not judged |  |
+| 2027-01-05 | L | 595982 | lying-hospitals |  |  |  | stopped to free the cores, and not judged |  |
+| 2027-01-05 | L | 595982 | swapped-records |  |  |  | stopped to free the cores, and not judged |  |
+| 2027-01-05 | M | 360106 | sick-sandboxes | 90 | 90 | 9 | held |  |
+| 2027-01-05 | M | 360106 | quiet-ledger | 6 | 6 | 31 | held |  |
+| 2027-01-05 | M | 360106 | calm | 39 | 39 | 0 | held |  |
+| 2027-01-05 | M | 360106 | most-disks-lost | 45 | 45 | 14 | held |  |
+| 2027-01-05 | M | 360106 | lost-disks-of-12 | 37 | 37 | 24 | held |  |
+| 2027-01-05 | M | 360106 | sick-hospitals | 91 | 92 | 10 | held |  |
+| 2027-01-05 | M | 360106 | lost-disks | 80 | 80 | 23 | held |  |
+| 2027-01-05 | M | 360106 | churn-of-4 | 106 | 122 | 55 | held |  |
+| 2027-01-05 | M | 360106 | most-disks-old | 45 | 45 | 8 | held |  |
+| 2027-01-05 | M | 360106 | mayhem-of-4 | 117 | 117 | 134 | held |  |
+| 2027-01-05 | M | 360106 | mayhem-of-7 | 70 | 70 | 160 | held |  |
+| 2027-01-05 | M | 360106 | churn-of-12 | 62 | 68 | 63 | held |  |
+| 2027-01-05 | M | 360106 | bad-links | 104 | 104 | 4 | held |  |
+| 2027-01-05 | M | 360106 | long-partition | 16 | 16 | 5 | held |  |
+| 2027-01-05 | M | 360106 | most-disks-very-old | 77 | 77 | 8 | held |  |
+| 2027-01-05 | M | 360106 | outages | 108 | 108 | 10 | held |  |
+| 2027-01-05 | M | 360106 | survivor-hiccups | 84 | 84 | 9 | held |  |
+| 2027-01-05 | M | 360106 | most-disks-old-of-12 | 65 | 65 | 24 | held |  |
+| 2027-01-05 | M | 360106 | power-cuts | 103 | 103 | 56 | held |  |
+| 2027-01-05 | M | 360106 | dying-disks | 141 | 141 | 19 | held |  |
+| 2027-01-05 | M | 360106 | crashes-in-recovery | 112 | 112 | 49 | held |  |
+| 2027-01-05 | M | 360106 | full-disks | 117 | 124 | 38 | held |  |
+| 2027-01-05 | M | 360106 | gone-for-good | 45 | 58 | 10 | held |  |
+| 2027-01-05 | M | 360106 | large-models | 24 | 24 | 16 | held |  |
+| 2027-01-05 | M | 360106 | tight-budget | 80 | 110 | 1 | held |  |
+| 2027-01-05 | M | 360106 | latecomers | 40 | 68 | 13 | held |  |
+| 2027-01-05 | M | 360106 | quota-race | 60 | 60 | 1 | held |  |
+| 2027-01-05 | M | 360106 | twins-from-the-start | 104 | 104 | 10 | held |  |
+| 2027-01-05 | M | 360106 | backlog | 2060 | 2060 | 14 | held |  |
+| 2027-01-05 | M | 360106 | twins | 130 | 130 | 10 | held |  |
+| 2027-01-05 | M | 360106 | dropouts | 68 | 91 | 18 | held |  |
+| 2027-01-05 | M | 360106 | burst | 288 | 288 | 24 | held |  |
+| 2027-01-05 | M | 360106 | long-absence | 167 | 167 | 2 | held |  |
+| 2027-01-05 | M | 360106 | twins-that-fall-silent | 185 | 185 | 4 | held |  |
+| 2027-01-05 | M | 360106 | new-key | 20 | 20 | 1 | held |  |
+| 2027-01-05 | M | 360106 | low-threshold | 4 | 8 | 1 | held |  |
+| 2027-01-05 | M | 360106 | close-in-an-outage | 16 | 22 | 7 | held |  |
+| 2027-01-05 | M | 360106 | awkward-final | 15 | 18 | 20 | held |  |
+| 2027-01-05 | M | 360106 | replace-of-4 | 48 | 48 | 15 | held |  |
+| 2027-01-05 | M | 360106 | final | 55 | 71 | 48 | held |  |
+| 2027-01-05 | M | 360106 | newcomer-never-comes | 25 | 25 | 9 | held |  |
+| 2027-01-05 | M | 360106 | replace-of-12 | 27 | 27 | 38 | held |  |
+| 2027-01-05 | M | 360106 | motions | 34 | 32 | 14 | held |  |
+| 2027-01-05 | M | 360106 | lying-hospitals | 33 | 63 | 4 | held |  |
+| 2027-01-05 | M | 360106 | resharing-of-4 | 148 | 148 | 51 | held |  |
+| 2027-01-05 | M | 360106 | resharing-of-7 | 93 | 93 | 86 | held |  |
+| 2027-01-05 | M | 360106 | two-sets-under-one-key | 39 | 39 | 2 | held |  |
+| 2027-01-05 | M | 360106 | lying-member | 59 | 59 | 1 | held |  |
+| 2027-01-05 | M | 360106 | lying-members-of-7 | 59 | 59 | 2 | held |  |
+| 2027-01-05 | M | 360106 | swapped-records | 41 | 57 | 12 | held |  |
+| 2027-01-05 | M | 360106 | handover-at-the-close | 50 | 79 | 8 | held |  |
+| 2027-01-05 | M | 360106 | revoked-under-noise | 74 | 74 | 9 | held |  |
+| 2027-01-05 | M | 360106 | time-and-number | 24 | 24 | 14 | held |  |
+| 2027-01-05 | M | 360106 | images | 43 | 43 | 9 | held |  |
+| 2027-01-05 | M | 360106 | two-handovers | 80 | 97 | 47 | held |  |
+| 2027-01-05 | M | 360106 | hostile-models | 49 | 49 | 7 | held |  |
+| 2027-01-05 | M | 360106 | revoked-before-a-final | 48 | 54 | 26 | held |  |
+| 2027-01-05 | M | 360106 | same-records | 54 | 76 | 3 | held |  |
+| 2027-01-05 | M | 360106 | several-targets | 37 | 50 | 32 | held |  |
+| 2027-01-05 | M | 360106 | self-test | 40 | 40 | 3 | held, but **its doctoring failed** | the check's |
+| 2027-01-05 | M | 937418 | time-and-number | 24 | 24 | 14 | held |  |

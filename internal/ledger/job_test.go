@@ -324,3 +324,40 @@ func TestRunningJobsAreLimitedInSizeTogether(t *testing.T) {
 	c.Accept(c.Stop(teams[fit], c.Start(teams[fit], titled("small", 1))), c.Stop(teams[fit-1], running))
 	c.Start(teams[fit], large)
 }
+
+// The rules know no member's disk, and nothing holds the rounds back once they run.
+func TestAJobWaitsUntilAQuorumHasRoomForIt(t *testing.T) {
+	c := trainers().Clone()
+	spec := titled("", 2)
+	id := ledger.JobID(c.Trust.ID, c.Key("ada").Public(), spec)
+	room := &wire.Vouch{Jobs: [][]byte{id}}
+	wantWaiting := func() {
+		t.Helper()
+		round := c.LatestRound(id)
+		countReports(c, seatsUpTo(0, 10), round) // which nobody has asked for
+		if why := whyItWaits(c, round); c.Tally(round).Seal != nil || len(lt.Must(c.View().Agenda()).Owing) > 0 || !strings.Contains(why, "disks have room") {
+			t.Fatalf("the job does not wait, or says: %s", why)
+		}
+	}
+	c.Accept(c.Train("ada", spec), c.Vouch(0, room), c.Vouch(1, room))
+	c.Block(c.Vouch(0, room))
+	wantWaiting()
+
+	// A member that has left keeps no room.
+	c.Change(c.Replacement(0, 4))
+	c.Accept(c.Vouch(2, room))
+	wantWaiting()
+
+	stopped := c.Clone()
+	stopped.Accept(stopped.Stop("ada", id))
+	stopped.Block(stopped.Vouch(3, room))
+	wantNoTraining(t, stopped)
+	wantRoundsSpent(t, stopped, 0, 0)
+
+	c.Accept(c.Vouch(3, room))
+	if owing := lt.Must(c.View().Agenda()).Owing; len(owing) != 10 {
+		t.Fatalf("with a quorum's word, only %v are asked", owing)
+	}
+	c.PlayRounds(id, 3)
+	wantNoTraining(t, c)
+}

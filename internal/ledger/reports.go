@@ -18,6 +18,9 @@ func (s *step) collect(t *wire.Tally) {
 // ask makes every hospital that can be in a tally's cohort owe a report, unless it has one counted.
 // A latecomer may have reported before it was in a cell.
 func (s *step) ask(t *wire.Tally) {
+	if s.jobOf(t).GetWaits() {
+		return
+	}
 	progress := progresses.edit(s.View, numberID(t.Number))
 	for _, seat := range s.asked(t) {
 		if Counted(progress, seat) == nil {
@@ -73,7 +76,7 @@ func seatRange(progress *wire.Progress, seat uint32) (from, to int) {
 // locate returns what a reference is about, or nils if it is about nothing, as after its tally's noise has been widened.
 func (s *step) locate(ref *wire.ReportRef) (*wire.Tally, *wire.Hospital, *wire.Duty) {
 	t := tallies.get(s.View, numberID(ref.Tally))
-	if t == nil || t.Dropped != nil || len(ref.Hash) != wire.HashSize || ref.NoiseWidth != t.NoiseWidth {
+	if t == nil || t.Dropped != nil || len(ref.Hash) != wire.HashSize || ref.NoiseWidth != t.NoiseWidth || s.jobOf(t).GetWaits() {
 		return nil, nil, nil
 	}
 	hospital, duty := s.seated(t.Panel, ref.Seat)

@@ -165,6 +165,11 @@ func (s *step) countItems(member uint32, vouch *wire.Vouch) iter.Seq[*wire.Vouch
 				return
 			}
 		}
+		for i, id := range vouch.Jobs {
+			if s.vouchJob(member, id) && !yield(&wire.Vouch{Jobs: vouch.Jobs[i : i+1]}) {
+				return
+			}
+		}
 		for i, ref := range vouch.FalseReports {
 			if s.accuseHospital(member, ref) && !yield(&wire.Vouch{FalseReports: vouch.FalseReports[i : i+1]}) {
 				return

@@ -19,12 +19,12 @@ A submission must leave room for the running jobs too.
 Tests that changed: `startTrial` was split, so that a test can change a node before it starts.
 
 ## Cost
-A job that would just fit is turned away, and its team is told why. Only the member that a team asks makes this check, and not the ledger's rules. So a member with more room
-than the others, or one that lies, can still start a job for a team, and so can several members at the same moment ([S65](S65-one-member-starts-a-job.md)).
+A job that would just fit is turned away, and its team is told why. At first only the member that a team asked made this check, so one with more room
+than the others could still start a job for all ([S65](S65-one-member-starts-a-job.md)).
 
 ## What was tried and failed
 Nothing.
 
 ## Attempts to break the fix
-On real nodes, one member with more room started a job that the others could not hold, and they then refused a small submission. That is [S65](S65-one-member-starts-a-job.md), which is open.
+On real nodes, one member with more room started a job that the others could not hold, and they then refused a small submission. That is [S65](S65-one-member-starts-a-job.md), which is fixed.
 `startTrial` does what it did before.

@@ -1,6 +1,6 @@
-# S65: one member can start a job that the others have no room for
+# S65: one member could start a job that the others had no room for
 
-**Status:** open. A member that lies, or has more room than the others, can start a training job that their disks cannot hold; they then take no submissions until the job is stopped or they get room, and must stop if it fills their disks.
+**Status:** fixed in pass 2
 
 ## How it showed
 In an attempt to break the fix for [S51](S51-a-job-fills-the-disks.md), on real nodes. Three of four members had disks of 32 MiB, and the fourth took a job whose reports need 60 MB.
@@ -8,20 +8,26 @@ Another team's small model was then refused with "this member's disk is nearly f
 A larger job, left to run, filled their disks in half a minute, and they stopped.
 
 ## Cause
-Only the member that a team asks checks its disk for a job, which the ledger's rules then start for all. A submission must leave room for the rest of every running job,
-so the others refuse submissions from that block on. Before S51's fix they took them until the job had filled their disks.
+Only the member that a team asked checked its disk for a job, which the ledger's rules then started for all.
 
 ## Fix
-None. The team can stop the job, hospitals can take the team off their policies, and members can revoke it. Each of those ends the job and frees its room.
+A job waits for a quorum's vouches, as a submission does. Until then no hospital is asked, no report on it counts, and its status says what it waits for.
+A member vouches if the job fits twice, beside those that run or have its vouch, and keeps that room from then on. A job that does not fit keeps no room there.
+A handover takes back the vouch of the member that leaves.
 
 ## Tests
-`e2e.TestOneMemberCannotStartAJobThatTheOthersHaveNoRoomFor` is expected to fail.
+`e2e.TestOneMemberCannotStartAJobThatTheOthersHaveNoRoomFor` and `ledger.TestAJobWaitsUntilAQuorumHasRoomForIt`. Both were seen to fail when jobs did not wait.
+
+Tests that changed:
+- The first waited for a round of the large job, which now never comes. It waits for that or for the first member's vouch, and then sends the same model to the same member.
+  It no longer passes if the job is refused. It also wants another team's small job to finish, and the large one to wait still, with one vouch.
+- `ledgertest.Start`, and the members of the simulation and of `mixed`, vouch for jobs. No draw of any seed moved for `mixed`; the simulation's vouches can be lost like any other.
 
 ## Cost
-None.
+A job starts up to a quarter of a second and a block later. `Job` has two more fields, and `Vouch` one. A job that no quorum has room for waits until its team stops it,
+and meanwhile holds its hospitals' budget and its share of the limit of [S52](S52-many-jobs-fill-memory.md), as a running one does.
+As with a submission, up to f members can still be outvoted.
 
 ## What was tried and failed
-Nothing was built, since each of these changes the protocol:
-- A job could wait for a quorum's vouches before it starts, as a submission does. That is the likely fix, and needs new state on the ledger.
 - Members that lack room could refuse a round's reports. Those would then stay in the hospitals' outboxes, which scoring needs too.
-- The rules cannot refuse the job by themselves, since they know no member's disk.
+- Holding back only the first round's seal would let each waiting job store a round's reports.

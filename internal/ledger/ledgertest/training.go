@@ -55,10 +55,11 @@ func (c *Consortium) Stop(team string, job []byte) []byte {
 	return c.Entry(team, &wire.Entry{Step: &wire.Entry_Stop{Stop: &wire.Stop{Job: job}}})
 }
 
-// Start starts a job, and returns its id.
+// Start starts a job, for which a quorum has room, and returns its id.
 func (c *Consortium) Start(team string, spec *wire.JobSpec) []byte {
-	c.Accept(c.Train(team, spec))
-	return ledger.JobID(c.Trust.ID, c.Key(team).Public(), spec)
+	id := ledger.JobID(c.Trust.ID, c.Key(team).Public(), spec)
+	c.Accept(append([][]byte{c.Train(team, spec)}, c.Vouches(c.Quorum(), &wire.Vouch{Jobs: [][]byte{id}})...)...)
+	return id
 }
 
 // Job returns a job that must exist.

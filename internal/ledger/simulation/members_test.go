@@ -87,6 +87,11 @@ func (w *world) honestVouch(m *member) *wire.Vouch {
 			v.Offers = append(v.Offers, &wire.OfferRef{Submission: s.signed})
 		}
 	}
+	for _, id := range w.agenda.Jobs {
+		if job := ledgertest.Must(w.view.Job(id)); job.Waits && !slices.Contains(job.Vouchers, m.id) && due(string(id)) {
+			v.Jobs = append(v.Jobs, id)
+		}
+	}
 	for _, r := range w.reports {
 		if list := w.listFor(m, r, v); list != nil && due(string(r.ref.Hash)) {
 			*list = append(*list, r.ref)

@@ -2,6 +2,7 @@ package tallies
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -20,16 +21,13 @@ const (
 	reservePart, mostReserve = 10, 8 << 30
 	// These are about what a report takes for each ciphertext, and for a proof of inference.
 	ciphertextBytes, inferenceBytes = 96, 48 << 10
+	// Jobs must fit so many times over, so that they leave as much for submissions as they take.
+	jobRoom = 2
 )
 
 // CheckDisk returns nil if the disk can take so many bytes beside its reserve, and otherwise tells the caller to try again.
 func (w *Worker) CheckDisk(bytes uint64) error {
-	var disk unix.Statfs_t
-	if err := unix.Statfs(w.Blobs.Dir, &disk); err != nil || disk.Blocks == 0 {
-		return nil // a file system that gives no size is not held to one
-	}
-	size, free := disk.Blocks*uint64(disk.Bsize), disk.Bavail*uint64(disk.Bsize)
-	needed := min(size/reservePart, mostReserve) + bytes
+	size, free, needed := w.measureDisk(bytes)
 	if free >= needed {
 		return nil
 	}
@@ -37,6 +35,16 @@ func (w *Worker) CheckDisk(bytes uint64) error {
 		w.Log.Warn("the disk is nearly full, so this member takes no new submissions; make room, or set archive", "free_bytes", free, "needed_bytes", needed)
 	})
 	return link.Busy(fmt.Sprintf("this member's disk is nearly full, with %d of %d MiB free, so it takes nothing new until its operators make room", free>>20, size>>20), longestRetry)
+}
+
+// measureDisk also returns what must be free for the disk to take so many bytes.
+func (w *Worker) measureDisk(bytes uint64) (size, free, needed uint64) {
+	var disk unix.Statfs_t
+	if err := unix.Statfs(w.Blobs.Dir, &disk); err != nil || disk.Blocks == 0 {
+		return 0, 0, 0 // a file system that gives no size is not held to one
+	}
+	size = disk.Blocks * uint64(disk.Bsize)
+	return size, disk.Bavail * uint64(disk.Bsize), min(size/reservePart, mostReserve) + bytes
 }
 
 // diskWarningEvery keeps teams that try again from filling the log.
@@ -62,15 +70,17 @@ func (w *Worker) checkDiskFor(request *ledger.Request, modelBytes int) error {
 	if err != nil {
 		return err
 	}
-	jobs, err := replica.Get(w.Replica, runningJobsBytes)
+	jobs, err := replica.Get(w.Replica, func(v *ledger.View) (uint64, error) {
+		kept, _, err := w.roomForJobs(v)
+		return kept, err
+	})
 	if err != nil {
 		return err
 	}
 	return w.CheckDisk(uint64(modelBytes+reports*report) + jobs)
 }
 
-// CheckDiskForJob is CheckDisk for every round of a new training job and of those that are running, since nothing holds
-// a round back. It wants that room twice, so that jobs leave as much for submissions as they take.
+// CheckDiskForJob refuses a new training job that this member would not vouch for.
 func (w *Worker) CheckDiskForJob(spec *wire.JobSpec) error {
 	bytes, err := replica.Get(w.Replica, func(v *ledger.View) (uint64, error) {
 		panel, err := v.Panel(ledger.TrainingPanel(spec.Challenge))
@@ -81,33 +91,48 @@ func (w *Worker) CheckDiskForJob(spec *wire.JobSpec) error {
 		if err != nil {
 			return 0, err
 		}
-		running, err := runningJobsBytes(v)
-		return own + running, err
+		kept, _, err := w.roomForJobs(v)
+		return own + kept, err
 	})
 	if err != nil {
 		return err
 	}
-	return w.CheckDisk(2 * bytes)
+	return w.CheckDisk(jobRoom * bytes)
 }
 
-// runningJobsBytes returns about what the rounds that jobs have yet to finish will take.
-func runningJobsBytes(v *ledger.View) (total uint64, _ error) {
+// roomForJobs returns about what jobs will yet take on this disk, and those of them that lack this member's vouch.
+// It keeps room for each that runs or has its vouch, since nothing holds a round back, and then for the oldest others that fit.
+// One that does not fit keeps none, so it turns no team away.
+func (w *Worker) roomForJobs(v *ledger.View) (kept uint64, unvouched [][]byte, _ error) {
 	agenda, err := v.Agenda()
 	if err != nil {
-		return 0, err
+		return 0, nil, err
 	}
-	for _, id := range agenda.Jobs {
+	wanted := make([]uint64, len(agenda.Jobs)) // by each of the others
+	for i, id := range agenda.Jobs {
 		job, err := v.Job(id)
 		if err != nil {
-			return 0, err
+			return 0, nil, err
 		}
 		bytes, err := roundsBytes(v, job.Spec, job.Spec.Rounds+1-max(job.Finished, 1), len(job.Seats))
 		if err != nil {
-			return 0, err
+			return 0, nil, err
 		}
-		total += bytes
+		if job.Waits && !slices.Contains(job.Vouchers, w.Replica.Self()) {
+			wanted[i] = bytes
+		} else {
+			kept += bytes
+		}
 	}
-	return total, nil
+	for i, bytes := range wanted {
+		if bytes == 0 {
+			continue
+		}
+		if _, free, needed := w.measureDisk(jobRoom * (kept + bytes)); free >= needed {
+			kept, unvouched = kept+bytes, append(unvouched, agenda.Jobs[i])
+		}
+	}
+	return kept, unvouched, nil
 }
 
 // roundsBytes returns about what the reports of so many hospitals take in so many rounds of a job.

@@ -25,8 +25,9 @@ const reviewTallies, reviewCandidates = 32, 2048
 type reviewer struct {
 	*Worker
 	urgent, reports retriedFetches
-	ticks           int // since the reports were reviewed
-	candidates      int // how many there were
+	ticks           int          // since the reports were reviewed
+	candidates      int          // how many there were
+	jobs            *batchHandle // of its last vouch for any
 }
 
 // reconcile does whatever the ledger's agenda needs from this member and has not had.
@@ -86,7 +87,23 @@ func (r *reviewer) review(v *ledger.View, agenda *wire.Agenda) error {
 	}
 	r.ease()
 	r.reviewUrgent(v, agenda)
+	if err := r.reviewJobs(v); err != nil {
+		return err
+	}
 	return r.reviewQueue(v, agenda)
+}
+
+// reviewJobs vouches for the waiting jobs that this member has room for. It has one such vouch on its way at a time,
+// so that the room which it has promised shows on the ledger before it promises more.
+func (r *reviewer) reviewJobs(v *ledger.View) error {
+	if !r.jobs.lapsed() {
+		return nil
+	}
+	_, unvouched, err := r.roomForJobs(v)
+	if len(unvouched) > 0 {
+		r.jobs = r.vouches.add(&wire.Vouch{Jobs: unvouched})
+	}
+	return err
 }
 
 // reviewUrgent is for offers and the timetable, which never wait their turn behind the queue.

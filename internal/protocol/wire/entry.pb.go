@@ -2761,6 +2761,7 @@ type Vouch struct {
 	FalseShares   []*ShareRef            `protobuf:"bytes,6,rep,name=false_shares,json=falseShares,proto3" json:"false_shares,omitempty"`
 	ClockMs       int64                  `protobuf:"varint,7,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"` // the member's own, with offers
 	Commitments   []*Signed              `protobuf:"bytes,70,rep,name=commitments,proto3" json:"commitments,omitempty"`        // hospitals' ResultCommitments, which prove themselves
+	Jobs          [][]byte               `protobuf:"bytes,20,rep,name=jobs,proto3" json:"jobs,omitempty"`                      // by id: waiting jobs for whose rounds it keeps room on its disk
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2847,6 +2848,13 @@ func (x *Vouch) GetClockMs() int64 {
 func (x *Vouch) GetCommitments() []*Signed {
 	if x != nil {
 		return x.Commitments
+	}
+	return nil
+}
+
+func (x *Vouch) GetJobs() [][]byte {
+	if x != nil {
+		return x.Jobs
 	}
 	return nil
 }
@@ -4707,7 +4715,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\bceremony\x18\x01 \x01(\rR\bceremony\x12\x14\n" +
 	"\x04deal\x18\x02 \x01(\fH\x00R\x04deal\x12\x16\n" +
 	"\x05ready\x18\x04 \x01(\bH\x00R\x05readyB\t\n" +
-	"\amessage\"\x90\x03\n" +
+	"\amessage\"\xa4\x03\n" +
 	"\x05Vouch\x12/\n" +
 	"\x06offers\x18\x01 \x03(\v2\x17.tallyboard.v1.OfferRefR\x06offers\x122\n" +
 	"\areports\x18\x02 \x03(\v2\x18.tallyboard.v1.ReportRefR\areports\x12=\n" +
@@ -4716,7 +4724,8 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\vdecryptions\x18\x05 \x03(\v2\x19.tallyboard.v1.DecryptionR\vdecryptions\x12:\n" +
 	"\ffalse_shares\x18\x06 \x03(\v2\x17.tallyboard.v1.ShareRefR\vfalseShares\x12\x19\n" +
 	"\bclock_ms\x18\a \x01(\x03R\aclockMs\x127\n" +
-	"\vcommitments\x18F \x03(\v2\x15.tallyboard.v1.SignedR\vcommitments\"p\n" +
+	"\vcommitments\x18F \x03(\v2\x15.tallyboard.v1.SignedR\vcommitments\x12\x12\n" +
+	"\x04jobs\x18\x14 \x03(\fR\x04jobs\"p\n" +
 	"\bOfferRef\x125\n" +
 	"\n" +
 	"submission\x18\x01 \x01(\v2\x15.tallyboard.v1.SignedR\n" +

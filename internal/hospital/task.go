@@ -41,9 +41,10 @@ type task struct {
 	// Once the task has started, only its own goroutine uses these.
 	turn         turn
 	tier         tier
-	overruns     int           // how many attempts have overrun
-	firstFailure time.Time     // when the first ended in an error
-	failingSince time.Time     // when the model was first blamed for that
+	overruns     int // how many attempts have overrun
+	attemptBegan time.Time
+	failures     failures
+	failingSince time.Time     // when the model was first blamed for those
 	proofWork    time.Duration // estimated for one core here, once it is known
 
 	setBack time.Duration // in the tier of long proofs, whose lock guards it
@@ -63,6 +64,7 @@ func (t *task) run(ctx context.Context, modelMemory room) {
 // persist starts over after any trouble with the machine, so that such trouble never becomes a count.
 func (t *task) persist(ctx context.Context, modelMemory room, attempt func(context.Context, room) error) {
 	for failures := 0; ; {
+		t.attemptBegan = time.Now()
 		err := attempt(ctx, modelMemory)
 		if err == nil || ctx.Err() != nil {
 			t.reach(finished)
@@ -79,7 +81,7 @@ func (t *task) persist(ctx context.Context, modelMemory room, attempt func(conte
 			continue
 		}
 		t.log.Warn("could not report; will try again", "tally", t.form.Tally.Number, "reason", err)
-		rest := wait.Backoff(failures, 250*time.Millisecond, 15*time.Second)
+		rest := wait.Backoff(failures, firstRetry, longestRetry)
 		if errors.Is(err, errModelFails) {
 			rest = restAfter(time.Since(t.failingSince))
 		}

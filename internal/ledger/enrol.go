@@ -48,6 +48,11 @@ func CheckSetSize(panel string, spec *wire.ChallengeSpec, records uint64) error 
 	return nil
 }
 
+// AnchorBytes returns what the enrolled counts of so many hospitals on a panel add to each receipt.
+func AnchorBytes(panel string, spec *wire.ChallengeSpec, hospitals int) int {
+	return hospitals * EnrolmentLayout(panel, spec).Anchors() * len(tally.Anchor{}.Ciphertext)
+}
+
 func recordsOn(panel *wire.Panel) (total uint64) {
 	for _, seat := range panel.Seats {
 		total += seat.Records
@@ -108,6 +113,9 @@ func (s *step) enrol(hospital *wire.Hospital, enrol *wire.Enrol) error {
 	featureBytes := panel.FeatureBytes + uint64(len(enrol.FeatureCommitments)) - uint64(len(features.get(s.View, pairID(enrol.Panel, name)).GetPoints()))
 	if featureBytes > MaxPanelFeatureBytes {
 		return wire.Refuse(wire.Reason_REASON_CONFLICT, "%s is full: with this set's commitments, its receipts would be too large; enrol fewer records", enrol.Panel)
+	}
+	if AnchorBytes(enrol.Panel, challenge.Spec, max(len(panel.Seats), int(e.Seat)+1))+int(featureBytes) > MaxPanelBytes {
+		return wire.Refuse(wire.Reason_REASON_CONFLICT, "%s is full: with this set's counts, its receipts would be too large; more hospitals take a challenge with fewer subgroups", enrol.Panel)
 	}
 	e.Anchors, err = s.checkClassCounts(enrol, challenge, e)
 	if err != nil {

@@ -333,9 +333,12 @@ func TestAJobWaitsUntilAQuorumHasRoomForIt(t *testing.T) {
 	room := &wire.Vouch{Jobs: [][]byte{id}}
 	wantWaiting := func() {
 		t.Helper()
-		round := c.LatestRound(id)
+		c, round := c.Clone(), c.LatestRound(id)
+		if owing := lt.Must(c.View().Agenda()).Owing; len(owing) > 0 {
+			t.Fatalf("%v are asked", owing)
+		}
 		countReports(c, seatsUpTo(0, 10), round) // which nobody has asked for
-		if why := whyItWaits(c, round); c.Tally(round).Seal != nil || len(lt.Must(c.View().Agenda()).Owing) > 0 || !strings.Contains(why, "disks have room") {
+		if why := whyItWaits(c, round); c.Tally(round).Seal != nil || !strings.Contains(why, "disks have room") {
 			t.Fatalf("the job does not wait, or says: %s", why)
 		}
 	}

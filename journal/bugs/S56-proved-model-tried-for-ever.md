@@ -18,7 +18,7 @@ Errors in admitting a model, in proving it, and refusals of its report get the s
 Once the cause has passed, the next try can be a tenth as long away as the failures lasted.
 
 ## What was tried and failed
-Nothing. The hospital can still look absent: see [S57](S57-failing-proved-model.md).
+Nothing. The hospital could still look absent: see [S57](S57-failing-proved-model.md).
 
 ## Attempts to break the fix
 By reading only. An outage of the members is waited out, for a coin and for a report, and so starts no rests. Nor does a proof that is ended to let another go first.

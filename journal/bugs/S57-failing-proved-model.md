@@ -1,24 +1,32 @@
 # S57: a proved model that failed at a hospital would make it look absent
 
-**Status:** open. If a bug of ours made a proved model fail at a hospital, that hospital would look absent until the score was sealed without it or set aside; no such model is known.
+**Status:** fixed in pass 2
 
 ## How it showed
 With an error planted in the prover on real nodes, the hospital was absent after its stall time.
 
 ## Cause
-An unproved model that fails is claimed as an overrun. The ledger ignores that claim on a proved one ([S9](S9-claims-on-proved-models.md)).
+An unproved model that fails is claimed as an overrun. The ledger ignored that claim on a proved one, since one liar could cut its whole cell out of a rival's score ([S9](S9-claims-on-proved-models.md)).
 
 ## Fix
-None.
+A hospital claims a model that keeps failing, wherever it fails: in admission, in its proof, or in a report that members refuse. The ledger takes that claim on a proved model, and answers it in another way.
+The tally waits for one stall time, and then gets the cohort that it would have if the hospital were absent. So a claim takes no cell out and holds no score, however many make it, and the hospital's other
+tallies still wait for it. The score is made again once the model works there. If too few have reported, the status says that hospitals could not prove it.
 
 ## Tests
-`e2e.TestAProvedModelThatKeepsFailingMakesNoHospitalAbsent` is expected to fail.
+Seen to fail without the fix: `ledger.TestAProvedModelThatFailsAtSomeHospitalsLeavesNoneOfThemAbsent`, which holds each cohort against that of an absence, `TestAProvedModelThatFailsEverywhereSaysSoAndHoldsNothingUp`,
+and `hospital.TestAFailingModelIsClaimedBeforeTheStallHoweverLongItsAttemptsTake`. `e2e.TestAProvedModelThatKeepsFailingMakesNoHospitalAbsent` has lost its mark.
+`ledger.TestOneClaimOnAProvedFinalistDoesNotPostponeIt` and S9's own test, which is unchanged, pass before and after.
+
+Tests that changed: the one on real nodes now also wants the score once the error is gone. In `mixed`, proved models now fail at healthy hospitals too.
+`hospital.TestAProvedModelThatKeepsFailingIsNotTriedForEver` shares its set-up with two new tests, and has the same limits.
 
 ## Cost
-None.
+A hospital that dislikes a proved result can stay out of that score by a public claim, where it took a stall. It is counted as absent in that score's bound either way, and the second score waits for it.
+It no longer has to send late reports to come back. A proved model that fails at fewer than all hospitals can split a cell, as their absence did.
+A hospital that can admit no model at all, as with a wrong version, now claims each where it stalled. On unproved models that leaves out its cell.
 
 ## What was tried and failed
-Nothing was built, since the ledger cannot tell a hospital whose prover fails from one that says so. Three rules were considered:
-- Taking the claim as for other models is S9 again: one liar cuts its whole cell out of a rival's score.
-- Leaving out only that hospital lets it drop any proved result that it dislikes, for nothing. Absence is the one price of that now.
-- Taking claims once most hospitals have made them would cover a model that fails everywhere, but not one that fails on some records. It needs new state on the ledger.
+- Taking the claim as for other models is S9 again.
+- Blaming the model once K hospitals have claimed it would let K liars hold a proved score for ever, which they cannot do by staying away.
+- A claimed proof is not moved behind all other work, since that tier could then hold a second large circuit.

@@ -11,7 +11,7 @@ A larger job, left to run, filled their disks in half a minute, and they stopped
 Only the member that a team asked checked its disk for a job, which the ledger's rules then started for all.
 
 ## Fix
-A job waits for a quorum's vouches, as a submission does. Until then no hospital is asked, no report on it counts, and its status says what it waits for.
+A job waits for a quorum's vouches, as a submission does. Until then no hospital is asked, no round is sealed, and its status says what it waits for.
 A member vouches if the job fits twice, beside those that run or have its vouch, and keeps that room from then on. A job that does not fit keeps no room there.
 A handover takes back the vouch of the member that leaves.
 

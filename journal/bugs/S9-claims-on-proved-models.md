@@ -10,6 +10,7 @@ The rules took a claim on any submission, though no honest hospital makes one on
 
 ## Fix
 They ignore a claim on a tally that has a proof due. Such a hospital stalls like any other.
+Since [S57](S57-failing-proved-model.md), they take the claim, and it does to that one tally what a stall would.
 
 ## Tests
 `AClaimOfAnOverrunOnAProvedModelDoesNotTakeAWholeCellOut`, seen to fail first.

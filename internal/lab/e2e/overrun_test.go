@@ -14,7 +14,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/hospital"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/lab/rogue"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -139,11 +138,8 @@ func TestBriefTroubleWithAMachineBringsNoClaimAgainstAModel(t *testing.T) {
 	c.scoreOver(victims, innocent)
 }
 
-// No proved model is known that fails at a hospital. The ledger ignores a claim on one, or a liar could cut its cohort.
+// No proved model is known that fails at a hospital, so the prover has an error planted in it.
 func TestAProvedModelThatKeepsFailingMakesNoHospitalAbsent(t *testing.T) {
-	if bugtest.StillOpen(t, "S57") {
-		return
-	}
 	k, given := provingTask("sepsis", "required", victims)
 	given.file.Silence, given.file.Stall = "4s", "8s"
 	c := startRogues(t, setup{tasks: []*task{given}})
@@ -159,6 +155,8 @@ func TestAProvedModelThatKeepsFailingMakesNoHospitalAbsent(t *testing.T) {
 		}
 		return nil
 	})
+	c.tell("", c.Hospitals...)
+	c.scoreOver(victims, failing)
 }
 
 func TestOperatorsSetASubmissionAside(t *testing.T) {

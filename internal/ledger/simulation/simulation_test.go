@@ -18,13 +18,16 @@ var (
 	schedules = flag.Int("schedules", 0, "play this many schedules from fresh seeds, in place of the usual ones")
 )
 
+// Fresh seeds follow on from this one, so that a run can be recorded and played again.
+var firstFresh = rand.Uint64() >> 1
+
 // seeds returns those that the flags ask for, or else the usual number from 1, and those that once failed.
 func seeds(usual uint64, failed ...uint64) (seeds []uint64) {
 	if *oneSeed != 0 {
 		return []uint64{*oneSeed}
 	}
 	for range *schedules {
-		seeds = append(seeds, rand.Uint64())
+		seeds = append(seeds, firstFresh+uint64(len(seeds)))
 	}
 	for seed := uint64(1); *schedules == 0 && seed <= usual; seed++ {
 		seeds = append(seeds, seed)
@@ -68,6 +71,9 @@ func playAll(t *testing.T, seeds []uint64, k kind, hardCases ...string) {
 }
 
 func playEach(t *testing.T, seeds []uint64, play func(seed uint64) (map[string]int, error), hardCases ...string) {
+	if *schedules > 0 {
+		t.Logf("the fresh seeds are %d and the %d after it", firstFresh, *schedules-1)
+	}
 	var (
 		group errgroup.Group
 		mu    sync.Mutex

@@ -22,7 +22,7 @@ type part struct {
 var (
 	tallyPart      = part{number: 1}
 	shortPart      = part{number: 2}
-	stateProofPart = part{3, ledger.MaxPanelFeatureBytes + 64<<20}
+	stateProofPart = part{3, ledger.MaxPanelBytes + 32<<20}
 	reportPart     = part{5, wire.MaxReportBytes}
 	sharesPart     = part{6, 64 << 20}
 )

@@ -54,8 +54,8 @@ def refusal(rng):
 class Identity:
     """A node's signing key, and a certificate for it."""
 
-    def __init__(self, node, consortium_id, subject):
-        seed = base64.b64decode("".join(line for line in read(f"{node}/{node}.key").splitlines() if "-" not in line))
+    def __init__(self, node, consortium_id, subject, folder=None):
+        seed = base64.b64decode("".join(line for line in read(f"{folder or node}/{node}.key").splitlines() if "-" not in line))
         self.key = Ed25519PrivateKey.from_private_bytes(hmac.digest(seed, digest("signing key") + b"\1", "sha256"))
         self.consortium_id, self.path = consortium_id, f"tmp/{node}.pem"
         certificate = x509.CertificateBuilder(subject, subject, self.key.public_key(), 1, datetime.datetime(2000, 1, 1), datetime.datetime(9999, 1, 1))
@@ -82,6 +82,7 @@ class Fronts:
         real = ssl.get_server_certificate((consortium.network.address["m0"], API_PORT))  # its subject names the versions that it speaks
         subject = x509.load_pem_x509_certificate(real.encode()).subject
         self.identities = {node: Identity(node, digest("consortium", genesis.SerializeToString()), subject) for node in consortium.members + consortium.hospitals}
+        self.identities |= {team: Identity(team, self.identities["m0"].consortium_id, subject, "teams") for team in consortium.teams}
         self.callers = {}
         for caller in consortium.hospitals + [CLIENTS]:
             context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)

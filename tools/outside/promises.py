@@ -8,6 +8,7 @@ import math
 
 import numpy as np
 
+import jobs
 import models
 import targets
 from history import History, references, seconds
@@ -48,6 +49,12 @@ def expectations(h):
             yield Finding(c["expect"]["promise"], outcome in c["expect"]["reasons"], f"{describe(h, c)}; expected one of {c['expect']['reasons']}")
         if "must_fail" in c:
             yield Finding(c["must_fail"], "error" in c, describe(h, c))
+        if "must_work" in c:
+            yield Finding(c["must_work"], "answer" in c, describe(h, c))
+        if "must_be" in c:
+            yield Finding(c["must_be"][0], c.get("reason") == c["must_be"][1], f"{c['words'][0]}: {describe(h, c)}; expected {c['must_be'][1]}")
+        if "unscored" in c:
+            yield Finding(c["unscored"], c.get("answer", {}).get("stage") == "collecting", f"{describe(h, c)}; it is {c.get('answer', {}).get('stage')}")
         if "deadline" in c:
             name, limit = c["deadline"]
             score = h.last_scores.get(c.get("answer", {}).get("tally"))
@@ -222,7 +229,7 @@ def proofs_hold(h):
     for c in h.calls:
         if c.get("reason") == "bad_receipt" and c["command"] != "verify forged":
             yield False, describe(h, c)
-        elif c["command"] in ("wait", "verify") and "score" in c.get("answer", {}):
+        elif c["command"] in ("wait", "verify") and "score" in c.get("answer", {}) and not c.get("without_model"):
             score = h.scores[c["answer"]["score"]["ref"]]
             yield c["answer"]["inference_checked"] == score["inference_proved"], f"the proofs of inference of tally {score['tally']} were not checked"
 
@@ -317,7 +324,7 @@ def no_subtraction(h):
     panels = collections.defaultdict(set)
     for score in h.scores.values():
         panels[score["challenge"], score["final"]].add(frozenset(score["hospitals"]))
-    return exposures(h, panels)
+    return exposures(h, panels | training_cohorts(h))
 
 
 def exposures(h, panels):
@@ -331,13 +338,29 @@ def exposures(h, panels):
         yield not exposed, f"the {len(cohorts)} cohorts of {challenge} combine to a sum within {exposed[:1]}"
 
 
+def training_sets(h, challenge):
+    return {hospital: table for (*at, hospital), table in h.records.items() if at == [challenge, "training"]}
+
+
+def training_cohorts(h):
+    panels = collections.defaultdict(set)
+    for job in h.of["job"]:
+        for summed in job.get("sums") or []:
+            panels[job["challenge"], "training"].add(frozenset(summed["hospitals"]))
+    return panels
+
+
 @promise("B18", "A training job ends through faults, with the model that the records give.")
 def training(h):
     for job in h.of["job"]:
-        yield job["verified"] and job["rounds"] == job["terms"]["rounds"], f"a job ended after {job['rounds']} rounds: {job['error']}"
-        if job["exact"] and job["risks"]:  # on fewer than 2K hospitals, every round covers them all
-            tables = [t for (challenge, panel, _), t in h.records.items() if (challenge, panel) == (job["challenge"], "training")]
-            weights = models.logistic_regression(*(np.concatenate([t[k] for t in tables]) for k in "xy"), job["terms"])
+        if not job.get("stopped"):
+            yield job["verified"] and job["rounds"] == job["terms"]["rounds"], f"a job ended after {job['rounds']} rounds: {job['error']}"
+        if job["exact"] and job["risks"]:
+            tables = training_sets(h, job["challenge"])
+            if len(tables) < 2 * h.challenges[job["challenge"]]["min_hospitals"]:  # every round covers them all
+                weights = models.logistic_regression(*(np.concatenate([t[k] for t in tables.values()]) for k in "xy"), job["terms"])
+            else:
+                weights = jobs.replay(job, tables)[0]
             gap = np.abs(1 / (1 + np.exp(-np.array(job["probe"]) / job["terms"]["scale"] @ weights[:-1] - weights[-1])) - job["risks"]).max()
             yield gap < 0.002, f"the trained model's risks are up to {gap:.4f} from those of one trained in the clear"
         elif job["risks"]:
@@ -485,10 +508,14 @@ def noise_is_fresh(h):
             yield owners.setdefault(key, score["tally"]) == score["tally"], f"tallies {owners[key]} and {score['tally']} have the same {what}"
 
 
+def rho_of(epsilon):
+    alpha = 1 + np.logspace(-2, 4, 5000)
+    return ((epsilon - np.log(1 - 1 / alpha) + np.log(1e-6 * alpha) / (alpha - 1)) / alpha).max()
+
+
 def share_spent(terms, scores):
     """What some scores of one challenge cost, as a share of the whole budget of their records."""
-    alpha = 1 + np.logspace(-2, 4, 5000)
-    rho = ((terms["noise"]["epsilon"] - np.log(1 - 1 / alpha) + np.log(1e-6 * alpha) / (alpha - 1)) / alpha).max()
+    rho = rho_of(terms["noise"]["epsilon"])
     counts = (1 + terms["subgroups"]) * max(1, len(terms.get("predicts", [])))
     return sum(counts * 1.02 * len(s["hospitals"]) / (len(s["hospitals"]) - 1) / s["privacy"]["sigma"] ** 2 for s in scores) / rho
 
@@ -690,6 +717,24 @@ def bins_and_subgroups(h):
         if terms["subgroups"] and not terms["noise"]:
             parts = {part["value"]: part for part in score["subgroups"]}
             yield all(counts_are_exact(h, score, parts[value], site) for site, value in enumerate(models.SUBGROUPS)), f"a subgroup of tally {score['tally']} differs from the clear"
+    z, sizes_shown = [], []
+    for score in (s for s in h.scores.values() if h.challenges[s["challenge"]]["subgroups"] and h.challenges[s["challenge"]]["noise"]):
+        parts = {part["value"]: part for part in score["subgroups"]}
+        for site, value in enumerate(models.SUBGROUPS):
+            true, other = models.histograms(h.models[score["model_sha256"]], *cohort_records(h, score, site), score["bins"]["edges"])
+            noise, doubtful = parts[value]["signed"]["histogram"] - true, np.abs(true - other).sum()
+            yield np.abs(noise).max() <= 4 * score["privacy"]["width"] * len(score["hospitals"]) + doubtful, f"{value} in tally {score['tally']} is {np.abs(noise).max()} from the clear"
+            z += [] if doubtful else list(noise.ravel() / score["privacy"]["sigma"])
+            sizes_shown.append(parts[value]["records"] == true.sum())
+    yield from standard_noise(z)
+    if len(sizes_shown) >= 10:
+        yield not all(sizes_shown), "with noise, every subgroup's exact size is shown"
+
+
+def standard_noise(z):
+    if len(z) >= 200:
+        yield abs(np.mean(z)) < 6 / math.sqrt(len(z)), f"the mean of {len(z)} draws of noise is {np.mean(z):.3f} standard deviations"
+        yield abs(np.square(z).mean() - 1) < 6 * math.sqrt(2 / len(z)) + 0.02, f"{len(z)} draws of noise have {np.square(z).mean():.2f} times the stated variance"
 
 
 @promise("D29", "f+1 members can revoke a key, which can then do nothing more.")
@@ -718,10 +763,166 @@ def false_reports(h):
     for node, tally in {(e["node"], e["tally"]) for e in h.of["lie"] if e["about"] == "report"} - true:
         yield node not in h.last_scores.get(tally, {}).get("hospitals", []), f"tally {tally} names {node}, which sent only false reports on it"
     for c in (c for c in h.closing("consortium") if "answer" in c):
-        for node in {e["node"] for e in h.of["lie"] if e["how"] in ("swapped counts", "copied", "flipped inference", "copied inference")}:
+        for node in {e["node"] for e in h.of["lie"] if e["how"] in ("swapped counts", "copied", "flipped inference", "copied inference", "favour", "cheat", "recommit")}:
             yield any(lie["name"] == node for lie in c["answer"]["lies"]), f"{node} signed false proofs, and is not on record"
 
 
+def pried(h, about):
+    for e in (e for e in h.of["pried"] if e["about"] == about):
+        yield bool(e["given_by"]) == e["allowed"], f"{e['caller'] or 'a stranger'} asked for {about} of tally {e['tally']} at {h.when(e['at'])}, and got them from {e['given_by']}"
+
+
+@promise("D31", "No share of a sum is given before its seal, and none is made for anybody but a member.")
+def no_share_before_the_seal(h):
+    return pried(h, "shares")
+
+
+@promise("D36", "Counts that are possible but false never get into a proved score.")
+def favoured_counts(h):
+    sent = first_sent(h)
+    for lie in (e for e in h.of["lie"] if e["how"] == "favour"):
+        fault = next(f for f in h.faults if f["node"] == lie["node"] and f["began"] <= lie["at"] <= f["ended"])
+        for score in h.scores.values():
+            if score["inference_proved"] and fault["surely_from"] <= sent[whose(score)] and seconds(score["published"]) <= fault["ended"] - 2:
+                yield lie["node"] not in score["hospitals"], f"tally {score['tally']} names {lie['node']}, which favoured the model"
+
+
+@promise("D49", "Only members and seated hospitals can fetch a model.")
+def models_are_secret(h):
+    return pried(h, "models")
+
+
+@promise("D50", "No replay counts, and no entry whose signature is false.")
+def replays(h):
+    for e in h.of["replayed"]:
+        yield e["sent"] and not e["twice"] and not e["spoilt"], f"of {e['sent']} entries that were sent again, the blocks hold {e['twice']} twice, and {e['spoilt']} that were spoilt"
+
+
+@promise("D47", "A hospital only dials out.")
+def hospitals_do_not_listen(h):
+    for e in h.of["listening"]:
+        yield e["ports"] == [e["monitor"]], f"{e['node']} listens on {e['ports']}"
+
+
+@promise("D53", "Damaged blobs and archives are mended, and a member with a damaged database goes on or names the cure.")
+def damage_is_found(h):
+    for e in h.of["rotten"]:
+        yield e["works"] or "delete" in e["log"], f"at {h.when(e['at'])} {e['node']} {'runs' if e['runs'] else 'has ended'}, and names no cure: {e['log'][-400:]!r}"
+
+
+@promise("D59", "The quota follows the UTC day, and wrong clocks at under a quorum neither stop the ledger nor move its time ahead.")
+def clocks(h):
+    if not h.of["clocks"]:
+        return
+    for c in h.confirmed:
+        yield seconds(c["answer"]["saved"]) <= c["at"] + 1, f"{describe(h, c)}; it is dated {c['answer']['saved']}"
+    for c, score in h.sightings:
+        yield seconds(score["published"]) <= c["at"] + 1, f"tally {score['tally']} was shown at {h.when(c['at'])}, and is dated {score['published']}"
+    for c in (c for c in h.submits if c.get("reason") == "quota"):
+        saved = [seconds(s["saved"]) for s in h.last_statuses.values() if s["team"] == c["team"]]
+        used = max(sum(t // 86400 == moment // 86400 and t <= c["at"] for t in saved) for moment in (c["sent"] - 2, c["at"]))
+        yield used >= QUOTA, f"{describe(h, c)}; it had used {used} on that day"
+
+
+@promise("D65", "A job's sums have the noise that it paid for, and a hospital is only in jobs that it allows, within a budget that outlasts its disk.")
+def training_is_private(h):
+    policies, spent, z = {(e["challenge"], e["hospital"]): e for e in h.of["policy"]}, collections.Counter(), []
+    for job in (job for job in h.of["job"] if job.get("sums")):
+        for hospital in {name for summed in job["sums"] for name in summed["hospitals"]}:
+            policy = policies[job["challenge"], hospital]
+            yield {"*", job["team"]} & set(policy["teams"]) and (policy["allow_exact_sums"] or not job["exact"]), f"{hospital} is in a job of {job['team']} that it does not allow"
+        for e, summed in itertools.product(h.of["left training"], job["sums"]):
+            yield e["node"] not in summed["hospitals"] or summed["began"] < e["at"], f"{e['node']} is in a round that began after it had left"
+        if not job["exact"]:
+            costs = [jobs.cost(summed, h.challenges[job["challenge"]]["min_hospitals"]) for summed in job["sums"][1:]]
+            yield sum(costs) <= rho_of(2) * 1.001, f"a job of epsilon 2 cost {sum(costs):.4f}, and not {rho_of(2):.4f}"
+            for summed, cost in zip(job["sums"][1:], costs):
+                spent.update({(job["challenge"], hospital): cost for hospital in summed["hospitals"]})
+            z += jobs.replay(job, training_sets(h, job["challenge"]), {e["node"] for e in h.of["lie"] if e["how"] == "skew"})[1]
+    for key, cost in spent.items():
+        yield cost <= rho_of(policies[key]["epsilon"]) * 1.001, f"jobs have cost {key[1]} {cost:.4f}, and its budget is {rho_of(policies[key]['epsilon']):.4f}"
+    yield from standard_noise(z)
+
+
+@promise("D67", "A job that stops early still gives the model of its finished rounds. B18 shows that it is the right one.")
+def stopped_jobs(h):
+    for job in (job for job in h.of["job"] if job.get("stopped")):
+        yield job["verified"] and job["error"] and job["rounds"] == len(job["sums"]) - 1 < job["terms"]["rounds"], f"a stopped job gave {job['rounds']} rounds: {job['error']}"
+
+
+def figures_of(counts):
+    """Those that follow from a confusion matrix, as scikit-learn defines them. One with nothing to divide by is NaN."""
+    counts = np.array(counts, float)
+    right, true, said, n = counts.diagonal(), counts.sum(1), counts.sum(0), counts.sum()
+    with np.errstate(all="ignore"):
+        figures = {"accuracy": right.sum() / n, "balanced_accuracy": np.nanmean(right / true), "macro_f1": np.nanmean(2 * right / (true + said)),
+                   "kappa": (n * right.sum() - true @ said) / (n * n - true @ said),
+                   "mcc": (n * right.sum() - true @ said) / np.sqrt((n * n - said @ said) * (n * n - true @ true))}
+        if len(counts) == 2:
+            figures |= dict(zip(["specificity", "sensitivity", "npv", "ppv", "f1"], [*right / true, *right / said, 2 * right[1] / (true[1] + said[1])]))
+    return figures
+
+
+@promise("D69", "Every figure of a matrix is scikit-learn's, in subgroups too, and bins hide no more of AUROC and Brier than a score says.")
+def every_figure(h):
+    for score in (s for s in h.scores.values() if s["privacy"]["kind"] == "exact" and not predicts(h, s)):
+        model = h.models[score["model_sha256"]]
+        for site, part in [(None, score)] + [(models.SUBGROUPS.index(p["value"]), p) for p in score.get("subgroups") or []]:
+            shown = part["metrics"]
+            wrong = {k: (shown[k], v) for k, v in figures_of(part["matrix"]).items() if not math.isnan(v) and (shown[k] is None or abs(shown[k] - v) > 1e-9)}
+            yield not wrong, f"tally {score['tally']} shows, and should show, {wrong}"
+            if "bins" in score:
+                x, y = cohort_records(h, score, site)
+                margin = models.logits(model, x) @ [-1, 1]
+                negative = np.sort(margin[y == 0])
+                exact = {"auroc": sum(np.searchsorted(negative, margin[y == 1], side).mean() for side in ("left", "right")) / 2 / len(negative),
+                         "brier": np.mean((np.exp(-np.logaddexp(0, -margin)) - y) ** 2)}
+                for figure, value in exact.items():
+                    if shown[figure] is not None:
+                        yield abs(shown[figure] - value) <= shown["bins_could_hide"][figure] + 1e-6, \
+                            f"tally {score['tally']} has the {figure} {shown[figure]:.4f}, not {value:.4f}, and says that bins could hide {shown['bins_could_hide'][figure]:.4f}"
+
+
+@promise("D77", "A hospital is shown its own true results, and a finalist's only once that is published.")
+def own_results(h):
+    for c in (c for c in h.calls if c["command"] == "own results" and "answer" in c):
+        for own in c["answer"]["motions"]:  # as which every list is recorded
+            yield counts_are_exact(h, {**h.last_scores[own["tally"]], "hospitals": [c["hospital"]]}, own), f"{c['hospital']} is shown other counts than its own for tally {own['tally']}"
+
+
+@promise("D129", "Scores with no proof of inference are ranked apart from proved ones, and below them.")
+def unproved_scores_come_last(h):
+    for board in h.last_boards:
+        kinds = collections.defaultdict(list)
+        for group in board["answer"]["groups"]:
+            kinds[frozenset(group["hospitals"])].append({h.scores[ref]["inference_proved"] for ref in references(group["scores"])})
+        yield all(kind in ([{True}], [{False}], [{True}, {False}]) for kind in kinds.values()), f"the tables of {board['challenge']} are proved thus: {list(kinds.values())}"
+
+
+@promise("D134", "No hospital holds over 75% of the records, or of a subgroup's, in any set whose sum follows from the scores.")
+def no_hospital_dominates(h):
+    panels = collections.defaultdict(list)
+    for score in h.scores.values():
+        panels[score["challenge"], score["final"]].append(score)
+    for (challenge, _), scores in panels.items():
+        tables = h.panel(scores[0])
+        sums = np.unique([[name in s["hospitals"] for name in tables] for s in scores], axis=0).astype(float)
+        kinds, kind_of = np.unique(sums, axis=1, return_inverse=True)  # hospitals that are always together are in a set together
+        sets = np.array(list(itertools.product([0, 1], repeat=kinds.shape[1])))[1:]
+        sets = sets[np.abs(sets @ np.linalg.pinv(kinds) @ kinds - sets).max(1) < 1e-6][:, kind_of.ravel()]
+        for sites in [[0, 1]] + [[0], [1]] * h.challenges[challenge]["subgroups"]:
+            held = sets * [np.isin(t["site"], sites).sum() for t in tables.values()]
+            shares = held.max(1) / held.sum(1)
+            yield shares.max() <= 0.75, f"one of {[n for n, i in zip(tables, sets[shares.argmax()]) if i]} holds {shares.max():.0%} of their records at the sites {sites} in {challenge}"
+
+
+TITLES["D51"] = "A client that has seen the lost history refuses a forked ledger."
+TITLES["D62"] = "A team joins only with the approvals that hospitals require. D7 shows that no cohort changes."
+TITLES["D66"] = "A team has one job at a time, and 5 a day."
+TITLES["D73"] = "A short receipt verifies, and is refused where a full one was asked for."
+TITLES["D111"] = "Consensus goes on while f members propose two blocks and vote both ways. B3 shows that it agrees."
+TITLES["D130"] = "A hospital's restore lifts no approval of teams."
+TITLES["D131"] = "After a fork, a hospital that has kept its data folder reports on no old challenge."
 TITLES["D34"] = "A hospital can show on its premises that its report was true."
 TITLES["D39"] = "A hospital with other records than it enrolled holds no score up. B4 and B7 show that it is in none."
 TITLES["D44"] = "A model that could mix records, signal by failing or reach outside is refused."

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
+	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
@@ -60,6 +61,9 @@ type Entry struct {
 	// this machine. With two classes, scores are counted in bins of risk, and AUROC is right only if those suit the model.
 	// Risks may be left out if the challenge has sample data and the model's inference can be proved.
 	Risks []float32
+	// Outputs are the labels that the model's outputs are for, in their order. A challenge with several targets
+	// needs them, unless the outputs have those names in the file.
+	Outputs []string
 }
 
 // Submit sends a model to a challenge, and returns once it is saved. Unlike the command
@@ -86,6 +90,9 @@ func (t *Team) chooseBins(ctx context.Context, e Entry) (*wire.Bins, error) {
 		return nil, err
 	}
 	spec := admitted.Spec
+	if err := checkOrder(spec, e); err != nil {
+		return nil, err
+	}
 	if target.WithBins(target.Tables(spec.Targets)) == 0 || len(e.Risks) > 0 {
 		return binning.ChooseAll(spec, e.Risks), checkRisks(spec, e.Risks)
 	}
@@ -105,6 +112,24 @@ func (t *Team) chooseBins(ctx context.Context, e Entry) (*wire.Bins, error) {
 		return nil, err
 	}
 	return binning.ChooseAll(spec, admission.Proved.Risks(integers)), checkRisks(spec, admission.Proved.Outputs(integers))
+}
+
+// checkOrder refuses a model of several targets unless it is known to have them in the challenge's order.
+func checkOrder(spec *wire.ChallengeSpec, e Entry) error {
+	if len(spec.Targets) == 1 {
+		return nil
+	}
+	m, err := model.Admit(e.Model, model.TaskOf(spec))
+	if err != nil {
+		return wire.Refuse(wire.Reason_REASON_BAD_MODEL, "%v", err)
+	}
+	switch named, err := m.NamesItsTargets(e.Outputs); {
+	case err != nil:
+		return wire.Refuse(wire.Reason_REASON_BAD_MODEL, "the model was not sent, because %v", err)
+	case !named:
+		return wire.Refuse(wire.Reason_REASON_BAD_MODEL, "the model's outputs are not named after the targets; give Outputs, with the labels that they are for")
+	}
+	return nil
 }
 
 // mostHeld is the share of a model's risks that may lie outside 0 to 1. They are counted as 0 or 1, and so lose their order.

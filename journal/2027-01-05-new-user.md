@@ -30,7 +30,7 @@ All of those are fixed. Every other AUROC, average precision and Brier score was
 - XGBoost gives other risks for a category that it never saw if that is in the column's dtype than if it is a gap. The conversion takes it for a gap, and agreed with the library on every record so
   given. Against the other way of asking, one AUROC differed by 0.003 ([W106](bugs/W106-categories-that-xgboost-never-saw.md), since fixed).
 - On the prices of diamonds, where R² is near 0.98, the grid put MAE up to 8% too high, with a warning to rely on the interval ([W105](bugs/W105-errors-of-very-good-models.md)). A ridge regression's RMSE was 1.7% too low with none.
-- A MultiOutputClassifier that was fitted on two weakly related labels in swapped order was scored as its outputs stood. It does not keep their names, and the sample did not show the swap beyond chance ([W107](bugs/W107-swapped-outputs.md)).
+- A MultiOutputClassifier that was fitted on two weakly related labels in swapped order was scored as its outputs stood. It does not keep their names, and the sample did not show the swap beyond chance ([W107](bugs/W107-swapped-outputs.md), since fixed).
 - These are refused, and the message names the step or the operator: FunctionTransformer, PowerTransformer, KBinsDiscretizer, PolynomialFeatures, KNNImputer, a one-hot encoder of fractions in a
   challenge of plain numbers, kernel SVMs, SiLU, CatBoost's regressors and its trees that are not symmetric, and XGBoost with `missing=0`.
 - These are refused with only general advice: `transformer_weights`, XGBoost's dart, LightGBM's `rf` and `zero_as_missing`, and CatBoost with a threshold of its own.

@@ -244,13 +244,33 @@ def test_two_swapped_labels_that_rank_patients_alike_are_refused(labels: Consort
     labels.teams[0].check(encoded(weighted).fit(X, TRAINING[LABELS]))
 
 
-@pytest.mark.xfail(reason="W107", strict=False)
 def test_swapped_labels_are_refused_though_the_sample_is_too_small_to_show_it(labels: Consortium) -> None:
     model = encoded(MultiOutputClassifier(linear_model.LogisticRegression())).fit(X, TRAINING[LABELS[::-1]])
     with suppress(tallyboard.ConversionError):
         score = labels.teams[0].submit(model, sample=TRAINING[:60], progress=None)
         own = metrics.roc_auc_score(TEST.sepsis, model.predict_proba(TEST[FEATURES])[-1][:, 1])
         assert score.tables["sepsis"].metrics["auroc"] == pytest.approx(own, abs=0.002)
+
+
+def test_the_order_of_outputs_must_be_stated_where_no_sample_shows_it(tmp_path: Path) -> None:
+    sample = TRAINING[:60]
+    terms = COLUMNS.replace('sample = "sample.csv"', "") + f'labels = {LABELS}\nclasses = ["0", "1"]'
+    with running(tmp_path, TEST, None, terms, features=FEATURES) as up:
+        team = up.teams[0]
+        swapped = encoded(MultiOutputClassifier(linear_model.LogisticRegression())).fit(X, TRAINING[LABELS[::-1]])
+        for model in swapped, tallyboard.to_onnx(swapped, team.challenge()):
+            for records in sample, sample[FEATURES]:
+                with pytest.raises((tallyboard.ConversionError, tallyboard.BadModel), match="say so with"):
+                    team.submit(model, sample=records)
+            with pytest.raises(tallyboard.BadModel, match="would be scored as"):
+                team.submit(model, sample=sample, outputs=LABELS[::-1])
+        ordered = encoded(MultiOutputClassifier(linear_model.LogisticRegression())).fit(X, TRAINING[LABELS])
+        file = tallyboard.to_onnx(ordered, team.challenge())
+        team.check(ordered, sample=sample, outputs=LABELS)
+        team.check(file, sample=TRAINING)
+        team.submit(file, sample=sample, outputs=LABELS, wait=False)
+        each = {label: encoded(linear_model.LogisticRegression()).fit(X, TRAINING[label]) for label in LABELS[::-1]}
+        team.check(tallyboard.to_onnx(each, team.challenge()), sample=sample[FEATURES])
 
 
 def test_two_swapped_numbers_are_refused(tmp_path: Path) -> None:

@@ -77,7 +77,7 @@ The model does not leave this machine, and no quota is used.`,
 			Bytes: len(file), MaxBytes: spec.MaxModelBytes, Cost: admission.Admitted.Cost, MaxCost: spec.MaxModelCost,
 			Inference: reportInference(spec, admission),
 		}
-		report.Trial, err = a.try(cmd.Context(), spec, file, sample, bins)
+		report.Trial, err = a.try(cmd.Context(), spec, file, sample, bins, options.outputs)
 		if errors.Is(err, trial.ErrNoSample) {
 			err = fmt.Errorf("%w. Give --sample, with records like the hospitals'", err)
 		}

@@ -1,17 +1,21 @@
 package trial
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"slices"
 	"strings"
 
+	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// misordered says if a model's outputs seem to be for the challenge's labels in another order. Outputs have no names, so
-// such a model is admitted and gets a poor score. The sign is a cycle of labels, each far better predicted by the next one's output.
+// misordered says if a model's outputs seem to be for the challenge's labels in another order, whatever the team says.
+// Such a model is admitted and gets a poor score. The sign is a cycle of labels, each far better predicted by the next one's output.
 func misordered(layout counts.Layout, rows []int, own answers) error {
 	better := map[int]int{}
 	for t := range layout.Tables {
@@ -60,4 +64,120 @@ func betterOutput(layout counts.Layout, rows []int, own answers, t int) (best in
 		}
 	}
 	return best, found
+}
+
+// confirming is by how many standard errors two outputs must fit their own truths better than each other's, for a sample to show their order.
+// On labels that say nothing, chance does that once in 30,000 samples.
+const confirming = 4
+
+// ofUnknownOrder says if a model has several targets, and neither names nor the sample's truths show which output is for which. The sample may be nil.
+func ofUnknownOrder(ctx context.Context, spec *wire.ChallengeSpec, m *model.Model, sample *records.Set, stated []string) error {
+	named, err := m.NamesItsTargets(stated)
+	if named || err != nil {
+		return err
+	}
+	var labels []string
+	for _, t := range spec.Targets {
+		labels = append(labels, t.Label)
+	}
+	if sample != nil && sample.Labels != nil {
+		raw, err := rawScores(ctx, m, sample)
+		if err == nil && showsOrder(columnsOf(sample, raw)) {
+			return nil
+		}
+	}
+	return fmt.Errorf("its outputs are not named after the targets, and no labelled sample shows which is for which. If they are in the challenge's order, "+
+		"say so with --outputs %q, or outputs= in Python. Otherwise fit or export it in that order", strings.Join(labels, ","))
+}
+
+// A column is one of a model's scores on some records, beside the truth that it should rise with. Both have a mean of 0 and a variance of 1, or are all 0.
+type column struct {
+	target        int
+	truth, scores []float64
+}
+
+// columnsOf takes what [rawScores] gives. It goes by the ranks of the scores, which need not be calibrated.
+func columnsOf(sample *records.Set, raw []model.Prediction) (columns []column) {
+	for place, t := range sample.Schema.Targets {
+		truths := everyNth(sample.Labels, place, len(sample.Schema.Targets))
+		add := func(value func(truth int) float64) {
+			c := column{target: place}
+			for _, truth := range truths {
+				c.truth = append(c.truth, value(truth))
+			}
+			columns = append(columns, c)
+		}
+		switch {
+		case t.Event != "":
+			hazards := cumulativeHazards(truths)
+			add(func(truth int) float64 { return float64(truth%2) - hazards[truth/2] }) // as in the log-rank test
+		case len(t.Classes) > 2:
+			for class := range t.Classes {
+				add(func(truth int) float64 { return one(truth == class) })
+			}
+		default:
+			add(func(truth int) float64 { return float64(truth) })
+		}
+	}
+	for i, c := range columns {
+		var scores []float64
+		for _, p := range everyNth(raw, i, len(columns)) {
+			scores = append(scores, p.Risk)
+		}
+		columns[i].truth, columns[i].scores = standardRanks(c.truth), standardRanks(scores)
+	}
+	return columns
+}
+
+// cumulativeHazards returns Nelson and Aalen's estimate at the end of each interval, given truths as [target.Outcome] makes them.
+func cumulativeHazards(truths []int) []float64 {
+	intervals := slices.Max(truths)/2 + 1
+	hazards, events, leaving := make([]float64, intervals), make([]float64, intervals), make([]float64, intervals)
+	for _, truth := range truths {
+		events[truth/2] += float64(truth % 2)
+		leaving[truth/2]++
+	}
+	sum, atRisk := 0.0, float64(len(truths))
+	for i := range hazards {
+		sum, atRisk = sum+events[i]/atRisk, atRisk-leaving[i]
+		hazards[i] = sum
+	}
+	return hazards
+}
+
+func standardRanks(values []float64) []float64 {
+	sorted, ranks, squares := slices.Sorted(slices.Values(values)), make([]float64, len(values)), 0.0
+	for i, value := range values {
+		below, _ := slices.BinarySearch(sorted, value)
+		upTo, _ := slices.BinarySearch(sorted, math.Nextafter(value, math.Inf(1)))
+		ranks[i] = float64(below + upTo - len(values))
+		squares += ranks[i] * ranks[i]
+	}
+	for i := range ranks {
+		ranks[i] /= math.Sqrt(max(squares, 1) / float64(len(ranks)))
+	}
+	return ranks
+}
+
+// showsOrder reports whether every two columns of different targets fit their own truths better than each other's, beyond chance.
+// Neither may fit worse by itself, or one good output beside a useless one could seem to be in its place when it is not.
+func showsOrder(columns []column) bool {
+	for i, a := range columns {
+		for _, b := range columns[:i] {
+			if a.target == b.target {
+				continue
+			}
+			var sums, squares [3]float64 // of what a's truth gains by its own scores, what b's does, and both
+			for r := range a.truth {
+				apart := a.scores[r] - b.scores[r]
+				for k, gain := range [3]float64{a.truth[r] * apart, -b.truth[r] * apart, (a.truth[r] - b.truth[r]) * apart} {
+					sums[k], squares[k] = sums[k]+gain, squares[k]+gain*gain
+				}
+			}
+			if sums[0] < -math.Sqrt(squares[0]) || sums[1] < -math.Sqrt(squares[1]) || !(sums[2] > confirming*math.Sqrt(squares[2])) {
+				return false
+			}
+		}
+	}
+	return true
 }

@@ -263,9 +263,9 @@ def drop_final_reshape(model: onnx.ModelProto) -> None:
         _prune(model.graph)
 
 
-def side_by_side(models: Sequence[onnx.ModelProto], widths: Sequence[int]) -> onnx.ModelProto:
+def side_by_side(models: Sequence[onnx.ModelProto], widths: Sequence[int], output: str | None) -> onnx.ModelProto:
     """Returns a model that gives the same records to each of these, and joins their outputs, which are so wide."""
-    records, joined = _PREFIX + "input", _PREFIX + "predictions"
+    records, joined = _PREFIX + "input", output or _PREFIX + "predictions"
     graph, outputs, versions = onnx.GraphProto(), [], dict[str, int]()
     for i, model in enumerate(models):
         part = compose.add_prefix_graph(model.graph, f"part{i}_")

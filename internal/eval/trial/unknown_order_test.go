@@ -1,0 +1,88 @@
+//go:build linux && cgo
+
+package trial
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/eval/challenge"
+	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
+)
+
+// Each target follows one feature, and both follow a third, so a small sample cannot tell their outputs apart.
+func TestAFileOfSeveralTargetsIsStoppedUnlessItsOrderIsKnown(t *testing.T) {
+	label := func(name string) challenge.Target { return challenge.Target{Label: name, Classes: []string{"0", "1"}} }
+	for _, second := range []challenge.Target{label("b"), {Label: "b", Event: "died", Grid: []float32{0.02, 0.05, 0.1, 0.2, 0.3, 0.5, 0.7, 1, 1.5, 2, 3, 5, 10}}, {Label: "b", Grid: []float32{0, 0.25, 0.5, 0.75, 1}}} {
+		spec := must((&challenge.File{Name: "c", OrganiserKey: strings.Repeat("00", 32), Features: []string{"x", "y", "z"},
+			Targets: []challenge.Target{label("a"), second}, Noise: challenge.NoNoise(), Inference: challenge.InferenceOff}).Spec())
+		sampleOf := func(n int) *records.Set {
+			random, set := rand.New(rand.NewPCG(1, 2)), &records.Set{Schema: challenge.Schema(spec)}
+			for range n {
+				x, y, z := random.NormFloat64(), random.NormFloat64(), random.NormFloat64()
+				chance := 1 / (1 + math.Exp(-y-z))
+				truth, value := int(one(random.Float64() < chance)), float32(random.ExpFloat64()/math.Exp(y+z))
+				switch {
+				case second.Event != "":
+					truth = target.Outcome(second.Grid, value, true)
+				case second.Grid != nil:
+					truth = min(int(4*chance+random.Float64()), 4)
+					value = second.Grid[truth]
+				}
+				set.Features, set.Truths = append(set.Features, float32(x), float32(y), float32(z)), append(set.Truths, value)
+				set.Labels = append(set.Labels, int(one(random.Float64() < 1/(1+math.Exp(-x-z)))), truth)
+			}
+			return set
+		}
+		unlabelled := sampleOf(2000)
+		unlabelled.Labels, unlabelled.Truths = nil, nil
+		const sent, unknown, other = "<nil>", "say so with --outputs", "would be scored as"
+		for name, c := range map[string]struct {
+			swapped       bool
+			sample        *records.Set
+			output, given string
+			want          string
+		}{
+			"swapped, on a few records":  {true, sampleOf(30), "", "", unknown},
+			"swapped, with no labels":    {true, unlabelled, "", "", unknown},
+			"swapped, with no sample":    {true, nil, "", "", unknown},
+			"swapped, and named so":      {true, unlabelled, "b,a", "", other},
+			"named against what is said": {true, unlabelled, "b,a", "a,b", other},
+			"swapped, and said to be":    {true, unlabelled, "", "b,a", other},
+			"shown by the sample":        {false, sampleOf(2000), "", "", sent},
+			"named":                      {false, unlabelled, "a,b", "", sent},
+			"said":                       {false, unlabelled, "", "a,b", sent},
+		} {
+			b, weights := onnx.NewBuilder(), []float32{1, 0, 0, 1, 1, 1}
+			if c.swapped {
+				weights = []float32{0, 1, 1, 0, 1, 1}
+			}
+			b.Output(b.Op("Sigmoid", []string{b.Op("MatMul", []string{b.Input("x", onnx.DataType_FLOAT, 3), b.Constant(onnx.NewTensor(weights, 3, 2))})}), onnx.DataType_FLOAT, 2)
+			if graph := b.Model().Graph; c.output != "" {
+				graph.Node[1].Output[0], graph.Output[0].Name = c.output, c.output
+			}
+			if r, _ := Run(t.Context(), spec, b.Model().Bytes(), c.sample, nil, c.given); !strings.Contains(fmt.Sprint(r.FarOff), c.want) {
+				t.Errorf("%+v, %s: got %v", second, name, r.FarOff)
+			}
+		}
+	}
+}
+
+// The second label is hard to predict, and its model predicts the first one better. The first one's model is useless.
+func TestAUselessOutputLetsNoSwapPassForTheRightOrder(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var first, second, useless, good []float64
+	for range 20_000 {
+		x := random.NormFloat64()
+		first, second = append(first, one(x+random.NormFloat64() > 0)), append(second, one(x+4*random.NormFloat64() > 0))
+		useless, good = append(useless, random.Float64()), append(good, x)
+	}
+	if showsOrder([]column{{0, standardRanks(first), standardRanks(good)}, {1, standardRanks(second), standardRanks(useless)}}) {
+		t.Error("the swap is taken for the right order")
+	}
+}

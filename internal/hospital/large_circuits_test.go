@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -200,6 +201,46 @@ func TestNoOrderOfLongProofsStallsAHospitalOnBusyCores(t *testing.T) {
 				all.Go(func() { h.prove(team, 0, takes) })
 			}
 			all.Wait()
+		})
+	}
+}
+
+// The failing proofs are older than the one that works, and one of them is always ready to try again.
+func TestProofsThatKeepFailingHoldUpNoOtherForLong(t *testing.T) {
+	const takes = 20 * time.Second
+	for _, restarted := range []bool{false, true} {
+		simulateProofs(t, 4, func(h *provingHospital) {
+			h.log = slog.New(slog.DiscardHandler)
+			ctx, stop := context.WithCancel(h.t.Context())
+			var failing sync.WaitGroup
+			for range 3 {
+				tally := &wire.Tally{Team: "ada", Proof: new(wire.ProofDue), Saved: &wire.Moment{TimeMs: time.Now().UnixMilli()}}
+				k := &task{hospital: h.hospital, form: ledger.Form{Tally: tally, Spec: h.spec}, turn: firstTurn(tally, h.spec, 0), tier: long, proofWork: takes * h.cores}
+				if restarted {
+					h.duties.set(&duties{record: &wire.Hospital{Duties: []*wire.Duty{{Overruns: []uint64{tally.Number}}}}})
+					k.resumeClaim()
+				}
+				failing.Go(func() {
+					k.persist(ctx, h.scheduler.queueForTier(k), func(ctx context.Context, r room) error {
+						defer r.release()
+						if _, err := r.wait(ctx); err != nil {
+							return err
+						}
+						wait.For(ctx, takes)
+						if restarted {
+							return errors.New("a bug")
+						}
+						return k.claimFailure(time.Now())
+					})
+				})
+			}
+			time.Sleep(5 * takes)
+			time.AfterFunc(3*takes, stop)
+			if waited := h.prove("ada", 0, takes); waited > 2*takes {
+				t.Errorf("a proof of %v was done after %v", takes, waited)
+			}
+			stop()
+			failing.Wait()
 		})
 	}
 }

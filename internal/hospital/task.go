@@ -147,6 +147,7 @@ func (t *task) enterOutbox(ctx context.Context) (*tally.Statement, *permit, erro
 
 func (t *task) fetch(ctx context.Context, modelMemory room) (none subject, _ error) {
 	defer steps.Time("fetch")()
+	t.resumeClaim()
 	if t.isLarge() && t.moveTo(large) {
 		return none, errChangedTier
 	}

@@ -32,6 +32,19 @@ A proof that is ended loses what it had done, and the next begins a quarter of a
 - Putting it off for as long as others come would make an honest hospital absent, since the ledger takes a delivery that passes over much older work for no progress.
   Without that rule, a hospital could hold back one team's score for ever.
 
+A second attempt lifted the limits one by one, in simulated time, on the steady stream of 30:
+
+| lifted | honest proofs that were late | what broke |
+| --- | --- | --- |
+| nothing | 4 | |
+| that both must fit in the stall time | 1 | the hospital was stalled for 190 blocks |
+| also the ledger's rule on passing over older work | 1 | a hospital could hold back a score for ever |
+| also the limit on setting a proof back | 0 | an honest proof of 30 s took up to 10 min 35 s, behind one team's short ones |
+
+No order of work can do better while a hospital holds one large circuit, and a proof that is ended starts again. Honest proofs of 5 s come every 15 s, and each may wait 5 s.
+So the longest gap that can be left between them is 15 s, and a proof of 20 s never fits. Either some honest wait is more than doubled, or that proof is never made while the stream lasts,
+though it is saved and may be honest. What would mend it is a prover that can put its work aside on disk, or memory for two such circuits ([R43](R43-the-largest-models-fill-a-hospital.md)).
+
 ## Attempts to break the fix
 In simulated time, with proofs that took twice their estimate, going first stalled a hospital with one core: [S66](S66-going-first-stalls-a-busy-core.md), which is fixed.
 The first test was held against its earlier text, and has the same proofs, times and limit.

@@ -29,4 +29,6 @@ A hospital that can admit no model at all, as with a wrong version, now claims e
 ## What was tried and failed
 - Taking the claim as for other models is S9 again.
 - Blaming the model once K hospitals have claimed it would let K liars hold a proved score for ever, which they cannot do by staying away.
-- A claimed proof is not moved behind all other work, since that tier could then hold a second large circuit.
+- A claimed proof is not moved to the tier of overruns, which could then hold a second large circuit.
+- At first it kept its old turn too. Three long proofs that kept failing then held their tier between them, and a newer one never ran, which would have stalled the hospital after all.
+  So it goes last in its own tier. `hospital.TestProofsThatKeepFailingHoldUpNoOtherForLong` was seen to fail before that.

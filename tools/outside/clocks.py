@@ -21,7 +21,7 @@ func init() {
 	if isSet {
 		read()
 		go func() { // Now also runs on the scheduler's stack, where it can read no file
-			for ; ; Sleep(50 * Millisecond) {
+			for ; ; Sleep(10 * Millisecond) {
 				read()
 			}
 		}()

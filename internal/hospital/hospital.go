@@ -97,6 +97,7 @@ func Run(ctx context.Context, cfg *Config, log *slog.Logger, options ...Option) 
 		return err
 	}
 	defer lock.Close()
+	s.memory.ownsFolder = true
 	health := new(monitor.Health)
 	stopMonitor, err := monitor.Serve(cfg.Monitor, health, log)
 	if err != nil {
@@ -137,6 +138,7 @@ func Run(ctx context.Context, cfg *Config, log *slog.Logger, options ...Option) 
 	parts.Go(func() { h.stayPresent(ctx) })
 	parts.Go(func() { h.stayReachable(ctx) })
 	parts.Go(func() { h.guardHistory(ctx) })
+	parts.Go(func() { h.keepOriginal(ctx) })
 	parts.Go(func() { h.broadcaster.run(ctx) })
 	if h.awaitEnrolment(ctx) {
 		follower.run(ctx)

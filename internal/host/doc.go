@@ -1,12 +1,13 @@
 // Package host is the first area: what any of the programs needs of the machine that it runs on.
 // Nothing in it knows about tallies, members or models, and it may import no other area.
 //
-//	bugtest  marks the test of an open bug as expected to fail
-//	config   reads and writes settings files, and refuses unknown keys
-//	cputime  reads how long a thread has spent on a core
-//	durable  changes files so that the change survives a loss of power
-//	fair     shares a limited resource among callers
-//	heap     paces the garbage collector for a node
-//	monitor  serves health, metrics and profiles
-//	wait     rests, backs off and wakes goroutines
+//	bugtest   marks the test of an open bug as expected to fail
+//	config    reads and writes settings files, and refuses unknown keys
+//	cputime   reads how long a thread has spent on a core
+//	durable   changes files so that the change survives a loss of power
+//	fair      shares a limited resource among callers
+//	heap      paces the garbage collector for a node
+//	monitor   serves health, metrics and profiles
+//	original  tells the data folder that a node left from a copy of it
+//	wait      rests, backs off and wakes goroutines
 package host

@@ -2,21 +2,33 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
+	"github.com/tallyboard/tallyboard/internal/hospital"
 	"github.com/tallyboard/tallyboard/internal/host/bugtest"
+	"github.com/tallyboard/tallyboard/internal/host/original"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 )
 
 // A team spends the whole budget. Then every member goes back to an earlier backup, and every hospital loses its data folder.
 func TestHospitalsThatLoseTheirFoldersInAForkSpendNoBudgetAgain(t *testing.T) {
-	if bugtest.StillOpen(t, "P60") {
+	spendBudgetAndGoBack(t, func(*local.Node) {})
+}
+
+// A snapshot of a file system keeps even the times at which its files were made, so the members' folders pass for the originals.
+func TestHospitalsThatLoseTheirFoldersSpendNoBudgetAgainAfterSnapshotsAreRestored(t *testing.T) {
+	if bugtest.StillOpen(t, "P80") {
 		return
 	}
+	spendBudgetAndGoBack(t, func(member *local.Node) { ok(t, original.Stamp(member.Data())) })
+}
+
+func spendBudgetAndGoBack(t *testing.T, restored func(member *local.Node)) {
 	const scores = 16
 	k := newTask("sepsis", 5)
 	k.file.Noise, k.file.Bins = &challenge.Noise{Epsilon: 8, Teams: 1, ScoresPerTeam: scores}, new(uint32(bins))
@@ -40,6 +52,7 @@ func TestHospitalsThatLoseTheirFoldersInAForkSpendNoBudgetAgain(t *testing.T) {
 	for _, n := range c.Members {
 		ok(t, os.RemoveAll(n.Data()))
 		ok(t, os.Rename(backupOf(n), n.Data()))
+		restored(n)
 	}
 	for _, n := range c.Hospitals {
 		ok(t, os.RemoveAll(n.Data()))
@@ -58,4 +71,74 @@ func TestHospitalsThatLoseTheirFoldersInAForkSpendNoBudgetAgain(t *testing.T) {
 		}
 		time.Sleep(100 * time.Millisecond)
 	}
+}
+
+func TestOnlyAHospitalThatCannotRuleOutAForkRetiresItsRecords(t *testing.T) {
+	k := newTask("sepsis", 5)
+	k.file.Noise, k.file.Bins = &challenge.Noise{Epsilon: 8, Teams: 1, ScoresPerTeam: 16}, new(uint32(bins))
+	c := layOut(t, setup{tasks: []*task{k}})
+	c.Teams = c.Teams[:1]
+	ok(t, c.Up(c.ctx, nil))
+	c.scoreOver(5, c.submitAs(0, k.linear(0)))
+	lose := func(n *local.Node) { ok(t, os.RemoveAll(n.Data())) }
+	replaceByCopy := func(n *local.Node) {
+		ok(t, errors.Join(os.CopyFS(n.Data()+"-copy", os.DirFS(n.Data())), os.RemoveAll(n.Data()), os.Rename(n.Data()+"-copy", n.Data())))
+	}
+	expect := func(why string, h int, ready bool) {
+		t.Helper()
+		cfg, err := hospital.ReadConfig(c.Hospitals[h].Config())
+		ok(t, err)
+		enrolments, err := hospital.Enrol(c.ctx, cfg, nil)
+		if err != nil || (len(enrolments) == 1) != ready {
+			t.Errorf("%s, a hospital is ready for %v, with the error %v", why, enrolments, err)
+		}
+	}
+
+	each(c.Hospitals, (*local.Node).Stop)
+	each(c.Members, (*local.Node).Kill)
+	lose(c.Members[0])
+	lose(c.Hospitals[0])
+	replaceByCopy(c.Hospitals[1])
+	c.restart(c.Members...)
+	expect("with no folder, after a power cut that cost one member its own", 0, true)
+	expect("on a copy, after that power cut", 1, true)
+	each(c.Members, c.awaitReady)
+
+	each(c.Members, (*local.Node).Stop)
+	each(c.Members, replaceByCopy)
+	c.restart(c.Members...)
+	expect("with no folder, after a restore", 0, false)
+	expect("on a copy from before the restore", 1, false)
+	expect("on its own folder", 2, true)
+	each(c.Members, c.awaitReady)
+
+	// The members pass the restore on, so it outlasts all their disks.
+	for _, n := range c.Members {
+		n.Stop()
+		lose(n)
+		c.restart(n)
+		c.awaitReady(n)
+	}
+	lose(c.Hospitals[0])
+	expect("with no folder, long after the restore", 0, false)
+
+	// The node notes the doubt, and its operator then overrules that.
+	c.restart(c.Hospitals...)
+	for _, n := range c.Hospitals[:2] {
+		c.await(func() error {
+			_, err := os.Stat(filepath.Join(n.Data(), "retired", "sepsis"))
+			if _, still := os.Stat(filepath.Join(n.Data(), "forked", "sepsis")); still == nil || !original.Is(n.Data()) {
+				return errors.New("it has not run without report = true yet")
+			}
+			return err
+		})
+		cfg, err := hospital.ReadConfig(n.Config())
+		ok(t, err)
+		cfg.Challenges[0].Report = new(true)
+		ok(t, cfg.Write(n.Config()))
+	}
+	c.scoreOver(5, c.submitAs(0, k.linear(1)))
+	c.Hospitals[2].Stop()
+	replaceByCopy(c.Hospitals[2])
+	expect("on a copy from after the restore", 2, true)
 }

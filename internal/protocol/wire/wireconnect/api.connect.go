@@ -70,6 +70,9 @@ const (
 	// HospitalServiceGetModelProcedure is the fully-qualified name of the HospitalService's GetModel
 	// RPC.
 	HospitalServiceGetModelProcedure = "/tallyboard.v1.HospitalService/GetModel"
+	// HospitalServiceGetRestoreProcedure is the fully-qualified name of the HospitalService's
+	// GetRestore RPC.
+	HospitalServiceGetRestoreProcedure = "/tallyboard.v1.HospitalService/GetRestore"
 	// PeerServiceRelayProcedure is the fully-qualified name of the PeerService's Relay RPC.
 	PeerServiceRelayProcedure = "/tallyboard.v1.PeerService/Relay"
 	// PeerServiceCopyModelProcedure is the fully-qualified name of the PeerService's CopyModel RPC.
@@ -473,6 +476,8 @@ type HospitalServiceClient interface {
 	Duties(context.Context, *wire.Empty) (*connect.ServerStreamForClient[wire.Assignment], error)
 	// GetModel returns the model of a tally on whose panel the caller sits.
 	GetModel(context.Context, *wire.Number) (*wire.Blob, error)
+	// GetRestore returns the last restore that the member knows of, which is empty if there has been none.
+	GetRestore(context.Context, *wire.Empty) (*wire.Restore, error)
 }
 
 // NewHospitalServiceClient constructs a client for the tallyboard.v1.HospitalService service. By
@@ -498,13 +503,20 @@ func NewHospitalServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(hospitalServiceMethods.ByName("GetModel")),
 			connect.WithClientOptions(opts...),
 		),
+		getRestore: connect.NewClient[wire.Empty, wire.Restore](
+			httpClient,
+			baseURL+HospitalServiceGetRestoreProcedure,
+			connect.WithSchema(hospitalServiceMethods.ByName("GetRestore")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // hospitalServiceClient implements HospitalServiceClient.
 type hospitalServiceClient struct {
-	duties   *connect.Client[wire.Empty, wire.Assignment]
-	getModel *connect.Client[wire.Number, wire.Blob]
+	duties     *connect.Client[wire.Empty, wire.Assignment]
+	getModel   *connect.Client[wire.Number, wire.Blob]
+	getRestore *connect.Client[wire.Empty, wire.Restore]
 }
 
 // Duties calls tallyboard.v1.HospitalService.Duties.
@@ -521,6 +533,15 @@ func (c *hospitalServiceClient) GetModel(ctx context.Context, req *wire.Number) 
 	return nil, err
 }
 
+// GetRestore calls tallyboard.v1.HospitalService.GetRestore.
+func (c *hospitalServiceClient) GetRestore(ctx context.Context, req *wire.Empty) (*wire.Restore, error) {
+	response, err := c.getRestore.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // HospitalServiceHandler is an implementation of the tallyboard.v1.HospitalService service.
 type HospitalServiceHandler interface {
 	// Duties sends the caller's record at once when it has new work, at most twice a second
@@ -530,6 +551,8 @@ type HospitalServiceHandler interface {
 	Duties(context.Context, *wire.Empty, *connect.ServerStream[wire.Assignment]) error
 	// GetModel returns the model of a tally on whose panel the caller sits.
 	GetModel(context.Context, *wire.Number) (*wire.Blob, error)
+	// GetRestore returns the last restore that the member knows of, which is empty if there has been none.
+	GetRestore(context.Context, *wire.Empty) (*wire.Restore, error)
 }
 
 // NewHospitalServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -551,12 +574,20 @@ func NewHospitalServiceHandler(svc HospitalServiceHandler, opts ...connect.Handl
 		connect.WithSchema(hospitalServiceMethods.ByName("GetModel")),
 		connect.WithHandlerOptions(opts...),
 	)
+	hospitalServiceGetRestoreHandler := connect.NewUnaryHandlerSimple(
+		HospitalServiceGetRestoreProcedure,
+		svc.GetRestore,
+		connect.WithSchema(hospitalServiceMethods.ByName("GetRestore")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/tallyboard.v1.HospitalService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case HospitalServiceDutiesProcedure:
 			hospitalServiceDutiesHandler.ServeHTTP(w, r)
 		case HospitalServiceGetModelProcedure:
 			hospitalServiceGetModelHandler.ServeHTTP(w, r)
+		case HospitalServiceGetRestoreProcedure:
+			hospitalServiceGetRestoreHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -572,6 +603,10 @@ func (UnimplementedHospitalServiceHandler) Duties(context.Context, *wire.Empty, 
 
 func (UnimplementedHospitalServiceHandler) GetModel(context.Context, *wire.Number) (*wire.Blob, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.HospitalService.GetModel is not implemented"))
+}
+
+func (UnimplementedHospitalServiceHandler) GetRestore(context.Context, *wire.Empty) (*wire.Restore, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.HospitalService.GetRestore is not implemented"))
 }
 
 // PeerServiceClient is a client for the tallyboard.v1.PeerService service.

@@ -1,0 +1,101 @@
+package hospital
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+
+	"github.com/tallyboard/tallyboard/internal/host/original"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// A hospital notices a fork by what its data folder has seen. One whose folder is empty, or a copy, may have reported on scores that
+// it knows nothing of. So it asks the members whether they have been restored since the folder last saw the ledger, and if so,
+// retires the challenges that the ledger then had. While the members have not, it just starts again.
+
+// memory is how far the data folder can be relied on to show a fork. All but checked is set before any goroutine starts.
+type memory struct {
+	height     uint64 // that the folder had seen at this start
+	ownsFolder bool   // this is the node, and not a command beside it
+	checked    atomic.Bool
+}
+
+// recall is for a client that has read the folder, and nothing else yet.
+func (s *site) recall() {
+	s.memory.height = s.client.Height()
+	seen, noSeen := os.Stat(s.keptSeen)
+	reports, noReports := os.Stat(filepath.Join(s.data, auditLogFile))
+	// A node that was killed may have reported since it last kept what it had seen.
+	isBehind := noSeen != nil || (noReports == nil && reports.ModTime().After(seen.ModTime()))
+	s.memory.checked.Store(original.Is(s.data) && !isBehind)
+}
+
+// checkMemory must succeed before anything is enrolled or reported on. The stamp goes last, so after a crash it is done again.
+func (s *site) checkMemory(ctx context.Context, listed []listing) error {
+	if s.memory.checked.Load() {
+		return nil
+	}
+	restores, err := s.lastRestore(ctx)
+	if err != nil {
+		return fmt.Errorf("asking whether the members have been restored from copies: %w", err)
+	}
+	for _, restore := range restores {
+		for _, name := range restore.Challenges {
+			if restore.Height < s.memory.height || identity.CheckName(name) != nil {
+				continue
+			}
+			if err := s.retireIfProtected(ctx, name, listed); err != nil {
+				return err
+			}
+		}
+	}
+	if s.memory.ownsFolder {
+		if err := original.Stamp(s.data); err != nil {
+			return err
+		}
+	}
+	s.memory.checked.Store(true)
+	return nil
+}
+
+// lastRestore returns the answers of f+1 members who agree on whether there has been one.
+func (s *site) lastRestore(ctx context.Context) ([]*wire.Restore, error) {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	happened := func(restore *wire.Restore) string { return fmt.Sprint(restore.Height > 0) }
+	return link.Gather(ctx, s.members, s.faulty()+1, happened, func(ctx context.Context, m *member) (*wire.Restore, error) {
+		return m.hospital.GetRestore(ctx, new(wire.Empty))
+	})
+}
+
+// retireIfProtected leaves a challenge with exact counts and no training set, whose records need no protection by the operator's own word.
+func (s *site) retireIfProtected(ctx context.Context, name string, listed []listing) error {
+	view, err := s.read(ctx, &wire.Query{About: &wire.Query_Challenge{Challenge: name}})
+	if err != nil {
+		return err
+	}
+	challenge, err := view.Challenge(name)
+	if wire.ReasonOf(err) == wire.Reason_REASON_NOT_FOUND {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	trains := slices.ContainsFunc(listed, func(l listing) bool { return l.challenge == name && !l.isScored() })
+	if challenge.Spec.Noise == nil && !trains {
+		return nil
+	}
+	return errors.Join(s.note(nil, forkedFolder, name), s.note(nil, retiredFolder, name))
+}
+
+// keepOriginal renews the folder's stamp, once the hospital has a seat and so has checked its memory.
+func (h *hospital) keepOriginal(ctx context.Context) {
+	if h.awaitEnrolment(ctx) {
+		original.Keep(ctx, h.data)
+	}
+}

@@ -1,0 +1,71 @@
+// Package original tells the data folder that a node left from a copy of it, such as a restored backup.
+//
+// A file in the folder holds its own time of birth, which no copy can keep. A snapshot of a whole file system
+// does keep it, and so passes for the original. The caller asks [Is] at its start, does what a copy calls for, and then runs [Keep].
+package original
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallyboard/tallyboard/internal/host/durable"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
+)
+
+const (
+	stampFile = "original"
+	// renewEvery bounds the age of a backup that can be restored unnoticed by a program that skips unchanged files, as rsync does.
+	renewEvery = time.Minute
+)
+
+// Is reports whether this very folder was stamped. An empty one was not.
+func Is(dir string) bool {
+	file, err := os.Open(filepath.Join(dir, stampFile))
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	kept, err := io.ReadAll(file)
+	if err != nil {
+		return false
+	}
+	birth, err := birthOf(file)
+	return err == nil && string(kept) == birth
+}
+
+// Stamp makes a folder the original. A crash leaves the old stamp or the new one.
+func Stamp(dir string) error {
+	return durable.Write(filepath.Join(dir, stampFile), 0o600, func(w io.Writer) error {
+		birth, err := birthOf(w.(*os.File))
+		if err == nil {
+			_, err = io.WriteString(w, birth)
+		}
+		return err
+	})
+}
+
+// Keep stamps a folder anew from time to time, until ctx ends.
+func Keep(ctx context.Context, dir string) {
+	for wait.For(ctx, renewEvery) {
+		_ = Stamp(dir) // on a full disk, the old stamp stays
+	}
+}
+
+// birthOf falls back on the inode's number where the file system keeps no time of birth. The time is
+// better, since a number can be used again, and some file systems change it at each mount.
+func birthOf(file *os.File) (string, error) {
+	var extended unix.Statx_t
+	err := unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_BTIME, &extended)
+	if err == nil && extended.Mask&unix.STATX_BTIME != 0 && extended.Btime.Sec != 0 {
+		return fmt.Sprintf("born %d.%09d\n", extended.Btime.Sec, extended.Btime.Nsec), nil
+	}
+	var plain unix.Stat_t
+	err = unix.Fstat(int(file.Fd()), &plain)
+	return fmt.Sprintf("inode %d\n", plain.Ino), err
+}

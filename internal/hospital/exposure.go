@@ -33,6 +33,9 @@ type Limits struct {
 	// AllowLookAlikeRecords also enrols a set that seems to hold patients of another, under other ids.
 	// Set it only if they really are other patients.
 	AllowLookAlikeRecords bool `toml:"allow_look_alike_records,omitempty"`
+	// AllowOtherSubgroups also enrols patients in a challenge with other subgroups than those whose rounded sizes the hospital
+	// has stated for them. The two statements together can, rarely, show an exact size.
+	AllowOtherSubgroups bool `toml:"allow_other_subgroups,omitempty"`
 	// MaxEpsilon is the greatest privacy budget of a challenge that the hospital joins, at a δ of one in a million.
 	// Left out, it is any.
 	MaxEpsilon float64 `toml:"max_epsilon,omitzero"`

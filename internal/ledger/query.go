@@ -83,6 +83,12 @@ func (v *View) readChallenge(name string) error {
 		accounts.get(v, FinalPanel(name))
 		finals.get(v, name)
 	}
+	if !challenge.Open && !challenge.Closed && challenge.Spec.SameRecordsAs != "" { // for [View.Foresee]
+		v.cohortsOn(TestPanel(name))
+		if HasFinal(challenge.Spec) {
+			v.cohortsOn(FinalPanel(name))
+		}
+	}
 	return nil
 }
 

@@ -267,3 +267,34 @@ func TestALaterChallengesSubgroupsLeaveTheFirstOneASplit(t *testing.T) {
 		t.Errorf("one absence stalls the first challenge: %s", whyItWaits(c, waiting.Number))
 	}
 }
+
+// Each challenge by itself hides every hospital, so nothing but the other's subgroups can keep the later one from a cohort.
+func TestWhatALaterChallengeWillCoverIsKnownBeforeItOpens(t *testing.T) {
+	for name, want := range map[string]struct {
+		wards   []ward
+		leftOut int
+		waits   bool
+	}{
+		"no split suits both": {slices.Concat(wards(1, ward{400, 600}), wards(8, ward{5, 995}), wards(1, ward{400, 600})), 10, true},
+		"even subgroups":      {wards(10, ward{500, 500}), 0, false},
+		"one stays away":      {wards(9, ward{500, 500}), 4, false},
+	} {
+		c := lt.New(4)
+		launchWards(c, byAge(c.Spec("sepsis")), slices.Concat(wards(1, ward{900, 100}), wards(4, ward{110, 890}), wards(5, ward{5, 995})))
+		later := byAge(c.Spec("stroke"))
+		later.SameRecordsAs = "sepsis"
+		c.Pass(lt.ChallengeMotion(later))
+		for i, w := range want.wards {
+			seatWard(c, later, i, w)
+		}
+		leftOut, waits, err := c.View().Foresee("stroke/test")
+		c.Accept(c.Open("stroke"))
+		covered := 0
+		for _, cell := range lt.Must(c.View().Panel("stroke/test")).Cells {
+			covered += len(cell.Seats)
+		}
+		if err != nil || len(leftOut) != want.leftOut || waits != want.waits || covered != len(want.wards)-len(leftOut) {
+			t.Errorf("%s: foresaw %v left out, a wait: %v, and the error %v; it covers %d", name, leftOut, waits, err, covered)
+		}
+	}
+}

@@ -31,7 +31,7 @@ Tests that changed:
   One patient changes the chance of a subgroup's statement by one in 8 at a small size, and by about 8 in the size at a larger one.
 - The ranges make the limit about 70% of a subgroup, and lower for subgroups of a few dozen records. So an absence can take more records along. With sizes as in the workloads, cohorts kept at least 85% of what they had.
 - No new patches are made on records that a challenge with subgroups shares with another. A later challenge with subgroups uses no old ones.
-  If it cannot split a specialist hospital off the first one's cell, it waits and says so, though `challenge open` had warned only that the hospital would be left out.
+  If it cannot split a specialist hospital off the first one's cell, it waits and says so, as does `challenge open` ([P81](P81-a-later-challenge-opens-unwarned.md)).
 
 ## What was tried and failed
 These were worked through, and not built.

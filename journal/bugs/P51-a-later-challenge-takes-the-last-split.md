@@ -16,7 +16,7 @@ A test panel takes the whole of a shared history's only cell only if that keeps 
 `ledger.ALaterChallengesSubgroupsLeaveTheFirstOneASplit`, seen to fail first. It did not run on real nodes.
 
 ## Cost
-Such a later challenge covers fewer hospitals. If the rest cannot be split off either, as in that test, it waits for K new hospitals. `challenge open` does not warn of that, and the status blames the other challenge.
+Such a later challenge covers fewer hospitals. If the rest cannot be split off either, as in that test, it waits for K new hospitals. The status blames the other challenge, and the organiser is told beforehand: see [P81](P81-a-later-challenge-opens-unwarned.md).
 
 ## What was tried and failed
 Finals are not held to this. One that was might wait for ever, only to protect a third final that may never come.

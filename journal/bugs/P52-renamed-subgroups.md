@@ -1,25 +1,28 @@
 # P52: subgroups that two challenges name differently can show an exact count
 
-**Status:** open. If two challenges on the same patients name the same subgroups differently, a hospital rounds their sizes twice, and the two statements can, rarely, show an exact size.
+**Status:** fixed in pass 2
 
 ## How it showed
 An attack on [P4](P4-one-hospitals-subgroup.md) found it. A hospital with 17 children and 25 adults stated 24 and 24 for the column `age`, and 16 and 32 for `age group`. With 42 records, that leaves only the true sizes.
-It takes sizes that are all just above a step, or all just below one, and then happens to about one hospital in forty. Short of that, each further name narrows the ranges.
+One challenge could do the same, with two columns that say the same thing, or with three that each pick out one of three subgroups.
 
 ## Cause
-The secret draw goes by the subgroup's column and value.
+The secret draw went by the subgroup's column and value. And the check that a statement leaves room took each grouping by itself.
 
 ## Fix
-None.
+- The draw goes by the subgroup's place in the challenge, so a new name changes nothing.
+- The check takes all of a challenge's groupings together. For each subgroup, one record must be able to move in or out, between strata that have records, within all the ranges. Otherwise every size is rounded to the nearest step.
+- A hospital refuses to state any other list of subgroups for the same patients, unless it sets `allow_other_subgroups`. That also holds after a challenge that never opened, if it had as many records there.
+  The refusal follows from public facts alone, so it shows nothing of the records.
 
 ## Tests
-`hospital.ARenamedSubgroupGivesNoExactCount`, which is marked as expected to fail. `ASubgroupIsRoundedAlikeInEveryChallenge` shows that the same grouping under the same names gets one statement.
+`hospital.ARenamedSubgroupGivesNoExactCount` is no longer marked, and is otherwise unchanged. `counts.GroupingsThatOverlapGiveNoExactCount` and `hospital.ThePatientsOfOneStatementAreNotDividedOtherwise` were seen to fail without the fix.
 
 ## Cost
-None.
+One setting. A later challenge on the same records has the same subgroups or none, unless each hospital allows others.
+An enrolment with subgroups that was made by an earlier build no longer matches what its hospital would state.
 
 ## What was tried and failed
 These were worked through, and not built.
-- A draw that goes by the size makes two subgroups of equal size agree. One patient then changes the chance of a statement by up to a half.
-- A draw that goes by the step, or by a subgroup's place, ties subgroups to each other. Near the minimum, one statement can then give an exact count.
-- A draw that goes by the subgroup's patients needs ids, which records need not have.
+- A draw that goes by a subgroup's size or its patients makes renaming harmless, but not a finer or an overlapping division.
+- To refuse only divisions that overlap in the records would itself show something, such as whether any patient is aged 18.

@@ -1,27 +1,33 @@
 # P60: a hospital that loses its data folder in a fork spends its patients' budget again
 
-**Status:** open. A hospital with an empty data folder cannot tell a forked ledger from the true one, and reports on its old challenges.
+**Status:** fixed in pass 2
 
 ## How it showed
 A reading of the documents found it, and real nodes bore it out. A team had all 16 scores that the budget allowed. Every member was then restored from an earlier backup, and
 every hospital lost its data folder. With no warning, the same records gave a 17th score. That breaks D13 and D41, and the requirement that a restore forgets no budget.
 
 ## Cause
-What was spent is kept on the ledger, and what would show that the ledger has gone back is kept in the hospital's data folder. Both are gone. By reading, a folder
+What was spent is kept on the ledger, and what would show that the ledger has gone back is kept in the hospital's data folder. Both are gone. A folder
 that is restored from a copy as old as the members' does the same.
 
 ## Fix
-None. After a fork, an operator must set `report = false` before starting such a hospital, as the guide says.
+One fact does outlast both: the members' folders are copies. Each data folder has a file that holds its own time of birth, which no copy keeps.
+A member that starts asks a quorum which of them are on copies or empty folders. If too few are on originals to be sure that one of them signed the last block, it notes a *restore*:
+the height, and the challenges. Members that start later take that from f+1 peers, so it outlasts their disks. The ledger's rules are unchanged.
+
+A hospital whose folder is empty or a copy asks f+1 members for the last restore, before it enrols or reports. So does one that was killed between a report and keeping what it had seen.
+Unless its folder has seen the ledger beyond the restore, it retires those challenges, as after a fork that it had met. With no restore it just starts again, so D6 holds, also after a loss of power to all.
 
 ## Tests
-`e2e.TestHospitalsThatLoseTheirFoldersInAForkSpendNoBudgetAgain` was seen to fail, and is marked.
+`e2e.TestHospitalsThatLoseTheirFoldersInAForkSpendNoBudgetAgain`, which was seen to fail, is no longer marked. Its body moved into a helper, unchanged.
+New: `e2e.TestOnlyAHospitalThatCannotRuleOutAForkRetiresItsRecords`, for old copies, honest starts and the overruling, and `original.TestOnlyTheStampedFolderIsTheOriginal`.
 
 ## Cost
-None.
+One call and two fields, a package of 80 lines, and one small write a minute at each node. A restore that lost nothing looks the same, as when one member survived or all moved to new machines at once.
+A hospital that loses its folder after that needs `report = true` for the challenges of that time. So does one that first starts after it.
 
 ## What was tried and failed
-No change was built. The hospital has its key, records and settings, and the restored ledger. All of those are the same as if the lost scores had never been asked for, and it had only
-lost its folder. D6 says that it then just starts again, so it cannot refuse in the one case and not in the other.
-- To refuse every start on an empty folder until the operator overrules it would close that case, but break D6. It would not help a folder from an old backup.
-- A copy of `seen` beside the key would outlast the folder but not the machine, and the service may write only to its data folder.
-- Hospitals that kept their folders stop, which leaves a score waiting if fewer than K others remain. To warn those others they would need a way that does not depend on the forked ledger, which is a new design.
+- Snapshots keep a file's time of birth: see [P80](P80-snapshots.md).
+- A challenge with exact counts and no training set is not retired, since it has no budget, and its operator has said that its records need no protection.
+- A challenge that was admitted after the backups is in no list. If it is admitted again, a hospital with no memory takes it for a new one.
+- A second copy of `seen` beside the key was worked through, and not built. It goes with the machine, and the service may write only to its data folder.

@@ -42,8 +42,12 @@ type challengeInfo struct {
 	// Budget is that of the scores until the close, if they have noise.
 	Budget *score.Budget `json:"budget,omitempty"`
 
+	admitted    *wire.Challenge
 	spec        *wire.ChallengeSpec
 	whyTooLarge string
+	// What sharing its records would cost a later challenge, if it opened now.
+	whyLeftOut string
+	wouldWait  bool
 }
 
 func readChallenge(ctx context.Context, c *cli.Connection, name string) (*challengeInfo, error) {
@@ -51,7 +55,7 @@ func readChallenge(ctx context.Context, c *cli.Connection, name string) (*challe
 	if err != nil {
 		return nil, err
 	}
-	info := &challengeInfo{File: challenge.FileOf(admitted.Spec), Phase: ledger.PhaseOf(admitted), Hospitals: []string{}, spec: admitted.Spec}
+	info := &challengeInfo{File: challenge.FileOf(admitted.Spec), Phase: ledger.PhaseOf(admitted), Hospitals: []string{}, admitted: admitted, spec: admitted.Spec}
 	if noise := admitted.Spec.Noise; noise != nil {
 		account, err := c.Account(ctx, name)
 		if err != nil {
@@ -66,12 +70,35 @@ func readChallenge(ctx context.Context, c *cli.Connection, name string) (*challe
 	info.Open = info.Phase == ledger.Open
 	info.TooLarge, info.Unbalanced = ledger.TooLarge(admitted.Spec, panel)
 	info.whyTooLarge = ledger.DescribeTooLarge(admitted.Spec, panel)
+	if len(panel.Seats) >= int(info.MinHospitals) && !info.Unbalanced {
+		info.whyLeftOut, info.wouldWait, err = foresee(ctx, c, admitted, ledger.TestPanel(name))
+		if err != nil {
+			return nil, err
+		}
+	}
 	for _, seat := range panel.Seats {
 		info.Hospitals = append(info.Hospitals, seat.Hospital)
 		info.Records += seat.Records
 	}
 	info.Outlook = score.OutlookOf(admitted.Spec, info.Records, nil)
 	return info, nil
+}
+
+// foresee says whom a panel of a later challenge on the same records would leave out if it opened now, and whether that leaves no cohort.
+func foresee(ctx context.Context, c *cli.Connection, admitted *wire.Challenge, panel string) (why string, waits bool, _ error) {
+	first := admitted.Spec.SameRecordsAs
+	if first == "" || admitted.Open {
+		return "", false, nil
+	}
+	leftOut, waits, err := c.Foresee(ctx, panel)
+	switch {
+	case err != nil || len(leftOut) == 0:
+		return "", false, err
+	case waits:
+		return fmt.Sprintf("no score would come until more hospitals have enrolled: no sum over those so far both hides each of them, in every subgroup too, "+
+			"and is safe beside the sums of %s on the same records", first), true, nil
+	}
+	return fmt.Sprintf("scores would leave out %s, so that each hospital stays hidden beside the sums of %s on the same records", cli.Few(leftOut), first), false, nil
 }
 
 func (c *challengeInfo) state() string {
@@ -121,6 +148,9 @@ func (c *challengeInfo) write(w io.Writer) {
 	fmt.Fprintf(w, "hospitals\t%d with %d records: %s\n", len(c.Hospitals), c.Records, cli.Few(c.Hospitals))
 	if len(c.TooLarge) > 0 {
 		fmt.Fprintf(w, "\t%s\n", c.whyTooLarge)
+	}
+	if c.whyLeftOut != "" {
+		fmt.Fprintf(w, "\t%s\n", c.whyLeftOut)
 	}
 	if ledger.NeedsEveryHospital(c.spec, len(c.Hospitals)-len(c.TooLarge)) {
 		fmt.Fprintf(w, "\twith fewer than %d, every score needs every hospital, and waits while one is away\n", 2*c.MinHospitals)
@@ -265,11 +295,20 @@ that enrol later join only in groups of min_hospitals. "tallyboard challenge sho
 		if len(info.Hospitals) < int(info.MinHospitals) && !*early {
 			return fmt.Errorf("a score takes %d hospitals, and %d have enrolled; opening cannot be undone, so wait for the others, or add --early", info.MinHospitals, len(info.Hospitals))
 		}
+		if info.wouldWait && !*early {
+			return fmt.Errorf("%s. Opening cannot be undone, so wait for more hospitals or choose other subgroups, or add --early", info.whyLeftOut)
+		}
 		if len(info.TooLarge) > 0 && !*early {
 			return fmt.Errorf("%s. Opening cannot be undone, so ask for fewer records there or wait for more hospitals, or add --early", info.whyTooLarge)
 		}
 		if final, err := c.Final(ctx, args[0]); err == nil {
 			a.warnOfFinal(info.spec, final.Panel)
+			if why, _, _ := foresee(ctx, c, info.admitted, ledger.FinalPanel(args[0])); why != "" {
+				a.Note("warning: in the final, %s.", why)
+			}
+		}
+		if info.whyLeftOut != "" {
+			a.Note("warning: %s.", info.whyLeftOut)
 		}
 		if err := c.Open(ctx, args[0]); err != nil {
 			return err

@@ -65,34 +65,53 @@ func (l Layout) RoundSubgroups(kinds []int, draw func(subgroup int) uint64) (sta
 	if err != nil {
 		return nil, err
 	}
-	excesses, records := counts[l.rowCounts():], uint64(len(kinds)/len(l.Tables))
-	for _, subgroups := range l.Groupings {
-		var drawn, nearest []uint64
-		for subgroup := len(stated); subgroup < len(stated)+subgroups; subgroup++ {
-			size := l.LeastInSubgroup + excesses[subgroup]
-			above, _ := slices.BinarySearch(ladder, size+1)
-			step := ladder[above] - ladder[above-1]
-			round := func(offset uint64) uint64 { return ladder[above-1] + (size-ladder[above-1]+offset)/step*step }
-			drawn, nearest = append(drawn, round(draw(subgroup)%step)), append(nearest, round(step/2))
-		}
-		if l.givesAway(drawn, records) {
-			drawn = nearest
-		}
-		stated = append(stated, drawn...)
+	var sizes, nearest []uint64
+	for subgroup, excess := range counts[l.rowCounts():] {
+		size := l.LeastInSubgroup + excess
+		above, _ := slices.BinarySearch(ladder, size+1)
+		step := ladder[above] - ladder[above-1]
+		round := func(offset uint64) uint64 { return ladder[above-1] + (size-ladder[above-1]+offset)/step*step }
+		sizes, stated, nearest = append(sizes, size), append(stated, round(draw(subgroup)%step)), append(nearest, round(step/2))
+	}
+	if l.givesAway(stated, sizes, kinds) {
+		return nearest, nil
 	}
 	return stated, nil
 }
 
-// givesAway reports whether one grouping's stated sizes leave only one true size for a subgroup, since those add up to the records.
-// The nearest steps never do, unless every subgroup has just the least that is allowed, which the number of records shows anyway.
-func (l Layout) givesAway(stated []uint64, records uint64) bool {
-	var allLeast, allMost uint64
-	for _, size := range stated {
-		least, most := l.SubgroupRange(size, records)
+// givesAway reports whether stated sizes may leave only one true size for a subgroup. A grouping's sizes add up to the records, and
+// everyone may know that some strata are empty, as when two columns say the same. So for each subgroup, one record must be able
+// to move in or out of it, between strata that have records, within all the ranges.
+// The nearest steps allow that, unless subgroups have just the least that is allowed, which the number of records shows anyway.
+func (l Layout) givesAway(stated, sizes []uint64, kinds []int) bool {
+	var canShrink, canGrow []bool
+	for subgroup, size := range sizes {
+		least, most := l.SubgroupRange(stated[subgroup], uint64(len(kinds)/len(l.Tables)))
 		if most == 0 {
 			return true
 		}
-		allLeast, allMost = allLeast+least, allMost+most
+		canShrink, canGrow = append(canShrink, size > least), append(canGrow, size < most)
 	}
-	return allLeast == records || allMost == records
+	strata := map[int][]int{} // the parts of each that has records
+	for i := 0; i < len(kinds); i += len(l.Tables) {
+		if stratum := kinds[i] / l.Tables[0].Rows; strata[stratum] == nil {
+			strata[stratum] = l.partsOf(stratum)
+		}
+	}
+	canChange := make([]bool, len(sizes))
+	for _, from := range strata {
+		for _, to := range strata {
+			var changed []int
+			fits := true
+			for i := range from {
+				if left, joined := from[i]-1, to[i]-1; left != joined {
+					changed, fits = append(changed, left, joined), fits && canShrink[left] && canGrow[joined]
+				}
+			}
+			for _, subgroup := range changed {
+				canChange[subgroup] = canChange[subgroup] || fits
+			}
+		}
+	}
+	return slices.Contains(canChange, false)
 }

@@ -61,3 +61,27 @@ func TestAStatedSizeIsProved(t *testing.T) {
 		}
 	}
 }
+
+// Each grouping by itself leaves room here. Together, their lower bounds can add up to the records.
+func TestGroupingsThatOverlapGiveNoExactCount(t *testing.T) {
+	for name, c := range map[string]struct {
+		groupings []int
+		strata    map[int]int
+		exact     func(stated []uint64) bool
+	}{
+		"one grouping under two names": {[]int{2, 2}, map[int]int{0b00: 17, 0b11: 25}, func(s []uint64) bool { return max(s[0], s[2]) == 24 && max(s[1], s[3]) == 32 }},
+		"a column for each of three":   {[]int{2, 2, 2}, map[int]int{0b011: 17, 0b101: 17, 0b110: 17}, func(s []uint64) bool { return min(s[0], s[2], s[4]) == 24 }},
+	} {
+		l := Layout{Tables: label(2, 0), Groupings: c.groupings, LeastInSubgroup: 5}
+		var kinds []int
+		for stratum, n := range c.strata {
+			kinds = append(kinds, slices.Repeat([]int{2 * stratum}, n)...)
+		}
+		for way := range 1 << l.Subgroups() {
+			if stated := must(l.RoundSubgroups(kinds, func(subgroup int) uint64 { return uint64(way>>subgroup&1) * 7 })); c.exact(stated) {
+				t.Errorf("%s: %v of %d records leaves only the true sizes", name, stated, len(kinds))
+				break
+			}
+		}
+	}
+}

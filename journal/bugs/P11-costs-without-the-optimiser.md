@@ -23,3 +23,8 @@ A hospital takes each model's full cost, so small convolutional networks take ab
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+About 4,800 graphs of one operator were timed, from 45 operators. They had up to five axes, kernels of up to 300 with dilation and groups, and denormal, huge and NaN values. That found [P82](P82-sums-over-a-middle-axis.md).
+No pool took over 1.1 times its cost. The worst convolution, product and `ReduceL2` took about 4 times theirs, on a machine so busy that a plain `Add` took 3.2 times. They were not timed on an idle one.
+The frozen cost that changed was read against its earlier text, and is as strict.

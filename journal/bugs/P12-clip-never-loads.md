@@ -19,3 +19,7 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+Of the 2,268 graphs in the first run against [P11](P11-costs-without-the-optimiser.md), about 45 were a Clip, alone or after a Relu, at opsets from 9 to 21. Their bounds were inputs or attributes, and were missing, reversed, infinite or NaN.
+Other operators had such values for `alpha` and `epsilon`. Every graph that was admitted loaded, and none that was run failed.

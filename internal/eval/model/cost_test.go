@@ -53,3 +53,23 @@ func TestACategoryIsChargedAScanOfItsTable(t *testing.T) {
 		t.Errorf("got %+v, %v", m, err)
 	}
 }
+
+// The runtime took 135 to 200 ns for each of these 256 blocks, however few numbers were in one.
+func TestASumOverAMiddleAxisPaysForEachBlock(t *testing.T) {
+	for _, op := range []string{"ReduceSum", "ReduceMean"} {
+		cost := func(axes ...int64) uint64 {
+			b := onnx.NewBuilder()
+			b.Model().OpsetImport[0].Version = 12
+			x := b.Op(op, []string{b.Input("x", onnx.DataType_FLOAT, 256, 2, 2)}, onnx.Ints("axes", axes...))
+			b.Output(b.Op("ReduceMax", []string{b.Op("Flatten", []string{x})}, onnx.Ints("axes", 1)), onnx.DataType_FLOAT, 1)
+			m, err := model.Admit(b.Model().Bytes(), model.Task{Shape: []int{256, 2, 2}, Heads: model.Classifier(2)})
+			if err != nil {
+				t.Fatal(err)
+			}
+			return m.Cost
+		}
+		if middle, last := cost(2), cost(2, 3); middle < 256*135 || last > 256*30 {
+			t.Errorf("%s costs %d over a middle axis, and %d over the last two", op, middle, last)
+		}
+	}
+}

@@ -88,9 +88,9 @@ var operators = map[string]map[string]operator{
 		"ReduceL2":        {rule: reduce(18), inputs: arity{1, 2}, types: reals, rate: scanning},
 		"ReduceLogSumExp": {rule: reduce(18), inputs: arity{1, 2}, types: reals, rate: slow},
 		"ReduceMax":       {rule: reduce(18), inputs: arity{1, 2}, types: reals, rate: scanning},
-		"ReduceMean":      {rule: reduce(18), inputs: arity{1, 2}, types: reals, rate: scanning},
+		"ReduceMean":      {rule: addUp(18), inputs: arity{1, 2}, types: reals, rate: scanning},
 		"ReduceMin":       {rule: reduce(18), inputs: arity{1, 2}, types: reals, rate: scanning},
-		"ReduceSum":       {rule: reduce(13), inputs: arity{1, 2}, types: numbers, rate: scanning},
+		"ReduceSum":       {rule: addUp(13), inputs: arity{1, 2}, types: numbers, rate: scanning},
 		"ReduceSumSquare": {rule: reduce(18), inputs: arity{1, 2}, types: reals, rate: scanning},
 
 		"Gemm":               {rule: gemm, inputs: arity{2, 3}, types: reals, rate: copying},

@@ -3,7 +3,12 @@ package model
 import "slices"
 
 // reduce is the rule of a reduction whose axes became an input at the given opset.
-func reduce(inputSince int64) func(*node) (value, error) {
+func reduce(inputSince int64) func(*node) (value, error) { return reduceAt(inputSince, 0) }
+
+// addUp is reduce for a sum or a mean. If a later axis is kept, the runtime adds up each block by a product of matrices.
+func addUp(inputSince int64) func(*node) (value, error) { return reduceAt(inputSince, perSummed) }
+
+func reduceAt(inputSince int64, perBlock picoseconds) func(*node) (value, error) {
 	return func(n *node) (value, error) {
 		in := n.in[0]
 		keep := n.flag("keepdims", minOpset, 1)
@@ -18,6 +23,12 @@ func reduce(inputSince int64) func(*node) (value, error) {
 		if len(axes) == 0 {
 			for axis := range in.shape {
 				axes = append(axes, axis)
+			}
+		}
+		// Axes of one element may not count, so a block begins with the last axis that is reduced before a kept one.
+		for axis := range len(in.shape) - 1 {
+			if slices.Contains(axes, axis) && !slices.Contains(axes, axis+1) {
+				n.work = product(reduced(in.shape[:axis], axes, false).elements(), perBlock)
 			}
 		}
 		return value{elem: in.elem, shape: reduced(in.shape, axes, keep)}, nil

@@ -1,6 +1,6 @@
 # L11: a recalled lock stopped a ledger that needed that member
 
-**Status:** open. If f members are away and one more loses its disk in the middle of a round, the ledger can, rarely, wait until one of the absent members is back; nothing is lost.
+**Status:** fixed in pass 2
 
 ## How it showed
 
@@ -15,21 +15,34 @@ Its peers reminded it of its lock, so it voted for no other block. But it no lon
 The members who prevoted for the block still have it. Once more than f rounds have failed, a member proposes at every other turn a block that it
 prevoted for and that anyone has precommitted (`consensus/again.go`). The locked member sends its precommit again whenever it rejects another block.
 
+That left one case, which pass 2 fixed: another member is locked on a different block from an earlier round, and only the lost disk held the prevotes that end that lock.
+Now a precommit for a block follows its quorum of prevotes on each link, so whoever can recall the lock also holds its proof (`consensus/lockproof.go`). That needs no further round trip.
+While rounds fail, each member gives its latest proof to its peers, and proposes that proof's block if it has it. No lock ends on less than it did.
+
 ## Tests
 
 `TestARecalledLockDoesNotStopALedgerThatNeedsTheMember` failed without the fix. The fix at first cast the precommit as a peer had recalled it, and
 that peer could change its index, or add an extension too large to log: `TestARecalledLockIsCastAgainWithNothingThatAPeerAdded`.
 
+`TestALockIsRecalledWithThePrevotesThatEndAnEarlierOne` has the last case with three real nodes, and gives the witness just what the real member had sent up to its precommit. It was seen to fail before the fix,
+with no block in three minutes, and again with only the sending of the proof taken out.
+
+Tests that changed: `TestARecalledLockAndAnEarlierOneDoNotStopALedgerThatNeedsBoth` lost its mark, and its script changed. It spoke for an honest member, and sent a precommit without the absent member's prevote, which an honest member no longer does.
+**With that script it still fails,** since a lock that comes with no proof is kept. It now sends that prevote first, and only once the round is over, so that CometBFT's own gossip does not help. In this form it was seen to fail without the fix. Its limit and its assertion are the same.
+
 ## Cost
 
 After f failed rounds, a liar's precommit can waste every other round at that height. No message or format has changed.
 
+A block that is decided in round 0 costs nothing more. In a later round, each member sends a quorum of prevotes once on each link: 9 more votes among 12 members, and 67 among 100.
+It does so again for each further round that fails after a proof.
+
 ## What was tried and failed
 
-Letting the lock end on a quorum of prevotes for no block is not safe, since a member with a recalled lock prevotes for none itself.
+Letting the lock end on a quorum of prevotes for no block was not safe, since a member with a recalled lock prevoted for none itself. That hid a fork: [L100](L100-prevote-for-no-block.md).
 Proposing such a block from the first failed round would let one liar spoil every honest turn.
 
-One case needs the absent member back, and no rule can be safe without it: another honest member is locked on a different block from an
+With the messages of pass 1, one case needed the absent member back, and no rule could be safe without it: another honest member is locked on a different block from an
 earlier round, and only the lost disk held the absent member's prevote. To each of the two locked members that looks just like a history in
 which one member lies and the absent one has decided the block that it is locked on. It is one fault more than f.
 
@@ -38,9 +51,10 @@ which one member lies and the absent one has decided the block that it is locked
 A hostile reading found a neighbouring case, [L57](L57-lock-behind-an-earlier-block.md), which is fixed.
 
 It also reopened this bug for the case above. That is one fault more than f, but so was the first case, and the documents say that scoring goes on while a quorum is up.
-`TestARecalledLockAndAnEarlierOneDoNotStopALedgerThatNeedsBoth` shows it, and is marked. No rule over the present messages can mend it. It would take a member
-that precommits a block only once others have stored the prevotes for it, which is one more round trip for each block. That was not tried.
+`TestARecalledLockAndAnEarlierOneDoNotStopALedgerThatNeedsBoth` showed it. No rule over the messages of that time could mend it.
 
 A later look, by reading, found one rule that would end this case with no new round trip: the recalled lock ends once enough peers to make a quorum with this member have precommitted something else in every round up to the lock's.
 It is safe only with fewer than f liars, since f of them could sign both ways, and so talk a member out of a lock on a decided block. That would trade a wait for a fork, and weaken the promise that a lock is kept, so it was not made.
-The skip rounds of [L62](L62-witness-away.md) do not help, since they keep every lock. The marked test still fails with them.
+The skip rounds of [L62](L62-witness-away.md) do not help, since they keep every lock.
+
+A liar can still pass on a precommit without its proof. The ledger then waits only if it needs that liar too, or a member that is away, and such a liar could as well stop it by its silence.

@@ -42,3 +42,6 @@ chance and in wild rounds. No height passed round 2, and a restart among them co
 
 A reading found no way for a skip to cost a lock. The outside check's *replace-of-4* held, but no run aimed a lost disk at the very blocks of a handover. The silence rests on an honest peer that answers and was in the member's quorum. That holds with liars or with absent peers, f in all.
 With f liars and an absent witness besides, the others see just what they would see had nothing been signed, so no rule that goes on with a quorum can tell.
+
+In pass 2 that case was run, and forks the ledger: [L102](L102-liars-and-an-absent-witness.md). Attacks with one liar and one lost disk found two more forks, [L100](L100-prevote-for-no-block.md) and [L101](L101-lock-that-only-a-liar-heard.md),
+and a stop, [L103](L103-vote-at-the-next-height.md). A skip cannot cost a lock, but it could keep one too long: [L104](L104-lock-outlasts-a-skip.md).

@@ -48,11 +48,22 @@ func (r *reproposer) SignVote(chain string, vote *cmtproto.Vote) error {
 		}
 		next := r.choose(int(vote.Round) + 1)
 		if next.Block == nil {
-			next = r.valid
+			next = r.proved()
 		}
 		c.ValidBlock, c.ValidBlockParts = next.Block, next.parts // which it proposes in place of a new one
 	}
 	return r.PrivValidator.SignVote(chain, vote)
+}
+
+// proved returns the block with the latest proof, if this member has it. CometBFT chooses one only if the proof comes in its own round.
+func (r *reproposer) proved() heldBlock {
+	c := r.consensus
+	if proof := latestProof(c.Votes, c.Round); proof != nil && proof[0].Round > c.ValidRound {
+		if i := slices.IndexFunc(r.prevoted, func(b heldBlock) bool { return b.id.Equals(proof[0].BlockID) }); i >= 0 {
+			return r.prevoted[i]
+		}
+	}
+	return r.valid
 }
 
 // choose returns the block to propose in a round, or none. A liar's precommit can make it choose one that the others reject.
@@ -62,8 +73,12 @@ func (r *reproposer) choose(round int) heldBlock {
 	if round <= identity.Faulty(members) || (round/members+round%members)%2 == 0 {
 		return heldBlock{}
 	}
+	var from int32
+	if proof := latestProof(r.consensus.Votes, r.consensus.Round); proof != nil {
+		from = proof[0].Round // that proof ends every earlier lock
+	}
 	for _, i := range rand.Perm(len(r.prevoted)) {
-		if mostVotes(r.consensus, cmtproto.PrecommitType, r.prevoted[i].id) > 0 {
+		if mostVotes(r.consensus, from, cmtproto.PrecommitType, r.prevoted[i].id) > 0 {
 			return r.prevoted[i]
 		}
 	}
@@ -78,16 +93,16 @@ func (r *reproposer) namesItsProposer() bool {
 	id := proposedID(c)
 	return bytes.Equal(c.ProposalBlock.ProposerAddress, c.Validators.GetProposer().Address) ||
 		slices.ContainsFunc(r.prevoted, func(b heldBlock) bool { return b.id.Equals(id) }) ||
-		mostVotes(c, cmtproto.PrevoteType, id) > identity.Faulty(c.Validators.Size())
+		mostVotes(c, 0, cmtproto.PrevoteType, id) > identity.Faulty(c.Validators.Size())
 }
 
 func proposedID(c *cmtconsensus.State) types.BlockID {
 	return types.BlockID{Hash: c.ProposalBlock.Hash(), PartSetHeader: c.ProposalBlockParts.Header()}
 }
 
-// mostVotes returns the most votes of one kind that a block has had in any round so far.
-func mostVotes(c *cmtconsensus.State, kind cmtproto.SignedMsgType, id types.BlockID) (most int) {
-	for round := range c.Round + 1 {
+// mostVotes returns the most votes of one kind that a block has had in any round so far, from a given one on.
+func mostVotes(c *cmtconsensus.State, from int32, kind cmtproto.SignedMsgType, id types.BlockID) (most int) {
+	for round := from; round <= c.Round; round++ {
 		voters, count := votesOf(c, round, kind).BitArrayByBlockID(id), 0
 		for i := range voters.Size() {
 			if voters.GetIndex(i) {

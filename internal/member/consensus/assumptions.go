@@ -19,8 +19,9 @@ import (
 //     TestAllLosePowerAndForgetNothingThatTheyHaveSaid
 //  3. It syncs its stores only to order their writes, so one ordered log with no syncs will do (stores.go).
 //     TestAllLosePowerAndForgetNothingThatTheyHaveSaid
-//  4. A lock on a block ends only with a quorum's prevotes in a later round (signer.go, lock.go).
-//     TestARecalledLockGivesWayOnlyToALaterQuorumOfPrevotes
+//  4. A lock on a block ends only with a quorum's prevotes in a later round, for another block or for none.
+//     Until then it prevotes for that block (signer.go, lock.go, lockproof.go).
+//     TestARecalledLockGivesWayOnlyToALaterQuorumOfPrevotes, TestALiarAndALostDiskDoNotForkTheLedger
 //  5. It asks for each vote once, and takes a late one through AddVote (withhold.go).
 //     TestWithheldVotesAreCastLaterIfTheyMayBe
 //  6. With its experimental adaptive sync, consensus starts at once and takes decided blocks from us, so
@@ -58,6 +59,8 @@ import (
 //     TestARecalledLockDoesNotStopALedgerThatNeedsTheMember
 //  20. A quorum's precommits take it to any later round. It opens such a round for a new sender before it checks the vote (skip.go).
 //     TestARestartKeepsALockThatWasTakenAfterManySkips
+//  21. A link delivers the votes that are sent on it in order, and no vote is sent while it holds its state's lock (lockproof.go).
+//     TestALockIsRecalledWithThePrevotesThatEndAnEarlierOne
 
 // reviewedVersion is the version of CometBFT whose source was read for those assumptions.
 const reviewedVersion = "v0.40.1"

@@ -147,7 +147,8 @@ type network struct {
 	*ledgertest.Consortium
 	t       *testing.T
 	nodes   []*networkNode
-	exposed atomic.Bool // an honest node has seen conflicting votes
+	exposed atomic.Bool   // an honest node has seen conflicting votes
+	recall  func(*Signer) // or nil; is given the signer of each node before that starts
 
 	histories sync.Map // by height
 }
@@ -173,8 +174,12 @@ func (w *network) start(id uint32, wrap func(p2p.Peer) p2p.Peer) *networkNode {
 	n := &networkNode{network: w, member: proto.CloneOf(w.Trust.Latest().Members[id])}
 	n.member.Card.LedgerAddress = socket.Addr().String()
 	n.replica = ledgertest.Must(replica.Open(replica.Config{DB: db, Key: key, Trust: w.Trust, Peers: n, Committed: func(*wire.Block, []error) {}}))
+	signer := ledgertest.Must(OpenSigner(db, key, w.Trust))
+	if w.recall != nil {
+		w.recall(signer)
+	}
 	n.Node = ledgertest.Must(Start(Config{
-		DB: db, Dir: w.t.TempDir(), Listen: socket.Addr().String(), Key: key, Signer: ledgertest.Must(OpenSigner(db, key, w.Trust)), Trust: w.Trust,
+		DB: db, Dir: w.t.TempDir(), Listen: socket.Addr().String(), Key: key, Signer: signer, Trust: w.Trust,
 		Log: slog.New(slog.DiscardHandler), Now: time.Now, RoundTrip: time.Second, Fail: func(err error) { w.t.Error(err) },
 	}, n.replica))
 	if wrap != nil { // it has no peers yet

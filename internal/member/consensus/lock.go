@@ -12,7 +12,8 @@ import (
 // A lock is a precommit for a block that this member signed, and that CometBFT no longer knows of because its
 // log was lost. Tendermint's safety needs a member to keep to the block that it precommitted, so the signer enforces
 // that rule itself. Like CometBFT, it unlocks on a quorum of prevotes for another block in a later round. No such
-// quorum can exist if the locked block was decided.
+// quorum can exist if the locked block was decided. A lock that was taken from a [lockProof] has no signature.
+// The signer only refuses other blocks: the [lockKeeper] has it prevote for this one.
 type lock struct {
 	*types.Vote
 	rivals map[rival]int // how many members have prevoted for each other block, in each later round
@@ -35,6 +36,31 @@ func (l *lock) rulesOut(height int64, block []byte) bool {
 	return l != nil && l.Height == height && len(block) > 0 && !bytes.Equal(block, l.BlockID.Hash)
 }
 
+// follow takes a true proof for a block. It ends an earlier lock on another block. It also becomes the lock,
+// if it binds or is from a round in doubt.
+func (s *Signer) follow(height int64, round int32, id types.BlockID, binds bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	at := votePosition(height, round, cmtproto.PrecommitType)
+	switch {
+	case s.lock != nil && !at.after(positionOf(s.lock.Vote)):
+	case binds || s.inDoubt(at):
+		s.lock = newLock(&types.Vote{Type: cmtproto.PrecommitType, Height: height, Round: round, BlockID: id})
+	case s.lock.rulesOut(height, id.Hash):
+		s.lock = nil
+	}
+}
+
+// lockAt returns the block on which the signer is locked at a height.
+func (s *Signer) lockAt(height int64) (id types.BlockID, locked bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.lock == nil || s.lock.Height != height {
+		return id, false
+	}
+	return s.lock.BlockID, true
+}
+
 func (s *Signer) lockedAgainst(height int64, block []byte) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -52,7 +78,7 @@ func (s *Signer) lockedOn(height int64, block []byte) bool {
 func (s *Signer) announceLock() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.lock != nil && s.cast != nil {
+	if s.lock != nil && s.lock.Signature != nil && s.cast != nil {
 		s.cast(s.lock.Vote)
 	}
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // CometBFT votes for a block that it accepts, and for no block otherwise. If the signer refuses
-// that vote, and the member is one of exactly a quorum, the round never ends.
+// that vote, and the member is one of exactly a quorum, the round never ends. The lockKeeper turns the second into a vote for the locked block.
 func TestARecalledLockLeavesAVoteForEveryProposal(t *testing.T) {
 	key := identity.NewKey()
 	lock := vote(openSigner(t, newDisk(t), key), 10, 1, precommit, 'A')

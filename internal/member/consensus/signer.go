@@ -35,9 +35,14 @@ type Signer struct {
 	heard  *lastVotes // from every member
 
 	// These are set before consensus starts.
-	spent position          // nothing is signed here or earlier
-	doubt doubt             // nor in these rounds
+	spent position // nothing is signed here or earlier
+	doubt doubt    // nor in these rounds
+	// begun is a height in whose first rounds nothing is signed either, or 0. A peer recalls a vote there, and no peer shows the block before.
+	// This member may have decided that block alone, on a liar's precommit, so the others may still need its votes for it.
+	begun int64
 	cast  func(*types.Vote) // hands consensus a vote that it did not ask for, without waiting
+
+	shown []lockProof // which nothing has checked; once consensus has started, they belong to its goroutine
 
 	mu          sync.Mutex
 	last        memory
@@ -112,13 +117,18 @@ func (s *Signer) store(values statedb.Values) (err error) {
 }
 
 // Decided returns a height that this member is known to have seen decided. Call it before Start.
-func (s *Signer) Decided() uint64 { return uint64(max(s.last.At.Height, s.spent.Height, 1) - 1) }
+func (s *Signer) Decided() uint64 {
+	return uint64(max(s.last.At.Height, s.spent.Height, s.begun, 1) - 1)
+}
 
 // RestoreVotes takes the votes that peers hold from this member, and a height that is known to be decided.
 // It reports whether the disk had forgotten any of those votes. Call it before Start.
 func (s *Signer) RestoreVotes(votes [][]byte, decided uint64) (forgotten bool) {
 	s.spent = after(decided)
-	var locked position
+	var (
+		locked position
+		open   = max(s.spent.Height, s.last.At.Height) // the first height that may be undecided
+	)
 	if own, err := decodeVote(s.last.Lock); err == nil {
 		locked = positionOf(own)
 	}
@@ -135,7 +145,11 @@ func (s *Signer) RestoreVotes(votes [][]byte, decided uint64) (forgotten bool) {
 		}
 		forgotten = forgotten || s.lacks(vote)
 		// That goes for a vote in a skip round too, since a peer that holds it no longer recalls the ones before.
-		if at.after(s.last.At) && at.after(s.spent) {
+		switch {
+		case !at.after(s.last.At):
+		case at.Height == open+1 && !isLock(vote) && (at.Round == 0 || at.Round == skipRound(s.voters, 0)):
+			s.begun = at.Height
+		case at.after(s.spent):
 			s.spent = at
 		}
 	}
@@ -216,7 +230,7 @@ func (s *Signer) signVote(chain string, vote *cmtproto.Vote) (err error) {
 // back, and gives the same signature if the rest of the text is the same too.
 func (s *Signer) sign(at position, stamp *time.Time, text func() []byte) ([]byte, error) {
 	switch {
-	case !at.after(s.spent) || s.doubt.covers(at) || s.last.At.after(at):
+	case !at.after(s.spent) || s.inDoubt(at) || s.last.At.after(at):
 		return nil, errSpent
 	case at == s.last.At:
 		*stamp = s.last.Time

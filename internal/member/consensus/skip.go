@@ -86,6 +86,10 @@ func (d doubt) covers(at position) bool {
 	return (at.Height == d.height && at.Round <= d.lastRound) || (d.nextToo && at.Height == d.height+1 && at.Round == 0)
 }
 
+func (s *Signer) inDoubt(at position) bool {
+	return s.doubt.covers(at) || (at.Height == s.begun && at.Round <= skipRound(s.voters, 0))
+}
+
 // Doubt makes the signer sign nothing in any round that it can have reached before this start. It takes the greatest height that is known to be
 // decided, and what enough peers to make a quorum with this member gave as [Signer.Heard]. Call it before Start.
 //
@@ -147,14 +151,20 @@ func (s *Signer) isSilent(height int64, round int32) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	at := position{height, round, 1}
-	return s.doubt.covers(at) || (height == s.spent.Height && s.isSkip(s.spent.Round) && s.spent.after(at))
+	return s.inDoubt(at) || (height == s.spent.Height && s.isSkip(s.spent.Round) && s.spent.after(at))
 }
 
 // openSkipRound has consensus count the votes of its next skip round. It would take those of only two later rounds from each peer, or from itself.
 func openSkipRound(consensus *cmtconsensus.State, vote *types.Vote) {
-	if vote.Height == consensus.Height && vote.Round == skipRound(consensus.Validators.Size(), consensus.Round) && consensus.Votes.Precommits(vote.Round) == nil {
+	if vote.Height == consensus.Height && vote.Round == skipRound(consensus.Validators.Size(), consensus.Round) {
+		openRound(consensus, vote.Round)
+	}
+}
+
+func openRound(consensus *cmtconsensus.State, round int32) {
+	if consensus.Votes.Precommits(round) == nil {
 		// Consensus opens the round before it refuses this vote.
-		_, _ = consensus.Votes.AddVote(&types.Vote{Type: cmtproto.PrecommitType, Round: vote.Round, ValidatorIndex: -1}, senderFor(vote.Round), false)
+		_, _ = consensus.Votes.AddVote(&types.Vote{Type: cmtproto.PrecommitType, Round: round, ValidatorIndex: -1}, senderFor(round), false)
 	}
 }
 

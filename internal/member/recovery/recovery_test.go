@@ -56,8 +56,12 @@ func (s *testStart) hearFrom(answers ...*wire.LastVotes) error {
 func (s *testStart) prevote(height uint64) []byte { return s.prevoteIn(height, 7) }
 
 func (s *testStart) prevoteIn(height uint64, round int32) []byte {
+	return s.voteIn(height, round, cmtproto.PrevoteType)
+}
+
+func (s *testStart) voteIn(height uint64, round int32, kind cmtproto.SignedMsgType) []byte {
 	address := lt.Must(s.Signer.GetPubKey()).Address()
-	vote := &cmtproto.Vote{Type: cmtproto.PrevoteType, Height: int64(height), Round: round, Timestamp: time.Now(), ValidatorAddress: address}
+	vote := &cmtproto.Vote{Type: kind, Height: int64(height), Round: round, Timestamp: time.Now(), ValidatorAddress: address}
 	if s.Signer.SignVote(ledger.ChainID(s.member.Trust.ID), vote) != nil {
 		return nil
 	}
@@ -189,5 +193,28 @@ func TestItStartsAgainWhenAPeerKnowsOfNewerMembers(t *testing.T) {
 	err := s.hearFrom(&wire.LastVotes{Handovers: later.Certify(later.At).Handovers})
 	if !errors.Is(err, ErrStartAgain) {
 		t.Errorf("it gave %v", err)
+	}
+}
+
+// The member decided a block on a liar's precommit, which nobody else got, and only the liar kept its first vote at the next height.
+// If it now signed nothing at the height before, the others could never decide that one without the liar.
+func TestAVoteAtTheNextHeightDoesNotSilenceAMemberWhereOthersNeedIt(t *testing.T) {
+	c := lt.New(4)
+	next, current := c.At.Height+1, &wire.LastVotes{Height: c.At.Height}
+	for name, sign := range map[string]func(*testStart) []byte{
+		"a prevote":      func(s *testStart) []byte { return s.prevoteIn(next+1, 0) },
+		"a vote to skip": func(s *testStart) []byte { return s.voteIn(next+1, 6, cmtproto.PrecommitType) },
+	} {
+		m := decided(t, c)
+		forgotten := sign(newStart(t, m, t.TempDir()))
+		s := newStart(t, m, t.TempDir())
+		lt.Must(0, s.hearFrom(&wire.LastVotes{Height: c.At.Height, Votes: [][]byte{forgotten}}, current, current))
+		s.Signer.Resume()
+		if s.prevoteIn(next, 0) != nil || s.voteIn(next, 6, cmtproto.PrecommitType) == nil || s.prevote(next) == nil {
+			t.Errorf("after %s, it does not go on at the height that the others have not decided", name)
+		}
+		if s.prevoteIn(next+1, 0) != nil || s.prevote(next+1) == nil || s.Signer.Decided() != next {
+			t.Errorf("it does not keep to %s", name)
+		}
 	}
 }

@@ -1,0 +1,26 @@
+# L100: one liar and one lost disk could fork the ledger, though the lock was recalled
+
+**Status:** fixed in pass 2
+
+## How it showed
+In an attack on the fix of [L11](L11-recalled-lock.md), on real nodes. A liar held a quorum's precommits for a block, and showed them to nobody. One of the two honest members that had
+precommitted it lost its disk, and was reminded of its lock. All three honest members were up, and they decided another block.
+
+## Cause
+A member with a recalled lock prevoted for no block, unless its own was proposed. With the liar and a member that had seen nothing, that made a quorum for no block,
+and CometBFT ends a lock on such a quorum. That is safe only because a locked member always prevotes for its block.
+
+## Fix
+A member with a recalled lock now prevotes for that block in every round, whether or not it has the block (`lockKeeper` in `consensus/lockproof.go`).
+
+## Tests
+`TestALiarAndALostDiskDoNotForkTheLedger`, in the case "a peer recalls the lock", was seen to fail before the fix, and again with only this rule taken out.
+
+## Cost
+Such a round can take one timeout more to fail, about 100 ms. No message has changed.
+
+## What was tried and failed
+Nothing.
+
+## Attempts to break the fix
+Only by its author so far: see [L101](L101-lock-that-only-a-liar-heard.md).

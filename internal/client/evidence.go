@@ -5,12 +5,19 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -46,12 +53,19 @@ func (c *Client) receipt(ctx context.Context, id []byte, reports func(*wire.Tall
 	fetched, err := ask(ctx, c, &c.downloads,
 		func(ctx context.Context, m *member) (*heldBlob, error) { return c.fetchReceipt(ctx, m, request) },
 		func(blob *heldBlob) (_ *Receipt, err error) {
-			blob.release()
+			leave, err := c.load(ctx, blob)
+			if err != nil {
+				return nil, err
+			}
+			defer leave()
 			if !short {
 				blob.Data, err = c.withReports(blob.Data, id, reports)
 				if err != nil {
 					return nil, err
 				}
+			}
+			if blob.spooled != nil {
+				runtime.GC() // for the check to use the memory of those copies
 			}
 			began := time.Now()
 			proved, err := c.receipts.VerifyStream(bytes.NewReader(blob.Data), receipt.Options{FindModel: c.HeldModel, AllowShort: short})
@@ -78,22 +92,24 @@ func (c *Client) receipt(ctx context.Context, id []byte, reports func(*wire.Tall
 // ordinaryReceiptBytes is ample for a receipt without its reports, unless its panel is very wide.
 const ordinaryReceiptBytes = 8 << 20
 
-// A heldBlob keeps its member from sending another wide receipt, until it is released or its call ends.
+// A heldBlob is a receipt, or the scratch file in which a wide one waits for its check.
 type heldBlob struct {
 	*wire.Blob
+	spooled *os.File
+	// release discards the file, and lets its member send another. The end of its call does so too.
 	release func()
 }
 
 // fetchReceipt takes a wide receipt only from a member that has more than an ordinary one to send. It takes one at a time from
 // each, and no more than the panel's enrolments explain. A liar could otherwise answer every call with the widest.
 func (c *Client) fetchReceipt(ctx context.Context, m *member, request *wire.ReceiptRequest) (*heldBlob, error) {
-	get := func(ctx context.Context, capped link.Capped) (*wire.Blob, error) {
-		return wireconnect.NewPublicServiceClient(capped, m.link.URL, link.Calling(capped.Bytes)).GetReceipt(ctx, request)
+	get := func(ctx context.Context, through connect.HTTPClient) (*wire.Blob, error) {
+		return wireconnect.NewPublicServiceClient(through, m.link.URL, link.Calling(c.ordinaryReceipt)).GetReceipt(ctx, request)
 	}
 	var received atomic.Int64
 	blob, err := get(link.WithProgress(ctx, &received), link.Capped{Link: m.charged, Bytes: c.ordinaryReceipt})
 	if received.Load() <= int64(c.ordinaryReceipt) {
-		return &heldBlob{blob, func() {}}, err
+		return &heldBlob{Blob: blob}, err
 	}
 	panelBytes, err := lookUpFact(ctx, c, aboutSubmission(request.Submission), func(v *ledger.View) (int, error) {
 		t, err := v.Submission(request.Submission)
@@ -105,18 +121,96 @@ func (c *Client) fetchReceipt(ctx context.Context, m *member, request *wire.Rece
 	if err != nil {
 		return nil, err
 	}
-	select {
-	case m.wide <- struct{}{}:
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	release := sync.OnceFunc(func() { <-m.wide })
-	context.AfterFunc(ctx, release)
-	blob, err = get(ctx, link.Capped{Link: m.link, Bytes: link.MaxRequest + panelBytes})
+	held, err := c.awaitWideTurn(ctx, m)
 	if err != nil {
-		release()
+		return nil, err
 	}
-	return &heldBlob{blob, release}, err
+	context.AfterFunc(ctx, held.release)
+	_, err = get(ctx, spooling{link.Capped{Link: m.link, Bytes: link.MaxRequest + panelBytes}, held.spooled})
+	if err != nil {
+		held.release()
+	}
+	return held, err
+}
+
+// awaitWideTurn returns an empty scratch file once a member may send a wide receipt. f+1 members may at a time, so that one is honest.
+func (c *Client) awaitWideTurn(ctx context.Context, m *member) (*heldBlob, error) {
+	if err := takeToken(ctx, m.wide); err != nil {
+		return nil, err
+	}
+	if err := takeToken(ctx, c.wideDownloads); err != nil {
+		<-m.wide
+		return nil, err
+	}
+	leave := func() {
+		<-c.wideDownloads
+		<-m.wide
+	}
+	file, err := durable.Scratch("")
+	if err != nil {
+		leave()
+		return nil, fmt.Errorf("a wide receipt needs a temporary file; set TMPDIR to a folder with room: %w", err)
+	}
+	return &heldBlob{Blob: new(wire.Blob), spooled: file, release: sync.OnceFunc(func() {
+		file.Close()
+		leave()
+	})}, nil
+}
+
+func takeToken(ctx context.Context, tokens chan<- struct{}) error {
+	select {
+	case tokens <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// spooling is a link that copies a good answer to a file, and gives Connect an empty message in its place.
+type spooling struct {
+	link link.Capped
+	file *os.File
+}
+
+func (s spooling) Do(request *http.Request) (*http.Response, error) {
+	response, err := s.link.Do(request)
+	if err != nil || response.StatusCode != http.StatusOK {
+		return response, err
+	}
+	defer response.Body.Close()
+	if _, err := io.Copy(s.file, response.Body); err != nil {
+		return nil, err
+	}
+	emptied := *response
+	emptied.Body, emptied.ContentLength = http.NoBody, 0
+	return &emptied, nil
+}
+
+// load brings a wide receipt into memory for its check, which takes several times its size. No other comes in until leave is called.
+func (c *Client) load(ctx context.Context, blob *heldBlob) (leave func(), _ error) {
+	if blob.spooled == nil {
+		return func() {}, nil
+	}
+	defer blob.release()
+	if err := takeToken(ctx, c.wideCheck); err != nil {
+		return nil, err
+	}
+	leave = func() {
+		runtime.GC() // or the next would come on top of this one's copies
+		<-c.wideCheck
+	}
+	size, err := blob.spooled.Seek(0, io.SeekEnd)
+	if err == nil {
+		encoded := make([]byte, size)
+		_, err = blob.spooled.ReadAt(encoded, 0)
+		if err == nil {
+			blob.Blob, err = wire.DecodeInPlace[wire.Blob](encoded)
+		}
+	}
+	if err != nil {
+		leave()
+	}
+	return leave, err
 }
 
 var errAnotherReceipt = errors.New("the receipt is for another submission")

@@ -19,5 +19,10 @@ func (c *Client) UncheckedReceipt(ctx context.Context, id []byte) ([]byte, error
 	if err != nil {
 		return nil, err
 	}
+	leave, err := c.load(ctx, blob)
+	if err != nil {
+		return nil, err
+	}
+	leave()
 	return blob.Data, nil
 }

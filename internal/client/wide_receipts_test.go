@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/client"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
@@ -60,9 +59,7 @@ func TestTheReceiptOfAWidePanelWithManySubgroupsComes(t *testing.T) {
 
 // Every member is honest, and slow to send the end of its receipt. A small receipt stands for the widest panel's.
 func TestTheWidestReceiptsThatAClientReadsAtOnceFitInAGibibyte(t *testing.T) {
-	if bugtest.StillOpen(t, "R45") {
-		return
-	}
+	t.Parallel() // it waits for a minute
 	const fit = (1 << 30) / (link.AnswerCopies * ledger.MaxPanelFeatureBytes)
 	c := lt.New(4)
 	c.Launch(c.Spec("sepsis"), slices.Repeat([]uint64{10}, 5), "ada")

@@ -110,6 +110,7 @@ func Run(ctx context.Context, cfg *Config, log *slog.Logger, options ...Option) 
 	defer fail(nil)
 	follower := newFollower(s, log)
 	h := &hospital{site: s, options: options, log: log, fail: fail, scheduler: newScheduler(cfg.cores()), broadcaster: newBroadcaster(s, options), duties: &follower.duties, window: &follower.window, seats: new(latest[seats])}
+	h.scheduler.heavy.size = cfg.heavyBytes()
 	h.auditLog, err = openAuditLog(cfg.Data)
 	if err != nil {
 		return err

@@ -57,6 +57,9 @@ func admitWith(modelOf func(*wire.ChallengeSpec, *wire.Tally, []byte) (*proving.
 		m.proved, err = modelOf(spec, t, file)
 	} else {
 		m.sandboxed, err = model.Admit(file, model.TaskOf(spec))
+		if err == nil {
+			m.sandboxed = m.sandboxed.OnlyToRun()
+		}
 	}
 	if err != nil {
 		return subject{}, fmt.Errorf("refusing a model that the members admitted; check that all run the same version: %w", err)

@@ -1,12 +1,14 @@
 package hospital
 
 import (
-	"math"
 	"os"
 	"runtime"
 
 	"github.com/tallyboard/tallyboard/internal/host/heap"
 )
+
+// ownHeapBytes is for all of the heap but heavy models. Beyond both, the collector leaves only a tenth to garbage.
+const ownHeapBytes = 96 << 20
 
 // FitProcess sets Go's runtime up for a process that is only this hospital. Call it before [Run].
 // Go's own variables in the environment take precedence.
@@ -15,5 +17,5 @@ func FitProcess(cfg *Config) {
 	if os.Getenv("GOMAXPROCS") == "" && cfg.cores() < runtime.GOMAXPROCS(0) {
 		runtime.GOMAXPROCS(cfg.cores() + 1)
 	}
-	heap.Pace(64<<20, 64<<20, 0.25, math.MaxInt64/2)
+	heap.Pace(64<<20, 64<<20, 0.25, int64(cfg.heavyBytes())+ownHeapBytes)
 }

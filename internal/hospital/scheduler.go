@@ -51,6 +51,7 @@ type scheduler struct {
 	// many of them wait, there is room for ordinary ones. Long proofs and long runs do not wait for each other.
 	longTier, largeTier, overrunTier semaphore
 	longProofTier                    proofTier
+	heavy                            heavyMemory
 }
 
 func newScheduler(cores int) *scheduler {
@@ -58,6 +59,7 @@ func newScheduler(cores int) *scheduler {
 		modelMemory: semaphore{capacity: modelMemoryUnits}, admission: semaphore{capacity: largestModelUnits}, outbox: semaphore{capacity: outboxBytes},
 		cores: semaphore{capacity: cores}, provers: semaphore{capacity: cores},
 		longTier: semaphore{capacity: 1}, longProofTier: proofTier{cores: cores}, largeTier: semaphore{capacity: 1}, overrunTier: semaphore{capacity: 1},
+		heavy: heavyMemory{size: defaultHeavyMiB << 20},
 	}
 }
 

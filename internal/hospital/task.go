@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime/debug"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
 	"github.com/tallyboard/tallyboard/internal/host/monitor"
@@ -44,8 +44,12 @@ type task struct {
 	overruns     int // how many attempts have overrun
 	attemptBegan time.Time
 	failures     failures
-	failingSince time.Time     // when the model was first blamed for those
-	proofWork    time.Duration // estimated for one core here, once it is known
+	failingSince time.Time       // when the model was first blamed for those
+	needs        int             // of the heavy memory, once an attempt has found too little
+	toCompile    int             // the least that its circuit is known to need
+	restarts     int             // how many attempts have given their memory up
+	childEnded   <-chan struct{} // of its last run, or nil
+	proofWork    time.Duration   // estimated for one core here, once it is known
 
 	setBack time.Duration // in the tier of long proofs, whose lock guards it
 }
@@ -94,7 +98,7 @@ func (t *task) persist(ctx context.Context, modelMemory room, attempt func(conte
 }
 
 // score makes one attempt at a report on a submission: it fetches the model, computes the report, logs it and delivers it.
-// Every task takes the semaphores in the same order, so no two can deadlock: model memory, admission, outbox, cores, provers.
+// Every task takes the semaphores in the same order, so no two can deadlock: model memory, heavy memory, admission, outbox, cores, provers.
 func (t *task) score(ctx context.Context, modelMemory room) error {
 	defer modelMemory.release()
 	var (
@@ -103,16 +107,22 @@ func (t *task) score(ctx context.Context, modelMemory room) error {
 		kept   auditRecord
 	)
 	err := inRoom(ctx, modelMemory, func(ctx context.Context) error {
-		m, err := t.fetch(ctx, modelMemory)
-		if err != nil {
+		return t.withHold(ctx, func(ctx context.Context, heavy *hold) error {
+			m, err := t.fetch(ctx, modelMemory, heavy)
+			if err != nil {
+				return err
+			}
+			if err := t.need(heavy, t.toCompute(m)); err != nil {
+				return err
+			}
+			heavy.shrink(t.toCompute(m))
+			_, outbox, err = t.enterOutbox(ctx)
+			if err != nil {
+				return err
+			}
+			blob, kept, err = t.compute(ctx, m)
 			return err
-		}
-		_, outbox, err = t.enterOutbox(ctx)
-		if err != nil {
-			return err
-		}
-		blob, kept, err = t.compute(ctx, m)
-		return err
+		})
 	})
 	if outbox != nil {
 		defer outbox.release()
@@ -145,7 +155,7 @@ func (t *task) enterOutbox(ctx context.Context) (*tally.Statement, *permit, erro
 	return statement, outbox, nil
 }
 
-func (t *task) fetch(ctx context.Context, modelMemory room) (none subject, _ error) {
+func (t *task) fetch(ctx context.Context, modelMemory room, heavy *hold) (none subject, _ error) {
 	defer steps.Time("fetch")()
 	t.resumeClaim()
 	if t.isLarge() && t.moveTo(large) {
@@ -161,23 +171,26 @@ func (t *task) fetch(ctx context.Context, modelMemory room) (none subject, _ err
 	if t.moveTo(t.tierForProof(t.expectedProof())) {
 		return none, errChangedTier
 	}
+	if t.tier != ordinary {
+		submission, _ := ledger.SubmissionOf(t.form.Tally)
+		if err := heavy.wait(ctx, max(t.needs, leastToAdmit*int(submission.GetModelBytes()))); err != nil {
+			return none, err
+		}
+	}
 	file, err := t.fetchModel(ctx, t.form.Tally)
 	if err != nil {
 		return none, err
 	}
 	units := modelUnits(len(file), t.form.Spec)
 	defer modelMemory.shrink(units)
-	if t.isLarge() {
-		// Its tier has room for it, and no ordinary model must wait for its admission.
-		defer debug.FreeOSMemory()
-	} else {
+	if !t.isLarge() { // for no ordinary model must wait for a large one's admission
 		admission := t.scheduler.queueToAdmit(t.turn, units)
 		defer admission.release()
 		if _, err := admission.wait(ctx); err != nil {
 			return none, err
 		}
 	}
-	if m, err := t.admit(t.form.Spec, file); err == nil || errors.Is(err, errChangedTier) {
+	if m, err := t.admit(t.form.Spec, file, heavy); err == nil || errors.Is(err, errChangedTier) {
 		return m, err
 	}
 	// The members may have raised the limits on a model since this hospital read the terms.
@@ -189,22 +202,53 @@ func (t *task) fetch(ctx context.Context, modelMemory room) (none subject, _ err
 	if err != nil {
 		return none, err
 	}
-	m, err := t.admit(amended.Spec, file)
+	m, err := t.admit(amended.Spec, file, heavy)
 	return m, t.failedHere(ctx, err)
 }
 
+// An admission takes at least leastToAdmit times the size of its file. Compiling a circuit takes up to so much more, by its limits.
+const (
+	leastToAdmit                                  = 3
+	toCompileSmall, toCompileMedium, toCompileAny = 20 << 20, 160 << 20, 640 << 20
+)
+
 // admit compiles only a small circuit in the ordinary tier. A file of 70 kB can multiply out to hundreds of megabytes,
-// whatever its proof costs, so any other moves to the long tier, which holds one at a time.
-func (t *task) admit(spec *wire.ChallengeSpec, file []byte) (subject, error) {
-	if t.tier != ordinary {
-		return admit(spec, t.form.Tally, file)
-	}
-	m, err := admitWith(proving.SmallModelOf, spec, t.form.Tally, file)
-	if errors.Is(err, proving.ErrLarge) {
-		t.moveTo(long)
-		return m, errChangedTier
+// whatever its proof costs, so any other moves to the long tier. There it is tried within wider limits, each with its memory.
+func (t *task) admit(spec *wire.ChallengeSpec, file []byte, heavy *hold) (m subject, err error) {
+	toParse := len(file) + model.AdmissionBytes(file)
+	for _, try := range []struct {
+		modelOf func(*wire.ChallengeSpec, *wire.Tally, []byte) (*proving.Model, error)
+		bytes   int
+	}{{proving.SmallModelOf, toCompileSmall}, {proving.MediumModelOf, toCompileMedium}, {proving.ModelOf, toCompileAny}} {
+		if try.bytes < t.toCompile {
+			continue
+		}
+		if err := t.need(heavy, toParse+try.bytes); err != nil {
+			return m, err
+		}
+		m, err = admitWith(try.modelOf, spec, t.form.Tally, file)
+		if !errors.Is(err, proving.ErrLarge) {
+			break
+		}
+		t.toCompile = try.bytes + 1
+		if t.moveTo(long) {
+			return m, errChangedTier
+		}
 	}
 	return m, err
+}
+
+// toCompute estimates the memory of a model's run or proof. Ordinary runs share the cores, so each counts as having one.
+func (t *task) toCompute(m subject) int {
+	if m.proved != nil {
+		return m.proved.ProverBytes()
+	}
+	threads := 1
+	if t.tier != ordinary {
+		plan := t.pool.Plan(m.sandboxed)
+		threads = min(t.scheduler.cores.capacity, plan.MostCores, ceilDiv(t.set.records.Len(), plan.Batch))
+	}
+	return m.sandboxed.Resident(threads)
 }
 
 func (t *task) compute(ctx context.Context, m subject) (blob []byte, kept auditRecord, err error) {

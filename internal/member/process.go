@@ -12,6 +12,9 @@ import (
 // The rest of 1 GiB is for the program and the database's caches: see docs/reference/bounds.md.
 const budgetBytes, ceilingBytes = 704 << 20, 832 << 20
 
+// leastForPools is what is left of the budget when both of its rooms are full.
+const leastForPools = 80 << 20
+
 // cores is how many a member uses for each kind of work. More would only spin, and join in each collection.
 var cores = min(runtime.GOMAXPROCS(0), 8)
 
@@ -22,6 +25,6 @@ func FitProcess() {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(2 * cores)
 	}
-	fair.Memory.Limit(budgetBytes)
+	fair.Memory.Limit(budgetBytes, leastForPools)
 	heap.Pace(256<<20, 320<<20, 0.5, ceilingBytes)
 }

@@ -1,22 +1,33 @@
 # R44: many hospitals in league can fill a member's memory
 
-**Status:** open. Many hospitals in league can take a member past 1 GiB of memory, with connections and reports that its budget does not count, until they are revoked.
+**Status:** fixed in pass 2
 
 ## How it showed
-By the arithmetic of [bounds.md](../../docs/reference/bounds.md#a-members-budget). One hospital or member can hold 80 MiB outside the budget, and that adds up: 32 hospitals
-may keep 4,096 connections, each of which can hold 288 KiB. The page's sum has room for only one such party beside a full budget. No such attack was run against a member's process.
+By the arithmetic of [bounds.md](../../docs/reference/bounds.md#a-members-budget). Then 64 hospitals kept 4,000 connections to one member, with unfinished requests and reports on them, and took it to 1,770 MiB.
 
 ## Cause
-What hospitals and members need is kept outside the budget, so that no flood evicts it ([R26](R26-bounds-do-not-add-up.md)). Each may keep far more there than an honest one needs.
+What hospitals and members need is kept outside the budget, so that no flood evicts it ([R26](R26-bounds-do-not-add-up.md)). Each could keep far more there than an honest one needs:
+128 connections, 4 MiB of calls, and twice its credit in reports that never had to end.
 
 ## Fix
-None yet.
+- A hospital is spared two connections and its stream of duties. That cannot be evicted, but it is taken from the budget. Its other connections and calls are charged like anyone's,
+  beyond 16 MiB of calls for all hospitals. A connection of HTTP/1 that is no stream is a visitor's, whoever made it.
+- Reports are read only into 56 MiB that all hospitals share. Half of each lane serves hospitals in turn, so no flood keeps one out. What is slow to arrive, or waits for the large room, is in a scratch file.
+- All hospitals' calls share one rate of bytes.
+
+The same attack now takes a member to 856 MiB. With 988 hospitals, a stranger's flood and a team's costliest admissions at once, it reached 887 MiB, and an honest score that needed that member took 2.4 s.
+By the arithmetic, which charges each connection the most that it could hold, that mixture could still pass 1 GiB, since what is spared never leaves the pools under 80 MiB.
 
 ## Tests
-`link.TestTheConnectionsOfManyHospitalsFitBesideAMembersBudget` is expected to fail. It was seen to. It counts the connections that no budget is charged for, and measures no memory.
+`link.TestTheConnectionsOfManyHospitalsFitBesideAMembersBudget` lost only its mark. `e2e.TestHospitalsInLeagueCannotExhaustAMembersMemory` was seen to fail without the fix.
+`api.TestHospitalsInLeagueHoldNoMoreThanTheLanes`, `api.TestStalledAndSlowReportsHoldNoOtherUp` and `fair.TestWhatACrowdIsSparedLeavesThePoolsLessButNeverNothing` were not run without it.
+
+## Tests that changed
+`api.TestWorkUnderWayIsBoundedHoweverMuchIsSent` asks for nearly as many requests under way as the bound allows. Two of its three bounds are now lower: 584 short reports for 4,096, and 2 of the largest for 16.
 
 ## Cost
-None.
+With 1,000 hospitals the pools and caches have about 350 MiB. Fewer reports are checked at once, and only two of the largest. In a rush, reports pass through scratch files.
+A hospital that fetches many models from a flooded member may be told to try again. None of this was timed.
 
 ## What was tried and failed
-No fix was tried. Charging a party's connections beyond its first few to the budget would raise the number of hospitals that it takes, and would leave the intake.
+With any two connections spared, the mixture reached 1,062 MiB, since those of HTTP/1 can hold long headers.

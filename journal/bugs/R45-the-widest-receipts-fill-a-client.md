@@ -1,22 +1,26 @@
 # R45: a client reads several of the widest receipts at once
 
-**Status:** open. On a panel of hundreds of hospitals whose receipts have about 100 MiB, a client that hears from slow or lying members reads several at once, and can pass 1 GiB of memory.
+**Status:** fixed in pass 2
 
 ## How it showed
 [R31](R31-liars-answers-fill-a-client.md) left it. A client asks one more member each time that its delay passes, even while an answer is arriving. Each may send a whole receipt,
-which can take three times its size while it is read.
+which can take three times its size while it is read. Eight calls for a receipt of 80 MiB, to twelve members that were slow to send its end, took a process to 3,797 MiB.
 
 ## Cause
-The bound is one wide receipt from each member, and there is none for all members together.
+The bound was one wide receipt from each member, and there was none for all members together.
 
 ## Fix
-None yet.
+A wide receipt goes to a scratch file. At most f+1 members send one at a time, so one of those is honest. One receipt at a time, for all of a client's calls, is read into memory and checked.
+The same calls now take the process to under 700 MiB, of which 160 are the test's members. That receipt was false, so no whole check of the widest was measured.
 
 ## Tests
-`client.TestTheWidestReceiptsThatAClientReadsAtOnceFitInAGibibyte` is expected to fail. It was seen to. A small receipt stands for the widest, so it counts downloads, and measures no memory.
+`client.TestTheWidestReceiptsThatAClientReadsAtOnceFitInAGibibyte` was seen to fail without the fix.
+
+## Tests that changed
+That test lost its mark, and runs in parallel with others, since it now waits for its whole minute. The helper `UncheckedReceipt` reads the scratch file.
 
 ## Cost
-None.
+A receipt of over 8 MiB, its reports aside, needs a temporary folder with room for f+1 of them. An audit checks such receipts one by one.
 
 ## What was tried and failed
-No fix was tried. With fewer than f+1 downloads at once, liars that stall could keep the receipt away, so they would have to go to scratch files.
+Nothing.

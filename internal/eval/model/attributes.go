@@ -26,7 +26,8 @@ func (n *node) take(name string, want onnx.Attribute_Type) *onnx.Attribute {
 
 func (n *node) keep(a *onnx.Attribute) {
 	n.understood = append(n.understood, a)
-	n.storedBytes += int64(4*len(a.Floats) + 8*len(a.Ints) + 32*len(a.Strings))
+	size := int64(4*len(a.Floats) + 8*len(a.Ints) + 32*len(a.Strings))
+	n.storedBytes, n.listedBytes = n.storedBytes+size, n.listedBytes+size
 }
 
 // require refuses a node that lacks an attribute. Call it before reading that.

@@ -47,6 +47,7 @@ func conv(n *node) (value, error) {
 	n.work += product(in[1], weights[2:].elements(), sides[:len(sides)-1].elements(), perRow+sides[len(sides)-1]*perCopied)
 	n.scratchBytes = blockedBytes(in) + blockedBytes(out)
 	// The runtime may unfold one image at a time, and widens the weights to whole vectors.
+	n.unfoldedBytes = product(4, sides.elements(), weights[1:].elements())
 	n.storedBytes += product(sides.elements(), weights[1:].elements()) +
 		product(4, wholeVectors(weights[0]), wholeVectors(weights[1]), weights[2:].elements())
 	return value{elem: f32, shape: out}, nil

@@ -127,6 +127,7 @@ func (g *graph) addInitializer(t *onnx.Tensor) error {
 		return err
 	}
 	g.runnable.Initializer = append(g.runnable.Initializer, t)
+	g.usage.tensorBytes += v.bytes()
 	return g.define(t.Name, v)
 }
 

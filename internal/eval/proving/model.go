@@ -35,6 +35,9 @@ type Model struct {
 // Bytes estimates the memory that the model takes.
 func (m *Model) Bytes() int { return 52*m.program.Terms() + 100*len(m.program.Wires) }
 
+// ProverBytes estimates the memory that a hospital takes to prove it, with the model's own.
+func (m *Model) ProverBytes() int { return m.Bytes() + 256*m.program.Bits }
+
 // An Admission is the verdict on a model that a challenge takes.
 type Admission struct {
 	Admitted *model.Model
@@ -97,6 +100,7 @@ type limits struct{ work, bits int }
 var (
 	anySize = limits{quantize.MaxWork, circuit.MaxBits}
 	small   = limits{quantize.MaxWork / 16, circuit.MaxBits / 16}
+	medium  = limits{quantize.MaxWork / 4, circuit.MaxBits / 4}
 )
 
 func admit(within limits, spec *wire.ChallengeSpec, file []byte, bins *wire.Bins) (*Admission, error) {
@@ -116,7 +120,7 @@ func admit(within limits, spec *wire.ChallengeSpec, file []byte, bins *wire.Bins
 	if spec.Inference != wire.Inference_INFERENCE_OFF {
 		a.Proved, a.Why = convert(within, spec, layout, provable, admitted)
 	}
-	if within == small && (errors.Is(a.Why, quantize.ErrTooLarge) || errors.Is(a.Why, compile.ErrTooLarge)) {
+	if within != anySize && (errors.Is(a.Why, quantize.ErrTooLarge) || errors.Is(a.Why, compile.ErrTooLarge)) {
 		return nil, ErrLarge
 	}
 	if a.Why != nil && spec.Inference == wire.Inference_INFERENCE_REQUIRED {
@@ -179,6 +183,11 @@ func ModelOf(spec *wire.ChallengeSpec, t *wire.Tally, file []byte) (*Model, erro
 // SmallModelOf is to [ModelOf] what [AdmitSmall] is to [Admit].
 func SmallModelOf(spec *wire.ChallengeSpec, t *wire.Tally, file []byte) (*Model, error) {
 	return modelOf(small, spec, t, file)
+}
+
+// MediumModelOf is [SmallModelOf] within a quarter of the limits.
+func MediumModelOf(spec *wire.ChallengeSpec, t *wire.Tally, file []byte) (*Model, error) {
+	return modelOf(medium, spec, t, file)
 }
 
 func modelOf(within limits, spec *wire.ChallengeSpec, t *wire.Tally, file []byte) (*Model, error) {

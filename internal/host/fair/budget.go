@@ -17,18 +17,21 @@ var Memory = NewBudget(math.MaxInt)
 type Budget struct {
 	mu    sync.Mutex // for all its pools too
 	size  int
-	used  int
-	pools []*Pool // those that are charged for something
+	used  int // by the rooms, and by what the pools are charged
+	rooms int // the rooms' part of that
+	// crowds is what the parties of crowded pools are spared. It leaves the pools less, but never less than floor.
+	crowds, floor int
+	pools         []*Pool // those that are charged for something
 }
 
 // NewBudget returns a budget of this size.
 func NewBudget(size int) *Budget { return &Budget{size: size} }
 
-// Limit sets the budget's size. It must be more than that of all its rooms.
-func (b *Budget) Limit(size int) {
+// Limit sets the budget's size, and the least that is left for its pools. Its rooms must fit in the difference.
+func (b *Budget) Limit(size, floor int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.size = size
+	b.size, b.floor = size, floor
 }
 
 // Pool returns a pool of this size within the budget.
@@ -38,6 +41,23 @@ func (b *Budget) Pool(size int) *Pool { return b.PoolSparing(size, 0) }
 // So nothing that happens in another pool can take that from it.
 func (b *Budget) PoolSparing(size, spared int) *Pool {
 	return &Pool{budget: b, size: size, spared: spared}
+}
+
+// CrowdedPool is [Budget.PoolSparing] for parties that may be very many. What they are each spared cannot be evicted, but
+// it is taken from what the budget has for all its pools. Beyond that, they are spared so much more among them.
+func (b *Budget) CrowdedPool(size, sparedEach, sparedTogether int) *Pool {
+	return &Pool{budget: b, size: size, spared: sparedEach, sparedTogether: sparedTogether, crowded: true}
+}
+
+// free is negative if the pools must give something up.
+func (b *Budget) free() int {
+	return b.size - b.used - min(b.crowds, max(b.size-b.rooms-b.floor, 0))
+}
+
+func (b *Budget) trim() {
+	for b.free() < 0 && len(b.pools) > 0 {
+		b.victim(0).giveWay()
+	}
 }
 
 func (b *Budget) charge(p *Pool, size int) {
@@ -107,7 +127,6 @@ func (b *Budget) reserve(size int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.used += size
-	for b.used > b.size && len(b.pools) > 0 {
-		b.victim(0).giveWay()
-	}
+	b.rooms += size
+	b.trim()
 }

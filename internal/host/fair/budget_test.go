@@ -78,3 +78,24 @@ func TestAFullBudgetLetsNoPartyEvictWhatAnotherIsSpared(t *testing.T) {
 		known.Claim(Owner{"greedy"}, 20, func() {})
 	})
 }
+
+func TestWhatACrowdIsSparedLeavesThePoolsLessButNeverNothing(t *testing.T) {
+	b := NewBudget(0)
+	b.Limit(100, 20)
+	crowd, flood := b.CrowdedPool(1000, 2, 5), fill(b.Pool(100), "flood")
+	join := func(from, to int) {
+		for i := from; i < to; i++ {
+			if crowd.Claim(Owner{string(rune('A' + i))}, 2, func() { t.Error("what is spared gave way") }) == nil {
+				t.Error("what is spared was refused")
+			}
+		}
+	}
+	join(0, 10)
+	if *flood != 80 {
+		t.Errorf("beside ten parties, a flood holds %d", *flood)
+	}
+	join(10, 100)
+	if greedy := fill(crowd, "greedy"); *flood+*greedy != 20+2+5 || *flood < 9 {
+		t.Errorf("beside a hundred, a flood holds %d and one of the crowd %d", *flood, *greedy)
+	}
+}

@@ -28,6 +28,10 @@ type Pool struct {
 	spared  int // see PoolSparing
 	charged int // to the budget
 	root    holder
+
+	crowded        bool // see CrowdedPool
+	sparedTogether int
+	excess         int // what its parties hold beyond what each is spared
 }
 
 // A holder is a party or a group, with all the claims beneath it.
@@ -105,7 +109,7 @@ func (c *Claim) grow(size int) bool {
 		}
 		victim.giveWay()
 	}
-	for b := c.pool.budget; c.charge(size) > max(b.size-b.used, 0); {
+	for b := c.pool.budget; c.charge(size) > max(b.free(), 0); {
 		victim := b.victim(c.pool.charged + c.charge(size))
 		if victim == nil {
 			victim = c.victim(size)
@@ -117,11 +121,17 @@ func (c *Claim) grow(size int) bool {
 	}
 	c.size += size
 	c.count(size)
-	return true
+	c.pool.budget.trim()
+	return c.holders != nil
 }
 
 // charge returns how much of the budget it would take for the claim to grow by size.
 func (c *Claim) charge(size int) int {
+	return max(c.pool.excess+c.excess(size)-c.pool.sparedTogether, 0) - c.pool.charged
+}
+
+// excess returns how much of such growth the claim's party is not spared.
+func (c *Claim) excess(size int) int {
 	held := c.holders[min(1, len(c.holders)-1)].size
 	return max(held+size-c.pool.spared, 0) - max(held-c.pool.spared, 0)
 }
@@ -131,7 +141,12 @@ func (c *Claim) isSpared() bool { return c.pool.spared > 0 && c.holders[1].size 
 
 // count adds to what the claim's holders hold.
 func (c *Claim) count(size int) {
-	c.pool.budget.charge(c.pool, c.charge(size))
+	p, excess := c.pool, c.excess(size)
+	p.budget.charge(p, c.charge(size))
+	p.excess += excess
+	if p.crowded {
+		p.budget.crowds += size - excess
+	}
 	for _, h := range c.holders {
 		h.size += size
 	}

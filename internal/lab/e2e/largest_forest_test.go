@@ -2,18 +2,18 @@ package e2e
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
+	"github.com/tallyboard/tallyboard/internal/eval/challenge"
+	"github.com/tallyboard/tallyboard/internal/eval/model/modeltest"
+	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 )
 
 // One team sends one forest of 101 MiB, to a challenge that allows 128. The hospital is measured with its sandboxes.
 func TestTheLargestForestLeavesAHospitalWithinItsMemory(t *testing.T) {
-	if bugtest.StillOpen(t, "R43") {
-		return
-	}
 	k := wideTask()
 	c := start(t, setup{tasks: []*task{k}, patience: 5 * time.Minute})
 	each(c.Hospitals[1:], (*local.Node).Kill) // one is enough to show it
@@ -25,6 +25,46 @@ func TestTheLargestForestLeavesAHospitalWithinItsMemory(t *testing.T) {
 			return errors.New("it has delivered nothing")
 		}
 		return nil
+	})
+	t.Logf("the hospital reached %d MiB", peak())
+	if peak() >= 1<<10 {
+		t.Fail()
+	}
+}
+
+// denseForest has so many trees, of 640 leaves with 27 weights that are not zero. 89 such trees have 14 MiB.
+func denseForest(trees int) []byte {
+	const classes, leaves = 27, 640
+	b, tree := onnx.NewBuilder(), make(onnx.Tree, 2*leaves-1)
+	for i := range tree {
+		tree[i] = onnx.TreeNode{Feature: i % features, Left: 2*i + 1, Right: 2*i + 2}
+		if i >= leaves-1 {
+			tree[i] = onnx.TreeNode{Weights: slices.Repeat([]float32{1.0 / 8192}, classes)}
+		}
+	}
+	label, _ := b.Forest(b.Input("x", onnx.DataType_FLOAT, features), slices.Repeat([]onnx.Tree{tree}, trees), classes, "NONE")
+	b.Output(label, onnx.DataType_INT64)
+	return b.Model().Bytes()
+}
+
+// Each tier has a bound of its own. One team sends nearly the largest forest that is admitted, some that are ordinary, and a large circuit.
+func TestTheHeaviestModelsOfEveryKindAtOnceLeaveAHospitalWithinItsMemory(t *testing.T) {
+	forests, circuits := wideTask(), newTask("sepsis", 5)
+	forests.file.Inference, circuits.file.Inference = challenge.InferenceOff, challenge.InferenceRequired
+	c := start(t, setup{tasks: []*task{forests, circuits}, patience: 8 * time.Minute})
+	each(c.Hospitals, (*local.Node).Kill) // so that all is owed at once
+	_, err := c.Client.Submit(c.ctx, c.Teams[0].Key, circuits.file.Name, modeltest.ManyUnits(features, 128, 118), "")
+	ok(t, err)
+	sizes := []int{212, 89, 88, 87}
+	for _, trees := range sizes {
+		_, err := c.Client.Submit(c.ctx, c.Teams[0].Key, forests.file.Name, denseForest(trees), "")
+		ok(t, err)
+	}
+	c.restart(c.Hospitals[0])
+	peak := c.watchMemory(c.Hospitals[0])
+	c.await(func() error {
+		record, _ := c.presence(forests, 0)
+		return atLeast(1+len(sizes), int(record.Duties[0].Delivered+record.Duties[1].Delivered), "reports are delivered")
 	})
 	t.Logf("the hospital reached %d MiB", peak())
 	if peak() >= 1<<10 {

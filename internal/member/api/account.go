@@ -82,12 +82,12 @@ func errNoRoom() error {
 func (s *Server) metered(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		owner := s.ownerOf(r)
-		if owner[0] == members || owner[0] == hospitals {
+		if (owner[0] == members || owner[0] == hospitals) && link.MayKeep(r) {
 			link.Keep(r.Context(), owner)
 		} else {
 			link.Own(r.Context(), owner)
 		}
-		link.Pace(r.Context(), pacedAs(owner))
+		link.Pace(r.Context(), pacedAs(owner, r.ProtoMajor == 2))
 		ctx, cancel := context.WithCancel(r.Context())
 		defer cancel()
 		a := &account{

@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"os"
 	"slices"
 	"time"
 
@@ -61,7 +62,9 @@ type Server struct {
 
 // New returns a server. Until the member has caught up, it answers only what other members need in order to start.
 func New(c Config) *Server {
-	return &Server{Config: c, limits: newLimits(len(c.Replica.Trust.Genesis.Members), c.Cores), shrunk: newShrunkModels(), intake: newIntake()}
+	in := newIntake()
+	in.isSlow, in.scratch = c.Tallies.IsOnLargeCircuit, func() (*os.File, error) { return durable.Scratch(c.Blobs.Dir) }
+	return &Server{Config: c, limits: newLimits(len(c.Replica.Trust.Genesis.Members), c.Cores), shrunk: newShrunkModels(), intake: in}
 }
 
 // AwaitReadIndex returns nil once this member could answer a read, and otherwise says why it cannot.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"os"
 	"sync"
 	"time"
 
@@ -19,9 +20,17 @@ const (
 	intakeSlots = 2048
 	// A hospital's share of those is at least enough to send one report while another is checked.
 	leastCredit, mostCredit = 2, 64
-	// oversizeBytes is shared by the requests that are each larger than their sender's whole credit.
-	// One of those arrives on the disk, and only then takes its room. Otherwise a few that never came would hold up the rest.
-	oversizeBytes = 16 * wire.MaxReportBytes
+	// Credit alone would let hospitals in league hold gigabytes. So a request is read only once it has room in a lane.
+	// Short and long ones have a lane each, whose halves have these sizes. It takes goroutineBytes beside its own size.
+	shortHalfBytes, longHalfBytes = 8 << 20, 12 << 20
+	goroutineBytes                = 8 << 10
+	// arrivingBytes is for the requests that go straight from the network to a lane. Any other arrives on
+	// the disk, and only then takes its room. Otherwise a few that never came would hold up the rest.
+	arrivingBytes = 3 << 20
+	// slowBytes is for reports whose checks may have to wait for minutes: see setAside.
+	slowBytes = 16 << 20
+	// lookAgain is how often a request that waits for its hospital's last one looks for spare room.
+	lookAgain = 20 * time.Millisecond
 	// answerWithin is how long the acknowledgement of a report waits for others to share its packet.
 	// No score waits for it: a hospital learns from the ledger that its report counts.
 	answerWithin = 250 * time.Millisecond
@@ -38,10 +47,42 @@ var intakeGauge = monitor.NewGauge("member", "intake_slots", "The slots that hos
 // a member holds a bounded amount, refuses none of it, and checks each hospital's reports at the same
 // rate. The rest waits at the hospitals. A hospital that sends more is not read until it has room again.
 type intake struct {
-	oversize *semaphore.Weighted
+	lanes          [2]lane // for requests of one slot, and for longer ones
+	arriving, slow *semaphore.Weighted
+	isSlow         func(report []byte) bool
+	scratch        func() (*os.File, error)
 
 	mu      sync.Mutex
 	senders map[string]*sender // by name: the hospitals with a stream or an unanswered request
+}
+
+// A lane is memory for requests that are being checked. Anyone may take what there is of its spare half. The other half
+// has one request of each hospital at most, in the order in which they came. So no flood keeps a hospital from its turn.
+type lane struct{ spare, inTurn *semaphore.Weighted }
+
+func newLane(halfBytes int64) lane {
+	return lane{semaphore.NewWeighted(halfBytes), semaphore.NewWeighted(halfBytes)}
+}
+
+// enter waits for room. The hospital's token is held while one of its requests has a turn, or waits for one.
+func (l lane) enter(ctx context.Context, token chan struct{}, size int64) (leave func(), _ error) {
+	for !l.spare.TryAcquire(size) {
+		select {
+		case token <- struct{}{}:
+			if err := l.inTurn.Acquire(ctx, size); err != nil {
+				<-token
+				return nil, err
+			}
+			return func() {
+				l.inTurn.Release(size)
+				<-token
+			}, nil
+		case <-time.After(lookAgain):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return func() { l.spare.Release(size) }, nil
 }
 
 // A sender is one hospital's use of the intake, over all its streams. Its fields are under the intake's lock.
@@ -50,10 +91,14 @@ type sender struct {
 	streams, slots int
 	heard          func() time.Time // on its newest stream
 	freed          chan struct{}    // closed when slots next falls; nil if nobody waits for that
+	tokens         [2]chan struct{} // by lane; they need no lock
 }
 
 func newIntake() *intake {
-	return &intake{oversize: semaphore.NewWeighted(oversizeBytes), senders: map[string]*sender{}}
+	return &intake{
+		lanes: [2]lane{newLane(shortHalfBytes), newLane(longHalfBytes)}, arriving: semaphore.NewWeighted(arrivingBytes), slow: semaphore.NewWeighted(slowBytes),
+		isSlow: func([]byte) bool { return false }, senders: map[string]*sender{},
+	}
 }
 
 // messages is a stream, perhaps behind interceptors, and what only the stream itself can do.
@@ -75,12 +120,24 @@ func (in *intake) serve(ctx context.Context, hospital string, stream messages, a
 	out := &answerer{intake: in, stream: stream, wake: make(chan struct{}, 1)}
 	go out.run(ctx)
 	for number := uint64(0); ; number++ {
-		request, slots, release, err := in.receive(ctx, from, stream)
+		size, err := stream.next()
 		if err != nil {
 			return err
 		}
+		slots := wire.Slots(size)
+		held, err := in.take(ctx, from, slots)
+		if err != nil {
+			return err
+		}
+		release := func() { in.update(from, 0, -held) }
+		request, leave, err := in.receive(ctx, from, stream, size, held < slots)
+		if err != nil {
+			release()
+			return err
+		}
 		go func() {
-			a, err := answer(ctx, request)
+			isReport := request.GetReport() != nil
+			a, err := in.check(ctx, request, leave, answer)
 			if err == nil {
 				release()
 			} else {
@@ -88,46 +145,82 @@ func (in *intake) serve(ctx context.Context, hospital string, stream messages, a
 				time.AfterFunc(refusalPause, release)
 			}
 			a.Request = number
-			out.add(a, slots, err != nil || request.GetReport() == nil)
+			out.add(a, slots, err != nil || !isReport)
 		}()
 	}
 }
 
-// receive waits until there is room for the next request, and only then reads it.
-func (in *intake) receive(ctx context.Context, from *sender, stream messages) (_ *wire.Request, slots int, release func(), err error) {
-	size, err := stream.next()
-	if err != nil {
-		return nil, 0, nil, err
-	}
-	slots = wire.Slots(size)
-	held, err := in.take(ctx, from, slots)
-	if err != nil {
-		return nil, 0, nil, err
-	}
-	release = func() { in.update(from, 0, -held) }
-	if held < slots {
+// receive waits until a lane has room for the next request, and only then reads it. An oversize one is larger than its sender's whole credit.
+func (in *intake) receive(ctx context.Context, from *sender, stream messages, size int, oversize bool) (_ *wire.Request, leave func(), err error) {
+	room, which := int64(size+goroutineBytes), min(wire.Slots(size)-1, 1)
+	if !oversize && in.arriving.TryAcquire(room) {
+		defer in.arriving.Release(room)
+	} else {
 		slow := time.AfterFunc(startOfRequest+timeFor(size), func() { stream.close() })
+		if !oversize {
+			slow.Stop() // its credit bounds what it takes of the disk
+		}
 		discard, err := stream.spool()
 		slow.Stop()
-		if err == nil {
-			defer discard()
-			err = in.oversize.Acquire(ctx, int64(size))
-		}
 		if err != nil {
-			release()
-			return nil, 0, nil, err
+			return nil, nil, err
 		}
-		release = func() {
-			in.oversize.Release(int64(size))
-			in.update(from, 0, -held)
-		}
+		defer discard()
+	}
+	leave, err = in.lanes[which].enter(ctx, from.tokens[which], room)
+	if err != nil {
+		return nil, nil, err
 	}
 	request := new(wire.Request)
 	if err := stream.Receive(request); err != nil {
-		release()
-		return nil, 0, nil, err
+		leave()
+		return nil, nil, err
 	}
-	return request, slots, release, nil
+	return request, leave, nil
+}
+
+// check answers a request, and leaves its lane.
+func (in *intake) check(ctx context.Context, request *wire.Request, leave func(), answer func(context.Context, *wire.Request) (*wire.Answer, error)) (_ *wire.Answer, err error) {
+	if report, ok := request.Is.(*wire.Request_Report); ok && in.isSlow(report.Report) {
+		leave, err = in.setAside(ctx, report, leave)
+		if err != nil {
+			return nil, err
+		}
+	}
+	defer leave()
+	return answer(ctx, request)
+}
+
+// setAside moves a report from its lane to the room for slow ones. Until that has space, it waits on the disk.
+// A backlog of one team's large circuits would otherwise fill a lane, and hold up every other score.
+func (in *intake) setAside(ctx context.Context, report *wire.Request_Report, leaveLane func()) (leave func(), _ error) {
+	leaveLane = sync.OnceFunc(leaveLane)
+	defer leaveLane()
+	size := len(report.Report)
+	room := int64(size + goroutineBytes)
+	leave = func() { in.slow.Release(room) }
+	if in.slow.TryAcquire(room) {
+		return leave, nil
+	}
+	file, err := in.scratch()
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	if _, err := file.Write(report.Report); err != nil {
+		return nil, err
+	}
+	report.Report = nil
+	leaveLane()
+	if err := in.slow.Acquire(ctx, room); err != nil {
+		return nil, err
+	}
+	report.Report = make([]byte, size)
+	if _, err := file.ReadAt(report.Report, 0); err != nil {
+		leave()
+		return nil, err
+	}
+	return leave, nil
 }
 
 // take waits for a hospital to have room, and returns the slots that it took: no more than one credit.
@@ -170,7 +263,7 @@ func (in *intake) join(hospital string, heard func() time.Time) *sender {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if in.senders[hospital] == nil {
-		in.senders[hospital] = &sender{name: hospital}
+		in.senders[hospital] = &sender{name: hospital, tokens: [2]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)}}
 	}
 	in.senders[hospital].streams++
 	in.senders[hospital].heard = heard

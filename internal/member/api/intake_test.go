@@ -1,9 +1,11 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
+	"os"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -11,6 +13,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -57,9 +60,9 @@ func flood(ctx context.Context, in *intake, hospital string, reports, size int, 
 
 func TestWorkUnderWayIsBoundedHoweverMuchIsSent(t *testing.T) {
 	for name, c := range map[string]struct{ hospitals, streams, size, most int }{
-		"a thousand hospitals":   {1000, 1, 20 << 10, 2 * intakeSlots},
+		"a thousand hospitals":   {1000, 1, 20 << 10, 2 * shortHalfBytes / (20<<10 + goroutineBytes)},
 		"one, with many streams": {1, 50, 20 << 10, 2 * mostCredit},
-		"the largest reports":    {1000, 1, wire.MaxReportBytes, oversizeBytes / wire.MaxReportBytes},
+		"the largest reports":    {1000, 1, wire.MaxReportBytes, 2 * (longHalfBytes / (wire.MaxReportBytes + goroutineBytes))},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -125,4 +128,81 @@ func TestRefusedRequestsAreReadSlowly(t *testing.T) {
 			t.Errorf("%d were read in a second", n)
 		}
 	})
+}
+
+// Each hospital of the league has more to send than its credit, and the member never finishes a check.
+func TestHospitalsInLeagueHoldNoMoreThanTheLanes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		in := newIntake()
+		var held atomic.Int64
+		for h := range 200 {
+			size := []int{wire.SlotBytes - 1, 1 << 20}[h%2]
+			flood(t.Context(), in, fmt.Sprint(h), 1000, size, func() {
+				held.Add(int64(size))
+				<-t.Context().Done()
+			})
+			synctest.Wait()
+		}
+		if held.Load() > 64<<20 {
+			t.Errorf("they hold %d MiB", held.Load()>>20)
+		}
+	})
+}
+
+// Some streams never finish their reports, and others have a backlog of reports that wait for the large room.
+func TestStalledAndSlowReportsHoldNoOtherUp(t *testing.T) {
+	folder := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		in, resume, report := newIntake(), make(chan struct{}), bytes.Repeat([]byte("slow"), 25<<10)
+		in.isSlow = func(r []byte) bool { return len(r) == len(report) }
+		in.scratch = func() (*os.File, error) { return durable.Scratch(folder) }
+		var held, intact atomic.Int64
+		for h := range 20 {
+			for stream := range 11 {
+				f := &flooder{ctx: t.Context(), size: len(report)}
+				f.left.Store(20)
+				from, spool := sending{f, report, stream > 0}, f.spool
+				if from.stalls {
+					spool = func() (func(), error) { return nil, from.Receive(nil) }
+				}
+				go in.serve(t.Context(), fmt.Sprint(h, from.stalls), messages{from, f.next, func() error { return nil }, time.Now, spool}, func(_ context.Context, r *wire.Request) (*wire.Answer, error) {
+					held.Add(int64(len(report)))
+					<-resume
+					if bytes.Equal(r.GetReport(), report) {
+						intact.Add(1)
+					}
+					return new(wire.Answer), nil
+				})
+				synctest.Wait()
+			}
+		}
+		honest := flood(t.Context(), in, fmt.Sprint(0, false), 10, len(report), func() {})
+		time.Sleep(time.Second)
+		synctest.Wait()
+		if honest.answers.Load() != 10 || held.Load() > slowBytes {
+			t.Errorf("a hospital got %d answers of 10, while slow reports held %d MiB", honest.answers.Load(), held.Load()>>20)
+		}
+		close(resume)
+		time.Sleep(time.Second)
+		synctest.Wait()
+		if intact.Load() != 20*20 {
+			t.Errorf("%d slow reports came through", intact.Load())
+		}
+	})
+}
+
+// sending is a flooder that has one report to send, and may never finish it.
+type sending struct {
+	*flooder
+	report []byte
+	stalls bool
+}
+
+func (s sending) Receive(message any) error {
+	if s.stalls {
+		<-s.ctx.Done()
+		return io.EOF
+	}
+	message.(*wire.Request).Is = &wire.Request_Report{Report: s.report}
+	return nil
 }

@@ -50,8 +50,12 @@ type limits struct {
 	remakes                       *fair.Rates // shares of published tallies
 }
 
-// sparedBytes is how much of a peer's calls stays outside the budget, beside its stream. A hospital, which fetches models, has four times that.
-const sparedBytes = 1 << 20
+const (
+	// sparedBytes is how much of a peer's calls stays outside the budget, beside its stream.
+	sparedBytes = 1 << 20
+	// Each hospital is spared its stream of duties. All of them together are spared some more, with which they fetch models.
+	sparedToHospital, sparedToHospitals = 64 << 10, 16 << 20
+)
 
 func newLimits(peers, cores int) *limits {
 	// Each peer holds a stream of messages for good.
@@ -65,7 +69,7 @@ func newLimits(peers, cores int) *limits {
 		// Each pool fits the largest request, and that of hospitals two lasting ones from each of 2,000.
 		memory: map[string]*fair.Pool{
 			members:        fair.Memory.PoolSparing(96<<20+streams, sparedBytes+budgetOf(link.GossipStream).answer),
-			hospitals:      fair.Memory.PoolSparing(208<<20, 4*sparedBytes),
+			hospitals:      fair.Memory.CrowdedPool(208<<20, sparedToHospital, sparedToHospitals),
 			teams:          fair.Memory.Pool(112 << 20),
 			link.Strangers: fair.Memory.Pool(80 << 20),
 		},
@@ -155,7 +159,8 @@ func (s *Server) ownerOf(r *http.Request) fair.Owner {
 
 // pacedAs says how fast a caller is read. Each team and hospital has a party's rate, and all strangers have one together.
 // A challenge's teams also share a group's rate, since its organiser can make up any number. A member, which relays for many, has a group's.
-func pacedAs(owner fair.Owner) link.Pacing {
+// All hospitals share a group's rate too, except on their streams. A link takes a body in before anyone is charged for it, and a stream does not.
+func pacedAs(owner fair.Owner, isHTTP2 bool) link.Pacing {
 	party := owner[0] + "/" + owner[len(owner)-1]
 	switch owner[0] {
 	case link.Strangers:
@@ -165,6 +170,9 @@ func pacedAs(owner fair.Owner) link.Pacing {
 	case members:
 		return link.Pacing{Group: party}
 	default:
+		if isHTTP2 {
+			return link.Pacing{Party: party, Group: hospitals}
+		}
 		return link.Pacing{Party: party}
 	}
 }

@@ -41,9 +41,7 @@ func paceFrames(server *http.Server) {
 			options.Context = base.BaseContext()
 		}
 		own := ownConn(secure)
-		if own != nil {
-			own.memory.Grow(http2ConnBytes - connBytes)
-		}
+		own.shrink()
 		h2.ServeConn(&framedConn{Conn: secure, own: own, left: len(http2.ClientPreface), free: firstFrames}, options)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,8 +22,12 @@ const (
 	// A visitor's connection is charged for the most that it can hold. Most of that is the parsed headers of
 	// HTTP/1, which it may speak until its handshake has chosen HTTP/2.
 	connBytes, http2ConnBytes = 288 << 10, 160 << 10
-	// maxKeptByOne is for one member or hospital, which needs a few.
-	maxKeptByOne = 128
+	// maxKeptByOne is for one member or hospital. It needs a link and a stream, and nothing can evict those: see sparedConnBytes.
+	// Its further connections are charged to the budget, as a visitor's are.
+	maxKeptByOne    = 128
+	sparedConnBytes = 2 * http2ConnBytes
+	// maxStreamHeaders is for the request that opens a stream, which is held for as long as that lasts.
+	maxStreamHeaders = 32
 	// A handshake costs about half a millisecond, so one address gets at most a tenth of a core,
 	// and one network four times that.
 	handshakesPerSecond = 200
@@ -61,14 +66,15 @@ func ListenFor(address string, visitors int) (net.Listener, error) {
 		return nil, err
 	}
 	return &listener{
-		Listener:  inner,
-		visitors:  fair.NewPool(visitors),
-		memory:    fair.Memory.Pool(visitors * connBytes),
-		kept:      fair.NewPool(maxKept),
-		addresses: fair.NewRates(handshakesPerSecond, handshakeBurst),
-		networks:  fair.NewRates(networkShare*handshakesPerSecond, networkShare*handshakeBurst),
-		parties:   fair.NewRates(partyRate, partyRate),
-		groups:    fair.NewRates(groupRate, groupRate),
+		Listener:   inner,
+		visitors:   fair.NewPool(visitors),
+		memory:     fair.Memory.Pool(visitors * connBytes),
+		kept:       fair.NewPool(maxKept),
+		keptMemory: fair.Memory.CrowdedPool(maxKept*http2ConnBytes, sparedConnBytes, 0),
+		addresses:  fair.NewRates(handshakesPerSecond, handshakeBurst),
+		networks:   fair.NewRates(networkShare*handshakesPerSecond, networkShare*handshakeBurst),
+		parties:    fair.NewRates(partyRate, partyRate),
+		groups:     fair.NewRates(groupRate, groupRate),
 
 		frames:      fair.NewRates(frameRate, frameBurst),
 		partyFrames: fair.NewRates(frameRate/partsOfFrames, frameBurst/partsOfFrames),
@@ -78,7 +84,7 @@ func ListenFor(address string, visitors int) (net.Listener, error) {
 type listener struct {
 	net.Listener
 	visitors, kept      *fair.Pool
-	memory              *fair.Pool  // of the visitors' connections
+	memory, keptMemory  *fair.Pool  // of the same connections
 	addresses, networks *fair.Rates // of handshakes
 	parties, groups     *fair.Rates // of bytes
 	frames, partyFrames *fair.Rates
@@ -92,7 +98,8 @@ type conn struct {
 	mu     sync.Mutex
 	pool   *fair.Pool
 	claim  *fair.Claim
-	memory *fair.Claim // released once it is kept
+	memory *fair.Claim
+	bytes  int // that it is charged
 
 	pacing      atomic.Pointer[Pacing]
 	established atomic.Bool
@@ -112,7 +119,7 @@ func (l *listener) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		remote := inner.RemoteAddr().String()
-		c := &conn{Conn: inner, from: l, origin: Origin(remote), pool: l.visitors}
+		c := &conn{Conn: inner, from: l, origin: Origin(remote), pool: l.visitors, bytes: connBytes}
 		if l.addresses.Take(c.origin, 1) == 0 && l.networks.Take(network(remote), 1) == 0 {
 			c.claim = c.pool.Claim(Stranger(remote), 1, c.evict)
 		}
@@ -124,6 +131,16 @@ func (l *listener) Accept() (net.Conn, error) {
 			c.claim.Release()
 		}
 		inner.Close()
+	}
+}
+
+// shrink says that the connection will parse no more headers of HTTP/1. It does nothing for nil.
+func (c *conn) shrink() {
+	if c != nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.memory.Grow(http2ConnBytes - c.bytes)
+		c.bytes = http2ConnBytes
 	}
 }
 
@@ -207,8 +224,8 @@ func (c *conn) Close() error {
 	c.closed.Store(true)
 	c.mu.Lock()
 	c.claim.Release()
-	c.mu.Unlock()
 	c.memory.Release()
+	c.mu.Unlock()
 	return c.Conn.Close()
 }
 
@@ -267,7 +284,8 @@ func Own(ctx context.Context, owner fair.Owner) {
 	}
 }
 
-// Keep is [Own] for a member or a hospital. It closes a connection that is one too many for its owner.
+// Keep is [Own] for a member or a hospital, on a request that [MayKeep] allows.
+// It closes a connection that is one too many for its owner.
 func Keep(ctx context.Context, owner fair.Owner) {
 	if c, _ := ctx.Value(connKey{}).(*conn); c != nil {
 		c.charge(c.from.kept, owner)
@@ -277,23 +295,29 @@ func Keep(ctx context.Context, owner fair.Owner) {
 func (c *conn) charge(pool *fair.Pool, owner fair.Owner) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	memoryPool, payer := c.from.memory, owner
+	if pool == c.from.kept {
+		memoryPool, payer = c.from.keptMemory, fair.Owner{strings.Join(owner, "/")} // it is spared as a party, and not as a class
+		c.bytes = http2ConnBytes
+	}
 	if pool == c.pool || c.closed.Load() {
 		c.claim.Transfer(owner)
-		c.memory.Transfer(owner)
-		return
-	}
-	var claim *fair.Claim
-	if pool != c.from.kept || pool.Held(owner) < maxKeptByOne {
-		claim = pool.Claim(owner, 1, c.evict)
-	}
-	if claim == nil {
-		c.closed.Store(true)
-		c.evict()
+		c.memory.Transfer(payer)
 		return
 	}
 	c.claim.Release()
 	c.memory.Release()
-	c.pool, c.claim = pool, claim
+	if pool != c.from.kept || pool.Held(owner) < maxKeptByOne {
+		if memory := memoryPool.Claim(payer, c.bytes, c.evict); memory != nil {
+			if claim := pool.Claim(owner, 1, c.evict); claim != nil {
+				c.pool, c.claim, c.memory = pool, claim, memory
+				return
+			}
+			memory.Release()
+		}
+	}
+	c.closed.Store(true)
+	c.evict()
 }
 
 // Pacing names the connections with which one shares its rates of reading. An empty name sets no limit.

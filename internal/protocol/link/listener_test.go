@@ -27,7 +27,6 @@ import (
 
 	"golang.org/x/net/http2"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/host/fair"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -204,9 +203,6 @@ func TestNoFloodOfConnectionsTakesOneFromAThousandHospitals(t *testing.T) {
 
 // Each hospital keeps as many connections as one may. On each it could leave a request's headers unfinished, as a stranger can.
 func TestTheConnectionsOfManyHospitalsFitBesideAMembersBudget(t *testing.T) {
-	if bugtest.StillOpen(t, "R44") {
-		return
-	}
 	l, outside := fakeListening(), 0
 	for i := range 32 * maxKeptByOne {
 		c := must(l.Accept()).(*conn)

@@ -105,10 +105,25 @@ func (u upgrader) upgrade(ctx context.Context, procedure string, seen func() See
 	return s, nil
 }
 
+// asksForStream is false of a request with many headers, since a stream holds those for as long as it lasts.
+func asksForStream(r *http.Request) bool {
+	headers := 0
+	for _, values := range r.Header {
+		headers += len(values)
+	}
+	return r.Header.Get("Upgrade") == streamProtocol && r.ProtoMajor == 1 && headers <= maxStreamHeaders
+}
+
+// MayKeep reports whether a request's connection is a link or a stream. Any other can go on to hold the long headers of HTTP/1,
+// and is for [Own] whoever made it.
+func MayKeep(r *http.Request) bool {
+	return r.ProtoMajor == 2 || (asksForStream(r) && (r.URL.Path == RequestsStream || r.URL.Path == GossipStream))
+}
+
 // Accept takes over the connection of a request from [Link.Open], for messages of up to limit bytes.
 // If refusal is not nil, it sends the caller that instead, and returns it.
 func Accept(w http.ResponseWriter, r *http.Request, limit int, refusal error) (*Stream, error) {
-	if r.Header.Get("Upgrade") != streamProtocol || r.ProtoMajor != 1 {
+	if !asksForStream(r) {
 		http.Error(w, "this path serves a stream; upgrade to "+streamProtocol+" over HTTP/1.1", http.StatusUpgradeRequired)
 		return nil, errors.New("the request is not for a stream")
 	}

@@ -111,7 +111,7 @@ func (t *Team) chooseBins(ctx context.Context, e Entry) (*wire.Bins, error) {
 	if err != nil {
 		return nil, err
 	}
-	return binning.ChooseAll(spec, admission.Proved.Risks(integers)), checkRisks(spec, admission.Proved.Outputs(integers))
+	return binning.ChooseAllOn(spec, admission.Proved.Risks(integers), sample.Rows()), checkRisks(spec, admission.Proved.Outputs(integers))
 }
 
 // checkOrder refuses a model of several targets unless it is known to have them in the challenge's order.

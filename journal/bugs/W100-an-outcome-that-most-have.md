@@ -27,3 +27,4 @@ Excusing AUROC alone stopped an ordinary model for its Brier score in 9 samples 
 
 ## Attempts to break the fix
 Eleven kinds of made-up model, with rare to common outcomes and some with class weights, were each tried on 40 samples of 300 or 2,000 records. Two of the 440 were stopped, both with class weights, and none let a wrong AUROC through.
+A later attack ran 105 made-up models on 12 samples each. With the spacing of [W102](W102-a-common-outcome-and-middling-risks.md), the rules let no wrong AUROC through on a labelled sample, and stopped 10 of the 1,260. Without labels it found [W140](W140-low-risks-without-labels.md).

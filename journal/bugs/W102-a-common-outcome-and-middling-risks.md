@@ -1,21 +1,28 @@
-# W102: with noise, a common outcome and middling risks can miss the limit on AUROC
+# W102: with noise, a common outcome and middling risks missed the limit on AUROC
 
-**Status:** open. With noise and an outcome that most patients have, a model whose risks lie about one half can be published with an AUROC that is 0.003 too low, unless a sample of several thousand stops it.
+**Status:** fixed in pass 2
 
 ## How it showed
 At a prevalence of 78%, a model whose risks averaged one half lost 0.003 of AUROC in 32 bins. Of 20 samples of 1,000, 13 let it through. Of 12 samples of 4,000, one did.
 
 ## Cause
-Bins are chosen from the risks alone, and these do not show that the negatives are the few ([W100](W100-an-outcome-that-most-have.md)). A small sample cannot tell the gap from chance.
+Bins were chosen from the risks alone, and these do not show that the negatives are the few ([W100](W100-an-outcome-that-most-have.md)). A small sample cannot tell the gap from chance.
 
 ## Fix
-None.
+The bins for noise now move to the low end as the outcome's rate goes from 0.2 to 0.8, so middling risks get bins at both ends. That rate is the greater of the mean risk and the prevalence in the sample's labels.
+The labels count with `--risks` too, and in the Go package.
+
+That was tried on 105 made-up models, at prevalences from 0.4% to 99.6%: calibrated, shifted, shrunk, and with class weights. Each had 12 samples of 300 to 3,000 records. With labels, no AUROC missed the limit.
+Without labels, some whose risks are far too low still do: [W140](W140-low-risks-without-labels.md).
 
 ## Tests
-`trial.TestASmallSampleLetsNoWrongAUROCOfACommonOutcomeThrough` is expected to fail.
+`trial.TestASmallSampleLetsNoWrongAUROCOfACommonOutcomeThrough` has lost its mark, and is otherwise as it was. `TestASamplesLabelsSpaceTheBinsForNoiseOfAModelWhoseRisksAreFarTooLow` was seen to fail with the labels withheld.
+
+**Tests that changed.** The model of `TestASampleThatShowsARealGapInTheBinsForNoiseStopsAModel` now has bins that fit, and so no longer tried the rule that stops one. It stays, and two with lower risks were added, under the same limit.
 
 ## Cost
-None.
+Noise in AUROC is 3% larger at a prevalence of 50%. The same model can get other bins from a sample with labels than from one without, and is then another submission.
 
 ## What was tried and failed
-The fix of W100 took the 20 samples that let it through down to 13. What is left to try is to space the bins by the sample's prevalence where it has labels, or to stop a model on its expected gap alone.
+Stopping a model on its expected gap alone stopped nothing more in those 1,260 samples, once the bins followed the labels, and so was not kept.
+Going by the labels alone, and not by the greater of the two rates, missed average precision on 7 of 80 strong models of a rare outcome, where the risks alone missed on 2. Six of those had class weights.

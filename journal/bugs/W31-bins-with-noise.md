@@ -1,6 +1,6 @@
 # W31: the 32 bins of a challenge with noise can miss the limits on a rare outcome
 
-**Status:** open. With noise and only a few hundred positive records, bins alone can move AUROC by 0.003 and average precision by 0.03, and a small sample does not show the team that; the noise is then larger still.
+**Status:** open. With noise and only a few hundred positive records, bins alone can, for about one model in 40, move AUROC by 0.0025 or average precision by 0.012; the noise is then larger still.
 
 ## How it showed
 The study of bins, once it was held to its limits at 32 bins, missed on 5 of 40 models. All were at a prevalence of 0.5%, with 500 positive records.
@@ -14,11 +14,26 @@ The spacing was chosen on those same models. All 180 with 1,000 positive records
 
 What is left is on 500 positive records. There the least noise that a challenge can have, a σ of 6.3, moves AUROC by about 0.02, and `challenge check` warns of that. On so few positives, the template's noise has these figures left out (W1). Intervals allow for some of the blur (W30).
 
+The second pass found that most misses were no chance. Average precision was always too low, since the top 2% of the records had about five bins, and three or four more lay empty above them.
+The bins that halve the records now keep to the top 7%, and a model whose risks vary by more than their mean gets more of them. Under a mean risk of 8%, the others move to plain quantiles.
+The spacing was chosen on eight seeds, and then measured on eight others, with 640 models:
+
+| figures that missed | before | after |
+| --- | --- | --- |
+| on the seeds that it was chosen on | 36 | 3 |
+| on the others | 32 | 5 |
+| the worst gaps there, in AUROC and in average precision | 0.0026 and 0.033 | 0.0025 and 0.012 |
+
+On the others, the gain is all in average precision, with 30 misses before and 2 after. AUROC missed twice before and three times after. Four of the five are among the 160 models with 500 positive records, and one has 2,000.
+In AUROC, what is left is mostly the chance order of the positives within bins, which no table shows ([W43](W43-bins-on-few-records.md)).
+
 ## Tests
-`trial.TestFiguresAreScikitLearnsInTheBinsOfAChallengeWithNoise` is expected to fail. `metrics.TestBinsForNoiseShowAShrunkModelOfACommonOutcome` was seen to fail with the earlier spacing.
+`trial.TestFiguresAreScikitLearnsInTheBinsOfAChallengeWithNoise` has lost its mark, and has the same seed and limits. `TestFiguresOfFewPositivesAreScikitLearnsInTheBinsForNoiseOnAnySeed` takes the worst of the 16 seeds, and is expected to fail.
+`metrics.TestBinsForNoiseShowAShrunkModelOfACommonOutcome` was seen to fail with the earlier spacing.
 
 ## Cost
-Noise in AUROC is 3% larger: at worst 0.00193 in `score.TestErrorAndCoverageAtFullSize`, whose limits are as they were.
+Noise in AUROC is at worst 0.00199 in `score.TestErrorAndCoverageAtFullSize`, whose limits are as they were. It was 0.00193 after the first pass, and 3% less before that.
+At prevalences of 2% and less, the second pass made it 10% to 13% larger, and at 30% about as much. That is more error than the bins caused, but the intervals allow for it in full.
 
 ## What was tried and failed
 Moving a tenth of the bins to the highest risks still missed on a rare outcome, and then on a common one too. More bins add noise: at 32, noise alone takes 0.0019 of the 0.002 that `score.TestErrorAndCoverageAtFullSize` allows.
@@ -33,6 +48,8 @@ A search of a thousand spacings of 32 bins, within the limit on noise, cut the m
 Leaving figures out by what the table shows was tried too. For AUROC, three standard deviations of the order within bins caught all 9 misses among 140 models at 0.5%, and left out 57. The same rule takes the AUROC and the rank
 from an ordinary model in a challenge with noise on under 2,400 records, or under 8,000 at a prevalence of 5%. For average precision, the loosest rule that was tried caught all 19 and left out 43,
 and also left out 5 of 20 models on 3,000 positive records, none of which missed. Neither was kept.
+
+No single spacing did as well within the limit on noise: the best of two searches missed 2 and 7 of 160 at 0.5%, with 15% and 8% too much noise at a prevalence of 20%.
 
 ## Attempts to break the fix
 The new spacing was run on 38 other made-up models. It missed the limit on AUROC where most patients have the outcome: [W100](W100-an-outcome-that-most-have.md).

@@ -1,6 +1,6 @@
 # W43: on a few hundred test records, bins can move an AUROC by more than 0.002
 
-**Status:** open. If all the hospitals together have only a few hundred records, a published AUROC can differ from the library's own by about 0.003 with no refusal; that is within the score's `bins_could_hide`.
+**Status:** open. If all the hospitals together have only a few hundred records, or a few dozen of one class, a published AUROC or average precision can miss its limit with no refusal, by the chance order of records within bins.
 
 ## How it showed
 In the survey for W2, 3 of 37 models on scikit-learn's diabetes table, with 221 test records, were off by 0.0021 to 0.0027. None was on the six other tables.
@@ -9,13 +9,24 @@ In the survey for W2, 3 of 37 models on scikit-learn's diabetes table, with 221 
 Records in one bin count as tied. What that costs depends on which few records happen to share a bin, and those are the hospitals', so no trial on a sample can tell.
 
 ## Fix
-None. The figure's own 95% interval is about twenty times as wide as the gap.
+In part. If a sample's labels show that the outcome is common, most of the bins that were kept for the highest risks follow plain quantiles. That needs no knowledge of the panel's size.
+The figure's own 95% interval is about twenty times as wide as the gap. These are the shares of 4,000 panels, for 160 fitted models at each prevalence, on which AUROC missed before and after:
+
+| records | a prevalence of 30% | of 95% | of 2%, which is unchanged |
+| --- | --- | --- | --- |
+| 100 | 26%, 21% | 53%, 49% | 48% |
+| 221 | 7.4%, 3.8% | 35%, 29% | 39% |
+| 400 | 1.4%, 0.3% | 22%, 14% | 27% |
+| 1,000 | none | 7.0%, 2.4% | 12% |
+
+So it is the rarer class that counts. At 2%, average precision also missed, on 10% to 22% of those panels.
 
 ## Tests
-`test_auroc_is_within_its_limit_on_a_few_hundred_records`, which is marked as expected to fail.
+`test_auroc_is_within_its_limit_on_a_few_hundred_records` has lost its mark, and is otherwise as it was. `trial.TestASamplesLabelsBringASmallPanelsAUROCNearer` was seen to fail with the labels withheld.
+`trial.TestNoAUROCMissesItsLimitOnAFewDozenPositiveRecords` is expected to fail.
 
 ## Cost
-None.
+At a prevalence of 30%, average precision misses a little more often: on 0.5% of the panels of 221 records, where it was 0.1%, and on 5.5% of those of 100, where it was 3.8%.
 
 ## What was tried and failed
 Better fitted bins (W42) moved the gaps about, and did not shrink them. Leaving the figure out whenever bins could hide 0.002 would leave out nearly every AUROC.
@@ -33,6 +44,8 @@ Finer tables were simulated, 4,000 times each, for a model with an AUROC of 0.84
 
 So each size of table has a size of panel on which it misses. A report's size follows its bins and not its records, and is fixed before any hospital enrols, so every challenge would pay for the finer table.
 Equal bins for small panels alone would help on 221 records. But a model's bins would then change as hospitals enrol, and sending it again would no longer be the same submission.
+
+Giving four fifths of the bins to plain quantiles at any prevalence took AUROC's misses on 400 records at 5% from 15% to 6%, and those of average precision from 11% to 22%.
 
 No figure that follows from the table can keep the limit. With 20 records of each class, two bins that each hold one of either give the same table in both orders, and the two AUROCs are 0.005 apart.
 Giving fewer digits does not bring a figure nearer. Only leaving it out would do, which takes every rank from a small challenge.

@@ -82,7 +82,7 @@ func (a *app) integerModel(cmd *cobra.Command, r *cli.Remote, nameOrFile string,
 	if err != nil {
 		return nil, nil, err
 	}
-	bins, err := options.given(spec)
+	bins, err := options.given(spec, sample{})
 	if err != nil {
 		return nil, nil, err
 	}

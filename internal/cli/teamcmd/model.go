@@ -64,7 +64,7 @@ The model does not leave this machine, and no quota is used.`,
 		if err != nil {
 			return err
 		}
-		bins, err := options.given(spec)
+		bins, err := options.given(spec, sample)
 		if err != nil {
 			return err
 		}

@@ -117,6 +117,14 @@ func (s *Set) Kinds() []int {
 	return kinds
 }
 
+// Rows is [Set.Kinds] without the subgroups. It is nil without labels, or if s is.
+func (s *Set) Rows() []int {
+	if s == nil {
+		return nil
+	}
+	return (&Set{Schema: s.Schema, Labels: s.Labels}).Kinds()
+}
+
 // TruthsOf returns each record's truth as it was read, for the target at this place, which must be a time or a number.
 // Only a team's trial uses these, to work out its exact figures. Hospitals count the labels.
 func (s *Set) TruthsOf(place int) (values []float32) {

@@ -53,17 +53,16 @@ func TestBinsForNoiseShowAModelOfAnOutcomeThatMostHave(t *testing.T) {
 	}
 }
 
-// Three in four have the outcome, but the model's risks lie about one half, so the bins are spaced for another outcome.
+// Three in four have the outcome, but the model's risks lie about one half or far lower, and the bins are spaced by those alone.
 func TestASampleThatShowsARealGapInTheBinsForNoiseStopsAModel(t *testing.T) {
-	if wrong, _ := wrongAUROCs(8000, 2, 2, 2); wrong > 2 {
-		t.Errorf("%d of %d samples let a wrong AUROC through", wrong, samplesTried)
+	for _, shift := range []float64{2, 3, 4} {
+		if wrong, _ := wrongAUROCs(8000, 2, 2, shift); wrong > 2 {
+			t.Errorf("at a shift of %v, %d of %d samples let a wrong AUROC through", shift, wrong, samplesTried)
+		}
 	}
 }
 
 func TestASmallSampleLetsNoWrongAUROCOfACommonOutcomeThrough(t *testing.T) {
-	if bugtest.StillOpen(t, "W102") {
-		return
-	}
 	if wrong, _ := wrongAUROCs(1000, 2, 2, 2); wrong > 0 {
 		t.Errorf("%d of %d samples let a wrong AUROC through", wrong, samplesTried)
 	}

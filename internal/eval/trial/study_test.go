@@ -94,18 +94,23 @@ func TestFiguresAreScikitLearnsAtAnyPrevalence(t *testing.T) {
 	if *wide {
 		ways = append(ways, way{"equal", 64, equalBins, false})
 	}
-	runStudy(t, ways...)
+	runStudy(t, *study, ways...)
 }
 
 // A challenge with noise has half as many bins, and fewer still at either end. The counts here are taken before the noise.
 func TestFiguresAreScikitLearnsInTheBinsOfAChallengeWithNoise(t *testing.T) {
+	runStudy(t, *study, way{"a sample", counts.NoisyBins, 2000, true})
+}
+
+// This is the worst of 16 seeds.
+func TestFiguresOfFewPositivesAreScikitLearnsInTheBinsForNoiseOnAnySeed(t *testing.T) {
 	if bugtest.StillOpen(t, "W31") {
 		return
 	}
-	runStudy(t, way{"a sample", counts.NoisyBins, 2000, true})
+	runStudy(t, "14 100000 0.005", way{"a sample", counts.NoisyBins, 2000, true})
 }
 
-func runStudy(t *testing.T, ways ...way) {
+func runStudy(t *testing.T, arguments string, ways ...way) {
 	var tables []struct {
 		Name, Path       string
 		Features, Sample int
@@ -114,7 +119,7 @@ func runStudy(t *testing.T, ways ...way) {
 			Figures    [3]float64
 		}
 	}
-	sklearntest.Python(t, studyScript, &tables, append([]string{t.TempDir()}, strings.Fields(*study)...)...)
+	sklearntest.Python(t, studyScript, &tables, append([]string{t.TempDir()}, strings.Fields(arguments)...)...)
 	worst, misses, cases := make([][3]float64, len(ways)), make([]int, len(ways)), 0
 	for _, table := range tables {
 		var features []string

@@ -26,32 +26,60 @@ type shares struct {
 	beyond float64
 	// fixed is equal in log odds, mostly where calibrated risks lie, in case the records were no guide at all.
 	fixed float64
+
+	// topShare is no spacing. It is about the share of the records, from the highest risk down, over which top keeps its pace.
+	topShare float64
 }
 
 // These were measured; see journal/2027-01-04-bins.md. None needs labels: a
 // sample has too few positives of a rare outcome for their quantiles to be of use.
-var exactShares = shares{quantiles: 0.36, top: 0.27, widths: 0.13, beyond: 0.16, fixed: 0.08}
+var exactShares = shares{quantiles: 0.36, top: 0.27, widths: 0.13, beyond: 0.16, fixed: 0.08, topShare: math.Inf(1)}
 
 // With noise, every bin's count of positive records is off by the same amount, and a positive record in a low bin costs
 // AUROC four times what one in a high bin gains. So these keep few bins, and hardly any empty ones, at the low end.
-// They were measured too; see journal/2027-01-04-noise.md.
-var noisyShares = shares{quantiles: 0.12, upper: 0.48, top: 0.22, widths: 0.12, beyond: 0.04, fixed: 0.02}
+// They were measured too; see journal/2027-01-04-noise.md, and W31 in journal/bugs.
+var noisyShares = shares{quantiles: 0.12, upper: 0.41, top: 0.29, widths: 0.14, beyond: 0.02, fixed: 0.02, topShare: 0.07}
 
-// turnedFor moves bins to the low end as the mean of the risks rises past one half. The negative records are
-// then the few, and AUROC is decided among them.
-func (s shares) turnedFor(risks []float32) shares {
-	var mean float64
-	for _, risk := range risks {
-		mean += float64(risk) / float64(len(risks))
+// spacingFor suits the shares to how common the outcome is. The prevalence is that in the sample's labels, and 0 if it has none.
+func spacingFor(risks []float32, noisy bool, prevalence float64) shares {
+	// move gives a part of one spacing's bins to another. That part grows from 0 to most as x goes from start to end.
+	move := func(from, to *float64, most, x, start, end float64) {
+		moved := *from * most * min(max((x-start)/(end-start), 0), 1)
+		*from, *to = *from-moved, *to+moved
 	}
-	s.lower = s.upper * min(max((mean-0.5)/0.3, 0), 1)
-	s.upper -= s.lower
+	if !noisy {
+		// A common outcome needs no fine bins at the top, and the fewer records share a bin, the nearer is a small panel's AUROC.
+		// Risks alone do not show one, since class weights put those of a rare outcome about one half.
+		s := exactShares
+		move(&s.top, &s.quantiles, 0.85, prevalence, 0.1, 0.25)
+		return s
+	}
+	var mean, squares float64
+	for _, risk := range risks {
+		mean, squares = mean+float64(risk)/float64(len(risks)), squares+float64(risk)*float64(risk)/float64(len(risks))
+	}
+	// Low risks do not make an outcome rare if the labels say otherwise. Middling ones get bins at both ends, which suit any.
+	prevalence = max(prevalence, mean)
+	s := noisyShares
+	// Risks that vary by more than their mean are those of a model that finds most positives among a few records.
+	move(&s.upper, &s.top, 0.2, math.Sqrt(max(squares-mean*mean, 0))/max(mean, 1e-30), 1, 1.5)
+	// On a rare outcome, the order of a few positive records within a wide low bin would move AUROC.
+	move(&s.upper, &s.quantiles, 1, prevalence, 0.08, 0.02)
+	// The more common the outcome, the more is AUROC decided among the negative records.
+	move(&s.upper, &s.lower, 1, prevalence, 0.2, 0.8)
+	move(&s.top, &s.lower, 0.5, prevalence, 0.2, 0.8)
 	return s
 }
 
 // ChooseAll returns what a submission brings to a challenge, given its model's predictions on some records.
 // These are one record after another, each with a risk or number for every table that has bins.
 func ChooseAll(spec *wire.ChallengeSpec, predictions []float32) *wire.Bins {
+	return ChooseAllOn(spec, predictions, nil)
+}
+
+// ChooseAllOn is [ChooseAll] with a sample's true rows, one record after another, each with a row for every table. They may be nil.
+// They only show how common each outcome is, and so need not be of the same records as the predictions.
+func ChooseAllOn(spec *wire.ChallengeSpec, predictions []float32, rows []int) *wire.Bins {
 	tables := target.Tables(spec.Targets)
 	each, width, place := make([]*wire.Bins, len(tables)), target.WithBins(tables), 0
 	for t, table := range tables {
@@ -62,7 +90,15 @@ func ChooseAll(spec *wire.ChallengeSpec, predictions []float32) *wire.Bins {
 		for i := place; i < len(predictions); i += width {
 			own = append(own, predictions[i])
 		}
-		each[t], place = Choose(table.Target, spec.Noise != nil, own), place+1
+		var positives, records float64
+		for i := t; i < len(rows); i += len(tables) {
+			positives, records = positives+float64(rows[i]), records+1
+		}
+		prevalence := 0.0
+		if positives < records { // a column of one class only holds the place of labels
+			prevalence = positives / records
+		}
+		each[t], place = choose(table.Target, spec.Noise != nil, own, prevalence), place+1
 	}
 	return Join(tables, each)
 }
@@ -72,6 +108,10 @@ func ChooseAll(spec *wire.ChallengeSpec, predictions []float32) *wire.Bins {
 //
 // It lays weighted points along the range of risk, and gives each bin as near an equal weight as it can.
 func Choose(t *wire.Target, noisy bool, risks []float32) *wire.Bins {
+	return choose(t, noisy, risks, 0)
+}
+
+func choose(t *wire.Target, noisy bool, risks []float32, prevalence float64) *wire.Bins {
 	switch {
 	case t.Event != "":
 		return ChooseValues(int(t.Bins), risks, nil)
@@ -91,11 +131,7 @@ func Choose(t *wire.Target, noisy bool, risks []float32) *wire.Bins {
 	}
 	slices.Sort(seen)
 	threshold := Threshold(t)
-	spacing := exactShares
-	if noisy {
-		spacing = noisyShares.turnedFor(seen)
-	}
-	return binsOf(divideEvenly(pointsFor(seen, threshold, spacing), threshold, int(t.Bins)), threshold)
+	return binsOf(divideEvenly(pointsFor(seen, threshold, spacingFor(seen, noisy, prevalence)), threshold, int(t.Bins)), threshold)
 }
 
 // divideEvenly finds the least weight for each bin at which so many bins hold every point, and divides the points by it.
@@ -123,7 +159,10 @@ func pointsFor(seen []float32, threshold float32, s shares) []point {
 	points := []point{{risk: 0}, {risk: 1}}
 	n := float64(len(seen))
 	floor := max(2, n/1000) // within this many records of either end, the bins get no narrower
-	nearEnd := func(further float64) float64 { return math.Log(1+1/(further+floor)) / math.Log(1+n/floor) }
+	ceiling := max(s.topShare*n, 8*floor)
+	nearEnd := func(further float64) float64 {
+		return (math.Log(1+1/(further+floor)) - math.Log(1+1/(further+ceiling))) / (math.Log(1+n/floor) - math.Log(1+n/ceiling))
+	}
 	for i, risk := range seen {
 		rank := (float64(i) + 0.5) / n
 		points = append(points, point{risk, (s.quantiles+3*s.upper*rank*rank+3*s.lower*(1-rank)*(1-rank))/n + s.top*nearEnd(n-1-float64(i)), 1})

@@ -1,24 +1,35 @@
-# W105: rounding to the table can put a very good model's MAE far too high
+# W105: rounding to the table could put a very good model's MAE far too high
 
-**Status:** open. If most of a model's misses are no larger than a step of the table, its MAE is too high, by 8% on a real table and by 30% or more in simulations, and is still given and ranked.
+**Status:** fixed in pass 2
 
 ## How it showed
-In [a trial as a new user](../2027-01-05-new-user.md), boosting on the prices of diamonds had an MAE up to 8% too high, with a warning to rely on its interval. Tried again, it was 3.4% and 3.9%, and each interval held the true figure.
-In a simulation with exact counts and the default table, it is 30% at an R² of 0.998. It is 14% at an R² of 0.91, if that is due to a few far misses, which breaks the promise of 2% up to an R² of 0.95.
-The same trial's RMSE that was 1.7% too low is within that promise.
+In [a trial as a new user](../2027-01-05-new-user.md), boosting on the prices of diamonds had an MAE up to 8% too high, and was ranked by it. In a simulation with exact counts and the default table, it was 30% at an R² of 0.998,
+and 14% at an R² of 0.91 that was due to a few far misses. On real columns that a model all but knows, it was 35% and more, and in the table for noise up to 280%.
 
 ## Cause
-Truths are rounded to 64 points, and predictions to 64 bins. That adds an error of its own, and [W30](W30-blurred-times-and-numbers.md) only widened the interval for it.
+Truths are rounded to 64 points, and predictions to 64 bins that were spaced otherwise. That adds an error of its own, and [W30](W30-blurred-times-and-numbers.md) only widened the interval for it.
 
 ## Fix
-None. An organiser who expects such models should raise `steps` and `bins`.
+- A model whose predictions are spread through most of the grid gets the rows themselves as its bins (`binning/rows.go`). The table then counts a step for each border that a miss crosses, which is right on average
+  however small the miss is. Nothing is subtracted. On diamonds, XGBoost, LightGBM and a forest are now within 0.6%.
+- `metrics/rounding.go` estimates what rounding can still do, chance included. Past 2%, an MAE or an RMSE is left out, and a clipped one past about a tenth. So is an R² that could be off by 0.01, or 0.06 if it is clipped.
+- Such a score has no rank, and [keeps its place](W131-too-fine-and-listed-last.md). The trial warns, and [does not stop it](W132-stopped-for-knowing-its-sample.md).
+
+Of 108 models on 18 columns of five real tables, many of them near perfect, 46 had an MAE in the default table, each within 2%. The limits were set with those in view.
 
 ## Tests
-`metrics.TheErrorOfAVeryGoodModelIsCloseOrLeftOut`, which is marked as expected to fail.
+`metrics.TestTheErrorOfAVeryGoodModelIsCloseOrLeftOut` lost its mark. It, `TestAnErrorIsWithinItsLimitOrLeftOut` and `TestAVeryGoodModelHasAnMAEInTheDefaultTable` were seen to fail without the fix.
+`TestNoBinsGiveATeamALowerMAEThanItsModelHas` guards against a team's gaining by the rows.
+
+Tests that changed:
+- `metrics.TestIntervalsHoldTheExactFigures` reads the figures before any is left out, so it still checks every interval that it did.
+- The number in `metrics.TestEachKindOfTargetAgreesWithItsReferenceLibrary` now has the resolution of 1 that its truths have, as its time already did. Without that, five records cannot be told from rounded ones.
 
 ## Cost
-None.
+A model has no MAE or RMSE from an R² of 0.93 to 0.98, and sooner with a long tail or on a few hundred records. Many of those figures would have been close. With noise that is from 0.85 to 0.93, and sooner with a long tail.
+It holds for bins that a team supplied too, since a score does not say who chose them. The rows as bins can be a little worse for RMSE, where a few are joined.
+A file that rounds its own outputs to the grid gets the MAE of the model before that rounding, which its team could have sent. Under 16 bins, which only an organiser can ask for, errors are given however coarse they are.
 
 ## What was tried and failed
-Stopping a model for its gap on the sample, as for a C-index, would stop ordinary ones. A default XGBoost that was fitted on a challenge's sample knows it by heart. On two real tables its gap there
-was 18% and 27%, and on the hospitals' records 0.1% and 0.2%. Leaving the figure out would take the rank from the best models, and subtracting the rounding would let a team gain by claiming wide bins, as W30 says.
+Stopping a model for its gap on the sample would stop ordinary ones, which know the sample by heart. Subtracting the rounding would let a team gain by claiming wide bins.
+An estimate that took misses to be spread evenly about 0 said 2% where a model that is mostly exact lost 6%. The 16 bins that go with noise are too few to be its 24 rows.

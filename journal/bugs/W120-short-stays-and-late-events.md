@@ -21,3 +21,7 @@ The curves of such a challenge have fewer points among its late events. No rule 
 
 ## What was tried and failed
 Counting the pairs with a censored record for less. At 0.6 of their weight, 3 of 195 C-indexes that were given missed the limit, and at none, 88 of 348.
+
+## Attempts to break the fix
+It was run on 2,600 made-up studies with Weibull shapes from 0.5 to 6, and on 27 real ones against scikit-survival, with 8 intervals and more. No real study was refused, or lost its C-index to crowding.
+The wrong figures that it found had other causes: [W103](W103-crowded-intervals.md) and [W134](W134-a-c-index-on-few-events.md).

@@ -1,21 +1,22 @@
-# W121: a steep hazard among short stays can leave a challenge no C-index
+# W121: a steep hazard among short stays could leave a challenge no C-index
 
-**Status:** open. If most patients are censored early and the hazard then rises steeply, a survival challenge can give no model a C-index and stop ordinary models, even with intervals chosen on a sample.
+**Status:** fixed in pass 2
 
 ## How it showed
 With the fix of [W120](W120-short-stays-and-late-events.md), 111 of 256 made-up studies with Weibull shapes from 3.5 to 6 had no C-index in 8 or 12 intervals. None that was given missed its limit.
 
 ## Cause
-So few are still followed when the events come that over a quarter of the pairs share an interval, and [W101](W101-events-in-one-interval.md) then leaves the figure out. `challenge check` does not foresee that.
+So few are still followed when the events come that over a quarter of the pairs share an interval, and [W101](W101-events-in-one-interval.md) then leaves the figure out. `challenge check` did not foresee that.
 
 ## Fix
-None. More `steps` make the share smaller, as far as the table has room.
+The default number of intervals is raised, to 32 at most, until no more than a fifth of the sample's pairs share one. If that fails, or the organiser's own `steps` or `grid` does no better, the challenge's file is refused,
+with what to give. So is a sample with under 20 events, which says too little.
 
 ## Tests
-`trial.TestASteeplyRisingHazardAmongShortStaysHasACIndex` is expected to fail.
+`trial.TestASteeplyRisingHazardAmongShortStaysHasACIndex` lost its mark. It and `challenge.TestIntervalsThatASampleShowsToGiveNoCIndexAreRefused` were seen to fail without the fix.
 
 ## Cost
-None.
+Such a challenge has a larger table, and so more noise, which `challenge check` forecasts. An organiser who wants a coarse C-index in few intervals must ask for under 16 bins.
 
 ## What was tried and failed
-Three mixtures of the events' times with all the times did about equally well. A looser rule published wrong figures, as W120 says.
+Moving each end to where it leaves the fewest pairs: at a shape of 6, the best 8 intervals still left a third. It also fits a small sample too closely.

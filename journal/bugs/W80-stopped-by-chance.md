@@ -23,3 +23,5 @@ Nothing.
 
 ## Attempts to break the fix
 The rule was run beside the earlier one on 42 made-up challenges. Where the intervals fit the events, neither let a wrong figure through. Where they do not, this one let far more through: [W101](W101-events-in-one-interval.md).
+It was also run on the samples of 27 real studies, with Cox regression and two sizes of XGBoost, in two tables. One ordinary model of 160 tries was stopped: [W132](W132-stopped-for-knowing-its-sample.md).
+None of 108 models of real numbers was.

@@ -44,8 +44,10 @@ type Target struct {
 type tableSize struct{ steps, bins int }
 
 var (
-	survivalSize = map[bool]tableSize{false: {12, 24}, true: {8, 24}}
+	survivalSize = map[bool]tableSize{false: {24, 24}, true: {8, 24}}
 	numberSize   = map[bool]tableSize{false: {64, 64}, true: {24, 16}}
+	// No default is smaller than these, since the figures of a smaller table are given however coarse they are.
+	leastSurvivalSize, leastNumberSize = tableSize{8, metrics.FewestForConcordance}, tableSize{16, metrics.FewestForErrors}
 )
 
 // targets returns the file's targets, however it gives them.
@@ -124,7 +126,7 @@ func (t Target) spec(sample string, noisy bool, divisor int) (*wire.Target, erro
 		}
 		made.DefaultClass = uint32(class)
 	}
-	var size tableSize
+	var size, least tableSize
 	switch ranged := t.Min != nil || t.Max != nil || t.Steps != 0; {
 	case t.Classes != nil && (ranged || t.Resolution != nil):
 		return nil, errors.New("min, max, steps and resolution are for a time or a number, which has no classes")
@@ -135,17 +137,17 @@ func (t Target) spec(sample string, noisy bool, divisor int) (*wire.Target, erro
 	case len(t.Classes) == 2:
 		size.bins = target.MaxBins
 	case t.Event != "":
-		size = survivalSize[noisy]
+		size, least = survivalSize[noisy], leastSurvivalSize
 	case t.Classes == nil && !ranged && t.Grid == nil:
 		return nil, errors.New("give its classes; or for a number, min and max; or for the time to an event, the event's column")
 	case t.Classes == nil:
-		size = numberSize[noisy]
+		size, least = numberSize[noisy], leastNumberSize
 	}
-	made.Bins = *cmp.Or(t.Bins, new(uint32(size.bins/divisor)))
+	made.Bins = *cmp.Or(t.Bins, new(uint32(max(size.bins/divisor, least.bins))))
 	if t.Classes != nil {
 		return made, nil
 	}
-	return made, t.setGrid(made, sample, cmp.Or(t.Steps, max(size.steps/divisor, 2)))
+	return made, t.setGrid(made, sample, cmp.Or(t.Steps, max(size.steps/divisor, least.steps)))
 }
 
 func (t Target) setGrid(made *wire.Target, sample string, steps int) error {
@@ -157,7 +159,9 @@ func (t Target) setGrid(made *wire.Target, sample string, steps int) error {
 	made.Resolution = float32(resolution)
 	most := *cmp.Or(t.Max, new(math.NaN()))
 	switch {
+	case t.Grid != nil && t.Event == "":
 	case t.Grid != nil:
+		return checkIntervals(made, values, ofEvents)
 	case steps < 2 || steps > target.MaxGrid:
 		return fmt.Errorf("steps must be from 2 to %d, not %d", target.MaxGrid, steps)
 	case t.Event == "" && (t.Min == nil || !(*t.Min < most)):
@@ -166,12 +170,32 @@ func (t Target) setGrid(made *wire.Target, sample string, steps int) error {
 		made.Grid = binning.ValueGrid(values, steps, *t.Min, most, resolution)
 	case t.Min != nil:
 		return errors.New("a time starts at 0, so leave out min")
-	case len(ofEvents) == 0 && !(most > 0):
-		return errors.New("give max, about the longest follow-up, or a sample with events, from which the intervals of time are chosen")
-	default:
+	case len(ofEvents) < fewestEvents:
+		return fmt.Errorf("give a sample with at least %d events, from which the intervals of time are chosen; or give grid, the ends of 8 or more "+
+			"intervals in which you expect about equal shares of the events. The longest time alone does not say where those are", fewestEvents)
+	case t.Steps == 0 && made.Bins >= metrics.FewestForConcordance:
 		made.Grid = binning.TimeGridAmong(values, ofEvents, steps, most, resolution)
+		return checkIntervals(made, values, ofEvents)
+	default:
+		made.Grid = binning.TimeGridOf(values, ofEvents, steps, most, resolution)
+		return checkIntervals(made, values, ofEvents)
 	}
 	return nil
+}
+
+// fewestEvents is how many a sample needs to say anything of where the events fall.
+const fewestEvents = 20
+
+// checkIntervals refuses those that a sample shows could leave every model without a C-index, and says how many would do.
+func checkIntervals(made *wire.Target, times, ofEvents []float64) error {
+	if made.Bins < metrics.FewestForConcordance || len(ofEvents) < fewestEvents || binning.GridFits(made.Grid, times, ofEvents) {
+		return nil
+	}
+	advice := "give a larger sample, or a grid with more intervals where the events and the ends of follow-up are densest"
+	if grid := binning.TimeGridAmong(times, ofEvents, 8, 0, float64(made.Resolution)); binning.GridFits(grid, times, ofEvents) {
+		advice = fmt.Sprintf("leave out steps and grid, and %d or more that fit will be chosen", len(grid))
+	}
+	return fmt.Errorf("in %d intervals of time, so many of the sample's records share one that models would get no C-index; %s", len(made.Grid), advice)
 }
 
 // valuesIn returns the target's values in a sample, and those of the records that had the event.

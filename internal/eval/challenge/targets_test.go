@@ -80,9 +80,10 @@ func TestTargetsThatCannotWorkAreRefusedInPlainWords(t *testing.T) {
 		`targets = [{ label = "stay", min = 0, max = 9, steps = 999 }]`:  "steps must be from 2 to 128",
 		`targets = [{ label = "stay", grid = [0, 2, 1] }]`:               "value 3, which is 1",
 		`targets = [{ label = "stay", grid = [0, 1], max = 4 }]`:         "give a grid, or else",
-		`targets = [{ label = "days", event = "died" }]`:                 "give max, about the longest follow-up, or a sample",
+		`targets = [{ label = "days", event = "died" }]`:                 "give a sample with at least 20 events",
+		`targets = [{ label = "days", event = "died", max = 900 }]`:      "or give grid",
 		`targets = [{ label = "days", event = "died", grid = [-1, 1] }]`: "a time cannot be negative",
-		`targets = [{ label = "days", event = "x", max = 9 }]`:           `each column needs a name of its own, and "x"`,
+		`targets = [{ label = "days", event = "x", grid = [1, 2] }]`:     `each column needs a name of its own, and "x"`,
 		`targets = [{ label = "a", classes = ["x", "y"], max = 9 }]`:     "are for a time or a number",
 		`labels = ["a", "a"]` + "\n" + `classes = ["no", "yes"]`:         `each column needs a name of its own, and "a"`,
 		"label = \"y\"\n" + stay:                                         "leave those out above",
@@ -122,6 +123,23 @@ func TestErrorsThatCannotShowAWildPredictionAreNamedClipped(t *testing.T) {
 		for _, m := range metrics.Of(ledger.Layout(spec).Tables) {
 			if spec.RankBy != c.want || strings.HasPrefix(m.Name, "clipped_") != strings.HasPrefix(c.want, "clipped_") {
 				t.Errorf("%+v ranks by %s, and has %s", c, spec.RankBy, m.Name)
+			}
+		}
+	}
+}
+
+// A number with subgroups has too many counts at its default size, so every default is halved.
+func TestNoDefaultTableIsTooSmallToBeHeldToItsLimits(t *testing.T) {
+	for _, cuts := range []string{"[1]", "[1, 2, 3, 4, 5, 6, 7, 8, 9, 10]", "[1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22]"} {
+		spec, err := specEndingIn(t, `sample = "sample.csv"
+			subgroups = [{ column = "x", cuts = `+cuts+` }]
+			targets = [{ label = "days", event = "died" }, { label = "n", min = 0, max = 90 }]`)
+		if err != nil && !strings.Contains(err.Error(), "or a coarser grid") {
+			t.Fatal(err)
+		}
+		for _, made := range spec.GetTargets() {
+			if made.Bins < 16 || len(made.Grid) < 8 {
+				t.Errorf("with the cuts %s, %s has %d steps and %d bins", cuts, made.Label, len(made.Grid), made.Bins)
 			}
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
@@ -111,9 +110,6 @@ func TestIntervalsThatDoNotFitEarnAModelNoAllowanceForChance(t *testing.T) {
 }
 
 func TestASmallSampleLetsNoWrongCIndexOfAStrongModelThrough(t *testing.T) {
-	if bugtest.StillOpen(t, "W103") {
-		return
-	}
 	if wrong := wrongCIndexes(t, 400, 12, 40, 2.5); wrong > 0 {
 		t.Errorf("%d of %d samples let a wrong C-index through", wrong, samplesTried)
 	}
@@ -152,8 +148,5 @@ func checkCIndexAfterShortStays(t *testing.T, shape float64) {
 func TestARisingHazardAmongShortStaysHasACIndex(t *testing.T) { checkCIndexAfterShortStays(t, 3) }
 
 func TestASteeplyRisingHazardAmongShortStaysHasACIndex(t *testing.T) {
-	if bugtest.StillOpen(t, "W121") {
-		return
-	}
 	checkCIndexAfterShortStays(t, 6)
 }

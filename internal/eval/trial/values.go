@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
@@ -32,26 +33,46 @@ func (r *Result) judgeValues(layout counts.Layout, rows []int, truths []float32,
 		r.Exact = exactConcordance(truths, rows, own.risks)
 	}
 	exact, isDefined := r.Exact[name]
-	if reason := cmp.Or(figures.LeftOut[name], inBins.LeftOut[name]); reason != "" && !layout.Binning[0].Unfitted {
-		r.FarOff = fmt.Errorf("on the sample, its %s cannot be given, because %s", metrics.Find(name).Title, reason)
+	for _, m := range []*metrics.Metrics{figures, inBins} {
+		if m.Merit(name) == nil && m.LeftOut[name] != "" && !layout.Binning[0].Unfitted {
+			r.FarOff = fmt.Errorf("on the sample, its %s cannot be given, because %s", metrics.Find(name).Title, m.LeftOut[name])
+			return nil
+		}
+	}
+	if !isDefined || figures.Merit(name) == nil {
 		return nil
 	}
-	if !isDefined || figures.Named(name) == nil {
-		return nil
-	}
-	shown := *figures.Named(name)
+	shown, falselyTied := *figures.Merit(name), r.ownBins && name == "c_index" && tiesAreFalse(layout, rows, scored)
 	gap := fmt.Sprintf("on the sample, its %s would be published as %.4g, and is really %.4g", metrics.Find(name).Title, shown, exact)
 	switch {
-	case name == "c_index" && figures.Intervals[name][1] < 0.5:
+	case name == "c_index" && tables[0].IsBelow(name, 0.5):
 		r.FarOff = fmt.Errorf("its C-index on the sample is %.3f, which is worse than chance. A risk must be higher for an earlier event, so negate a predicted time", shown)
-	case math.Abs(shown-*inBins.Named(name)) > tolerated:
+	case math.Abs(shown-*inBins.Merit(name)) > tolerated:
 		r.FarOff = fmt.Errorf("%s: %s differs from yours. %s", gap, whatIsScored, integerAdvice)
+	case falselyTied:
+		r.FarOff = fmt.Errorf("%s: bins that are marked as tied hold different risks, and without those marks it would be left out", gap)
+	case figures.Named(name) == nil && figures.LeftOut[name] != metrics.FewEvents: // A model may know the sample by heart, so this says little of other records.
+		r.warn("on the sample, its %s is %.4g, and would be left out, because %s. If that holds on the hospitals' records too, "+
+			"the score will have no such figure and no rank by it, though it will be listed above those that it beats.", metrics.Find(name).Title, exact, figures.LeftOut[name])
 	case name == "c_index" && !r.ownBins && concordanceIsOff(layout, tables[0].GridFits(), rows, truths, own, scored):
 		r.FarOff = fmt.Errorf("%s: the challenge's table of %d rows and %d bins cannot show it more closely", gap, layout.Tables[0].Rows, layout.Tables[0].Columns)
 	case math.Abs(shown-exact) > tolerated || (name != "c_index" && math.Abs(shown-exact) > coarseShare*exact):
 		r.warn("%s, because the challenge's table of %d rows and %d bins is too coarse for it.", gap, layout.Tables[0].Rows, layout.Tables[0].Columns)
 	}
 	return nil
+}
+
+// tiesAreFalse reports whether a C-index is given only because bins are marked as tied whose records are not.
+func tiesAreFalse(layout counts.Layout, rows []int, scored answers) bool {
+	bins, inBin := *layout.Binning[0], map[int][]float64{}
+	for _, risk := range scored.risks {
+		inBin[bins.Of(risk, 0)] = append(inBin[bins.Of(risk, 0)], float64(risk))
+	}
+	bins.Tied = slices.DeleteFunc(slices.Clone(bins.Tied), func(bin uint32) bool { return tiedPairs(inBin[int(bin)]) < 0.25 })
+	_, marked, err := score(layout, rows, scored)
+	layout.Binning = []*binning.Bins{&bins}
+	_, unmarked, other := score(layout, rows, scored)
+	return err == nil && other == nil && marked.CIndex != nil && unmarked.CIndex == nil
 }
 
 // concordanceLimit returns how far a C-index may be from the exact one.
@@ -71,10 +92,10 @@ func concordanceIsOff(layout counts.Layout, gridFits bool, rows []int, times []f
 	gapWithout := func(part int) float64 {
 		_, figures, err := score(layout, omit(rows, part), answers{omit(scored.classes, part), omit(scored.risks, part)})
 		exact, isDefined := exactConcordance(omit(times, part), omit(rows, part), omit(own.risks, part))["c_index"]
-		if err != nil || !isDefined || figures.Named("c_index") == nil {
+		if err != nil || !isDefined || figures.Merit("c_index") == nil {
 			return math.NaN()
 		}
-		return *figures.Named("c_index") - exact
+		return *figures.Merit("c_index") - exact
 	}
 	gap, errors := math.Abs(gapWithout(noPart)), beyondChance
 	if gridFits {

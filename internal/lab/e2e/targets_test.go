@@ -248,7 +248,7 @@ func TestEveryKindOfTargetIsScoredWithProofsAndNoise(t *testing.T) {
 	}{
 		{"labels", `labels = ["edema", "effusion"]` + "\n" + `classes = ["0", "1"]`, []string{"edema", "effusion"}, 2, "auroc", 0.65, 0.95, "the probability of effusion"},
 		{"classes", "label = \"grade\"\nclasses = [\"mild\", \"moderate\", \"severe\"]\nbins = 16", []string{"grade"}, 4, "auroc", 0.6, 0.95, "shape [N, 3]"},
-		{"survival", `targets = [{ label = "days", event = "died", max = 900 }]`, []string{"days"}, 1, "c_index", 0.6, 0.8, "higher for a shorter days"},
+		{"survival", `targets = [{ label = "days", event = "died", grid = [14.0625, 56.25, 126.5625, 225, 351.5625, 506.25, 689.0625, 900] }]`, []string{"days"}, 1, "c_index", 0.6, 0.8, "higher for a shorter days"},
 		{"number", `targets = [{ label = "stay", min = 0, max = 40, steps = 12, bins = 8 }]`, []string{"stay"}, 1, "clipped_mae", 2, 5, "the predicted stay"},
 	}
 	var challenges []local.Challenge

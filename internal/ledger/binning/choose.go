@@ -116,7 +116,7 @@ func choose(t *wire.Target, noisy bool, risks []float32, prevalence float64) *wi
 	case t.Event != "":
 		return ChooseValues(int(t.Bins), risks, nil)
 	case len(t.Grid) > 0 && !noisy && t.Bins >= FewestWithSpares:
-		return chooseWithSpares(int(t.Bins), risks, t.Grid)
+		return chooseWithSpares(t, risks)
 	case len(t.Grid) > 0:
 		return ChooseValues(int(t.Bins), risks, t.Grid)
 	}

@@ -28,7 +28,7 @@ func Resolution(values []float64) float64 {
 
 // TimeGrid returns the ends of up to so many intervals of time, each with an equal share of a sample's events.
 // The C-index loses only the order of two records in one interval, and that leaves the fewest such pairs.
-// With no events to go by, the intervals widen steadily up to longest, since hazards are mostly highest at first.
+// With no events to go by, the intervals widen steadily up to longest. That is a guess, and fit only for made-up records.
 func TimeGrid(eventTimes []float64, steps int, longest, resolution float64) []float32 {
 	times := slices.Sorted(slices.Values(eventTimes))
 	return fullestGrid(steps, resolution, func(i, n int) float64 {
@@ -40,13 +40,30 @@ func TimeGrid(eventTimes []float64, steps int, longest, resolution float64) []fl
 	})
 }
 
-// crowdedShare is the share of pairs in unknown order from which a grid of 8 intervals or more is worth replacing. Those that fit leave up to a seventh.
-const crowdedShare = 0.175
+// crowdedShare is the share of pairs in unknown order from which a grid is worth replacing. Eight intervals that fit leave up to a seventh.
+// Past mostShare on a sample, the records may well pass a quarter, and no model then has a C-index. Under 8 intervals get nothing back for
+// those pairs, and lose too much of an ordinary model's past mostShareInFew.
+const crowdedShare, mostShare, mostShareInFew = 0.175, 0.2, 0.03
+
+// GridFits reports whether intervals with these ends part a sample's events well enough for a C-index.
+func GridFits(grid []float32, times, eventTimes []float64) bool {
+	share := sharingIntervals(grid, slices.Sorted(slices.Values(times)), eventTimes)
+	return share <= mostShareInFew || (len(grid) >= 8 && share <= mostShare)
+}
 
 // TimeGridAmong is [TimeGrid] for a sample whose records, with the event or censored, have these times.
-// If most are censored before the events come, the first interval would hold nearly all of them, and a table
-// could give no C-index. The censored then draw some of the intervals to themselves.
+// It has more intervals than steps, up to 32, if fewer would not fit. The caller must ask [GridFits] whether those do.
 func TimeGridAmong(times, eventTimes []float64, steps int, longest, resolution float64) []float32 {
+	grid := TimeGridOf(times, eventTimes, steps, longest, resolution)
+	for more := steps/4*4 + 4; more <= 32 && !GridFits(grid, times, eventTimes); more += 4 {
+		grid = TimeGridOf(times, eventTimes, more, longest, resolution)
+	}
+	return grid
+}
+
+// TimeGridOf is [TimeGridAmong] with no more intervals than steps. If most records are censored before the events come, the first
+// would hold nearly all of them, and a table could give no C-index. The censored then draw some of the intervals to themselves.
+func TimeGridOf(times, eventTimes []float64, steps int, longest, resolution float64) []float32 {
 	grid := TimeGrid(eventTimes, steps, longest, resolution)
 	times = slices.Sorted(slices.Values(times))
 	share := sharingIntervals(grid, times, eventTimes)
@@ -209,13 +226,17 @@ func WildBeyond(grid []float32) (low, high float32) {
 
 // chooseWithSpares is [ChooseValues] with the [Spares]. The outermost holds only wild predictions. The others have two edges, which
 // bound their records' errors, and the first is narrow, since the long tail of an ordinary model can reach it.
-func chooseWithSpares(bins int, predictions []float32, grid []float32) *wire.Bins {
-	usual := ChooseValues(bins-2*Spares, predictions, grid)
+func chooseWithSpares(t *wire.Target, predictions []float32) *wire.Bins {
+	bins, grid := int(t.Bins)-2*Spares, t.Grid
+	usual := ChooseValues(bins, predictions, grid)
 	if usual == nil {
 		return nil
 	}
 	seen := sortedValues(predictions)
 	least, most := reach(seen, grid)
+	if rows := rowsAsBins(t, bins, seen); rows != nil {
+		usual, least, most = rows, min(least, float64(rows.Risks[0])), max(most, float64(rows.Risks[bins-1]))
+	}
 	below, above := reach(seen, nil)
 	down := func(x float32) float32 { return math.Nextafter32(x, -math.MaxFloat32) }
 	up := func(x float32) float32 { return math.Nextafter32(x, math.MaxFloat32) }

@@ -1,6 +1,7 @@
 package metrics
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strings"
@@ -25,10 +26,15 @@ const (
 	noBins    = "the submission brought no bins"
 	badBins   = "its bins do not fit the model's risks on these records"
 	tooFine   = "the model orders the patients more finely than the challenge's table can show"
+	tooRound  = "its misses are too small beside the steps of the challenge's table, or its bins, for the table to measure them"
+	hugeBin   = "some predictions may lie in a bin that is wider than the whole range of the truth, so their errors are unknown"
 	badGrid   = "too many of the events fall in one of the challenge's intervals of time, where their order is unknown"
 	strayed   = "some predictions lie so far beyond those that its bins were fitted to that their errors are unknown"
 	unbounded = "some predictions may lie in its lowest or its highest bin, which have no end, so their errors are unknown"
 )
+
+// FewEvents is the one such reason that more records would take away.
+const FewEvents = "there are so few events that their unknown order within the challenge's intervals of time could move it"
 
 // A doubt is the standard deviation that noise gives a figure, and the greatest at which the figure is shown.
 // pooled is the part of it that only ever lowers the figure.
@@ -112,10 +118,38 @@ func (t *table) misfit() string {
 		return badGrid
 	case t.noise.variance > 0 && len(t.columns) > fewBins && unorderedInTime(t) > mostUnordered+swampedWithin*unorderedInTimeNoise(t):
 		return badBins
-	case len(t.columns) >= FewestForConcordance && lostWithinBins(t) > MostConcordanceGap+unorderedInTimeNoise(t):
-		return tooFine
 	}
 	return ""
+}
+
+// outdoes says why a model is finer than its table can show in a figure, or is empty.
+func (m Metric) outdoes(t *table) string {
+	switch {
+	case m.source == survivalTable && len(t.columns) >= FewestForConcordance && lostInTable(t) > MostConcordanceGap+unorderedInTimeNoise(t):
+		return tooFine
+	case m.source == survivalTable && len(t.columns) >= FewestForConcordance && unorderedByChance(t) > MostConcordanceGap+unorderedInTimeNoise(t):
+		return FewEvents
+	case m.source >= numberTable && m.isTooRounded(t):
+		return tooRound
+	}
+	return ""
+}
+
+// markTooFine notes a figure that [Metrics.withheld] is to leave out for this reason, unless that is empty.
+func (all *Metrics) markTooFine(name, reason string) {
+	if reason == "" {
+		return
+	}
+	if all.tooFine == nil {
+		all.tooFine = map[string]string{}
+	}
+	all.tooFine[name] = reason
+}
+
+// Merit returns the figure by which a board lists a score, or nil if it comes last. That is the named one, or else, if the model is finer than
+// its table, the table's own. It understates such a model, which must still not be listed below those that it beats even so.
+func (all *Metrics) Merit(name string) *float64 {
+	return cmp.Or(all.Named(name), lookUp(all.understated, name))
 }
 
 // A Standing says how a figure compares with the best that a model can get by ignoring the patient. A better one is greater.

@@ -165,7 +165,7 @@ func TestIntervalsHoldTheExactFigures(t *testing.T) {
 			}
 			for _, size := range sizes {
 				counts := test.countIn(sample.chosen(size[0], size[1]))
-				m := must(counts.Metrics())
+				m := must(Score(counts))[0].rough // with those that are left out, for a model that is finer than its table
 				for plain, want := range truth {
 					name := counts.Figure(plain)
 					got, ends := *m.Named(name), m.Intervals[name]

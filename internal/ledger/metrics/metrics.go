@@ -65,6 +65,10 @@ type Metrics struct {
 	LeftOut map[string]string `json:"left_out,omitempty"`
 	// Blurred names the figures for which the table is so coarse that only their intervals should be relied on.
 	Blurred []string `json:"blurred,omitempty"`
+
+	// tooFine has a reason for each figure in which the model is finer than its table, and understated those figures once they are left out.
+	tooFine     map[string]string
+	understated map[string]float64
 }
 
 // Class holds the figures of one class against all the others.
@@ -131,6 +135,7 @@ func compute(from map[source]samples) (m Metrics, doubts map[string]doubt) {
 		}
 		value = metric.finish(value)
 		*metric.field(&m) = &value
+		m.markTooFine(metric.Name, metric.outdoes(s.seen))
 		if slope != nil {
 			m.addInterval(metric, value, s)
 		}
@@ -154,15 +159,22 @@ func (m *Metrics) addInterval(metric *Metric, value float64, s samples) {
 	}
 }
 
-// withheld returns a copy without the figures that are in too much doubt.
+// withheld returns a copy without the figures that are in too much doubt, or in which the model is finer than its table.
 func (m Metrics) withheld(doubts map[string]doubt) Metrics {
-	if doubts == nil {
+	if doubts == nil && m.tooFine == nil {
 		return m
 	}
 	m.Intervals, m.BinsCouldHide, m.LeftOut, m.Blurred = maps.Clone(m.Intervals), maps.Clone(m.BinsCouldHide), maps.Clone(m.LeftOut), slices.Clone(m.Blurred)
 	for i := range All {
 		if d, found := doubts[All[i].Name]; found {
 			m.withhold(&All[i], d)
+		}
+		if reason, value := m.tooFine[All[i].Name], *All[i].field(&m); reason != "" && value != nil {
+			if m.understated == nil {
+				m.understated = map[string]float64{}
+			}
+			m.understated[All[i].Name] = *value
+			m.leaveOut(&All[i], reason)
 		}
 	}
 	if len(m.BinsCouldHide) == 0 {

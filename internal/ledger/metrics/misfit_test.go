@@ -8,7 +8,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -442,9 +441,6 @@ func TestIntervalsHoldForReversedAndShrunkModels(t *testing.T) {
 // Rounding to the default table adds an error of its own, which is a large share of a very good model's. A few far misses
 // take R² under 0.95, and leave MAE nearly as small.
 func TestTheErrorOfAVeryGoodModelIsCloseOrLeftOut(t *testing.T) {
-	if bugtest.StillOpen(t, "W105") {
-		return
-	}
 	for _, farMisses := range []float64{0, 0.02} {
 		r, c := rand.New(rand.NewPCG(1, 2)), cohort{"prices", false, func(r *rand.Rand) (float64, bool, float64) {
 			known := 1 + 0.7*r.NormFloat64()

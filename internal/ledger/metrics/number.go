@@ -101,9 +101,24 @@ func (t *table) mayHoldWild() bool {
 	return t.noise.variance > 0 || t.columns[0] > 0 || t.columns[len(t.columns)-1] > 0
 }
 
-// strays says why a few wild predictions could put an error that is not clipped far off, or is empty.
+// mayHoldInHugeBin reports whether a record may lie in an inner bin, other than a spare one, that reaches further from its value than the
+// grid is long. Such a bin hides a wild prediction as an outer one does, and clipping to the outer ones does not tame that.
+func (t *table) mayHoldInHugeBin() bool {
+	span := t.truth(len(t.rows)-1) - t.truth(0)
+	for bin := max(t.spares(), 1); bin < len(t.columns)-max(t.spares(), 1); bin++ {
+		low, high := t.predictionRange(bin)
+		if max(t.risk(bin)-low, high-t.risk(bin)) > span && (t.noise.variance > 0 || t.columns[bin] > 0) {
+			return true
+		}
+	}
+	return false
+}
+
+// strays says why a few wild predictions could put an error far off, or is empty.
 func (m Metric) strays(t *table) string {
 	switch {
+	case m.source >= numberTable && t.mayHoldInHugeBin():
+		return hugeBin
 	case m.source != numberTable:
 	case t.spares() > 0 && (t.mayHoldWild() || m.isDecidedBySpares(t)):
 		return strayed

@@ -109,7 +109,7 @@ func (o outcomeCase) lossless() (all []Counts) {
 		return []Counts{o.countIn(emptyCounts(target.Tables([]*wire.Target{t})[0], binning.ChooseValues(8, []float32{0, 1, 2, 3, 4, 5}, nil)))}
 	}
 	if o.Labels+o.Classes == 0 {
-		t := &wire.Target{Bins: 32, Grid: binning.ValueGrid(nil, 12, -3, 8, 1)}
+		t := &wire.Target{Bins: 32, Resolution: 1, Grid: binning.ValueGrid(nil, 12, -3, 8, 1)}
 		return []Counts{o.countIn(emptyCounts(target.Tables([]*wire.Target{t})[0], binning.Choose(t, false, slices.Repeat(o.Predictions, 2))))}
 	}
 	targets := slices.Repeat([]*wire.Target{target.Numbered(cmp.Or(o.Classes, 2), 8)}, cmp.Or(o.Labels, 1))
@@ -154,7 +154,7 @@ func TestEachKindOfTargetAgreesWithItsReferenceLibrary(t *testing.T) {
 func requireNear(t *testing.T, o outcomeCase) {
 	c := o.chosen(64, 64)
 	if o.Events != nil {
-		c = o.chosen(12, 24)
+		c = o.chosen(24, 24)
 	}
 	m := must(o.countIn(c).Metrics())
 	for name, want := range o.Figures {

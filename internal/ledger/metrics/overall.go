@@ -38,6 +38,12 @@ func Score(counts ...Counts) (Tables, error) {
 	return tables, nil
 }
 
+// IsBelow reports whether all of a figure's interval is below some value, even if the table is too coarse for the figure to be given.
+func (t *Scored) IsBelow(name string, value float64) bool {
+	ends, found := t.rough.Intervals[name]
+	return found && ends[1] < value
+}
+
 // Kinds returns the tables without their counts.
 func (tables Tables) Kinds() []target.Table {
 	kinds := make([]target.Table, len(tables))
@@ -126,6 +132,9 @@ func (tables Tables) Overall() Metrics {
 		}
 		if slices.ContainsFunc(tables, func(t Scored) bool { return slices.Contains(t.rough.Blurred, m.Name) }) {
 			all.Blurred = append(all.Blurred, m.Name)
+		}
+		for _, s := range tables.shares(m) {
+			all.markTooFine(m.Name, s.rough.tooFine[m.Name])
 		}
 		doubts[m.Name] = doubtOfMean(m.Name, tables.shares(m))
 		*m.field(&all) = value

@@ -183,6 +183,47 @@ func lostWithinBins(t *table) float64 {
 	return 1.6 * clip(skill, 0) * (right + wrong + unknown) / 12 / (t.sum(pairsOf(t).comparable) / 2)
 }
 
+// lostInTable estimates the most that the C-index loses in any one way. The factors were measured, as journal/bugs/W103-crowded-intervals.md says.
+//
+// The better a model orders the other pairs, the better it orders those in one interval. Extrapolation makes up for that if the intervals hold about
+// equal shares of the events, but not for one that is crowded, as with a long tail of early events. It makes up for less if there are few intervals,
+// or few times in each. A model that is next to perfect also orders the pairs in one bin, however few of the events its neighbours hold.
+func lostInTable(t *table) float64 {
+	value, _ := cIndex(t)
+	skill, inBins, crowded := math.Abs(value-0.5), lostWithinBins(t), 0.0
+	for i := range t.intervals() {
+		crowded = max(crowded, t.rows[2*i+1]*(t.rows[2*i+1]-1)*(1-t.tiedShare(i)))
+	}
+	inCrowded := 0.55 * skill * crowded / max(t.sum(pairsOf(t).comparable), 1)
+	_, weight := t.joinedIntervals()
+	unmade := inCrowded * (1 - weight/extrapolated)
+	if len(t.target.Grid) < fewestExtrapolated {
+		unmade += float64(extrapolated * skill * sharingIntervals(t))
+	}
+	return max(inCrowded, inBins+unmade+restsOnLastInterval(t, value), one(skill > 0.45)*unorderedInTime(t))
+}
+
+// restsOnLastInterval returns how far the C-index would move if no event in the last interval came before a record that was censored there.
+// That one has no end, and holds many events if the sample missed the late ones.
+func restsOnLastInterval(t *table, value float64) float64 {
+	below, same, above := ordered(t.events(t.intervals()-1), t.censored(t.intervals()-1))
+	return math.Abs(below+same/2-float64(value*(below+same+above))) / max(t.sum(pairsOf(t).comparable), 1)
+}
+
+// unorderedByChance is some three standard deviations of what the unknown order within intervals does to a C-index, as for Kendall's tau.
+func unorderedByChance(t *table) float64 {
+	var variance float64
+	for i := range t.intervals() {
+		events, all := max(t.rows[2*i+1], 0), max(t.rows[2*i]/2+t.rows[2*i+1], 0) // a censored record is compared only if it is the later
+		variance += float64(events*all*all*(1-t.tiedShare(i))) / 36
+	}
+	// The order within a bin is as unknown, and an equal share of the records is taken to be in each.
+	for i := range t.intervals() {
+		variance += float64(max(t.rows[2*i+1], 0)*square(total(t.rows[2*i:])/float64(len(t.columns)))) / 36
+	}
+	return 6.5 * math.Sqrt(variance) / max(t.sum(pairsOf(t).comparable), 1)
+}
+
 // Eight intervals that fit the events leave the order of up to a seventh of the pairs unknown, and extrapolation makes up for that.
 // Past fitSharing it does so badly for a strong model, and past mostSharing for an ordinary one, so no model has a C-index.
 const fitSharing, mostSharing = 0.175, 0.25

@@ -137,12 +137,12 @@ func (s *Score) Metric(name string) *float64 { return s.Metrics.Named(name) }
 // Standing says whether noise could account for the named figure's lead over a model that ignores the patient.
 func (s *Score) Standing(name string) metrics.Standing {
 	switch {
-	case s.Metric(name) == nil:
+	case s.Metrics.Merit(name) == nil:
 		return metrics.Unclear
 	case name == s.rankBy || s.scored == nil:
 		return s.standing
 	}
-	return s.scored.Standing(name, s.Metric(name))
+	return s.scored.Standing(name, s.Metrics.Merit(name))
 }
 
 // seatsAtSeal returns how many hospitals had enrolled when a row was sealed. Later ones change nothing that it says.

@@ -1,0 +1,83 @@
+package metrics
+
+import (
+	"math"
+	"slices"
+)
+
+// Rounding to the table adds an error of its own to a number's, which is a large share of a very good model's. Nothing is subtracted
+// for that, since a team could then gain by claiming wide bins. This file estimates it, so that such a figure can be left out.
+
+// A roundingLimit is the greatest estimate, as a share of the figure, at which an MAE or an RMSE is given.
+// That of an MAE is up to twice what ordinary misses lose, since a table cannot show how many are next to nothing.
+type roundingLimit struct{ mae, rmse float64 }
+
+// plainLimit keeps an error within 2%. clippedLimit keeps it within about a tenth, which is also what noise may do to it.
+var plainLimit, clippedLimit = roundingLimit{0.02, 0.02}, roundingLimit{0.25, 0.12}
+
+// FewestForErrors is the number of bins from which errors are held to those limits. With fewer, the organiser has chosen coarse ones.
+const FewestForErrors = 16
+
+// isTooRounded reports whether rounding could put an error of a number past its limit.
+func (m Metric) isTooRounded(t *table) bool {
+	limit := plainLimit
+	if m.source == clippedTable {
+		limit = clippedLimit
+	}
+	if len(t.columns) < FewestForErrors {
+		return false
+	}
+	byRow, byBin := t.roundings()
+	squares, _ := meanLoss(square)(t)
+	added, _ := t.mean(func(row, bin int) float64 { return byRow[row] + byBin[bin] })
+	// The records' own roundings also fail to cancel, by chance. On a handful, that is nothing beside the interval.
+	byChance := func(variance float64) float64 { return 1.75 * root(variance/max(t.total, 100)) }
+	first, last := t.spares(), len(t.columns)-1-t.spares() // the spare bins have a rule of their own
+	inSquares, _ := t.mean(func(row, bin int) float64 {
+		return one(first <= bin && bin <= last) * 4 * square(t.risk(bin)-t.truth(row)) * (byRow[row] + byBin[bin])
+	})
+	switch m.plain() {
+	case "mae":
+		seen, _ := meanLoss(math.Abs)(t)
+		return math.Hypot(addedToMAE(t), byChance(added)) > limit.mae*seen
+	case "rmse":
+		return math.Hypot(added, byChance(inSquares)) > 2*limit.rmse*squares
+	case "r2": // which is a share of the truth's variance, however small the error is
+		spread, _ := variance(t)
+		return math.Hypot(added, byChance(inSquares)) > 2*limit.rmse*max(squares, spread/4)
+	}
+	return false
+}
+
+// addedToMAE estimates what rounding adds to the mean absolute error, which it does only where it can change a miss's sign.
+//
+// If the misses are spread evenly about 0, rounding twice as coarsely adds four times as much. If it adds less, many misses are
+// next to nothing, and those gain the most. A bin that is one of the rows adds nothing on average, as package binning explains,
+// unless the truths or the predictions are heaped there.
+func addedToMAE(t *table) float64 {
+	byRow, byBin := t.roundings()
+	isRow, heaps := make([]bool, len(t.columns)), 0.0
+	for bin := range isRow {
+		row, _ := slices.BinarySearch(t.target.Grid, t.bins.Risks[bin])
+		isRow[bin] = t.bins.IsRow(bin, t.target, row)
+		if isRow[bin] {
+			heap := min(max(standsOut(t.rows, row, t.truthRange), standsOut(t.columns, bin, t.predictionRange)), t.cells[row][bin])
+			heaps += float64(square(heap/t.total) * byRow[row])
+		}
+	}
+	coarser := func(times float64) float64 {
+		added, _ := t.mean(func(row, bin int) float64 {
+			reach := times * root(3*(byRow[row]+byBin[bin]))
+			return one(!isRow[bin]) * square(max(reach-math.Abs(t.risk(bin)-t.truth(row)), 0)) / max(2*reach, math.SmallestNonzeroFloat32)
+		})
+		return added
+	}
+	twice := coarser(2)
+	return 0.3*twice + float64(0.45*max(float64(4*twice)-coarser(4), 0)) + float64(2*root(heaps))
+}
+
+// standsOut returns how far a count is from what its two neighbours suggest, given the range of each.
+func standsOut(counts []float64, i int, span func(int) (low, high float64)) float64 {
+	width := func(i int) float64 { low, high := span(i); return high - low }
+	return math.Abs(counts[i] - width(i)*(counts[i-1]+counts[i+1])/(width(i-1)+width(i+1)))
+}

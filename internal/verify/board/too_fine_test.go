@@ -1,0 +1,72 @@
+package board
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/verify/score"
+)
+
+// scoreOfModel scores a model that knows the truth but for a normal miss of some size. The truths are the same for every model.
+func scoreOfModel(t *testing.T, spec *wire.Target, tally uint64, miss float64, tied bool) *score.Score {
+	random, table := rand.New(rand.NewPCG(1, 2)), target.Tables([]*wire.Target{spec})[0]
+	rows, predictions := make([]int, 20_000), make([]float32, 20_000)
+	for i := range rows {
+		truth := random.Float32()
+		rows[i], _ = target.Nearest(spec.Grid, truth)
+		predictions[i] = truth + float32(miss*random.NormFloat64())
+		if spec.Event != "" {
+			rows[i], predictions[i] = target.Outcome(spec.Grid, truth, true), -predictions[i]
+		}
+	}
+	given := binning.Choose(spec, false, predictions[:2000])
+	for bin := uint32(0); tied && bin < spec.Bins; bin++ {
+		given.Tied = append(given.Tied, bin)
+	}
+	bins, err := binning.New(spec, given)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := metrics.Counts{Table: table, Bins: bins}
+	for range table.Rows {
+		c.Histogram = append(c.Histogram, make([]uint64, table.Columns))
+	}
+	for i, row := range rows {
+		c.Histogram[row][bins.Of(predictions[i], 0)]++
+	}
+	s := &score.Score{Tally: tally}
+	s.Metrics, err = c.Metrics()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+// The best model is finer than its table, and has no figure. The second best gets a C-index by calling its bins tied.
+func TestAModelThatIsFinerThanItsTableKeepsItsPlace(t *testing.T) {
+	time := &wire.Target{Event: "died", Bins: 24}
+	for step := range 12 {
+		time.Grid = append(time.Grid, float32(step+1)/12)
+	}
+	number := &wire.Target{Bins: 64, Grid: binning.ValueGrid(nil, 64, -math.SmallestNonzeroFloat32, 1, 0)}
+	for by, spec := range map[string]*wire.Target{"c_index": time, "mae": number, "rmse": number} {
+		second := map[bool]float64{true: 0.035, false: 0.06}[spec == time]
+		scores := []*score.Score{scoreOfModel(t, spec, 1, 0.2, false), scoreOfModel(t, spec, 2, second, spec == time), scoreOfModel(t, spec, 3, 0.001, false)}
+		var got string
+		for _, s := range Rank(scores, by)[0].Scores {
+			got += fmt.Sprintf("%s:#%d ", s.Place(), s.Tally)
+			if (s.Rank == 0) != (s.NotRanked != "") {
+				t.Errorf("by %s, score %d has the rank %d and the reason %q", by, s.Tally, s.Rank, s.NotRanked)
+			}
+		}
+		if want := "-:#3 2:#2 3:#1 "; got != want {
+			t.Errorf("by %s, got %s, want %s", by, got, want)
+		}
+	}
+}

@@ -1,0 +1,22 @@
+# W131: the best model was listed last, and a worse one came first by calling its bins tied
+
+**Status:** fixed in pass 2
+
+## How it showed
+A model that was too fine for its table had no C-index, and was listed below all others. A worse one that was also too fine marked its bins as tied, got a figure that was too low, and had rank 1.
+
+## Cause
+Every score without the figure came last, whatever the reason. Nothing checked a tied mark.
+
+## Fix
+A model that is only finer than its table is listed by the table's own figure, and takes up that place, with no rank and the reason. That figure is one of a model which the team could have sent, so wide bins gain it nothing.
+With noise it must be clear of chance, as any other. The trial stops bins that are falsely marked as tied, if the figure would be left out without the marks.
+
+## Tests
+`board.TestAModelThatIsFinerThanItsTableKeepsItsPlace` and `trial.TestBinsThatAreFalselyCalledTiedAreStopped` were seen to fail without the fix.
+
+## Cost
+A board may have no rank 1. The table's figure understates such a model, so one that is a little worse can still be listed above it. A team that forces false marks gets the figure of its model as binned, which is its own loss.
+
+## What was tried and failed
+A table cannot tell a false mark from a true one, and to ignore the marks would take the figure from a strong model that has a few grades.

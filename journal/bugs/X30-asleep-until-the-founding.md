@@ -1,6 +1,6 @@
 # X30: a member that starts with its clock before the founding sleeps until then
 
-**Status:** open. A member that starts while its clock is before the consortium's founding hangs in silence for the whole difference, even once the clock is set, until it is restarted.
+**Status:** fixed in pass 2
 
 ## How it showed
 The outside check's new *wrong-clocks*, with seed 1, broke B8 and D59. One member started with its clock 90 s behind, and did nothing for 39 s, though the clock was set right meanwhile. Another started two hours
@@ -12,16 +12,16 @@ A machine that boots with a reset clock does this. So does every member, if the 
 CometBFT's `Node.OnStart` sleeps from the machine's time until that of its genesis, which `consensus.Genesis` takes from `founded_ms`. The lab's wrong clocks could not show it, since they do not reach CometBFT.
 
 ## Fix
-None yet. The genesis that the node keeps needs a time that no clock is before. The stored state can keep the true one, for the first block.
+The genesis that the node keeps in memory loses its time just before the node starts. The stored genesis and state keep the true one, for the first block.
 
 ## Tests
-`consensus.TestAMemberWhoseClockIsBeforeTheFoundingStartsAndVotes` is marked, and was seen to fail. So does *wrong-clocks*.
+`consensus.TestAMemberWhoseClockIsBeforeTheFoundingStartsAndVotes` was seen to fail without the fix, and only its mark is gone.
 
 ## Cost
-None yet.
+If a trust file is dated ahead of every clock, the ledger starts at once with that time, where it used to wait for it.
 
 ## What was tried and failed
-Nothing has been tried.
+Nothing.
 
 ## Attempts to break the fix
-There is no fix.
+Only by its author so far, who read each use that CometBFT makes of that document after it has made the node. The sleep is the only one, beside an RPC that is not served.

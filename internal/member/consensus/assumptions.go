@@ -61,6 +61,8 @@ import (
 //     TestARestartKeepsALockThatWasTakenAfterManySkips
 //  21. A link delivers the votes that are sent on it in order, and no vote is sent while it holds its state's lock (lockproof.go).
 //     TestALockIsRecalledWithThePrevotesThatEndAnEarlierOne
+//  22. Once a node is made, it uses the time in its genesis only to sleep until then (consensus.go).
+//     TestAMemberWhoseClockIsBeforeTheFoundingStartsAndVotes
 
 // reviewedVersion is the version of CometBFT whose source was read for those assumptions.
 const reviewedVersion = "v0.40.1"

@@ -163,7 +163,7 @@ type networkNode struct {
 
 func newNetwork(t *testing.T, members int) *network {
 	w := &network{Consortium: ledgertest.Found(members, identity.Quorum(members)), t: t}
-	w.Trust.Genesis.FoundedMs = time.Now().UnixMilli() // consensus waits for that time
+	w.Trust.Genesis.FoundedMs = time.Now().UnixMilli()
 	return w
 }
 

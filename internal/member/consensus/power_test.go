@@ -27,7 +27,7 @@ import (
 // Their disks keep only what was synced, and no peer reminds them of anything.
 func TestAllLosePowerAndForgetNothingThatTheyHaveSaid(t *testing.T) {
 	g := &grid{Consortium: ledgertest.Found(4, 3), t: t, histories: map[uint64][]byte{}, votes: map[string]types.BlockID{}}
-	g.Trust.Genesis.FoundedMs = time.Now().UnixMilli() // consensus waits for that time
+	g.Trust.Genesis.FoundedMs = time.Now().UnixMilli()
 	for range 4 {
 		g.sites = append(g.sites, &site{grid: g, now: time.Now, disk: vfs.NewStrictMem()})
 	}

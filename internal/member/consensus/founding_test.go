@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/member/statedb"
@@ -13,9 +12,6 @@ import (
 
 // CometBFT reads this machine's clock by itself, so the founding is moved in its place. To this member, the others' clocks are a year ahead.
 func TestAMemberWhoseClockIsBeforeTheFoundingStartsAndVotes(t *testing.T) {
-	if bugtest.StillOpen(t, "X30") {
-		return
-	}
 	agreed := func() time.Time { return time.Now().AddDate(1, 0, 0) }
 	c := ledgertest.Found(1, 1)
 	c.Trust.Genesis.FoundedMs = agreed().UnixMilli()

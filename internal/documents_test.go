@@ -81,3 +81,31 @@ func TestEveryJournalEntryIsDatedAndListed(t *testing.T) {
 		}
 	}
 }
+
+// A verifier in another language needs every key of the state, and every label that goes into a proof's hash.
+func TestTheSpecificationHasEveryStateKeyAndLabel(t *testing.T) {
+	specification := documents(t)["../docs/reference/protocol.md"]
+	for folder, used := range map[string]*regexp.Regexp{
+		"ledger": regexp.MustCompile(`newTable\[[\w.]+\]\("([^"]+)"`),
+		"crypto": regexp.MustCompile(`(?:\.(?:Append\w*|Challenge\w*|Bytes|Points|Scalars|transcript|FixedPoint|NewGenerators|HashToPoint)\(|transcript\.New\(|appendInts\(\w+, )"([^"]+)"`),
+	} {
+		found := 0
+		err := filepath.WalkDir(folder, func(path string, _ fs.DirEntry, err error) error {
+			if err != nil || filepath.Ext(path) != ".go" || strings.HasSuffix(path, "_test.go") {
+				return err
+			}
+			source, err := os.ReadFile(path)
+			for _, name := range used.FindAllSubmatch(source, -1) {
+				found++
+				// What follows the slash of a key stands for its id.
+				if !regexp.MustCompile("[\"`]" + regexp.QuoteMeta(string(name[1])) + "[A-Z/-]*[\"`]").MatchString(specification) {
+					t.Errorf("%s uses %q, which the specification lacks", path, name[1])
+				}
+			}
+			return err
+		})
+		if err != nil || found == 0 {
+			t.Errorf("%d names were found in %s: %v", found, folder, err)
+		}
+	}
+}

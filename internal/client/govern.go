@@ -75,33 +75,56 @@ func (l *letter) discard(signed *wire.Signed) {
 	}
 }
 
+// mostReplays is how often the members may call an unchanged entry a replay, while no read shows its effect, before that is their answer.
+const mostReplays = 3
+
 // enact posts an entry until a proved read shows its effect. So it is safe to call again.
+//
+// A liar can say yes to anything, so done must hold only if all that the entry asks for is so. It may bring the entry up to date.
 func (c *Client) enact(ctx context.Context, entry *wire.Entry, query *wire.Query, done func(*ledger.View) bool) error {
 	if err := c.CatchUp(ctx); err != nil {
 		return err
 	}
 	life := lifetime{client: c}
-	for failures := 0; ; failures++ {
+	for failures, replays := 0, 0; ; failures++ {
 		entry.ExpiresMs = life.expiry()
-		carrier, err := c.post(ctx, entry)
-		if err != nil && wire.ReasonOf(err) != wire.Reason_REASON_REPLAYED {
+		sent := proto.CloneOf(entry)
+		carrier, err := c.post(ctx, sent)
+		refusal, _ := err.(*wire.Refusal)
+		if err != nil && !mayHaveCounted(refusal) {
 			return err
 		}
-		refusal, _ := err.(*wire.Refusal)
 		view, err := c.Read(ctx, query)
 		if err != nil || done(view) {
 			return err
 		}
-		if refusal.GetMessage() == ledger.EntryExpired {
+		switch {
+		case refusal == nil:
+			carrier.bench(0)
+		case refusal.Reason != wire.Reason_REASON_REPLAYED:
+			return refusal
+		case refusal.Message == ledger.EntryExpired:
 			if err := life.lapsed(entry.ExpiresMs); err != nil {
 				return err
 			}
-		}
-		if carrier != nil {
-			carrier.bench(0)
+		case proto.Equal(sent, entry):
+			replays++
+			if replays == mostReplays {
+				return refusal
+			}
 		}
 		wait.For(ctx, backoff(failures))
 	}
+}
+
+// mayHaveCounted reports whether the members could refuse an entry so though it got in, through one that kept quiet about it.
+// The entry itself may have taken the last place, or the challenge may have closed since.
+func mayHaveCounted(refusal *wire.Refusal) bool {
+	switch refusal.GetReason() {
+	case wire.Reason_REASON_REPLAYED, wire.Reason_REASON_CONFLICT, wire.Reason_REASON_QUOTA, wire.Reason_REASON_CLOSED:
+		return true
+	}
+	return false
 }
 
 // Approve adds the approval of the client's member to a motion, and returns its ballot so far.
@@ -184,7 +207,8 @@ func (c *Client) Invite(ctx context.Context, challenge string, team *wire.Card) 
 	entry := &wire.Entry{Step: &wire.Entry_Invite{Invite: &wire.Invite{Challenge: challenge, Team: team}}}
 	return c.enact(ctx, entry, &wire.Query{About: &wire.Query_Team{Team: team.Key}}, func(v *ledger.View) bool {
 		invited, _ := v.Team(team.Key)
-		return slices.Contains(invited.GetChallenges(), challenge)
+		party, _ := v.Party(team.Key)
+		return slices.Contains(invited.GetChallenges(), challenge) && party.GetName() == team.Name && !party.GetRevoked()
 	})
 }
 
@@ -196,6 +220,6 @@ func (c *Client) Open(ctx context.Context, challenge string) error {
 	entry := &wire.Entry{Step: &wire.Entry_Open{Open: &wire.Open{Challenge: challenge}}}
 	return c.enact(ctx, entry, aboutChallenge(challenge), func(v *ledger.View) bool {
 		opened, _ := v.Challenge(challenge)
-		return opened.GetOpen()
+		return opened.GetOpen() && !opened.GetClosed()
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
@@ -35,15 +36,20 @@ func (s scripted) Read(_ context.Context, request *wire.ReadRequest) (*wire.Stat
 }
 
 func scriptedClient(t *testing.T, c *lt.Consortium, pick func(*wire.Query) (*lt.Consortium, error)) *client.Client {
+	return answeredBy(t, c, nil, scripted{pick: pick, turn: make(chan struct{}, 1)})
+}
+
+// answeredBy returns a client for which one handler answers in every member's name.
+func answeredBy(t *testing.T, c *lt.Consortium, key *identity.Key, members wireconnect.PublicServiceHandler) *client.Client {
 	mux, routes := http.NewServeMux(), link.Routes{API: map[string]string{}}
-	mux.Handle(wireconnect.NewPublicServiceHandler(scripted{pick: pick, turn: make(chan struct{}, 1)}))
+	mux.Handle(wireconnect.NewPublicServiceHandler(members))
 	for _, id := range c.Everyone() {
 		listener, server := must(net.Listen("tcp", "127.0.0.1:0")), link.NewServer(c.Member(id), mux, slog.New(slog.DiscardHandler))
 		go server.ServeTLS(listener, "", "")
 		t.Cleanup(func() { server.Close() })
 		routes.API[lt.MemberName(id)] = listener.Addr().String()
 	}
-	cl := must(client.New(c.Trust, nil, routes))
+	cl := must(client.New(c.Trust, key, routes))
 	t.Cleanup(cl.Close)
 	return cl
 }

@@ -25,3 +25,7 @@ None.
 ## What was tried and failed
 
 Nothing.
+
+## Attempts to break the fix
+A real member was started on a manifest with one byte changed, and on one cut short, at each of twelve places from its first byte to its last. It stopped in twelve of those runs, and
+failed its check of health in the others. It named the cure in all 24.

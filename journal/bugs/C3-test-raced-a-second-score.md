@@ -16,7 +16,8 @@ The fault was the test's. It now wants one lie on the spoilt tally, and allows a
 
 ## Tests
 
-Tests that changed: that one, as above, before this pass. It was read again and run. The old form was not run again.
+Tests that changed: that one, as above, before this pass. It was read again and run.
+In pass 2 both forms were made to wait for the second lie. The old one was then seen to fail, and the new one passed.
 
 ## Cost
 
@@ -25,3 +26,6 @@ None.
 ## What was tried and failed
 
 Nothing.
+
+## Attempts to break the fix
+A build whose ledger records that lie against another tally fails the new form, and the old one did not look at the tally. A third lie, or one of another kind, fails it too, by reading.

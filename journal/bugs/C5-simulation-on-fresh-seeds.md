@@ -12,7 +12,7 @@ In each, a revoked team's tally became an overrun. One was [W18](W18-revoked-tea
 A revoked team's tallies are like any others.
 
 ## Tests
-The six seeds are now among the usual ones. They were not seen to fail again first.
+The six seeds are now among the usual ones. They failed at ba3a578, by the report that found them, and four were seen to fail with the fix taken out.
 Two runs of 1,000 fresh seeds for each kind showed two more faults, both in the simulation.
 
 Tests that changed:

@@ -16,7 +16,7 @@ That function asks for one thread, as the others do.
 
 ## Tests
 
-No new one, since no test asserts a speed. The tests that use it fit the same models to the same records.
+The fixture `one_thread` fails any fit of LightGBM in the Python tests that does not ask for one thread. It was seen to fail with the fix taken out. The tests that use it fit the same models to the same records.
 
 ## Cost
 
@@ -30,3 +30,5 @@ Nothing.
 
 By reading only: every fit of LightGBM and CatBoost in the tests, the examples and the scripts that make test data asks for one thread. Some of XGBoost do not,
 and rely on `OMP_NUM_THREADS=1`, which the Makefile sets. The change alters no assertion.
+
+All the Python tests then passed with that fixture. One fit of CatBoost does ask for four threads, in `entries.py`, but only `make provable` runs it.

@@ -50,3 +50,6 @@ another's, the rules for late, repeated and bad deals, each limit that a large d
 It wrote no new forger: the dealers that change their own messages are those of the tests above, which were run again.
 
 The changed tests of the ledger, `simulation`, `mixed` and `e2e` are as strict as those that they replaced. The remade vectors and scenarios were not compared line by line.
+
+In pass 2 the deal was read again as a forger would, for anything left out of a hash, an unchecked length or point, and a replay in another ceremony or for another member. That found nothing.
+A second verifier, from the specification, agrees on all 52 vectors: see [X20](X20-stale-documents.md).

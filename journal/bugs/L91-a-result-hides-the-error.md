@@ -13,8 +13,8 @@ A command prints only one JSON value, and these had printed theirs.
 Each has the error beside its result, as a rejected receipt has.
 
 ## Tests
-New lines in `profiles.txtar`, for `doctor`, and in the test of a stopped job in `e2e/training_test.go`, were seen to fail without the fix. No test covers
-the error of `audit` or `bench`, which were changed in the same way.
+New lines in `profiles.txtar`, for `doctor`, and in the test of a stopped job in `e2e/training_test.go`, were seen to fail without the fix. So were
+`cli.TestAFailedAuditHasItsErrorBesideItsResult` and `e2e.TestAFailedBenchmarkHasItsErrorBesideItsResult`.
 
 ## Cost
 A failed `doctor --json` prints an object with its checks under `findings`, where it printed their list.

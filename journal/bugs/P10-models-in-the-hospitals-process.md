@@ -13,7 +13,7 @@ It [saved starting a process](../2027-01-04-native-models.md) for each score.
 The evaluator is taken out, and every unproved model runs in the sandbox.
 
 ## Tests
-`sandbox.TestAnOrdinaryModelRunsInAChild`. It is the opposite of `TestAnOrdinaryModelNeedsNoChildAndPredictsAsInOne`, which passed before the fix.
+`sandbox.TestAnOrdinaryModelRunsInAChild`. It is the opposite of `TestAnOrdinaryModelNeedsNoChildAndPredictsAsInOne`, which passed before the fix. It was seen to fail on the commit before the fix.
 
 Tests that changed: those of package `native` and of `sandbox/native_test.go` went with it, as did the subtests "natively". Two planted bugs moved to `sandbox/session.go`.
 

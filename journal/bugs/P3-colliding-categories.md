@@ -13,7 +13,7 @@ At most 1,024 categories, as for LabelEncoder, and each lookup is charged as a s
 
 ## Tests
 `model.TestRefuses` ("many categories") and `model.TestACategoryIsChargedAScanOfItsTable`. The two attacks on real nodes, `TestTheLedgerDoesNotShowAtWhichHospitalsAModelCallsManyPatientsIll` and
-`TestAModelThatIsAdmittedAsCheapGetsItsScore`, require a refusal at admission.
+`TestAModelThatIsAdmittedAsCheapGetsItsScore`, require a refusal at admission. Both failed at ba3a578, by the report that found them.
 
 ## Cost
 3 ns a record for each category. A feature with over 1,024 categories is refused.

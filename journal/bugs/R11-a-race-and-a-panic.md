@@ -13,7 +13,7 @@ a goroutine with no `recover`, by every member, and again after each restart.
 The form is no longer written. Admission turns a panic into a refusal of the model, on every path.
 
 ## Tests
-`tallies.TestAPanicInAdmissionRefusesTheModel`, run only with the fix. The race has no test.
+`tallies.TestAPanicInAdmissionRefusesTheModel` and `tallies.TestACheckThatIsGivenUpLeavesItsFormAlone`. Each was seen to fail with its fix taken out.
 
 ## Cost
 None.

@@ -12,7 +12,7 @@ The coin gave one sign to the sum of all the hospitals' noise.
 The coin gives each hospital signs of its own. That change came before this pass.
 
 ## Tests
-`LiesAboutNoiseDoNotAddUpInStep` passed 20 times of 20, and its mark is gone. It was not seen to fail in this pass.
+`LiesAboutNoiseDoNotAddUpInStep` passed 20 times of 20, and its mark is gone. It failed at ba3a578, by the report that found it, and again in the attempt below.
 
 ## Cost
 None now. A liar can still widen the noise, though not aim it. Each score's words say by how much, and its intervals do not allow for that.

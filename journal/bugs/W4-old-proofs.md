@@ -38,3 +38,5 @@ A hostile reading followed each call of the client, the commands that confirm a 
 approvals that have lapsed, and an earlier enrolment with the same revision, and found no false confirmation. For the handover, see [L20](L20-handover-shown-early.md).
 `receipt` needs one member within reach. That member must still confirm with a quorum that it is current, as before the fix, since the command first looks the submission up.
 The changed tests are as strict.
+
+A second attempt, with scripted members, found [W150](W150-a-liars-yes.md), [W151](W151-a-choice-called-refused.md), [W152](W152-admitted-again.md) and [X40](X40-a-motion-that-comes-too-late.md).

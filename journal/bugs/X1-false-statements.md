@@ -22,3 +22,7 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+Four changes were made to the code, one at a time. The guards caught another label for the noise's signs, and other first weights for a job. They missed a timer's limit that was 1 ms lower,
+which the stored ledger does not show, and another constant in a sample's bound, which they leave to the vectors. The specification was held against the code in the attempt on [X20](X20-stale-documents.md).

@@ -21,3 +21,6 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+Four runs of `keygen` at once left a key with another's card: [X41](X41-two-keygens-at-once.md). The attempts on the other fixes are in their own files.

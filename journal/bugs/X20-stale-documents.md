@@ -18,7 +18,7 @@ Each fix mended the pages that were nearest to it.
 Those statements are mended, and figures from before the fixes say so. The promises are 280 to 293, and D120 to D138. None was weakened.
 
 ## Tests
-None is new, since no test reads prose. `go test ./internal` checks the links, and `e2e.TestGuides` the commands. The tutorial's scores and the examples on
+`TestTheSpecificationHasEveryStateKeyAndLabel` was seen to fail with `commitments/` taken out again. No test reads the other prose. `go test ./internal` checks the links, and `e2e.TestGuides` the commands. The tutorial's scores and the examples on
 SUPPORT and on survival were run again, and their pages have that output.
 
 ## Cost
@@ -27,3 +27,11 @@ None.
 ## What was tried and failed
 Nothing. The equations of the specification and the published rule for integer models were read, but not held against the code. Of the figures in
 bounds.md, only those that are named constants were.
+
+## Attempts to break the fix
+A second verifier was written in Python, from the specification's text and with its own arithmetic, after a reading of our code. It was not kept. It has the row proof, deals and key generation, sums, noise,
+shares, the coin, and the proof of inference with the circuits of integer models. It gave the stated verdict on all 322 vectors, and the stated reason on the 194 that name one from the specification. The strides and the bounds agree too.
+The digests, a report's constraints and training's step were held against the code by reading. The rule for integer models and a record's gradient were not.
+
+Each stored receipt then had the fields of its records changed, dropped, doubled or added, as a lying quorum could sign them. None of those 39,515 receipts crashed the verifier or held it up.
+With a time after the year 9999, a score cannot be written as JSON, and the browser's verifier gives no verdict.

@@ -2,7 +2,9 @@ import os
 import time
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
+import lightgbm
 import pytest
 
 from consortium import Consortium, patients, running
@@ -21,6 +23,21 @@ def own_settings(tmp_path_factory: pytest.TempPathFactory) -> Iterator[None]:
         patch.setenv("TALLYBOARD_STATE", str(home))
         patch.setenv("TALLYBOARD_PROFILES", str(home / "profiles.toml"))
         patch.setenv("TALLYBOARD_CHALLENGE", "trial")
+        yield
+
+
+@pytest.fixture(scope="session", autouse=True)
+def one_thread() -> Iterator[None]:
+    """Fails any fit of LightGBM that takes every core, since its threads spin for minutes if those are busy."""
+    start = lightgbm.Booster.__init__
+
+    def checked(self: lightgbm.Booster, params: Any = None, train_set: Any = None, *args: Any, **options: Any) -> None:
+        if train_set is not None:
+            assert 1 in [params.get(name) for name in ("num_threads", "nthread", "n_jobs")], "give LightGBM n_jobs=1"
+        start(self, params, train_set, *args, **options)
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(lightgbm.Booster, "__init__", checked)
         yield
 
 

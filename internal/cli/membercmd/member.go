@@ -210,8 +210,11 @@ func (a *app) approve(ctx context.Context, c *cli.Connection, approvals []*appro
 			}
 			roster := c.Trust().Latest()
 			p.Approvals, p.Needed, p.Passed = ledger.Approvals(roster, ballot), ledger.ApprovalsNeeded(roster, p.motion), ballot.Passed
-			if !p.Passed || p.sample == "" {
+			if !p.Passed {
 				return nil
+			}
+			if err := checkStillAdmitted(ctx, c, p.motion); err != nil || p.sample == "" {
+				return err
 			}
 			file, err := os.ReadFile(p.sample)
 			if err == nil {
@@ -235,6 +238,30 @@ func (a *app) approve(ctx context.Context, c *cli.Connection, approvals []*appro
 			fmt.Fprintf(w, "%s\t%s\t%s\n", p.Name, p.Fingerprint, state)
 		}
 	})
+}
+
+// checkStillAdmitted refuses a motion that admitted what has since ended for good. Its ballot stays passed all the same.
+func checkStillAdmitted(ctx context.Context, c *cli.Connection, motion *wire.Motion) error {
+	switch to := motion.To.(type) {
+	case *wire.Motion_AdmitHospital:
+		name := to.AdmitHospital.Name
+		view, err := c.Read(ctx, &wire.Query{About: &wire.Query_Hospital{Hospital: name}})
+		if err != nil {
+			return err
+		}
+		hospital, err := view.Hospital(name)
+		if hospital.GetRevoked() {
+			return wire.Refuse(wire.Reason_REASON_CONFLICT, "the key of %s has been revoked, for good; ask it for a card with a new key and another name", name)
+		}
+		return err
+	case *wire.Motion_AdmitChallenge:
+		admitted, _, err := c.Challenge(ctx, to.AdmitChallenge.Name)
+		if admitted.GetWithdrawn() {
+			return wire.Refuse(wire.Reason_REASON_CONFLICT, "%s has been withdrawn, for good; give the challenge another name", admitted.Spec.Name)
+		}
+		return err
+	}
+	return nil
 }
 
 func (a *app) doctorMember() *cobra.Command {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -33,4 +34,12 @@ func Lock(dir string) (io.Closer, error) {
 		return nil, fmt.Errorf("locking %s: %w", dir, err)
 	}
 	return lock, nil
+}
+
+// TakeTurn waits until nobody else has the turn in a folder, and keeps it until done is called or the process ends. It is for
+// a few files that must be written together, and leaves none of its own. Where a folder cannot be locked, nobody waits.
+func TakeTurn(dir string) (done func()) {
+	lock := flock.New(dir, flock.SetFlag(os.O_RDONLY))
+	_ = lock.Lock()
+	return func() { lock.Close() }
 }

@@ -21,6 +21,8 @@ func (k *Key) WriteWithCard(folder string, card *wire.Card) error {
 	if err := durable.MkdirAll(folder, 0o700); err != nil {
 		return err
 	}
+	// Of two runs at once, the one that loses the key must not have the last word on the card.
+	defer durable.TakeTurn(folder)()
 	if err := checkNoKey(KeyPath(folder, card.Name)); err != nil {
 		return err
 	}

@@ -1,8 +1,10 @@
 package identity
 
 import (
+	"bytes"
 	"errors"
 	"os"
+	"sync"
 	"testing"
 )
 
@@ -17,5 +19,22 @@ func TestAKeyWhoseCardWasNotWrittenCanBeMadeAgain(t *testing.T) {
 	}
 	if err := errors.Join(os.Remove(CardPath(folder, "ada")), second.WriteWithCard(folder, second.Card("ada"))); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestOfTwoRunsAtOnceOneWritesBothKeyAndCard(t *testing.T) {
+	for range 20 {
+		folder := t.TempDir()
+		var runs sync.WaitGroup
+		for range 4 {
+			key := NewKey()
+			runs.Go(func() { _ = key.WriteWithCard(folder, key.Card("ada")) })
+		}
+		runs.Wait()
+		key, keyErr := ReadKey(KeyPath(folder, "ada"))
+		card, cardErr := ReadCard(CardPath(folder, "ada"))
+		if err := errors.Join(keyErr, cardErr); err != nil || !bytes.Equal(key.Public(), card.Key) {
+			t.Fatalf("the card is not the key's (%v)", err)
+		}
 	}
 }

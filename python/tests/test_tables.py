@@ -369,3 +369,12 @@ def test_xgboost_is_not_scored_on_a_guess_at_a_category_that_it_never_saw(wards:
     risks = model.predict_proba(sample[["age", "ward"]].astype(listed))[:, 1]
     auroc = roc_auc_score(sample.label == "ill", risks)
     assert wards.teams[0].check(model, sample=sample).metrics["auroc"] == pytest.approx(auroc, abs=0.002)
+
+
+def test_a_feature_may_be_called_self(tmp_path: Path) -> None:
+    records = plain_patients(2000, 2, 1).rename(columns={"ward": "self"})
+    model = LogisticRegression().fit(features := records.drop(columns="label"), records.label)
+    with running(tmp_path, records, ["no", "yes"], "") as up:
+        score = up.teams[0].submit(model, sample=up.sample, progress=None)
+    own = roc_auc_score(records.label, model.predict_proba(features)[:, 1])
+    assert score.metrics["auroc"] == pytest.approx(own, abs=0.002)

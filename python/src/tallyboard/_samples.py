@@ -1,6 +1,6 @@
 """Records to try a model on, as DataFrames with a column for each feature."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -24,11 +24,19 @@ def read(path: Path, challenge: Challenge) -> pd.DataFrame:
         images = arrays.pop("images")
         if not challenge.features:  # a large image has no names for its values, so it is one cell
             return pd.DataFrame({"images": list(images), **arrays})
-        return pd.DataFrame(images.reshape(len(images), -1), columns=list(challenge.features)).assign(**arrays)
+        return with_columns(pd.DataFrame(images.reshape(len(images), -1), columns=list(challenge.features)), arrays)
     try:
         return pd.read_parquet(path)
     except ImportError:
         raise SetupError("the sample is a Parquet file; run `pip install pyarrow` to read it") from None
+
+
+def with_columns(records: pd.DataFrame, columns: Mapping[str, Any]) -> pd.DataFrame:
+    """Returns a copy that has these. DataFrame.assign takes names as keywords, and so fails on a column called self."""
+    changed = records.copy()
+    for name, cells in columns.items():
+        changed[name] = cells
+    return changed
 
 
 def at_random(challenge: Challenge) -> pd.DataFrame:
@@ -46,14 +54,16 @@ def at_random(challenge: Challenge) -> pd.DataFrame:
 def as_scored(sample: pd.DataFrame, challenge: Challenge) -> pd.DataFrame:
     """Returns the records on the challenge's scales, if it has any: hospitals show a model nothing else."""
     held = within_scales(sample, challenge)
-    return held.assign(**{n: held[n].round(s["decimals"]) for n, s in challenge.raw.get("scales", {}).items()})
+    return with_columns(held, {n: held[n].round(s["decimals"]) for n, s in challenge.raw.get("scales", {}).items()})
 
 
 def within_scales(sample: pd.DataFrame, challenge: Challenge) -> pd.DataFrame:
     """Returns the records in 32 bits, and in the range of each scale, but not rounded to it."""
     _require_features(sample, challenge)
     scales = challenge.raw.get("scales", {}).items()
-    return sample.assign(**{n: sample[n].astype("float32").astype(float).clip(s["min"], s["max"]) for n, s in scales})
+    return with_columns(
+        sample, {n: sample[n].astype("float32").astype(float).clip(s["min"], s["max"]) for n, s in scales}
+    )
 
 
 def as_csv(sample: pd.DataFrame, challenge: Challenge) -> bytes:
@@ -62,7 +72,7 @@ def as_csv(sample: pd.DataFrame, challenge: Challenge) -> bytes:
     _require_features(sample, challenge)
     named = challenge.categories | {t.label: list(t.classes) for t in challenge.targets if t.classes}
     cells = {column: by_name(sample[column], names) for column, names in named.items() if column in sample}
-    return sample.assign(**cells).to_csv(index=False).encode()
+    return with_columns(sample, cells).to_csv(index=False).encode()
 
 
 def by_name(cells: "pd.Series[Any]", names: Sequence[str]) -> "pd.Series[Any]":
@@ -97,7 +107,9 @@ def stirred(sample: pd.DataFrame, challenge: Challenge) -> pd.DataFrame:
 
 def with_gaps(records: pd.DataFrame, challenge: Challenge) -> pd.DataFrame:
     random = np.random.default_rng(1)
-    return records.assign(**{n: records[n].mask(random.random(len(records)) < 0.1) for n in challenge.may_be_missing})
+    return with_columns(
+        records, {n: records[n].mask(random.random(len(records)) < 0.1) for n in challenge.may_be_missing}
+    )
 
 
 def _require_features(sample: pd.DataFrame, challenge: Challenge) -> None:

@@ -1,0 +1,21 @@
+# W141: Python crashed on a feature called self
+
+**Status:** fixed in pass 2
+
+## How it showed
+In [a trial as a new user](../2027-01-05-new-user.md), every model on a table of German health records raised a TypeError. One of its columns, `self`, says who is self-employed.
+
+## Cause
+The package replaced columns with `DataFrame.assign`, which takes their names as keywords.
+
+## Fix
+All six places now set columns by name, in a copy.
+
+## Tests
+`test_a_feature_may_be_called_self` was seen to fail without that.
+
+## Cost
+None.
+
+## What was tried and failed
+Nothing.

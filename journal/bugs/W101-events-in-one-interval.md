@@ -26,4 +26,4 @@ Nothing.
 ## Attempts to break the fix
 It was run on made-up studies with falling, constant and rising hazards, and three kinds of censoring. With a sample, those with a falling or constant hazard kept their C-index, within 0.0012.
 A rising one among short stays lost it: [W120](W120-short-stays-and-late-events.md). With such stays and no sample, 136 of 144 studies had none, which is the cost above; about half of those would have missed the limit.
-A second run, on 900 studies in guessed intervals, found 113 of 463 figures that were given to be wrong, and most of those in under 8 intervals, where this rule does not apply. See [W103](W103-crowded-intervals.md).
+A second run, on 900 studies in guessed intervals, found 113 of 463 figures that were given to be wrong. In under 8 intervals, where this rule does not apply, 223 of 286 were. See [W103](W103-crowded-intervals.md).

@@ -11,7 +11,8 @@ Truths are rounded to 64 points, and predictions to 64 bins that were spaced oth
 
 ## Fix
 - A model whose predictions are spread through most of the grid gets the rows themselves as its bins (`binning/rows.go`). The table then counts a step for each border that a miss crosses, which is right on average
-  however small the miss is. Nothing is subtracted. On diamonds, XGBoost, LightGBM and a forest are now within 0.6%.
+  however small the miss is. Nothing is subtracted. On 18,000 diamonds, XGBoost, LightGBM and a forest are now within 0.6%.
+  Through the Python package, on 6,000, the last two were within 0.2%. XGBoost was listed first with its MAE left out, though that would have been within 0.3%.
 - `metrics/rounding.go` estimates what rounding can still do, chance included. Past 2%, an MAE or an RMSE is left out, and a clipped one past about a tenth. So is an R² that could be off by 0.01, or 0.06 if it is clipped.
 - Such a score has no rank, and [keeps its place](W131-too-fine-and-listed-last.md). The trial warns, and [does not stop it](W132-stopped-for-knowing-its-sample.md).
 

@@ -36,5 +36,5 @@ Weighing all intervals alike flattered a model by 0.008 where many events fell o
 
 ## Attempts to break the fix
 Of 150 sets of a team's own bins on each of 20 populations, none put a C-index over 0.0013 above the exact one. A team whose model is too fine for the table does get a figure, and so a rank, by marking
-its bins as tied; it was 0.006 to 0.008 too low. Intervals that do not fit the events broke the limit: [W101](W101-events-in-one-interval.md) and [W103](W103-crowded-intervals.md).
+its bins as tied; it was 0.006 to 0.008 too low ([W131](W131-too-fine-and-listed-last.md)). Intervals that do not fit the events broke the limit: [W101](W101-events-in-one-interval.md) and [W103](W103-crowded-intervals.md).
 The outside check still brought 16 bins of its own for a time with noise, so *several-targets* had 13 submissions refused. It now brings the 24 that the challenge has, and holds with the same seed.

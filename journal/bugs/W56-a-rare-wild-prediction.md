@@ -42,4 +42,4 @@ Leaving the errors out there would leave such a challenge nothing to rank by. A 
 ## Attempts to break the fix
 The changed tests were read against their earlier text, and keep their limits. The names were followed by reading through the terminal, the pages, Python, ranks and means, and *several-targets* was run with noise and a final.
 `make test-outcomes` passes. A team that supplies an inner bin which reaches to millions, and states a low value for it, got an RMSE of 10.1 for a true 36.2. That is the error of a model that it could have submitted,
-as for any bins of its own; the figure is marked as blurred, and its interval and its bound reach past 800,000.
+as for any bins of its own; the figure is marked as blurred, and its interval and its bound reach past 800,000. It is now left out: [W130](W130-a-huge-bin.md).

@@ -23,3 +23,4 @@ Nothing.
 
 ## Attempts to break the fix
 The rule was run beside the earlier one. It let nearly every real gap of 0.003 through, and was replaced: [W100](W100-an-outcome-that-most-have.md).
+As it stands, it was run on 360 samples of 400 and 2,000 records, at three prevalences and three skills. None stopped its model, and none let a wrong AUROC through.

@@ -73,7 +73,7 @@ func addedToMAE(t *table) float64 {
 		return added
 	}
 	twice := coarser(2)
-	return 0.3*twice + float64(0.45*max(float64(4*twice)-coarser(4), 0)) + float64(2*root(heaps))
+	return math.Hypot(float64(0.3*twice)+float64(0.45*max(float64(4*twice)-coarser(4), 0)), 2*root(heaps)) // a heap can go either way
 }
 
 // standsOut returns how far a count is from what its two neighbours suggest, given the range of each.

@@ -55,7 +55,7 @@ func (s *site) checkMemory(ctx context.Context, listed []listing) error {
 			}
 		}
 	}
-	if s.memory.ownsFolder {
+	if s.memory.ownsFolder && !original.Is(s.data) {
 		if err := original.Stamp(s.data); err != nil {
 			return err
 		}

@@ -20,6 +20,26 @@ exact. The strongest correlation among 253 pairs of scores was 3.7 standard erro
 
 Statuses and errors were read, and not attacked on nodes. A status names only who has reported or claimed. A hospital sends no error of a model's, and no record is known that makes a proof fail.
 
+## A second attack, with subgroups
+
+It ran after the fixes for P52 and P60, on real nodes and three busy cores. The terms were the default ones, with noise at an ε of 8 for 300 teams of 600 scores. Nothing was read.
+
+| tried | how | read |
+| --- | --- | --- |
+| subgroups, with survival, a number, a risk and three classes | Ten hospitals that allowed nothing beyond the defaults. A proved network put one known patient, of a small subgroup, in the far bin of all seven tables. Every other try looked for other features. In one of four scores the patient's hospital was killed. | Nothing. With the true counts taken off, 0.97 to 1.06 of σ was left in the 465 cells of each score, and 0.96 to 1.13 in the whole less its subgroups. The strongest correlation between two scores was 1.1 standard errors. |
+| subgroups' sizes | Those that each hospital stated, and those in each score | Only the ranges. No score had a true size. |
+| failures and overruns | The same network with outputs a thousand to 10^30 times as large for that patient, and behind an operator that cannot be proved | Nothing. Members refused all seven. No hospital logged a failure on the others. |
+| the size of a report | A member's view of two hospitals' reports | Nothing. Each had one size, whether the model found the patient or not. |
+| the timing of proved networks | Five hospitals of 20,000 records, with subgroups. All 64 units were off except on the records of one hospital, and a member timed both steps in 30 tries. | Nothing. The best of four guesses was right 9 times, where chance gives 6. |
+
+Three searches ran without nodes.
+- Both steps of a proof were timed 60 times on equal records and 60 on varied ones, for one label, 14 labels, 10 classes and survival. The medians differed by at most 8% in the first step, which is 0.13 ms on 20,000 records,
+  and by at most 6% in the second, in either direction. That is with every record changed. It was not told from the machine's noise.
+- 334 made-up ledgers each had three challenges on the same records, with subgroups of their own, latecomers, absences and revocations. An exact linear program found no hospital over 75% of a subgroup in any combination of one challenge's sums, among 5,373 seals.
+- Operators of unproved models were timed against their costs. That found [P82](bugs/P82-sums-over-a-middle-axis.md), which default terms do not reach.
+
+Training, finals, long proofs and images were not part of this one. Images and large models, which hospitals run only if they allow unproved ones, were part of the first.
+
 ## What is left
 
 - A proved forest that is too small to be padded takes up to about 5% longer on varied records. The second step of a proof differed by up to 8% in one of four shapes, and by 3% or less in the others. That was not told from the machine's noise, or attacked.

@@ -46,3 +46,6 @@ Random panels of 5 to 40 unequal hospitals, with rare subgroups and specialists,
 A reading of cells, patches, finals, shared records, new keys, receipts and the audit found no sum in which one hospital holds over 75% of a subgroup.
 
 Both changed tests were read against their earlier text, and are at least as strict. No workload has subgroups, so the history checker's new lines never run, and after a patch it holds only whole sets to 75%.
+
+In pass 2, 334 made-up ledgers gave each of three challenges on the same records its own subgroups, with latecomers, absences and revocations. No combination of one challenge's sums had a hospital over 75% of a subgroup.
+[An attack on real nodes](../2027-01-05-attack-as-a-team.md#a-second-attack-with-subgroups) read nothing. Groupings that overlap could give an exact size, which is fixed with [P52](P52-renamed-subgroups.md).

@@ -25,3 +25,5 @@ The second try alone left stalls where there were specialists in two subgroups.
 ## Attempts to break the fix
 On 48 made-up panels of 988 hospitals with up to 16 subgroups, the first cell took at most 0.15 s on a busy machine. On 24 of them, a seal took at most 10 ms, gave the same cells twice, and never stalled with up to 50 absent.
 Nor did any of 979 single absences on small panels with specialists, and every cell could stand alone. By reading, the search uses no map, clock or float. None of this ran on real nodes.
+
+In pass 2, 334 made-up ledgers with many specialists and up to two hospitals absent sealed 5,373 scores, and no combination of them exposed one. That run did not look for stalls.

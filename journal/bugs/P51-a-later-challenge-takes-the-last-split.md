@@ -24,3 +24,5 @@ Finals are not held to this. One that was might wait for ever, only to protect a
 ## Attempts to break the fix
 By reading, the new test is made only when a panel would join the whole of the only cell, and costs two more searches. Of 1,500 pairs of made-up challenges on 10 to 988 hospitals, with subgroups of 1% to 60%,
 it held none back. Those were run through `NeedsEveryone`, and not through a ledger.
+
+In pass 2, 668 later challenges with subgroups of their own were opened on made-up ledgers, where a fifth of the hospitals were specialists and some stayed out. 103 challenges had to wait, and each opening covered just what the organiser is now told beforehand.

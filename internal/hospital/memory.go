@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 
 	"github.com/tallyboard/tallyboard/internal/host/original"
-	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -45,15 +44,8 @@ func (s *site) checkMemory(ctx context.Context, listed []listing) error {
 	if err != nil {
 		return fmt.Errorf("asking whether the members have been restored from copies: %w", err)
 	}
-	for _, restore := range restores {
-		for _, name := range restore.Challenges {
-			if restore.Height < s.memory.height || identity.CheckName(name) != nil {
-				continue
-			}
-			if err := s.retireIfProtected(ctx, name, listed); err != nil {
-				return err
-			}
-		}
+	if err := s.retireAfterRestore(ctx, restores, listed); err != nil {
+		return err
 	}
 	if s.memory.ownsFolder && !original.Is(s.data) {
 		if err := original.Stamp(s.data); err != nil {
@@ -74,23 +66,49 @@ func (s *site) lastRestore(ctx context.Context) ([]*wire.Restore, error) {
 	})
 }
 
-// retireIfProtected leaves a challenge with exact counts and no training set, whose records need no protection by the operator's own word.
-func (s *site) retireIfProtected(ctx context.Context, name string, listed []listing) error {
-	view, err := s.read(ctx, &wire.Query{About: &wire.Query_Challenge{Challenge: name}})
+// retireAfterRestore retires the challenges of a restore that the folder has not seen beyond, and any listed one that the ledger
+// lacks, which it may have forgotten. It leaves those with exact counts and no training set, whose records need no protection by the operator's own word.
+func (s *site) retireAfterRestore(ctx context.Context, restores []*wire.Restore, listed []listing) error {
+	restores = slices.DeleteFunc(restores, func(r *wire.Restore) bool { return r.Height == 0 || r.Height < s.memory.height })
+	if len(restores) == 0 {
+		return nil
+	}
+	view, err := s.read(ctx, &wire.Query{About: &wire.Query_Consortium{Consortium: new(wire.Empty)}})
 	if err != nil {
 		return err
 	}
-	challenge, err := view.Challenge(name)
-	if wire.ReasonOf(err) == wire.Reason_REASON_NOT_FOUND {
-		return nil
-	} else if err != nil {
+	directory, err := view.Directory()
+	if err != nil {
 		return err
 	}
-	trains := slices.ContainsFunc(listed, func(l listing) bool { return l.challenge == name && !l.isScored() })
-	if challenge.Spec.Noise == nil && !trains {
-		return nil
+	suspect := map[string]bool{}
+	for _, name := range directory.GetChallenges() {
+		if !slices.ContainsFunc(restores, func(r *wire.Restore) bool { return slices.Contains(r.Challenges, name) }) {
+			continue
+		}
+		view, err := s.read(ctx, &wire.Query{About: &wire.Query_Challenge{Challenge: name}})
+		if err != nil {
+			return err
+		}
+		challenge, err := view.Challenge(name)
+		if err != nil {
+			return err
+		}
+		suspect[name] = challenge.Spec.Noise != nil
 	}
-	return errors.Join(s.note(nil, forkedFolder, name), s.note(nil, retiredFolder, name))
+	for _, l := range listed {
+		_, isOld := suspect[l.challenge]
+		isUnknown := !slices.Contains(directory.GetChallenges(), l.challenge)
+		if (!l.isScored() && (isOld || isUnknown)) || (isUnknown && !l.limits.AllowExactCounts) {
+			suspect[l.challenge] = true
+		}
+	}
+	for name, retire := range suspect {
+		if retire {
+			err = errors.Join(err, s.note(nil, forkedFolder, name), s.note(nil, retiredFolder, name))
+		}
+	}
+	return err
 }
 
 // keepOriginal renews the folder's stamp, once the hospital has a seat and so has checked its memory.

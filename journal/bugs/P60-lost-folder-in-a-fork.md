@@ -16,18 +16,18 @@ A member that starts asks a quorum which of them are on copies or empty folders.
 the height, and the challenges. Members that start later take that from f+1 peers, so it outlasts their disks. The ledger's rules are unchanged.
 
 A hospital whose folder is empty or a copy asks f+1 members for the last restore, before it enrols or reports. So does one that was killed between a report and keeping what it had seen.
-Unless its folder has seen the ledger beyond the restore, it retires those challenges, as after a fork that it had met. With no restore it just starts again, so D6 holds, also after a loss of power to all.
+Unless its folder has seen the ledger beyond the restore, it retires those challenges, and any that it lists and the ledger lacks, as after a fork that it had met. With no restore it just starts again, so D6 holds, also after a loss of power to all.
 
 ## Tests
 `e2e.TestHospitalsThatLoseTheirFoldersInAForkSpendNoBudgetAgain`, which was seen to fail, is no longer marked. Its body moved into a helper, unchanged.
-New: `e2e.TestOnlyAHospitalThatCannotRuleOutAForkRetiresItsRecords`, for old copies, honest starts and the overruling, and `original.TestOnlyTheStampedFolderIsTheOriginal`.
+New: `e2e.TestOnlyAHospitalThatCannotRuleOutAForkRetiresItsRecords`, for old copies, honest starts, the overruling and a forgotten challenge, of which the last was seen to fail, and `original.TestOnlyTheStampedFolderIsTheOriginal`.
 
 ## Cost
 One call and two fields, a package of 80 lines, and one small write a minute at each node. A restore that lost nothing looks the same, as when one member survived or all moved to new machines at once.
-A hospital that loses its folder after that needs `report = true` for the challenges of that time. So does one that first starts after it.
+A hospital that loses its folder after that needs `report = true` for the challenges of that time. So does one that first starts after it, also for a challenge that it lists before that is admitted.
 
 ## What was tried and failed
 - Snapshots keep a file's time of birth: see [P80](P80-snapshots.md).
 - A challenge with exact counts and no training set is not retired, since it has no budget, and its operator has said that its records need no protection.
-- A challenge that was admitted after the backups is in no list. If it is admitted again, a hospital with no memory takes it for a new one.
+- A challenge that was admitted after the backups is in no list. If it is admitted again, against the guide, before a hospital with no memory has started, that hospital cannot tell it from a new one.
 - A second copy of `seen` beside the key was worked through, and not built. It goes with the machine, and the service may write only to its data folder.

@@ -141,4 +141,19 @@ func TestOnlyAHospitalThatCannotRuleOutAForkRetiresItsRecords(t *testing.T) {
 	c.Hospitals[2].Stop()
 	replaceByCopy(c.Hospitals[2])
 	expect("on a copy from after the restore", 2, true)
+
+	// A challenge that a hospital with no memory lists, and that the restored ledger lacks, may be one that it has forgotten.
+	n, lost := c.Hospitals[3], newTask("lost", 5).withNoise(1, 16)
+	n.Stop()
+	lose(n)
+	cfg, err := hospital.ReadConfig(n.Config())
+	ok(t, err)
+	cfg.AllowUnprovedModels = true
+	cfg.Challenges = append(cfg.Challenges, hospital.Challenge{Name: "lost", Records: filepath.Join(n.Folder, "lost.csv")})
+	ok(t, errors.Join(lost.sets[3].Save(cfg.Challenges[1].Records), cfg.Write(n.Config())))
+	c.restart(n)
+	c.awaitLog(n, "there is no challenge named")
+	c.admitFile(lost.file)
+	c.await(func() error { _, _, err := c.Client.Challenge(c.ctx, "lost"); return err })
+	expect("once a forgotten challenge is admitted again", 3, false)
 }

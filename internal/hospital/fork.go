@@ -35,7 +35,7 @@ func (h *hospital) guardHistory(ctx context.Context) {
 		if !h.memory.checked.Load() {
 			continue // the folder must not come to look as if it knew of what followed a restore
 		}
-		if err := h.client.SyncSeen(h.keptSeen); err != nil {
+		if err := h.keepSeen(); err != nil {
 			h.log.Warn("after a restart, a fork of the ledger could go unnoticed", "error", err)
 		}
 	}

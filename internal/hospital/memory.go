@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/tallyboard/tallyboard/internal/host/original"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
@@ -28,11 +29,23 @@ type memory struct {
 // recall is for a client that has read the folder, and nothing else yet.
 func (s *site) recall() {
 	s.memory.height = s.client.Height()
+	s.memory.checked.Store(original.Is(s.data) && exists(s.keptSeen) && !s.reportedSinceKept())
+}
+
+// reportedSinceKept reports whether a report is newer than the file of what was seen, as it can be if the node was killed.
+func (s *site) reportedSinceKept() bool {
 	seen, noSeen := os.Stat(s.keptSeen)
 	reports, noReports := os.Stat(filepath.Join(s.data, auditLogFile))
-	// A node that was killed may have reported since it last kept what it had seen.
-	isBehind := noSeen != nil || (noReports == nil && reports.ModTime().After(seen.ModTime()))
-	s.memory.checked.Store(original.Is(s.data) && !isBehind)
+	return noSeen == nil && noReports == nil && reports.ModTime().After(seen.ModTime())
+}
+
+// keepSeen brings that file up to date. If nothing new was seen, only its time changes, and a loss of power may undo that.
+func (s *site) keepSeen() error {
+	began := time.Now()
+	if err := s.client.SyncSeen(s.keptSeen); err != nil || !s.reportedSinceKept() {
+		return err
+	}
+	return os.Chtimes(s.keptSeen, began, began)
 }
 
 // checkMemory must succeed before anything is enrolled or reported on. The stamp goes last, so after a crash it is done again.

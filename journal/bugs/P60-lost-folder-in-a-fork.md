@@ -21,6 +21,7 @@ Unless its folder has seen the ledger beyond the restore, it retires those chall
 ## Tests
 `e2e.TestHospitalsThatLoseTheirFoldersInAForkSpendNoBudgetAgain`, which was seen to fail, is no longer marked. Its body moved into a helper, unchanged.
 New: `e2e.TestOnlyAHospitalThatCannotRuleOutAForkRetiresItsRecords`, for old copies, honest starts, the overruling and a forgotten challenge, of which the last was seen to fail, and `original.TestOnlyTheStampedFolderIsTheOriginal`.
+The first form of the fix took a hospital that was stopped just after a report for one that was killed, and the new test failed once for that. `hospital.TestAFolderIsReliedOnOnlyIfItsSeenWasKeptAfterItsLastReport` was seen to fail with that form.
 
 ## Cost
 One call and two fields, a package of 80 lines, and one small write a minute at each node. A restore that lost nothing looks the same, as when one member survived or all moved to new machines at once.

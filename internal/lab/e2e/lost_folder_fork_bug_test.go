@@ -94,6 +94,7 @@ func TestOnlyAHospitalThatCannotRuleOutAForkRetiresItsRecords(t *testing.T) {
 		}
 	}
 
+	each(c.Members, c.awaitReady)
 	each(c.Hospitals, (*local.Node).Stop)
 	each(c.Members, (*local.Node).Kill)
 	lose(c.Members[0])

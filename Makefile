@@ -243,7 +243,7 @@ test-final: runtime
 	go test -count=1 -v ./internal/lab/e2e -run 'PromisesUnderFaultsAndLoad' -final-seed $(SEED)
 
 # The frozen list of promises, held against real processes by a check that shares no code with them. It takes about
-# half an hour, and some scenarios need root. To repeat a part: make test-outside SEED=7 SCENARIOS="twins final"
+# 45 minutes, and some scenarios need root. To repeat a part: make test-outside SEED=7 SCENARIOS="twins final"
 .PHONY: test-outside
 test-outside: build
 	tools/outside/run . --seed $(strip $(SEED)) $(SCENARIOS)

@@ -810,6 +810,13 @@ def damage_is_found(h):
         yield e["works"] or "delete" in e["log"], f"at {h.when(e['at'])} {e['node']} {'runs' if e['runs'] else 'has ended'}, and names no cure: {e['log'][-400:]!r}"
 
 
+@promise("D56", "A flood starves nobody, and takes no member past 1 GiB.")
+def floods(h):
+    for e in h.of["flood"]:
+        yield e["connections"] > 1000, f"the flood had only {e['connections']} connections, so the scenario shows nothing"
+        yield max(e["peaks_mib"].values()) <= 1024, f"the members took {e['peaks_mib']} MiB"
+
+
 @promise("D59", "The quota follows the UTC day, and wrong clocks at under a quorum neither stop the ledger nor move its time ahead.")
 def clocks(h):
     if not h.of["clocks"]:

@@ -43,3 +43,10 @@ a rush. Admitting in a process of its own would only have moved the memory.
 ## Attempts to break the fix
 A hostile reading followed each lock, room and eviction. It found a deadlock ([R40](R40-an-eviction-locks-the-budget.md)), wide proofs outside the budget ([R41](R41-receipts-with-many-anchors.md)),
 and a way to keep the large room ([R42](R42-late-reports-keep-the-large-room.md)). Hospitals in league are [R44](R44-hospitals-in-league.md). Three more runs of the attack, on four cores of a very busy machine, reached 903, 892 and 899 MiB.
+
+In pass 2, a stranger, a team, 64 hospitals and three members of twelve attacked one member's process at once, with unfinished heads, reports and relays, long gossip and the costliest admissions.
+It reached 940 MiB, and an honest score that needed it took 4.8 s. While a team kept sending large circuits to every member, and filled the teams' and strangers' pools, an honest team's
+models of 4, 8 and 15 MiB were saved in 0.7, 1.1 and 7.1 s. Measuring compiled models found bytes that nothing counted: [R60](R60-deep-forests-outside-the-budget.md).
+
+`e2e.TestLargeCircuitsTakeNoMoreThanTheirShare` misses its wait on three cores because its nine nodes share them. There the median went from 0.49 to 1.30 s. With the same attack on another
+consortium on the same cores, it went from 0.51 to 1.23 s and from 0.50 to 1.18 s. The test is unchanged.

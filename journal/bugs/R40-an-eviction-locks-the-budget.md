@@ -23,3 +23,5 @@ Nothing.
 
 ## Attempts to break the fix
 Its test passed under the race detector. A reading of each place that takes the request's lock found none that waits with it before the first abort.
+
+In pass 2 the locks were read again, with the new ones for hospitals' connections. The floods of [R26](R26-bounds-do-not-add-up.md) then evicted calls and connections from a member's process for minutes, and it went on serving. They did not aim at this race.

@@ -23,3 +23,5 @@ Nothing.
 
 ## Attempts to break the fix
 By reading: member and client take the size from one function, and the client from proved state, so a liar cannot raise it. The member's test passed under the race detector. No wider receipt was run.
+
+In pass 2, by reading only: a wide proof waits for the large room in one turn, and holds no other room meanwhile. Its scratch file was charged as memory: [R61](R61-wide-receipts-give-way-first.md).

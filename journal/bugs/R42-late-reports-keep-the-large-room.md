@@ -24,3 +24,5 @@ Nothing.
 
 ## Attempts to break the fix
 Two hospitals could still keep the room between them: [R50](R50-two-hospitals-keep-the-large-room.md). A reading found no way out of a check that leaves its hospital marked as being checked.
+
+In pass 2, by reading only: a deep forest was not held to this rule, since it did not count as large ([R60](R60-deep-forests-outside-the-budget.md)). It now is.

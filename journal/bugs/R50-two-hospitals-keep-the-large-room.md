@@ -20,3 +20,6 @@ Late reports on a large circuit share no batch, so many stalled hospitals take l
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+In pass 2, by reading only: a report that its tally was published without is checked again as a late one, and so shares no turn either. Late reports that wait now do so apart from the intake's lanes ([R44](R44-hospitals-in-league.md)), and hold no ordinary report up.

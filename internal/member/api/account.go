@@ -53,6 +53,8 @@ type account struct {
 	isHTTP2   bool
 	download  *Download // to be written once the handler has returned
 	stall     *time.Timer
+	scratch   *fair.Pool
+	onDisk    *fair.Claim // in that, if it has a scratch file
 
 	cancel  context.CancelFunc
 	hangUp  func()
@@ -93,7 +95,7 @@ func (s *Server) metered(next http.Handler) http.Handler {
 		a := &account{
 			ResponseWriter: w, body: r.Body, owner: owner, began: time.Now(), cancel: cancel, hangUp: func() { link.HangUp(ctx) },
 			canStream: len(s.Calls) == 0 && r.Header.Get("Content-Type") == "application/proto", isHTTP2: r.ProtoMajor == 2,
-			leaving: s.limits.leaving[owner[0]],
+			leaving: s.limits.leaving[owner[0]], scratch: s.limits.scratch,
 		}
 		a.stall = time.AfterFunc(math.MaxInt64, a.abort)
 		defer a.close()
@@ -137,6 +139,19 @@ func (a *account) grow(size int) error {
 		return nil
 	}
 	return errNoRoom()
+}
+
+// holdScratch charges the request for its one scratch file. That is not charged as memory, since a
+// wide receipt would then be the first to give way for as long as anyone kept the large room busy.
+func (a *account) holdScratch(size int) error {
+	if a == nil || size == 0 {
+		return nil
+	}
+	a.onDisk = a.scratch.Claim(a.owner, size, a.abort)
+	if a.onDisk == nil {
+		return errNoRoom()
+	}
+	return nil
 }
 
 // whileUnread runs a step that waits before a request's body is read. The link takes the body in meanwhile, and a
@@ -199,6 +214,9 @@ func (a *account) unlessDone(do func()) {
 
 func (a *account) close() {
 	a.stall.Stop()
+	if a.onDisk != nil {
+		a.onDisk.Release()
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.done = true

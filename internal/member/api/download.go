@@ -86,13 +86,16 @@ func fieldOf(m proto.Message, name protoreflect.Name) protowire.Number {
 func (d *Download) Size() int { return d.size }
 
 // mostCharged is the most that a receipt is charged. That of the widest panel is larger than a whole pool, and waits
-// in a scratch file. At this price it takes most of the smallest pool, so there are few such files at a time.
+// in a scratch file. At this price it takes most of the pages' pool, so they have few such files at a time.
 const mostCharged = 60 << 20
 
-// Memory returns what the download is charged for what it holds while it is being written.
-func (d *Download) Memory() int {
+// Memory returns what a page is charged for what the download holds while it is being written.
+func (d *Download) Memory() int { return min(d.inMemory()+d.spooled, mostCharged) }
+
+// inMemory is what a call is charged. Its scratch file has a pool of its own: see [account.holdScratch].
+func (d *Download) inMemory() int {
 	const eachPart = 256 // with its place in the index of an open pack
-	total := 2*packs.CopyBytes + d.spooled
+	total := 2 * packs.CopyBytes
 	for _, p := range d.parts {
 		total += eachPart + len(p.encoded)
 	}
@@ -125,7 +128,7 @@ func (d *Download) Send(w io.Writer) error {
 func deliver[T any, P wire.Pointer[T]](ctx context.Context, d *Download) (P, error) {
 	a := accountOf(ctx)
 	if a != nil && a.canStream {
-		if err := a.grow(d.Memory()); err != nil {
+		if err := a.grow(d.inMemory()); err != nil {
 			return nil, err
 		}
 		a.download = d

@@ -31,6 +31,7 @@ type limits struct {
 	memory  map[string]*fair.Pool
 	leaving map[string]chan struct{} // by class too: see maxLeaving
 	feeds   feeds
+	scratch *fair.Pool // of the disk, for the wide receipts that are being sent
 
 	cores *fair.Turns // for state proofs and admission, which leave half of the machine to checking reports
 	disk  *fair.Turns // for reading blobs, which need not wait behind those
@@ -73,6 +74,8 @@ func newLimits(peers, cores int) *limits {
 			teams:          fair.Memory.Pool(112 << 20),
 			link.Strangers: fair.Memory.Pool(80 << 20),
 		},
+		scratch: fair.NewPool(768 << 20),
+
 		cores: fair.NewTurns(max(cores/2, 2)),
 		disk:  fair.NewTurns(2),
 		bulk:  fair.NewTurns(2),

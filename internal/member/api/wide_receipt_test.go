@@ -1,10 +1,13 @@
 package api
 
 import (
+	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
+	"github.com/tallyboard/tallyboard/internal/host/fair"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -61,5 +64,23 @@ func TestAProofThatIsWideForItsAnchorsIsBuiltInTheLargeRoom(t *testing.T) {
 	lt.Must(publicAPI{r.server}.proveScore(t.Context(), &wire.ReceiptRequest{Tally: 1}, d))
 	if d.size <= wideProofBytes || d.spooled != d.size {
 		t.Errorf("of a proof of %d bytes, %d went through the large room to a scratch file", d.size, d.spooled)
+	}
+}
+
+// Beside a large admission and a flood, a pool may have only a few megabytes.
+func TestAWideReceiptNeedsNoMemoryForItsScratchFile(t *testing.T) {
+	c := lt.New(4)
+	c.Launch(c.ManySubgroupsSpec("regions"), slices.Repeat([]uint64{7560}, 80), "ada")
+	c.Pretend("ada", "regions", "model")
+	r, owner := rigOn(t, c), fair.Owner{link.Strangers}
+	a := &account{owner: owner, canStream: true, claim: fair.NewPool(1<<20).Claim(owner, 0, func() {}), scratch: r.server.limits.scratch}
+	ctx := context.WithValue(t.Context(), accountKey{}, a)
+	if _, err := deliver[wire.Blob](ctx, &Download{size: 100 << 20, spooled: 100 << 20}); err != nil {
+		t.Error(err)
+	}
+	_, err := publicAPI{r.server}.GetReceipt(ctx, &wire.ReceiptRequest{Tally: 1, WithoutReports: true})
+	// The score is made up, so the call gets as far as its shares.
+	if held := a.scratch.Held(owner); !strings.Contains(fmt.Sprint(err), "the shares of tally 1") || held <= wideProofBytes {
+		t.Errorf("it is charged for %d bytes of the disk: %v", held, err)
 	}
 }

@@ -1,0 +1,22 @@
+# R61: a flood beside a busy large room could keep every wide receipt away
+
+**Status:** fixed in pass 2
+
+## How it showed
+An attempt to break [R26](R26-bounds-do-not-add-up.md)'s fix found it by reading. While the large room is in use, the pools have 144 MiB at most. A receipt of 30 MiB or more was charged 60,
+so with two other pools flooded it was refused, or was the first to be evicted. One team can keep the room in use with models that are refused. No such attack was run against a member's process.
+
+## Cause
+A wide receipt waits in a scratch file, but was charged as memory, to keep such files few.
+
+## Fix
+Those files have a pool of their own, of 768 MiB, which is shared by class and then as usual. The web pages still charge them as memory.
+
+## Tests
+`api.TestAWideReceiptNeedsNoMemoryForItsScratchFile` was seen to fail without the fix.
+
+## Cost
+A member's disk can hold up to 768 MiB of such files.
+
+## What was tried and failed
+Nothing.

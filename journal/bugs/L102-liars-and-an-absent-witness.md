@@ -10,6 +10,7 @@ That takes more than f members that fail or lie. But the threat model assumed no
 
 ## Cause
 A member that starts goes on once enough peers have answered to make a quorum with it. Those share only f members with the quorum that it was in, and all f may lie.
+By reading, they share one fewer in the blocks around a replacement, since the member that leaves still votes and is not asked. That was not run.
 
 ## Fix
 None is possible that keeps the promise to go on while a quorum is up. Take two histories. In one, nobody lies, nothing has been signed, f members are dead, and one has an empty disk. The other is the one above.

@@ -53,3 +53,5 @@ The changed tests of the ledger, `simulation`, `mixed` and `e2e` are as strict a
 
 In pass 2 the deal was read again as a forger would, for anything left out of a hash, an unchecked length or point, and a replay in another ceremony or for another member. That found nothing.
 A second verifier, from the specification, agrees on all 52 vectors: see [X20](X20-stale-documents.md).
+
+Another reading, in pass 2, followed the key through overruled changes, restarted ceremonies, challenges that open during a handover, and lost disks. It found no way to lose it. Nothing was run for this.

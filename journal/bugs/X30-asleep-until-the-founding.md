@@ -24,4 +24,4 @@ If a trust file is dated ahead of every clock, the ledger starts at once with th
 Nothing.
 
 ## Attempts to break the fix
-Only by its author so far, who read each use that CometBFT makes of that document after it has made the node. The sleep is the only one, beside an RPC that is not served.
+The outside check's *wrong-clocks* then held with seed 1, with a longest stall of 7 s. The rest is only by its author so far, who read each use that CometBFT makes of that document after it has made the node. The sleep is the only one, beside an RPC that is not served.

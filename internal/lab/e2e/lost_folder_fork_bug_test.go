@@ -88,7 +88,7 @@ func TestOnlyAHospitalThatCannotRuleOutAForkRetiresItsRecords(t *testing.T) {
 		t.Helper()
 		cfg, err := hospital.ReadConfig(c.Hospitals[h].Config())
 		ok(t, err)
-		enrolments, err := hospital.Enrol(c.ctx, cfg, nil)
+		enrolments, err := hospital.Enrol(c.ctx, cfg, func(*hospital.Exposure) {})
 		if err != nil || (len(enrolments) == 1) != ready {
 			t.Errorf("%s, a hospital is ready for %v, with the error %v", why, enrolments, err)
 		}

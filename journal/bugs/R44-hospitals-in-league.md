@@ -27,7 +27,8 @@ By the arithmetic, which charges each connection the most that it could hold, th
 
 ## Cost
 With 1,000 hospitals the pools and caches have about 350 MiB. Fewer reports are checked at once, and only two of the largest. In a rush, reports pass through scratch files.
-A hospital that fetches many models from a flooded member may be told to try again. None of this was timed.
+A hospital that fetches many models from a flooded member may be told to try again. None of this was timed. `wide.json`, cut to 400 hospitals, four members and four submissions at once,
+scored them all over every hospital on four cores, with a member at 531 MiB. With 988 the nodes did not start on so few cores.
 
 ## What was tried and failed
 With any two connections spared, the mixture reached 1,062 MiB, since those of HTTP/1 can hold long headers.

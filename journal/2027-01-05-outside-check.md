@@ -5,11 +5,11 @@ runs every node as its own process, breaks nodes under load, records what client
 It was written from the documents, and shares no code with Tallyboard. `make test-outside` runs it.
 
 Every run goes in this file, whether it held or not. No scenario's limits, timing, load or seed may change. A scenario may gain just the
-setting that a fix adds, and each such edit is listed here.
+setting that a fix adds, and each such edit is listed here. The latest runs are those of [pass 2](#pass-2).
 
 ## Pass 1
 
-**The latest check, [the fifth](#the-fifth-check), found no promise broken, but the check's own self-test could not finish.** The first follows here.
+**Its last check, [the fifth](#the-fifth-check), found no promise broken, but the check's own self-test could not finish.** The first follows here.
 
 The list and the check came into the repository. The list gained D81 to D119, for what the documents have promised since ba3a578. The check
 needed no change to speak the present formats.
@@ -731,3 +731,240 @@ Commit M is "Check late reports on large circuits one by one, so two hospitals c
 | 2027-01-05 | M | 360106 | several-targets | 37 | 50 | 32 | held |  |
 | 2027-01-05 | M | 360106 | self-test | 40 | 40 | 3 | held, but **its doctoring failed** | the check's |
 | 2027-01-05 | M | 937418 | time-and-number | 24 | 24 | 14 | held |  |
+
+## Pass 2
+
+**The 60 scenarios of pass 1 held, and 22 new ones found three bugs, all with wrong clocks.** No saved submission was lost, and no count was wrong. No run was repeated to make it pass.
+
+At commit N, where pass 1 ended, all 60 ran with the fresh seed 678698, fourteen at a time, on 30 cores that other work overloaded. They held, and all 62 doctored histories were caught.
+
+The check as it stood at ba3a578 ran beside them, and was stopped after two minutes to free the cores. *calm* stopped in its set-up, for want of `allow_unproved_models`. The four that ended broke B10 over `not_ranked`,
+and three of those D19 too, since with no `inference = "provable"` models that cannot be proved are refused. Those are the edits of pass 1.
+
+### The new scenarios
+
+Each ran with seeds 1 and 829133, on seven overloaded cores. *stepped-clock* and *rotten-ledger* were made harsher after they had held, and the last form of the first ran with seeds 2 and 829133.
+
+| scenario | what it adds |
+| --- | --- |
+| *lies-in-consensus*, *lies-in-consensus-of-7* | f members send each peer other blocks and votes, send false shares, censor, bluff, and mislead a member that has lost its disk |
+| *forged-proofs* | hospitals prove counts that are possible but false, ask for two coins, and send two good reports |
+| *wrong-clocks*, *wrong-clocks-of-7*, *wrong-clocks-years-on* | the clocks of members, hospitals and teams are out by up to 400 days, through restarts and a close |
+| *a-day-behind*, *slow-at-the-close* | X31 and X32, each alone |
+| *stepped-clock*, *midnight* | a clock that is set back 800 times in a stream of blocks, and quotas across midnight |
+| *uneven-subgroups* | subgroups with noise and without, most of one at two hospitals, through dropouts |
+| *training-with-dropouts*, *training-budgets*, *training-through-changes* | jobs whose cohorts change, that are stopped, race for budgets, or meet a handover, revocations and aimed noise |
+| *damaged-disks*, *rotten-ledger* | spoilt blobs, archives and databases |
+| *a-fork*, *approvals*, *own-results* | D51 and D131; D62 and D130; D47 and D77 |
+| *prying*, *flood* | calls for others' models and for shares before the seal, replays, and a stranger's flood |
+| *all-at-once* | a lying member from before the key is generated, a forging hospital, wrong clocks, a handover, a lost disk, a job and a final |
+
+| promise | what was seen | bug |
+| --- | --- | --- |
+| B8, D6, D59 | A member that started with its clock before the founding slept for the whole difference. | [X30](bugs/X30-asleep-until-the-founding.md) |
+| B8, D59 | With f members away and one clock a day behind, nothing was saved once another had restarted. With one two hours behind, one submission waited for the absent member. | [X31](bugs/X31-a-day-behind.md) |
+| D23 | With f members away and one clock 90 s behind, submissions were saved up to 67 s after the close. | [X32](bugs/X32-saved-after-the-close.md) |
+
+Commit R has the fix of X30. No member slept there or at commit S, with either seed that had shown it. X31 and X32 are open at both, so the scenarios that show them still break.
+
+Four first runs failed through the check's own fault. In *wrong-clocks* and *midnight* its clock crashed the program. In *prying* the judge took a short receipt that was rightly refused for a false one.
+In *a-fork* a reader that had not seen the lost history rightly followed the new one, and hospitals stopped, as their guide says.
+
+Three things were seen that break no promise:
+
+- CometBFT also reads the date between a commit and the next round, so a clock that is set back just then should hold that member up. *stepped-clock* tried 1,735 steps, and showed no stall.
+- Four submissions in *wrong-clocks* said that the model "cannot be tried on this machine", with no reason, when their `--timeout` had run out during the trial.
+- At commit R, a cut in *wrong-clocks* and one in *several-targets* each lasted a minute, at the same time. The check itself was held up, for a cause that was not found.
+
+Commits P and Q have this pass's first fixes. Fourteen scenarios ran at P, to try the stricter judge on the old ones, and eighteen at Q with the fresh seed 868718, above all those of lost disks and lies. All held.
+**No run of all 82 has been made, and none on the last fixes of this pass.**
+
+### Edits to what was there
+
+No limit, timing, load or seed of an earlier scenario changed, and they draw the same records and models. These edits wait for an independent reading.
+
+| edit | why |
+| --- | --- |
+| *self-test* always waits for the score that it sends while a hospital is down | It did so only if one of 16 places was free, which was the race of the fifth check. |
+| A doctor that finds nothing to doctor is a breach of SELF | It crashed the run, which then printed no table. |
+| D69, D129 and D134 judge every scenario, and B15 and D65 every job's rounds | Stricter. |
+| B18 follows each round's own cohort among 2K hospitals or more, and leaves a job that was stopped on purpose to D67 | No earlier job has so many, or is stopped. |
+| B5 wants no proof of inference checked by a `verify` that was given no model. D1 and B3 do not read a member that is told to mislead | Only new scenarios have those. |
+
+Nodes that lie in consensus or forge proofs are the lab's own. A wrong clock comes from a second build, in which Go's `time.Now` adds what a file says.
+
+**Still not covered:** B13, B17, B19, D30, D38, D40 to D42, D45, D48, D64, D68, D70, D71, D74 to D76 and D78, most of D82 to D137, and false deals in key generation.
+
+### Every run of pass 2
+
+Commit N is "Record the fifth outside check, after the last fixes".
+Commit O is "Extend the outside check with lies in consensus, forged proofs, wrong clocks, training, damage and a fork, and mend a race in its self-test".
+Commit P is "Show that one slow clock stops submissions, or lets late ones in, while f members are away (X31, X32)".
+Commit Q is "Space the bins by how common the outcome is, and keep those for noise from lying empty at the top (W102, W31, W43, W140)".
+Commit R is "Show without PyTorch that a network of 16 layers can be refused a proof (W97)".
+Commit S is "Rely on the folder of a hospital that was stopped just after a report".
+
+| date | commit | seed | scenario | saved | scores | faults | result | bug |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 2027-01-05 | N | 678698 | calm, as at ba3a578 |  |  |  | stopped in its set-up | the check's |
+| 2027-01-05 | N | 678698 | quiet-ledger, as at ba3a578 | 6 | 6 | 31 | **broke B10** | the check's |
+| 2027-01-05 | N | 678698 | sick-hospitals, as at ba3a578 | 1 | 2 | 10 | **broke B10, D19** | the check's |
+| 2027-01-05 | N | 678698 | churn-of-4, as at ba3a578 | 72 | 80 | 48 | **broke B10, D19** | the check's |
+| 2027-01-05 | N | 678698 | mayhem-of-4, as at ba3a578 | 87 | 89 | 145 | **broke B10, D19** | the check's |
+| 2027-01-05 | N | 678698 | churn-of-12, as at ba3a578 |  |  |  | stopped to free the cores, and not judged |  |
+| 2027-01-05 | N | 678698 | outages, as at ba3a578 |  |  |  | stopped to free the cores, and not judged |  |
+| 2027-01-05 | N | 678698 | bad-links, as at ba3a578 |  |  |  | stopped to free the cores, and not judged |  |
+| 2027-01-05 | N | 678698 | long-partition, as at ba3a578 |  |  |  | stopped to free the cores, and not judged |  |
+| 2027-01-05 | N | 678698 | mayhem-of-7, as at ba3a578 |  |  |  | stopped to free the cores, and not judged |  |
+| 2027-01-05 | N | 678698 | lost-disks, as at ba3a578 |  |  |  | stopped to free the cores, and not judged |  |
+| 2027-01-05 | N | 678698 | lost-disks-of-12, as at ba3a578 |  |  |  | stopped to free the cores, and not judged |  |
+| 2027-01-05 | N | 678698 | most-disks-lost, as at ba3a578 |  |  |  | stopped to free the cores, and not judged |  |
+| 2027-01-05 | N | 678698 | sick-sandboxes | 81 | 81 | 9 | held |  |
+| 2027-01-05 | N | 678698 | quiet-ledger | 6 | 6 | 31 | held |  |
+| 2027-01-05 | N | 678698 | calm | 39 | 39 | 0 | held |  |
+| 2027-01-05 | N | 678698 | most-disks-lost | 45 | 45 | 14 | held |  |
+| 2027-01-05 | N | 678698 | lost-disks-of-12 | 33 | 33 | 24 | held |  |
+| 2027-01-05 | N | 678698 | sick-hospitals | 91 | 92 | 10 | held |  |
+| 2027-01-05 | N | 678698 | lost-disks | 70 | 70 | 23 | held |  |
+| 2027-01-05 | N | 678698 | churn-of-4 | 95 | 105 | 48 | held |  |
+| 2027-01-05 | N | 678698 | mayhem-of-4 | 101 | 101 | 143 | held |  |
+| 2027-01-05 | N | 678698 | most-disks-old | 45 | 45 | 8 | held |  |
+| 2027-01-05 | N | 678698 | mayhem-of-7 | 61 | 61 | 155 | held |  |
+| 2027-01-05 | N | 678698 | long-partition | 16 | 16 | 5 | held |  |
+| 2027-01-05 | N | 678698 | bad-links | 89 | 89 | 4 | held |  |
+| 2027-01-05 | N | 678698 | churn-of-12 | 58 | 58 | 60 | held |  |
+| 2027-01-05 | N | 678698 | outages | 103 | 103 | 10 | held |  |
+| 2027-01-05 | N | 678698 | most-disks-very-old | 69 | 69 | 8 | held |  |
+| 2027-01-05 | N | 678698 | survivor-hiccups | 73 | 73 | 9 | held |  |
+| 2027-01-05 | N | 678698 | most-disks-old-of-12 | 58 | 58 | 24 | held |  |
+| 2027-01-05 | N | 678698 | power-cuts | 84 | 84 | 56 | held |  |
+| 2027-01-05 | N | 678698 | dying-disks | 121 | 121 | 19 | held |  |
+| 2027-01-05 | N | 678698 | crashes-in-recovery | 98 | 98 | 49 | held |  |
+| 2027-01-05 | N | 678698 | full-disks | 105 | 116 | 38 | held |  |
+| 2027-01-05 | N | 678698 | gone-for-good | 47 | 54 | 11 | held |  |
+| 2027-01-05 | N | 678698 | tight-budget | 80 | 110 | 1 | held |  |
+| 2027-01-05 | N | 678698 | latecomers | 38 | 54 | 13 | held |  |
+| 2027-01-05 | N | 678698 | dropouts | 59 | 106 | 18 | held |  |
+| 2027-01-05 | N | 678698 | large-models | 26 | 26 | 16 | held |  |
+| 2027-01-05 | N | 678698 | quota-race | 60 | 60 | 12 | held |  |
+| 2027-01-05 | N | 678698 | twins-from-the-start | 97 | 97 | 10 | held |  |
+| 2027-01-05 | N | 678698 | low-threshold | 4 | 8 | 1 | held |  |
+| 2027-01-05 | N | 678698 | twins | 113 | 113 | 10 | held |  |
+| 2027-01-05 | N | 678698 | burst | 288 | 288 | 20 | held |  |
+| 2027-01-05 | N | 678698 | long-absence | 145 | 145 | 2 | held |  |
+| 2027-01-05 | N | 678698 | new-key | 20 | 20 | 1 | held |  |
+| 2027-01-05 | N | 678698 | twins-that-fall-silent | 159 | 159 | 4 | held |  |
+| 2027-01-05 | N | 678698 | backlog | 2060 | 2060 | 13 | held |  |
+| 2027-01-05 | N | 678698 | awkward-final | 15 | 18 | 18 | held |  |
+| 2027-01-05 | N | 678698 | close-in-an-outage | 19 | 25 | 7 | held |  |
+| 2027-01-05 | N | 678698 | newcomer-never-comes | 31 | 31 | 9 | held |  |
+| 2027-01-05 | N | 678698 | replace-of-4 | 50 | 50 | 15 | held |  |
+| 2027-01-05 | N | 678698 | final | 56 | 78 | 46 | held |  |
+| 2027-01-05 | N | 678698 | replace-of-12 | 27 | 27 | 31 | held |  |
+| 2027-01-05 | N | 678698 | motions | 35 | 34 | 13 | held |  |
+| 2027-01-05 | N | 678698 | resharing-of-4 | 126 | 126 | 49 | held |  |
+| 2027-01-05 | N | 678698 | lying-hospitals | 33 | 64 | 4 | held |  |
+| 2027-01-05 | N | 678698 | resharing-of-7 | 87 | 87 | 94 | held |  |
+| 2027-01-05 | N | 678698 | lying-member | 50 | 50 | 1 | held |  |
+| 2027-01-05 | N | 678698 | two-sets-under-one-key | 37 | 37 | 2 | held |  |
+| 2027-01-05 | N | 678698 | handover-at-the-close | 45 | 74 | 8 | held |  |
+| 2027-01-05 | N | 678698 | lying-members-of-7 | 50 | 50 | 2 | held |  |
+| 2027-01-05 | N | 678698 | swapped-records | 40 | 57 | 12 | held |  |
+| 2027-01-05 | N | 678698 | two-handovers | 80 | 101 | 48 | held |  |
+| 2027-01-05 | N | 678698 | time-and-number | 24 | 24 | 13 | held |  |
+| 2027-01-05 | N | 678698 | revoked-under-noise | 74 | 74 | 12 | held |  |
+| 2027-01-05 | N | 678698 | images | 41 | 41 | 11 | held |  |
+| 2027-01-05 | N | 678698 | hostile-models | 54 | 54 | 7 | held |  |
+| 2027-01-05 | N | 678698 | revoked-before-a-final | 48 | 54 | 20 | held |  |
+| 2027-01-05 | N | 678698 | self-test | 44 | 67 | 3 | held |  |
+| 2027-01-05 | N | 678698 | same-records | 54 | 78 | 3 | held |  |
+| 2027-01-05 | N | 678698 | several-targets | 35 | 50 | 22 | held |  |
+| 2027-01-05 | N | 1 | prying | 12 | 15 | 4 | **broke B5** | the check's |
+| 2027-01-05 | N | 1 | training-budgets | 1 | 1 | 72 | held |  |
+| 2027-01-05 | N | 1 | wrong-clocks |  |  |  | stopped in its set-up | the check's |
+| 2027-01-05 | N | 1 | a-fork | 9 | 9 | 20 | **broke B10, D1, D4** | the check's |
+| 2027-01-05 | N | 1 | approvals | 18 | 18 | 13 | held |  |
+| 2027-01-05 | N | 1 | training-with-dropouts | 15 | 21 | 40 | held |  |
+| 2027-01-05 | N | 1 | midnight |  |  |  | stopped in its set-up | the check's |
+| 2027-01-05 | N | 1 | damaged-disks | 38 | 38 | 9 | held |  |
+| 2027-01-05 | N | 1 | lies-in-consensus | 88 | 88 | 10 | held |  |
+| 2027-01-05 | N | 1 | forged-proofs | 37 | 61 | 24 | held |  |
+| 2027-01-05 | N | 1 | lies-in-consensus-of-7 | 28 | 28 | 19 | held |  |
+| 2027-01-05 | N | 1 | uneven-subgroups | 48 | 85 | 36 | held |  |
+| 2027-01-05 | N | 1 | midnight | 119 | 119 | 7 | held |  |
+| 2027-01-05 | N | 1 | a-fork | 9 | 9 | 20 | held |  |
+| 2027-01-05 | N | 1 | wrong-clocks | 93 | 101 | 28 | **broke B8, D59** | [X30](bugs/X30-asleep-until-the-founding.md) |
+| 2027-01-05 | N | 1 | prying | 12 | 15 | 4 | held |  |
+| 2027-01-05 | N | 1 | wrong-clocks-of-7 | 53 | 59 | 38 | **broke B8, D59, D6** | [X30](bugs/X30-asleep-until-the-founding.md), [X31](bugs/X31-a-day-behind.md) |
+| 2027-01-05 | N | 1 | training-through-changes | 8 | 8 | 16 | held |  |
+| 2027-01-05 | N | 1 | rotten-ledger, on any of its files | 55 | 55 | 14 | held |  |
+| 2027-01-05 | N | 1 | own-results | 9 | 12 | 2 | held |  |
+| 2027-01-05 | N | 1 | all-at-once | 38 | 48 | 33 | held |  |
+| 2027-01-05 | N | 1 | stepped-clock, with 15 steps | 20 | 20 | 1 | held |  |
+| 2027-01-05 | N | 1 | stepped-clock, with 120 steps | 20 | 20 | 1 | held |  |
+| 2027-01-05 | N | 1 | rotten-ledger | 65 | 65 | 28 | held |  |
+| 2027-01-05 | O | 2 | stepped-clock | 18 | 18 | 1 | held |  |
+| 2027-01-05 | O | 829133 | forged-proofs | 30 | 47 | 16 | held |  |
+| 2027-01-05 | O | 829133 | lies-in-consensus | 91 | 91 | 10 | held |  |
+| 2027-01-05 | O | 829133 | uneven-subgroups | 58 | 97 | 33 | held |  |
+| 2027-01-05 | O | 829133 | all-at-once | 37 | 49 | 22 | held |  |
+| 2027-01-05 | O | 829133 | lies-in-consensus-of-7 | 34 | 34 | 19 | held |  |
+| 2027-01-05 | O | 829133 | wrong-clocks | 121 | 129 | 30 | **broke B8, D23, D59** | [X30](bugs/X30-asleep-until-the-founding.md), [X32](bugs/X32-saved-after-the-close.md) |
+| 2027-01-05 | O | 829133 | rotten-ledger | 82 | 82 | 28 | held |  |
+| 2027-01-05 | O | 829133 | training-with-dropouts | 21 | 26 | 41 | held |  |
+| 2027-01-05 | O | 829133 | damaged-disks | 42 | 42 | 9 | held |  |
+| 2027-01-05 | O | 829133 | midnight | 118 | 118 | 8 | held |  |
+| 2027-01-05 | O | 829133 | training-through-changes | 9 | 9 | 21 | held |  |
+| 2027-01-05 | O | 829133 | a-fork | 9 | 9 | 20 | held |  |
+| 2027-01-05 | O | 829133 | own-results | 9 | 12 | 2 | held |  |
+| 2027-01-05 | O | 829133 | approvals | 18 | 18 | 13 | held |  |
+| 2027-01-05 | O | 829133 | training-budgets | 1 | 1 | 79 | held |  |
+| 2027-01-05 | O | 829133 | prying | 10 | 11 | 4 | held |  |
+| 2027-01-05 | O | 829133 | self-test | 49 | 70 | 3 | held |  |
+| 2027-01-05 | O | 1 | wrong-clocks-years-on | 92 | 100 | 40 | held |  |
+| 2027-01-05 | O | 1 | a-day-behind | 19 | 19 | 2 | **broke B8, D59** | [X31](bugs/X31-a-day-behind.md) |
+| 2027-01-05 | O | 1 | slow-at-the-close | 27 | 27 | 4 | **broke D23** | [X32](bugs/X32-saved-after-the-close.md) |
+| 2027-01-05 | P | 829133 | time-and-number | 24 | 24 | 20 | held |  |
+| 2027-01-05 | P | 829133 | calm | 39 | 39 | 0 | held |  |
+| 2027-01-05 | P | 829133 | hostile-models | 56 | 56 | 7 | held |  |
+| 2027-01-05 | P | 829133 | same-records | 54 | 72 | 3 | held |  |
+| 2027-01-05 | P | 829133 | churn-of-4 | 104 | 114 | 40 | held |  |
+| 2027-01-05 | P | 829133 | several-targets | 28 | 40 | 21 | held |  |
+| 2027-01-05 | P | 829133 | latecomers | 30 | 40 | 13 | held |  |
+| 2027-01-05 | P | 829133 | two-sets-under-one-key | 35 | 35 | 3 | held |  |
+| 2027-01-05 | P | 829133 | images | 39 | 43 | 9 | held |  |
+| 2027-01-05 | P | 829133 | awkward-final | 15 | 18 | 17 | held |  |
+| 2027-01-05 | P | 829133 | revoked-under-noise | 74 | 74 | 10 | held |  |
+| 2027-01-05 | P | 829133 | two-handovers | 80 | 99 | 40 | held |  |
+| 2027-01-05 | P | 829133 | training-with-dropouts | 20 | 26 | 41 | held |  |
+| 2027-01-05 | P | 829133 | wrong-clocks-years-on | 95 | 103 | 47 | held |  |
+| 2027-01-05 | P | 1 | flood | 15 | 15 | 9 | held |  |
+| 2027-01-05 | P | 829133 | flood | 20 | 20 | 9 | held |  |
+| 2027-01-05 | P | 829133 | stepped-clock | 28 | 28 | 1 | held |  |
+| 2027-01-05 | Q | 868718 | calm | 39 | 39 | 0 | held |  |
+| 2027-01-05 | Q | 868718 | most-disks-old | 33 | 33 | 8 | held |  |
+| 2027-01-05 | Q | 868718 | a-fork | 9 | 9 | 20 | held |  |
+| 2027-01-05 | Q | 868718 | lost-disks | 62 | 62 | 23 | held |  |
+| 2027-01-05 | Q | 868718 | lies-in-consensus | 76 | 76 | 10 | held |  |
+| 2027-01-05 | Q | 868718 | mayhem-of-4 | 96 | 98 | 134 | held |  |
+| 2027-01-05 | Q | 868718 | most-disks-lost | 36 | 36 | 14 | held |  |
+| 2027-01-05 | Q | 868718 | lies-in-consensus-of-7 | 29 | 29 | 19 | held |  |
+| 2027-01-05 | Q | 868718 | quiet-ledger | 6 | 6 | 31 | held |  |
+| 2027-01-05 | Q | 868718 | same-records | 54 | 77 | 3 | held |  |
+| 2027-01-05 | Q | 868718 | twins-that-fall-silent | 153 | 153 | 4 | held |  |
+| 2027-01-05 | Q | 868718 | uneven-subgroups | 43 | 78 | 38 | held |  |
+| 2027-01-05 | Q | 868718 | survivor-hiccups | 72 | 72 | 9 | held |  |
+| 2027-01-05 | Q | 868718 | power-cuts | 84 | 84 | 56 | held |  |
+| 2027-01-05 | Q | 868718 | replace-of-4 | 37 | 37 | 12 | held |  |
+| 2027-01-05 | Q | 868718 | two-handovers | 78 | 102 | 50 | held |  |
+| 2027-01-05 | Q | 868718 | mayhem-of-7 | 61 | 61 | 161 | held |  |
+| 2027-01-05 | Q | 868718 | crashes-in-recovery | 128 | 128 | 49 | held |  |
+| 2027-01-05 | R | 1 | time-and-number | 24 | 24 | 10 | held |  |
+| 2027-01-05 | R | 1 | several-targets | 24 | 39 | 8 | held |  |
+| 2027-01-05 | R | 1 | wrong-clocks | 92 | 100 | 24 | **broke D23, D59** | [X31](bugs/X31-a-day-behind.md), [X32](bugs/X32-saved-after-the-close.md) |
+| 2027-01-05 | R | 1 | wrong-clocks-of-7 | 51 | 59 | 58 | **broke B8, D59** | [X31](bugs/X31-a-day-behind.md) |
+| 2027-01-05 | S | 829133 | a-fork | 9 | 9 | 20 | held |  |
+| 2027-01-05 | S | 829133 | a-day-behind | 22 | 22 | 2 | **broke B8, D59** | [X31](bugs/X31-a-day-behind.md) |
+| 2027-01-05 | S | 829133 | slow-at-the-close | 32 | 32 | 4 | **broke D23** | [X32](bugs/X32-saved-after-the-close.md) |
+| 2027-01-05 | S | 829133 | wrong-clocks | 93 | 101 | 52 | held |  |
+| 2027-01-05 | S | 829133 | wrong-clocks-of-7 | 62 | 70 | 67 | **broke B8, D59** | [X31](bugs/X31-a-day-behind.md) |

@@ -180,7 +180,11 @@ func (m *member) openReplica(db *statedb.DB, trust *identity.Trust) (err error) 
 	m.submitter = submitter.New(m.key, trust.ID, m.mesh, func(entry []byte) error { return m.recovery.Node().Offer(entry) })
 	caught := func(d *wire.DoubleSigning) { m.doubleSigns.Store(d.Member, d) }
 	m.clock = clock.New(m.ownClock, func() (*wire.Roster, uint32) { return m.replica.Roster(), m.replica.Self() })
-	m.replica, err = replica.Open(replica.Config{Now: m.clock.Now, DB: db, Key: m.key, Trust: trust, Peers: m.mesh, Committed: m.submitter.Committed, Caught: caught})
+	committed := func(block *wire.Block, verdicts []error) {
+		m.clock.Reached(block.TimeMs)
+		m.submitter.Committed(block, verdicts)
+	}
+	m.replica, err = replica.Open(replica.Config{Now: m.clock.Now, Latest: m.clock.Latest, DB: db, Key: m.key, Trust: trust, Peers: m.mesh, Committed: committed, Caught: caught})
 	return err
 }
 
@@ -244,6 +248,7 @@ func (m *member) serve(start func(...func(context.Context))) error {
 	defer node.Stop()
 	m.membership.Attach(node)
 	m.recovery.Attach(node)
+	m.clock.Reached(m.replica.Head().TimeMs)
 	start(func(ctx context.Context) { m.clock.Run(ctx, m.mesh.Broadcast, m.log) })
 	start(m.mesh.Run, m.replica.Run, m.submitter.Run, m.recovery.KeepUp, m.recovery.WatchLag, m.recovery.FollowProofs, m.membership.Follow, m.tallies.RunVerifiers)
 

@@ -4,6 +4,10 @@
 // the clocks jumped ahead for a moment, challenges would close early and timers would stand still until
 // the true time caught up. A member therefore goes by the time that a quorum's clocks have reached. That
 // is ahead only if a whole quorum is, and f members that are slow, silent or lying cannot hold it back.
+//
+// A member that has not heard every clock knows only bounds on that time. With f away, one slow clock among right ones
+// looks just like one right clock among some that are ahead. [Clock.Agreed] is the lower bound, and is for what cannot be
+// undone, such as closing a challenge. [Clock.Latest] is the upper, and nothing is let in whose deadline that has passed.
 package clock
 
 import (
@@ -31,7 +35,23 @@ type Clock struct {
 	peers func() (roster *wire.Roster, self uint32)
 
 	mu    sync.Mutex
-	heard map[uint32]reading
+	heard map[uint32]peer
+	// ledger is the ledger's time, which keeps timers running while the lower bound is behind it.
+	ledger reading
+}
+
+// A peer's clock seems to fall back when its message has waited, as while this machine was paused.
+// So the upper bound goes by the highest reading until lower ones have come for a while.
+type peer struct {
+	last, highest reading
+	fell          time.Time // when the first reading below the highest came, or zero
+}
+
+func (p peer) upper() reading {
+	if !p.fell.IsZero() && time.Since(p.fell) > Tolerance {
+		return p.last
+	}
+	return p.highest
 }
 
 // A reading is what a peer's clock said. It is carried forward by this machine's monotonic clock,
@@ -41,43 +61,101 @@ type reading struct {
 	at   time.Time
 }
 
+func (r reading) now() time.Time {
+	if r.at.IsZero() {
+		return time.Time{}
+	}
+	return r.said.Add(time.Since(r.at))
+}
+
 // New returns a clock that reads this machine's time from own, and learns from peers who the members are.
 func New(own func() time.Time, peers func() (roster *wire.Roster, self uint32)) *Clock {
-	return &Clock{own: own, peers: peers, heard: map[uint32]reading{}}
+	return &Clock{own: own, peers: peers, heard: map[uint32]peer{}}
 }
 
 // Hear takes in what a peer says that its clock reads.
 func (c *Clock) Hear(member uint32, clockMs int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.heard[member] = reading{said: time.UnixMilli(clockMs), at: time.Now()}
+	p, r := c.heard[member], reading{said: time.UnixMilli(clockMs), at: time.Now()}
+	if upper := p.upper(); upper != p.highest {
+		p.highest, p.fell = upper, time.Time{}
+	}
+	switch {
+	case p.highest.at.IsZero() || !r.said.Before(p.highest.now()):
+		p.highest, p.fell = r, time.Time{}
+	case p.fell.IsZero():
+		p.fell = r.at
+	}
+	p.last = r
+	c.heard[member] = p
 }
 
-// Agreed returns the time to vote with, or the zero time while fewer than a quorum have been heard.
-func (c *Clock) Agreed() time.Time {
+// Reached takes in a time that the ledger has had.
+func (c *Clock) Reached(timeMs int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if said := time.UnixMilli(timeMs); said.After(c.ledger.now()) {
+		c.ledger = reading{said: said, at: time.Now()}
+	}
+}
+
+// bounds returns the time that a quorum's clocks have reached, if those not heard are all behind, and if they are all ahead.
+// While at most f clocks are wrong, the second lies between two right ones. Both are zero while fewer than a quorum have been heard.
+func (c *Clock) bounds(own time.Time, pick func(peer) reading) (lower, upper time.Time) {
 	roster, self := c.peers()
-	own := c.own().Round(0) // without its monotonic part, so that comparisons go by the date
 	var times []time.Time
 	c.mu.Lock()
 	for _, member := range roster.Members {
 		if member.Id == self {
 			times = append(times, own)
-		} else if r, ok := c.heard[member.Id]; ok {
-			times = append(times, r.said.Add(time.Since(r.at)))
+		} else if p, ok := c.heard[member.Id]; ok {
+			times = append(times, pick(p).now())
 		}
 	}
 	c.mu.Unlock()
 
 	quorum := identity.Quorum(len(roster.Members))
 	if len(times) < quorum {
-		return time.Time{}
+		return time.Time{}, time.Time{}
 	}
 	slices.SortFunc(times, time.Time.Compare)
-	reached := times[len(times)-quorum]
+	return times[len(times)-quorum], times[len(roster.Members)-quorum]
+}
+
+func preferOwn(own, reached time.Time) time.Time {
 	if own.Sub(reached).Abs() <= Tolerance {
 		return own
 	}
 	return reached
+}
+
+// Agreed returns the time to vote with, or the zero time while fewer than a quorum have been heard.
+func (c *Clock) Agreed() time.Time {
+	own := c.own().Round(0) // without its monotonic part, so that comparisons go by the date
+	lower, upper := c.bounds(own, func(p peer) reading { return p.last })
+	if lower.IsZero() {
+		return lower
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.ledger.now().After(upper) { // a ledger that has run ahead must wait for the clocks
+		c.ledger = reading{said: upper, at: time.Now()}
+	}
+	if running := c.ledger.now(); running.After(lower) {
+		lower = running
+	}
+	return preferOwn(own, lower)
+}
+
+// Latest returns the time that it may be already, or the own clock while fewer than a quorum have been heard.
+// No f slow or lying clocks can hold it back, whoever is away.
+func (c *Clock) Latest() time.Time {
+	own := c.own().Round(0)
+	if _, upper := c.bounds(own, peer.upper); !upper.IsZero() {
+		return preferOwn(own, upper)
+	}
+	return own
 }
 
 // Now is [Clock.Agreed], or the own clock while there is no agreed time. It is for what a wrong time cannot harm for good.
@@ -103,7 +181,7 @@ func (c *Clock) Run(ctx context.Context, broadcast func(*wire.GossipMessage), lo
 		}
 		wrongFor++
 		if wrongFor%warnEvery == warnAfter {
-			log.Error("this machine's clock is wrong, or those of more than f other members are behind; votes carry the quorum's time meanwhile. "+
+			log.Error("this machine's clock is wrong, or those of more than f other members are behind or away; votes carry the quorum's time meanwhile. "+
 				"Set the clock, as with \"timedatectl set-ntp true\", and run \"tallyboard doctor member\"", "ahead_by", skew.Round(time.Second))
 		}
 	}

@@ -162,7 +162,7 @@ func (w *Worker) acceptApart(o *Offer) error {
 		if !o.relayed {
 			w.Peers.Relay(w.life, o.sent)
 		}
-		w.vouches.addOffer(&wire.OfferRef{Submission: o.sent.Submission, Proof: proof})
+		w.vouches.addOffer(&wire.OfferRef{Submission: o.sent.Submission, Proof: proof}, deadlinesOf(o.Request))
 		return nil
 	case o.relayed:
 		w.pull(o)
@@ -200,7 +200,7 @@ func (w *Worker) pull(o *Offer) {
 			return
 		}
 		if proof, admitted := w.large.admitted.Get(key.model); admitted {
-			w.vouches.addOffer(&wire.OfferRef{Submission: o.sent.Submission, Proof: proof})
+			w.vouches.addOffer(&wire.OfferRef{Submission: o.sent.Submission, Proof: proof}, deadlinesOf(o.Request))
 		}
 	}()
 }

@@ -2,6 +2,7 @@ package tallies
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,7 +35,7 @@ type vouches struct {
 	mu    sync.Mutex
 	queue []*batchHandle // only the last takes more items
 
-	offers sync.Map // the signatures of the submissions whose vouch is on its way
+	offers sync.Map // the deadlines of the submissions whose vouch is on its way, by signature
 }
 
 // batchHandle is the entry that an item went into.
@@ -69,8 +70,8 @@ func (v *vouches) add(part *wire.Vouch) *batchHandle {
 
 // addOffer queues a vouch for a submission, unless one is on its way. A client tries one member after
 // another while the ledger is slow, and an entry from every member for each try would keep it slow.
-func (v *vouches) addOffer(ref *wire.OfferRef) {
-	if _, known := v.offers.LoadOrStore(string(ref.Submission.Signature), true); !known {
+func (v *vouches) addOffer(ref *wire.OfferRef, deadlinesMs []int64) {
+	if _, known := v.offers.LoadOrStore(string(ref.Submission.Signature), deadlinesMs); !known {
 		v.add(&wire.Vouch{Offers: []*wire.OfferRef{ref}})
 	}
 }
@@ -119,21 +120,41 @@ func (v *vouches) next() (t *batchHandle, more bool) {
 func (v *vouches) send(ctx context.Context, t *batchHandle) {
 	vouch := t.vouch
 	t.vouch = nil
-	if len(vouch.Offers) > 0 {
-		vouch.ClockMs = v.replica.Now().UnixMilli()
+	offers := vouch.Offers
+	if len(offers) > 0 {
+		v.date(vouch)
 	}
-	p := v.post(vouch)
+	var p *submitter.Pending
+	if proto.Size(vouch) > 0 {
+		p = v.post(vouch)
+	}
 	go func() {
-		ordered := steps.Time("order_vouch")
-		v.seeThrough(ctx, vouch, p)
-		ordered()
+		if p != nil {
+			ordered := steps.Time("order_vouch")
+			v.seeThrough(ctx, vouch, p)
+			ordered()
+		}
 		<-v.unordered
 		wait.For(ctx, resendAfter)
-		for _, offer := range vouch.Offers {
+		for _, offer := range offers {
 			v.offers.Delete(string(offer.Submission.Signature))
 		}
 		close(t.ended)
 	}()
+}
+
+// date gives a vouch its time, and takes out the offers for which that might falsely say that they are in time.
+// A deadline can pass between an offer's check and its vouch, as while a large model is admitted.
+func (v *vouches) date(vouch *wire.Vouch) {
+	present := v.replica.Present()
+	vouch.Offers = slices.DeleteFunc(slices.Clone(vouch.Offers), func(offer *wire.OfferRef) bool {
+		held, _ := v.offers.Load(string(offer.Submission.Signature))
+		deadlinesMs, _ := held.([]int64)
+		return present.Doubts(deadlinesMs...)
+	})
+	if len(vouch.Offers) > 0 {
+		vouch.ClockMs = present.AgreedMs
+	}
 }
 
 func (v *vouches) post(vouch *wire.Vouch) *submitter.Pending {

@@ -1,6 +1,7 @@
 package web
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -26,6 +27,7 @@ type member struct {
 	t      *testing.T
 	site   *Site
 	behind atomic.Bool
+	agreed time.Time // if it is zero, the machine's
 }
 
 func newMember(t *testing.T, c *ledgertest.Consortium) *member {
@@ -40,6 +42,8 @@ func (m *member) AwaitReadIndex(context.Context) error {
 	}
 	return nil
 }
+
+func (m *member) Now() time.Time { return cmp.Or(m.agreed, time.Now()) }
 
 func (m *member) Read(read func(*ledger.View) error) error { return read(m.View()) }
 

@@ -126,7 +126,7 @@ func (s *Site) team(v *visit) (*response, error) {
 		return nil, err
 	}
 	// A quiet ledger makes no blocks, so its time can be days old.
-	today := ledger.Day(max(v.view.At().TimeMs, time.Now().UnixMilli()))
+	today := ledger.Day(max(v.view.At().TimeMs, s.member.Now().UnixMilli()))
 	p := &teamPage{Team: team, Quota: ledger.DailyQuota, QuotaLeft: ledger.QuotaLeft(team, today), QuotaResets: ledger.DayEnd(today)}
 	p.Finals, err = entriesOf(v.view, team)
 	if err != nil {

@@ -34,6 +34,7 @@ func TestWrongClocksNeitherStopScoresNorMoveTheirTimes(t *testing.T) {
 	c.tell(rogue.ClockAhead, c.Members[:2]...)
 	scoreOnTime("with half of the clocks two hours ahead", 2)
 	awaitComplaint(c.Members[0])
+	each(c.Members, (*local.Node).Stop)
 	c.restart(c.Members...)
 	scoreOnTime("after a restart with those clocks", 3)
 

@@ -10,6 +10,9 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/lab/rogue"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // returnWithoutOne stops every member, and starts all but the first with their clocks off by so much. None has then heard the absent one's.
@@ -30,9 +33,6 @@ func (c *cluster) submitWithin(limit time.Duration, m *model) (*client.Status, e
 }
 
 func TestOneClockThatIsADayBehindStopsNoSubmissionWhileAQuorumIsUp(t *testing.T) {
-	if bugtest.StillOpen(t, "X31") {
-		return
-	}
 	k := newTask("sepsis", 5)
 	c := startRogues(t, setup{tasks: []*task{k}})
 	c.returnWithoutOne(0, 0, -24*time.Hour)
@@ -44,9 +44,6 @@ func TestOneClockThatIsADayBehindStopsNoSubmissionWhileAQuorumIsUp(t *testing.T)
 
 // The members are down for two hours, in which the challenge closes and the last one's clock stands still.
 func TestOneSlowClockLetsNoSubmissionInAfterTheClose(t *testing.T) {
-	if bugtest.StillOpen(t, "X32") {
-		return
-	}
 	k := newTask("sepsis", 5)
 	k.file.Closes, k.file.Final = &challenge.Time{Time: time.Now().Add(time.Hour)}, new(false)
 	c := startRogues(t, setup{tasks: []*task{k}})
@@ -55,4 +52,85 @@ func TestOneSlowClockLetsNoSubmissionInAfterTheClose(t *testing.T) {
 	if status, err := c.submitWithin(15*time.Second, k.linear(2)); err == nil {
 		t.Errorf("tally %d was saved an hour after the close", status.Tally)
 	}
+}
+
+func TestOneSlowClockStopsNoTimer(t *testing.T) {
+	k := newTask("sepsis", 10)
+	k.file.Silence = "5s"
+	c := startRogues(t, setup{tasks: []*task{k}})
+	c.Hospitals[0].Kill()
+	c.returnWithoutOne(0, 0, -24*time.Hour)
+	status, err := c.submitWithin(45*time.Second, k.linear(1))
+	ok(t, err)
+	ctx, cancel := context.WithTimeout(c.ctx, time.Minute)
+	defer cancel()
+	for status.Score == nil {
+		time.Sleep(100 * time.Millisecond)
+		status, err = c.Client.Status(ctx, status.ID)
+		ok(t, err)
+	}
+}
+
+// afterACloseThatOneClockMissed returns the first of a team's two submissions to a challenge with a final, an hour after its close.
+func afterACloseThatOneClockMissed(t *testing.T) (*cluster, submission) {
+	public, blind := newTask("sepsis", 5), newTask("sepsis-final", 5)
+	c := layOut(t, setup{hospitals: 5})
+	each(c.Members, func(n *local.Node) { n.Wrapper = rogue.Command })
+	ok(t, c.StartMembers(c.ctx))
+	ok(t, c.Admit(c.ctx))
+	c.giveFinalRecords(public, blind)
+	file := public.file
+	file.Closes, file.Final = &challenge.Time{Time: time.Now().Add(time.Hour)}, new(true)
+	c.admitFile(file)
+	c.restart(c.Hospitals...)
+	c.awaitFinal(func(f *client.Final) bool { return len(f.Panel.Seats) == 5 })
+	ok(t, c.Client.Invite(c.ctx, "sepsis", c.Teams[0].Key.TeamCard(c.Teams[0].Name)))
+	ok(t, c.Client.Open(c.ctx, "sepsis"))
+	first := c.submit(public.linear(1))
+	c.score(c.submit(public.linear(2)))
+	c.returnWithoutOne(2*time.Hour, 2*time.Hour, 0)
+	return c, first
+}
+
+// choiceOf is signed to last, as a team would that meant to be late.
+func (c *cluster) choiceOf(s submission) *wire.Signed {
+	choose := &wire.Entry_Choose{Choose: &wire.Choose{Submission: s.id, Revision: 1}}
+	return c.Teams[0].Key.SignEntry(c.Trust.ID, &wire.Entry{Step: choose, ExpiresMs: time.Now().Add(3 * time.Hour).UnixMilli()})
+}
+
+func (c *cluster) expectNoChoice() {
+	c.t.Helper()
+	for began := time.Now(); time.Since(began) < 5*time.Second; time.Sleep(200 * time.Millisecond) {
+		team, err := c.Client.Team(c.ctx, c.Teams[0].Key.Public())
+		ok(c.t, err)
+		if chosen := ledger.EntrantOf(team, "sepsis").GetChosen(); chosen != 0 {
+			c.t.Fatalf("tally %d was chosen an hour after the close", chosen)
+		}
+	}
+}
+
+func TestOneSlowClockLetsNoChoiceInAfterTheClose(t *testing.T) {
+	c, first := afterACloseThatOneClockMissed(t)
+	for _, d := range c.doors(nil)[1:] {
+		if _, err := d.Post(c.ctx, c.choiceOf(first)); err == nil {
+			t.Error("a member took a choice an hour after the close")
+		}
+	}
+	c.expectNoChoice()
+}
+
+func TestAMemberThatLiesAboutTheTimeCannotBringInALateChoice(t *testing.T) {
+	if bugtest.StillOpen(t, "X53") {
+		return
+	}
+	c, first := afterACloseThatOneClockMissed(t)
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	for _, d := range c.doors(c.keyOf(c.Members[3]))[1:3] {
+		stream, err := d.link.Open(ctx, link.GossipStream)
+		ok(t, err)
+		go stream.Next() // to hear the answers to its pings
+		ok(t, stream.Send(&wire.GossipMessages{Messages: []*wire.GossipMessage{{Is: &wire.GossipMessage_Entry{Entry: wire.Encode(c.choiceOf(first))}}}}))
+	}
+	c.expectNoChoice()
 }

@@ -119,14 +119,14 @@ func TestOneSlowClockLetsNoChoiceInAfterTheClose(t *testing.T) {
 	c.expectNoChoice()
 }
 
-func TestAMemberThatLiesAboutTheTimeCannotBringInALateChoice(t *testing.T) {
+func TestALyingMemberCannotBringInALateChoiceBehindASlowClock(t *testing.T) {
 	if bugtest.StillOpen(t, "X53") {
 		return
 	}
 	c, first := afterACloseThatOneClockMissed(t)
 	ctx, cancel := context.WithCancel(c.ctx)
 	defer cancel()
-	for _, d := range c.doors(c.keyOf(c.Members[3]))[1:3] {
+	for _, d := range c.doors(c.keyOf(c.Members[0]))[1:] {
 		stream, err := d.link.Open(ctx, link.GossipStream)
 		ok(t, err)
 		go stream.Next() // to hear the answers to its pings

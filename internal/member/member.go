@@ -293,6 +293,7 @@ func (m *member) startConsensus(listen string) (*consensus.Node, error) {
 		Log:    m.log,
 		Fail:   m.fail,
 		Now:    m.clock.Agreed,
+		InTime: m.replica.InTime,
 		Tamper: m.tamper,
 
 		RoundTrip: m.mesh.RoundTrip(m.life, trust.Latest()),

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/lab/rogue"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -120,9 +119,6 @@ func TestOneSlowClockLetsNoChoiceInAfterTheClose(t *testing.T) {
 }
 
 func TestALyingMemberCannotBringInALateChoiceBehindASlowClock(t *testing.T) {
-	if bugtest.StillOpen(t, "X53") {
-		return
-	}
 	c, first := afterACloseThatOneClockMissed(t)
 	ctx, cancel := context.WithCancel(c.ctx)
 	defer cancel()
@@ -132,5 +128,8 @@ func TestALyingMemberCannotBringInALateChoiceBehindASlowClock(t *testing.T) {
 		go stream.Next() // to hear the answers to its pings
 		ok(t, stream.Send(&wire.GossipMessages{Messages: []*wire.GossipMessage{{Is: &wire.GossipMessage_Entry{Entry: wire.Encode(c.choiceOf(first))}}}}))
 	}
+	c.expectNoChoice()
+	c.tell(rogue.ClockOffBy(2*time.Hour), c.Members[3]) // the choice still waits at each member
+	c.awaitFinal(func(f *client.Final) bool { return f.Challenge.Closed })
 	c.expectNoChoice()
 }

@@ -1,6 +1,6 @@
 # X31: one clock on an earlier day stops all submissions while f members are away
 
-**Status:** open. If f members are away and one member's clock is on an earlier day, a member that restarts refuses every submission until one of the absent is back or that clock is set.
+**Status:** fixed in pass 2
 
 ## How it showed
 The outside check's *wrong-clocks-of-7*, with seed 1, broke B8 and D59: nothing was saved for three minutes with a quorum up. The first 35 s of that were [X30](X30-asleep-until-the-founding.md).
@@ -15,16 +15,20 @@ Until a member has heard a quorum it vouches with its own time, which was right.
 for an offer that lists it, and the offer then ages by only 50 ms a block.
 
 ## Fix
-None yet. The ledger's time never goes back, so a member need never take the day for earlier than the ledger's. For the second form, it could vouch for no offer until it knows the agreed time.
+A member never takes the time for earlier than the ledger's: see `Replica.Present`. The ledger's time also runs on meanwhile, which is [X50](X50-timers-stand-still.md).
 
 ## Tests
-`e2e.TestOneClockThatIsADayBehindStopsNoSubmissionWhileAQuorumIsUp` is marked, and was seen to fail. The second form has no test of its own.
+`e2e.TestOneClockThatIsADayBehindStopsNoSubmissionWhileAQuorumIsUp` was seen to fail without the fix, and only its mark is gone. The scenarios were run again unchanged, and are in
+[the outside check's record](../2027-01-05-outside-check.md).
+
+Tests that changed: `e2e.TestWrongClocksNeitherStopScoresNorMoveTheirTimes` started members that were running, which does nothing. It now stops them first. In `checker/testdata/bugs.toml`, one planted bug
+follows the new argument of `addOffer`.
 
 ## Cost
-None yet.
+None. The day's new quota still waits with the ledger's time.
 
 ## What was tried and failed
-Nothing has failed. In a trial the test passed once `CheckOffer` raised its time to that of the last block.
+Nothing.
 
 ## Attempts to break the fix
-There is no fix.
+Only by its author so far.

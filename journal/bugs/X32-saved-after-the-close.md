@@ -1,6 +1,6 @@
 # X32: one slow clock lets submissions in after the close while f members are away
 
-**Status:** open. If f members are away, others have restarted since, and one member's clock is slow, a challenge goes on taking submissions after its close, for as long as that clock is behind.
+**Status:** fixed in pass 2
 
 ## How it showed
 The outside check's *wrong-clocks*, with seed 829133, broke D23. One clock of four was 90 s behind, and one member was away. Submissions that were first sent up to 67 s after the close were saved and scored.
@@ -12,17 +12,24 @@ The guide says that closing times wait only for more than f slow clocks. The thr
 As in [X31](X31-a-day-behind.md), a member that has restarted takes the slowest clock of the quorum for the agreed time. Its votes carry that, and so does the `clock_ms` of its vouches, which is meant to keep late offers out.
 
 ## Fix
-None yet. One slow clock and two right ones look just like one right clock and two that are ahead, so the ledger's time must wait. But a member need not vouch for an offer while most of the clocks that it
-has heard are past the close. That would cost submissions their turn while most of those that are up run ahead, which the threat model does not assume.
+One slow clock and two right ones look just like one right clock and two that are ahead, so the ledger's time must wait, and nobody may say that the challenge has closed. But nobody need vouch.
+`clock.Latest` is the time that all but the f slowest of the clocks heard have reached. While at most f are wrong it lies between two right ones, whoever is away. While a submission's close or expiry lies between the
+agreed time and that, a member answers that it cannot tell, and the client tries again. It looks once more as it signs the vouch, since admission can take long.
+
+A peer's reading that falls back still counts at its former value there for 5 s. Otherwise the messages that waited while a machine was paused would turn its time back.
+
+The other uses of the agreed time were read too, which found [X50](X50-timers-stand-still.md), [X51](X51-chosen-after-the-close.md), [X52](X52-quota-by-the-machines-clock.md) and [X53](X53-a-liars-late-choice.md).
 
 ## Tests
-`e2e.TestOneSlowClockLetsNoSubmissionInAfterTheClose` is marked, and was seen to fail.
+`e2e.TestOneSlowClockLetsNoSubmissionInAfterTheClose` was seen to fail without the fix, and only its mark is gone. `tallies.TestAnOfferThatMayBeLateGetsNoVouch`,
+`clock.TestNoFWrongClocksMoveTheLatestTimeWhoeverIsAway` and `clock.TestReadingsThatHaveWaitedDoNotHoldTheLatestTimeBack` use what the fix added, so they were not run without it.
 
 ## Cost
-None yet.
+If some member has not been heard since a start, and all but f of the clocks that have been are ahead of a submission's close or expiry, that submission waits until they are set or the member is back.
+That takes more than f wrong clocks. A late submission behind a slow clock waits too, and is told of the close only later.
 
 ## What was tried and failed
-Nothing has been tried.
+Nothing.
 
 ## Attempts to break the fix
-There is no fix.
+Only by its author so far. An entry's expiry is still judged by the ledger's time alone, as the protocol says, so it comes late when that does. Holding entries back would stop the ledger while most clocks are ahead.

@@ -766,6 +766,7 @@ Each ran with seeds 1 and 829133, on seven overloaded cores. *stepped-clock* and
 | D23 | With f members away and one clock 90 s behind, submissions were saved up to 67 s after the close. | [X32](bugs/X32-saved-after-the-close.md) |
 
 Commit R has the fix of X30. No member slept there or at commit S, with either seed that had shown it. X31 and X32 are open at both, so the scenarios that show them still break.
+Commits T and U have their fixes, and those scenarios held there, unchanged. Whether *wrong-clocks* meets X32 is a matter of timing, so *slow-at-the-close* is the better witness.
 
 Four first runs failed through the check's own fault. In *wrong-clocks* and *midnight* its clock crashed the program. In *prying* the judge took a short receipt that was rightly refused for a false one.
 In *a-fork* a reader that had not seen the lost history rightly followed the new one, and hospitals stopped, as their guide says.
@@ -803,6 +804,8 @@ Commit P is "Show that one slow clock stops submissions, or lets late ones in, w
 Commit Q is "Space the bins by how common the outcome is, and keep those for noise from lying empty at the top (W102, W31, W43, W140)".
 Commit R is "Show without PyTorch that a network of 16 layers can be refused a proof (W97)".
 Commit S is "Rely on the folder of a hospital that was stopped just after a report".
+Commit T is "Let nothing in that may be late by the clocks not heard, and keep the ledger's time running behind a slow one (X31, X32, X50 to X52)".
+Commit U is "Propose and vote for no choice of finalist that may be late (X53)".
 
 | date | commit | seed | scenario | saved | scores | faults | result | bug |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -968,3 +971,12 @@ Commit S is "Rely on the folder of a hospital that was stopped just after a repo
 | 2027-01-05 | S | 829133 | slow-at-the-close | 32 | 32 | 4 | **broke D23** | [X32](bugs/X32-saved-after-the-close.md) |
 | 2027-01-05 | S | 829133 | wrong-clocks | 93 | 101 | 52 | held |  |
 | 2027-01-05 | S | 829133 | wrong-clocks-of-7 | 62 | 70 | 67 | **broke B8, D59** | [X31](bugs/X31-a-day-behind.md) |
+| 2027-01-05 | T | 829133 | wrong-clocks | 94 | 102 | 51 | held |  |
+| 2027-01-05 | T | 1 | wrong-clocks-of-7 | 51 | 59 | 67 | held |  |
+| 2027-01-05 | T | 1 | a-day-behind | 9 | 9 | 2 | held |  |
+| 2027-01-05 | T | 1 | slow-at-the-close | 16 | 16 | 4 | held |  |
+| 2027-01-05 | U | 829133 | wrong-clocks | 94 | 102 | 52 | held |  |
+| 2027-01-05 | U | 829133 | slow-at-the-close | 20 | 20 | 4 | held |  |
+| 2027-01-05 | U | 1 | wrong-clocks | 91 | 99 | 40 | held |  |
+| 2027-01-05 | U | 1 | wrong-clocks-of-7 | 51 | 59 | 60 | held |  |
+| 2027-01-05 | U | 1 | a-day-behind | 9 | 9 | 2 | held |  |

@@ -980,3 +980,5 @@ Commit U is "Propose and vote for no choice of finalist that may be late (X53)".
 | 2027-01-05 | U | 1 | wrong-clocks | 91 | 99 | 40 | held |  |
 | 2027-01-05 | U | 1 | wrong-clocks-of-7 | 51 | 59 | 60 | held |  |
 | 2027-01-05 | U | 1 | a-day-behind | 9 | 9 | 2 | held |  |
+| 2027-01-05 | U | 1 | close-in-an-outage | 15 | 21 | 7 | held |  |
+| 2027-01-05 | U | 1 | midnight | 119 | 119 | 7 | held |  |

@@ -16,6 +16,7 @@ for an offer that lists it, and the offer then ages by only 50 ms a block.
 
 ## Fix
 A member never takes the time for earlier than the ledger's: see `Replica.Present`. The ledger's time also runs on meanwhile, which is [X50](X50-timers-stand-still.md).
+That also ends the second form's wait for the absent member: the ledger's time reaches those vouches, or after 20 s the offer is dropped and vouched for anew. This is read from the code, and *wrong-clocks* held with seed 1.
 
 ## Tests
 `e2e.TestOneClockThatIsADayBehindStopsNoSubmissionWhileAQuorumIsUp` was seen to fail without the fix, and only its mark is gone. The scenarios were run again unchanged, and are in
@@ -25,10 +26,10 @@ Tests that changed: `e2e.TestWrongClocksNeitherStopScoresNorMoveTheirTimes` star
 follows the new argument of `addOffer`.
 
 ## Cost
-None. The day's new quota still waits with the ledger's time.
+A submission that is sent just as members start beside a slow clock can still wait some 20 s. The day's new quota still waits with the ledger's time.
 
 ## What was tried and failed
-Nothing.
+The second form has no test of its own. One that submitted while only two members were up was saved within seconds, so it cannot have met the early vouches, and was not kept.
 
 ## Attempts to break the fix
 Only by its author so far.

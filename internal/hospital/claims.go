@@ -11,13 +11,19 @@ import (
 // claims holds the overruns that tasks have found, for the ledger to hear of.
 // Its zero value is ready, and it is safe for concurrent use.
 type claims struct {
-	tallies latest[[]*wire.Tally]
+	tallies latest[[]claim]
 
 	mu    sync.Mutex      // held to change either field
 	teams map[string]bool // those that have had a model overrun since the hospital started
 }
 
-func (c *claims) add(t *wire.Tally) {
+// A claim is on one tally. The ledger blames the model only for what it did in the sandbox.
+type claim struct {
+	*wire.Tally
+	inSandbox bool
+}
+
+func (c *claims) add(t claim) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.teams == nil {
@@ -35,21 +41,26 @@ func (c *claims) suspects(team string) bool {
 	return c.teams[team]
 }
 
-// unheard returns the claims that the ledger lacks, and a channel that is closed when there is a new one.
+// unheard returns a sign of life with the claims that the ledger lacks, as many as fit, and a channel that is closed when there is a new one.
 // It forgets the others.
-func (c *claims) unheard(asked *duties) (numbers []uint64, changed <-chan struct{}) {
+func (c *claims) unheard(asked *duties) (working *wire.Working, changed <-chan struct{}) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	known, _ := c.tallies.get()
-	left := slices.DeleteFunc(slices.Clone(known), func(t *wire.Tally) bool {
+	left := slices.DeleteFunc(slices.Clone(known), func(t claim) bool {
 		return asked.owed[t.Number] == nil || ledger.Overruns(ledger.DutyOn(asked.record, t.Panel), t.Number)
 	})
 	if len(left) < len(known) {
 		c.tallies.set(left)
 	}
-	for _, t := range left {
-		numbers = append(numbers, t.Number)
+	working = &wire.Working{SeenHeight: asked.height}
+	for _, t := range left[:min(len(left), ledger.MaxClaims)] {
+		if t.inSandbox {
+			working.Overruns = append(working.Overruns, t.Number)
+		} else {
+			working.Failures = append(working.Failures, t.Number)
+		}
 	}
 	_, changed = c.tallies.get()
-	return numbers, changed
+	return working, changed
 }

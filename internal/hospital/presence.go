@@ -17,8 +17,8 @@ func (h *hospital) stayPresent(ctx context.Context) {
 		d, newDuties := h.duties.get()
 		seats, newSeats := h.seats.get()
 		patience := seats.signOfLife()
-		overruns, newClaims := h.claims.unheard(d)
-		if len(overruns) == 0 && (patience == 0 || time.Duration(d.record.GetSilentMs())*time.Millisecond < patience) {
+		working, newClaims := h.claims.unheard(d)
+		if len(working.Overruns)+len(working.Failures) == 0 && (patience == 0 || time.Duration(d.record.GetSilentMs())*time.Millisecond < patience) {
 			select {
 			case <-newClaims:
 			case <-newDuties:
@@ -30,7 +30,7 @@ func (h *hospital) stayPresent(ctx context.Context) {
 		// An acceptance is only one member's word. If the record still says the same after
 		// a pause, the entry goes again, most likely through another member.
 		posting, cancel := context.WithTimeout(ctx, max(2*patience, 5*time.Second))
-		err := h.client.Post(posting, &wire.Entry{Step: &wire.Entry_Working{Working: &wire.Working{SeenHeight: d.height, Overruns: overruns[:min(len(overruns), ledger.MaxClaims)]}}})
+		err := h.client.Post(posting, &wire.Entry{Step: &wire.Entry_Working{Working: working}})
 		cancel()
 		h.log.Debug("sent a sign of life", "height", d.height, "error", err)
 		wait.For(ctx, min(max(patience/2, 600*time.Millisecond), 2*time.Second))

@@ -2,11 +2,13 @@ package hospital
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -36,5 +38,25 @@ func TestNoModelIsTriedForEver(t *testing.T) {
 	}
 	if claimed, _ := task.claims.tallies.get(); len(claimed) == 0 || rested < time.Hour {
 		t.Errorf("it was given up after %v, with %d claims", rested, len(claimed))
+	}
+}
+
+// The ledger holds a score for good once K hospitals blame its model, so none may do so for a fault of its own.
+func TestOnlyAFailureInTheSandboxBlamesTheModel(t *testing.T) {
+	h := &hospital{duties: new(latest[*duties])}
+	asked := &duties{record: new(wire.Hospital), owed: map[uint64]*wire.Tally{}}
+	h.duties.set(asked)
+	taskOn := func(number uint64) *task {
+		asked.owed[number] = &wire.Tally{Number: number}
+		return &task{hospital: h, form: ledger.Form{Tally: asked.owed[number], Spec: new(wire.ChallengeSpec)}}
+	}
+	refused := taskOn(1)
+	for range 3 {
+		_ = refused.failedHere(t.Context(), errors.New("refusing a model that the members admitted"))
+	}
+	_ = taskOn(2).claimFailure(time.Now())
+	_ = taskOn(3).claimOverrun()
+	if working, _ := h.claims.unheard(asked); !slices.Equal(working.Failures, []uint64{1}) || !slices.Equal(working.Overruns, []uint64{2, 3}) {
+		t.Errorf("it claims %v", working)
 	}
 }

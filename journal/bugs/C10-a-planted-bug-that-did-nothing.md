@@ -22,3 +22,6 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+The edit was read against its earlier text. It swaps the same two scores under the same condition, now on both paths, and the case must still be found under the same promise.

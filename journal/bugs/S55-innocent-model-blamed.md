@@ -28,3 +28,4 @@ So longer trouble that spares the trial model still brings a claim. The other ch
 
 ## Attempts to break the fix
 By reading only. The rests between attempts at most double, so the claim comes within half of the stall time. Two brief failures that were far apart counted as one long one, and brought a claim, which the second part mends.
+A later reading went through the second part, and found nothing. Errors outside the sandbox have no trial model to clear them, so they no longer blame the model: see [S90](S90-a-hospital-blamed-the-model.md).

@@ -22,9 +22,9 @@ Tests that changed: the one on real nodes now also wants the score once the erro
 `hospital.TestAProvedModelThatKeepsFailingIsNotTriedForEver` shares its set-up with two new tests, and has the same limits.
 
 ## Cost
-A hospital that dislikes a proved result can stay out of that score by a public claim, where it took a stall. It is counted as absent in that score's bound either way, and the second score waits for it.
+A hospital that dislikes a proved result can stay out of that score by a public claim, where it took a stall. While an older claim of its own is still open, that costs no further wait. It is counted as absent in that score's bound either way, and the second score waits for it.
 It no longer has to send late reports to come back. A proved model that fails at fewer than all hospitals can split a cell, as their absence did.
-A hospital that can admit no model at all, as with a wrong version, now claims each where it stalled. On unproved models that leaves out its cell.
+A hospital that can admit no model at all, as with a wrong version, now claims each where it stalled. Every score then waits for its claim, 15 to 30 s by default, where a stalled hospital cost one wait.
 
 ## What was tried and failed
 - Taking the claim as for other models is S9 again.
@@ -32,3 +32,9 @@ A hospital that can admit no model at all, as with a wrong version, now claims e
 - A claimed proof is not moved to the tier of overruns, which could then hold a second large circuit.
 - At first it kept its old turn too. Three long proofs that kept failing then held their tier between them, and a newer one never ran, which would have stalled the hospital after all.
   So it goes last in its own tier. `hospital.TestProofsThatKeepFailingHoldUpNoOtherForLong` was seen to fail before that.
+
+## Attempts to break the fix
+On 180 tallies of 12 panels, random claims got the same cohort as the same hospitals' absence, with all the splits and patches that came before, and at most 2 s later.
+So they give a team and a hospital no sum that a stall would not. By reading, the sample's bound counts every seat outside the cohort as absent, and every second score as a try, whatever the cause.
+What a hospital gains is that it need not look stalled, which no promise rules out, and the threat model now says so. On unproved models the fix did harm: see [S90](S90-a-hospital-blamed-the-model.md).
+The changed tests were read against their earlier text, and are as strict.

@@ -21,13 +21,18 @@ A handover takes back the vouch of the member that leaves.
 Tests that changed:
 - The first waited for a round of the large job, which now never comes. It waits for that or for the first member's vouch, and then sends the same model to the same member.
   It no longer passes if the job is refused. It also wants another team's small job to finish, and the large one to wait still, with one vouch.
-- `ledgertest.Start`, and the members of the simulation and of `mixed`, vouch for jobs. No draw of any seed moved for `mixed`; the simulation's vouches can be lost like any other.
+- `ledgertest.Start`, and the members of the simulation and of `mixed`, vouch for jobs. The simulation's vouches can be lost like any other. The new field and entries moved the draws of `mixed`: see [S92](S92-a-seed-lost-its-case.md).
 
 ## Cost
-A job starts up to a quarter of a second and a block later. `Job` has two more fields, and `Vouch` one. A job that no quorum has room for waits until its team stops it,
+A job starts up to a quarter of a second and a block later. `Job` has two more fields, and `Vouch` one. A job that no quorum has room for waits for five minutes ([S91](S91-a-job-waits-for-ever.md)),
 and meanwhile holds its hospitals' budget and its share of the limit of [S52](S52-many-jobs-fill-memory.md), as a running one does.
 As with a submission, up to f members can still be outvoted.
 
 ## What was tried and failed
 - Members that lack room could refuse a round's reports. Those would then stay in the hospitals' outboxes, which scoring needs too.
 - Holding back only the first round's seal would let each waiting job store a round's reports.
+
+## Attempts to break the fix
+On real nodes, of two jobs that fitted only one at a time, the first ran and the second waited and said why, also after all members restarted. It began when the first was stopped.
+`mixed` stops jobs, revokes teams and changes members at any time, and its audit and its sums of budgets held. A job that never got its vouches kept other teams' jobs out for good: see S91.
+The test on real nodes was read against its earlier text, and is stricter.

@@ -20,3 +20,6 @@ With the most subgroups, a panel has room for about 2,480 hospitals, or 620 with
 
 ## What was tried and failed
 Nothing. The key's history is in the 32 MiB, and grows with each change of members, which no rule bounds.
+
+## Attempts to break the fix
+By reading only. The targets and the subgroups are checked before their size is computed, and an enrolment that replaces another is not counted twice.

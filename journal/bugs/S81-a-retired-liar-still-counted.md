@@ -21,3 +21,6 @@ Such a report counts about a second later.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+By reading only. A member whose vouch was dropped makes it again, since the state lacks it. A report that counted before the handover had at most f liars among its vouchers.

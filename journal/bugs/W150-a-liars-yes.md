@@ -20,3 +20,6 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+By reading only. The proof of a team's record holds its party too, so an honest invitation is still confirmed. An opening is called refused if the challenge closes before the read, which is true by then.

@@ -20,3 +20,6 @@ Each such refusal takes one more read.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+By reading only, for a refusal that the further read would now hide. Each caller's condition was held against the order of its rule's checks. A wrong sample is malformed, and is still refused. A withdrawal after its motion has passed does not move its turn, and is still refused.

@@ -19,3 +19,6 @@ One more read for each motion to admit that has passed.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+By reading only. A challenge that has closed and was not withdrawn is still called admitted, which is true. A failed read is an error, and no confirmation.

@@ -21,3 +21,6 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+By reading only. It takes f+1 members to refuse, so no liar can end a command. An entry whose turn was brought up to date is not counted, and nor is one that expired.

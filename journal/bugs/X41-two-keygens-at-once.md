@@ -19,3 +19,6 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+By reading only. The lock is taken before the check for a key and is kept until both files are written, and it ends with its process.

@@ -20,3 +20,6 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+By reading only, for a way in which a peer could stop a sound member. The quorum's signatures are checked first, for the next height and this member's own roster, and they bind the block's bytes. A block of another fork follows another block, and stops nobody.

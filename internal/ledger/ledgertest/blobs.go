@@ -23,12 +23,19 @@ func kinds(records uint64, layout counts.Layout) []int {
 	return kinds
 }
 
+func (c *Consortium) kindsAt(hospital string, records uint64, layout counts.Layout) []int {
+	if c.SubgroupKinds != nil && layout.Subgroups() > 0 {
+		return c.SubgroupKinds(hospital)
+	}
+	return kinds(records, layout)
+}
+
 // enrolled returns the arguments of tally.Key.Enrol.
 func (c *Consortium) enrolled(hospital, panel string, spec *wire.ChallengeSpec, e *wire.Enrolment) (*tally.Statement, []uint64, [32]byte) {
 	layout := ledger.EnrolmentLayout(panel, spec)
 	layout.Stated = e.Subgroups
 	return Must(ledger.EnrolmentStatement(c.Trust.ID, panel, spec, e)),
-		Must(layout.EnrolmentCounts(kinds(e.Records, layout))),
+		Must(layout.EnrolmentCounts(c.kindsAt(hospital, e.Records, layout))),
 		c.Key(hospital).Derive("test enrolment")
 }
 
@@ -47,7 +54,7 @@ func (c *Consortium) enrolment(hospital, challenge, panel string, records uint64
 	admitted := Must(v.Challenge(challenge))
 	e := &wire.Enrolment{Key: c.Key(hospital).Public(), Commitment: wire.Hash(fmt.Append(nil, hospital, records)), Records: records}
 	if layout := ledger.EnrolmentLayout(panel, admitted.Spec); layout.Subgroups() > 0 {
-		e.Subgroups = Must(layout.RoundSubgroups(kinds(records, layout), func(int) uint64 { return records }))
+		e.Subgroups = Must(layout.RoundSubgroups(c.kindsAt(hospital, records, layout), func(int) uint64 { return records }))
 	}
 	proved := Must(Must(v.Key(admitted.KeyEpoch)).Enrol(c.enrolled(hospital, panel, admitted.Spec, e)))
 	enrol := &wire.Enrol{Panel: panel, Revision: revision, Commitment: e.Commitment, Records: records, ClassCounts: proved, Subgroups: e.Subgroups}

@@ -3589,6 +3589,7 @@ type Working struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SeenHeight    uint64                 `protobuf:"varint,1,opt,name=seen_height,json=seenHeight,proto3" json:"seen_height,omitempty"` // proves that it is no replay
 	Overruns      []uint64               `protobuf:"varint,100,rep,packed,name=overruns,proto3" json:"overruns,omitempty"`              // tallies whose models have run far longer than their costs
+	Failures      []uint64               `protobuf:"varint,101,rep,packed,name=failures,proto3" json:"failures,omitempty"`              // those that keep failing outside the sandbox, which no team can bring about
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3633,6 +3634,13 @@ func (x *Working) GetSeenHeight() uint64 {
 func (x *Working) GetOverruns() []uint64 {
 	if x != nil {
 		return x.Overruns
+	}
+	return nil
+}
+
+func (x *Working) GetFailures() []uint64 {
+	if x != nil {
+		return x.Failures
 	}
 	return nil
 }
@@ -4784,11 +4792,12 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\arecords\x18\x04 \x01(\x04R\arecords\x12!\n" +
 	"\fclass_counts\x18\x05 \x01(\fR\vclassCounts\x12\x1c\n" +
 	"\tsubgroups\x18\x06 \x03(\x04R\tsubgroups\x12/\n" +
-	"\x13feature_commitments\x18( \x01(\fR\x12featureCommitments\"F\n" +
+	"\x13feature_commitments\x18( \x01(\fR\x12featureCommitments\"b\n" +
 	"\aWorking\x12\x1f\n" +
 	"\vseen_height\x18\x01 \x01(\x04R\n" +
 	"seenHeight\x12\x1a\n" +
-	"\boverruns\x18d \x03(\x04R\boverruns\"L\n" +
+	"\boverruns\x18d \x03(\x04R\boverruns\x12\x1a\n" +
+	"\bfailures\x18e \x03(\x04R\bfailures\"L\n" +
 	"\vUnreachable\x12\x1c\n" +
 	"\thospitals\x18\x01 \x03(\tR\thospitals\x12\x1f\n" +
 	"\vseen_height\x18\x02 \x01(\x04R\n" +

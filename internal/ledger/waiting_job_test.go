@@ -1,0 +1,41 @@
+package ledger_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// Two of four members have room for the job, which takes every hospital's whole budget. Its team never stops it.
+func TestAJobThatNoQuorumHasRoomForHoldsNothingForEver(t *testing.T) {
+	s := &stage{Consortium: trainers().Clone()}
+	spec := titled("too large", 10)
+	id := ledger.JobID(s.Trust.ID, s.Key("ada").Public(), spec)
+	room := &wire.Vouch{Jobs: [][]byte{id}}
+	s.Accept(s.Train("ada", spec), s.Vouch(0, room), s.Vouch(1, room))
+	wantJobRefusal(t, s.Consortium, s.Train("bob", titled("", 1)), wire.Reason_REASON_NOT_ALLOWED, "budget")
+
+	// An outage of the ledger is no part of the wait, and the last vouch counts until the end of it.
+	s.BlockAt(s.At.TimeMs+time.Hour.Milliseconds(), s.NextProposer())
+	ended := func() bool { return s.Job(id).Ended != nil }
+	s.wait(290*time.Second, ended)
+	late := s.Clone()
+	late.Accept(late.Vouch(2, room))
+	for range 100 {
+		late.BlockAt(late.At.TimeMs+500, late.NextProposer())
+	}
+	if job := late.Job(id); job.Waits || job.Ended != nil {
+		t.Fatalf("with a quorum's word, the job waits or has ended: %s", ledger.WhyStopped(job))
+	}
+
+	s.wait(20*time.Second, ended)
+	if why := ledger.WhyStopped(s.Job(id)); !ended() || !strings.Contains(why, "room") {
+		t.Fatalf("the job still waits, or says %q", why)
+	}
+	wantNoTraining(t, s.Consortium)
+	wantRoundsSpent(t, s.Consortium, 0, 0)
+	s.PlayRounds(s.Start("bob", titled("", 1)), 2)
+}

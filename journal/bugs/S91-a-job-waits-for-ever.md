@@ -1,0 +1,23 @@
+# S91: a job that never got its vouches kept other teams' jobs out for good
+
+**Status:** fixed in pass 2
+
+## How it showed
+In an attempt on [S65](S65-one-member-starts-a-job.md), whose fix caused it. Two of four members had room for a job that took every hospital's whole budget for training.
+It never ran, and never ended. Every other team's job was refused for the budget until its team chose to stop it. The same holds for its room in the members' memory, and on the disks of those that had vouched.
+
+## Cause
+A job takes all those when it starts, and nothing bounded its wait. An offer of a submission is dropped after 20 s.
+
+## Fix
+The rules stop a job that has waited for five minutes, and give its budget back. Its status says why. The time is counted as for all timers, so an outage of the ledger is no part of it.
+
+## Tests
+`ledger.TestAJobThatNoQuorumHasRoomForHoldsNothingForEver`, seen to fail without the fix.
+
+## Cost
+`Job` has one more field, and there is one more cause of a stop. The ledger makes blocks while a job waits, and each block reads the jobs that have not ended.
+A job that was stopped so counts among its team's five for the day, which bounds how often this can be done, and needs another title to be sent again.
+
+## What was tried and failed
+Nothing.

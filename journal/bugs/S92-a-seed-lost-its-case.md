@@ -1,0 +1,27 @@
+# S92: a seed of the mixed worlds no longer played the case that it was kept for
+
+**Status:** fixed in pass 2
+
+## How it showed
+In a check of the tests that [S65](S65-one-member-starts-a-job.md) changed. The seed of [S44](S44-the-driver-expected-a-hospital-that-refused.md) had sealed three finalists without a hospital that refused a team.
+It now had no such hospital, nor did any of the usual worlds, and the test still passed.
+
+## Cause
+The driver draws for each field of an entry that it bends, and for each entry of a block. So a new field or vouch changes every world from there on.
+
+## Fix
+Only tests changed. Four more worlds have such a hospital by design, and their test fails if no final leaves it out.
+
+Twelve more have a second challenge on the first one's records, and uneven subgroups in either, which the driver had never drawn. Every combination of their sums is held against the true sizes.
+They excuse a wait on a panel that never had a cohort, or that has a revoked hospital, and a final there need not have every healthy hospital. In both kinds, half of the hospitals claim failures ([S90](S90-a-hospital-blamed-the-model.md)).
+
+## Tests
+`mixed.TestALatecomerThatRefusesEveryTeam` and `TestEveryFeatureOnSharedRecordsWithSubgroups`. The second was seen to fail when the rule left out the subgroups of shared records.
+
+Tests that changed: `mixed.TestEveryFeatureTogether` shares its driver with those. It keeps its seeds and its checks, and draws nothing for them.
+
+## Cost
+About six seconds.
+
+## What was tried and failed
+With fewer hospitals that had almost no children, the twelve worlds missed that planted bug.

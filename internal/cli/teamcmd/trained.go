@@ -69,7 +69,7 @@ func (a *app) awaitModel(ctx context.Context, c *cli.Connection, id []byte, file
 	}{files, trained, a.FailureOf(failed)}
 	err = a.Print(result, func(w io.Writer) {
 		writeTrained(w, trained)
-		fmt.Fprintf(w, "\nThe model is in %s, ready for \"tallyboard submit\". Its receipt was checked in full, and is in %s.\n", files.Model, files.Receipt)
+		fmt.Fprintf(w, "\nThe model is in %s. Try it with \"tallyboard model check\", and then submit it. Its receipt was checked in full, and is in %s.\n", files.Model, files.Receipt)
 		writeAllCautions(w, trained.NotProved)
 	})
 	return errors.Join(failed, err)

@@ -11,8 +11,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// ONNX returns the model with these weights. They are exact in the file, but it computes in
-// float32, so a record on the very edge between two classes may fall on the other side.
+// ONNX returns the model with these weights. They are exact in the file, but it rounds otherwise
+// than training does, so a record on the very edge between two classes may fall on the other side.
 func ONNX(plan *training.Plan, challenge *wire.ChallengeSpec, weights []int64) []byte {
 	b, features := onnx.NewBuilder(), len(challenge.Features)
 	x := input(b, challenge)
@@ -42,18 +42,24 @@ func input(b *onnx.Builder, challenge *wire.ChallengeSpec) string {
 	return b.Op("Flatten", []string{b.Input("x", onnx.DataType_FLOAT, shape...)})
 }
 
+// dense adds up in float64. Noise makes weights large, and what float32 could do to such sums would have the model refused a proof.
 func dense(b *onnx.Builder, x string, layer training.Layer, weights []int64) string {
-	var matrix, biases []float32
+	var matrix, biases []float64
 	for j := range layer.Outputs {
 		row := layer.Row(weights, j)
 		for _, w := range row[:layer.Inputs] {
-			matrix = append(matrix, float32(w)/training.One)
+			matrix = append(matrix, float64(w)/training.One)
 		}
-		biases = append(biases, float32(row[layer.Inputs])/training.One)
+		biases = append(biases, float64(row[layer.Inputs])/training.One)
 	}
-	return b.Op("Gemm", []string{
-		x, b.Constant(onnx.NewTensor(matrix, layer.Outputs, layer.Inputs)), b.Constant(onnx.NewTensor(biases, layer.Outputs)),
+	x = b.Op("Gemm", []string{
+		cast(b, x, onnx.DataType_DOUBLE), b.Constant(onnx.NewTensor(matrix, layer.Outputs, layer.Inputs)), b.Constant(onnx.NewTensor(biases, layer.Outputs)),
 	}, onnx.Int("transB", 1))
+	return cast(b, x, onnx.DataType_FLOAT)
+}
+
+func cast(b *onnx.Builder, x string, to onnx.DataType) string {
+	return b.Op("Cast", []string{x}, onnx.Int("to", int64(to)))
 }
 
 func scalar(b *onnx.Builder, value float32) string {

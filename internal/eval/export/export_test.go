@@ -66,7 +66,7 @@ func TestTheFileIsAdmittedAndPredictsAsTheWeightsDo(t *testing.T) {
 func TestTheBytesNeverChange(t *testing.T) {
 	spec := &wire.ChallengeSpec{Features: []string{"a"}, Targets: []*wire.Target{{Classes: make([]string, 3)}}, MinHospitals: 5}
 	plan := must((&jobfile.File{Model: "network", Hidden: 1, ExactSums: true, Scaling: map[string][2]float32{"a": {1, 2}}}).Plan(spec))
-	const want = "18e922ce5153785f6d2d080b6f653c3f5810d013b1405f16ff0700b673a41cfa"
+	const want = "fa9e8e4f18841a3d2306fba4613b66425c367dbb043d5bdde0264df94868eb9f"
 	if got := fmt.Sprintf("%x", wire.Hash(export.ONNX(plan, spec, []int64{1, -2, 3, -4, 5, -6, 7, -8}))); got != want {
 		t.Errorf("the file has the hash %s", got)
 	}

@@ -180,7 +180,9 @@ func clip(s step) []element {
 		f := s.number(e)
 		switch hasLow, hasHigh := low > -math.MaxFloat32, high < math.MaxFloat32; {
 		case hasLow && hasHigh:
+			s.roundoff = wideRoundoff // only tracing computes here: the file just compares
 			f = s.line(s.curved(rampCurve, s.times(s.line(f, 1, -low), 1/(high-low))), high-low, low)
+			f.size, s.roundoff = everywhere(max(-low, high)), 0
 		case hasLow:
 			f = s.line(s.relu(s.line(f, 1, -low)), 1, low)
 		case hasHigh:

@@ -28,7 +28,10 @@ func cast(s step) []element {
 		case e.kind == class && (s.elem != onnx.DataType_BOOL || len(e.among) <= 2):
 		case isReal(s.elem) && s.elem == s.model.TensorType(s.Input[0]):
 		case isReal(s.elem):
-			e.source, e.form = s.then(e.source, func(x float64) float64 { return x }), e.form.withNoise(roundingError(e.form.size, 0))
+			e.source = s.then(e.source, func(x float64) float64 { return x })
+			if s.model.TensorType(s.Input[0]) != onnx.DataType_FLOAT { // a float64 holds any float32
+				e.form = e.form.withNoise(roundingError(e.form.size, 0))
+			}
 			if e.kind == constant {
 				e = constantElement(s.castNumber(e.form.bias))
 			}
@@ -197,6 +200,10 @@ func gemm(s step) []element {
 	if s.attribute("transB").GetI() == 0 && s.spend(termWork*len(weights)) {
 		results := len(weights) / inputs
 		weights = pick(weights, places(0, []int{results, inputs}, []int{1, results}))
+	}
+	if s.OpType == "Gemm" && s.elem == onnx.DataType_DOUBLE { // as in the models that hospitals train together
+		s.roundoff = wideRoundoff
+		defer func() { s.roundoff = 0 }()
 	}
 	products := s.products(weights, inputs)
 	if s.OpType == "Gemm" && s.err == nil {

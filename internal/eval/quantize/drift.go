@@ -35,6 +35,8 @@ func (b bound) max(c bound) bound { return bound{max(b.box, c.box), max(b.origin
 const (
 	roundoff    = 0x1p-24  // the greatest relative error of one float32 operation
 	leastNormal = 0x1p-126 // below which a processor may put 0 for a float32
+	// wideRoundoff stands for that of a float64. It is 2^16 times the true one, since it must cover tracing's own rounding too.
+	wideRoundoff = 0x1p-37
 )
 
 // probabilityNoise is the difference in logits that a float32 probability near one half cannot show.
@@ -42,6 +44,10 @@ var probabilityNoise = everywhere(8 * roundoff)
 
 // roundingError bounds the error of a sum of so many products, in any order, whose sizes add up to magnitude.
 func roundingError(magnitude bound, products int) bound {
+	return roundingErrorAt(roundoff, magnitude, products)
+}
+
+func roundingErrorAt(roundoff float64, magnitude bound, products int) bound {
 	if magnitude.box == 0 {
 		return bound{}
 	}

@@ -27,6 +27,8 @@ type network struct {
 
 	// openShare is the share of a deep layer's units that are taken to be above 0 at once.
 	openShare float64
+	// roundoff is that of the node which is being traced, or 0 for that of a float32.
+	roundoff float64
 
 	work, maxWork int
 	err           error
@@ -144,7 +146,7 @@ func (n *network) combine(forms []form, factors []float64) (sum form) {
 	if depth > 1 { // in a deep network, errors are taken to be independent
 		operands = int(math.Sqrt(float64(operands))) + 1
 	}
-	sum.noise, n.terms = sum.noise.plus(1, roundingError(magnitude, operands)), terms
+	sum.noise, n.terms = sum.noise.plus(1, roundingErrorAt(cmp.Or(n.roundoff, roundoff), magnitude, operands)), terms
 	n.collect(&sum, terms)
 	if !(magnitude.box < math.MaxFloat32/2) {
 		n.fail(errNotFinite)

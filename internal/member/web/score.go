@@ -67,21 +67,29 @@ func (s *Site) scorePage(v *visit, found *submission) (*response, error) {
 func shown(s *score.Score) (string, error) {
 	var subgroups []any
 	for _, g := range s.Subgroups {
-		subgroups = append(subgroups, map[string]any{"column": g.Column, "value": g.Value, "matrix": g.Matrix, "histogram": g.Histogram, "tables": shownTables(g.Tables)})
+		subgroups = append(subgroups, map[string]any{"column": g.Column, "value": g.Value, "matrix": g.Matrix, "histogram": g.Histogram, "signed": shownSigned(g.Signed), "tables": shownTables(g.Tables)})
 	}
 	encoded, err := json.Marshal(map[string]any{
 		"tally": s.Tally, "submission": s.Submission, "challenge": s.Challenge, "team": s.Team, "model_sha256": s.Model,
 		"hospitals": s.Hospitals, "records": s.Records, "inference_proved": s.InferenceProved,
 		"proof":   map[string]any{"extent": s.Proof.Extent, "records": s.Proof.Records},
-		"classes": s.Classes, "bins": s.Bins, "matrix": s.Matrix, "histogram": s.Histogram, "tables": shownTables(s.Tables), "subgroups": subgroups, "final": s.Final,
+		"classes": s.Classes, "bins": s.Bins, "matrix": s.Matrix, "histogram": s.Histogram, "signed": shownSigned(s.Signed), "tables": shownTables(s.Tables), "subgroups": subgroups, "final": s.Final,
 		"privacy": map[string]any{"kind": s.Privacy.Kind, "sigma": s.Privacy.Sigma},
 	})
 	return string(encoded), err
 }
 
+// shownSigned gives the counts from which a score with noise gets its figures. The others show a negative one as 0.
+func shownSigned(signed *metrics.Noisy) any {
+	if signed == nil {
+		return nil
+	}
+	return map[string]any{"matrix": signed.Matrix, "histogram": signed.Histogram}
+}
+
 func shownTables(tables []score.Table) (shown []any) {
 	for _, t := range tables {
-		shown = append(shown, map[string]any{"name": t.Name, "kind": t.Kind, "classes": t.Classes, "grid": t.Grid, "matrix": t.Matrix, "histogram": t.Histogram})
+		shown = append(shown, map[string]any{"name": t.Name, "kind": t.Kind, "classes": t.Classes, "grid": t.Grid, "matrix": t.Matrix, "histogram": t.Histogram, "signed": shownSigned(t.Signed)})
 	}
 	return shown
 }

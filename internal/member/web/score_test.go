@@ -3,6 +3,7 @@ package web
 import (
 	"testing"
 
+	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
 
@@ -38,6 +39,30 @@ func TestNaturalFrequencies(t *testing.T) {
 		s := &score.Score{Classes: []string{"", ""}, Records: sum(c.matrix[0]) + sum(c.matrix[1]), Result: score.Result{Counted: score.Counted{Matrix: c.matrix}}}
 		if got := wordsFor(s, "died"); *got != c.want {
 			t.Errorf("%s: %+v", name, *got)
+		}
+	}
+}
+
+// With noise, figures follow from counts that can be negative, which the matrix shows as 0.
+func TestTheVerifierIsGivenTheCountsBehindANoisyPage(t *testing.T) {
+	for name, holding := range map[string]func(score.Counted) *score.Score{
+		"the score": func(c score.Counted) *score.Score { return &score.Score{Result: score.Result{Counted: c}} },
+		"a table": func(c score.Counted) *score.Score {
+			return &score.Score{Result: score.Result{Tables: []score.Table{{Counted: c}}}}
+		},
+		"a subgroup": func(c score.Counted) *score.Score {
+			return &score.Score{Subgroups: []score.Subgroup{{Result: score.Result{Counted: c}}}}
+		},
+	} {
+		given := map[string]bool{}
+		for _, signed := range []*metrics.Noisy{
+			{Matrix: [][]int64{{-1}}}, {Matrix: [][]int64{{-90}}}, {Histogram: [][]int64{{-1}}}, {Histogram: [][]int64{{-90}}},
+		} {
+			text, err := shown(holding(score.Counted{Matrix: [][]uint64{{0}}, Signed: signed}))
+			if err != nil || given[text] {
+				t.Errorf("in %s, the verifier cannot tell %+v from other counts (%v)", name, signed, err)
+			}
+			given[text] = true
 		}
 	}
 }

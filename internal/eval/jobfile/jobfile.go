@@ -32,6 +32,9 @@ const (
 	defaultMomentum     = 0.8
 	defaultClip         = 2.0
 
+	// mostRounding is the share by which rounding to thousandths may change a setting.
+	mostRounding = 0.01
+
 	// Others, in [File.Scaling], stands for every feature that is not named there.
 	Others = "*"
 )
@@ -63,11 +66,14 @@ type File struct {
 	Scaling   map[string][2]float32 `toml:"scaling,omitempty"`
 }
 
-// Read parses a job file, and does not yet check its settings.
+// Read parses a job file. Of its settings it refuses only a 0 that [File.Plan] would take for the default.
 func Read(path string) (*File, error) {
-	f := new(File)
+	f := &File{Rounds: defaultRounds, LearningRate: defaultLearningRate, Clip: defaultClip}
 	if err := config.Read(path, f); err != nil {
 		return nil, fmt.Errorf("%w; \"tallyboard train template\" shows every setting", err)
+	}
+	if f.Rounds == 0 || f.LearningRate == 0 || f.Clip == 0 {
+		return nil, fmt.Errorf("%s: rounds, learning_rate and clip cannot be 0; leave one out for its default, and for the least clipping give clip = 64", path)
 	}
 	if f.ScaleLike != "" {
 		config.Resolve(path, &f.ScaleLike)
@@ -79,6 +85,11 @@ func Read(path string) (*File, error) {
 func (f *File) Plan(c *wire.ChallengeSpec) (_ *training.Plan, err error) {
 	if err := training.CheckComplete(c); err != nil {
 		return nil, err
+	}
+	for _, x := range []float64{f.LearningRate, f.Clip} {
+		if kept := math.Round(1000*x) / 1000; math.Abs(kept-x) > mostRounding*math.Abs(x) {
+			return nil, fmt.Errorf("a job keeps learning_rate and clip in thousandths, and would take %g for %g; give three decimals at most", kept, x)
+		}
 	}
 	spec := &wire.JobSpec{
 		Challenge:         c.Name,

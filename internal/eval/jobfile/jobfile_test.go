@@ -55,6 +55,12 @@ func TestBadFilesAreRefused(t *testing.T) {
 		{"epsilon = 2.0", "epsilon = 1e-9", "epsilon"},
 		{"# momentum = 0.8", "momentum = -0.5", "momentum must be"},
 		{"# clip = 2.0", "clip = nan", "clip must be"},
+		{"# clip = 2.0", "clip = 0", "cannot be 0"},
+		{"# rounds = 40", "rounds = 0", "cannot be 0"},
+		{"# learning_rate = 2.0", "learning_rate = 0.0", "cannot be 0"},
+		{"# learning_rate = 2.0", "learning_rate = 0.0025", "thousandths"},
+		{"# learning_rate = 2.0", "learning_rate = 0.0005", "thousandths"},
+		{"# clip = 2.0", "clip = 0.0125", "thousandths"},
 		{"age =", "height =", `no feature "height"`},
 		{`"*" = [0, 1]`, "", `give the feature "prior"`},
 		{"[60, 20]", "[60, 0]", "scale above 0"},
@@ -64,5 +70,15 @@ func TestBadFilesAreRefused(t *testing.T) {
 		if _, err := read(t, c[0], c[1]); err == nil || !strings.Contains(err.Error(), c[2]) {
 			t.Errorf("with %q for %q: got %v, want %q", c[1], c[0], err, c[2])
 		}
+	}
+}
+
+func TestSettingsThatRoundingHardlyMovesAreTaken(t *testing.T) {
+	plan, err := read(t, "# rounds = 40", "learning_rate = 0.33333\nmomentum = 0\nclip = 0.013")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if s := plan.Spec; s.Rounds != 40 || s.LearningRateMilli != 333 || s.MomentumMilli != 0 || s.ClipMilli != 13 {
+		t.Errorf("the job is %v", s)
 	}
 }

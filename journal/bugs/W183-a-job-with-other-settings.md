@@ -1,0 +1,24 @@
+# W183: a job ran with other settings than its file gave
+
+**Status:** fixed in pass 2
+
+## How it showed
+A hostile reading found it. A file with `clip = 0`, `rounds = 0` or `learning_rate = 0` made a job with the default, and one with `learning_rate = 0.0025` made one with 0.003. Nothing said so, and a job spends the hospitals' budgets.
+
+## Cause
+A 0 could not be told from a setting that was left out, and the ledger keeps thousandths.
+
+## Fix
+A file with such a 0 is refused. So is a `learning_rate` or a `clip` that rounding would change by over 1%.
+
+## Tests
+Six more cases of `jobfile.TestBadFilesAreRefused`, seen to fail without the fix, and `jobfile.TestSettingsThatRoundingHardlyMovesAreTaken`.
+
+## Cost
+Below 0.05, those two settings need to be given with three decimals, or nearly so.
+
+## What was tried and failed
+Nothing.
+
+## Attempts to break the fix
+None yet.

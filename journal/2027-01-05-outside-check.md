@@ -782,7 +782,7 @@ Commits P and Q have this pass's first fixes. Fourteen scenarios ran at P, to tr
 
 ### Edits to what was there
 
-No limit, timing, load or seed of an earlier scenario changed, and they draw the same records and models. These edits wait for an independent reading.
+No limit, timing, load or seed of an earlier scenario changed, and they draw the same records and models.
 
 | edit | why |
 | --- | --- |
@@ -791,6 +791,15 @@ No limit, timing, load or seed of an earlier scenario changed, and they draw the
 | D69, D129 and D134 judge every scenario, and B15 and D65 every job's rounds | Stricter. |
 | B18 follows each round's own cohort among 2K hospitals or more, and leaves a job that was stopped on purpose to D67 | No earlier job has so many, or is stopped. |
 | B5 wants no proof of inference checked by a `verify` that was given no model. D1 and B3 do not read a member that is told to mislead | Only new scenarios have those. |
+
+**An independent reading** went through every line that has changed in tools/outside since pass 1, up to "Flood the members in the outside check". It found nothing eased, and restored nothing.
+Of the earlier scenarios only *self-test* has another text: it keeps its 40 s, and may now have a 17th team waiting. No earlier job has over 8 hospitals or is stopped, only *damaged-disks* verifies without a model, and no earlier
+scenario has a member that misleads. Four edits are not in the table, and ease nothing either:
+
+- `train` takes a refusal only where a scenario says that it expects one, which no earlier one does.
+- `train` reads the rounds of each receipt once its job has ended. A scenario that waits for a job waits that much longer before its next step.
+- The two new kinds of fault count as ones through which a node may go on working.
+- Fronts also hold the teams' keys, which no earlier lie uses.
 
 Nodes that lie in consensus or forge proofs are the lab's own. A wrong clock comes from a second build, in which Go's `time.Now` adds what a file says.
 

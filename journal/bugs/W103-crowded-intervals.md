@@ -28,3 +28,7 @@ An organiser with no labelled sample must give a grid. In intervals that are gue
 
 ## What was tried and failed
 No share of all the pairs in unknown order parts the tables that miss from those that do not. Splitting each interval by the bins' own hazards missed a quarter of the gaps, and left out sound figures of real studies.
+
+## Attempts to break the fix
+78 models on 39 real studies were run against scikit-survival, in tables from 8 by 24 to 48 by 40. One figure that would be given missed its limit, by 0.0004 in 12 by 16, which is [W134](W134-a-c-index-on-few-events.md).
+The tests that changed were read against their earlier text, and are as strict.

@@ -34,3 +34,9 @@ A file that rounds its own outputs to the grid gets the MAE of the model before 
 ## What was tried and failed
 Stopping a model for its gap on the sample would stop ordinary ones, which know the sample by heart. Subtracting the rounding would let a team gain by claiming wide bins.
 An estimate that took misses to be spread evenly about 0 said 2% where a model that is mostly exact lost 6%. The 16 bins that go with noise are too few to be its 24 rows.
+
+## Attempts to break the fix
+600 fresh models on 50 columns of real studies, from ordinary to near perfect, were run against scikit-learn. In the default table all 144 with an R² under 0.85 had both errors, and about three in four from there to 0.97.
+Of the 613 errors that were given, 13 were over 2% off, by [W171](W171-truths-rounded-down.md) and [W173](W173-an-error-on-few-records.md). A team was [not told](W172-no-word-of-the-ranking-figure.md) if only its RMSE would be left out.
+A grid of 128 steps gave more errors on those columns, but cannot have its rows as bins, and lost the three of `TestAVeryGoodModelHasAnMAEInTheDefaultTable`. So the default stays, but with two or three subgroups it is now 48 by 48, not 32 by 32.
+The changed tests were read against their earlier text. `TestIntervalsHoldTheExactFigures` no longer required that a figure be given, and now does again for an ordinary model.

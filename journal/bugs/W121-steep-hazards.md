@@ -20,3 +20,6 @@ Such a challenge has a larger table, and so more noise, which `challenge check` 
 
 ## What was tried and failed
 Moving each end to where it leaves the fewest pairs: at a shape of 6, the best 8 intervals still left a third. It also fits a small sample too closely.
+
+## Attempts to break the fix
+Its formerly marked test was read against its earlier text, and lost only its mark. It has just enough events for a C-index, which is one reason why small tables keep the rule of [W134](W134-a-c-index-on-few-events.md) as it was.

@@ -20,3 +20,6 @@ A model whose predictions run many times past the truth's range may have no erro
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+Bins that are wide but not huge still flattered a model, and the fix left out a figure that must be given for a team's own bins. Both were run, and are [W170](W170-wide-bins-take-a-place.md), which replaces that part of the fix.

@@ -19,3 +19,6 @@ A model that is truly so fine uses quota for a score that has no C-index, though
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+The warning was only of the MAE, whatever the challenge ranks by: [W172](W172-no-word-of-the-ranking-figure.md).

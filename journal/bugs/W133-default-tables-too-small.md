@@ -19,3 +19,6 @@ Such a challenge needs fewer subgroups or targets, or must ask for coarse tables
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+The sizes are now a list, whose last entries are these floors. Its test was run again on that.

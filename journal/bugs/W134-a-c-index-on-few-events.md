@@ -1,6 +1,6 @@
 # W134: on few events, chance can take a C-index past its limit
 
-**Status:** open. If a score or a subgroup has only just enough events for a C-index, as on 150 to 400 records, chance puts up to one in twenty a little over 0.005 from the library's own.
+**Status:** open. If a table of survival is small, as with eight subgroups or more, and has only just enough events for a C-index, chance puts up to one in twenty a little over 0.005 from the library's own.
 
 ## How it showed
 In 12 intervals and 24 bins, a C-index missed its limit in 25% to 45% of made-up test sets of 100 records, in 9% to 23% of those of 200, and in up to 10% of those of 400.
@@ -9,16 +9,20 @@ In 12 intervals and 24 bins, a C-index missed its limit in 25% to 45% of made-up
 The order within an interval or a bin is unknown, and counts as half right. On few records it does not average out.
 
 ## Fix
-In part. With exact counts there are now 24 intervals by default. A C-index is left out if some three standard deviations of that chance pass the limit, which is under about 100 events.
-Just above that, 1% to 5% still miss it. From 800 records on, none of 1,800 did.
+In part. A C-index is left out if chance could pass the limit. The estimate of that chance was a third too small, so its three standard deviations let 1% to 5% through.
+With exact counts the default table is now 48 intervals by 40 bins, or 24 by 24 with up to seven subgroups, and in those the rule asks for twice as much.
+Of 4,941 made-up figures that pass it in those tables, on 70 to 750 records, none missed the limit. In two other sizes, one of 3,612 did. Smaller tables, and those with noise, keep the old rule.
 
 ## Tests
-`metrics.TestACIndexOnFewEventsIsCloseOrLeftOut` was seen to fail without the rule. `TestChanceNeverTakesACIndexPastItsLimit` is expected to fail.
+`metrics.TestACIndexOnFewEventsIsCloseOrLeftOut` was seen to fail without the rule. `TestChanceNeverTakesACIndexPastItsLimit` failed until the rule was doubled, and lost its mark.
+`TestTheDefaultTableHoldsACIndexOfAFewHundredRecordsToItsLimit` holds that figures are still given. `TestChanceNeverTakesACIndexInASmallTablePastItsLimit` is expected to fail.
 
-Tests that changed: `metrics.TestChosenTablesLoseLittle` and `make test-outcomes` take the default table, which is now the larger one, with the same limits.
+Tests that changed: `metrics.TestChosenTablesLoseLittle` and `make test-outcomes` take the default table, with the same limits. They also hold the tables of 24 and 12 intervals to those, as they did before.
+`challenge.TestIntervalsThatASampleShowsToGiveNoCIndexAreRefused` names the same sizes in a new way.
 
 ## Cost
-With exact counts, a time has twice as many counts. A small subgroup has no C-index.
+With exact counts, a time has 3,920 counts by default, where it had 624. A C-index needs about 170 events, and about 300 in 24 by 24, so a small subgroup has none.
+Of 78 models on real studies, 60 have one by default, where 68 had, and 44 in 24 by 24.
 
 ## What was tried and failed
-A stricter rule took the figure from real studies of 600 to 4,000 records whose gaps were well within the limit. Only the worst case could rule out every miss, and that is over the limit for any table.
+The doubled rule in small tables too took the figure from a study of 58,000 short stays, and from an ordinary model on 6,000 records in 8 intervals, both well within the limit. Only the worst case could rule out every miss, and that is over the limit for any table.

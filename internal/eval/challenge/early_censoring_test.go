@@ -55,16 +55,16 @@ func TestIntervalsThatASampleShowsToGiveNoCIndexAreRefused(t *testing.T) {
 	if err := os.WriteFile(sample, []byte(text.String()), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if made, err := (Target{Label: "days", Event: "died"}).spec(sample, true, 1); err != nil || len(made.Grid) < 12 {
+	if made, err := (Target{Label: "days", Event: "died"}).spec(sample, true, sizesToTry[true][0]); err != nil || len(made.Grid) < 12 {
 		t.Errorf("by default, got %v and %v", made, err)
 	}
 	for _, own := range []Target{{Steps: 8}, {Steps: 4}, {Grid: []float32{30, 60, 90, 120, 150, 180, 210, 240}}} {
 		own.Label, own.Event = "days", "died"
-		if _, err := own.spec(sample, true, 1); err == nil || !strings.Contains(err.Error(), "leave out steps and grid") {
+		if _, err := own.spec(sample, true, sizesToTry[true][0]); err == nil || !strings.Contains(err.Error(), "leave out steps and grid") {
 			t.Errorf("%+v: got %v", own, err)
 		}
 		own.Bins = new(uint32(8)) // which asks for a coarse figure
-		if _, err := own.spec(sample, true, 1); err != nil {
+		if _, err := own.spec(sample, true, sizesToTry[true][0]); err != nil {
 			t.Errorf("%+v: got %v", own, err)
 		}
 	}

@@ -43,12 +43,24 @@ type Target struct {
 // for fewer. journal/2027-01-04-outcomes.md has the measurements.
 type tableSize struct{ steps, bins int }
 
-var (
-	survivalSize = map[bool]tableSize{false: {24, 24}, true: {8, 24}}
-	numberSize   = map[bool]tableSize{false: {64, 64}, true: {24, 16}}
-	// No default is smaller than these, since the figures of a smaller table are given however coarse they are.
-	leastSurvivalSize, leastNumberSize = tableSize{8, metrics.FewestForConcordance}, tableSize{16, metrics.FewestForErrors}
-)
+// defaultSizes are those of a time and of a number, and what the default bins of a class are divided by.
+type defaultSizes struct {
+	survival, number tableSize
+	divisor          int
+}
+
+// sizesToTry are by whether there is noise. A challenge gets the first that leave a score few enough counts.
+// No time or number has smaller ones than the last, since the figures of a smaller table are given however coarse they are.
+var sizesToTry = map[bool][]defaultSizes{
+	false: {
+		{tableSize{48, 40}, tableSize{64, 64}, 1}, {tableSize{24, 24}, tableSize{48, 48}, 1},
+		{tableSize{12, 16}, tableSize{32, 32}, 2}, {tableSize{8, 16}, tableSize{16, 16}, 4}, {tableSize{8, 16}, tableSize{16, 16}, 8},
+	},
+	true: {
+		{tableSize{8, 24}, tableSize{24, 16}, 1},
+		{tableSize{8, 16}, tableSize{16, 16}, 2}, {tableSize{8, 16}, tableSize{16, 16}, 4}, {tableSize{8, 16}, tableSize{16, 16}, 8},
+	},
+}
 
 // targets returns the file's targets, however it gives them.
 func (f *File) targets() ([]Target, error) {
@@ -71,16 +83,16 @@ func (f *File) targets() ([]Target, error) {
 	return targets, nil
 }
 
-// setTargets needs the challenge's noise and subgroups. Where the defaults would give a score too many counts, it halves them.
+// setTargets needs the challenge's noise and subgroups. Where the defaults would give a score too many counts, it takes smaller ones.
 func (f *File) setTargets(spec *wire.ChallengeSpec) error {
 	targets, err := f.targets()
 	if err != nil {
 		return err
 	}
-	for divisor := 1; divisor <= 8; divisor *= 2 {
+	for _, sizes := range sizesToTry[spec.Noise != nil] {
 		spec.Targets = nil
 		for _, t := range targets {
-			made, err := t.spec(f.Sample, spec.Noise != nil, divisor)
+			made, err := t.spec(f.Sample, spec.Noise != nil, sizes)
 			if err != nil {
 				return fmt.Errorf("the target %q: %w", t.Label, err)
 			}
@@ -116,8 +128,8 @@ func ranking(targets []*wire.Target, rankBy string) string {
 	return rankBy
 }
 
-// spec fills in the defaults, with their steps and bins divided by divisor. sample is a path, or empty.
-func (t Target) spec(sample string, noisy bool, divisor int) (*wire.Target, error) {
+// spec fills in the defaults. sample is a path, or empty.
+func (t Target) spec(sample string, noisy bool, sizes defaultSizes) (*wire.Target, error) {
 	made := &wire.Target{Label: t.Label, Classes: t.Classes, Threshold: t.Threshold, Event: t.Event, Unit: t.Unit, Grid: t.Grid}
 	if t.DefaultClass != "" {
 		class := slices.Index(t.Classes, t.DefaultClass)
@@ -126,28 +138,28 @@ func (t Target) spec(sample string, noisy bool, divisor int) (*wire.Target, erro
 		}
 		made.DefaultClass = uint32(class)
 	}
-	var size, least tableSize
+	var size tableSize
 	switch ranged := t.Min != nil || t.Max != nil || t.Steps != 0; {
 	case t.Classes != nil && (ranged || t.Resolution != nil):
 		return nil, errors.New("min, max, steps and resolution are for a time or a number, which has no classes")
 	case t.Grid != nil && ranged:
 		return nil, errors.New("give a grid, or else min, max and steps")
 	case len(t.Classes) == 2 && noisy:
-		size.bins = counts.NoisyBins
+		size.bins = counts.NoisyBins / sizes.divisor
 	case len(t.Classes) == 2:
-		size.bins = target.MaxBins
+		size.bins = target.MaxBins / sizes.divisor
 	case t.Event != "":
-		size, least = survivalSize[noisy], leastSurvivalSize
+		size = sizes.survival
 	case t.Classes == nil && !ranged && t.Grid == nil:
 		return nil, errors.New("give its classes; or for a number, min and max; or for the time to an event, the event's column")
 	case t.Classes == nil:
-		size, least = numberSize[noisy], leastNumberSize
+		size = sizes.number
 	}
-	made.Bins = *cmp.Or(t.Bins, new(uint32(max(size.bins/divisor, least.bins))))
+	made.Bins = *cmp.Or(t.Bins, new(uint32(size.bins)))
 	if t.Classes != nil {
 		return made, nil
 	}
-	return made, t.setGrid(made, sample, cmp.Or(t.Steps, max(size.steps/divisor, least.steps)))
+	return made, t.setGrid(made, sample, cmp.Or(t.Steps, size.steps))
 }
 
 func (t Target) setGrid(made *wire.Target, sample string, steps int) error {

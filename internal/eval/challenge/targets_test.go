@@ -16,6 +16,11 @@ import (
 
 // specEndingIn reads a file that ends with these lines. Beside it is a sample with times of whole days.
 func specEndingIn(t *testing.T, lines string) (*wire.ChallengeSpec, error) {
+	return specBesideSample(t, "noise = { epsilon = 8, teams = 30 }\n"+lines)
+}
+
+// specBesideSample is [specEndingIn] for lines that also choose between noise and exact counts.
+func specBesideSample(t *testing.T, lines string) (*wire.ChallengeSpec, error) {
 	sample := "x,days,died\n"
 	for i := range 100 {
 		sample += fmt.Sprintf("%d,%d,%d\n", i, 1+i*i, i%2)
@@ -23,7 +28,7 @@ func specEndingIn(t *testing.T, lines string) (*wire.ChallengeSpec, error) {
 	dir := t.TempDir()
 	for name, text := range map[string]string{
 		"sample.csv": sample,
-		"c.toml":     fmt.Sprintf("name = \"c\"\norganiser_key = \"%064d\"\nfeatures = [\"x\"]\nnoise = { epsilon = 8, teams = 30 }\n%s", 0, lines),
+		"c.toml":     fmt.Sprintf("name = \"c\"\norganiser_key = \"%064d\"\nfeatures = [\"x\"]\n%s", 0, lines),
 	} {
 		if err := os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600); err != nil {
 			t.Fatal(err)
@@ -141,6 +146,21 @@ func TestNoDefaultTableIsTooSmallToBeHeldToItsLimits(t *testing.T) {
 			if made.Bins < 16 || len(made.Grid) < 8 {
 				t.Errorf("with the cuts %s, %s has %d steps and %d bins", cuts, made.Label, len(made.Grid), made.Bins)
 			}
+		}
+	}
+}
+
+// Subgroups leave no room for the largest table of a time or a number, but a few leave room for more than half of it.
+func TestDefaultTablesAreAsFineAsAScoreHasRoomFor(t *testing.T) {
+	const time, number = `targets = [{ label = "days", event = "died" }]`, `targets = [{ label = "n", min = 0, max = 90 }]`
+	const subgroups = "\n" + `subgroups = [{ column = "x", cuts = [50] }]`
+	for lines, want := range map[string]uint32{time: 40, number: 64, time + subgroups: 24, number + subgroups: 48} {
+		spec, err := specBesideSample(t, "sample = \"sample.csv\"\nnoise = \"off\"\n"+lines)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := spec.Targets[0].Bins; got != want {
+			t.Errorf("with %s, there are %d bins", lines, got)
 		}
 	}
 }

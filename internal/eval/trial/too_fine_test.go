@@ -26,7 +26,7 @@ func judgeNearPerfect(t *testing.T, spec *wire.Target, miss float64, edit func(*
 		}
 		own.classes, own.risks, rows, truths = append(own.classes, 0), append(own.risks, prediction), append(rows, row), append(truths, truth)
 	}
-	bins, r := binning.Choose(spec, false, own.risks), &Result{ownBins: edit != nil}
+	bins, r := binning.Choose(spec, false, own.risks), &Result{ownBins: edit != nil, rankBy: "rmse"}
 	if edit != nil {
 		edit(bins)
 	}
@@ -59,5 +59,25 @@ func TestBinsThatAreFalselyCalledTiedAreStopped(t *testing.T) {
 		if r := judgeNearPerfect(t, evenTimes(), miss, tieAll); (r.FarOff != nil) != isStopped {
 			t.Errorf("with misses of %v, got %v", miss, r.FarOff)
 		}
+	}
+}
+
+// The rows as bins keep this model's MAE, but not its RMSE, by which the challenge ranks.
+func TestATeamIsToldIfTheFigureThatRanksWouldBeLeftOut(t *testing.T) {
+	spec := &wire.Target{Label: "stay", Bins: 64, Grid: binning.ValueGrid(nil, 64, 0.9, 2.1, 0)}
+	if r := judgeNearPerfect(t, spec, 0.035, nil); r.FarOff != nil || len(r.Warnings) != 1 || !strings.Contains(r.Warnings[0], "its RMSE would be left out") {
+		t.Errorf("got %v and %v", r.FarOff, r.Warnings)
+	}
+}
+
+func TestWideBinsThatATeamSuppliedArePointedOutAndNotStopped(t *testing.T) {
+	widen := func(bins *wire.Bins) {
+		for bin := range bins.Edges {
+			bins.Edges[bin], bins.Risks[bin], bins.Risks[bin+1] = float32(bin-9), float32(bin-9), float32(bin-8)
+		}
+	}
+	spec := &wire.Target{Label: "stay", Bins: 64, Grid: binning.ValueGrid(nil, 64, 1, 2, 0)}
+	if r := judgeNearPerfect(t, spec, 0.3, widen); r.FarOff != nil || !strings.Contains(strings.Join(r.Warnings, ""), "would have no rank") {
+		t.Errorf("got %v and %v", r.FarOff, r.Warnings)
 	}
 }

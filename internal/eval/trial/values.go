@@ -39,6 +39,18 @@ func (r *Result) judgeValues(layout counts.Layout, rows []int, truths []float32,
 			return nil
 		}
 	}
+	if reason := cmp.Or(figures.Unranked[name], figures.Unranked[r.rankBy]); reason != "" {
+		if r.ownBins {
+			r.warn("on the sample, its score would have no rank, because %s.", reason)
+		} else {
+			r.FarOff = fmt.Errorf("on the sample, its score would have no rank, because %s", reason)
+		}
+		return nil
+	}
+	if reason := figures.LeftOut[r.rankBy]; r.rankBy != name && reason != "" && !layout.Binning[0].Unfitted {
+		r.warn("on the sample, its %s would be left out, because %s. If that holds on the hospitals' records too, the score will have no rank.",
+			metrics.Find(r.rankBy).Title, reason)
+	}
 	if !isDefined || figures.Merit(name) == nil {
 		return nil
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 )
 
@@ -27,7 +28,8 @@ const (
 	badBins   = "its bins do not fit the model's risks on these records"
 	tooFine   = "the model orders the patients more finely than the challenge's table can show"
 	tooRound  = "its misses are too small beside the steps of the challenge's table, or its bins, for the table to measure them"
-	hugeBin   = "some predictions may lie in a bin that is wider than the whole range of the truth, so their errors are unknown"
+	wideBins  = "some predictions may lie in bins that are so wide that they could hide much of its error"
+	ownRound  = "rounding to the bins that the team supplied could move it by over its limit"
 	badGrid   = "too many of the events fall in one of the challenge's intervals of time, where their order is unknown"
 	strayed   = "some predictions lie so far beyond those that its bins were fitted to that their errors are unknown"
 	unbounded = "some predictions may lie in its lowest or its highest bin, which have no end, so their errors are unknown"
@@ -99,6 +101,7 @@ func (all *Metrics) leaveOut(m *Metric, reason string) {
 	all.LeftOut[m.Name], *m.field(all) = reason, nil
 	delete(all.Intervals, m.Name)
 	delete(all.BinsCouldHide, m.Name)
+	delete(all.Unranked, m.Name)
 	all.Blurred = slices.DeleteFunc(all.Blurred, func(name string) bool { return name == m.Name })
 	if m.Name == "calibration_error" {
 		all.CalibrationFloor = nil
@@ -146,9 +149,48 @@ func (all *Metrics) markTooFine(name, reason string) {
 	all.tooFine[name] = reason
 }
 
+// couldFlatter says why an error of a number that rests on a team's own bins cannot rank, or is empty. With exact counts such a figure is
+// still given. A score does not say who chose its bins, but those of package binning have spares, and are not wide.
+func (m Metric) couldFlatter(t *table) string {
+	switch {
+	case m.source < numberTable || t.noise.variance > 0:
+	case t.hasWideBins():
+		return wideBins
+	case len(t.columns) >= binning.FewestWithSpares && t.spares() == 0 && m.isTooRounded(t):
+		return ownRound
+	}
+	return ""
+}
+
+// giveUnranked notes that a figure has no rank, and widens its interval to the worst case of every cell.
+func (all *Metrics) giveUnranked(m *Metric, t *table, reason string) {
+	all.markUnranked(m.Name, reason)
+	value, ends := **m.field(all), all.Intervals[m.Name]
+	below, above := m.worstOfNumber(t, value, true)
+	all.Intervals[m.Name] = Interval{min(ends[0], m.clip(value-below)), max(ends[1], m.clip(value+above))}
+	if !slices.Contains(all.Blurred, m.Name) {
+		all.Blurred = append(all.Blurred, m.Name)
+	}
+}
+
+// markUnranked does nothing if the reason is empty. Of two reasons, it keeps the one that takes the score's place away too.
+func (all *Metrics) markUnranked(name, reason string) {
+	if reason == "" || all.Unranked[name] == wideBins {
+		return
+	}
+	if all.Unranked == nil {
+		all.Unranked = map[string]string{}
+	}
+	all.Unranked[name] = reason
+}
+
 // Merit returns the figure by which a board lists a score, or nil if it comes last. That is the named one, or else, if the model is finer than
-// its table, the table's own. It understates such a model, which must still not be listed below those that it beats even so.
+// its table, the table's own. It mostly understates such a model, which must still not be listed below those that it beats even so.
+// Wide bins earn no place, since they can make a poor model look perfect.
 func (all *Metrics) Merit(name string) *float64 {
+	if all.Unranked[name] == wideBins {
+		return nil
+	}
 	return cmp.Or(all.Named(name), lookUp(all.understated, name))
 }
 

@@ -165,7 +165,11 @@ func TestIntervalsHoldTheExactFigures(t *testing.T) {
 			}
 			for _, size := range sizes {
 				counts := test.countIn(sample.chosen(size[0], size[1]))
-				m := must(Score(counts))[0].rough // with those that are left out, for a model that is finer than its table
+				scored := must(Score(counts))[0]
+				m := scored.rough // with those that are left out, for a model that is finer than its table
+				if isOrdinary := truth["r2"] < 0.7 && truth["c_index"] < 0.8; isOrdinary && len(scored.Figures.LeftOut) > len(m.LeftOut) {
+					t.Errorf("%v: an ordinary model has %v left out", size, scored.Figures.LeftOut)
+				}
 				for plain, want := range truth {
 					name := counts.Figure(plain)
 					got, ends := *m.Named(name), m.Intervals[name]

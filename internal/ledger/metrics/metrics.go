@@ -63,6 +63,8 @@ type Metrics struct {
 	Classes   []Class             `json:"classes"`
 	// LeftOut says, by name, why a figure that could be far off is not given, in words that follow "because".
 	LeftOut map[string]string `json:"left_out,omitempty"`
+	// Unranked says in the same way why a figure that is given, with its bound, cannot rank the score.
+	Unranked map[string]string `json:"unranked,omitempty"`
 	// Blurred names the figures for which the table is so coarse that only their intervals should be relied on.
 	Blurred []string `json:"blurred,omitempty"`
 
@@ -135,9 +137,13 @@ func compute(from map[source]samples) (m Metrics, doubts map[string]doubt) {
 		}
 		value = metric.finish(value)
 		*metric.field(&m) = &value
-		m.markTooFine(metric.Name, metric.outdoes(s.seen))
 		if slope != nil {
 			m.addInterval(metric, value, s)
+		}
+		if reason := metric.couldFlatter(s.seen); reason != "" {
+			m.giveUnranked(metric, s.seen, reason)
+		} else {
+			m.markTooFine(metric.Name, metric.outdoes(s.seen))
 		}
 	}
 	m.addDetails(from)
@@ -164,6 +170,7 @@ func (m Metrics) withheld(doubts map[string]doubt) Metrics {
 	if doubts == nil && m.tooFine == nil {
 		return m
 	}
+	m.Unranked = maps.Clone(m.Unranked)
 	m.Intervals, m.BinsCouldHide, m.LeftOut, m.Blurred = maps.Clone(m.Intervals), maps.Clone(m.BinsCouldHide), maps.Clone(m.LeftOut), slices.Clone(m.Blurred)
 	for i := range All {
 		if d, found := doubts[All[i].Name]; found {
@@ -173,7 +180,9 @@ func (m Metrics) withheld(doubts map[string]doubt) Metrics {
 			if m.understated == nil {
 				m.understated = map[string]float64{}
 			}
-			m.understated[All[i].Name] = *value
+			if m.Merit(All[i].Name) != nil { // another table of a mean may have wide bins
+				m.understated[All[i].Name] = *value
+			}
 			m.leaveOut(&All[i], reason)
 		}
 	}

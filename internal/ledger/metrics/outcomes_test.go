@@ -152,12 +152,22 @@ func TestEachKindOfTargetAgreesWithItsReferenceLibrary(t *testing.T) {
 
 // requireNear holds a case, in tables of the default size, to the documented gaps and to what its table says that it could hide.
 func requireNear(t *testing.T, o outcomeCase) {
-	c := o.chosen(64, 64)
-	if o.Events != nil {
-		c = o.chosen(24, 24)
+	if o.Events == nil {
+		requireNearIn(t, o, must(o.countIn(o.chosen(64, 64)).Metrics()))
+		return
 	}
-	m := must(o.countIn(c).Metrics())
+	requireNearIn(t, o, must(o.countIn(o.chosen(48, 40)).Metrics()))
+	for _, steps := range []int{24, 12} { // a smaller table may have too few events to give its figure, which must be near all the same
+		requireNearIn(t, o, must(Score(o.countIn(o.chosen(steps, 24))))[0].rough)
+	}
+}
+
+func requireNearIn(t *testing.T, o outcomeCase, m Metrics) {
 	for name, want := range o.Figures {
+		if m.Named(name) == nil {
+			t.Errorf("%s: %s is left out, because %s", o.Name, name, m.LeftOut[name])
+			continue
+		}
 		gap, tolerated := *m.Named(name)-want, 0.02*want
 		if o.Events != nil {
 			tolerated = 0.005

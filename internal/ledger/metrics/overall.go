@@ -135,6 +135,7 @@ func (tables Tables) Overall() Metrics {
 		}
 		for _, s := range tables.shares(m) {
 			all.markTooFine(m.Name, s.rough.tooFine[m.Name])
+			all.markUnranked(m.Name, s.rough.Unranked[m.Name])
 		}
 		doubts[m.Name] = doubtOfMean(m.Name, tables.shares(m))
 		*m.field(&all) = value

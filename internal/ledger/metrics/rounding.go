@@ -3,6 +3,8 @@ package metrics
 import (
 	"math"
 	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 )
 
 // Rounding to the table adds an error of its own to a number's, which is a large share of a very good model's. Nothing is subtracted
@@ -12,7 +14,7 @@ import (
 // That of an MAE is up to twice what ordinary misses lose, since a table cannot show how many are next to nothing.
 type roundingLimit struct{ mae, rmse float64 }
 
-// plainLimit keeps an error within 2%. clippedLimit keeps it within about a tenth, which is also what noise may do to it.
+// plainLimit keeps an error within about 2%. clippedLimit keeps it within about a tenth, which is also what noise may do to it.
 var plainLimit, clippedLimit = roundingLimit{0.02, 0.02}, roundingLimit{0.25, 0.12}
 
 // FewestForErrors is the number of bins from which errors are held to those limits. With fewer, the organiser has chosen coarse ones.
@@ -36,17 +38,40 @@ func (m Metric) isTooRounded(t *table) bool {
 	inSquares, _ := t.mean(func(row, bin int) float64 {
 		return one(first <= bin && bin <= last) * 4 * square(t.risk(bin)-t.truth(row)) * (byRow[row] + byBin[bin])
 	})
+	offsets := t.offsets()
+	offCentre := func(lossSlope func(miss float64) float64) float64 {
+		shift, _ := t.mean(func(row, bin int) float64 { return float64(lossSlope(t.risk(bin)-t.truth(row)) * offsets[row]) })
+		return shift
+	}
+	// What rounding adds can only make up for a shift that takes some away.
+	net := func(added, shift float64) float64 { return max(added+max(shift, 0), -shift-added) }
+	toSquares := math.Hypot(net(added, 2*offCentre(signed)), byChance(inSquares))
 	switch m.plain() {
 	case "mae":
 		seen, _ := meanLoss(math.Abs)(t)
-		return math.Hypot(addedToMAE(t), byChance(added)) > limit.mae*seen
+		shift := offCentre(func(miss float64) float64 { return one(miss > 0) - one(miss < 0) })
+		return math.Hypot(net(addedToMAE(t), shift), byChance(added)) > limit.mae*seen
 	case "rmse":
-		return math.Hypot(added, byChance(inSquares)) > 2*limit.rmse*squares
+		return toSquares > 2*limit.rmse*squares
 	case "r2": // which is a share of the truth's variance, however small the error is
 		spread, _ := variance(t)
-		return math.Hypot(added, byChance(inSquares)) > 2*limit.rmse*max(squares, spread/4)
+		return toSquares > 2*limit.rmse*max(squares, spread/4)
 	}
 	return false
+}
+
+// offsets returns how far the middle of each row's truths lies above its value. One that is half way between two rows always goes to the lower.
+func (t *table) offsets() []float64 {
+	offsets := make([]float64, len(t.rows))
+	for row := range offsets {
+		low, high := t.truthRange(row)
+		elsewhere := func(truth float64) float64 {
+			nearest, inside := target.Nearest(t.target.Grid, float32(truth))
+			return one(inside && nearest != row) * float64(t.target.Resolution)
+		}
+		offsets[row] = (low+elsewhere(low)+high-elsewhere(high))/2 - t.truth(row)
+	}
+	return offsets
 }
 
 // addedToMAE estimates what rounding adds to the mean absolute error, which it does only where it can change a miss's sign.

@@ -206,11 +206,8 @@ func TestACIndexThatRestsOnTheLastIntervalIsCloseOrLeftOut(t *testing.T) {
 	}
 }
 
-// These are about the fewest records on which a C-index is given.
+// On so few records, three standard deviations of chance are within the limit, and one C-index in twenty is not.
 func TestChanceNeverTakesACIndexPastItsLimit(t *testing.T) {
-	if bugtest.StillOpen(t, "W134") {
-		return
-	}
 	r, c, wrong := rand.New(rand.NewPCG(1, 2)), followed("most die", 1, 300, 1500), 0.0
 	like := c.records(r, 1000).chosen(24, 24)
 	for range 300 {
@@ -220,5 +217,87 @@ func TestChanceNeverTakesACIndexPastItsLimit(t *testing.T) {
 	}
 	if wrong > 0 {
 		t.Errorf("%v of 300 are wrong", wrong)
+	}
+}
+
+// A whole number that lies half way between two rows always goes to the lower. That adds to the misses of a model which is a little high.
+func TestTruthsThatAreAllRoundedDownTakeNoErrorPastItsLimit(t *testing.T) {
+	given := 0.0
+	for _, miss := range []float64{0.25, 0.3, 0.4, 0.6, 1} {
+		sample, test := kindOfNumber(func(_ *rand.Rand, x, e float64) (float64, float64) {
+			return math.Round(130 + 15*(x+e)), 130 + 15*(x+miss)
+		}).drawn(miss)
+		counts := test.countIn(sample.chosen(64, 64))
+		m := must(counts.Metrics())
+		for _, name := range []string{"mae", "rmse"} {
+			got, exact := m.Named(name), test.errorsIn(counts.Bins)[name]
+			given += one(got != nil)
+			if got != nil && math.Abs(*got/exact-1) > 0.02 {
+				t.Errorf("with misses of %v, %s is %.3f for %.3f", miss, name, *got, exact)
+			}
+		}
+	}
+	if given < 2 {
+		t.Error("an ordinary model must have its errors")
+	}
+}
+
+// The records' roundings fail to cancel by chance, which comes on top of what they add on average.
+func TestChanceTakesNoErrorOfAFewHundredRecordsPastItsLimit(t *testing.T) {
+	if bugtest.StillOpen(t, "W173") {
+		return
+	}
+	for _, miss := range []float64{0.3, 0.4} {
+		sample, all := kindsOfNumber["whole"].drawn(miss)
+		like, given, wrong := sample.chosen(64, 64), 0.0, 0.0
+		for _, records := range []int{200, 500, 1000} {
+			for from := 0; from < len(all.Truths); from += records {
+				test := outcomeCase{Truths: all.Truths[from:][:records], Predictions: all.Predictions[from:][:records]}
+				m := must(test.countIn(like).Metrics())
+				for name, exact := range test.naive() {
+					if got := m.Named(name); got != nil {
+						given, wrong = given+1, wrong+one(math.Abs(*got/exact-1) > 0.02)
+					}
+				}
+			}
+		}
+		if wrong > 0 || (miss == 0.4 && given < 200) {
+			t.Errorf("with misses of %v, %v errors are given, and %v are wrong", miss, given, wrong)
+		}
+	}
+}
+
+// The default table has a C-index on as few records as the smaller one had before its rule was made stricter.
+func TestTheDefaultTableHoldsACIndexOfAFewHundredRecordsToItsLimit(t *testing.T) {
+	r, c := rand.New(rand.NewPCG(1, 2)), followed("most die", 1, 300, 1500)
+	like := c.records(r, 1000).chosen(48, 40)
+	for _, records := range []int{120, 250} {
+		var given, wrong float64
+		for range 60 {
+			test := c.records(r, records)
+			if m := must(test.countIn(like).Metrics()); m.CIndex != nil {
+				given, wrong = given+1, wrong+one(math.Abs(*m.CIndex-test.naive()["c_index"]) > 0.005)
+			}
+		}
+		if wrong > 0 || (records == 250 && given < 58) {
+			t.Errorf("on %d records, %v are given, and %v are wrong", records, given, wrong)
+		}
+	}
+}
+
+// That is the default table of a challenge with eight subgroups or more.
+func TestChanceNeverTakesACIndexInASmallTablePastItsLimit(t *testing.T) {
+	if bugtest.StillOpen(t, "W134") {
+		return
+	}
+	r, c, wrong := rand.New(rand.NewPCG(1, 2)), followed("most die", 1, 300, 1500), 0.0
+	like := c.records(r, 1000).chosen(12, 16)
+	for range 100 {
+		test := c.records(r, 650)
+		m := must(test.countIn(like).Metrics())
+		wrong += one(m.CIndex != nil && math.Abs(*m.CIndex-test.naive()["c_index"]) > 0.005)
+	}
+	if wrong > 0 {
+		t.Errorf("%v of 100 are wrong", wrong)
 	}
 }

@@ -210,7 +210,12 @@ func restsOnLastInterval(t *table, value float64) float64 {
 	return math.Abs(below+same/2-float64(value*(below+same+above))) / max(t.sum(pairsOf(t).comparable), 1)
 }
 
-// unorderedByChance is some three standard deviations of what the unknown order within intervals does to a C-index, as for Kendall's tau.
+// A table of survival is small if its intervals and its bins are no more than smallTable together.
+const smallTable = 40
+
+// unorderedByChance is the most that the unknown order within intervals does to a C-index by chance, from its variance as for Kendall's tau.
+// That variance is too small for a model with skill: at three of its standard deviations, one figure in twenty was further off, and at six, one in 10,000.
+// Six are asked of the default tables for exact counts. A smaller table would need thousands of events for that, and noise is larger still.
 func unorderedByChance(t *table) float64 {
 	var variance float64
 	for i := range t.intervals() {
@@ -221,7 +226,11 @@ func unorderedByChance(t *table) float64 {
 	for i := range t.intervals() {
 		variance += float64(max(t.rows[2*i+1], 0)*square(total(t.rows[2*i:])/float64(len(t.columns)))) / 36
 	}
-	return 6.5 * math.Sqrt(variance) / max(t.sum(pairsOf(t).comparable), 1)
+	deviations := 6.5
+	if t.noise.variance > 0 || len(t.target.Grid)+len(t.columns) <= smallTable {
+		deviations /= 2
+	}
+	return 2 * deviations * math.Sqrt(variance) / max(t.sum(pairsOf(t).comparable), 1) // each pair was counted from both ends
 }
 
 // Eight intervals that fit the events leave the order of up to a seventh of the pairs unknown, and extrapolation makes up for that.

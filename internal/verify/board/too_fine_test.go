@@ -70,3 +70,12 @@ func TestAModelThatIsFinerThanItsTableKeepsItsPlace(t *testing.T) {
 		}
 	}
 }
+
+func TestAFigureThatCouldFlatterHasNoRank(t *testing.T) {
+	spec := &wire.Target{Bins: 64, Grid: binning.ValueGrid(nil, 64, -math.SmallestNonzeroFloat32, 1, 0)}
+	scores := []*score.Score{scoreOfModel(t, spec, 1, 0.2, false), scoreOfModel(t, spec, 2, 0.3, false)}
+	scores[1].Metrics.Unranked = map[string]string{"mae": "its bins could flatter it"}
+	if s := Rank(scores, "mae")[0].Scores[1]; s.Rank != 0 || s.NotRanked != "its bins could flatter it" || s.Metric("mae") == nil {
+		t.Errorf("got the rank %d and the reason %q", s.Rank, s.NotRanked)
+	}
+}

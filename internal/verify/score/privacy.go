@@ -108,6 +108,9 @@ func (s *Score) NoiseWarning() string {
 		slices.ContainsFunc(s.Tables, func(t Table) bool { return hasOthers(t.Metrics.LeftOut, s.Metrics.LeftOut) }) {
 		sentences = append(sentences, "Some figures of a single target or subgroup are left out, because noise or bins could put them far off.")
 	}
+	if i := slices.IndexFunc(metrics.All, func(m metrics.Metric) bool { return s.Metrics.Unranked[m.Name] != "" }); i >= 0 {
+		sentences = append(sentences, fmt.Sprintf("Its %s is given with its bound, but cannot rank it, because %s.", metrics.All[i].Title, s.Metrics.Unranked[metrics.All[i].Name]))
+	}
 	var blurred []string
 	for _, name := range s.Metrics.Blurred {
 		blurred = append(blurred, metrics.Find(name).Title)

@@ -1,0 +1,90 @@
+package metrics
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// evenBins returns so many from low to high, each with its value at this share of its width.
+func evenBins(bins int, low, high, share float64) *wire.Bins {
+	even, width := new(wire.Bins), (high-low)/float64(bins)
+	for bin := range bins {
+		even.Edges, even.Risks = append(even.Edges, float32(low+width*float64(bin+1))), append(even.Risks, float32(low+width*(float64(bin)+share)))
+	}
+	even.Edges = even.Edges[:bins-1]
+	return even
+}
+
+// A team's bins have no spares, or are wide, or hide its wild predictions. Its errors are given alone and in a mean, and their bounds hold.
+func TestWithExactCountsATeamsOwnBinsStillGiveItsErrors(t *testing.T) {
+	sample, test := kindsOfNumber["normal"].drawn(0.05)
+	like, wild := sample.chosen(64, 64), test
+	wild.Predictions = slices.Clone(test.Predictions)
+	for i := 0; i < len(wild.Predictions); i += 5000 {
+		wild.Predictions[i] *= 20
+	}
+	huge := &wire.Bins{Edges: slices.Clone(like.Bins.Edges), Risks: slices.Clone(like.Bins.Risks)}
+	for bin := 59; bin < len(huge.Edges); bin++ {
+		huge.Edges[bin], huge.Risks[bin+1] = 1e6*float32(bin), 1e6*float32(bin+1)
+	}
+	for kind, c := range map[string]struct {
+		bins    *wire.Bins
+		records outcomeCase
+	}{"even": {evenBins(64, 45, 175, 0.5), test}, "wide": {evenBins(64, -500, 700, 0.01), test}, "huge": {huge, wild}} {
+		counts := c.records.countIn(emptyCounts(like.Table, c.bins))
+		other := counts
+		other.Of = 1
+		for _, m := range []Metrics{must(counts.Metrics()), must(Score(counts, other)).Overall()} {
+			for _, name := range []string{"mae", "rmse"} {
+				got, ends, exact := m.Named(name), m.Intervals[name], c.records.errorsIn(counts.Bins)[name]
+				switch {
+				case got == nil:
+					t.Errorf("in %s bins, %s is left out: %v", kind, name, m.LeftOut[name])
+				case math.Abs(*got-exact) > m.BinsCouldHide[name] || exact < ends[0] || exact > ends[1] || !slices.Contains(m.Blurred, name):
+					t.Errorf("in %s bins, %s is %.2f %v for %.2f, and could hide %v", kind, name, *got, ends, exact, m.BinsCouldHide)
+				case m.Unranked[name] == "" || (m.Merit(name) != nil) != (kind == "even"):
+					t.Errorf("in %s bins, %s has the merit %v, and is unranked for %q", kind, name, m.Merit(name), m.Unranked[name])
+				}
+			}
+		}
+	}
+}
+
+// One model misses by 30 where the truth is in two groups, and its bins say that it hits. Another is 30 too high, and its bins take 9 off.
+func TestWideBinsGainAPoorModelNoPlace(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 2))
+	for _, size := range [][2]int{{64, 64}, {24, 16}} {
+		sample, shrunk := kindsOfNumber["two groups"].drawn(0.5)
+		for i, prediction := range shrunk.Predictions {
+			shrunk.Predictions[i] = 30 + 0.4*prediction
+		}
+		like, snapping, half := sample.chosen(size[0], size[1]), new(wire.Bins), size[1]/2
+		for bin := range size[1] { // those in the middle stand for 0 and 100, and meet at 50
+			value := float32(2*(bin-half) + 2 + 98*int(one(bin >= half)))
+			snapping.Risks, snapping.Edges = append(snapping.Risks, value), append(snapping.Edges, value+1+49*float32(one(bin == half-1)))
+		}
+		snapping.Edges = snapping.Edges[:size[1]-1]
+		all := []Counts{shrunk.countIn(emptyCounts(like.Table, snapping))}
+
+		sample, high := kindsOfNumber["normal"].drawn(0.5)
+		for i := range high.Predictions {
+			high.Predictions[i] += 30
+		}
+		if size[1] == 64 {
+			all = append(all, high.countIn(emptyCounts(sample.chosen(64, 64).Table, evenBins(64, -500, 700, 0.01))))
+		} else {
+			all = append(all, withNoise(r, all[0], 2))
+		}
+		for i, counts := range all {
+			for _, name := range []string{counts.Figure("mae"), counts.Figure("rmse"), counts.Figure("r2")} {
+				if m := must(counts.Metrics()); m.Merit(name) != nil {
+					t.Errorf("in %v, table %d is listed by a %s of %.2f", size, i, name, *m.Merit(name))
+				}
+			}
+		}
+	}
+}

@@ -10,8 +10,8 @@ The order within an interval or a bin is unknown, and counts as half right. On f
 
 ## Fix
 In part. A C-index is left out if chance could pass the limit. The estimate of that chance was a third too small, so its three standard deviations let 1% to 5% through.
-With exact counts the default table is now 48 intervals by 40 bins, or 24 by 24 with up to seven subgroups, and in those the rule asks for twice as much.
-Of 4,941 made-up figures that pass it in those tables, on 70 to 750 records, none missed the limit. In two other sizes, one of 3,612 did. Smaller tables, and those with noise, keep the old rule.
+With exact counts the default table is now 48 intervals by 24 bins, or 24 by 24 with four to seven subgroups, and in those the rule asks for twice as much.
+Of 3,885 made-up figures that pass it in those tables, on 70 to 750 records, one missed the limit. Smaller tables, and those with noise, keep the old rule.
 
 ## Tests
 `metrics.TestACIndexOnFewEventsIsCloseOrLeftOut` was seen to fail without the rule. `TestChanceNeverTakesACIndexPastItsLimit` failed until the rule was doubled, and lost its mark.
@@ -21,8 +21,9 @@ Tests that changed: `metrics.TestChosenTablesLoseLittle` and `make test-outcomes
 `challenge.TestIntervalsThatASampleShowsToGiveNoCIndexAreRefused` names the same sizes in a new way.
 
 ## Cost
-With exact counts, a time has 3,920 counts by default, where it had 624. A C-index needs about 170 events, and about 300 in 24 by 24, so a small subgroup has none.
-Of 78 models on real studies, 60 have one by default, where 68 had, and 44 in 24 by 24.
+With exact counts, a time has 2,352 counts by default, where it had 1,200. A C-index needs about 200 events, and about 300 in 24 by 24, so a small subgroup has none.
+Of 78 models on real studies, 56 have one by default, where 68 had, and 44 in 24 by 24.
 
 ## What was tried and failed
-The doubled rule in small tables too took the figure from a study of 58,000 short stays, and from an ordinary model on 6,000 records in 8 intervals, both well within the limit. Only the worst case could rule out every miss, and that is over the limit for any table.
+The doubled rule in small tables too took the figure from a study of 58,000 short stays, and from an ordinary model on 6,000 records in 8 intervals, both well within the limit. With 40 bins, four more of the 78 had a figure, but bins that teams have written for the default 24 would be refused.
+Only the worst case could rule out every miss, and that is over the limit for any table.

@@ -53,7 +53,7 @@ type defaultSizes struct {
 // No time or number has smaller ones than the last, since the figures of a smaller table are given however coarse they are.
 var sizesToTry = map[bool][]defaultSizes{
 	false: {
-		{tableSize{48, 40}, tableSize{64, 64}, 1}, {tableSize{24, 24}, tableSize{48, 48}, 1},
+		{tableSize{48, 24}, tableSize{64, 64}, 1}, {tableSize{24, 24}, tableSize{64, 64}, 1}, {tableSize{24, 24}, tableSize{48, 48}, 1},
 		{tableSize{12, 16}, tableSize{32, 32}, 2}, {tableSize{8, 16}, tableSize{16, 16}, 4}, {tableSize{8, 16}, tableSize{16, 16}, 8},
 	},
 	true: {

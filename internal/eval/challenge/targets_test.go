@@ -150,17 +150,17 @@ func TestNoDefaultTableIsTooSmallToBeHeldToItsLimits(t *testing.T) {
 	}
 }
 
-// Subgroups leave no room for the largest table of a time or a number, but a few leave room for more than half of it.
+// Subgroups leave no room for the largest table of a number, but a few leave room for more than half of it.
 func TestDefaultTablesAreAsFineAsAScoreHasRoomFor(t *testing.T) {
 	const time, number = `targets = [{ label = "days", event = "died" }]`, `targets = [{ label = "n", min = 0, max = 90 }]`
-	const subgroups = "\n" + `subgroups = [{ column = "x", cuts = [50] }]`
-	for lines, want := range map[string]uint32{time: 40, number: 64, time + subgroups: 24, number + subgroups: 48} {
+	const two, four = "\n" + `subgroups = [{ column = "x", cuts = [50] }]`, "\n" + `subgroups = [{ column = "x", cuts = [25, 50, 75] }]`
+	for lines, want := range map[string][2]int{time: {48, 24}, time + four: {24, 24}, number: {64, 64}, number + two: {48, 48}} {
 		spec, err := specBesideSample(t, "sample = \"sample.csv\"\nnoise = \"off\"\n"+lines)
 		if err != nil {
 			t.Fatal(err)
 		}
-		if got := spec.Targets[0].Bins; got != want {
-			t.Errorf("with %s, there are %d bins", lines, got)
+		if made := spec.Targets[0]; [2]int{len(made.Grid), int(made.Bins)} != want {
+			t.Errorf("with %s, there are %d steps and %d bins", lines, len(made.Grid), made.Bins)
 		}
 	}
 }

@@ -156,7 +156,7 @@ func requireNear(t *testing.T, o outcomeCase) {
 		requireNearIn(t, o, must(o.countIn(o.chosen(64, 64)).Metrics()))
 		return
 	}
-	requireNearIn(t, o, must(o.countIn(o.chosen(48, 40)).Metrics()))
+	requireNearIn(t, o, must(o.countIn(o.chosen(48, 24)).Metrics()))
 	for _, steps := range []int{24, 12} { // a smaller table may have too few events to give its figure, which must be near all the same
 		requireNearIn(t, o, must(Score(o.countIn(o.chosen(steps, 24))))[0].rough)
 	}

@@ -267,11 +267,10 @@ func TestChanceTakesNoErrorOfAFewHundredRecordsPastItsLimit(t *testing.T) {
 	}
 }
 
-// The default table has a C-index on as few records as the smaller one had before its rule was made stricter.
 func TestTheDefaultTableHoldsACIndexOfAFewHundredRecordsToItsLimit(t *testing.T) {
 	r, c := rand.New(rand.NewPCG(1, 2)), followed("most die", 1, 300, 1500)
-	like := c.records(r, 1000).chosen(48, 40)
-	for _, records := range []int{120, 250} {
+	like := c.records(r, 1000).chosen(48, 24)
+	for _, records := range []int{250, 400} {
 		var given, wrong float64
 		for range 60 {
 			test := c.records(r, records)
@@ -279,7 +278,7 @@ func TestTheDefaultTableHoldsACIndexOfAFewHundredRecordsToItsLimit(t *testing.T)
 				given, wrong = given+1, wrong+one(math.Abs(*m.CIndex-test.naive()["c_index"]) > 0.005)
 			}
 		}
-		if wrong > 0 || (records == 250 && given < 58) {
+		if wrong > 0 || (records == 400 && given < 60) {
 			t.Errorf("on %d records, %v are given, and %v are wrong", records, given, wrong)
 		}
 	}

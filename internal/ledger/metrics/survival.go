@@ -214,7 +214,7 @@ func restsOnLastInterval(t *table, value float64) float64 {
 const smallTable = 40
 
 // unorderedByChance is the most that the unknown order within intervals does to a C-index by chance, from its variance as for Kendall's tau.
-// That variance is too small for a model with skill: at three of its standard deviations, one figure in twenty was further off, and at six, one in 10,000.
+// That variance is too small for a model with skill: at three of its standard deviations, one figure in twenty was further off, and at six, one in thousands.
 // Six are asked of the default tables for exact counts. A smaller table would need thousands of events for that, and noise is larger still.
 func unorderedByChance(t *table) float64 {
 	var variance float64

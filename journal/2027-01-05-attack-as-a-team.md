@@ -40,6 +40,19 @@ Three searches ran without nodes.
 
 Training, finals, long proofs and images were not part of this one. Images and large models, which hospitals run only if they allow unproved ones, were part of the first.
 
+## A third attack: training, finals, long proofs and images
+
+It ran on real nodes and three busy cores. Scores had noise at an ε of 8 for 300 teams of 600 scores, and required proofs, and their hospitals allowed nothing beyond the defaults. For images the organiser must ask for proofs, or such hospitals stay out. Nothing was read.
+
+| tried | how | read |
+| --- | --- | --- |
+| rounds of training that cost nothing | Ten hospitals had a budget of 8. Three teams started 15 jobs of ε = 4, and stopped 12 at random moments, to have sums decrypted and then refunded. In one, a hospital was killed and lost its folder. | Nothing. Each hospital had paid for exactly the 62 sealed rounds, an ε of 7.6 in all. The last two jobs were refused. Every round had the same cohort. |
+| one patient's gradient | Those jobs centred every feature on one patient, with scales from 0.001 to 10,000. Most took the smallest steps, so that rounds would repeat. | Nothing. With the true gradients taken off, 0.99 of σ was left. The strongest correlation among 1,891 pairs of rounds was 4.3 standard errors, which independent noise passed in 13% of 2,000 simulations. |
+| a final, by 12 teams together | Six sent the same proved network, which put one patient of the final in the far bin, and six sent one that found nobody. That patient's hospital was killed a second after the close, and lost its folder. | Nothing. The final's σ was 8.9, since it pays only for its finalists, and all 12 spent an ε of 3.4. What was left had 0.82 to 1.12 of σ, with no correlation over 3.2 standard errors among 276 pairs, the board's scores included. All had one cohort. |
+| the timing of long proofs on images | Five hospitals on one core each had 400 images of 5 × 16 × 16, all proved. A convolution's units were off except on one hospital's images. With 34 channels each proof was long, at an estimated 1.4 s. A member timed the reports. | Nothing. In 30 tries that hospital came first to fifth 5, 3, 8, 7 and 7 times. With 4 channels, it was 4, 9, 3, 6 and 8. Chance gives 6. |
+
+Circuits large enough for the members' large room, long proofs on a sample, and the timing of training rounds were not part of it. The hospitals of the training jobs also allowed exact counts on their test sets, which no job used.
+
 ## What is left
 
 - A proved forest that is too small to be padded takes up to about 5% longer on varied records. The second step of a proof differed by up to 8% in one of four shapes, and by 3% or less in the others. That was not told from the machine's noise, or attacked.

@@ -116,6 +116,7 @@ func Run(ctx context.Context, cfg *Config, log *slog.Logger, options ...Option) 
 		return err
 	}
 	defer h.auditLog.close()
+	h.auditLog.seen = s.client.Seen
 	h.pool, err = newPool(cfg)
 	if err != nil {
 		return err

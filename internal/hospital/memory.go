@@ -11,13 +11,15 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/host/original"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // A hospital notices a fork by what its data folder has seen. One whose folder is empty, or a copy, may have reported on scores that
 // it knows nothing of. So it asks the members whether they have been restored since the folder last saw the ledger, and if so,
-// retires the challenges that the ledger then had. While the members have not, it just starts again.
+// retires the challenges on which something may have been forgotten. While the members have not, it just starts again.
 
 // memory is how far the data folder can be relied on to show a fork. All but checked is set before any goroutine starts.
 type memory struct {
@@ -28,8 +30,14 @@ type memory struct {
 
 // recall is for a client that has read the folder, and nothing else yet.
 func (s *site) recall() {
+	reliable := original.Is(s.data) && exists(s.keptSeen)
+	if reliable && s.reportedSinceKept() { // a copy's times of change say nothing, and its last report may be of a history that it has left
+		var seen link.Seen
+		seen, reliable = seenAtLastReport(s.data)
+		s.client.Remember(seen)
+	}
 	s.memory.height = s.client.Height()
-	s.memory.checked.Store(original.Is(s.data) && exists(s.keptSeen) && !s.reportedSinceKept())
+	s.memory.checked.Store(reliable)
 }
 
 // reportedSinceKept reports whether a report is newer than the file of what was seen, as it can be if the node was killed.
@@ -49,15 +57,15 @@ func (s *site) keepSeen() error {
 }
 
 // checkMemory must succeed before anything is enrolled or reported on. The stamp goes last, so after a crash it is done again.
-func (s *site) checkMemory(ctx context.Context, listed []listing) error {
+func (s *site) checkMemory(ctx context.Context, record *wire.Hospital, listed []listing) error {
 	if s.memory.checked.Load() {
 		return nil
 	}
-	restores, err := s.lastRestore(ctx)
+	restore, err := s.lastRestore(ctx)
 	if err != nil {
 		return fmt.Errorf("asking whether the members have been restored from copies: %w", err)
 	}
-	if err := s.retireAfterRestore(ctx, restores, listed); err != nil {
+	if err := s.doubtAfterRestore(restore, record, listed); err != nil {
 		return err
 	}
 	if s.memory.ownsFolder && !original.Is(s.data) {
@@ -69,59 +77,91 @@ func (s *site) checkMemory(ctx context.Context, listed []listing) error {
 	return nil
 }
 
-// lastRestore returns the answers of f+1 members who agree on whether there has been one.
-func (s *site) lastRestore(ctx context.Context) ([]*wire.Restore, error) {
+// restoreGrace is how long the other members are waited for, once f+1 have answered.
+const restoreGrace = 2 * time.Second
+
+// lastRestore returns the last restore, which f liars can neither make up nor widen. It is empty if there has been none.
+// A liar answers fast, so unless a quorum knows of none, the slower members are waited for too.
+func (s *site) lastRestore(ctx context.Context) (*wire.Restore, error) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	happened := func(restore *wire.Restore) string { return fmt.Sprint(restore.Height > 0) }
-	return link.Gather(ctx, s.members, s.faulty()+1, happened, func(ctx context.Context, m *member) (*wire.Restore, error) {
-		return m.hospital.GetRestore(ctx, new(wire.Empty))
-	})
-}
-
-// retireAfterRestore retires the challenges of a restore that the folder has not seen beyond, and any listed one that the ledger
-// lacks, which it may have forgotten. It leaves those with exact counts and no training set, whose records need no protection by the operator's own word.
-func (s *site) retireAfterRestore(ctx context.Context, restores []*wire.Restore, listed []listing) error {
-	restores = slices.DeleteFunc(restores, func(r *wire.Restore) bool { return r.Height == 0 || r.Height < s.memory.height })
-	if len(restores) == 0 {
-		return nil
+	type outcome struct {
+		restore *wire.Restore
+		err     error
 	}
-	view, err := s.read(ctx, &wire.Query{About: &wire.Query_Consortium{Consortium: new(wire.Empty)}})
-	if err != nil {
-		return err
+	outcomes := make(chan outcome, len(s.members))
+	for _, m := range s.members {
+		go func() {
+			restore, err := m.hospital.GetRestore(ctx, new(wire.Empty))
+			outcomes <- outcome{restore, err}
+		}()
 	}
-	directory, err := view.Directory()
-	if err != nil {
-		return err
-	}
-	suspect := map[string]bool{}
-	for _, name := range directory.GetChallenges() {
-		if !slices.ContainsFunc(restores, func(r *wire.Restore) bool { return slices.Contains(r.Challenges, name) }) {
+	var (
+		answers []*wire.Restore
+		none    int
+		reason  error
+		faulty  = s.faulty()
+	)
+	for range s.members {
+		o := <-outcomes
+		if o.err != nil {
+			reason = o.err
 			continue
 		}
-		view, err := s.read(ctx, &wire.Query{About: &wire.Query_Challenge{Challenge: name}})
-		if err != nil {
-			return err
+		answers = append(answers, o.restore)
+		if o.restore.Height == 0 {
+			none++
 		}
-		challenge, err := view.Challenge(name)
-		if err != nil {
-			return err
+		if none == identity.Quorum(len(s.members)) {
+			break
 		}
-		suspect[name] = challenge.Spec.Noise != nil
+		if (o.restore.Height == 0 && none == faulty+1) || len(answers) == 2*faulty+1 {
+			defer time.AfterFunc(restoreGrace, cancel).Stop()
+		}
 	}
+	if len(answers) <= 2*faulty && none <= faulty {
+		return nil, fmt.Errorf("only %d members answered: %w", len(answers), reason)
+	}
+	return link.AssuredRestore(answers, faulty), nil
+}
+
+// doubtAfterRestore notes each challenge on which a restore may have forgotten something, unless the folder has seen beyond it. Those
+// are the restore's own, and any listed one that the hospital has not joined since, which may have been forgotten, or admitted again.
+func (s *site) doubtAfterRestore(restore *wire.Restore, record *wire.Hospital, listed []listing) (err error) {
+	if restore.Height == 0 || restore.Height < s.memory.height {
+		return nil
+	}
+	doubted := restore.Challenges
 	for _, l := range listed {
-		_, isOld := suspect[l.challenge]
-		isUnknown := !slices.Contains(directory.GetChallenges(), l.challenge)
-		if (!l.isScored() && (isOld || isUnknown)) || (isUnknown && !l.limits.AllowExactCounts) {
-			suspect[l.challenge] = true
+		if !slices.ContainsFunc(record.Duties, func(duty *wire.Duty) bool { return ledger.ChallengeOf(duty.Panel) == l.challenge }) {
+			doubted = append(doubted, l.challenge)
 		}
 	}
-	for name, retire := range suspect {
-		if retire {
-			err = errors.Join(err, s.note(nil, forkedFolder, name), s.note(nil, retiredFolder, name))
-		}
+	for _, name := range doubted {
+		err = errors.Join(err, s.note(nil, doubtedFolder, name))
 	}
 	return err
+}
+
+// retireDoubted retires a doubted challenge once it turns out to have a budget, of its noise or of a listed training set. One with
+// exact counts goes on, as does one that the ledger lacks if the hospital allows exact counts. After a crash, the next call finishes.
+func (s *site) retireDoubted(l listing, all []listing, view *ledger.View) error {
+	doubted := filepath.Join(s.data, doubtedFolder, l.challenge)
+	if !exists(doubted) {
+		return nil
+	}
+	hasBudget := !l.limits.AllowExactCounts
+	if challenge, err := view.Challenge(l.challenge); err == nil {
+		hasBudget = challenge.Spec.Noise != nil
+	}
+	if !hasBudget && !slices.ContainsFunc(all, func(other listing) bool { return other.challenge == l.challenge && !other.isScored() }) {
+		return nil
+	}
+	if err := errors.Join(s.note(nil, forkedFolder, l.challenge), s.note(nil, retiredFolder, l.challenge)); err != nil {
+		return err
+	}
+	_ = os.Remove(doubted) // if it stays, so does the challenge's retirement
+	return nil
 }
 
 // keepOriginal renews the folder's stamp, once the hospital has a seat and so has checked its memory.

@@ -26,3 +26,7 @@ An enrolment with subgroups that was made by an earlier build no longer matches 
 These were worked through, and not built.
 - A draw that goes by a subgroup's size or its patients makes renaming harmless, but not a finer or an overlapping division.
 - To refuse only divisions that overlap in the records would itself show something, such as whether any patient is aged 18.
+
+## Attempts to break the fix
+The outside scenario *same-records* held, and the tests of later challenges and subgroups pass. By reading, corrected records and a later challenge with the same subgroups or none are never refused, and no example has two lists of subgroups for one set of patients.
+An organiser who withdraws a challenge to correct its subgroups does need `allow_other_subgroups` at each hospital that had enrolled, as the refusal says.

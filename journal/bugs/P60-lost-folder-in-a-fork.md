@@ -29,6 +29,13 @@ A hospital that loses its folder after that needs `report = true` for the challe
 
 ## What was tried and failed
 - Snapshots keep a file's time of birth: see [P80](P80-snapshots.md).
-- A challenge with exact counts and no training set is not retired, since it has no budget, and its operator has said that its records need no protection.
-- A challenge that was admitted after the backups is in no list. If it is admitted again, against the guide, before a hospital with no memory has started, that hospital cannot tell it from a new one.
+- A challenge with exact counts and no training set is not retired, since it has no budget: see [P95](P95-exact-counts-after-a-fork.md).
+- A challenge that was admitted after the backups is in no list, and could be admitted again unnoticed. [P93](P93-budgets-that-a-restore-still-forgot.md) has fixed that.
 - A second copy of `seen` beside the key was worked through, and not built. It goes with the machine, and the service may write only to its data folder.
+
+## Attempts to break the fix
+Runs with a liar, kills, shortened settings and a challenge admitted since found [P90](P90-a-liar-widens-a-restore.md), [P91](P91-a-list-of-empty-names.md), [P92](P92-a-killed-hospital-retires.md),
+[P93](P93-budgets-that-a-restore-still-forgot.md), [P94](P94-enrol-is-silent.md) and [P95](P95-exact-counts-after-a-fork.md). Seven outside scenarios that lose, restore or replace disks held.
+
+By reading only: liars alone cannot make up a restore, nor can a founding, or moves of one member at a time, and a full disk keeps the old stamp. But a member that starts on an empty disk, with a liar among its peers and an honest one
+out of reach, can note a restore that never was, or fail to learn of one until its next start. With that liar's word, the first can mislead a hospital that has no memory. The second can too, if that honest member is still away.

@@ -23,3 +23,7 @@ None.
 ## What was tried and failed
 These were worked through, and not built. Noise that is derived from the tally helps only if the same model comes again, and the team chooses the model.
 To take every stop of the whole ledger for a restore would end challenges after each loss of power.
+
+## Attempts to break the fix
+The argument was read, and holds for members' snapshots, given D6. It did not cover a hospital's snapshot beside members whose restore is noted, but the same kind of argument does: that hospital
+sees just what one on its own folder sees after a restore that lost nothing, and D79 has that one go on. An old disk or folder that a node left for a copy also passes for the original when it comes back, which the guide now says.

@@ -21,3 +21,6 @@ That answer is larger, by one panel for each challenge with subgroups on the sam
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+Only by reading, beside its two tests. The forecast changes no rule, a wrong one can be overruled with `--early`, and the larger answer is bounded by the 32 later challenges that one set of records can have.

@@ -20,3 +20,6 @@ Such models are held to a longer time slot. A sum over the last axes, as in a gl
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+1,110 reductions of seven kinds were timed, over random sets of up to four axes, many of one element. No sum or mean took over 1.6 times its cost. Two norms took nearly four times: [P96](P96-norms-over-a-short-axis.md).

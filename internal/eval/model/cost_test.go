@@ -73,3 +73,17 @@ func TestASumOverAMiddleAxisPaysForEachBlock(t *testing.T) {
 		}
 	}
 }
+
+// The runtime took nearly 6 ns for each of these 256 results, though each is of one number.
+func TestANormPaysForEachResult(t *testing.T) {
+	for _, op := range []string{"ReduceL1", "ReduceL2", "ReduceSumSquare"} {
+		b := onnx.NewBuilder()
+		b.Model().OpsetImport[0].Version = 12
+		x := b.Op(op, []string{b.Input("x", onnx.DataType_FLOAT, 1, 256)}, onnx.Ints("axes", 1), onnx.Int("keepdims", 0))
+		b.Output(b.Op("ReduceMax", []string{x}, onnx.Ints("axes", 1)), onnx.DataType_FLOAT, 1)
+		m, err := model.Admit(b.Model().Bytes(), model.Task{Shape: []int{1, 256}, Heads: model.Classifier(2)})
+		if err != nil || m.Cost < 256*6 {
+			t.Errorf("%s gives %+v, %v", op, m, err)
+		}
+	}
+}

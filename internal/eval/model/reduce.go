@@ -8,6 +8,15 @@ func reduce(inputSince int64) func(*node) (value, error) { return reduceAt(input
 // addUp is reduce for a sum or a mean. If a later axis is kept, the runtime adds up each block by a product of matrices.
 func addUp(inputSince int64) func(*node) (value, error) { return reduceAt(inputSince, perSummed) }
 
+// norm is reduce for a norm or a sum of squares, for which the runtime has only a general loop, begun anew for each result.
+func norm(n *node) (value, error) {
+	out, err := reduce(18)(n)
+	if err == nil {
+		n.work = product(out.shape.elements(), perNorm)
+	}
+	return out, err
+}
+
 func reduceAt(inputSince int64, perBlock picoseconds) func(*node) (value, error) {
 	return func(n *node) (value, error) {
 		in := n.in[0]

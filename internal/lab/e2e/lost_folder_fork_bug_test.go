@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -89,7 +90,7 @@ func TestOnlyAHospitalThatCannotRuleOutAForkRetiresItsRecords(t *testing.T) {
 		cfg, err := hospital.ReadConfig(c.Hospitals[h].Config())
 		ok(t, err)
 		enrolments, err := hospital.Enrol(c.ctx, cfg, func(*hospital.Exposure) {})
-		if err != nil || (len(enrolments) == 1) != ready {
+		if (err == nil) != ready || (len(enrolments) == 1) != ready || (err != nil && !strings.Contains(err.Error(), "were retired")) {
 			t.Errorf("%s, a hospital is ready for %v, with the error %v", why, enrolments, err)
 		}
 	}

@@ -84,9 +84,9 @@ func TestNoSettingsLetAHospitalSpendItsRecordsAgainAfterAFork(t *testing.T) {
 		ok(t, os.Remove(filepath.Join(c.Hospitals[h].Data(), "seen")))
 		return cfg
 	}
-	wantSeats("having only been told of the fork", follow(0, false, entry(0, "sepsis", old, nil)), "")
-	wantSeats("with report = true from before", follow(1, true, entry(1, "sepsis", old, yes)), "")
-	wantSeats("with that line taken out", list(1, entry(1, "sepsis", old, nil)), "")
+	wantSeats("having only been told of the fork", follow(0, false, entry(0, "sepsis", old, nil)), "were retired")
+	wantSeats("with report = true from before", follow(1, true, entry(1, "sepsis", old, yes)), "were retired")
+	wantSeats("with that line taken out", list(1, entry(1, "sepsis", old, nil)), "were retired")
 	wantSeats("with that line written anew", list(1, entry(1, "sepsis", old, yes)), "", "sepsis")
 	wantSeats("with the lost records for the next challenge",
 		follow(2, true, entry(2, "sepsis", old, no), entry(2, "lost", lost, no), entry(2, "next", lost, nil)), "shares records")

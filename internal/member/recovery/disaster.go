@@ -9,8 +9,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/host/original"
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/member/replica"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -54,25 +54,18 @@ func (r *Recovery) suspectRestore(answers []*wire.LastVotes) {
 		return
 	}
 	var (
-		heights    []uint64
-		challenges []string // that f+1 peers name
-		named      = map[string]int{}
-		originals  int
+		restores  []*wire.Restore
+		originals int
 	)
 	for _, answer := range append([]*wire.LastVotes{{Copied: d.copied}}, answers...) {
-		heights = append(heights, answer.Restore.GetHeight())
-		for _, name := range union(answer.Restore.GetChallenges()) {
-			named[name]++
-			if named[name] == r.Replica.Faulty()+1 {
-				challenges = append(challenges, name)
-			}
-		}
+		restores = append(restores, answer.Restore)
 		if !answer.Copied {
 			originals++
 		}
 	}
 	d.suspected = originals <= members-identity.Quorum(members)
-	d.raise(replica.Assured(heights, r.Replica.Faulty()), challenges)
+	assured := link.AssuredRestore(restores, r.Replica.Faulty())
+	d.raise(assured.Height, assured.Challenges)
 }
 
 func union(lists ...[]string) []string {

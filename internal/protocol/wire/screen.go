@@ -11,7 +11,7 @@ import (
 
 var errCostly = errors.New("the message is malformed, or would take too much memory to read")
 
-// maxParts bounds the messages and the lists' byte strings in one message. Each costs tens of bytes of memory, even if it is empty.
+// maxParts bounds the messages and the lists' strings in one message. Each costs tens of bytes of memory, even if it is empty.
 const maxParts = 1 << 20
 
 // What a message, and a byte string in a list, take from a budget of bytes. An empty block, which is
@@ -39,7 +39,7 @@ func Unmarshal(data []byte, m proto.Message) error {
 }
 
 // screen reports whether data repeats only the fields of lists that cannot be packed, and holds
-// no more messages, and byte strings in lists, than the budget. No message of ours can hold itself, so the depth is bounded.
+// no more messages, and strings in lists, than the budget. No message of ours can hold itself, so the depth is bounded.
 func screen(data []byte, message protoreflect.MessageDescriptor, left *budget) bool {
 	if !left.take(messageCost) {
 		return false
@@ -61,6 +61,10 @@ func screen(data []byte, message protoreflect.MessageDescriptor, left *budget) b
 		}
 		seen |= bit
 		if field.IsList() && field.Kind() == protoreflect.BytesKind && !left.take(stringCost) {
+			return false
+		}
+		// Honest names can be shorter than stringCost, so only their number is bounded.
+		if field.IsList() && field.Kind() == protoreflect.StringKind && !left.take(0) {
 			return false
 		}
 		if field.Message() != nil && found.Delimited && !screen(found.Contents, field.Message(), left) {

@@ -1,0 +1,23 @@
+# P93: a hospital with no memory still spent a forgotten budget in two ways
+
+**Status:** fixed in pass 2
+
+## How it showed
+[P60](P60-lost-folder-in-a-fork.md) listed the first as a limit, and an attack on it found the second. Both break D13 or D65.
+- A challenge that the restored ledger has forgotten is admitted again before the hospital starts. The hospital enrolled in it.
+- The hospital starts with a settings file that lacks its training set, in a challenge with exact counts. Once the set was listed again, it was ready to train.
+
+## Cause
+The hospital judged once, at its start, by the challenges of the restore and by what was listed at that moment.
+
+## Fix
+It notes a doubt on each challenge of the restore, and on any other that it lists and has not joined. The doubt stays in its folder, and retires the challenge as soon as that turns out to have noise, or a listed training set.
+
+## Tests
+`e2e.TestWhatAHospitalRetiresAfterARestoreThatLostNothing` and `e2e.TestATrainingSetThatIsListedOnlyLaterIsRetiredToo`. Both were seen to fail without the fix.
+
+## Cost
+Once there has been a restore, a new hospital needs `report = true` for each challenge with a budget that it lists at its first start, and not only for those of that time. The ledger cannot tell it from one that was admitted in the lost history, and again since.
+
+## What was tried and failed
+A forgotten challenge that the operator lists only after that start passes for a new one, as its records would under any other name. To doubt every later challenge would never end. The guide has the operator keep old challenges listed for good.

@@ -1,0 +1,24 @@
+# P94: `hospital enrol` succeeded in silence, having enrolled nothing
+
+**Status:** fixed in pass 2
+
+## How it showed
+An attack on [P60](P60-lost-folder-in-a-fork.md) found it. After a restore that lost nothing, a hospital with an empty folder enrolled nothing, and the command gave no error. A new hospital would have taken itself for enrolled.
+
+## Cause
+The command passed over every retired set, as if its operator had asked for that.
+
+## Fix
+It does so only if the settings say `report = false`. Otherwise it fails, and says how to go on.
+
+## Tests
+`e2e.TestWhatAHospitalRetiresAfterARestoreThatLostNothing`, seen to fail without the fix.
+
+## Tests that changed
+`e2e.TestOnlyAHospitalThatCannotRuleOutAForkRetiresItsRecords`, and three cases of `e2e.TestNoSettingsLetAHospitalSpendItsRecordsAgainAfterAFork`, required that silence. They now require the error, and the same seats as before.
+
+## Cost
+After a fork, the command fails until each old challenge has `report = false`, as the guide asks.
+
+## What was tried and failed
+Nothing.

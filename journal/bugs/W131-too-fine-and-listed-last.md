@@ -25,3 +25,4 @@ A table cannot tell a false mark from a true one, and to ignore the marks would 
 By running: a model with an MAE of 30 was listed first, by bins that made it look too fine for its table, which is [W170](W170-wide-bins-take-a-place.md). In the program's own bins, the table's figure of a near-perfect model
 was also too low where the truth has few values, mostly by under a fifth. It is then about that of the model with its outputs rounded, which its team could have sent.
 By reading: the terminal, CSV, Python, finals and the best of each team on the pages all take their order from one function, and a score's own description depends only on its row.
+Of 6,021 pairs of a model with an error and one that was too fine, on real columns and in the program's bins, one was in the wrong order by over 4%, and that by 4.6%.

@@ -25,3 +25,8 @@ About six seconds.
 
 ## What was tried and failed
 With fewer hospitals that had almost no children, the twelve worlds missed that planted bug.
+
+## The runs
+With the fixes of S90 and S91, 500 fresh worlds on shared records passed (from seed 883832993732), and so did 400 plain ones (from 359360697342).
+One of 100 with a latecomer that refuses (736890272685) had a final wait with four other hospitals. That is right, and its status said so, but the driver had counted that latecomer among the K. It no longer does.
+The simulation broke no rule in 60 fresh schedules of each kind (from 35747903655609449). Its test with noise failed on those only because none had a submission refused for the budget.

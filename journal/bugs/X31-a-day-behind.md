@@ -32,4 +32,5 @@ A submission that is sent just as members start beside a slow clock can still wa
 The second form has no test of its own. One that submitted while only two members were up was saved within seconds, so it cannot have met the early vouches, and was not kept.
 
 ## Attempts to break the fix
-Only by its author so far.
+A submission was sent as three of four members started, one of them 90 s or a day behind, or two days ahead. Each was saved within 3 s, so none met the second form, which still has no test.
+Both changed tests were read against their earlier text. One is stricter, and the planted bug is the same.

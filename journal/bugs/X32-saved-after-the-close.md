@@ -32,4 +32,5 @@ That takes more than f wrong clocks. A late submission behind a slow clock waits
 Nothing.
 
 ## Attempts to break the fix
-Only by its author so far. An entry's expiry is still judged by the ledger's time alone, as the protocol says, so it comes late when that does. Holding entries back would stop the ledger while most clocks are ahead.
+An entry's expiry is still judged by the ledger's time alone, as the protocol says, so it comes late when that does. Holding entries back would stop the ledger while most clocks are ahead.
+A second reading tried f stated clocks far ahead with one member away: the second bound stays between two right clocks, as its test shows for every mix. A hidden clock lets no submission in, since vouches then carry the own time.

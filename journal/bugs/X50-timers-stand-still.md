@@ -22,4 +22,4 @@ None. Until the clock is set or the absent are back, the ledger's time stays lat
 Nothing.
 
 ## Attempts to break the fix
-Only by its author so far.
+A second reading looked for a way to push the time ahead, and found none. A block's time lies between two honest votes, and each of those is at most the time carried forward, or an own clock within 5 s of it.

@@ -22,3 +22,4 @@ Nothing.
 
 ## Attempts to break the fix
 Its author sent the choice as a member would, which found [X53](X53-a-liars-late-choice.md).
+A run with a member that hides its clock broke it, which is [X56](X56-a-hidden-clock.md).

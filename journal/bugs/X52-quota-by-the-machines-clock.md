@@ -21,4 +21,5 @@ None.
 Nothing.
 
 ## Attempts to break the fix
-Only by its author so far. A client's `status` still takes the day from its own clock, if that is later than the ledger's. That decides nothing.
+A client's `status` still takes the day from its own clock, if that is later than the ledger's. That decides nothing.
+A second reading found nothing more, and found the stand-in's change to ease no test. Bounding the client's day by the ledger's would show an old day after every outage, so that was left.

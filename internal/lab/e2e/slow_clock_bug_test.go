@@ -72,6 +72,12 @@ func TestOneSlowClockStopsNoTimer(t *testing.T) {
 
 // afterACloseThatOneClockMissed returns the first of a team's two submissions to a challenge with a final, an hour after its close.
 func afterACloseThatOneClockMissed(t *testing.T) (*cluster, submission) {
+	c, first := anHourBeforeAClose(t)
+	c.returnWithoutOne(2*time.Hour, 2*time.Hour, 0)
+	return c, first
+}
+
+func anHourBeforeAClose(t *testing.T) (*cluster, submission) {
 	public, blind := newTask("sepsis", 5), newTask("sepsis-final", 5)
 	c := layOut(t, setup{hospitals: 5})
 	each(c.Members, func(n *local.Node) { n.Wrapper = rogue.Command })
@@ -87,7 +93,6 @@ func afterACloseThatOneClockMissed(t *testing.T) (*cluster, submission) {
 	ok(t, c.Client.Open(c.ctx, "sepsis"))
 	first := c.submit(public.linear(1))
 	c.score(c.submit(public.linear(2)))
-	c.returnWithoutOne(2*time.Hour, 2*time.Hour, 0)
 	return c, first
 }
 
@@ -129,7 +134,33 @@ func TestALyingMemberCannotBringInALateChoiceBehindASlowClock(t *testing.T) {
 		ok(t, stream.Send(&wire.GossipMessages{Messages: []*wire.GossipMessage{{Is: &wire.GossipMessage_Entry{Entry: wire.Encode(c.choiceOf(first))}}}}))
 	}
 	c.expectNoChoice()
-	c.tell(rogue.ClockOffBy(2*time.Hour), c.Members[3]) // the choice still waits at each member
+	c.tell(rogue.ClockOffBy(2*time.Hour), c.Members[3])
 	c.awaitFinal(func(f *client.Final) bool { return f.Challenge.Closed })
+	c.expectNoChoice()
+}
+
+// The two honest members that are up then have no agreed time, so their votes leave the ledger's time where it was.
+func TestAMemberThatHidesItsClockLetsNoChoiceInAfterTheClose(t *testing.T) {
+	c, first := anHourBeforeAClose(t)
+	each(c.Members, (*local.Node).Stop)
+	c.tell(rogue.ClockOffBy(2*time.Hour), c.Members[1:3]...)
+	c.tell(rogue.Timeless, c.Members[3])
+	for _, n := range c.Members[1:] {
+		c.restart(n)
+	}
+	ok(t, c.newClient().CatchUp(c.ctx))
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	for _, d := range c.doors(c.keyOf(c.Members[3]))[1:3] {
+		stream, err := d.link.Open(ctx, link.GossipStream)
+		ok(t, err)
+		go stream.Next() // to hear the answers to its pings
+		ok(t, stream.Send(&wire.GossipMessages{Messages: []*wire.GossipMessage{{Is: &wire.GossipMessage_Entry{Entry: wire.Encode(c.choiceOf(first))}}}}))
+	}
+	for _, d := range c.doors(nil)[1:3] {
+		if _, err := d.Post(c.ctx, c.choiceOf(first)); err == nil {
+			t.Error("a member took a choice an hour after the close")
+		}
+	}
 	c.expectNoChoice()
 }

@@ -86,12 +86,16 @@ func (s *outgoing) Send(message any) error {
 				messages[i] = &wire.GossipMessage{Is: &wire.GossipMessage_NoiseCoin{NoiseCoin: &wire.NoiseCoinShare{Tally: share.Tally, Share: falsified(share.Share)}}}
 			}
 		}
+	case Timeless:
+		messages = slices.DeleteFunc(messages, isClock)
 	case workload.Bluff:
 		more := s.member.bluffs.from(s.sent)
 		messages, s.sent = append(messages, more...), s.sent+len(more)
 	}
 	return s.StreamingClientConn.Send(&wire.GossipMessages{Messages: messages})
 }
+
+func isClock(message *wire.GossipMessage) bool { return message.GetClockMs() != 0 }
 
 // falseShare gives every peer the same bytes on even tallies. On odd ones each gets its own, so that
 // no two have the same evidence.
@@ -136,6 +140,8 @@ func (s *served) Receive(message any) error {
 		return err
 	}
 	switch s.member.lie() {
+	case Timeless:
+		batch.Messages = slices.DeleteFunc(batch.Messages, isClock)
 	case workload.Censor:
 		// A proposer has only the entries that it was sent.
 		batch.Messages = slices.DeleteFunc(batch.Messages, func(message *wire.GossipMessage) bool { return len(s.member.vouchIn(message).GetReports()) > 0 })

@@ -50,6 +50,9 @@ const Skew workload.Action = "skew"
 // ClockAhead and ClockBehind put a member's clock two hours ahead, or 90 seconds behind.
 const ClockAhead, ClockBehind workload.Action = clockOffBy + "2h", clockOffBy + "-90s"
 
+// Timeless makes a member tell its peers nothing of its clock, and take no notice of theirs.
+const Timeless workload.Action = "timeless"
+
 const clockOffBy = "clock off by "
 
 // ClockOffBy puts a member's clock ahead by any time, from where it runs on.

@@ -37,11 +37,14 @@ type heldBlock struct {
 func (r *reproposer) SignVote(chain string, vote *cmtproto.Vote) error {
 	c := r.consensus
 	r.prevoted = slices.DeleteFunc(r.prevoted, func(b heldBlock) bool { return b.Height != vote.Height })
-	known := slices.ContainsFunc(r.prevoted, func(b heldBlock) bool { return b.HashesTo(vote.BlockID.Hash) })
-	if vote.Type == cmtproto.PrevoteType && !known && c.ProposalBlock.HashesTo(vote.BlockID.Hash) {
-		r.prevoted = append(r.prevoted, heldBlock{c.ProposalBlock, proposedID(c), c.ProposalBlockParts})
+	if vote.Type == cmtproto.PrevoteType {
+		r.hold(vote.BlockID.Hash)
 	}
 	if vote.Type == cmtproto.PrecommitType {
+		// A replay can find a block late that was in time, and then asks for another prevote than the one in the log.
+		if own := c.Votes.Prevotes(vote.Round).GetByAddress(vote.ValidatorAddress); own != nil {
+			r.hold(own.BlockID.Hash)
+		}
 		// The lock may be later than the last quorum that this member saw, so CometBFT's choice must give way too.
 		if at := (position{Height: c.Height, Round: c.ValidRound}); at != r.validAt {
 			r.valid, r.validAt = heldBlock{Block: c.ValidBlock, parts: c.ValidBlockParts}, at
@@ -53,6 +56,15 @@ func (r *reproposer) SignVote(chain string, vote *cmtproto.Vote) error {
 		c.ValidBlock, c.ValidBlockParts = next.Block, next.parts // which it proposes in place of a new one
 	}
 	return r.PrivValidator.SignVote(chain, vote)
+}
+
+// hold keeps the proposed block, if it is the one that this member has prevoted for.
+func (r *reproposer) hold(prevoted []byte) {
+	c := r.consensus
+	known := slices.ContainsFunc(r.prevoted, func(b heldBlock) bool { return b.HashesTo(prevoted) })
+	if !known && c.ProposalBlock.HashesTo(prevoted) {
+		r.prevoted = append(r.prevoted, heldBlock{c.ProposalBlock, proposedID(c), c.ProposalBlockParts})
+	}
 }
 
 // proved returns the block with the latest proof, if this member has it. CometBFT chooses one only if the proof comes in its own round.
@@ -90,9 +102,14 @@ func (r *reproposer) choose(round int) heldBlock {
 // of that round. It passes if an honest member has prevoted for it, and so has made this check.
 func (r *reproposer) namesItsProposer() bool {
 	c := r.consensus
+	return bytes.Equal(c.ProposalBlock.ProposerAddress, c.Validators.GetProposer().Address) || r.passedBefore()
+}
+
+// passedBefore reports whether an honest member has prevoted for the proposed block: this one, or one of more than f.
+func (r *reproposer) passedBefore() bool {
+	c := r.consensus
 	id := proposedID(c)
-	return bytes.Equal(c.ProposalBlock.ProposerAddress, c.Validators.GetProposer().Address) ||
-		slices.ContainsFunc(r.prevoted, func(b heldBlock) bool { return b.id.Equals(id) }) ||
+	return slices.ContainsFunc(r.prevoted, func(b heldBlock) bool { return b.id.Equals(id) }) ||
 		mostVotes(c, 0, cmtproto.PrevoteType, id) > identity.Faulty(c.Validators.Size())
 }
 

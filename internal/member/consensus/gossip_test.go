@@ -149,6 +149,7 @@ type network struct {
 	nodes   []*networkNode
 	exposed atomic.Bool   // an honest node has seen conflicting votes
 	recall  func(*Signer) // or nil; is given the signer of each node before that starts
+	closed  atomic.Bool   // [lateEntry] may be late by now
 
 	histories sync.Map // by height
 }
@@ -174,20 +175,25 @@ func (w *network) start(id uint32, wrap func(p2p.Peer) p2p.Peer) *networkNode {
 	n := &networkNode{network: w, member: proto.CloneOf(w.Trust.Latest().Members[id])}
 	n.member.Card.LedgerAddress = socket.Addr().String()
 	n.replica = ledgertest.Must(replica.Open(replica.Config{DB: db, Key: key, Trust: w.Trust, Peers: n, Committed: func(*wire.Block, []error) {}}))
-	signer := ledgertest.Must(OpenSigner(db, key, w.Trust))
-	if w.recall != nil {
-		w.recall(signer)
-	}
-	n.Node = ledgertest.Must(Start(Config{
-		DB: db, Dir: w.t.TempDir(), Listen: socket.Addr().String(), Key: key, Signer: signer, Trust: w.Trust,
-		Log: slog.New(slog.DiscardHandler), Now: time.Now, RoundTrip: time.Second, Fail: func(err error) { w.t.Error(err) },
-	}, n.replica))
+	n.open(db)
 	if wrap != nil { // it has no peers yet
 		own, _ := n.node.Switch().Reactor("CONSENSUS")
 		own.(*reactor).Reactor = tampering{own.(*reactor).Reactor, wrap}
 	}
 	w.nodes = append(w.nodes, n)
 	return n
+}
+
+func (n *networkNode) open(db *statedb.DB) {
+	key := n.Member(n.member.Id)
+	signer := ledgertest.Must(OpenSigner(db, key, n.Trust))
+	if n.recall != nil {
+		n.recall(signer)
+	}
+	n.Node = ledgertest.Must(Start(Config{
+		DB: db, Dir: n.t.TempDir(), Listen: n.member.Card.LedgerAddress, Key: key, Signer: signer, Trust: n.Trust, InTime: n.inTime,
+		Log: slog.New(slog.DiscardHandler), Now: time.Now, RoundTrip: time.Second, Fail: func(err error) { n.t.Error(err) },
+	}, n.replica))
 }
 
 // run links the nodes, and offers each of them entries of its own until done holds.

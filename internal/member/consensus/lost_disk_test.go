@@ -61,8 +61,12 @@ func (s *stage) vote(id int, round int32, kind cmtproto.SignedMsgType, block typ
 
 // propose gives some nodes an empty block from the proposer of a round.
 func (s *stage) propose(round int32, to ...*networkNode) types.BlockID {
+	return s.proposeWith(nil, round, to...)
+}
+
+func (s *stage) proposeWith(txs types.Txs, round int32, to ...*networkNode) types.BlockID {
 	key := s.keyOf(s.order[round%4])
-	block := lt.Must(to[0].state().GetState().MakeBlock(1, nil, new(types.Commit), nil, key.PubKey().Address()))
+	block := lt.Must(to[0].state().GetState().MakeBlock(1, txs, new(types.Commit), nil, key.PubKey().Address()))
 	parts := lt.Must(block.MakePartSet(types.BlockPartSizeBytes))
 	proposal := types.NewProposal(1, round, -1, types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()})
 	proposal.Signature = lt.Must(key.Sign(types.ProposalSignBytes(to[0].chain, proposal.ToProto())))

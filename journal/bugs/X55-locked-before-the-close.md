@@ -1,0 +1,28 @@
+# X55: a block that was locked before a close stops the ledger after it
+
+**Status:** fixed in pass 2
+
+## How it showed
+An attack on the fix of [X53](X53-a-liars-late-choice.md) found it, on real nodes of four. Just before the close a liar shows a block with a choice to two members, lets one lock on it, and falls silent.
+No block followed in three minutes, and it took no restart. In a second form, the locked member loses its disk and the only other one that holds the block restarts.
+
+## Cause
+The third member had never accepted the block, so it refused it as late, while the locked one could vote for no other. In the second form, replaying the log found the block late,
+so the member did not keep it for proposing again.
+
+## Fix
+A block also passes once more than f members have prevoted for it, since an honest one has then found it in time. That needs [X56](X56-a-hidden-clock.md).
+A member keeps the block that its logged prevote names, whatever the replay makes of it. A decided block is never judged by a clock.
+
+## Tests
+`consensus.TestABlockThatWasLockedBeforeACloseIsDecidedAfterIt` and `consensus.TestARestartAfterACloseKeepsTheBlockThatALockNeeds` were both seen to fail without the fix, and the second also with only its first half.
+`consensus.TestALiarsOwnBlockGetsNoPrevoteAfterAClose` shows that a liar's own prevote is not enough, and passed before too.
+
+## Cost
+None.
+
+## What was tried and failed
+Nothing.
+
+## Attempts to break the fix
+Only by its author so far.

@@ -1,0 +1,27 @@
+# X57: choices that may be late keep every other entry out
+
+**Status:** fixed in pass 2
+
+## How it showed
+An attack on the fix of [X53](X53-a-liars-late-choice.md) found it. With a block's worth of such choices waiting, real nodes made 500 blocks and ordered no other entry.
+A lying member need not sign them, since a peer's entries are not tried while it owes little.
+
+## Cause
+They were left out of each proposal but stayed at the head of the mempool, and CometBFT offers a proposer only a block's worth from there.
+
+## Fix
+A member takes no such choice into its mempool. If it finds some there as it proposes, it empties the mempool. Senders repeat an entry until it is ordered, so nothing is lost.
+
+## Tests
+`consensus.TestChoicesThatMayBeLateKeepNoOtherEntryOut` was seen to fail without the fix.
+
+Tests that changed: `e2e.TestALyingMemberCannotBringInALateChoiceBehindASlowClock` lost a comment which said that the choice still waits at each member.
+
+## Cost
+If a choice is waiting as its close passes, a member's other entries wait for another proposer, or to be sent again. Each small entry is parsed up to three times more.
+
+## What was tried and failed
+Nothing.
+
+## Attempts to break the fix
+Only by its author so far.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -149,12 +148,31 @@ func (c *Client) awaitWideTurn(ctx context.Context, m *member) (*heldBlob, error
 	file, err := durable.Scratch("")
 	if err != nil {
 		leave()
-		return nil, fmt.Errorf("a wide receipt needs a temporary file; set TMPDIR to a folder with room: %w", err)
+		return nil, scratchError{err}
 	}
 	return &heldBlob{Blob: new(wire.Blob), spooled: file, release: sync.OnceFunc(func() {
 		file.Close()
+		os.Remove(file.Name()) // Windows removes no file that is open
 		leave()
 	})}, nil
+}
+
+// A scratchError is this machine's fault, and no member's.
+type scratchError struct{ error }
+
+func (e scratchError) Error() string {
+	return "a wide receipt needs a temporary file; set TMPDIR, or TMP on Windows, to a folder with room: " + e.error.Error()
+}
+
+// scratchWriter tells a file's errors from those of the answer that is copied to it.
+type scratchWriter struct{ file *os.File }
+
+func (w scratchWriter) Write(data []byte) (int, error) {
+	n, err := w.file.Write(data)
+	if err != nil {
+		err = scratchError{err}
+	}
+	return n, err
 }
 
 func takeToken(ctx context.Context, tokens chan<- struct{}) error {
@@ -178,7 +196,7 @@ func (s spooling) Do(request *http.Request) (*http.Response, error) {
 		return response, err
 	}
 	defer response.Body.Close()
-	if _, err := io.Copy(s.file, response.Body); err != nil {
+	if _, err := io.Copy(scratchWriter{s.file}, response.Body); err != nil {
 		return nil, err
 	}
 	emptied := *response

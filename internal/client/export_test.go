@@ -26,3 +26,12 @@ func (c *Client) UncheckedReceipt(ctx context.Context, id []byte) ([]byte, error
 	leave()
 	return blob.Data, nil
 }
+
+// AnyReceipt returns nil once some member has sent a whole answer.
+func (c *Client) AnyReceipt(ctx context.Context, id []byte) error {
+	fetch := func(ctx context.Context, m *member) (*heldBlob, error) {
+		return c.fetchReceipt(ctx, m, &wire.ReceiptRequest{Submission: id, WithoutReports: true})
+	}
+	_, err := ask(ctx, c, &c.downloads, fetch, func(*heldBlob) (any, error) { return nil, nil })
+	return err
+}

@@ -6,7 +6,9 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -86,5 +88,34 @@ func TestTheWidestReceiptsThatAClientReadsAtOnceFitInAGibibyte(t *testing.T) {
 	_, _ = cl.Receipt(ctx, c.Tally(1).Id)
 	if ctx.Err() == context.Canceled {
 		t.Errorf("the client read more than %d at once", fit)
+	}
+}
+
+// The call has no deadline, as a wait for a score has none. A liar alone must not be able to bring the same error about.
+func TestAWideReceiptWithNoTemporaryFolderFailsAndSaysWhy(t *testing.T) {
+	c := lt.New(4)
+	c.Launch(c.Spec("sepsis"), slices.Repeat([]uint64{10}, 5), "ada")
+	answer := wire.Encode(&wire.Blob{Data: wire.Encode(c.Receipt(c.Pretend("ada", "sepsis", "model")))})
+	t.Setenv("TMPDIR", filepath.Join(t.TempDir(), "missing"))
+	for _, wide := range []int{1, 4} {
+		var wideAnswers atomic.Int32
+		cl := clientOf(t, c, func(member int, w http.ResponseWriter, _ *http.Request) {
+			switch {
+			case member < wide:
+				wideAnswers.Add(1)
+				w.Write(answer)
+			case wideAnswers.Load() < 3:
+				w.WriteHeader(http.StatusServiceUnavailable)
+			default:
+				w.Write(wire.Encode(&wire.Blob{Data: []byte("ordinary")}))
+			}
+		})
+		cl.TakeAsWide(100)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		err := cl.AnyReceipt(ctx, c.Tally(1).Id)
+		if ctx.Err() != nil || (err != nil) != (wide > 1) || (err != nil && !strings.Contains(err.Error(), "TMPDIR")) {
+			t.Errorf("with %d members that send a wide receipt: %v", wide, err)
+		}
+		cancel()
 	}
 }

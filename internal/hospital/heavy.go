@@ -16,8 +16,10 @@ const (
 	lightBytes = 48 << 20
 	// After a task has held returnBytes, what it left goes back to the system before another may take its place.
 	returnBytes = 128 << 20
-	// mostRestarts is how often a large run ends for other work. After that it keeps its memory, so that it does finish.
-	mostRestarts = 3
+	// mostRestarts is how often a large run loses its work to other models. After that it goes in parts, and gives way between those.
+	mostRestarts = 1
+	// partTime is the slot of such a part. The run has a third of a busy hospital, so a part lasts a quarter of the usual stall time at most.
+	partTime = 5 * time.Second
 	// longestExit is how long a sandbox that has been ended may keep others from its memory.
 	longestExit = 10 * time.Second
 )
@@ -108,6 +110,13 @@ func (m *heavyMemory) arrange() {
 	}
 }
 
+// isWanted reports whether any but a run that has overrun is waiting.
+func (m *heavyMemory) isWanted() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return len(m.waiting) > 0 && m.waiting[0].precedence != lastOfAll
+}
+
 func (h *hold) set(bytes int) {
 	m := h.memory
 	m.taken, h.bytes = m.taken+bytes-h.bytes, bytes
@@ -156,12 +165,16 @@ func (h *hold) releaseAfter(childEnded <-chan struct{}) {
 		return
 	}
 	go func() {
-		select {
-		case <-childEnded:
-		case <-time.After(longestExit):
-		}
+		awaitExit(childEnded)
 		h.shrink(0)
 	}()
+}
+
+func awaitExit(childEnded <-chan struct{}) {
+	select {
+	case <-childEnded:
+	case <-time.After(longestExit):
+	}
 }
 
 // withHold calls one attempt's work with an empty hold. It returns errChangedTier if the attempt had to give way.

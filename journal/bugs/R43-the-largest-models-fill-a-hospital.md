@@ -33,3 +33,10 @@ None of this was timed.
 
 ## What was tried and failed
 Nothing. With the tiers' own bounds alone, forests of 16 MiB, which every challenge allows, took 320 MiB each.
+
+## Attempts to break the fix
+With real nodes and 400,000 records, a large run that had given way three times made a hospital absent elsewhere: [R70](R70-a-large-run-keeps-the-heavy-memory.md), which replaces that rule.
+Six of scikit-learn's default random forests, of 18 to 69 MiB and 2 to 10 classes, were all admitted. By their estimates the limit is 45 MiB with two classes and 106 with ten, where the
+reference had said 128; it is mended. A reading found no deadlock among the tiers, and the formerly marked test had lost only its mark.
+
+Real hospitals whose first sandbox was stopped for 15, 40 and 70 s as they started all came up. One whose very first child does nothing for a minute exits, by reading, and its service unit starts it again.

@@ -32,3 +32,7 @@ scored them all over every hospital on four cores, with a member at 531 MiB. Wit
 
 ## What was tried and failed
 With any two connections spared, the mixture reached 1,062 MiB, since those of HTTP/1 can hold long headers.
+
+## Attempts to break the fix
+With real processes, 2,000 hospitals and a large admission took a member to 1,049 MiB: [R73](R73-thousands-of-hospitals-beside-a-large-admission.md). A reading found no deadlock among the lanes.
+The formerly marked test lost only its mark, and the changed one has lower bounds and still asks for every answer.

@@ -24,3 +24,7 @@ A receipt of over 8 MiB, its reports aside, needs a temporary folder with room f
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A missing temporary folder made a call go on without end, and Windows kept the files: [R71](R71-no-room-for-a-wide-receipt.md). A reading found no deadlock among the tokens.
+The formerly marked test keeps its bound and its workload.

@@ -21,3 +21,6 @@ Those proofs are checked for one tally at a time.
 
 ## What was tried and failed
 A lower limit on the cost would have caught ordinary forests of 500 trees, which take a quarter of that memory.
+
+## Attempts to break the fix
+Twenty models just under 64 MiB were held at once: [R72](R72-a-backlog-of-smaller-circuits.md).

@@ -20,3 +20,6 @@ A member's disk can hold up to 768 MiB of such files.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+By reading only: the claim on the disk is released with its call, and the widest receipt fits in the pool several times.

@@ -70,3 +70,34 @@ func TestAFaultChangesNoBitOfAnotherRecordsResult(t *testing.T) {
 		}
 	}
 }
+
+func TestARunInPartsGivesWhatAWholeOneDoesThoughRecordsCrashIt(t *testing.T) {
+	if auditArch() != unix.AUDIT_ARCH_X86_64 {
+		t.Skip("integer division faults only on x86-64")
+	}
+	const records = 3*maxBatch + 9
+	b := onnx.NewBuilder()
+	x := b.Input("x", onnx.DataType_FLOAT, 1)
+	quotient := b.Op("Div", []string{b.Constant(onnx.NewTensor([]int64{math.MinInt64}, 1)), b.Op("Cast", []string{x}, onnx.Int("to", int64(onnx.DataType_INT64)))})
+	zero := b.Op("Cast", []string{b.Op("Sub", []string{quotient, quotient})}, onnx.Int("to", int64(onnx.DataType_FLOAT)))
+	risk := b.Op("Sigmoid", []string{b.Op("Cast", []string{b.Op("Add", []string{x, zero})}, onnx.Int("to", int64(onnx.DataType_DOUBLE)))})
+	b.Output(risk, onnx.DataType_DOUBLE, 1)
+	values := make([]float32, records)
+	for i := range values {
+		values[i] = 2 + float32(i)/records
+	}
+	values[maxBatch+5], values[records-1] = -1, -1
+	pool, features := testPool(t, Options{}, Probe()), testFeatures(t, values, 1)
+	run := func(from, to int) *Predictions {
+		r := must(pool.begin(unadmittedRequest(b, model.Outputs{Scores: risk, Width: 1, Heads: model.Classifier(2)}, records), features))
+		r.Only(from, to)
+		return must(pool.finish(t.Context(), r, 0))
+	}
+	parts, whole := new(Predictions), run(0, records)
+	for _, part := range []span{{0, maxBatch}, {maxBatch, 3 * maxBatch}, {3 * maxBatch, records}} {
+		parts.Append(run(part.From, part.To))
+	}
+	if !slices.Equal(parts.encoded, whole.encoded) || !parts.At(maxBatch+5).Failed || parts.At(maxBatch+6).Failed {
+		t.Errorf("the parts differ from the whole, or give %v and %v around a crash", parts.At(maxBatch+5), parts.At(maxBatch+6))
+	}
+}

@@ -18,6 +18,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
+	"github.com/tallyboard/tallyboard/internal/lab/local"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -95,5 +98,25 @@ func TestHospitalsInLeagueCannotExhaustAMembersMemory(t *testing.T) {
 	t.Logf("a member reached %d MiB", c.peakMiBOf(c.Members[0]))
 	if c.peakMiBOf(c.Members[0]) >= memberLimit>>20 {
 		t.Fail()
+	}
+}
+
+// Each of 2,000 hospitals keeps the two streams that it is spared, while a team sends the files that take most to admit.
+func TestThousandsOfHospitalsBesideALargeAdmissionLeaveAMemberWithinItsMemory(t *testing.T) {
+	if bugtest.StillOpen(t, "R73") {
+		return
+	}
+	c := start(t, setup{tasks: []*task{wideTask()}, patience: 8 * time.Minute})
+	each(c.Hospitals, (*local.Node).Kill)
+	c.floodAsLeague(c.admitLeague(2000))
+	c.holdHeads(1900)
+	time.Sleep(watchFor)
+	key := c.Teams[0].Key
+	for _, file := range swellingFiles()[4:6] {
+		signed := key.Sign(c.Trust.ID, &wire.Submission{Challenge: "wide", Model: wire.Hash(file), ModelBytes: uint32(len(file)), Bins: new(wire.Bins), Day: ledger.Day(time.Now().UnixMilli())})
+		_ = upload(c.ctx, c.doors(key)[0], signed, file, true) // each is refused, once it has been parsed
+	}
+	if peak := c.peakMiBOf(c.Members[0]); peak >= memberLimit>>20 {
+		t.Errorf("a member reached %d MiB", peak)
 	}
 }

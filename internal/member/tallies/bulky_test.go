@@ -1,20 +1,21 @@
 package tallies
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// The forest's file has 7 MiB, and its proof costs less than a large one's. Reports on twenty such would hold nearly 2 GiB that nothing counts.
-func TestADeepForestIsCheckedInTheLargeRoom(t *testing.T) {
+func deepForest(size int) *proving.Admission {
 	const features, leaves = 32, 1 << 11
-	random, b, trees := rand.New(rand.NewPCG(1, 0)), onnx.NewBuilder(), make([]onnx.Tree, 70)
+	random, b, trees := rand.New(rand.NewPCG(1, 0)), onnx.NewBuilder(), make([]onnx.Tree, size)
 	for n := range trees {
 		for i := range 2*leaves - 1 {
 			node := onnx.TreeNode{Feature: random.IntN(features), Threshold: float32(random.IntN(1000)), Left: 2*i + 1, Right: 2*i + 2}
@@ -30,12 +31,45 @@ func TestADeepForestIsCheckedInTheLargeRoom(t *testing.T) {
 	spec := lt.New(4).Spec("sepsis")
 	spec.Features, spec.Scales = make([]string, features), slices.Repeat([]*wire.Scale{{High: 1000}}, features)
 	spec.Inference, spec.MaxProofCost, spec.MaxModelBytes = wire.Inference_INFERENCE_REQUIRED, 25_000_000, 16<<20
-	admission := lt.Must(proving.Admit(spec, b.Model().Bytes(), nil))
+	return lt.Must(proving.Admit(spec, b.Model().Bytes(), nil))
+}
 
+// The forest's file has 7 MiB, and its proof costs less than a large one's. Reports on twenty such would hold nearly 2 GiB that nothing counts.
+func TestADeepForestIsCheckedInTheLargeRoom(t *testing.T) {
+	admission := deepForest(70)
 	cache, tally := newModelCache(), &wire.Tally{Id: []byte("deep"), Proof: admission.Due()}
 	cache.add(tally.Id, admission.Proved)
 	cache.Remove(string(tally.Id))
 	if !cache.needsLargeRoom(tally) {
 		t.Errorf("each report can hold a model of %d MiB outside the budget", admission.Proved.Bytes()>>20)
+	}
+}
+
+// One team's quota of forests, each just too small for the large room, has a report waiting on each. A copy stands for each compiled model.
+func TestABacklogOfSmallerForestsHoldsOnlySoMuchOutsideTheLargeRoom(t *testing.T) {
+	admission, w := deepForest(45), &Worker{inference: newInference(new(load), 1)}
+	size := admission.Proved.Bytes()
+	if size > bulkyModelBytes || isLarge(admission.Due()) {
+		t.Fatalf("a model of %d MiB is large by itself", size>>20)
+	}
+	for round := range 2 { // the second shows that the first gave everything back
+		var releases []func()
+		for i := range ledger.DailyQuota {
+			tally, model := &wire.Tally{Id: fmt.Append(nil, round, i), Proof: admission.Due()}, *admission.Proved
+			w.inference.models.add(tally.Id, &model)
+			// These tallies name no file, so the way to the large room ends in an error.
+			tally.Submission = &wire.Signed{Payload: []byte{0xff}}
+			if _, release, err := w.modelFor(t.Context(), &arrival{form: &ledger.Form{Tally: tally}}); err == nil {
+				releases = append(releases, release)
+			} else if !w.inference.models.needsLargeRoom(tally) {
+				t.Fatal(err)
+			}
+		}
+		if held := len(releases) * size >> 20; held > 256 || held < 128 {
+			t.Errorf("waiting reports hold %d MiB of models", held)
+		}
+		for _, release := range releases {
+			release()
+		}
 	}
 }

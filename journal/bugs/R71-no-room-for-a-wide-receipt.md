@@ -1,0 +1,23 @@
+# R71: with no temporary folder, a wait for a wide receipt never ended
+
+**Status:** fixed in pass 2
+
+## How it showed
+An attempt to break [R45](R45-the-widest-receipts-fill-a-client.md)'s fix set `TMPDIR` to a missing folder. The client fetched 8 MiB from each member again and again, for as long as its caller let it,
+and then said to check that the members were running. A reading also found that on Windows every such scratch file stayed behind.
+
+## Cause
+A failure to make or to write the scratch file counted as the member's, and those are tried again. Windows removes no file that is open.
+
+## Fix
+Once the answers of f+1 members have met that failure, the call ends and says which variable to set. One is not enough, since a liar can make any receipt seem wide.
+The file is removed again once it is closed.
+
+## Tests
+`client.TestAWideReceiptWithNoTemporaryFolderFailsAndSaysWhy` was seen to fail without the fix. A full folder was not run, and nothing was run on Windows.
+
+## Cost
+None. On Windows, a client that is killed still leaves the files that it had open.
+
+## What was tried and failed
+Nothing.

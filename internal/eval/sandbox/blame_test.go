@@ -209,3 +209,22 @@ func TestTimeoutIsAnError(t *testing.T) {
 	}
 	<-child.exited
 }
+
+// untold is a context whose deadline has passed, and whose timer has yet to get a core.
+type untold struct{ context.Context }
+
+func (untold) Deadline() (time.Time, bool) { return time.Unix(0, 0), true }
+
+func TestATimeoutThatIsNoticedLateIsStillATimeout(t *testing.T) {
+	pool := testPool(t, Options{}, Probe())
+	pool.options.Timeout = 50 * time.Millisecond
+	r := must(pool.begin(hostileRequest("hang", ""), testFeatures(t, []float32{1}, 1)))
+	defer r.Close()
+	never := func() error {
+		<-pool.ctx.Done()
+		return nil
+	}
+	if err := r.watch(untold{t.Context()}, 0, never); !errors.Is(err, context.DeadlineExceeded) {
+		t.Error(err)
+	}
+}

@@ -1,0 +1,21 @@
+# R74: on a busy machine, a run's timeout could be taken for starving
+
+**Status:** fixed in pass 2
+
+## How it showed
+`sandbox.TestTimeoutIsAnError` failed once on busy cores. A run that had timed out was reported as starved, which has it started again.
+
+## Cause
+A look at the child could come before the news that the deadline had passed.
+
+## Fix
+Each look compares the deadline with the clock first.
+
+## Tests
+`sandbox.TestATimeoutThatIsNoticedLateIsStillATimeout` was seen to fail without the fix.
+
+## Cost
+None.
+
+## What was tried and failed
+Nothing.

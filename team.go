@@ -93,8 +93,15 @@ func (t *Team) chooseBins(ctx context.Context, e Entry) (*wire.Bins, error) {
 	if err := checkOrder(spec, e); err != nil {
 		return nil, err
 	}
-	if target.WithBins(target.Tables(spec.Targets)) == 0 || len(e.Risks) > 0 {
+	if target.WithBins(target.Tables(spec.Targets)) == 0 || (len(e.Risks) > 0 && spec.Sample == nil) {
 		return binning.ChooseAll(spec, e.Risks), checkRisks(spec, e.Risks)
+	}
+	if len(e.Risks) > 0 {
+		sample, err := t.client.SampleRecords(ctx, spec) // whose labels show how common each outcome is
+		if err != nil {
+			return nil, err
+		}
+		return binning.ChooseAllOn(spec, e.Risks, sample.Rows()), checkRisks(spec, e.Risks)
 	}
 	admission, err := proving.Admit(spec, e.Model, nil)
 	if err != nil {

@@ -1,9 +1,12 @@
 package tallyboard
 
 import (
+	"os"
+	"slices"
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -26,5 +29,30 @@ func TestAModelOfSeveralTargetsMustSayWhatItsOutputsAreFor(t *testing.T) {
 		if err := checkOrder(spec, Entry{Model: b.Model().Bytes(), Outputs: outputs}); (err == nil) != (i == 0) {
 			t.Errorf("%q: got %v", outputs, err)
 		}
+	}
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func TestTheSamplesLabelsSpaceTheBinsOfAnEntryThatHasRisks(t *testing.T) {
+	team := must(NewTeam(must(ReadTrust("trust.json")), "teams/team-1.key"))
+	defer team.Close()
+	e := Entry{Challenge: "mortality", Model: must(os.ReadFile("samples/mortality/linear.onnx"))}
+	for i := range 1000 {
+		e.Risks = append(e.Risks, float32(i)/10_000)
+	}
+	admitted, _, err := team.client.Challenge(t.Context(), e.Challenge)
+	spec := must(admitted, err).Spec
+	want := binning.ChooseAllOn(spec, e.Risks, must(team.client.SampleRecords(t.Context(), spec)).Rows())
+	if slices.Equal(want.Edges, binning.ChooseAll(spec, e.Risks).Edges) {
+		t.Fatal("the sample's labels make no difference")
+	}
+	if got := must(team.chooseBins(t.Context(), e)); !slices.Equal(got.Edges, want.Edges) {
+		t.Errorf("the edges are %v, and not %v", got.Edges, want.Edges)
 	}
 }

@@ -13,7 +13,7 @@ The bins for noise now move to the low end as the outcome's rate goes from 0.2 t
 The labels count with `--risks` too, and in the Go package.
 
 That was tried on 105 made-up models, at prevalences from 0.4% to 99.6%: calibrated, shifted, shrunk, and with class weights. Each had 12 samples of 300 to 3,000 records. With labels, no AUROC missed the limit.
-Without labels, some whose risks are far too low still do: [W140](W140-low-risks-without-labels.md).
+Without labels, some whose risks are far too low still did, and are now left out: [W140](W140-low-risks-without-labels.md).
 
 ## Tests
 `trial.TestASmallSampleLetsNoWrongAUROCOfACommonOutcomeThrough` has lost its mark, and is otherwise as it was. `TestASamplesLabelsSpaceTheBinsForNoiseOfAModelWhoseRisksAreFarTooLow` was seen to fail with the labels withheld.
@@ -26,3 +26,7 @@ Noise in AUROC is 3% larger at a prevalence of 50%. The same model can get other
 ## What was tried and failed
 Stopping a model on its expected gap alone stopped nothing more in those 1,260 samples, once the bins followed the labels, and so was not kept.
 Going by the labels alone, and not by the greater of the two rates, missed average precision on 7 of 80 strong models of a rare outcome, where the risks alone missed on 2. Six of those had class weights.
+
+## Attempts to break the fix
+It was run on 835 other models with labelled samples, fitted and made up, of which 470 had shifted log odds. Risks that are far too high missed the limit ([W160](W160-high-risks-with-labels.md)), and one with a median risk under 0.01 just did; that figure is now left out.
+A reading found that the Go package did not always use the labels ([W161](W161-go-risks-without-labels.md)). The changed tests were read against their earlier text: each keeps its cases, seeds and limits.

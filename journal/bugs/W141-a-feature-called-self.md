@@ -19,3 +19,7 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+Pipelines were run on real nodes with 21 features called `self`, `cls`, `index`, `columns`, `values`, `T`, `x`, `probabilities`, `a b`, `a.b`, `a_b` and the like, with categories and gaps and without.
+Each AUROC was scikit-learn's to 0.0003. Labels called `self` and `cls` worked too. Nothing was found.

@@ -1,6 +1,6 @@
 # W31: the 32 bins of a challenge with noise can miss the limits on a rare outcome
 
-**Status:** open. With noise and only a few hundred positive records, bins alone can, for about one model in 40, move AUROC by 0.0025 or average precision by 0.012; the noise is then larger still.
+**Status:** open. With noise and only a few hundred positive records, bins alone can, for about one model in 40, move AUROC by 0.0025 or average precision by 0.012, and AUROC by 0.005 on the smallest real tables; the noise is then larger still.
 
 ## How it showed
 The study of bins, once it was held to its limits at 32 bins, missed on 5 of 40 models. All were at a prevalence of 0.5%, with 500 positive records.
@@ -48,6 +48,9 @@ A search of a thousand spacings of 32 bins, within the limit on noise, cut the m
 Leaving figures out by what the table shows was tried too. For AUROC, three standard deviations of the order within bins caught all 9 misses among 140 models at 0.5%, and left out 57. The same rule takes the AUROC and the rank
 from an ordinary model in a challenge with noise on under 2,400 records, or under 8,000 at a prevalence of 5%. For average precision, the loosest rule that was tried caught all 19 and left out 43,
 and also left out 5 of 20 models on 3,000 positive records, none of which missed. Neither was kept.
+
+No figure from the table can keep the limit here. A report shows nothing of the order within a bin, which is all that differs between a panel that misses and one that does not, and noise is added to hide just such differences.
+On small real tables, with noise of 0.014 to 0.044 in AUROC at the least, that order moved it by up to 0.005. The rule of [W140](W140-low-risks-without-labels.md) goes by the average loss, and so does not see it.
 
 No single spacing did as well within the limit on noise: the best of two searches missed 2 and 7 of 160 at 0.5%, with 15% and 8% too much noise at a prevalence of 20%.
 

@@ -21,12 +21,29 @@ The figure's own 95% interval is about twenty times as wide as the gap. These ar
 
 So it is the rarer class that counts. At 2%, average precision also missed, on 10% to 22% of those panels.
 
+A challenge whose only target has two classes may now have 128 bins, which is the most that an integer model has. It gets them by default if it has exact counts and no subgroups, and a class has under a tenth of its sample.
+These are the shares of 2,400 panels, for twelve made-up models, on which AUROC missed in the program's own bins. The limit was raised to 256 for the measurement alone:
+
+| records | at 2%, in 64 bins | in 128 | in 256 | at 30%, in 64 bins | in 128 | in 256 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 100 | 60% | 44% | 31% | 24% | 6.9% | 1.2% |
+| 221 | 51% | 30% | 13% | 4.2% | 0.2% | none |
+| 400 | 34% | 13% | 3.3% | 0.2% | none | none |
+| 1,000 | 13% | 1.6% | none | none | none | none |
+| 3,000 | 1.8% | none | none | none | none | none |
+
+On real nodes, eight fitted models were scored on about 1,000 real patients, of whom 23 died. The worst gap in AUROC fell from 0.0021 to 0.0007.
+
 ## Tests
 `test_auroc_is_within_its_limit_on_a_few_hundred_records` has lost its mark, and is otherwise as it was. `trial.TestASamplesLabelsBringASmallPanelsAUROCNearer` was seen to fail with the labels withheld.
-`trial.TestNoAUROCMissesItsLimitOnAFewDozenPositiveRecords` is expected to fail.
+`trial.TestNoAUROCMissesItsLimitOnAFewDozenPositiveRecords` is expected to fail. It now has the 128 bins that its challenge would get, and misses on 2% of its panels, where it was 17.5%.
+`trial.TestTwiceTheBinsKeepTheAUROCOfARareOutcomeOnAThousandRecords` and `challenge.TestALoneRareOutcomeWithExactCountsGetsTwiceTheBins` are for the finer table. The first was seen to fail in 64 bins.
+
+**Tests that changed.** `target.TestRefusedTargets` has the new limit for a lone target of two classes, and two new cases for the old one.
 
 ## Cost
 At a prevalence of 30%, average precision misses a little more often: on 0.5% of the panels of 221 records, where it was 0.1%, and on 5.5% of those of 100, where it was 3.8%.
+A report in 128 bins has 276 ciphertexts in place of 200, and the receipts of those eight models were 20% to 47% larger. The ledger's rules admit such a challenge, which they refused before.
 
 ## What was tried and failed
 Better fitted bins (W42) moved the gaps about, and did not shrink them. Leaving the figure out whenever bins could hide 0.002 would leave out nearly every AUROC.
@@ -42,10 +59,12 @@ Finer tables were simulated, 4,000 times each, for a model with an AUROC of 0.84
 | 221 | 3.7% | 0.2% | none | none | none |
 | 400 | 0.3% | none | none | none | none |
 
-So each size of table has a size of panel on which it misses. A report's size follows its bins and not its records, and is fixed before any hospital enrols, so every challenge would pay for the finer table.
+So each size of table has a size of panel on which it misses. A report's size follows its bins and not its records, and is fixed before any hospital enrols, so every challenge would pay for the finer table. Only those of a rare outcome now do.
 Equal bins for small panels alone would help on 221 records. But a model's bins would then change as hospitals enrol, and sending it again would no longer be the same submission.
 
 Giving four fifths of the bins to plain quantiles at any prevalence took AUROC's misses on 400 records at 5% from 15% to 6%, and those of average precision from 11% to 22%.
 
 No figure that follows from the table can keep the limit. With 20 records of each class, two bins that each hold one of either give the same table in both orders, and the two AUROCs are 0.005 apart.
 Giving fewer digits does not bring a figure nearer. Only leaving it out would do, which takes every rank from a small challenge.
+That holds in any number of bins: with one positive record among 100, a single negative one in its bin leaves AUROC open by 0.01. Only a report that grows with the records could avoid it, and that would publish each patient's place.
+Leaving AUROC out by three standard deviations was measured again in 128 bins. It caught every miss, but left out 56% of the figures on 1,000 records at 2%, of which 3% missed, and 94% of those on 100 records at 30%.

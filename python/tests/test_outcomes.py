@@ -273,6 +273,15 @@ def test_the_order_of_outputs_must_be_stated_where_no_sample_shows_it(tmp_path: 
         team.check(tallyboard.to_onnx(each, team.challenge()), sample=sample[FEATURES])
 
 
+def test_a_dict_is_taken_though_its_labels_are_too_long_to_name_an_output(tmp_path: Path) -> None:
+    labels = [f"finding {i} ".ljust(60, "x") for i in range(18)]
+    records = pd.DataFrame({"age": TEST.age} | dict.fromkeys(labels, TEST.sepsis))
+    terms = f'labels = {labels}\nclasses = ["0", "1"]\ninference = "off"'
+    with running(tmp_path, records, None, terms, features=["age"]) as up:
+        model = linear_model.LogisticRegression().fit(records[["age"]], TEST.sepsis)
+        up.teams[0].check(dict.fromkeys(labels, model), sample=records)
+
+
 def test_two_swapped_numbers_are_refused(tmp_path: Path) -> None:
     TRAINING.to_csv(tmp_path / "sample.csv", index=False)
     targets = f'targets = [{NUMBER}, {{ label = "days", min = 0, max = 900 }}]'

@@ -105,8 +105,31 @@ func (f *File) setTargets(spec *wire.ChallengeSpec) error {
 			break
 		}
 	}
+	if targets[0].Bins == nil && f.showsRareOutcome(spec) {
+		spec.Targets[0].Bins = target.MaxLoneBins
+	}
 	clipNumbers(spec)
 	return nil
+}
+
+// rareShare is the share of the records under which a class is rare. A panel may then have so few of it that their order within bins moves AUROC.
+const rareShare = 0.1
+
+// showsRareOutcome reports whether a challenge has one table of two classes, with exact counts and no subgroups, and one of them is rare in its sample.
+func (f *File) showsRareOutcome(spec *wire.ChallengeSpec) bool {
+	if f.Sample == "" || spec.Noise != nil || len(f.Subgroups) > 0 || len(target.OnlyClasses(spec.Targets)) != 2 {
+		return false
+	}
+	set, err := LoadSample(f.Sample, spec)
+	if err != nil { // which is reported when the sample itself is read
+		return false
+	}
+	var positives int
+	for _, label := range set.Labels {
+		positives += label
+	}
+	rarer := min(positives, len(set.Labels)-positives) // a column of one class only holds the place of labels
+	return rarer > 0 && float64(rarer) < rareShare*float64(len(set.Labels))
 }
 
 // clipNumbers marks every number as clipped if the table of any has no spare bins, and so cannot show a rare wild prediction.

@@ -13,15 +13,33 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// missedAUROCs returns the share of some panels on which a model's AUROC misses its limit, before any noise, in the bins that a sample of 1,000 gives it.
+// withQuietNoise returns what is published of some counts in a challenge with the least noise, if every draw of that is 0.
+func withQuietNoise(c metrics.Counts) *metrics.Metrics {
+	signed := func(table [][]uint64) [][]int64 {
+		rows := make([][]int64, len(table))
+		for i, row := range table {
+			for _, count := range row {
+				rows[i] = append(rows[i], int64(count))
+			}
+		}
+		return rows
+	}
+	c.Signed = &metrics.Noisy{Matrix: signed(c.Matrix), Histogram: signed(c.Histogram), Sigma: 6.3, Records: c.Records()}
+	return new(must(c.Metrics()))
+}
+
+// missedAUROCs returns the share of some panels on which a model's AUROC misses its limit, noise aside, in the bins that a sample of 1,000 gives it.
+// So few bins as a challenge with noise has are scored as there. A figure that is left out misses if the sample has labels.
 // The only feature is the model's log odds. They are normal about a mean, and the outcome's are higher by a shift.
-func missedAUROCs(t *testing.T, noisy, labelled bool, mean, shift float64, panels, size int) float64 {
-	spec, random := defaultTerms(64, "x"), rand.New(rand.NewPCG(1, 2))
+func missedAUROCs(t *testing.T, bins uint32, labelled bool, mean, shift float64, panels, size int) float64 {
+	spec, random := defaultTerms(bins, "x"), rand.New(rand.NewPCG(1, 2))
+	noisy := bins == counts.NoisyBins
 	if noisy {
-		spec = defaultTerms(counts.NoisyBins, "x")
 		spec.Noise = new(wire.Noise)
 	}
 	draw := func(n int) (set *records.Set, own answers) {
@@ -47,34 +65,51 @@ func missedAUROCs(t *testing.T, noisy, labelled bool, mean, shift float64, panel
 	layout, missed := must(ledger.LayoutWith(spec, r.Bins)), 0.0
 	for range panels {
 		set, own := draw(size)
-		_, figures, err := score(layout, set.Labels, own)
-		if given := must(figures, err).AUROC; given != nil {
+		tables, figures, err := score(layout, set.Labels, own)
+		figures = must(figures, err)
+		if noisy {
+			figures = withQuietNoise(tables[0].Counts)
+		}
+		if given := figures.AUROC; given != nil {
 			missed += one(math.Abs(*given-exactOf(set.Labels, widen(own.risks)).AUROC) > 0.002)
+		} else if labelled && figures.LeftOut["auroc"] != "" {
+			missed++
 		}
 	}
 	return missed / float64(panels)
 }
 
 func TestASamplesLabelsSpaceTheBinsForNoiseOfAModelWhoseRisksAreFarTooLow(t *testing.T) {
-	if missedAUROCs(t, true, true, -2, 4, 1, 100_000) > 0 {
+	if missedAUROCs(t, counts.NoisyBins, true, -2, 4, 1, 100_000) > 0 {
 		t.Error("the AUROC misses its limit")
 	}
 }
 
 func TestRisksThatAreFarTooLowGetNoWrongAUROCFromASampleWithoutLabels(t *testing.T) {
-	if bugtest.StillOpen(t, "W140") {
-		return
-	}
-	if missedAUROCs(t, true, false, -2, 4, 1, 100_000) > 0 {
+	if missedAUROCs(t, counts.NoisyBins, false, -2, 4, 1, 100_000) > 0 {
 		t.Error("the AUROC misses its limit")
 	}
 }
 
+func TestASamplesLabelsSpaceTheBinsForNoiseOfAModelWhoseRisksAreFarTooHigh(t *testing.T) {
+	for _, shift := range []float64{-4, -5, -6} {
+		if missedAUROCs(t, counts.NoisyBins, true, 2, shift, 1, 100_000) > 0 {
+			t.Errorf("at a shift of %v, the AUROC misses its limit or is left out", shift)
+		}
+	}
+}
+
 func TestASamplesLabelsBringASmallPanelsAUROCNearer(t *testing.T) {
-	with, without := missedAUROCs(t, false, true, 0, 0, 2000, 150), missedAUROCs(t, false, false, 0, 0, 2000, 150)
+	with, without := missedAUROCs(t, target.MaxBins, true, 0, 0, 2000, 150), missedAUROCs(t, target.MaxBins, false, 0, 0, 2000, 150)
 	t.Logf("with labels %v, and without %v", with, without)
 	if with > without*2/3 {
 		t.Errorf("it misses on %.1f%% of the panels, and on %.1f%% without labels", 100*with, 100*without)
+	}
+}
+
+func TestTwiceTheBinsKeepTheAUROCOfARareOutcomeOnAThousandRecords(t *testing.T) {
+	if missed := missedAUROCs(t, target.MaxLoneBins, true, -4, 0, 500, 1000); missed > 0 {
+		t.Errorf("it misses on %.1f%% of the panels", 100*missed)
 	}
 }
 
@@ -82,7 +117,7 @@ func TestNoAUROCMissesItsLimitOnAFewDozenPositiveRecords(t *testing.T) {
 	if bugtest.StillOpen(t, "W43") {
 		return
 	}
-	if missed := missedAUROCs(t, false, true, -4, 0, 200, 500); missed > 0 {
+	if missed := missedAUROCs(t, target.MaxLoneBins, true, -4, 0, 200, 500); missed > 0 {
 		t.Errorf("it misses on %.1f%% of the panels", 100*missed)
 	}
 }

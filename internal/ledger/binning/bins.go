@@ -19,7 +19,7 @@ import (
 )
 
 // Max is the greatest number of bins.
-const Max = target.MaxBins
+const Max = target.MaxLoneBins
 
 // Bins divide the risks from 0 to 1, or for a time or a number, all predictions. Bin b holds those above Edges[b−1], up to and including Edges[b].
 // They are immutable, and only [New] makes them.

@@ -58,8 +58,12 @@ func spacingFor(risks []float32, noisy bool, prevalence float64) shares {
 	for _, risk := range risks {
 		mean, squares = mean+float64(risk)/float64(len(risks)), squares+float64(risk)*float64(risk)/float64(len(risks))
 	}
-	// Low risks do not make an outcome rare if the labels say otherwise. Middling ones get bins at both ends, which suit any.
-	prevalence = max(prevalence, mean)
+	// Low risks do not make an outcome rare if the labels say otherwise, nor high ones common. Middling ones get bins at both ends, which suit any.
+	if prevalence > 0 {
+		prevalence = max(prevalence, min(mean, 0.5))
+	} else {
+		prevalence = mean
+	}
 	s := noisyShares
 	// Risks that vary by more than their mean are those of a model that finds most positives among a few records.
 	move(&s.upper, &s.top, 0.2, math.Sqrt(max(squares-mean*mean, 0))/max(mean, 1e-30), 1, 1.5)
@@ -168,7 +172,7 @@ func pointsFor(seen []float32, threshold float32, s shares) []point {
 		points = append(points, point{risk, (s.quantiles+3*s.upper*rank*rank+3*s.lower*(1-rank)*(1-rank))/n + s.top*nearEnd(n-1-float64(i)), 1})
 	}
 	spread := func(weight, from, to float64, risk func(float64) float64) {
-		const count = 4 * Max
+		const count = 2 * Max
 		for i := range count {
 			points = append(points, point{risk: float32(risk(from + (to-from)*(float64(i)+0.5)/count)), weight: weight / count})
 		}

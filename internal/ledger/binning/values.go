@@ -265,7 +265,7 @@ func pointsForValues(seen []float64, grid []float32) (points []point) {
 		rank := (float64(i) + 0.5) / n
 		points = append(points, point{float32(value), onSeen * (0.5 + rank) / n, 1})
 	}
-	const count = 16 * Max
+	const count = 8 * Max
 	at := cubeRootSpacing(seen, least, most)
 	for i := range count {
 		points = append(points, point{risk: float32(at((float64(i) + 0.5) / count)), weight: (1 - onSeen) / count})

@@ -27,6 +27,7 @@ const (
 	noBins    = "the submission brought no bins"
 	badBins   = "its bins do not fit the model's risks on these records"
 	tooFine   = "the model orders the patients more finely than the challenge's table can show"
+	misplaced = "its bins are too wide where one class has most of its records; a sample like the hospitals' records, with labels, gives bins that fit"
 	tooRound  = "its misses are too small beside the steps of the challenge's table, or its bins, for the table to measure them"
 	wideBins  = "some predictions may lie in bins that are so wide that they could hide much of its error"
 	ownRound  = "rounding to the bins that the team supplied could move it by over its limit"

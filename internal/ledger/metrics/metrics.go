@@ -121,6 +121,10 @@ func compute(from map[source]samples) (m Metrics, doubts map[string]doubt) {
 			m.leaveOut(metric, reason)
 			continue
 		}
+		if metric.Name == "auroc" && hasMisplacedBins(s.seen) {
+			m.leaveOut(metric, misplaced)
+			continue
+		}
 		value, slope := metric.formula(s.seen)
 		isNoisy := s.seen.noise.variance > 0
 		if defined(value) == nil {

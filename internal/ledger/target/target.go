@@ -24,6 +24,8 @@ const (
 	MaxClasses = 100
 	MaxBins    = 64
 	MaxGrid    = 128
+	// MaxLoneBins takes the place of MaxBins for a challenge's only target, if that has two classes.
+	MaxLoneBins = 128
 )
 
 // Kind says what a table's rows and columns stand for.
@@ -202,7 +204,7 @@ func Check(targets []*wire.Target) error {
 		return fmt.Errorf("give 1 to %d targets, not %d", MaxTables, len(targets))
 	}
 	for _, t := range targets {
-		check := checkClass
+		check := func(t *wire.Target) error { return checkClass(t, len(targets) == 1) }
 		if t.Event != "" || len(t.Grid) > 0 {
 			check = checkGrid
 		}
@@ -216,12 +218,16 @@ func Check(targets []*wire.Target) error {
 	return nil
 }
 
-func checkClass(t *wire.Target) error {
+func checkClass(t *wire.Target, isAlone bool) error {
+	mostBins := uint32(MaxBins)
+	if isAlone && len(t.Classes) == 2 {
+		mostBins = MaxLoneBins
+	}
 	switch {
 	case len(t.Classes) < 2 || len(t.Classes) > MaxClasses:
 		return fmt.Errorf("give 2 to %d classes, not %d", MaxClasses, len(t.Classes))
-	case t.Bins > MaxBins || t.Bins%2 != 0:
-		return fmt.Errorf("bins must be an even number from 0 to %d, not %d", MaxBins, t.Bins)
+	case t.Bins > mostBins || t.Bins%2 != 0:
+		return fmt.Errorf("bins must be an even number from 0 to %d, not %d", mostBins, t.Bins)
 	case t.DefaultClass >= uint32(len(t.Classes)):
 		return errors.New("the default class must be one of the classes")
 	case t.Threshold != 0 && (t.Bins == 0 || len(t.Classes) != 2):

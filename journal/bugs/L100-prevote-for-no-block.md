@@ -24,3 +24,5 @@ Nothing.
 
 ## Attempts to break the fix
 Only by its author so far: see [L101](L101-lock-that-only-a-liar-heard.md).
+
+A second reading found no prevote for no block that a recalled lock allows, beside one that was withheld before the lock was heard of. Twenty-two real members with seven liars and failing rounds did not fork: see [L111](L111-proof-that-does-not-count.md).

@@ -28,3 +28,6 @@ Only by its author so far. A liar that shows a true proof to one member alone, a
 Real nodes of 4 and of 7 members then ran for 200 s on lossy links, with f members away or each run twice as liars, while honest members lost their disks just as they locked.
 In 304 such losses no height had two blocks, no honest member was seen to sign twice, and the longest stall was 14 s. With seed 346713, the outside check's *mayhem-of-4*, *lost-disks*, *most-disks-lost* and *most-disks-old* held,
 with stalls of at most 3, 5, 2 and 2 s. The fix needs a holder of the proof to be heard in time. What is left is [L102](L102-liars-and-an-absent-witness.md).
+
+A second reading followed what a liar can put in the new field: it is cut to one vote for each member, each vote has a bounded size, and nothing counts before every signature is checked. It found no crash and no store without a bound.
+The proof that goes ahead of a precommit could be dropped, which was run: [L111](L111-proof-that-does-not-count.md).

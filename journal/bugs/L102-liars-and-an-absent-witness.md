@@ -1,6 +1,6 @@
 # L102: liars, an absent witness and a lost disk together can fork the ledger
 
-**Status:** open. If f members lie, another loses its disk in the middle of a block, and every honest member that saw that block's votes is out of reach until the block is decided again, the ledger can fork.
+**Status:** open. If f of 3f+1 members lie, another loses its disk in the middle of a block, and every honest member that saw that block's votes is out of reach until the block is decided again, the ledger can fork.
 
 ## How it showed
 On real nodes. Of four members, a liar, a slow member and a third precommit a block. The third loses its disk, and starts on the answers of the liar and of the fourth, which has seen nothing.
@@ -10,7 +10,8 @@ That takes more than f members that fail or lie. But the threat model assumed no
 
 ## Cause
 A member that starts goes on once enough peers have answered to make a quorum with it. Those share only f members with the quorum that it was in, and all f may lie.
-By reading, they share one fewer in the blocks around a replacement, since the member that leaves still votes and is not asked. That was not run.
+That is so only among 3f+1 members, such as 4, 7 or 22. Among any other number they share more than f, and one lost disk is safe: among twelve they share five, and it takes three lost disks.
+They used to share one fewer in the blocks around a replacement, which was [L110](L110-lost-disk-during-a-replacement.md).
 
 ## Fix
 None is possible that keeps the promise to go on while a quorum is up. Take two histories. In one, nobody lies, nothing has been signed, f members are dead, and one has an empty disk. The other is the one above.
@@ -19,12 +20,22 @@ More round trips do not help: a member can wait only for a quorum to store its l
 
 [L100](L100-prevote-for-no-block.md) and [L101](L101-lock-that-only-a-liar-heard.md) have narrowed it. It is enough that one honest holder of the block's prevotes answers the start, or is heard before the member votes again.
 
+A member on an empty disk, or on a copy of its folder, now also waits up to 3 s more for the one further answer that must bring an honest witness (`recovery/witness.go`). It used to give slower peers 0.2 s.
+So the witnesses must be out of reach, and not merely slower than the liars. A snapshot of a whole disk passes for the original, and does not wait.
+
 ## Tests
-`TestALiarAnAbsentWitnessAndALostDiskDoNotForkTheLedger` shows it, and is marked.
+`TestALiarAnAbsentWitnessAndALostDiskDoNotForkTheLedger` shows it, and is marked. `recovery.TestAStartOnALostDiskWaitsAWhileForAnHonestWitness` was seen to fail without the wait.
+
+Tests that changed: `newStart` in package `recovery` stamps its folder as the original, since its tests are of starts that need not wait. They assert what they did.
+`TestAMemberThatLostItsDiskSignsNothingTwiceWhileItsOnlyWitnessIsAway` hung once with the wait. It took the quorum away before the proposer had caught up, and the proposer then rightly refused its entry. It now waits for that start too.
 
 ## Cost
-None.
+Among 3f+1 members of whom f are away, a start on an empty disk or a copy takes 3 s longer, and 3 s more each time that it starts again, as after a snapshot.
 
 ## What was tried and failed
-A member on an empty disk was made to wait for one peer more, so that one of its witnesses is honest. The ledger then stops whenever f members are away and one comes back on an empty disk:
-`TestARecalledLockDoesNotStopALedgerThatNeedsTheMember` failed, with no liar. It would not help a member on a copy of its folder either, which cannot tell that from a restart.
+A member on an empty disk was made to wait without limit for one peer more, so that one of its witnesses is honest. The ledger then stops whenever f members are away and one comes back on an empty disk:
+`TestARecalledLockDoesNotStopALedgerThatNeedsTheMember` failed, with no liar.
+
+## Attempts to break the fix
+A second reading checked the argument that no fix is possible, and it holds for 3f+1 members. It found that other sizes are not touched, and that a copy of a folder can be told from a restart.
+With the wait and seed 346713, the outside check's *mayhem-of-4*, *lost-disks*, *replace-of-4*, *most-disks-old*, *most-disks-lost* and *survivor-hiccups* held, with stalls of at most 4, 4, 4, 2, 3 and 7 s.

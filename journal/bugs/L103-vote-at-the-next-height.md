@@ -24,3 +24,5 @@ Nothing.
 
 ## Attempts to break the fix
 Only by its author so far, by reading. A liar gains nothing by the new rule that it could not have had by keeping the vote to itself.
+
+A second reading checked that a rebuild does not wait for the height of such a vote, which would have stopped the ledger all the same. It found nothing.

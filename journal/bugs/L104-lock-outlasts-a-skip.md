@@ -22,4 +22,4 @@ None.
 Nothing.
 
 ## Attempts to break the fix
-None yet.
+A reading of each order in which proofs, skips and a restart can come found no lock that is kept too long or ended too soon. The run of 22 members in [L111](L111-proof-that-does-not-count.md) had this rule, and did not stop.

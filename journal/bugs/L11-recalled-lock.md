@@ -1,6 +1,6 @@
 # L11: a recalled lock stopped a ledger that needed that member
 
-**Status:** fixed in pass 2
+**Status:** open. Among 3f+1 members, if one loses its disk in the middle of a round, a liar that passes on its lock without the proof can stop the ledger while f members stay silent.
 
 ## How it showed
 
@@ -15,7 +15,7 @@ Its peers reminded it of its lock, so it voted for no other block. But it no lon
 The members who prevoted for the block still have it. Once more than f rounds have failed, a member proposes at every other turn a block that it
 prevoted for and that anyone has precommitted (`consensus/again.go`). The locked member sends its precommit again whenever it rejects another block.
 
-That left one case, which pass 2 fixed: another member is locked on a different block from an earlier round, and only the lost disk held the prevotes that end that lock.
+That left one case, which pass 2 fixed unless a member lies: another member is locked on a different block from an earlier round, and only the lost disk held the prevotes that end that lock.
 Now a precommit for a block follows its quorum of prevotes on each link, so whoever can recall the lock also holds its proof (`consensus/lockproof.go`). That needs no further round trip.
 While rounds fail, each member gives its latest proof to its peers, and proposes that proof's block if it has it. No lock ends on less than it did.
 
@@ -57,4 +57,10 @@ A later look, by reading, found one rule that would end this case with no new ro
 It is safe only with fewer than f liars, since f of them could sign both ways, and so talk a member out of a lock on a decided block. That would trade a wait for a fork, and weaken the promise that a lock is kept, so it was not made.
 The skip rounds of [L62](L62-witness-away.md) do not help, since they keep every lock.
 
-A liar can still pass on a precommit without its proof. The ledger then waits only if it needs that liar too, or a member that is away, and such a liar could as well stop it by its silence.
+A second attack in pass 2 checked the replaced script. It is true of honest members: a proof goes ahead of the precommit on a link that was dialled again, and by gossip through a third member
+(`TestWhoeverHearsAPrecommitHoldsItsProof`). It found two ways in which the witness still dropped that proof, which are fixed: [L111](L111-proof-that-does-not-count.md).
+By reading, two brief chances remain: a peer comes to the height just between a proof and its precommit, or a witness loses power after it has recalled a lock that it has not yet synced.
+
+**But the old script is also just what one liar can do,** and all three honest members then wait for good, which its silence alone could not bring about. So the old script is back, unchanged and marked,
+as `TestALockThatALiarPassesOnWithoutItsProofDoesNotStopTheLedger`, and was seen to fail. [L112](L112-lock-without-its-proof.md) ends that case for every size but 3f+1, and so for twelve members.
+Among 3f+1 the same rule would widen the fork of [L102](L102-liars-and-an-absent-witness.md) to where an honest peer recalls the precommit alone. A fork is worse than a stop, so it is not used there.

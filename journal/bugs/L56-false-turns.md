@@ -23,6 +23,8 @@ Both show what is accepted. The wait that follows was read, and not run. `TestTh
 
 Tests that changed: the first two now call both checks, since the turns have moved to a second one. Their cases are the same.
 
+Tests that changed: `passTurn` changed nothing when one member's priority was the other's plus one, and a test then failed by chance. It now always changes them.
+
 ## Cost
 
 One more field in the roster, so the state after a replacement has another root. False turns show only once the whole snapshot has been fetched.

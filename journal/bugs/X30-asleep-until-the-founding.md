@@ -25,3 +25,5 @@ Nothing.
 
 ## Attempts to break the fix
 The outside check's *wrong-clocks* then held with seed 1, with a longest stall of 7 s. The rest is only by its author so far, who read each use that CometBFT makes of that document after it has made the node. The sleep is the only one, beside an RPC that is not served.
+
+A second reading of CometBFT's node found the same uses of that document, and that a restart reads the stored one, which has the true time.

@@ -23,3 +23,5 @@ Nothing.
 
 ## Attempts to break the fix
 By reading only, for a way in which a peer could stop a sound member. The quorum's signatures are checked first, for the next height and this member's own roster, and they bind the block's bytes. A block of another fork follows another block, and stops nobody.
+
+A second reading found no way for a liar to stop a sound member by this: the votes are checked against the member's own voters, and the block against those votes, before the states are compared.

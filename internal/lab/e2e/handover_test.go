@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -80,6 +81,39 @@ func TestTheCommandsThatChangeARoster(t *testing.T) {
 	}
 	// The first trust file knows of no handover, but the commands above have seen them.
 	c.succeed("have since handed over", "verify", "before", "--trust", "first.json")
+}
+
+// The newcomer does not vote yet, so its answer does not stand in for the leaver's. The fourth member is dead.
+func TestAMemberOnAnEmptyDiskHearsTheLeaverWhileThatStillVotes(t *testing.T) {
+	k := newTask("sepsis", 5)
+	c := start(t, setup{tasks: []*task{k}})
+	wiped, leaver := c.Members[0], c.Members[2]
+	newcomer, card, err := c.Newcomer("newcomer")
+	ok(t, err)
+	change := &wire.Change{Threshold: 3, Retire: leaver.Name, Admit: card}
+	ok(t, c.Pass(c.ctx, &wire.Motion{To: &wire.Motion_ChangeRoster{ChangeRoster: change}}))
+
+	each(to(wiped, leaver, c.Members[3]), (*local.Node).Kill)
+	handover := &wire.Handover{Change: change}
+	for id, n := range c.Members[:3] {
+		signature := ed25519.Sign(c.keyOf(n).Signer(), identity.HandoverDigest(c.Trust.ID, change))
+		handover.Endorsements = append(handover.Endorsements, &wire.Endorsement{Member: uint32(id), Signature: signature})
+	}
+	ahead, err := c.Trust.Extend([]*wire.Handover{handover})
+	ok(t, err)
+	ok(t, errors.Join(os.RemoveAll(wiped.Data()), os.Mkdir(wiped.Data(), 0o700), ahead.Write(filepath.Join(wiped.Data(), "trust.json"))))
+	c.restart(wiped, newcomer)
+	const waits, goesOn = "the members before the last replacement", "fetching the ledger"
+	c.await(func() error {
+		return atLeast(1, timesInLog(wiped, waits)+timesInLog(wiped, goesOn), "lines tell of its start")
+	})
+	if timesInLog(wiped, goesOn) > 0 {
+		t.Fatal("it went on, having heard only one of the members who vote")
+	}
+	c.restart(leaver)
+	leaver.Dismiss()
+	c.awaitRoster(1)
+	c.scoreOver(5, c.submit(k.linear(0)))
 }
 
 // A member writes down a handover as soon as it hears of one, so a kill can leave that ahead of its ledger.

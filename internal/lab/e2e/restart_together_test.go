@@ -71,9 +71,11 @@ func TestAMemberThatLostItsDiskSignsNothingTwiceWhileItsOnlyWitnessIsAway(t *tes
 	wiped.Kill()
 	ok(t, os.RemoveAll(wiped.Data()))
 
-	ups := timesInLog(wiped, "member is up")
+	// The proposer takes no entry before its start has ended, which takes a quorum.
+	ups := func() int { return timesInLog(wiped, "member is up") + timesInLog(proposer, "member is up") }
+	before := ups()
 	c.restart(wiped, away, proposer)
-	c.await(func() error { return atLeast(ups+1, timesInLog(wiped, "member is up"), "starts have ended") })
+	c.await(func() error { return atLeast(before+2, ups(), "starts have ended") })
 	away.Kill() // so that the round cannot end before the witness has heard the second vote
 	c.offerAt(proposer)
 	c.awaitVoteOf(wiped, proposer, height)

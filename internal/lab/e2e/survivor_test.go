@@ -130,6 +130,9 @@ func TestOneMemberCannotGiveAFalseStateOfConsensus(t *testing.T) {
 // passTurn swaps two members' turns to propose. A member that goes by that rejects their proposals from then on.
 func passTurn(s *cmtstate.State) {
 	a, b := s.NextValidators.Validators[0], s.NextValidators.Validators[1]
+	if a.ProposerPriority == b.ProposerPriority+1 { // the swap would then change nothing
+		a, b = b, a
+	}
 	a.ProposerPriority, b.ProposerPriority = b.ProposerPriority+1, a.ProposerPriority-1
 }
 

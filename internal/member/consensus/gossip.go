@@ -97,6 +97,9 @@ func (r *reactor) Receive(e p2p.Envelope) {
 	if m, ok := e.Message.(*cmtproto.Vote); ok && m.GetVote().GetType() == cmttypes.PrecommitType {
 		r.conflicts.keep(e.Src.ID(), m.Vote)
 	}
+	if _, isClaim := e.Message.(*cmtproto.VoteSetMaj23); isClaim {
+		e.ChannelID = cmtconsensus.StateChannel // where CometBFT takes it: see [lockProof.send]
+	}
 	height, _, ok := heightOf(e)
 	if !ok || !r.keepIfEarly(e, height) {
 		r.Reactor.Receive(e)

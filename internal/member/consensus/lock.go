@@ -92,7 +92,19 @@ func (s *Signer) hear(vote *types.Vote) {
 	}
 	r := rival{vote.Round, vote.BlockID.Key()}
 	s.lock.rivals[r]++
-	if s.lock.rivals[r] >= identity.Quorum(s.voters) {
+	if s.lock.rivals[r] >= s.lock.endsOn(s.voters) {
 		s.lock = nil
 	}
+}
+
+// endsOn returns how many prevotes for another block end the lock. A liar can recall a lock and keep back its proof. Members with
+// an earlier lock then never leave that, and the ledger may need them and this member too. So a recalled lock ends once the others
+// lack only this member for a quorum, if those must include an honest one of any quorum that has decided its block. Among 3f+1 members they need not.
+// If the member does hold the proof, the [lockKeeper] takes the lock from that again.
+func (l *lock) endsOn(voters int) int {
+	quorum := identity.Quorum(voters)
+	if l.Signature != nil && l.Round > 0 && quorum-1 > voters-quorum+identity.Faulty(voters) {
+		return quorum - 1
+	}
+	return quorum
 }

@@ -49,7 +49,13 @@ func latestProof(votes *cstypes.HeightVoteSet, round int32) (proof lockProof) {
 	return proof
 }
 
+// send first claims the quorum, or the peer would not count the prevote of a liar who has given it another.
+// The claim goes on the channel of the votes, since only one channel keeps its order: see [reactor.Receive].
 func (p lockProof) send(send func(p2p.Envelope) bool) (sent bool) {
+	claim := &cmtwire.VoteSetMaj23{Height: p[0].Height, Round: p[0].Round, Type: p[0].Type, BlockID: p[0].BlockID.ToProto()}
+	if !send(p2p.Envelope{ChannelID: cmtconsensus.VoteChannel, Message: claim}) {
+		return false
+	}
 	for _, vote := range p {
 		if !send(p2p.Envelope{ChannelID: cmtconsensus.VoteChannel, Message: &cmtwire.Vote{Vote: vote.ToProto()}}) {
 			return false
@@ -75,11 +81,23 @@ func (p *heldPeer) sendProofFirst(e p2p.Envelope, send func(p2p.Envelope) bool) 
 	if now.Height != at.Height || proof == nil { // the block is decided, or a liar has sent the precommit alone
 		return true
 	}
+	counts := p.hasReached(at) // a peer that is behind may drop the proof, and get the precommit again later
 	if !proof.send(send) {
 		return false
 	}
-	p.proved.Store(&at)
+	if counts {
+		p.proved.Store(&at)
+	}
 	return true
+}
+
+func (p *heldPeer) hasReached(at position) bool {
+	state, ok := p.Get(types.PeerStateKey).(*cmtconsensus.PeerState)
+	if !ok {
+		return false
+	}
+	its := state.GetRoundState()
+	return !at.after(position{Height: its.Height, Round: its.Round})
 }
 
 // spreadProofs gives each peer the latest proof, once in each later round that the peer comes to. It runs until ctx ends.
@@ -106,9 +124,7 @@ func (n *Node) spreadProofs(ctx context.Context, consensus *cmtconsensus.State) 
 				return
 			}
 			due := gift{positionOf(first), position{Height: its.Height, Round: its.Round}}
-			// Without the claim, the peer would not count the prevote of a liar who has given it another.
-			claim := &cmtwire.VoteSetMaj23{Height: first.Height, Round: first.Round, Type: first.Type, BlockID: first.BlockID.ToProto()}
-			if before[peer] == due || (peer.TrySend(p2p.Envelope{ChannelID: cmtconsensus.StateChannel, Message: claim}) && proof.send(peer.TrySend)) {
+			if before[peer] == due || proof.send(peer.TrySend) {
 				given[peer] = due
 			}
 		})

@@ -72,6 +72,11 @@ func Prove(trust *identity.Trust, decision *wire.Decision, above uint64) (*Proof
 	return p, nil
 }
 
+// LeadsTo reports whether the members of a roster vote for the next block.
+func (p *Proof) LeadsTo(roster *wire.Roster) bool {
+	return bytes.Equal(p.block.NextValidatorsHash, votersOf(roster.Members).Hash())
+}
+
 func votersOf(members []*wire.Member) *types.ValidatorSet {
 	var voters []*types.Validator
 	for _, member := range members {

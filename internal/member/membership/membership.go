@@ -151,6 +151,8 @@ func (t *Tracker) meet(trust *identity.Trust) error {
 		if roster.Epoch > 0 && membership.Handovers[roster.Epoch-1].Change.Admit != nil && t.Replica.Head().Height < roster.SinceHeight+farewellBlocks {
 			members = append(members, roster.Retired[len(roster.Retired)-1])
 		}
+	} else if retired := trust.Latest().Retired; roster.Epoch+1 == trust.Epoch() && membership.Newcomer != nil && len(retired) > len(roster.Retired) {
+		members = append(members, retired[len(retired)-1]) // a handover can be known before its block is decided, which may need this one
 	}
 	for i, member := range members {
 		members[i] = &wire.Member{Id: member.Id, Card: trust.Card(member)}
@@ -160,6 +162,28 @@ func (t *Tracker) meet(trust *identity.Trust) error {
 		node.Meet(t.peers())
 	}
 	return t.Peers.Meet(t.peers())
+}
+
+// Replaced returns the member that left by the last handover known at this start, or nil if none did.
+func (t *Tracker) Replaced() *wire.Member {
+	epoch, retired := t.trust.Epoch(), t.trust.Latest().Retired
+	if epoch == 0 || t.trust.Genesis.Handovers[epoch-1].Change.Admit == nil {
+		return nil
+	}
+	return retired[len(retired)-1]
+}
+
+// MeetFormerVoters returns the peers from before the handover of [Tracker.Replaced]. It is for a start, whose own ledger may not have come so far.
+// The one that left can then be called until [Tracker.Follow] begins, and gains no right to call.
+func (t *Tracker) MeetFormerVoters() ([]mesh.Source, error) {
+	peers, left := t.peers(), t.Replaced()
+	if identity.ByKey(peers, left.Card.Key) == nil && !bytes.Equal(left.Card.Key, t.Key.Public()) {
+		peers = append(peers, &wire.Member{Id: left.Id, Card: t.trust.Card(left)})
+	}
+	if err := t.Peers.Meet(peers); err != nil {
+		return nil, err
+	}
+	return t.Peers.Sources(t.trust.RosterAt(t.trust.Epoch() - 1)), nil
 }
 
 func (t *Tracker) peers() []*wire.Member {

@@ -3,6 +3,7 @@ package membertest
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/tallyboard/tallyboard/internal/member/mesh"
@@ -46,10 +47,12 @@ func (p *Peers) Met() (ids []uint32) {
 	return ids
 }
 
-// Sources returns the peers.
-func (p *Peers) Sources(*wire.Roster) (sources []mesh.Source) {
+// Sources returns the peers that are on a roster.
+func (p *Peers) Sources(roster *wire.Roster) (sources []mesh.Source) {
 	for _, id := range p.Met() {
-		sources = append(sources, mesh.Source{ID: id, RecoveryServiceClient: peer{peers: p, id: id}})
+		if slices.ContainsFunc(roster.Members, func(member *wire.Member) bool { return member.Id == id }) {
+			sources = append(sources, mesh.Source{ID: id, RecoveryServiceClient: peer{peers: p, id: id}})
+		}
 	}
 	return sources
 }

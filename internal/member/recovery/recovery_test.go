@@ -11,6 +11,7 @@ import (
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
+	"github.com/tallyboard/tallyboard/internal/host/original"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -36,6 +37,7 @@ func newStart(t *testing.T, m *membertest.Member, dir string) *testStart {
 	life, fail := context.WithCancelCause(t.Context())
 	s := &testStart{member: m, peers: new(membertest.Peers), life: life}
 	log := slog.New(slog.DiscardHandler)
+	lt.Must(0, original.Stamp(dir)) // on a copy, a start would wait a while for the last peer
 	s.Recovery = New(Config{
 		Dir: dir, Replica: m.Replica, Peers: s.peers, Log: log, Fail: fail,
 		Signer:     lt.Must(consensus.OpenSigner(m.Replica.DB, m.Member(0), m.Trust)),

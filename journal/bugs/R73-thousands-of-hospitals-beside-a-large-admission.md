@@ -4,7 +4,7 @@
 
 ## How it showed
 [R44](R44-hospitals-in-league.md) left it by arithmetic. With 2,000 hospitals that each kept two unfinished reports, and 1,900 strangers' connections, a member took 730 MiB.
-An honest forest of 101 MiB then took it to 1,011 MiB, and files made to swell to 1,049. With 988 hospitals, R44 measured 887.
+An honest forest of 101 MiB then took it to 1,011 MiB, and files made to swell to 1,049 and 1,092 in two runs. With 988 hospitals, R44 measured 887.
 
 ## Cause
 Nothing can evict a hospital's two connections, and the large room cannot be evicted either. Both come on top of the 80 MiB that the pools always keep.

@@ -27,7 +27,7 @@ So the witnesses must be out of reach, and not merely slower than the liars. A s
 `TestALiarAnAbsentWitnessAndALostDiskDoNotForkTheLedger` shows it, and is marked. `recovery.TestAStartOnALostDiskWaitsAWhileForAnHonestWitness` was seen to fail without the wait.
 
 Tests that changed: `newStart` in package `recovery` stamps its folder as the original, since its tests are of starts that need not wait. They assert what they did.
-`TestAMemberThatLostItsDiskSignsNothingTwiceWhileItsOnlyWitnessIsAway` hung once with the wait. It took the quorum away before the proposer had caught up, and the proposer then rightly refused its entry. It now waits for that start too.
+`TestAMemberThatLostItsDiskSignsNothingTwiceWhileItsOnlyWitnessIsAway` hung once with the wait. It took the quorum away before the proposer had caught up, and the proposer then rightly refused its entry. It now waits for that start too, and was seen to fail in that form with the silence of L62 taken out.
 
 ## Cost
 Among 3f+1 members of whom f are away, a start on an empty disk or a copy takes 3 s longer, and 3 s more each time that it starts again, as after a snapshot.

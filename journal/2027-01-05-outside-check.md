@@ -991,3 +991,29 @@ Commit U is "Propose and vote for no choice of finalist that may be late (X53)".
 | 2027-01-05 | U | 1 | a-day-behind | 9 | 9 | 2 | held |  |
 | 2027-01-05 | U | 1 | close-in-an-outage | 15 | 21 | 7 | held |  |
 | 2027-01-05 | U | 1 | midnight | 119 | 119 | 7 | held |  |
+
+### The scenarios that lose disks, around the attack on P60
+
+Seven ran unchanged, two at a time on three busy cores, before and after the fixes of P90 to P94. **All held.** The row marked "attempt" had the fix of P95 too, in its first form; the others did not.
+None has a hospital lose its folder while the members remember a restore: *a-fork* ends on the true history. So only the tests of [P60](bugs/P60-lost-folder-in-a-fork.md) try that.
+
+"Before" is "Say what was run of the wide workloads after R44, and how large a forest may be".
+"After" is "Let no liar widen a restore or fill a node with names, forget no budget that is listed later, and charge norms for each result (P90 to P96)".
+
+| date | commit | seed | scenario | saved | scores | faults | result | bug |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 2027-01-05 | before | 955185 | a-fork | 9 | 9 | 20 | held |  |
+| 2027-01-05 | before | 955185 | lost-disks | 58 | 58 | 23 | held |  |
+| 2027-01-05 | before | 955185 | most-disks-lost | 36 | 36 | 14 | held |  |
+| 2027-01-05 | before | 955185 | most-disks-old | 34 | 34 | 8 | held |  |
+| 2027-01-05 | before | 955185 | survivor-hiccups | 75 | 75 | 9 | held |  |
+| 2027-01-05 | before | 955185 | same-records | 54 | 76 | 3 | held |  |
+| 2027-01-05 | before | 955185 | replace-of-4 | 39 | 39 | 16 | held |  |
+| 2027-01-05 | after | 54901 | a-fork | 9 | 9 | 20 | held |  |
+| 2027-01-05 | after | 54901 | lost-disks | 73 | 80 | 23 | held |  |
+| 2027-01-05 | after | 54901 | most-disks-lost | 41 | 41 | 14 | held |  |
+| 2027-01-05 | after | 54901 | most-disks-old | 37 | 37 | 8 | held |  |
+| 2027-01-05 | after | 54901 | survivor-hiccups | 90 | 90 | 9 | held |  |
+| 2027-01-05 | after | 54901 | same-records | 54 | 74 | 3 | held |  |
+| 2027-01-05 | after | 54901 | replace-of-4 | 38 | 38 | 14 | held |  |
+| 2027-01-05 | attempt | 54901 | a-fork | 9 | 9 | 20 | held |  |

@@ -65,7 +65,7 @@ func (s *site) checkMemory(ctx context.Context, record *wire.Hospital, listed []
 	if err != nil {
 		return fmt.Errorf("asking whether the members have been restored from copies: %w", err)
 	}
-	if err := s.doubtAfterRestore(restore, record, listed); err != nil {
+	if err := s.retireAfterRestore(restore, record, listed); err != nil {
 		return err
 	}
 	if s.memory.ownsFolder && !original.Is(s.data) {
@@ -125,9 +125,10 @@ func (s *site) lastRestore(ctx context.Context) (*wire.Restore, error) {
 	return link.AssuredRestore(answers, faulty), nil
 }
 
-// doubtAfterRestore notes each challenge on which a restore may have forgotten something, unless the folder has seen beyond it. Those
+// retireAfterRestore retires each challenge on which a restore may have forgotten something, unless the folder has seen beyond it. Those
 // are the restore's own, and any listed one that the hospital has not joined since, which may have been forgotten, or admitted again.
-func (s *site) doubtAfterRestore(restore *wire.Restore, record *wire.Hospital, listed []listing) (err error) {
+// One with exact counts has no budget, but its cohorts are forgotten too.
+func (s *site) retireAfterRestore(restore *wire.Restore, record *wire.Hospital, listed []listing) (err error) {
 	if restore.Height == 0 || restore.Height < s.memory.height {
 		return nil
 	}
@@ -138,30 +139,9 @@ func (s *site) doubtAfterRestore(restore *wire.Restore, record *wire.Hospital, l
 		}
 	}
 	for _, name := range doubted {
-		err = errors.Join(err, s.note(nil, doubtedFolder, name))
+		err = errors.Join(err, s.note(nil, forkedFolder, name), s.note(nil, retiredFolder, name))
 	}
 	return err
-}
-
-// retireDoubted retires a doubted challenge once it turns out to have a budget, of its noise or of a listed training set. One with
-// exact counts goes on, as does one that the ledger lacks if the hospital allows exact counts. After a crash, the next call finishes.
-func (s *site) retireDoubted(l listing, all []listing, view *ledger.View) error {
-	doubted := filepath.Join(s.data, doubtedFolder, l.challenge)
-	if !exists(doubted) {
-		return nil
-	}
-	hasBudget := !l.limits.AllowExactCounts
-	if challenge, err := view.Challenge(l.challenge); err == nil {
-		hasBudget = challenge.Spec.Noise != nil
-	}
-	if !hasBudget && !slices.ContainsFunc(all, func(other listing) bool { return other.challenge == l.challenge && !other.isScored() }) {
-		return nil
-	}
-	if err := errors.Join(s.note(nil, forkedFolder, l.challenge), s.note(nil, retiredFolder, l.challenge)); err != nil {
-		return err
-	}
-	_ = os.Remove(doubted) // if it stays, so does the challenge's retirement
-	return nil
 }
 
 // keepOriginal renews the folder's stamp, once the hospital has a seat and so has checked its memory.

@@ -22,7 +22,6 @@ const (
 	servedFolder  = "served"  // has a file for each panel that the node has been ready to report on: its commitment, and then its terms
 	retiredFolder = "retired" // names each challenge that it reports on no more, unless the settings say report = true
 	forkedFolder  = "forked"  // names each that a fork retired, until the settings are seen without report = true, which may be from before
-	doubtedFolder = "doubted" // names each on which a restore may have forgotten something, until it is retired
 )
 
 func exists(path string) bool {

@@ -29,7 +29,7 @@ A hospital that loses its folder after that needs `report = true` for the challe
 
 ## What was tried and failed
 - Snapshots keep a file's time of birth: see [P80](P80-snapshots.md).
-- A challenge with exact counts and no training set is not retired, since it has no budget: see [P95](P95-exact-counts-after-a-fork.md).
+- A challenge with exact counts and no training set was not retired, since it has no budget. [P95](P95-exact-counts-after-a-fork.md) has fixed that.
 - A challenge that was admitted after the backups is in no list, and could be admitted again unnoticed. [P93](P93-budgets-that-a-restore-still-forgot.md) has fixed that.
 - A second copy of `seen` beside the key was worked through, and not built. It goes with the machine, and the service may write only to its data folder.
 

@@ -11,13 +11,16 @@
 The hospital judged once, at its start, by the challenges of the restore and by what was listed at that moment.
 
 ## Fix
-It notes a doubt on each challenge of the restore, and on any other that it lists and has not joined. The doubt stays in its folder, and retires the challenge as soon as that turns out to have noise, or a listed training set.
+It retires each challenge of the restore, listed or not, and any other that it lists and has not joined. Since [P95](P95-exact-counts-after-a-fork.md), their terms do not matter.
 
 ## Tests
 `e2e.TestWhatAHospitalRetiresAfterARestoreThatLostNothing` and `e2e.TestATrainingSetThatIsListedOnlyLaterIsRetiredToo`. Both were seen to fail without the fix.
 
+## Tests that changed
+The second waited for the hospital to serve its test set, which P95 now retires too. It waits for the stamp that follows the question to the members, and requires the same.
+
 ## Cost
-Once there has been a restore, a new hospital needs `report = true` for each challenge with a budget that it lists at its first start, and not only for those of that time. The ledger cannot tell it from one that was admitted in the lost history, and again since.
+Once there has been a restore, a new hospital needs `report = true` for each challenge that it lists at its first start, and not only for those of that time. The ledger cannot tell it from one that was admitted in the lost history, and again since.
 
 ## What was tried and failed
 A forgotten challenge that the operator lists only after that start passes for a new one, as its records would under any other name. To doubt every later challenge would never end. The guide has the operator keep old challenges listed for good.

@@ -13,7 +13,6 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/hospital"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
@@ -114,7 +113,7 @@ func (widerRestore) GetRestore(context.Context, *wire.Empty) (*wire.Restore, err
 	return &wire.Restore{Height: 1 << 60, Challenges: []string{"later", "sepsis"}}, nil
 }
 
-// A challenge with exact counts is not retired, but its training sets have budgets, which a restore may have forgotten.
+// The challenge has exact counts, but its training sets have budgets, which a restore may have forgotten.
 func TestATrainingSetThatIsListedOnlyLaterIsRetiredToo(t *testing.T) {
 	c := startTrial(t, "cancer", hospital.Training{Teams: []string{hospital.AnyTeam}, Epsilon: 8, Delta: 1e-6})
 	each(c.Hospitals, (*local.Node).Stop)
@@ -127,7 +126,7 @@ func TestATrainingSetThatIsListedOnlyLaterIsRetiredToo(t *testing.T) {
 	short.Challenges[0].Training = hospital.Training{}
 	ok(t, errors.Join(os.RemoveAll(n.Data()), short.Write(n.Config())))
 	c.restart(n)
-	c.await(func() error { _, err := os.Stat(filepath.Join(n.Data(), "served", "cancer", "test")); return err })
+	c.await(func() error { _, err := os.Stat(filepath.Join(n.Data(), "original")); return err }) // it has asked the members
 	n.Stop()
 	ok(t, whole.Write(n.Config()))
 	if sets, _ := c.readyFor(n); strings.Contains(sets, "training") {
@@ -137,9 +136,6 @@ func TestATrainingSetThatIsListedOnlyLaterIsRetiredToo(t *testing.T) {
 
 // Six hospitals give a score. After the fork, five of them give it again, and the difference is the sixth's result.
 func TestHospitalsThatLoseTheirFoldersInAForkAllowNoSubtractionOfExactCounts(t *testing.T) {
-	if bugtest.StillOpen(t, "P95") {
-		return
-	}
 	k := newTask("sepsis", 6)
 	c := layOut(t, setup{tasks: []*task{k}})
 	ok(t, errors.Join(c.StartMembers(c.ctx), c.Admit(c.ctx)))

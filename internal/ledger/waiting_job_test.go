@@ -39,3 +39,29 @@ func TestAJobThatNoQuorumHasRoomForHoldsNothingForEver(t *testing.T) {
 	wantRoundsSpent(t, s.Consortium, 0, 0)
 	s.PlayRounds(s.Start("bob", titled("", 1)), 2)
 }
+
+// Only a liar's blocks get through for six minutes, and it leaves every vouch out of them.
+func TestOneProposerCannotStopAJobByLeavingItsVouchesOut(t *testing.T) {
+	s := &stage{Consortium: trainers().Clone()}
+	spec := titled("small", 2)
+	id := ledger.JobID(s.Trust.ID, s.Key("ada").Public(), spec)
+	s.Accept(s.Train("ada", spec))
+	for range 6 * 120 {
+		s.BlockAt(s.At.TimeMs+500, 3)
+	}
+	if job := s.Job(id); job.Ended != nil {
+		t.Fatalf("the job has stopped: %s", ledger.WhyStopped(job))
+	}
+
+	// An honest member's block ends the wait, one way or the other.
+	unvouched := s.Clone()
+	unvouched.BlockAt(s.At.TimeMs+500, 0)
+	if unvouched.Job(id).Ended == nil {
+		t.Error("the job still waits after an honest block with no vouch")
+	}
+	room := &wire.Vouch{Jobs: [][]byte{id}}
+	s.BlockAt(s.At.TimeMs+500, 0, s.Vouch(0, room), s.Vouch(1, room), s.Vouch(2, room))
+	if job := s.Job(id); job.Waits || job.Ended != nil {
+		t.Errorf("with a quorum's word, the job waits or has ended: %s", ledger.WhyStopped(job))
+	}
+}

@@ -21,3 +21,8 @@ No test has real nodes of two versions.
 
 ## What was tried and failed
 Making no claim was considered. One model that an older version refuses would then make that hospital look absent.
+
+## Attempts to break the fix
+On the rules alone, 24 tallies with failures at one to five of 20 hospitals each got the cohort that their absence gave, or waited as they would have. No combination of those sums was one hospital's, and every second score had all 20.
+One claim on a proved model left 35 of 40, so [S9](S9-claims-on-proved-models.md) stays fixed. In a final of ten, one claim left that hospital out, and five or more postponed that finalist alone.
+By reading, a hospital admits an unproved model as the members do, and no output of a model makes a bad report, so a team has no way to such a claim.

@@ -30,3 +30,8 @@ With fewer hospitals that had almost no children, the twelve worlds missed that 
 With the fixes of S90 and S91, 500 fresh worlds on shared records passed (from seed 883832993732), and so did 400 plain ones (from 359360697342).
 One of 100 with a latecomer that refuses (736890272685) had a final wait with four other hospitals. That is right, and its status said so, but the driver had counted that latecomer among the K. It no longer does.
 The simulation broke no rule in 60 fresh schedules of each kind (from 35747903655609449). Its test with noise failed on those only because none had a submission refused for the budget.
+
+## Attempts to break the fix
+`TestEveryFeatureTogether` was read against its text of pass 1. Each new exception needs subgroups, shared records or the refusing latecomer, which its worlds never have, so it is as strict.
+In the twelve worlds on shared records, 49 waits were excused: one after three revocations, and 48 in later challenges that said they waited for more of the first one's hospitals. The driver takes the ledger's word that those have no cohort.
+Some seeds of the simulation had lost their cases too: see [S101](S101-pinned-schedules.md).

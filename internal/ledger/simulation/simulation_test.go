@@ -43,15 +43,17 @@ func TestSchedules(t *testing.T) {
 
 func TestSchedulesWithChangesAndTraining(t *testing.T) {
 	playAll(t, seeds(40, 3193328045404766280, 1801524548549652744), kind{changing: true}, "handovers with a tally half decrypted", "handovers during a job", "changes overruled", "liars replaced by liars",
-		"hospitals revoked", "cells formed anew", "rounds", "jobs that ended with CAUSE_UNSPECIFIED", "jobs that ended with CAUSE_WITHDRAWALS", "jobs that ended with CAUSE_REVOCATION")
+		"hospitals revoked", "cells formed anew", "rounds", "jobs that ended with CAUSE_UNSPECIFIED", "jobs that ended with CAUSE_WITHDRAWALS", "jobs that ended with CAUSE_REVOCATION",
+		"teams revoked while their tallies collect")
 }
 
-// In the seeds that are added, a patch and a cell that overlap would leave out fewer records than the cohort does.
+// The seeds that are added once came to the case of [TestNeitherTheRuleNorItsTwinLeavesOutSetsThatOverlap].
 func TestSchedulesWithTimesAndFinals(t *testing.T) {
 	playAll(t, seeds(80, 3807082099331267042, 2436981740041556491), kind{timed: true}, "submissions that missed the close", "finalists that were not the latest",
 		"finals that left a hospital out", "finalists postponed, and sealed later")
 	// In those that are added here, a team is revoked while its tally collects.
-	playAll(t, seeds(12, 11572148936752452735, 15372010242680067523, 13251926766404874268, 11144872965252360920, 727113912236147818), kind{timed: true, changing: true}, "finalists sealed", "hospitals revoked")
+	playAll(t, seeds(12, 11572148936752452735, 15372010242680067523, 13251926766404874268, 11144872965252360920, 727113912236147818), kind{timed: true, changing: true}, "finalists sealed", "hospitals revoked",
+		"teams revoked while their tallies collect")
 }
 
 // The audit's own account of each budget is checked at the end of every schedule.

@@ -3,6 +3,7 @@ package simulation
 import (
 	"math/bits"
 	"slices"
+	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/cohort"
@@ -87,4 +88,21 @@ func (t twin) cheapestPart(cell, absent seats) seats {
 		}
 	}
 	return cell
+}
+
+// Schedules seldom come to this. Without the patch and the second cell there would be 12 hospitals, but those two overlap.
+func TestNeitherTheRuleNorItsTwinLeavesOutSetsThatOverlap(t *testing.T) {
+	records := slices.Repeat([]uint64{10}, 20)
+	history := cohort.History{
+		Cells:   [][]int{{0, 1, 2, 3, 4}, {5, 6, 7, 8, 9}, {10, 11, 12, 13, 14}, {15, 16, 17, 18, 19}},
+		Patches: [][]int{{0, 1, 5, 6, 10}},
+	}
+	absent := []int{0, 7}
+	if most := twin(records).covers(history, seatsOf(absent)); most != 100 {
+		t.Errorf("the twin covers %d records", most)
+	}
+	chosen, _, err := cohort.Rule{K: ledger.MinHospitals, Records: records}.Choose(history, func(seat int) bool { return !slices.Contains(absent, seat) })
+	if want := slices.Concat(history.Cells[2:]...); err != nil || !slices.Equal(chosen, want) {
+		t.Errorf("the rule chooses %v: %v", chosen, err)
+	}
 }

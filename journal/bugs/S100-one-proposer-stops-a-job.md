@@ -1,0 +1,22 @@
+# S100: one lying member could stop a job that every member had room for
+
+**Status:** fixed in pass 2
+
+## How it showed
+In an attempt on [S91](S91-a-job-waits-for-ever.md), whose fix caused it. For five minutes only one member's blocks got through, and it left the vouches out of them.
+The job was stopped for good, took one of its team's five for the day, and said that too few members had room for it.
+
+## Cause
+The wait counted time alone. Promise 37 is that timers run across f+1 proposers, so that one of them was honest and would have held what is waited for.
+
+## Fix
+The wait uses the same timer as a silence or a stall. A handover takes the member that leaves out of its count.
+
+## Tests
+`ledger.TestOneProposerCannotStopAJobByLeavingItsVouchesOut`, seen to fail without the fix.
+
+## Cost
+`Job` has one more field, and such a job stops f blocks later.
+
+## What was tried and failed
+Nothing.

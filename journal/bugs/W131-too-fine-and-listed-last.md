@@ -26,3 +26,5 @@ By running: a model with an MAE of 30 was listed first, by bins that made it loo
 was also too low where the truth has few values, mostly by under a fifth. It is then about that of the model with its outputs rounded, which its team could have sent.
 By reading: the terminal, CSV, Python, finals and the best of each team on the pages all take their order from one function, and a score's own description depends only on its row.
 Of 6,021 pairs of a model with an error and one that was too fine, on real columns and in the program's bins, one was in the wrong order by over 4%, and that by 4.6%.
+By running four members, with a final: a model that was too fine, one in its team's own bins, one in wide bins and three ordinary ones were in their true order, with the same ranks and reasons,
+in the terminal, JSON, Python and the pages, and among each team's best. Their receipts verified, and the audit passed. A finalist is the team's choice or its latest, whatever its figure.

@@ -27,3 +27,7 @@ Of 78 models on real studies, 56 have one by default, where 68 had, and 44 in 24
 ## What was tried and failed
 The doubled rule in small tables too took the figure from a study of 58,000 short stays, and from an ordinary model on 6,000 records in 8 intervals, both well within the limit. With 40 bins, four more of the 78 had a figure, but bins that teams have written for the default 24 would be refused.
 Only the worst case could rule out every miss, and that is over the limit for any table.
+
+## Attempts to break the fix
+By running: `TestChanceNeverTakesACIndexPastItsLimit` fails with the old rule, but with the new one none of its 300 test sets had a figure. It now also has 100 of 500 records, of which at least 30 must have one.
+Nine challenges with the default table of a time or a number, with and without noise and subgroups, were admitted and scored with proofs. With noise, 2,500 records were too few for a number to have its errors.

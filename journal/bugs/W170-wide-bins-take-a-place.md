@@ -26,3 +26,7 @@ Supplied bins that look like the program's are treated as those. Bins that are n
 
 ## What was tried and failed
 The worst case of every bin does not tell wide bins from the program's, whose outer ones reach far past a skewed sample.
+
+## Attempts to break the fix
+By running: the two bins beside the spares still hid a miss of 60, which is [W200](W200-bins-beside-the-spares.md). On four members, with a final, a score in wide bins was last and had no rank
+in the terminal, JSON, Python and the pages, and `verify` gave the same reason.

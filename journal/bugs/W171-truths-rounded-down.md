@@ -19,3 +19,6 @@ Of 613 errors that 600 models on real columns had, 23 more are left out, all at 
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+By reading only, which found nothing.

@@ -19,3 +19,6 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+By reading the new warning, which found nothing. By running: Python warned before it sent a model that was too fine, one in bins without spares, and one in wide bins.

@@ -243,12 +243,29 @@ func chooseWithSpares(t *wire.Target, predictions []float32) *wire.Bins {
 	low, high, step := down(float32(min(least, below))), up(float32(max(most, above))), float32(seen[0]-below)
 	lowest, highest := WildBeyond(grid)
 	lowest, highest = min(lowest, low-step), max(highest, high+step)
+	// A score counts how far its records' bins reach, so one beside the spares that holds much of the sample must end soon after that.
+	if outer := seen[:sort.SearchFloat64s(seen, float64(up(usual.Edges[0])))]; couldHideMuch(seen, len(outer), usual.Risks[0]-low) {
+		low = max(low, down(min(usual.Risks[0], float32(seen[0]))-(usual.Edges[0]-float32(seen[0]))))
+	}
+	if outer := seen[sort.SearchFloat64s(seen, float64(up(usual.Edges[bins-2]))):]; couldHideMuch(seen, len(outer), high-usual.Risks[bins-1]) {
+		greatest := float32(seen[len(seen)-1])
+		high = min(high, up(max(usual.Risks[bins-1], greatest)+(greatest-usual.Edges[bins-2])))
+	}
 	lower, higher := min(low*0.75+lowest/4, down(low)), max(high*0.75+highest/4, up(high))
 	lowest, highest = min(lowest, down(lower)), max(highest, up(higher))
 	return &wire.Bins{
 		Edges: slices.Concat([]float32{lowest, lower, low}, usual.Edges, []float32{high, higher, highest}),
 		Risks: slices.Concat([]float32{lowest, lower, low}, usual.Risks, []float32{up(high), up(higher), up(highest)}),
 	}
+}
+
+// couldHideMuch reports whether a bin that holds so many of the sorted predictions, and reaches so far, could hide 2% of how far they lie from their median.
+func couldHideMuch(seen []float64, records int, reach float32) bool {
+	var spread float64
+	for _, value := range seen {
+		spread += math.Abs(value - seen[len(seen)/2])
+	}
+	return records > 1 && float64(records)*float64(reach) > spread/50 // a single one is only the end of a tail
 }
 
 // pointsForValues returns more than [Max] points, which reach past the predictions seen, as a larger test set does.

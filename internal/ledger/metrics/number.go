@@ -116,13 +116,13 @@ func (t *table) mayHoldInHugeBin() bool {
 
 // hasWideBins reports whether a record may lie in a huge bin, or the bins reach so much further than the grid's steps that they could hide
 // a share of even a blind model's error. Those that package binning chose for 640 models on real and made-up columns stayed under half of that share.
-// The first and the last of those reach out to the spares, so that side of them is not counted.
+// The outermost bins have no end, and a record there leaves only the clipped errors, so that side of them is not counted.
 func (t *table) hasWideBins() bool {
 	first, last := t.spares(), len(t.columns)-1-t.spares()
 	steps := 3 * max(float64(len(t.rows))/float64(len(t.columns)), 1)
 	beyond, slope := t.mean(func(row, bin int) float64 {
 		low, high := t.predictionRange(bin)
-		reach := max(one(bin > first)*(t.risk(bin)-low), one(bin < last)*(high-t.risk(bin)))
+		reach := max(one(bin > 0)*(t.risk(bin)-low), one(bin < len(t.columns)-1)*(high-t.risk(bin)))
 		step := (t.truth(min(row+1, len(t.rows)-1)) - t.truth(max(row-1, 0))) / 2
 		return one(first <= bin && bin <= last) * max(reach-float64(steps*step), 0)
 	})

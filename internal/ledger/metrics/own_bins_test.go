@@ -88,3 +88,60 @@ func TestWideBinsGainAPoorModelNoPlace(t *testing.T) {
 		}
 	}
 }
+
+// A model is right but for a factor of 3, and its team's first and last bins before the spares hold it to the usual truths.
+func TestTheBinsBesideTheSparesGainAPoorModelNoPlace(t *testing.T) {
+	sample, test := kindsOfNumber["normal"].drawn(0.5)
+	for i, prediction := range test.Predictions {
+		test.Predictions[i] = 100 + 3*min(max(prediction-100, -15), 15)
+	}
+	counts := test.countIn(emptyCounts(sample.chosen(64, 64).Table, withSpares(evenBins(58, 91, 109, 0.5), 50, 150)))
+	requireNoBetterPlace(t, counts, test)
+}
+
+// The truths lie at the ends of the challenge's range, and a model overshoots those by 60.
+func TestPredictionsPastTheRangeGainAPoorModelNoPlace(t *testing.T) {
+	sample, test := kindsOfNumber["two groups"].drawn(0.5)
+	for i, prediction := range test.Predictions {
+		test.Predictions[i] -= 60 * float32(one(prediction < 50))
+	}
+	counts := test.countIn(emptyCounts(sample.chosen(64, 64).Table, withSpares(evenBins(58, -2, 104, 0.5), -70, 105)))
+	requireNoBetterPlace(t, counts, test)
+}
+
+// Each of these models has many predictions in a bin beside the spares.
+func TestTheProgramsBinsAreNotWideForPredictionsAtTheEndOfTheRange(t *testing.T) {
+	for kind, draw := range map[string]kindOfNumber{
+		"costs": kindsOfNumber["costs"],
+		"costs that are often none": func(_ *rand.Rand, x, e float64) (float64, float64) {
+			return 1000 * max(math.Exp(x+e)-1, 0), 1000 * max(math.Exp(x)-1, 0)
+		},
+		"scores that are often full": func(_ *rand.Rand, x, e float64) (float64, float64) {
+			return -1000 * max(math.Exp(x+e)-1, 0), -1000 * max(math.Exp(x)-1, 0)
+		},
+	} {
+		sample, test := draw.drawn(0.5)
+		for _, size := range []int{32, 48, 64} {
+			if m := must(test.countIn(sample.chosen(size, size)).Metrics()); m.Merit("mae") == nil || m.Unranked != nil {
+				t.Errorf("%s in %d bins: %v are left out, and %v unranked", kind, size, m.LeftOut, m.Unranked)
+			}
+		}
+	}
+}
+
+// withSpares ends the bins at low and high, and puts spare ones beyond.
+func withSpares(b *wire.Bins, low, high float32) *wire.Bins {
+	return &wire.Bins{
+		Edges: slices.Concat([]float32{low - 200, low - 100, low}, b.Edges, []float32{high, high + 100, high + 200}),
+		Risks: slices.Concat([]float32{low - 200, low - 100, low}, b.Risks, []float32{high + 1, high + 101, high + 201}),
+	}
+}
+
+func requireNoBetterPlace(t *testing.T, counts Counts, test outcomeCase) {
+	m, exact := must(counts.Metrics()), test.errorsIn(counts.Bins)
+	for _, name := range []string{"mae", "rmse"} {
+		if merit := m.Merit(name); merit != nil && *merit < 0.9*exact[name] {
+			t.Errorf("with a %s of %.2f, it is listed by %.2f", name, exact[name], *merit)
+		}
+	}
+}

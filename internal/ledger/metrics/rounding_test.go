@@ -218,6 +218,17 @@ func TestChanceNeverTakesACIndexPastItsLimit(t *testing.T) {
 	if wrong > 0 {
 		t.Errorf("%v of 300 are wrong", wrong)
 	}
+	// None of those has a figure while the rule holds. These are about the fewest records on which one is given.
+	var given float64
+	for range 100 {
+		test := c.records(r, 500)
+		if m := must(test.countIn(like).Metrics()); m.CIndex != nil {
+			given, wrong = given+1, wrong+one(math.Abs(*m.CIndex-test.naive()["c_index"]) > 0.005)
+		}
+	}
+	if wrong > 0 || given < 30 {
+		t.Errorf("on 500 records, %v of 100 are given, and %v are wrong in all", given, wrong)
+	}
 }
 
 // A whole number that lies half way between two rows always goes to the lower. That adds to the misses of a model which is a little high.

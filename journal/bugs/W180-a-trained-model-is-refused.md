@@ -33,4 +33,5 @@ A job gives other bytes than before, so a file from an earlier build no longer m
 A tighter bound for Clip alone only halved the drift. The whole file cannot be in `float64`, since a Clip of that type is not admitted.
 
 ## Attempts to break the fix
-None yet but its author's, which are the five files above.
+A hostile reading broke it with four files, which were run in ONNX Runtime: see [W190](W190-float64-and-clips-hid-a-second-face.md), whose fix narrows the smaller charges. Cancellation in `float64`, casts back and forth, and overflow
+gave nothing more in 20,000 random files. The golden ledger's new hash is what its unchanged receipt gives, which `go test ./internal/lab/golden` works out afresh.

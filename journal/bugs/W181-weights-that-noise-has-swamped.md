@@ -20,5 +20,5 @@ None. `train` no longer calls its file ready, and says to try it with `model che
 None.
 
 ## What was tried and failed
-With every rounding of the file taken to be a `float64`'s, the test's three models still had drifts of 0.26 to 0.55, where 0.25 is allowed. More bits in each sum would change the integer model of every file, and was not tried.
+With every rounding of the file taken to be a `float64`'s, the test's three models still had drifts of 0.26 to 0.55, where 0.25 is allowed. With two more bits in each sum, all three are proved. But that only moves the limit, and changes the published rule and the integer model of nearly every file, so it was not kept.
 A limit that grew with the scores would let more two-faced files through.

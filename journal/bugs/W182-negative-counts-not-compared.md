@@ -22,4 +22,4 @@ The page of a score with noise holds its counts twice.
 Nothing.
 
 ## Attempts to break the fix
-None yet.
+A hostile reading compared what the page hands on with the receipt's JSON, field by field. The σ and the number of records beside the signed counts are not handed on, but follow from two fields that are. It found nothing.

@@ -21,4 +21,5 @@ Below 0.05, those two settings need to be given with three decimals, or nearly s
 Nothing.
 
 ## Attempts to break the fix
-None yet.
+Seventeen files were run, with −0, infinities, numbers that wrap in 32 bits, and the settings that tools/outside writes. The honest ones are taken as they are. Only `momentum` can still move by over 1%, as from 0.0004 to 0,
+and the template says that a job keeps three decimals.

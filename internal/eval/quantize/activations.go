@@ -180,7 +180,11 @@ func clip(s step) []element {
 		f := s.number(e)
 		switch hasLow, hasHigh := low > -math.MaxFloat32, high < math.MaxFloat32; {
 		case hasLow && hasHigh:
-			s.roundoff = wideRoundoff // only tracing computes here: the file just compares
+			// Only tracing computes here: the file just compares. But bounds on one side of 0 can be as close as x's own
+			// rounding at that place, and only the charge for x − low shows that at the origin.
+			if low <= 0 && high >= 0 {
+				s.roundoff = wideRoundoff
+			}
 			f = s.line(s.curved(rampCurve, s.times(s.line(f, 1, -low), 1/(high-low))), high-low, low)
 			f.size, s.roundoff = everywhere(max(-low, high)), 0
 		case hasLow:

@@ -201,7 +201,9 @@ func gemm(s step) []element {
 		results := len(weights) / inputs
 		weights = pick(weights, places(0, []int{results, inputs}, []int{1, results}))
 	}
-	if s.OpType == "Gemm" && s.elem == onnx.DataType_DOUBLE { // as in the models that hospitals train together
+	// The models that hospitals train together add up in float64, and cast each sum back. That cast is charged for the sum's constants,
+	// which a steep function would otherwise use to tell a feature from its float32 with no drift at the origin.
+	if s.OpType == "Gemm" && s.elem == onnx.DataType_DOUBLE && !s.readUncast[s.Output[0]] {
 		s.roundoff = wideRoundoff
 		defer func() { s.roundoff = 0 }()
 	}

@@ -17,7 +17,7 @@ type probes struct {
 	differences []extent
 	// By unit: the same differences at the last few probes alone, which lie nearest to 0.
 	nearest []extent
-	// By unit, for a comparison: at how many probes the file's rounding could decide it.
+	// By unit, for a comparison: at how many probes rounding could decide it, the file's or the integer model's.
 	undecided []int
 }
 
@@ -37,6 +37,12 @@ func (e *extent) include(x float64, isFirst bool) {
 func (r *rounder) probe() *probes {
 	p := &probes{sums: make([]extent, len(r.units)), values: make([]extent, len(r.units)), open: make([]uint32, len(r.units))}
 	p.differences, p.nearest, p.undecided = make([]extent, len(r.units)), make([]extent, len(r.units)), make([]int, len(r.units))
+	doubts := make([]float64, len(r.units)) // by unit, for a comparison: how far rounding can move its sum
+	for _, u := range r.order {
+		if unit := &r.units[u]; unit.kind == intmodel.Step && !unit.whole {
+			doubts[u] = unit.sum.noise.box + r.ownRounding(u, true).box
+		}
+	}
 	r.integer.Evaluator().Values(probeRecords(r.integer), func(record int, values []int64) {
 		for at, u := range r.order {
 			placed := &r.placed[u]
@@ -45,7 +51,7 @@ func (r *rounder) probe() *probes {
 			if placed.integer != nil {
 				sum := float64(placed.integer.Sum(values)) * placed.sumStep / r.multiplier
 				p.sums[u].include(sum, record == 0)
-				if unit := &r.units[u]; unit.kind == intmodel.Step && !unit.whole && math.Abs(sum) < unit.sum.noise.box {
+				if math.Abs(sum) < doubts[u] {
 					p.undecided[u]++
 				}
 			}

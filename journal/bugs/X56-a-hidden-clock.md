@@ -23,4 +23,5 @@ A choice that comes between the close and the next block is told to try again, a
 Nothing.
 
 ## Attempts to break the fix
-Only by its author so far.
+On real nodes, with one of four down and sending unsigned choices, each choice that was ordered before the close counted, the last of them sent 0.9 s before it. One sent 0.6 s before was ordered just after it, and did not count.
+Later ones were told to try again for under a second and then refused, and the final was published within three seconds.

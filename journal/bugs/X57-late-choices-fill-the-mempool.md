@@ -24,4 +24,5 @@ If a choice is waiting as its close passes, a member's other entries wait for an
 Nothing.
 
 ## Attempts to break the fix
-Only by its author so far.
+On real nodes, a liar sent each member 400 unsigned choices a second across a close, and honest choices and the final's entries were still ordered. By reading, a close empties a member's mempool once:
+it takes no such choice afterwards, and f liars cannot move `clock.Latest` back across the close. Nothing in a mempool has been confirmed to anyone.

@@ -63,6 +63,33 @@ func TestARestartAfterACloseKeepsTheBlockThatALockNeeds(t *testing.T) {
 	})
 }
 
+// As above, but the member that holds the block has left its round with no precommit.
+func TestARestartAfterACloseKeepsTheBlockOfASkippedRound(t *testing.T) {
+	onStage(t, func(s *stage) bool {
+		liar, wiped, witness, unaware := s.order[0], s.order[1], s.start(uint32(s.order[2]), nil), s.start(uint32(s.order[3]), nil)
+		block := s.proposeChoice(witness)
+		if !witness.own(0, prevote).BlockID.Equals(block) {
+			return false
+		}
+		for _, n := range s.nodes {
+			n.give(s.vote(wiped, 0, precommit, block))
+			for _, id := range []int{liar, wiped, s.order[3]} {
+				n.give(s.vote(id, 6, precommit, types.BlockID{}))
+			}
+			n.await(func() bool { return n.state().GetRoundState().Round > 6 })
+			n.await(func() bool { return len(n.app.signer.LastVotes(s.Trust.Genesis.Members[wiped])) == 2 })
+		}
+		s.closed.Store(true)
+		witness.Stop()
+		witness.open(witness.db)
+		if !s.startEmpty(wiped, witness, unaware).app.signer.lockedOn(1, block.Hash) {
+			t.Error("no peer recalled the lock, so nothing was tested")
+		}
+		s.run(func() bool { return s.leastHeight() > 0 })
+		return true
+	})
+}
+
 // The liar prevotes for its own block, and proposes it again once a restart has replayed it.
 func TestALiarsOwnBlockGetsNoPrevoteAfterAClose(t *testing.T) {
 	onStage(t, func(s *stage) bool {

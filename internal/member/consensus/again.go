@@ -22,9 +22,10 @@ import (
 type reproposer struct {
 	types.PrivValidator
 	consensus *cmtconsensus.State
-	prevoted  []heldBlock // at this height, and at most one for each round
-	valid     heldBlock   // CometBFT's own choice, which is proposed at the other turns
-	validAt   position    // when it made that choice
+	prevoted  []heldBlock         // at this height, and at most one for each round
+	refused   map[int32]heldBlock // by round, until this member's prevote there is counted
+	valid     heldBlock           // CometBFT's own choice, which is proposed at the other turns
+	validAt   position            // when it made that choice
 }
 
 type heldBlock struct {
@@ -37,14 +38,19 @@ type heldBlock struct {
 func (r *reproposer) SignVote(chain string, vote *cmtproto.Vote) error {
 	c := r.consensus
 	r.prevoted = slices.DeleteFunc(r.prevoted, func(b heldBlock) bool { return b.Height != vote.Height })
-	if vote.Type == cmtproto.PrevoteType {
-		r.hold(vote.BlockID.Hash)
+	r.recallRefused(vote)
+	if c.ProposalBlock != nil {
+		proposed := heldBlock{c.ProposalBlock, proposedID(c), c.ProposalBlockParts}
+		switch own := c.Votes.Prevotes(vote.Round).GetByAddress(vote.ValidatorAddress); {
+		case vote.Type == cmtproto.PrevoteType && proposed.HashesTo(vote.BlockID.Hash):
+			r.hold(proposed)
+		case own != nil && proposed.HashesTo(own.BlockID.Hash): // it may have come after a prevote that a lock gave
+			r.hold(proposed)
+		case vote.Type == cmtproto.PrevoteType:
+			r.refused[vote.Round] = proposed
+		}
 	}
 	if vote.Type == cmtproto.PrecommitType {
-		// A replay can find a block late that was in time, and then asks for another prevote than the one in the log.
-		if own := c.Votes.Prevotes(vote.Round).GetByAddress(vote.ValidatorAddress); own != nil {
-			r.hold(own.BlockID.Hash)
-		}
 		// The lock may be later than the last quorum that this member saw, so CometBFT's choice must give way too.
 		if at := (position{Height: c.Height, Round: c.ValidRound}); at != r.validAt {
 			r.valid, r.validAt = heldBlock{Block: c.ValidBlock, parts: c.ValidBlockParts}, at
@@ -58,12 +64,25 @@ func (r *reproposer) SignVote(chain string, vote *cmtproto.Vote) error {
 	return r.PrivValidator.SignVote(chain, vote)
 }
 
-// hold keeps the proposed block, if it is the one that this member has prevoted for.
-func (r *reproposer) hold(prevoted []byte) {
-	c := r.consensus
-	known := slices.ContainsFunc(r.prevoted, func(b heldBlock) bool { return b.HashesTo(prevoted) })
-	if !known && c.ProposalBlock.HashesTo(prevoted) {
-		r.prevoted = append(r.prevoted, heldBlock{c.ProposalBlock, proposedID(c), c.ProposalBlockParts})
+// hold keeps a block that this member has prevoted for.
+func (r *reproposer) hold(block heldBlock) {
+	if !slices.ContainsFunc(r.prevoted, func(b heldBlock) bool { return b.id.Equals(block.id) }) {
+		r.prevoted = append(r.prevoted, block)
+	}
+}
+
+// recallRefused keeps each refused block that this member's counted prevote names. A replay can find a block late that was in time,
+// and then asks for another prevote than the one in the log. The member may have left that round with no precommit.
+func (r *reproposer) recallRefused(next *cmtproto.Vote) {
+	for round, block := range r.refused {
+		if block.Height != next.Height {
+			delete(r.refused, round)
+		} else if own := r.consensus.Votes.Prevotes(round).GetByAddress(next.ValidatorAddress); own != nil {
+			delete(r.refused, round)
+			if own.BlockID.Equals(block.id) {
+				r.hold(block)
+			}
+		}
 	}
 }
 

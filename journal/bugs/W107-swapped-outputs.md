@@ -33,5 +33,5 @@ On real nodes, four models in the right order, heavily shrunk or with class weig
 That was before the order had to be known.
 
 The second fix was run on real nodes, with 2, 3 and 14 labels, some with commas, accents or a leading dash. Forests with rotated labels were all stopped, fitted or as files, with the team's sample unlabelled or of 40 records.
-One passed: a file whose order the team stated falsely, with an unlabelled sample of its own, for then the challenge's is not read. Models in the right order passed, and so did those of one target. Long labels broke a dict: [W162](W162-labels-too-long-for-a-name.md).
+One passed: a file whose order the team stated falsely, with an unlabelled sample of its own, for then the challenge's was not read: [W210](W210-a-falsely-stated-order.md). Models in the right order passed, and so did those of one target. Long labels broke a dict: [W162](W162-labels-too-long-for-a-name.md).
 The test that lost its mark is otherwise as it was.

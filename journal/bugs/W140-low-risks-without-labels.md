@@ -43,3 +43,8 @@ A mean over several tables is left out if any of them is. Bins that a team suppl
 Bins that are as fine at both ends raised the noise in AUROC by a fifth to nearly a half at a prevalence of 5%. At 20%, `score.TestErrorAndCoverageAtFullSize`, whose sample has no labels, has under 1% to spare.
 Leaving AUROC out by `bins_could_hide` does not part them: it is 0.0225 for an ordinary weak model that loses 0.0013, and 0.0233 for one of these that loses 0.009.
 An estimate from the order of neighbouring bins let the worst loss through, where one bin held nearly all of a class. One that follows the table's own curve from edge to edge was a little nearer, but four to ten times as noisy.
+
+## Attempts to break the fix
+No ordinary model lost its AUROC, in 42 from three of the benchmark's workloads with noise, or in 21 forests and boosted models that were fitted on their own sample and got their bins from `model check`.
+The greatest loss was 0.0017. In bins that were fitted to a forest's risks on its own training records, as `--risks` would allow, it was up to 0.007, and each figure that missed by over 0.003 was left out.
+By reading, a team gains nothing: a score without AUROC is listed last, and bins that evade the rule are only those of a coarser model. The changed tests were read against their earlier text, and are as strict.

@@ -20,3 +20,6 @@ A model whose mean risk is over one half, and over the sample's prevalence, gets
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+By reading only. A sample without labels gets the same bins as before, and so does a model whose mean risk is under one half.

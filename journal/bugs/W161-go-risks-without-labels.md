@@ -20,3 +20,6 @@ Such an entry downloads the sample once, and reads it each time.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+By reading only. A sample without labels gives the same bins as before, and a challenge without a sample fetches none.

@@ -19,3 +19,6 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+By reading only. The name's length is counted in bytes, and a dict's order is stated whether or not its output is named.

@@ -68,3 +68,7 @@ No figure that follows from the table can keep the limit. With 20 records of eac
 Giving fewer digits does not bring a figure nearer. Only leaving it out would do, which takes every rank from a small challenge.
 That holds in any number of bins: with one positive record among 100, a single negative one in its bin leaves AUROC open by 0.01. Only a report that grows with the records could avoid it, and that would publish each patient's place.
 Leaving AUROC out by three standard deviations was measured again in 128 bins. It caught every miss, but left out 56% of the figures on 1,000 records at 2%, of which 3% missed, and 94% of those on 100 records at 30%.
+
+## Attempts to break the fix
+On real nodes in 128 bins, a linear model, trees and a network were proved, each within 0.0004 of the library's AUROC, and the browser's verifier passed their receipts. The tests of a final with subgroups and of proved inference also passed in 128 bins.
+A team's file of 64 bins is refused with the number that it needs. `target.TestRefusedTargets` was read against its earlier text, and is as strict.

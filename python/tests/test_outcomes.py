@@ -273,6 +273,22 @@ def test_the_order_of_outputs_must_be_stated_where_no_sample_shows_it(tmp_path: 
         team.check(tallyboard.to_onnx(each, team.challenge()), sample=sample[FEATURES])
 
 
+def test_the_challenges_sample_shows_a_falsely_stated_order_though_the_team_has_its_own(labels: Consortium) -> None:
+    team = labels.teams[0]
+    swapped, ordered = (
+        tallyboard.to_onnx(
+            encoded(MultiOutputClassifier(linear_model.LogisticRegression())).fit(X, TRAINING[order]), team.challenge()
+        )
+        for order in (["bleed", "sepsis", "fall"], LABELS)
+    )
+    for sample in X, TRAINING[:12]:
+        with pytest.raises(tallyboard.BadModel, match="wrong order"):
+            team.check(swapped, sample=sample, outputs=LABELS)
+        with pytest.raises(tallyboard.BadModel, match="wrong order"):
+            team.submit(swapped, sample=sample, outputs=LABELS, wait=False)
+    team.check(ordered, sample=X, outputs=LABELS)
+
+
 def test_a_dict_is_taken_though_its_labels_are_too_long_to_name_an_output(tmp_path: Path) -> None:
     labels = [f"finding {i} ".ljust(60, "x") for i in range(18)]
     records = pd.DataFrame({"age": TEST.age} | dict.fromkeys(labels, TEST.sepsis))

@@ -41,6 +41,19 @@ func misordered(layout counts.Layout, rows []int, own answers) error {
 	return nil
 }
 
+// Misordered says if some labelled records show that a model's outputs are in the wrong order. It is nil if the model cannot be run on them.
+func Misordered(ctx context.Context, spec *wire.ChallengeSpec, file []byte, labelled *records.Set) error {
+	m, err := model.Admit(file, model.TaskOf(spec))
+	if err != nil || labelled.Labels == nil {
+		return nil
+	}
+	predictions, err := predict(ctx, m, labelled)
+	if err != nil {
+		return nil
+	}
+	return misordered(counts.Layout{Tables: target.Tables(spec.Targets)}, labelled.Rows(), new(Result).read(spec, predictions))
+}
+
 // betterOutput returns the table whose risks best predict the label of table t, if they beat its own by more than chance would.
 func betterOutput(layout counts.Layout, rows []int, own answers, t int) (best int, found bool) {
 	isLabel := func(t int) bool { return layout.Tables[t].Kind == target.Risk && !layout.Tables[t].AgainstRest }

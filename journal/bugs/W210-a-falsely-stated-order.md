@@ -1,0 +1,21 @@
+# W210: a team's own sample hid a swap that the challenge's sample shows
+
+**Status:** fixed in pass 2
+
+## How it showed
+In an attack on [W107](W107-swapped-outputs.md), a file had two labels swapped, and its team stated the challenge's order. With the challenge's sample it was stopped. With an unlabelled sample of the team's own it was sent.
+
+## Cause
+The program read the challenge's sample only if the team gave none. Python already looked at both, but only for a fitted model.
+
+## Fix
+For several targets, `submit` and `model check` also look for swapped labels in the challenge's sample, if they are connected and can read it.
+
+## Tests
+`test_the_challenges_sample_shows_a_falsely_stated_order_though_the_team_has_its_own` was seen to fail without the fix.
+
+## Cost
+Such a team downloads the challenge's sample, and its model is run on that too.
+
+## What was tried and failed
+Nothing.

@@ -18,7 +18,8 @@ It does so only if the settings say `report = false`. Otherwise it fails, and sa
 `e2e.TestOnlyAHospitalThatCannotRuleOutAForkRetiresItsRecords`, and three cases of `e2e.TestNoSettingsLetAHospitalSpendItsRecordsAgainAfterAFork`, required that silence. They now require the error, and the same seats as before.
 
 ## Cost
-After a fork, the command fails until each old challenge has `report = false`, as the guide asks.
+After a fork, the command fails until the hospital lists a new challenge, or each old one has `report = false`, as the guide asks.
+The first form of this fix failed it even then: [P105](P105-no-new-challenge-after-a-fork.md).
 
 ## What was tried and failed
 Nothing.

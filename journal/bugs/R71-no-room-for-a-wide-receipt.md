@@ -21,3 +21,6 @@ None. On Windows, a client that is killed still leaves the files that it had ope
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+Its test was run again with a folder that exists, and a limit of 50 bytes on any file, as in a full one. The call ended with the same advice, and one liar alone did not end it.

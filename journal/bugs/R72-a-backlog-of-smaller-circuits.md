@@ -20,3 +20,7 @@ In a backlog of large forests, some tallies are checked one at a time, and wait 
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A test showed that one team could send another's small model to the large room: [R81](R81-one-backlog-sends-others-to-the-large-room.md).
+A reading found no deadlock: a check that holds a model never waits for that room, and one that is in the room waits for no lane.

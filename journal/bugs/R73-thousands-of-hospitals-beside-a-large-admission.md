@@ -1,23 +1,26 @@
 # R73: thousands of hospitals beside a large admission take a member past 1 GiB
 
-**Status:** open. If about 2,000 admitted hospitals flood a member while a team has it admit the costliest files, it passes 1 GiB.
+**Status:** fixed in pass 2
 
 ## How it showed
 [R44](R44-hospitals-in-league.md) left it by arithmetic. With 2,000 hospitals that each kept two unfinished reports, and 1,900 strangers' connections, a member took 730 MiB.
 An honest forest of 101 MiB then took it to 1,011 MiB, and files made to swell to 1,049 and 1,092 in two runs. With 988 hospitals, R44 measured 887.
 
 ## Cause
-Nothing can evict a hospital's two connections, and the large room cannot be evicted either. Both come on top of the 80 MiB that the pools always keep.
+Nothing could evict a hospital's two connections, and the large room cannot be evicted either. Both came on top of the 80 MiB that the pools always keep.
 By arithmetic, so can up to 256 MiB of models that checks hold once the cache has let them go ([R72](R72-a-backlog-of-smaller-circuits.md)). That was not run.
 
 ## Fix
-None yet.
+A member spares 1,024 hospitals at once, which covers the 1,000 nodes that are promised. One that connects after those is charged for all that it holds, and gives way like anyone.
+Members' connections have a pool of their own, so they are always spared. The same attack now takes a member to 894 and 895 MiB in two runs. A backlog of circuits on top of it has still not been run.
 
 ## Tests
-`e2e.TestThousandsOfHospitalsBesideALargeAdmissionLeaveAMemberWithinItsMemory` is marked.
+`e2e.TestThousandsOfHospitalsBesideALargeAdmissionLeaveAMemberWithinItsMemory` lost only its mark. `fair.TestOnlySoManyOfACrowdAreSparedAndTheOthersGiveWay` was seen to fail without the fix.
+`link.TestAMemberIsSparedHoweverManyHospitalsCameFirst` was not run without it.
 
 ## Cost
-None.
+None with up to 1,024 hospitals. With more, a flood or a large admission can cut the later ones off from a member for as long as it lasts, and a league of 1,024 can take all the spared places.
+By arithmetic, a member has room for the connections of about 1,800 hospitals at once. No honest consortium of that size was run.
 
 ## What was tried and failed
-No fix was built. Evicting those connections would let one team's uploads cut honest hospitals off, and making the large room wait for them would let the league stop every large model.
+Nothing.

@@ -19,3 +19,6 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+Only by reading. The new return is the error that the deadline itself gives a moment later, so no run ends sooner than its timeout.

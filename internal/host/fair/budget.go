@@ -43,6 +43,9 @@ func (b *Budget) PoolSparing(size, spared int) *Pool {
 	return &Pool{budget: b, size: size, spared: spared}
 }
 
+// MostSpared is how many parties a crowded pool spares at once. One that comes after those is charged for all that it holds, and can be evicted.
+const MostSpared = 1024
+
 // CrowdedPool is [Budget.PoolSparing] for parties that may be very many. What they are each spared cannot be evicted, but
 // it is taken from what the budget has for all its pools. Beyond that, they are spared so much more among them.
 func (b *Budget) CrowdedPool(size, sparedEach, sparedTogether int) *Pool {

@@ -1,6 +1,7 @@
 package fair
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -98,4 +99,33 @@ func TestWhatACrowdIsSparedLeavesThePoolsLessButNeverNothing(t *testing.T) {
 	if greedy := fill(crowd, "greedy"); *flood+*greedy != 20+2+5 || *flood < 9 {
 		t.Errorf("beside a hundred, a flood holds %d and one of the crowd %d", *flood, *greedy)
 	}
+}
+
+func TestOnlySoManyOfACrowdAreSparedAndTheOthersGiveWay(t *testing.T) {
+	const each, floor = 2, 20
+	b := NewBudget(0)
+	b.Limit(4*each*MostSpared, floor)
+	crowd, evicted := b.CrowdedPool(b.size, each, 0), 0
+	var claims []*Claim
+	for i := range 2 * MostSpared {
+		claims = append(claims, crowd.Claim(Owner{string(rune(i))}, each, func() {
+			evicted++
+			if i < MostSpared {
+				t.Error("what is spared gave way")
+			}
+		}))
+	}
+	if evicted > 0 || slices.Contains(claims, nil) {
+		t.Fatal("some gave way or were refused though there was room")
+	}
+	_ = b.Room(b.size).Do(t.Context(), b.size-floor, func() error {
+		if crowd.root.size != each*MostSpared+floor {
+			t.Errorf("beside a full room, the crowd holds %d", crowd.root.size)
+		}
+		claims[0].Release()
+		if c := crowd.Claim(Owner{"newcomer"}, each, func() {}); c == nil || !c.isSpared() {
+			t.Error("the place of one that has left was not given to the next")
+		}
+		return nil
+	})
 }

@@ -31,6 +31,7 @@ type Pool struct {
 
 	crowded        bool // see CrowdedPool
 	sparedTogether int
+	sparedParties  int // of those that hold something now
 	excess         int // what its parties hold beyond what each is spared
 }
 
@@ -38,6 +39,7 @@ type Pool struct {
 type holder struct {
 	name    string
 	size    int
+	spared  int       // only a party of the widest kind is spared anything
 	claims  list.List // of *Claim, oldest first
 	members map[string]*holder
 }
@@ -132,12 +134,15 @@ func (c *Claim) charge(size int) int {
 
 // excess returns how much of such growth the claim's party is not spared.
 func (c *Claim) excess(size int) int {
-	held := c.holders[min(1, len(c.holders)-1)].size
-	return max(held+size-c.pool.spared, 0) - max(held-c.pool.spared, 0)
+	over := c.holders[min(1, len(c.holders)-1)].over()
+	return max(over+size, 0) - max(over, 0)
 }
 
 // isSpared reports whether the claim's party holds nothing of the budget.
-func (c *Claim) isSpared() bool { return c.pool.spared > 0 && c.holders[1].size <= c.pool.spared }
+func (c *Claim) isSpared() bool { return c.pool.spared > 0 && c.holders[1].over() <= 0 }
+
+// over returns how much the holder has beyond what it is spared, which is negative if it has less.
+func (h *holder) over() int { return h.size - h.spared }
 
 // count adds to what the claim's holders hold.
 func (c *Claim) count(size int) {
@@ -160,7 +165,7 @@ func (c *Claim) giveWay() {
 // victim returns the claim that must give way for c to grow by size, or nil.
 func (c *Claim) victim(size int) *Claim {
 	for i, own := range c.holders[1:] {
-		if largest := c.holders[i].largest(); largest.size > own.size+size {
+		if largest := c.holders[i].largest(); largest.over() > own.over()+size {
 			return largest.victim()
 		}
 	}
@@ -189,7 +194,7 @@ func (h *holder) victim() *Claim {
 
 func (h *holder) largest() (largest *holder) {
 	for _, member := range h.members {
-		if largest == nil || member.size > largest.size {
+		if largest == nil || member.over() > largest.over() {
 			largest = member
 		}
 	}
@@ -223,6 +228,10 @@ func (c *Claim) join(owner Owner) {
 		}
 		if group.members[name] == nil {
 			group.members[name] = &holder{name: name}
+			if p := c.pool; i == 0 && p.spared > 0 && (!p.crowded || p.sparedParties < MostSpared) {
+				group.members[name].spared = p.spared
+				p.sparedParties++
+			}
 		}
 		c.holders = append(c.holders, group.members[name])
 	}
@@ -240,6 +249,9 @@ func (c *Claim) leave() {
 		h.claims.Remove(c.places[i])
 		if i > 0 && h.claims.Len() == 0 {
 			delete(c.holders[i-1].members, h.name)
+			if h.spared > 0 {
+				c.pool.sparedParties--
+			}
 		}
 	}
 	c.holders, c.places = nil, nil

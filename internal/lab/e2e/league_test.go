@@ -18,7 +18,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -101,11 +100,8 @@ func TestHospitalsInLeagueCannotExhaustAMembersMemory(t *testing.T) {
 	}
 }
 
-// Each of 2,000 hospitals keeps the two streams that it is spared, while a team sends the files that take most to admit.
+// Each of 2,000 hospitals keeps two streams, while a team sends the files that take most to admit.
 func TestThousandsOfHospitalsBesideALargeAdmissionLeaveAMemberWithinItsMemory(t *testing.T) {
-	if bugtest.StillOpen(t, "R73") {
-		return
-	}
 	c := start(t, setup{tasks: []*task{wideTask()}, patience: 8 * time.Minute})
 	each(c.Hospitals, (*local.Node).Kill)
 	c.floodAsLeague(c.admitLeague(2000))

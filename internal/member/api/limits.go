@@ -18,7 +18,7 @@ import (
 
 // The classes of caller, beside [link.Strangers].
 const (
-	members   = "members"
+	members   = link.MemberClass
 	hospitals = "hospitals"
 	teams     = "teams"
 )

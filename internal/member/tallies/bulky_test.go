@@ -73,3 +73,25 @@ func TestABacklogOfSmallerForestsHoldsOnlySoMuchOutsideTheLargeRoom(t *testing.T
 		}
 	}
 }
+
+// One team's forests of falling sizes each have a report waiting, and leave no gap that another's small forest would fit.
+func TestOneTeamsBacklogSendsNoOtherTeamsModelToTheLargeRoom(t *testing.T) {
+	w, tallies := &Worker{inference: newInference(new(load), 1)}, 0
+	checkedOutside := func(team string, admission *proving.Admission) bool {
+		tallies++
+		// It names no file, so the way to the large room ends in an error.
+		tally := &wire.Tally{Id: fmt.Append(nil, tallies), Team: team, Proof: admission.Due(), Submission: &wire.Signed{Payload: []byte{0xff}}}
+		model := *admission.Proved
+		w.inference.models.add(tally.Id, &model)
+		_, _, err := w.modelFor(t.Context(), &arrival{form: &ledger.Form{Tally: tally}})
+		return err == nil
+	}
+	small := deepForest(1)
+	for _, forest := range []*proving.Admission{deepForest(45), small} {
+		for i := 0; i < ledger.DailyQuota && checkedOutside("eve", forest); i++ {
+		}
+	}
+	if !checkedOutside("ada", small) {
+		t.Errorf("behind %d tallies of one team, another's model of %d KiB waits for the large room", tallies-1, small.Proved.Bytes()>>10)
+	}
+}

@@ -22,7 +22,7 @@ const (
 	// A visitor's connection is charged for the most that it can hold. Most of that is the parsed headers of
 	// HTTP/1, which it may speak until its handshake has chosen HTTP/2.
 	connBytes, http2ConnBytes = 288 << 10, 160 << 10
-	// maxKeptByOne is for one member or hospital. It needs a link and a stream, and nothing can evict those: see sparedConnBytes.
+	// maxKeptByOne is for one member or hospital. It needs a link and a stream, and nothing can evict those: see sparedConnBytes and [fair.MostSpared].
 	// Its further connections are charged to the budget, as a visitor's are.
 	maxKeptByOne    = 128
 	sparedConnBytes = 2 * http2ConnBytes
@@ -66,15 +66,16 @@ func ListenFor(address string, visitors int) (net.Listener, error) {
 		return nil, err
 	}
 	return &listener{
-		Listener:   inner,
-		visitors:   fair.NewPool(visitors),
-		memory:     fair.Memory.Pool(visitors * connBytes),
-		kept:       fair.NewPool(maxKept),
-		keptMemory: fair.Memory.CrowdedPool(maxKept*http2ConnBytes, sparedConnBytes, 0),
-		addresses:  fair.NewRates(handshakesPerSecond, handshakeBurst),
-		networks:   fair.NewRates(networkShare*handshakesPerSecond, networkShare*handshakeBurst),
-		parties:    fair.NewRates(partyRate, partyRate),
-		groups:     fair.NewRates(groupRate, groupRate),
+		Listener:     inner,
+		visitors:     fair.NewPool(visitors),
+		memory:       fair.Memory.Pool(visitors * connBytes),
+		kept:         fair.NewPool(maxKept),
+		keptMemory:   fair.Memory.CrowdedPool(maxKept*http2ConnBytes, sparedConnBytes, 0),
+		memberMemory: fair.Memory.CrowdedPool(maxKept*http2ConnBytes, sparedConnBytes, 0),
+		addresses:    fair.NewRates(handshakesPerSecond, handshakeBurst),
+		networks:     fair.NewRates(networkShare*handshakesPerSecond, networkShare*handshakeBurst),
+		parties:      fair.NewRates(partyRate, partyRate),
+		groups:       fair.NewRates(groupRate, groupRate),
 
 		frames:      fair.NewRates(frameRate, frameBurst),
 		partyFrames: fair.NewRates(frameRate/partsOfFrames, frameBurst/partsOfFrames),
@@ -85,6 +86,7 @@ type listener struct {
 	net.Listener
 	visitors, kept      *fair.Pool
 	memory, keptMemory  *fair.Pool  // of the same connections
+	memberMemory        *fair.Pool  // apart from keptMemory, so that no number of hospitals leaves a member unspared
 	addresses, networks *fair.Rates // of handshakes
 	parties, groups     *fair.Rates // of bytes
 	frames, partyFrames *fair.Rates
@@ -284,6 +286,9 @@ func Own(ctx context.Context, owner fair.Owner) {
 	}
 }
 
+// MemberClass is the widest group of a member's [fair.Owner].
+const MemberClass = "members"
+
 // Keep is [Own] for a member or a hospital, on a request that [MayKeep] allows.
 // It closes a connection that is one too many for its owner.
 func Keep(ctx context.Context, owner fair.Owner) {
@@ -298,6 +303,9 @@ func (c *conn) charge(pool *fair.Pool, owner fair.Owner) {
 	memoryPool, payer := c.from.memory, owner
 	if pool == c.from.kept {
 		memoryPool, payer = c.from.keptMemory, fair.Owner{strings.Join(owner, "/")} // it is spared as a party, and not as a class
+		if owner[0] == MemberClass {
+			memoryPool = c.from.memberMemory
+		}
 		c.bytes = http2ConnBytes
 	}
 	if pool == c.pool || c.closed.Load() {

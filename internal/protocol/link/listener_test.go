@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"net/url"
@@ -271,4 +272,24 @@ type roomNoter struct {
 func (r *roomNoter) Read(p []byte) (int, error) {
 	r.room = cap(p)
 	return r.Reader.Read(p)
+}
+
+func TestAMemberIsSparedHoweverManyHospitalsCameFirst(t *testing.T) {
+	l := fakeListening()
+	keep := func(owner ...string) *conn {
+		c := must(l.Accept()).(*conn)
+		Keep(withConn(t.Context(), c), owner)
+		return c
+	}
+	for i := range fair.MostSpared {
+		defer keep("hospitals", fmt.Sprint(i)).Close()
+	}
+	hospital, member := keep("hospitals", "late"), keep(MemberClass, "late")
+	defer member.Close()
+	fair.Memory.Limit(0, 0)
+	defer fair.Memory.Limit(math.MaxInt, 0)
+	_ = fair.Memory.Room(1).Do(t.Context(), 1, func() error { return nil })
+	if hospital.memory.Grow(0) || !member.memory.Grow(0) {
+		t.Error("with no memory left, the hospital must give way and the member must not")
+	}
 }

@@ -1,0 +1,22 @@
+# R81: one team's backlog sent other teams' small circuits to the large room
+
+**Status:** fixed in pass 2
+
+## How it showed
+An attempt to break [R72](R72-a-backlog-of-smaller-circuits.md)'s fix had a report wait on each of 17 forests of one team. Another team's model of 1.3 MiB was then checked in the large room,
+for the rest of its tally, where it waits for the first team's other forests and for large admissions.
+
+## Cause
+One team could fill all 256 MiB that checks may hold outside that room.
+
+## Fix
+One team's models hold 192 MiB of it at most, which leaves room for any model of another's.
+
+## Tests
+`tallies.TestOneTeamsBacklogSendsNoOtherTeamsModelToTheLargeRoom` was seen to fail without the fix.
+
+## Cost
+A team's own backlog goes to the large room sooner. The backlogs of two teams together can still send a third's model there, which delays it.
+
+## What was tried and failed
+Nothing.

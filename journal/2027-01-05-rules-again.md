@@ -29,3 +29,19 @@ Nothing panicked, and no audit failed. In the second run, once it knew that shar
 - A later challenge had no cohort, and its status said truly that it waited for more of the first one's hospitals.
 
 Those worlds were not checked one by one against the rule. The copy also excused every tally that waited on such a panel, so it shows little about waiting.
+
+## Fresh worlds at the end of pass 2
+
+`TestEveryFeatureTogether` played 2,500 more worlds, in runs of 500, each made once. Three busy cores left no time for 3,000.
+
+| seeds | rules | outcome |
+| --- | --- | --- |
+| 322996856730 to 322996857229 | with [S90](bugs/S90-a-hospital-blamed-the-model.md) and [S91](bugs/S91-a-job-waits-for-ever.md) | held |
+| 104097407080 to 104097407579 | with [S100](bugs/S100-one-proposer-stops-a-job.md) too | held |
+| 700660424985 to 700660425484 | with S100 | held |
+| 1028776213731 to 1028776214230 | with S100 | held |
+| 563409215853 to 563409216352 | with S100 | held |
+
+S100 matters only to a job that has waited for five minutes. Later changes to bins and metrics were not in these runs.
+In the first 2,000, the driver excused 1,748 tallies on panels with fewer than K hospitals, 1,847 that revocations left without a safe cohort,
+71 queues of second scores with no budget to spare, and 4 finalists of [S10](bugs/S10-waits-for-ever.md).

@@ -39,3 +39,9 @@ A member on an empty disk was made to wait without limit for one peer more, so t
 ## Attempts to break the fix
 A second reading checked the argument that no fix is possible, and it holds for 3f+1 members. It found that other sizes are not touched, and that a copy of a folder can be told from a restart.
 With the wait and seed 346713, the outside check's *mayhem-of-4*, *lost-disks*, *replace-of-4*, *most-disks-old*, *most-disks-lost* and *survivor-hiccups* held, with stalls of at most 4, 4, 4, 2, 3 and 7 s.
+
+The two changed tests were checked by someone else, against their earlier text. The old form of `TestAMemberThatLostItsDiskSignsNothingTwiceWhileItsOnlyWitnessIsAway` was run six times with the proposer's answer logged.
+Once the proposer was not yet up, and answered "this member is catching up", which the test throws away. It had no quorum then, so nothing was confirmed or lost: the test was wrong. The new form only adds a wait,
+and passed six runs of six. With the silence taken out, it failed on a double vote.
+Without the stamp in `newStart`, one test fails: `TestAStartWaitsForAQuorumThatKnowsIt`, which gives a start 1 s. So the stamp took copies out of that limit, which is the cost above.
+`TestAStartOnACopyWaitsForAQuorumAndThenOnlyThreeSecondsMore` now holds a copy to the same assertions, with just those 3 s more.

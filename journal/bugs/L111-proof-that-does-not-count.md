@@ -26,3 +26,5 @@ Nothing.
 ## Attempts to break the fix
 Only by its author so far. Twenty-two real members, of whom three ran twice and four were mute, lost every proposal of round 0 and two in three prevotes of round 1.
 They decided 58 blocks in 100 s, never two at one height. Of the last 47, none took over 5.3 s, or over 17,000 votes on all links together.
+
+A second reading found nothing. A claim on the channel of the votes reaches the same code of CometBFT as any peer could reach before. It ran no new attack.

@@ -24,4 +24,16 @@ If several disks are lost in one round, beside f liars, and no proof is heard, s
 Nothing.
 
 ## Attempts to break the fix
-None yet.
+A second reading did the count. Once a block is decided, only the liars and those outside its quorum prevote for another. A member that has lost its disk adds at most one to them, however its lock ends, and no other member has a recalled lock.
+
+| Members | f | Quorum | Can prevote for another block | End a recalled lock | Lost disks that a fork takes beside f liars |
+|---|---|---|---|---|---|
+| 5 | 1 | 4 | 2 | 3 | 2 |
+| 6 | 1 | 5 | 2 | 4 | 3 |
+| 8 | 2 | 6 | 4 | 5 | 2 |
+| 9 | 2 | 7 | 4 | 6 | 3 |
+| 11 | 3 | 8 | 6 | 7 | 2 |
+| 12 | 3 | 9 | 6 | 8 | 3 |
+
+The last column is the same without this fix, since liars could always recall nothing. A replacement changes none of it: each height has one list of voters, of the same length, and only their prevotes are counted.
+So one lost disk forks nothing. But with as many as the last column gives, a member that an honest peer had shown the proof could be made to leave its lock. That was run, and is fixed: [L120](L120-no-lock-for-a-moment.md).

@@ -22,4 +22,4 @@ None.
 Nothing.
 
 ## Attempts to break the fix
-None yet.
+By reading only. The leaver is let in only while this member's own ledger still has it on the roster, so it gains no right that it would lack at a member that had not heard of the handover.

@@ -36,3 +36,6 @@ A first fix checked the turns only until the first replacement. To refuse a lone
 ## Attempts to break the fix
 With the restore's call of the check taken out, neither test of this bug would fail, since both call the check themselves. `TestALoneSourceThatGivesFalseTurnsIsPassedOver` now has a real member restore from such a liar, and was seen to fail without that call.
 The two changed tests keep every case. A reading of how CometBFT loads the voters of a past height found no honest state that the check refuses.
+
+A later change to `passTurn` was checked by someone else. Where the first priority was the second plus one, the old lie was the true state, which the check rightly took. The new one differs from the truth in every case,
+and is the old one in all others. No assertion changed, and `TestOneMemberCannotGiveFalseTurnsAfterAReplacement` passed six runs of six.

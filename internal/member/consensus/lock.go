@@ -17,6 +17,7 @@ import (
 type lock struct {
 	*types.Vote
 	rivals map[rival]int // how many members have prevoted for each other block, in each later round
+	proved *lock         // that of the latest proof up to its round which would bind this member, or nil
 }
 
 type rival struct {
@@ -24,7 +25,7 @@ type rival struct {
 	block string
 }
 
-func newLock(precommit *types.Vote) *lock { return &lock{precommit, map[rival]int{}} }
+func newLock(precommit *types.Vote) *lock { return &lock{Vote: precommit, rivals: map[rival]int{}} }
 
 // isLock reports whether a vote binds its author to a block.
 func isLock(vote *types.Vote) bool {
@@ -42,10 +43,15 @@ func (s *Signer) follow(height int64, round int32, id types.BlockID, binds bool)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	at := votePosition(height, round, cmtproto.PrecommitType)
-	switch {
-	case s.lock != nil && !at.after(positionOf(s.lock.Vote)):
-	case binds || s.inDoubt(at):
-		s.lock = newLock(&types.Vote{Type: cmtproto.PrecommitType, Height: height, Round: round, BlockID: id})
+	proved := newLock(&types.Vote{Type: cmtproto.PrecommitType, Height: height, Round: round, BlockID: id})
+	binds = binds || s.inDoubt(at)
+	switch l := s.lock; {
+	case l != nil && !at.after(positionOf(l.Vote)):
+		if binds && height == l.Height && (l.proved == nil || round > l.proved.Round) {
+			l.proved = proved
+		}
+	case binds:
+		s.lock = proved
 	case s.lock.rulesOut(height, id.Hash):
 		s.lock = nil
 	}
@@ -92,15 +98,18 @@ func (s *Signer) hear(vote *types.Vote) {
 	}
 	r := rival{vote.Round, vote.BlockID.Key()}
 	s.lock.rivals[r]++
-	if s.lock.rivals[r] >= s.lock.endsOn(s.voters) {
+	switch heard := s.lock.rivals[r]; {
+	case heard >= identity.Quorum(s.voters):
 		s.lock = nil
+	case heard >= s.lock.endsOn(s.voters):
+		s.lock = s.lock.proved
 	}
 }
 
 // endsOn returns how many prevotes for another block end the lock. A liar can recall a lock and keep back its proof. Members with
 // an earlier lock then never leave that, and the ledger may need them and this member too. So a recalled lock ends once the others
 // lack only this member for a quorum, if those must include an honest one of any quorum that has decided its block. Among 3f+1 members they need not.
-// If the member does hold the proof, the [lockKeeper] takes the lock from that again.
+// The lock of any proof that the member holds takes its place at once, since consensus may not have counted that proof by the next vote.
 func (l *lock) endsOn(voters int) int {
 	quorum := identity.Quorum(voters)
 	if l.Signature != nil && l.Round > 0 && quorum-1 > voters-quorum+identity.Faulty(voters) {

@@ -164,3 +164,33 @@ func TestARecalledLockEndsOnOnePrevoteFewerOnlyWhereAnHonestLockMustHaveEnded(t 
 		}
 	}
 }
+
+// Of five members, two have lost their disks after the block of round 1 was decided. One has forgotten its lock, and prevotes for another block
+// with a liar and the member that saw nothing. An honest peer has shown the second the proof, which must hold it at every moment.
+func TestARecalledLockThatEndsEarlyLeavesTheLockOfAProofThatWasShown(t *testing.T) {
+	for name, recalled := range map[string]int32{"the lock of that round": 1, "a liar recalls a later lock": 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newNetwork(t, 5)
+			s := &stage{w, Proposers(w.Trust, 1)}
+			defer s.stop()
+			wiped, block, rival, proof := s.order[4], randomBlock(), randomBlock(), lockProof{}
+			for _, id := range s.order[1:] {
+				proof = append(proof, s.vote(id, 1, prevote, block))
+			}
+			s.recall = func(signer *Signer) {
+				signer.Show(encodeVotes(proof...))
+				signer.RestoreVotes(encodeVotes(s.vote(wiped, recalled, precommit, block)), 0)
+				signer.Doubt(0, nil, nil)
+			}
+			n := s.start(uint32(wiped), nil)
+			n.await(func() bool { return n.state().GetRoundState().Votes.Prevotes(1).HasTwoThirdsMajority() })
+			for heard, id := range s.order[:4] {
+				if !n.app.signer.lockedAgainst(1, rival.Hash) {
+					t.Fatalf("%d prevotes for another block have left it with no lock", heard)
+				}
+				n.app.signer.hear(s.vote(id, 7, prevote, rival))
+			}
+		})
+	}
+}

@@ -2,9 +2,12 @@ package recovery
 
 import (
 	"context"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/member/consensus"
+	"github.com/tallyboard/tallyboard/internal/member/mesh"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -53,8 +56,15 @@ func (r *Recovery) askFormerVoters(ctx context.Context) ([]*wire.LastVotes, erro
 			return nil, err
 		}
 		asking, cancel := context.WithTimeout(ctx, patience)
+		var newcomer sync.WaitGroup // which may be the only one that has such a block
+		for _, source := range r.sources() {
+			if !slices.ContainsFunc(sources, func(former mesh.Source) bool { return former.ID == source.ID }) {
+				newcomer.Go(func() { _, _ = r.lastVotesFrom(asking, source) })
+			}
+		}
 		answers, err := r.ask(asking, sources)
 		cancel()
+		newcomer.Wait()
 		if err == nil || ctx.Err() != nil {
 			return answers, err
 		}

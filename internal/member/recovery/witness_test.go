@@ -9,6 +9,7 @@ import (
 	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -131,4 +132,58 @@ func TestAStartOnALostDiskWaitsAWhileForAnHonestWitness(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The member that left and member 1 are gone for good. Member 2 is starting too, and only the newcomer has a block from after their last.
+func TestAStartStopsWaitingForTheFormerVotersOnceTheNewcomerProvesABlock(t *testing.T) {
+	c := lt.New(4)
+	before := c.Clone()
+	m, last := handedOver(t, c)
+	before.Trust = lt.Must(c.Trust.Extend(m.Replica.Membership().Handovers))
+	newer, at := *c.Trust, proto.CloneOf(c.At)
+	newer.Genesis, at.Height = proto.CloneOf(newer.Genesis), at.Height+consensus.Lag
+	newer.Genesis.Members = before.Trust.Cards()
+	db := membertest.New(t, lt.New(4)).Replica.DB
+	lt.Must(0, consensustest.Decide(db, &newer, []*identity.Key{c.Member(0), c.Member(1), c.Member(2), c.Member(4)}, at))
+	unaware, ahead := &wire.LastVotes{Height: c.At.Height, Last: last}, &wire.LastVotes{Height: at.Height, Last: lt.Must(consensus.DecisionAt(db, at.Height))}
+	for disk, m := range map[string]*membertest.Member{"its own": m, "an empty": membertest.New(t, before)} {
+		for when, first := range map[string]*wire.LastVotes{"at once": ahead, "later": unaware} {
+			synctest.Test(t, func(t *testing.T) {
+				s := newStart(t, m, t.TempDir())
+				s.peers.Answer(2, unaware)
+				s.peers.Answer(4, first)
+				done := make(chan error, 1)
+				go func() { done <- s.FetchLastVotes(s.life) }()
+				time.Sleep(time.Minute)
+				s.peers.Answer(4, ahead)
+				select {
+				case err := <-done:
+					lt.Must(0, err)
+				case <-time.After(time.Hour):
+					t.Errorf("on %s disk it waits for members that vote no longer, though the newcomer shows that %s", disk, when)
+				}
+			})
+		}
+	}
+}
+
+// As TestAStartWaitsForAQuorumThatKnowsIt, but on a copy of the folder.
+func TestAStartOnACopyWaitsForAQuorumAndThenOnlyThreeSecondsMore(t *testing.T) {
+	m := decided(t, lt.New(4))
+	synctest.Test(t, func(t *testing.T) {
+		s, current := newStart(t, m, t.TempDir()), &wire.LastVotes{Height: m.At.Height}
+		s.disaster.copied = true
+		s.peers.Answer(1, current)
+		s.peers.Answer(2, &wire.LastVotes{Stranger: true})
+		done := s.begin()
+		time.Sleep(time.Hour)
+		if wait.Closed(done) {
+			t.Fatal("it went on with one peer, and another that took it for a stranger")
+		}
+		s.peers.Answer(2, current)
+		time.Sleep(time.Second + 3*time.Second)
+		if !wait.Closed(done) {
+			t.Fatal("it still waits for the last peer")
+		}
+	})
 }

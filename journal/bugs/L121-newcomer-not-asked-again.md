@@ -1,0 +1,25 @@
+# L121: a start could wait for good for former voters, though the newcomer could prove that they were done
+
+**Status:** fixed in pass 2
+
+## How it showed
+In an attack on the fix of [L110](L110-lost-disk-during-a-replacement.md). Two of four members start just after a handover, and the newcomer answers before it has the former members' last block.
+It then gets that block, and the member that left and the fourth go away. A quorum of the new roster is up, and the two wait until one of them is restarted.
+
+## Cause
+While it waited, a start asked only the former members again.
+
+## Fix
+It asks the newcomer again too, and believes a block that it proves. That answer still does not count towards the former members' quorum.
+
+## Tests
+`recovery.TestAStartStopsWaitingForTheFormerVotersOnceTheNewcomerProvesABlock` was seen to fail without the fix. It has a real replica and signer, and scripted peers.
+
+## Cost
+One call more each time that such a start asks.
+
+## What was tried and failed
+Nothing.
+
+## Attempts to break the fix
+Only by its author so far.

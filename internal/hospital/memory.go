@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/host/original"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
@@ -77,11 +78,14 @@ func (s *site) checkMemory(ctx context.Context, record *wire.Hospital, listed []
 	return nil
 }
 
-// restoreGrace is how long the other members are waited for, once f+1 have answered.
-const restoreGrace = 2 * time.Second
+const (
+	// restoreGrace is how long the other members are waited for, once the answers show a restore.
+	restoreGrace = 2 * time.Second
+	restoreRetry = 500 * time.Millisecond
+)
 
 // lastRestore returns the last restore, which f liars can neither make up nor widen. It is empty if there has been none.
-// A liar answers fast, so unless a quorum knows of none, the slower members are waited for too.
+// An honest member can have missed a restore, so only a quorum rules one out. A liar answers fast, so the slower members are waited for too.
 func (s *site) lastRestore(ctx context.Context) (*wire.Restore, error) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
@@ -93,6 +97,9 @@ func (s *site) lastRestore(ctx context.Context) (*wire.Restore, error) {
 	for _, m := range s.members {
 		go func() {
 			restore, err := m.hospital.GetRestore(ctx, new(wire.Empty))
+			for err != nil && wait.For(ctx, restoreRetry) { // it may be starting
+				restore, err = m.hospital.GetRestore(ctx, new(wire.Empty))
+			}
 			outcomes <- outcome{restore, err}
 		}()
 	}
@@ -102,6 +109,7 @@ func (s *site) lastRestore(ctx context.Context) (*wire.Restore, error) {
 		reason  error
 		faulty  = s.faulty()
 	)
+	shown := func() bool { return len(answers) > 2*faulty && len(answers)-none > faulty }
 	for range s.members {
 		o := <-outcomes
 		if o.err != nil {
@@ -113,14 +121,14 @@ func (s *site) lastRestore(ctx context.Context) (*wire.Restore, error) {
 			none++
 		}
 		if none == identity.Quorum(len(s.members)) {
-			break
+			return new(wire.Restore), nil
 		}
-		if (o.restore.Height == 0 && none == faulty+1) || len(answers) == 2*faulty+1 {
+		if shown() {
 			defer time.AfterFunc(restoreGrace, cancel).Stop()
 		}
 	}
-	if len(answers) <= 2*faulty && none <= faulty {
-		return nil, fmt.Errorf("only %d members answered: %w", len(answers), reason)
+	if !shown() {
+		return nil, fmt.Errorf("%d of %d members answered, of whom %d knew of a restore, so more must answer: %w", len(answers), len(s.members), len(answers)-none, reason)
 	}
 	return link.AssuredRestore(answers, faulty), nil
 }

@@ -38,4 +38,4 @@ Runs with a liar, kills, shortened settings and a challenge admitted since found
 [P93](P93-budgets-that-a-restore-still-forgot.md), [P94](P94-enrol-is-silent.md) and [P95](P95-exact-counts-after-a-fork.md). Seven outside scenarios that lose, restore or replace disks held.
 
 By reading only: liars alone cannot make up a restore, nor can a founding, or moves of one member at a time, and a full disk keeps the old stamp. But a member that starts on an empty disk, with a liar among its peers and an honest one
-out of reach, can note a restore that never was, or fail to learn of one until its next start. With that liar's word, the first can mislead a hospital that has no memory. The second can too, if that honest member is still away.
+out of reach, can note a restore that never was, or fail to learn of one until its next start. Tests have since shown that: see [P100](P100-too-few-rule-out-a-restore.md) and [P101](P101-a-member-misses-a-restore.md).

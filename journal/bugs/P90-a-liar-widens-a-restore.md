@@ -19,3 +19,6 @@ After a restore, a hospital with no memory starts only once 2f+1 members answer 
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+On real nodes, three of four members lost their disks and only two came back. With that bare quorum, a wiped hospital and a new one got their answer. But f+1 members could rule a restore out, which is [P100](P100-too-few-rule-out-a-restore.md).

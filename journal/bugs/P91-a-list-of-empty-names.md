@@ -19,3 +19,6 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+By reading only: the screen counts each name in a list, and only the lists that are not among the f longest are copied. Nothing was found.

@@ -19,3 +19,6 @@ About 80 bytes for each report, and no further sync. If the last line is torn, t
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+On real nodes, after a restore from one survivor, all hospitals were killed just after a score. They retired nothing, and gave the next score. By reading, a torn last line still has a hospital ask the members.

@@ -24,3 +24,6 @@ Once there has been a restore, a new hospital needs `report = true` for each cha
 
 ## What was tried and failed
 A forgotten challenge that the operator lists only after that start passes for a new one, as its records would under any other name. To doubt every later challenge would never end. The guide has the operator keep old challenges listed for good.
+
+## Attempts to break the fix
+On real nodes, after a restore that lost nothing, a wiped hospital and a new one retired the old challenge, and their logs said why. A submission there then waited for "4 of 5 hospitals", which is the cost above: its status does not name the retirement. A challenge that was listed later was scored over all six.

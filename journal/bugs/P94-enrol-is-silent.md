@@ -23,3 +23,6 @@ The first form of this fix failed it even then: [P105](P105-no-new-challenge-aft
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+The changed tests were compared with their earlier text. They require the same seats, and now the error's words too, so they are as strict.

@@ -19,3 +19,6 @@ After a restore that lost nothing, a hospital with no memory needs `report = tru
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+By reading only: no path now looks at a challenge's terms before it is retired. Nothing was found.

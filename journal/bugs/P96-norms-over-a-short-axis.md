@@ -20,3 +20,6 @@ Such models are held to a longer time slot. A norm over many elements costs abou
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+By reading only: the charge replaces one that was zero for these operators, and all three have it. Nothing was timed again.

@@ -24,3 +24,7 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+Both changed tests were compared with their earlier text, and are as strict. They have the same seeds, numbers of schedules and required cases, and one case more. The line that counts it only reads the ledger, and draws nothing.
+Both passed, with that case in 2 and in 7 schedules. It is required of each group of schedules and not of each pinned seed, so a single seed can still lose its case unnoticed.

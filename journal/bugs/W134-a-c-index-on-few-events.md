@@ -31,3 +31,6 @@ Only the worst case could rule out every miss, and that is over the limit for an
 ## Attempts to break the fix
 By running: `TestChanceNeverTakesACIndexPastItsLimit` fails with the old rule, but with the new one none of its 300 test sets had a figure. It now also has 100 of 500 records, of which at least 30 must have one.
 Nine challenges with the default table of a time or a number, with and without noise and subgroups, were admitted and scored with proofs. With noise, 2,500 records were too few for a number to have its errors.
+
+A second reading found the changed `TestChanceNeverTakesACIndexPastItsLimit` as strict. Its 300 test sets, their seed and their limit are the same, and the new ones are drawn after them.
+With the rule halved again it failed, on 5 of those 300. None of the new 100 was wrong then, so they only hold that figures are given.

@@ -29,12 +29,12 @@ As in pass 1, most batches brought bugs of their own.
 | X53, a liar's late choice | X55, a halt; X56; X57 | left X70, another halt |
 | L112, a lock without its proof | L120, a way to a fork | |
 | S65, a job without room | S91, a budget held for ever | brought S100 |
-| P60, a lost folder in a fork | P90 to P95 | brought P105, and left P100 and P101 |
+| P60, a lost folder in a fork | P90 to P95 | brought P105, whose fix brought P106, and left P100 and P101 |
 | R43, a hospital's memory | R70, an absent hospital | brought R80, which is open |
 | W180, trained models refused | W190, files that differ from their proof | |
 | W131, a model too fine for its table | W170, a bad model in first place | left W200 |
 
-The last fix of each chain has had little or no attack: X70, L120, L121, S100, P100, P105, R73, R81, W190, W200 and W210. They are the first to read again.
+The last fix of each chain has had little or no attack: X70, L120, L121, S100, P100, R73, R81, W190, W200 and W210. They are the first to read again.
 
 ## What the fixes cost
 
@@ -47,4 +47,22 @@ Each bug's file has its own cost. These are the ones that users will meet.
 - Receipts of rare outcomes are 20% to 47% larger, and default tables of survival are larger too.
 - Heavy models share 640 MiB at a hospital, so they wait for each other.
 
+Three alternating runs of `burst.json`, on a machine of 32 cores that ran nothing else, had no wrong or lost score. The first of 3b10ffc was disturbed by its host. The other two beat every run of the later commit, so a cost of 5% to 8% is likely.
+
+| | 3b10ffc, the end of pass 1 | fdd156e, with most of this pass |
+| --- | --- | --- |
+| scores an hour | 8,783, 12,223, 12,990 | 11,140, 12,186, 11,553 |
+| CPU-seconds a score | 10.5, 8.1, 7.8 | 8.8, 8.3, 8.8 |
+
 The rules and formats changed in place again, and the golden ledger was made again.
+
+## Other runs
+
+| run | commit | result |
+| --- | --- | --- |
+| `make test` on two cores | 3b10ffc | passed, in 99 minutes |
+| `make test` on busy cores | 5524790 | passed, in 24 minutes |
+| `make test-e2e`, four times on busy cores | 9769ebb, 3619fb0 | each failed one test, by P105, and no other |
+| `wide.json`, beside `make test` | 2c2e0a7 | passed: 58 of 58 scored, and nothing wrong or lost. It took 29 GB of disk. A member reached 1,065 MiB, and we did not find out why |
+
+Not run: ten passes of the end-to-end tests in a row, `wide-burst.json`, the rush, and `make provable`.

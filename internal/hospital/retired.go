@@ -24,6 +24,9 @@ const (
 	forkedFolder  = "forked"  // names each that a fork retired, until the settings are seen without report = true, which may be from before
 )
 
+// leftBehind is in the note of a retired challenge if the operator chose a new history after it was served. Other notes are empty.
+const leftBehind = "left behind after a fork\n"
+
 func exists(path string) bool {
 	_, err := os.Stat(path)
 	return !errors.Is(err, fs.ErrNotExist)
@@ -31,10 +34,15 @@ func exists(path string) bool {
 
 // note makes a file in the data folder, unless it is there, and returns once it is synced.
 func (s *site) note(content []byte, names ...string) error {
-	path := filepath.Join(s.data, filepath.Join(names...))
-	if exists(path) {
+	if exists(filepath.Join(s.data, filepath.Join(names...))) {
 		return nil
 	}
+	return s.write(content, names...)
+}
+
+// write replaces a file in the data folder. A crash leaves the old one or the new one.
+func (s *site) write(content []byte, names ...string) error {
+	path := filepath.Join(s.data, filepath.Join(names...))
 	if err := durable.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
@@ -74,12 +82,17 @@ func (s *site) retireAfterFork() error {
 	}
 	served, err := s.servedChallenges()
 	for _, challenge := range served {
-		err = errors.Join(err, s.note(nil, forkedFolder, challenge.Name()), s.note(nil, retiredFolder, challenge.Name()))
+		err = errors.Join(err, s.note(nil, forkedFolder, challenge.Name()), s.write([]byte(leftBehind), retiredFolder, challenge.Name()))
 	}
 	if err != nil || len(served) == 0 {
 		return err
 	}
 	return durable.WriteFile(s.keptSeen, fmt.Appendln(nil, link.Seen{History: []byte{0}}), 0o600) // nothing yet, so that this is done once
+}
+
+func (s *site) wasLeftBehind(challenge string) bool {
+	note, _ := os.ReadFile(filepath.Join(s.data, retiredFolder, challenge)) // without it, the operator is only told once more
+	return string(note) == leftBehind
 }
 
 // isRetired also notes that the settings have been without report = true, so that the line counts if it is written now.

@@ -6,14 +6,10 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/hospital"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 )
 
 func TestEnrolOnAnOldCopySaysWhatItRetired(t *testing.T) {
-	if bugtest.StillOpen(t, "P106") {
-		return
-	}
 	k, later := newTask("sepsis", 5).withNoise(3, 16), newTask("later", 5).withNoise(3, 16)
 	c := start(t, setup{tasks: []*task{k}})
 	c.scoreOver(5, c.submitAs(0, k.linear(0)))

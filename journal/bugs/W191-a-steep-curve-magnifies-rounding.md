@@ -1,6 +1,6 @@
 # W191: a file with steep curves can be admitted, and differ from its integer model on tight scales
 
-**Status:** open. A file that is built for it, with one layer of very steep curves, can pass the limits of drift and still differ from its integer model at chosen values of a feature.
+**Status:** fixed in pass 2
 
 ## How it showed
 A hostile reading built a file with one layer of tanhs, on a scale of tenths. It was admitted as provable with a drift of 0.043, and gave another class than its integer model to 49 of 2,000 records. It was the same before W180.
@@ -10,14 +10,27 @@ The score is right for the integer model, and no receipt calls the file proved (
 An error that feeds a curve counts by how far it shifts the place where the curve rises, as if records were spread evenly. They lie on a grid, and a file can put a rise on each of several of its points.
 
 ## Fix
-None.
+A curve with no curve or ReLU before it is charged its true slope, unless features on scales of over 256 steps spread its sum. It is then charged four times its mean slope, plus its true slope for 256 times
+the records that can share one value of the sum. That last part is what tells the files apart: an honest curve on the default scale rises over many steps of the grid, or on very few of its points.
+Tanh, Sigmoid, Clip and GELU all go that way. A pair of ReLUs was always charged in full. Comparisons had the same fault: see [W220](W220-many-comparisons-in-doubt.md).
+
+Curves further in are charged as before, as part of the estimate for deeper networks.
 
 ## Tests
-`quantize.TestASteepFunctionCannotMagnifyAnErrorAtSomeValuesOfAFeature`, which is marked as expected to fail.
+`quantize.TestASteepFunctionCannotMagnifyAnErrorAtSomeValuesOfAFeature` was seen to fail without the fix for Tanh, Sigmoid and Clip. `quantize.TestAnHonestLayerOfCurvesOnWideScalesIsProved` holds the other side.
+
+**Tests that changed.** The first has lost its mark, and builds the same file with three more kinds of rise.
 
 ## Cost
-None.
+No integer model changes, and no charge is lower than before. The entries of `make provable` have the same verdicts. Untrained layers of 100 curves on 1,000 features of the default scale had drifts of 0.003 to 0.005,
+and now have 0.016 to 0.042, where 0.0625 is allowed. So one on a few thousand such features may now need tighter scales.
 
 ## What was tried and failed
-Every curve was charged its true slope over all of the scales. That refuses the file, and the usual entries that `make test` tries stay proved. But it refuses both jointly trained networks of
-`export.TestAModelThatWasTrainedWithNoiseCanBeProved` on the default scale, at 0.26 and 1.9 where 0.0625 is allowed. Sparing Clips was not tried, since a steep Clip is a curve like any other.
+Every curve was charged its true slope over all of the scales. That refuses both jointly trained networks of `export.TestAModelThatWasTrainedWithNoiseCanBeProved`, at 0.26 and 1.9.
+Allowing for 1,024 times the mean slope along one feature took an ordinary sigmoid network from 0.0008 to 0.03.
+
+## Attempts to break the fix
+Only its author's. Files were built with 1 to 256 rises, eight sizes of error, three slopes and two heights, for each kind of rise, on scales with 1, 2, 3 and 5 decimals. Of those that were admitted,
+the worst gave another class to 190 of 4,000 records before the fix, and to 1 after it.
+
+Two limits that [the reference](../../docs/reference/models.md#the-file-and-its-integer-model) states still stand. A ReLU before the curves makes the network a deeper one. And real records may fill only a narrow part of wide scales.

@@ -201,28 +201,32 @@ func gemm(s step) []element {
 		results := len(weights) / inputs
 		weights = pick(weights, places(0, []int{results, inputs}, []int{1, results}))
 	}
+	// Taking a number can apply a sigmoid, which the file did in float32 whatever the type of this sum.
+	numbers, biases := s.numbers(s.in[0]), make([]form, count(s.shape))
+	if len(s.in) > 2 {
+		for i, bias := range s.spread(2) {
+			biases[i] = s.number(bias)
+		}
+	}
 	// The models that hospitals train together add up in float64, and cast each sum back. That cast is charged for the sum's constants,
 	// which a steep function would otherwise use to tell a feature from its float32 with no drift at the origin.
 	if s.OpType == "Gemm" && s.elem == onnx.DataType_DOUBLE && !s.readUncast[s.Output[0]] {
 		s.roundoff = wideRoundoff
 		defer func() { s.roundoff = 0 }()
 	}
-	products := s.products(weights, inputs)
+	products := s.products(numbers, weights, inputs)
 	if s.OpType == "Gemm" && s.err == nil {
-		biases, factors := make([]element, len(products)), []float64{s.float("alpha", 1), s.float("beta", 1)}
-		if len(s.in) > 2 {
-			biases = s.spread(2)
-		}
-		for i, bias := range biases {
-			products[i] = s.combine([]form{products[i], s.number(bias)}, factors)
+		factors := []float64{s.float("alpha", 1), s.float("beta", 1)}
+		for i := range products {
+			products[i] = s.combine([]form{products[i], biases[i]}, factors)
 		}
 	}
 	return elementsOf(linear, nil, products)
 }
 
-// products multiplies each row of the first input by a matrix that has a row of weights for each result.
-func (s step) products(weights []float64, inputs int) (products []form) {
-	for row := range slices.Chunk(s.numbers(s.in[0]), inputs) {
+// products multiplies each row of some numbers by a matrix that has a row of weights for each result.
+func (s step) products(numbers []form, weights []float64, inputs int) (products []form) {
+	for row := range slices.Chunk(numbers, inputs) {
 		for factors := range slices.Chunk(weights, inputs) {
 			products = append(products, s.combine(row, factors))
 			if s.err != nil {
@@ -234,7 +238,7 @@ func (s step) products(weights []float64, inputs int) (products []form) {
 }
 
 func linearScores(s step) []form {
-	scores, biases := s.products(s.floats("coefficients"), len(s.in[0].elements)), s.floats("intercepts")
+	scores, biases := s.products(s.numbers(s.in[0]), s.floats("coefficients"), len(s.in[0].elements)), s.floats("intercepts")
 	for i := range min(len(scores), len(biases)) {
 		scores[i] = s.line(scores[i], 1, biases[i])
 	}

@@ -109,7 +109,7 @@ func (r *rounder) checkDrift() (worst Drift, _ error) {
 		}
 		worst = Drift{max(worst.Share, drift.Share), max(worst.Origin, drift.Origin)}
 	}
-	return worst, nil
+	return worst, r.checkComparisons(p)
 }
 
 func (r *rounder) driftOf(h *head, p *probes) (Drift, error) {
@@ -214,6 +214,7 @@ func (r *rounder) totalError(h *head, p *probes, strict bool) (worst bound) {
 			totals[i].add(bound{s[i].box * e.box, s[i].origin * e.origin})
 		}
 	}
+	spread := max(cmp.Or(p.spreadOf(h)), leastNormal)
 	for c := range h.scores {
 		sensitivities[r.placed[h.first+c].at] = ofScore(c, strict)
 	}
@@ -226,6 +227,9 @@ func (r *rounder) totalError(h *head, p *probes, strict bool) (worst bound) {
 			u := &r.units[index]
 			if u.whole {
 				continue
+			}
+			for _, lane := range s {
+				p.swings[index] = max(p.swings[index], math.Abs(lane.box)/spread)
 			}
 			addError(s, everywhere(r.valueError(index, p)))
 			if u.forest != nil {
@@ -286,7 +290,8 @@ func (r *rounder) valueError(index int, p *probes) float64 {
 }
 
 // passBack turns the sensitivity to a unit's value into that to its sum. A step or a curve is flat over nearly all
-// of a wide box, where drift only moves the place at which it rises. Its slope there is its height over its sum's spread.
+// of a wide box, where drift only moves the place at which it rises. Its slope there is its height over its sum's spread,
+// except in the first layer of curves: see [rounder.firstSlope], and for steps [rounder.checkComparisons].
 // A ReLU that is shut at every probe counts as open, since real records may open it.
 func (r *rounder) passBack(index int, s *sensitivity, p *probes, strict bool, mostOpen int) {
 	u, width, slope := &r.units[index], max(p.sums[index].width(), leastNormal), everywhere(1)
@@ -295,6 +300,9 @@ func (r *rounder) passBack(index int, s *sensitivity, p *probes, strict bool, mo
 		slope = everywhere(1 / width)
 	case u.curve != nil:
 		slope = bound{min(u.curve.slope, 2*u.curve.size/width), u.curve.slope}
+		if u.depth == 1 {
+			slope.box = max(slope.box, r.firstSlope(u, p))
+		}
 	}
 	gated := u.kind == intmodel.ReLU && !strict && p.open[index] != 0
 	for i := range s {

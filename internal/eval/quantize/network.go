@@ -29,6 +29,8 @@ type network struct {
 	openShare float64
 	// roundoff is that of the node which is being traced, or 0 for that of a float32.
 	roundoff float64
+	// comparesSums is whether rounding might decide some comparison.
+	comparesSums bool
 
 	work, maxWork int
 	err           error

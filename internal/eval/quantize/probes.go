@@ -19,6 +19,12 @@ type probes struct {
 	nearest []extent
 	// By unit, for a comparison: at how many probes rounding could decide it, the file's or the integer model's.
 	undecided []int
+	// By unit, for a comparison or a sum that trees test: how far rounding can move its sum.
+	doubts []float64
+	// By unit: the most that a change of 1 in its value moves any score, as a share of that score's spread. [rounder.totalError] sets it.
+	swings []float64
+	// By unit: how many exact tests there are of its integer.
+	tests []int
 }
 
 const nearestProbes = 3
@@ -37,10 +43,13 @@ func (e *extent) include(x float64, isFirst bool) {
 func (r *rounder) probe() *probes {
 	p := &probes{sums: make([]extent, len(r.units)), values: make([]extent, len(r.units)), open: make([]uint32, len(r.units))}
 	p.differences, p.nearest, p.undecided = make([]extent, len(r.units)), make([]extent, len(r.units)), make([]int, len(r.units))
-	doubts := make([]float64, len(r.units)) // by unit, for a comparison: how far rounding can move its sum
+	p.doubts, p.swings, p.tests = make([]float64, len(r.units)), make([]float64, len(r.units)), make([]int, len(r.units))
 	for _, u := range r.order {
-		if unit := &r.units[u]; unit.kind == intmodel.Step && !unit.whole {
-			doubts[u] = unit.sum.noise.box + r.ownRounding(u, true).box
+		switch unit := &r.units[u]; {
+		case unit.kind == intmodel.Step && unit.whole:
+			p.tests[unit.sum.terms[0].unit]++
+		case unit.kind == intmodel.Step || unit.bits == testedBits:
+			p.doubts[u] = unit.sum.noise.box + r.ownRounding(u, true).box
 		}
 	}
 	r.integer.Evaluator().Values(probeRecords(r.integer), func(record int, values []int64) {
@@ -51,7 +60,7 @@ func (r *rounder) probe() *probes {
 			if placed.integer != nil {
 				sum := float64(placed.integer.Sum(values)) * placed.sumStep / r.multiplier
 				p.sums[u].include(sum, record == 0)
-				if math.Abs(sum) < doubts[u] {
+				if r.units[u].kind == intmodel.Step && math.Abs(sum) < p.doubts[u] {
 					p.undecided[u]++
 				}
 			}

@@ -44,7 +44,7 @@ func ConvertWithin(maxWork int, m *model.Model, scales []*wire.Scale, bins ...*b
 		return nil, errors.New("its input does not have a scale for each value")
 	}
 	converted, depth, err := convertAssuming(1, maxWork, m, scales, bins)
-	if err != nil && depth >= deepNetwork {
+	if err != nil && depth >= deepNetwork && !errors.Is(err, ErrTooLarge) {
 		converted, _, err = convertAssuming(0.5, maxWork, m, scales, bins)
 	}
 	return converted, err

@@ -18,7 +18,7 @@ const (
 	returnBytes = 128 << 20
 	// mostRestarts is how often a large run loses its work to other models. After that it goes in parts, and gives way between those.
 	mostRestarts = 1
-	// partTime is the slot of such a part. The run has a third of a busy hospital, so a part lasts a quarter of the usual stall time at most.
+	// partTime is how much of the run's slot such a part takes. The run has a third of a busy hospital, so a part lasts a quarter of the usual stall time at most.
 	partTime = 5 * time.Second
 	// longestExit is how long a sandbox that has been ended may keep others from its memory.
 	longestExit = 10 * time.Second

@@ -1,9 +1,11 @@
 package hospital
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -13,7 +15,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -53,35 +55,72 @@ func TestARunThatGivesWayAfterEveryPartCountsEachSubgroupAsAWholeOneDoes(t *test
 }
 
 // A model keeps to its cost, but for 3 s more on each record of its choice. A whole run's slot hides up to 200 of those.
-// The work is simulated, in the slots that countInParts gives it.
+// The work is simulated. Its team sees when the run gives way to each heavy model, and when it reports.
 func TestARunInPartsHidesWhatAWholeOneDoes(t *testing.T) {
-	if bugtest.StillOpen(t, "R80") {
-		return
-	}
 	m := &model.Model{Outputs: model.Outputs{Heads: model.Classifier(2)}}
-	whole := budget{Plan: sandbox.Plan{Model: m, Cost: uint64(10 * time.Millisecond), Batch: 1, MostCores: 1}, records: 120_000, slowness: 1}
+	b := budget{Plan: sandbox.Plan{Model: m, Cost: uint64(10 * time.Millisecond), Batch: 1, MostCores: 1}, records: 120_000, slowness: 1}
 	synctest.Test(t, func(t *testing.T) {
-		took := func(size, chosen int) time.Duration {
-			began := time.Now()
-			for first := 0; first < whole.records; first += size {
-				b := whole
-				b.records = min(size, whole.records-first)
-				_ = inSlot(t.Context(), b.slot(1), func() error {
-					for i := first; i < first+b.records; i++ {
-						if i%1000 == 0 && i/1000 < chosen {
-							time.Sleep(3 * time.Second)
-						}
+		seen := func(wantedEvery, chosen int) (times []time.Duration) {
+			p, began, next, asked := newParts(b, 1), time.Now(), 0, 0
+			work := func(ctx context.Context) ([]uint64, error) {
+				for ; next < b.records; next++ {
+					takes := time.Duration(b.Cost)
+					if next%1000 == 0 && next/1000 < chosen {
+						takes += 3 * time.Second
 					}
-					time.Sleep(time.Duration(b.records) * time.Duration(b.Cost))
-					return nil
-				})
+					if !wait.For(ctx, takes) {
+						return nil, ctx.Err()
+					}
+				}
+				time.Sleep(b.counting() / 2)
+				return []uint64{1}, nil
 			}
-			return time.Since(began)
+			isWanted := func() bool {
+				asked++
+				return asked%wantedEvery == 0
+			}
+			for err := errChangedTier; errors.Is(err, errChangedTier); times = append(times, time.Since(began)) {
+				err = p.attempt(t.Context(), work, sleep, isWanted)
+			}
+			return times
 		}
-		for _, size := range []int{whole.records, whole.partRecords(1)} {
-			if none, one, ten := took(size, 0), took(size, 1), took(size, 10); one != none || ten != none {
-				t.Errorf("in parts of %d records, a run takes %v with no chosen record, %v with one and %v with ten", size, none, one, ten)
+		for _, wantedEvery := range []int{math.MaxInt, 7, 1} {
+			none := seen(wantedEvery, 0)
+			for _, chosen := range []int{1, 10, 100} {
+				if got := seen(wantedEvery, chosen); !slices.Equal(got, none) {
+					t.Errorf("giving way %d times, a run takes %v with no chosen record and %v with %d", len(none)-1, none[len(none)-1], got[len(got)-1], chosen)
+				}
 			}
+			if wantedEvery == 1 && none[0] > partTime+b.counting() {
+				t.Errorf("a heavy model waits %v", none[0])
+			}
+		}
+	})
+}
+
+// Other programs take nine tenths of the machine, and heavy models never stop coming.
+func TestARunInPartsThatMissesItsSlotStillGivesWayAndFinishes(t *testing.T) {
+	m := &model.Model{Outputs: model.Outputs{Heads: model.Classifier(2)}}
+	b := budget{Plan: sandbox.Plan{Model: m, Cost: uint64(90 * time.Millisecond), Batch: 1, MostCores: 1}, records: 1000, slowness: 1}
+	synctest.Test(t, func(t *testing.T) {
+		p, next := newParts(b, 1), 0
+		work := func(ctx context.Context) ([]uint64, error) {
+			for ; next < b.records; next++ {
+				if !wait.For(ctx, 10*time.Duration(b.Cost)) {
+					return nil, ctx.Err()
+				}
+			}
+			return []uint64{1}, nil
+		}
+		for attempts := 0; !p.isOver; attempts++ {
+			began := time.Now()
+			_ = p.attempt(t.Context(), work, sleep, func() bool { return true })
+			if took := time.Since(began); took > partTime+b.counting() || attempts > 500 {
+				t.Fatalf("attempt %d took %v, and reached record %d", attempts, took, next)
+			}
+		}
+		if next != b.records {
+			t.Errorf("it ended at record %d", next)
 		}
 	})
 }

@@ -29,9 +29,24 @@ func inSlot(ctx context.Context, length time.Duration, work func() error) error 
 	return runSlot(ctx, length, work, sleep)
 }
 
-// runSlot is inSlot on a clock of the caller's. Each call of advance lets up to so much of the slot pass,
-// and returns how much did. Nothing but the slot's end depends on when work returns.
-func runSlot(ctx context.Context, length time.Duration, work func() error, advance func(context.Context, time.Duration) time.Duration) error {
+// A clock lets up to so much of a slot pass, and returns how much did.
+type clock func(context.Context, time.Duration) time.Duration
+
+// runSlot is inSlot on a clock of the caller's. Nothing but the slot's end depends on when work returns.
+func runSlot(ctx context.Context, length time.Duration, work func() error, advance clock) error {
+	return newSlot(length).run(ctx, work, advance)
+}
+
+// A slot has a length, of which some is used, and an end that is later once it has been missed.
+type slot struct{ length, used, end time.Duration }
+
+func newSlot(length time.Duration) *slot {
+	length = max(length, time.Microsecond)
+	return &slot{length: length, end: length}
+}
+
+// run is [runSlot] in what is left of the slot.
+func (s *slot) run(ctx context.Context, work func() error, advance clock) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	finished := make(chan struct{})
@@ -41,10 +56,9 @@ func runSlot(ctx context.Context, length time.Duration, work func() error, advan
 			fail(err)
 		}
 	}()
-	length = max(length, time.Microsecond)
-	for used, end := time.Duration(0), length; ; end = nextEnd(end, length) {
-		for used < end && ctx.Err() == nil {
-			used += advance(ctx, end-used)
+	for ; ; s.end = nextEnd(s.end, s.length) {
+		for s.used < s.end && ctx.Err() == nil {
+			s.used += advance(ctx, s.end-s.used)
 		}
 		if ctx.Err() != nil {
 			<-finished

@@ -44,14 +44,13 @@ type task struct {
 	overruns     int // how many attempts have overrun
 	attemptBegan time.Time
 	failures     failures
-	failingSince time.Time           // when the model was first blamed for those
-	needs        int                 // of the heavy memory, once an attempt has found too little
-	toCompile    int                 // the least that its circuit is known to need
-	restarts     int                 // how many attempts have given their memory up
-	predicted    sandbox.Predictions // of the parts that a large run has finished
-	partsEnd     int                 // the first record after those
-	childEnded   <-chan struct{}     // of its last run, or nil
-	proofWork    time.Duration       // estimated for one core here, once it is known
+	failingSince time.Time       // when the model was first blamed for those
+	needs        int             // of the heavy memory, once an attempt has found too little
+	toCompile    int             // the least that its circuit is known to need
+	restarts     int             // how many attempts have given their memory up
+	parts        *parts          // of a large run, once it goes in those
+	childEnded   <-chan struct{} // of its last run, or nil
+	proofWork    time.Duration   // estimated for one core here, once it is known
 
 	setBack time.Duration // in the tier of long proofs, whose lock guards it
 }

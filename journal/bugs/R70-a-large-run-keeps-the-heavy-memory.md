@@ -27,4 +27,4 @@ Nothing.
 ## Attempts to break the fix
 With a real sandbox, a run that gave way after every part, and then repeated its last, counted each subgroup as a whole run did: `hospital.TestARunThatGivesWayAfterEveryPartCountsEachSubgroupAsAWholeOneDoes`.
 By reading, the noise follows from the counts, a restart keeps no part and so begins again, and every attempt that ends well does a part.
-A simulation showed that the parts' slots tell more than one slot does: [R80](R80-each-part-shows-its-delay.md).
+A simulation showed that the parts' slots tell more than one slot does: [R80](R80-each-part-shows-its-delay.md), whose fix changes what a part is.

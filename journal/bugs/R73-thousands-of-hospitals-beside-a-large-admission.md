@@ -24,3 +24,8 @@ By arithmetic, a member has room for the connections of about 1,800 hospitals at
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+In a test, 2,048 parties came, grew, changed their names and went at random for 20,000 steps, while a room was entered and left. The sums held, and every place came back.
+But a full pool evicted one that was spared: [R90](R90-a-league-evicts-what-is-spared.md), which is fixed.
+By reading, a hospital that came late stays unspared until it has let all go, even if a place is free. Beyond 2,048 hospitals, the limit of 4,096 connections can close a spared one.

@@ -20,3 +20,7 @@ A team's own backlog goes to the large room sooner. The backlogs of two teams to
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A reading found no way to charge one team and credit another: each admission makes its own model, and a team's name is the same in every challenge. The model that a check holds has 64 MiB at most, so it fits in what one team leaves.
+A model that the cache lets go while a check holds it is compiled again, and both copies count, as both are in memory. That can only send the same team's tally to the large room sooner.

@@ -88,16 +88,20 @@ func TestARunInPartsGivesWhatAWholeOneDoesThoughRecordsCrashIt(t *testing.T) {
 	}
 	values[maxBatch+5], values[records-1] = -1, -1
 	pool, features := testPool(t, Options{}, Probe()), testFeatures(t, values, 1)
-	run := func(from, to int) *Predictions {
-		r := must(pool.begin(unadmittedRequest(b, model.Outputs{Scores: risk, Width: 1, Heads: model.Classifier(2)}, records), features))
-		r.Only(from, to)
+	run := func(done *Progress) *Predictions {
+		req := unadmittedRequest(b, model.Outputs{Scores: risk, Width: 1, Heads: model.Classifier(2)}, records)
+		req.Threads = 2
+		r := must(pool.begin(req, features))
+		if done != nil {
+			r.Continue(done)
+		}
 		return must(pool.finish(t.Context(), r, 0))
 	}
-	parts, whole := new(Predictions), run(0, records)
-	for _, part := range []span{{0, maxBatch}, {maxBatch, 3 * maxBatch}, {3 * maxBatch, records}} {
-		parts.Append(run(part.From, part.To))
-	}
-	if !slices.Equal(parts.encoded, whole.encoded) || !parts.At(maxBatch+5).Failed || parts.At(maxBatch+6).Failed {
-		t.Errorf("the parts differ from the whole, or give %v and %v around a crash", parts.At(maxBatch+5), parts.At(maxBatch+6))
+	whole := run(nil)
+	for _, first := range []int{0, maxBatch, maxBatch + 5, maxBatch + 6, 3 * maxBatch, records - 1, records} {
+		parts := run(&Progress{records: first, predictions: Predictions{slices.Clone(whole.encoded[:first*whole.size]), whole.size}})
+		if !slices.Equal(parts.encoded, whole.encoded) || !parts.At(maxBatch+5).Failed || parts.At(maxBatch+6).Failed {
+			t.Errorf("from record %d, the parts differ from the whole, or give %v and %v around a crash", first, parts.At(maxBatch+5), parts.At(maxBatch+6))
+		}
 	}
 }

@@ -68,11 +68,6 @@ func readPredictions(child io.Reader, req *request) (*Predictions, error) {
 // Len returns the number of predictions, which is that of the records times that of the tables.
 func (p *Predictions) Len() int { return len(p.encoded) / p.size }
 
-// Append adds the predictions of the same model on the records that follow. The zero value has none.
-func (p *Predictions) Append(next *Predictions) {
-	p.encoded, p.size = append(p.encoded, next.encoded...), next.size
-}
-
 // At returns one prediction. Those of a record are neighbours.
 func (p *Predictions) At(i int) model.Prediction {
 	class, risk := p.get(i)

@@ -17,7 +17,7 @@ import (
 //	parent: a frame with the request, and a frame with the model
 //	child:  an empty frame, once it has loaded the model
 //	parent: a byte that carries the features' descriptor, and the processor time to pad the run to
-//	child:  a prediction for each record
+//	child:  a prediction for each record, at its end unless it was asked to stream them
 //
 // The first comes before the child has met a model or a record, so its text may
 // be shown. From then on the child may be in a model's power: the parent reads a

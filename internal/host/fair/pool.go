@@ -62,7 +62,7 @@ func NewPool(size int) *Pool { return NewBudget(math.MaxInt).Pool(size) }
 
 // Claim takes a part of the pool, or returns nil if there is no room. To make room it evicts the oldest
 // claims of whoever holds more than owner would, comparing the widest groups first. If nobody does and owner
-// holds nothing else, it evicts the oldest claim in owner's group that has lasted over a second. So no crowd
+// holds nothing else, it evicts the oldest claim in owner's group that is not spared and has lasted over a second. So no crowd
 // of small holders can keep a newcomer out.
 //
 // evict is called with the pool locked, never after Release has returned, and must not wait.
@@ -174,11 +174,21 @@ func (c *Claim) victim(size int) *Claim {
 	}
 	for i := len(c.holders) - 1; i >= 0; i-- {
 		if group := c.holders[i]; group.claims.Len() > 1 {
-			oldest := group.claims.Front().Value.(*Claim)
-			if oldest == c || time.Since(oldest.since) < patience {
+			oldest := group.oldestUnspared()
+			if oldest == nil || oldest == c || time.Since(oldest.since) < patience {
 				return nil
 			}
 			return oldest
+		}
+	}
+	return nil
+}
+
+// oldestUnspared passes over the parties that are spared, whose claims are the oldest of all, since they last.
+func (h *holder) oldestUnspared() *Claim {
+	for place := h.claims.Front(); place != nil; place = place.Next() {
+		if c := place.Value.(*Claim); !c.isSpared() {
+			return c
 		}
 	}
 	return nil

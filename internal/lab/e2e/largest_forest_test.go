@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -9,7 +11,9 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/model/modeltest"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 )
 
 // One team sends one forest of 101 MiB, to a challenge that allows 128. The hospital is measured with its sandboxes.
@@ -65,6 +69,39 @@ func TestTheHeaviestModelsOfEveryKindAtOnceLeaveAHospitalWithinItsMemory(t *test
 	c.await(func() error {
 		record, _ := c.presence(forests, 0)
 		return atLeast(1+len(sizes), int(record.Duties[0].Delivered+record.Duties[1].Delivered), "reports are delivered")
+	})
+	t.Logf("the hospital reached %d MiB", peak())
+	if peak() >= 1<<10 {
+		t.Fail()
+	}
+}
+
+// The hospital has 40,000 records of 2,000 features in one challenge. In another, a team sends nearly the largest forest that is admitted.
+func TestTheLargestForestLeavesAHospitalWithManyWideRecordsWithinItsMemory(t *testing.T) {
+	if bugtest.StillOpen(t, "R91") {
+		return
+	}
+	const many, width = 40_000, 2000
+	forests, sets, random := wideTask(), newTask("genes", 5).sets, rand.New(rand.NewPCG(1, 2))
+	for h, set := range sets {
+		for i := set.Len(); h == 0 && i < many; i++ {
+			set.Labels, set.IDs = append(set.Labels, i%7%2), append(set.IDs, fmt.Sprint("more-", i))
+		}
+		set.Schema.Features, set.Features = local.Names("gene", width), make([]float32, len(set.IDs)*width)
+		for i := range set.Features {
+			set.Features[i] = float32(random.IntN(10))
+		}
+	}
+	forests.file.Inference = challenge.InferenceOff
+	c := start(t, setup{tasks: []*task{forests, taskOf("genes", sets)}, patience: 8 * time.Minute})
+	each(c.Hospitals[1:], (*local.Node).Kill)
+	t.Logf("reading its records took the hospital to %d MiB, and it now holds %d", c.peakOf(c.Hospitals[0]), residentUnder(c.Hospitals[0].PID())>>20)
+	peak := c.watchMemory(c.Hospitals[0])
+	_, err := c.Client.Submit(c.ctx, c.Teams[0].Key, forests.file.Name, denseForest(212), "")
+	ok(t, err)
+	c.await(func() error {
+		record, _ := c.presence(forests, 0)
+		return atLeast(1, int(ledger.DutyOn(record, ledger.TestPanel(forests.file.Name)).Delivered), "reports are delivered")
 	})
 	t.Logf("the hospital reached %d MiB", peak())
 	if peak() >= 1<<10 {

@@ -1,0 +1,85 @@
+package hospital
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
+)
+
+// parts is a large run that can give its memory up, and go on later. Held to its end, that memory would keep other challenges'
+// heavy models waiting until the hospital was absent there.
+//
+// The run has one slot and one limit, as a whole one does. A part is a fixed stretch of that slot, and no set of records:
+// the team can time each part with heavy models of its own, and would see which records had taken long.
+// For the same reason a run that has finished goes on as if it had not, until its slot ends.
+type parts struct {
+	*slot
+	each   time.Duration // the length of a part
+	redone time.Duration // the most that an interruption costs, which is the batches under way
+	ending time.Duration // the most that it takes to end the work, since counting cannot be interrupted
+
+	interruptions int
+	done          sandbox.Progress
+	counts        []uint64 // once the work has finished
+	isOver        bool     // once the slot has too
+}
+
+func newParts(b budget, cores int) *parts {
+	redone := b.scaled(b.perRecord() * time.Duration(b.Batch))
+	return &parts{slot: newSlot(b.slot(cores)), each: max(partTime, redone*3/2), redone: redone, ending: b.counting()}
+}
+
+// attempt calls work, unless that has finished before, and returns when the slot ends.
+// If the memory is wanted at the end of a part, it ends the work there and returns errChangedTier.
+func (p *parts) attempt(ctx context.Context, work func(context.Context) ([]uint64, error), advance clock, isWanted func() bool) error {
+	working, giveWay := context.WithCancelCause(ctx)
+	defer giveWay(nil)
+	left := p.each
+	err := p.run(working, func() (err error) {
+		if p.counts == nil {
+			p.counts, err = work(working)
+		}
+		return err
+	}, func(inSlot context.Context, most time.Duration) time.Duration {
+		if left == 0 && isWanted() {
+			giveWay(errChangedTier)
+			sleep(ctx, p.ending)
+			return 0
+		}
+		if left == 0 {
+			left = p.each
+		}
+		passed := min(advance(inSlot, min(most, left)), left)
+		left -= passed
+		return passed
+	})
+	if err == nil {
+		p.isOver = true
+		return nil
+	}
+	p.interruptions++
+	p.used = max(p.used-p.redone, 0)
+	return cmp.Or(context.Cause(working), err) // the work's own word for being ended may have come first
+}
+
+// countInParts makes one attempt at a run in parts. Each attempt loads the model, even if nothing is left for it to do.
+func (t *task) countInParts(ctx context.Context, m subject, b budget) ([]uint64, error) {
+	cores := t.scheduler.cores.capacity
+	if t.parts == nil {
+		t.parts = newParts(b, cores)
+	}
+	p := t.parts
+	if p.isOver {
+		return p.counts, nil
+	}
+	b.records += p.interruptions * b.Batch * min(cores, b.MostCores) // the limit and the padding allow for what is done twice
+	err := t.runYielding(ctx, b, &p.done, func(run *sandbox.Run, advance clock) error {
+		return p.attempt(ctx, func(ctx context.Context) ([]uint64, error) { return t.predictAndCount(ctx, run, m, b) }, advance, t.scheduler.heavy.isWanted)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return p.counts, nil
+}

@@ -45,3 +45,8 @@ Those worlds were not checked one by one against the rule. The copy also excused
 S100 matters only to a job that has waited for five minutes. Later changes to bins and metrics were not in these runs.
 In the first 2,000, the driver excused 1,748 tallies on panels with fewer than K hospitals, 1,847 that revocations left without a safe cohort,
 71 queues of second scores with no budget to spare, and 4 finalists of [S10](bugs/S10-waits-for-ever.md).
+
+## A third reading
+
+It asked what claims of overruns and failures give one hospital, or one team, and found [S110](bugs/S110-one-team-holds-second-scores.md), [S111](bugs/S111-one-hospital-postpones-a-finalist.md),
+[S112](bugs/S112-one-model-ends-the-wait-for-overruns.md) and [S113](bugs/S113-a-lag-outlasts-its-queue.md). The golden ledger has none of those cases, and is unchanged.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -63,5 +64,31 @@ func TestOneProposerCannotStopAJobByLeavingItsVouchesOut(t *testing.T) {
 	s.BlockAt(s.At.TimeMs+500, 0, s.Vouch(0, room), s.Vouch(1, room), s.Vouch(2, room))
 	if job := s.Job(id); job.Waits || job.Ended != nil {
 		t.Errorf("with a quorum's word, the job waits or has ended: %s", ledger.WhyStopped(job))
+	}
+}
+
+// One liar is replaced by another, and only their blocks get through.
+func TestARetiredLiarAndItsSuccessorCannotStopAJob(t *testing.T) {
+	s := &stage{Consortium: trainers().Clone()}
+	spec := titled("small", 2)
+	id := ledger.JobID(s.Trust.ID, s.Key("ada").Public(), spec)
+	s.Accept(s.Train("ada", spec))
+	change := s.Replacement(0, 4)
+	s.Accept(lt.Each(s.Quorum(), func(m uint32) []byte { return s.Approve(m, lt.ChangeMotion(change)) })...)
+	s.Reshare()
+	for range 6 * 120 {
+		s.BlockAt(s.At.TimeMs+500, 0)
+	}
+	s.BlockAt(s.At.TimeMs+500, 0, lt.Each(s.Quorum(), func(m uint32) []byte { return s.HandOver(m, change) })...)
+	for range 10 {
+		s.BlockAt(s.At.TimeMs+500, 4)
+		s.BlockAt(s.At.TimeMs+500, 0)
+	}
+	if job := s.Job(id); s.At.Roster != 1 || job.Ended != nil {
+		t.Fatalf("the roster is %d, and the job says %q", s.At.Roster, ledger.WhyStopped(job))
+	}
+	s.BlockAt(s.At.TimeMs+500, 1)
+	if s.Job(id).Ended == nil {
+		t.Error("the job still waits after an honest block with no vouch")
 	}
 }

@@ -25,3 +25,6 @@ Nothing.
 None succeeded. Its test was seen to fail again with the earlier rule. By running, on the rules alone: all four members proposed until just before the limit, and then came 3,000 blocks from one liar and from proposers that are no members,
 while the time stood still and leapt by turns. The job still waited, the next honest block stopped it, and its budget came back.
 By reading, a block's vouches count before its timers, a member that has left can neither stay in the count nor enter it, and the wait changes the state in each block, so the ledger runs until it ends. No handover was run.
+
+A later attempt ran one. A liar alone proposed past the limit and the block of its own handover, and then it and its lying successor took turns. The job waited until an honest block.
+That is now `ledger.TestARetiredLiarAndItsSuccessorCannotStopAJob`, which fails if the handover leaves the count alone.

@@ -28,3 +28,4 @@ Nothing.
 ## Attempts to break the fix
 Both changed tests were compared with their earlier text, and are as strict. They have the same seeds, numbers of schedules and required cases, and one case more. The line that counts it only reads the ledger, and draws nothing.
 Both passed, with that case in 2 and in 7 schedules. It is required of each group of schedules and not of each pinned seed, so a single seed can still lose its case unnoticed.
+The rules changed again for [S110](S110-one-team-holds-second-scores.md) to [S113](S113-a-lag-outlasts-its-queue.md), and every group of schedules still had its required cases.

@@ -38,3 +38,10 @@ On 180 tallies of 12 panels, random claims got the same cohort as the same hospi
 So they give a team and a hospital no sum that a stall would not. By reading, the sample's bound counts every seat outside the cohort as absent, and every second score as a try, whatever the cause.
 What a hospital gains is that it need not look stalled, which no promise rules out, and the threat model now says so. On unproved models the fix did harm: see [S90](S90-a-hospital-blamed-the-model.md).
 The changed tests were read against their earlier text, and are as strict.
+
+A later reading asked what one hospital, or one team with one, gains by a claim. It found no new sum to subtract, since a claim only takes a seat from those that the rule against subtraction is given.
+It found three faults beside this fix, all older: [S110](S110-one-team-holds-second-scores.md), [S111](S111-one-hospital-postpones-a-finalist.md) and [S112](S112-one-model-ends-the-wait-for-overruns.md).
+In the random worlds of S112, such claims held no score for over 12.3 stall times. These are as the documents have them, and were left:
+- A hospital can keep a chosen team ranked apart, by claiming its first score and then its second, until it is revoked. Silence did the same.
+- It can wait for a stall time before it claims, so that one score waits for two.
+- Claims that honest hospitals have finished still count towards K, as `overrun.txt` pins. So one liar can hold a model that truly overran at K−1 others, on a panel of one cell. The threat model now says so.

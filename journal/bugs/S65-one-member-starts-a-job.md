@@ -36,3 +36,4 @@ As with a submission, up to f members can still be outvoted.
 On real nodes, of two jobs that fitted only one at a time, the first ran and the second waited and said why, also after all members restarted. It began when the first was stopped.
 `mixed` stops jobs, revokes teams and changes members at any time, and its audit and its sums of budgets held. A job that never got its vouches kept other teams' jobs out for good: see S91.
 The test on real nodes was read against its earlier text, and is stricter.
+A later reading asked whether a long wait makes hospitals look late. No timer runs for a round that nobody is asked for, and a round makes no hospital lag. It ran no new case.

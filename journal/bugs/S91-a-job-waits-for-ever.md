@@ -26,3 +26,4 @@ Nothing.
 One lying proposer could run the wait out: see [S100](S100-one-proposer-stops-a-job.md). The rest was by reading. A job that waits has only its round 0, which nobody is asked for and which cannot be sealed, so no sum comes before the refund.
 A job that has ended leaves the agenda, and a hospital that leaves it loses its seat, so nothing is given back twice. A hospital keeps no count of its own for training, and takes the ledger's.
 An outage of the ledger adds half a second to the wait. If the ledger runs for five minutes while fewer than a quorum vouch, the job stops, as the documents say; without a full disk, that takes more than f faults.
+A later reading went through a stop, a revocation and a change of policy during the wait, and the last vouch in the block that ends it. Each refunds once, or lets the job run. It ran no new case.

@@ -1,0 +1,28 @@
+# S112: one team's hopeless model ended the wait for every other team's overruns
+
+**Status:** fixed in pass 2
+
+## How it showed
+In a hostile reading of claims, with every hospital honest. One team's model failed everywhere, and stayed claimed. Another team's then overran at one hospital of ten.
+It was sealed at once, over five hospitals, and the only cell was split for good. The architecture gives it one stall time, and ten before a split.
+
+## Cause
+A hospital has one timer for all its claims, which only a report on the oldest resets. A model that is to blame, or a second score, can stay the oldest for good, so the timer stayed run out at every hospital.
+
+## Fix
+A new claim resets the timer if all the hospital's other claims are on such tallies. Those tallies are not waited for again.
+
+## Tests
+`ledger.TestAModelThatNoHospitalFinishesDoesNotEndTheWaitForOthers`, seen to fail without the fix.
+`TestNewClaimsDoNotHoldAModelThatHasHadItsWait` was seen to fail with the reset alone.
+
+## Cost
+A hospital with such a claim open costs a wait for each later claim, as it could before by one report in between.
+Claims that are open together still share a timer. So one that comes in the first minute of a hopeless model, or beside another that still waits, has that much less.
+
+## What was tried and failed
+On paper, the reset for any model that K hospitals have claimed would let K liars take turns, and hold a score for ever without one in every cell. So that model must have had its wait, and be unproved.
+
+## Attempts to break the fix
+60 random worlds had 10 to 20 hospitals, half of them with noise. One team sent hopeless models, and one hospital claimed overruns and failures and reported at random, often just before its stall.
+No honest hospital was ever absent. Every score of the other team was sealed, the slowest after 12.3 stall times.

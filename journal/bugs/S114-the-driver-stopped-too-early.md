@@ -1,0 +1,24 @@
+# S114: the driver of every feature could stop in the middle of a key generation
+
+**Status:** fixed in pass 2
+
+## How it showed
+One fresh world of 2,000, with the seed 473211347260, failed with "unfinished business": a key generation was still open at the end.
+
+## Cause
+The test was wrong. Its members deal in each turn with a chance of a half, and it took ten turns with no change of state for rest. A trace showed that nobody had sent a deal in the last twelve.
+
+## Fix
+Only the test changed. It is not at rest during a key generation or a change of members. One that never ends fails as "the ledger never comes to rest", so an unfinished handover, which it overlooked, now fails too.
+
+## Tests
+Tests that changed: `mixed.TestEveryFeatureTogether`, and the two that share its driver. They draw as before, and at most play on for longer. That seed is now among the usual ones, and fails without the change.
+
+## Cost
+None.
+
+## What was tried and failed
+Nothing.
+
+## Attempts to break the fix
+The fresh worlds [that followed](../2027-01-05-rules-again.md#a-third-reading) ran with it.

@@ -109,7 +109,7 @@ func (s *site) lastRestore(ctx context.Context) (*wire.Restore, error) {
 		reason  error
 		faulty  = s.faulty()
 	)
-	shown := func() bool { return len(answers) > 2*faulty && len(answers)-none > faulty }
+	shown := func() bool { return len(answers)-none > faulty && s.rulesOutLaterRestore(answers) }
 	for range s.members {
 		o := <-outcomes
 		if o.err != nil {
@@ -128,16 +128,32 @@ func (s *site) lastRestore(ctx context.Context) (*wire.Restore, error) {
 		}
 	}
 	if !shown() {
-		return nil, fmt.Errorf("%d of %d members answered, of whom %d knew of a restore, so more must answer: %w", len(answers), len(s.members), len(answers)-none, reason)
+		return nil, fmt.Errorf("%d of %d members answered, of whom %d knew of a restore, and too few agree, so more must answer: %w", len(answers), len(s.members), len(answers)-none, reason)
 	}
 	return link.AssuredRestore(answers, faulty), nil
+}
+
+// rulesOutLaterRestore reports whether 2f+1 answers would retire no more than the restore that f+1 show, or nobody is left to ask.
+// Fewer could be f liars and f members that have missed a second restore.
+func (s *site) rulesOutLaterRestore(answers []*wire.Restore) bool {
+	assured, covered := link.AssuredRestore(answers, s.faulty()), 0
+	for _, answer := range answers {
+		if s.hasSeenBeyond(answer) || (!s.hasSeenBeyond(assured) && link.Covers(assured, answer)) {
+			covered++
+		}
+	}
+	return covered > 2*s.faulty() || len(answers) == len(s.members)
+}
+
+func (s *site) hasSeenBeyond(restore *wire.Restore) bool {
+	return restore.Height == 0 || restore.Height < s.memory.height
 }
 
 // retireAfterRestore retires each challenge on which a restore may have forgotten something, unless the folder has seen beyond it. Those
 // are the restore's own, and any listed one that the hospital has not joined since, which may have been forgotten, or admitted again.
 // One with exact counts has no budget, but its cohorts are forgotten too.
 func (s *site) retireAfterRestore(restore *wire.Restore, record *wire.Hospital, listed []listing) (err error) {
-	if restore.Height == 0 || restore.Height < s.memory.height {
+	if s.hasSeenBeyond(restore) {
 		return nil
 	}
 	doubted := restore.Challenges

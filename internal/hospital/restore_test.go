@@ -3,6 +3,7 @@ package hospital
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -17,6 +18,7 @@ import (
 type restoreWitness struct {
 	wireconnect.HospitalServiceClient
 	height uint64
+	names  []string
 	delay  time.Duration
 	down   bool
 	starts time.Time
@@ -26,7 +28,7 @@ func (w restoreWitness) GetRestore(ctx context.Context, _ *wire.Empty) (*wire.Re
 	if w.down || time.Now().Before(w.starts) || !wait.For(ctx, w.delay) {
 		return nil, errors.New("out of reach")
 	}
-	return &wire.Restore{Height: w.height}, nil
+	return &wire.Restore{Height: w.height, Challenges: slices.Clone(w.names)}, nil
 }
 
 // Of the members that know of no restore, one may lie, and another may not have started since, or may have started on an empty disk.
@@ -60,6 +62,40 @@ func TestAHospitalRulesOutARestoreOnlyOnTheWordOfAQuorum(t *testing.T) {
 			got, err := s.lastRestore(t.Context())
 			if got.GetHeight() != c.height || (err == nil) != (c.refusal == "") || (err != nil && !strings.Contains(err.Error(), c.refusal)) || (err == nil && time.Since(began) >= askTimeout) {
 				t.Errorf("%s: after %v, the restore is at %d, with the error %v", name, time.Since(began), got.GetHeight(), err)
+			}
+		})
+	}
+}
+
+// After two restores, a liar and a member that has missed the second both tell of the first.
+func TestAHospitalRulesOutASecondRestoreOnlyOnTheWordOfEnoughMembers(t *testing.T) {
+	var (
+		old, both     = []string{"old"}, []string{"new", "old"}
+		first, nearly = restoreWitness{height: 7, names: old}, restoreWitness{height: 8, names: old}
+		second, slow  = restoreWitness{height: 70, names: both}, restoreWitness{height: 70, names: both, delay: 10 * time.Second}
+		same, late    = restoreWitness{height: 70, names: old}, restoreWitness{height: 70, names: old, delay: 10 * time.Second}
+		other, down   = restoreWitness{height: 1, names: []string{"other"}}, restoreWitness{down: true}
+	)
+	for name, c := range map[string]struct {
+		members      []restoreWitness
+		seen, height uint64 // no height is a refusal
+	}{
+		"it has another challenge":     {[]restoreWitness{first, first, second, slow}, 0, 70},
+		"a copy from between the two":  {[]restoreWitness{first, first, same, late}, 30, 70},
+		"a witness is away":            {[]restoreWitness{first, first, second, down}, 0, 0},
+		"heights differ, one down":     {[]restoreWitness{first, first, nearly, down}, 0, 7},
+		"a copy from after, one down":  {[]restoreWitness{first, first, second, down}, 90, 7},
+		"a liar widens":                {[]restoreWitness{first, first, first, second}, 0, 7},
+		"all answer, and two disagree": {[]restoreWitness{first, first, second, other}, 0, 7},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := new(site)
+			s.memory.height = c.seen
+			for _, w := range c.members {
+				s.members = append(s.members, &member{hospital: w})
+			}
+			if got, err := s.lastRestore(t.Context()); got.GetHeight() != c.height || (err != nil) != (c.height == 0) {
+				t.Errorf("%s: the restore is at %d, with the error %v", name, got.GetHeight(), err)
 			}
 		})
 	}

@@ -20,3 +20,9 @@ A hospital with no memory needs answers from a quorum, as the ledger does. If th
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+**One succeeded, with stand-ins for the members.** After two restores, the same three faults hid the second: [P110](P110-a-second-restore-is-hidden.md).
+A quorum can also deny a restore if all but f of those who knew have lost their disks: [P101](P101-a-member-misses-a-restore.md) and [P111](P111-a-member-judges-once.md).
+
+By reading only: each member's answer counts once, however often it is asked, and one that has not caught up gives none. A denial that comes with names counts as a denial, and its names need f others. A hospital that gets too few answers stamps nothing, so it asks again.

@@ -27,3 +27,6 @@ A forgotten challenge that the operator lists only after that start passes for a
 
 ## Attempts to break the fix
 On real nodes, after a restore that lost nothing, a wiped hospital and a new one retired the old challenge, and their logs said why. A submission there then waited for "4 of 5 hospitals", which is the cost above: its status does not name the retirement. A challenge that was listed later was scored over all six.
+
+That status was looked at again, on real nodes, with one and then all of five hospitals wiped. It was `collecting`, and held because "4 of 5 hospitals have reported", or 0 of 5. That is true, and is all that the ledger knows:
+a hospital tells it nothing of a retirement. So it was left as it is, and the guide now says where the reason can be found.

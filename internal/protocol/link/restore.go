@@ -40,3 +40,12 @@ func AssuredRestore(answers []*wire.Restore, faulty int) *wire.Restore {
 	}
 	return assured
 }
+
+// Covers reports whether known is a restore if told is one, and has all its challenges. Those of known must be sorted.
+func Covers(known, told *wire.Restore) bool {
+	isNew := func(name string) bool {
+		_, found := slices.BinarySearch(known.GetChallenges(), name)
+		return !found
+	}
+	return told.GetHeight() == 0 || (known.GetHeight() > 0 && !slices.ContainsFunc(told.GetChallenges(), isNew))
+}

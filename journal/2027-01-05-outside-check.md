@@ -1017,3 +1017,15 @@ None has a hospital lose its folder while the members remember a restore: *a-for
 | 2027-01-05 | after | 54901 | same-records | 54 | 74 | 3 | held |  |
 | 2027-01-05 | after | 54901 | replace-of-4 | 38 | 38 | 14 | held |  |
 | 2027-01-05 | attempt | 54901 | a-fork | 9 | 9 | 20 | held |  |
+
+### The scenarios that lose disks, after P106, P110 and P111
+
+Four ran once, unchanged, two at a time on four busy cores. **All held.** None has a member lie about a restore, so they show only that honest recoveries still work.
+The commit is "Have a member that cannot tell ask on about a restore, and let no liar hide a second one from a hospital (P110, P111)", before it was rebased.
+
+| date | seed | scenario | saved | scores | faults | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2027-01-05 | 731905 | a-fork | 9 | 9 | 20 | held |
+| 2027-01-05 | 731905 | lost-disks | 82 | 82 | 23 | held |
+| 2027-01-05 | 731905 | most-disks-old | 45 | 45 | 8 | held |
+| 2027-01-05 | 731905 | most-disks-lost | 45 | 45 | 14 | held |

@@ -18,7 +18,7 @@ times as large as it can be. No test tried to prove a model with noise.
 
 ## Fix
 The file adds up each layer in `float64`. The bound allows a `float64` Gemm 2^−37 for each operation, which covers tracing's own rounding too. A Clip costs no more than that, and a cast from `float32` to `float64` costs nothing.
-The limits of drift and the rule for integer models are as they were. What is left is [W181](W181-weights-that-noise-has-swamped.md).
+The limits of drift and the rule for integer models are as they were. What was left is [W181](W181-weights-that-noise-has-swamped.md).
 
 ## Tests
 `export.TestAModelThatWasTrainedWithNoiseCanBeProved`, seen to fail without the fix. `export.TestSumsInFloat64AndClipsHideNoSecondFace` has five files that must still be refused, and passes either way.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/cli"
 	"github.com/tallyboard/tallyboard/internal/client"
+	"github.com/tallyboard/tallyboard/internal/eval/export"
 	"github.com/tallyboard/tallyboard/internal/eval/jobfile"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/training"
@@ -64,6 +65,9 @@ func readJob(ctx context.Context, c *cli.Connection, path string) (*training.Pla
 		return nil, err
 	}
 	plan, err := file.Plan(challenge.Spec)
+	if err == nil {
+		err = export.Check(plan, challenge.Spec)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}

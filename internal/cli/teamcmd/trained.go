@@ -107,6 +107,9 @@ func writeTrained(w io.Writer, t *jobreceipt.Trained) {
 		fmt.Fprintln(w, "privacy\tno noise: each round's exact sum is public")
 	}
 	fmt.Fprintf(w, "model\t%d parameters, SHA-256 %s\n", t.Parameters, t.ModelHash)
+	if t.LogitsDividedBy != 0 {
+		fmt.Fprintf(w, "logits\tdivided by %d, or the weights would be too large to prove; classes are the same, and probabilities less extreme\n", t.LogitsDividedBy)
+	}
 }
 
 // verifyJob checks a job's receipt and, unless modelFile is empty, that this is its model.

@@ -6,22 +6,79 @@
 package export
 
 import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+
+	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/eval/quantize"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/training"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
+// maxDivisor is more than the largest weights that training allows can need.
+const maxDivisor = 1 << 20
+
 // ONNX returns the model with these weights. They are exact in the file, but it rounds otherwise
 // than training does, so a record on the very edge between two classes may fall on the other side.
-func ONNX(plan *training.Plan, challenge *wire.ChallengeSpec, weights []int64) []byte {
+//
+// Rounding grows with the weights, and the limit of drift does not. So where a model could not otherwise be proved, the file divides
+// its logits by the least power of two that lets it be. That changes no record's class, and brings its probabilities closer together.
+func ONNX(plan *training.Plan, challenge *wire.ChallengeSpec, weights []int64) (file []byte, divisor int) {
+	for divisor = 1; len(challenge.Scales) > 0 && divisor <= maxDivisor; divisor *= 2 {
+		if file := write(plan, challenge, weights, divisor); converts(challenge, file) {
+			return file, divisor
+		}
+	}
+	return write(plan, challenge, weights, 1), 1
+}
+
+// converts reports whether a file has an integer model. It ignores the limits that an amendment can raise, so that none changes a job's file.
+func converts(challenge *wire.ChallengeSpec, file []byte) bool {
+	task := model.TaskOf(challenge)
+	task.MaxBytes, task.MaxCost = 0, 0
+	admitted, err := model.Admit(file, task)
+	if err == nil {
+		_, err = quantize.Convert(admitted, challenge.Scales, make([]*binning.Bins, 1+task.Heads[0].Classes)...)
+	}
+	return err == nil
+}
+
+// Check refuses a job whose model the challenge would not take with ordinary weights, before the job spends the hospitals' budgets.
+// It draws several sets, since one can by chance leave a small network's units all but shut.
+func Check(plan *training.Plan, challenge *wire.ChallengeSpec) (err error) {
+	weights, random := make([]int64, plan.Parameters), rand.NewPCG(1, 2)
+	for draw := 1; draw <= 8; draw++ {
+		for _, layer := range plan.Layers {
+			most := uint64(float64(draw) * training.One / math.Sqrt(float64(layer.Inputs)))
+			for i := range layer.Outputs * (layer.Inputs + 1) {
+				weights[layer.First+i] = int64(random.Uint64()%(2*most+1)) - int64(most)
+			}
+		}
+		_, err = proving.Admit(challenge, write(plan, challenge, weights, 1), nil)
+		if err == nil {
+			return nil
+		}
+	}
+	return fmt.Errorf("this job's model could not be submitted; take a smaller one, or centres and scales that fit the features: %w", err)
+}
+
+func write(plan *training.Plan, challenge *wire.ChallengeSpec, weights []int64, divisor int) []byte {
 	b, features := onnx.NewBuilder(), len(challenge.Features)
 	x := input(b, challenge)
 	x = b.Op("Sub", []string{x, b.Constant(onnx.NewTensor(plan.Spec.Centres, features))})
 	x = b.Op("Div", []string{x, b.Constant(onnx.NewTensor(plan.Spec.Scales, features))})
 	floor := float32(-training.MaxActivation)
-	for _, layer := range plan.Layers {
+	for i, layer := range plan.Layers {
+		one := float64(training.One)
+		if i == len(plan.Layers)-1 {
+			one *= float64(divisor)
+		}
 		x = b.Op("Clip", []string{x, scalar(b, floor), scalar(b, training.MaxActivation)})
-		x, floor = dense(b, x, layer, weights), 0
+		x, floor = dense(b, x, layer, weights, one), 0
 	}
 	outputs, activation := plan.Layers[len(plan.Layers)-1].Outputs, "Softmax"
 	if outputs == 1 {
@@ -43,14 +100,14 @@ func input(b *onnx.Builder, challenge *wire.ChallengeSpec) string {
 }
 
 // dense adds up in float64. Noise makes weights large, and what float32 could do to such sums would have the model refused a proof.
-func dense(b *onnx.Builder, x string, layer training.Layer, weights []int64) string {
+func dense(b *onnx.Builder, x string, layer training.Layer, weights []int64, one float64) string {
 	var matrix, biases []float64
 	for j := range layer.Outputs {
 		row := layer.Row(weights, j)
 		for _, w := range row[:layer.Inputs] {
-			matrix = append(matrix, float64(w)/training.One)
+			matrix = append(matrix, float64(w)/one)
 		}
-		biases = append(biases, float64(row[layer.Inputs])/training.One)
+		biases = append(biases, float64(row[layer.Inputs])/one)
 	}
 	x = b.Op("Gemm", []string{
 		cast(b, x, onnx.DataType_DOUBLE), b.Constant(onnx.NewTensor(matrix, layer.Outputs, layer.Inputs)), b.Constant(onnx.NewTensor(biases, layer.Outputs)),

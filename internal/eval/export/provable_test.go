@@ -1,16 +1,23 @@
 package export_test
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/eval/export"
 	"github.com/tallyboard/tallyboard/internal/eval/jobfile"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/eval/quantize"
+	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
 	"github.com/tallyboard/tallyboard/internal/host/bugtest"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/ledger/training"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -39,31 +46,113 @@ type noisyJob struct {
 	deviation         float64
 }
 
-func (j noisyJob) canBeProved(t *testing.T) {
-	spec := onDefaultScales(j.features, j.classes)
+func (j noisyJob) end(spec *wire.ChallengeSpec) (*training.Plan, []int64) {
 	file := jobfile.File{Model: j.model, Hidden: j.hidden, ExactSums: true, Scaling: map[string][2]float32{"x1": {0.004, 0.002}, "x2": {800, 500}, "*": {14, 3}}}
 	plan, random := must(file.Plan(spec)), rand.New(rand.NewPCG(1, 2))
 	weights := make([]int64, plan.Parameters)
 	for i := range weights {
-		weights[i] = int64(training.One * j.deviation * random.NormFloat64())
+		weights[i] = int64(training.One * min(max(j.deviation*random.NormFloat64(), -training.MaxWeight), training.MaxWeight))
 	}
-	if err := convert(spec, export.ONNX(plan, spec, weights)); err != nil {
+	return plan, weights
+}
+
+// canBeProved returns what the file divides its logits by.
+func (j noisyJob) canBeProved(t *testing.T) int {
+	spec := onDefaultScales(j.features, j.classes)
+	plan, weights := j.end(spec)
+	file, divisor := export.ONNX(plan, spec, weights)
+	if err := convert(spec, file); err != nil {
 		t.Errorf("%+v: %v", j, err)
 	}
+	return divisor
 }
 
 func TestAModelThatWasTrainedWithNoiseCanBeProved(t *testing.T) {
 	for _, j := range []noisyJob{{"softmax", 0, 30, 2, 23}, {"softmax", 0, 64, 10, 6}, {"logistic", 0, 500, 2, 1}, {"network", 16, 30, 2, 11}, {"network", 16, 64, 10, 6}} {
-		j.canBeProved(t)
+		if divisor := j.canBeProved(t); divisor != 1 {
+			t.Errorf("%+v: its logits are divided by %d", j, divisor)
+		}
 	}
 }
 
 func TestAModelThatNoiseHasSwampedCanBeProved(t *testing.T) {
-	if bugtest.StillOpen(t, "W181") {
+	for _, j := range []noisyJob{{"softmax", 0, 64, 10, 23}, {"logistic", 0, 500, 2, 3}, {"network", 16, 64, 10, 11}, {"logistic", 0, 1999, 2, 200}, {"network", 16, 64, 10, 200}} {
+		j.canBeProved(t)
+	}
+}
+
+// The divisor follows from the limits of drift, so a change to those can disown such a model, as a change to the bytes would.
+func TestDividedLogitsKeepEveryClassAndNoAmendmentChangesThem(t *testing.T) {
+	const records, features = 500, 64
+	spec, random := onDefaultScales(features, 10), rand.New(rand.NewPCG(3, 4))
+	plan, weights := noisyJob{"network", 16, features, 10, 23}.end(spec)
+	file, divisor := export.ONNX(plan, spec, weights)
+	if divisor != 16 {
+		t.Errorf("its logits are divided by %d", divisor)
+	}
+	values := make([]float32, records*features)
+	for i := range values {
+		values[i] = plan.Spec.Centres[i%features] + plan.Spec.Scales[i%features]*float32(random.NormFloat64())
+	}
+	pool, table := must(sandbox.NewPool(sandbox.Options{})), must(sandbox.NewFeatures(values, features))
+	defer pool.Close()
+	defer table.Close()
+	predictions := must(pool.Run(t.Context(), must(model.Admit(file, model.TaskOf(spec))), table, 1))
+	for i, want := range plan.Predict(weights, values) {
+		if got := predictions.At(i); got.Failed || got.Class != want {
+			t.Fatalf("record %d gets %+v, want class %d", i, got, want)
+		}
+	}
+	spec.MaxModelBytes, spec.MaxModelCost = 1, 1
+	if before, _ := export.ONNX(plan, spec, weights); !bytes.Equal(before, file) {
+		t.Error("the file depends on limits that an amendment can raise")
+	}
+	spec.Scales = nil
+	if _, divisor := export.ONNX(plan, spec, weights); divisor != 1 {
+		t.Errorf("where nothing is proved, its logits are divided by %d", divisor)
+	}
+}
+
+// onTightScales returns a challenge that requires proofs, with a risk for each class, and features that run from 0 to 30.
+func onTightScales(features, classes int) *wire.ChallengeSpec {
+	spec := onDefaultScales(features, classes)
+	spec.Inference, spec.MaxProofCost, spec.Targets = wire.Inference_INFERENCE_REQUIRED, ledger.MaxProofCost, []*wire.Target{target.Numbered(classes, 32)}
+	spec.Scales = slices.Repeat([]*wire.Scale{{High: 30}}, features)
+	return spec
+}
+
+func TestOnlyAJobThatCannotGiveAnAdmittedModelIsRefused(t *testing.T) {
+	check := func(spec *wire.ChallengeSpec, hidden uint32, scale float32) error {
+		file := jobfile.File{Model: "network", Hidden: hidden, ExactSums: true, Scaling: map[string][2]float32{"*": {5, scale}}}
+		return export.Check(must(file.Plan(spec)), spec)
+	}
+	for features := 1; features <= 64; features *= 2 {
+		for _, hidden := range []uint32{1, 2, 16} {
+			if err := errors.Join(check(onTightScales(features, 2), hidden, 6), check(onTightScales(features, 10), hidden, 6)); err != nil {
+				t.Errorf("%d features and %d units: %v", features, hidden, err)
+			}
+		}
+	}
+	cheap, optional := onTightScales(8, 2), onTightScales(8, 2)
+	cheap.MaxProofCost, optional.Inference = 1, wire.Inference_INFERENCE_PROVABLE
+	if check(onTightScales(8, 2), 4, 1e-30) == nil || check(cheap, 4, 6) == nil {
+		t.Error("a job is let through whose model cannot be proved")
+	}
+	if err := check(optional, 4, 1e-30); err != nil {
+		t.Errorf("where proofs are not required: %v", err)
+	}
+}
+
+// The weights are so small that all records get nearly the same scores.
+func TestAModelThatHasLearntNothingCanBeProved(t *testing.T) {
+	if bugtest.StillOpen(t, "W222") {
 		return
 	}
-	for _, j := range []noisyJob{{"softmax", 0, 64, 10, 23}, {"logistic", 0, 500, 2, 3}, {"network", 16, 64, 10, 11}} {
-		j.canBeProved(t)
+	spec := onTightScales(64, 10)
+	plan, weights := noisyJob{"network", 16, 64, 10, 0.01}.end(spec)
+	file, _ := export.ONNX(plan, spec, weights)
+	if _, err := proving.Admit(spec, file, nil); err != nil {
+		t.Error(err)
 	}
 }
 

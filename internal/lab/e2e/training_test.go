@@ -15,6 +15,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/jobfile"
+	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/hospital"
 	"github.com/tallyboard/tallyboard/internal/host/config"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
@@ -41,10 +42,14 @@ func startTrial(t *testing.T, name string, policy hospital.Training) *trial {
 }
 
 func layOutTrial(t *testing.T, name string, policy hospital.Training) *trial {
+	return layOutTrialWith(t, name, policy, challenge.InferenceOff)
+}
+
+func layOutTrialWith(t *testing.T, name string, policy hospital.Training, inference string) *trial {
 	d := trainingtest.Deal(t, name, 0)
 	c := layOut(t, setup{hospitals: len(d.Training), challenges: []local.Challenge{{
 		// A hospital that is killed is waited for, or the sums would not be those of the clear.
-		File:    &challenge.File{Name: name, Noise: challenge.NoNoise(), Features: d.Schema.Features, Label: d.Schema.Targets[0].Label, Classes: d.Schema.Targets[0].Classes, Silence: "5m", Stall: "5m", Inference: challenge.InferenceOff},
+		File:    &challenge.File{Name: name, Noise: challenge.NoNoise(), Features: d.Schema.Features, Label: d.Schema.Targets[0].Label, Classes: d.Schema.Targets[0].Classes, Silence: "5m", Stall: "5m", Inference: inference},
 		Records: func(h int, _ string) (string, error) { return d.TestFiles[h], nil },
 		Training: func(h int, _ string) (hospital.Training, error) {
 			own := policy
@@ -150,6 +155,26 @@ func TestJointTrainingMatchesTheClearAndScikitLearn(t *testing.T) {
 			c.audit()
 		})
 	}
+}
+
+// One huge step makes the weights too large to prove as they are.
+func TestAJobIsRefusedAtOnceOrItsModelCanBeProved(t *testing.T) {
+	c := layOutTrialWith(t, "cancer", exactSums, challenge.InferenceRequired)
+	ok(t, c.Up(c.ctx, nil))
+	misfit, wild := c.data.Job("softmax"), c.data.Job("softmax")
+	misfit.Rounds, misfit.Scaling = 1, map[string][2]float32{c.data.Schema.Features[0]: {0, 1e-30}}
+	c.wantFailure("this job's model could not be submitted", misfit)
+	wild.Rounds, wild.LearningRate, wild.Clip = 1, 400, 64
+	if out, code := c.train(wild, "--out", "joint.onnx"); code != 0 || !strings.Contains(out, "divided by") {
+		t.Fatal(out)
+	}
+	if out, code := c.run("verify", "joint.receipt", "--trust", c.TrustFile(), "--model", "joint.onnx"); code != 0 || !strings.Contains(out, "with its logits divided by") {
+		t.Error(out)
+	}
+	file, err := os.ReadFile(filepath.Join(c.Dir, "joint.onnx"))
+	ok(t, err)
+	_, err = proving.Admit(c.Challenges[0], file, nil)
+	ok(t, err)
 }
 
 func TestAJobWaitsAndCarriesOnThroughKills(t *testing.T) {

@@ -53,6 +53,8 @@ type Trained struct {
 	Model     []byte  `json:"-"` // the ONNX file
 	ModelHash string  `json:"model_sha256"`
 	Weights   []int64 `json:"-"`
+	// LogitsDividedBy is 0 unless the weights are so large that the file had to divide its logits, to be proved.
+	LogitsDividedBy int `json:"logits_divided_by,omitempty"`
 
 	Steps     []receipt.Step `json:"steps"`
 	NotProved []string       `json:"not_proved"`
@@ -157,12 +159,16 @@ func (r *Replay) Finish() (*Trained, error) {
 	if _, more := r.Next(); more || !slices.Equal(r.state.Weights, job.Weights) {
 		return nil, r.fail("weights", errors.New("the rounds do not lead to the weights on the ledger"))
 	}
-	model := export.ONNX(r.Plan, r.Latest.Spec, r.state.Weights)
+	model, divisor := export.ONNX(r.Plan, r.Latest.Spec, r.state.Weights)
 	t := &Trained{
 		Job: hex.EncodeToString(job.Id), Challenge: job.Spec.Challenge, Team: job.Team, Title: job.Spec.Title,
 		Rounds: job.Finished - 1, Planned: job.Spec.Rounds, Stopped: ledger.WhyStopped(job), Parameters: r.Plan.Parameters,
 		Delta: job.Spec.Delta, Model: model, ModelHash: hex.EncodeToString(wire.Hash(model)), Weights: r.state.Weights,
 		Hospitals: []string{}, NotProved: NotProved,
+	}
+	written := "from the last weights"
+	if divisor > 1 {
+		t.LogitsDividedBy, written = divisor, fmt.Sprintf("from the last weights, with its logits divided by %d", divisor)
 	}
 	if !r.Plan.Exact() {
 		t.Epsilon = new(privacy.Epsilon(r.Plan.Cost(), job.Spec.Delta))
@@ -176,7 +182,7 @@ func (r *Replay) Finish() (*Trained, error) {
 		receipt.Step{Name: "rounds", Detail: fmt.Sprintf("in each of the %d rounds and in round 0, the key came from the recorded key generation, a cohort of at least %d hospitals was sealed, each signed its report and proved it within bounds, and the published counts are the plaintext of their sum, with the signs of any noise picked by the members' coin",
 			t.Rounds, r.Latest.Spec.MinHospitals)},
 		receipt.Step{Name: "weights", Detail: "the first weights follow from the lots that hospitals drew in round 0, and each step from them was computed again here"},
-		receipt.Step{Name: "model", Detail: "the model file was written here from the last weights, and has the SHA-256 " + t.ModelHash},
+		receipt.Step{Name: "model", Detail: "the model file was written here " + written + ", and has the SHA-256 " + t.ModelHash},
 	)
 	return t, nil
 }

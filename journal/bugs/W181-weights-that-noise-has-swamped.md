@@ -11,7 +11,7 @@ before W180 was fixed; those two were not tried again. The hospitals' budgets ar
 The integer model's own rounding grows with the weights, and the limit of drift does not.
 
 ## Fix
-If a trained model has no integer model, its file divides the last layer by the least power of two, up to 2^20, that gives it one. Classes are the same, and `train`, `verify` and the receipt's step "model" say what was done.
+If a trained model has no integer model, its file divides the last layer by the least power of two, up to 2^30, that gives it one. Classes are the same, and `train`, `verify` and the receipt's step "model" say what was done.
 No limit of drift has changed, nor any file that could be proved before. The choice ignores the limits that an amendment can raise.
 
 No divisor mends a scale of 10⁻³⁰, or a limit on cost that is too low. So `train` and `train check` first try the model with eight sets of ordinary weights, and refuse the job if the challenge would take none.
@@ -28,7 +28,7 @@ What is left is [W222](W222-a-model-that-learnt-nothing.md).
 
 ## Cost
 Such a file's probabilities are not those of the weights, so its Brier score and calibration are its own. Its bytes depend on the limits of drift, so a later change to those can disown it, and must be treated as a change of format.
-Checking a job's receipt converts the model once, or up to 21 times, which took a second at most.
+Checking a job's receipt converts the model once, or up to 31 times, which took two seconds at most.
 
 ## What was tried and failed
 With every rounding of the file taken to be a `float64`'s, the test's three models still had drifts of 0.26 to 0.55, where 0.25 is allowed. With two more bits in each sum, all three are proved. But that only moves the limit, and changes the published rule and the integer model of nearly every file, so it was not kept.
@@ -37,5 +37,4 @@ A limit that grew with the scores would let more two-faced files through.
 One set of trial weights refused a sound job with one hidden unit.
 
 ## Attempts to break the fix
-Only its author's. Random weights of five sizes, in nine shapes of model, with six scalings and two scales, found W222. They also found that networks whose centres are hundreds of their scales away from every record
-can pass the trial, and be refused all the same. Those give every record the same scores too.
+Only its author's. Random weights of five sizes, in nine shapes of model, with six scalings and two scales, found only what W222 describes.

@@ -19,8 +19,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// maxDivisor is more than the largest weights that training allows can need.
-const maxDivisor = 1 << 20
+// maxDivisor bounds the search below. With sound scaling, the largest weights that training allows need about 2^12.
+const maxDivisor = 1 << 30
 
 // ONNX returns the model with these weights. They are exact in the file, but it rounds otherwise
 // than training does, so a record on the very edge between two classes may fall on the other side.

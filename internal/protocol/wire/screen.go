@@ -14,6 +14,18 @@ var errCostly = errors.New("the message is malformed, or would take too much mem
 // maxParts bounds the messages and the lists' strings in one message. Each costs tens of bytes of memory, even if it is empty.
 const maxParts = 1 << 20
 
+// fewParts is for the answers that a node asks several members for at once, and holds once they are parsed, where no pool counts them.
+// With maxParts, each could take 150 MiB. This still allows 65,000 challenges, or 900 handovers among 100 members.
+const fewParts = 1 << 16
+
+func partsOf(m proto.Message) int {
+	switch m.(type) {
+	case *LastVotes, *BootstrapState, *Decisions, *ShareSet, *RemadeShare:
+		return fewParts
+	}
+	return maxParts
+}
+
 // What a message, and a byte string in a list, take from a budget of bytes. An empty block, which is
 // the shortest string that honest lists are full of, has 11 bytes in its list.
 const messageCost, stringCost = 16, 8
@@ -32,7 +44,7 @@ func (b *budget) take(cost int) bool {
 // The library alone is not enough. It copies a packed list each time that the list's field comes
 // again, so 150 KB can cost gigabytes, and it makes a whole struct for each two-byte empty message.
 func Unmarshal(data []byte, m proto.Message) error {
-	if !screen(data, m.ProtoReflect().Descriptor(), &budget{bytes: 64<<10 + len(data), parts: maxParts}) {
+	if !screen(data, m.ProtoReflect().Descriptor(), &budget{bytes: 64<<10 + len(data), parts: partsOf(m)}) {
 		return errCostly
 	}
 	return proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(data, m)

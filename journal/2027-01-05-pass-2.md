@@ -63,6 +63,6 @@ The rules and formats changed in place again, and the golden ledger was made aga
 | `make test` on two cores | 3b10ffc | passed, in 99 minutes |
 | `make test` on busy cores | 5524790 | passed, in 24 minutes |
 | `make test-e2e`, four times on busy cores | 9769ebb, 3619fb0 | each failed one test, by P105, and no other |
-| `wide.json`, beside `make test` | 2c2e0a7 | passed: 58 of 58 scored, and nothing wrong or lost. It took 29 GB of disk. A member reached 1,065 MiB, and we did not find out why |
+| `wide.json`, beside `make test` | 2c2e0a7 | passed: 58 of 58 scored, and nothing wrong or lost. It took 29 GB of disk. A member reached 1,065 MiB, which [smaller runs](2027-01-05-floods-again.md) explain in part |
 
 Not run: ten passes of the end-to-end tests in a row, `wide-burst.json`, the rush, and `make provable`.

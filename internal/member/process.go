@@ -12,7 +12,7 @@ import (
 // The rest of 1 GiB is for the program and the database's caches: see docs/reference/bounds.md.
 const budgetBytes, ceilingBytes = 704 << 20, 832 << 20
 
-// leastForPools is what is left of the budget when both of its rooms are full.
+// leastForPools is what is left of the budget when its large and small rooms are full. The room for sums can take 16 MiB of that.
 const leastForPools = 80 << 20
 
 // cores is how many a member uses for each kind of work. More would only spin, and join in each collection.

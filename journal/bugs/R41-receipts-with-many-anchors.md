@@ -25,3 +25,5 @@ Nothing.
 By reading: member and client take the size from one function, and the client from proved state, so a liar cannot raise it. The member's test passed under the race detector. No wider receipt was run.
 
 In pass 2, by reading only: a wide proof waits for the large room in one turn, and holds no other room meanwhile. Its scratch file was charged as memory: [R61](R61-wide-receipts-give-way-first.md).
+
+A receipt that is wide for its feature commitments, and takes the same way, was then [attacked over loopback](R61-wide-receipts-give-way-first.md#attempts-to-break-the-fix). None that is wide for its anchors was.

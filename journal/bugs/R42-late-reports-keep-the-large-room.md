@@ -26,3 +26,5 @@ Nothing.
 Two hospitals could still keep the room between them: [R50](R50-two-hospitals-keep-the-large-room.md). A reading found no way out of a check that leaves its hospital marked as being checked.
 
 In pass 2, by reading only: a deep forest was not held to this rule, since it did not count as large ([R60](R60-deep-forests-outside-the-budget.md)). It now is.
+
+Checks before the seal could still share a turn without end: [R103](R103-repeated-checks-keep-the-large-room.md). No attack on this fix has been run against a member's process.

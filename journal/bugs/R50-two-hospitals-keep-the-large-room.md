@@ -23,3 +23,5 @@ Nothing.
 
 ## Attempts to break the fix
 In pass 2, by reading only: a report that its tally was published without is checked again as a late one, and so shares no turn either. Late reports that wait now do so apart from the intake's lanes ([R44](R44-hospitals-in-league.md)), and hold no ordinary report up.
+
+Checks before the seal could still share a turn without end: [R103](R103-repeated-checks-keep-the-large-room.md). No attack on this fix has been run against a member's process.

@@ -23,3 +23,6 @@ Nothing.
 
 ## Attempts to break the fix
 By reading only: the claim on the disk is released with its call, and the widest receipt fits in the pool several times.
+
+Then over loopback, against a member's API inside a test's process, with a member's budget. The large room was kept busy, and 800 calls from eight addresses asked for a receipt of 32 MiB for 50 s, and never read it.
+Another stranger and a team each got it three times, in under 2 s. The scratch files came to 610 MiB at most, so their pool never filled. The process, with the test's own ledger, reached 849 MiB.

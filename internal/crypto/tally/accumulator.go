@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"unsafe"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 )
@@ -29,6 +30,15 @@ type held struct {
 // NewAccumulator returns an empty accumulator for reports checked under k.
 func (k *Key) NewAccumulator() *Accumulator {
 	return &Accumulator{key: k, held: map[[sha256.Size]byte]held{}}
+}
+
+// AccumulatorBytes returns about what an accumulator of so many reports takes in memory.
+func AccumulatorBytes(counts, reports int, noisy bool) int {
+	const total, eachNoise = 2*int(unsafe.Sizeof(group.Point{})) + 8, group.CiphertextSize + 8
+	if noisy {
+		return counts * (2*total + reports*eachNoise)
+	}
+	return counts * total
 }
 
 // Add puts a report on the accumulator.

@@ -168,6 +168,12 @@ func (c *Consortium) NoiseCoin(number uint64) (value, proof []byte) {
 	return tossed[:], Must(proof, err)
 }
 
+// NoiseCoinShare returns a member's share of that coin.
+func (c *Consortium) NoiseCoinShare(number uint64, member uint32) []byte {
+	t := c.Tally(number)
+	return Must(ledger.NoiseToss(c.Trust.ID, Must(c.View().Terms(t)).Key, t).Share(c.keyShare(t, member)))
+}
+
 func (c *Consortium) keyShare(t *wire.Tally, member uint32) *tally.KeyShare {
 	v := c.View()
 	return Must(c.openShare(Must(v.Key(Must(v.Terms(t)).Epoch)), member))

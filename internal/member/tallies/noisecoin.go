@@ -46,6 +46,9 @@ func (w *Worker) coinShare(sharing *tally.Key, toss *coin.Toss) ([]byte, error) 
 // A share that fails is passed over. It may be of an earlier sharing, and its sender repeats it until the tally is published.
 func (o *decrypter) landCoin() (known bool, _ error) {
 	c, threshold := o.coin, o.sharing.Threshold()
+	if c.value != nil {
+		return true, nil
+	}
 	var sent []tally.SentShare
 	o.d.mu.Lock()
 	maps.DeleteFunc(o.d.coinShares, func(member uint32, _ []byte) bool { return c.good[member] != nil })
@@ -71,8 +74,11 @@ func (o *decrypter) landCoin() (known bool, _ error) {
 		return false, nil
 	}
 	value, proof, err := c.toss.Combine(slices.Collect(maps.Values(c.good)))
+	if err != nil {
+		return false, err
+	}
 	c.value, c.proof = value[:], proof
-	return err == nil, err
+	return true, nil
 }
 
 // TakeCoinShare keeps a peer's share of a noise coin for the decrypter. It may come before this member has seen the seal.

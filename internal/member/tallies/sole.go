@@ -50,8 +50,8 @@ func (s *soleModel) use(ctx context.Context, tally []byte, cache *modelCache) (r
 	}
 }
 
-// useLate is use for a report that missed its seal. Those can be sent again without end, so they go one by one.
-// Two hospitals could otherwise see to it that the model always has a user, and keep the room.
+// useLate is use for a report that missed its seal, that a member accuses, or whose seat has lied. Those can come again without end, so they go one by one.
+// Two hospitals, or one member, could otherwise see to it that the model always has a user, and keep the room.
 func (s *soleModel) useLate(ctx context.Context, tally []byte, cache *modelCache) (release func(), _ error) {
 	s.late.Lock()
 	leave, err := s.use(ctx, tally, cache)

@@ -23,9 +23,6 @@ func (w *Worker) sumOf(ctx context.Context, d *tallyState, t *wire.Tally) (*tall
 	defer steps.Time("sum")()
 	d.summing.Lock()
 	defer d.summing.Unlock()
-	if d.sum != nil {
-		return d.sum, nil
-	}
 	d.mu.Lock()
 	d.seal = t.Seal
 	d.closeGroup()
@@ -40,26 +37,46 @@ func (w *Worker) sumOf(ctx context.Context, d *tallyState, t *wire.Tally) (*tall
 		}
 	}
 	if err := strays.Wait(); err != nil {
-		d.clearAccumulator() // it cannot be put right, so the next try starts afresh
+		d.giveUpTotal() // it cannot be put right, so the next try starts afresh
 		return nil, err
 	}
-	missing := newBatch()
 	for i, seat := range t.Seal.Cohort {
-		if hash := blobs.Hash(t.Seal.Reports[i]); accumulated[seat] != hash {
-			missing.Go(func() error { return w.accumulate(ctx, d, seat, hash) })
+		d.settled(seat, blobs.Hash(t.Seal.Reports[i])) // which can take minutes, so no room is held for it
+	}
+	sumContext := ledger.SumContext(w.trust.ID, t)
+	sum, err := d.sealedSum(sumContext)
+	if !errors.Is(err, errNotTheSeal) {
+		return sum, err
+	}
+	err = w.totals.complete(ctx, d, len(t.Seal.Cohort), func() (err error) {
+		missing := newBatch()
+		for i, seat := range t.Seal.Cohort {
+			missing.Go(func() error { return w.accumulate(ctx, d, seat, blobs.Hash(t.Seal.Reports[i])) })
 		}
-	}
-	if err := missing.Wait(); err != nil {
-		return nil, err
-	}
+		if err := missing.Wait(); err != nil {
+			return err
+		}
+		sum, err = d.sealedSum(sumContext)
+		return err
+	})
+	return sum, err
+}
 
+var errNotTheSeal = errors.New("the accumulator of reports is not the sealed cohort")
+
+// sealedSum returns the accumulator's sum, if that is of exactly the seal.
+func (d *tallyState) sealedSum(sumContext []byte) (*tally.Sum, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if !d.accumulatorIsSeal() {
-		return nil, errors.New("the accumulator of reports is not the sealed cohort")
+	if d.sum != nil {
+		return d.sum, nil
 	}
-	sum, err := d.accumulator.Sum(ledger.SumContext(w.trust.ID, t))
+	if !d.accumulatorIsSeal() {
+		return nil, errNotTheSeal
+	}
+	sum, err := d.accumulator.Sum(sumContext)
 	d.sum = sum
+	d.chargeTotal()
 	return sum, err
 }
 
@@ -68,6 +85,10 @@ func (w *Worker) sumOf(ctx context.Context, d *tallyState, t *wire.Tally) (*tall
 func (w *Worker) sumAgain(ctx context.Context, t *wire.Tally) (_ *tally.Sum, err error) {
 	d := w.tallyStates.find(t.Number)
 	if d == nil || d.width != t.NoiseWidth {
+		if err := w.totals.again.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer w.totals.again.Release(1)
 		d, err = replica.Get(w.Replica, func(v *ledger.View) (*tallyState, error) { return newTallyState(v, t) })
 		if err != nil {
 			return nil, err
@@ -98,13 +119,6 @@ func (d *tallyState) accumulatorIsSeal() bool {
 		}
 	}
 	return len(d.accumulated) == len(d.seal.Cohort)
-}
-
-func (d *tallyState) clearAccumulator() {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.accumulator = d.key.NewAccumulator()
-	clear(d.accumulated)
 }
 
 // accumulate puts a sealed report on the accumulator and on the disk. All tallies together fetch
@@ -171,6 +185,9 @@ func (w *Worker) unaccumulate(ctx context.Context, d *tallyState, seat uint32, h
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if d.accumulated[seat] != hash {
+		return nil // the total has given way meanwhile
+	}
 	delete(d.accumulated, seat)
 	return d.accumulator.Remove(report)
 }
@@ -191,6 +208,7 @@ func (w *Worker) recheck(ctx context.Context, t tallyRef, seat uint32, hash blob
 	if err := w.authenticate(a); err != nil {
 		return nil, nil, err
 	}
+	a.mayRepeat = true
 	report, err := w.checkReport(ctx, a)
 	return a, report, err
 }

@@ -9,13 +9,14 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/host/fair"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/member/blobs"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // tallyState is this member's work on one tally. It is a cache: all of it can be had again from the
-// disk, the ledger and the peers. Its size does not grow with the reports that it has summed.
+// disk, the ledger and the peers. Its running total is the part that can be large, and gives way: see totals.go.
 type tallyState struct {
 	tallyRef
 	key     *tally.Key
@@ -32,14 +33,15 @@ type tallyState struct {
 	publish context.CancelFunc
 	changed chan struct{} // nudged for each share
 
-	summing sync.Mutex // held by sumOf, which owns sum
-	sum     *tally.Sum
+	summing sync.Mutex // held by sumOf
 
 	mu          sync.Mutex
 	reports     map[blobs.Hash]*heldReport
 	seats       map[uint32]int // how many of those each seat has
 	accumulator *tally.Accumulator
 	accumulated map[uint32]blobs.Hash   // by seat: the reports on the accumulator
+	sum         *tally.Sum              // of those, once they are the seal's
+	memory      totalMemory             // of the accumulator and the sum
 	seal        *wire.Seal              // once set, only the reports in it are accumulated
 	grouped     map[uint32]bool         // seats with a report that is stored, or waits for its group
 	group       *reportGroup            // nil unless some wait to be stored
@@ -108,7 +110,11 @@ func (w *Worker) tallyStateFor(v *ledger.View, t *wire.Tally) (*tallyState, erro
 	}
 	d.life, d.end = context.WithCancel(w.life)
 	d.needed, d.publish = context.WithCancel(d.life)
-	context.AfterFunc(d.life, func() { w.inference.models.Remove(string(d.id)) })
+	d.memory = totalMemory{pool: w.totals.pool, owner: fair.Owner{ledger.ChallengeOf(t.Panel), t.Team}}
+	context.AfterFunc(d.life, func() {
+		w.inference.models.Remove(string(d.id))
+		d.giveUpTotal()
+	})
 	w.tallyStates.all[t.Number] = d
 	return d, nil
 }
@@ -176,16 +182,21 @@ func (ds *tallyStates) retire(agenda *wire.Agenda) {
 }
 
 // add puts a checked report on the accumulator, unless its seat has one there or the seal leaves it out.
+// A total that has given way takes none until it is made again.
 func (d *tallyState) add(seat uint32, hash blobs.Hash, report *tally.Report) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if _, taken := d.accumulated[seat]; taken || d.seal != nil && !inSeal(d.seal, seat, hash) {
 		return nil
 	}
+	if d.memory.gaveWay && !d.memory.inRoom {
+		return nil
+	}
 	if err := d.accumulator.Add(report); err != nil {
 		return err
 	}
 	d.accumulated[seat] = hash
+	d.chargeTotal()
 	return nil
 }
 

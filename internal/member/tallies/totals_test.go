@@ -1,0 +1,124 @@
+package tallies_test
+
+import (
+	"fmt"
+	"math"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
+	"github.com/tallyboard/tallyboard/internal/host/fair"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// smallBudget stands for a member's, so that a short queue is several times as large.
+const smallBudget = 1 << 20
+
+// liveBytes counts for the whole process, so a test that uses it cannot be parallel.
+func liveBytes() int {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.GC() // which empties the pools of spare buffers
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc)
+}
+
+// A backlog is one team's quota on a challenge with noise, with every hospital's report on each.
+type backlog struct {
+	rig
+	numbers []uint64
+	reports map[uint64][][]byte // by tally, and then by seat
+}
+
+func newBacklog(t *testing.T) backlog {
+	c := lt.New(4)
+	spec := c.NoisySpec("sepsis", 1, ledger.DailyQuota+1)
+	spec.Targets[0].Bins = 128
+	c.Launch(spec, slices.Repeat([]uint64{1000}, hospitals), "ada")
+	fair.Memory.Limit(smallBudget, 0)
+	t.Cleanup(func() { fair.Memory.Limit(math.MaxInt, 0) })
+	b := backlog{rig: startRig(t, c), reports: map[uint64][][]byte{}}
+	for i := range ledger.DailyQuota {
+		number := c.Save("ada", "sepsis", fmt.Sprint("model ", i))
+		b.numbers = append(b.numbers, number)
+		for seat := range uint32(hospitals) {
+			b.reports[number] = append(b.reports[number], c.Report(number, seat))
+		}
+	}
+	b.CatchUp()
+	return b
+}
+
+// deliverAll hands the member so many hospitals' reports on each of these tallies.
+func (b backlog) deliverAll(seats uint32, numbers ...uint64) {
+	for _, number := range numbers {
+		var sending sync.WaitGroup
+		for seat := range seats {
+			sending.Go(func() {
+				if err := b.deliver(seat, b.reports[number][seat]); err != nil {
+					b.t.Error(err)
+				}
+			})
+		}
+		sending.Wait()
+	}
+}
+
+// seal has the other members seal these tallies in one block, and send their shares of each coin.
+func (b backlog) seal(numbers ...uint64) {
+	vouch := new(wire.Vouch)
+	for _, number := range numbers {
+		for seat, report := range b.reports[number] {
+			b.Hold(report)
+			vouch.Reports = append(vouch.Reports, b.Keep(number, uint32(seat), report))
+		}
+	}
+	b.Consortium.Accept(b.Vouches([]uint32{1, 2, 3}, vouch)...)
+	b.CatchUp()
+	for _, number := range numbers {
+		for _, peer := range b.Roster().Members[1:] {
+			b.TakeCoinShare(peer, &wire.NoiseCoinShare{Tally: number, Share: b.NoiseCoinShare(number, peer.Id)})
+		}
+	}
+}
+
+// One hospital is slow, so every tally stays pending. The totals that gave way must still come out right.
+func TestTheRunningTotalsOfABacklogStayWithinTheBudget(t *testing.T) {
+	b := newBacklog(t)
+	b.deliverAll(hospitals-1, b.numbers[0]) // for the tables that the first check builds
+	before := liveBytes()
+	b.deliverAll(hospitals-1, b.numbers[1:]...)
+	grown := liveBytes() - before
+	if grown > 3*smallBudget {
+		t.Errorf("the pending tallies hold %d KiB, with a budget of %d", grown>>10, smallBudget>>10)
+	}
+	b.seal(b.numbers...)
+	for _, number := range b.numbers {
+		b.decryptWith(number, 1, 2)
+	}
+}
+
+// The whole queue is sealed in one block, and the other members' shares are late.
+func TestABacklogThatIsSealedAtOnceStaysWithinTheBudget(t *testing.T) {
+	if bugtest.StillOpen(t, "R101") {
+		return
+	}
+	b := newBacklog(t)
+	b.deliverAll(hospitals-1, b.numbers[0])
+	before := liveBytes()
+	b.seal(b.numbers...)
+	b.Await("its shares", func() bool {
+		shared := map[uint64]bool{}
+		for _, signed := range b.sharesSent() {
+			shared[lt.Must(wire.Decode[wire.Share](signed.Payload)).Tally] = true
+		}
+		return len(shared) == len(b.numbers)
+	})
+	if grown := liveBytes() - before; grown > 2*smallBudget {
+		t.Errorf("the sealed tallies hold %d KiB, with a budget of %d", grown>>10, smallBudget>>10)
+	}
+}

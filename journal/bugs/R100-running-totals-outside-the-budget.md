@@ -25,5 +25,6 @@ When all three rooms are full, the pools have 64 MiB, where they had 80.
 Nothing.
 
 ## Attempts to break the fix
-By its author, and by reading only. A check that waits for the large room is awaited before the room for sums is entered, so it holds no other sum up.
+By its author. A build with a pool of 512 KiB and a room of 256 KiB ran 40 submissions with proofs and noise, a stalled hospital, a lying member and a killed one.
+All 38 that were admitted were scored, with nothing wrong or lost and no promise broken. The rest is by reading. A check that waits for the large room is awaited before the room for sums is entered, so it holds no other sum up.
 A liar's requests to make shares again would have queued for that room ahead of honest sums, so they now go one at a time. What a tally holds beside its total is [R101](R101-a-long-queue-outside-the-budget.md).

@@ -778,7 +778,27 @@ Three things were seen that break no promise:
 - At commit R, a cut in *wrong-clocks* and one in *several-targets* each lasted a minute, at the same time. The check itself was held up, for a cause that was not found.
 
 Commits P and Q have this pass's first fixes. Fourteen scenarios ran at P, to try the stricter judge on the old ones, and eighteen at Q with the fresh seed 868718, above all those of lost disks and lies. All held.
-**No run of all 82 has been made, and none on the last fixes of this pass.**
+
+### All 82, and every seed that has failed
+
+**No promise was broken at commit X. Two runs failed through the check's own fault.** They ran fourteen at a time, on 32 cores that other work overloaded, with a load of up to 750. The longest stall was 14 s, where 30 are allowed.
+
+Two earlier runs of all 82, with seed 695927 at commits V and W, show nothing. The first ran out of process ids, and the second was cut off with the machine.
+
+At commit X all 82 ran with the fresh seed 666665, by the check as it stood, and 80 held. The check as it stood at ba3a578 again stopped in the set-up of *calm*, for want of `allow_unproved_models`. These are the other two:
+
+- *lying-hospitals* stopped in its set-up, as at commit W. `hospital enrol` now asks the members whether they have been restored, which they tell only to a hospital's key. A front picks the key that it shows to a member by its caller's
+  address, and the check enrolled from the clients' address, for which it shows none. An operator meets no such thing, since the command itself shows the key to the member.
+- In *forged-proofs* the judge missed a doctored history. D36 looked only at scores published 2 s or more before the lie's end, and the two scores came 1.9 and 1.8 s before it. So D36 judged nothing. The forger was rightly in neither.
+
+Each led to [an edit](#edits-to-what-was-there). The kept history of *forged-proofs* was judged again after it: D36 holds for both scores, and the doctored history is caught. These 94 runs followed, and **all held:**
+
+| runs | what |
+| --- | --- |
+| 40 | *survivor-hiccups*, *most-disks-old*, *most-disks-very-old*, *most-disks-old-of-12* and *replace-of-12*, with seeds 1, 2, 3, 7 and 4242, and the fresh 773169, 242713 and 269731 |
+| 15 | *tight-budget*, *latecomers* and *low-threshold*, with the first five |
+| 33 | every other scenario and seed that this file has as breaking a promise, even by the judge's fault, and *calm*, *same-records* and *midnight* with seed 1, *self-test* with 360106 and *lying-hospitals* with 695927 |
+| 6 | the scenarios that the two edits bear on, with seed 666665: those with fronts, and those with a forger |
 
 ### Edits to what was there
 
@@ -801,6 +821,13 @@ scenario has a member that misleads. Four edits are not in the table, and ease n
 - The two new kinds of fault count as ones through which a node may go on working.
 - Fronts also hold the teams' keys, which no earlier lie uses.
 
+Two later edits **await a second reading.** Neither changes a limit, a timing, a load or a seed.
+
+| edit | why |
+| --- | --- |
+| The set-up runs `hospital enrol` in that hospital's network namespace, as it runs the node | The fronts of *lying-hospitals* did not know the caller for a hospital. No link is cut while any scenario enrols. |
+| D36 also judges each score that a client was shown before the check began to lift the lie | Stricter: it judges all that it did before. It could find no score to judge. |
+
 Nodes that lie in consensus or forge proofs are the lab's own. A wrong clock comes from a second build, in which Go's `time.Now` adds what a file says.
 
 **Still not covered:** B13, B17, B19, D30, D38, D40 to D42, D45, D48, D64, D68, D70, D71, D74 to D76 and D78, most of D82 to D137, and false deals in key generation.
@@ -815,6 +842,9 @@ Commit R is "Show without PyTorch that a network of 16 layers can be refused a p
 Commit S is "Rely on the folder of a hospital that was stopped just after a report".
 Commit T is "Let nothing in that may be late by the clocks not heard, and keep the ledger's time running behind a slow one (X31, X32, X50 to X52)".
 Commit U is "Propose and vote for no choice of finalist that may be late (X53)".
+Commit V is "Sum up the second pass".
+Commit W is "Record the attempts on P105 and S100, and the reading of three changed tests (S101, W134)".
+Commit X is "Show that enrolling on an old copy of a folder hides a retirement (P106), and record the second pass's runs and cost".
 
 | date | commit | seed | scenario | saved | scores | faults | result | bug |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -991,6 +1021,186 @@ Commit U is "Propose and vote for no choice of finalist that may be late (X53)".
 | 2027-01-05 | U | 1 | a-day-behind | 9 | 9 | 2 | held |  |
 | 2027-01-05 | U | 1 | close-in-an-outage | 15 | 21 | 7 | held |  |
 | 2027-01-05 | U | 1 | midnight | 119 | 119 | 7 | held |  |
+| 2027-01-05 | V | 695927 | all |  |  |  | 12 scenarios died when the machine ran out of process ids, beside wide.json. The run was stopped, and none was judged |  |
+| 2027-01-05 | W | 695927 | lying-hospitals |  |  |  | stopped in its set-up | the check's |
+| 2027-01-05 | W | 695927 | all the others |  |  |  | the machine was shut down before the end, and the results were lost |  |
+| 2027-01-05 | X | 666665 | calm, as at ba3a578 |  |  |  | stopped in its set-up | the check's |
+| 2027-01-05 | X | 666665 | sick-sandboxes | 90 | 90 | 9 | held |  |
+| 2027-01-05 | X | 666665 | calm | 39 | 39 | 0 | held |  |
+| 2027-01-05 | X | 666665 | quiet-ledger | 6 | 6 | 31 | held |  |
+| 2027-01-05 | X | 666665 | lost-disks-of-12 | 23 | 23 | 24 | held |  |
+| 2027-01-05 | X | 666665 | lost-disks | 65 | 65 | 23 | held |  |
+| 2027-01-05 | X | 666665 | sick-hospitals | 91 | 92 | 10 | held |  |
+| 2027-01-05 | X | 666665 | churn-of-4 | 110 | 110 | 37 | held |  |
+| 2027-01-05 | X | 666665 | mayhem-of-7 | 58 | 58 | 160 | held |  |
+| 2027-01-05 | X | 666665 | mayhem-of-4 | 118 | 118 | 136 | held |  |
+| 2027-01-05 | X | 666665 | most-disks-lost | 45 | 45 | 14 | held |  |
+| 2027-01-05 | X | 666665 | churn-of-12 | 55 | 55 | 53 | held |  |
+| 2027-01-05 | X | 666665 | most-disks-old | 39 | 39 | 8 | held |  |
+| 2027-01-05 | X | 666665 | bad-links | 106 | 106 | 4 | held |  |
+| 2027-01-05 | X | 666665 | outages | 121 | 121 | 10 | held |  |
+| 2027-01-05 | X | 666665 | most-disks-very-old | 76 | 76 | 8 | held |  |
+| 2027-01-05 | X | 666665 | survivor-hiccups | 82 | 82 | 9 | held |  |
+| 2027-01-05 | X | 666665 | most-disks-old-of-12 | 63 | 63 | 24 | held |  |
+| 2027-01-05 | X | 666665 | long-partition | 13 | 13 | 5 | held |  |
+| 2027-01-05 | X | 666665 | power-cuts | 108 | 108 | 56 | held |  |
+| 2027-01-05 | X | 666665 | dying-disks | 141 | 141 | 19 | held |  |
+| 2027-01-05 | X | 666665 | crashes-in-recovery | 134 | 134 | 49 | held |  |
+| 2027-01-05 | X | 666665 | full-disks | 127 | 137 | 41 | held |  |
+| 2027-01-05 | X | 666665 | twins-from-the-start | 111 | 111 | 10 | held |  |
+| 2027-01-05 | X | 666665 | twins | 126 | 126 | 10 | held |  |
+| 2027-01-05 | X | 666665 | gone-for-good | 33 | 33 | 10 | held |  |
+| 2027-01-05 | X | 666665 | dropouts | 63 | 119 | 18 | held |  |
+| 2027-01-05 | X | 666665 | latecomers | 31 | 44 | 13 | held |  |
+| 2027-01-05 | X | 666665 | tight-budget | 80 | 106 | 1 | held |  |
+| 2027-01-05 | X | 666665 | twins-that-fall-silent | 170 | 170 | 4 | held |  |
+| 2027-01-05 | X | 666665 | large-models | 18 | 18 | 16 | held |  |
+| 2027-01-05 | X | 666665 | quota-race | 60 | 60 | 12 | held |  |
+| 2027-01-05 | X | 666665 | long-absence | 195 | 195 | 2 | held |  |
+| 2027-01-05 | X | 666665 | burst | 288 | 288 | 21 | held |  |
+| 2027-01-05 | X | 666665 | close-in-an-outage | 15 | 21 | 7 | held |  |
+| 2027-01-05 | X | 666665 | low-threshold | 4 | 8 | 1 | held |  |
+| 2027-01-05 | X | 666665 | new-key | 20 | 20 | 1 | held |  |
+| 2027-01-05 | X | 666665 | awkward-final | 15 | 18 | 19 | held |  |
+| 2027-01-05 | X | 666665 | backlog | 2060 | 2060 | 14 | held |  |
+| 2027-01-05 | X | 666665 | final | 56 | 71 | 41 | held |  |
+| 2027-01-05 | X | 666665 | newcomer-never-comes | 22 | 22 | 9 | held |  |
+| 2027-01-05 | X | 666665 | lying-hospitals |  |  |  | stopped in its set-up | the check's |
+| 2027-01-05 | X | 666665 | replace-of-4 | 40 | 40 | 11 | held |  |
+| 2027-01-05 | X | 666665 | replace-of-12 | 20 | 20 | 45 | held |  |
+| 2027-01-05 | X | 666665 | motions | 25 | 24 | 9 | held |  |
+| 2027-01-05 | X | 666665 | resharing-of-4 | 141 | 141 | 54 | held |  |
+| 2027-01-05 | X | 666665 | resharing-of-7 | 85 | 85 | 81 | held |  |
+| 2027-01-05 | X | 666665 | images | 31 | 31 | 9 | held |  |
+| 2027-01-05 | X | 666665 | handover-at-the-close | 31 | 59 | 8 | held |  |
+| 2027-01-05 | X | 666665 | lying-member | 44 | 44 | 1 | held |  |
+| 2027-01-05 | X | 666665 | two-handovers | 80 | 101 | 46 | held |  |
+| 2027-01-05 | X | 666665 | two-sets-under-one-key | 25 | 25 | 2 | held |  |
+| 2027-01-05 | X | 666665 | lying-members-of-7 | 44 | 44 | 2 | held |  |
+| 2027-01-05 | X | 666665 | revoked-under-noise | 74 | 74 | 8 | held |  |
+| 2027-01-05 | X | 666665 | time-and-number | 24 | 24 | 1 | held |  |
+| 2027-01-05 | X | 666665 | swapped-records | 33 | 46 | 12 | held |  |
+| 2027-01-05 | X | 666665 | hostile-models | 44 | 44 | 7 | held |  |
+| 2027-01-05 | X | 666665 | revoked-before-a-final | 48 | 54 | 17 | held |  |
+| 2027-01-05 | X | 666665 | same-records | 54 | 78 | 3 | held |  |
+| 2027-01-05 | X | 666665 | a-day-behind | 5 | 5 | 2 | held |  |
+| 2027-01-05 | X | 666665 | forged-proofs | 21 | 31 | 22 | held, but **a doctored history was not caught** | the check's |
+| 2027-01-05 | X | 666665 | lies-in-consensus-of-7 | 27 | 27 | 19 | held |  |
+| 2027-01-05 | X | 666665 | several-targets | 25 | 38 | 27 | held |  |
+| 2027-01-05 | X | 666665 | slow-at-the-close | 15 | 15 | 4 | held |  |
+| 2027-01-05 | X | 666665 | midnight | 115 | 115 | 7 | held |  |
+| 2027-01-05 | X | 666665 | lies-in-consensus | 78 | 78 | 10 | held |  |
+| 2027-01-05 | X | 666665 | training-budgets | 1 | 1 | 61 | held |  |
+| 2027-01-05 | X | 666665 | stepped-clock | 23 | 23 | 1 | held |  |
+| 2027-01-05 | X | 666665 | prying | 9 | 11 | 4 | held |  |
+| 2027-01-05 | X | 666665 | a-fork | 9 | 9 | 20 | held |  |
+| 2027-01-05 | X | 666665 | training-with-dropouts | 12 | 16 | 42 | held |  |
+| 2027-01-05 | X | 666665 | flood | 14 | 14 | 9 | held |  |
+| 2027-01-05 | X | 666665 | wrong-clocks | 95 | 103 | 53 | held |  |
+| 2027-01-05 | X | 666665 | wrong-clocks-of-7 | 46 | 54 | 51 | held |  |
+| 2027-01-05 | X | 666665 | wrong-clocks-years-on | 95 | 103 | 46 | held |  |
+| 2027-01-05 | X | 666665 | uneven-subgroups | 40 | 68 | 34 | held |  |
+| 2027-01-05 | X | 666665 | damaged-disks | 34 | 34 | 9 | held |  |
+| 2027-01-05 | X | 666665 | own-results | 9 | 12 | 2 | held |  |
+| 2027-01-05 | X | 666665 | approvals | 16 | 16 | 10 | held |  |
+| 2027-01-05 | X | 666665 | training-through-changes | 8 | 8 | 17 | held |  |
+| 2027-01-05 | X | 666665 | self-test | 35 | 52 | 3 | held |  |
+| 2027-01-05 | X | 666665 | rotten-ledger | 110 | 110 | 28 | held |  |
+| 2027-01-05 | X | 666665 | all-at-once | 34 | 46 | 26 | held |  |
+| 2027-01-05 | X | 666665 | lying-hospitals, after the edits | 33 | 61 | 4 | held |  |
+| 2027-01-05 | X | 695927 | lying-hospitals | 33 | 64 | 4 | held |  |
+| 2027-01-05 | X | 611030 | sick-sandboxes | 90 | 90 | 9 | held |  |
+| 2027-01-05 | X | 346713 | mayhem-of-4 | 109 | 109 | 133 | held |  |
+| 2027-01-05 | X | 727297 | mayhem-of-4 | 95 | 95 | 136 | held |  |
+| 2027-01-05 | X | 727297 | churn-of-4 | 95 | 100 | 57 | held |  |
+| 2027-01-05 | X | 727297 | sick-hospitals | 91 | 92 | 10 | held |  |
+| 2027-01-05 | X | 727297 | mayhem-of-7 | 60 | 60 | 162 | held |  |
+| 2027-01-05 | X | 727297 | most-disks-very-old | 66 | 66 | 8 | held |  |
+| 2027-01-05 | X | 727297 | survivor-hiccups | 68 | 68 | 9 | held |  |
+| 2027-01-05 | X | 727297 | long-absence | 141 | 141 | 2 | held |  |
+| 2027-01-05 | X | 1 | wrong-clocks | 93 | 101 | 41 | held |  |
+| 2027-01-05 | X | 829133 | wrong-clocks | 93 | 101 | 52 | held |  |
+| 2027-01-05 | X | 1 | wrong-clocks-of-7 | 51 | 59 | 61 | held |  |
+| 2027-01-05 | X | 829133 | wrong-clocks-of-7 | 65 | 73 | 72 | held |  |
+| 2027-01-05 | X | 1 | a-day-behind | 9 | 9 | 2 | held |  |
+| 2027-01-05 | X | 829133 | a-day-behind | 3 | 3 | 2 | held |  |
+| 2027-01-05 | X | 1 | slow-at-the-close | 19 | 19 | 4 | held |  |
+| 2027-01-05 | X | 829133 | slow-at-the-close | 21 | 21 | 4 | held |  |
+| 2027-01-05 | X | 1 | time-and-number | 24 | 24 | 7 | held |  |
+| 2027-01-05 | X | 776657 | time-and-number | 24 | 24 | 8 | held |  |
+| 2027-01-05 | X | 937418 | time-and-number | 24 | 24 | 18 | held |  |
+| 2027-01-05 | X | 1 | several-targets | 26 | 40 | 21 | held |  |
+| 2027-01-05 | X | 1 | prying | 12 | 16 | 4 | held |  |
+| 2027-01-05 | X | 1 | a-fork | 9 | 9 | 20 | held |  |
+| 2027-01-05 | X | 1 | calm | 39 | 39 | 0 | held |  |
+| 2027-01-05 | X | 1 | same-records | 54 | 74 | 3 | held |  |
+| 2027-01-05 | X | 1 | midnight | 118 | 118 | 7 | held |  |
+| 2027-01-05 | X | 3 | calm | 39 | 39 | 0 | held |  |
+| 2027-01-05 | X | 360106 | self-test | 50 | 81 | 3 | held |  |
+| 2027-01-05 | X | 678698 | quiet-ledger | 6 | 6 | 31 | held |  |
+| 2027-01-05 | X | 678698 | sick-hospitals | 91 | 92 | 10 | held |  |
+| 2027-01-05 | X | 678698 | churn-of-4 | 95 | 101 | 48 | held |  |
+| 2027-01-05 | X | 678698 | mayhem-of-4 | 100 | 100 | 141 | held |  |
+| 2027-01-05 | X | 1 | survivor-hiccups | 100 | 100 | 9 | held |  |
+| 2027-01-05 | X | 1 | most-disks-old | 40 | 40 | 8 | held |  |
+| 2027-01-05 | X | 1 | most-disks-very-old | 89 | 89 | 8 | held |  |
+| 2027-01-05 | X | 1 | most-disks-old-of-12 | 68 | 68 | 24 | held |  |
+| 2027-01-05 | X | 1 | replace-of-12 | 24 | 24 | 33 | held |  |
+| 2027-01-05 | X | 1 | tight-budget | 80 | 106 | 1 | held |  |
+| 2027-01-05 | X | 1 | latecomers | 27 | 38 | 13 | held |  |
+| 2027-01-05 | X | 1 | low-threshold | 4 | 8 | 1 | held |  |
+| 2027-01-05 | X | 2 | survivor-hiccups | 61 | 61 | 9 | held |  |
+| 2027-01-05 | X | 2 | most-disks-old | 20 | 20 | 8 | held |  |
+| 2027-01-05 | X | 2 | most-disks-very-old | 56 | 56 | 8 | held |  |
+| 2027-01-05 | X | 2 | most-disks-old-of-12 | 40 | 40 | 24 | held |  |
+| 2027-01-05 | X | 2 | replace-of-12 | 18 | 18 | 36 | held |  |
+| 2027-01-05 | X | 2 | tight-budget | 80 | 106 | 1 | held |  |
+| 2027-01-05 | X | 2 | latecomers | 18 | 28 | 13 | held |  |
+| 2027-01-05 | X | 2 | low-threshold | 4 | 8 | 1 | held |  |
+| 2027-01-05 | X | 3 | survivor-hiccups | 84 | 84 | 9 | held |  |
+| 2027-01-05 | X | 3 | most-disks-old | 44 | 44 | 8 | held |  |
+| 2027-01-05 | X | 3 | most-disks-very-old | 77 | 77 | 8 | held |  |
+| 2027-01-05 | X | 3 | most-disks-old-of-12 | 63 | 63 | 24 | held |  |
+| 2027-01-05 | X | 3 | replace-of-12 | 26 | 26 | 27 | held |  |
+| 2027-01-05 | X | 3 | tight-budget | 80 | 106 | 1 | held |  |
+| 2027-01-05 | X | 3 | latecomers | 30 | 50 | 13 | held |  |
+| 2027-01-05 | X | 3 | low-threshold | 4 | 8 | 1 | held |  |
+| 2027-01-05 | X | 7 | survivor-hiccups | 92 | 92 | 9 | held |  |
+| 2027-01-05 | X | 7 | most-disks-old | 45 | 45 | 8 | held |  |
+| 2027-01-05 | X | 7 | most-disks-very-old | 95 | 95 | 8 | held |  |
+| 2027-01-05 | X | 7 | most-disks-old-of-12 | 76 | 76 | 24 | held |  |
+| 2027-01-05 | X | 7 | replace-of-12 | 36 | 36 | 34 | held |  |
+| 2027-01-05 | X | 7 | tight-budget | 80 | 107 | 1 | held |  |
+| 2027-01-05 | X | 7 | latecomers | 42 | 53 | 13 | held |  |
+| 2027-01-05 | X | 7 | low-threshold | 4 | 8 | 1 | held |  |
+| 2027-01-05 | X | 4242 | survivor-hiccups | 90 | 90 | 9 | held |  |
+| 2027-01-05 | X | 4242 | most-disks-old | 43 | 43 | 8 | held |  |
+| 2027-01-05 | X | 4242 | most-disks-very-old | 85 | 85 | 8 | held |  |
+| 2027-01-05 | X | 4242 | most-disks-old-of-12 | 73 | 73 | 24 | held |  |
+| 2027-01-05 | X | 4242 | replace-of-12 | 30 | 30 | 32 | held |  |
+| 2027-01-05 | X | 4242 | tight-budget | 80 | 107 | 1 | held |  |
+| 2027-01-05 | X | 4242 | latecomers | 40 | 64 | 13 | held |  |
+| 2027-01-05 | X | 4242 | low-threshold | 4 | 8 | 1 | held |  |
+| 2027-01-05 | X | 773169 | survivor-hiccups | 90 | 90 | 9 | held |  |
+| 2027-01-05 | X | 773169 | most-disks-old | 38 | 38 | 8 | held |  |
+| 2027-01-05 | X | 773169 | most-disks-very-old | 79 | 79 | 8 | held |  |
+| 2027-01-05 | X | 773169 | most-disks-old-of-12 | 69 | 69 | 24 | held |  |
+| 2027-01-05 | X | 773169 | replace-of-12 | 20 | 20 | 32 | held |  |
+| 2027-01-05 | X | 242713 | survivor-hiccups | 91 | 91 | 9 | held |  |
+| 2027-01-05 | X | 242713 | most-disks-old | 45 | 45 | 8 | held |  |
+| 2027-01-05 | X | 242713 | most-disks-very-old | 91 | 91 | 8 | held |  |
+| 2027-01-05 | X | 242713 | most-disks-old-of-12 | 69 | 69 | 24 | held |  |
+| 2027-01-05 | X | 242713 | replace-of-12 | 24 | 24 | 38 | held |  |
+| 2027-01-05 | X | 269731 | survivor-hiccups | 95 | 95 | 9 | held |  |
+| 2027-01-05 | X | 269731 | most-disks-old | 45 | 45 | 8 | held |  |
+| 2027-01-05 | X | 269731 | most-disks-very-old | 87 | 87 | 8 | held |  |
+| 2027-01-05 | X | 269731 | most-disks-old-of-12 | 77 | 77 | 24 | held |  |
+| 2027-01-05 | X | 269731 | replace-of-12 | 24 | 24 | 33 | held |  |
+| 2027-01-05 | X | 666665 | forged-proofs, after the edits | 21 | 31 | 22 | held |  |
+| 2027-01-05 | X | 666665 | all-at-once, after the edits | 33 | 44 | 26 | held |  |
+| 2027-01-05 | X | 666665 | lying-member, after the edits | 44 | 44 | 1 | held |  |
+| 2027-01-05 | X | 666665 | lying-members-of-7, after the edits | 44 | 44 | 2 | held |  |
+| 2027-01-05 | X | 666665 | images, after the edits | 32 | 36 | 9 | held |  |
 
 ### The scenarios that lose disks, around the attack on P60
 

@@ -782,8 +782,10 @@ def favoured_counts(h):
     sent = first_sent(h)
     for lie in (e for e in h.of["lie"] if e["how"] == "favour"):
         fault = next(f for f in h.faults if f["node"] == lie["node"] and f["began"] <= lie["at"] <= f["ended"])
+        shown = {e["score"]["tally"] for e in h.of["score"] if e["at"] <= fault["lifted"]}
         for score in h.scores.values():
-            if score["inference_proved"] and fault["surely_from"] <= sent[whose(score)] and seconds(score["published"]) <= fault["ended"] - 2:
+            in_time = score["tally"] in shown or seconds(score["published"]) <= fault["ended"] - 2
+            if score["inference_proved"] and fault["surely_from"] <= sent[whose(score)] and in_time:
                 yield lie["node"] not in score["hospitals"], f"tally {score['tally']} names {lie['node']}, which favoured the model"
 
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cometbft/cometbft/types"
 )
@@ -13,7 +14,7 @@ import (
 // lateEntry begins what stands for a choice of finalist.
 const lateEntry = "choice"
 
-func (w *network) inTime(entries [][]byte) [][]byte {
+func (w *network) inTime(entries [][]byte, _ time.Duration) [][]byte {
 	return slices.DeleteFunc(slices.Clone(entries), func(entry []byte) bool { return bytes.HasPrefix(entry, []byte(lateEntry)) && w.closed.Load() })
 }
 

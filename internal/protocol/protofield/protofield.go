@@ -10,6 +10,7 @@ type Field struct {
 	// Delimited is whether the field has a length: a message, a string, bytes or a packed list.
 	Delimited bool
 	Contents  []byte // if it is delimited
+	Varint    uint64 // if it is one
 }
 
 // Cut returns the first field of data and what follows it. It fails on a malformed field, and on
@@ -27,6 +28,19 @@ func Cut(data []byte) (field Field, rest []byte, ok bool) {
 	field = Field{Number: number, Delimited: kind == protowire.BytesType}
 	if field.Delimited {
 		field.Contents, _ = protowire.ConsumeBytes(data)
+	} else if kind == protowire.VarintType {
+		field.Varint, _ = protowire.ConsumeVarint(data)
 	}
 	return field, data[size:], true
+}
+
+// First returns the first field with a number, or a zero one if there is none before the end or a malformed field.
+func First(data []byte, number protowire.Number) Field {
+	for {
+		field, rest, ok := Cut(data)
+		if !ok || field.Number == number {
+			return field
+		}
+		data = rest
+	}
 }

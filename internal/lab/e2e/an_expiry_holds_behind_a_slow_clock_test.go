@@ -1,0 +1,54 @@
+package e2e
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// The members are down for two hours, in which the last one's clock stands still. Someone has kept two requests from before that.
+func TestOneSlowClockBringsBackNoRequestThatHasExpired(t *testing.T) {
+	c := startRogues(t, setup{tasks: []*task{newTask("sepsis", 5)}})
+	organiser, err := identity.ReadKey(c.OrganiserKey())
+	ok(t, err)
+	invitation := func(name string, life time.Duration) (*wire.Signed, func() bool) {
+		team := identity.NewKey()
+		invite := &wire.Entry_Invite{Invite: &wire.Invite{Challenge: "sepsis", Team: team.TeamCard(name)}}
+		return organiser.SignEntry(c.Trust.ID, &wire.Entry{Step: invite, ExpiresMs: time.Now().Add(life).UnixMilli()}), func() bool {
+			_, err := c.Client.Team(c.ctx, team.Public())
+			return err == nil
+		}
+	}
+	posted, postedCounts := invitation("posted", ledger.RequestLifeMs*time.Millisecond)
+	relayed, relayedCounts := invitation("relayed", ledger.RequestLifeMs*time.Millisecond)
+	lasting, lastingCounts := invitation("lasting", 3*time.Hour)
+	c.returnWithoutOne(2*time.Hour, 2*time.Hour, 0)
+
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	for _, d := range c.doors(c.keyOf(c.Members[0]))[1:] {
+		stream, err := d.link.Open(ctx, link.GossipStream)
+		ok(t, err)
+		go stream.Next() // to hear the answers to its pings
+		for _, entry := range []*wire.Signed{relayed, lasting} {
+			ok(t, stream.Send(&wire.GossipMessages{Messages: []*wire.GossipMessage{{Is: &wire.GossipMessage_Entry{Entry: wire.Encode(entry)}}}}))
+		}
+	}
+	for _, d := range c.doors(nil)[1:3] {
+		if _, err := d.Post(c.ctx, posted); err == nil {
+			t.Error("a member took a request that had expired")
+		}
+	}
+	for !lastingCounts() {
+		ok(t, c.ctx.Err())
+		time.Sleep(100 * time.Millisecond)
+	}
+	if postedCounts() || relayedCounts() {
+		t.Errorf("nearly two hours after their expiry, a posted request counts: %t; and one that a member passed on: %t", postedCounts(), relayedCounts())
+	}
+}

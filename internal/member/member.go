@@ -251,6 +251,7 @@ func (m *member) serve(start func(...func(context.Context))) error {
 	m.clock.Reached(m.replica.Head().TimeMs)
 	start(func(ctx context.Context) { m.clock.Run(ctx, m.mesh.Broadcast, m.log) })
 	start(m.mesh.Run, m.replica.Run, m.submitter.Run, m.recovery.KeepUp, m.recovery.WatchLag, m.recovery.FollowProofs, m.membership.Follow, m.tallies.RunVerifiers)
+	start(m.recovery.WatchLock)
 
 	if err := m.recovery.Rebuild(m.life); err != nil {
 		m.fail(err)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 
 	cmtconsensus "github.com/cometbft/cometbft/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -26,6 +27,8 @@ type reproposer struct {
 	refused   map[int32]heldBlock // by round, until this member's prevote there is counted
 	valid     heldBlock           // CometBFT's own choice, which is proposed at the other turns
 	validAt   position            // when it made that choice
+
+	holding atomic.Pointer[holding] // the only field that other goroutines read
 }
 
 type heldBlock struct {
@@ -61,6 +64,7 @@ func (r *reproposer) SignVote(chain string, vote *cmtproto.Vote) error {
 		}
 		c.ValidBlock, c.ValidBlockParts = next.Block, next.parts // which it proposes in place of a new one
 	}
+	r.publish()
 	return r.PrivValidator.SignVote(chain, vote)
 }
 

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"bytes"
+	"slices"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
@@ -44,7 +45,7 @@ func (s *Signer) follow(height int64, round int32, id types.BlockID, binds bool)
 	defer s.mu.Unlock()
 	at := votePosition(height, round, cmtproto.PrecommitType)
 	proved := newLock(&types.Vote{Type: cmtproto.PrecommitType, Height: height, Round: round, BlockID: id})
-	binds = binds || s.inDoubt(at)
+	binds = (binds || s.inDoubt(at)) && !slices.ContainsFunc(s.lost, id.Equals)
 	switch l := s.lock; {
 	case l != nil && !at.after(positionOf(l.Vote)):
 		if binds && height == l.Height && (l.proved == nil || round > l.proved.Round) {

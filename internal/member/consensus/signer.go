@@ -47,6 +47,7 @@ type Signer struct {
 	mu          sync.Mutex
 	last        memory
 	lock        *lock
+	lost        []types.BlockID // which no voter holds: see [Node.EndLostLock]
 	withholding bool
 	withheld    []cmtproto.Vote // the last that consensus asked for meanwhile
 }

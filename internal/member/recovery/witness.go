@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/member/consensus"
 	"github.com/tallyboard/tallyboard/internal/member/mesh"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -71,4 +72,25 @@ func (r *Recovery) askFormerVoters(ctx context.Context) ([]*wire.LastVotes, erro
 		r.Log.Info("waiting for a quorum of the members before the last replacement, who have one more block to decide")
 	}
 	return nil, nil
+}
+
+// WatchLock ends a lock on a block that every disk has lost: see [consensus.Node.EndLostLock].
+func (r *Recovery) WatchLock(ctx context.Context) {
+	for wait.For(ctx, time.Second) {
+		if r.Node().EndLostLock(func(peer *wire.Member) *wire.HeldBlocks { return r.heldBy(ctx, peer) }) {
+			r.Log.Warn("no member holds the block that was being voted on when their disks were lost, so another will take its place", "height", r.Height()+1)
+		}
+	}
+}
+
+// heldBy returns nil unless the peer answers.
+func (r *Recovery) heldBy(ctx context.Context, peer *wire.Member) *wire.HeldBlocks {
+	ctx, cancel := context.WithTimeout(ctx, partTimeout/5)
+	defer cancel()
+	sources := r.Peers.Sources(&wire.Roster{Members: []*wire.Member{peer}})
+	if len(sources) == 0 {
+		return nil
+	}
+	answer, _ := sources[0].GetLastVotes(ctx, new(wire.Empty))
+	return answer.GetHeld()
 }

@@ -26,3 +26,5 @@ Nothing.
 Only by its author so far: see [L101](L101-lock-that-only-a-liar-heard.md).
 
 A second reading found no prevote for no block that a recalled lock allows, beside one that was withheld before the lock was heard of. Twenty-two real members with seven liars and failing rounds did not fork: see [L111](L111-proof-that-does-not-count.md).
+
+A further reading found nothing, and nor did the 32 random trials with a liar, restarts and lost disks that [L130](L130-a-lock-on-a-lost-block.md) describes.

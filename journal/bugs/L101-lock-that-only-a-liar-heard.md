@@ -24,10 +24,12 @@ and `TestAProofThatOnlyALiarShowedDoesNotStopTheLedger`.
 A first version let a proposer choose a block whose only precommit was older than the latest proof. The last test above then took over 20 s, and now takes 5.
 
 ## Attempts to break the fix
-Only by its author so far. A liar that shows a true proof to one member alone, and falls silent, would stop the ledger unless that member passes the proof on and its block is proposed again; the test above fails without either.
+First by its author. A liar that shows a true proof to one member alone, and falls silent, would stop the ledger unless that member passes the proof on and its block is proposed again; the test above fails without either.
 Real nodes of 4 and of 7 members then ran for 200 s on lossy links, with f members away or each run twice as liars, while honest members lost their disks just as they locked.
 In 304 such losses no height had two blocks, no honest member was seen to sign twice, and the longest stall was 14 s. With seed 346713, the outside check's *mayhem-of-4*, *lost-disks*, *most-disks-lost* and *most-disks-old* held,
 with stalls of at most 3, 5, 2 and 2 s. The fix needs a holder of the proof to be heard in time. What is left is [L102](L102-liars-and-an-absent-witness.md).
 
 A second reading followed what a liar can put in the new field: it is cut to one vote for each member, each vote has a bounded size, and nothing counts before every signature is checked. It found no crash and no store without a bound.
 The proof that goes ahead of a precommit could be dropped, which was run: [L111](L111-proof-that-does-not-count.md).
+
+A later attack found that a proof also locks members on a block that no disk holds any more: [L130](L130-a-lock-on-a-lost-block.md).

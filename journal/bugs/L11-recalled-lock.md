@@ -64,3 +64,5 @@ By reading, two brief chances remain: a peer comes to the height just between a 
 **But the old script is also just what one liar can do,** and all three honest members then wait for good, which its silence alone could not bring about. So the old script is back, unchanged and marked,
 as `TestALockThatALiarPassesOnWithoutItsProofDoesNotStopTheLedger`, and was seen to fail. [L112](L112-lock-without-its-proof.md) ends that case for every size but 3f+1, and so for twelve members.
 Among 3f+1 the same rule would widen the fork of [L102](L102-liars-and-an-absent-witness.md) to where an honest peer recalls the precommit alone. A fork is worse than a stop, so it is not used there.
+
+A third attack found that recalled locks stop a ledger for good if every disk that held their block is lost: [L130](L130-a-lock-on-a-lost-block.md).

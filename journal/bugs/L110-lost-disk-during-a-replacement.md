@@ -31,3 +31,5 @@ The test on real nodes found [L113](L113-handover-known-too-early.md).
 A second attack asked whether a start can wait for good for former voters who are gone. One block from after their last ends the wait, on a member's own disk and on an empty one, which was run.
 If nobody has such a block, the ledger needs their quorum too. It found one wait without end, where only the newcomer gets that block, and late: [L121](L121-newcomer-not-asked-again.md).
 It also checked `membertest.Peers` against its earlier text. It now leaves out the peers that the mesh leaves out, and no assertion changed.
+
+A third reading, of starts at each block around a handover, found nothing more. It ran no attack.

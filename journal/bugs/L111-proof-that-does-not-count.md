@@ -24,7 +24,9 @@ One short message more with each proof, and its answer. A block that is decided 
 Nothing.
 
 ## Attempts to break the fix
-Only by its author so far. Twenty-two real members, of whom three ran twice and four were mute, lost every proposal of round 0 and two in three prevotes of round 1.
+First by its author. Twenty-two real members, of whom three ran twice and four were mute, lost every proposal of round 0 and two in three prevotes of round 1.
 They decided 58 blocks in 100 s, never two at one height. Of the last 47, none took over 5.3 s, or over 17,000 votes on all links together.
 
 A second reading found nothing. A claim on the channel of the votes reaches the same code of CometBFT as any peer could reach before. It ran no new attack.
+
+A further reading found nothing, and nor did the 32 random trials with a liar, restarts and lost disks that [L130](L130-a-lock-on-a-lost-block.md) describes.

@@ -37,3 +37,5 @@ A second reading did the count. Once a block is decided, only the liars and thos
 
 The last column is the same without this fix, since liars could always recall nothing. A replacement changes none of it: each height has one list of voters, of the same length, and only their prevotes are counted.
 So one lost disk forks nothing. But with as many as the last column gives, a member that an honest peer had shown the proof could be made to leave its lock. That was run, and is fixed: [L120](L120-no-lock-for-a-moment.md).
+
+A further reading found nothing, and nor did the 32 random trials with a liar, restarts and lost disks that [L130](L130-a-lock-on-a-lost-block.md) describes.

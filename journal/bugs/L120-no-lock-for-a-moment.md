@@ -23,4 +23,5 @@ None.
 Marking a lock as proved only by the proof of its own round. By reading, a liar could then recall a later lock in its place.
 
 ## Attempts to break the fix
-Only by its author so far.
+A hostile reading went through each order of a recalled lock, a shown proof and a later one, and found no moment without the lock. A proof that takes the place of a lock is ended by any later one at the next vote.
+Sixteen random trials on five real members, with lost disks and a liar that kept back proofs, had no fork and no halt: see [L130](L130-a-lock-on-a-lost-block.md). They did not aim at the early end of a lock.

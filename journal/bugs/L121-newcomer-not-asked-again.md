@@ -22,4 +22,5 @@ One call more each time that such a start asks.
 Nothing.
 
 ## Attempts to break the fix
-Only by its author so far.
+By reading only. A lying newcomer can show only a block that a quorum has decided, and the answers that were taken before it still cover every vote from before the start. A newcomer that hangs is cut off with each round of asking.
+The wait of 3 s for one more witness can be cut to 1 s for the member that leaves, since the first round of asking ends then. That lies within [L102](L102-liars-and-an-absent-witness.md).

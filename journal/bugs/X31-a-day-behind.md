@@ -34,3 +34,6 @@ The second form has no test of its own. One that submitted while only two member
 ## Attempts to break the fix
 A submission was sent as three of four members started, one of them 90 s or a day behind, or two days ahead. Each was saved within 3 s, so none met the second form, which still has no test.
 Both changed tests were read against their earlier text. One is stricter, and the planted bug is the same.
+
+The second form now has one: `e2e.TestASubmissionThatCameBeforeASlowClockWasHeardIsSaved` hides the slow clock until all three members have vouched by their own. It hides no bug. On busy cores the submission was saved 34 s after that clock was heard,
+since a block adds at most 0.5 s to an offer's age. The test was not run without the fix.

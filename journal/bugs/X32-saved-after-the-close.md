@@ -34,3 +34,5 @@ Nothing.
 ## Attempts to break the fix
 An entry's expiry is still judged by the ledger's time alone, as the protocol says, so it comes late when that does. Holding entries back would stop the ledger while most clocks are ahead.
 A second reading tried f stated clocks far ahead with one member away: the second bound stays between two right clocks, as its test shows for every mix. A hidden clock lets no submission in, since vouches then carry the own time.
+
+The expiry of entries did hide a bug, which was run and is fixed: [L131](L131-an-expiry-behind-a-slow-clock.md).

@@ -25,3 +25,5 @@ Nothing.
 ## Attempts to break the fix
 Attacks on real nodes broke it in three ways: [X55](X55-locked-before-the-close.md), [X56](X56-a-hidden-clock.md) and [X57](X57-late-choices-fill-the-mempool.md).
 Their fixes end both the wait for the doubt and the needless blocks that are named under its cost. A liar that proposes the block itself now has a test, and gets no prevote.
+
+A later reading looked for a choice that is too long to be examined and still counts. The ledger takes only the one encoding, so there is none.

@@ -27,3 +27,5 @@ Nothing.
 ## Attempts to break the fix
 A hostile reading, and attacks on real nodes, found one more halt: [X70](X70-a-skipped-round-loses-the-block.md). A block of junk with f+1 prevotes got no honest prevote, and nor did a late one for which a liar prevoted in five rounds.
 By reading, those prevotes waive only the checks of lateness and of the proposer's name, and not those of a block's time, size or form. The shared test helpers were compared with their earlier text, and are as strict.
+
+The 32 random trials of [L130](L130-a-lock-on-a-lost-block.md) had closes come and go beside restarts and lost disks, and found no halt.

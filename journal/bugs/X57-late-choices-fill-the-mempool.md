@@ -26,3 +26,5 @@ Nothing.
 ## Attempts to break the fix
 On real nodes, a liar sent each member 400 unsigned choices a second across a close, and honest choices and the final's entries were still ordered. By reading, a close empties a member's mempool once:
 it takes no such choice afterwards, and f liars cannot move `clock.Latest` back across the close. Nothing in a mempool has been confirmed to anyone.
+
+A later reading found that entries with deadlines of their authors' choice could empty a mempool at every turn, were they treated just as choices are. [L131](L131-an-expiry-behind-a-slow-clock.md) gives them a grace for that reason.

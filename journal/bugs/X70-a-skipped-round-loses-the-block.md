@@ -22,4 +22,7 @@ A refused block stays in memory until the next vote, or until the height ends if
 A first version no longer kept a block that comes between a locked member's prevote and its precommit. That cost five more rounds in X55's second test, so it is kept as before.
 
 ## Attempts to break the fix
-Only by its author so far. That first version also held when the restart came before the skip.
+First by its author. That first version also held when the restart came before the skip.
+
+A hostile reading followed a refused block through replays, skips and rounds in doubt, and found no way to lose one that the member had prevoted for. What it keeps grows only with rounds, which take a quorum.
+Real nodes of four and five then had some 1,000 restarts, mostly while locked, with a liar, lossy links and closes that came and went, and never stopped: see [L130](L130-a-lock-on-a-lost-block.md). That is a halt next to this one, in which no disk holds the block.

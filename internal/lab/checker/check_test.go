@@ -130,9 +130,15 @@ func TestEachBreachIsFoundAndNothingElse(t *testing.T) {
 			s.fault("h11", workload.Kill, 95, 110)
 			s.score(100, 101, 102, group{0, 1, 2, 6, 7, 8})
 		}, promises{HealthyKeepPlace}},
-		"a patch used for nobody":   {func(s *scene) { s.patch(group{0, 1, 2, 6, 7, 8}); s.score(100, 101, 102, everyone[6:]) }, promises{HealthyKeepPlace}},
-		"under K":                   {func(s *scene) { s.Schedule.Outside = s.at(20); s.score(10, 11, 12, everyone[:4]) }, promises{AtLeastK, NoSubtraction}},
-		"framed":                    {func(s *scene) { lie(s, "h0") }, promises{LiesOnRecord}},
+		"a patch used for nobody": {func(s *scene) { s.patch(group{0, 1, 2, 6, 7, 8}); s.score(100, 101, 102, everyone[6:]) }, promises{HealthyKeepPlace}},
+		"under K":                 {func(s *scene) { s.Schedule.Outside = s.at(20); s.score(10, 11, 12, everyone[:4]) }, promises{AtLeastK, NoSubtraction}},
+		"framed":                  {func(s *scene) { lie(s, "h0") }, promises{LiesOnRecord}},
+		"framed before it lied":   {func(s *scene) { s.fault("m0", workload.Derail, 30, 40); lie(s, "m0") }, promises{LiesOnRecord}},
+		"a lie in a slow block": {play: func(s *scene) {
+			s.fault("m0", workload.Derail, 18, 40)
+			lie(s, "m0")
+			s.Ledger.Lies[0].At.TimeMs = s.moment(10).TimeMs // when the block before was decided
+		}},
 		"a cheat on record":         {play: func(s *scene) { s.fault("h0", workload.Cheat, 10, 40); s.score(20, 21, 22, everyone[5:]); lie(s, "h0") }},
 		"a cheat unrecorded":        {func(s *scene) { s.fault("h0", workload.Cheat, 10, 40); s.score(20, 21, 22, everyone[5:]) }, promises{LiesOnRecord}},
 		"frozen by one pause":       {func(s *scene) { s.fault("m3", workload.Pause, 5, 50); s.score(10, 11, 51, everyone) }, promises{PublishesWhileUp}},

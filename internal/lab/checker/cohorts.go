@@ -206,7 +206,8 @@ func (q *inquiry) absences(sealed []*wire.Tally) []Fault {
 func (q *inquiry) checkLies() {
 	for _, lie := range q.Ledger.Lies {
 		name := lie.Liar.GetName()
-		if !q.Schedule.lied(name, time.Time{}, timeOf(lie.At).Add(clockSlack)) {
+		// A block has the time at which the one before was decided, and can hold a lie that came while its own rounds failed.
+		if !q.Schedule.lied(name, time.Time{}, timeOf(lie.At).Add(clockSlack)) && !q.Schedule.lied(name, time.Time{}, q.decided(lie.At)) {
 			q.broken(LiesOnRecord, "%s was honest, and is on record for %q in tally %d", name, lie.Kind, lie.Tally)
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/lab/local"
+	"github.com/tallyboard/tallyboard/internal/lab/rogue"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
@@ -51,4 +53,35 @@ func TestOneSlowClockBringsBackNoRequestThatHasExpired(t *testing.T) {
 	if postedCounts() || relayedCounts() {
 		t.Errorf("nearly two hours after their expiry, a posted request counts: %t; and one that a member passed on: %t", postedCounts(), relayedCounts())
 	}
+}
+
+// The members are down for five minutes. They vouch by their own clocks, and only then hear the slow one, which holds the ledger's time back.
+func TestASubmissionThatCameBeforeASlowClockWasHeardIsSaved(t *testing.T) {
+	k := newTask("sepsis", 5)
+	c := startRogues(t, setup{tasks: []*task{k}})
+	each(c.Members, (*local.Node).Stop)
+	c.tell(rogue.ClockOffBy(5*time.Minute), c.Members[1:3]...)
+	c.tell(rogue.Timeless, c.Members[3])
+	for _, n := range c.Members[1:] {
+		c.restart(n)
+	}
+	saved := make(chan error, 1)
+	go func() {
+		_, err := c.submitWithin(4*time.Minute, k.linear(1))
+		saved <- err
+	}()
+	for waits := false; !waits; time.Sleep(100 * time.Millisecond) {
+		view, err := c.Client.Consortium(c.ctx)
+		ok(t, err)
+		agenda, err := view.Agenda()
+		ok(t, err)
+		waits = len(agenda.Offers) > 0 && len(agenda.Offers[0].Vouchers) == 3
+		if len(saved) > 0 {
+			t.Fatalf("it did not wait for the ledger's time, so nothing was tested: %v", <-saved)
+		}
+	}
+	c.tell(rogue.ClockOffBy(-time.Hour), c.Members[3])
+	began := time.Now()
+	ok(t, <-saved)
+	t.Log("it was saved", time.Since(began).Round(time.Second), "after the slow clock was heard")
 }

@@ -168,12 +168,18 @@ func newNetwork(t *testing.T, members int) *network {
 	return w
 }
 
+// freeAddress has a loopback host of its own. On the usual one, any connection could take the port before a node listens, or while it restarts.
+func freeAddress() string {
+	host := net.IPv4(127, 1+mathrand.N[byte](250), mathrand.N[byte](250), 1+mathrand.N[byte](250))
+	socket := ledgertest.Must(net.ListenTCP("tcp", &net.TCPAddr{IP: host}))
+	defer socket.Close()
+	return socket.Addr().String()
+}
+
 func (w *network) start(id uint32, wrap func(p2p.Peer) p2p.Peer) *networkNode {
 	key, db := w.Member(id), ledgertest.Must(statedb.OpenOn(vfs.NewMem(), ""))
-	socket := ledgertest.Must(net.Listen("tcp", "127.0.0.1:0"))
-	socket.Close()
 	n := &networkNode{network: w, member: proto.CloneOf(w.Trust.Latest().Members[id])}
-	n.member.Card.LedgerAddress = socket.Addr().String()
+	n.member.Card.LedgerAddress = freeAddress()
 	n.replica = ledgertest.Must(replica.Open(replica.Config{DB: db, Key: key, Trust: w.Trust, Peers: n, Committed: func(*wire.Block, []error) {}}))
 	n.open(db)
 	if wrap != nil { // it has no peers yet

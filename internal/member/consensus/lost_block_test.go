@@ -5,6 +5,7 @@ import (
 
 	"github.com/cometbft/cometbft/types"
 
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -89,6 +90,33 @@ func TestALockStaysUnlessEveryVoterLacksItsBlock(t *testing.T) {
 		}
 		if !endsOn(&wire.HeldBlocks{Height: 1}) {
 			t.Error("its lock stays, though nobody has the block")
+		}
+		return true
+	})
+}
+
+// As in the first test, but one of the three never comes back. The others are a quorum, and get each of their turns to propose twice.
+func TestAQuorumGoesOnWithoutALostBlockWhileAVoterIsAway(t *testing.T) {
+	if bugtest.StillOpen(t, "L133") {
+		return
+	}
+	onStage(t, func(s *stage) bool {
+		survivor, lost := s.start(uint32(s.order[3]), nil), randomBlock()
+		for _, id := range s.order[:3] {
+			survivor.give(s.vote(id, 0, prevote, lost))
+		}
+		survivor.await(func() bool { return len(survivor.app.signer.LockProof()) > 0 })
+		for _, id := range s.order[:2] {
+			s.startEmpty(id, s.nodes...)
+		}
+		s.run(func() bool {
+			for _, n := range s.nodes {
+				n.EndLostLock(s.heldBy)
+			}
+			return s.leastHeight() > 0 || survivor.state().GetRoundState().Round > 16
+		})
+		if s.leastHeight() == 0 {
+			t.Error("no block was decided")
 		}
 		return true
 	})

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	mathrand "math/rand/v2"
-	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -113,11 +112,10 @@ func (s *site) start(id uint32) *wire.Member {
 	}
 	s.mu.Unlock()
 
-	socket := ledgertest.Must(net.Listen("tcp", "127.0.0.1:0"))
-	socket.Close()
+	address := freeAddress()
 	s.replica = ledgertest.Must(replica.Open(replica.Config{DB: s.db, Key: key, Trust: s.Trust, Peers: s, Committed: func(*wire.Block, []error) {}}))
 	s.node = ledgertest.Must(Start(Config{
-		DB: s.db, Dir: s.t.TempDir(), Listen: socket.Addr().String(), Key: key, Signer: signer, Trust: s.Trust,
+		DB: s.db, Dir: s.t.TempDir(), Listen: address, Key: key, Signer: signer, Trust: s.Trust,
 		Log: slog.New(slog.DiscardHandler), Now: s.now, RoundTrip: time.Second, Fail: func(err error) { s.t.Error(err) },
 	}, s.replica))
 	s.checkLock(id)
@@ -133,7 +131,7 @@ func (s *site) start(id uint32) *wire.Member {
 		}
 	}(s.dark)
 	card := proto.CloneOf(s.Trust.Genesis.Members[id])
-	card.LedgerAddress = socket.Addr().String()
+	card.LedgerAddress = address
 	return &wire.Member{Id: id, Card: card}
 }
 

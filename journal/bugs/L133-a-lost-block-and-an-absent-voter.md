@@ -1,0 +1,24 @@
+# L133: a lock on a lost block stays while any voter is away
+
+**Status:** open. If every honest member that held a block loses its disk in the middle of its round, and a survivor has heard the votes, the ledger waits until all members are up and none lies about that block.
+
+## How it showed
+It is what the fix of [L130](L130-a-lock-on-a-lost-block.md) leaves. Of four real members, a survivor and two on empty disks are up, and decide nothing. It takes more than f lost disks at one moment, and nothing is lost by it.
+
+## Cause
+A lock on a block that nobody proposes ends only once every voter has said that it lacks the block. Starting the absent member, even on an empty folder, ends the wait. Nothing does if its key is lost too, or if it claims to hold the block.
+
+## Fix
+None was found. To those who are up, this looks just like a history in which the absent member has kept its disk and decided that block, and they must then sign no other.
+
+## Tests
+`consensus.TestAQuorumGoesOnWithoutALostBlockWhileAVoterIsAway` shows it, and is marked.
+
+## Cost
+None.
+
+## What was tried and failed
+By reading, the word of a quorum would end the wait. But among 3f+1 members, f liars and one lost disk could then end the lock of a decided block though an honest peer had recalled it. A fork is worse than a stop.
+
+## Attempts to break the fix
+There is no fix.

@@ -55,3 +55,35 @@ These ran once each, on a machine whose load was about 110. The first two had 12
 | Fresh attacks on consensus, seeds 3121616189, 585197752 and 889471501 | passed |
 
 `make test` ran three times beside work that kept every core busy, and each run found a bug: [C7](bugs/C7-lightgbm-on-busy-cores.md), the rest of [C4](bugs/C4-signals-at-a-start.md), and [C8](bugs/C8-a-full-disk-without-advice.md).
+
+## Pass 2: attacks on consensus after L110 to L121
+
+These ran one at a time, free to use all 32 cores, on a machine that other work kept very busy. The load is given for each run's start and end.
+**No count was wrong, and nothing saved was lost. Two runs failed, both with 22 members.** Both workloads are now kept, and no limit or workload was changed.
+
+| code | run | members | load | result |
+| --- | --- | --- | --- | --- |
+| `c9a298e` | kept attack 3580541801 | 22 | 46, 196 | passed |
+| | fresh attack 3059204289 | 12 | 196, 344 | passed |
+| | fresh attack 3631003402 | 4 | 344, 362 | passed |
+| | fresh attack 3906401151 | 22 | 362, 515 | **failed:** promise 18, and a job's receipt came too late |
+| | fresh seed 2582369189 | 7 | 515, 413 | passed |
+| | fresh seed 754416235 | 7 | 413, 286 | passed |
+| | fresh seed 746507467 | 12 | 286, 311 | passed |
+| | fresh seed 894394982 | 4 | 311, 257 | passed |
+| with L130 and L131 | kept attack 3580541801 | 22 | 547, 432 | passed |
+| | fresh attack 925411982 | 22 | 432, 447 | **failed:** promises 7 and 20, with 23 of 59 scores and the job pending |
+| | fresh attack 3708690742 | 12 | 447, 436 | passed |
+| | fresh attack 53641648 | 12 | 436, 452 | passed |
+| | fresh attack 486387438 | 22 | 452, 694 | passed |
+| with L132 too | attack 3906401151 again | 22 | 451, 320 | passed |
+| | attack 925411982 again | 22 | 320, 288 | passed |
+
+**Seed 3906401151.** The broken promise was the checker's mistake, which is [L132](bugs/L132-a-lie-in-a-slow-block.md). The job had all its rounds on the ledger about 4 s before the clock stopped, and its team was still fetching its receipt.
+With no fault in force, blocks took over a second each.
+
+**Seed 925411982** got about three cores for 22 members and 12 hospitals. One block took 39 s. Seven liars and then six restored members left 16 to make a quorum of 15, so each step waited for nearly the slowest.
+Three members' logs of votes still held its rounds from 3 on. Rounds 3 and 4 had no proposal, and the prevotes of round 4 took 7 to 8 s to come in. The restored members then asked for a skip, and round 7 decided the block in 2 s.
+Nobody gave up a lock. Scores were still coming when the time ran out.
+
+We take both delays to come from too few cores, which is an inference. The second run of 925411982 had no fix that was aimed at it, so it does not undo the first run's failure.

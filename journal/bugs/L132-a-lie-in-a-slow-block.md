@@ -14,7 +14,7 @@ The checker also accepts a lie that began before the block with its record was d
 
 ## Tests
 `checker.TestEachBreachIsFoundAndNothingElse` has two more cases. "a lie in a slow block" was seen to fail without the fix. "framed before it lied" holds that a member which lies only later is still found framed.
-The workload is kept, unchanged. This changes a fault test's check, and nobody but its author has read that yet.
+The workload is kept, unchanged, and passed when it was run again. This changes a fault test's check, and nobody but its author has read that yet.
 
 ## Cost
 None.

@@ -67,4 +67,5 @@ Those stops were mostly chance, and such a team needs a larger sample or `--forc
 ([W97](bugs/W97-sixteen-layers.md)).
 
 `make provable` was run again after the fix of [W190](bugs/W190-float64-and-clips-hid-a-second-face.md), with the same result: 123 of 124, with all 26 on each table, and the same network refused.
-Its entries were then converted again after the fixes of [W191](bugs/W191-a-steep-curve-magnifies-rounding.md), [W220](bugs/W220-many-comparisons-in-doubt.md) and [W221](bugs/W221-a-sigmoid-in-a-float64-sum.md), and no verdict changed.
+Its entries were then converted again after the fixes of [W191](bugs/W191-a-steep-curve-magnifies-rounding.md), [W220](bugs/W220-many-comparisons-in-doubt.md), [W221](bugs/W221-a-sigmoid-in-a-float64-sum.md)
+and [W223](bugs/W223-a-sigmoid-near-one.md), and no verdict changed.

@@ -26,3 +26,4 @@ Refusing a model if over 1 in 128 records could be moved by 1/16 refused an hone
 ## Attempts to break the fix
 Only its author's. In the search of W191, the worst admitted file of comparisons gave another class to 370 of 4,000 records before the fix, and to 18 after it. That is what the limit leaves:
 a few records in 1,000, as at one value of a feature that has 161. A team can try files until the draw is kind to one, which gains little with so many records.
+The check is only as good as each comparison's doubt, and one of those was too small: see [W223](W223-a-sigmoid-near-one.md).

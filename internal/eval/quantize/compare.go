@@ -170,7 +170,9 @@ func compare(mode ensemble.Mode) func(s step, a, b element) element {
 func (t *tracer) contest(a, b element) []form {
 	logit := func(e element) form {
 		if e.kind == constant {
-			return constantForm(logitOf(e.form.bias))
+			// The runtime's sigmoid is off by up to 2.4 roundoffs, and the flatter it is at the threshold, the more of a logit that hides.
+			risk := e.form.bias
+			return constantForm(logitOf(risk)).withNoise(everywhere(4 * roundoff / (risk * (1 - risk))))
 		}
 		return e.form
 	}

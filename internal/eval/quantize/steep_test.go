@@ -189,3 +189,15 @@ func TestASumInFloat64CannotMagnifyTheRoundingOfASigmoid(t *testing.T) {
 		return g.risks(g.op("Add", g.op("Sub", g.scaled(g.feature(1), 0.5), g.list(1.001)), g.scaled(g.as(float, gap), 0.5)))
 	})
 }
+
+// The logit is just above the threshold's for most records, and a float32 so near to 1 cannot show that.
+func TestASigmoidNearOneCannotFlipAComparisonForMostRecords(t *testing.T) {
+	const threshold = float32(0.9989)
+	for _, above := range []float64{1e-5, 2e-5, 4e-5} {
+		checkAgreesIfProved(t, func(g graph) string {
+			rare := g.as(float, g.op("Greater", g.feature(0), g.list(6)))
+			risk := g.op("Sigmoid", g.op("Sub", g.list(float32(logitOf(float64(threshold))+above)), rare))
+			return g.risks(g.op("Add", g.one(g.x), g.scaled(g.as(float, g.op("Greater", risk, g.list(threshold))), 10)))
+		})
+	}
+}

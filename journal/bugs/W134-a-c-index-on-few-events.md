@@ -1,6 +1,6 @@
 # W134: on few events, chance can take a C-index past its limit
 
-**Status:** open. If a table of survival is small, as with eight subgroups or more, and has only just enough events for a C-index, chance puts up to one in twenty a little over 0.005 from the library's own.
+**Status:** open. If a challenge's table of survival has 16 intervals or fewer, as with eight subgroups or more, and a score or a subgroup has only just enough events for a C-index, chance puts about one in 1,500 a little over 0.005 from the library's own.
 
 ## How it showed
 In 12 intervals and 24 bins, a C-index missed its limit in 25% to 45% of made-up test sets of 100 records, in 9% to 23% of those of 200, and in up to 10% of those of 400.
@@ -11,11 +11,26 @@ The order within an interval or a bin is unknown, and counts as half right. On f
 ## Fix
 In part. A C-index is left out if chance could pass the limit. The estimate of that chance was a third too small, so its three standard deviations let 1% to 5% through.
 With exact counts the default table is now 48 intervals by 24 bins, or 24 by 24 with four to seven subgroups, and in those the rule asks for twice as much.
-Of 3,885 made-up figures that pass it in those tables, on 70 to 750 records, one missed the limit. Smaller tables, and those with noise, keep the old rule.
+Of 3,885 made-up figures that pass it in those tables, on 70 to 750 records, one missed the limit. Smaller tables, and those with noise, kept the old rule.
+
+The variance now follows from each cell of the table, and allows for the extrapolation. The true spread is 1.0 to 1.2 times that estimate, where it was 1.3 to 1.9 times the old one.
+Four standard deviations are added in squares to most of what the table loses on average. That is 3.5 in over 32 intervals, and 2.8 in 16 or fewer with 24 bins or more.
+These are the figures of 3,360 made-up test sets of 300 to 6,000 records in each table, on another seed than the two on which the rule's form was chosen:
+
+| intervals by bins | given before | of those wrong | given after | of those wrong |
+| --- | --- | --- | --- | --- |
+| 8 by 16 | 2,346 | 10 | 1,416 | 1 |
+| 12 by 16 | 2,850 | 16 | 1,834 | 1 |
+| 12 by 24 | 2,964 | 2 | 2,857 | 2 |
+| 24 by 24 | 2,637 | 0 | 2,912 | 0 |
+| 48 by 24 | 3,027 | 0 | 3,167 | 0 |
+
+The worst gap is 0.0059.
 
 ## Tests
 `metrics.TestACIndexOnFewEventsIsCloseOrLeftOut` was seen to fail without the rule. `TestChanceNeverTakesACIndexPastItsLimit` failed until the rule was doubled, and lost its mark.
-`TestTheDefaultTableHoldsACIndexOfAFewHundredRecordsToItsLimit` holds that figures are still given. `TestChanceNeverTakesACIndexInASmallTablePastItsLimit` is expected to fail.
+`TestTheDefaultTableHoldsACIndexOfAFewHundredRecordsToItsLimit` holds that figures are still given. `TestChanceNeverTakesACIndexInASmallTablePastItsLimit` was seen to fail without the last rule, and has lost its mark. It is otherwise as it was.
+`TestChanceNeverTakesACIndexInFewIntervalsAndManyBinsPastItsLimit` is expected to fail.
 
 Tests that changed: `metrics.TestChosenTablesLoseLittle` and `make test-outcomes` take the default table, with the same limits. They also hold the tables of 24 and 12 intervals to those, as they did before.
 `challenge.TestIntervalsThatASampleShowsToGiveNoCIndexAreRefused` names the same sizes in a new way.
@@ -23,9 +38,13 @@ Tests that changed: `metrics.TestChosenTablesLoseLittle` and `make test-outcomes
 ## Cost
 With exact counts, a time has 2,352 counts by default, where it had 1,200. A C-index needs about 200 events, and about 300 in 24 by 24, so a small subgroup has none.
 Of 78 models on real studies, 56 have one by default, where 68 had, and 44 in 24 by 24.
+The last rule asks from 400 to about 1,500 events of the tables with 16 bins, the most where few are censored. Of the 34 models of `make test-outcomes`, about a third lose their C-index in 12 by 16,
+and one of those was off by 0.0052. All 34 keep it in the default table. A score without it has no rank, but keeps its place.
 
 ## What was tried and failed
 The doubled rule in small tables too took the figure from a study of 58,000 short stays, and from an ordinary model on 6,000 records in 8 intervals, both well within the limit. With 40 bins, four more of the 78 had a figure, but bins that teams have written for the default 24 would be refused.
+Four of the new deviations in every small table, with all of the average loss, left 1 wrong of 5,260, by under 0.0001. But `trial.TestASteeplyRisingHazardAmongShortStaysHasACIndex` asks for a figure
+whose deviation is 0.0017, and `TestACIndexInSixteenBinsIsCloseOrStopped` for one whose loss is put at 0.0049. The rule is the strictest that gives both. Four and a half took the figure from two real studies in the default table.
 Only the worst case could rule out every miss, and that is over the limit for any table.
 
 ## Attempts to break the fix

@@ -30,3 +30,4 @@ The worst case of every bin does not tell wide bins from the program's, whose ou
 ## Attempts to break the fix
 By running: the two bins beside the spares still hid a miss of 60, which is [W200](W200-bins-beside-the-spares.md). On four members, with a final, a score in wide bins was last and had no rank
 in the terminal, JSON, Python and the pages, and `verify` gave the same reason.
+A later attack found that only the MAE was judged: [W230](W230-one-long-bin.md).

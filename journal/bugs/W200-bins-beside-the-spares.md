@@ -22,3 +22,7 @@ Of 1,080 made-up settings in the program's bins, two more did. Both had a sample
 
 ## What was tried and failed
 Counting that side only within the grid's range left the fault where the truths lie at its ends. Counting it without changing the program's bins took the rank from honest models of costs.
+
+## Attempts to break the fix
+By running: one long bin that holds a few wild predictions still hid half of an RMSE, which is [W230](W230-one-long-bin.md). The same runs attacked [W170](W170-wide-bins-take-a-place.md) and [W131](W131-too-fine-and-listed-last.md).
+In the program's own bins, none of 3,717 made-up and real settings was taken for wide, with samples of 100 to 2,000 and tables of 16 to 64.

@@ -19,3 +19,8 @@ Such a team downloads the challenge's sample, and its model is run on that too.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+By running: a number or a time that was swapped with a label passed on any sample, and `model check` did not read the sample beside a challenge's file. Those are [W232](W232-swapped-numbers-with-a-stated-order.md).
+By reading: `--risks`, and `--bins` without `--force`, still run the check. It is skipped without a word if the challenge's sample cannot be fetched, and the team's statement then stands.
+A team's unlabelled sample also keeps the challenge's from showing that a single time's risk is the wrong way round. Its C-index is then true of the file, so that was left.

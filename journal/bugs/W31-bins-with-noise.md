@@ -54,5 +54,8 @@ On small real tables, with noise of 0.014 to 0.044 in AUROC at the least, that o
 
 No single spacing did as well within the limit on noise: the best of two searches missed 2 and 7 of 160 at 0.5%, with 15% and 8% too much noise at a prevalence of 20%.
 
+The same rule was measured again before noise, in today's spacing. Two deviations caught none of 60 misses. Three caught 58, and left out all 1,000 figures on 1,000 records at about 30%, and 218 of 300 on 8,000 at about 4%.
+The deviation that it judges was about a fiftieth of that of the least noise.
+
 ## Attempts to break the fix
 The new spacing was run on 38 other made-up models. It missed the limit on AUROC where most patients have the outcome: [W100](W100-an-outcome-that-most-have.md).

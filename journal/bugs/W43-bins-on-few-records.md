@@ -69,6 +69,21 @@ Giving fewer digits does not bring a figure nearer. Only leaving it out would do
 That holds in any number of bins: with one positive record among 100, a single negative one in its bin leaves AUROC open by 0.01. Only a report that grows with the records could avoid it, and that would publish each patient's place.
 Leaving AUROC out by three standard deviations was measured again in 128 bins. It caught every miss, but left out 56% of the figures on 1,000 records at 2%, of which 3% missed, and 94% of those on 100 records at 30%.
 
+Looser rules were then measured in the program's own bins, each on 1,000 panels. The variance is that of the order within bins, and a figure whose worst case is within the limit is kept:
+
+| panels | missed | left out at 1, 2, 3 and 4 deviations | still missed |
+| --- | --- | --- | --- |
+| 100 records at about 4%, in 128 bins | 422 | 584, 740, 740, 740 | 61, 0, 0, 0 |
+| 500 | 14 | 0, 66, 788, 990 | 14, 10, 0, 0 |
+| 1,000 | 1 | 0, 0, 9, 477 | 1, 1, 1, 0 |
+| 100 records at about 30%, in 64 bins | 201 | 65, 991, 1,000, 1,000 | 183, 0, 0, 0 |
+| 221 | 27 | 0, 114, 1,000, 1,000 | 27, 22, 0, 0 |
+| 400 | 1 | 0, 0, 88, 1,000 | 1, 1, 1, 0 |
+
+Panels that miss have about the variance of those that do not, so a rule only chooses a size below which nobody has an AUROC. None was kept. From three deviations on, it leaves out figures that
+`TestTwiceTheBinsKeepTheAUROCOfARareOutcomeOnAThousandRecords` asks for, and the open test counts a figure that is left out as a miss. A score also does not say who chose its bins, and those that a team supplied must still give a figure.
+Every such AUROC already comes with a bound that holds, under `bins_could_hide`.
+
 ## Attempts to break the fix
 On real nodes in 128 bins, a linear model, trees and a network were proved, each within 0.0004 of the library's AUROC, and the browser's verifier passed their receipts. The tests of a final with subgroups and of proved inference also passed in 128 bins.
 A team's file of 64 bins is refused with the number that it needs. `target.TestRefusedTargets` was read against its earlier text, and is as strict.

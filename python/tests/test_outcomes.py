@@ -1,5 +1,6 @@
 """A time to an event, a number and several labels are scored as the reference libraries score them."""
 
+import subprocess
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -24,6 +25,7 @@ from sksurv.metrics import concordance_index_censored
 from sksurv.util import Surv
 
 import tallyboard
+from tallyboard import _program
 
 from consortium import Consortium, running
 
@@ -287,6 +289,18 @@ def test_the_challenges_sample_shows_a_falsely_stated_order_though_the_team_has_
         with pytest.raises(tallyboard.BadModel, match="wrong order"):
             team.submit(swapped, sample=sample, outputs=LABELS, wait=False)
     team.check(ordered, sample=X, outputs=LABELS)
+
+
+def test_the_sample_beside_a_challenges_file_shows_a_falsely_stated_order(labels: Consortium) -> None:
+    model = encoded(MultiOutputClassifier(linear_model.LogisticRegression())).fit(X, TRAINING[LABELS[::-1]])
+    Path("model.onnx").write_bytes(tallyboard.to_onnx(model, labels.teams[0].challenge()))
+    TRAINING.to_csv("sample.csv", index=False)
+    X.to_csv("own.csv", index=False)
+    terms = f'name = "trial"\norganiser_key = "{"00" * 32}"\nnoise = "off"\nfeatures = {FEATURES}\n'
+    Path("challenge.toml").write_text(terms + f'labels = {LABELS}\nclasses = ["0", "1"]\n' + COLUMNS)
+    flags = ["--challenge=challenge.toml", "--sample=own.csv", "--outputs=" + ",".join(LABELS)]
+    check = subprocess.run([_program.find(), "model", "check", "model.onnx", *flags], capture_output=True, check=False)
+    assert b"wrong order" in check.stderr
 
 
 def test_a_dict_is_taken_though_its_labels_are_too_long_to_name_an_output(tmp_path: Path) -> None:

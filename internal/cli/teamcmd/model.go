@@ -106,6 +106,9 @@ func (a *app) findSpec(cmd *cobra.Command, r *cli.Remote, nameOrFile, samplePath
 		if err == nil {
 			s, err = loadSample(cmd.Context(), nil, spec, cmp.Or(samplePath, sampleBeside(nameOrFile, spec)))
 		}
+		if err == nil && samplePath != "" && len(spec.Targets) > 1 {
+			s.public, _ = challenge.LoadSample(sampleBeside(nameOrFile, spec), spec) // if there is none, the team's own will do
+		}
 		return spec, s, err
 	}
 	if r.TrustFile == "" {

@@ -61,7 +61,8 @@ func (r *Result) holdToLimits(layout counts.Layout, labels []int, outputs []floa
 			limit.expected != nil && limit.expected(layout, own, smoothChances(labels, own.risks)) <= limit.most:
 			// So few bins lose much of the limit of any model. That the gap is not 0 thus says nothing of its passing the limit.
 		case bins >= counts.NoisyBins && !r.ownBins:
-			r.FarOff = fmt.Errorf("%s: its %d bins of risk cannot show it more closely", words, bins)
+			r.FarOff = fmt.Errorf("%s: its %d bins of risk cannot show it more closely on those records. If the model was fitted on them, "+
+				"that says little of others: give --sample, or sample= in Python, with labelled records that it has not seen", words, bins)
 		case bins > 2: // with two, nobody expects otherwise
 			r.warn("%s, because its %d bins of risk are too coarse.", words, bins)
 		}

@@ -87,3 +87,20 @@ func TestBinsForNoiseThatDoNotFitStillStopAModel(t *testing.T) {
 		t.Error("it is not stopped")
 	}
 }
+
+// A forest gives the records that it was fitted on risks near 0 and 1, where bins that suit other records are wide.
+func TestAModelThatIsStoppedForItsBinsIsToldToTryOtherRecords(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var own answers
+	var labels []int
+	var elsewhere []float32
+	for i := range 2000 {
+		own.classes, own.risks = append(own.classes, i%2), append(own.risks, 0.05*random.Float32()+0.95*float32(i%2))
+		labels, elsewhere = append(labels, i%2), append(elsewhere, 0.3+0.4*random.Float32())
+	}
+	r := new(Result)
+	r.holdToLimits(fittedTo(target.Numbered(2, counts.NoisyBins), elsewhere), labels, widen(own.risks), own, own)
+	if r.FarOff == nil || !strings.Contains(r.FarOff.Error(), "records that it has not seen") {
+		t.Errorf("got %v", r.FarOff)
+	}
+}

@@ -17,9 +17,16 @@ import (
 // misordered says if a model's outputs seem to be for the challenge's labels in another order, whatever the team says.
 // Such a model is admitted and gets a poor score. The sign is a cycle of labels, each far better predicted by the next one's output.
 func misordered(layout counts.Layout, rows []int, own answers) error {
+	if len(layout.Tables) < 2 || len(rows) == 0 {
+		return nil
+	}
 	better := map[int]int{}
 	for t := range layout.Tables {
-		if other, found := betterOutput(layout, rows, own, t); found {
+		other, found := betterOutput(layout, rows, own, t)
+		if !found {
+			other, found = betterInRanks(layout, rows, own, t)
+		}
+		if found {
 			better[t] = other
 		}
 	}
@@ -74,6 +81,41 @@ func betterOutput(layout counts.Layout, rows []int, own answers, t int) (best in
 		}
 		if reached := auroc(output); reached > toBeat {
 			best, found, toBeat = output, true, reached
+		}
+	}
+	return best, found
+}
+
+// betterInRanks is [betterOutput] where a number or a time is one of the two. It goes by how the ranks of a truth and an output agree.
+func betterInRanks(layout counts.Layout, rows []int, own answers, t int) (best int, found bool) {
+	isAlone := func(t int) bool { return layout.Tables[t].HasBins() && !layout.Tables[t].AgainstRest }
+	if !isAlone(t) {
+		return 0, false
+	}
+	var truths []float64
+	rows = everyNth(rows, t, len(layout.Tables))
+	hazards := cumulativeHazards(rows)
+	for _, row := range rows {
+		truth := float64(row)
+		if layout.Tables[t].Kind == target.Survival {
+			truth = float64(row%2) - hazards[row/2]
+		}
+		truths = append(truths, truth)
+	}
+	truths = standardRanks(truths)
+	ranks := func(output int) []float64 { return standardRanks(widen(own.in(layout, output).risks)) }
+	mine, toBeat := ranks(t), 0.0
+	for output, table := range layout.Tables {
+		if output == t || !isAlone(output) || (table.Kind == target.Risk && layout.Tables[t].Kind == target.Risk) {
+			continue
+		}
+		var sum, squares float64
+		for r, rank := range ranks(output) {
+			gain := truths[r] * (rank - mine[r])
+			sum, squares = sum+gain, squares+gain*gain
+		}
+		if sum > max(confirming*math.Sqrt(squares), toBeat) {
+			best, found, toBeat = output, true, sum
 		}
 	}
 	return best, found

@@ -48,15 +48,17 @@ func TestAFileOfSeveralTargetsIsStoppedUnlessItsOrderIsKnown(t *testing.T) {
 			output, given string
 			want          string
 		}{
-			"swapped, on a few records":  {true, sampleOf(30), "", "", unknown},
-			"swapped, with no labels":    {true, unlabelled, "", "", unknown},
-			"swapped, with no sample":    {true, nil, "", "", unknown},
-			"swapped, and named so":      {true, unlabelled, "b,a", "", other},
-			"named against what is said": {true, unlabelled, "b,a", "a,b", other},
-			"swapped, and said to be":    {true, unlabelled, "", "b,a", other},
-			"shown by the sample":        {false, sampleOf(2000), "", "", sent},
-			"named":                      {false, unlabelled, "a,b", "", sent},
-			"said":                       {false, unlabelled, "", "a,b", sent},
+			"swapped, on a few records":   {true, sampleOf(30), "", "", unknown},
+			"swapped, with no labels":     {true, unlabelled, "", "", unknown},
+			"swapped, with no sample":     {true, nil, "", "", unknown},
+			"swapped, and named so":       {true, unlabelled, "b,a", "", other},
+			"named against what is said":  {true, unlabelled, "b,a", "a,b", other},
+			"swapped, and said to be":     {true, unlabelled, "", "b,a", other},
+			"swapped, and said not to be": {true, sampleOf(2000), "", "a,b", "wrong order"},
+			"said, and shown":             {false, sampleOf(2000), "", "a,b", sent},
+			"shown by the sample":         {false, sampleOf(2000), "", "", sent},
+			"named":                       {false, unlabelled, "a,b", "", sent},
+			"said":                        {false, unlabelled, "", "a,b", sent},
 		} {
 			b, weights := onnx.NewBuilder(), []float32{1, 0, 0, 1, 1, 1}
 			if c.swapped {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -114,7 +115,31 @@ func ValueGrid(values []float64, steps int, least, most, resolution float64) []f
 	}
 	grid := fullestGrid(steps, resolution, func(i, n int) float64 { return at(float64(i) / float64(max(n-1, 1))) })
 	grid[0], grid[len(grid)-1] = float32(least), float32(most)
+	moveToHeaps(grid, values)
 	return grid
+}
+
+// moveToHeaps moves each inner value of a grid to the one that most of its row's records have, if there is such a one, as when pressures are
+// written down in tens. Otherwise all of those would be rounded the same way, which no number of records averages out.
+func moveToHeaps(grid []float32, values []float64) {
+	const fewestInHeap = 4
+	records, heaps, counted := make([]int, len(grid)), make([]float32, len(grid)), map[float32]int{}
+	commonest := make([]int, len(grid))
+	for _, value := range values {
+		v := float32(value)
+		if row, inside := target.Nearest(grid, v); inside {
+			records[row]++
+			counted[v]++
+			if counted[v] > commonest[row] {
+				heaps[row], commonest[row] = v, counted[v]
+			}
+		}
+	}
+	for row := 1; row < len(grid)-1; row++ {
+		if commonest[row] >= fewestInHeap && isTied(commonest[row], records[row]) {
+			grid[row] = heaps[row]
+		}
+	}
 }
 
 // fullestGrid rounds the values that at gives for i from 0 to n−1. Several can round to one, so it raises n while they fit in steps.

@@ -129,10 +129,8 @@ func (t *table) misfit() string {
 // outdoes says why a model is finer than its table can show in a figure, or is empty.
 func (m Metric) outdoes(t *table) string {
 	switch {
-	case m.source == survivalTable && len(t.columns) >= FewestForConcordance && lostInTable(t) > MostConcordanceGap+unorderedInTimeNoise(t):
-		return tooFine
-	case m.source == survivalTable && len(t.columns) >= FewestForConcordance && unorderedByChance(t) > MostConcordanceGap+unorderedInTimeNoise(t):
-		return FewEvents
+	case m.source == survivalTable && len(t.columns) >= FewestForConcordance:
+		return outdoesSurvival(t)
 	case m.source >= numberTable && m.isTooRounded(t):
 		return tooRound
 	}

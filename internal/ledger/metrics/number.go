@@ -117,18 +117,35 @@ func (t *table) mayHoldInHugeBin() bool {
 // hasWideBins reports whether a record may lie in a huge bin, or the bins reach so much further than the grid's steps that they could hide
 // a share of even a blind model's error. Those that package binning chose for 640 models on real and made-up columns stayed under half of that share.
 // The outermost bins have no end, and a record there leaves only the clipped errors, so that side of them is not counted.
+// A few records in one long bin are a small share of that, and can still decide a squared error, so that is judged too, as for the spare bins.
 func (t *table) hasWideBins() bool {
-	first, last := t.spares(), len(t.columns)-1-t.spares()
-	steps := 3 * max(float64(len(t.rows))/float64(len(t.columns)), 1)
-	beyond, slope := t.mean(func(row, bin int) float64 {
-		low, high := t.predictionRange(bin)
-		reach := max(one(bin > 0)*(t.risk(bin)-low), one(bin < len(t.columns)-1)*(high-t.risk(bin)))
-		step := (t.truth(min(row+1, len(t.rows)-1)) - t.truth(max(row-1, 0))) / 2
-		return one(first <= bin && bin <= last) * max(reach-float64(steps*step), 0)
-	})
+	beyond, slope := t.mean(func(row, bin int) float64 { return math.Max(t.overreach(row, bin)) })
 	seen, _ := meanLoss(math.Abs)(t)
 	most := float64(mostBlurShare*max(seen, t.baselines()["mae"])) + float64(swampedWithin*math.Sqrt(t.noiseVariance(slope)))
-	return t.mayHoldInHugeBin() || (len(t.columns) >= FewestForErrors && beyond > most)
+	squares, _ := meanLoss(square)(t)
+	mostInSquares := 2 * mostBlurShare * max(squares, square(t.baselines()["rmse"])/4)
+	return t.mayHoldInHugeBin() || (len(t.columns) >= FewestForErrors && (beyond > most || t.overreachInSquares() > mostInSquares))
+}
+
+// overreachInSquares returns the most that [table.overreach] could add to the mean squared error, as far as that is beyond noise.
+func (t *table) overreachInSquares() float64 {
+	added, slope := t.mean(func(row, bin int) float64 {
+		miss := t.risk(bin) - t.truth(row)
+		down, up := t.overreach(row, bin)
+		return max(square(miss-down), square(miss+up)) - square(miss)
+	})
+	return added - float64(swampedWithin*math.Sqrt(t.noiseVariance(slope)))
+}
+
+// overreach returns how far a bin reaches from its value on either side, past three steps of the grid at a row. It is 0 for a spare bin.
+func (t *table) overreach(row, bin int) (down, up float64) {
+	if bin < t.spares() || bin >= len(t.columns)-t.spares() {
+		return 0, 0
+	}
+	low, high := t.predictionRange(bin)
+	step := (t.truth(min(row+1, len(t.rows)-1)) - t.truth(max(row-1, 0))) / 2
+	allowed := float64(3 * max(float64(len(t.rows))/float64(len(t.columns)), 1) * step)
+	return one(bin > 0) * max(t.risk(bin)-low-allowed, 0), one(bin < len(t.columns)-1) * max(high-t.risk(bin)-allowed, 0)
 }
 
 // strays says why a few wild predictions could put an error far off, or is empty.

@@ -145,3 +145,18 @@ func requireNoBetterPlace(t *testing.T, counts Counts, test outcomeCase) {
 		}
 	}
 }
+
+// One prediction in some hundreds is far too high, and the team's last bin before the spares is long enough to hold it at a usual value.
+func TestOneLongBinGainsAModelWithAFewWildPredictionsNoPlace(t *testing.T) {
+	for _, every := range []int{200, 400, 1000} {
+		sample, test := kindsOfNumber["normal"].drawn(0.4)
+		for i, prediction := range test.Predictions {
+			test.Predictions[i] = min(max(prediction, 76), 124)
+			if i%every == 0 {
+				test.Predictions[i] = 200
+			}
+		}
+		counts := test.countIn(emptyCounts(sample.chosen(64, 64).Table, withSpares(evenBins(58, 75, 125, 0.5), 40, 201)))
+		requireNoBetterPlace(t, counts, test)
+	}
+}

@@ -297,9 +297,6 @@ func TestTheDefaultTableHoldsACIndexOfAFewHundredRecordsToItsLimit(t *testing.T)
 
 // That is the default table of a challenge with eight subgroups or more.
 func TestChanceNeverTakesACIndexInASmallTablePastItsLimit(t *testing.T) {
-	if bugtest.StillOpen(t, "W134") {
-		return
-	}
 	r, c, wrong := rand.New(rand.NewPCG(1, 2)), followed("most die", 1, 300, 1500), 0.0
 	like := c.records(r, 1000).chosen(12, 16)
 	for range 100 {
@@ -309,5 +306,45 @@ func TestChanceNeverTakesACIndexInASmallTablePastItsLimit(t *testing.T) {
 	}
 	if wrong > 0 {
 		t.Errorf("%v of 100 are wrong", wrong)
+	}
+}
+
+// No challenge with exact counts has such a table by default. These are about the fewest records on which it gives a figure.
+func TestChanceNeverTakesACIndexInFewIntervalsAndManyBinsPastItsLimit(t *testing.T) {
+	if bugtest.StillOpen(t, "W134") {
+		return
+	}
+	r, c, wrong := rand.New(rand.NewPCG(1, 2)), followed("most die", 1, 300, 1500), 0.0
+	like := c.records(r, 1000).chosen(12, 24)
+	for range 600 {
+		test := c.records(r, 560)
+		m := must(test.countIn(like).Metrics())
+		wrong += one(m.CIndex != nil && math.Abs(*m.CIndex-test.naive()["c_index"]) > 0.005)
+	}
+	if wrong > 0 {
+		t.Errorf("%v of 600 are wrong", wrong)
+	}
+}
+
+// Pressures are written down in twos, fives or tens, and the challenge's resolution is 1.
+func TestHeapedTruthsTakeNoErrorPastItsLimit(t *testing.T) {
+	r, given := rand.New(rand.NewPCG(1, 2)), 0.0
+	for try := range 40 {
+		step, centre, spread := []float64{2, 5, 10, 20}[try%4], 100+50*r.Float64(), 10+10*r.Float64()
+		sample, test := kindOfNumber(func(_ *rand.Rand, x, e float64) (float64, float64) {
+			return step * math.Round((centre+spread*(x+e))/step), centre + spread*x
+		}).drawn(0.4 + r.Float64()/2)
+		counts := test.countIn(sample.chosen(64, 64))
+		m, exact := must(counts.Metrics()), test.errorsIn(counts.Bins)
+		for _, name := range []string{"mae", "rmse"} {
+			got := m.Named(name)
+			given += one(got != nil)
+			if got != nil && math.Abs(*got/exact[name]-1) > 0.02 {
+				t.Errorf("in steps of %v, %s is %.3f for %.3f", step, name, *got, exact[name])
+			}
+		}
+	}
+	if given < 70 {
+		t.Errorf("only %v of 80 errors are given", given)
 	}
 }

@@ -161,19 +161,22 @@ func concordance(t *table) (float64, slope) {
 // With fewer, the organiser has chosen a coarse figure.
 const MostConcordanceGap, FewestForConcordance = 0.005, 16
 
+// fits reports whether what a bin loses is judged. A tied one loses nothing. A crowded one does not fit the model,
+// and is left to the interval and the bound, as for any bins that a team supplies.
+func (t *table) fits(bin int) bool {
+	return !t.bins.IsTied(bin) && t.columns[bin] <= 3*t.total/float64(len(t.columns))
+}
+
 // lostWithinBins estimates what the C-index loses because a model goes on ordering the records within bins that fit it. A bin
 // holds half as many pairs as it makes with a neighbour, a third as well ordered, and they count as half right. Three fifths
 // more are for the outer bins, and for what extrapolation leaves of a strong model.
-//
-// A tied bin loses nothing. A crowded one does not fit, and is left to the interval and the bound, as for any bins that a team supplies.
 func lostWithinBins(t *table) float64 {
-	fits := func(bin int) bool { return !t.bins.IsTied(bin) && t.columns[bin] <= 3*t.total/float64(len(t.columns)) }
 	var right, wrong, unknown float64
 	later := append([]float64(nil), t.columns...)
 	for i := range t.intervals() {
 		for bin := range later {
 			later[bin] -= t.censored(i)[bin] + t.events(i)[bin]
-			if bin > 0 && fits(bin-1) && fits(bin) {
+			if bin > 0 && t.fits(bin-1) && t.fits(bin) {
 				right, wrong = right+float64(t.events(i)[bin]*later[bin-1]), wrong+float64(t.events(i)[bin-1]*later[bin])
 				unknown += float64(t.events(i)[bin] * t.events(i)[bin-1] * (1 - t.tiedShare(i)))
 			}
@@ -210,27 +213,62 @@ func restsOnLastInterval(t *table, value float64) float64 {
 	return math.Abs(below+same/2-float64(value*(below+same+above))) / max(t.sum(pairsOf(t).comparable), 1)
 }
 
-// A table of survival is small if its intervals and its bins are no more than smallTable together.
-const smallTable = 40
+// outdoesSurvival says why what a table loses on average and what chance does could together take a C-index past its limit, or is empty.
+// The numbers of standard deviations were measured, as journal/bugs/W134-a-c-index-on-few-events.md says.
+func outdoesSurvival(t *table) string {
+	deviations := 4.0
+	switch intervals := len(t.target.Grid); {
+	case intervals > 32:
+		deviations = 3.5
+	case intervals <= 16 && len(t.columns) >= 24: // more would take the figure from a large study of short stays
+		deviations = 2.8
+	}
+	lost, chance, most := lostInTable(t), deviations*chanceInOrder(t), MostConcordanceGap+unorderedInTimeNoise(t)
+	switch together := math.Hypot(0.8*lost, chance); { // the estimate of that loss is on the high side
+	case lost > most || (together > most && lost > chance):
+		return tooFine
+	case together > most:
+		return FewEvents
+	}
+	return ""
+}
 
-// unorderedByChance is the most that the unknown order within intervals does to a C-index by chance, from its variance as for Kendall's tau.
-// That variance is too small for a model with skill: at three of its standard deviations, one figure in twenty was further off, and at six, one in thousands.
-// Six are asked of the default tables for exact counts. A smaller table would need thousands of events for that, and noise is larger still.
-func unorderedByChance(t *table) float64 {
-	var variance float64
+// chanceInOrder is the standard deviation of what the unknown order within bins and intervals does to a C-index.
+// A record's place in each is taken to be uniform, and moving it from one end to the other changes so many pairs (Hoeffding, 1948).
+func chanceInOrder(t *table) float64 {
+	value, _ := concordance(t)
+	variance := varianceInIntervals(t, value)
+	if joined, weight := t.joinedIntervals(); weight > 0 {
+		variance += float64(weight * weight * max(varianceInIntervals(joined, value)-variance, 0))
+	}
+	for bin, later := range t.columns {
+		var earlier float64 // events
+		for i := 0; i < t.intervals() && t.fits(bin); i++ {
+			events, censored := t.events(i)[bin], t.censored(i)[bin]
+			later -= events + censored
+			variance += float64(events*(square(later+censored/2-earlier)+square(events)/3)) / 12
+			variance += float64(censored*square(earlier+events/2)) / 12
+			earlier += events
+		}
+	}
+	return root(variance) / max(t.sum(pairsOf(t).comparable)/2, 1)
+}
+
+// varianceInIntervals is the part of that which comes of the order in time, in pairs squared, for a C-index of this value.
+func varianceInIntervals(t *table, value float64) (variance float64) {
 	for i := range t.intervals() {
-		events, all := max(t.rows[2*i+1], 0), max(t.rows[2*i]/2+t.rows[2*i+1], 0) // a censored record is compared only if it is the later
-		variance += float64(events*all*all*(1-t.tiedShare(i))) / 36
+		allCensored, allEvents := t.rows[2*i], t.rows[2*i+1]
+		var censoredBelow, eventsBelow, sum float64
+		for bin, events := range t.events(i) {
+			censored := t.censored(i)[bin]
+			censoredBelow, eventsBelow = censoredBelow+censored/2, eventsBelow+events/2
+			sum += float64(events * square(float64(2*eventsBelow)-allEvents+censoredBelow-float64(value*allCensored)))
+			sum += float64(censored * square(float64((1-value)*allEvents)-eventsBelow))
+			censoredBelow, eventsBelow = censoredBelow+censored/2, eventsBelow+events/2
+		}
+		variance += float64(sum*(1-t.tiedShare(i))) / 12
 	}
-	// The order within a bin is as unknown, and an equal share of the records is taken to be in each.
-	for i := range t.intervals() {
-		variance += float64(max(t.rows[2*i+1], 0)*square(total(t.rows[2*i:])/float64(len(t.columns)))) / 36
-	}
-	deviations := 6.5
-	if t.noise.variance > 0 || len(t.target.Grid)+len(t.columns) <= smallTable {
-		deviations /= 2
-	}
-	return 2 * deviations * math.Sqrt(variance) / max(t.sum(pairsOf(t).comparable), 1) // each pair was counted from both ends
+	return variance
 }
 
 // Eight intervals that fit the events leave the order of up to a seventh of the pairs unknown, and extrapolation makes up for that.

@@ -61,6 +61,16 @@ No figure was wrong. Of 133 submissions that did not crash, 74 were scored. The 
 The rules that stop a model for its bins were also run on 640 fitted models, with labelled samples of 300 and 2,000 records, in 32 and in 64 bins. They stopped 17 of 2,500, all on samples with about 100 records of the rarer class or fewer.
 Those stops were mostly chance, and such a team needs a larger sample or `--force`. They were left, since a looser rule once let wrong figures through ([W100](bugs/W100-an-outcome-that-most-have.md)).
 
+## Three more tables
+
+These are SurvSet's, with default terms and exact counts, on five hospitals and one member. No figure was wrong.
+
+| table | scored | the worst gap | refused before sending |
+| --- | --- | --- | --- |
+| oldmort, a label on 4,000 records | a cross-validated logistic regression, AdaBoost, LightGBM's `goss`, XGBoost's `lossguide` | 0.0001, 0.0012 and 0.0001 | a PCA that whitens, by naming the operator Sqrt |
+| grace, a blood pressure on 667 | Huber's, quantile and Bayesian regressions, LightGBM's `quantile`, XGBoost's `absoluteerror` | 0.4% | TransformedTargetRegressor |
+| TRACE, a time on 1,252 | Cox with Efron's ties, componentwise boosting, extra survival trees | 0.0008 | IPCRidge |
+
 ## The targets that need PyTorch
 
 `make test-pytorch` passed. In `make provable`, 123 of 124 entries were proved within their limits, with all 26 that are not from PyTorch on each table. The other is a network of 16 layers, which the code from before this pass refuses too

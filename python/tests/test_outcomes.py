@@ -292,7 +292,8 @@ def test_the_challenges_sample_shows_a_falsely_stated_order_though_the_team_has_
 
 
 def test_the_sample_beside_a_challenges_file_shows_a_falsely_stated_order(labels: Consortium) -> None:
-    model = encoded(MultiOutputClassifier(linear_model.LogisticRegression())).fit(X, TRAINING[LABELS[::-1]])
+    swapped = TRAINING[["bleed", "sepsis", "fall"]]
+    model = encoded(MultiOutputClassifier(linear_model.LogisticRegression())).fit(X, swapped)
     Path("model.onnx").write_bytes(tallyboard.to_onnx(model, labels.teams[0].challenge()))
     TRAINING.to_csv("sample.csv", index=False)
     X.to_csv("own.csv", index=False)

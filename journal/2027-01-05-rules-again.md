@@ -50,3 +50,26 @@ In the first 2,000, the driver excused 1,748 tallies on panels with fewer than K
 
 It asked what claims of overruns and failures give one hospital, or one team, and found [S110](bugs/S110-one-team-holds-second-scores.md), [S111](bugs/S111-one-hospital-postpones-a-finalist.md),
 [S112](bugs/S112-one-model-ends-the-wait-for-overruns.md) and [S113](bugs/S113-a-lag-outlasts-its-queue.md). The golden ledger has none of those cases, and is unchanged.
+
+Each run below was made once, with `TestEveryFeatureTogether` unless it says otherwise.
+
+| seeds | rules | outcome |
+| --- | --- | --- |
+| 1084727154901 to 1084727155400 | before those fixes | held |
+| 473211347094 to 473211347593 | before | one failed, by a fault of the driver: [S114](bugs/S114-the-driver-stopped-too-early.md) |
+| 17813455605 to 17813456104 | before | held |
+| 981292783933 to 981292784432 | before | held |
+| 285344060600 to 285344061099 | with S110 to S113 | held |
+| 6484996654 to 6484997153 | with them | held |
+| 746178725140 to 746178725639 | with them | held |
+| 819666864987 to 819666865486 | with them | held |
+| 201503642618 to 201503643117 | with them | held |
+| 768927138203 to 768927138702 | with them | held |
+| 116727433378 to 116727433527, with a latecomer that refuses every team | with them | held |
+| 522189526073 to 522189526222, on shared records with subgroups | with them | held |
+| the simulation, 3221413546702912549 and the 199 after it, on each of 8 kinds | with them | held |
+| `make test-simulation SCHEDULES=500`, 4513999450857905757 and the 499 after it | with them | four of its five tests held; it was stopped for time in the one on shared records, before the check of receipts |
+
+So 3,000 fresh worlds held on the rules as they are now. With the pinned one that each run adds, they sealed 135,714 first scores, 17,360 second ones, 11,008 finalists and 18,426 rounds.
+The driver excused 2,772 tallies on panels with fewer than K hospitals, 2,572 that revocations left without a safe cohort, 96 queues of second scores with no budget to spare,
+and 9 finalists of [S10](bugs/S10-waits-for-ever.md). Its hospitals all recover before the end, so it cannot show what a claim that stays open for good does to others.

@@ -1,0 +1,23 @@
+# X80: a member that is stopping refuses good models
+
+**Status:** open. If f+1 members are stopped at once, a team can be told that its good model is bad, and that submission may be saved all the same.
+
+## How it showed
+The outside check's *burst*, with seed 120524, broke D19. All four members got SIGTERM together, while up to 24 submissions were under way. Nine of those ended within 0.5 s in `bad_model`, with the text "context canceled".
+One of the nine was saved 9 s later, once the members were back. Nothing that was confirmed was lost, and no count was wrong.
+
+## Cause
+Since the fix of R26, `admitSmall` in `member/tallies` first waits for room, for as long as the worker lives. Once the member is stopping, that wait ends at once with an error, even if there is room.
+`admitFile` takes every error but `proving.ErrLarge` for a fault of the model. The client rightly believes a refusal from f+1 members, and does not try again. A member that had admitted the model just before can still get it saved.
+
+## Fix
+None yet. An error of the wait must not become a refusal.
+
+## Tests
+`tallies.TestAMemberThatIsStoppingRefusesNoGoodModel` is marked. It failed five times of five, with the same text.
+
+## Cost
+None.
+
+## What was tried and failed
+Nothing.

@@ -19,6 +19,10 @@ it brings itself.
 `e2e.TestAHospitalThatHasStoppedLyingHoldsNoScoreUp` and `tallies.TestAnAcknowledgedReportIsKeptThoughAFalseOneCameFirst` passed already.
 The first of those needs load to fail, so `tallies.TestAReportThatIsTurnedAwayIsFetchedOnceOthersVouchForIt` is the sure guard.
 
+In pass 2 that end-to-end test failed once in `make test`, at a load of about 400 on 32 cores: the longest wait was 17.1 s, where it allows 15. It was then run four times beside a copy of itself in which nobody lies.
+Their longest waits were 3.9 and 2.9 s, 10.2 and 11.1 s, 9.4 and 8.7 s, and 27.2 and 16.3 s; the last two pairs had eight busy cores. So a machine that is too slow for four scores a second fails it with no lie at all.
+The median was higher with the lie in all four, by 0.6 to 1 s where both passed. That fits two members having to fetch the reports of a hospital that is in debt. The test is unchanged.
+
 ## Cost
 None.
 

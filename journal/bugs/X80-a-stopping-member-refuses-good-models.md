@@ -1,6 +1,6 @@
 # X80: a member that is stopping refuses good models
 
-**Status:** open. If f+1 members are stopped at once, a team can be told that its good model is bad, and that submission may be saved all the same.
+**Status:** fixed in pass 2
 
 ## How it showed
 The outside check's *burst*, with seed 120524, broke D19. All four members got SIGTERM together, while up to 24 submissions were under way. Nine of those ended within 0.5 s in `bad_model`, with the text "context canceled".
@@ -11,10 +11,11 @@ Since the fix of R26, `admitSmall` in `member/tallies` first waits for room, for
 `admitFile` takes every error but `proving.ErrLarge` for a fault of the model. The client rightly believes a refusal from f+1 members, and does not try again. A member that had admitted the model just before can still get it saved.
 
 ## Fix
-None yet. An error of the wait must not become a refusal.
+An admission that fails while the member is stopping gives no verdict. The member answers as one that is unavailable, so the client tries again.
+The two other paths of admission wait for their turn outside `admitFile`, and so never had the fault.
 
 ## Tests
-`tallies.TestAMemberThatIsStoppingRefusesNoGoodModel` is marked. It failed five times of five, with the same text.
+`tallies.TestAMemberThatIsStoppingRefusesNoGoodModel` failed five times of five without the fix, with the same text, and has lost its mark.
 
 ## Cost
 None.

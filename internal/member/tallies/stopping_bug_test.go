@@ -4,7 +4,6 @@ import (
 	"context"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/member/membertest"
 	"github.com/tallyboard/tallyboard/internal/member/tallies"
@@ -13,9 +12,6 @@ import (
 
 // A refusal from f+1 members is final, so one that is stopping must give none.
 func TestAMemberThatIsStoppingRefusesNoGoodModel(t *testing.T) {
-	if bugtest.StillOpen(t, "X80") {
-		return
-	}
 	r := newRig(t)
 	life, stop := context.WithCancel(t.Context())
 	stopping := lt.Must(tallies.New(life, r.Worker.Config))

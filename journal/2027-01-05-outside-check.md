@@ -821,12 +821,19 @@ scenario has a member that misleads. Four edits are not in the table, and ease n
 - The two new kinds of fault count as ones through which a node may go on working.
 - Fronts also hold the teams' keys, which no earlier lie uses.
 
-Two later edits **await a second reading.** Neither changes a limit, a timing, a load or a seed.
+Two later edits have had a second reading, which follows them. Neither changes a limit, a timing, a load or a seed.
 
 | edit | why |
 | --- | --- |
 | The set-up runs `hospital enrol` in that hospital's network namespace, as it runs the node | The fronts of *lying-hospitals* did not know the caller for a hospital. No link is cut while any scenario enrols. |
 | D36 also judges each score that a client was shown before the check began to lift the lie | Stricter: it judges all that it did before. It could find no score to judge. |
+
+**An independent reading** of all that has changed in tools/outside since commit X, up to "Record the outside check of all 82 scenarios and of every seed that has failed", found only those two, and each as strict as before.
+Nothing was run for it.
+
+- `enrol` has the same words, folder, environment and 180 s, and must still succeed. Two scenarios enrol while members lie, and their fronts stand before the hospitals as well as the clients, so the command still goes through them.
+  The scenarios' own calls of `enrol`, for D39, D60 and D84, are unchanged.
+- D36's new condition is joined to the old by *or*, so it can only add scores. A score that was shown before `lifted` was sent and made while the hospital lied. No other check reads `lifted`.
 
 Nodes that lie in consensus or forge proofs are the lab's own. A wrong clock comes from a second build, in which Go's `time.Now` adds what a file says.
 

@@ -30,7 +30,7 @@ As in pass 1, most batches brought bugs of their own.
 | L112, a lock without its proof | L120, a way to a fork | |
 | S65, a job without room | S91, a budget held for ever | brought S100 |
 | P60, a lost folder in a fork | P90 to P95 | brought P105, whose fix brought P106, and left P100 and P101 |
-| R43, a hospital's memory | R70, an absent hospital | brought R80 |
+| R43, a hospital's memory | R70, an absent hospital | brought R80, whose fix left R92 to R95 |
 | W180, trained models refused | W190, files that differ from their proof | |
 | W131, a model too fine for its table | W170, a bad model in first place | left W200 |
 

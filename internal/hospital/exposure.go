@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -135,8 +134,9 @@ func (s *site) exposure(ctx context.Context, st *standing, all []*standing) (*Ex
 	}
 	sample, err := s.publicSample(ctx, spec)
 	if err == nil && sample != nil {
+		done := st.set.read()
 		e.FromSample = records.Distinguish(st.set.records, sample)
-		runtime.KeepAlive(st.set)
+		done()
 	}
 	e.describeFeatures(err)
 	e.refusal = st.limits.allowFeatures(e.FromSample, err)
@@ -183,12 +183,11 @@ func (e *Exposure) describeFeatures(trouble error) {
 
 // describeLookAlikes warns of patients who seem to be in another set too, even if the operator has allowed that.
 func (e *Exposure) describeLookAlikes(st *standing, all []*standing) {
-	defer runtime.KeepAlive(all)
 	for _, other := range all {
 		if other == st || other.set == nil || other.neverOpens || ledger.MayShareRecords(st.panel, st.set.spec, other.panel, other.set.spec) {
 			continue
 		}
-		if n := records.LookAlikes(st.set.records, other.set.records); n > 0 {
+		if n := other.set.lookAlikes(st.set); n > 0 {
 			e.say(true, "%d records have the same features as records of %s, which is more than chance explains; a patient who is in both sets "+
 				"spends both privacy budgets, so keep each patient to one set, with the same id in every file", n, other.path)
 		}

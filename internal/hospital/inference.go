@@ -10,7 +10,6 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/coin"
 	"github.com/tallyboard/tallyboard/internal/crypto/parallel"
-	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -30,17 +29,18 @@ type subject struct {
 // putOnScales commits to the features as integers, and returns them as models that are not proved see them.
 // The records keep their own, by which an overlap with a set on other scales is found.
 func (s *recordSet) putOnScales(ctx context.Context, key *identity.Key, consortium []byte, cores int) ([]float32, error) {
-	integers, err := challenge.Integers(s.spec, s.records)
+	integers, values, err := s.rounded()
 	if err != nil {
 		return nil, err
 	}
+	defer s.read()()
 	e := &wire.Enrolment{Key: key.Public(), Commitment: s.commitment, Records: uint64(s.records.Len())}
 	s.integers, err = proving.NewTestSet(ctx, consortium, s.spec, e, integers, s.kinds, key.Derive("feature seed", consortium, []byte(s.panel)), cores)
 	if err != nil {
 		return nil, err
 	}
 	s.featureCommitments = s.integers.FeatureCommitments()
-	return challenge.Values(s.spec, integers), nil
+	return values, nil
 }
 
 // admit repeats the members' admission, which the hospital does not take on trust.
@@ -92,6 +92,7 @@ func (t *task) proveFor(ctx context.Context, form *ledger.Form, m *proving.Model
 	if t.tier == ordinary {
 		defer t.scheduler.beginProof(work.Total())()
 	}
+	defer t.set.read()()
 	var results *proving.Results
 	err = t.onCores(ctx, "commit_results", work, work.Commit, func(ctx context.Context, cores int) (err error) {
 		results, err = t.set.integers.Commit(ctx, form, m, cores)

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -56,5 +57,5 @@ func wantError(t *testing.T, err error, text string) {
 }
 
 func loaderOf(key *identity.Key) recordLoader {
-	return recordLoader{key: key, consortium: testConsortium, cores: 1, scratch: os.TempDir()}
+	return recordLoader{key: key, consortium: testConsortium, cores: 1, scratch: os.TempDir(), inMemory: new(atomic.Int64)}
 }

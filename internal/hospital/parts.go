@@ -76,10 +76,17 @@ func (t *task) countInParts(ctx context.Context, m subject, b budget) ([]uint64,
 	}
 	b.records += p.interruptions * b.Batch * min(cores, b.MostCores) // the limit and the padding allow for what is done twice
 	err := t.runYielding(ctx, b, &p.done, func(run *sandbox.Run, advance clock) error {
-		return p.attempt(ctx, func(ctx context.Context) ([]uint64, error) { return t.predictAndCount(ctx, run, m, b) }, advance, t.scheduler.heavy.isWanted)
+		err := p.attempt(ctx, func(ctx context.Context) ([]uint64, error) { return t.predictAndCount(ctx, run, m, b) }, advance, t.scheduler.heavy.isWanted)
+		// The next model waits for the child's memory. That is freed far sooner if the work had finished before this attempt.
+		run.Close()
+		for left := b.scaled(exitTime); left > 0 && ctx.Err() == nil; {
+			left -= advance(ctx, left)
+		}
+		return err
 	})
 	if err != nil {
 		return nil, err
 	}
+	t.parts = &parts{counts: p.counts, isOver: true} // without the predictions, since many reports can wait to be delivered
 	return p.counts, nil
 }

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
+	"weak"
 
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
@@ -123,4 +125,44 @@ func TestARunInPartsThatMissesItsSlotStillGivesWayAndFinishes(t *testing.T) {
 			t.Errorf("it ended at record %d", next)
 		}
 	})
+}
+
+// taskInParts returns a task for which another model waits throughout, with parts of a millisecond and so many left in its slot.
+func taskInParts(t *testing.T, left time.Duration) (*task, subject) {
+	pool, spec, b := must(sandbox.NewPool(sandbox.Options{})), testSpec("sepsis"), onnx.NewBuilder()
+	t.Cleanup(func() { pool.Close() })
+	b.Output(b.Op("Abs", []string{b.Input("x", onnx.DataType_FLOAT, 1)}), onnx.DataType_FLOAT, 1)
+	m := subject{sandboxed: must(model.Admit(b.Model().Bytes(), model.TaskOf(spec))), layout: must(ledger.LayoutWith(spec, binningtest.Fixed(spec.Targets)))}
+	h := &hospital{log: slog.New(slog.DiscardHandler), pool: pool, slowness: 1, scheduler: newScheduler(1), duties: new(latest[*duties])}
+	h.duties.set(&duties{record: new(wire.Hospital)})
+	h.scheduler.heavy.waiting = []*hold{{}}
+	k := &task{hospital: h, set: setOf(t, "sepsis", "0,well", "1,ill"), form: ledger.Form{Spec: spec, Tally: new(wire.Tally)}, tier: large, restarts: mostRestarts}
+	k.parts = &parts{slot: newSlot(left * time.Millisecond), each: time.Millisecond}
+	return k, m
+}
+
+// A child that has only loaded its model ends far sooner than one that has run it, and the waiting model's team would see that.
+func TestARunThatHasFinishedGivesWayNoSoonerThanAWorkingChildCouldEnd(t *testing.T) {
+	k, m := taskInParts(t, 1000)
+	k.parts.counts = []uint64{1}
+	began := time.Now()
+	if _, err := k.count(t.Context(), m); !errors.Is(err, errChangedTier) || time.Since(began) < 500*time.Millisecond {
+		t.Errorf("it gave way after %v: %v", time.Since(began), err)
+	}
+}
+
+// Any number of tasks can wait to deliver, or for the tier of those that have overrun.
+func TestATaskThatHasLeftItsPartsKeepsNoPredictions(t *testing.T) {
+	k, m := taskInParts(t, 1)
+	k.scheduler.heavy.waiting = nil
+	progress := weak.Make(&k.parts.done)
+	counts := must(k.count(t.Context(), m))
+	runtime.GC()
+	if progress.Value() != nil || !slices.Equal(must(k.count(t.Context(), m)), counts) {
+		t.Error("it keeps them when it has its counts, or has lost those")
+	}
+	k.goLast()
+	if k.parts != nil {
+		t.Error("it keeps them when it has overrun")
+	}
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/training"
@@ -34,8 +33,9 @@ func (t *task) train(ctx context.Context, modelMemory room) error {
 	}
 	t.reach(running)
 	round, records := t.form.Tally, training.Records{Features: t.set.records.Features, Labels: t.set.records.Labels}
+	done := t.set.read()
 	counts := plan.Counts(round.Round, t.form.Job.Weights, records, t.key.Derive("training secret", t.form.Consortium, round.Id))
-	runtime.KeepAlive(t.set)
+	done()
 	t.alterNoise(counts[plan.Decrypted(round.Round):])
 	proved, err := t.form.Key.Report(statement, counts, nil)
 	if err != nil {

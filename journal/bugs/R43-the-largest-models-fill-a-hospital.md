@@ -41,4 +41,5 @@ reference had said 128; it is mended. A reading found no deadlock among the tier
 
 Real hospitals whose first sandbox was stopped for 15, 40 and 70 s as they started all came up. One whose very first child does nothing for a minute exits, by reading, and its service unit starts it again.
 A hospital with 400,000 records of four features in each of two challenges took nearly the largest forest, a smaller one and a circuit at once. It delivered all three, was not seen to be absent,
-and reached 970 MiB. Wider records come on top, and pass 1 GiB: [R91](R91-wide-tables-fill-a-hospital.md).
+and reached 970 MiB. Wider records came on top, and passed 1 GiB: [R91](R91-wide-tables-fill-a-hospital.md).
+After R80's fix the two tests on real nodes passed unchanged, at 764 and 834 MiB.

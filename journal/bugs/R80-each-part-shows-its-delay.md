@@ -35,3 +35,14 @@ and for ResNet-18 some fifty times. The same holds for the search for a record t
 ## What was tried and failed
 Padding the sum to a whole run's slot would leave the single parts to be timed, and running the rest whole after one miss would bring R70 back on every busy machine. Neither was built.
 In the first version, the work's own error could pass for the reason why it had been ended, and so for a failure of the model. The first test showed that.
+
+## Attempts to break the fix
+Four worked, and are fixed: a search for a crash stood still ([R92](R92-a-search-begins-again-in-each-part.md)), a finished run gave way sooner ([R93](R93-a-finished-run-gives-way-sooner.md)),
+waiting tasks kept their predictions ([R94](R94-waiting-tasks-keep-predictions.md)), and a crash on loading again failed the rest ([R95](R95-a-crash-on-loading-again.md)).
+A reading found no way to lose or double a batch, even if an ended child's last ones come late. It found no wait for a heavy model that is longer than R70's fix left. A batch that takes over a part still stands still, as the cost says.
+
+**An independent check of the two changed tests** found each as strict as before.
+- The hospital's has the same model, records and delays, and compares more. It dropped only its control, a whole run in `inSlot`. It failed when the slot had no margin, and when a finished run no longer gave way.
+  It passed without the wait for counting, and without the time for what is done twice, neither of which the old one covered.
+- The sandbox's has the same records and crashes, and the same comparison at more places. A run that stops before the last record now occurs only in the search. It failed when a run took up one record late,
+  when a crash failed the rest, and when a part of a batch was taken from the wrong place.

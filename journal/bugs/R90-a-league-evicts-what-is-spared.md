@@ -21,3 +21,7 @@ In a full budget, a newcomer that is not spared can now evict the oldest of its 
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+In a trial that was not kept, 2,000 parties with two names each claimed, grew, shrank and left at random beside another pool, in six budgets. None of 49,000 evictions took a claim from a party that held only what it was spared.
+By reading, that could still happen in a pool smaller than all that it spares, and a member has none. A hospital that holds more for a moment is not spared, and can then lose its stream, as before.

@@ -28,6 +28,11 @@ type builder struct {
 	labelled bool
 	room     int64 // how many more bytes the set may take
 	bad      BadCells
+
+	path      string   // of the file
+	overflow  Overflow // or nil
+	overflows bool     // it takes this table, so the set has only the features that follow those flushed
+	flushed   int
 }
 
 func newBuilder(schema Schema, labelled bool, fileBytes int64) *builder {
@@ -175,10 +180,7 @@ func locate(wanted []column, header []string) ([]column, error) {
 
 // reserve makes room for the expected rows, so that the features are not copied
 // as they grow. A file may overstate its rows, so its size caps the room.
-func (b *builder) reserve(rows, fileBytes int64) {
-	width := int64(len(b.set.Schema.Features))
-	b.set.Features = make([]float32, 0, max(0, min(rows, fileBytes/width))*width)
-}
+func (b *builder) reserve(rows, fileBytes int64) { b.expect(rows, fileBytes) }
 
 // addCell takes the next cell of a column as text.
 func (b *builder) addCell(c *column, text string) error {
@@ -239,7 +241,7 @@ func (b *builder) addFeature(c *column, x float64) error {
 			return OffScale(c.scale)
 		}
 	}
-	b.set.Features = append(b.set.Features, canonical(v))
+	b.addValues(canonical(v))
 	return b.take(4)
 }
 

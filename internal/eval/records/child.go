@@ -3,6 +3,7 @@ package records
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/gob"
 	"errors"
@@ -24,11 +25,12 @@ import (
 // childVariable, in its environment, makes this program such a reader.
 const childVariable = "TALLYBOARD_READ_PARQUET"
 
-// A request is followed by the file.
+// A request is followed by the file, unless it has the path. The child then holds neither the file nor the table: see [relay].
 type request struct {
 	Schema    Schema
 	Labelled  bool
 	FileBytes int64
+	Path      string
 }
 
 // A reply is followed by so many features, as little-endian float32.
@@ -37,6 +39,8 @@ type reply struct {
 	Truths         []float32
 	IDs            []string
 	Features       int
+	Relayed        bool // other replies follow, and the last has the rest
+	Claimed        int  // values, in the first that is relayed
 
 	Bad    BadCells
 	Error  string
@@ -62,11 +66,15 @@ func readParquetInChild(file *io.SectionReader, b *builder) error {
 		return err
 	}
 	var head bytes.Buffer
-	if err := gob.NewEncoder(&head).Encode(request{b.set.Schema, b.labelled, file.Size()}); err != nil {
+	q, in := request{Schema: b.set.Schema, Labelled: b.labelled, FileBytes: file.Size()}, io.MultiReader(&head, file)
+	if b.overflow != nil {
+		q.Path, in = b.path, &head
+	}
+	if err := gob.NewEncoder(&head).Encode(q); err != nil {
 		return err
 	}
 	child := exec.Command(program)
-	child.Env, child.Stdin = []string{childVariable + "=1"}, io.MultiReader(&head, file)
+	child.Env, child.Stdin = []string{childVariable + "=1"}, in
 	out, err := child.StdoutPipe()
 	if err == nil {
 		err = child.Start()
@@ -76,33 +84,63 @@ func readParquetInChild(file *io.SectionReader, b *builder) error {
 	}
 	defer child.Wait()
 	defer child.Process.Kill()
-	return receive(bufio.NewReader(out), b.set)
+	return receive(bufio.NewReader(out), b)
 }
 
-func receive(from *bufio.Reader, set *Set) error {
-	var r reply
-	switch err := gob.NewDecoder(from).Decode(&r); {
-	case err != nil:
-		return fmt.Errorf("damaged Parquet file, or %w", errTooLarge)
-	case r.Bad.Count > 0:
-		return &r.Bad
-	case r.Row > 0:
-		return &RowError{Row: r.Row, Column: r.Column, Err: errors.New(r.Error)}
-	case r.Error != "":
-		return errors.New(r.Error)
-	}
-	set.Labels, set.Strata, set.IDs, set.Features = r.Labels, r.Strata, r.IDs, make([]float32, r.Features)
-	set.Truths = r.Truths
-	for chunk := range slices.Chunk(set.Features, pipeChunk) {
-		if err := binary.Read(from, binary.LittleEndian, chunk); err != nil {
-			return err
+func receive(from *bufio.Reader, b *builder) error {
+	replies, chunk, width := gob.NewDecoder(from), make([]float32, chunkValues), b.set.Schema.Width()
+	for first := true; ; first = false {
+		var r reply
+		switch err := replies.Decode(&r); {
+		case err != nil:
+			return fmt.Errorf("damaged Parquet file, or %w", errTooLarge)
+		case r.Bad.Count > 0:
+			return &r.Bad
+		case r.Row > 0:
+			return &RowError{Row: r.Row, Column: r.Column, Err: errors.New(r.Error)}
+		case r.Error != "":
+			return errors.New(r.Error)
+		}
+		if first {
+			b.expect(int64(max(r.Claimed, r.Features)/width), b.room)
+		}
+		for left := r.Features; left > 0; left -= chunkValues {
+			next := chunk[:min(left, chunkValues)]
+			if err := binary.Read(from, binary.LittleEndian, next); err != nil {
+				return err
+			}
+			b.addValues(next...)
+		}
+		if !r.Relayed {
+			b.set.Labels, b.set.Strata, b.set.IDs, b.set.Truths = r.Labels, r.Strata, r.IDs, r.Truths
+			return nil
 		}
 	}
-	return nil
 }
 
-// pipeChunk is how many features are converted to or from bytes at once.
-const pipeChunk = 1 << 14
+// A relay sends a child's replies. As an [Overflow] it passes the features on as they are read.
+type relay struct {
+	out     *bufio.Writer
+	replies *gob.Encoder
+	err     error // the first
+}
+
+func (p *relay) send(r reply, features []float32) {
+	r.Features = len(features)
+	p.err = cmp.Or(p.err, p.replies.Encode(r))
+	for chunk := range slices.Chunk(features, chunkValues) {
+		p.err = cmp.Or(p.err, binary.Write(p.out, binary.LittleEndian, chunk))
+	}
+}
+
+func (p *relay) Takes(values int) bool {
+	p.send(reply{Relayed: true, Claimed: values}, nil)
+	return true
+}
+
+func (p *relay) Add(values []float32) { p.send(reply{Relayed: true}, values) }
+
+func (p *relay) Values() ([]float32, error) { return nil, p.err }
 
 // serve is the whole life of a child.
 func serve(in *bufio.Reader, out *bufio.Writer) error {
@@ -111,13 +149,16 @@ func serve(in *bufio.Reader, out *bufio.Writer) error {
 		return err
 	}
 	go exitAbove(3 * mostBytes(q.FileBytes))
-	file := make([]byte, q.FileBytes)
-	if _, err := io.ReadFull(in, file); err != nil {
-		return err
+	b, parent := newBuilder(q.Schema, q.Labelled, q.FileBytes), &relay{out: out, replies: gob.NewEncoder(out)}
+	if q.Path != "" {
+		b.overflow = parent
+		debug.SetGCPercent(10) // each row group would otherwise come on top of the last
 	}
-	b := newBuilder(q.Schema, q.Labelled, q.FileBytes)
+	file, err := q.open(in)
+	if err == nil {
+		err = readParquet(io.NewSectionReader(file, 0, q.FileBytes), b)
+	}
 	var r reply
-	err := readParquet(io.NewSectionReader(bytes.NewReader(file), 0, q.FileBytes), b)
 	if bad, ok := errors.AsType[*BadCells](err); ok {
 		r.Bad = *bad
 	} else if row, ok := errors.AsType[*RowError](err); ok {
@@ -125,15 +166,21 @@ func serve(in *bufio.Reader, out *bufio.Writer) error {
 	}
 	if err != nil {
 		r.Error = err.Error()
-		return errors.Join(gob.NewEncoder(out).Encode(r), out.Flush())
+		parent.send(r, nil)
+	} else {
+		parent.send(reply{Labels: b.set.Labels, Strata: b.set.Strata, IDs: b.set.IDs, Truths: b.set.Truths}, b.set.Features)
 	}
-	r.Labels, r.Strata, r.IDs, r.Features = b.set.Labels, b.set.Strata, b.set.IDs, len(b.set.Features)
-	r.Truths = b.set.Truths
-	err = gob.NewEncoder(out).Encode(r)
-	for chunk := range slices.Chunk(b.set.Features, pipeChunk) {
-		err = errors.Join(err, binary.Write(out, binary.LittleEndian, chunk))
+	return errors.Join(parent.err, out.Flush())
+}
+
+// open returns the request's file, which stays open until the child ends.
+func (q request) open(in io.Reader) (io.ReaderAt, error) {
+	if q.Path != "" {
+		return os.Open(q.Path)
 	}
-	return errors.Join(err, out.Flush())
+	file := make([]byte, q.FileBytes)
+	_, err := io.ReadFull(in, file)
+	return bytes.NewReader(file), err
 }
 
 // exitAbove ends the process once its heap passes a size. A large allocation counts as soon as it is

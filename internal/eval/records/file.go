@@ -18,11 +18,14 @@ import (
 //
 // Whatever the file claims, the set takes at most 128 MiB or 32 times the file's
 // size, and reading it a few times that.
-func Load(path string, schema Schema) (*Set, error) {
+func Load(path string, schema Schema) (*Set, error) { return LoadWith(path, schema, nil) }
+
+// LoadWith is like [Load], but offers a table's features to an overflow as it reads them.
+func LoadWith(path string, schema Schema, overflow Overflow) (*Set, error) {
 	if err := schema.Validate(); err != nil {
 		return nil, err
 	}
-	return load(path, schema, true)
+	return load(path, schema, true, overflow)
 }
 
 // LoadUnlabelled is like [Load], but neither needs nor reads the label column.
@@ -31,10 +34,10 @@ func LoadUnlabelled(path string, schema Schema) (*Set, error) {
 	if schema.Width() == 0 {
 		return nil, errors.New("the schema names no features")
 	}
-	return load(path, schema, false)
+	return load(path, schema, false, nil)
 }
 
-func load(path string, schema Schema, labelled bool) (*Set, error) {
+func load(path string, schema Schema, labelled bool, overflow Overflow) (*Set, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -45,6 +48,7 @@ func load(path string, schema Schema, labelled bool) (*Set, error) {
 		return nil, err
 	}
 	b := newBuilder(schema, labelled, info.Size())
+	b.path, b.overflow = path, overflow
 	read := func(*io.SectionReader, *builder) error { return readFolder(path, b) }
 	if !info.IsDir() {
 		codec, err := codecFor(path)
@@ -57,6 +61,9 @@ func load(path string, schema Schema, labelled bool) (*Set, error) {
 		read = codec.read
 	}
 	err = cmp.Or(read(io.NewSectionReader(file, 0, info.Size()), b), b.bad.Err())
+	if err == nil {
+		err = b.gather()
+	}
 	if err == nil && b.set.Len() == 0 {
 		err = errors.New("the table has no records")
 	}

@@ -17,6 +17,9 @@ const (
 	// Small pages and row groups keep a writer's and a reader's memory small.
 	pageBytes    = 64 << 10
 	rowGroupRows = 1 << 16
+	// A reader holds a page and a dictionary of every column, and those of other writers can span pageRows of a row group.
+	// mostOpenCells bounds that for a table that may overflow, since nothing else bounds that table.
+	pageRows, mostOpenCells = 1 << 18, 1 << 25
 )
 
 // readParquet can take any amount of memory, so only [readParquetInChild] calls it.
@@ -53,6 +56,9 @@ func readParquet(file *io.SectionReader, b *builder) (err error) {
 	b.reserve(table.NumRows(), file.Size())
 	first := 1
 	for _, group := range table.RowGroups() {
+		if most := mostOpenCells / len(columns); b.overflow != nil && min(group.NumRows(), pageRows) > int64(most) {
+			return fmt.Errorf("with so many columns, reading it would take too much memory; save the same table as CSV, or with a row_group_size of at most %d", most)
+		}
 		if err := readRowGroup(group, first, cursors, b); err != nil {
 			return err
 		}
@@ -61,7 +67,7 @@ func readParquet(file *io.SectionReader, b *builder) (err error) {
 	if err := b.bad.Err(); err != nil {
 		return err
 	}
-	if rows := int64(b.set.Len()); rows != table.NumRows() {
+	if rows := int64(b.rows()); rows != table.NumRows() {
 		return fmt.Errorf("damaged Parquet file: it holds %d of its %d rows", rows, table.NumRows())
 	}
 	return nil
@@ -182,7 +188,7 @@ func writeParquet(file io.Writer, s *Set) error {
 		row[leaf] = v.Level(0, 0, leaf)
 	}
 
-	w := parquet.NewWriter(file, schema, parquet.PageBufferSize(pageBytes), parquet.MaxRowsPerRowGroup(rowGroupRows))
+	w := parquet.NewWriter(file, schema, parquet.PageBufferSize(pageBytes), parquet.MaxRowsPerRowGroup(int64(min(rowGroupRows, mostOpenCells/len(fields)))))
 	for i := range s.Len() {
 		for j, v := range s.Row(i) {
 			name, value := s.Schema.Features[j], parquet.FloatValue(v)

@@ -55,7 +55,7 @@ func (b *builder) newImageWriter(name string, count int, onlyBytes bool) (_ *ima
 		return nil, errTooLarge
 	}
 	if !schema.IsStored() {
-		b.set.Features = make([]float32, 0, count*schema.Width())
+		b.expect(int64(count), b.room)
 		for i := range schema.Features {
 			w.features = append(w.features, b.featureColumn(i))
 		}

@@ -69,7 +69,7 @@ func (f *Features) Close() error {
 const (
 	featureBytes  = 4
 	hugePageBytes = 2 << 20
-	// widestInMemory is the most features that a table can have. Wider records are in a file.
+	// widestInMemory is the most features that a table can have. Wider records are always in a file.
 	widestInMemory = 8192
 )
 

@@ -9,7 +9,9 @@ import (
 // Progress is what a model's runs on one set of records have done so far. The zero value is nothing.
 // It is for one run at a time, but what reads from a child can outlast its run, and so it has a lock.
 type Progress struct {
-	used time.Duration // of processor time, since the model was loaded. Only the run's own goroutine uses this.
+	// Only the run's own goroutine uses these two.
+	used      time.Duration // of processor time, since the model was loaded
+	searchEnd int           // of the last records that crashed the runtime together
 
 	mu          sync.Mutex
 	records     int // the first so many are predicted

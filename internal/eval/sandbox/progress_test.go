@@ -3,11 +3,15 @@ package sandbox
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 )
 
@@ -71,5 +75,76 @@ func TestTheLimitAndThePaddingAreForAllOfARunsParts(t *testing.T) {
 		if _, err := run.Predict(t.Context(), time.Hour+time.Second/2); !errors.Is(err, want) || (want != nil && done.used < time.Hour+time.Second/2) {
 			t.Errorf("padded to %v after an hour, it has used %v: %v", padding, done.used, err)
 		}
+	}
+}
+
+// afterChildren ends once a run has taken so many children. The run asks it while it waits for each.
+type afterChildren struct {
+	context.Context
+	cancel func()
+	run    *Run
+	last   *process
+	left   int
+}
+
+func (c *afterChildren) Done() <-chan struct{} {
+	if c.run.child != c.last {
+		c.last, c.left = c.run.child, c.left-1
+	}
+	if c.left < 0 {
+		c.cancel()
+	}
+	return c.Context.Done()
+}
+
+// crashing begins a run on records of which those that are -1 crash the runtime.
+func crashing(t *testing.T, pool *Pool, values []float32) *Run {
+	if auditArch() != unix.AUDIT_ARCH_X86_64 {
+		t.Skip("integer division faults only on x86-64")
+	}
+	b := onnx.NewBuilder()
+	divisor := b.Op("Cast", []string{b.Input("x", onnx.DataType_FLOAT, 1)}, onnx.Int("to", int64(onnx.DataType_INT64)))
+	label := b.Op("Div", []string{b.Constant(onnx.NewTensor([]int64{math.MinInt64}, 1)), divisor})
+	b.Output(label, onnx.DataType_INT64, 1)
+	return must(pool.begin(unadmittedRequest(b, model.Outputs{Label: label, Heads: model.Classifier(2)}, len(values)), testFeatures(t, values, 1)))
+}
+
+// Each part has time to load the model three times, and finding one record among these takes twelve.
+func TestTheSearchForACrashGoesOnFromPartToPart(t *testing.T) {
+	pool, done, values := testPool(t, Options{}, Probe()), new(Progress), slices.Repeat([]float32{math.MinInt64}, 3*maxBatch)
+	values[0], values[maxBatch+5], values[len(values)-1] = -1, -1, -1
+	whole := must(pool.finish(t.Context(), crashing(t, pool, values), 0))
+	for range 60 {
+		run := crashing(t, pool, values)
+		run.Continue(done)
+		ctx, cancel := context.WithCancel(t.Context())
+		if err := run.Load(ctx, 0); err != nil {
+			t.Fatal(err)
+		}
+		got, err := run.Predict(&afterChildren{Context: ctx, cancel: cancel, run: run, left: 3}, 0)
+		run.Close()
+		cancel()
+		if errors.Is(err, context.Canceled) {
+			continue
+		}
+		if err != nil || !slices.Equal(got.encoded, whole.encoded) {
+			t.Fatalf("its predictions differ from a whole run's: %v", err)
+		}
+		return
+	}
+	_, records := done.get()
+	t.Errorf("it stands still at record %d", records)
+}
+
+// If the rest failed, the counts would be wrong, and would show how far the run had come.
+func TestAModelThatCrashesAsItLoadsAgainFailsNoRecord(t *testing.T) {
+	run := crashing(t, testPool(t, Options{}, Probe()), slices.Repeat([]float32{math.MinInt64}, 2*maxBatch))
+	defer run.Close()
+	first, done := run.request.only(span{0, maxBatch}), new(Progress)
+	done.add(first, newPredictions(first))
+	run.Continue(done)
+	run.crashed = true // as Load would set it
+	if _, err := run.Predict(t.Context(), 0); err == nil {
+		t.Error("the run has a result")
 	}
 }

@@ -78,10 +78,18 @@ func TestTheHeaviestModelsOfEveryKindAtOnceLeaveAHospitalWithinItsMemory(t *test
 
 // The hospital has 40,000 records of 2,000 features in one challenge. In another, a team sends nearly the largest forest that is admitted.
 func TestTheLargestForestLeavesAHospitalWithManyWideRecordsWithinItsMemory(t *testing.T) {
-	if bugtest.StillOpen(t, "R91") {
+	forestBesideRecords(t, 40_000, 2000)
+}
+
+// The same with four features. What is kept of each record beside its features stays in memory.
+func TestTheLargestForestLeavesAHospitalWithMillionsOfRecordsWithinItsMemory(t *testing.T) {
+	if bugtest.StillOpen(t, "R96") {
 		return
 	}
-	const many, width = 40_000, 2000
+	forestBesideRecords(t, 12_000_000, 4)
+}
+
+func forestBesideRecords(t *testing.T, many, width int) {
 	forests, sets, random := wideTask(), newTask("genes", 5).sets, rand.New(rand.NewPCG(1, 2))
 	for h, set := range sets {
 		for i := set.Len(); h == 0 && i < many; i++ {

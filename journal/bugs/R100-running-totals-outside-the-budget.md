@@ -28,3 +28,9 @@ Nothing.
 By its author. A build with a pool of 512 KiB and a room of 256 KiB ran 40 submissions with proofs and noise, a stalled hospital, a lying member and a killed one.
 All 38 that were admitted were scored, with nothing wrong or lost and no promise broken. The rest is by reading. A check that waits for the large room is awaited before the room for sums is entered, so it holds no other sum up.
 A liar's requests to make shares again would have queued for that room ahead of honest sums, so they now go one at a time. What a tally holds beside its total is [R101](R101-a-long-queue-outside-the-budget.md).
+
+A hostile reading found [R110](R110-a-fetch-keeps-the-room-for-sums.md), and no wrong sum, false accusation or deadlock.
+- With a pool and a room of one byte, every total gives way and every sum takes the whole room. Ten tests of `e2e` passed so, with real processes: widened noise while nodes fail, a second score,
+  training through a handover and a revocation, noise through lost disks, lying members, lying hospitals, a false share for each member, revoked keys, and shares made again.
+- `tallies.TestSumsAreRightThoughTotalsGiveWayAtAnyMoment` drops every total many times a second, while strays and sealed reports race with 20 seals. It passes with `-race`.
+- By reading, a liar's requests to make shares again can still queue ahead of a dispute on a published tally, as they did for the slots of fetches before. That was not run.

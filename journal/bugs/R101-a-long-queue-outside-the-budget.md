@@ -1,26 +1,41 @@
 # R101: a long queue still holds memory outside a member's budget
 
-**Status:** open. The largest part, the running totals, is now in the budget. The rest follows the length of the queue, and no pool counts it.
+**Status:** open. The running totals are in the budget, and sealed tallies take turns to be decrypted. What each holds meanwhile follows the length of the queue, and no pool counts it.
 
 ## How it showed
-The [third attack on the list of bounds](../2027-01-05-floods-again.md) found it by reading. In a test, 20 tallies that were sealed at once held 3.1 MiB, with the budget set to 1 MiB. No member's process was taken past 1 GiB in this way.
+The [third attack on the list of bounds](../2027-01-05-floods-again.md) found it by reading. In a test, 20 tallies that were sealed at once held 3.1 MiB, with the budget set to 1 MiB.
+
+It was then run with 12 members as processes on three cores. One team sent 20 models to a challenge of 100 classes, whose 10,000 counts are the most that a score can have.
+Five hospitals reported and the sixth was dead, with `silence` at 30 minutes. Its revocation sealed all 20. Nine members passed 1 GiB, and one reached 1,254 MiB.
 
 ## Cause
 These sizes are by arithmetic.
 
-- A sealed tally holds its sum until it is published, at about 400 bytes for each count, and up to 200 more for each count of each share. One team's 20 tallies of 16,000 counts are about 700 MiB, if they are all decrypted at once.
+- A sealed tally held its sum decoded until it was published, at about 400 bytes for each count, and 200 more for each count of each share. Checking the shares took as much again, for all tallies at once.
+  It now holds 80 and 32. That is about 90 MiB for one team's 20 widest tallies with 12 members, and as much again for each further team or day in the queue.
 - A pending tally holds about 600 bytes for each report. That is 46 MiB for 2,000 tallies with 40 hospitals, and 1.1 GiB with 988.
-- A sum that is larger than its room takes the whole room, and whatever more it needs.
+- A sum that is larger than its room takes the whole room, and whatever more it needs. The turns are in no room.
 - A report is charged its own size while it is checked. Its statement and its decoded points took about five times that in a profile. Each thread that checks proofs of inference took about 19 MiB more.
 
 ## Fix
-None yet. Members could decrypt only the first few sealed tallies on the agenda, which is in the same order for all. But one tally that cannot be decrypted would then hold up every other, and that needs a rule of its own.
+Of the first part only. A sealed tally keeps its sum and its shares encoded. It decodes them in a turn, once to make its share, and once when enough shares have come.
+No turn waits for a peer. So a tally that cannot be decrypted keeps none, and every member makes all its shares whatever order the others go in.
+
+In the same run no member then passed 816 MiB. That peak came while the reports arrived, as it had before, and no member's peak rose past 744 after the seal. Each run was made once.
 
 ## Tests
-`tallies.TestABacklogThatIsSealedAtOnceStaysWithinTheBudget` shows the first part, and is marked as expected to fail.
+`tallies.TestABacklogThatIsSealedAtOnceStaysWithinTheBudget` was seen to fail without the fix, and now holds 1.2 MiB. It has lost its mark, and keeps its limit and its workload.
+`tallies.TestALongerBacklogThatIsSealedAtOnceStaysWithinTheBudget` shows what is left, and is marked as expected to fail.
+`tallies.TestTalliesThatCannotBeDecryptedHoldUpNoOther` has one line of turns, with tallies that lack a report, lack shares, or have a false one. The run with 12 members takes 12 GiB, and is not kept as a test.
 
 ## Cost
-None yet.
+Each sum is decoded once more. If a share was false, the good ones that came with it are checked twice.
+Wide tallies are decrypted one at a time, in rotation among challenges and teams, so one whose counts take long to find delays the other wide ones by that long. With 12 members, wide is over 910 counts. None of this was timed.
 
 ## What was tried and failed
-Nothing. [R100](R100-running-totals-outside-the-budget.md) took that test from 11.5 MiB to 3.1.
+Two ways to bound the rest were thought through, and not built. If members decrypt only the first few tallies on the agenda, one that cannot be decrypted holds up every other.
+If shares give way in a pool, that can fill with sets that are all incomplete, and a place for a whole set is again kept by a tally that cannot be decrypted. The other three parts were not attempted.
+
+## Attempts to break the fix
+By its author. A build with a pool of 150 KiB, a room of one byte and one line of turns for all passed 13 tests of `e2e`, with lying members and hospitals, kills, a replaced member, widened noise and training.
+One of those had the nodes built with `-race`.

@@ -23,3 +23,6 @@ Nothing.
 
 ## Attempts to break the fix
 By its author. With 65,472 parts and the same 30 MiB, which pass, the member reached 486 MiB. The other kinds of answer were not sent to a process.
+
+A hostile reading looked for an honest answer that is now refused, and ran nothing. A block is one string however large, so a page of 64 decisions has 65 parts. A set of shares has t + 1.
+Last votes among 100 members have under 200 beside their handovers and their restore, and a state for a start has no list that grows with the ledger. It found no cost but the one above.

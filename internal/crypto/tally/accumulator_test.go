@@ -1,6 +1,9 @@
 package tally
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
 
 func TestAccumulatorForgetsWhatIsRemoved(t *testing.T) {
 	fx := newFixture(t, 1, 0)
@@ -45,4 +48,22 @@ func TestAReleasedReportLeavesItsSumAloneAndCannotBeAddedAgain(t *testing.T) {
 	if want, _ := fx.key.Sum(nil, fx.check(sent)); got.digest != want.digest {
 		t.Error("a later report changed the sum")
 	}
+}
+
+func TestAPackedSumTakesTheSameSharesAndDecryptsTheSame(t *testing.T) {
+	fx := newFixture(t, 2, 0, 1, 2)
+	sum := fx.sum(fx.report(9, []uint64{1, 0, 9}, []uint64{2, 0, 4}))
+	unpacked, err := sum.Pack().Unpack()
+	must(t, err)
+	shares, errs := unpacked.CheckShares(fx.share(sum, fx.shares[:2]...))
+	must(t, errs...)
+	counts, err := unpacked.Decrypt(shares)
+	must(t, err)
+	if want := []uint64{3, 0, 13}; !slices.Equal(counts, want) {
+		t.Errorf("it decrypts to %v, want %v", counts, want)
+	}
+	quoted, err := sum.Unshareable().Pack().Unpack()
+	must(t, err)
+	_, err = fx.shares[0].Share(quoted)
+	wantRefusal(t, err, "only a sum of checked reports")
 }

@@ -73,6 +73,30 @@ func (s Sum) finish(key *Key) (*Sum, error) {
 // Bytes returns the sum's ciphertexts: every A, and then every B. The caller must not change them.
 func (s *Sum) Bytes() []byte { return s.encoding }
 
+// A PackedSum is a sum without its decoded points, at a fifth of its size. It is for a sum that waits for shares.
+type PackedSum struct{ sum Sum }
+
+// Pack is for a sum that has its noise, if any is due.
+func (s *Sum) Pack() *PackedSum {
+	packed := &PackedSum{*s}
+	packed.sum.a, packed.sum.b = nil, nil
+	return packed
+}
+
+// Unpack returns the sum that was packed.
+func (p *PackedSum) Unpack() (*Sum, error) {
+	s, n := p.sum, len(p.sum.bounds)
+	if s.noiseApart {
+		return nil, fmt.Errorf("sum: %w", ErrNoiseMissing)
+	}
+	points := make([]group.Point, 2*n)
+	if err := group.DecodePoints(points, s.encoding); err != nil {
+		return nil, fmt.Errorf("sum: %w", err)
+	}
+	s.a, s.b = points[:n], points[n:]
+	return &s, nil
+}
+
 // QuotedSum returns the sum with these [Sum.Bytes] and [Sum.Coin], for someone who takes another's word for it.
 // Shares and counts can be checked against it. No member can share it, since it could be any ciphertext.
 func (k *Key) QuotedSum(context, encoding, coin []byte) (*Sum, error) {

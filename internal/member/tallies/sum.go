@@ -17,9 +17,10 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// sumOf returns the sum of exactly the reports in a tally's seal, each of whose row proofs this member has
+// withSum calls use with the sum of exactly the reports in a tally's seal, each of whose row proofs this member has
 // checked itself. As a rule they are on the tally state's accumulator already, and nothing else is.
-func (w *Worker) sumOf(ctx context.Context, d *tallyState, t *wire.Tally) (*tally.Sum, error) {
+// Other tallies wait for use, so it must wait for no peer.
+func (w *Worker) withSum(ctx context.Context, d *tallyState, t *wire.Tally, use func(*tally.Sum) error) error {
 	defer steps.Time("sum")()
 	d.summing.Lock()
 	defer d.summing.Unlock()
@@ -38,28 +39,32 @@ func (w *Worker) sumOf(ctx context.Context, d *tallyState, t *wire.Tally) (*tall
 	}
 	if err := strays.Wait(); err != nil {
 		d.giveUpTotal() // it cannot be put right, so the next try starts afresh
-		return nil, err
+		return err
 	}
 	for i, seat := range t.Seal.Cohort {
 		d.settled(seat, blobs.Hash(t.Seal.Reports[i])) // which can take minutes, so no room is held for it
 	}
-	sumContext := ledger.SumContext(w.trust.ID, t)
-	sum, err := d.sealedSum(sumContext)
-	if !errors.Is(err, errNotTheSeal) {
-		return sum, err
-	}
-	err = w.totals.complete(ctx, d, len(t.Seal.Cohort), func() (err error) {
-		missing := newBatch()
-		for i, seat := range t.Seal.Cohort {
-			missing.Go(func() error { return w.accumulate(ctx, d, seat, blobs.Hash(t.Seal.Reports[i])) })
-		}
-		if err := missing.Wait(); err != nil {
+	useSum := func() error {
+		sum, err := d.sealedSum(ledger.SumContext(w.trust.ID, t))
+		if err != nil {
 			return err
 		}
-		sum, err = d.sealedSum(sumContext)
+		return use(sum)
+	}
+	err := w.totals.inTurn(ctx, d, useSum)
+	if !errors.Is(err, errNotTheSeal) {
 		return err
+	}
+	// A report that is slow to come, or that nobody gives, must not keep the room from other sums.
+	if err := w.forEachLacking(ctx, d, t.Seal, w.fetchSealed); err != nil {
+		return err
+	}
+	return w.totals.complete(ctx, d, len(t.Seal.Cohort), func() error {
+		if err := w.forEachLacking(ctx, d, t.Seal, w.accumulate); err != nil {
+			return err
+		}
+		return useSum()
 	})
-	return sum, err
 }
 
 var errNotTheSeal = errors.New("the accumulator of reports is not the sealed cohort")
@@ -80,7 +85,7 @@ func (d *tallyState) sealedSum(sumContext []byte) (*tally.Sum, error) {
 	return sum, err
 }
 
-// sumAgain is sumOf for a tally whose state may be gone, and for the shares that count now, or that counted
+// sumAgain returns that sum for a tally whose state may be gone, and for the shares that count now, or that counted
 // when t was published. Any noise has yet to be added to it.
 func (w *Worker) sumAgain(ctx context.Context, t *wire.Tally) (_ *tally.Sum, err error) {
 	d := w.tallyStates.find(t.Number)
@@ -94,7 +99,11 @@ func (w *Worker) sumAgain(ctx context.Context, t *wire.Tally) (_ *tally.Sum, err
 			return nil, err
 		}
 	}
-	sum, err := w.sumOf(ctx, d, t)
+	var sum *tally.Sum
+	err = w.withSum(ctx, d, t, func(made *tally.Sum) error {
+		sum = made
+		return nil
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -121,19 +130,44 @@ func (d *tallyState) accumulatorIsSeal() bool {
 	return len(d.accumulated) == len(d.seal.Cohort)
 }
 
-// accumulate puts a sealed report on the accumulator and on the disk. All tallies together fetch
+// forEachLacking runs work on each sealed report that is not on the accumulator. All tallies together work on
 // only a few at once, so a member that has fallen behind does not ask its peers for its whole backlog.
-func (w *Worker) accumulate(ctx context.Context, d *tallyState, seat uint32, hash blobs.Hash) error {
-	if d.settled(seat, hash) {
+func (w *Worker) forEachLacking(ctx context.Context, d *tallyState, seal *wire.Seal, work func(context.Context, *tallyState, uint32, blobs.Hash) error) error {
+	batch := newBatch()
+	for i, seat := range seal.Cohort {
+		hash := blobs.Hash(seal.Reports[i])
+		batch.Go(func() error {
+			if d.settled(seat, hash) {
+				return nil
+			}
+			if err := w.fetching.Acquire(ctx, 1); err != nil {
+				return err
+			}
+			defer w.fetching.Release(1)
+			if d.settled(seat, hash) {
+				return nil
+			}
+			return work(ctx, d, seat, hash)
+		})
+	}
+	return batch.Wait()
+}
+
+// fetchSealed leaves a sealed report on the disk. It is not checked yet, but the seal has its hash. After a restart it may have to be fetched again.
+func (w *Worker) fetchSealed(ctx context.Context, d *tallyState, _ uint32, hash blobs.Hash) error {
+	ref := blobs.Evidence(d.id, hash[:])
+	if w.Blobs.Holds(ref) {
 		return nil
 	}
-	if err := w.fetching.Acquire(ctx, 1); err != nil {
+	blob, err := w.Blobs.Find(ctx, ref)
+	if err != nil {
 		return err
 	}
-	defer w.fetching.Release(1)
-	if d.settled(seat, hash) {
-		return nil
-	}
+	return w.Blobs.AppendEvidence(d.id, blob)
+}
+
+// accumulate puts a sealed report on the accumulator and on the disk.
+func (w *Worker) accumulate(ctx context.Context, d *tallyState, seat uint32, hash blobs.Hash) error {
 	a, report, err := w.recheck(ctx, d.tallyRef, seat, hash)
 	if err != nil {
 		return err

@@ -19,6 +19,7 @@ import (
 // disk, the ledger and the peers. Its running total is the part that can be large, and gives way: see totals.go.
 type tallyState struct {
 	tallyRef
+	owner   fair.Owner // of its memory and its turns
 	key     *tally.Key
 	width   uint32       // of the noise in every report that it holds
 	counts  int          // how many the tally decrypts
@@ -33,7 +34,7 @@ type tallyState struct {
 	publish context.CancelFunc
 	changed chan struct{} // nudged for each share
 
-	summing sync.Mutex // held by sumOf
+	summing sync.Mutex // held by withSum
 
 	mu          sync.Mutex
 	reports     map[blobs.Hash]*heldReport
@@ -110,7 +111,7 @@ func (w *Worker) tallyStateFor(v *ledger.View, t *wire.Tally) (*tallyState, erro
 	}
 	d.life, d.end = context.WithCancel(w.life)
 	d.needed, d.publish = context.WithCancel(d.life)
-	d.memory = totalMemory{pool: w.totals.pool, owner: fair.Owner{ledger.ChallengeOf(t.Panel), t.Team}}
+	d.memory.pool = w.totals.pool
 	context.AfterFunc(d.life, func() {
 		w.inference.models.Remove(string(d.id))
 		d.giveUpTotal()
@@ -132,6 +133,7 @@ func newTallyState(v *ledger.View, t *wire.Tally) (*tallyState, error) {
 		panel: panel.Seats,
 
 		tallyRef:    tallyRef{t.Number, t.Id},
+		owner:       fair.Owner{ledger.ChallengeOf(t.Panel), t.Team},
 		width:       t.NoiseWidth,
 		key:         terms.Key,
 		counts:      terms.Decrypted,

@@ -19,16 +19,33 @@ type totals struct {
 	room *fair.Room
 	// again is for tallies whose state is gone. A liar can ask for any number of those, so only one at a time is in line for the room.
 	again *semaphore.Weighted
+	// These are for work on a sum's decoded points: see inTurn.
+	narrow, wide *fair.Turns
 }
 
-func newTotals() totals {
-	return totals{pool: fair.Memory.Pool(totalsBytes), room: fair.Memory.Room(totalsRoomBytes), again: semaphore.NewWeighted(1)}
+func newTotals(cores int) totals {
+	return totals{
+		pool: fair.Memory.Pool(totalsBytes), room: fair.Memory.Room(totalsRoomBytes), again: semaphore.NewWeighted(1),
+		narrow: fair.NewTurns(cores), wide: fair.NewTurns(1),
+	}
+}
+
+// narrowPoints is the most points in the t shares of a narrow tally. Checking them takes a few megabytes.
+const narrowPoints = 8192
+
+// inTurn runs work that makes or checks shares. That takes many times the memory of a tally at rest, and a whole queue can be sealed at once.
+// The work must wait for no peer. Then a tally that cannot be decrypted keeps no turn, and members may take their tallies in any order.
+func (ts totals) inTurn(ctx context.Context, d *tallyState, work func() error) error {
+	turns := ts.narrow
+	if d.counts*d.key.Threshold() > narrowPoints {
+		turns = ts.wide
+	}
+	return turns.Do(ctx, d.owner, work)
 }
 
 // totalMemory is what pays for one tally's running total. It is under the tally state's lock.
 type totalMemory struct {
-	pool  *fair.Pool // nil for a state that lasts only as long as one sum
-	owner fair.Owner
+	pool  *fair.Pool  // nil for a state that lasts only as long as one sum
 	claim *fair.Claim // or nil
 	bytes int         // of that
 
@@ -77,7 +94,7 @@ func (d *tallyState) chargeTotal() {
 		return
 	}
 	if m.claim == nil && d.life.Err() == nil { // nothing would release a later one
-		m.claim = m.pool.Claim(m.owner, 0, func() { go d.giveUpTotal() })
+		m.claim = m.pool.Claim(d.owner, 0, func() { go d.giveUpTotal() })
 	}
 	bytes := d.totalBytes(len(d.accumulated), d.sum != nil)
 	if m.claim == nil || !m.claim.Grow(bytes-m.bytes) {

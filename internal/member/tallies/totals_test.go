@@ -102,12 +102,8 @@ func TestTheRunningTotalsOfABacklogStayWithinTheBudget(t *testing.T) {
 	}
 }
 
-// The whole queue is sealed in one block, and the other members' shares are late.
-func TestABacklogThatIsSealedAtOnceStaysWithinTheBudget(t *testing.T) {
-	if bugtest.StillOpen(t, "R101") {
-		return
-	}
-	b := newBacklog(t)
+// sealAtOnce seals the whole queue in one block, and returns what the member holds while the other members' shares are late.
+func (b backlog) sealAtOnce() (grown int) {
 	b.deliverAll(hospitals-1, b.numbers[0])
 	before := liveBytes()
 	b.seal(b.numbers...)
@@ -118,7 +114,26 @@ func TestABacklogThatIsSealedAtOnceStaysWithinTheBudget(t *testing.T) {
 		}
 		return len(shared) == len(b.numbers)
 	})
-	if grown := liveBytes() - before; grown > 2*smallBudget {
-		t.Errorf("the sealed tallies hold %d KiB, with a budget of %d", grown>>10, smallBudget>>10)
+	return liveBytes() - before
+}
+
+func TestABacklogThatIsSealedAtOnceStaysWithinTheBudget(t *testing.T) {
+	grown := newBacklog(t).sealAtOnce()
+	t.Logf("the sealed tallies hold %d KiB, with a budget of %d", grown>>10, smallBudget>>10)
+	if grown > 2*smallBudget {
+		t.Fail()
+	}
+}
+
+// A budget of an eighth stands for a queue that is eight times as long.
+func TestALongerBacklogThatIsSealedAtOnceStaysWithinTheBudget(t *testing.T) {
+	if bugtest.StillOpen(t, "R101") {
+		return
+	}
+	const budget = smallBudget / 8
+	b := newBacklog(t)
+	fair.Memory.Limit(budget, 0)
+	if grown := b.sealAtOnce(); grown > 2*budget {
+		t.Errorf("the sealed tallies hold %d KiB, with a budget of %d", grown>>10, budget>>10)
 	}
 }

@@ -1,0 +1,17 @@
+package tallies
+
+import "github.com/tallyboard/tallyboard/internal/host/fair"
+
+// MakeEveryTallyWide has each sum take the whole room, and all take one line of turns. Call it before the worker runs.
+func (w *Worker) MakeEveryTallyWide() {
+	w.totals.room, w.totals.narrow = fair.Memory.Room(1), w.totals.wide
+}
+
+// GiveUpTotals drops every running total, as a full budget would.
+func (w *Worker) GiveUpTotals() {
+	w.tallyStates.mu.Lock()
+	defer w.tallyStates.mu.Unlock()
+	for _, d := range w.tallyStates.all {
+		d.giveUpTotal()
+	}
+}

@@ -37,4 +37,7 @@ A limit that grew with the scores would let more two-faced files through.
 One set of trial weights refused a sound job with one hidden unit.
 
 ## Attempts to break the fix
-Only its author's. Random weights of five sizes, in nine shapes of model, with six scalings and two scales, found only what W222 describes.
+Its author's random weights of five sizes, in nine shapes of model, with six scalings and two scales, found only what W222 describes.
+
+A second attack found [W240](W240-a-divisor-and-a-threshold.md) and [W241](W241-a-job-that-needed-a-divisor.md). By reading, `train` and `verify` write the file with the same code, from terms that no amendment
+can change. It found the changed tests as strict as before: each keeps its models, and W180's asks for more.

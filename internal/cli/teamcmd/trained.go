@@ -108,7 +108,7 @@ func writeTrained(w io.Writer, t *jobreceipt.Trained) {
 	}
 	fmt.Fprintf(w, "model\t%d parameters, SHA-256 %s\n", t.Parameters, t.ModelHash)
 	if t.LogitsDividedBy != 0 {
-		fmt.Fprintf(w, "logits\tdivided by %d, or the weights would be too large to prove; classes are the same, and probabilities less extreme\n", t.LogitsDividedBy)
+		fmt.Fprintf(w, "logits\tdivided by %d, or the weights would be too large to prove; classes are the same, but risks are nearer to where the class changes\n", t.LogitsDividedBy)
 	}
 }
 

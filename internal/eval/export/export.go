@@ -26,7 +26,7 @@ const maxDivisor = 1 << 30
 // than training does, so a record on the very edge between two classes may fall on the other side.
 //
 // Rounding grows with the weights, and the limit of drift does not. So where a model could not otherwise be proved, the file divides
-// its logits by the least power of two that lets it be. That changes no record's class, and brings its probabilities closer together.
+// its logits by the least power of two that lets it be. It does so about the challenge's threshold, so that no record's class changes.
 func ONNX(plan *training.Plan, challenge *wire.ChallengeSpec, weights []int64) (file []byte, divisor int) {
 	for divisor = 1; len(challenge.Scales) > 0 && divisor <= maxDivisor; divisor *= 2 {
 		if file := write(plan, challenge, weights, divisor); converts(challenge, file) {
@@ -48,7 +48,7 @@ func converts(challenge *wire.ChallengeSpec, file []byte) bool {
 }
 
 // Check refuses a job whose model the challenge would not take with ordinary weights, before the job spends the hospitals' budgets.
-// It draws several sets, since one can by chance leave a small network's units all but shut.
+// It draws several sets, since one can by chance leave a small network's units all but shut. Only the last is worth the search for a divisor.
 func Check(plan *training.Plan, challenge *wire.ChallengeSpec) (err error) {
 	weights, random := make([]int64, plan.Parameters), rand.NewPCG(1, 2)
 	for draw := 1; draw <= 8; draw++ {
@@ -63,6 +63,11 @@ func Check(plan *training.Plan, challenge *wire.ChallengeSpec) (err error) {
 			return nil
 		}
 	}
+	file, _ := ONNX(plan, challenge, weights)
+	_, err = proving.Admit(challenge, file, nil)
+	if err == nil {
+		return nil
+	}
 	return fmt.Errorf("this job's model could not be submitted; take a smaller one, or centres and scales that fit the features: %w", err)
 }
 
@@ -73,12 +78,13 @@ func write(plan *training.Plan, challenge *wire.ChallengeSpec, weights []int64, 
 	x = b.Op("Div", []string{x, b.Constant(onnx.NewTensor(plan.Spec.Scales, features))})
 	floor := float32(-training.MaxActivation)
 	for i, layer := range plan.Layers {
-		one := float64(training.One)
+		one, shift := float64(training.One), 0.0
 		if i == len(plan.Layers)-1 {
 			one *= float64(divisor)
+			shift = float64(binning.Logit(binning.Threshold(challenge.Targets[0])) * (1 - 1/float64(divisor)))
 		}
 		x = b.Op("Clip", []string{x, scalar(b, floor), scalar(b, training.MaxActivation)})
-		x, floor = dense(b, x, layer, weights, one), 0
+		x, floor = dense(b, x, layer, weights, one, shift), 0
 	}
 	outputs, activation := plan.Layers[len(plan.Layers)-1].Outputs, "Softmax"
 	if outputs == 1 {
@@ -100,7 +106,8 @@ func input(b *onnx.Builder, challenge *wire.ChallengeSpec) string {
 }
 
 // dense adds up in float64. Noise makes weights large, and what float32 could do to such sums would have the model refused a proof.
-func dense(b *onnx.Builder, x string, layer training.Layer, weights []int64, one float64) string {
+// The shift is added to the last output.
+func dense(b *onnx.Builder, x string, layer training.Layer, weights []int64, one, shift float64) string {
 	var matrix, biases []float64
 	for j := range layer.Outputs {
 		row := layer.Row(weights, j)
@@ -109,6 +116,7 @@ func dense(b *onnx.Builder, x string, layer training.Layer, weights []int64, one
 		}
 		biases = append(biases, float64(row[layer.Inputs])/one)
 	}
+	biases[len(biases)-1] += shift
 	x = b.Op("Gemm", []string{
 		cast(b, x, onnx.DataType_DOUBLE), b.Constant(onnx.NewTensor(matrix, layer.Outputs, layer.Inputs)), b.Constant(onnx.NewTensor(biases, layer.Outputs)),
 	}, onnx.Int("transB", 1))

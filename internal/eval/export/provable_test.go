@@ -113,6 +113,54 @@ func TestDividedLogitsKeepEveryClassAndNoAmendmentChangesThem(t *testing.T) {
 	}
 }
 
+// With a threshold, a record's class is 1 exactly if its risk is above that.
+func TestDividedLogitsKeepEveryClassAtTheOrganisersThreshold(t *testing.T) {
+	const records, features, threshold = 500, 500, 0.05
+	pool, random := must(sandbox.NewPool(sandbox.Options{})), rand.New(rand.NewPCG(3, 4))
+	defer pool.Close()
+	for _, j := range []noisyJob{{"logistic", 0, features, 2, 12}, {"softmax", 0, features, 2, 12}} {
+		spec := onDefaultScales(features, 2)
+		spec.Targets[0].Bins, spec.Targets[0].Threshold = 32, threshold
+		plan, weights := j.end(spec)
+		values := make([]float32, records*features)
+		for i := range values {
+			values[i] = plan.Spec.Centres[i%features] + plan.Spec.Scales[i%features]*float32(random.NormFloat64()/8)
+		}
+		table := must(sandbox.NewFeatures(values, features))
+		defer table.Close()
+		classes := func() (above []bool, divisor int) {
+			file, divisor := export.ONNX(plan, spec, weights)
+			predictions := must(pool.Run(t.Context(), must(model.Admit(file, model.TaskOf(spec))), table, 1))
+			for i := range records {
+				above = append(above, predictions.At(i).Risk > threshold)
+			}
+			return above, divisor
+		}
+		divided, divisor := classes()
+		spec.Scales = nil
+		learnt, _ := classes()
+		changed := 0
+		for i := range learnt {
+			if learnt[i] != divided[i] {
+				changed++
+			}
+		}
+		if divisor == 1 || changed > 0 {
+			t.Errorf("%s: dividing by %d changes the class of %d records", j.model, divisor, changed)
+		}
+	}
+}
+
+// Centres that are large beside their scales cause drift even with ordinary weights, and a divisor mends that.
+func TestAJobThatOnlyNeedsADivisorIsNotRefused(t *testing.T) {
+	spec := onTightScales(190, 10)
+	spec.Scales = onDefaultScales(190, 10).Scales
+	file := jobfile.File{Model: "softmax", ExactSums: true, Scaling: map[string][2]float32{"*": {7000, 0.5}}}
+	if err := export.Check(must(file.Plan(spec)), spec); err != nil {
+		t.Error(err)
+	}
+}
+
 // onTightScales returns a challenge that requires proofs, with a risk for each class, and features that run from 0 to 30.
 func onTightScales(features, classes int) *wire.ChallengeSpec {
 	spec := onDefaultScales(features, classes)

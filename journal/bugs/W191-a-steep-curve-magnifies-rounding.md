@@ -23,14 +23,17 @@ Curves further in are charged as before, as part of the estimate for deeper netw
 
 ## Cost
 No integer model changes, and no charge is lower than before. The entries of `make provable` have the same verdicts. Untrained layers of 100 curves on 1,000 features of the default scale had drifts of 0.003 to 0.005,
-and now have 0.016 to 0.042, where 0.0625 is allowed. So one on a few thousand such features may now need tighter scales.
+and now have 0.016 to 0.042, where 0.0625 is allowed. So one on a few thousand such features may now be refused: see [W243](W243-curves-on-thousands-of-features.md).
 
 ## What was tried and failed
 Every curve was charged its true slope over all of the scales. That refuses both jointly trained networks of `export.TestAModelThatWasTrainedWithNoiseCanBeProved`, at 0.26 and 1.9.
 Allowing for 1,024 times the mean slope along one feature took an ordinary sigmoid network from 0.0008 to 0.03.
 
 ## Attempts to break the fix
-Only its author's. Files were built with 1 to 256 rises, eight sizes of error, three slopes and two heights, for each kind of rise, on scales with 1, 2, 3 and 5 decimals. Of those that were admitted,
+Its author's files were built with 1 to 256 rises, eight sizes of error, three slopes and two heights, for each kind of rise, on scales with 1, 2, 3 and 5 decimals. Of those that were admitted,
 the worst gave another class to 190 of 4,000 records before the fix, and to 1 after it.
 
 Two limits that [the reference](../../docs/reference/models.md#the-file-and-its-integer-model) states still stand. A ReLU before the curves makes the network a deeper one. And real records may fill only a narrow part of wide scales.
+
+A second attack found that honest networks on thousands of features are now refused ([W243](W243-curves-on-thousands-of-features.md)), and that a huge score for a few records
+loosens the limit of drift ([W242](W242-a-huge-score-hides-drift.md)). It found the changed test as strict as before: its Tanh case builds the same file.

@@ -24,6 +24,10 @@ A model that compares a sum with a value that it often takes, such as a count wi
 Refusing a model if over 1 in 128 records could be moved by 1/16 refused an honest forest, since by chance some tree or other is in doubt for a few records in 100.
 
 ## Attempts to break the fix
-Only its author's. In the search of W191, the worst admitted file of comparisons gave another class to 370 of 4,000 records before the fix, and to 18 after it. That is what the limit leaves:
+In its author's search for W191, the worst admitted file of comparisons gave another class to 370 of 4,000 records before the fix, and to 18 after it. That is what the limit leaves:
 a few records in 1,000, as at one value of a feature that has 161. A team can try files until the draw is kind to one, which gains little with so many records.
 The check is only as good as each comparison's doubt, and one of those was too small: see [W223](W223-a-sigmoid-near-one.md).
+
+A second attack got the same file admitted with a huge score for a few records ([W242](W242-a-huge-score-hides-drift.md)), and found one honest tree refused ([W244](W244-a-tree-on-a-sum-with-a-year.md)).
+The draw uses whole numbers and no map, and the code for arm64 fuses none of its products. Of the files that reached it, the slowest had 100 comparisons of 1,000 features, and took 0.7 s of a core and 97 MB.
+By a Poisson estimate, a file with three times the allowed records in doubt, about 1 in 85, passes one draw in ten million.

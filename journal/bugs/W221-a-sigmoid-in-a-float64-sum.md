@@ -22,4 +22,6 @@ None. Units are made in the same order, so no integer model changes.
 Nothing.
 
 ## Attempts to break the fix
-Only its author's, by reading. Nothing but the Gemm's and the Clip's own sums is now traced at the lower charge.
+Its author's, by reading. Nothing but the Gemm's and the Clip's own sums is now traced at the lower charge.
+
+A second reading found nothing, and no refusal in the comparison of [W243](W243-curves-on-thousands-of-features.md) came from this fix.

@@ -22,4 +22,6 @@ A label that compares a risk with a threshold has up to 0.0003 more drift in its
 Nothing.
 
 ## Attempts to break the fix
-Only its author's, by reading. A sigmoid that is compared with anything else is applied, and its comparison is then refused, or charged the table's error if it is the label.
+Its author's, by reading. A sigmoid that is compared with anything else is applied, and its comparison is then refused, or charged the table's error if it is the label.
+
+A second reading found nothing, and no refusal in the comparison of [W243](W243-curves-on-thousands-of-features.md) came from this fix.

@@ -1,6 +1,6 @@
 # P101: a member that loses its disk beside a liar and an absent peer can miss a restore, or note one that never was
 
-**Status:** open. It is narrowed by [P111](P111-a-member-judges-once.md), and no rule that answers hospitals with f members dead or lying can mend the two cases of its test.
+**Status:** open. It is narrowed by [P111](P111-a-member-judges-once.md), and by [P120](P120-a-running-member-never-learns.md). With the present messages no rule can mend the two cases of its test, but signed notes could mend the first, and have not been tried.
 
 ## How it showed
 [P60](P60-lost-folder-in-a-fork.md) noted it by reading, and a test bore both halves out. Among four members it takes three faults, where one is allowed. Member 0 has lost its disk, and member 1 lies.
@@ -11,7 +11,7 @@
 The member cannot tell either case from one in which it must do just that.
 
 ## Fix
-P111 has a member ask on, so a peer that knows and is merely late no longer hides a restore. For these two cases none is possible.
+P111 has a member ask on, so a peer that knows and is merely late no longer hides a restore. For these two cases none is possible while a member can give only its own word.
 - Take a world with no restore, in which member 2 is the liar and makes one up. Member 0 and the hospitals hear the same from everybody, for ever. To believe member 2, or to stay unsure, would let one liar
   end challenges, or stop every new hospital, whenever any member had lost a disk.
 - Take a world with no liar. Members 0 and 1 have lost their disks, member 2 was behind, and member 3 is dead for good, with the last blocks. Member 0 and the hospitals hear the same for as long as member 3 is away.
@@ -29,4 +29,11 @@ None.
 To take a false restore back once member 3 returns on its own folder was worked through, and not built. Hospitals that had asked meanwhile would stay retired. And member 3 may by then have been restored too,
 or have left the lost history for a snapshot of the new one, so its word would undo a true restore with no liar at all. That is worse than a false one, which operators can overrule.
 
-By reading, P111 does not cover a second restore that names no new challenge, since only its height tells it from the first. That matters only to a hospital on a copy from between the two. To number the restores might mend it, and was not tried.
+P111 did not cover a second restore that names no new challenge: [P121](P121-a-second-restore-of-the-same-challenges.md).
+
+## A second reading of the argument
+**The first case is not impossible to mend.** The two worlds sound alike only because member 2 cannot prove what it says. Member 0 noted the restore too, and its key outlasts its disk.
+If members signed their notes and kept each other's, member 2 could show f+1 signatures, which no liar can. The same holds if f+1 members put the restore on the ledger.
+What would be left is a disk that is lost before its note has been passed on. That needs a new message, bounds on a liar's notes, and a rule for the keys of former members. It is a fix left to try.
+
+The argument for the second case holds for as long as member 3 is away, and signatures do not change it. That a false restore is not taken back afterwards is a choice, for the reasons above.

@@ -20,3 +20,6 @@ A challenge that was retired by `report = false` alone fails the command once th
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+By reading only: the note's words change only what the command says. A restore writes none of them, `report = true` reaches every set of a challenge, and a crash before `seen` is written has them written again. Nothing was found.

@@ -20,3 +20,7 @@ P100's cost now holds after a restore too. If the members that are up disagree o
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+**One succeeded, on real nodes.** Honest members could disagree for good after one restore, and the cost above then came with only f dead: [P123](P123-a-slow-member-notes-later-challenges.md).
+By reading, a further answer never takes back that enough agree, and the questions end with the call.

@@ -22,9 +22,17 @@ The second also requires an answer with f members dead, with one liar, and with 
 The marked test of P101 had this case as its half "hide". The case moved to the new test, which also runs the member's loop that asks on. The marked test has in its place the case that is left, and keeps its half "invent".
 
 ## Cost
-Dead members alone leave nobody unsure, and nor do liars and dead ones that are at most f together. Beyond that, a hospital with no memory waits until another member is up or has been replaced.
+While honest members agree, dead members alone leave nobody unsure, and nor do liars and dead ones that are at most f together. Beyond that, a hospital with no memory waits until another member is up or has been replaced.
 With no restore known, it had no quorum of denials then anyway, so it waited before too. Hospitals on their own folders never ask.
 
 ## What was tried and failed
 Two rules were worked through, and not built. To stay unsure until a quorum denies the restore would stop those hospitals for good after one lost disk with f members dead.
 To doubt whenever a peer names a greater height would do the same after every restore, since honest members note one at different heights.
+
+## Attempts to break the fix
+**Four succeeded:** [P120](P120-a-running-member-never-learns.md), [P121](P121-a-second-restore-of-the-same-challenges.md), [P122](P122-a-slow-peer-is-never-heard.md) and [P123](P123-a-slow-member-notes-later-challenges.md).
+With their fixes, on 12 real members of which three were dead, a hospital with no folder got the right answer after one more lost disk, and again after a restore and three restarts. So it did on four, after a restore and a replacement.
+
+The marked test was compared with its earlier text. Its half "invent" has the same answers and requires the same. The case that moved now also requires the challenges, the file and the stamp, and is not marked. So it is as strict.
+
+By reading, a round has one goroutine for each peer, all end with it or with the member, one answer is kept for each peer, and only one file is written.

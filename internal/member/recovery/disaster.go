@@ -1,9 +1,9 @@
 package recovery
 
 import (
-	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"os"
 	"slices"
 	"sync"
@@ -24,13 +24,18 @@ import (
 //
 // That takes the word of f+1, and one of those may be late. So a member that has heard of a restore from fewer is unsure, and asks on, for
 // as long as the peers that it has not heard could make up the number. It serves the ledger meanwhile, but answers no hospital's question
-// about restores, and a copy stays a copy, to its peers and to its own next start. Up to f members that lie or are dead leave nobody unsure.
+// about restores, and a copy stays a copy, to its peers and to its own next start. While honest members agree, up to f that lie or are dead leave nobody unsure.
+// A member that is sure asks now and then too, since it may have run on, cut off, while the others were restored.
 
 // restoreFile holds the last restore. One that is lost or damaged comes back from the peers.
 const restoreFile = "restore"
 
-// restoreRound is how long an unsure member waits for its peers' answers, and then until it asks again.
-const restoreRound = 2 * time.Second
+const (
+	// restoreRound is how long a member at first waits for its peers' answers, and how long an unsure one waits until it asks again.
+	restoreRound = 2 * time.Second
+	// restoreRecheck is the longest that one which is sure waits until it asks again.
+	restoreRecheck = time.Minute
+)
 
 // ErrUnsure is a member's answer to a hospital that asks for the last restore, until it can tell.
 var ErrUnsure = errors.New("this member cannot tell whether there has been a restore until more of its peers answer; ask another")
@@ -40,6 +45,7 @@ type disaster struct {
 	copied    bool          // the folder is not the original, and this start has not caught up, or is unsure
 	suspected bool          // too few members are known to have kept their memory, and no restore has been noted for that yet
 	unsure    bool          // the peers that it has not heard could show a restore that it lacks
+	since     uint64        // the height that the ledger had at this start
 	last      *wire.Restore // is replaced, and never changed
 	unsaved   bool
 }
@@ -77,7 +83,8 @@ func (r *Recovery) suspectRestore(answers []*wire.LastVotes) {
 	d, members := &r.disaster, len(r.roster().Members)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if max(r.decided, r.startHeight) == 0 { // the consortium is being founded
+	d.since = max(r.decided, r.startHeight)
+	if d.since == 0 { // the consortium is being founded
 		d.copied = false
 		return
 	}
@@ -93,17 +100,12 @@ func (r *Recovery) suspectRestore(answers []*wire.LastVotes) {
 
 // hear takes what f+1 peers say of restores, and judges whether the unheard ones could add to that. It needs mu.
 func (d *disaster) hear(answers []*wire.LastVotes, unheard, faulty int) {
-	var restores []*wire.Restore
-	for _, answer := range answers {
-		restores = append(restores, answer.Restore)
-	}
-	assured := link.AssuredRestore(restores, faulty)
-	d.raise(assured.Height, assured.Challenges)
+	d.raise(assuredRestore(answers, faulty))
 
-	// Each member notes a restore at the height at which it caught up, so a greater height alone tells of no other.
+	// Each member notes a restore at the height at which it caught up, so a greater height alone tells of no other. One that began later does.
 	var tellers, deniers int
 	for _, answer := range append([]*wire.LastVotes{{Copied: d.copied}}, answers...) {
-		if !link.Covers(d.last, answer.Restore) {
+		if !link.Covers(d.last, answer.Restore) || answer.Restore.GetSince() > d.last.Height {
 			tellers++
 		} else if !answer.Copied {
 			deniers++
@@ -114,24 +116,59 @@ func (d *disaster) hear(answers []*wire.LastVotes, unheard, faulty int) {
 	d.suspected = d.suspected || (!d.unsure && tellers > 0 && deniers <= faulty)
 }
 
+func assuredRestore(answers []*wire.LastVotes, faulty int) *wire.Restore {
+	var restores []*wire.Restore
+	for _, answer := range answers {
+		restores = append(restores, answer.Restore)
+	}
+	return link.AssuredRestore(restores, faulty)
+}
+
 func union(lists ...[]string) []string {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
 }
 
 // raise needs mu.
-func (d *disaster) raise(height uint64, challenges []string) {
-	challenges = union(challenges, d.last.Challenges)
-	if height > d.last.Height || len(challenges) > len(d.last.Challenges) {
-		d.last, d.unsaved = &wire.Restore{Height: max(height, d.last.Height), Challenges: challenges}, true
+func (d *disaster) raise(to *wire.Restore) {
+	challenges := union(to.Challenges, d.last.Challenges)
+	if to.Height > d.last.Height || to.Since > d.last.Since || len(challenges) > len(d.last.Challenges) {
+		d.last, d.unsaved = &wire.Restore{Height: max(to.Height, d.last.Height), Since: max(to.Since, d.last.Since), Challenges: challenges}, true
 	}
 }
 
 // noteRestore is for a member that has caught up. The stamp goes last, so after a crash the folder is still a copy.
-func (r *Recovery) noteRestore() error {
-	d := &r.disaster
+func (r *Recovery) noteRestore(ctx context.Context) error {
+	d, noted := &r.disaster, r.notedMeanwhile(ctx)
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if noted != nil {
+		d.raise(noted)
+		d.suspected = false
+	}
 	return r.keepRestore()
+}
+
+// notedMeanwhile returns the restore that this member suspects, if f+1 peers have noted it alike while it caught up, or else nil.
+// A note of its own, long after theirs, could name later challenges. With f members dead, nobody could tell that from a second restore.
+func (r *Recovery) notedMeanwhile(ctx context.Context) *wire.Restore {
+	d := &r.disaster
+	d.mu.Lock()
+	suspected, since := d.suspected, d.since
+	d.mu.Unlock()
+	if !suspected {
+		return nil
+	}
+	answers, faulty := slices.Collect(maps.Values(r.askOfRestores(ctx, restoreRound))), r.Replica.Faulty()
+	assured, alike := assuredRestore(answers, faulty), 0
+	for _, answer := range answers {
+		if !answer.Copied && answer.Restore.GetHeight() >= since && link.Covers(assured, answer.Restore) {
+			alike++
+		}
+	}
+	if alike <= faulty {
+		return nil
+	}
+	return assured
 }
 
 // keepRestore needs the disaster's mu.
@@ -140,7 +177,7 @@ func (r *Recovery) keepRestore() error {
 	if d.suspected {
 		err := r.Replica.Read(func(v *ledger.View) error {
 			directory, err := v.Directory()
-			d.raise(v.At().Height, directory.GetChallenges())
+			d.raise(&wire.Restore{Height: v.At().Height, Since: d.since, Challenges: directory.GetChallenges()})
 			return err
 		})
 		if err != nil {
@@ -175,20 +212,28 @@ func (r *Recovery) KeepOriginal(ctx context.Context) {
 	original.Keep(ctx, r.Dir)
 }
 
-// SettleRestore asks the peers until this member is sure of the last restore, or ctx ends. It is for a member that has caught up.
+// SettleRestore asks the peers until this member is sure of the last restore, and from then on takes what f+1 of them say, until ctx ends.
+// It is for a member that has caught up.
 func (r *Recovery) SettleRestore(ctx context.Context) {
-	heard := map[uint32]*wire.LastVotes{}
-	for round := 0; r.isUnsure(); round++ {
+	var (
+		heard = map[uint32]*wire.LastVotes{} // each peer's latest answer, since they may never all be in reach at once
+		err   error
+	)
+	for round := 0; err == nil && r.isUnsure(); round++ {
 		if round == 1 {
 			r.Log.Warn("some members tell of a restore from copies, and too few to be believed; this one answers no hospital about that until more are up")
 		}
 		if round > 0 && !wait.For(ctx, restoreRound) {
 			return
 		}
-		if err := r.askOfRestores(ctx, heard); err != nil {
-			r.Fail(err)
-			return
-		}
+		maps.Copy(heard, r.askOfRestores(ctx, min(restoreRound*time.Duration(round+1), partTimeout)))
+		err = r.judgeRestores(heard)
+	}
+	for round := 0; err == nil && wait.For(ctx, wait.Backoff(round, restoreRound, restoreRecheck)); round++ {
+		err = r.takeRestore(assuredRestore(slices.Collect(maps.Values(r.askOfRestores(ctx, partTimeout))), r.Replica.Faulty()))
+	}
+	if err != nil {
+		r.Fail(err)
 	}
 }
 
@@ -198,26 +243,35 @@ func (r *Recovery) isUnsure() bool {
 	return r.disaster.unsure
 }
 
-// askOfRestores updates each peer's latest answer in heard, since they may never all be in reach at once, and judges by those.
-func (r *Recovery) askOfRestores(ctx context.Context, heard map[uint32]*wire.LastVotes) error {
-	ctx, cancel := context.WithTimeout(ctx, restoreRound)
+// askOfRestores returns what each peer says that answers in time.
+func (r *Recovery) askOfRestores(ctx context.Context, patience time.Duration) map[uint32]*wire.LastVotes {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	var (
-		sources = r.sources()
-		fresh   = make([]*wire.LastVotes, len(sources))
+		answers = map[uint32]*wire.LastVotes{}
+		mu      sync.Mutex
 		calls   sync.WaitGroup
 	)
-	for i, source := range sources {
+	for _, source := range r.sources() {
 		calls.Go(func() {
 			if answer, err := source.GetLastVotes(ctx, new(wire.Empty)); err == nil && !answer.Stranger {
-				fresh[i] = &wire.LastVotes{Copied: answer.Copied, Restore: answer.Restore}
+				mu.Lock()
+				defer mu.Unlock()
+				answers[source.ID] = &wire.LastVotes{Copied: answer.Copied, Restore: answer.Restore}
 			}
 		})
 	}
 	calls.Wait()
-	var answers []*wire.LastVotes
-	for i, source := range sources {
-		heard[source.ID] = cmp.Or(fresh[i], heard[source.ID])
+	return answers
+}
+
+// judgeRestores is for a member that is unsure. Only the answers of those who are still members count.
+func (r *Recovery) judgeRestores(heard map[uint32]*wire.LastVotes) error {
+	var (
+		sources = r.sources()
+		answers []*wire.LastVotes
+	)
+	for _, source := range sources {
 		if heard[source.ID] != nil {
 			answers = append(answers, heard[source.ID])
 		}
@@ -228,5 +282,16 @@ func (r *Recovery) askOfRestores(ctx context.Context, heard map[uint32]*wire.Las
 	r.disaster.mu.Lock()
 	defer r.disaster.mu.Unlock()
 	r.disaster.hear(answers, len(sources)-len(answers), r.Replica.Faulty())
+	return r.keepRestore()
+}
+
+// takeRestore is for a member that is sure, and stays so: or one liar could stop its answers whenever a peer was away.
+func (r *Recovery) takeRestore(assured *wire.Restore) error {
+	r.disaster.mu.Lock()
+	defer r.disaster.mu.Unlock()
+	r.disaster.raise(assured)
+	if !r.disaster.unsaved {
+		return nil
+	}
 	return r.keepRestore()
 }

@@ -44,7 +44,7 @@ func runOn(t *testing.T, m *membertest.Member, dir string, own bool, peers strin
 	}
 	s.answerAs(peers)
 	<-s.begin()
-	lt.Must(0, s.noteRestore())
+	lt.Must(0, s.noteRestore(s.life))
 	s.caughtUp.Store(true)
 	ctx, stop := context.WithCancel(s.life)
 	go s.SettleRestore(ctx)

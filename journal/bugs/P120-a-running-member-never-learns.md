@@ -1,0 +1,22 @@
+# P120: a member that ran on through a fork denied it until its next start
+
+**Status:** fixed in pass 2
+
+## How it showed
+An attack on [P111](P111-a-member-judges-once.md) found it, on real nodes. One of four members was cut off while the others gave a score and went back to their backups. It then followed the new history, and knew of no restore.
+Later, with all four up, another lost its disk and a third denied the restore. A hospital with no memory was ready to report on the same records. That breaks D13.
+
+## Cause
+A member that was sure at its start never asked again. So it stood in for a second liar for as long as it ran.
+
+## Fix
+It goes on asking its peers, at first every few seconds and then about once a minute, and keeps what f+1 of them say. Those answers never make it unsure, or note a restore of its own.
+
+## Tests
+`e2e.TestAMemberThatRunsOnLearnsOfAFork` and `recovery.TestARunningMemberTakesARestoreFromEnoughPeers`. Both were seen to fail without the fix, the first with a wait of 10 s in place of its wait for the member's file.
+
+## Cost
+One or two calls a minute to each peer, whose answer holds its newest block. A false restore, as in [P101](P101-a-member-misses-a-restore.md), now reaches the other members without their starting again.
+
+## What was tried and failed
+Nothing.

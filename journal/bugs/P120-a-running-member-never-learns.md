@@ -16,7 +16,8 @@ It goes on asking its peers, at first every few seconds and then about once a mi
 `e2e.TestAMemberThatRunsOnLearnsOfAFork` and `recovery.TestARunningMemberTakesARestoreFromEnoughPeers`. Both were seen to fail without the fix, the first with a wait of 10 s in place of its wait for the member's file.
 
 ## Cost
-One or two calls a minute to each peer, whose answer holds its newest block. A false restore, as in [P101](P101-a-member-misses-a-restore.md), now reaches the other members without their starting again.
+One or two calls a minute to each peer, whose answer holds its newest block. A liar can make each as large as at a start, and none is kept.
+A false restore, as in [P101](P101-a-member-misses-a-restore.md), now reaches the other members without their starting again.
 
 ## What was tried and failed
 Nothing.

@@ -781,7 +781,7 @@ Commits P and Q have this pass's first fixes. Fourteen scenarios ran at P, to tr
 
 ### All 82, and every seed that has failed
 
-**No promise was broken at commit X. Two runs failed through the check's own fault.** They ran fourteen at a time, on 32 cores that other work overloaded, with a load of up to 750. The longest stall was 14 s, where 30 are allowed.
+**No promise was broken at commit X, where two runs failed through the check's own fault. A later run found X80.** Scenarios ran fourteen at a time, on 32 cores that other work overloaded, with a load of up to 750. The longest stall was 14 s, where 30 are allowed.
 
 Two earlier runs of all 82, with seed 695927 at commits V and W, show nothing. The first ran out of process ids, and the second was cut off with the machine.
 
@@ -799,6 +799,20 @@ Each led to [an edit](#edits-to-what-was-there). The kept history of *forged-pro
 | 15 | *tight-budget*, *latecomers* and *low-threshold*, with the first five |
 | 33 | every other scenario and seed that this file has as breaking a promise, even by the judge's fault, and *calm*, *same-records* and *midnight* with seed 1, *self-test* with 360106 and *lying-hospitals* with 695927 |
 | 6 | the scenarios that the two edits bear on, with seed 666665: those with fronts, and those with a forger |
+
+Commit Y has the next fixes, those of P106, P110, P111, R80, R90, R100, R102, R103, S110 to S114, W181, W191, W220 and W221. There all 82 ran with the fresh seed 120524 and both edits.
+**Eighty held, one showed a bug, and one broke through the check's own fault.** No saved submission was lost, no count was wrong, and all 89 doctored histories were caught.
+
+| promise | what was seen | bug |
+| --- | --- | --- |
+| D19 | In *burst* all four members were stopped at once, and nine good models were refused as bad. One of those was saved all the same. | [X80](bugs/X80-a-stopping-member-refuses-good-models.md) |
+| D7 | In *all-at-once* a score left out the forger's cell 37 s after the check had ended its lie, and the judge excuses 30 s. | the check's |
+
+That forger was not yet healthy. It went on sending the false reports that it had made during the lie, and after a hospital's eighth false proof members check only one in 5 s. The last was refused 3.4 s before that submission was saved,
+and a liar is not waited for until it delivers a good report. The second score had all ten hospitals, half a second later. This is read from the logs and the code, and the scenario was not run again.
+**The check is not mended for it,** so *all-at-once* can break D7 in this way again. It would have to count a forger as faulty until its last false report, which eases the judge and needs a second reading.
+
+At commit Z, which has the fix of X80, *burst* held with the same seed. That bug is a race, so its test is the better witness. **No other scenario has run since commit Y.**
 
 ### Edits to what was there
 
@@ -852,6 +866,8 @@ Commit U is "Propose and vote for no choice of finalist that may be late (X53)".
 Commit V is "Sum up the second pass".
 Commit W is "Record the attempts on P105 and S100, and the reading of three changed tests (S101, W134)".
 Commit X is "Show that enrolling on an old copy of a folder hides a retirement (P106), and record the second pass's runs and cost".
+Commit Y is "Record a run in which running totals give way (R100)".
+Commit Z is "Give no verdict on a model while stopping (X80), and record a test that failed on starved cores".
 
 | date | commit | seed | scenario | saved | scores | faults | result | bug |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -1208,6 +1224,89 @@ Commit X is "Show that enrolling on an old copy of a folder hides a retirement (
 | 2027-01-05 | X | 666665 | lying-member, after the edits | 44 | 44 | 1 | held |  |
 | 2027-01-05 | X | 666665 | lying-members-of-7, after the edits | 44 | 44 | 2 | held |  |
 | 2027-01-05 | X | 666665 | images, after the edits | 32 | 36 | 9 | held |  |
+| 2027-01-05 | Y | 120524 | sick-sandboxes | 87 | 87 | 9 | held |  |
+| 2027-01-05 | Y | 120524 | calm | 39 | 39 | 0 | held |  |
+| 2027-01-05 | Y | 120524 | most-disks-lost | 45 | 45 | 14 | held |  |
+| 2027-01-05 | Y | 120524 | quiet-ledger | 6 | 6 | 31 | held |  |
+| 2027-01-05 | Y | 120524 | lost-disks-of-12 | 33 | 33 | 24 | held |  |
+| 2027-01-05 | Y | 120524 | sick-hospitals | 91 | 92 | 10 | held |  |
+| 2027-01-05 | Y | 120524 | lost-disks | 74 | 74 | 23 | held |  |
+| 2027-01-05 | Y | 120524 | churn-of-4 | 94 | 104 | 50 | held |  |
+| 2027-01-05 | Y | 120524 | most-disks-old | 44 | 44 | 8 | held |  |
+| 2027-01-05 | Y | 120524 | mayhem-of-4 | 103 | 103 | 129 | held |  |
+| 2027-01-05 | Y | 120524 | bad-links | 92 | 92 | 4 | held |  |
+| 2027-01-05 | Y | 120524 | mayhem-of-7 | 74 | 74 | 156 | held |  |
+| 2027-01-05 | Y | 120524 | churn-of-12 | 63 | 68 | 54 | held |  |
+| 2027-01-05 | Y | 120524 | outages | 101 | 101 | 10 | held |  |
+| 2027-01-05 | Y | 120524 | long-partition | 16 | 16 | 5 | held |  |
+| 2027-01-05 | Y | 120524 | most-disks-very-old | 81 | 81 | 8 | held |  |
+| 2027-01-05 | Y | 120524 | survivor-hiccups | 85 | 85 | 9 | held |  |
+| 2027-01-05 | Y | 120524 | most-disks-old-of-12 | 70 | 70 | 24 | held |  |
+| 2027-01-05 | Y | 120524 | power-cuts | 99 | 99 | 56 | held |  |
+| 2027-01-05 | Y | 120524 | dying-disks | 124 | 124 | 19 | held |  |
+| 2027-01-05 | Y | 120524 | crashes-in-recovery | 114 | 114 | 49 | held |  |
+| 2027-01-05 | Y | 120524 | full-disks | 113 | 126 | 41 | held |  |
+| 2027-01-05 | Y | 120524 | twins-from-the-start | 92 | 92 | 10 | held |  |
+| 2027-01-05 | Y | 120524 | quota-race | 60 | 60 | 5 | held |  |
+| 2027-01-05 | Y | 120524 | gone-for-good | 47 | 63 | 12 | held |  |
+| 2027-01-05 | Y | 120524 | tight-budget | 80 | 106 | 1 | held |  |
+| 2027-01-05 | Y | 120524 | latecomers | 39 | 61 | 13 | held |  |
+| 2027-01-05 | Y | 120524 | dropouts | 70 | 104 | 18 | held |  |
+| 2027-01-05 | Y | 120524 | twins | 115 | 115 | 10 | held |  |
+| 2027-01-05 | Y | 120524 | large-models | 24 | 24 | 13 | held |  |
+| 2027-01-05 | Y | 120524 | twins-that-fall-silent | 154 | 154 | 4 | held |  |
+| 2027-01-05 | Y | 120524 | burst | 280 | 280 | 31 | **broke D19** | [X80](bugs/X80-a-stopping-member-refuses-good-models.md) |
+| 2027-01-05 | Y | 120524 | long-absence | 163 | 163 | 2 | held |  |
+| 2027-01-05 | Y | 120524 | new-key | 20 | 20 | 1 | held |  |
+| 2027-01-05 | Y | 120524 | low-threshold | 4 | 8 | 1 | held |  |
+| 2027-01-05 | Y | 120524 | backlog | 2060 | 2060 | 15 | held |  |
+| 2027-01-05 | Y | 120524 | close-in-an-outage | 20 | 26 | 7 | held |  |
+| 2027-01-05 | Y | 120524 | awkward-final | 15 | 18 | 16 | held |  |
+| 2027-01-05 | Y | 120524 | newcomer-never-comes | 26 | 26 | 9 | held |  |
+| 2027-01-05 | Y | 120524 | replace-of-4 | 44 | 44 | 11 | held |  |
+| 2027-01-05 | Y | 120524 | final | 52 | 69 | 41 | held |  |
+| 2027-01-05 | Y | 120524 | replace-of-12 | 26 | 26 | 35 | held |  |
+| 2027-01-05 | Y | 120524 | motions | 31 | 30 | 11 | held |  |
+| 2027-01-05 | Y | 120524 | resharing-of-4 | 127 | 127 | 54 | held |  |
+| 2027-01-05 | Y | 120524 | resharing-of-7 | 88 | 88 | 89 | held |  |
+| 2027-01-05 | Y | 120524 | lying-hospitals | 33 | 64 | 4 | held |  |
+| 2027-01-05 | Y | 120524 | two-sets-under-one-key | 34 | 34 | 3 | held |  |
+| 2027-01-05 | Y | 120524 | lying-member | 53 | 53 | 1 | held |  |
+| 2027-01-05 | Y | 120524 | lying-members-of-7 | 53 | 53 | 2 | held |  |
+| 2027-01-05 | Y | 120524 | revoked-under-noise | 74 | 74 | 7 | held |  |
+| 2027-01-05 | Y | 120524 | swapped-records | 37 | 53 | 12 | held |  |
+| 2027-01-05 | Y | 120524 | handover-at-the-close | 50 | 82 | 8 | held |  |
+| 2027-01-05 | Y | 120524 | two-handovers | 80 | 97 | 50 | held |  |
+| 2027-01-05 | Y | 120524 | images | 39 | 39 | 9 | held |  |
+| 2027-01-05 | Y | 120524 | time-and-number | 24 | 24 | 8 | held |  |
+| 2027-01-05 | Y | 120524 | hostile-models | 47 | 47 | 7 | held |  |
+| 2027-01-05 | Y | 120524 | revoked-before-a-final | 48 | 55 | 15 | held |  |
+| 2027-01-05 | Y | 120524 | same-records | 54 | 76 | 3 | held |  |
+| 2027-01-05 | Y | 120524 | a-day-behind | 10 | 10 | 2 | held |  |
+| 2027-01-05 | Y | 120524 | forged-proofs | 26 | 42 | 24 | held |  |
+| 2027-01-05 | Y | 120524 | lies-in-consensus-of-7 | 35 | 35 | 19 | held |  |
+| 2027-01-05 | Y | 120524 | slow-at-the-close | 21 | 21 | 4 | held |  |
+| 2027-01-05 | Y | 120524 | midnight | 118 | 118 | 8 | held |  |
+| 2027-01-05 | Y | 120524 | several-targets | 33 | 48 | 28 | held |  |
+| 2027-01-05 | Y | 120524 | lies-in-consensus | 87 | 87 | 10 | held |  |
+| 2027-01-05 | Y | 120524 | training-budgets | 1 | 1 | 58 | held |  |
+| 2027-01-05 | Y | 120524 | stepped-clock | 34 | 34 | 1 | held |  |
+| 2027-01-05 | Y | 120524 | prying | 15 | 21 | 4 | held |  |
+| 2027-01-05 | Y | 120524 | uneven-subgroups | 51 | 90 | 32 | held |  |
+| 2027-01-05 | Y | 120524 | a-fork | 9 | 9 | 20 | held |  |
+| 2027-01-05 | Y | 120524 | training-with-dropouts | 18 | 24 | 46 | held |  |
+| 2027-01-05 | Y | 120524 | wrong-clocks | 88 | 96 | 57 | held |  |
+| 2027-01-05 | Y | 120524 | wrong-clocks-years-on | 88 | 96 | 50 | held |  |
+| 2027-01-05 | Y | 120524 | wrong-clocks-of-7 | 59 | 67 | 60 | held |  |
+| 2027-01-05 | Y | 120524 | flood | 16 | 16 | 9 | held |  |
+| 2027-01-05 | Y | 120524 | damaged-disks | 40 | 40 | 9 | held |  |
+| 2027-01-05 | Y | 120524 | own-results | 9 | 12 | 2 | held |  |
+| 2027-01-05 | Y | 120524 | approvals | 18 | 18 | 7 | held |  |
+| 2027-01-05 | Y | 120524 | training-through-changes | 12 | 12 | 19 | held |  |
+| 2027-01-05 | Y | 120524 | self-test | 45 | 70 | 3 | held |  |
+| 2027-01-05 | Y | 120524 | rotten-ledger | 82 | 82 | 28 | held |  |
+| 2027-01-05 | Y | 120524 | all-at-once | 42 | 59 | 38 | **broke D7** | the check's |
+| 2027-01-05 | Z | 120524 | burst | 288 | 288 | 33 | held |  |
 
 ### The scenarios that lose disks, around the attack on P60
 

@@ -22,3 +22,7 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+*burst* held with seed 120524 after it. A second reading, which ran nothing else, went through each place where a member makes a refusal of another error, and each wait for room.
+Only a false proof becomes `bad_proof` or an accusation, and no other wait ends in `bad_model`. The client asks again after any error that is no refusal.

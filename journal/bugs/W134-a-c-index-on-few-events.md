@@ -53,3 +53,8 @@ Nine challenges with the default table of a time or a number, with and without n
 
 A second reading found the changed `TestChanceNeverTakesACIndexPastItsLimit` as strict. Its 300 test sets, their seed and their limit are the same, and the new ones are drawn after them.
 With the rule halved again it failed, on 5 of those 300. None of the new 100 was wrong then, so they only hold that figures are given.
+
+A second reading of the last rule found `TestChanceNeverTakesACIndexInASmallTablePastItsLimit` as strict: only its mark was gone, and with the old rule it failed on 2 of 100. But with the new one none of its test sets had a figure.
+It now also has 40 of 1,500 records, drawn after those, each of which must have one that is right.
+By running: in about 1,000 made-up studies, with tied risks, three kinds of censoring and three tables, the rule gave 695 figures where the old one gave 617. The 30 largest studies that lost theirs were all in 12 by 16.
+Nearly all that were wrong, under either rule, had times that were those of visits: [W251](W251-times-of-visits.md).

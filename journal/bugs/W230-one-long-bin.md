@@ -22,3 +22,6 @@ Bins that a team builds for it can still hide 0.02 of R², which was up to 13% o
 ## What was tried and failed
 The limit of the spare bins, which is tighter for a very good model, took the place from 37 honest settings. Leaving out only the RMSE past 8% or 16% of the squared error, whatever the variance,
 took it from the honest model of `board.TestAModelThatIsFinerThanItsTableKeepsItsPlace`.
+
+## Attempts to break the fix
+By running 2,400 honest settings before and after it: 31 more lost their place by every error. That is [W250](W250-a-long-tail-lost-a-good-model-its-place.md), since which this test applies only to RMSE and R².

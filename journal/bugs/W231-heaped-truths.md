@@ -19,3 +19,9 @@ The same challenge's file can give another grid than before. A challenge with no
 
 ## What was tried and failed
 Leaving out the errors where the table shows heaps caught the misses, but took about a quarter of all figures from ordinary models on 5,000 records.
+
+## Attempts to break the fix
+By running: 2,400 settings of 10,000 records had normal, even, skewed, negative, capped and large truths, with none, some or all of them heaped on steps of 1 to 50. No grid was invalid.
+Ranked errors that were over 2% off fell from 59 to 12. All 12 are RMSEs, and 11 of them were off before too; they are noted in [W173](W173-an-error-on-few-records.md). About 30 of 2,300 errors that were right are now left out, and about as many others are given.
+By reading: the grid is made once, by the organiser's program, from the sample that is published with the challenge. No hospital's record can move it, and the ledger's rules only check that it rises.
+Heaped times had the same kind of fault: [W251](W251-times-of-visits.md).

@@ -22,3 +22,7 @@ None for a model in the right order. A target with more than two classes is stil
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A second reading found the changed test as strict. Its nine cases, their seeds and what they ask are the same, and two are new. With the old `order.go` it failed for the time and for the number.
+By reading: a model in the right order is stopped only if each of two truths fits the other's output better, so one useless or constant output cannot do that. A label without bins is taken on the team's word too.

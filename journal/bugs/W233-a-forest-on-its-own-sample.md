@@ -20,3 +20,6 @@ Of 15 forests on three real tables in 32 bins, three were stopped. None of 34 wa
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+By reading: only the words changed, and the same models are stopped.

@@ -194,9 +194,7 @@ func (t Target) setGrid(made *wire.Target, sample string, steps int) error {
 	made.Resolution = float32(resolution)
 	most := *cmp.Or(t.Max, new(math.NaN()))
 	switch {
-	case t.Grid != nil && t.Event == "":
 	case t.Grid != nil:
-		return checkIntervals(made, values, ofEvents)
 	case steps < 2 || steps > target.MaxGrid:
 		return fmt.Errorf("steps must be from 2 to %d, not %d", target.MaxGrid, steps)
 	case t.Event == "" && (t.Min == nil || !(*t.Min < most)):
@@ -210,10 +208,17 @@ func (t Target) setGrid(made *wire.Target, sample string, steps int) error {
 			"intervals in which you expect about equal shares of the events. The longest time alone does not say where those are", fewestEvents)
 	case t.Steps == 0 && made.Bins >= metrics.FewestForConcordance:
 		made.Grid = binning.TimeGridAmong(values, ofEvents, steps, most, resolution)
-		return checkIntervals(made, values, ofEvents)
 	default:
 		made.Grid = binning.TimeGridOf(values, ofEvents, steps, most, resolution)
-		return checkIntervals(made, values, ofEvents)
+	}
+	if t.Event == "" {
+		return nil
+	}
+	if err := checkIntervals(made, values, ofEvents); err != nil {
+		return err
+	}
+	if t.Resolution == nil {
+		made.Resolution = float32(binning.TimeResolution(made.Grid, values, ofEvents, resolution))
 	}
 	return nil
 }

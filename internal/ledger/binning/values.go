@@ -41,6 +41,65 @@ func TimeGrid(eventTimes []float64, steps int, longest, resolution float64) []fl
 	})
 }
 
+// TimeResolution returns the step between a sample's times, given the ends of the intervals and the [Resolution] in which they are written.
+// Visits every week or month tie far more events than whole days suggest. Harrell compares no two events at one time, and a table would count
+// each such pair as half right. So if that is beyond chance, and could move a C-index, the step grows until it implies as many ties as the sample has.
+//
+// It stays as it was if no one step fits the intervals, as when only the events are seen at visits. A table would then take
+// pairs for tied whose order it does not know, and give a C-index that it should leave out.
+func TimeResolution(grid []float32, times, eventTimes []float64, resolution float64) float64 {
+	times, eventTimes = slices.Sorted(slices.Values(times)), slices.Sorted(slices.Values(eventTimes))
+	missed := func(others []float64, step float64) (net, gross float64) {
+		for _, inInterval := range missedTies(grid, others, eventTimes, step) {
+			net, gross = net+inInterval, gross+math.Abs(inInterval)
+		}
+		return net, gross
+	}
+	net := func(step float64) float64 { net, _ := missed(eventTimes, step); return net }
+	if n := float64(len(eventTimes)); net(resolution) <= max(n*n/500, 3*math.Sqrt(2*net(0))) {
+		return resolution
+	}
+	const growth = 1.02
+	step := max(resolution, float64(grid[len(grid)-1])/1e4)
+	for step > 0 && net(step)+net(growth*step) > 0 {
+		step *= growth
+	}
+	var comparable float64
+	for _, time := range eventTimes {
+		comparable += float64(len(times) - sort.SearchFloat64s(times, math.Nextafter(time, math.Inf(1))))
+	}
+	if _, gross := missed(times, step); gross > mostMissedTies*comparable {
+		return resolution
+	}
+	return step
+}
+
+// mostMissedTies is the share of a sample's comparable pairs that a step may misjudge. journal/bugs/W251-times-of-visits.md has the measurements.
+const mostMissedTies = 0.05
+
+// missedTies returns how many more of the others than a step implies have the very time of an event, summed over each interval's events. Both must rise.
+func missedTies(grid []float32, others, eventTimes []float64, step float64) []float64 {
+	upTo := func(end float32) float64 {
+		return float64(sort.Search(len(others), func(i int) bool { return float32(others[i]) > end }))
+	}
+	missed := make([]float64, len(grid))
+	for _, time := range eventTimes {
+		i, _ := slices.BinarySearch(grid, float32(time))
+		if i == len(grid) {
+			break
+		}
+		missed[i] += upTo(float32(time)) - float64(sort.SearchFloat64s(others, time)) - 1
+		start, before := float32(0), 0.0
+		if i > 0 {
+			start, before = grid[i-1], upTo(grid[i-1])
+		}
+		if step > 0 {
+			missed[i] -= (upTo(grid[i]) - before - 1) / max(math.Round(float64(grid[i]-start)/step), 1)
+		}
+	}
+	return missed
+}
+
 // crowdedShare is the share of pairs in unknown order from which a grid is worth replacing. Eight intervals that fit leave up to a seventh.
 // Past mostShare on a sample, the records may well pass a quarter, and no model then has a C-index. Under 8 intervals get nothing back for
 // those pairs, and lose too much of an ordinary model's past mostShareInFew.

@@ -153,7 +153,7 @@ func (all *Metrics) markTooFine(name, reason string) {
 func (m Metric) couldFlatter(t *table) string {
 	switch {
 	case m.source < numberTable || t.noise.variance > 0:
-	case t.hasWideBins():
+	case t.hasWideBins() || m.isDecidedByLongBins(t):
 		return wideBins
 	case len(t.columns) >= binning.FewestWithSpares && t.spares() == 0 && m.isTooRounded(t):
 		return ownRound

@@ -117,14 +117,21 @@ func (t *table) mayHoldInHugeBin() bool {
 // hasWideBins reports whether a record may lie in a huge bin, or the bins reach so much further than the grid's steps that they could hide
 // a share of even a blind model's error. Those that package binning chose for 640 models on real and made-up columns stayed under half of that share.
 // The outermost bins have no end, and a record there leaves only the clipped errors, so that side of them is not counted.
-// A few records in one long bin are a small share of that, and can still decide a squared error, so that is judged too, as for the spare bins.
 func (t *table) hasWideBins() bool {
 	beyond, slope := t.mean(func(row, bin int) float64 { return math.Max(t.overreach(row, bin)) })
 	seen, _ := meanLoss(math.Abs)(t)
 	most := float64(mostBlurShare*max(seen, t.baselines()["mae"])) + float64(swampedWithin*math.Sqrt(t.noiseVariance(slope)))
+	return t.mayHoldInHugeBin() || (len(t.columns) >= FewestForErrors && beyond > most)
+}
+
+// isDecidedByLongBins reports whether a few records in a long bin could put a squared error far off, though the bins are not wide.
+// The tail of an honest model can do that too, so as with the spare bins, it costs no other figure.
+func (m Metric) isDecidedByLongBins(t *table) bool {
+	if (m.plain() != "rmse" && m.plain() != "r2") || len(t.columns) < FewestForErrors || t.hasWideBins() {
+		return false
+	}
 	squares, _ := meanLoss(square)(t)
-	mostInSquares := 2 * mostBlurShare * max(squares, square(t.baselines()["rmse"])/4)
-	return t.mayHoldInHugeBin() || (len(t.columns) >= FewestForErrors && (beyond > most || t.overreachInSquares() > mostInSquares))
+	return t.overreachInSquares() > 2*mostBlurShare*max(squares, square(t.baselines()["rmse"])/4)
 }
 
 // overreachInSquares returns the most that [table.overreach] could add to the mean squared error, as far as that is beyond noise.
@@ -152,6 +159,8 @@ func (t *table) overreach(row, bin int) (down, up float64) {
 func (m Metric) strays(t *table) string {
 	switch {
 	case m.source >= numberTable && t.noise.variance > 0 && t.hasWideBins():
+		return wideBins
+	case m.source >= numberTable && (t.noise.variance > 0 || t.spares() > 0) && m.isDecidedByLongBins(t):
 		return wideBins
 	case m.source != numberTable:
 	case t.spares() > 0 && (t.mayHoldWild() || m.isDecidedBySpares(t)):

@@ -160,3 +160,29 @@ func TestOneLongBinGainsAModelWithAFewWildPredictionsNoPlace(t *testing.T) {
 		requireNoBetterPlace(t, counts, test)
 	}
 }
+
+// A few of the hospitals' costs lie far past the sample's, in the last bin before the spares. A blind model would be listed above a score with no merit.
+func TestALongTailInTheProgramsBinsCostsAGoodModelOnlyItsSquaredErrors(t *testing.T) {
+	r, doubted, last := rand.New(rand.NewPCG(1, 2)), 0, 0
+	for _, miss := range []float64{0.05, 0.4} {
+		c := cohort{"", false, func(r *rand.Rand) (float64, bool, float64) {
+			x := r.NormFloat64()
+			return 100 * math.Exp(0.8*(x+miss*r.NormFloat64())), false, 100 * math.Exp(0.8*x)
+		}}
+		for range 40 {
+			sample, test := c.records(r, 300), c.records(r, 5000)
+			sample.Truths[0] = slices.Max(test.Truths)
+			counts := test.countIn(sample.chosen(64, 64))
+			m := must(counts.Metrics())
+			if m.Unranked != nil && !counts.values().mayHoldInHugeBin() {
+				last++
+			}
+			if m.LeftOut["rmse"] == wideBins && m.Merit("mae") != nil {
+				doubted++
+			}
+		}
+	}
+	if doubted == 0 || last > 1 { // one of these runs so far into a long bin that it could hide much of the MAE too
+		t.Errorf("%d lose only their squared errors, and %d are listed last", doubted, last)
+	}
+}

@@ -307,6 +307,13 @@ func TestChanceNeverTakesACIndexInASmallTablePastItsLimit(t *testing.T) {
 	if wrong > 0 {
 		t.Errorf("%v of 100 are wrong", wrong)
 	}
+	// None of those has a figure while the rule holds. These are about the fewest records on which one is given.
+	for range 40 {
+		test := c.records(r, 1500)
+		if m := must(test.countIn(like).Metrics()); m.CIndex == nil || math.Abs(*m.CIndex-test.naive()["c_index"]) > 0.005 {
+			t.Errorf("on 1,500 records, the C-index is wrong, or left out: %v", m.LeftOut)
+		}
+	}
 }
 
 // No challenge with exact counts has such a table by default. These are about the fewest records on which it gives a figure.

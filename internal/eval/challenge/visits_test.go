@@ -1,0 +1,136 @@
+package challenge
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// A study follows patients for up to 900 days. written returns a time as its records have it.
+type study struct {
+	skill, typicalDays float64
+	written            func(r *rand.Rand, days float64) float64
+}
+
+func (s study) records(r *rand.Rand, n int) (times []float32, died []bool, risks []float32) {
+	for range n {
+		risk := s.skill * r.NormFloat64()
+		event, end := s.typicalDays*r.ExpFloat64()/math.Exp(risk), 600+300*r.Float64()
+		times, died, risks = append(times, float32(s.written(r, min(event, end)))), append(died, event <= end), append(risks, float32(risk))
+	}
+	return times, died, risks
+}
+
+// requireClose makes a challenge of a sample, and holds the C-index of other records against Harrell's. It reports whether one is given.
+func (s study) requireClose(t *testing.T, inSample int, sizes defaultSizes) bool {
+	t.Helper()
+	r, text, sample := rand.New(rand.NewPCG(1, 2)), new(strings.Builder), filepath.Join(t.TempDir(), "sample.csv")
+	times, died, risks := s.records(r, inSample)
+	text.WriteString("days,died\n")
+	for i, time := range times {
+		fmt.Fprintf(text, "%g,%d\n", time, map[bool]int{true: 1}[died[i]])
+	}
+	if err := os.WriteFile(sample, []byte(text.String()), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	made, err := Target{Label: "days", Event: "died"}.spec(sample, false, sizes)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := metrics.Counts{Table: target.Tables([]*wire.Target{made})[0]}
+	c.Histogram = slices.Collect(slices.Chunk(make([]uint64, c.Rows*c.Columns), c.Columns))
+	c.Bins, err = binning.New(made, binning.Choose(made, false, risks))
+	if err != nil {
+		t.Fatal(err)
+	}
+	times, died, risks = s.records(r, 3000)
+	var right, compared float64
+	for i, time := range times {
+		c.Histogram[target.Outcome(made.Grid, time, died[i])][c.Bins.Of(risks[i], 0)]++
+		for j := 0; died[i] && j < len(times); j++ {
+			if time < times[j] || (time == times[j] && !died[j]) {
+				compared++
+				if risks[i] > risks[j] {
+					right++
+				}
+			}
+		}
+	}
+	m, err := c.Metrics()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if m.CIndex != nil && math.Abs(*m.CIndex-right/compared) > metrics.MostConcordanceGap {
+		t.Errorf("a C-index of %.4f is given as %.4f", right/compared, *m.CIndex)
+	}
+	return m.CIndex != nil
+}
+
+func TestTimesOfVisitsTakeNoCIndexPastItsLimit(t *testing.T) {
+	for name, written := range map[string]func(*rand.Rand, float64) float64{
+		"every day":            func(_ *rand.Rand, days float64) float64 { return math.Ceil(days) },
+		"every 30 days":        func(_ *rand.Rand, days float64) float64 { return 30 * math.Ceil(days/30) },
+		"each month, in days":  func(_ *rand.Rand, days float64) float64 { return math.Round(30.44 * math.Ceil(days/30.44)) },
+		"each month, in years": func(_ *rand.Rand, days float64) float64 { return math.Ceil(days/30.44) / 12 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			if !(study{1.5, 400, written}).requireClose(t, 1000, sizesToTry[false][0]) {
+				t.Error("no C-index is given")
+			}
+		})
+	}
+}
+
+// Seven in ten times are those of a visit, and the others are known to the day. One step cannot say which intervals hold the ties.
+func TestTimesOfWhichOnlySomeAreOfVisitsTakeNoCIndexPastItsLimit(t *testing.T) {
+	if bugtest.StillOpen(t, "W252") {
+		return
+	}
+	for _, s := range []struct{ skill, typicalDays, step float64 }{{2.5, 100, 30}, {2.5, 100, 91}, {2.5, 400, 30}, {2.5, 400, 91}, {2, 200, 60}, {2.5, 200, 14}} {
+		for _, sizes := range []defaultSizes{sizesToTry[false][1], sizesToTry[false][3]} {
+			study{s.skill, s.typicalDays, func(r *rand.Rand, days float64) float64 {
+				if r.Float64() < 0.3 {
+					return math.Ceil(days)
+				}
+				return s.step * math.Ceil(days/s.step)
+			}}.requireClose(t, 150, sizes)
+		}
+	}
+}
+
+// Patients leave on any day, and so before the visit at which their interval's events are seen. A step of 91 days would count them as the later.
+func TestEventsAloneOnVisitsGiveATimeNoLongerStep(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 2))
+	var times, ofEvents []float64
+	for range 1000 {
+		event, end := 91*math.Ceil(r.ExpFloat64()), math.Ceil(300*r.Float64())
+		times = append(times, min(event, end))
+		if event <= end {
+			ofEvents = append(ofEvents, event)
+		}
+	}
+	if step := binning.TimeResolution([]float32{91, 182, 273}, times, ofEvents, 1); step != 1 {
+		t.Errorf("the step is %v", step)
+	}
+}
+
+// The grid is not checked until later.
+func TestNoGridKeepsTheStepOfTimesFromBeingFound(t *testing.T) {
+	for _, grid := range [][]float32{{}, {0}, {-2, -1}, {5, 0}, {float32(math.NaN())}, {float32(math.Inf(1))}} {
+		for _, time := range []float64{-3, 0, 1} {
+			times := slices.Repeat([]float64{time}, 100)
+			binning.TimeResolution(grid, times, times, 0)
+		}
+	}
+}

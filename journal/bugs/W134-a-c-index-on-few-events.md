@@ -58,3 +58,4 @@ A second reading of the last rule found `TestChanceNeverTakesACIndexInASmallTabl
 It now also has 40 of 1,500 records, drawn after those, each of which must have one that is right.
 By running: in about 1,000 made-up studies, with tied risks, three kinds of censoring and three tables, the rule gave 695 figures where the old one gave 617. The 30 largest studies that lost theirs were all in 12 by 16.
 Nearly all that were wrong, under either rule, had times that were those of visits: [W251](W251-times-of-visits.md).
+With noise, 537 of 567 studies of 3,000 or 20,000 records have a figure, where 536 had.

@@ -25,3 +25,4 @@ By running: 2,400 settings of 10,000 records had normal, even, skewed, negative,
 Ranked errors that were over 2% off fell from 59 to 12. All 12 are RMSEs, and 11 of them were off before too; they are noted in [W173](W173-an-error-on-few-records.md). About 30 of 2,300 errors that were right are now left out, and about as many others are given.
 By reading: the grid is made once, by the organiser's program, from the sample that is published with the challenge. No hospital's record can move it, and the ledger's rules only check that it rises.
 Heaped times had the same kind of fault: [W251](W251-times-of-visits.md).
+With noise, 558 of 1,200 clipped errors are given, where 564 were.

@@ -22,4 +22,4 @@ If a challenge ranks by RMSE or R², such a model is still listed last, as it is
 Nothing.
 
 ## Attempts to break the fix
-None yet by another reader. Its author saw 43 of the 2,400 settings unranked both before W230 and now. In 34 of those the truth's range is about 1% of its size or less, and the bins reach further than that.
+None yet by another reader. Its author saw 44 of the 2,400 settings unranked both before W230 and now. In 34 of those the truth's range is about 1% of its size or less, and the bins reach further than that.

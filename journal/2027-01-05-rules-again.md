@@ -73,3 +73,7 @@ Each run below was made once, with `TestEveryFeatureTogether` unless it says oth
 So 3,000 fresh worlds held on the rules as they are now. With the pinned one that each run adds, they sealed 135,714 first scores, 17,360 second ones, 11,008 finalists and 18,426 rounds.
 The driver excused 2,772 tallies on panels with fewer than K hospitals, 2,572 that revocations left without a safe cohort, 96 queues of second scores with no budget to spare,
 and 9 finalists of [S10](bugs/S10-waits-for-ever.md). Its hospitals all recover before the end, so it cannot show what a claim that stays open for good does to others.
+
+## A fourth reading
+
+It attacked the fixes of the third, and found [S120](bugs/S120-one-liar-holds-a-slow-model.md), [S121](bugs/S121-two-teams-hold-second-scores.md) and [S122](bugs/S122-the-stuck-decide-a-final.md). The golden ledger is unchanged.

@@ -1,0 +1,33 @@
+# S121: two teams' failing models could hold up every other team's second scores
+
+**Status:** fixed in pass 2
+
+## How it showed
+In an attempt on [S110](S110-one-team-holds-second-scores.md), with every hospital honest and back. Two teams' unproved models failed at one hospital, and took all eight places.
+None of a third team's six submissions was ever scored again, against promise 114.
+
+## Cause
+The limit for each team left one place, whatever the number of teams.
+
+## Fix
+A second score of an unproved model gives its place up once it has a claim of an overrun, and no hospital is at work on it. It still collects, and counts against its team,
+which may have one if the panel has eight already. On a panel with 500 second scores no place is given up, so one hospital's claims [turn no submission away](S4-second-scores.md).
+
+## Tests
+`ledger.TestNoNumberOfTeamsWithFailingModelsHoldsUpAnothersSecondScores`, seen to fail without the fix, with 2 teams and with 12.
+
+Tests that changed: the `mixed` driver allowed eight second scores on a panel, which is the rule that was wrong. It now allows eight that are proved or have no claim,
+and of unproved models seven more than there are teams with one. Its draws are as before.
+
+## Cost
+A panel can hold about one more collecting tally for each team, up to some 500, and each reserves a spare share of the budget. Beside eight failing ones, a team's unproved models are scored again one at a time.
+So if nearly 500 teams of one challenge all have such a model, the rest wait again. The brief has 300 in all.
+
+## What was tried and failed
+A first form counted all collecting tallies towards the 500. On paper, two teams reach that in 13 days with models that fail everywhere.
+
+One hospital that withholds its reports can still keep scores ranked apart until it is revoked, and that was judged no bug. Promise 114 is for hospitals that are back, and promise 110 wants a second score
+to cover everyone and to be the last, so none can be made without that hospital. To withhold eight gains it nothing over withholding all. The brief's promises are of first scores, which go on.
+
+## Attempts to break the fix
+Only by its author so far. The two tests of S4 in which a hospital claims every second score pass unchanged, one with 100 teams. See also the [worlds in which claims stay open](../2027-01-05-rules-again.md#a-fourth-reading).

@@ -28,7 +28,8 @@ func TestOneLiarCannotHoldAModelThatOthersHaveOverrunAndFinished(t *testing.T) {
 		s.report(number, firstSeats(honest)...)
 
 		// An honest hospital that is merely the last to finish has far longer than the usual ten stall times.
-		if s.wait(5*time.Minute, s.sealed(number), 9); s.sealed(number)() || s.isAtRest() {
+		s.wait(5*time.Minute, s.sealed(number), 9)
+		if s.sealed(number)() || s.isAtRest() {
 			t.Fatalf("after %d overruns, sealed is %t, and at rest is %t", honest, s.sealed(number)(), s.isAtRest())
 		}
 		for range 4 {
@@ -53,10 +54,12 @@ func TestAModelThatKHospitalsHaveNotFinishedSplitsNoCell(t *testing.T) {
 	number := s.save("ada")
 	s.claimAt(number, firstSeats(10)...)
 	s.report(number, firstSeats(5)...)
-	if s.wait(time.Minute, nil, firstSeats(10)...); !s.isAtRest() {
+	s.wait(time.Minute, nil, firstSeats(10)...)
+	if !s.isAtRest() {
 		t.Error("a timer still runs")
 	}
-	if s.wait(8*time.Minute, s.sealed(number), firstSeats(10)...); s.sealed(number)() {
+	s.wait(8*time.Minute, s.sealed(number), firstSeats(10)...)
+	if s.sealed(number)() {
 		t.Errorf("it was sealed over %v", s.Tally(number).Seal.Cohort)
 	}
 }

@@ -77,3 +77,21 @@ and 9 finalists of [S10](bugs/S10-waits-for-ever.md). Its hospitals all recover 
 ## A fourth reading
 
 It attacked the fixes of the third, and found [S120](bugs/S120-one-liar-holds-a-slow-model.md), [S121](bugs/S121-two-teams-hold-second-scores.md) and [S122](bugs/S122-the-stuck-decide-a-final.md). The golden ledger is unchanged.
+
+Each run below was made once, on the rules with those three fixes.
+
+| run | seeds | outcome |
+| --- | --- | --- |
+| `TestEveryFeatureTogether` | 890783959143 to 890783959642 | held |
+| the same | 373562417043 to 373562417542 | held |
+| with a latecomer that refuses every team | 973360666081 to 973360666180 | held |
+| on shared records with subgroups | 11371390912 to 11371391011 | held |
+| the simulation, on each of 8 kinds | 3031521593975435185 and the 39 after it | held |
+| a receipt changed at every byte, which the third reading had not reached | | every change was refused |
+
+Three earlier runs, from 347375968759, 268981992462 and 508351531731, were stopped before they had any outcome, since the rules or the driver changed again.
+
+**Worlds in which claims stay open.** In a trial copy of the driver, which was not kept, a third of the models overran somewhere, and about half of the unproved ones among those never finished.
+It kept the checks of subtraction, the 75%, budgets, replicas and the audit. It failed if fewer than K open claims held a score as an overrun, or if a queue of second scores stopped behind another team's.
+The 100 worlds from 371525901417 held, and in 142 of their blocks a panel had over eight second scores. The copy excused every finalist that waited, and every claimed tally that the rule against subtraction left without a cohort.
+That rule lets one claim hold a score where one absence would, as among fewer than 2K hospitals. In a first run, of 120 from 393955647800, a slip in the copy itself ended 17 worlds, and the rest held. No snapshot was restored in any of these.

@@ -87,3 +87,16 @@ Three members' logs of votes still held its rounds from 3 on. Rounds 3 and 4 had
 Nobody gave up a lock. Scores were still coming when the time ran out.
 
 We take both delays to come from too few cores, which is an inference. The second run of 925411982 had no fix that was aimed at it, so it does not undo the first run's failure.
+
+## Pass 2: after sealed tallies began to take turns
+
+These ran once each and one at a time, free to use all 32 cores, beside other work. The load is given for each run's start and end. All passed, with nothing wrong, lost or pending, and no promise broken.
+
+| code | run | members | load | scored | p99 |
+| --- | --- | --- | --- | --- | --- |
+| `ad16d02` | `smoke.json` | 4 | 148, 131 | 39 of 39 | 0.8 s |
+| | `training.json` | 12 | 131, 118 | 50 of 50, and the job | 9.0 s |
+| | fresh seed 69454992 | 7 | 118, 78 | 50 of 50 | 12.6 s |
+| | fresh seed 1075602707 | 7 | 78, 50 | 53 of 53, and the job | 19.1 s |
+| with R120 and R121 | fresh seed 3272223058 | 4 | 46, 51 | 56 of 56 | 24.6 s |
+| | fresh seed 4153150938 | 4 | 51, 58 | 52 of 52 | 6.3 s |

@@ -39,3 +39,10 @@ If shares give way in a pool, that can fill with sets that are all incomplete, a
 ## Attempts to break the fix
 By its author. A build with a pool of 150 KiB, a room of one byte and one line of turns for all passed 13 tests of `e2e`, with lying members and hospitals, kills, a replaced member, widened noise and training.
 One of those had the nodes built with `-race`.
+
+A hostile reading found no wrong or unchecked share, no false accusation and no deadlock. No turn waits for the room or a slot, and a new sharing of the key starts the attempt afresh.
+- `tallies.TestFalseSharesKeepNoTurn` has a liar send false shares without end for a tally that is one short, with one line of turns. It is accused, and another tally decrypts. In one run, a false share that came after t good ones was accused too.
+- Sums whose points are all the identity encode and decode, so they can be unpacked.
+- The search for counts was timed once, alone. A round of 2,000 parameters keeps its turn for 0.4 s if a hospital with 2^20 records lies as far as it can, and for 6.4 s if the largest panel all does.
+  10,000 counts with about the widest noise of 40 hospitals take 1.3 s.
+- By reading, a member whose turn comes over 3 s after a tally is published checks none of its shares. A false share that went to that member alone stays off the record, as it did for any slow member before.

@@ -24,3 +24,5 @@ Nothing.
 ## Attempts to break the fix
 By its author. A report is now stored before its check, but only under a hash in the seal, and it is summed only after that check. One that the disk has damaged since it was last read is still fetched in the room, for one try.
 All tallies still share 64 slots for fetches, as they did before R100, so as many reports that nobody gives delay the others.
+
+A hostile reading found that those slots also held up sums in the room, which is [R121](R121-fetches-keep-the-slots-of-sums.md). By reading, a fetched report is synced before any share of its sum is made.

@@ -26,3 +26,6 @@ Nothing.
 ## Attempts to break the fix
 *burst* held with seed 120524 after it. A second reading, which ran nothing else, went through each place where a member makes a refusal of another error, and each wait for room.
 Only a false proof becomes `bad_proof` or an accusation, and no other wait ends in `bad_model`. The client asks again after any error that is no refusal.
+
+A third reading found [R120](R120-a-model-refused-by-old-limits.md), in a member that is behind. It also went through a hospital's claims, and found nothing there.
+A hospital makes none once its task has ended. It waits for coins and deliveries without end, and blames a report only on f+1 refusals of it.

@@ -238,13 +238,40 @@ func (s *Server) firmly(ctx context.Context, check func() error) error {
 	err := check()
 	switch wire.ReasonOf(err) {
 	case wire.Reason_REASON_UNSPECIFIED, wire.Reason_REASON_MALFORMED, wire.Reason_REASON_BAD_SIGNATURE, wire.Reason_REASON_BAD_MODEL:
-		return err // no later state could change these
+		return err // no later state could change these, but for the limits on a model: see byLatestTerms
 	}
 	if err := s.Replica.AwaitReadIndex(ctx); err != nil {
 		return err
 	}
 	return check()
 }
+
+// byLatestTerms lets the refusal of a submission's model stand only if no amendment can have raised the limits that it was judged by.
+// A client believes one from f+1 members, and would not try again. Admission is costly, so it is not repeated here.
+func (s *Server) byLatestTerms(ctx context.Context, signed *wire.Signed, judge func() error) error {
+	judgedFrom := s.Replica.Head().Height
+	verdict := judge()
+	if wire.ReasonOf(verdict) != wire.Reason_REASON_BAD_MODEL {
+		return verdict
+	}
+	if err := s.Replica.AwaitReadIndex(ctx); err != nil {
+		return err
+	}
+	submission, err := wire.Decode[wire.Submission](signed.GetPayload())
+	if err != nil {
+		return err
+	}
+	challenge, err := replica.Get(s.Replica, func(v *ledger.View) (*wire.Challenge, error) { return v.Challenge(submission.Challenge) })
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(challenge.Amended, func(at *wire.Moment) bool { return at.Height > judgedFrom }) {
+		return errAmended
+	}
+	return verdict
+}
+
+var errAmended = errors.New("the challenge has been amended meanwhile; send the model again")
 
 // errorCodes gives each handler's error the code that tells a caller what to do.
 type errorCodes struct{}

@@ -18,13 +18,18 @@ func (api publicAPI) Upload(ctx context.Context, stream *connect.ClientStream[wi
 	if !stream.Receive() {
 		return nil, cmp.Or(stream.Err(), wire.Refuse(wire.Reason_REASON_MALFORMED, "an upload begins with its submission"))
 	}
+	signed := stream.Msg().Submission
+	return new(wire.Empty), api.byLatestTerms(ctx, signed, func() error { return api.upload(ctx, signed, stream) })
+}
+
+func (api publicAPI) upload(ctx context.Context, signed *wire.Signed, stream *connect.ClientStream[wire.SubmitRequest]) error {
 	var request *ledger.Request
 	check := func() (err error) {
-		request, err = api.Tallies.CheckOffer(stream.Msg().Submission)
+		request, err = api.Tallies.CheckOffer(signed)
 		return err
 	}
 	if err := api.firmly(ctx, func() error { return api.inTurn(ctx, check) }); err != nil || request.Saved {
-		return new(wire.Empty), err
+		return err
 	}
 	account := accountOf(ctx)
 	next := func() ([]byte, error) {
@@ -39,5 +44,5 @@ func (api publicAPI) Upload(ctx context.Context, stream *connect.ClientStream[wi
 		}
 		return part, account.grow(-2 * len(part)) // it was charged as it arrived, and now goes to the disk
 	}
-	return new(wire.Empty), api.Tallies.Upload(ctx, request, next, account.abort)
+	return api.Tallies.Upload(ctx, request, next, account.abort)
 }

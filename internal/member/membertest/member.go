@@ -31,8 +31,9 @@ type Member struct {
 	Submitter *submitter.Submitter
 
 	t      testing.TB
-	timeMs atomic.Int64 // of the last block
-	held   sync.Map     // the blobs that the others hold, by hash
+	timeMs atomic.Int64  // of the last block
+	ahead  atomic.Uint64 // the height with which the others answer a poll
+	held   sync.Map      // the blobs that the others hold, by hash
 
 	mu      sync.Mutex
 	entries [][]byte
@@ -62,6 +63,9 @@ func (m *Member) CatchUp() {
 	m.timeMs.Store(m.At.TimeMs)
 	follow(m.Replica, m.Consortium)
 }
+
+// FallBehind has the others answer polls with the consortium's present height. The member is not current until it catches up.
+func (m *Member) FallBehind() { m.ahead.Store(m.At.Height) }
 
 func follow(r *replica.Replica, c *lt.Consortium) {
 	for _, block := range c.Blocks[r.Head().Height:] {
@@ -140,7 +144,7 @@ func (m *Member) Broadcast(message *wire.GossipMessage) {
 	m.sent = append(m.sent, message)
 	if ping := message.GetPing(); ping != nil {
 		for _, peer := range m.Replica.Trust.Latest().Members {
-			go m.Replica.Ponged(peer.Id, ping)
+			go m.Replica.Ponged(peer.Id, &wire.ReadIndex{Nonce: ping.Nonce, Height: m.ahead.Load()})
 		}
 	}
 }

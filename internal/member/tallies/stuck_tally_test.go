@@ -34,8 +34,8 @@ func (m drawnOut) FetchEvidence(ctx context.Context, id, hash []byte, holders []
 	return blob, err
 }
 
-// One tally lacks a report that nobody gives, one gets no shares, and one gets a false share where it needs a good one.
-func TestTalliesThatCannotBeDecryptedHoldUpNoOther(t *testing.T) {
+// rigWithSlowPeers returns a rig that is running, with one line of turns and a room for one sum.
+func rigWithSlowPeers(t *testing.T) (rig, drawnOut) {
 	t.Parallel()
 	c := lt.New(4)
 	c.Launch(c.Spec("sepsis"), slices.Repeat([]uint64{10}, hospitals), "ada")
@@ -48,6 +48,13 @@ func TestTalliesThatCannotBeDecryptedHoldUpNoOther(t *testing.T) {
 	})), t}
 	r.MakeEveryTallyWide()
 	r.start()
+	return r, peers
+}
+
+// One tally lacks a report that nobody gives, one gets no shares, and one gets a false share where it needs a good one.
+func TestTalliesThatCannotBeDecryptedHoldUpNoOther(t *testing.T) {
+	r, peers := rigWithSlowPeers(t)
+	c := r.Consortium
 	lost, unshared, liedTo, sound := c.Save("ada", "sepsis", "a"), c.Save("ada", "sepsis", "b"), c.Save("ada", "sepsis", "c"), c.Save("ada", "sepsis", "d")
 
 	vouch := new(wire.Vouch)
@@ -69,6 +76,54 @@ func TestTalliesThatCannotBeDecryptedHoldUpNoOther(t *testing.T) {
 	r.decryptWith(sound, 1, 2)
 	r.decryptWith(liedTo, 3)
 	r.decryptWith(unshared, 2, 3)
+}
+
+// More reports are being fetched than there are slots. A sum whose reports are all on the disk, as after a restart, needs no peer.
+func TestFetchesThatFillTheirSlotsHoldUpNoSumFromTheDisk(t *testing.T) {
+	r, _ := rigWithSlowPeers(t)
+	for i := range ledger.DailyQuota - 1 {
+		number, vouch := r.Save("ada", "sepsis", fmt.Sprint("model ", i)), new(wire.Vouch)
+		for seat := range uint32(hospitals) {
+			vouch.Reports = append(vouch.Reports, r.Keep(number, seat, r.Report(number, seat)))
+		}
+		r.Consortium.Accept(r.Vouches([]uint32{1, 2, 3}, vouch)...)
+	}
+	r.Await("the fetches to fill their slots", r.FetchesAreFull)
+
+	number, vouch := r.Save("ada", "sepsis", "on the disk"), new(wire.Vouch)
+	for seat := range uint32(hospitals) {
+		report := r.Report(number, seat)
+		lt.Must(0, r.Worker.Blobs.PutEvidence(r.Tally(number).Id, report))
+		vouch.Reports = append(vouch.Reports, r.Keep(number, seat, report))
+	}
+	r.Consortium.Accept(r.Vouches([]uint32{1, 2, 3}, vouch)...)
+	r.CatchUp()
+	r.decryptWith(number, 1, 2)
+}
+
+// One tally is a share short, and a liar sends false ones for it without end.
+func TestFalseSharesKeepNoTurn(t *testing.T) {
+	r, _ := rigWithSlowPeers(t)
+	liedTo, sound, liar := r.Save("ada", "sepsis", "a"), r.Save("ada", "sepsis", "b"), r.Roster().Members[1]
+	r.sealWithout(liedTo)
+	r.CatchUp()
+	r.TakeShare(r.Roster().Members[2], r.Share(liedTo, 2, r.Sum(liedTo)))
+	lie := r.FalseShare(liedTo, 1, r.Sum(liedTo))
+	ctx, stop := context.WithCancel(t.Context())
+	var lying sync.WaitGroup
+	defer lying.Wait()
+	defer stop()
+	lying.Go(func() {
+		for wait.For(ctx, 100*time.Microsecond) {
+			r.TakeShare(liar, lie)
+		}
+	})
+	r.Await("its accusation", func() bool { return r.accuses(liedTo, wire.Role_ROLE_MEMBER, 1) })
+
+	r.sealWithout(sound)
+	r.CatchUp()
+	r.decryptWith(sound, 2, 3)
+	r.decryptWith(liedTo, 3)
 }
 
 // Totals give way while reports are added, taken off and fetched. Each seat has also sent this member a report that the seal leaves out.

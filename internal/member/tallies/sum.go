@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
@@ -56,11 +57,11 @@ func (w *Worker) withSum(ctx context.Context, d *tallyState, t *wire.Tally, use 
 		return err
 	}
 	// A report that is slow to come, or that nobody gives, must not keep the room from other sums.
-	if err := w.forEachLacking(ctx, d, t.Seal, w.fetchSealed); err != nil {
+	if err := forEachLacking(ctx, d, t.Seal, w.fetchSealed); err != nil {
 		return err
 	}
 	return w.totals.complete(ctx, d, len(t.Seal.Cohort), func() error {
-		if err := w.forEachLacking(ctx, d, t.Seal, w.accumulate); err != nil {
+		if err := forEachLacking(ctx, d, t.Seal, w.accumulate); err != nil {
 			return err
 		}
 		return useSum()
@@ -130,20 +131,16 @@ func (d *tallyState) accumulatorIsSeal() bool {
 	return len(d.accumulated) == len(d.seal.Cohort)
 }
 
-// forEachLacking runs work on each sealed report that is not on the accumulator. All tallies together work on
-// only a few at once, so a member that has fallen behind does not ask its peers for its whole backlog.
-func (w *Worker) forEachLacking(ctx context.Context, d *tallyState, seal *wire.Seal, work func(context.Context, *tallyState, uint32, blobs.Hash) error) error {
+// All tallies together work on only a few sealed reports at once, so a member that has fallen behind does not ask its peers for its
+// whole backlog. Fetches cannot take every slot, or a sum in the room would wait for other tallies' peers after all.
+const sealedSlots, sealedFetches = 2 * maxBatch, 3 * maxBatch / 2
+
+// forEachLacking runs work on each sealed report that is not on the accumulator.
+func forEachLacking(ctx context.Context, d *tallyState, seal *wire.Seal, work func(context.Context, *tallyState, uint32, blobs.Hash) error) error {
 	batch := newBatch()
 	for i, seat := range seal.Cohort {
 		hash := blobs.Hash(seal.Reports[i])
 		batch.Go(func() error {
-			if d.settled(seat, hash) {
-				return nil
-			}
-			if err := w.fetching.Acquire(ctx, 1); err != nil {
-				return err
-			}
-			defer w.fetching.Release(1)
 			if d.settled(seat, hash) {
 				return nil
 			}
@@ -154,9 +151,18 @@ func (w *Worker) forEachLacking(ctx context.Context, d *tallyState, seal *wire.S
 }
 
 // fetchSealed leaves a sealed report on the disk. It is not checked yet, but the seal has its hash. After a restart it may have to be fetched again.
-func (w *Worker) fetchSealed(ctx context.Context, d *tallyState, _ uint32, hash blobs.Hash) error {
+func (w *Worker) fetchSealed(ctx context.Context, d *tallyState, seat uint32, hash blobs.Hash) error {
 	ref := blobs.Evidence(d.id, hash[:])
 	if w.Blobs.Holds(ref) {
+		return nil
+	}
+	for _, slots := range []*semaphore.Weighted{w.fetching, w.sealed} {
+		if err := slots.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer slots.Release(1)
+	}
+	if d.settled(seat, hash) {
 		return nil
 	}
 	blob, err := w.Blobs.Find(ctx, ref)
@@ -168,6 +174,13 @@ func (w *Worker) fetchSealed(ctx context.Context, d *tallyState, _ uint32, hash 
 
 // accumulate puts a sealed report on the accumulator and on the disk.
 func (w *Worker) accumulate(ctx context.Context, d *tallyState, seat uint32, hash blobs.Hash) error {
+	if err := w.sealed.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer w.sealed.Release(1)
+	if d.settled(seat, hash) {
+		return nil
+	}
 	a, report, err := w.recheck(ctx, d.tallyRef, seat, hash)
 	if err != nil {
 		return err

@@ -15,3 +15,12 @@ func (w *Worker) GiveUpTotals() {
 		d.giveUpTotal()
 	}
 }
+
+// FetchesAreFull reports whether another fetch of a sealed report would have to wait.
+func (w *Worker) FetchesAreFull() bool {
+	if !w.fetching.TryAcquire(1) {
+		return true
+	}
+	w.fetching.Release(1)
+	return false
+}

@@ -14,7 +14,7 @@ The checker also accepts a lie that began before the block with its record was d
 
 ## Tests
 `checker.TestEachBreachIsFoundAndNothingElse` has two more cases. "a lie in a slow block" was seen to fail without the fix. "framed before it lied" holds that a member which lies only later is still found framed.
-The workload is kept, unchanged, and passed when it was run again. This changes a fault test's check, and nobody but its author has read that yet.
+The workload is kept, unchanged, and passed when it was run again. This changes a fault test's check, which someone else has read: see below.
 
 ## Cost
 None.
@@ -23,4 +23,11 @@ None.
 Nothing.
 
 ## Attempts to break the fix
-None yet.
+Someone else checked the change against the earlier text. **The mistake was real:** a block's time is the median of the votes for the one before, which members enforce, so it bounds nothing that the block holds.
+The next block's time is that of the votes for this one, and no pause after it adds to that. With the old check, only "a lie in a slow block" fails. The workload of that seed was not run again for this.
+
+**But the change was weaker in one place.** With no next block it went by the end of the run, so a record in the last block was excused by any later lie. The old check caught that.
+It now keeps the 5 s there. The new case "framed in the last block" passes with the old check, was seen to fail with the changed one, and passes now.
+What is still let through is a node that is framed in a block, and begins to lie before that same block is decided. The ledger does not show when a block was proposed.
+
+Both planted bugs of promise 18 were caught, and the run with no bug had no finding, before this mending and after it.

@@ -134,6 +134,11 @@ func TestEachBreachIsFoundAndNothingElse(t *testing.T) {
 		"under K":                 {func(s *scene) { s.Schedule.Outside = s.at(20); s.score(10, 11, 12, everyone[:4]) }, promises{AtLeastK, NoSubtraction}},
 		"framed":                  {func(s *scene) { lie(s, "h0") }, promises{LiesOnRecord}},
 		"framed before it lied":   {func(s *scene) { s.fault("m0", workload.Derail, 30, 40); lie(s, "m0") }, promises{LiesOnRecord}},
+		"framed in the last block": {func(s *scene) {
+			s.fault("m0", workload.Derail, 30, 40)
+			lie(s, "m0")
+			s.Ledger.Blocks = s.Ledger.Blocks[:20]
+		}, promises{LiesOnRecord}},
 		"a lie in a slow block": {play: func(s *scene) {
 			s.fault("m0", workload.Derail, 18, 40)
 			lie(s, "m0")

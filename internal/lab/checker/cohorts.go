@@ -207,7 +207,12 @@ func (q *inquiry) checkLies() {
 	for _, lie := range q.Ledger.Lies {
 		name := lie.Liar.GetName()
 		// A block has the time at which the one before was decided, and can hold a lie that came while its own rounds failed.
-		if !q.Schedule.lied(name, time.Time{}, timeOf(lie.At).Add(clockSlack)) && !q.Schedule.lied(name, time.Time{}, q.decided(lie.At)) {
+		// Only the next block shows how long that took. The end of the run would excuse any later lie.
+		by := timeOf(lie.At).Add(clockSlack)
+		if lie.At.GetHeight() < uint64(len(q.Ledger.Blocks)) && q.decided(lie.At).After(by) {
+			by = q.decided(lie.At)
+		}
+		if !q.Schedule.lied(name, time.Time{}, by) {
 			q.broken(LiesOnRecord, "%s was honest, and is on record for %q in tally %d", name, lie.Kind, lie.Tally)
 		}
 	}

@@ -31,3 +31,8 @@ Nothing. Taking a lock only from a witness that holds the block was not tried: b
 Only by its author so far. Real nodes of four and five ran 48 random trials. In 16, one member got no part of any block, and the rest lost their disks at a random moment: all went on, and ten locks were given up.
 In 32, links lost votes and parts, a liar ran twice and always said that it lacked the block, closes came and went, and honest members restarted or lost a disk, most often while locked.
 No lock was given up in those, no height had two blocks, no honest member was seen to vote twice, and every ledger went on once the liar fell silent.
+
+A hostile reading then found three bugs, and ran each on real nodes. An answer could be stale, which forked the ledger with nobody lying ([L140](L140-a-block-that-came-after-the-votes.md)).
+One halt was left ([L141](L141-a-block-that-a-silent-survivor-refused.md)). Both are fixed. A liar can keep the block back and show it later, which is open: [L142](L142-a-lost-block-that-comes-back.md).
+All three take the disks of every honest member that had prevoted for the block. With one of those kept, the reading found no way to end the lock: not by a replay of its log, a late block, an answer from
+another height or from before the lock, nor at a handover, where the voters of that height are asked. Answers come over a link that names the peer, so none can be replayed, and pruning takes only decided heights.

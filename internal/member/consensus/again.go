@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"bytes"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -112,9 +113,11 @@ func (r *reproposer) choose(round int) heldBlock {
 	if proof := latestProof(r.consensus.Votes, r.consensus.Round); proof != nil {
 		from = proof[0].Round // that proof ends every earlier lock
 	}
-	for _, i := range rand.Perm(len(r.prevoted)) {
-		if mostVotes(r.consensus, from, cmtproto.PrecommitType, r.prevoted[i].id) > 0 {
-			return r.prevoted[i]
+	// A refused block stays if this member was silent in its round. No lock on it ends meanwhile: see [Node.Held].
+	blocks := slices.AppendSeq(slices.Clone(r.prevoted), maps.Values(r.refused))
+	for _, i := range rand.Perm(len(blocks)) {
+		if mostVotes(r.consensus, from, cmtproto.PrecommitType, blocks[i].id) > 0 {
+			return blocks[i]
 		}
 	}
 	return heldBlock{}

@@ -14,6 +14,7 @@ import (
 //
 // The first proof for a block has the prevotes of more than f honest members who held it. Each keeps it until the height is decided,
 // and finds it in its log after a restart. So no liar can end a lock in this way, unless all of those have lost their disks.
+// A member that has got the block since, or has decided the height, does not say that it lacks it either.
 
 // A holding is what the [reproposer] had when consensus last asked for a vote. It does not change.
 type holding struct {
@@ -36,13 +37,27 @@ func (r *reproposer) publish() {
 	r.holding.Store(&holding{held, r.consensus.Validators.Validators})
 }
 
-// Held returns the blocks that this member could propose again, for another member's [Node.EndLostLock].
-// It is nil until this member has been asked for a vote. A node has replayed its log by the time that [Start] returns it.
+// Held returns the blocks that this member could propose again or decide, for another member's [Node.EndLostLock].
+// It is nil unless this member has been asked for a vote at a height that it has not decided.
+// A node has replayed its log by the time that [Start] returns it.
 func (n *Node) Held() *wire.HeldBlocks {
-	if own := n.reproposer.holding.Load(); own != nil {
-		return own.HeldBlocks
+	decided := func(h *holding) bool { return h == nil || int64(h.Height) <= n.node.BlockStore().Height() }
+	if decided(n.reproposer.holding.Load()) { // so that no answer waits for a block to run
+		return nil
 	}
-	return nil
+	// A block can come after the last vote. Consensus is read first, since its next vote moves such a block into the holding.
+	now := n.reproposer.consensus.GetRoundState()
+	own := n.reproposer.holding.Load()
+	if decided(own) || int64(own.Height) != now.Height {
+		return nil
+	}
+	held := &wire.HeldBlocks{Height: own.Height, Hashes: slices.Clone(own.Hashes)}
+	for _, block := range []*types.Block{now.ProposalBlock, now.ValidBlock, now.LockedBlock} {
+		if block != nil {
+			held.Hashes = append(held.Hashes, block.Hash())
+		}
+	}
+	return held
 }
 
 // EndLostLock ends this member's lock if no voter holds its block, and reports whether it did.

@@ -6,6 +6,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/tallyboard/tallyboard/internal/host/bugtest"
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -118,6 +119,130 @@ func TestAQuorumGoesOnWithoutALostBlockWhileAVoterIsAway(t *testing.T) {
 		if s.leastHeight() == 0 {
 			t.Error("no block was decided")
 		}
+		return true
+	})
+}
+
+// voteWithoutTheBlock has the last member cast both votes of round 0 on the others' prevotes alone.
+// It gets some of their precommits, and then their block, from deliver.
+func (s *stage) voteWithoutTheBlock() (survivor *networkNode, block types.BlockID, deliver func(precommits int)) {
+	survivor, proposer := s.start(uint32(s.order[3]), nil), s.start(uint32(s.order[0]), nil)
+	block, sent := proposer.own(0, prevote).BlockID, proposer.state().GetRoundState()
+	(&network{nodes: []*networkNode{proposer}}).stop()
+	s.nodes = s.nodes[:1]
+	survivor.own(0, prevote)
+	for _, id := range s.order[:3] {
+		survivor.give(s.vote(id, 0, prevote, block))
+	}
+	survivor.own(0, precommit)
+	return survivor, block, func(precommits int) {
+		for _, id := range s.order[:precommits] {
+			survivor.give(s.vote(id, 0, precommit, block))
+		}
+		lt.Must(0, survivor.state().SetProposalAndBlock(sent.Proposal, sent.ProposalBlock, sent.ProposalBlockParts, "peer"))
+		survivor.await(func() bool {
+			now := survivor.state().GetRoundState()
+			return now.Height == 2 || (precommits < 3 && now.ProposalBlock != nil)
+		})
+	}
+}
+
+// Nobody lies. The block of round 0 reaches the survivor only after it has cast both of its votes, and the other three then lose their disks.
+func TestASurvivorThatGotABlockAfterItsVotesDoesNotSayThatItLacksIt(t *testing.T) {
+	for name, precommits := range map[string]int{"it holds the block": 1, "it has decided the block": 3} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, func(s *stage) bool {
+				survivor, block, deliver := s.voteWithoutTheBlock()
+				if block.IsZero() {
+					return false
+				}
+				for _, id := range s.order[:3] {
+					s.startEmpty(id, survivor).own(6, precommit)
+				}
+				deliver(precommits)
+				for _, n := range s.nodes[1:] {
+					n.await(func() bool { return n.Held() != nil && n.app.signer.lockedOn(1, block.Hash) })
+				}
+				for _, n := range s.nodes[1:] {
+					if n.EndLostLock(s.heldBy) {
+						t.Errorf("member %d has given up its lock", n.member.Id)
+					}
+				}
+				if precommits == 3 { // the survivor is cut off, and the others have a lock that none of them can propose
+					defer (&network{nodes: []*networkNode{survivor}}).stop()
+					s.nodes = s.nodes[1:]
+				}
+				first := s.nodes[len(s.nodes)-1]
+				s.run(func() bool {
+					commit := first.node.BlockStore().LoadSeenCommit(1)
+					if commit != nil && !commit.BlockID.Equals(block) {
+						t.Errorf("another block was decided in round %d", commit.Round)
+					}
+					return commit != nil || (precommits == 3 && first.state().GetRoundState().Round > 10)
+				})
+				return true
+			})
+		})
+	}
+}
+
+// Nobody lies. The survivor has just restarted, and so casts no prevote, when it finds a block late. Two of the three that lose their disks had precommitted it.
+func TestABlockThatOnlyASilentSurvivorHoldsDoesNotStopTheLedger(t *testing.T) {
+	onStage(t, func(s *stage) bool {
+		s.closed.Store(true)
+		survivor := s.startEmpty(s.order[3])
+		block := s.proposeChoice(survivor)
+		survivor.await(func() bool { return survivor.Held() != nil })
+		if len(survivor.reproposer.holding.Load().Hashes) == 0 {
+			return false
+		}
+		for _, id := range s.order[:2] {
+			survivor.give(s.vote(id, 0, precommit, block))
+			survivor.await(func() bool { return len(survivor.app.signer.LastVotes(s.Trust.Genesis.Members[id])) > 0 })
+		}
+		for _, id := range s.order[:3] {
+			s.startEmpty(id, s.nodes...)
+		}
+		s.run(func() bool {
+			for _, n := range s.nodes {
+				n.EndLostLock(s.heldBy)
+			}
+			return s.leastHeight() > 0
+		})
+		return true
+	})
+}
+
+// Two members lose their disks just as they and a liar have precommitted a block. The liar says that it lacks the block, and later gives it to the survivor.
+func TestALiarThatKeepsBackALostBlockDoesNotForkTheLedger(t *testing.T) {
+	if bugtest.StillOpen(t, "L142") {
+		return
+	}
+	onStage(t, func(s *stage) bool {
+		survivor, block, deliver := s.voteWithoutTheBlock()
+		if block.IsZero() {
+			return false
+		}
+		defer (&network{nodes: []*networkNode{survivor}}).stop()
+		wiped := []*networkNode{s.startEmpty(s.order[0], survivor), s.startEmpty(s.order[1], survivor)}
+		s.recall = nil
+		s.start(uint32(s.order[2]), nil) // the liar, which acts as if it had seen nothing
+		for _, n := range s.nodes {
+			n.await(func() bool { return n.Held() != nil })
+		}
+		for _, n := range wiped {
+			n.await(func() bool { return n.app.signer.lockedOn(1, block.Hash) })
+			n.EndLostLock(s.heldBy)
+		}
+		deliver(3)
+		s.nodes = s.nodes[1:]
+		s.run(func() bool {
+			commit := wiped[0].node.BlockStore().LoadSeenCommit(1)
+			if commit != nil && !commit.BlockID.Equals(block) {
+				t.Errorf("another block than the survivor's was decided in round %d", commit.Round)
+			}
+			return commit != nil || wiped[0].state().GetRoundState().Round > 12
+		})
 		return true
 	})
 }

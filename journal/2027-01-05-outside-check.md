@@ -1345,3 +1345,19 @@ The commit is "Have a member that cannot tell ask on about a restore, and let no
 | 2027-01-05 | 731905 | lost-disks | 82 | 82 | 23 | held |
 | 2027-01-05 | 731905 | most-disks-old | 45 | 45 | 8 | held |
 | 2027-01-05 | 731905 | most-disks-lost | 45 | 45 | 14 | held |
+
+### The scenarios that lose disks or set clocks wrong, after L130, L131, L140 and L141
+
+Eight ran once, unchanged, four at a time on a busy machine. **All held.** None aims at a lock on a lost block, so they show only that honest recoveries and wrong clocks fare as before.
+The code is that of "Let no member say that it lacks a block which it holds or has decided (L140, L141), and mark that a lost block can come back (L142)", before it was rebased.
+
+| date | seed | scenario | saved | scores | faults | longest stall | result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 2027-01-05 | 523956 | survivor-hiccups | 87 | 87 | 9 | 1 s | held |
+| 2027-01-05 | 523956 | most-disks-old | 45 | 45 | 8 | 1 s | held |
+| 2027-01-05 | 523956 | most-disks-very-old | 83 | 83 | 8 | 1 s | held |
+| 2027-01-05 | 523956 | most-disks-lost | 45 | 45 | 14 | 2 s | held |
+| 2027-01-05 | 523956 | crashes-in-recovery | 133 | 133 | 49 | 2 s | held |
+| 2027-01-05 | 523956 | wrong-clocks | 95 | 103 | 52 | 3 s | held |
+| 2027-01-05 | 523956 | a-day-behind | 8 | 8 | 2 | 2 s | held |
+| 2027-01-05 | 523956 | slow-at-the-close | 26 | 26 | 4 | 2 s | held |

@@ -31,3 +31,10 @@ Nothing.
 
 ## Attempts to break the fix
 Only by its author so far, by reading. The ledger takes only the one encoding of an entry, so it finds no other expiry than the member does.
+
+A hostile reading found no halt and no lost request. Holding an entry back is a choice of vote, and no rule of the ledger, so states cannot differ by it. A block that is locked before an expiry passes after it, as after a close.
+Three real members of four then ran for 80 s each with one clock two hours slow, two hours fast, and five minutes slow behind a late ledger. The fourth's key sent each of them over 100 entries a second, which expired between
+70 s before and 10 s after they were sent. All 178 honest invitations counted, the slowest in 1.0 s.
+
+The reading found two more costs, which were not run. While the ledger's time is over ten minutes late, a request from a machine whose own clock is that slow too looks just like an expired one, and waits until a clock is set. The guide now says so.
+And a call with no time limit, whose request expires during the outage, waits until the ledger's time has passed that expiry before it signs a later one. Calling again ends that at once. Hospitals call again after 20 s, and commands give up after a minute unless told otherwise.

@@ -1346,10 +1346,11 @@ The commit is "Have a member that cannot tell ask on about a restore, and let no
 | 2027-01-05 | 731905 | most-disks-old | 45 | 45 | 8 | held |
 | 2027-01-05 | 731905 | most-disks-lost | 45 | 45 | 14 | held |
 
-### The scenarios that lose disks or set clocks wrong, after L130, L131, L140 and L141
+### The scenarios that lose disks or set clocks wrong, after L130, L131 and L140 to L143
 
-Eight ran once, unchanged, four at a time on a busy machine. **All held.** None aims at a lock on a lost block, so they show only that honest recoveries and wrong clocks fare as before.
-The code is that of "Let no member say that it lacks a block which it holds or has decided (L140, L141), and mark that a lost block can come back (L142)", before it was rebased.
+Eight ran unchanged, four at a time on a busy machine, and again with a new seed once L143 had been found and fixed. **All held.** None aims at a lock on a lost block, so they show only that honest recoveries and wrong clocks fare as before.
+Seed 523956 had the code of "Let no member say that it lacks a block which it holds or has decided (L140, L141), and mark that a lost block can come back (L142)".
+Seed 260698 had that of "Skip on from a wait for a block that is lost (L143)". Both ran before those were rebased.
 
 | date | seed | scenario | saved | scores | faults | longest stall | result |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -1361,3 +1362,11 @@ The code is that of "Let no member say that it lacks a block which it holds or h
 | 2027-01-05 | 523956 | wrong-clocks | 95 | 103 | 52 | 3 s | held |
 | 2027-01-05 | 523956 | a-day-behind | 8 | 8 | 2 | 2 s | held |
 | 2027-01-05 | 523956 | slow-at-the-close | 26 | 26 | 4 | 2 s | held |
+| 2027-01-05 | 260698 | survivor-hiccups | 64 | 64 | 9 | 1 s | held |
+| 2027-01-05 | 260698 | most-disks-old | 33 | 33 | 8 | 1 s | held |
+| 2027-01-05 | 260698 | most-disks-very-old | 59 | 59 | 8 | 1 s | held |
+| 2027-01-05 | 260698 | most-disks-lost | 41 | 41 | 14 | 1 s | held |
+| 2027-01-05 | 260698 | crashes-in-recovery | 87 | 87 | 49 | 2 s | held |
+| 2027-01-05 | 260698 | wrong-clocks | 70 | 78 | 61 | 3 s | held |
+| 2027-01-05 | 260698 | a-day-behind | 5 | 5 | 2 | 1 s | held |
+| 2027-01-05 | 260698 | slow-at-the-close | 14 | 14 | 4 | 1 s | held |

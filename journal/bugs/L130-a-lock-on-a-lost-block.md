@@ -36,3 +36,4 @@ A hostile reading then found three bugs, and ran each on real nodes. An answer c
 One halt was left ([L141](L141-a-block-that-a-silent-survivor-refused.md)). Both are fixed. A liar can keep the block back and show it later, which is open: [L142](L142-a-lost-block-that-comes-back.md).
 All three take the disks of every honest member that had prevoted for the block. With one of those kept, the reading found no way to end the lock: not by a replay of its log, a late block, an answer from
 another height or from before the lock, nor at a handover, where the voters of that height are asked. Answers come over a link that names the peer, so none can be replayed, and pruning takes only decided heights.
+Repeating its test then showed a second halt, which is fixed: [L143](L143-late-precommits-for-a-lost-block.md).

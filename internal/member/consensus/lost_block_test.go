@@ -246,3 +246,27 @@ func TestALiarThatKeepsBackALostBlockDoesNotForkTheLedger(t *testing.T) {
 		return true
 	})
 }
+
+// A quorum's precommits for a block that is lost reach every member only once it has left their round.
+func TestLatePrecommitsForALostBlockStopNobody(t *testing.T) {
+	for name, round := range map[string]int32{"in a skip round": 6, "after one": 7} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, func(s *stage) bool {
+				lost := randomBlock()
+				for id := range uint32(4) {
+					n := s.start(id, nil)
+					for _, id := range s.order[:3] {
+						n.give(s.vote(id, round-1, precommit, types.BlockID{}))
+					}
+					n.await(func() bool { return n.state().GetRoundState().Round == round })
+					for _, id := range s.order[:3] {
+						n.give(s.vote(id, 0, precommit, lost))
+					}
+					n.await(func() bool { return n.state().GetRoundState().CommitRound == 0 })
+				}
+				s.run(func() bool { return s.leastHeight() > 0 })
+				return true
+			})
+		})
+	}
+}

@@ -25,7 +25,8 @@ import (
 // So every few rounds there is a skip round, in which nobody ever signs anything but one fixed precommit for no block. That cannot
 // conflict with a forgotten vote, and binds nobody, so a member may cast it from an earlier round, and go on voting there.
 // A quorum of those takes consensus to the round after, with every lock intact. A member casts it if a round begins in which it may not sign,
-// or if another member has cast it and its own round is stuck.
+// or if another member has cast it and its own round is stuck. It also casts it if it has waited in vain for a block that a quorum has precommitted.
+// Every disk may have lost that block, and consensus then leaves its round only for a later one that a quorum has reached.
 
 const (
 	// skipPatience is how long a round must have been stuck. It grows with each skip that passed over a round which was
@@ -154,9 +155,17 @@ func (s *Signer) isSilent(height int64, round int32) bool {
 	return s.inDoubt(at) || (height == s.spent.Height && s.isSkip(s.spent.Round) && s.spent.after(at))
 }
 
+// nextSkip returns the skip round that takes consensus further. One that has had its quorum does not, once consensus waits for a block.
+func nextSkip(now *cstypes.RoundState) int32 {
+	if now.Step == cstypes.RoundStepCommit && now.Votes.Precommits(now.Round).HasTwoThirdsAny() {
+		return skipRound(now.Validators.Size(), now.Round+1)
+	}
+	return skipRound(now.Validators.Size(), now.Round)
+}
+
 // openSkipRound has consensus count the votes of its next skip round. It would take those of only two later rounds from each peer, or from itself.
 func openSkipRound(consensus *cmtconsensus.State, vote *types.Vote) {
-	if vote.Height == consensus.Height && vote.Round == skipRound(consensus.Validators.Size(), consensus.Round) {
+	if vote.Height == consensus.Height && vote.Round == nextSkip(&consensus.RoundState) {
 		openRound(consensus, vote.Round)
 	}
 }
@@ -177,16 +186,18 @@ func (n *Node) skipWhenStuck(ctx context.Context, signer *Signer, consensus *cmt
 	)
 	for wait.For(ctx, skipPoll) {
 		now := consensus.GetRoundState()
-		// In any other step a timeout is running, or the block is decided.
+		// In any other step a timeout is running.
 		waits := slices.Contains([]cstypes.RoundStepType{cstypes.RoundStepNewRound, cstypes.RoundStepPrevote, cstypes.RoundStepPrecommit}, now.Step)
-		if step := (position{now.Height, now.Round, int8(now.Step)}); step != at || !waits || now.TriggeredTimeoutPrecommit {
+		lacksBlock := now.Step == cstypes.RoundStepCommit // it would have run the block otherwise
+		waits = (waits && !now.TriggeredTimeoutPrecommit) || lacksBlock
+		if step := (position{now.Height, now.Round, int8(now.Step)}); step != at || !waits {
 			at, since = step, time.Now()
 		}
 		stuck := time.Since(since) >= patienceIn(now, signer.voters)
 		// An idle ledger is left alone. Once it has work, this member need not wait, since its vote alone skips nothing.
 		silent := now.Step >= cstypes.RoundStepPropose && signer.isSilent(now.Height, now.Round)
 		if (stuck || silent) && time.Since(sent) >= skipRepeat+8*crowding {
-			n.skip(signer, now, silent)
+			n.skip(signer, now, silent || lacksBlock)
 			sent = time.Now()
 		}
 	}
@@ -194,14 +205,17 @@ func (n *Node) skipWhenStuck(ctx context.Context, signer *Signer, consensus *cmt
 
 // skip casts this member's vote in the next skip round, if anyone wants that. It also gives each peer the votes of that peer's next one,
 // since CometBFT passes on no vote of a later round. This member may have passed that round, and the peer may need its vote there.
-func (n *Node) skip(signer *Signer, now *cstypes.RoundState, silent bool) {
-	next, self := skipRound(signer.voters, now.Round), signer.key.PubKey().Address()
+func (n *Node) skip(signer *Signer, now *cstypes.RoundState, wanted bool) {
+	next, self := nextSkip(now), signer.key.PubKey().Address()
 	rounds := map[int32][]p2p.Peer{next: nil}
 	n.node.Switch().(*p2p.Switch).Peers().ForEach(func(peer p2p.Peer) {
 		if state, ok := peer.Get(types.PeerStateKey).(*cmtconsensus.PeerState); ok {
 			if its := state.GetRoundState(); its.Height == now.Height {
 				round := skipRound(signer.voters, min(its.Round, now.Round))
 				rounds[round] = append(rounds[round], peer)
+				if round != next && (now.Step == cstypes.RoundStepCommit || its.Step == cstypes.RoundStepCommit) {
+					rounds[next] = append(rounds[next], peer) // see nextSkip
+				}
 			}
 		}
 	})
@@ -213,7 +227,7 @@ func (n *Node) skip(signer *Signer, now *cstypes.RoundState, silent bool) {
 			}
 		}
 		hasOwn := slices.ContainsFunc(held, func(vote *types.Vote) bool { return slices.Equal(vote.ValidatorAddress, self) })
-		if !hasOwn && (round < next || len(held) > 0 || silent) {
+		if !hasOwn && (round < next || len(held) > 0 || wanted) {
 			signer.castSkip(now.Height, round)
 		}
 		for _, i := range rand.Perm(len(held)) { // since a link may have room for only some

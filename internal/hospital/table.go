@@ -32,14 +32,20 @@ const (
 type tableFile struct {
 	folder     string
 	heapValues int // a table with no more is left in the heap
+	valueBytes int // of disk for each value, with all that is made of it
 
 	file    *os.File
 	bytes   int
+	claimed int   // the bytes of disk that the whole table will take
 	err     error // the first
 	mapping []byte
 }
 
-func (f *tableFile) Takes(values int) bool      { return values > f.heapValues }
+func (f *tableFile) Takes(values int) bool {
+	f.claimed = values * f.valueBytes
+	return values > f.heapValues
+}
+
 func (f *tableFile) Add(values []float32)       { addTo(f, values) }
 func (f *tableFile) Values() ([]float32, error) { return mapTable[float32](f) }
 
@@ -50,9 +56,17 @@ func addTo[T float32 | int32](f *tableFile, values []T) {
 	if f.err == nil && f.file == nil {
 		f.file, f.err = durable.Scratch(f.folder)
 	}
+	// A table that is refused is read again and again. If it filled the disk, the node would stop, and with it every other challenge.
+	if f.err == nil {
+		f.err = durable.CheckRoom(f.file, int64(max(f.claimed-f.bytes, 4*len(values))))
+	}
 	if f.err == nil {
 		_, f.err = f.file.Write(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(values))), 4*len(values)))
 		f.bytes += 4 * len(values)
+	}
+	if f.err != nil && f.file != nil {
+		_ = f.file.Close() // which frees its room while the rest is read, as under a quota
+		f.file = nil
 	}
 }
 

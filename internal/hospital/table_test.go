@@ -73,3 +73,14 @@ func TestATableThatCannotBeWrittenIsRefused(t *testing.T) {
 	_, err := loader.load(t.Context(), tableOf(t, 10), ledger.TestPanel("sepsis"), testSpec("sepsis"))
 	wantError(t, err, "make room on that disk")
 }
+
+func TestATableThatCannotFitIsNotWrittenAtAll(t *testing.T) {
+	table := &tableFile{folder: t.TempDir(), valueBytes: 12}
+	table.Takes(1 << 56)
+	table.Add([]float32{1})
+	if table.bytes > 0 || table.file != nil {
+		t.Errorf("it has written %d bytes, or keeps its file", table.bytes)
+	}
+	_, err := table.Values()
+	wantError(t, err, "make room on that disk")
+}

@@ -40,3 +40,21 @@ A build that kept every table on disk passed twelve tests on real nodes, of proo
 ## What was tried and failed
 Taking the tables out of the heavy models' 640 MiB would not help, since this model was alone. A hospital that refused the model would hold up an honest score, and one that refused the table would shut out honest records.
 Passing the features on was not enough for Parquet: a row group of 100,000 by 2,000 still took its reader to 1,858 MiB, where it takes 3,644 without that.
+
+## Attempts to break the fix
+One worked, and is fixed: a table that the disk had no room for stopped the whole hospital ([R130](R130-a-table-fills-the-disk.md)). These did not:
+- **Memory against disk.** 76 random tables had the same commitments, values and overlaps in both, and 212 models the same counts. They were CSV and Parquet, of 1 to 257 features, with missing values, subgroups and proofs.
+  Several targets, training and amendments were only read: they use the same slices.
+- **Large tables with proofs.** Tables of up to 40,000 by 2,000 gave the same commitments to features and results. Proofs on every one of 3,500 by 2,000 were accepted from both.
+  Two real hospitals kept 1.5 million records each on disk, one from CSV and one from Parquet. With subgroups and a restart, two proved models and two others had exact scores.
+- **Leaks.** Eight loads, six of them to disk, left no descriptor, mapping or allowance taken once they were collected. A table that is replaced counts twice until then, so the new one may go to disk.
+- **Parquet as pandas writes it by default.** 20,000 by 2,000 bits, 200,000 by 200 integers and 60,000 by 600 doubles were refused, as the cost says, though the first is a file of 6 MB.
+  Each was read once it was saved with the row groups that the message names. 1.1 million by 126 was read as it was.
+- **Time.** From the system's cache, a sandbox took 0.3 to 1.5 ns more of processor time for each value, with 1 and 16 threads, and stayed within its bound. A proof's commitment took up to 0.8 ns more, for which its slot does not allow.
+  By reading, neither depends on what the records hold. A slow disk with a cold cache was not tried: it would lengthen the slot, as other programs do.
+- **By reading,** a child gets only a read-only descriptor of the values that it saw before, and can neither reopen nor shorten that file. The systemd unit allows the folder and every call.
+  The privacy officer's page spoke only of large tables, though a small one goes to disk once others have taken the 64 MiB. It now says so.
+
+By arithmetic, the reader of a wide Parquet file comes on top of a heavy model, if the operator lists that file while the model runs. That was not measured.
+
+**An independent check of the changed test** found it as strict as before. It lost only its mark, and has the same records, seed, forest and limit.

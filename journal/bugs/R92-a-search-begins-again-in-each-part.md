@@ -20,3 +20,7 @@ At most one more child for a crash on the last record.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+None worked. 278 random runs with up to six crashing records were ended 2,277 times, after one to three children or at a random moment. They had one to three threads, and their records in memory or in a file.
+Each ended, with the predictions of a run in which the same records fail without a crash. By reading, a part's time must cover loading the model once more, since the search does not use the child that the attempt has loaded.

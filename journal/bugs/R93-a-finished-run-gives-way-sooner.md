@@ -20,3 +20,6 @@ A heavy model waits a tenth longer for a part, and such a run reports half a sec
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A reading found none. The wait follows every attempt that has loaded its model, whatever its outcome, and ends with the task. It is no part of the slot, so it cannot keep that from ending.

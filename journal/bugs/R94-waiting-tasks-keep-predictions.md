@@ -20,3 +20,6 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A reading found none. A task that tries its report again gets the counts that it kept, to which no noise is ever added in place. Its records never change, and one that has overrun begins again from the first.

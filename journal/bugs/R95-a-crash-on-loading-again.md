@@ -19,3 +19,6 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A reading found none that a known model could use. A crash on loading again before the first batch is kept still fails every record, just as a crash on the first load does. One that recurs ends in a claim, and the run then begins again.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"reflect"
 	"slices"
 	"strings"
@@ -82,6 +83,14 @@ func TestARowGroupThatWouldFillAHospitalIsRefused(t *testing.T) {
 	}
 	_, err := LoadWith(tempFile(t, "set.parquet", file.Bytes()), schema, &testOverflow{takes: true})
 	if !strings.Contains(fmt.Sprint(err), "row_group_size of at most 16777") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestImagesThatCannotFitAreNotWrittenAtAll(t *testing.T) {
+	b := newBuilder(Schema{Shape: []int{1, 1024, 1024}, Scratch: t.TempDir()}, true, 0)
+	b.room = math.MaxInt64 // as for a folder
+	if _, err := b.newImageWriter(fileColumn, 1<<38, true); !strings.Contains(fmt.Sprint(err), "make room on that disk") {
 		t.Errorf("got %v", err)
 	}
 }

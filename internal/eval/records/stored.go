@@ -63,6 +63,9 @@ func (b *builder) newImageWriter(name string, count int, onlyBytes bool) (_ *ima
 	}
 	stored := &Stored{ValueBytes: valueBytes, summary: &Set{Schema: Schema{Features: []string{"mean value", "least value", "greatest value"}}}}
 	stored.File, err = durable.Scratch(schema.Scratch)
+	if err == nil {
+		err = explainFull(durable.CheckRoom(stored.File, int64(count)*int64(schema.Width())*int64(valueBytes)))
+	}
 	b.set.Stored, w.out = stored, bufio.NewWriterSize(stored.File, 1<<20)
 	return w, err
 }

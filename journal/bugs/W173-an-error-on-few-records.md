@@ -1,6 +1,6 @@
 # W173: on few records, chance can take an MAE or an RMSE past its limit
 
-**Status:** open. On up to about 1,500 records, chance puts about one in a hundred of the MAEs and RMSEs of good models from 2% to 3% off. So it can on more records, by up to 5%, if a few in a long tail decide an RMSE.
+**Status:** open. On up to about 1,500 records, chance puts about one in a hundred of the MAEs and RMSEs of good models from 2% to 3% off. On 10,000 records, about one RMSE in 200 is from 2% to 4% off too.
 
 ## How it showed
 Of 590 errors of models on real columns, three RMSEs were from 2.1% to 2.3% off, on 600 to 1,500 records. Of 2,088 made-up ones near the point of being left out, 52 were over 2% off, and none over 2.8%.
@@ -40,3 +40,5 @@ So leaving figures out does end the misses, but only if those three tests ask fo
 ## Attempts to break the fix
 There is none to break. The search above found W231, and otherwise no error that was over 3.8% off.
 A later one, on 10,000 records, found 12 of about 2,200 ranked errors over 2% off, and one by 5.3%. All were RMSEs, and most had a long tail and a sample of 100 or 300.
+The worst of those had another cause, which is [W270](W270-a-spare-bin-overstated-an-rmse.md). With that fixed, 11 of 2,080 RMSEs on up to 10,000 records were over 2% off, and the worst by 3.9%.
+Most had a sample of 100 or 300, and came of the rows and the bins together.

@@ -16,10 +16,13 @@ That test applies only to RMSE and R². In bins with spares, or with noise, thos
 `metrics.TestALongTailInTheProgramsBinsCostsAGoodModelOnlyItsSquaredErrors` was seen to fail without the fix. W230's test passes as it was. In the 2,400 settings, as many errors are unranked as before W230.
 
 ## Cost
-If a challenge ranks by RMSE or R², such a model is still listed last, as it is for records in the spare bins. A team's bins that have spares and one long bin get no RMSE, where W230 gave one with no rank.
+If a challenge ranks by RMSE or R², such a model is still listed last, as it is for records in the spare bins, but no blind model is then ranked. A team's bins that have spares and one long bin get no RMSE, where W230 gave one with no rank.
 
 ## What was tried and failed
 Nothing.
 
 ## Attempts to break the fix
-None yet by another reader. Its author saw 44 of the 2,400 settings unranked both before W230 and now. In 34 of those the truth's range is about 1% of its size or less, and the bins reach further than that.
+A hostile reading ran 396 cuts of 12 real columns, with samples of 100 to 1,000, against scikit-learn. None lost its place by MAE, and 7 did by RMSE. One MAE was 2.3% off, and two RMSEs up to 2.7%.
+On 3,456 made-up settings it found [W270](W270-a-spare-bin-overstated-an-rmse.md), and confirmed [W271](W271-bins-far-wider-than-a-narrow-range.md) and [W272](W272-a-blind-model-ranked-above-unknown-errors.md).
+With those fixed, 100 have no place by MAE and 256 none by RMSE, nearly all with a very long tail. `make test-outcomes` passed.
+Its author saw 44 of the 2,400 settings unranked both before W230 and now. In 34 of those the truth's range is about 1% of its size or less, and the bins reach further than that.

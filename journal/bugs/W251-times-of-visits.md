@@ -37,4 +37,5 @@ If only the events are on visits, a Kaplan-Meier curve counts a censored record 
 Without the limit of 5%, 15 figures that had been left out were wrong, by up to 0.02. With it, about six were. Fitting the step to the ties with censored records too was no better.
 
 ## Attempts to break the fix
-None yet by another reader.
+A hostile reading moved the times of 17 real studies to visits every 7, 30, 91 or 182 days, and held 1,709 figures against scikit-survival: rounded up, rounded to the nearest, written in years, and with visits that grow rarer.
+None was over 0.0042 off. With only some times on visits it found [W273](W273-heaps-shared-their-intervals.md). `make test-outcomes` passed.

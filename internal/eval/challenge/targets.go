@@ -217,9 +217,14 @@ func (t Target) setGrid(made *wire.Target, sample string, steps int) error {
 	if err := checkIntervals(made, values, ofEvents); err != nil {
 		return err
 	}
-	if t.Resolution == nil {
-		made.Resolution = float32(binning.TimeResolution(made.Grid, values, ofEvents, resolution))
+	switch {
+	case t.Resolution != nil:
+	case t.Grid != nil:
+		resolution = binning.TimeResolution(made.Grid, values, ofEvents, resolution)
+	default:
+		made.Grid, resolution = binning.SetHeapsApart(made.Grid, steps, values, ofEvents, resolution)
 	}
+	made.Resolution = float32(resolution)
 	return nil
 }
 

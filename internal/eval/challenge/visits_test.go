@@ -94,9 +94,6 @@ func TestTimesOfVisitsTakeNoCIndexPastItsLimit(t *testing.T) {
 
 // Seven in ten times are those of a visit, and the others are known to the day. One step cannot say which intervals hold the ties.
 func TestTimesOfWhichOnlySomeAreOfVisitsTakeNoCIndexPastItsLimit(t *testing.T) {
-	if bugtest.StillOpen(t, "W252") {
-		return
-	}
 	for _, s := range []struct{ skill, typicalDays, step float64 }{{2.5, 100, 30}, {2.5, 100, 91}, {2.5, 400, 30}, {2.5, 400, 91}, {2, 200, 60}, {2.5, 200, 14}} {
 		for _, sizes := range []defaultSizes{sizesToTry[false][1], sizesToTry[false][3]} {
 			study{s.skill, s.typicalDays, func(r *rand.Rand, days float64) float64 {
@@ -105,6 +102,25 @@ func TestTimesOfWhichOnlySomeAreOfVisitsTakeNoCIndexPastItsLimit(t *testing.T) {
 				}
 				return s.step * math.Ceil(days/s.step)
 			}}.requireClose(t, 150, sizes)
+		}
+	}
+}
+
+// The tables for eight subgroups or more have too few intervals to give each visit its own.
+func TestVisitsThatOutnumberTheIntervalsTakeNoCIndexPastItsLimit(t *testing.T) {
+	if bugtest.StillOpen(t, "W252") {
+		return
+	}
+	for _, s := range []struct{ skill, typicalDays, step float64 }{{1.5, 100, 7}, {1.5, 100, 30}, {1.5, 400, 30}, {2.5, 100, 7}, {2.5, 400, 91}} {
+		for _, sizes := range sizesToTry[false][3:5] {
+			for _, inSample := range []int{150, 500, 1500} {
+				study{s.skill, s.typicalDays, func(r *rand.Rand, days float64) float64 {
+					if r.Float64() < 0.3 {
+						return math.Ceil(days)
+					}
+					return s.step * math.Ceil(days/s.step)
+				}}.requireClose(t, inSample, sizes)
+			}
 		}
 	}
 }
@@ -122,6 +138,28 @@ func TestEventsAloneOnVisitsGiveATimeNoLongerStep(t *testing.T) {
 	}
 	if step := binning.TimeResolution([]float32{91, 182, 273}, times, ofEvents, 1); step != 1 {
 		t.Errorf("the step is %v", step)
+	}
+}
+
+// A table then knows that those who left in an interval did so before its visit, whether times are in days or in years.
+func TestEventsAloneOnVisitsGetIntervalsOfTheirOwn(t *testing.T) {
+	for _, day := range []float64{1, 0.01, 1 / 365.25} {
+		r := rand.New(rand.NewPCG(1, 2))
+		var times, ofEvents []float64
+		for range 1000 {
+			event, end := 91*math.Ceil(5*r.ExpFloat64()), math.Ceil(500*r.Float64())
+			times = append(times, float64(float32(day*min(event, end))))
+			if event <= end {
+				ofEvents = append(ofEvents, times[len(times)-1])
+			}
+		}
+		resolution := binning.Resolution(times)
+		grid, step := binning.SetHeapsApart(binning.TimeGrid(ofEvents, 24, 0, resolution), 24, times, ofEvents, resolution)
+		for visit := 91.0; visit < 500; visit += 91 {
+			if target.Outcome(grid, float32(day*visit), false) == target.Outcome(grid, float32(day*(visit-1)), false) || step > day {
+				t.Errorf("day %v shares its interval in %v, with a step of %v", visit, grid, step)
+			}
+		}
 	}
 }
 

@@ -49,13 +49,12 @@ func TimeGrid(eventTimes []float64, steps int, longest, resolution float64) []fl
 // pairs for tied whose order it does not know, and give a C-index that it should leave out.
 func TimeResolution(grid []float32, times, eventTimes []float64, resolution float64) float64 {
 	times, eventTimes = slices.Sorted(slices.Values(times)), slices.Sorted(slices.Values(eventTimes))
-	missed := func(others []float64, step float64) (net, gross float64) {
-		for _, inInterval := range missedTies(grid, others, eventTimes, step) {
-			net, gross = net+inInterval, gross+math.Abs(inInterval)
+	net := func(step float64) (net float64) {
+		for _, inInterval := range missedTies(grid, eventTimes, eventTimes, step) {
+			net += inInterval
 		}
-		return net, gross
+		return net
 	}
-	net := func(step float64) float64 { net, _ := missed(eventTimes, step); return net }
 	if n := float64(len(eventTimes)); net(resolution) <= max(n*n/500, 3*math.Sqrt(2*net(0))) {
 		return resolution
 	}
@@ -64,15 +63,57 @@ func TimeResolution(grid []float32, times, eventTimes []float64, resolution floa
 	for step > 0 && net(step)+net(growth*step) > 0 {
 		step *= growth
 	}
-	var comparable float64
-	for _, time := range eventTimes {
-		comparable += float64(len(times) - sort.SearchFloat64s(times, math.Nextafter(time, math.Inf(1))))
-	}
-	if _, gross := missed(times, step); gross > mostMissedTies*comparable {
+	if misjudged(grid, times, eventTimes, step) > mostMissedTies {
 		return resolution
 	}
 	return step
 }
+
+// misjudged returns the ties that a step gets wrong in each interval, as a share of a sample's comparable pairs. Both lists must rise.
+func misjudged(grid []float32, times, eventTimes []float64, step float64) float64 {
+	var gross, comparable float64
+	for _, inInterval := range missedTies(grid, times, eventTimes, step) {
+		gross += math.Abs(inInterval)
+	}
+	for _, time := range eventTimes {
+		comparable += float64(len(times) - sort.SearchFloat64s(times, math.Nextafter(time, math.Inf(1))))
+	}
+	return gross / comparable
+}
+
+// SetHeapsApart returns a grid of up to so many intervals, and its step, for a sample of which only some times are those of visits.
+// No one step says which intervals hold the ties. So each time at which events are heaped gets an interval to itself, one step long,
+// and a table knows all of its records to be tied. It returns the given grid and its [TimeResolution] if those do as well.
+func SetHeapsApart(grid []float32, steps int, times, eventTimes []float64, resolution float64) ([]float32, float64) {
+	times, eventTimes = slices.Sorted(slices.Values(times)), slices.Sorted(slices.Values(eventTimes))
+	step := TimeResolution(grid, times, eventTimes, resolution)
+	before, short := misjudged(grid, times, eventTimes, step), max(resolution, float64(grid[len(grid)-1])/1e4)
+	upTo := func(end float32) int {
+		return sort.Search(len(eventTimes), func(i int) bool { return float32(eventTimes[i]) > end })
+	}
+	for ends := len(grid); ends >= 2 && before > fewMissedTies; ends-- {
+		apart, last := []float32{}, float32(0)
+		plain := TimeGridOf(times, eventTimes, ends, 0, resolution)
+		for _, end := range plain {
+			start := float32(roundTo(float64(end)-short, resolution))
+			if heap := upTo(end) - upTo(start); start > last && heap >= fewestInHeap && 3*heap > upTo(end)-upTo(last) {
+				apart = append(apart, start)
+			}
+			apart, last = append(apart, end), end
+		}
+		if len(apart) > max(steps, len(grid)) {
+			continue
+		}
+		if len(apart) > len(plain) && GridFits(apart, times, eventTimes) && misjudged(apart, times, eventTimes, short) < before {
+			return apart, short
+		}
+		break
+	}
+	return grid, step
+}
+
+// fewMissedTies is the share of a sample's comparable pairs that a step may misjudge before heaps are set apart. A heap has fewestInHeap records.
+const fewMissedTies, fewestInHeap = 0.005, 4
 
 // mostMissedTies is the share of a sample's comparable pairs that a step may misjudge. journal/bugs/W251-times-of-visits.md has the measurements.
 const mostMissedTies = 0.05
@@ -181,7 +222,6 @@ func ValueGrid(values []float64, steps int, least, most, resolution float64) []f
 // moveToHeaps moves each inner value of a grid to the one that most of its row's records have, if there is such a one, as when pressures are
 // written down in tens. Otherwise all of those would be rounded the same way, which no number of records averages out.
 func moveToHeaps(grid []float32, values []float64) {
-	const fewestInHeap = 4
 	records, heaps, counted := make([]int, len(grid)), make([]float32, len(grid)), map[float32]int{}
 	commonest := make([]int, len(grid))
 	for _, value := range values {
@@ -288,10 +328,23 @@ func sortedValues(predictions []float32) (seen []float64) {
 	return seen
 }
 
+// widthOf returns the range of some sorted predictions, or if that is next to nothing, enough for the bins to have distinct edges.
+// That must not dwarf a number's grid which is narrow beside its values, as years are, or the bins would be too wide for a score to have a rank.
+func widthOf(seen []float64, grid []float32) float64 {
+	lowest, highest := seen[0], seen[len(seen)-1]
+	least := math.Abs(highest) / 100
+	if grid != nil {
+		if span := float64(grid[len(grid)-1]) - float64(grid[0]); span > least/20 {
+			least = min(least, span)
+		}
+	}
+	return max(highest-lowest, least, 1e-6)
+}
+
 // reach returns the range over which bins are spread.
 func reach(seen []float64, grid []float32) (least, most float64) {
 	lowest, highest := seen[0], seen[len(seen)-1]
-	width := max(highest-lowest, math.Abs(highest)/100, 1e-6)
+	width := widthOf(seen, grid)
 	if grid == nil {
 		return lowest - width/4, highest + width/4
 	}
@@ -321,7 +374,7 @@ func chooseWithSpares(t *wire.Target, predictions []float32) *wire.Bins {
 	if rows := rowsAsBins(t, bins, seen); rows != nil {
 		usual, least, most = rows, min(least, float64(rows.Risks[0])), max(most, float64(rows.Risks[bins-1]))
 	}
-	below, above := reach(seen, nil)
+	below, above := seen[0]-widthOf(seen, grid)/4, seen[len(seen)-1]+widthOf(seen, grid)/4
 	down := func(x float32) float32 { return math.Nextafter32(x, -math.MaxFloat32) }
 	up := func(x float32) float32 { return math.Nextafter32(x, math.MaxFloat32) }
 	low, high, step := down(float32(min(least, below))), up(float32(max(most, above))), float32(seen[0]-below)

@@ -29,6 +29,7 @@ const (
 	tooFine   = "the model orders the patients more finely than the challenge's table can show"
 	misplaced = "its bins are too wide where one class has most of its records; a sample like the hospitals' records, with labels, gives bins that fit"
 	tooRound  = "its misses are too small beside the steps of the challenge's table, or its bins, for the table to measure them"
+	longTail  = "some predictions lie in a bin that is so long that their places in it could move it by over its limit; a larger sample gives bins that fit"
 	wideBins  = "some predictions may lie in bins that are so wide that they could hide much of its error"
 	ownRound  = "rounding to the bins that the team supplied could move it by over its limit"
 	badGrid   = "too many of the events fall in one of the challenge's intervals of time, where their order is unknown"
@@ -131,8 +132,10 @@ func (m Metric) outdoes(t *table) string {
 	switch {
 	case m.source == survivalTable && len(t.columns) >= FewestForConcordance:
 		return outdoesSurvival(t)
-	case m.source >= numberTable && m.isTooRounded(t):
+	case m.source >= numberTable && m.isTooRounded(t, 0):
 		return tooRound
+	case m.source == numberTable && m.isTooRounded(t, overstatedByOneBin(t)):
+		return longTail
 	}
 	return ""
 }
@@ -155,7 +158,7 @@ func (m Metric) couldFlatter(t *table) string {
 	case m.source < numberTable || t.noise.variance > 0:
 	case t.hasWideBins() || m.isDecidedByLongBins(t):
 		return wideBins
-	case len(t.columns) >= binning.FewestWithSpares && t.spares() == 0 && m.isTooRounded(t):
+	case len(t.columns) >= binning.FewestWithSpares && t.spares() == 0 && m.isTooRounded(t, 0):
 		return ownRound
 	}
 	return ""
@@ -197,11 +200,11 @@ func (all *Metrics) Merit(name string) *float64 {
 type Standing int
 
 const (
-	// Behind is worse than that, by more than noise could account for.
+	// Behind is worse than that, by more than noise could account for. With exact counts, it is an error of a number that is not clearly better.
 	Behind Standing = iota - 2
 	// Unclear may be better or worse. So is a figure that is left out.
 	Unclear
-	// Clear is better, or else exact.
+	// Clear is better, or else any other exact figure.
 	Clear
 )
 
@@ -213,7 +216,7 @@ func (tables Tables) Standing(name string, value *float64) Standing {
 	}
 	shares := tables.shares(m)
 	if shares[0].Signed == nil {
-		return Clear
+		return m.exactStanding(*value, shares)
 	}
 	lead, variance := *value, 0.0
 	for _, s := range shares {
@@ -225,6 +228,25 @@ func (tables Tables) Standing(name string, value *float64) Standing {
 	case !(math.Abs(lead) > beyondLuck*math.Sqrt(variance)):
 		return Unclear
 	case (lead < 0) == m.LowerIsBetter:
+		return Clear
+	}
+	return Behind
+}
+
+// exactStanding is for exact counts. Only the error of a number can then be left out for a good model whatever its team does, as when a long tail
+// runs past its bins. A model that ignores the patient must not be ranked above that one, even if the records happened to favour it.
+func (m Metric) exactStanding(value float64, shares []share) Standing {
+	if m.source < numberTable {
+		return Clear
+	}
+	lead, luck := value, 0.0
+	for _, s := range shares {
+		t := s.values()
+		blind := t.baselines()[m.plain()]
+		lead -= s.weight * blind
+		luck += s.weight * beyondLuck * cmp.Or(blind, 2) / math.Sqrt(max(t.total, 1)) // R², whose baseline is 0, moves twice as far as an RMSE
+	}
+	if math.Abs(lead) > luck && (lead < 0) == m.LowerIsBetter {
 		return Clear
 	}
 	return Behind

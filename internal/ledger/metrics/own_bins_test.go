@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -184,5 +186,25 @@ func TestALongTailInTheProgramsBinsCostsAGoodModelOnlyItsSquaredErrors(t *testin
 	}
 	if doubted == 0 || last > 1 { // one of these runs so far into a long bin that it could hide much of the MAE too
 		t.Errorf("%d lose only their squared errors, and %d are listed last", doubted, last)
+	}
+}
+
+// The truths span a thousandth of their size or so, as a year or a temperature in kelvin can.
+func TestANarrowRangeCostsNoModelItsRank(t *testing.T) {
+	for _, centre := range []float64{2000, 10_000, -10_000} {
+		sample, test := kindOfNumber(func(_ *rand.Rand, x, e float64) (float64, float64) { return centre + x + e, centre + x }).drawn(0.6)
+		for _, size := range []int{32, 64} {
+			spec := &wire.Target{Bins: uint32(size), Grid: binning.ValueGrid(sample.Truths, size, centre-6, centre+6, 0)}
+			table := target.Tables([]*wire.Target{spec})[0]
+			m := must(test.countIn(emptyCounts(table, binning.Choose(spec, false, sample.Predictions))).Metrics())
+			if m.MAE == nil || m.Merit("rmse") == nil || m.Unranked != nil {
+				t.Errorf("about %v in %d bins, %v are left out, and %v unranked", centre, size, m.LeftOut, m.Unranked)
+			}
+			for _, same := range []float64{-100, -6, 0, 6, 100} { // a model with one prediction still needs distinct edges
+				if _, err := binning.New(spec, binning.Choose(spec, false, slices.Repeat([]float32{float32(centre + same)}, 2000))); err != nil {
+					t.Error(err)
+				}
+			}
+		}
 	}
 }

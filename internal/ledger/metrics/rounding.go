@@ -20,8 +20,8 @@ var plainLimit, clippedLimit = roundingLimit{0.02, 0.02}, roundingLimit{0.25, 0.
 // FewestForErrors is the number of bins from which errors are held to those limits. With fewer, the organiser has chosen coarse ones.
 const FewestForErrors = 16
 
-// isTooRounded reports whether rounding could put an error of a number past its limit.
-func (m Metric) isTooRounded(t *table) bool {
+// isTooRounded reports whether rounding could put an error of a number past its limit, if the mean square may also be too high by overstated.
+func (m Metric) isTooRounded(t *table, overstated float64) bool {
 	limit := plainLimit
 	if m.source == clippedTable {
 		limit = clippedLimit
@@ -45,7 +45,7 @@ func (m Metric) isTooRounded(t *table) bool {
 	}
 	// What rounding adds can only make up for a shift that takes some away.
 	net := func(added, shift float64) float64 { return max(added+max(shift, 0), -shift-added) }
-	toSquares := math.Hypot(net(added, 2*offCentre(signed)), byChance(inSquares))
+	toSquares := math.Hypot(net(added+overstated, 2*offCentre(signed)), byChance(inSquares))
 	switch m.plain() {
 	case "mae":
 		seen, _ := meanLoss(math.Abs)(t)
@@ -58,6 +58,26 @@ func (m Metric) isTooRounded(t *table) bool {
 		return toSquares > 2*limit.rmse*max(squares, spread/4)
 	}
 	return false
+}
+
+// overstatedByOneBin returns the most that any one bin's value could add to the mean squared error, if its predictions in fact lie as near to its mean truth as
+// they can. That is for a long tail which the sample hardly showed: a few records then lie in a long bin, or a spare one, whose value is only a guess.
+// It is 0 if that is under half of the limit, since chance and an ordinary model's own bias give as much.
+func overstatedByOneBin(t *table) (most float64) {
+	for bin, records := range t.columns {
+		if records <= 0 || t.spares() == 0 {
+			continue
+		}
+		var truth float64
+		for row := range t.rows {
+			truth += float64(t.cells[row][bin]*t.truth(row)) / records
+		}
+		low, high := t.predictionRange(bin)
+		share := records / max(t.total, 100) // on a handful of records, as with chance, this is nothing beside the interval
+		most = max(most, share*(square(t.risk(bin)-truth)-square(max(low-truth, truth-high, 0))))
+	}
+	squares, _ := meanLoss(square)(t)
+	return one(most > plainLimit.rmse*squares) * most
 }
 
 // offsets returns how far the middle of each row's truths lies above its value. One that is half way between two rows always goes to the lower.

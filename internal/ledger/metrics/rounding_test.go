@@ -278,6 +278,34 @@ func TestChanceTakesNoErrorOfAFewHundredRecordsPastItsLimit(t *testing.T) {
 	}
 }
 
+// A sample of 100 misses the tail of the costs, so the few records that decide an RMSE lie in long bins, or in the spare ones.
+func TestALongTailThatTheSampleMissedTakesNoRMSEFarPastItsLimit(t *testing.T) {
+	r, given := rand.New(rand.NewPCG(1, 2)), 0
+	for _, miss := range []float64{0.3, 0.5} {
+		c := cohort{"", false, func(r *rand.Rand) (float64, bool, float64) {
+			truth, prediction := kindsOfNumber["costs"](r, r.NormFloat64(), miss*r.NormFloat64())
+			return truth, false, prediction
+		}}
+		for range 100 {
+			sample, test := c.records(r, 100), c.records(r, 10_000)
+			sample.Truths[0] = slices.Max(test.Truths)
+			m, exact := must(test.countIn(sample.chosen(64, 64)).Metrics()), test.naive()["rmse"]
+			if m.RMSE != nil && m.Unranked["rmse"] == "" {
+				given++
+				if math.Abs(*m.RMSE/exact-1) > 0.03 { // up to there is chance, as in the test above
+					t.Errorf("with misses of %v, an RMSE of %.0f is given as %.0f", miss, exact, *m.RMSE)
+				}
+			}
+			if m.LeftOut["rmse"] == longTail && m.Merit("rmse") == nil {
+				t.Error("such a model must keep its place")
+			}
+		}
+	}
+	if given < 10 {
+		t.Errorf("only %d are given", given)
+	}
+}
+
 func TestTheDefaultTableHoldsACIndexOfAFewHundredRecordsToItsLimit(t *testing.T) {
 	r, c := rand.New(rand.NewPCG(1, 2)), followed("most die", 1, 300, 1500)
 	like := c.records(r, 1000).chosen(48, 24)

@@ -79,3 +79,45 @@ func TestAFigureThatCouldFlatterHasNoRank(t *testing.T) {
 		t.Errorf("got the rank %d and the reason %q", s.Rank, s.NotRanked)
 	}
 }
+
+// One of the good model's predictions lies far past its bins, so its errors are unknown. The best of the blind ones must not be called the first.
+func TestABlindModelHasNoRankAboveOneWhoseErrorsAreUnknown(t *testing.T) {
+	spec := &wire.Target{Bins: 64, Grid: binning.ValueGrid(nil, 64, -math.SmallestNonzeroFloat32, 1, 0)}
+	for _, by := range []string{"mae", "rmse", "r2"} {
+		terms := &wire.ChallengeSpec{Targets: []*wire.Target{spec}, RankBy: by}
+		scoreOf := func(tally uint64, follows float32, isWild bool) *score.Score {
+			random := rand.New(rand.NewPCG(1, 2))
+			truths, predictions := make([]float32, 5000), make([]float32, 5000)
+			for i := range truths {
+				truths[i] = random.Float32()
+				predictions[i] = 0.5 + follows*(truths[i]-0.5+0.2*float32(random.NormFloat64()))
+			}
+			row := &wire.Row{Tally: tally, Cohort: []uint32{0}, Bins: binning.Choose(spec, false, predictions), Counts: make([]uint64, 64*64)}
+			bins, err := binning.New(spec, row.Bins)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if isWild {
+				predictions[0] = 3
+			}
+			for i, truth := range truths {
+				at, _ := target.Nearest(spec.Grid, truth)
+				row.Counts[64*at+bins.Of(predictions[i], 0)]++
+			}
+			s, err := score.Of(terms, &wire.Panel{Seats: []*wire.Seat{{Hospital: "a", Records: 5000}}}, row)
+			if err != nil {
+				t.Fatal(err)
+			}
+			return s
+		}
+		for isWild, want := range map[bool]string{false: "1:#3 2:#2 3:#1 ", true: "1:#2 -:#1 -:#3 "} {
+			var got string
+			for _, s := range Rank([]*score.Score{scoreOf(1, 0, false), scoreOf(2, 0.3, false), scoreOf(3, 0.7, isWild)}, by)[0].Scores {
+				got += fmt.Sprintf("%s:#%d ", s.Place(), s.Tally)
+			}
+			if got != want {
+				t.Errorf("by %s, got %s, want %s", by, got, want)
+			}
+		}
+	}
+}

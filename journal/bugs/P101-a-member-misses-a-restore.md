@@ -37,3 +37,14 @@ If members signed their notes and kept each other's, member 2 could show f+1 sig
 What would be left is a disk that is lost before its note has been passed on. That needs a new message, bounds on a liar's notes, and a rule for the keys of former members. It is a fix left to try.
 
 The argument for the second case holds for as long as member 3 is away, and signatures do not change it. That a false restore is not taken back afterwards is a choice, for the reasons above.
+
+## A design, not built
+The ledger is the simpler place. A member that suspects a restore posts an entry that says so. Once f+1 have, the rules record the height and the challenges of that block, and a hospital reads them with a state proof.
+A lost disk then forgets nothing, and there is one note, so the first case and [P134](P134-notes-that-differ.md) end. The file, the call, `since` and all the later questions go. The pitfalls:
+- A member that suspects must stay a copy to its peers, and give hospitals no read index, until the record is made. Otherwise those that start later suspect nothing, f+1 are never reached, and a hospital reads that there was none.
+- If f or fewer ever suspect, they must be let off, by a quorum's denial on the ledger. A liar and a late survivor can be part of that quorum, and f dead members must not hold it up.
+- An entry must name a recent block, and lapse. Otherwise liars' entries wait for years for one honest mistake, and can be replayed in another history. Those of former members must not count.
+- A restore from older backups loses the record of an earlier one, so the new record must stand for both. A survivor of the lost history must not post it into the new.
+- It mends neither the second case nor the first of [P135](P135-a-liar-and-a-survivor-that-was-away.md), and it changes the rules and the golden ledger.
+
+Signed notes leave the rules alone, but add to the mechanism: honest notes differ, so f+1 signatures on one need a round of agreement first.

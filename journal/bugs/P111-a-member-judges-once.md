@@ -36,3 +36,4 @@ With their fixes, on 12 real members of which three were dead, a hospital with n
 The marked test was compared with its earlier text. Its half "invent" has the same answers and requires the same. The case that moved now also requires the challenges, the file and the stamp, and is not marked. So it is as strict.
 
 By reading, a round has one goroutine for each peer, all end with it or with the member, one answer is kept for each peer, and only one file is written.
+A fifth succeeded later: [P136](P136-a-witness-takes-its-word-back.md).

@@ -21,3 +21,11 @@ A false restore, as in [P101](P101-a-member-misses-a-restore.md), now reaches th
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+**Two succeeded,** in that one honest member could be brought to a false note, which f liars can now spread: [P130](P130-a-founder-notes-a-restore.md) and [P131](P131-quick-liars-beside-a-newcomer.md).
+The spread itself was kept. That member and the liars are enough to convince a hospital without it, and a restart spread it before.
+
+Liars alone changed nothing in an hour of five kinds of lie, among 4 and 12: `recovery.TestFLiarsChangeNothingInAnHourOfQuestions`.
+On 12 real members, three liars told of a restore in answers of 30 MiB for 75 s. The others went from about 130 MiB to at most 591 MiB, and a hospital with no folder was ready. That was not run under load.
+On 4 and on 12 real members, f liars said all along that they were on copies after a restore. Through a replacement and a kill, with those two fixes, nobody noted one, and a hospital with no folder was ready. Those runs are not kept, since a slow peer would make them P101.

@@ -21,3 +21,6 @@ By reading, a member that joins a restore late, and then fails to hear a peer th
 
 ## What was tried and failed
 To number the restores was worked through, and not built. A member that starts twice within one restore would count two, and backups of different ages hold different numbers. With f members dead, its peers would then stay unsure.
+
+## Attempts to break the fix
+**One succeeded:** [P133](P133-one-restore-passes-for-two.md). The late joiner above is part of [P134](P134-notes-that-differ.md).

@@ -19,3 +19,6 @@ Beside a peer that hangs, an unsure member asks the others only every 12 s. A pe
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+By reading only: a liar that hangs makes a round longer, but takes no honest answer out of it, and an answer counts in later rounds too. Nothing was found.

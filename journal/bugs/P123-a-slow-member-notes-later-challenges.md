@@ -22,3 +22,6 @@ By reading, f liars and one member on its own folder can pass an earlier restore
 
 ## What was tried and failed
 To let hospitals take two notes for one restore, if their heights overlap, was worked through and not built. A liar could then choose heights that join two restores, and leave out the second's challenges.
+
+## Attempts to break the fix
+Tests bore out both costs above, which are open: [P134](P134-notes-that-differ.md) and [P135](P135-a-liar-and-a-survivor-that-was-away.md). The fix was kept, since the bug that it ends needs no liar.

@@ -39,3 +39,4 @@ Runs with a liar, kills, shortened settings and a challenge admitted since found
 
 By reading only: liars alone cannot make up a restore, nor can a founding, or moves of one member at a time, and a full disk keeps the old stamp. But a member that starts on an empty disk, with a liar among its peers and an honest one
 out of reach, can note a restore that never was, or fail to learn of one until its next start. Tests have since shown that: see [P100](P100-too-few-rule-out-a-restore.md) and [P101](P101-a-member-misses-a-restore.md).
+A founding could make one up after all: [P130](P130-a-founder-notes-a-restore.md) and [P132](P132-a-kill-after-the-founding.md). A liar can hide one: [P135](P135-a-liar-and-a-survivor-that-was-away.md).

@@ -48,10 +48,12 @@ type disaster struct {
 	since     uint64        // the height that the ledger had at this start
 	last      *wire.Restore // is replaced, and never changed
 	unsaved   bool
+	told      map[uint32]*wire.Restore // the highest that each peer has told of in this start, until this member is sure
 }
 
 func (r *Recovery) recallRestore() {
 	r.disaster.copied, r.disaster.last = r.Dir != "" && !original.Is(r.Dir), new(wire.Restore)
+	r.disaster.told = map[uint32]*wire.Restore{}
 	data, _ := os.ReadFile(r.path(restoreFile))
 	if kept, err := wire.Decode[wire.Restore](data); err == nil {
 		r.disaster.last = kept
@@ -78,24 +80,31 @@ func (r *Recovery) SureRestore(ctx context.Context) (*wire.Restore, error) {
 	return r.disaster.last, nil
 }
 
-// suspectRestore takes the answers of enough peers to make a quorum with this member.
-func (r *Recovery) suspectRestore(answers []*wire.LastVotes) {
-	d, members := &r.disaster, len(r.roster().Members)
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.since = max(r.decided, r.startHeight)
-	if d.since == 0 { // the consortium is being founded
-		d.copied = false
-		return
-	}
-	originals := 0
-	for _, answer := range append([]*wire.LastVotes{{Copied: d.copied}}, answers...) {
+// tooFewOriginals reports whether the members that have kept their memory, by these answers, could all have missed a block.
+func (r *Recovery) tooFewOriginals(answers []*wire.LastVotes) bool {
+	_, copied := r.Restore()
+	members, originals := len(r.roster().Members), 0
+	for _, answer := range append([]*wire.LastVotes{{Copied: copied}}, answers...) {
 		if !answer.Copied {
 			originals++
 		}
 	}
-	d.suspected = originals <= members-identity.Quorum(members)
+	return originals <= members-identity.Quorum(members)
+}
+
+// suspectRestore takes the answers of enough peers to make a quorum with this member.
+// A founder stamps its folder before it votes, or a kill of all just after the first block would pass for a restore.
+func (r *Recovery) suspectRestore(answers []*wire.LastVotes) error {
+	d, tooFew := &r.disaster, r.tooFewOriginals(answers)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.since = max(r.decided, r.startHeight)
+	if d.since == 0 { // the consortium is being founded
+		return r.keepRestore()
+	}
+	d.suspected = tooFew
 	d.hear(answers, len(r.sources())-len(answers), r.Replica.Faulty())
+	return nil
 }
 
 // hear takes what f+1 peers say of restores, and judges whether the unheard ones could add to that. It needs mu.
@@ -114,6 +123,16 @@ func (d *disaster) hear(answers []*wire.LastVotes, unheard, faulty int) {
 	d.unsure = !d.suspected && tellers > 0 && unheard > 0 && tellers+unheard > faulty
 	// So many have lost their memory that all who deny it could be liars. To wait would not help, and a restore is the safe guess.
 	d.suspected = d.suspected || (!d.unsure && tellers > 0 && deniers <= faulty)
+}
+
+// highestTold returns the highest restore that a peer has told of, with this answer. One that then loses its disk takes nothing back.
+func (d *disaster) highestTold(peer uint32, answer *wire.LastVotes) *wire.Restore {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if answer.Restore.GetHeight() >= d.told[peer].GetHeight() {
+		d.told[peer] = answer.Restore
+	}
+	return d.told[peer]
 }
 
 func assuredRestore(answers []*wire.LastVotes, faulty int) *wire.Restore {
@@ -226,9 +245,14 @@ func (r *Recovery) SettleRestore(ctx context.Context) {
 		if round > 0 && !wait.For(ctx, restoreRound) {
 			return
 		}
-		maps.Copy(heard, r.askOfRestores(ctx, min(restoreRound*time.Duration(round+1), partTimeout)))
+		for peer, answer := range r.askOfRestores(ctx, min(restoreRound*time.Duration(round+1), partTimeout)) {
+			heard[peer] = &wire.LastVotes{Copied: answer.Copied, Restore: r.disaster.highestTold(peer, answer)}
+		}
 		err = r.judgeRestores(heard)
 	}
+	r.disaster.mu.Lock()
+	clear(r.disaster.told) // a liar's can be large
+	r.disaster.mu.Unlock()
 	for round := 0; err == nil && wait.For(ctx, wait.Backoff(round, restoreRound, restoreRecheck)); round++ {
 		err = r.takeRestore(assuredRestore(slices.Collect(maps.Values(r.askOfRestores(ctx, partTimeout))), r.Replica.Faulty()))
 	}

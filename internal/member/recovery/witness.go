@@ -63,7 +63,7 @@ func (r *Recovery) askFormerVoters(ctx context.Context) ([]*wire.LastVotes, erro
 				newcomer.Go(func() { _, _ = r.lastVotesFrom(asking, source) })
 			}
 		}
-		answers, err := r.ask(asking, sources)
+		answers, err := r.ask(asking, sources, false)
 		cancel()
 		newcomer.Wait()
 		if err == nil || ctx.Err() != nil {

@@ -19,7 +19,7 @@ func AssuredRestore(answers []*wire.Restore, faulty int) *wire.Restore {
 	)
 	for _, answer := range answers {
 		heights, lists = append(heights, answer.GetHeight()), append(lists, answer.GetChallenges())
-		sinces = append(sinces, answer.GetSince())
+		sinces = append(sinces, min(answer.GetSince(), answer.GetHeight())) // or the result could pass for later than itself
 	}
 	slices.Sort(heights)
 	slices.Sort(sinces)

@@ -1,0 +1,25 @@
+# P134: honest members can note one restore differently, and a hospital with no memory then waits for a dead member
+
+**Status:** open. Two rules that would end it were worked through, and each is less safe than the wait. A restore on the ledger would end it: see [P101](P101-a-member-misses-a-restore.md).
+
+## How it showed
+[P123](P123-a-slow-member-notes-later-challenges.md) noted it by reading, and a test with stand-ins for the peers bore it out. After a restore, a member asks its peers just before they note it, and a challenge is admitted before it makes its own note.
+An hour later it still names that challenge, and they do not. While another of four is dead, a hospital with no memory is refused with `too few agree`, until that member is back or replaced. Nothing is lost, or spent twice.
+By reading, the late joiner of [P121](P121-a-second-restore-of-the-same-challenges.md) has the same effect on members that start again.
+
+## Cause
+Each member makes its own note, at its own moment. One that says more than the others looks like the only witness to a second restore.
+
+## Fix
+None yet. [P130](P130-a-founder-notes-a-restore.md) takes away one way to join late, which was to judge by old answers.
+
+## Tests
+`recovery.TestMembersComeToAgreeOnOneRestore`, marked, and seen to fail.
+
+## Cost
+None.
+
+## What was tried and failed
+Both were worked through, and not built.
+- A member could later give up its note for that of f+1 peers. But they may be taking its wider note at that moment, and then they differ. It would also give the liars of [P135](P135-a-liar-and-a-survivor-that-was-away.md) all the time they want.
+- A hospital could take an answer for the same restore if its `since` is at most the height that 2f+1 answers reach. But a second restore from older backups has such a `since`, and can name more challenges.

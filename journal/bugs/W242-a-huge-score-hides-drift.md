@@ -1,6 +1,6 @@
 # W242: a huge score for a few records hides a file's drift on the others
 
-**Status:** open. A file that gives a few records a huge score can be proved, and differ from its integer model on many of the others, even on tight scales.
+**Status:** open. A file can be proved, and differ from its integer model on any number of records for which that model's scores tie, or with a hidden layer on one in 16 of the others.
 
 ## How it showed
 An attack on the fixes of [W191](W191-a-steep-curve-magnifies-rounding.md) and [W220](W220-many-comparisons-in-doubt.md) added 1,000 to the logit of W220's file, at one of a feature's 401 values. It was admitted again, and ONNX Runtime gave
@@ -13,16 +13,33 @@ in a narrow part of wide scales. These scales are tight, and only the huge score
 Every limit but that at the origin is a share of the scores' spread, which is their range at 32 fixed records. One of those can have any score.
 
 ## Fix
-None.
+In part, and both files are now refused. Up to one hidden layer, drift is also judged on records that the integer model's hash draws, where a huge score counts only as one record.
+One in 64 may lie within its drift of another class, or one in 16 with a hidden layer. Twice as many may lie within it of the record before, which covers risks and numbers.
+What a record's comparisons could do is added to its drift. Each class has a bound of its own, since the sum over all ten refused honest networks on the digits.
+
+What is left: honest votes and points tie exactly, so a tie does not count unless the drift is over 1/16 of a logit. A file whose integer model is exactly 0 for most records
+gave another class to 691 of 2,000. An honest file can too: a forest of 20 trees straight from skl2onnx differed on up to 202 of 1,024 drawn records, and on none
+once its votes were rounded as the Python package does. And the shares above can all be used. Deeper networks are not judged in this way, as the promise allows.
 
 ## Tests
-`quantize.TestAHugeScoreAtOneProbeCannotHideADifferenceElsewhere`, which is marked as expected to fail.
+`quantize.TestAHugeScoreAtOneProbeCannotHideADifferenceElsewhere` and `quantize.TestHugeScoresForManyRecordsCannotHideADifferenceOnTheRest` were seen to fail without the fix.
+`quantize.TestAPointsScoreInTenthsIsProved` and `quantize.TestAForestWhoseTiesAreJustUnderAHalfIsProved` hold the other side.
+`quantize.TestAHugeScoreCannotHideHowTheFileBreaksTies` is marked as expected to fail.
+
+**Tests that changed.** The first has lost its mark.
 
 ## Cost
-None.
+Pipelines were trained on nine real tables, and converted on default, fitted and tight scales. Of 864 conversions that were proved, 4 are now refused, all of one hidden layer on 2,000 genes:
+see [W243](W243-curves-on-thousands-of-features.md). None of 296 with a risk for each class is, and 688 models of the kinds that hospitals train, with random weights, kept their verdicts and divisors.
+A model with at most one hidden layer is now run on 1,024 records at admission, which counts as work. One whose scores lie on their threshold but for rounding is refused, and told so.
+Of 432 further conversions of forests, 9 are refused in that way. All are a soft vote of two forests of 20 and 10 trees, among three classes or more, with votes rounded as in Python.
 
 ## What was tried and failed
-Each attempt drew 1,024 records by the integer model's hash, and was tried on 1,227 conversions of honest models that are proved now. Each refused the second file and not the first, whose comparisons are judged apart.
+Ties cannot be counted, or limited to a share that would help. Default bagging tied on up to 372 of 1,024 drawn records, and a default forest on 97.
+Excusing only exact ties refused a default forest from the Python package, whose ties are just under a half. So of the margins of forests that are within drift of 0, only the rarer class counts.
+A limit of 1 in 128 with no hidden layer refused three more honest conversions.
+
+Each of three earlier attempts drew 1,024 records by the integer model's hash, and was tried on 1,227 conversions of honest models that are proved now. Each refused the second file and not the first, whose comparisons are judged apart.
 
 - The spread of the middle seven eighths of those records refused 19 of the honest ones, such as XGBoost on the digits. A file could still give a huge score to an eighth of all records.
 - Refusing a model if over 1 in 64 records lie within its drift of another class refused 75, such as one layer of tanhs on the digits. An honest network's bound is far above its real difference.
@@ -31,4 +48,5 @@ Each attempt drew 1,024 records by the integer model's hash, and was tried on 1,
 Admission would have to run the file, and runtimes do not round alike.
 
 ## Attempts to break the fix
-There is no fix.
+Its author built 2,640 files, of both kinds, with a huge score for an eighth to nearly all of the records. The worst that was admitted gave another class to 1,391 of 4,000 records before the fix.
+After it, that was 70 with no hidden layer, and 211 with one ReLU.

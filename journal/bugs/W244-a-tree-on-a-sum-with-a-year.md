@@ -1,6 +1,6 @@
 # W244: an honest tree behind a PCA can be refused a proof on tight scales
 
-**Status:** open. One deep tree behind a PCA can be refused a proof on tight scales, if a feature is large beside its spread, as a year is.
+**Status:** fixed in pass 2
 
 ## How it showed
 In the comparison of [W243](W243-curves-on-thousands-of-features.md), a decision tree behind a one-hot encoder, a scaler and a PCA was refused on the tight scales of one table, by the check of [W220](W220-many-comparisons-in-doubt.md).
@@ -10,16 +10,20 @@ It had given every record the same class as its file. It is proved on wider scal
 A sum's rounding is bounded by the size of its terms before a scaler's centre is taken off. So a year puts a wide doubt around each threshold, and one tree has the whole spread as its swing.
 
 ## Fix
-None. W220's fix stays, since a refusal costs no quota and gives no wrong answer.
+Where tracing knows what the file makes of one feature to the last bit, as in a scaler, the result's size is bounded by its values at the ends of the scale.
+So the operations after the centring are charged for a small number. The centring itself is charged as before, and so is the drift at the origin.
 
 ## Tests
-`quantize.TestATreeOnASumWithAYearInItIsProved`, which is marked as expected to fail. It passes without W220's fix.
+`quantize.TestATreeOnASumWithAYearInItIsProved`, seen to fail without the fix.
+
+**Tests that changed.** It has lost its mark.
 
 ## Cost
-None.
+None. No integer model changes, and no limit does. A tree with many more thresholds on such a sum can still reach W220's limit.
 
 ## What was tried and failed
-Nothing yet. A closer bound on what a scaler gives would lower the drift of nearly every model, and would need a search for two-faced files of its own.
+Nothing.
 
 ## Attempts to break the fix
-There is no fix.
+Its author built 6,000 random chains of a centring and up to four operations with constants, on narrow scales far from 0. ONNX Runtime differed from the integer model by at most 0.30 of the drift, with the fix and without it.
+The pipeline that first showed the bug was not kept. Its like on eight tables is proved on all three kinds of scale, as it was before the fix.

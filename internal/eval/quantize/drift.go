@@ -109,7 +109,7 @@ func (r *rounder) checkDrift() (worst Drift, _ error) {
 		}
 		worst = Drift{max(worst.Share, drift.Share), max(worst.Origin, drift.Origin)}
 	}
-	return worst, r.checkComparisons(p)
+	return worst, r.checkRecords(p)
 }
 
 func (r *rounder) driftOf(h *head, p *probes) (Drift, error) {
@@ -188,15 +188,19 @@ func (s *sensitivity) add(factor float64, other *sensitivity) {
 
 // ofScore returns a score's own sensitivity. The scores are added up under a different choice of
 // signs in each lane, and in some lane of either kind any two of them have opposite signs.
+// If strict, signs do not count, and each of the first probeCount lanes follows only its own class, so as to bound that one's error.
 func ofScore(class int, strict bool) (s sensitivity) {
 	for lane := range s {
 		mask := lane
 		if lane >= probeCount {
 			mask = 1 << (lane - probeCount) / 2
 		}
-		s[lane] = everywhere(1)
-		if !strict && lane != pathLane && bits.OnesCount(uint(class&mask))%2 == 1 {
+		switch {
+		case strict && lane < probeCount && lane != class%probeCount:
+		case !strict && lane != pathLane && bits.OnesCount(uint(class&mask))%2 == 1:
 			s[lane] = everywhere(-1)
+		default:
+			s[lane] = everywhere(1)
 		}
 	}
 	return s
@@ -248,6 +252,9 @@ func (r *rounder) totalError(h *head, p *probes, strict bool) (worst bound) {
 			}
 		}
 	}
+	for c := range h.scores {
+		p.scoreErrors[h.first+c] = totals[c%probeCount].bound().box
+	}
 	for lane, total := range totals {
 		allowance := 1.0
 		if !strict && lane >= probeCount && lane != pathLane {
@@ -291,7 +298,7 @@ func (r *rounder) valueError(index int, p *probes) float64 {
 
 // passBack turns the sensitivity to a unit's value into that to its sum. A step or a curve is flat over nearly all
 // of a wide box, where drift only moves the place at which it rises. Its slope there is its height over its sum's spread,
-// except in the first layer of curves: see [rounder.firstSlope], and for steps [rounder.checkComparisons].
+// except in the first layer of curves: see [rounder.firstSlope], and for steps [rounder.checkRecords].
 // A ReLU that is shut at every probe counts as open, since real records may open it.
 func (r *rounder) passBack(index int, s *sensitivity, p *probes, strict bool, mostOpen int) {
 	u, width, slope := &r.units[index], max(p.sums[index].width(), leastNormal), everywhere(1)

@@ -19,6 +19,8 @@ type head struct {
 	unit float64
 	// hasRisks means that the next heads give the risk of each of its classes against the rest.
 	hasRisks bool
+	// isMargin means that its one score decides between two classes, at 0.
+	isMargin bool
 
 	first int     // the unit of its first score, once those have been added
 	step  float64 // the real number that 1 stands for in a score, once those have been rounded
@@ -68,7 +70,7 @@ func (t *tracer) classHead(label, scores []element, wanted model.Head) head {
 	case len(h.scores) != wanted.Classes:
 		t.fail(errors.New("its label is not the greatest of a score for each class"))
 	case len(h.scores) == 2:
-		h.scores = []form{t.minus(h.scores[1], h.scores[0])}
+		h.scores, h.isMargin = []form{t.minus(h.scores[1], h.scores[0])}, true
 		if scores != nil {
 			t.setRisk(&h, scores)
 		}

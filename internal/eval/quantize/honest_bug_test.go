@@ -39,9 +39,6 @@ func TestALayerOfTanhsOnThousandsOfFeaturesIsProved(t *testing.T) {
 
 // One tree tests a sum of standardised features, as behind a PCA. One of them is a year, which is large beside its spread.
 func TestATreeOnASumWithAYearInItIsProved(t *testing.T) {
-	if bugtest.StillOpen(t, "W244") {
-		return
-	}
 	const splits = 32
 	var ids, yes, no, leaves []int64
 	var modes []string

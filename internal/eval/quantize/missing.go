@@ -60,7 +60,7 @@ func (t *tracer) isMissing(from *source) element {
 // derive returns what an operation with a constant makes of a: change is its effect on a form, and op on a number.
 func (s step) derive(a element, change func(form) form, op func(float64) float64) element {
 	if a.kind != optional {
-		return element{form: change(s.number(a)), source: s.then(a.source, op)}
+		return element{form: change(s.number(a)), source: s.then(a.source, op)}.narrowed()
 	}
 	result := element{kind: optional, form: change(a.form), source: s.then(a.source, op)}
 	if result.source == nil {
@@ -68,6 +68,17 @@ func (s step) derive(a element, change func(form) form, op func(float64) float64
 		return element{}
 	}
 	return result
+}
+
+// narrowed bounds an element's size by what the file gives at the ends of its scale. A year is small once it has been
+// centred, and the operations after that round it by little. What it lost on the way stays in its noise.
+func (e element) narrowed() element {
+	if s := e.source; s != nil && !s.tabulated {
+		if size := max(math.Abs(s.at(s.least())), math.Abs(s.at(s.low)), math.Abs(s.at(s.high))) + e.form.noise.box; size < e.form.size.box {
+			e.form.size.box = size
+		}
+	}
+	return e
 }
 
 // impute returns an element with a constant in place of NaN.

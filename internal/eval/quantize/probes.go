@@ -23,6 +23,8 @@ type probes struct {
 	doubts []float64
 	// By unit: the most that a change of 1 in its value moves any score, as a share of that score's spread. [rounder.totalError] sets it.
 	swings []float64
+	// By unit, for a score with at most one hidden layer before it: the worst case of its drift. [rounder.totalError] sets it.
+	scoreErrors []float64
 	// By unit: how many exact tests there are of its integer.
 	tests []int
 }
@@ -44,6 +46,7 @@ func (r *rounder) probe() *probes {
 	p := &probes{sums: make([]extent, len(r.units)), values: make([]extent, len(r.units)), open: make([]uint32, len(r.units))}
 	p.differences, p.nearest, p.undecided = make([]extent, len(r.units)), make([]extent, len(r.units)), make([]int, len(r.units))
 	p.doubts, p.swings, p.tests = make([]float64, len(r.units)), make([]float64, len(r.units)), make([]int, len(r.units))
+	p.scoreErrors = make([]float64, len(r.units))
 	for _, u := range r.order {
 		switch unit := &r.units[u]; {
 		case unit.kind == intmodel.Step && unit.whole:

@@ -52,11 +52,16 @@ func (r *rounder) featureIn(index int) (feature int, found bool) {
 // of an honest forest is in doubt for a few records in 100, but one tree has a small swing.
 const drawnRecords, drawnTogether, mostSwing = 4096, 256, 1.0 / 16
 
-// checkComparisons refuses a model if too many records lie within rounding of some threshold or other.
+// checkRecords refuses a model if too many records lie within rounding of some threshold or other, or are close calls.
 // The integer model's hash chooses the records, since a file could keep its thresholds off any fixed ones.
-func (r *rounder) checkComparisons(p *probes) error {
-	if !r.comparesSums {
+func (r *rounder) checkRecords(p *probes) error {
+	calls, records := r.closeCalls(p), drawnRecords
+	switch {
+	case r.comparesSums:
+	case calls == nil:
 		return nil
+	default:
+		records = drawnForCloseCalls
 	}
 	steps, trees, work := []int(nil), []doubtfulTree(nil), r.integer.Cost()+4*len(r.order)
 	for _, index := range r.order {
@@ -72,12 +77,12 @@ func (r *rounder) checkComparisons(p *probes) error {
 			}
 		}
 	}
-	if !r.spend(drawnRecords / 8 * work) {
+	if !r.spend(records / 8 * work) {
 		return r.err
 	}
 	layers := intmodel.Model{Features: r.integer.Features, Layers: r.integer.Layers} // so that the bins change no verdict
 	random, evaluator, squares := rand.NewChaCha8(sha256.Sum256(layers.Encode())), r.integer.Evaluator(), 0.0
-	for range drawnRecords / drawnTogether {
+	for range records / drawnTogether {
 		evaluator.Values(drawRecords(random, r.integer.Features), func(_ int, values []int64) {
 			var swing float64
 			for _, index := range steps {
@@ -91,10 +96,18 @@ func (r *rounder) checkComparisons(p *probes) error {
 				}
 			}
 			squares += min(float64(swing*swing), 1)
+			for i := range calls {
+				calls[i].add(values, swing)
+			}
 		})
 	}
 	if !(squares <= drawnRecords*mostSwing*mostSwing) {
 		return errors.New("rounding could decide its comparisons of sums for too many records. Compare with thresholds that lie between the values which those sums can take")
+	}
+	for i := range calls {
+		if err := calls[i].check(records); err != nil {
+			return err
+		}
 	}
 	return nil
 }

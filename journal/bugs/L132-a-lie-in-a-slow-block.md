@@ -31,3 +31,6 @@ It now keeps the 5 s there. The new case "framed in the last block" passes with 
 What is still let through is a node that is framed in a block, and begins to lie before that same block is decided. The ledger does not show when a block was proposed.
 
 Both planted bugs of promise 18 were caught, and the run with no bug had no finding, before this mending and after it.
+
+A third reader checked that mending. A lie is excused if it began before a bound, and a later bound excuses no fewer. So with a next block, the later of the two bounds excuses just what either did.
+In the last block only the 5 s are left, which is the first check again. It is at least as strict as the check that it replaced, in every case.

@@ -23,3 +23,6 @@ Nothing.
 
 ## Attempts to break the fix
 Only by its author so far, by reading. A block that has only been proposed keeps a lock until its round ends, and no longer. A block can still come after the answer, which is [L142](L142-a-lost-block-that-comes-back.md).
+
+A hostile reading found no deadlock: `Node.Held` holds no lock of its own while it waits for consensus, and nothing that consensus waits for asks it. A block's hash is read under that block's lock.
+In the random trials of [L143](L143-late-precommits-for-a-lost-block.md), locked members asked for it ten times a second, and `-race` reported nothing.

@@ -23,3 +23,5 @@ Nothing.
 
 ## Attempts to break the fix
 Only by its author so far, by reading. If more than f members are locked on the block, their prevotes let it pass everywhere. If fewer are, the rest are a quorum.
+
+A hostile reading found that the stop remained if all the others are locked by a proof: [L150](L150-a-proof-for-a-refused-block.md). It found no other block that counts as held for good and is never proposed.

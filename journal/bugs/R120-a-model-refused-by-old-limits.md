@@ -23,3 +23,6 @@ Nothing.
 
 ## Attempts to break the fix
 Only its author's, by reading. No model is admitted twice in one call, and a challenge has at most 32 amendments, so none can keep a bad model from its refusal. A refusal of a relayed model reaches no team.
+
+A second reading found nothing. The height is read before the model is judged, an amendment bears the height of its block, and only an amendment changes a limit. Every refusal of a model in `Submit` and `Upload` takes this way,
+also the one that takes the place of `quota`. The new answer travels as unavailable, so the client does not remember it as a refusal. A member keeps no refusal from one call to the next. The test passed three times with `-race`.

@@ -24,3 +24,6 @@ Nothing.
 
 ## Attempts to break the fix
 Only its author's, by reading. The two kinds of slot are always taken in one order, and no fetch waits for the room. A tally that does lack a report still waits behind 48 that nobody gives.
+
+A second reading found nothing. No holder of a slot waits for a second of the same kind, and each is given back if the wait for the other ends. A report that reaches the disk while its fetch waits is read from there, and its pack does not store it twice.
+The test passed three times with `-race`.

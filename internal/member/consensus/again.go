@@ -91,12 +91,19 @@ func (r *reproposer) recallRefused(next *cmtproto.Vote) {
 	}
 }
 
+// kept returns the blocks that this member can propose again. A refused block stays if this member was silent in its round.
+// No lock on it ends meanwhile, so it must be proposed like the rest: see [Node.Held].
+func (r *reproposer) kept() []heldBlock {
+	return slices.AppendSeq(slices.Clone(r.prevoted), maps.Values(r.refused))
+}
+
 // proved returns the block with the latest proof, if this member has it. CometBFT chooses one only if the proof comes in its own round.
 func (r *reproposer) proved() heldBlock {
 	c := r.consensus
 	if proof := latestProof(c.Votes, c.Round); proof != nil && proof[0].Round > c.ValidRound {
-		if i := slices.IndexFunc(r.prevoted, func(b heldBlock) bool { return b.id.Equals(proof[0].BlockID) }); i >= 0 {
-			return r.prevoted[i]
+		blocks := r.kept()
+		if i := slices.IndexFunc(blocks, func(b heldBlock) bool { return b.id.Equals(proof[0].BlockID) }); i >= 0 {
+			return blocks[i]
 		}
 	}
 	return r.valid
@@ -113,8 +120,7 @@ func (r *reproposer) choose(round int) heldBlock {
 	if proof := latestProof(r.consensus.Votes, r.consensus.Round); proof != nil {
 		from = proof[0].Round // that proof ends every earlier lock
 	}
-	// A refused block stays if this member was silent in its round. No lock on it ends meanwhile: see [Node.Held].
-	blocks := slices.AppendSeq(slices.Clone(r.prevoted), maps.Values(r.refused))
+	blocks := r.kept()
 	for _, i := range rand.Perm(len(blocks)) {
 		if mostVotes(r.consensus, from, cmtproto.PrecommitType, blocks[i].id) > 0 {
 			return blocks[i]

@@ -270,3 +270,33 @@ func TestLatePrecommitsForALostBlockStopNobody(t *testing.T) {
 		})
 	}
 }
+
+// Nobody lies. A survivor that is silent finds a block late, and hears a quorum's prevotes for it only once it has left their round.
+// The other three lose their disks, and are all locked by that proof.
+func TestAProofForABlockThatOnlyASilentSurvivorHoldsDoesNotStopTheLedger(t *testing.T) {
+	onStage(t, func(s *stage) bool {
+		s.closed.Store(true)
+		survivor := s.startEmpty(s.order[3])
+		block := s.proposeChoice(survivor)
+		survivor.await(func() bool { return survivor.Held() != nil })
+		if len(survivor.reproposer.holding.Load().Hashes) == 0 {
+			return false
+		}
+		survivor.give(s.vote(s.order[0], 0, precommit, block), s.vote(s.order[1], 0, precommit, block), s.vote(s.order[2], 0, precommit, types.BlockID{}))
+		survivor.await(func() bool { return survivor.state().GetRoundState().Round == 1 })
+		for _, id := range s.order[:3] {
+			survivor.give(s.vote(id, 0, prevote, block))
+		}
+		survivor.await(func() bool { return len(survivor.app.signer.LockProof()) > 0 })
+		for _, id := range s.order[:3] {
+			s.startEmpty(id, s.nodes...)
+		}
+		s.run(func() bool {
+			for _, n := range s.nodes {
+				n.EndLostLock(s.heldBy)
+			}
+			return s.leastHeight() > 0
+		})
+		return true
+	})
+}

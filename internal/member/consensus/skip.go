@@ -26,7 +26,8 @@ import (
 // conflict with a forgotten vote, and binds nobody, so a member may cast it from an earlier round, and go on voting there.
 // A quorum of those takes consensus to the round after, with every lock intact. A member casts it if a round begins in which it may not sign,
 // or if another member has cast it and its own round is stuck. It also casts it if it has waited in vain for a block that a quorum has precommitted.
-// Every disk may have lost that block, and consensus then leaves its round only for a later one that a quorum has reached.
+// Every disk may have lost that block, or its holders may never have had all of those precommits, and so no longer pass it on.
+// Consensus then leaves its round only for a later one that a quorum has reached.
 
 const (
 	// skipPatience is how long a round must have been stuck. It grows with each skip that passed over a round which was
@@ -211,10 +212,15 @@ func (n *Node) skip(signer *Signer, now *cstypes.RoundState, wanted bool) {
 	n.node.Switch().(*p2p.Switch).Peers().ForEach(func(peer p2p.Peer) {
 		if state, ok := peer.Get(types.PeerStateKey).(*cmtconsensus.PeerState); ok {
 			if its := state.GetRoundState(); its.Height == now.Height {
-				round := skipRound(signer.voters, min(its.Round, now.Round))
-				rounds[round] = append(rounds[round], peer)
-				if round != next && (now.Step == cstypes.RoundStepCommit || its.Step == cstypes.RoundStepCommit) {
-					rounds[next] = append(rounds[next], peer) // see nextSkip
+				due := []int32{skipRound(signer.voters, min(its.Round, now.Round))}
+				if its.Step == cstypes.RoundStepCommit { // see nextSkip
+					due = append(due, min(skipRound(signer.voters, min(its.Round, now.Round)+1), next))
+				}
+				if now.Step == cstypes.RoundStepCommit {
+					due = append(due, next)
+				}
+				for _, round := range slices.Compact(due) {
+					rounds[round] = append(rounds[round], peer)
 				}
 			}
 		}

@@ -1,0 +1,26 @@
+# L152: a member that waited for a block in a skip round never followed those who had passed the next
+
+**Status:** fixed in pass 2
+
+## How it showed
+In an attack on the fix of [L143](L143-late-precommits-for-a-lost-block.md), on real nodes of four with one liar. It begins as [L151](L151-a-block-withheld-from-one-member.md), but the member gets the liar's precommit in round 6.
+It is cut off while the liar takes the other two to round 14. The liar falls silent, the links come back, and no block follows.
+
+## Cause
+Only the votes of round 13 could take that member further. Its peers gave it those of its own skip round, which is 6, and of their next, which is 20.
+
+## Fix
+A peer that waits for a block is given the votes of the first skip round after its own round, in place of those of the giver's next (`Node.skip`).
+
+## Tests
+`consensus.TestAMemberThatWaitsInASkipRoundFollowsThoseWhoHavePassedTheNext` was seen to fail without the fix, with no block in three minutes.
+
+## Cost
+None.
+
+## What was tried and failed
+Nothing.
+
+## Attempts to break the fix
+Only by its author so far. The round is never past the giver's own next skip round, whatever a liar claims to be in, so no member casts a later vote than it did before.
+The last eight of the random trials in L143 ran with this fix.

@@ -146,3 +146,31 @@ func TestAHospitalThatHasCaughtUpHasItsWholeStallTimeAgain(t *testing.T) {
 		t.Errorf("an hour after it caught up, the hospital was left out after %v", waited)
 	}
 }
+
+// Ada's model fails for good at one hospital of each cell, so it has no cohort, and their timers stay run out. Promises 102 and 114.
+func TestAnOverrunBesideAClaimThatHasLapsedSplitsNoCellAndIsScoredAgain(t *testing.T) {
+	s, all := newStage(10, shortTimers), firstSeats(10)
+	first := s.save("bob")
+	s.report(first, firstSeats(9)...)
+	s.wait(time.Minute, s.sealed(first))
+	s.Accept(s.Working("h9"))
+	s.serve(nil, all...)
+	cells := lt.Must(s.View().Panel("sepsis/test")).Cells
+	one, other := cells[0].Seats[0], cells[1].Seats[0]
+
+	hopeless := s.save("ada")
+	s.claimAt(hopeless, one, other)
+	s.report(hopeless, firstSeats(10, one, other)...)
+	s.wait(time.Minute, nil, all...)
+
+	number := s.save("bob")
+	s.claim(one, number)
+	s.report(number, firstSeats(10, one)...)
+	if cohort := s.Tally(number).GetSeal().GetCohort(); !slices.Equal(cohort, cells[1].Seats) || s.sealed(hopeless)() || s.isAbsent(one, "sepsis/test") {
+		t.Fatalf("the cohort is %v, or the failing model was sealed, or the hospital is absent", cohort)
+	}
+	s.serve(func(_ uint32, t *wire.Tally) bool { return t.Number == hopeless }, all...)
+	if again := s.status(number).RescoredAs; again == 0 || len(s.Tally(again).GetSeal().GetCohort()) != 10 {
+		t.Error("it has no second score")
+	}
+}

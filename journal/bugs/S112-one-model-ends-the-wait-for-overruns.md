@@ -30,3 +30,7 @@ No honest hospital was ever absent. Every score of the other team was sealed, th
 A second reader found no way to hold a score by the reset. By reading, a liar that keeps a second score claimed gains a wait for each later claim, but is still held to the pace.
 A model that fails for good at fewer than K hospitals, and leaves no cohort, still keeps their timers run out. A later overrun there then loses its cell without a wait, as the architecture says of open claims, and is scored again.
 [S120](S120-one-liar-holds-a-slow-model.md) narrowed the reset, and this fix's tests pass unchanged. The [worlds in which claims stay open](../2027-01-05-rules-again.md#a-fourth-reading) ran with both.
+
+A third reader judged that limit to break no promise. The later overrun still goes without whole cells wherever that leaves a cohort, and stalls nobody, which is promise 102. It is scored again, which is 114.
+The architecture promises it no wait of its own: open claims share one, and only a second score or a model that K have yet to finish is excepted. So if no other cohort exists, its cell can be split at once, by the usual rule.
+`ledger.TestAnOverrunBesideAClaimThatHasLapsedSplitsNoCellAndIsScoredAgain` plays the case, and passes with no mark.

@@ -27,4 +27,9 @@ On paper, the usual ten stall times would split a cell for nearly every model th
 A model that K−1 honest hospitals never finish is still held by one more claim. Those are K open claims, which no rule can tell from a model that fails at K, and it holds no other score.
 
 ## Attempts to break the fix
-Only by its author so far. In its test the liar goes on claiming and finishing other models. See also the [worlds in which claims stay open](../2027-01-05-rules-again.md#a-fourth-reading).
+By its author first. In its test the liar goes on claiming and finishing other models. See also the [worlds in which claims stay open](../2027-01-05-rules-again.md#a-fourth-reading).
+
+A second reader found that it slowed every block: see [S130](S130-open-claims-slow-every-block.md). By reading, a lapse only lets the usual rule choose, with the panel's history, and the budget is asked after that.
+So it gives no cohort that an absence would not. A hundred of the longest stall times fit the timer. Two liars can each start their timer again by a false report, but only once for a tally, and on record.
+Each older claim that a liar delivers also puts the lapse off: by a quarter of a stall time, or by the whole wait if over a quarter of the panel withholds. Those claims are finite, though S121 allows more of them.
+The [worlds with open claims and restored members](../2027-01-05-rules-again.md#a-fifth-reading) had such lapses.

@@ -30,4 +30,7 @@ One hospital that withholds its reports can still keep scores ranked apart until
 to cover everyone and to be the last, so none can be made without that hospital. To withhold eight gains it nothing over withholding all. The brief's promises are of first scores, which go on.
 
 ## Attempts to break the fix
-Only by its author so far. The two tests of S4 in which a hospital claims every second score pass unchanged, one with 100 teams. See also the [worlds in which claims stay open](../2027-01-05-rules-again.md#a-fourth-reading).
+By its author first. The two tests of S4 in which a hospital claims every second score pass unchanged, one with 100 teams. See also the [worlds in which claims stay open](../2027-01-05-rules-again.md#a-fourth-reading).
+
+A second reader ran the limit of 500, which is now [S131](S131-500-teams-hold-second-scores.md). By reading, a second score that has given its place up keeps its reservation, still needs every report, and is sealed by the usual rule.
+Members count a queue by its panel, so several challenges' 500 do not add up to a refusal. With no budget to spare, each team's queue that has a place costs a block one pass over the panel and the agenda; that was not timed.

@@ -23,4 +23,8 @@ Where many are stuck, a final can be sealed over fewer hospitals, where it waite
 Nothing.
 
 ## Attempts to break the fix
-Only by its author so far. The tests try each number of stuck hospitals that leaves a cohort. The cohort is chosen by the same rule as before, so its limits on K, on 75% and on subtraction are untouched.
+By its author first. The tests try each number of stuck hospitals that leaves a cohort. The cohort is chosen by the same rule as before, so its limits on K, on 75% and on subtraction are untouched.
+
+A second reader found nothing, by reading. Whoever is at work, the cohort passes `finalCohort` and then the budget, once, and a postponed finalist gets that same cohort within its own share.
+Fewer than K who withhold are under half of those at work whenever the rest are K, so they postpone nothing while the rest make a cohort. With one finalist, the choice is as before.
+The [worlds with open claims and restored members](../2027-01-05-rules-again.md#a-fifth-reading) ran with it.

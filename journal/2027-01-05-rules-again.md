@@ -95,3 +95,22 @@ Three earlier runs, from 347375968759, 268981992462 and 508351531731, were stopp
 It kept the checks of subtraction, the 75%, budgets, replicas and the audit. It failed if fewer than K open claims held a score as an overrun, or if a queue of second scores stopped behind another team's.
 The 100 worlds from 371525901417 held, and in 142 of their blocks a panel had over eight second scores. The copy excused every finalist that waited, and every claimed tally that the rule against subtraction left without a cohort.
 That rule lets one claim hold a score where one absence would, as among fewer than 2K hospitals. In a first run, of 120 from 393955647800, a slip in the copy itself ended 17 worlds, and the rest held. No snapshot was restored in any of these.
+
+## A fifth reading
+
+It attacked the fixes of the fourth, and found [S130](bugs/S130-open-claims-slow-every-block.md). It also gave the limit of 500 teams its test, as [S131](bugs/S131-500-teams-hold-second-scores.md),
+and made the driver's limit on second scores [stricter](bugs/S121-two-teams-hold-second-scores.md#tests). The golden ledger is unchanged. Each run below was made once.
+
+| run | seeds | rules | outcome |
+| --- | --- | --- | --- |
+| `TestEveryFeatureTogether` | 757357549240 to 757357549739 | before S130 | held |
+| the same, with the stricter limit | 5184750280 to 5184750779 | with S130 | held |
+| the same | 331365347034 to 331365347533 | with S130 | held |
+| with open claims and restored members | 995978558676 to 995978558691 | with S130 | held |
+
+Later changes to bins and metrics were not in these runs. The last was a trial copy of the driver, which was not kept. Of its models 40% overran somewhere, and some unproved ones never finished. It kept the checks of K, the 75%, subtraction, budgets and the audit,
+and failed if fewer than K claims held a score as an overrun. It excused any other tally with a claim still open, and a team's queue behind its own second score.
+With the two pinned worlds, it had only three seals after a wait of over 90 stall times, and 60 blocks with over eight second scores on a panel.
+
+Every 37 blocks it copied the state node by node and record by record, with the checks that a member's restore makes, and ran the following blocks on the copy too.
+After 823 such restores, all 30,068 blocks gave the same checkpoint. That is the rules on a restored state, and no real member or database.

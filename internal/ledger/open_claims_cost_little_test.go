@@ -21,7 +21,8 @@ func TestOpenClaimsCostABlockNoMoreThanThePanelIsWide(t *testing.T) {
 			s.claimAt(number, firstSeats(hospitals)...)
 			s.report(number, firstSeats(hospitals/2)...)
 		}
-		if s.wait(time.Minute, s.isAtRest, firstSeats(hospitals)...); !s.isAtRest() || s.sealed(1)() {
+		s.wait(time.Minute, s.isAtRest, firstSeats(hospitals)...)
+		if !s.isAtRest() || s.sealed(1)() {
 			t.Fatalf("among %d hospitals, a timer still runs or a model was sealed", hospitals)
 		}
 		return testing.AllocsPerRun(1, func() { s.Block() })

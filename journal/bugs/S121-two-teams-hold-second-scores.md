@@ -19,6 +19,12 @@ which may have one if the panel has eight already. On a panel with 500 second sc
 Tests that changed: the `mixed` driver allowed eight second scores on a panel, which is the rule that was wrong. It now allows eight that are proved or have no claim,
 and of unproved models seven more than there are teams with one. Its draws are as before.
 
+A second reader checked that change. The old limit was at fault: a second score is never sealed without a hospital, nor dropped on its word, so eight that fail leave promise 114 no place.
+With no place ever given up, this bug's test fails. The new limits follow from the rule, and where no claim is made they are the old one. But they were less strict in one way: the old one also meant that hospitals are never
+given a ninth to work on, and the new ones passed over every claimed second score, even with hospitals still at work on it. `checkRoom` now counts those too whenever one begins, and holds a team to seven. It draws nothing.
+On the driver's usual worlds, rules with nine places failed both checks, as did rules in which any second score gives its place up. Eight for one team failed only the new one.
+Rules that give a claimed place up too early passed those worlds, since the limit on work at hand nearly always stops them first.
+
 ## Cost
 A panel can hold about one more collecting tally for each team, up to some 500, and each reserves a spare share of the budget. Beside eight failing ones, a team's unproved models are scored again one at a time.
 So if nearly 500 teams of one challenge all have such a model, the rest wait again. The brief has 300 in all.

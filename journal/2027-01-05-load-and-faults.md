@@ -100,3 +100,24 @@ These ran once each and one at a time, free to use all 32 cores, beside other wo
 | | fresh seed 1075602707 | 7 | 78, 50 | 53 of 53, and the job | 19.1 s |
 | with R120 and R121 | fresh seed 3272223058 | 4 | 46, 51 | 56 of 56 | 24.6 s |
 | | fresh seed 4153150938 | 4 | 51, 58 | 52 of 52 | 6.3 s |
+
+## Pass 2: attacks on consensus after L143
+
+These ran once each and one at a time, free to use all 32 cores, beside other work. The load is given for each run's start and end. All passed, with nothing wrong, lost or pending.
+
+| code | run | members | load | scored | p99 |
+| --- | --- | --- | --- | --- | --- |
+| with L143 | kept attack 3906401151 | 22 | 58, 114 | 56 of 56, and the job | 30.6 s |
+| | kept attack 925411982 | 22 | 114, 318 | 59 of 59, and the job | 35.5 s |
+| | fresh attack 2487266510 | 12 | 318, 321 | 53 of 53, and the job | 14.6 s |
+| | fresh attack 3385368951 | 4 | 321, not taken | 52 of 52 | 14.2 s |
+| with L150 and L152 too | kept attack 3906401151 | 22 | 168, 257 | 56 of 56, and the job | 59.4 s |
+| | kept attack 925411982 | 22 | 257, 223 | 59 of 59, and the job | 20.6 s |
+| | fresh attack 2750494874 | 4 | 223, 179 | 54 of 54 | 8.9 s |
+| | fresh attack 3054158670 | 12 | 179, 146 | 58 of 58, and the job | 13.6 s |
+
+Package `consensus` also ran five times with `-race`: two copies at once on four busy cores, and then three on three. No race was reported, and **two runs failed.** One failure was [L153](bugs/L153-a-test-whose-nodes-fetch-no-block.md).
+
+In the other, `TestRandomLinksWithstandLiarsInConsensus` reached its limit of five minutes at height 15 of 20, while blocks were still coming. It took 227 to 292 s in the other four.
+Alone it takes 7 s without the race detector. With it, it took 29 s on four cores, 40 and 47 s on two, and 77 s on one, where it took 66 s without the fix of L143.
+So we take the cause to be 22 nodes under the race detector on cores that other copies shared. The test is unchanged, and can fail again where it is starved like that.

@@ -37,3 +37,5 @@ One halt was left ([L141](L141-a-block-that-a-silent-survivor-refused.md)). Both
 All three take the disks of every honest member that had prevoted for the block. With one of those kept, the reading found no way to end the lock: not by a replay of its log, a late block, an answer from
 another height or from before the lock, nor at a handover, where the voters of that height are asked. Answers come over a link that names the peer, so none can be replayed, and pruning takes only decided heights.
 Repeating its test then showed a second halt, which is fixed: [L143](L143-late-precommits-for-a-lost-block.md).
+
+Its test still failed now and then, for a reason of its own: [L153](L153-a-test-whose-nodes-fetch-no-block.md).

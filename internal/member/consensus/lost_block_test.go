@@ -3,6 +3,7 @@ package consensus
 import (
 	"testing"
 
+	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/tallyboard/tallyboard/internal/host/bugtest"
@@ -17,6 +18,22 @@ func (s *stage) heldBy(member *wire.Member) *wire.HeldBlocks {
 		}
 	}
 	return nil
+}
+
+// fetchPastLostBlock does for a node what its member would: see [Node.SeemsBehind]. It helps only one that waits for
+// another block than its peers have decided, which consensus alone never gives up.
+func (s *stage) fetchPastLostBlock(lost types.BlockID) {
+	for _, n := range s.nodes {
+		now := n.state().GetRoundState()
+		if now.Step != cstypes.RoundStepCommit || !n.SeemsBehind() {
+			continue
+		}
+		if awaited, _ := now.Votes.Precommits(now.CommitRound).TwoThirdsMajority(); awaited.Equals(lost) {
+			for _, peer := range s.nodes {
+				lt.Must(0, n.Adopt(s.t.Context(), lt.Must(peer.Decisions(0))))
+			}
+		}
+	}
 }
 
 // Nobody lies. Three of four members lose their disks together, after the fourth has had some of their votes, and before it has their block.
@@ -44,6 +61,7 @@ func TestASurvivorThatHeardVotesForALostBlockBringsTheLedgerBack(t *testing.T) {
 					for _, n := range s.nodes {
 						n.EndLostLock(s.heldBy)
 					}
+					s.fetchPastLostBlock(lost)
 					return s.leastHeight() > 0
 				})
 				return true
@@ -264,7 +282,10 @@ func TestLatePrecommitsForALostBlockStopNobody(t *testing.T) {
 					}
 					n.await(func() bool { return n.state().GetRoundState().CommitRound == 0 })
 				}
-				s.run(func() bool { return s.leastHeight() > 0 })
+				s.run(func() bool {
+					s.fetchPastLostBlock(lost)
+					return s.leastHeight() > 0
+				})
 				return true
 			})
 		})

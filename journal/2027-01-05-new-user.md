@@ -79,3 +79,6 @@ These are SurvSet's, with default terms and exact counts, on five hospitals and 
 `make provable` was run again after the fix of [W190](bugs/W190-float64-and-clips-hid-a-second-face.md), with the same result: 123 of 124, with all 26 on each table, and the same network refused.
 Its entries were then converted again after the fixes of [W191](bugs/W191-a-steep-curve-magnifies-rounding.md), [W220](bugs/W220-many-comparisons-in-doubt.md), [W221](bugs/W221-a-sigmoid-in-a-float64-sum.md)
 and [W223](bugs/W223-a-sigmoid-near-one.md), and no verdict changed.
+
+It was run once more after the fixes of [W242](bugs/W242-a-huge-score-hides-drift.md), [W244](bugs/W244-a-tree-on-a-sum-with-a-year.md) and [W260](bugs/W260-a-tie-among-bagged-trees.md), and its entries were converted both with and without
+those of [W290](bugs/W290-unused-sums-of-a-forest.md) and [W292](bugs/W292-bagging-on-thousands-of-features.md). Each time 123 of 124 were proved, with all 26 on each table, and the same network was refused.

@@ -50,3 +50,8 @@ Admission would have to run the file, and runtimes do not round alike.
 ## Attempts to break the fix
 Its author built 2,640 files, of both kinds, with a huge score for an eighth to nearly all of the records. The worst that was admitted gave another class to 1,391 of 4,000 records before the fix.
 After it, that was 70 with no hidden layer, and 211 with one ReLU.
+
+A later hostile reading found a way past each class's bound ([W290](W290-unused-sums-of-a-forest.md)), and two kinds of honest model that the fix refused ([W291](W291-a-soft-vote-of-two.md), [W292](W292-bagging-on-thousands-of-features.md)).
+Compiled for arm64, the new code has no fused multiplication, and it calls no function that processors round differently, sorts nothing and walks no map.
+On files with 4,096 features, 20,000 trees, trees 250 deep or 50,000 ReLUs, the check of drift took at most 0.4 s of processor time and allocated at most 91 MB in all, and nothing panicked.
+For wide files that is more than it is charged, but the limit on features bounds it.

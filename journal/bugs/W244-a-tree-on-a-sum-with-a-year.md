@@ -27,3 +27,6 @@ Nothing.
 ## Attempts to break the fix
 Its author built 6,000 random chains of a centring and up to four operations with constants, on narrow scales far from 0. ONNX Runtime differed from the integer model by at most 0.30 of the drift, with the fix and without it.
 The pipeline that first showed the bug was not kept. Its like on eight tables is proved on all three kinds of scale, as it was before the fix.
+
+A later hostile reading found nothing. Every source that is narrowed is monotonic apart from its missing value, which is tried too, and the size that changes is in no rule for the integer model.
+In 1,740 conversions of pipelines from the Python package, only the integer models of bagged trees changed.

@@ -25,3 +25,6 @@ Nothing.
 ## Attempts to break the fix
 Its author's. Bagging on eight tables and three kinds of scale now gives every real record its file's class, and each of 1,024 drawn ones.
 Other ties, as in a vote among whole forests, can still be broken by rounding: see W242.
+
+A later hostile reading found no fault in the rule. The multiplier stays exact, at no more than 10^12 times 2^16, and the sums' exponents take it out again. On tight scales, six bagged models that had given from 14 to 53
+real records another class than the library's now give none. No vector covered the new clause, so one was added, and was seen to fail under the old rule.

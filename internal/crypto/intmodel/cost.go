@@ -24,7 +24,12 @@ const (
 const cachedValues = 4096
 
 // Cost estimates the nanoseconds that an [Evaluator] takes for one record.
-func (m *Model) Cost() int {
+func (m *Model) Cost() int { return m.cost(false) }
+
+// LeanCost is [Model.Cost] with each forest charged only for the features that it can test. That is far less for many small forests.
+func (m *Model) LeanCost() int { return m.cost(true) }
+
+func (m *Model) cost(lean bool) int {
 	work, values, warmings := perFeature*len(m.Features), len(m.Features), maxBlocks/m.blocksTogether()
 	for _, h := range m.Heads {
 		work += perPiece * h.Outcomes()
@@ -34,14 +39,17 @@ func (m *Model) Cost() int {
 		if values > cachedValues {
 			perWeight *= 3
 		}
+		columns, keys := l.columns(), len(m.Features)
+		if lean {
+			keys = min(keys, columns)
+		}
 		if l.Kind == Forest {
-			work += perKey * len(m.Features)
+			work += perKey * keys
 		}
 		values += len(l.Units)
 		for j := range l.Units {
 			work += perUnit + perWeight*len(l.Units[j].Inputs) + perPiece*len(l.Table.Slopes)
 		}
-		columns := l.columns()
 		for j := range l.Trees {
 			steps, misses := l.Trees[j].walking(len(l.Units), columns)
 			work += steps + misses + perLine*l.Trees[j].bytes(len(l.Units))/64*warmings

@@ -100,7 +100,7 @@ func (c *closeCalls) excusesTies(drift, moved float64) bool {
 }
 
 func (c *closeCalls) check(records int) error {
-	const advice = "Take out scores that are huge for some records, large terms that cancel, and any threshold that many scores lie on. If it has none, it may need fewer features or smaller weights"
+	const advice = "Take out scores that are huge for some records, large terms that cancel, and any threshold that many scores lie on. Give the members of a vote unequal weights. Otherwise it may need fewer features or smaller weights"
 	switch classes := c.classes + min(c.near[0], c.near[1]); {
 	case float64(classes) > c.most*float64(records):
 		return fmt.Errorf("rounding could change the class of %d in %d records from all over the scales, where %.0f are allowed. %s", classes, records, c.most*float64(records), advice)

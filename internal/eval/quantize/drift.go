@@ -287,7 +287,7 @@ func (r *rounder) valueError(index int, p *probes) float64 {
 	u, step := &r.units[index], r.placed[index].step/r.multiplier
 	switch {
 	case u.forest != nil: // each leaf is rounded
-		return u.forest.noise + float64(float64(len(u.forest.trees))*step/2)
+		return u.forest.noise[index-u.forest.first] + float64(float64(len(u.forest.trees))*step/2)
 	case u.curve != nil:
 		return u.curve.error
 	case r.placed[index].cap > 0:

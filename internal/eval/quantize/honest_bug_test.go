@@ -61,3 +61,28 @@ func TestATreeOnASumWithAYearInItIsProved(t *testing.T) {
 		onnx.Floats("target_weights", risks...)), float, 1)
 	checkIsProved(t, g, []*wire.Scale{{Low: 1995, High: 2003}, {Low: 50, High: 101}, {Decimals: 2, High: 500}})
 }
+
+// A soft vote of a logistic regression and one full-grown tree. Where both are sure, and they disagree, the risk is a hair from one half.
+func TestASoftVoteOfALogisticRegressionAndATreeIsProved(t *testing.T) {
+	if bugtest.StillOpen(t, "W291") {
+		return
+	}
+	g := graph{Builder: onnx.NewBuilder()}
+	x := g.Input("x", float, 2)
+	regression := g.op("Sigmoid", g.op("MatMul", x, g.matrix(2, 0.03, 0.05)))
+	g.Output(g.scaled(g.op("Add", regression, g.op("Div", g.op("Add", g.stump(x, "BRANCH_GT", 0, 60, 0), g.list(0.5)), g.list(1.5))), 0.5), float, 1)
+	checkIsProved(t, g, slices.Repeat([]*wire.Scale{{Decimals: 3, Low: -8e6, High: 8e6}}, 2))
+}
+
+// Bagging makes each tree a forest of its own, which tests few of the features.
+func TestAHundredBaggedTreesOnThousandsOfFeaturesAreProved(t *testing.T) {
+	const features, trees = 3000, 100
+	g := graph{Builder: onnx.NewBuilder()}
+	x := g.Input("x", float, features)
+	var votes []string
+	for i := range int64(trees) {
+		votes = append(votes, g.stump(x, "BRANCH_LEQ", i, 0, 0))
+	}
+	g.Output(g.op("Sigmoid", g.scaled(g.op("Sum", votes...), 1.0/trees)), float, 1)
+	checkIsProved(t, g, slices.Repeat([]*wire.Scale{{Low: -5, High: 5}}, features))
+}

@@ -63,7 +63,7 @@ func (r *rounder) checkRecords(p *probes) error {
 	default:
 		records = drawnForCloseCalls
 	}
-	steps, trees, work := []int(nil), []doubtfulTree(nil), r.integer.Cost()+4*len(r.order)
+	steps, trees, work := []int(nil), []doubtfulTree(nil), r.integer.LeanCost()+4*len(r.order)
 	for _, index := range r.order {
 		switch u := &r.units[index]; {
 		case u.kind == intmodel.Step && !u.whole:

@@ -134,3 +134,15 @@ func TestATieAmongBaggedTreesStaysATie(t *testing.T) {
 		}
 	}
 }
+
+// A forest has 100 sums, of which the file reads one. That climbs to 512 and comes back, and in a float32 it loses every small leaf on the way.
+func TestUnusedSumsOfAForestCannotHideTheRoundingOfAnother(t *testing.T) {
+	checkAgreesIfProved(t, func(g graph) string {
+		trees := func(count int, low, high float32) []onnx.Tree {
+			return slices.Repeat([]onnx.Tree{{{Left: 1, Right: 2}, {Weights: []float32{0, low}}, {Weights: []float32{0, high}}}}, count)
+		}
+		zeros := []onnx.Tree{{{Weights: make([]float32, 100)}}} // every sum must get some weight
+		_, sums := g.Forest(g.x, slices.Concat(zeros, trees(512, 1, 1), trees(2048, 0, 2.9e-5), trees(512, -1, -1)), 100, "NONE")
+		return g.risks(g.op("Sum", graph{g.Builder, sums}.feature(1), g.list(-0.03), g.hugeAbove(3.5)))
+	})
+}

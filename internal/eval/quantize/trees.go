@@ -16,7 +16,7 @@ type forest struct {
 	inputs       []int // the units that it tests, in order of first use
 	// largest is the greatest size of a leaf's value, and reach that of a sum of leaves.
 	largest, reach float64
-	noise          float64 // of the file's own sums
+	noise          []float64 // of each of the file's own sums
 }
 
 // A tree is an [intmodel.Tree] whose leaves are still real numbers.
@@ -49,8 +49,9 @@ func (s step) sums(width int) []form {
 	s.fail(e.CheckUsual())
 	if width > intmodel.MaxOutcomes {
 		s.fail(ErrTooLarge)
+		return nil
 	}
-	r := forestReader{s, &forest{width: width}, map[int32]int{}, map[int]bool{}, map[int][]float64{}}
+	r := forestReader{s, &forest{width: width, noise: make([]float64, width)}, map[int32]int{}, map[int]bool{}, map[int][]float64{}}
 	var reaches [intmodel.MaxOutcomes]float64
 	for i := 0; i < len(e.Trees) && s.err == nil; i++ {
 		t := r.readTree(&e.Trees[i])
@@ -61,7 +62,7 @@ func (s step) sums(width int) []form {
 			}
 			reaches[t.first+j] += largest
 			r.largest, r.reach = max(r.largest, largest), max(r.reach, reaches[t.first+j])
-			r.noise += roundingError(everywhere(reaches[t.first+j]), 0).box / float64(width)
+			r.noise[t.first+j] += roundingError(everywhere(reaches[t.first+j]), 0).box
 		}
 		r.trees = append(r.trees, t)
 	}

@@ -75,6 +75,12 @@ func remade(list []vector) []vector {
 		list = slices.DeleteFunc(list, func(v vector) bool { return v.Name == name })
 		list = append(list, vector{Name: name, Targets: modelsOfTargets[name].targets, File: modelsOfTargets[name].file()})
 	}
+	const bagged = "the mean of trees that are each a forest"
+	list = slices.DeleteFunc(list, func(v vector) bool { return v.Name == bagged })
+	list = append(list, vector{Name: bagged, Classes: 2, File: file(func(g graph) string {
+		sum := g.op("Sum", g.stump(g.x, "BRANCH_LEQ", 0, 0, 0), g.stump(g.x, "BRANCH_LEQ", 1, 2, 0), g.stump(g.x, "BRANCH_GT", 1, 2.5, 0))
+		return g.risks(g.op("Sub", g.op("Div", sum, g.list(3)), g.list(0.5)))
+	})})
 	for i, v := range list {
 		v.Scales, v.Records = [][3]int32{{1, -80, 80}, {2, 0, 400}}, []int32{-80, 0, -13, 100, 1, 230, 7, 300, 80, 400}
 		if v.Missing {

@@ -1,0 +1,25 @@
+# W290: a forest's unused sums hid the rounding of the one that was read
+
+**Status:** fixed in pass 2
+
+## How it showed
+A hostile reading of the fix of [W242](W242-a-huge-score-hides-drift.md) built a forest of 100 sums, and read one. That sum climbs to 512 and comes back, and in a float32 it loses 2,048 small leaves on the way.
+The file was proved, and ONNX Runtime gave another class than the integer model to 854 of 2,000 records, none of them a tie. The score was right for the integer model, but promise 130 was broken.
+
+## Cause
+Each of a forest's sums was charged the mean of their rounding errors. That is right only if all count alike, so the drift was no worst case for a file that reads few of them, nor was each class's own bound.
+
+## Fix
+Each sum is charged its own.
+
+## Tests
+`quantize.TestUnusedSumsOfAForestCannotHideTheRoundingOfAnother`, seen to fail without the fix.
+
+## Cost
+None was seen. In 2,937 conversions of honest models, no verdict and no integer model changed.
+
+## What was tried and failed
+Nothing.
+
+## Attempts to break the fix
+Only its author's, which are those conversions and the entries of `make provable`.

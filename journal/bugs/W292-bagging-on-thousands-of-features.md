@@ -1,0 +1,24 @@
+# W292: a hundred bagged trees on thousands of features were too large to prove
+
+**Status:** fixed in pass 2
+
+## How it showed
+The fix of [W242](W242-a-huge-score-hides-drift.md) brought it. A BaggingClassifier of 100 trees on 3,000 features had been converted, and was then refused as too large.
+
+## Cause
+Admission now runs such a model on 1,024 records, and was charged by the estimate that hospitals use. That charges each forest for every feature, and bagging makes each tree a forest.
+
+## Fix
+In admission, a forest is charged for no more features than it tests, which is all that the evaluator reads. The hospitals' estimate is as it was.
+
+## Tests
+`quantize.TestAHundredBaggedTreesOnThousandsOfFeaturesAreProved`, seen to fail without the fix.
+
+## Cost
+None. No model is charged more, and no integer model changes.
+
+## What was tried and failed
+Nothing.
+
+## Attempts to break the fix
+Its author's. With up to 500 forests of one tree on 4,096 features, the check of drift took under 0.3 s of processor time, and 0.14 s with ten.

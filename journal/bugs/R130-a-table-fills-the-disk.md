@@ -22,3 +22,8 @@ Such records need 16 MiB more of free disk. A CSV file's room is reckoned from i
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+A second reading followed each way out of a failed copy, and found no file left open, no use of a closed one, and no table taken in part. It tried no new disk, and noted two limits.
+Images are checked once, so two sets that are read at the same time can each be promised the same room. And room is reckoned in the file system's block size, as a member's is,
+which overstates it where fragments are smaller. In both cases the copy fails and is dropped as before the fix.

@@ -25,4 +25,6 @@ over 2% off: ten by up to 2.5%, and one by 3.9%. Those stay with W173.
 Without the floor of 1%, twice as many were left out, nearly all of the others right, and `make test-outcomes` lost one that it asks for. A sum over all bins left out some 250 right figures of 1,500.
 
 ## Attempts to break the fix
-None yet by another reader. It does not apply to clipped errors, or to bins without spares, and like the allowance for chance it applies only in part on under 100 records.
+A hostile reading scored 960 made-up models on 300 or 3,000 records: sound, shrunk, overfitted, constant and of two leaves. This rule left out 17 RMSEs, of which 10 were right.
+Thirteen were on costs with a long tail. It took no MAE, and no RMSE of a sound model without such a tail.
+It does not apply to clipped errors, or to bins without spares, and like the allowance for chance it applies only in part on under 100 records.

@@ -21,4 +21,6 @@ Such a model gets other bins than before. A grid that is narrower still has the 
 Nothing.
 
 ## Attempts to break the fix
-None yet by another reader. Its author chose bins for 3,000 constant and nearly constant models, in and out of grids from 0.016% to 1.6% of their size, and all were valid.
+A hostile reading chose bins for 9,578 models with one, two or many predictions, constant or not, in and far out of their grids. Those were of sizes from 1e-9 to 1e15,
+spanned from 0.01% to all of that, and came from no sample, one value or many. With noise and without, none panicked, and all bins were valid.
+Its author chose bins for 3,000 constant and nearly constant models, in and out of grids from 0.016% to 1.6% of their size, and all were valid.

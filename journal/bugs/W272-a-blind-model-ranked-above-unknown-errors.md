@@ -22,4 +22,6 @@ The good model is still listed after the blind one, and neither has a rank. Its 
 Listing such scores above the blind ones was not built: a blind model with wide bins would then be listed above a weak but honest one.
 
 ## Attempts to break the fix
-None yet by another reader.
+A hostile reading found that the allowance was far too wide, so that one team could take first place from useful models. [W280](W280-a-wild-model-took-useful-ranks.md) narrows it, and its figures replace those above.
+By reading, the rule takes ranks away but gives none, and changes no order, since a group's scores share their truths. A final's ranks can change until its last score is in, as they could before.
+The CLI, the pages and Python all get their ranks from package `board`, and a receipt has none.

@@ -244,12 +244,55 @@ func (m Metric) exactStanding(value float64, shares []share) Standing {
 		t := s.values()
 		blind := t.baselines()[m.plain()]
 		lead -= s.weight * blind
-		luck += s.weight * beyondLuck * cmp.Or(blind, 2) / math.Sqrt(max(t.total, 1)) // R², whose baseline is 0, moves twice as far as an RMSE
+		luck += s.weight * m.blindLuck(t, blind)
 	}
 	if math.Abs(lead) > luck && (lead < 0) == m.LowerIsBetter {
 		return Clear
 	}
 	return Behind
+}
+
+// blindLuck returns the most by which random guesses could beat the best constant, whose figure is blind. It must be no more than that, since
+// any team can bring about a score with no figure, and so take the ranks of those within it. It rests on the truths alone, so it reorders no board.
+//
+// Guesses that stray from the constant pay for it on average, so on n records they can mostly gain only a share of the order of 1/n.
+func (m Metric) blindLuck(t *table, blind float64) (most float64) {
+	n := max(t.total, 1)
+	// An R² is at most the square of a correlation, which chance gives a deviation of 1/√n. With a long tail, one lucky guess can explain more.
+	explained := min(max(beyondLuck*beyondLuck/n, min(t.shareOfFurthest(), 2*beyondLuck/math.Sqrt(n))), 1)
+	switch m.plain() {
+	case "r2":
+		return explained
+	case "rmse":
+		return blind * (1 - root(1-explained))
+	}
+	// For an MAE, try guessing each value of the grid in place of the median, for the share of the records that could gain the most.
+	median := t.truth(quantile(t.rows, 0.5))
+	for guess := range t.rows {
+		var cost, squares float64
+		for row, records := range t.rows {
+			more := math.Abs(t.truth(guess)-t.truth(row)) - math.Abs(median-t.truth(row))
+			cost, squares = cost+float64(records*more)/n, squares+float64(records*square(more))/n
+		}
+		gain := beyondLuck * root((squares-square(cost))/n) // for all of the records; for a share, it goes with the root
+		if gain < 2*cost {
+			most = max(most, square(gain)/(4*cost))
+		} else {
+			most = max(most, gain-cost)
+		}
+	}
+	return min(most, beyondLuck*blind/math.Sqrt(n)) // as for tossing a coin between two equal groups
+}
+
+// shareOfFurthest returns the greatest share of a number's variance that one record has.
+func (t *table) shareOfFurthest() (most float64) {
+	spread, slope := variance(t)
+	for row, records := range t.rows {
+		if records > 0 && spread > 0 {
+			most = max(most, slope(row, 0)/spread+1/t.total)
+		}
+	}
+	return most
 }
 
 // bestBlind returns the best figure that a model can get by ignoring the patient, and the standard deviation of its noise.

@@ -24,3 +24,7 @@ To ask anew at a founding too would make those answers old in their turn.
 
 ## Attempts to break the fix
 The later questions laid an older fault bare, in an existing test: [P136](P136-a-witness-takes-its-word-back.md).
+
+By reading, the second round hides no restore with no liar. At most f members can have missed the last block, so among more originals one has that block or tells of the restore.
+That can leave a member unsure where it had suspected, and it could then forget its witness: [P140](P140-a-witness-falls-silent.md).
+The round waits only for a quorum, without which the ledger does not run. A stop ends it within 3.2 s, as it does the first.

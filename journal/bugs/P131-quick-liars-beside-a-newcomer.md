@@ -20,3 +20,6 @@ That of P130.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+By reading only: a liar that hangs, or says that it is on a copy, adds at most 3.2 s to a start, and takes no honest answer out of it. Nothing was found.

@@ -20,3 +20,6 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+**One succeeded:** a founding that came to nothing left stamps which hid a restore, [P141](P141-a-stamp-with-no-blocks.md). It also laid bare the older [P142](P142-a-quorum-on-empty-folders.md).

@@ -20,3 +20,6 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempts to break the fix
+By reading only: a member notes a restore once it has caught up, so an honest `since` is not above its height, and the bound hides no second restore. Nothing was found.

@@ -20,3 +20,6 @@ A liar's answer is held until the member has caught up and is sure. A member tha
 
 ## What was tried and failed
 To keep only how many peers had told of one was worked through, and not built. Liars that then fell silent would count twice, and f of them would leave a member unsure for good.
+
+## Attempts to break the fix
+**One succeeded:** [P140](P140-a-witness-falls-silent.md). By reading, every use of what peers have told holds the lock, and a liar's answer leaves a member unsure only while a peer is unheard.

@@ -50,6 +50,11 @@ func Stamp(dir string) error {
 	})
 }
 
+// Unstamp makes a stamped folder count as a copy.
+func Unstamp(dir string) error {
+	return durable.WriteFile(filepath.Join(dir, stampFile), nil, 0o600)
+}
+
 // Keep stamps a folder anew from time to time, until ctx ends.
 func Keep(ctx context.Context, dir string) {
 	for wait.For(ctx, renewEvery) {

@@ -48,12 +48,12 @@ type disaster struct {
 	since     uint64        // the height that the ledger had at this start
 	last      *wire.Restore // is replaced, and never changed
 	unsaved   bool
-	told      map[uint32]*wire.Restore // the highest that each peer has told of in this start, until this member is sure
+	told      map[uint32]*wire.LastVotes // with the highest restore that each peer has told of in this start, until this member is sure
 }
 
 func (r *Recovery) recallRestore() {
 	r.disaster.copied, r.disaster.last = r.Dir != "" && !original.Is(r.Dir), new(wire.Restore)
-	r.disaster.told = map[uint32]*wire.Restore{}
+	r.disaster.told = map[uint32]*wire.LastVotes{}
 	data, _ := os.ReadFile(r.path(restoreFile))
 	if kept, err := wire.Decode[wire.Restore](data); err == nil {
 		r.disaster.last = kept
@@ -84,12 +84,18 @@ func (r *Recovery) SureRestore(ctx context.Context) (*wire.Restore, error) {
 func (r *Recovery) tooFewOriginals(answers []*wire.LastVotes) bool {
 	_, copied := r.Restore()
 	members, originals := len(r.roster().Members), 0
-	for _, answer := range append([]*wire.LastVotes{{Copied: copied}}, answers...) {
-		if !answer.Copied {
+	for _, answer := range append([]*wire.LastVotes{{Copied: copied, Height: r.startHeight}}, answers...) {
+		if !answer.Copied && !r.missedFounding(answer.Height) {
 			originals++
 		}
 	}
 	return originals <= members-identity.Quorum(members)
+}
+
+// missedFounding reports whether a folder with so many blocks has none, though a quorum has stored the first.
+// Its stamp then stands for no memory, since a member that has lost its disk among others like it takes itself for a founder too.
+func (r *Recovery) missedFounding(height uint64) bool {
+	return height == 0 && max(r.decided, r.startHeight) > fetchLag
 }
 
 // suspectRestore takes the answers of enough peers to make a quorum with this member.
@@ -102,6 +108,12 @@ func (r *Recovery) suspectRestore(answers []*wire.LastVotes) error {
 	if d.since == 0 { // the consortium is being founded
 		return r.keepRestore()
 	}
+	if !d.copied && r.Dir != "" && r.missedFounding(r.startHeight) { // before it fetches blocks, which a next start would take for its own
+		d.copied = true
+		if err := original.Unstamp(r.Dir); err != nil {
+			return err
+		}
+	}
 	d.suspected = tooFew
 	d.hear(answers, len(r.sources())-len(answers), r.Replica.Faulty())
 	return nil
@@ -111,10 +123,9 @@ func (r *Recovery) suspectRestore(answers []*wire.LastVotes) error {
 func (d *disaster) hear(answers []*wire.LastVotes, unheard, faulty int) {
 	d.raise(assuredRestore(answers, faulty))
 
-	// Each member notes a restore at the height at which it caught up, so a greater height alone tells of no other. One that began later does.
 	var tellers, deniers int
 	for _, answer := range append([]*wire.LastVotes{{Copied: d.copied}}, answers...) {
-		if !link.Covers(d.last, answer.Restore) || answer.Restore.GetSince() > d.last.Height {
+		if d.lacks(answer.Restore) {
 			tellers++
 		} else if !answer.Copied {
 			deniers++
@@ -125,14 +136,31 @@ func (d *disaster) hear(answers []*wire.LastVotes, unheard, faulty int) {
 	d.suspected = d.suspected || (!d.unsure && tellers > 0 && deniers <= faulty)
 }
 
-// highestTold returns the highest restore that a peer has told of, with this answer. One that then loses its disk takes nothing back.
-func (d *disaster) highestTold(peer uint32, answer *wire.LastVotes) *wire.Restore {
+// highestTold returns a peer's answer with the highest restore that it has told of. One that then loses its disk takes nothing back.
+func (d *disaster) highestTold(peer uint32, answer *wire.LastVotes) *wire.LastVotes {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if answer.Restore.GetHeight() >= d.told[peer].GetHeight() {
-		d.told[peer] = answer.Restore
+	highest := d.told[peer].GetRestore()
+	if answer.Restore.GetHeight() >= highest.GetHeight() {
+		highest = answer.Restore
 	}
+	d.told[peer] = &wire.LastVotes{Copied: answer.Copied, Restore: highest}
 	return d.told[peer]
+}
+
+// witnesses returns the answers of the peers that have told of a restore which this member lacks. They may not answer again.
+func (d *disaster) witnesses() map[uint32]*wire.LastVotes {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	answers := maps.Clone(d.told)
+	maps.DeleteFunc(answers, func(_ uint32, answer *wire.LastVotes) bool { return !d.lacks(answer.Restore) })
+	return answers
+}
+
+// lacks needs mu. Each member notes a restore at the height at which it caught up, so a greater height alone tells of no other.
+// One that began later does.
+func (d *disaster) lacks(told *wire.Restore) bool {
+	return !link.Covers(d.last, told) || told.GetSince() > d.last.Height
 }
 
 func assuredRestore(answers []*wire.LastVotes, faulty int) *wire.Restore {
@@ -235,7 +263,7 @@ func (r *Recovery) KeepOriginal(ctx context.Context) {
 // It is for a member that has caught up.
 func (r *Recovery) SettleRestore(ctx context.Context) {
 	var (
-		heard = map[uint32]*wire.LastVotes{} // each peer's latest answer, since they may never all be in reach at once
+		heard = r.disaster.witnesses() // and then each peer's latest answer, since they may never all be in reach at once
 		err   error
 	)
 	for round := 0; err == nil && r.isUnsure(); round++ {
@@ -246,7 +274,7 @@ func (r *Recovery) SettleRestore(ctx context.Context) {
 			return
 		}
 		for peer, answer := range r.askOfRestores(ctx, min(restoreRound*time.Duration(round+1), partTimeout)) {
-			heard[peer] = &wire.LastVotes{Copied: answer.Copied, Restore: r.disaster.highestTold(peer, answer)}
+			heard[peer] = r.disaster.highestTold(peer, answer)
 		}
 		err = r.judgeRestores(heard)
 	}

@@ -1,0 +1,23 @@
+# P141: a stamped folder with no blocks passed for one that had kept its memory
+
+**Status:** fixed in pass 2
+
+## How it showed
+An attack on [P132](P132-a-kill-after-the-founding.md) found it, with stand-ins for the peers, and no liar. Three members that had lost their disks took that for a founding, stamped their folders, and were stopped before any block. They started again beside a backup, and nobody noted a restore.
+
+Real nodes showed an older way to it. Two members deleted only `ledger`, which is the cure for damaged blocks, and the other two were on copies. A hospital with no folder was then ready to report on its old records. That breaks D13.
+
+## Cause
+The stamp alone said that a folder had kept its memory.
+
+## Fix
+Once the ledger is past its second block, a quorum has stored the first. A folder with no block then counts as a copy, to its peers and to its own member, which takes the stamp away before it fetches any.
+
+## Tests
+`recovery.TestAFoundingThatCameToNothingHidesNoRestore`, seen to fail in both cases without the fix. The case on real nodes was run again, and the hospital retired its challenge.
+
+## Cost
+A founder that was cut off before the first block counts as a lost disk until it has a block, and after a start until it has caught up.
+
+## What was tried and failed
+To undo P132 was weighed. It would leave the older way open. Founders that do not start again are [P142](P142-a-quorum-on-empty-folders.md).

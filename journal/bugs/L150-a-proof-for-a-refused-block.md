@@ -23,4 +23,12 @@ None.
 Nothing.
 
 ## Attempts to break the fix
-Only by its author so far. A block with a proof has passed at honest members, so a liar cannot waste a turn in this way. The random trials in [L143](L143-late-precommits-for-a-lost-block.md) ran with this fix, but had no close.
+By its author first. A block with a proof has passed at honest members, so a liar cannot waste a turn in this way. The random trials in [L143](L143-late-precommits-for-a-lost-block.md) ran with this fix, but had no close.
+
+A second reader found nothing, by reading.
+
+- **A fork or a double vote.** The fix changes only which block is proposed. Locks and the signer are as before, and a replay that chose another block gets no second signature.
+- **An invalid or expired block.** A refused block is chosen here only if a quorum has prevoted for that hash and those parts, so it has passed at an honest member. Every voter still checks it as before.
+  One that has expired since can pass again, as could any block with a proof. To keep a block as refused does not make `passedBefore` true.
+- **A crash on a block of an earlier height, or with other parts.** The first is dropped before each choice, and the second is kept out by the screen of [L2](L2-two-encodings.md).
+- **Stores.** Nothing more is kept. There is still at most one refused block for each round.

@@ -12,7 +12,7 @@ Consensus alone never leaves that wait once its peers are at later heights. A me
 
 ## Fix
 The tests of L130 and L143 make that fetch, and only for a node that waits for the lost block while a peer is at a later height. They still want a block at all four, within the same limits.
-It can end none of the stops that they were written for, since no peer has a block in those. This changes two fault tests, and nobody but its author has read that yet.
+It can end none of the stops that they were written for, since no peer has a block in those. This changes two fault tests, and a second reader has checked that.
 
 ## Tests
 `consensus.TestASurvivorThatHeardVotesForALostBlockBringsTheLedgerBack` and `consensus.TestLatePrecommitsForALostBlockStopNobody`. With the fetch, that script went on in 240 runs of 240 under the same load.
@@ -24,4 +24,11 @@ None.
 Nothing.
 
 ## Attempts to break the fix
-None yet.
+A second reader found the tests as strict as before, and no halt that the fetch hides.
+
+- With no lock ever given up, all three cases of the test of L130 failed. With `skip.go` as it was before L143, both cases of that test failed. Each had no block in three minutes.
+- A real node was made to wait in round 14 for a block that nobody had, while its three peers went on. After 15 s they had 87 blocks and it had none, and `SeemsBehind` had said so.
+  `Adopt` then took it to 87. With one peer stopped, its votes were needed for four more blocks, and those came.
+- By reading, a member makes that call. `KeepUp` runs from the start of consensus, and fetches once its height has stood for a second while any peer claims a later one.
+  That holds for the first block too, which only its quicker branch leaves out. A peer answers as soon as its consensus runs, and a block is adopted in any step.
+- The tests fetch in fewer cases than a member does, though without its second of patience. No whole member was run in that wait.

@@ -46,3 +46,6 @@ A hostile reading found no wrong or unchecked share, no false accusation and no 
 - The search for counts was timed once, alone. A round of 2,000 parameters keeps its turn for 0.4 s if a hospital with 2^20 records lies as far as it can, and for 6.4 s if the largest panel all does.
   10,000 counts with about the widest noise of 40 hospitals take 1.3 s.
 - By reading, a member whose turn comes over 3 s after a tally is published checks none of its shares. A false share that went to that member alone stays off the record, as it did for any slow member before.
+
+Two planted bugs in the checker's `bugs.toml` had to follow this change, and a second reader found that they are the same bugs. That of promise 7 still changes the one comparison which lets decryption go ahead, so it waits for every member.
+That of promise 8 still has every member but the first share and never decrypt. Those members now check no shares either, which that promise does not rest on. The reader did not run them.

@@ -40,3 +40,6 @@ By its author first. The two tests of S4 in which a hospital claims every second
 
 A second reader ran the limit of 500, which is now [S131](S131-500-teams-hold-second-scores.md). By reading, a second score that has given its place up keeps its reservation, still needs every report, and is sealed by the usual rule.
 Members count a queue by its panel, so several challenges' 500 do not add up to a refusal. With no budget to spare, each team's queue that has a place costs a block one pass over the panel and the agenda; that was not timed.
+
+A third reader checked `checkRoom`. It only adds a check, and draws nothing. It counts places as the rule does below 500, and on the state in which the rule ran, since second scores begin last in a block.
+The driver passed with it. With eight places for one team, it failed one world of 62, and no other check did.

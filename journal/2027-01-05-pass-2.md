@@ -1,7 +1,7 @@
 # Correctness, pass 2
 
 This is the second of four passes. It took the 19 bugs that [pass 1](2027-01-05-pass-1.md) left open, read that pass's fixes afresh, and then had each batch of its own fixes attacked.
-Each bug has a file in [bugs](bugs), and those that are open are the README's [known issues](../README.md#known-issues).
+Each bug has a file in [bugs](bugs), and those that are open are the README's [known issues](../README.md#known-issues). In all, 155 were fixed, and 25 are open.
 
 ## What became of the 19
 
@@ -19,6 +19,10 @@ The worst were in code that pass 1 had written. One liar and one lost disk could
 L102 is the fork that is left. It takes more than f faults, and no rule that goes on with a quorum can prevent it.
 
 The [outside check](2027-01-05-outside-check.md) gained 22 scenarios. Those with wrong clocks found three bugs at once (X30 to X32), one of which let submissions in after a close.
+A later run found that members which are stopping refused good models (X80).
+
+Late in the pass, a restored ledger was seen to halt for good with nobody lying (L130). Honest use took a member to 1,254 MiB (R101, narrowed) and a hospital to 2,609 (R91).
+Default bagging was proved though it differed from its file (W260), times from monthly visits biased a C-index (W251), and a ranked RMSE was 41% too high (W270).
 
 ## Fixes that broke something
 
@@ -28,13 +32,24 @@ As in pass 1, most batches brought bugs of their own.
 | --- | --- | --- |
 | X53, a liar's late choice | X55, a halt; X56; X57 | left X70, another halt |
 | L112, a lock without its proof | L120, a way to a fork | |
+| L130, a lock on a lost block | L140, a fork; L141 and L143, halts; L133 and L142, which are open | left L150 and L152 |
 | S65, a job without room | S91, a budget held for ever | brought S100 |
-| P60, a lost folder in a fork | P90 to P95 | brought P105, whose fix brought P106, and left P100 and P101 |
-| R43, a hospital's memory | R70, an absent hospital | brought R80, whose fix left R92 to R95 |
-| W180, trained models refused | W190, files that differ from their proof | |
-| W131, a model too fine for its table | W170, a bad model in first place | left W200 |
+| S110 and S111, one party's claims | S121 and S122 | left S131, which is open; S120's brought S130 |
+| P60, a lost folder in a fork | P90 to P95 | brought P105, and each of five more batches had bugs: P106, P110 and P111, P120 to P123, P130 to P136, P140 and P141 |
+| R43, a hospital's memory | R70, an absent hospital | brought R80, whose fix brought R92 to R95 |
+| R91, tables in memory | R130, a full disk | |
+| R100, running totals | R110, one report holds up other sums | left R121 |
+| W180, trained models refused | W190, files that differ from their proof | left W221 |
+| W191 and W242, files that differ from their proof | W243, W244, W291 and W292, honest models refused | |
+| W131, a model too fine for its table | W170, a bad model in first place | left W200 and W230, whose fix brought W250 |
+| W272, a blind model ranked first | W280, one wild model takes others' ranks | |
 
-The last fix of each chain has had little or no attack: X70, L120, L121, S100, P100, R73, R81, W190, W200 and W210. They are the first to read again.
+L142 is a fork that the fix of L130 made possible. That fix stays, since the halt needed no liar and had no way out, and the fork takes more than f lost disks in one round and a block that is held back.
+
+**How members learn of a restore has had a bug in every batch,** and P101, P134, P135 and P142 are open in it. Members infer it from each other's word. The next attempt should replace that with an entry on the ledger,
+as [P101](bugs/P101-a-member-misses-a-restore.md) sketches, and not mend it once more.
+
+The fixes of P140 and P141 have had no attack but the outside check. W280, W290, W292, R120, R121, R130 and S130 have had a second reading and little more. They are the first to read again.
 
 ## What the fixes cost
 
@@ -46,6 +61,9 @@ Each bug's file has its own cost. These are the ones that users will meet.
 - A member on an empty or copied folder starts up to 3 s later while f others are away.
 - Receipts of rare outcomes are 20% to 47% larger, and default tables of survival are larger too.
 - Heavy models share 640 MiB at a hospital, so they wait for each other.
+- A hospital keeps tables beyond 64 MiB unencrypted in its data folder while it runs. It refuses wide Parquet files with very large row groups, such as pandas writes by default for 200,000 records of 200 features, and says how to save them again.
+- One or two in a hundred of the honest conversions that were tried have lost their proof, mostly small soft votes and networks on thousands of features. The 26 ordinary tabular models have not.
+- Wide tallies are decrypted one at a time.
 
 Three alternating runs of `burst.json`, on a machine of 32 cores that ran nothing else, had no wrong or lost score. The first of 3b10ffc was disturbed by its host. The other two beat every run of the later commit, so a cost of 5% to 8% is likely.
 

@@ -22,4 +22,5 @@ None was seen. In 2,937 conversions of honest models, no verdict and no integer 
 Nothing.
 
 ## Attempts to break the fix
-Only its author's, which are those conversions and the entries of `make provable`.
+Its author's are those conversions and the entries of `make provable`. A second reading found nothing: a forest's sums are consecutive units, so each finds its own charge,
+and a forest that is too wide ends as any other refused one does.

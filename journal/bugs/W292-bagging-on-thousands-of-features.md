@@ -22,3 +22,4 @@ Nothing.
 
 ## Attempts to break the fix
 Its author's. With up to 500 forests of one tree on 4,096 features, the check of drift took under 0.3 s of processor time, and 0.14 s with ten.
+A second reading found that only the check of drift uses the lower charge, so the time that a hospital allows for a model is unchanged. Nothing was run.

@@ -25,4 +25,11 @@ By RMSE or R² with a very long tail, it can be as much as before. So it can by 
 With 25/n alone, one of 600 blind tries on a very long tail counted as clearly better. Undoing W272 would call a blind model the first.
 
 ## Attempts to break the fix
-None yet by another reader. Its author made 600 blind tries on each of six kinds of truth, on 100, 400 and 2,000 records, and none counted as clearly better.
+A second reading found no new bug, and saw the first test fail without the fix. It made 12,000 blind tries on eight kinds of truth, on 5 to 2,000 records: normal, two long tails, mostly 0, rare,
+whole days, two groups and constant. They guessed for one record, a few or all. None panicked, and none counted as clearly better.
+
+It also set a wild model beside honest ones, by each of the three errors, in 159 cases where the honest one alone has a rank. That rank was taken in 88 without the fix, and in 31 with it. The wild model was never listed first.
+**The cost above is met on ordinary costs.** With log-normal truths whose logarithm has a deviation of 1, an R² of 0.06 on 10,000 records lost its rank by RMSE and R², though not by MAE.
+No model with an R² over 0.1 lost one. Only one target was tried, with no clipping.
+
+Its author made 600 blind tries on each of six kinds of truth, on 100, 400 and 2,000 records, and none counted as clearly better.

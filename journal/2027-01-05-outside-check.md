@@ -812,7 +812,7 @@ That forger was not yet healthy. It went on sending the false reports that it ha
 and a liar is not waited for until it delivers a good report. The second score had all ten hospitals, half a second later. This is read from the logs and the code, and the scenario was not run again.
 **The check is not mended for it,** so *all-at-once* can break D7 in this way again. It would have to count a forger as faulty until its last false report, which eases the judge and needs a second reading.
 
-At commit Z, which has the fix of X80, *burst* held with the same seed. That bug is a race, so its test is the better witness. **No other scenario has run since commit Y.**
+At commit Z, which has the fix of X80, *burst* held with the same seed. That bug is a race, so its test is the better witness. Later runs follow the table, and [the last](#all-82-after-the-last-fixes) has all 82.
 
 ### Edits to what was there
 
@@ -1370,3 +1370,97 @@ Seed 260698 had that of "Skip on from a wait for a block that is lost (L143)". B
 | 2027-01-05 | 260698 | wrong-clocks | 70 | 78 | 61 | 3 s | held |
 | 2027-01-05 | 260698 | a-day-behind | 5 | 5 | 2 | 1 s | held |
 | 2027-01-05 | 260698 | slow-at-the-close | 14 | 14 | 4 | 1 s | held |
+
+### All 82, after the last fixes
+
+All 82 ran once, unchanged, with the fresh seed 338699, fourteen at a time on 32 cores that CI shared, with a load that passed 270. **All finished, and all held.** None was run again.
+They saved 6,524 submissions and gave 6,920 scores through 1,844 faults. All 89 doctored histories were caught. The longest stall was 5 s, where 30 are allowed.
+
+Commit AA is "Record a second reading of L150, L152, L153 and S130, and of the tests that changed for R101 and S121". Its last fixes are those of P140 and P141.
+
+This is one seed, and what [the check does not cover](#edits-to-what-was-there) is as before. *all-at-once* held, but its judge is not mended, so it can still break D7 as it did at commit Y.
+
+| date | commit | seed | scenario | saved | scores | faults | longest stall | result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 2027-01-05 | AA | 338699 | sick-sandboxes | 61 | 61 | 9 | 3 s | held |
+| 2027-01-05 | AA | 338699 | quiet-ledger | 6 | 6 | 31 | 3 s | held |
+| 2027-01-05 | AA | 338699 | calm | 39 | 39 | 0 | 2 s | held |
+| 2027-01-05 | AA | 338699 | most-disks-lost | 43 | 43 | 14 | 3 s | held |
+| 2027-01-05 | AA | 338699 | sick-hospitals | 91 | 92 | 10 | 2 s | held |
+| 2027-01-05 | AA | 338699 | lost-disks | 62 | 62 | 23 | 2 s | held |
+| 2027-01-05 | AA | 338699 | lost-disks-of-12 | 31 | 31 | 24 | 3 s | held |
+| 2027-01-05 | AA | 338699 | churn-of-4 | 83 | 86 | 58 | 2 s | held |
+| 2027-01-05 | AA | 338699 | mayhem-of-4 | 86 | 86 | 131 | 2 s | held |
+| 2027-01-05 | AA | 338699 | bad-links | 83 | 83 | 4 | 4 s | held |
+| 2027-01-05 | AA | 338699 | most-disks-old | 38 | 38 | 8 | 1 s | held |
+| 2027-01-05 | AA | 338699 | mayhem-of-7 | 59 | 59 | 155 | 2 s | held |
+| 2027-01-05 | AA | 338699 | outages | 95 | 95 | 10 | 3 s | held |
+| 2027-01-05 | AA | 338699 | churn-of-12 | 52 | 59 | 46 | 4 s | held |
+| 2027-01-05 | AA | 338699 | long-partition | 13 | 13 | 5 | 2 s | held |
+| 2027-01-05 | AA | 338699 | most-disks-very-old | 65 | 65 | 8 | 2 s | held |
+| 2027-01-05 | AA | 338699 | survivor-hiccups | 74 | 74 | 9 | 1 s | held |
+| 2027-01-05 | AA | 338699 | most-disks-old-of-12 | 59 | 59 | 24 | 2 s | held |
+| 2027-01-05 | AA | 338699 | power-cuts | 85 | 85 | 56 | 2 s | held |
+| 2027-01-05 | AA | 338699 | dying-disks | 137 | 137 | 19 | 3 s | held |
+| 2027-01-05 | AA | 338699 | crashes-in-recovery | 113 | 113 | 49 | 3 s | held |
+| 2027-01-05 | AA | 338699 | full-disks | 113 | 123 | 35 | 2 s | held |
+| 2027-01-05 | AA | 338699 | gone-for-good | 39 | 46 | 15 | 1 s | held |
+| 2027-01-05 | AA | 338699 | tight-budget | 80 | 106 | 1 | 1 s | held |
+| 2027-01-05 | AA | 338699 | latecomers | 34 | 55 | 13 | 1 s | held |
+| 2027-01-05 | AA | 338699 | quota-race | 60 | 60 | 9 | 2 s | held |
+| 2027-01-05 | AA | 338699 | twins-from-the-start | 88 | 88 | 10 | 1 s | held |
+| 2027-01-05 | AA | 338699 | large-models | 23 | 23 | 20 | 2 s | held |
+| 2027-01-05 | AA | 338699 | twins | 117 | 117 | 10 | 2 s | held |
+| 2027-01-05 | AA | 338699 | low-threshold | 4 | 8 | 1 | 0 s | held |
+| 2027-01-05 | AA | 338699 | dropouts | 54 | 81 | 18 | 1 s | held |
+| 2027-01-05 | AA | 338699 | burst | 288 | 288 | 28 | 2 s | held |
+| 2027-01-05 | AA | 338699 | long-absence | 156 | 156 | 2 | 3 s | held |
+| 2027-01-05 | AA | 338699 | close-in-an-outage | 21 | 27 | 7 | 1 s | held |
+| 2027-01-05 | AA | 338699 | twins-that-fall-silent | 153 | 153 | 4 | 2 s | held |
+| 2027-01-05 | AA | 338699 | new-key | 20 | 20 | 1 | 1 s | held |
+| 2027-01-05 | AA | 338699 | backlog | 2060 | 2060 | 14 | 2 s | held |
+| 2027-01-05 | AA | 338699 | awkward-final | 15 | 18 | 16 | 0 s | held |
+| 2027-01-05 | AA | 338699 | replace-of-4 | 42 | 42 | 14 | 2 s | held |
+| 2027-01-05 | AA | 338699 | newcomer-never-comes | 24 | 24 | 9 | 1 s | held |
+| 2027-01-05 | AA | 338699 | final | 48 | 63 | 48 | 2 s | held |
+| 2027-01-05 | AA | 338699 | replace-of-12 | 26 | 26 | 42 | 2 s | held |
+| 2027-01-05 | AA | 338699 | motions | 25 | 24 | 15 | 2 s | held |
+| 2027-01-05 | AA | 338699 | resharing-of-4 | 137 | 137 | 54 | 4 s | held |
+| 2027-01-05 | AA | 338699 | lying-hospitals | 33 | 64 | 4 | 1 s | held |
+| 2027-01-05 | AA | 338699 | resharing-of-7 | 70 | 70 | 78 | 5 s | held |
+| 2027-01-05 | AA | 338699 | lying-member | 43 | 43 | 1 | 1 s | held |
+| 2027-01-05 | AA | 338699 | two-sets-under-one-key | 31 | 31 | 3 | 0 s | held |
+| 2027-01-05 | AA | 338699 | lying-members-of-7 | 43 | 43 | 2 | 1 s | held |
+| 2027-01-05 | AA | 338699 | handover-at-the-close | 38 | 67 | 8 | 1 s | held |
+| 2027-01-05 | AA | 338699 | swapped-records | 35 | 48 | 12 | 0 s | held |
+| 2027-01-05 | AA | 338699 | two-handovers | 72 | 96 | 49 | 2 s | held |
+| 2027-01-05 | AA | 338699 | revoked-under-noise | 74 | 74 | 10 | 1 s | held |
+| 2027-01-05 | AA | 338699 | hostile-models | 49 | 49 | 7 | 1 s | held |
+| 2027-01-05 | AA | 338699 | time-and-number | 24 | 24 | 8 | 2 s | held |
+| 2027-01-05 | AA | 338699 | images | 37 | 37 | 10 | 1 s | held |
+| 2027-01-05 | AA | 338699 | revoked-before-a-final | 48 | 55 | 17 | 0 s | held |
+| 2027-01-05 | AA | 338699 | a-day-behind | 9 | 9 | 2 | 1 s | held |
+| 2027-01-05 | AA | 338699 | same-records | 54 | 78 | 3 | 1 s | held |
+| 2027-01-05 | AA | 338699 | lies-in-consensus-of-7 | 32 | 32 | 19 | 4 s | held |
+| 2027-01-05 | AA | 338699 | several-targets | 28 | 40 | 31 | 2 s | held |
+| 2027-01-05 | AA | 338699 | slow-at-the-close | 20 | 20 | 4 | 3 s | held |
+| 2027-01-05 | AA | 338699 | lies-in-consensus | 70 | 70 | 10 | 4 s | held |
+| 2027-01-05 | AA | 338699 | midnight | 120 | 120 | 11 | 2 s | held |
+| 2027-01-05 | AA | 338699 | training-budgets | 1 | 1 | 69 | 0 s | held |
+| 2027-01-05 | AA | 338699 | a-fork | 9 | 9 | 20 | 2 s | held |
+| 2027-01-05 | AA | 338699 | forged-proofs | 43 | 69 | 21 | 2 s | held |
+| 2027-01-05 | AA | 338699 | stepped-clock | 28 | 28 | 1 | 1 s | held |
+| 2027-01-05 | AA | 338699 | training-with-dropouts | 18 | 30 | 41 | 2 s | held |
+| 2027-01-05 | AA | 338699 | wrong-clocks | 75 | 83 | 53 | 3 s | held |
+| 2027-01-05 | AA | 338699 | wrong-clocks-of-7 | 48 | 56 | 55 | 2 s | held |
+| 2027-01-05 | AA | 338699 | uneven-subgroups | 46 | 72 | 50 | 1 s | held |
+| 2027-01-05 | AA | 338699 | prying | 15 | 21 | 4 | 1 s | held |
+| 2027-01-05 | AA | 338699 | damaged-disks | 37 | 37 | 9 | 1 s | held |
+| 2027-01-05 | AA | 338699 | wrong-clocks-years-on | 76 | 84 | 46 | 2 s | held |
+| 2027-01-05 | AA | 338699 | flood | 19 | 19 | 9 | 1 s | held |
+| 2027-01-05 | AA | 338699 | own-results | 9 | 12 | 2 | 0 s | held |
+| 2027-01-05 | AA | 338699 | approvals | 18 | 18 | 13 | 2 s | held |
+| 2027-01-05 | AA | 338699 | self-test | 38 | 56 | 3 | 0 s | held |
+| 2027-01-05 | AA | 338699 | training-through-changes | 11 | 11 | 19 | 0 s | held |
+| 2027-01-05 | AA | 338699 | rotten-ledger | 62 | 62 | 28 | 3 s | held |
+| 2027-01-05 | AA | 338699 | all-at-once | 39 | 51 | 33 | 4 s | held |

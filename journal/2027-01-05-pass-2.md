@@ -82,5 +82,13 @@ The rules and formats changed in place again, and the golden ledger was made aga
 | `make test` on busy cores | 5524790 | passed, in 24 minutes |
 | `make test-e2e`, four times on busy cores | 9769ebb, 3619fb0 | each failed one test, by P105, and no other |
 | `wide.json`, beside `make test` | 2c2e0a7 | passed: 58 of 58 scored, and nothing wrong or lost. It took 29 GB of disk. A member reached 1,065 MiB, which [smaller runs](2027-01-05-floods-again.md) explain in part |
+| `make test`, at a load of about 400 | c9a298e | **failed** one test, which goes by the clock and fails on starved cores with no lie at all: see [S8](bugs/S8-queue-after-a-lie.md#tests). It is unchanged |
+| `make test` on busy cores | a1bdfd4 | **failed** by L143 or L153, which are fixed |
+| `make test` on busy cores | 36bf5b5 | **failed**, since a planted bug quoted code that R101 had changed. It is planted anew |
+| `make test-e2e`, ten times running on busy cores | c9a298e to 1a2f809, each on the latest | all passed |
+| `make demo` | 6edbdfb | passed |
+| `make provable` | 1a2f809 | 123 of 124 proved, with 26 of 26 on each table. The other is W97 |
+| 3,000 fresh worlds of `mixed` | the final rules | held: see [the seeds](2027-01-05-rules-again.md#a-fifth-reading) |
+| the outside check, all 82 scenarios with a fresh seed | 440642f, which has the last fix | all held |
 
-Not run: ten passes of the end-to-end tests in a row, `wide-burst.json`, the rush, and `make provable`.
+Not run on the final code: `make test` on two cores, `wide.json`, `desk-private-faults.json`, the whole of `make test-planted`, and the outside check's older seeds. Never run: `wide-burst.json` and the rush.

@@ -106,6 +106,7 @@ and made the driver's limit on second scores [stricter](bugs/S121-two-teams-hold
 | `TestEveryFeatureTogether` | 757357549240 to 757357549739 | before S130 | held |
 | the same, with the stricter limit | 5184750280 to 5184750779 | with S130 | held |
 | the same | 331365347034 to 331365347533 | with S130 | held |
+| the same | 632939474391 to 632939476390 | with S130 | held |
 | with open claims and restored members | 995978558676 to 995978558691 | with S130 | held |
 
 Later changes to bins and metrics were not in these runs. The last was a trial copy of the driver, which was not kept. Of its models 40% overran somewhere, and some unproved ones never finished. It kept the checks of K, the 75%, subtraction, budgets and the audit,

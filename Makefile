@@ -58,11 +58,12 @@ browser:
 export KNOWN_BUGS_LOG := $(abspath .cache/known-bugs.txt)
 HEAVY := ^($(shell grep '^Test' tools/heavy-tests.txt | paste -sd '|'))$$
 
+# Python's tests keep few cores busy, so on a large machine they run beside the end-to-end ones.
 test: lint build venv browser
 	@: >$(KNOWN_BUGS_LOG)
 	go test -race -timeout 45m -skip '$(HEAVY)' $$(go list ./... | grep -v -e /internal/lab/e2e -e /internal/lab/operator)
-	$(MAKE) --jobs 2 --output-sync test-python example example-survival
-	$(MAKE) test-portable test-e2e test-heavy
+	$(MAKE) --jobs $$(( $$(nproc) < 16 ? 1 : 2 )) --output-sync --old-file build test-e2e test-python example example-survival
+	$(MAKE) test-portable test-heavy
 	@echo "The tests of open bugs:" && sort $(KNOWN_BUGS_LOG)
 
 .PHONY: test-heavy

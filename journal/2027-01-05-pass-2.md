@@ -72,6 +72,13 @@ Three alternating runs of `burst.json`, on a machine of 32 cores that ran nothin
 | scores an hour | 8,783, 12,223, 12,990 | 11,140, 12,186, 11,553 |
 | CPU-seconds a score | 10.5, 8.1, 7.8 | 8.8, 8.3, 8.8 |
 
+The later fixes showed no cost in three more alternating runs, which were noisy. Again no score was wrong or lost.
+
+| | c9a298e | 1cc21f8, with every fix of this pass |
+| --- | --- | --- |
+| scores an hour | 9,395, 9,395, 9,534 | 9,363, 8,804, 11,351 |
+| CPU-seconds a score | 9.9, 9.8, 9.6 | 9.8, 10.2, 8.7 |
+
 The rules and formats changed in place again, and the golden ledger was made again.
 
 ## Other runs
@@ -86,6 +93,7 @@ The rules and formats changed in place again, and the golden ledger was made aga
 | `make test` on busy cores | a1bdfd4 | **failed** by L143 or L153, which are fixed |
 | `make test` on busy cores | 36bf5b5 | **failed**, since a planted bug quoted code that R101 had changed. It is planted anew |
 | `make test-e2e`, ten times running on busy cores | c9a298e to 1a2f809, each on the latest | all passed |
+| `make test`, three times running from clean clones, which overlapped | 4fa38b6, 1cc21f8, f77ffbc | all passed, in 42, 34 and 30 minutes |
 | `make demo` | 6edbdfb | passed |
 | `make provable` | 1a2f809 | 123 of 124 proved, with 26 of 26 on each table. The other is W97 |
 | 3,000 fresh worlds of `mixed` | the final rules | held: see [the seeds](2027-01-05-rules-again.md#a-fifth-reading) |

@@ -5,7 +5,7 @@ runs every node as its own process, breaks nodes under load, records what client
 It was written from the documents, and shares no code with Tallyboard. `make test-outside` runs it.
 
 Every run goes in this file, whether it held or not. No scenario's limits, timing, load or seed may change. A scenario may gain just the
-setting that a fix adds, and each such edit is listed here. The latest runs are those of [pass 2](#pass-2).
+setting that a fix adds, and each such edit is listed here. The latest runs are those of [pass 3](#pass-3).
 
 ## Pass 1
 
@@ -1464,3 +1464,37 @@ This is one seed, and what [the check does not cover](#edits-to-what-was-there) 
 | 2027-01-05 | AA | 338699 | training-through-changes | 11 | 11 | 19 | 0 s | held |
 | 2027-01-05 | AA | 338699 | rotten-ledger | 62 | 62 | 28 | 3 s | held |
 | 2027-01-05 | AA | 338699 | all-at-once | 39 | 51 | 33 | 4 s | held |
+
+## Pass 3
+
+### The judge of D7, in pass 3
+
+D7 excused a score for 30 s after a hospital's fault, and took a lie to end when the check lifted it. But a forger goes on sending the false reports that it has made, and members take those at one in 5 s.
+That gave the false alarm of *all-at-once* with seed 120524. **This edit eases the judge for that case alone, and has not yet had its second reading.**
+
+| file | edit |
+| --- | --- |
+| `consortium.py` | `watch_for_refusals` follows the log of each hospital that runs as the lab's. For each report that f+1 members refuse it writes the event `refused report`, dated by the check's clock. It sends nothing. |
+| `promises.py` | `lies_still_arriving` keeps such an event only if that hospital had a fault `lying`, the tally is no newer than the last that was saved before the lie ended, and it is the first refusal on that tally since the lie was lifted. |
+| `promises.py` | D7 passes over a score only if it lacks that very hospital, and was saved at most 10 s after such a refusal. That is two turns of 5 s. The 30 s after a fault are as they were. |
+| `selftest.py` | Four doctors of *forged-proofs* each miss one condition, and are caught: 11 s, a later tally, a second refusal on one tally, and a score that lacks another hospital. |
+
+With no such event the judge is the old one, so only scenarios with a lab hospital can differ. The history of the false alarm was not kept, and it did not come back in the runs below, though false reports
+were refused up to 37 s after a lie had ended. So its case was planted in a history of *all-at-once*: a score without the forger, saved 3.4 s after a late refusal. That holds, and without the refusal it breaks D7.
+
+### The new scenarios of pass 3
+
+| scenario | what it adds |
+| --- | --- |
+| *reformed-forger* | A hospital forges proofs until it has a backlog of false reports, and turns honest with no restart, under load. |
+| *false-deals* | Of seven members, one deals junk as the key is made. Another deals falsely in eight resharings, with junk, old deals, spoilt ones and another's. Each must be on record once, fresh shares must be dealt, and both liars' shares are then needed. |
+| *aimed-noise* | Three hospitals of seven put the most noise on right answers and none on wrong ones, through crashes and lost disks. D42 wants no gain on average. |
+
+They bring three more edits, which also want a second reading. No limit, timing, load or seed of an earlier scenario changed.
+
+- B4 and D11 measure noise by `spread`, and not by the stated σ. It is that σ unless a hospital in the score aims its noise, which threat-model.md says widens it. No earlier scenario has one in a score with noise.
+- D25 and D33 gained a condition each, on events that only *false-deals* writes.
+- `liars.py` has `consortium_id` as a function of its own, with the same lines.
+
+In the two runs of *false-deals* that ended while it was written, 14 of the 16 false deals in resharings came before their ceremony's end. In those of *aimed-noise* the counts moved by −0.02 and −0.03 standard deviations, where 0.24 would be caught.
+**Not covered:** a deal that is good but for one member's share, which takes a prover; aimed noise in bins; and a second draw of noise.

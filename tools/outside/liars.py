@@ -51,6 +51,14 @@ def refusal(rng):
     return state_pb2.Refusal(reason=f"REASON_{rng.choice(REASONS)}", message="a lie", day=rng.randrange(30000))
 
 
+def consortium_id():
+    genesis = json_format.Parse(read("trust.json"), entry_pb2.Genesis())
+    for card in genesis.members:
+        card.api_address = card.ledger_address = ""
+    genesis.ClearField("handovers")
+    return digest("consortium", genesis.SerializeToString())
+
+
 class Identity:
     """A node's signing key, and a certificate for it."""
 
@@ -75,13 +83,9 @@ class Fronts:
     def __init__(self, consortium):
         self.consortium, self.history, self.lying = consortium, consortium.history, set()
         self.answers, self.reports = collections.defaultdict(list), collections.defaultdict(dict)
-        genesis = json_format.Parse(read("trust.json"), entry_pb2.Genesis())
-        for card in genesis.members:
-            card.api_address = card.ledger_address = ""
-        genesis.ClearField("handovers")
         real = ssl.get_server_certificate((consortium.network.address["m0"], API_PORT))  # its subject names the versions that it speaks
         subject = x509.load_pem_x509_certificate(real.encode()).subject
-        self.identities = {node: Identity(node, digest("consortium", genesis.SerializeToString()), subject) for node in consortium.members + consortium.hospitals}
+        self.identities = {node: Identity(node, consortium_id(), subject) for node in consortium.members + consortium.hospitals}
         self.identities |= {team: Identity(team, self.identities["m0"].consortium_id, subject, "teams") for team in consortium.teams}
         self.callers = {}
         for caller in consortium.hospitals + [CLIENTS]:

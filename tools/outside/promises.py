@@ -17,6 +17,7 @@ Finding = collections.namedtuple("Finding", "promise held detail")
 TITLES, CHECKS = {}, []
 QUOTA = 20
 STALL = 30  # seconds for which work may wait with nothing done, while a quorum and every hospital are up
+TWO_TURNS = 10  # seconds; members take one report in 5 s from a hospital that has sent many false ones
 UNKNOWN = {"unreachable", "hung", "crashed"}  # outcomes of a call that are no refusal
 
 
@@ -154,6 +155,17 @@ def noisy_scores(h):
                 yield score, true.ravel(), (score["signed"]["matrix"] - true).ravel(), 0
 
 
+def aimers(h, score):
+    """The hospitals in a score that aim their noise. They do so from the opening until all is published."""
+    return {e["node"] for e in h.of["lie"] if e["how"] == "skew"} & set(score["hospitals"])
+
+
+def spread(h, score):
+    """The standard deviation of a score's noise: the stated one, but that each hospital which aims its own is four widths from the middle."""
+    sigma, width = score["privacy"]["sigma"], score["privacy"]["width"]
+    return math.sqrt(sigma ** 2 + len(aimers(h, score)) * (16 * width ** 2 - 4 * width * (width + 1) / 3))
+
+
 def stalls(h):
     """For each time that work waited in a working period: the longest wait with nothing done, and when that began."""
     aside, periods = set_aside(h), h.working_periods()
@@ -219,7 +231,7 @@ def exactly_the_sum(h):
         bound = 4 * score["privacy"]["width"] * len(score["hospitals"]) + doubtful
         yield np.abs(noise).max() <= bound and score["records"] == true.sum(), f"tally {score['tally']} is {np.abs(noise).max()} from the clear; noise can add {bound}"
         if not doubtful:
-            along, length = along + noise @ true / score["privacy"]["sigma"], length + true @ true
+            along, length = along + noise @ true / spread(h, score), length + true @ true
     if length:
         yield abs(along) < 6 * math.sqrt(length), f"the noise follows the true counts, by {along / math.sqrt(length):.1f} standard deviations"
 
@@ -436,13 +448,27 @@ def recovery(h):
         yield "answer" in c, describe(h, c)
 
 
+def lies_still_arriving(h):
+    """Each false report that was refused only after its hospital's lie was lifted: the hospital, when the lie began, and when that was refused.
+    It must be on a tally from before the lie's end, and the first refusal there since, for the hospital then makes that report anew."""
+    for fault in (f for f in h.faults if f["how"] == "lying"):
+        newest = max((c["answer"]["tally"] for c in h.confirmed if seconds(c["answer"]["saved"]) <= fault["ended"]), default=0)
+        refused = {}
+        for e in h.of["refused report"]:
+            if e["node"] == fault["node"] and e["tally"] <= newest and fault["lifted"] < e["at"]:
+                refused.setdefault(e["tally"], e["at"])
+        yield from ((fault["node"], fault["began"], at) for at in refused.values())
+
+
 @promise("D7", "With no fault at any hospital, the cohort is everyone, whatever befalls the members.")
 def nobody_healthy_is_left_out(h):
+    late = list(lies_still_arriving(h))
     for score in h.scores.values():
         start, end = seconds(score["saved"]) - 30, seconds(score["published"])
         if not h.stay_out(score["challenge"]) and not any(f["node"] in h.setup["hospitals"] and f["began"] <= end + 5 and start <= f["ended"] for f in h.faults):
             absent = h.everyone(score) - set(score["hospitals"])
-            yield not absent, f"tally {score['tally']}, published at {h.when(end)}, leaves out {sorted(absent)}"
+            if not any(node in absent and began <= end + 5 and seconds(score["saved"]) <= refused + TWO_TURNS for node, began, refused in late):
+                yield not absent, f"tally {score['tally']}, published at {h.when(end)}, leaves out {sorted(absent)}"
 
 
 TITLES["D8"] = "An absent hospital costs one wait, and scores go on without it."
@@ -494,7 +520,7 @@ def noise_is_as_stated(h):
         width = privacy.get("width", 0)
         yield (privacy["kind"] == "noisy") == noisy and math.isclose(privacy["sigma"] ** 2, len(score["hospitals"]) * 4 * width * (width + 1) / 3), \
             f"tally {score['tally']} states {privacy}"
-    z = np.concatenate([[]] + [noise / score["privacy"]["sigma"] for score, _, noise, doubtful in noisy_scores(h) if not doubtful])
+    z = np.concatenate([[]] + [noise / spread(h, score) for score, _, noise, doubtful in noisy_scores(h) if not doubtful])
     if len(z) >= 200:
         yield abs(z.mean()) < 6 / math.sqrt(len(z)), f"the mean of {len(z)} draws of noise is {z.mean():.3f} standard deviations"
         yield abs((z * z).mean() - 1) < 6 * math.sqrt(2 / len(z)) + 0.02, f"{len(z)} draws of noise have {(z * z).mean():.2f} times the stated variance"
@@ -684,6 +710,8 @@ def change_of_members(h):
             # t was the quorum already, so only the roster's number shows that the change was carried out.
             due = min(shown["answer"]["roster"] for shown in h.calls if shown["command"] == "consortium" and "answer" in shown) + len(h.of["newcomer"]) + 1
             yield c["answer"]["roster"] >= due, f"in the end the roster is number {c['answer']['roster']}, so no fresh shares were dealt"
+    for e in h.of["fresh shares"]:
+        yield e["after"] > e["before"], f"at {h.when(e['at'])} the roster is still number {e['after']}, so a false deal has held fresh shares up"
 
 
 @promise("D26", "Only f+1 members set a submission aside, only before its seal, and it is then never scored.")
@@ -765,6 +793,18 @@ def false_reports(h):
     for c in (c for c in h.closing("consortium") if "answer" in c):
         for node in {e["node"] for e in h.of["lie"] if e["how"] in ("swapped counts", "copied", "flipped inference", "copied inference", "favour", "cheat", "recommit")}:
             yield any(lie["name"] == node for lie in c["answer"]["lies"]), f"{node} signed false proofs, and is not on record"
+        for e in (e for e in h.of["lie"] if e["about"] == "deal"):
+            listed = [lie for lie in c["answer"]["lies"] if (lie["name"], lie["what"]) == (e["node"], f"bad deal in key generation {e['ceremony']}")]
+            yield len(listed) == 1, f"{e['node']} dealt {e['how']!r} in ceremony {e['ceremony']}, and is on record for that {len(listed)} times"
+
+
+@promise("D42", "No hospital moves a score's average by its noise. D11 shows that it did send the extremes.")
+def noise_cannot_be_aimed(h):
+    gains = [(2 * np.eye(len(score["matrix"])).ravel() - 1) * noise / spread(h, score) for score, _, noise, _ in noisy_scores(h) if aimers(h, score)]
+    if gains:
+        z = np.concatenate(gains)
+        yield len(z) >= 200, f"only {len(z)} counts had aimed noise, so the scenario shows nothing"
+        yield abs(z.mean()) < 6 / math.sqrt(len(z)), f"aimed noise moved {len(z)} counts by {z.mean():.3f} standard deviations on average"
 
 
 def pried(h, about):

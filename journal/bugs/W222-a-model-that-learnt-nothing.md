@@ -1,6 +1,6 @@
 # W222: a trained model that gives all records nearly the same scores can be refused a proof
 
-**Status:** open. A trained model that has learnt so little that it gives all records nearly the same scores can be refused by a challenge that requires proofs.
+**Status:** open. Fixed in part in pass 3. A trained model whose centres and scales are far from the features' own, or a network whose scores all but never vary, can still be refused by a challenge that requires proofs.
 
 ## How it showed
 While [W181](W181-weights-that-noise-has-swamped.md) was being fixed, jobs without noise were run in the clear on the digits. On tight scales, softmax was refused after one round with the least `learning_rate` and `clip`.
@@ -14,14 +14,28 @@ though their jobs pass `train check`. Their inputs hardly vary, but why each was
 Drift is limited as a share of how far the scores vary. The integer model's tables and steps have errors of a fixed size, and these scores hardly vary.
 
 ## Fix
-None.
+In part. If no divisor lets the model be proved, its file multiplies the logits by the least power of two that does, about the challenge's threshold. `train` and `verify` say so.
+Admission is unchanged, and so is every file that could be proved before.
+
+360 jobs were run in the clear on the digits and on breast cancer, on tight and default scales: softmax and networks of 1 to 16 units, for 1 to 20 rounds, from the least `learning_rate` and `clip` to 20 and 64.
+Ten had been refused. All are now proved, those ten with a factor of 2 or 4.
+
+What is left showed only with random weights. Of 675 such models, 32 are refused, all with centres off the features' scales, or 70,000 times their own scales. So are 19 others, networks whose weights
+have a standard deviation of 0.001 or less in both layers, which is far below where a job starts them. There the drift grows with the factor as the spread does. A model whose weights are all 0 is refused too.
 
 ## Tests
-`export.TestAModelThatHasLearntNothingCanBeProved`, which is marked as expected to fail.
+`export.TestAModelThatHasLearntNothingCanBeProved` and `export.TestMultipliedLogitsKeepEveryClass` were seen to fail without the fix.
+`export.TestAJobWhoseInputsAreNearlyAllClippedIsRefusedOrCanBeProved` is marked as expected to fail.
+
+**Tests that changed.** The first has lost its mark. Others take the divisor as a `float64`, and check what they did before.
 
 ## Cost
-None.
+Such a file's probabilities are surer than what was learnt, so its Brier score and calibration are not those of the weights. A checked job has the new field `logits_multiplied_by`.
+For a model that nothing mends, the search takes twice as long: up to 3 s with 64 features and ten classes.
 
 ## What was tried and failed
-Dividing the logits does not help, since the spread shrinks with them. Multiplying them was not tried, since the file would then claim more than was learnt. Nor was waiving the limit for small drifts:
-a two-faced file can scale its scores down.
+Dividing the logits does not help, since the spread shrinks with them. The limit was not waived for small drifts, since a two-faced file can scale its scores down.
+`train check` could refuse a job whose centres are off the scales, before it spends anything. That was not built: most such models are proved, and one such centre among good ones does no harm.
+
+## Attempts to break the fix
+Its author's are the random weights above.

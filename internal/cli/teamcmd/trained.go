@@ -110,6 +110,9 @@ func writeTrained(w io.Writer, t *jobreceipt.Trained) {
 	if t.LogitsDividedBy != 0 {
 		fmt.Fprintf(w, "logits\tdivided by %d, or the weights would be too large to prove; classes are the same, but risks are nearer to where the class changes\n", t.LogitsDividedBy)
 	}
+	if t.LogitsMultipliedBy != 0 {
+		fmt.Fprintf(w, "logits\tmultiplied by %d, or the scores would vary too little to prove; classes are the same, but risks are surer than what was learnt\n", t.LogitsMultipliedBy)
+	}
 }
 
 // verifyJob checks a job's receipt and, unless modelFile is empty, that this is its model.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
@@ -19,17 +20,22 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// maxDivisor bounds the search below. With sound scaling, the largest weights that training allows need about 2^12.
-const maxDivisor = 1 << 30
+// maxFactor bounds the search below, both ways. With sound scaling, the largest weights that training allows need about 2^12.
+const maxFactor = 1 << 30
 
 // ONNX returns the model with these weights. They are exact in the file, but it rounds otherwise
 // than training does, so a record on the very edge between two classes may fall on the other side.
 //
 // Rounding grows with the weights, and the limit of drift does not. So where a model could not otherwise be proved, the file divides
 // its logits by the least power of two that lets it be. It does so about the challenge's threshold, so that no record's class changes.
-func ONNX(plan *training.Plan, challenge *wire.ChallengeSpec, weights []int64) (file []byte, divisor int) {
-	for divisor = 1; len(challenge.Scales) > 0 && divisor <= maxDivisor; divisor *= 2 {
-		if file := write(plan, challenge, weights, divisor); converts(challenge, file) {
+// The integer model also has errors of a fixed size, which swamp scores that hardly vary. So if no such divisor helps, it tries those below 1.
+func ONNX(plan *training.Plan, challenge *wire.ChallengeSpec, weights []int64) (file []byte, divisor float64) {
+	var larger, smaller []float64
+	for factor := 2.0; factor <= maxFactor; factor *= 2 {
+		larger, smaller = append(larger, factor), append(smaller, 1/factor)
+	}
+	for _, divisor := range slices.Concat([]float64{1}, larger, smaller) {
+		if file := write(plan, challenge, weights, divisor); len(challenge.Scales) == 0 || converts(challenge, file) {
 			return file, divisor
 		}
 	}
@@ -71,7 +77,7 @@ func Check(plan *training.Plan, challenge *wire.ChallengeSpec) (err error) {
 	return fmt.Errorf("this job's model could not be submitted; take a smaller one, or centres and scales that fit the features: %w", err)
 }
 
-func write(plan *training.Plan, challenge *wire.ChallengeSpec, weights []int64, divisor int) []byte {
+func write(plan *training.Plan, challenge *wire.ChallengeSpec, weights []int64, divisor float64) []byte {
 	b, features := onnx.NewBuilder(), len(challenge.Features)
 	x := input(b, challenge)
 	x = b.Op("Sub", []string{x, b.Constant(onnx.NewTensor(plan.Spec.Centres, features))})
@@ -80,8 +86,8 @@ func write(plan *training.Plan, challenge *wire.ChallengeSpec, weights []int64, 
 	for i, layer := range plan.Layers {
 		one, shift := float64(training.One), 0.0
 		if i == len(plan.Layers)-1 {
-			one *= float64(divisor)
-			shift = float64(binning.Logit(binning.Threshold(challenge.Targets[0])) * (1 - 1/float64(divisor)))
+			one *= divisor
+			shift = float64(binning.Logit(binning.Threshold(challenge.Targets[0])) * (1 - 1/divisor))
 		}
 		x = b.Op("Clip", []string{x, scalar(b, floor), scalar(b, training.MaxActivation)})
 		x, floor = dense(b, x, layer, weights, one, shift), 0

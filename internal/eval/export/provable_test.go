@@ -57,7 +57,7 @@ func (j noisyJob) end(spec *wire.ChallengeSpec) (*training.Plan, []int64) {
 }
 
 // canBeProved returns what the file divides its logits by.
-func (j noisyJob) canBeProved(t *testing.T) int {
+func (j noisyJob) canBeProved(t *testing.T) float64 {
 	spec := onDefaultScales(j.features, j.classes)
 	plan, weights := j.end(spec)
 	file, divisor := export.ONNX(plan, spec, weights)
@@ -70,7 +70,7 @@ func (j noisyJob) canBeProved(t *testing.T) int {
 func TestAModelThatWasTrainedWithNoiseCanBeProved(t *testing.T) {
 	for _, j := range []noisyJob{{"softmax", 0, 30, 2, 23}, {"softmax", 0, 64, 10, 6}, {"logistic", 0, 500, 2, 1}, {"network", 16, 30, 2, 11}, {"network", 16, 64, 10, 6}} {
 		if divisor := j.canBeProved(t); divisor != 1 {
-			t.Errorf("%+v: its logits are divided by %d", j, divisor)
+			t.Errorf("%+v: its logits are divided by %v", j, divisor)
 		}
 	}
 }
@@ -88,7 +88,7 @@ func TestDividedLogitsKeepEveryClassAndNoAmendmentChangesThem(t *testing.T) {
 	plan, weights := noisyJob{"network", 16, features, 10, 23}.end(spec)
 	file, divisor := export.ONNX(plan, spec, weights)
 	if divisor != 16 {
-		t.Errorf("its logits are divided by %d", divisor)
+		t.Errorf("its logits are divided by %v", divisor)
 	}
 	values := make([]float32, records*features)
 	for i := range values {
@@ -109,7 +109,7 @@ func TestDividedLogitsKeepEveryClassAndNoAmendmentChangesThem(t *testing.T) {
 	}
 	spec.Scales = nil
 	if _, divisor := export.ONNX(plan, spec, weights); divisor != 1 {
-		t.Errorf("where nothing is proved, its logits are divided by %d", divisor)
+		t.Errorf("where nothing is proved, its logits are divided by %v", divisor)
 	}
 }
 
@@ -128,7 +128,7 @@ func TestDividedLogitsKeepEveryClassAtTheOrganisersThreshold(t *testing.T) {
 		}
 		table := must(sandbox.NewFeatures(values, features))
 		defer table.Close()
-		classes := func() (above []bool, divisor int) {
+		classes := func() (above []bool, divisor float64) {
 			file, divisor := export.ONNX(plan, spec, weights)
 			predictions := must(pool.Run(t.Context(), must(model.Admit(file, model.TaskOf(spec))), table, 1))
 			for i := range records {
@@ -146,7 +146,7 @@ func TestDividedLogitsKeepEveryClassAtTheOrganisersThreshold(t *testing.T) {
 			}
 		}
 		if divisor == 1 || changed > 0 {
-			t.Errorf("%s: dividing by %d changes the class of %d records", j.model, divisor, changed)
+			t.Errorf("%s: dividing by %v changes the class of %d records", j.model, divisor, changed)
 		}
 	}
 }
@@ -193,11 +193,55 @@ func TestOnlyAJobThatCannotGiveAnAdmittedModelIsRefused(t *testing.T) {
 
 // The weights are so small that all records get nearly the same scores.
 func TestAModelThatHasLearntNothingCanBeProved(t *testing.T) {
+	spec := onTightScales(64, 10)
+	plan, weights := noisyJob{"network", 16, 64, 10, 0.01}.end(spec)
+	file, _ := export.ONNX(plan, spec, weights)
+	if _, err := proving.Admit(spec, file, nil); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestMultipliedLogitsKeepEveryClass(t *testing.T) {
+	const records, features = 500, 64
+	pool, random := must(sandbox.NewPool(sandbox.Options{})), rand.New(rand.NewPCG(3, 4))
+	defer pool.Close()
+	values := make([]float32, records*features)
+	for i := range values {
+		values[i] = float32(random.IntN(31))
+	}
+	table := must(sandbox.NewFeatures(values, features))
+	defer table.Close()
+	for _, j := range []noisyJob{{"softmax", 0, features, 10, 0.0001}, {"network", 16, features, 10, 0.01}} {
+		spec := onTightScales(features, j.classes)
+		plan, weights := j.end(spec)
+		file, divisor := export.ONNX(plan, spec, weights)
+		if divisor >= 1 {
+			t.Errorf("%+v: its logits are divided by %v", j, divisor)
+		}
+		spec.Scales = nil
+		learnt, _ := export.ONNX(plan, spec, weights)
+		got := must(pool.Run(t.Context(), must(model.Admit(file, model.TaskOf(spec))), table, 1))
+		want := must(pool.Run(t.Context(), must(model.Admit(learnt, model.TaskOf(spec))), table, 1))
+		for i := range records {
+			if got.At(i).Failed || got.At(i).Class != want.At(i).Class {
+				t.Fatalf("%+v: record %d gets %+v, want class %d", j, i, got.At(i), want.At(i).Class)
+			}
+		}
+	}
+}
+
+// The centres are far off the features' scales, so the job clips every value but the greatest. No factor mends that.
+func TestAJobWhoseInputsAreNearlyAllClippedIsRefusedOrCanBeProved(t *testing.T) {
 	if bugtest.StillOpen(t, "W222") {
 		return
 	}
 	spec := onTightScales(64, 10)
-	plan, weights := noisyJob{"network", 16, 64, 10, 0.01}.end(spec)
+	job := jobfile.File{Model: "softmax", ExactSums: true, Scaling: map[string][2]float32{"*": {125, 6}}}
+	plan := must(job.Plan(spec))
+	if export.Check(plan, spec) != nil {
+		return
+	}
+	_, weights := noisyJob{"softmax", 0, 64, 10, 10}.end(spec)
 	file, _ := export.ONNX(plan, spec, weights)
 	if _, err := proving.Admit(spec, file, nil); err != nil {
 		t.Error(err)

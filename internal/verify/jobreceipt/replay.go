@@ -55,6 +55,8 @@ type Trained struct {
 	Weights   []int64 `json:"-"`
 	// LogitsDividedBy is 0 unless the weights are so large that the file had to divide its logits, to be proved.
 	LogitsDividedBy int `json:"logits_divided_by,omitempty"`
+	// LogitsMultipliedBy is 0 unless the scores vary so little that the file had to multiply them, to be proved.
+	LogitsMultipliedBy int `json:"logits_multiplied_by,omitempty"`
 
 	Steps     []receipt.Step `json:"steps"`
 	NotProved []string       `json:"not_proved"`
@@ -167,8 +169,13 @@ func (r *Replay) Finish() (*Trained, error) {
 		Hospitals: []string{}, NotProved: NotProved,
 	}
 	written := "from the last weights"
-	if divisor > 1 {
-		t.LogitsDividedBy, written = divisor, fmt.Sprintf("from the last weights, with its logits divided by %d", divisor)
+	switch {
+	case divisor > 1:
+		t.LogitsDividedBy = int(divisor)
+		written += fmt.Sprintf(", with its logits divided by %d", t.LogitsDividedBy)
+	case divisor < 1:
+		t.LogitsMultipliedBy = int(1 / divisor)
+		written += fmt.Sprintf(", with its logits multiplied by %d", t.LogitsMultipliedBy)
 	}
 	if !r.Plan.Exact() {
 		t.Epsilon = new(privacy.Epsilon(r.Plan.Cost(), job.Spec.Delta))

@@ -53,6 +53,15 @@ It ran on real nodes and three busy cores. Scores had noise at an ε of 8 for 30
 
 Circuits large enough for the members' large room, long proofs on a sample, and the timing of training rounds were not part of it. The hospitals of the training jobs also allowed exact counts on their test sets, which no job used.
 
+## Pass 3: files and their integer models
+
+Random forests with unused sums were held against their drift ([W290](bugs/W290-unused-sums-of-a-forest.md)), and files of many small forests against the time of admission
+([W292](bugs/W292-bagging-on-thousands-of-features.md)). Neither search found a bug. Both used one thread of ONNX Runtime on one kind of processor, and no forest that averages.
+
+Honest models were converted before and after each change: 450 conversions of soft votes ([W291](bugs/W291-a-soft-vote-of-two.md)), 54 of networks on genes ([W243](bugs/W243-curves-on-thousands-of-features.md)),
+and 360 training jobs ([W222](bugs/W222-a-model-that-learnt-nothing.md)). The votes and networks all had two classes, and the jobs had no noise. `make provable` was not run:
+its entries do not go through the Python package, and none has a sum of 512 features.
+
 ## What is left
 
 - A proved forest that is too small to be padded takes up to about 5% longer on varied records. The second step of a proof differed by up to 8% in one of four shapes, and by 3% or less in the others. That was not told from the machine's noise, or attacked.

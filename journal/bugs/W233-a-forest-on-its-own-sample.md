@@ -13,7 +13,7 @@ The bins are fitted to records that the model [cannot know by heart](W66-bins-on
 The message says that, and asks for labelled records that the model has not seen. The stop stays, since the program cannot tell such a model from one that is as sure on all records.
 
 ## Tests
-`trial.TestAModelThatIsStoppedForItsBinsIsToldToTryOtherRecords` holds the words, which the old message lacked. On real nodes, all three forests that were stopped passed with such records.
+`trial.TestAModelThatIsStoppedForItsBinsIsToldToTryOtherRecords` holds the words, and was seen to fail with the old message. On real nodes, all three forests that were stopped passed with such records.
 
 ## Cost
 Of 15 forests on three real tables in 32 bins, three were stopped. None of 34 was in the default bins for exact counts.

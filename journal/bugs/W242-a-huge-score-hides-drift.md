@@ -9,6 +9,13 @@ another class than the integer model to 459 of 2,000 records that filled the sca
 The score is right for the integer model, and no receipt calls the file proved ([W8](W8-the-file-is-not-proved.md)). But promise 130 is broken. When the promises were frozen, its source made an exception for a difference
 in a narrow part of wide scales. These scales are tight, and only the huge score is in a narrow part.
 
+### What was promised, and what is said
+As frozen, promise 130 was: "A file whose rounding could take it far from its integer model is not proved." Its source measured that in scores, as a share of their spread, and did not speak of ties.
+The files that are left keep those limits: the forest below is within 0.000004 of its spread. But a class can turn on the last bit, and D68 of the frozen list promises the same class for 99.5% of records.
+
+The score, the receipt and the board speak only of the integer model, and a receipt says that the file "is not proved, and may behave otherwise". With a sample, `model check` gives the share of records on which the two agree, and warns if it is low.
+So the one who can be misled is whoever deploys the submitted file in place of the export. On tied records they can get the other class, or another order, from risks that are all but the same.
+
 ## Cause
 Every limit but that at the origin is a share of the scores' spread, which is their range at 32 fixed records. One of those can have any score.
 
@@ -24,7 +31,7 @@ once its votes were rounded as the Python package does. And the shares above can
 ## Tests
 `quantize.TestAHugeScoreAtOneProbeCannotHideADifferenceElsewhere` and `quantize.TestHugeScoresForManyRecordsCannotHideADifferenceOnTheRest` were seen to fail without the fix.
 `quantize.TestAPointsScoreInTenthsIsProved` and `quantize.TestAForestWhoseTiesAreJustUnderAHalfIsProved` hold the other side.
-`quantize.TestAHugeScoreCannotHideHowTheFileBreaksTies` is marked as expected to fail.
+`quantize.TestAHugeScoreCannotHideHowTheFileBreaksTies` and `quantize.TestAForestsFileBreaksTiesAsItsIntegerModelDoes` are marked as expected to fail.
 
 **Tests that changed.** The first has lost its mark.
 
@@ -46,6 +53,23 @@ Each of three earlier attempts drew 1,024 records by the integer model's hash, a
 - The same for models with no hidden layer alone refused one. But a file need only add one ReLU.
 
 Admission would have to run the file, and runtimes do not round alike.
+
+### Pass 3: no integer model can agree with an ordinary forest's file on its ties
+scikit-learn's forests were fitted on half of the Rotterdam table, exported by skl2onnx, and run in ONNX Runtime on those of its 2,982 records whose votes tie. The library gives each of them class 0.
+
+| trees | ties | class 1, with one thread | class 1, with two threads |
+| --- | --- | --- | --- |
+| 20 | 91 | 91 | 1 in a batch, and 91 one at a time |
+| 100, the default | 23 | 0 | 0 in a batch, and 16 one at a time |
+
+So one file in one runtime gives a record either class. Neither running the file at admission nor copying its arithmetic can settle that, and the default forest is one of the 26 models that must stay proved.
+
+- Admitting ties only if a margin breaks them, which the Python package would add, comes to counting them in every other file. That refused 14 conversions of the usual entries, on default, fitted and tight scales: forests, extra trees and bagging.
+- Excusing only the ties of votes would pass the first marked test, and gain nothing. The second is a plain forest of 20 trees with no huge score, and differs on 982 of 2,000 records.
+- A limit on ties that the file does not add up exactly was not built. It would have to allow the 97 in 1,024 that a default forest has reached, so a file could still differ on a tenth of all records.
+
+Ties thus have no full fix while plain forests are proved. The share of 1 in 16 with a hidden layer is different. At 1 in 64, none of the usual entries of `make test` is refused, but 75 other honest conversions were,
+as above. A closer bound, worked out for each drawn record, might allow a lower share, though never none. That is left to try.
 
 ## Attempts to break the fix
 Its author built 2,640 files, of both kinds, with a huge score for an eighth to nearly all of the records. The worst that was admitted gave another class to 1,391 of 4,000 records before the fix.

@@ -1,6 +1,6 @@
 # W243: an honest layer of curves on thousands of features can be refused a proof
 
-**Status:** open. An honest network with one hidden layer on some 2,000 features or more can be refused a proof.
+**Status:** open. Fixed in part in pass 3. An honest network with one hidden layer on some 1,000 features or more is often refused a proof if the team exports it by hand, and now and then from Python.
 
 ## How it showed
 Pipelines from scikit-learn, XGBoost and LightGBM were trained on nine real tables, and converted on default, fitted and tight scales, before and after the fix of [W191](W191-a-steep-curve-magnifies-rounding.md).
@@ -15,17 +15,27 @@ where 103 to 212 of 1,024 records lie within the drift of the other class, and 6
 The worst case of a `float32` sum grows with its terms, and that fix charges it about nine times as much.
 
 ## Fix
-None. W191's fix stays, since a refusal costs no quota and gives no wrong answer.
+In part, by making both errors smaller. No limit or charge has changed. Where inference is proved, the Python package has a model's first matrix product add up in `float64`, if it has 512 inputs or more.
+And the integer model gives 5 more bits to a sum of 512 features or more, since the rounding of its weights adds up too.
+
+Six kinds of network were trained on three tables of 1,000 to 4,000 genes, and converted on default, fitted and tight scales. Of those 54 conversions, 37 were refused. With `float64` alone 11 are, and with both 2.
+Files that add up in `float32` gain little: 35 are still refused. None lost its proof.
+
+W191's fix stays, since a refusal costs no quota and gives no wrong answer.
 
 ## Tests
-`quantize.TestALayerOfTanhsOnThousandsOfFeaturesIsProved`, which is marked as expected to fail. It passes without W191's fix.
+`test_a_network_on_very_many_features_is_proved`, in `python/tests/test_tables.py`, was seen to fail without the first part.
+`quantize.TestALayerOnThousandsOfFeaturesThatAddsUpInFloat64IsProved` and a new vector were seen to fail without the second.
+`quantize.TestALayerOfTanhsOnThousandsOfFeaturesIsProved`, whose file adds up in `float32`, is marked as expected to fail. It passes without W191's fix.
 
 ## Cost
-None.
+The published rule changes for sums of 512 or more features and tests of them, and so do the digests of such integer models. Their proofs have up to 5 more bits for each such sum. No earlier vector changes.
+The file's own cost nearly doubles, from 24,000 to 43,000 for 100 units on 4,000 features. So the package leaves a matrix of over 524,288 weights as it is.
 
 ## What was tried and failed
 The tightest bound on a curve's mean slope is 2√2 times its size over the sum's width, where 4 is charged. That left six of the ten refused. Allowing for no crowding at all left four, and would give up much of W191's fix on fine scales.
 The closer bound of [W244](W244-a-tree-on-a-sum-with-a-year.md) changed no verdict on the genes.
 
 ## Attempts to break the fix
-There is no fix.
+Its author's. Every conversion above that is proved gives the library's class to all real records, and its file's to all of 1,024 drawn ones.
+Through a real client on 520 features, a forest behind a PCA, a regression behind an SVD, a deeper network, a vote, and a classifier beside a regressor were all proved.

@@ -24,3 +24,6 @@ Nothing.
 ## Attempts to break the fix
 Its author's are those conversions and the entries of `make provable`. A second reading found nothing: a forest's sums are consecutive units, so each finds its own charge,
 and a forest that is too wide ends as any other refused one does.
+
+In pass 3, 1,500 random files each read one sum from each of up to three forests, of 3 to 100 sums, with large leaves that cancel and up to 400 small ones, in any order. 1,239 were proved.
+On 64 records each, ONNX Runtime was never further from the integer model than 0.61 of the drift. The charge follows the trees' order, and admission refuses a file that does not list them in the order of their ids.

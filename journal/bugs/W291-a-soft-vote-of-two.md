@@ -1,6 +1,6 @@
 # W291: an equal soft vote of a logistic regression and one tree is refused a proof
 
-**Status:** open. An honest soft vote of two members with equal weights, such as a logistic regression and one tree, is often refused a proof, and must be given unequal weights.
+**Status:** open. Fixed in part in pass 3. An honest soft vote with equal weights is often refused a proof if the team exports it by hand, and now and then from Python if it has no trees.
 
 ## How it showed
 The fix of [W242](W242-a-huge-score-hides-drift.md) brought it. Some 60 pipelines went through the Python package on seven tables, and were converted on default, fitted and tight scales, before that fix and after it.
@@ -12,18 +12,30 @@ Over most of a wide scale the sigmoid is all but 0 or 1, and so is the tree. Whe
 So the refusal is true of the scales: on default ones, seven of eight such files gave another class than their integer models to from 169 to 308 of 1,024 drawn records. Real records seldom lie there, but admission cannot know that.
 
 ## Fix
-None. The refusal now says to give the members unequal weights. With 2 to 1, 3 to 2 or 2 to 3, all 36 conversions were proved. So were the votes of a regression and a forest, and of all three.
+In part. Where inference is proved, the Python package gives trees, forests and bagged trees 1/512 more weight in a soft vote with other models, on two classes. A curve is never quite as sure as a tree,
+so the library decides such records in the same way, and the margin is now wider than the drift. Admission is unchanged.
+
+25 kinds of vote were trained on six tables, and converted on default, fitted and tight scales. Of those 450 conversions, 93 were refused, and now 2 are: both are votes of two logistic regressions.
+None lost its proof. Each of those that the package changes gives the library's class to over 99.6% of the real records, and its file's to all but at most 4 of 1,024 drawn ones.
+
+For a file that is exported by hand, the refusal says to give the members unequal weights. With 2 to 1, 3 to 2 or 2 to 3, all 36 conversions were proved. So were the votes of a regression and a forest, and of all three.
 The fix of W242 was not undone, since it stops files that differ with no warning.
 
 ## Tests
-`quantize.TestASoftVoteOfALogisticRegressionAndATreeIsProved` is marked as expected to fail.
+`test_a_soft_vote_with_equal_weights_is_proved`, in `python/tests/test_tables.py`, was seen to fail without the fix for each of its three votes.
+`quantize.TestASoftVoteOfALogisticRegressionAndATreeIsProved`, whose file is written by hand, is marked as expected to fail.
 
 ## Cost
-Nothing has changed but the advice.
+Such a vote's risks move by up to 0.0005. On breast cancer its Brier score moved by at most 0.0003, and its AUROC by about 0.0001. The package still holds the file against the library on the sample.
 
 ## What was tried and failed
 Counting only the rarer class, as for forests, where a margin is made of forests and curves. That left 8 of the 17 refused, since the members disagree both ways, and it gives a hostile file more room.
-Excusing such records would admit files that do differ on a quarter of them. A table that reaches 0 and 1 where a float32 does would change the integer model of everything with a sigmoid, and was not tried.
+Excusing such records would admit files that do differ on a quarter of them. 
+A table that reaches 0 and 1 at logits of ±18, about where a float32 does, left 29 of the 93 refused, and two of the files that it admitted differed from their integer models on over 16 of 1,024 drawn records.
+It turns these records into ties, which are excused without being checked ([W242](W242-a-huge-score-hides-drift.md)), and it would change the integer model of everything with a sigmoid. It was not kept.
+
+Shifting weight between two curves helps only if it goes to the surer one, which the package cannot tell. Taking it from the first had four votes of a regression and XGBoost refused, which had been proved.
 
 ## Attempts to break the fix
-There is no fix.
+Its author's. Through a real client on breast cancer, 14 votes were checked before and after, with weights of 0 and of 10 to 1, a nested vote, AdaBoost and bagged regressions. Three more are proved, and none fewer.
+Three of the 14 are stopped, as they were, by the package's own check: their regressions are so sure that 32 bits lose the library's classes or order.

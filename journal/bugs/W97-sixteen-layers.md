@@ -9,6 +9,8 @@ the same figures for the same file.
 ## Cause
 The estimate of what the file's own rounding can do in 32 bits is itself over the limit, at 0.065 to 0.092.
 
+The wide network of the second test has another cause. Its drift is 0.094 from the integer model's rounding alone, since 35 bits in each activation leave few for the next layer's weights.
+
 ## Fix
 None. The refusal now says that fewer layers may help.
 
@@ -26,3 +28,14 @@ None.
 
 ## What was tried and failed
 Taking 0.4, 0.3 or 0.25 of the units to be open in the second try gave 0.066, 0.69 and 15. A higher limit would let more two-faced files through.
+
+In pass 3, two changes to the integer model were tried on 30 untrained networks of each of four shapes. The table has how many were refused.
+
+| | 16 layers of 128 | 16 of 64 | 20 of 64 | 24 of 64 |
+| --- | --- | --- | --- | --- |
+| as it is | 5 | 0 | 4 | 14 |
+| activations of at most 32 bits | 0 | 0 | 3 | 24 |
+| caps at 4 times the usual size, and not 16 | 0 | 0 | 1 | 8 |
+
+The first refuses some that are proved now, and lower caps can cut off real records, which was not measured. As a third try, either would only add proofs, but it would give a two-faced file one more go at the estimate,
+and a hostile one half as much work again. Neither touches the file's own rounding, which refuses the trained network, so neither was kept. Halving the charge for a deep sum took the wide network only from 0.098 to 0.097.

@@ -296,6 +296,31 @@ def test_an_ordinary_pipeline_is_not_refused(arteries: Consortium, name: str) ->
     require_proved_as_it_predicts(arteries, model, model.predict_proba(features)[:, 1])
 
 
+@pytest.mark.parametrize("members", [["a", "b"], ["b", "dropped", "a"], ["a", "b", "c"]], ids=" ".join)
+def test_a_soft_vote_with_equal_weights_is_proved(arteries: Consortium, members: list[str]) -> None:
+    features, labels = arteries.records.drop(columns="label"), arteries.records.label
+    kinds = {
+        "a": LogisticRegression(),
+        "b": DecisionTreeClassifier(random_state=0),
+        "c": RandomForestClassifier(2, random_state=0),
+    }
+    vote = VotingClassifier([(name, kinds.get(name, "drop")) for name in members], voting="soft")
+    model = text_first(vote).fit(features[::2], labels[::2])
+    require_proved_as_it_predicts(arteries, model, model.predict_proba(features)[:, 1])
+    assert vote.weights is None
+
+
+@pytest.mark.filterwarnings("ignore::sklearn.exceptions.ConvergenceWarning")
+def test_a_network_on_very_many_features_is_proved(tmp_path: Path) -> None:
+    random = np.random.default_rng(1)
+    genes = pd.DataFrame(random.normal(50, 1, (300, 600)).round(2)).add_prefix("gene")
+    labels = (genes.iloc[:, :200].mean(axis=1) > 50).astype(int)
+    model = make_pipeline(StandardScaler(), MLPClassifier([32], "tanh", max_iter=20, random_state=0))
+    model.fit(genes[::2], labels[::2])
+    with running(tmp_path, pd.concat([genes, labels.rename("label")], axis=1), ["no", "yes"], "") as up:
+        require_proved_as_it_predicts(up, model, model.predict_proba(genes)[:, 1])
+
+
 def test_xgboost_takes_a_column_of_truth_values(arteries: Consortium) -> None:
     features = arteries.records[["age", "aneurysm"]]
     model = small_xgboost().fit(features, arteries.records.label)

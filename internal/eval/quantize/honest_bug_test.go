@@ -37,6 +37,22 @@ func TestALayerOfTanhsOnThousandsOfFeaturesIsProved(t *testing.T) {
 	checkIsProved(t, g, slices.Repeat([]*wire.Scale{{Decimals: 3, Low: -8e6, High: 8e6}}, features))
 }
 
+// The Python package has such a layer add up in float64. What is left is mostly the rounding of the integer model's weights.
+func TestALayerOnThousandsOfFeaturesThatAddsUpInFloat64IsProved(t *testing.T) {
+	const features, width = 4000, 100
+	g, random := graph{Builder: onnx.NewBuilder()}, rand.New(rand.NewPCG(1, 2))
+	weights := func(inputs, outputs int) string {
+		numbers := make([]float32, inputs*outputs)
+		for i := range numbers {
+			numbers[i] = float32(0.05 * random.NormFloat64())
+		}
+		return g.matrix(inputs, numbers...)
+	}
+	sums := g.op("Gemm", g.as(double, g.Input("x", float, features)), g.as(double, weights(features, width)))
+	g.Output(g.op("Sigmoid", g.op("MatMul", g.op("Tanh", g.as(float, sums)), weights(width, 1))), float, 1)
+	checkIsProved(t, g, slices.Repeat([]*wire.Scale{{Decimals: 3, Low: -8e6, High: 8e6}}, features))
+}
+
 // One tree tests a sum of standardised features, as behind a PCA. One of them is a year, which is large beside its spread.
 func TestATreeOnASumWithAYearInItIsProved(t *testing.T) {
 	const splits = 32

@@ -96,6 +96,17 @@ func TestAHugeScoreCannotHideHowTheFileBreaksTies(t *testing.T) {
 	})
 }
 
+// It is a forest of 20 trees as skl2onnx writes it. Above 0, half of them vote for class 1, and in a float32 ten votes of 1/20 are over one half.
+func TestAForestsFileBreaksTiesAsItsIntegerModelDoes(t *testing.T) {
+	if bugtest.StillOpen(t, "W242") {
+		return
+	}
+	checkAgreesIfProved(t, func(g graph) string {
+		_, shares := g.Forest(g.x, slices.Repeat([]onnx.Tree{stump(0, 0.05), stump(0, 0)}, 10), 2, "NONE")
+		return shares
+	})
+}
+
 // In a float32, 0.1 + 0.2 is not 0.3, so many pairs of records are within rounding of each other.
 func TestAPointsScoreInTenthsIsProved(t *testing.T) {
 	g, yesOrNo := graph{Builder: onnx.NewBuilder()}, &wire.Scale{High: 1}

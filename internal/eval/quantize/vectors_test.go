@@ -81,6 +81,19 @@ func remade(list []vector) []vector {
 		sum := g.op("Sum", g.stump(g.x, "BRANCH_LEQ", 0, 0, 0), g.stump(g.x, "BRANCH_LEQ", 1, 2, 0), g.stump(g.x, "BRANCH_GT", 1, 2.5, 0))
 		return g.risks(g.op("Sub", g.op("Div", sum, g.list(3)), g.list(0.5)))
 	})})
+	const long = "a sum of over 512 tests of features"
+	list = slices.DeleteFunc(list, func(v vector) bool { return v.Name == long })
+	list = append(list, vector{Name: long, Classes: 2, File: file(func(g graph) string {
+		tests := func(feature int64, count int, first, step float32) string {
+			thresholds := make([]float32, count)
+			for i := range thresholds {
+				thresholds[i] = first + float32(step*float32(i))
+			}
+			above := g.as(float, g.op("Greater", g.feature(feature), g.list(thresholds...)))
+			return g.op("MatMul", above, g.matrix(count, slices.Repeat([]float32{0.01}, count)...))
+		}
+		return g.risks(g.op("Sum", tests(0, 120, -5.95, 0.1), tests(1, 395, 0.005, 0.01), g.one(g.x), g.list(-1)))
+	})})
 	for i, v := range list {
 		v.Scales, v.Records = [][3]int32{{1, -80, 80}, {2, 0, 400}}, []int32{-80, 0, -13, 100, 1, 230, 7, 300, 80, 400}
 		if v.Missing {

@@ -15,6 +15,8 @@ from onnx import TensorProto, compose, helper, numpy_helper
 _PREFIX = "tallyboard_"
 _ML = "ai.onnx.ml"
 _MOST_OPERANDS = 1024  # of one node, for admission
+_LONG_SUM = 512  # terms
+_MOST_WIDE_PRODUCTS = 2**19  # which add about a sixth of the default limit to a model's cost
 
 
 @dataclass(frozen=True)
@@ -205,6 +207,29 @@ def name_quotients(model: onnx.ModelProto) -> None:
         if node.op_type == "LpNormalization" and any(a.name == "p" and a.i == 1 for a in node.attribute):
             node.CopyFrom(helper.make_node("Normalizer", node.input, node.output, domain=_ML, norm="L1"))
     _prune(graph)
+
+
+def widen_long_sums(model: onnx.ModelProto) -> None:
+    """Has the first product with a matrix add up in 64 bits, if its sums are long.
+
+    What 32 bits could do to a sum grows with its terms, so a network on thousands of features would be refused a proof.
+    """
+    graph = model.graph
+    at, node = next(((i, node) for i, node in enumerate(graph.node) if node.op_type == "MatMul"), (0, None))
+    matrix = next((c for c in graph.initializer if node and c.name == node.input[1]), None)
+    if not node or not matrix or len(matrix.dims) != 2 or matrix.data_type != TensorProto.FLOAT:
+        return
+    if matrix.dims[0] < _LONG_SUM or matrix.dims[0] * matrix.dims[1] > _MOST_WIDE_PRODUCTS:
+        return
+    left, right, product = (f"{_PREFIX}wide_{part}" for part in ("left", "right", "product"))
+    before = [
+        helper.make_node("Cast", [node.input[0]], [left], to=TensorProto.DOUBLE),
+        helper.make_node("Cast", [node.input[1]], [right], to=TensorProto.DOUBLE),
+        helper.make_node("Gemm", [left, right], [product]),
+    ]
+    node.CopyFrom(helper.make_node("Cast", [product], node.output, to=TensorProto.FLOAT))
+    for each in reversed(before):
+        graph.node.insert(at, each)
 
 
 def drop_final_one(model: onnx.ModelProto) -> None:

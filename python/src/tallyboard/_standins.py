@@ -70,6 +70,28 @@ def simplify(model: Any) -> None:
             each.estimator = each.estimator.estimator
 
 
+def break_ties(model: Any) -> None:
+    """Gives trees 1/512 more weight in a soft vote with other models, on two classes. The model must be a copy.
+
+    Where the members are sure and disagree, the risk is a hair from one half, and rounding would decide the class.
+    A curve is never quite as sure as a tree, so the trees win there in the library too. No risk moves by over 0.0005.
+    """
+    vote = last_step(model)
+    if type(vote).__name__ != "VotingClassifier" or vote.voting != "soft" or len(vote.classes_) != 2:
+        return
+    are_trees = [_is_of_trees(last_step(vote.named_estimators_[name])) for name, _ in vote.estimators]
+    if 0 < sum(are_trees) < len(vote.estimators_):
+        weights = np.ones(len(are_trees)) if vote.weights is None else np.asarray(vote.weights, float)
+        vote.weights = weights * np.where(are_trees, 1 + 1 / 512, 1)
+
+
+def _is_of_trees(model: Any) -> bool:
+    """Whether it is a tree, or a mean of trees."""
+    if type(model).__name__ in ("RandomForestClassifier", "ExtraTreesClassifier", "BaggingClassifier"):
+        return _is_of_trees(last_step(model.estimators_[0]))
+    return hasattr(model, "tree_")
+
+
 def one_for_each_target(model: Any) -> list[Any]:
     """Returns the models within one that fits each target apart, each after the same first steps, or else only it."""
     last = last_step(model)

@@ -3,6 +3,7 @@ package hospital
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"os"
 	"runtime"
@@ -13,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/scalars"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/host/durable"
@@ -49,7 +51,13 @@ func (f *tableFile) Takes(values int) bool {
 func (f *tableFile) Add(values []float32)       { addTo(f, values) }
 func (f *tableFile) Values() ([]float32, error) { return mapTable[float32](f) }
 
-func addTo[T float32 | int32](f *tableFile, values []T) {
+// plain are the types that a file can hold, since they have no pointers.
+type plain interface {
+	float32 | int32 | int | [sha256.Size]byte | scalars.Limbs
+}
+
+func addTo[T plain](f *tableFile, values []T) {
+	bytes := len(values) * int(unsafe.Sizeof(*new(T)))
 	if f.err == nil && f.file == nil {
 		f.err = durable.MkdirAll(f.folder, 0o700)
 	}
@@ -58,11 +66,11 @@ func addTo[T float32 | int32](f *tableFile, values []T) {
 	}
 	// A table that is refused is read again and again. If it filled the disk, the node would stop, and with it every other challenge.
 	if f.err == nil {
-		f.err = durable.CheckRoom(f.file, int64(max(f.claimed-f.bytes, 4*len(values))))
+		f.err = durable.CheckRoom(f.file, int64(max(f.claimed-f.bytes, bytes)))
 	}
 	if f.err == nil {
-		_, f.err = f.file.Write(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(values))), 4*len(values)))
-		f.bytes += 4 * len(values)
+		_, f.err = f.file.Write(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(values))), bytes))
+		f.bytes += bytes
 	}
 	if f.err != nil && f.file != nil {
 		_ = f.file.Close() // which frees its room while the rest is read, as under a quota
@@ -71,7 +79,7 @@ func addTo[T float32 | int32](f *tableFile, values []T) {
 }
 
 // mapTable returns all the values of a file, of which there must be some.
-func mapTable[T float32 | int32](f *tableFile) ([]T, error) {
+func mapTable[T plain](f *tableFile) ([]T, error) {
 	if f.err == nil {
 		f.err = f.file.Sync() // a write that failed later would otherwise read back as zeros
 	}
@@ -79,16 +87,16 @@ func mapTable[T float32 | int32](f *tableFile) ([]T, error) {
 		f.mapping, f.err = unix.Mmap(int(f.file.Fd()), 0, f.bytes, unix.PROT_READ, unix.MAP_SHARED)
 	}
 	if f.err != nil {
-		return nil, fmt.Errorf("keeping a copy of the records in the data folder, which takes 4 bytes for each value, or 12 with proofs; make room on that disk: %w", f.err)
+		return nil, fmt.Errorf("keeping a copy of the records in the data folder, which takes 4 bytes for each value, or about 14 with proofs, and about 50 for each record; make room on that disk: %w", f.err)
 	}
 	runtime.AddCleanup(f, func(mapping []byte) { _ = unix.Munmap(mapping) }, f.mapping)
-	return unsafe.Slice((*T)(unsafe.Pointer(&f.mapping[0])), f.bytes/4), nil
+	return unsafe.Slice((*T)(unsafe.Pointer(&f.mapping[0])), f.bytes/int(unsafe.Sizeof(*new(T)))), nil
 }
 
-// read must surround any use of a set's features outside a sandbox, since it keeps them from being freed.
+// read must surround any use of a set's features, labels, kinds or ids outside a sandbox, since it keeps them from being freed.
 // It also lets go of the pages that have been read from disk, which would otherwise stay with the process.
 func (s *recordSet) read() (done func()) {
-	tables := s.tables
+	tables := slices.Concat(s.tables, s.columns)
 	letGo := func() {
 		for _, f := range tables {
 			_ = unix.Madvise(f.mapping, unix.MADV_DONTNEED) // the system takes them anyway when it is short
@@ -96,7 +104,7 @@ func (s *recordSet) read() (done func()) {
 	}
 	var returning sync.WaitGroup
 	ctx, stop := context.WithCancel(context.Background())
-	if tables != nil {
+	if len(tables) > 0 {
 		returning.Go(func() {
 			for wait.For(ctx, returnEvery) {
 				letGo()

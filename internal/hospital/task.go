@@ -242,14 +242,14 @@ func (t *task) admit(spec *wire.ChallengeSpec, file []byte, heavy *hold) (m subj
 // toCompute estimates the memory of a model's run or proof. Ordinary runs share the cores, so each counts as having one.
 func (t *task) toCompute(m subject) int {
 	if m.proved != nil {
-		return m.proved.ProverBytes()
+		return m.proved.ProverBytes() + t.set.predictionsBytes()
 	}
 	threads := 1
 	if t.tier != ordinary {
 		plan := t.pool.Plan(m.sandboxed)
 		threads = min(t.scheduler.cores.capacity, plan.MostCores, ceilDiv(t.set.records.Len(), plan.Batch))
 	}
-	return m.sandboxed.Resident(threads)
+	return m.sandboxed.Resident(threads) + t.set.predictionsBytes()
 }
 
 func (t *task) compute(ctx context.Context, m subject) (blob []byte, kept auditRecord, err error) {

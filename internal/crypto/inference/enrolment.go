@@ -98,6 +98,9 @@ func Enrol(ctx context.Context, schema Schema, context []byte, features []int32,
 // Enrolment returns the public commitment to the records.
 func (t *TestSet) Enrolment() *Enrolment { return t.enrolment }
 
+// Packs returns the packed features, which take most of a set's memory. Before it uses the set, the caller may replace each by a copy that it keeps elsewhere.
+func (t *TestSet) Packs() [][]scalars.Limbs { return t.packed }
+
 func (t *TestSet) record(number int) []int32 {
 	n := len(t.schema.Features)
 	return t.features[number*n:][:n]

@@ -9,6 +9,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/coin"
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference"
+	"github.com/tallyboard/tallyboard/internal/crypto/scalars"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -39,6 +40,9 @@ func NewTestSet(ctx context.Context, consortium []byte, spec *wire.ChallengeSpec
 
 // FeatureCommitments returns what the hospital enrols.
 func (t *TestSet) FeatureCommitments() []byte { return t.enrolled.Enrolment().Bytes() }
+
+// Packs is [inference.TestSet.Packs].
+func (t *TestSet) Packs() [][]scalars.Limbs { return t.enrolled.Packs() }
 
 // Count returns the counts of a report on m, and commits to nothing.
 func (t *TestSet) Count(m *Model) ([]uint64, error) {

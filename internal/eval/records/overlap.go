@@ -2,7 +2,10 @@ package records
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
+	"hash/maphash"
+	"iter"
 	"math"
 	"slices"
 )
@@ -13,48 +16,62 @@ import (
 // when they agree in every feature that both schemas name, in whatever order.
 // That errs towards finding an overlap: sets that share only a few coarse
 // columns need ids to show that their patients differ.
-func Overlap(a, b *Set) int {
+func Overlap(a, b *Set) int { return overlap(a, b, partsFor(a, b)) }
+
+func overlap(a, b *Set, parts int) (count int) {
 	keyA, keyB := identify(a, b)
-	if keyA == nil {
-		return 0
-	}
-	inA := make(map[recordKey]bool, a.Len())
-	for i := range a.Len() {
-		inA[keyA(i)] = true
-	}
-	count := 0
-	for i := range b.Len() {
-		if inA[keyB(i)] {
-			count++
+	for part := 0; keyA != nil && part < parts; part++ {
+		inA, _ := a.countRows(keyA, part, parts)
+		for key := range b.keysIn(keyB, part, parts) {
+			if inA[key] > 0 {
+				count++
+			}
 		}
 	}
 	return count
 }
 
+// partsFor returns in how many parts two sets are compared, so that a hospital holds the keys of only so many records of each at once.
+func partsFor(a, b *Set) int {
+	const keysAtOnce = 700_000
+	return max(a.Len(), b.Len())/keysAtOnce + 1
+}
+
+// keysIn returns the keys of the records that fall in one of so many parts. Equal keys fall in the same.
+func (s *Set) keysIn(keyOf func(int) recordKey, part, parts int) iter.Seq[recordKey] {
+	return func(yield func(recordKey) bool) {
+		for i := range s.Len() {
+			if key := keyOf(i); binary.BigEndian.Uint32(key[:])%uint32(parts) == uint32(part) && !yield(key) {
+				return
+			}
+		}
+	}
+}
+
 // SamePatients reports whether a and b hold the same records, in any order, and each as often. It tells them as [Overlap] does,
 // so it is false for sets that have neither ids nor a feature in common.
-func SamePatients(a, b *Set) bool {
+func SamePatients(a, b *Set) bool { return samePatients(a, b, partsFor(a, b)) }
+
+func samePatients(a, b *Set, parts int) bool {
 	keyA, keyB := identify(a, b)
 	if keyA == nil || a.Len() != b.Len() {
 		return false
 	}
-	unmatched := make(map[recordKey]int, a.Len())
-	for i := range a.Len() {
-		unmatched[keyA(i)]++
-	}
-	for i := range b.Len() {
-		key := keyB(i)
-		if unmatched[key] == 0 {
-			return false
+	for part := range parts {
+		unmatched, _ := a.countRows(keyA, part, parts)
+		for key := range b.keysIn(keyB, part, parts) {
+			if unmatched[key] == 0 {
+				return false
+			}
+			unmatched[key]--
 		}
-		unmatched[key]--
 	}
 	return true
 }
 
 // identify returns, for each set, a function that gives a record's key, or nils if the two cannot be compared.
 func identify(a, b *Set) (keyA, keyB func(int) recordKey) {
-	if a.IDs != nil && b.IDs != nil {
+	if a.hasIDs() && b.hasIDs() {
 		return a.idKey, b.idKey
 	}
 	return identifyByFeatures(a, b)
@@ -76,17 +93,19 @@ func identifyByFeatures(a, b *Set) (keyA, keyB func(int) recordKey) {
 //
 // It counts only rows that are unique in their own set. If the sets hold different patients, the number of those to
 // expect is at most twice the geometric mean of how many rows occur exactly twice in each, however coarse the columns.
-func LookAlikes(a, b *Set) int {
+func LookAlikes(a, b *Set) int { return lookAlikes(a, b, partsFor(a, b)) }
+
+func lookAlikes(a, b *Set, parts int) int {
 	keyA, keyB := identifyByFeatures(a, b)
-	if keyA == nil {
-		return 0
-	}
-	inA, twiceInA := a.countRows(keyA)
-	inB, twiceInB := b.countRows(keyB)
-	alike := 0
-	for key, n := range inA {
-		if n == 1 && inB[key] == 1 {
-			alike++
+	var alike, twiceInA, twiceInB int
+	for part := 0; keyA != nil && part < parts; part++ {
+		inA, ofA := a.countRows(keyA, part, parts)
+		inB, ofB := b.countRows(keyB, part, parts)
+		twiceInA, twiceInB = twiceInA+ofA, twiceInB+ofB
+		for key, n := range inA {
+			if n == 1 && inB[key] == 1 {
+				alike++
+			}
 		}
 	}
 	// Doubling that bound, and adding to each count, leaves room for luck in small sets.
@@ -97,11 +116,11 @@ func LookAlikes(a, b *Set) int {
 	return alike
 }
 
-// countRows returns how often each key occurs, and how many occur exactly twice.
-func (s *Set) countRows(key func(int) recordKey) (counts map[recordKey]int, twice int) {
-	counts = make(map[recordKey]int, s.Len())
-	for i := range s.Len() {
-		counts[key(i)]++
+// countRows returns how often each key of one part occurs, and how many occur exactly twice.
+func (s *Set) countRows(keyOf func(int) recordKey, part, parts int) (counts map[recordKey]int32, twice int) {
+	counts = make(map[recordKey]int32, s.Len()/parts)
+	for key := range s.keysIn(keyOf, part, parts) {
+		counts[key]++
 	}
 	for _, n := range counts {
 		if n == 2 {
@@ -120,8 +139,22 @@ func sharedFeatures(a, b *Set) []string {
 // CheckIDs refuses a set in which two rows have the same id. Intervals and the privacy
 // budget both take each row to be another patient. The error is a [*RowError].
 func (s *Set) CheckIDs() error {
-	rows := make(map[string]int, len(s.IDs))
+	// A map of all the ids would double the set's memory, so it takes only those whose hash occurs twice.
+	seed, hashes, repeated := maphash.MakeSeed(), make([]uint64, len(s.IDs)), map[uint64]bool{}
 	for i, id := range s.IDs {
+		hashes[i] = maphash.String(seed, id)
+	}
+	slices.Sort(hashes)
+	for i := 1; i < len(hashes); i++ {
+		if hashes[i] == hashes[i-1] {
+			repeated[hashes[i]] = true
+		}
+	}
+	rows := map[string]int{}
+	for i, id := range s.IDs {
+		if !repeated[maphash.String(seed, id)] {
+			continue
+		}
 		if first, seen := rows[id]; seen {
 			return &RowError{Row: i + 1, Column: IDColumn, Err: fmt.Errorf("it repeats the id of row %d; keep one row for each patient", first)}
 		}
@@ -133,7 +166,22 @@ func (s *Set) CheckIDs() error {
 // A recordKey is a hash of what identifies a record.
 type recordKey = [sha256.Size]byte
 
-func (s *Set) idKey(i int) recordKey { return sha256.Sum256([]byte(s.IDs[i])) }
+func (s *Set) hasIDs() bool { return s.IDs != nil || s.IDHashes != nil }
+
+func (s *Set) idKey(i int) recordKey {
+	if s.IDHashes != nil {
+		return s.IDHashes[i]
+	}
+	return sha256.Sum256([]byte(s.IDs[i]))
+}
+
+// AppendIDHashes appends the hashes of the ids of the records from first to before end.
+func (s *Set) AppendIDHashes(hashes [][sha256.Size]byte, first, end int) [][sha256.Size]byte {
+	for i := first; i < end; i++ {
+		hashes = append(hashes, s.idKey(i))
+	}
+	return hashes
+}
 
 // featureKey returns a function that identifies a record by the named features.
 func (s *Set) featureKey(names []string) func(int) recordKey {

@@ -10,6 +10,7 @@
 package records
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -109,6 +110,8 @@ type Set struct {
 	Truths   []float32 // for each target that is a time or a number, each record's truth before it was put on the grid: see [Set.TruthsOf]
 	Strata   []int     // each record's subgroups as one number, the first grouping highest; nil without groupings
 	IDs      []string  // nil if the table has no [IDColumn]
+	// IDHashes may take the place of the IDs in a set that has its commitment, and is only compared from then on: see [Set.AppendIDHashes].
+	IDHashes [][sha256.Size]byte
 }
 
 // Len returns the number of records.

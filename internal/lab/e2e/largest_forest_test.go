@@ -11,7 +11,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/model/modeltest"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 )
@@ -81,11 +80,8 @@ func TestTheLargestForestLeavesAHospitalWithManyWideRecordsWithinItsMemory(t *te
 	forestBesideRecords(t, 40_000, 2000)
 }
 
-// The same with four features. What is kept of each record beside its features stays in memory.
+// The same with four features. Most of what is kept of each record is then its id and its label.
 func TestTheLargestForestLeavesAHospitalWithMillionsOfRecordsWithinItsMemory(t *testing.T) {
-	if bugtest.StillOpen(t, "R96") {
-		return
-	}
 	forestBesideRecords(t, 12_000_000, 4)
 }
 

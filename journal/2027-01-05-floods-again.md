@@ -38,3 +38,9 @@ The real desk had about as many compiled models again, totals seven times as lar
 Five times the hospitals would bring `wide.json` near the ceiling too. Its last 100 MiB are not explained: either more was live, or the collector fell behind on a full machine.
 
 Neither figure breaks the guide, which asks for 2 GiB, and promises 1 GiB only against one party. The models and the garbage are bounded. The totals were not (R100), and the rest of a queue is not (R101).
+
+## Long queues and large sets, in pass 3
+
+A reading of what grows with a member's queue, and with a hospital's records, went with the work on [R101](bugs/R101-a-long-queue-outside-the-budget.md) and [R96](bugs/R96-millions-of-records.md).
+It found more of each, which those files list: a slow peer's queue, a panel's copies, commitments, a review's view, packed features, and the maps with which sets are compared. It found no other bug.
+It did not cover what the ledger's own view holds while it runs a block, the fetches that a member far behind has yet to make, or a proof's memory for each record. No panel of hundreds was run as processes.

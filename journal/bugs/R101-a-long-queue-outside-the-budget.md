@@ -1,6 +1,6 @@
 # R101: a long queue still holds memory outside a member's budget
 
-**Status:** open. The running totals are in the budget, and sealed tallies take turns to be decrypted. What each holds meanwhile follows the length of the queue, and no pool counts it.
+**Status:** open. Totals, sums and shares are in the budget, and the queue is bounded by its reports. The notes on each tally, a sum that is larger than its room, and checks under way are still outside.
 
 ## How it showed
 The [third attack on the list of bounds](../2027-01-05-floods-again.md) found it by reading. In a test, 20 tallies that were sealed at once held 3.1 MiB, with the budget set to 1 MiB.
@@ -49,3 +49,29 @@ A hostile reading found no wrong or unchecked share, no false accusation and no 
 
 Two planted bugs in the checker's `bugs.toml` had to follow this change, and a second reader found that they are the same bugs. That of promise 7 still changes the one comparison which lets decryption go ahead, so it waits for every member.
 That of promise 8 still has every member but the first share and never decrypt. Those members now check no shares either, which that promise does not rest on. The reader did not run them.
+
+## Narrowed in pass 3
+The sections above are as pass 2 left them.
+
+- **Sums and shares.** A sealed tally keeps its sum, shares and counts on a *shelf*. All shelves share a pool, and one that gives way moves to a scratch file. Nothing is dropped and nothing waits, so members still need no common order.
+  What is read back is checked against its hash, and the attempt begins again if that fails. If the disk has no room, the bytes stay in memory.
+- **A slow peer** could have kept 1,024 of the widest shares in its queue, which now takes 8 MiB of them. Shares are sent again at slightly random times, so that it is not always the same ones that are dropped.
+- **Each report** leaves about 250 bytes, by a profile of 2,000, with the index of its pack. Its entries in a total are now charged to the pool. Tallies share one copy of their panel, a commitment is forgotten once the ledger has it,
+  and a review no longer keeps every tally's vouches until it ends.
+- **The queue.** A challenge's first scores may wait for 250,000 reports, and one team's for a quarter of that or of the 2,000. Beyond that a team is told to try again, and no quota is taken.
+  Second scores do not count, so a hospital's claims shut nobody out.
+
+These were seen to fail with their part switched off: `tallies.TestTheSumsAndSharesOfALongerBacklogWaitOnTheDisk` (1,235 KiB, against 223 to 328), `tallies.TestTheQueueOfAWidePanelIsShorterAndNoOneTeamFillsIt`
+and `mesh.TestAPausedPeersQueueHoldsFewWideSharesAndStillTakesOtherMessages`. `shelf_test.go` has a damaged file, a missing folder and a liar's shares of every size. The smaller notes have no test of their own.
+`tally.TestAPackedSumTakesTheSameSharesAndDecryptsTheSame` follows the new form of `Pack`, and also refuses other contents.
+
+Four members as processes had 45 tallies of 10,000 counts sealed at once, while one was paused and another was killed and started again. All 45 were exact within 46 s. The members had reached 812 to 878 MiB
+while the reports arrived, and no peak rose by more than 1 MiB after the seal. That was run once, and not with the old code.
+A build in which every shelf was on the disk passed 20 tests of `e2e`, with lying members and hospitals, lost disks, a replaced member, widened noise, coins and training. The shorter queue was not run on real nodes.
+
+**Cost.** With 988 hospitals a challenge holds 253 first scores where it held 2,000, and a team 63. With up to 125 nothing changes but that a team may have 500. Four teams whose models never finish can fill a queue,
+which on the widest panel takes them four days; one could before, in a hundred. A backlog takes scratch disk and a descriptor for each sealed tally, and a lost share is sent again up to a quarter of a second later.
+
+**What is left,** all by arithmetic. The notes take up to about 100 MiB for a challenge, and 500 second scores on 988 hospitals 120 more. One sum with noise over hundreds of hospitals, and the checks under way, are as they were.
+The budget has 10 MiB to spare, so no bound that the brief's queue fits in would close this without taking from the large room. The marked test still fails, at 529 KiB. Over 250 of those are its own record of what was sent, and its own ledger,
+so a full fix could not pass it as it stands.

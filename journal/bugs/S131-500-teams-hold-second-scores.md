@@ -19,10 +19,15 @@ None.
 None.
 
 ## What was tried and failed
-All on paper.
+In pass 3 the limit of 500 was taken out, on the rules alone. This bug's test then passed. But with 10,000 teams and ten hospitals, one hospital that claimed every second score made each block slower:
+13 ms of processor time with 500 collecting, 33 with 2,000 and 87 with 5,000, each timed once. While anything is queued, every block goes through all that collect. Members would also review the queue
+that much less often, and would have to leave second scores out of their 2,000. One liar would then slow all first scores, which is worse than this bug, so the limit stays.
+
+The rest was on paper.
 
 - Without the 500, one lying hospital among 2,000 teams has every submission turned away, which was [S4](S4-second-scores.md) and is worse. A higher number only moves the bug.
 - Members could leave second scores out of that count. One liar could then make each hold 10,000 pending tallies, whose memory is in no budget ([R101](R101-a-long-queue-outside-the-budget.md)).
+- To let only proved models past the 500 would put every other team in a queue of its own, which each block reads too.
 - To drop the oldest would let a liar end any second score for good. To drop it and begin it again later would need a second id for it in receipts, the audit and the clients.
 
 ## Attempts to break the fix

@@ -53,7 +53,11 @@ func TestAReleasedReportLeavesItsSumAloneAndCannotBeAddedAgain(t *testing.T) {
 func TestAPackedSumTakesTheSameSharesAndDecryptsTheSame(t *testing.T) {
 	fx := newFixture(t, 2, 0, 1, 2)
 	sum := fx.sum(fx.report(9, []uint64{1, 0, 9}, []uint64{2, 0, 4}))
-	unpacked, err := sum.Pack().Unpack()
+	packed, contents := sum.Pack()
+	_, other := fx.sum(fx.report(9, []uint64{1, 0, 9})).Pack()
+	_, err := packed.Unpack(other)
+	wantRefusal(t, err, "not the contents")
+	unpacked, err := packed.Unpack(contents)
 	must(t, err)
 	shares, errs := unpacked.CheckShares(fx.share(sum, fx.shares[:2]...))
 	must(t, errs...)
@@ -62,7 +66,8 @@ func TestAPackedSumTakesTheSameSharesAndDecryptsTheSame(t *testing.T) {
 	if want := []uint64{3, 0, 13}; !slices.Equal(counts, want) {
 		t.Errorf("it decrypts to %v, want %v", counts, want)
 	}
-	quoted, err := sum.Unshareable().Pack().Unpack()
+	packed, contents = sum.Unshareable().Pack()
+	quoted, err := packed.Unpack(contents)
 	must(t, err)
 	_, err = fx.shares[0].Share(quoted)
 	wantRefusal(t, err, "only a sum of checked reports")

@@ -1,6 +1,8 @@
 package tally
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -73,21 +75,36 @@ func (s Sum) finish(key *Key) (*Sum, error) {
 // Bytes returns the sum's ciphertexts: every A, and then every B. The caller must not change them.
 func (s *Sum) Bytes() []byte { return s.encoding }
 
-// A PackedSum is a sum without its decoded points, at a fifth of its size. It is for a sum that waits for shares.
-type PackedSum struct{ sum Sum }
-
-// Pack is for a sum that has its noise, if any is due.
-func (s *Sum) Pack() *PackedSum {
-	packed := &PackedSum{*s}
-	packed.sum.a, packed.sum.b = nil, nil
-	return packed
+// A PackedSum is a sum without its contents, which the caller may keep anywhere. It is for a sum that waits for shares.
+type PackedSum struct {
+	sum    Sum
+	counts int
+	hash   [sha256.Size]byte // of the contents, or any ciphertext could be made to pass for a checked sum
 }
 
-// Unpack returns the sum that was packed.
-func (p *PackedSum) Unpack() (*Sum, error) {
-	s, n := p.sum, len(p.sum.bounds)
+// Pack is for a sum that has its noise, if any is due. The contents take 72 bytes for each count.
+func (s *Sum) Pack() (_ *PackedSum, contents []byte) {
+	contents = append(make([]byte, 0, len(s.encoding)+8*len(s.bounds)), s.encoding...)
+	for _, bound := range s.bounds {
+		contents = binary.BigEndian.AppendUint64(contents, bound)
+	}
+	packed := &PackedSum{*s, len(s.bounds), sha256.Sum256(contents)}
+	packed.sum.a, packed.sum.b, packed.sum.bounds, packed.sum.encoding = nil, nil, nil, nil
+	return packed, contents
+}
+
+// Unpack returns the sum that was packed. The caller must not change the contents afterwards.
+func (p *PackedSum) Unpack(contents []byte) (*Sum, error) {
+	s, n := p.sum, p.counts
 	if s.noiseApart {
 		return nil, fmt.Errorf("sum: %w", ErrNoiseMissing)
+	}
+	if sha256.Sum256(contents) != p.hash {
+		return nil, errors.New("sum: these are not the contents that were packed")
+	}
+	s.encoding, s.bounds = slices.Clip(contents[:len(contents)-8*n]), make([]uint64, n)
+	for i := range s.bounds {
+		s.bounds[i] = binary.BigEndian.Uint64(contents[len(s.encoding)+8*i:])
 	}
 	points := make([]group.Point, 2*n)
 	if err := group.DecodePoints(points, s.encoding); err != nil {

@@ -38,6 +38,7 @@ type Member struct {
 	mu      sync.Mutex
 	entries [][]byte
 	sent    []*wire.GossipMessage
+	forgets bool
 	relayed []*wire.SubmitRequest
 }
 
@@ -122,6 +123,13 @@ func (m *Member) Sent() ([]*wire.GossipMessage, []*wire.SubmitRequest) {
 	return m.sent, m.relayed
 }
 
+// ForgetSent drops what the member has sent, and keeps nothing that it sends later. It is for a test of the member's own memory.
+func (m *Member) ForgetSent() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.sent, m.forgets = nil, true
+}
+
 // Request returns a team's submission of a model's file for today.
 func (m *Member) Request(team, challenge string, file []byte) *wire.SubmitRequest {
 	submission := &wire.Submission{Challenge: challenge, Model: wire.Hash(file), Bins: new(wire.Bins), Day: ledger.Day(m.At.TimeMs)}
@@ -141,7 +149,9 @@ func Model(weight float32) []byte {
 func (m *Member) Broadcast(message *wire.GossipMessage) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.sent = append(m.sent, message)
+	if !m.forgets {
+		m.sent = append(m.sent, message)
+	}
 	if ping := message.GetPing(); ping != nil {
 		for _, peer := range m.Replica.Trust.Latest().Members {
 			go m.Replica.Ponged(peer.Id, &wire.ReadIndex{Nonce: ping.Nonce, Height: m.ahead.Load()})

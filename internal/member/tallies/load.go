@@ -31,6 +31,10 @@ const (
 	longQueue = 128
 	// longestQueue bounds the tallies that one challenge has collecting, whatever holds them up.
 	longestQueue = 2000
+	// mostQueuedReports bounds their first scores on a panel of over 125 hospitals, since a member remembers each report.
+	mostQueuedReports = 250_000
+	// A team can make its tallies collect for good, so it may have only this part of either.
+	teamsPart = 4
 
 	longestRetry = 20 * time.Second
 )
@@ -54,7 +58,14 @@ type load struct {
 	queued []uint64      // their numbers, rising; nil if they are few
 	window window
 	panels map[string]int // how many are collecting, by panel; nil unless very many are
+	full   map[queuer]int // see findFull
+
+	// queuers has the team of each first score that is collecting, so that no tally is read twice. It belongs to whoever calls follow.
+	queuers map[uint64]queuer
 }
+
+// A queuer is a panel, or one of its teams.
+type queuer struct{ panel, team string }
 
 // checked notes that some checking needed so long on a core, and took so long in all.
 func (l *load) checked(needed, took time.Duration) {
@@ -96,8 +107,13 @@ func (l *load) follow(v *ledger.View, agenda *wire.Agenda) error {
 		}
 		waited = time.Duration(v.At().TimeMs-middle.Saved.TimeMs) * time.Millisecond
 	}
+	full, err := l.findFull(v, agenda)
+	if err != nil {
+		return err
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.full = full
 	l.window.advance(queue, agenda.Tallies, l.starved())
 	l.queue, l.waited, l.queued = len(queue), waited, nil
 	if len(queue) >= longQueue {
@@ -141,6 +157,52 @@ func (l *load) countPanels(v *ledger.View, agenda *wire.Agenda) error {
 	return nil
 }
 
+// findFull returns the queuers that have as many first scores collecting as they may, with that number.
+// Second scores do not count, since one hospital's claims can keep those collecting.
+func (l *load) findFull(v *ledger.View, agenda *wire.Agenda) (map[queuer]int, error) {
+	known, collecting, full := l.queuers, map[queuer]int{}, map[queuer]int{}
+	l.queuers = make(map[uint64]queuer, len(agenda.Collecting))
+	for _, number := range agenda.Collecting {
+		q, found := known[number]
+		if !found {
+			t, err := v.Tally(number)
+			if err != nil {
+				return nil, err
+			}
+			if t.Rescores == 0 && t.Job == nil {
+				q = queuer{t.Panel, t.Team}
+			}
+		}
+		l.queuers[number] = q
+		if q.team != "" {
+			collecting[q]++
+			collecting[queuer{panel: q.panel}]++
+		}
+	}
+	for q, n := range collecting {
+		if n < ledger.DailyQuota {
+			continue
+		}
+		panel, err := v.Panel(q.panel)
+		if err != nil {
+			return nil, err
+		}
+		if n >= q.most(len(panel.Seats)) {
+			full[q] = n
+		}
+	}
+	return full, nil
+}
+
+// most returns how many first scores a queuer may have collecting on a panel with so many seats.
+func (q queuer) most(seats int) int {
+	most := min(longestQueue, mostQueuedReports/max(seats, 1))
+	if q.team != "" {
+		most /= teamsPart
+	}
+	return max(most, ledger.DailyQuota)
+}
+
 // slack returns how long this member puts off what has a fixed cost, and how long any member may.
 func (l *load) slack() (own, most time.Duration) {
 	l.mu.Lock()
@@ -157,12 +219,23 @@ func (l *load) slack() (own, most time.Duration) {
 func (l *load) room(panel string) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.panels[panel] < longestQueue {
+	if l.panels[panel] < longestQueue && l.full[queuer{panel: panel}] == 0 {
 		return nil
 	}
 	// Well before the queue could run dry.
 	retry := min(max(l.waited/2, time.Second), longestRetry)
-	return link.Busy(fmt.Sprintf("%d submissions are waiting to be scored, and this one is not saved yet", max(l.queue, l.panels[panel])), retry)
+	return link.Busy(fmt.Sprintf("%d submissions are waiting to be scored, and this one is not saved yet", max(l.queue, l.panels[panel], l.full[queuer{panel: panel}])), retry)
+}
+
+// roomFor is room for one team's submission.
+func (l *load) roomFor(panel, team string) error {
+	l.mu.Lock()
+	waiting := l.full[queuer{panel, team}]
+	l.mu.Unlock()
+	if waiting == 0 {
+		return l.room(panel)
+	}
+	return link.Busy(fmt.Sprintf("%d of this team's submissions are waiting to be scored, and this one is not saved yet; if they fail at hospitals, ask the members to set them aside", waiting), longestRetry)
 }
 
 // ease hands the slack to each part that has a fixed cost. A read crosses the mesh twice, so that gets least.

@@ -77,7 +77,7 @@ func (o *decrypter) landCoin() (known bool, _ error) {
 	if err != nil {
 		return false, err
 	}
-	c.value, c.proof = value[:], proof
+	c.value, c.proof, c.good = value[:], proof, nil
 	return true, nil
 }
 

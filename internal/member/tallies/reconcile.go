@@ -156,7 +156,7 @@ func (r *reviewer) failed(err error) { r.Log.Debug("fetching a blob", "error", e
 
 // reviewReports vouches again for reports whose vouch did not count, and wants those that only others hold.
 func (r *reviewer) reviewReports(v *ledger.View, number uint64, wanted map[string]retriedFetch) error {
-	progress, err := v.Progress(number)
+	progress, err := v.Fresh().Progress(number) // or the view would keep the whole queue's
 	d := r.tallyStates.find(number)
 	if err != nil || d == nil && len(progress.Candidates)+len(progress.Accusations) == 0 {
 		return err
@@ -186,7 +186,8 @@ func (r *reviewer) reviewReports(v *ledger.View, number uint64, wanted map[strin
 			continue
 		}
 		if !slices.Contains(candidateFor(progress, held.seat, hash).GetVouchers(), r.Replica.Self()) {
-			held.batchHandle = r.vouches.add(&wire.Vouch{Reports: held.ref})
+			ref := &wire.ReportRef{Tally: number, Seat: held.seat, Hash: slices.Clone(hash[:]), NoiseWidth: held.width, WithoutCoin: held.withoutCoin}
+			held.batchHandle = r.vouches.add(&wire.Vouch{Reports: []*wire.ReportRef{ref}})
 		}
 	}
 	return nil

@@ -24,7 +24,7 @@ type tallyState struct {
 	width   uint32       // of the noise in every report that it holds
 	counts  int          // how many the tally decrypts
 	centred bool         // they are likely to be near half their bounds
-	panel   []*wire.Seat // as it was when this state began
+	panel   []*wire.Seat // as it was when this state began; only its hospitals' names are read
 
 	// life ends a little after the tally is published.
 	life context.Context
@@ -35,20 +35,21 @@ type tallyState struct {
 	changed chan struct{} // nudged for each share
 
 	summing sync.Mutex // held by withSum
+	shelf   *shelf     // nil for a state that lasts only as long as one sum
 
 	mu          sync.Mutex
 	reports     map[blobs.Hash]*heldReport
 	seats       map[uint32]int // how many of those each seat has
 	accumulator *tally.Accumulator
-	accumulated map[uint32]blobs.Hash   // by seat: the reports on the accumulator
-	sum         *tally.Sum              // of those, once they are the seal's
-	memory      totalMemory             // of the accumulator and the sum
-	seal        *wire.Seal              // once set, only the reports in it are accumulated
-	grouped     map[uint32]bool         // seats with a report that is stored, or waits for its group
-	group       *reportGroup            // nil unless some wait to be stored
-	accused     map[uint32]bool         // seats
-	shares      map[uint32]*wire.Signed // by member: those that are not checked yet
-	coinShares  map[uint32][]byte       // likewise, of the noise's coin
+	accumulated map[uint32]blobs.Hash // by seat: the reports on the accumulator
+	sum         *tally.Sum            // of those, once they are the seal's
+	memory      totalMemory           // of the accumulator and the sum
+	seal        *wire.Seal            // once set, only the reports in it are accumulated
+	grouped     map[uint32]bool       // seats with a report that is stored, or waits for its group
+	group       *reportGroup          // nil unless some wait to be stored
+	accused     map[uint32]bool       // seats
+	shares      map[uint32]bool       // members with a share on the shelf that is not checked yet
+	coinShares  map[uint32][]byte     // by member: such shares of the noise's coin
 
 	// These belong to reconcile.
 	decrypting bool
@@ -63,18 +64,25 @@ type tallyRef struct {
 
 // heldReport is a report that is being checked, or has been checked and stored.
 type heldReport struct {
-	seat uint32
-	done chan struct{}
-	err  error // set before done is closed
+	seat, width uint32
+	withoutCoin bool
+	done        chan struct{}
+	err         error // set before done is closed
 
-	// These are under the tally state's lock.
-	ref         []*wire.ReportRef // what this member vouches for
-	batchHandle *batchHandle
+	batchHandle *batchHandle // under the tally state's lock
 }
 
+// passed is the channel of every report that has passed, since a queue can hold hundreds of thousands.
+var passed = func() chan struct{} {
+	done := make(chan struct{})
+	close(done)
+	return done
+}()
+
 type tallyStates struct {
-	mu  sync.Mutex
-	all map[uint64]*tallyState
+	mu     sync.Mutex
+	all    map[uint64]*tallyState
+	panels map[string][]*wire.Seat // the latest that a state began with, for the next to share
 }
 
 func (ds *tallyStates) find(number uint64) *tallyState {
@@ -107,14 +115,20 @@ func (w *Worker) tallyStateFor(v *ledger.View, t *wire.Tally) (*tallyState, erro
 		first.end()
 	}
 	if w.tallyStates.all == nil {
-		w.tallyStates.all = map[uint64]*tallyState{}
+		w.tallyStates.all, w.tallyStates.panels = map[uint64]*tallyState{}, map[string][]*wire.Seat{}
 	}
+	if last := w.tallyStates.panels[t.Panel]; slices.EqualFunc(last, d.panel, func(a, b *wire.Seat) bool { return a.Hospital == b.Hospital }) {
+		d.panel = last
+	}
+	w.tallyStates.panels[t.Panel] = d.panel
+	d.shelf = &shelf{pool: w.totals.shelves, owner: d.owner, folder: w.Blobs.Dir, leastPlace: largestShare(d.counts) + signedEnvelope}
 	d.life, d.end = context.WithCancel(w.life)
 	d.needed, d.publish = context.WithCancel(d.life)
 	d.memory.pool = w.totals.pool
 	context.AfterFunc(d.life, func() {
 		w.inference.models.Remove(string(d.id))
 		d.giveUpTotal()
+		d.shelf.close()
 	})
 	w.tallyStates.all[t.Number] = d
 	return d, nil
@@ -145,7 +159,7 @@ func newTallyState(v *ledger.View, t *wire.Tally) (*tallyState, error) {
 		accumulated: map[uint32]blobs.Hash{},
 		grouped:     map[uint32]bool{},
 		accused:     map[uint32]bool{},
-		shares:      map[uint32]*wire.Signed{},
+		shares:      map[uint32]bool{},
 		coinShares:  map[uint32][]byte{},
 	}, nil
 }

@@ -2,11 +2,13 @@ package tallies
 
 import (
 	"context"
+	"sync"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/host/fair"
+	"github.com/tallyboard/tallyboard/internal/member/blobs"
 )
 
 // A pending tally's running total takes from kilobytes to tens of megabytes, and one slow hospital keeps every tally pending.
@@ -15,18 +17,20 @@ import (
 const totalsBytes, totalsRoomBytes = 192 << 20, 16 << 20
 
 type totals struct {
-	pool *fair.Pool
-	room *fair.Room
+	pool, shelves *fair.Pool
+	room          *fair.Room
 	// again is for tallies whose state is gone. A liar can ask for any number of those, so only one at a time is in line for the room.
 	again *semaphore.Weighted
 	// These are for work on a sum's decoded points: see inTurn.
 	narrow, wide *fair.Turns
+	// rereading is held while a tally reads its own share to send it again, which a whole queue does each second.
+	rereading *sync.Mutex
 }
 
 func newTotals(cores int) totals {
 	return totals{
 		pool: fair.Memory.Pool(totalsBytes), room: fair.Memory.Room(totalsRoomBytes), again: semaphore.NewWeighted(1),
-		narrow: fair.NewTurns(cores), wide: fair.NewTurns(1),
+		narrow: fair.NewTurns(cores), wide: fair.NewTurns(1), shelves: fair.Memory.Pool(shelvesBytes), rereading: new(sync.Mutex),
 	}
 }
 
@@ -80,7 +84,8 @@ func (m *totalMemory) release() {
 
 // totalBytes is for so many reports. Their sum has a copy of the total, and shares the noise.
 func (d *tallyState) totalBytes(reports int, summed bool) int {
-	bytes := tally.AccumulatorBytes(d.counts, reports, d.width != 0)
+	const eachReport = 200 // its hash, here and in the accumulator
+	bytes := tally.AccumulatorBytes(d.counts, reports, d.width != 0) + reports*eachReport
 	if summed {
 		bytes += tally.AccumulatorBytes(d.counts, 0, d.width != 0)
 	}
@@ -117,5 +122,5 @@ func (d *tallyState) giveUpTotal() {
 func (d *tallyState) dropTotal() {
 	d.memory.release()
 	d.memory.gaveWay, d.accumulator, d.sum = true, d.key.NewAccumulator(), nil
-	clear(d.accumulated)
+	d.accumulated = map[uint32]blobs.Hash{}
 }

@@ -70,6 +70,11 @@ func (b backlog) deliverAll(seats uint32, numbers ...uint64) {
 
 // seal has the other members seal these tallies in one block, and send their shares of each coin.
 func (b backlog) seal(numbers ...uint64) {
+	b.sealElsewhere(numbers...)
+	b.learnOfSeals(numbers...)
+}
+
+func (b backlog) sealElsewhere(numbers ...uint64) {
 	vouch := new(wire.Vouch)
 	for _, number := range numbers {
 		for seat, report := range b.reports[number] {
@@ -78,6 +83,9 @@ func (b backlog) seal(numbers ...uint64) {
 		}
 	}
 	b.Consortium.Accept(b.Vouches([]uint32{1, 2, 3}, vouch)...)
+}
+
+func (b backlog) learnOfSeals(numbers ...uint64) {
 	b.CatchUp()
 	for _, number := range numbers {
 		for _, peer := range b.Roster().Members[1:] {
@@ -107,6 +115,11 @@ func (b backlog) sealAtOnce() (grown int) {
 	b.deliverAll(hospitals-1, b.numbers[0])
 	before := liveBytes()
 	b.seal(b.numbers...)
+	b.awaitShares()
+	return liveBytes() - before
+}
+
+func (b backlog) awaitShares() {
 	b.Await("its shares", func() bool {
 		shared := map[uint64]bool{}
 		for _, signed := range b.sharesSent() {
@@ -114,7 +127,6 @@ func (b backlog) sealAtOnce() (grown int) {
 		}
 		return len(shared) == len(b.numbers)
 	})
-	return liveBytes() - before
 }
 
 func TestABacklogThatIsSealedAtOnceStaysWithinTheBudget(t *testing.T) {
@@ -135,5 +147,35 @@ func TestALongerBacklogThatIsSealedAtOnceStaysWithinTheBudget(t *testing.T) {
 	fair.Memory.Limit(budget, 0)
 	if grown := b.sealAtOnce(); grown > 2*budget {
 		t.Errorf("the sealed tallies hold %d KiB, with a budget of %d", grown>>10, budget>>10)
+	}
+}
+
+// Each tally has the member's own share and one peer's, and lacks a third. Those and the sums take over 700 KiB.
+// The test's own record of what the member has sent is left out.
+func TestTheSumsAndSharesOfALongerBacklogWaitOnTheDisk(t *testing.T) {
+	const budget = smallBudget / 8
+	b := newBacklog(t)
+	fair.Memory.Limit(budget, 0)
+	b.deliverAll(hospitals-1, b.numbers[0])
+	b.sealElsewhere(b.numbers...)
+	shares := map[uint64][]byte{}
+	for _, number := range b.numbers {
+		shares[number] = wire.Encode(b.Share(number, 1, b.Sum(number)))
+	}
+	before := liveBytes()
+	b.learnOfSeals(b.numbers...)
+	for _, share := range shares {
+		b.TakeShare(b.Roster().Members[1], lt.Must(wire.Decode[wire.Signed](share)))
+	}
+	b.awaitShares()
+	b.ForgetSent()
+	grown := liveBytes() - before
+	runtime.KeepAlive(shares)
+	t.Logf("the sealed tallies hold %d KiB, with a budget of %d", grown>>10, budget>>10)
+	if grown > 5*budget {
+		t.Fail()
+	}
+	for _, number := range b.numbers {
+		b.decryptWith(number, 2)
 	}
 }

@@ -20,7 +20,7 @@ const (
 	mostRestarts = 1
 	// partTime is how much of the run's slot such a part takes. The run has a third of a busy hospital, so a part lasts a quarter of the usual stall time at most.
 	partTime = 5 * time.Second
-	// exitTime is for freeing the memory of such a run's child, each time that it is ended.
+	// exitTime is for freeing the memory of a run's child, each time that it gives way.
 	exitTime = 500 * time.Millisecond
 	// longestExit is how long a sandbox that has been ended may keep others from its memory.
 	longestExit = 10 * time.Second

@@ -151,6 +151,49 @@ func TestARunThatHasFinishedGivesWayNoSoonerThanAWorkingChildCouldEnd(t *testing
 	}
 }
 
+// The team whose model waits for the memory would otherwise see whether the work was done.
+func TestAWholeRunGivesWayNoSoonerThanAWorkingChildCouldEnd(t *testing.T) {
+	for _, in := range []tier{large, overrun} {
+		k, m := taskInParts(t, 0)
+		k.tier, k.restarts, k.parts, k.scheduler.heavy.waiting = in, 0, nil, nil
+		m.sandboxed.Cost = uint64(time.Minute)
+		ended := make(chan error, 1)
+		go func() {
+			ended <- k.withHold(t.Context(), func(ctx context.Context, held *hold) error {
+				held.grow(k.scheduler.heavy.size)
+				_, err := k.count(ctx, m)
+				return err
+			})
+		}()
+		for k.reached() != running && len(ended) == 0 {
+			time.Sleep(time.Millisecond)
+		}
+		began := time.Now()
+		must(0, (&hold{memory: &k.scheduler.heavy}).wait(t.Context(), heavyBytes))
+		if took, err := time.Since(began), <-ended; !errors.Is(err, errChangedTier) || took < 500*time.Millisecond {
+			t.Errorf("in tier %d it gave way after %v: %v", in, took, err)
+		}
+	}
+}
+
+// On a busy machine a child's end can outlast any slot, so one that has finished must have as much to free as one at work.
+func TestTheChildOfARunThatCanGiveWayStaysUntilItsSlotEnds(t *testing.T) {
+	for _, in := range []tier{large, overrun} {
+		k, m := taskInParts(t, 0)
+		k.tier = in
+		b := budget{Plan: k.pool.Plan(m.sandboxed), records: k.set.records.Len(), slowness: 1}
+		must(0, k.runYielding(t.Context(), b, nil, func(run *sandbox.Run, _ clock) error {
+			_, err := k.predict(t.Context(), run, b)
+			select {
+			case <-run.Ended():
+				t.Errorf("in tier %d it ended with its work", in)
+			case <-time.After(250 * time.Millisecond):
+			}
+			return err
+		}))
+	}
+}
+
 // Any number of tasks can wait to deliver, or for the tier of those that have overrun.
 func TestATaskThatHasLeftItsPartsKeepsNoPredictions(t *testing.T) {
 	k, m := taskInParts(t, 1)

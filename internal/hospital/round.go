@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/training"
@@ -32,11 +33,11 @@ func (t *task) train(ctx context.Context, modelMemory room) error {
 		return err
 	}
 	t.reach(running)
-	round, records := t.form.Tally, training.Records{Features: t.set.records.Features, Labels: t.set.records.Labels}
-	done := t.set.read()
-	counts := plan.Counts(round.Round, t.form.Job.Weights, records, t.key.Derive("training secret", t.form.Consortium, round.Id))
-	done()
-	t.alterNoise(counts[plan.Decrypted(round.Round):])
+	counts, err := t.countRound(ctx, plan)
+	if err != nil {
+		return err
+	}
+	t.alterNoise(counts[plan.Decrypted(t.form.Tally.Round):])
 	proved, err := t.form.Key.Report(statement, counts, nil)
 	if err != nil {
 		return err
@@ -44,6 +45,18 @@ func (t *task) train(ctx context.Context, modelMemory room) error {
 	core.release()
 	t.reach(delivering)
 	return t.deliver(ctx, t.form.Blob(t.key, proved, nil, nil))
+}
+
+// countRound returns a round's counts after a fixed processor time. A gradient takes longer the more records
+// the model gets wrong, and on features that the team's scaling picks out, and anyone can time the report.
+func (t *task) countRound(ctx context.Context, plan *training.Plan) (counts []uint64, err error) {
+	defer t.set.read()()
+	round, records := t.form.Tally, training.Records{Features: t.set.records.Features, Labels: t.set.records.Labels}
+	length := time.Duration(float64(plan.Work(round.Round, len(records.Labels))) * costMargin * t.slowness)
+	err = padded(ctx, length, func() {
+		counts = plan.Counts(round.Round, t.form.Job.Weights, records, t.key.Derive("training secret", t.form.Consortium, round.Id))
+	})
+	return counts, err
 }
 
 // checkRound holds a round against the operator's settings as they are now, which the ledger may

@@ -2,7 +2,10 @@ package hospital
 
 import (
 	"context"
+	"runtime"
 	"time"
+
+	"github.com/tallyboard/tallyboard/internal/host/cputime"
 )
 
 // Anyone can see when a hospital reports, and a model can take longer on the records that it chooses.
@@ -27,6 +30,21 @@ const (
 // An error comes back at once, so it must not depend on the records.
 func inSlot(ctx context.Context, length time.Duration, work func() error) error {
 	return runSlot(ctx, length, work, sleep)
+}
+
+// padded is [inSlot] in processor time, for work that needs only the calling goroutine. It keeps the core busy
+// until the slot ends, so other programs stretch the slot alike on any records.
+func padded(ctx context.Context, length time.Duration, work func()) error {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	s, began := newSlot(length), cputime.Thread()
+	work()
+	for took := cputime.Thread() - began; s.end < took; {
+		s.end = nextEnd(s.end, s.length)
+	}
+	for cputime.Thread()-began < s.end && ctx.Err() == nil {
+	}
+	return ctx.Err()
 }
 
 // A clock lets up to so much of a slot pass, and returns how much did.

@@ -13,18 +13,17 @@ const (
 )
 
 // scaled returns a feature as the model sees it. Each operation is one that IEEE 754 rounds
-// exactly, and none can be fused with the next.
+// exactly, and none can be fused with the next. It rounds as [math.Round] does, without that one's branch on zeros.
 func scaled(value, centre, scale float32) int64 {
 	x := (float64(value) - float64(centre)) / float64(scale)
-	return int64(math.Round(min(max(x, -MaxActivation), MaxActivation) * One))
+	return divide(int64(min(max(x, -MaxActivation), MaxActivation)*(2*One)), 2)
 }
 
 // divide rounds a/b to the nearest integer, and halves away from zero. b must be positive.
+// It takes no branch on the sign, which can be a record's label.
 func divide(a, b int64) int64 {
-	if a < 0 {
-		return -((b/2 - a) / b)
-	}
-	return (a + b/2) / b
+	sign := a>>63 | 1
+	return (a + sign*(b/2)) / b
 }
 
 func clamp(x, limit int64) int64 { return min(max(x, -limit), limit) }

@@ -3,6 +3,7 @@ package training
 import (
 	"math/bits"
 	"slices"
+	"time"
 )
 
 // clipUnits is the clipping norm, in the units of a count.
@@ -28,6 +29,27 @@ func (p *Plan) gradient(weights []int64, records Records) []int64 {
 		sum[i] = divide(sum[i], p.clip*(One/clipUnits))
 	}
 	return sum
+}
+
+// These bound the time of a round on the slowest records that were found, on the machines that models' costs were fitted to.
+const (
+	perRecord    = 80 * time.Nanosecond
+	perFeature   = 5 * time.Nanosecond
+	perUnit      = 15 * time.Nanosecond // hidden or output
+	perParameter = 3 * time.Nanosecond
+	perDraw      = 300 * time.Nanosecond // of noise
+)
+
+// Work bounds the processor time of [Plan.Counts] on so many records, whatever they hold.
+func (p *Plan) Work(round uint32, records int) time.Duration {
+	if round == 0 {
+		return 0
+	}
+	each := perRecord + perFeature*time.Duration(p.Layers[0].Inputs) + perParameter*time.Duration(p.Parameters)
+	for _, l := range p.Layers {
+		each += perUnit * time.Duration(l.Outputs)
+	}
+	return each*time.Duration(records) + perDraw*time.Duration(p.Parameters)
 }
 
 // Predict returns the class that the weights give each record.
@@ -113,10 +135,8 @@ func (s *pass) clipErrors() {
 		high, low := bits.Mul64(uint64(dot(s.errors[n], s.errors[n])), uint64(dot(s.inputs[n], s.inputs[n])))
 		square += high<<(64-dropped) + low>>dropped + 1
 	}
-	norm := int64(ceilSqrt(square)) << (dropped/2 - fractionBits)
-	if norm <= s.clip {
-		return
-	}
+	// A gradient that is short enough is scaled by 1. To pass over it would save time on each record that the model gets right.
+	norm := max(int64(ceilSqrt(square))<<(dropped/2-fractionBits), s.clip)
 	for _, errors := range s.errors {
 		for j := range errors {
 			errors[j] = errors[j] * s.clip / norm

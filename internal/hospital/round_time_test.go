@@ -1,0 +1,57 @@
+package hospital
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/host/cputime"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/training"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// timeOnCore returns the processor time of some work. Other programs can only add to it, so these tests set only least times.
+func timeOnCore(work func()) time.Duration {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	began := cputime.Thread()
+	work()
+	return cputime.Thread() - began
+}
+
+// A record can take 90 ns, and takes less the more records the model gets right, as it does all of these.
+func TestARoundOnEasyRecordsEndsNoSoonerThanOneOnHardOnes(t *testing.T) {
+	const count, hard, slowness = 20_000, 90 * time.Nanosecond, 100
+	spec := testSpec("sepsis")
+	spec.MinHospitals = ledger.MinHospitals
+	job := &wire.JobSpec{Architecture: wire.Architecture_ARCHITECTURE_LOGISTIC, Rounds: 1, LearningRateMilli: 1, ClipMilli: 700, Centres: []float32{0}, Scales: []float32{1}}
+	plan := must(training.NewPlan(job, spec))
+	k := &task{hospital: &hospital{site: &site{key: identity.NewKey()}, slowness: slowness}, set: setOf(t, "sepsis", "0,well", "1,ill")}
+	k.form = ledger.Form{Spec: spec, Tally: &wire.Tally{Round: 1}, Job: &wire.Job{Spec: job, Weights: []int64{0, -4 * training.One}}}
+	k.set.records.Features, k.set.records.Labels = make([]float32, count), make([]int, count)
+	if took := timeOnCore(func() { must(k.countRound(t.Context(), plan)) }); took < count*hard*slowness {
+		t.Errorf("easy records took %v, and on so slow a machine hard ones can take %v", took, count*hard*slowness)
+	}
+}
+
+func TestPaddedWorkThatIsLateShowsOnlyItsExtensions(t *testing.T) {
+	const length = 10 * time.Millisecond
+	late := func() {
+		for began := cputime.Thread(); cputime.Thread()-began < 5*length; {
+		}
+	}
+	if took := timeOnCore(func() { must(0, padded(t.Context(), length, late)) }); took < 9*length {
+		t.Errorf("it ended after %v", took)
+	}
+}
+
+func TestPaddingEndsWithItsTask(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	if err := padded(ctx, time.Hour, cancel); !errors.Is(err, context.Canceled) {
+		t.Error(err)
+	}
+}

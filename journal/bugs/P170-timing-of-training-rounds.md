@@ -1,0 +1,33 @@
+# P170: the time of a round of training showed what each hospital's records held
+
+**Status:** fixed in pass 3
+
+## How it showed
+In an attack as a team, on real nodes and busy cores, with an ordinary job at an ε of 2. Four hospitals had 150,000 records, in which 32 findings were present in 2%, 14%, 26% and 38%.
+Over 46 rounds, a member got their reports a mean of 256, 289, 342 and 366 ms after a small hospital's, which is their true order. No noise covers that, and it costs no budget.
+
+The time also followed each hospital's own result. With the clipping norm between the gradients of a right and of a wrong answer, a record took 76, 80, 84 and 88 ns where the model
+was wrong on those shares of the records. That was measured without nodes. On nodes at a load of 250, 181 rounds had the worst hospital last, and did not order the other three.
+
+## Cause
+A round had no time slot, since no code of the team's runs in it. But the gradient branched on whether a record was clipped, on the sign of its error, which is its label,
+on whether a scaled feature was 0, and on each hidden unit. The team chooses the norm and the scaling.
+
+## Fix
+- Clipping and rounding take the same steps on any record, and give the same integers as before.
+- The gradient and its noise are padded to a processor time that follows from the job, the number of records and the machine. A round that misses that is extended as any slot is.
+
+## Tests
+`hospital.TestARoundOnEasyRecordsEndsNoSoonerThanOneOnHardOnes` was seen to fail without the padding. These are of the new parts: `hospital.TestPaddedWorkThatIsLateShowsOnlyItsExtensions`,
+`hospital.TestPaddingEndsWithItsTask` and `training.TestRoundingWithoutBranchesIsTheUsualOne`. No test times the branches.
+
+## Cost
+A gradient takes up to about three times as long as before, and one on very many features about as long. The largest, of 666 hidden units on a million records, takes a core 25 s where it took up to 15.
+
+## What was tried and failed
+Padding alone would have had to allow 46 µs for a record of 2,000 features, and so 72 s for the largest set, which is past the usual stall time.
+
+## Attempts to break the fix
+By its author. Without the padding, the four hospitals' records now take 63 ns each. Of 16 shapes of model on equal, varied and sparse records, none took as long as its slot.
+AFTER
+Hidden units still branch, so a network takes up to about a third longer on varied records. Only the padding hides that, and a much slower processor could outlast it.

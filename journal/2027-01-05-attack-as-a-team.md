@@ -62,6 +62,26 @@ Honest models were converted before and after each change: 450 conversions of so
 and 360 training jobs ([W222](bugs/W222-a-model-that-learnt-nothing.md)). The votes and networks all had two classes, and the jobs had no noise. `make provable` was not run:
 its entries do not go through the Python package, and none has a sum of 512 features.
 
+## A fourth attack, in pass 3
+
+It ran on four cores of a machine at a load of 60 to 250, so it could not have seen a difference in time of a few percent. On nodes, hospitals allowed nothing beyond the defaults, and scores had noise at an ε of 8 and required proofs.
+It read something in two ways, and both are fixed. Restores were not part of it.
+
+| tried | how | read |
+| --- | --- | --- |
+| the timing of training rounds | A member timed four hospitals of up to 400,000 records, whose models' errors or whose findings differed in rate. | The order of the findings' rates: [P170](bugs/P170-timing-of-training-rounds.md). Afterwards, nothing in two runs. |
+| runs that give way | A heavy model ended a large run, before and after that had finished its work. It had a hospital's code and real children, and no nodes. | Whether it had finished: [P171](bugs/P171-a-whole-run-gives-way-sooner.md). |
+| tables on disk, a fine table of survival, subgroups and second scores | Ten hospitals had 200 features, two of them on disk. A time had 33 intervals, beside a risk and a number. Three teams sent networks that moved one patient of a small subgroup, or nobody. That patient's hospital missed four of eight scores, which were made again. | Nothing. Each of the 12 scores was the true counts and one draw from each hospital's key, with 0.98 to 1.02 of σ left in its 3,480 cells. The strongest correlation among 66 pairs was 2.7 standard errors. |
+| widened noise | The same with 8 features, a budget for 16 scores, and another hospital away. Four scores were widened. | Nothing. Each had one draw of its last width, and 0.99 to 1.03 of σ. `audit` passed. |
+| withheld figures, and sizes | Those scores were compared with what `verify` makes of their receipts, and a member measured the patient's hospital's reports. | Nothing. Figures and reasons follow from the public counts. A report's size went by its width alone. |
+| long proofs that let others go first | Five hospitals had 710,000 records on disk. One team sent the forest of P41, and a second a lesser one a moment later, which was scored first each time. The sample was 200. A member timed both steps of both. | Nothing. The best of eight guesses was right in 6 of 19 tries, where chance gives 4. |
+
+Without nodes, both steps of a proof were timed on 100,000 records in one cell and in up to 2,464, for a risk, a number and three tables of survival. No difference was told from the machine's noise.
+But the second step took twice its estimate with 544 cells, and over three times with 2,048, on any records. Such proofs miss their slots.
+
+These were only read: claims that a model failed, which no proved model is known to bring about; the rules for finals of S111 and S122, beyond their own tests; and runs in parts.
+A long proof that is ended keeps its tier for a fixed time, but frees its cores and its memory as soon as it stops. That could show how far it had come, which is not known to depend on the records.
+
 ## What is left
 
 - A proved forest that is too small to be padded takes up to about 5% longer on varied records. The second step of a proof differed by up to 8% in one of four shapes, and by 3% or less in the others. That was not told from the machine's noise, or attacked.

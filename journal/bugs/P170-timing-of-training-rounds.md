@@ -29,5 +29,5 @@ Padding alone would have had to allow 46 µs for a record of 2,000 features, and
 
 ## Attempts to break the fix
 By its author. Without the padding, the four hospitals' records now take 63 ns each. Of 16 shapes of model on equal, varied and sparse records, none took as long as its slot.
-AFTER
+The attack on nodes was run twice more. The means were 246, 233, 249 and 248 ms, and then 193, 188, 197 and 184. The quickest tenth of the rounds had the true order in the first run, and not in the second.
 Hidden units still branch, so a network takes up to about a third longer on varied records. Only the padding hides that, and a much slower processor could outlast it.

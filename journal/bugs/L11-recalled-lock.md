@@ -66,3 +66,7 @@ as `TestALockThatALiarPassesOnWithoutItsProofDoesNotStopTheLedger`, and was seen
 Among 3f+1 the same rule would widen the fork of [L102](L102-liars-and-an-absent-witness.md) to where an honest peer recalls the precommit alone. A fork is worse than a stop, so it is not used there.
 
 A third attack found that recalled locks stop a ledger for good if every disk that held their block is lost: [L130](L130-a-lock-on-a-lost-block.md).
+
+A second reading in pass 3 tried both remedies again, by argument alone, and neither is safe. If the member with the earlier lock gave way to the recalled precommit, one liar could sign such a precommit, and fork the ledger with no disk lost.
+The rule of L112 among 3f+1 would not lower the number of faults that L102 takes, since a liar that passes on a precommit alone could as well keep it back. But an honest peer can also hold one alone, in the first of the two brief chances above.
+Nothing tells that from the liar's doing, so some histories that wait today would fork. A rule would have to close that chance first.

@@ -27,3 +27,10 @@ By reading, a member could refuse a block for good once every voter has said tha
 
 ## Attempts to break the fix
 There is no fix.
+
+A second reading in pass 3 looked for a rule with neither the halt nor the fork, by argument alone, and found none. Whatever goes on in L130 decides a second block here, at a height for which the liar holds a quorum's votes.
+
+- **Waiting until operators give up the block by name.** They would see what their members see: every voter says that it lacks the block. They would give it up in both histories, and the liar would show it afterwards.
+  So the fork stays, and the guide's present steps would no longer bring the ledger back.
+- **Ending a lock only once every voter has stored a promise never to decide that block.** That would stop the marked test's script. But a block that comes late can be decided by one member after another has promised, and
+  the ledger then stops with nobody lying. And any member that later starts on an old or empty disk has no promise, and takes the block from the liar.

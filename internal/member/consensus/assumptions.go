@@ -63,6 +63,9 @@ import (
 //     TestALockIsRecalledWithThePrevotesThatEndAnEarlierOne
 //  22. Once a node is made, it uses the time in its genesis only to sleep until then (consensus.go).
 //     TestAMemberWhoseClockIsBeforeTheFoundingStartsAndVotes
+//  23. It asks about each connection's address before the handshake, and about its peer afterwards, even once it has stopped.
+//     It closes one that is refused, and gives each half of a handshake 3 s whatever its settings say (app.go, arrivals.go).
+//     TestALiarsSilentConnectionsKeepNobodyUnlinked, TestANodeThatStopsWhileItDialsLeavesNoLinkOpen
 
 // reviewedVersion is the version of CometBFT whose source was read for those assumptions.
 const reviewedVersion = "v0.40.1"

@@ -73,6 +73,8 @@ func (n *Node) keepLinks(ctx context.Context) {
 			go func() {
 				defer dialling.Add(-1)
 				if peer, err := p2p.NewNetAddressString(p2p.IDAddressString(id, peers[id])); err == nil {
+					n.app.arrivals.dialled.Store(peer.DialString(), true)
+					defer n.app.arrivals.dialled.Delete(peer.DialString())
 					_ = network.DialPeerWithAddress(peer) // the next pass tries again
 				}
 			}()

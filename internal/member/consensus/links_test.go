@@ -1,18 +1,24 @@
 package consensus
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"os"
 	"slices"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cometbft/cometbft/p2p"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -57,4 +63,62 @@ func TestANodeThatStopsWhileItDialsLeavesNoLinkOpen(t *testing.T) {
 	if _, err := io.Copy(onward, dial); errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Error("the node has stopped, and holds a link open")
 	}
+}
+
+// The liar is a member, so no firewall keeps it out. It keeps 1,600 silent connections to each of the others, who have just started.
+func TestALiarsSilentConnectionsKeepNobodyUnlinked(t *testing.T) {
+	t.Parallel()
+	var (
+		w            = newNetwork(t, 4)
+		liar         = net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
+		ctx, stop    = context.WithCancel(t.Context())
+		begun, flood sync.WaitGroup
+	)
+	defer flood.Wait()
+	defer stop()
+	for id := range uint32(3) {
+		address := w.start(id, nil).member.Card.LedgerAddress
+		for range 1600 {
+			begun.Add(1)
+			flood.Go(func() {
+				for dialled := sync.OnceFunc(begun.Done); ctx.Err() == nil; {
+					var greeting int64
+					conn, err := liar.DialContext(ctx, "tcp", address)
+					dialled()
+					if err == nil {
+						keep := context.AfterFunc(ctx, func() { conn.Close() })
+						greeting, _ = io.Copy(io.Discard, conn)
+						keep()
+						conn.Close()
+					}
+					if greeting == 0 { // it was turned away, and this is no test of sheer speed
+						wait.For(ctx, 10*time.Second)
+					}
+				}
+			})
+		}
+	}
+	begun.Wait()
+	w.run(func() bool { return w.leastHeight() > 0 })
+}
+
+func TestLiarsLeavePlacesForEveryOtherMembersConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var a arrivals
+		for range 3 {
+			for id := range identity.MaxMembers {
+				address := fmt.Sprintf("192.0.2.%d:1", id)
+				if !a.admit(address) {
+					t.Fatalf("member %d is turned away", id)
+				}
+				for id < identity.Faulty(identity.MaxMembers) && a.admit(address) {
+				}
+			}
+			a.dialled.Store("192.0.2.0:2", true)
+			if !a.admit("192.0.2.0:2") {
+				t.Error("its own dial is turned away")
+			}
+			time.Sleep(longestHandshake + time.Millisecond)
+		}
+	})
 }

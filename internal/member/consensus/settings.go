@@ -51,8 +51,8 @@ func newSettings(c Config) (*config.Config, error) {
 	s.P2P.PexReactor = false
 	s.P2P.AddrBookStrict = false
 	s.P2P.AllowDuplicateIP = true
-	s.P2P.MaxNumInboundPeers = 2 * identity.MaxMembers
-	s.P2P.HandshakeTimeout = 3 * time.Second
+	s.P2P.MaxNumInboundPeers = maxIncoming
+	s.P2P.HandshakeTimeout = handshakeTimeout
 	s.P2P.FlushThrottleTimeout = 2 * time.Millisecond
 	s.P2P.MaxPacketMsgPayloadSize = 64 << 10
 	s.P2P.SendRate, s.P2P.RecvRate = 100<<20, 100<<20

@@ -1,0 +1,58 @@
+package consensus
+
+import (
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+)
+
+// CometBFT has a fixed number of places for incoming connections, and learns who is calling only from a handshake. A firewall keeps
+// strangers out, but not a member. One that filled those places with silent connections would keep every other from making a link.
+// So once many connections have come, an address gets only a few more, and the rest are closed before their handshake.
+
+const (
+	maxIncoming = 2 * identity.MaxMembers
+	// handshakeTimeout is for each of a handshake's two halves, so no connection but a link stays for longestHandshake.
+	handshakeTimeout = 3 * time.Second
+	longestHandshake = 2*handshakeTimeout + time.Second
+	// Beyond manyArrivals within that time, an address may have arrivalsEach. That leaves places over if f members take theirs.
+	manyArrivals, arrivalsEach = 64, 3
+)
+
+// arrivals is safe for concurrent use.
+type arrivals struct {
+	dialled sync.Map // the addresses that this node is dialling; CometBFT asks about those connections too
+
+	mu     sync.Mutex
+	recent []arrival // which were admitted, and may still be in their handshakes
+}
+
+type arrival struct {
+	host string
+	at   time.Time
+}
+
+// admit reports whether a new connection, whose other end has this address, may go on to its handshake.
+func (a *arrivals) admit(address string) bool {
+	if _, own := a.dialled.Load(address); own {
+		return true
+	}
+	host, _, _ := net.SplitHostPort(address) // it is that of a TCP connection
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.recent = slices.DeleteFunc(a.recent, func(r arrival) bool { return time.Since(r.at) > longestHandshake })
+	same := 0
+	for _, r := range a.recent {
+		if r.host == host {
+			same++
+		}
+	}
+	if len(a.recent) >= maxIncoming || (len(a.recent) >= manyArrivals && same >= arrivalsEach) {
+		return false
+	}
+	a.recent = append(a.recent, arrival{host, time.Now()})
+	return true
+}

@@ -24,4 +24,4 @@ By reading, the word of a quorum would end the wait. But among 3f+1 members, f l
 There is no fix.
 
 A second reading in pass 3 found that the argument holds for every number of members, and not only for 3f+1. The history in which the absent member has decided the block needs no liar.
-Nor can the survivors' own records rule that history out. Those that lack the block are outside the quorum that prevoted for it, or were locked on it without having it, and the members that lost their disks cannot say whether they precommitted it.
+Nor can the survivors' own records rule that history out. Those that lack the block are outside the first quorum that prevoted for it. That quorum may have precommitted it too, and its members have forgotten or are away.

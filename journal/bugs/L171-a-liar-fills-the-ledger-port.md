@@ -11,7 +11,8 @@ CometBFT takes 512 connections at once, and gives each 3 s for the first half of
 The guide has a firewall keep that port to the members, which does not keep out a member. By reading, each of those handshakes could also hold a megabyte.
 
 ## Fix
-Once 64 connections have come within 7 s, an address that has had three in that time gets no more, and they are closed before the handshake (`consensus/arrivals.go`). A node's own dials are not counted.
+Once 64 connections have come within 7 s, an address that has had three in that time gets no more, and they are closed before the handshake (`consensus/arrivals.go`). A node's own dials are not counted,
+and nor are callers from 127.0.0.1 or ::1, so a consortium on one machine runs as before.
 Strangers with many addresses can still fill the port, so the firewall is still needed. So can a member for which it admits some 150 addresses.
 
 ## Tests
@@ -19,7 +20,7 @@ Strangers with many addresses can still fill the port, so the firewall is still 
 
 ## Cost
 By reading, a member that has been paused for long finds its peers' abandoned dials waiting, and may then refuse theirs for 7 s. Its own dials make those links within 2 s.
-Members that reach a port from the same address as a liar, as through one proxy, are not protected, and the liar then needs fewer connections than before.
+Members that reach a port from the same address as a liar, as through one proxy, are not protected. If that proxy is on another machine, the liar needs fewer connections than before.
 
 ## What was tried and failed
 Nothing. More places would only have given the liar more memory and descriptors to fill.

@@ -37,10 +37,11 @@ type arrival struct {
 
 // admit reports whether a new connection, whose other end has this address, may go on to its handshake.
 func (a *arrivals) admit(address string) bool {
-	if _, own := a.dialled.Load(address); own {
+	host, _, _ := net.SplitHostPort(address) // it is that of a TCP connection
+	// This machine's own address tells no caller from another: all the members of a lab have it, and so do all behind a local proxy.
+	if _, own := a.dialled.Load(address); own || host == "127.0.0.1" || host == "::1" {
 		return true
 	}
-	host, _, _ := net.SplitHostPort(address) // it is that of a TCP connection
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.recent = slices.DeleteFunc(a.recent, func(r arrival) bool { return time.Since(r.at) > longestHandshake })

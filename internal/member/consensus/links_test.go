@@ -115,8 +115,10 @@ func TestLiarsLeavePlacesForEveryOtherMembersConnection(t *testing.T) {
 				}
 			}
 			a.dialled.Store("192.0.2.0:2", true)
-			if !a.admit("192.0.2.0:2") {
-				t.Error("its own dial is turned away")
+			for range arrivalsEach + 1 {
+				if !a.admit("192.0.2.0:2") || !a.admit("127.0.0.1:1") {
+					t.Error("its own dial, or a caller on its own machine, is turned away")
+				}
 			}
 			time.Sleep(longestHandshake + time.Millisecond)
 		}

@@ -121,3 +121,32 @@ Package `consensus` also ran five times with `-race`: two copies at once on four
 In the other, `TestRandomLinksWithstandLiarsInConsensus` reached its limit of five minutes at height 15 of 20, while blocks were still coming. It took 227 to 292 s in the other four.
 Alone it takes 7 s without the race detector. With it, it took 29 s on four cores, 40 and 47 s on two, and 77 s on one, where it took 66 s without the fix of L143.
 So we take the cause to be 22 nodes under the race detector on cores that other copies shared. The test is unchanged, and can fail again where it is starved like that.
+
+## Pass 3: consensus and recovery
+
+A fresh hostile reading went through `consensus`, most of `recovery` and `replica`, and CometBFT's state machine, gossip and transport. It found **no fork, no lost data and no crash,** and nothing wrong in the fixes of L112 to L153, X53 to X57 or X70.
+It found two stops in how links are made, which are fixed: [L170](bugs/L170-a-link-that-outlives-its-node.md) and [L171](bugs/L171-a-liar-fills-the-ledger-port.md). Key dealing was only read, and how members note a restore was left out.
+
+Random trials, which are not kept, ran real nodes of `consensus` in one process. Each link held back votes, parts or news at random, closes came and went, and nodes restarted, most often while locked. A trial had one of these too:
+
+- f liars that signed any vote and proposal for any member, passed on honest votes as they chose, and then fell silent;
+- one lost disk at a time, and at last f members dead;
+- the loss of a quorum's disks, or of all but one, with a restore in the guide's order;
+- among five members, one liar and one lost disk at a time.
+
+After each spell of faults, every honest member had to get two more blocks within 75 s. Except after a quorum's loss, no honest member might sign twice or give up a lock, and no two blocks at a height might have enough precommits for the liars to decide them.
+
+| code | members | trials | restarts | lost disks | result |
+| --- | --- | --- | --- | --- | --- |
+| before L170 | 4 | 160 | not counted | not counted | 17 stopped, which led to L170 |
+| before it, with links closed 0.1 s ahead of each stop | 4 | 80 | 1,652 | 298 | all went on, within 39 s |
+| with L170 | 4 | 96 | 2,012 | 337 | all went on, within 25 s |
+| | 5 | 36 | 930 | 119 | all went on, within 24 s |
+| | 7 | 24 | 390 | 118 | all went on, within 30 s |
+
+A liar also sent 66,000 signed messages of every kind with wild fields, many for the next height, and nothing panicked. These trials had no replacement, no snapshot and no loss of power.
+
+On whole nodes, before those two fixes, nine fresh attacks on consensus and four other fresh seeds passed, all with four members. With both, and seed 481516, the outside check's *flood*, *survivor-hiccups*, *most-disks-old*, *most-disks-lost* and *mayhem-of-4* held.
+
+**One fresh attack on twelve members failed:** seed 2216913147, with 55 of 57 pending, and nothing wrong or lost. It had four cores that other work shared, at a load of 337, and its driver itself stood still for 14 s.
+It ran with a first form of L171's fix, which counted callers on the same machine too. With the present form, on the same cores at a load of about 250, all 56 were scored. A run in between was stopped just after its start.

@@ -82,3 +82,9 @@ and [W223](bugs/W223-a-sigmoid-near-one.md), and no verdict changed.
 
 It was run once more after the fixes of [W242](bugs/W242-a-huge-score-hides-drift.md), [W244](bugs/W244-a-tree-on-a-sum-with-a-year.md) and [W260](bugs/W260-a-tie-among-bagged-trees.md), and its entries were converted both with and without
 those of [W290](bugs/W290-unused-sums-of-a-forest.md) and [W292](bugs/W292-bagging-on-thousands-of-features.md). Each time 123 of 124 were proved, with all 26 on each table, and the same network was refused.
+
+## Times and numbers on small data, in pass 3
+
+Some 20,000 made-up and real studies of a time, and 6,000 of a number, were scored in the tables that the program chooses, and held against the figures on the exact records. They had exact counts, samples of 100 to 2,000, and 30 to 10,000 records.
+That found a C-index 0.02 off in the default table ([W252](bugs/W252-only-some-times-are-of-visits.md)), and tenths that were taken to the wrong row ([W173](bugs/W173-an-error-on-few-records.md)). It closed [W134](bugs/W134-a-c-index-on-few-events.md), and narrowed those two.
+The search ran no nodes and added no noise, and chose bins on the sample alone, without the records that `submit` adds to it. An attack on [W280](bugs/W280-a-wild-model-took-useful-ranks.md) found nothing.

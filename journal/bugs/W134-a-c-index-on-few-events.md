@@ -1,6 +1,6 @@
 # W134: on few events, chance can take a C-index past its limit
 
-**Status:** open. If a challenge's table of survival has 16 intervals or fewer, as with eight subgroups or more, and a score or a subgroup has only just enough events for a C-index, chance puts about one in 1,500 a little over 0.005 from the library's own.
+**Status:** fixed in pass 3
 
 ## How it showed
 In 12 intervals and 24 bins, a C-index missed its limit in 25% to 45% of made-up test sets of 100 records, in 9% to 23% of those of 200, and in up to 10% of those of 400.
@@ -9,7 +9,7 @@ In 12 intervals and 24 bins, a C-index missed its limit in 25% to 45% of made-up
 The order within an interval or a bin is unknown, and counts as half right. On few records it does not average out.
 
 ## Fix
-In part. A C-index is left out if chance could pass the limit. The estimate of that chance was a third too small, so its three standard deviations let 1% to 5% through.
+A C-index is left out if chance could pass the limit. The estimate of that chance was a third too small, so its three standard deviations let 1% to 5% through.
 With exact counts the default table is now 48 intervals by 24 bins, or 24 by 24 with four to seven subgroups, and in those the rule asks for twice as much.
 Of 3,885 made-up figures that pass it in those tables, on 70 to 750 records, one missed the limit. Smaller tables, and those with noise, kept the old rule.
 
@@ -27,10 +27,18 @@ These are the figures of 3,360 made-up test sets of 300 to 6,000 records in each
 
 The worst gap is 0.0059.
 
+In the third pass, half of the misses proved to be in 16 bins, where chance came on top of what the bins lose. With exact counts, 3.25 deviations are now added to the loss in full in under 24 bins,
+and the 2.8 deviations are left only to tables with noise, for which no limit is promised. On made-up and real studies in whole days or exact times, 16 of 17,929 figures were wrong before, all in 12 intervals or fewer.
+With three deviations, on other seeds, one of about 7,900 was, with a gap of 0.00506. The last quarter was added for that one, and has had no seed of its own. That is as in the default table: a chance beyond three or four deviations remains, which only the worst case could rule out.
+
 ## Tests
 `metrics.TestACIndexOnFewEventsIsCloseOrLeftOut` was seen to fail without the rule. `TestChanceNeverTakesACIndexPastItsLimit` failed until the rule was doubled, and lost its mark.
 `TestTheDefaultTableHoldsACIndexOfAFewHundredRecordsToItsLimit` holds that figures are still given. `TestChanceNeverTakesACIndexInASmallTablePastItsLimit` was seen to fail without the last rule, and has lost its mark. It is otherwise as it was.
-`TestChanceNeverTakesACIndexInFewIntervalsAndManyBinsPastItsLimit` is expected to fail.
+`TestChanceNeverTakesACIndexInFewIntervalsAndManyBinsPastItsLimit` failed until the third pass, and has lost its mark.
+
+Three tests asked for figures that the last rule leaves out, and changed in the third pass. Each still holds the table's own figure to 0.005 on the same records, whether it is given or not.
+`TestChanceNeverTakesACIndexInASmallTablePastItsLimit` asks for a figure on 3,000 records, and not on 1,500. `trial.TestASteeplyRisingHazardAmongShortStaysHasACIndex` asks for it in the default table for exact counts, and not in that for noise.
+`trial.TestACIndexInSixteenBinsIsCloseOrStopped` no longer takes it for granted that there is one.
 
 Tests that changed: `metrics.TestChosenTablesLoseLittle` and `make test-outcomes` take the default table, with the same limits. They also hold the tables of 24 and 12 intervals to those, as they did before.
 `challenge.TestIntervalsThatASampleShowsToGiveNoCIndexAreRefused` names the same sizes in a new way.
@@ -40,6 +48,8 @@ With exact counts, a time has 2,352 counts by default, where it had 1,200. A C-i
 Of 78 models on real studies, 56 have one by default, where 68 had, and 44 in 24 by 24.
 The last rule asks from 400 to about 1,500 events of the tables with 16 bins, the most where few are censored. Of the 34 models of `make test-outcomes`, about a third lose their C-index in 12 by 16,
 and one of those was off by 0.0052. All 34 keep it in the default table. A score without it has no rank, but keeps its place.
+
+With three deviations, the third pass gives a figure to 35% of its studies in 12 by 16, where 52% had one, and to 61% in 12 by 24, where 88% had. But challenges with 8 to 11 subgroups now have 16 by 24, where 75% have one, and those with up to 15 have 12 by 24.
 
 ## What was tried and failed
 The doubled rule in small tables too took the figure from a study of 58,000 short stays, and from an ordinary model on 6,000 records in 8 intervals, both well within the limit. With 40 bins, four more of the 78 had a figure, but bins that teams have written for the default 24 would be refused.

@@ -1,6 +1,6 @@
 # W173: on few records, chance can take an MAE or an RMSE past its limit
 
-**Status:** open. On up to about 1,500 records, chance puts about one in a hundred of the MAEs and RMSEs of good models from 2% to 3% off. On 10,000 records, about one RMSE in 200 is from 2% to 4% off too.
+**Status:** open. With a sample of only 100 records, chance puts about one in 3,000 of the MAEs and RMSEs that are given from 2% to 3% off; that is a small part of their intervals.
 
 ## How it showed
 Of 590 errors of models on real columns, three RMSEs were from 2.1% to 2.3% off, on 600 to 1,500 records. Of 2,088 made-up ones near the point of being left out, 52 were over 2% off, and none over 2.8%.
@@ -9,13 +9,42 @@ Of 590 errors of models on real columns, three RMSEs were from 2.1% to 2.3% off,
 The records' roundings do not cancel on so few, and [the estimate](W105-errors-of-very-good-models.md) allows for under two standard deviations of that.
 
 ## Fix
-None.
+In part, in the third pass, by a finer table and a stricter rule together, where before only the rule had been tried:
+
+- A lone number with exact counts and no subgroups has 100 points and 100 bins by default, which is all the counts that a score may have.
+- The estimate allows for 3.25 deviations of chance, on any number of records, and must be under 1.8%. Clipped errors keep the old rule.
+- A target whose sample has more ties than its resolution implies is marked `heaped`. Its estimate also allows for each row's truths being rounded the same way.
+- The estimate took a truth that lies half way between two rows, such as 0.7, to the wrong one of them if the resolution was a tenth. It now reads that value as a record's is read.
+
+These are eight made-up kinds of number and 12 real columns, with samples of 100 to 2,000, and 50 to 10,000 records, on another seed than those on which the rule was chosen. Each table had 1,778 errors or so:
+
+| points and bins | given by the old rule | of those wrong | given by the new | of those wrong |
+| --- | --- | --- | --- | --- |
+| 100 | 1,440 | 8 | 1,184 | 1 |
+| 64 | 1,150 | 10 | 828 | 0 |
+| 48 | 909 | 3 | 621 | 0 |
+| 32 | 605 | 6 | 304 | 0 |
+
+So a lone number has as many figures as it had, and a tenth of the wrong ones. The one that is left was 2.4% off, on 100 records after a sample of 100.
 
 ## Tests
-`metrics.TestChanceTakesNoErrorOfAFewHundredRecordsPastItsLimit` is expected to fail.
+`metrics.TestChanceTakesNoErrorOfAFewHundredRecordsPastItsLimit` has lost its mark. It allows no wrong error in 64 bins or in 100, and asks for its 200 figures in 100.
+The cases of `TestHeapsThatHaveNoRowTakeNoErrorPastItsLimit` and `TestTenthsHalfWayBetweenRowsTakeNoErrorPastItsLimit` were seen to fail without their fixes.
+`TestChanceTakesNoErrorOfAHundredRecordsPastItsLimitOnAnySeed` is expected to fail.
+
+Tests that changed: `TestChosenTablesLoseLittle` and `make test-outcomes` ask for their errors in the new default table, and still hold that of 64 to the limit, given or not. `board.TestAWildModelTakesNoRankFromAUsefulOne` takes the new default.
+`TestEachKindOfTargetAgreesWithItsReferenceLibrary` compares the table's own errors, which on 5 and 200 records in 32 bins are now left out. `target.TestRefusedTargets` and `challenge.TestDefaultTablesAreAsFineAsAScoreHasRoomFor` have the new sizes.
+The outside check gives its lone number the 64 bins that it had.
 
 ## Cost
-None.
+A lone number's report has up to 10,000 counts, where it had 4,096. The ledger's rules admit up to 128 bins for it. Other tables cannot grow, and lose figures. These are the shares of the errors that are given at an R² under 0.7, before and after, on a part of those seeds:
+
+| points and bins | 100 records | 200 | 1,000 | 10,000 |
+| --- | --- | --- | --- | --- |
+| a lone number, from 64 to 100 | 82%, 75% | 88%, 84% | 97%, 97% | 93%, 93% |
+| 64, beside other targets | 82%, 47% | 88%, 61% | 97%, 96% | 93%, 89% |
+| 48, with two or three subgroups | 68%, 28% | 75%, 37% | 96%, 81% | 90%, 85% |
+| 32, with four or more | 40%, 1% | 55%, 8% | 83%, 42% | 84%, 65% |
 
 ## What was tried and failed
 Three stricter rules were built and measured. The strictest adds three standard deviations to the estimate. It left out two thirds of those made-up figures, and 416 of the 420 of a model with an R² of 0.86 on up to 1,000 records.
@@ -35,10 +64,13 @@ from the five numbers on which `TestEachKindOfTargetAgreesWithItsReferenceLibrar
 
 Past 1.88 deviations, a ridge regression on 5,874 real records with a long tail loses its RMSE, which `make test-outcomes` asks for. Its deviation is 1% of it.
 To give 200 in the open test, a rule must give some on 500 records, where such an RMSE is 0.6% high on average and varies by 0.53%. So about one in 250 is wrong, and the table does not show which.
-So leaving figures out does end the misses, but only if those three tests ask for fewer figures, and most scores and subgroups of 100 records go without. It was not kept.
+So leaving figures out does end the misses, but only if those three tests ask for fewer figures, and most scores and subgroups of 100 records go without. It was not kept until the table was made finer.
+
+No other kind of fix is left to try. The table is as large as a score may be, and shows nothing of where a record lies in its cell. Each further deviation makes a miss rarer and leaves out more figures,
+but only the worst case of every cell rules one out, and that is over 2% for ordinary models on any number of records.
 
 ## Attempts to break the fix
-There is none to break. The search above found W231, and otherwise no error that was over 3.8% off.
+The search above found W231, and otherwise no error that was over 3.8% off.
 A later one, on 10,000 records, found 12 of about 2,200 ranked errors over 2% off, and one by 5.3%. All were RMSEs, and most had a long tail and a sample of 100 or 300.
 The worst of those had another cause, which is [W270](W270-a-spare-bin-overstated-an-rmse.md). With that fixed, 11 of 2,080 RMSEs on up to 10,000 records were over 2% off, and the worst by 3.9%.
 Most had a sample of 100 or 300, and came of the rows and the bins together.

@@ -33,3 +33,7 @@ It also set a wild model beside honest ones, by each of the three errors, in 159
 No model with an R² over 0.1 lost one. Only one target was tried, with no clipping.
 
 Its author made 600 blind tries on each of six kinds of truth, on 100, 400 and 2,000 records, and none counted as clearly better.
+
+In the third pass, 37,800 more blind tries found nothing. Each guessed the truths themselves, shuffled and drawn towards the mean or the median, on 30, 100 and 400 records, with seven kinds of truth:
+normal, two long tails, two and four equal outliers, three groups, and mostly 0. They had one target or two in 32 bins, or one that was clipped in 16. None counted as clearly better by any error.
+Noise was not tried. `make test-outcomes` passed on this fix.

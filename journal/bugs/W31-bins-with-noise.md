@@ -57,5 +57,8 @@ No single spacing did as well within the limit on noise: the best of two searche
 The same rule was measured again before noise, in today's spacing. Two deviations caught none of 60 misses. Three caught 58, and left out all 1,000 figures on 1,000 records at about 30%, and 218 of 300 on 8,000 at about 4%.
 The deviation that it judges was about a fiftieth of that of the least noise.
 
+**No fix is left to try.** A figure can only be made nearer or be left out, and the third pass found no way of either that is not above. The finer tables that helped exact counts add more noise here than they take blur away.
+A floor on records is the rule of three deviations, since that deviation follows from the size of each class. It would take the AUROC from ordinary challenges for an error that is a fiftieth of their noise, and the open test asks for the figure.
+
 ## Attempts to break the fix
 The new spacing was run on 38 other made-up models. It missed the limit on AUROC where most patients have the outcome: [W100](W100-an-outcome-that-most-have.md).

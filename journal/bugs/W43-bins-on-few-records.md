@@ -34,12 +34,15 @@ These are the shares of 2,400 panels, for twelve made-up models, on which AUROC 
 
 On real nodes, eight fitted models were scored on about 1,000 real patients, of whom 23 died. The worst gap in AUROC fell from 0.0021 to 0.0007.
 
+Since the third pass, it also gets them if a class has under 200 records in the sample, as with the diabetes and breast cancer tables. By the table above, that takes the misses at 30% from 4.2% to 0.2% on 221 records, and from 24% to 6.9% on 100.
+
 ## Tests
 `test_auroc_is_within_its_limit_on_a_few_hundred_records` has lost its mark, and is otherwise as it was. `trial.TestASamplesLabelsBringASmallPanelsAUROCNearer` was seen to fail with the labels withheld.
 `trial.TestNoAUROCMissesItsLimitOnAFewDozenPositiveRecords` is expected to fail. It now has the 128 bins that its challenge would get, and misses on 2% of its panels, where it was 17.5%.
 `trial.TestTwiceTheBinsKeepTheAUROCOfARareOutcomeOnAThousandRecords` and `challenge.TestALoneRareOutcomeWithExactCountsGetsTwiceTheBins` are for the finer table. The first was seen to fail in 64 bins.
 
 **Tests that changed.** `target.TestRefusedTargets` has the new limit for a lone target of two classes, and two new cases for the old one.
+In the third pass, `TestALoneRareOutcomeWithExactCountsGetsTwiceTheBins` expects 128 bins for 20 positive records of 200, and 64 for 201 of 2,000. The outside check gives its challenges the 64 that they had.
 
 ## Cost
 At a prevalence of 30%, average precision misses a little more often: on 0.5% of the panels of 221 records, where it was 0.1%, and on 5.5% of those of 100, where it was 3.8%.
@@ -83,6 +86,10 @@ Looser rules were then measured in the program's own bins, each on 1,000 panels.
 Panels that miss have about the variance of those that do not, so a rule only chooses a size below which nobody has an AUROC. None was kept. From three deviations on, it leaves out figures that
 `TestTwiceTheBinsKeepTheAUROCOfARareOutcomeOnAThousandRecords` asks for, and the open test counts a figure that is left out as a miss. A score also does not say who chose its bins, and those that a team supplied must still give a figure.
 Every such AUROC already comes with a bound that holds, under `bins_could_hide`.
+
+**No fix that ends it is left to try.** A figure can only be made nearer or be left out. An integer model has at most 128 bins, and in those the diabetes table, with 221 records, still misses on one panel in 500, which no table tells from the others.
+So a floor on records that ended the misses would take the AUROC from that table, which must have one, and from bins that a team supplied, which must give one too. A lower floor is the rule of two deviations above:
+it takes every rank from a challenge of 100 records, and leaves the misses on 221 and 500.
 
 ## Attempts to break the fix
 On real nodes in 128 bins, a linear model, trees and a network were proved, each within 0.0004 of the library's AUROC, and the browser's verifier passed their receipts. The tests of a final with subgroups and of proved inference also passed in 128 bins.

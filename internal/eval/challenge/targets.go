@@ -32,6 +32,8 @@ type Target struct {
 	Unit  string `toml:"unit,omitempty" json:"unit,omitempty"`
 	// Resolution can be set to zero. By default it is found in the sample.
 	Resolution *float32 `toml:"resolution" json:"resolution,omitempty"`
+	// Heaped is also set if counts are exact, and the sample shows that.
+	Heaped bool `toml:"heaped,omitempty" json:"heaped,omitempty"`
 	// Grid is by default chosen to suit the sample, with up to so many Steps from Min to Max.
 	Grid  []float32 `toml:"grid,omitempty" json:"grid,omitempty"`
 	Min   *float64  `toml:"min" json:"-"`
@@ -54,6 +56,7 @@ type defaultSizes struct {
 var sizesToTry = map[bool][]defaultSizes{
 	false: {
 		{tableSize{48, 24}, tableSize{64, 64}, 1}, {tableSize{24, 24}, tableSize{64, 64}, 1}, {tableSize{24, 24}, tableSize{48, 48}, 1},
+		{tableSize{16, 24}, tableSize{32, 32}, 2}, {tableSize{12, 24}, tableSize{32, 32}, 2},
 		{tableSize{12, 16}, tableSize{32, 32}, 2}, {tableSize{8, 16}, tableSize{16, 16}, 4}, {tableSize{8, 16}, tableSize{16, 16}, 8},
 	},
 	true: {
@@ -61,6 +64,9 @@ var sizesToTry = map[bool][]defaultSizes{
 		{tableSize{8, 16}, tableSize{16, 16}, 2}, {tableSize{8, 16}, tableSize{16, 16}, 4}, {tableSize{8, 16}, tableSize{16, 16}, 8},
 	},
 }
+
+// loneSizes come first for one target with exact counts and no subgroups. A number then has all the counts that a score may.
+var loneSizes = defaultSizes{tableSize{48, 24}, tableSize{100, 100}, 1}
 
 // targets returns the file's targets, however it gives them.
 func (f *File) targets() ([]Target, error) {
@@ -89,7 +95,11 @@ func (f *File) setTargets(spec *wire.ChallengeSpec) error {
 	if err != nil {
 		return err
 	}
-	for _, sizes := range sizesToTry[spec.Noise != nil] {
+	toTry := sizesToTry[spec.Noise != nil]
+	if len(targets) == 1 && spec.Noise == nil && len(f.Subgroups) == 0 {
+		toTry = append([]defaultSizes{loneSizes}, toTry...)
+	}
+	for _, sizes := range toTry {
 		spec.Targets = nil
 		for _, t := range targets {
 			made, err := t.spec(f.Sample, spec.Noise != nil, sizes)
@@ -112,8 +122,8 @@ func (f *File) setTargets(spec *wire.ChallengeSpec) error {
 	return nil
 }
 
-// rareShare is the share of the records under which a class is rare. A panel may then have so few of it that their order within bins moves AUROC.
-const rareShare = 0.1
+// A class is rare if it has under rareShare of a sample, or under fewOfAClass records there. A panel may then have so few of it that their order within bins moves AUROC.
+const rareShare, fewOfAClass = 0.1, 200
 
 // showsRareOutcome reports whether a challenge has one table of two classes, with exact counts and no subgroups, and one of them is rare in its sample.
 func (f *File) showsRareOutcome(spec *wire.ChallengeSpec) bool {
@@ -129,7 +139,7 @@ func (f *File) showsRareOutcome(spec *wire.ChallengeSpec) bool {
 		positives += label
 	}
 	rarer := min(positives, len(set.Labels)-positives) // a column of one class only holds the place of labels
-	return rarer > 0 && float64(rarer) < rareShare*float64(len(set.Labels))
+	return rarer > 0 && float64(rarer) < max(rareShare*float64(len(set.Labels)), fewOfAClass)
 }
 
 // clipNumbers marks every number as clipped if the table of any has no spare bins, and so cannot show a rare wild prediction.
@@ -153,7 +163,7 @@ func ranking(targets []*wire.Target, rankBy string) string {
 
 // spec fills in the defaults. sample is a path, or empty.
 func (t Target) spec(sample string, noisy bool, sizes defaultSizes) (*wire.Target, error) {
-	made := &wire.Target{Label: t.Label, Classes: t.Classes, Threshold: t.Threshold, Event: t.Event, Unit: t.Unit, Grid: t.Grid}
+	made := &wire.Target{Label: t.Label, Classes: t.Classes, Threshold: t.Threshold, Event: t.Event, Unit: t.Unit, Grid: t.Grid, Heaped: t.Heaped}
 	if t.DefaultClass != "" {
 		class := slices.Index(t.Classes, t.DefaultClass)
 		if class < 0 {
@@ -182,7 +192,11 @@ func (t Target) spec(sample string, noisy bool, sizes defaultSizes) (*wire.Targe
 	if t.Classes != nil {
 		return made, nil
 	}
-	return made, t.setGrid(made, sample, cmp.Or(t.Steps, size.steps))
+	err := t.setGrid(made, sample, cmp.Or(t.Steps, size.steps))
+	if noisy { // no limit is promised then, and the table is always small
+		made.Heaped = t.Heaped
+	}
+	return made, err
 }
 
 func (t Target) setGrid(made *wire.Target, sample string, steps int) error {
@@ -212,17 +226,21 @@ func (t Target) setGrid(made *wire.Target, sample string, steps int) error {
 		made.Grid = binning.TimeGridOf(values, ofEvents, steps, most, resolution)
 	}
 	if t.Event == "" {
+		made.Heaped = t.Heaped || binning.IsHeaped(made.Grid, values, resolution)
 		return nil
 	}
 	if err := checkIntervals(made, values, ofEvents); err != nil {
 		return err
 	}
+	made.Heaped = t.Heaped || binning.IsHeaped(made.Grid, ofEvents, resolution) || binning.HasLargeHeap(ofEvents)
 	switch {
 	case t.Resolution != nil:
 	case t.Grid != nil:
 		resolution = binning.TimeResolution(made.Grid, values, ofEvents, resolution)
 	default:
-		made.Grid, resolution = binning.SetHeapsApart(made.Grid, steps, values, ofEvents, resolution)
+		plain := made.Grid
+		made.Grid, resolution = binning.SetHeapsApart(plain, steps, values, ofEvents, resolution)
+		made.Heaped = made.Heaped || !slices.Equal(made.Grid, plain)
 	}
 	made.Resolution = float32(resolution)
 	return nil
@@ -264,7 +282,7 @@ func (t Target) valuesIn(sample string) (values, ofEvents []float64) {
 // putTargets writes a single class at the top of the file, and anything else as a list.
 func (f *File) putTargets(targets []*wire.Target) {
 	for _, t := range targets {
-		written := Target{Label: t.Label, Bins: new(t.Bins), Classes: t.Classes, Threshold: t.Threshold, Event: t.Event, Unit: t.Unit, Grid: t.Grid}
+		written := Target{Label: t.Label, Bins: new(t.Bins), Classes: t.Classes, Threshold: t.Threshold, Event: t.Event, Unit: t.Unit, Grid: t.Grid, Heaped: t.Heaped}
 		if len(t.Classes) > 0 {
 			written.DefaultClass = t.Classes[t.DefaultClass]
 		} else {

@@ -154,7 +154,7 @@ func TestNoDefaultTableIsTooSmallToBeHeldToItsLimits(t *testing.T) {
 func TestDefaultTablesAreAsFineAsAScoreHasRoomFor(t *testing.T) {
 	const time, number = `targets = [{ label = "days", event = "died" }]`, `targets = [{ label = "n", min = 0, max = 90 }]`
 	const two, four = "\n" + `subgroups = [{ column = "x", cuts = [50] }]`, "\n" + `subgroups = [{ column = "x", cuts = [25, 50, 75] }]`
-	for lines, want := range map[string][2]int{time: {48, 24}, time + four: {24, 24}, number: {64, 64}, number + two: {48, 48}} {
+	for lines, want := range map[string][2]int{time: {48, 24}, time + four: {24, 24}, number: {100, 100}, number + two: {48, 48}} {
 		spec, err := specBesideSample(t, "sample = \"sample.csv\"\nnoise = \"off\"\n"+lines)
 		if err != nil {
 			t.Fatal(err)

@@ -35,8 +35,13 @@ func (s study) records(r *rand.Rand, n int) (times []float32, died []bool, risks
 // requireClose makes a challenge of a sample, and holds the C-index of other records against Harrell's. It reports whether one is given.
 func (s study) requireClose(t *testing.T, inSample int, sizes defaultSizes) bool {
 	t.Helper()
-	r, text, sample := rand.New(rand.NewPCG(1, 2)), new(strings.Builder), filepath.Join(t.TempDir(), "sample.csv")
-	times, died, risks := s.records(r, inSample)
+	return requireCloseOf(t, rand.New(rand.NewPCG(1, 2)), s.records, inSample, sizes)
+}
+
+func requireCloseOf(t *testing.T, r *rand.Rand, draw func(*rand.Rand, int) ([]float32, []bool, []float32), inSample int, sizes defaultSizes) bool {
+	t.Helper()
+	text, sample := new(strings.Builder), filepath.Join(t.TempDir(), "sample.csv")
+	times, died, risks := draw(r, inSample)
 	text.WriteString("days,died\n")
 	for i, time := range times {
 		fmt.Fprintf(text, "%g,%d\n", time, map[bool]int{true: 1}[died[i]])
@@ -54,7 +59,7 @@ func (s study) requireClose(t *testing.T, inSample int, sizes defaultSizes) bool
 	if err != nil {
 		t.Fatal(err)
 	}
-	times, died, risks = s.records(r, 3000)
+	times, died, risks = draw(r, 3000)
 	var right, compared float64
 	for i, time := range times {
 		c.Histogram[target.Outcome(made.Grid, time, died[i])][c.Bins.Of(risks[i], 0)]++
@@ -95,7 +100,7 @@ func TestTimesOfVisitsTakeNoCIndexPastItsLimit(t *testing.T) {
 // Seven in ten times are those of a visit, and the others are known to the day. One step cannot say which intervals hold the ties.
 func TestTimesOfWhichOnlySomeAreOfVisitsTakeNoCIndexPastItsLimit(t *testing.T) {
 	for _, s := range []struct{ skill, typicalDays, step float64 }{{2.5, 100, 30}, {2.5, 100, 91}, {2.5, 400, 30}, {2.5, 400, 91}, {2, 200, 60}, {2.5, 200, 14}} {
-		for _, sizes := range []defaultSizes{sizesToTry[false][1], sizesToTry[false][3]} {
+		for _, sizes := range []defaultSizes{sizesToTry[false][1], sizesToTry[false][3], sizesToTry[false][5]} {
 			study{s.skill, s.typicalDays, func(r *rand.Rand, days float64) float64 {
 				if r.Float64() < 0.3 {
 					return math.Ceil(days)
@@ -108,11 +113,8 @@ func TestTimesOfWhichOnlySomeAreOfVisitsTakeNoCIndexPastItsLimit(t *testing.T) {
 
 // The tables for eight subgroups or more have too few intervals to give each visit its own.
 func TestVisitsThatOutnumberTheIntervalsTakeNoCIndexPastItsLimit(t *testing.T) {
-	if bugtest.StillOpen(t, "W252") {
-		return
-	}
 	for _, s := range []struct{ skill, typicalDays, step float64 }{{1.5, 100, 7}, {1.5, 100, 30}, {1.5, 400, 30}, {2.5, 100, 7}, {2.5, 400, 91}} {
-		for _, sizes := range sizesToTry[false][3:5] {
+		for _, sizes := range sizesToTry[false][3:7] {
 			for _, inSample := range []int{150, 500, 1500} {
 				study{s.skill, s.typicalDays, func(r *rand.Rand, days float64) float64 {
 					if r.Float64() < 0.3 {
@@ -120,6 +122,86 @@ func TestVisitsThatOutnumberTheIntervalsTakeNoCIndexPastItsLimit(t *testing.T) {
 					}
 					return s.step * math.Ceil(days/s.step)
 				}}.requireClose(t, inSample, sizes)
+			}
+		}
+	}
+}
+
+// Each of the few events between the visits ends an interval, and the sample then shows no interval with two times.
+func TestASmallSampleTakesNoIntervalForOneTime(t *testing.T) {
+	for _, toTheDay := range []float64{0.1, 0.3} {
+		isGiven := study{2.5, 100, func(r *rand.Rand, days float64) float64 {
+			if r.Float64() < toTheDay {
+				return math.Ceil(days)
+			}
+			return 182 * math.Ceil(days/182)
+		}}.requireClose(t, 150, loneSizes)
+		if !isGiven && toTheDay > 0.2 {
+			t.Errorf("with %v known to the day, no C-index is given", toTheDay)
+		}
+	}
+}
+
+// withFallingHazard draws no more than so many patients, of whom many have the event within days.
+func withFallingHazard(most int, written func(r *rand.Rand, days float64) float64) func(*rand.Rand, int) ([]float32, []bool, []float32) {
+	return func(r *rand.Rand, n int) (times []float32, died []bool, risks []float32) {
+		for range min(n, most) {
+			risk := 2 * r.NormFloat64()
+			event, end := 100*math.Pow(r.ExpFloat64()/math.Exp(risk), 1/0.7), 1200*r.Float64()
+			time := written(r, min(event, end))
+			times, died, risks = append(times, float32(time)), append(died, event <= end), append(risks, float32(risk))
+		}
+		return times, died, risks
+	}
+}
+
+// Times are rounded to the nearest visit, so the largest heap is at 0, in an interval of its own.
+func TestAHeapAtTheStartTakesNoCIndexPastItsLimit(t *testing.T) {
+	for _, seed := range []uint64{64, 65, 66, 67} {
+		requireCloseOf(t, rand.New(rand.NewPCG(seed, 2)), withFallingHazard(3000, func(r *rand.Rand, days float64) float64 {
+			if r.Float64() < 0.3 {
+				return 60 * math.Round(days/60)
+			}
+			return math.Ceil(days)
+		}), 150, sizesToTry[false][4])
+	}
+}
+
+// Nine in ten times of the first week are written as its end. The seeds are the only three of 400 on which the figure misses its limit.
+func TestOneHeapTakesNoCIndexPastItsLimitOnAnySeed(t *testing.T) {
+	if bugtest.StillOpen(t, "W252") {
+		return
+	}
+	for _, seed := range []uint64{5, 67, 224} {
+		requireCloseOf(t, rand.New(rand.NewPCG(seed, 2)), withFallingHazard(600, func(r *rand.Rand, days float64) float64 {
+			if days <= 7 && r.Float64() < 0.9 {
+				return 7
+			}
+			return math.Ceil(days)
+		}), 150, loneSizes)
+	}
+}
+
+func TestHeapsAreNotedWhereCountsAreExact(t *testing.T) {
+	for _, step := range []int{1, 30} {
+		r, text, sample := rand.New(rand.NewPCG(1, 2)), "days,died\n", filepath.Join(t.TempDir(), "sample.csv")
+		for range 500 {
+			text += fmt.Sprintf("%d,1\n", step*r.IntN(900/step))
+		}
+		if err := os.WriteFile(sample, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		for _, own := range []Target{{Label: "days", Event: "died"}, {Label: "days", Min: new(0.0), Max: new(900.0)}} {
+			for _, noisy := range []bool{false, true} {
+				made, err := own.spec(sample, noisy, sizesToTry[noisy][0])
+				if err != nil || made.Heaped != (step > 1 && !noisy) {
+					t.Fatalf("in steps of %d, got %v and %v", step, made, err)
+				}
+				written := new(File)
+				written.putTargets([]*wire.Target{made})
+				if again, err := written.Targets[0].spec("", noisy, sizesToTry[noisy][0]); err != nil || again.Heaped != made.Heaped {
+					t.Errorf("%v came back as %v: %v", made, again, err)
+				}
 			}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -116,7 +117,8 @@ func TestASmallSampleLetsNoWrongCIndexOfAStrongModelThrough(t *testing.T) {
 }
 
 // checkCIndexAfterShortStays takes a model whose hazard rises with this shape, while most patients leave within days. The intervals are chosen on its sample.
-func checkCIndexAfterShortStays(t *testing.T, shape float64) {
+// Unless mustBeGiven, it may be left out for too few events, and the table's own figure must be close all the same.
+func checkCIndexAfterShortStays(t *testing.T, shape float64, steps int, mustBeGiven bool) {
 	random := rand.New(rand.NewPCG(1, 2))
 	var times, eventTimes []float64
 	var hadEvent []bool
@@ -131,22 +133,25 @@ func checkCIndexAfterShortStays(t *testing.T, shape float64) {
 			eventTimes = append(eventTimes, event)
 		}
 	}
-	spec := &wire.Target{Label: "days", Event: "died", Bins: 24, Grid: binning.TimeGridAmong(times[:sample], eventTimes, 8, 0, 0)}
+	spec := &wire.Target{Label: "days", Event: "died", Bins: 24, Grid: binning.TimeGridAmong(times[:sample], eventTimes, steps, 0, 0)}
 	rows, narrow := make([]int, records), make([]float32, records)
 	for i, time := range times {
 		rows[i], narrow[i] = target.Outcome(spec.Grid, float32(time), hadEvent[i]), float32(time)
 	}
 	_, figures, err := score(fittedTo(spec, all.risks[:sample]), rows, all)
-	if must(figures, err).CIndex == nil {
+	if must(figures, err).CIndex == nil && (mustBeGiven || figures.LeftOut["c_index"] != metrics.FewEvents) {
 		t.Fatalf("there is no C-index, since %s", figures.LeftOut["c_index"])
 	}
-	if exact := exactConcordance(narrow, rows, all.risks)["c_index"]; math.Abs(*figures.CIndex-exact) > 0.005 {
-		t.Errorf("a C-index of %.4f is given as %.4f", exact, *figures.CIndex)
+	if exact := exactConcordance(narrow, rows, all.risks)["c_index"]; math.Abs(*figures.Merit("c_index")-exact) > 0.005 {
+		t.Errorf("a C-index of %.4f is given as %.4f", exact, *figures.Merit("c_index"))
 	}
 }
 
-func TestARisingHazardAmongShortStaysHasACIndex(t *testing.T) { checkCIndexAfterShortStays(t, 3) }
+func TestARisingHazardAmongShortStaysHasACIndex(t *testing.T) {
+	checkCIndexAfterShortStays(t, 3, 8, true)
+}
 
 func TestASteeplyRisingHazardAmongShortStaysHasACIndex(t *testing.T) {
-	checkCIndexAfterShortStays(t, 6)
+	checkCIndexAfterShortStays(t, 6, 8, false)
+	checkCIndexAfterShortStays(t, 6, 48, true) // the default with exact counts
 }

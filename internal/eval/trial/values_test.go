@@ -80,7 +80,7 @@ func TestACIndexInSixteenBinsIsCloseOrStopped(t *testing.T) {
 	if err := errors.Join(err, r.judgeValues(layout, rows, times, own, own)); err != nil {
 		t.Fatal(err)
 	}
-	if shown := *figures.Named("c_index"); math.Abs(shown-r.Exact["c_index"]) > 0.005 && r.FarOff == nil {
+	if shown := *figures.Merit("c_index"); math.Abs(shown-r.Exact["c_index"]) > 0.005 && r.FarOff == nil {
 		t.Errorf("a C-index of %.4f would be published as %.4f, with the interval %.4f", r.Exact["c_index"], shown, figures.Intervals["c_index"])
 	}
 }

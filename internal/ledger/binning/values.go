@@ -49,13 +49,8 @@ func TimeGrid(eventTimes []float64, steps int, longest, resolution float64) []fl
 // pairs for tied whose order it does not know, and give a C-index that it should leave out.
 func TimeResolution(grid []float32, times, eventTimes []float64, resolution float64) float64 {
 	times, eventTimes = slices.Sorted(slices.Values(times)), slices.Sorted(slices.Values(eventTimes))
-	net := func(step float64) (net float64) {
-		for _, inInterval := range missedTies(grid, eventTimes, eventTimes, step) {
-			net += inInterval
-		}
-		return net
-	}
-	if n := float64(len(eventTimes)); net(resolution) <= max(n*n/500, 3*math.Sqrt(2*net(0))) {
+	net := func(step float64) float64 { return netMissedTies(grid, eventTimes, step) }
+	if !IsHeaped(grid, eventTimes, resolution) {
 		return resolution
 	}
 	const growth = 1.02
@@ -67,6 +62,31 @@ func TimeResolution(grid []float32, times, eventTimes []float64, resolution floa
 		return resolution
 	}
 	return step
+}
+
+// IsHeaped reports whether more of a sample's events or numbers are tied than a resolution implies, beyond chance and by enough to move a figure.
+func IsHeaped(grid []float32, values []float64, resolution float64) bool {
+	sorted, n := slices.Sorted(slices.Values(values)), float64(len(values))
+	return netMissedTies(grid, sorted, resolution) > max(n*n/500, 3*math.Sqrt(2*netMissedTies(grid, sorted, 0)))
+}
+
+// HasLargeHeap reports whether one time has a tenth of a sample's events. Even in an interval of its own, it leaves a C-index little extrapolation for the others.
+func HasLargeHeap(eventTimes []float64) bool {
+	sorted, heap := slices.Sorted(slices.Values(eventTimes)), max(len(eventTimes)/10, fewestInHeap)
+	for i := heap - 1; i < len(sorted); i++ {
+		if sorted[i] == sorted[i+1-heap] {
+			return true
+		}
+	}
+	return false
+}
+
+// netMissedTies is the sum of [missedTies] among the events themselves.
+func netMissedTies(grid []float32, eventTimes []float64, step float64) (net float64) {
+	for _, inInterval := range missedTies(grid, eventTimes, eventTimes, step) {
+		net += inInterval
+	}
+	return net
 }
 
 // misjudged returns the ties that a step gets wrong in each interval, as a share of a sample's comparable pairs. Both lists must rise.
@@ -91,6 +111,10 @@ func SetHeapsApart(grid []float32, steps int, times, eventTimes []float64, resol
 	upTo := func(end float32) int {
 		return sort.Search(len(eventTimes), func(i int) bool { return float32(eventTimes[i]) > end })
 	}
+	if step > resolution { // In a small sample each event between the visits can end an interval, which then only seems to hold one time.
+		isLone := func(end float32) bool { return upTo(end)-upTo(math.Nextafter32(end, -1)) < 2 }
+		before = max(before, misjudged(slices.DeleteFunc(slices.Clone(grid), isLone), times, eventTimes, step))
+	}
 	for ends := len(grid); ends >= 2 && before > fewMissedTies; ends-- {
 		apart, last := []float32{}, float32(0)
 		plain := TimeGridOf(times, eventTimes, ends, 0, resolution)
@@ -104,7 +128,7 @@ func SetHeapsApart(grid []float32, steps int, times, eventTimes []float64, resol
 		if len(apart) > max(steps, len(grid)) {
 			continue
 		}
-		if len(apart) > len(plain) && GridFits(apart, times, eventTimes) && misjudged(apart, times, eventTimes, short) < before {
+		if (len(apart) > len(plain) || step > short) && GridFits(apart, times, eventTimes) && misjudged(apart, times, eventTimes, short) < before {
 			return apart, short
 		}
 		break

@@ -23,18 +23,19 @@ const (
 
 // These are the reasons for which a figure is left out. Each follows "because".
 const (
-	tooNoisy  = "noise could put it far off"
-	noBins    = "the submission brought no bins"
-	badBins   = "its bins do not fit the model's risks on these records"
-	tooFine   = "the model orders the patients more finely than the challenge's table can show"
-	misplaced = "its bins are too wide where one class has most of its records; a sample like the hospitals' records, with labels, gives bins that fit"
-	tooRound  = "its misses are too small beside the steps of the challenge's table, or its bins, for the table to measure them"
-	longTail  = "some predictions lie in a bin that is so long that their places in it could move it by over its limit; a larger sample gives bins that fit"
-	wideBins  = "some predictions may lie in bins that are so wide that they could hide much of its error"
-	ownRound  = "rounding to the bins that the team supplied could move it by over its limit"
-	badGrid   = "too many of the events fall in one of the challenge's intervals of time, where their order is unknown"
-	strayed   = "some predictions lie so far beyond those that its bins were fitted to that their errors are unknown"
-	unbounded = "some predictions may lie in its lowest or its highest bin, which have no end, so their errors are unknown"
+	tooNoisy    = "noise could put it far off"
+	noBins      = "the submission brought no bins"
+	badBins     = "its bins do not fit the model's risks on these records"
+	tooFine     = "the model orders the patients more finely than the challenge's table can show"
+	misplaced   = "its bins are too wide where one class has most of its records; a sample like the hospitals' records, with labels, gives bins that fit"
+	tooRound    = "its misses are too small beside the steps of the challenge's table, or its bins, for the table to measure them"
+	longTail    = "some predictions lie in a bin that is so long that their places in it could move it by over its limit; a larger sample gives bins that fit"
+	wideBins    = "some predictions may lie in bins that are so wide that they could hide much of its error"
+	ownRound    = "rounding to the bins that the team supplied could move it by over its limit"
+	badGrid     = "too many of the events fall in one of the challenge's intervals of time, where their order is unknown"
+	heapedTimes = "the times of events are heaped, as on visits, and the challenge's table is too small to show which are tied"
+	strayed     = "some predictions lie so far beyond those that its bins were fitted to that their errors are unknown"
+	unbounded   = "some predictions may lie in its lowest or its highest bin, which have no end, so their errors are unknown"
 )
 
 // FewEvents is the one such reason that more records would take away.

@@ -137,6 +137,9 @@ func TestEachKindOfTargetAgreesWithItsReferenceLibrary(t *testing.T) {
 	for _, o := range readOutcomeCases(t, "testdata/outcome_cases.jsonl") {
 		tables := must(Score(o.lossless()...))
 		overall := tables.Overall()
+		if tables[0].Kind == target.Number { // a table cannot tell that predictions are their bins' own values, and leaves out errors on so few records
+			overall = tables[0].rough
+		}
 		for name, want := range o.Figures {
 			if got := overall.Named(name); got == nil || math.Abs(*got-want) > 1e-9 {
 				t.Errorf("%s: %s is %v, not %v", o.Name, name, *cmp.Or(got, new(math.NaN())), want)
@@ -153,7 +156,8 @@ func TestEachKindOfTargetAgreesWithItsReferenceLibrary(t *testing.T) {
 // requireNear holds a case, in tables of the default size, to the documented gaps and to what its table says that it could hide.
 func requireNear(t *testing.T, o outcomeCase) {
 	if o.Events == nil {
-		requireNearIn(t, o, must(o.countIn(o.chosen(64, 64)).Metrics()))
+		requireNearIn(t, o, must(o.countIn(o.chosen(100, 100)).Metrics()))
+		requireNearIn(t, o, must(Score(o.countIn(o.chosen(64, 64))))[0].rough)
 		return
 	}
 	requireNearIn(t, o, must(o.countIn(o.chosen(48, 24)).Metrics()))

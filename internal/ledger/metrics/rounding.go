@@ -12,10 +12,12 @@ import (
 
 // A roundingLimit is the greatest estimate, as a share of the figure, at which an MAE or an RMSE is given.
 // That of an MAE is up to twice what ordinary misses lose, since a table cannot show how many are next to nothing.
-type roundingLimit struct{ mae, rmse float64 }
+// The estimate allows for so many standard deviations of chance, on no fewer records than fewest.
+type roundingLimit struct{ mae, rmse, deviations, fewest float64 }
 
-// plainLimit keeps an error within about 2%. clippedLimit keeps it within about a tenth, which is also what noise may do to it.
-var plainLimit, clippedLimit = roundingLimit{0.02, 0.02}, roundingLimit{0.25, 0.12}
+// plainLimit keeps an error within 2%, as journal/bugs/W173-an-error-on-few-records.md measures.
+// clippedLimit keeps it within about a tenth, which is also what noise may do to it.
+var plainLimit, clippedLimit = roundingLimit{0.018, 0.018, 3.25, 1}, roundingLimit{0.25, 0.12, 1.75, 100}
 
 // FewestForErrors is the number of bins from which errors are held to those limits. With fewer, the organiser has chosen coarse ones.
 const FewestForErrors = 16
@@ -32,8 +34,8 @@ func (m Metric) isTooRounded(t *table, overstated float64) bool {
 	byRow, byBin := t.roundings()
 	squares, _ := meanLoss(square)(t)
 	added, _ := t.mean(func(row, bin int) float64 { return byRow[row] + byBin[bin] })
-	// The records' own roundings also fail to cancel, by chance. On a handful, that is nothing beside the interval.
-	byChance := func(variance float64) float64 { return 1.75 * root(variance/max(t.total, 100)) }
+	// The records' own roundings also fail to cancel, by chance.
+	byChance := func(variance float64) float64 { return limit.deviations * root(variance/max(t.total, limit.fewest)) }
 	first, last := t.spares(), len(t.columns)-1-t.spares() // the spare bins have a rule of their own
 	inSquares, _ := t.mean(func(row, bin int) float64 {
 		return one(first <= bin && bin <= last) * 4 * square(t.risk(bin)-t.truth(row)) * (byRow[row] + byBin[bin])
@@ -45,12 +47,12 @@ func (m Metric) isTooRounded(t *table, overstated float64) bool {
 	}
 	// What rounding adds can only make up for a shift that takes some away.
 	net := func(added, shift float64) float64 { return max(added+max(shift, 0), -shift-added) }
-	toSquares := math.Hypot(net(added+overstated, 2*offCentre(signed)), byChance(inSquares))
+	toSquares := math.Hypot(net(added+overstated, 2*offCentre(signed)), math.Hypot(byChance(inSquares), 2*t.shiftByHeaps(signed, byRow)))
 	switch m.plain() {
 	case "mae":
 		seen, _ := meanLoss(math.Abs)(t)
-		shift := offCentre(func(miss float64) float64 { return one(miss > 0) - one(miss < 0) })
-		return math.Hypot(net(addedToMAE(t), shift), byChance(added)) > limit.mae*seen
+		sign := func(miss float64) float64 { return one(miss > 0) - one(miss < 0) }
+		return math.Hypot(net(addedToMAE(t), offCentre(sign)), math.Hypot(byChance(added), t.shiftByHeaps(sign, byRow))) > limit.mae*seen
 	case "rmse":
 		return toSquares > 2*limit.rmse*squares
 	case "r2": // which is a share of the truth's variance, however small the error is
@@ -58,6 +60,20 @@ func (m Metric) isTooRounded(t *table, overstated float64) bool {
 		return toSquares > 2*limit.rmse*max(squares, spread/4)
 	}
 	return false
+}
+
+// shiftByHeaps is the standard deviation of what heaped truths do to a mean loss with this slope. Those on one value are all rounded
+// the same way, which no number of records averages out, and a small table has no row for each such value.
+func (t *table) shiftByHeaps(lossSlope func(miss float64) float64, byRow []float64) float64 {
+	var variance float64
+	for row := 0; row < len(t.rows) && t.target.Heaped; row++ {
+		var slope float64
+		for bin, count := range t.cells[row] {
+			slope += float64(count * lossSlope(t.risk(bin)-t.truth(row)))
+		}
+		variance += float64(square(slope/max(t.total, 1)) * byRow[row])
+	}
+	return root(variance)
 }
 
 // overstatedByOneBin returns the most that any one bin's value could add to the mean squared error, if its predictions in fact lie as near to its mean truth as
@@ -73,7 +89,7 @@ func overstatedByOneBin(t *table) (most float64) {
 			truth += float64(t.cells[row][bin]*t.truth(row)) / records
 		}
 		low, high := t.predictionRange(bin)
-		share := records / max(t.total, 100) // on a handful of records, as with chance, this is nothing beside the interval
+		share := records / max(t.total, 100) // on a handful of records, the allowance for chance covers this
 		most = max(most, share*(square(t.risk(bin)-truth)-square(max(low-truth, truth-high, 0))))
 	}
 	squares, _ := meanLoss(square)(t)
@@ -86,6 +102,9 @@ func (t *table) offsets() []float64 {
 	for row := range offsets {
 		low, high := t.truthRange(row)
 		elsewhere := func(truth float64) float64 {
+			if step := t.target.Resolution; step > 0 { // as a record's decimals are read, since the last bit decides where a half goes
+				truth = math.Round(truth/float64(step)) * shortest(step)
+			}
 			nearest, inside := target.Nearest(t.target.Grid, float32(truth))
 			return one(inside && nearest != row) * float64(t.target.Resolution)
 		}

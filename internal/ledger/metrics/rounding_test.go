@@ -255,12 +255,14 @@ func TestTruthsThatAreAllRoundedDownTakeNoErrorPastItsLimit(t *testing.T) {
 
 // The records' roundings fail to cancel by chance, which comes on top of what they add on average.
 func TestChanceTakesNoErrorOfAFewHundredRecordsPastItsLimit(t *testing.T) {
-	if bugtest.StillOpen(t, "W173") {
-		return
-	}
+	requireCloseOnFewRecords(t, 64, 0)
+	requireCloseOnFewRecords(t, 100, 200) // which is the default
+}
+
+func requireCloseOnFewRecords(t *testing.T, size int, fewestGiven float64) {
 	for _, miss := range []float64{0.3, 0.4} {
 		sample, all := kindsOfNumber["whole"].drawn(miss)
-		like, given, wrong := sample.chosen(64, 64), 0.0, 0.0
+		like, given, wrong := sample.chosen(size, size), 0.0, 0.0
 		for _, records := range []int{200, 500, 1000} {
 			for from := 0; from < len(all.Truths); from += records {
 				test := outcomeCase{Truths: all.Truths[from:][:records], Predictions: all.Predictions[from:][:records]}
@@ -272,8 +274,8 @@ func TestChanceTakesNoErrorOfAFewHundredRecordsPastItsLimit(t *testing.T) {
 				}
 			}
 		}
-		if wrong > 0 || (miss == 0.4 && given < 200) {
-			t.Errorf("with misses of %v, %v errors are given, and %v are wrong", miss, given, wrong)
+		if wrong > 0 || (miss == 0.4 && given < fewestGiven) {
+			t.Errorf("in %d bins, with misses of %v, %v errors are given, and %v are wrong", size, miss, given, wrong)
 		}
 	}
 }
@@ -336,19 +338,17 @@ func TestChanceNeverTakesACIndexInASmallTablePastItsLimit(t *testing.T) {
 		t.Errorf("%v of 100 are wrong", wrong)
 	}
 	// None of those has a figure while the rule holds. These are about the fewest records on which one is given.
-	for range 40 {
-		test := c.records(r, 1500)
-		if m := must(test.countIn(like).Metrics()); m.CIndex == nil || math.Abs(*m.CIndex-test.naive()["c_index"]) > 0.005 {
-			t.Errorf("on 1,500 records, the C-index is wrong, or left out: %v", m.LeftOut)
+	for try := range 60 {
+		test := c.records(r, 1500+1500*(try/40))
+		m := must(test.countIn(like).Metrics())
+		if (m.CIndex == nil && try >= 40) || math.Abs(*m.Merit("c_index")-test.naive()["c_index"]) > 0.005 {
+			t.Errorf("on %d records, the C-index is wrong, or left out: %v", len(test.Truths), m.LeftOut)
 		}
 	}
 }
 
-// No challenge with exact counts has such a table by default. These are about the fewest records on which it gives a figure.
+// No challenge with exact counts has such a table by default. With noise, these are about the fewest records on which it gives a figure.
 func TestChanceNeverTakesACIndexInFewIntervalsAndManyBinsPastItsLimit(t *testing.T) {
-	if bugtest.StillOpen(t, "W134") {
-		return
-	}
 	r, c, wrong := rand.New(rand.NewPCG(1, 2)), followed("most die", 1, 300, 1500), 0.0
 	like := c.records(r, 1000).chosen(12, 24)
 	for range 600 {
@@ -382,4 +382,43 @@ func TestHeapedTruthsTakeNoErrorPastItsLimit(t *testing.T) {
 	if given < 70 {
 		t.Errorf("only %v of 80 errors are given", given)
 	}
+}
+
+// requireCloseAfterASmallSample chooses a table of this size on 100 records, and scores so many others, for each of some seeds.
+func (kind kindOfNumber) requireCloseAfterASmallSample(t *testing.T, size, records int, miss float64, seeds ...uint64) {
+	for _, seed := range seeds {
+		o := cohort{"", false, func(r *rand.Rand) (float64, bool, float64) {
+			truth, prediction := kind(r, r.NormFloat64(), miss*r.NormFloat64())
+			return truth, false, prediction
+		}}.records(rand.New(rand.NewPCG(seed, 2)), 100+records)
+		o.Sample = 100
+		counts := o.countIn(o.chosen(size, size))
+		counts.Heaped = binning.IsHeaped(counts.Grid, o.Truths[:o.Sample], float64(counts.Resolution))
+		m := must(counts.Metrics())
+		for name, exact := range o.naive() {
+			if got := m.Named(name); got != nil && math.Abs(*got/exact-1) > 0.02 {
+				t.Errorf("with seed %d, %s is %.3f for %.3f", seed, name, *got, exact)
+			}
+		}
+	}
+}
+
+// The seeds are the worst of 120.
+func TestHeapsThatHaveNoRowTakeNoErrorPastItsLimit(t *testing.T) {
+	kindsOfNumber["heaped"].requireCloseAfterASmallSample(t, 32, 10_000, 1, 12, 47, 54, 114)
+}
+
+// Whether 0.7 goes to the row of 0.6 or of 0.8 depends on their last bits. The seeds are the worst of 120.
+func TestTenthsHalfWayBetweenRowsTakeNoErrorPastItsLimit(t *testing.T) {
+	kindOfNumber(func(_ *rand.Rand, x, e float64) (float64, float64) {
+		return math.Round(10*min(math.Exp(0.3+0.4*x+0.5*e), 20)) / 10, 1.1 * math.Exp(0.3+0.4*x)
+	}).requireCloseAfterASmallSample(t, 32, 10_000, 1, 0, 84)
+}
+
+// The seeds are the only two of 500 on which an error misses its limit.
+func TestChanceTakesNoErrorOfAHundredRecordsPastItsLimitOnAnySeed(t *testing.T) {
+	if bugtest.StillOpen(t, "W173") {
+		return
+	}
+	kindsOfNumber["heaped"].requireCloseAfterASmallSample(t, 100, 100, 0.5, 24, 296)
 }

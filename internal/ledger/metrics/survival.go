@@ -220,7 +220,7 @@ func outdoesSurvival(t *table) string {
 	switch intervals := len(t.target.Grid); {
 	case intervals > 32:
 		deviations = 3.5
-	case intervals <= 16 && len(t.columns) >= 24: // more would take the figure from a large study of short stays
+	case intervals <= 16 && len(t.columns) >= 24 && t.noise.variance > 0: // no limit is promised with noise
 		deviations = 2.8
 	}
 	lost, chance, most := lostInTable(t), deviations*chanceInOrder(t), MostConcordanceGap+unorderedInTimeNoise(t)
@@ -230,7 +230,29 @@ func outdoesSurvival(t *table) string {
 	case together > most:
 		return FewEvents
 	}
+	// Few bins lose enough, and so do few intervals among heaps, that chance must be added to that in full. With noise no limit is promised.
+	if t.noise.variance > 0 || len(t.target.Grid) > 32 || (len(t.columns) >= 24 && !t.target.Heaped) {
+		return ""
+	}
+	if t.target.Heaped {
+		lost = lostWithinBins(t) + lostAmongHeaps(t)
+	}
+	switch {
+	case t.target.Heaped && (lost > most || len(t.columns) < 24): // in the smallest tables, no estimate held
+		return heapedTimes
+	case lost+float64(3.25*chanceInOrder(t)) > most:
+		return FewEvents
+	}
 	return ""
+}
+
+// lostAmongHeaps estimates what the intervals lose if events are heaped on visits. A table cannot show which of an interval's records are tied,
+// and extrapolation makes up for little between heaps. So each pair in unknown order counts for a part of the model's skill, which grows
+// as extrapolation has less weight. The parts were measured, as journal/bugs/W252-only-some-times-are-of-visits.md says.
+func lostAmongHeaps(t *table) float64 {
+	value, _ := cIndex(t)
+	_, weight := t.joinedIntervals()
+	return float64((0.6 - 0.5*weight/extrapolated) * math.Abs(value-0.5) * sharingIntervals(t))
 }
 
 // chanceInOrder is the standard deviation of what the unknown order within bins and intervals does to a C-index.

@@ -24,7 +24,7 @@ const (
 	MaxClasses = 100
 	MaxBins    = 64
 	MaxGrid    = 128
-	// MaxLoneBins takes the place of MaxBins for a challenge's only target, if that has two classes.
+	// MaxLoneBins takes the place of MaxBins for a challenge's only target, if that has two classes or is a number.
 	MaxLoneBins = 128
 )
 
@@ -204,11 +204,11 @@ func Check(targets []*wire.Target) error {
 		return fmt.Errorf("give 1 to %d targets, not %d", MaxTables, len(targets))
 	}
 	for _, t := range targets {
-		check := func(t *wire.Target) error { return checkClass(t, len(targets) == 1) }
+		check := checkClass
 		if t.Event != "" || len(t.Grid) > 0 {
 			check = checkGrid
 		}
-		if err := check(t); err != nil {
+		if err := check(t, len(targets) == 1); err != nil {
 			return fmt.Errorf("the target %.64q: %w", t.Label, err)
 		}
 	}
@@ -234,8 +234,8 @@ func checkClass(t *wire.Target, isAlone bool) error {
 		return errors.New("a threshold needs two classes and bins of risk")
 	case !(t.Threshold < 1) || math.Signbit(float64(t.Threshold)):
 		return fmt.Errorf("the threshold is a risk between 0 and 1, such as 0.05, not %v", t.Threshold)
-	case t.Unit != "" || t.Resolution != 0 || t.Clipped:
-		return errors.New("a class has no unit or resolution, and is not clipped")
+	case t.Unit != "" || t.Resolution != 0 || t.Clipped || t.Heaped:
+		return errors.New("a class has no unit or resolution, and is not clipped or heaped")
 	}
 	return nil
 }
@@ -244,12 +244,16 @@ func checkClass(t *wire.Target, isAlone bool) error {
 const maxGridValue = 1e15
 
 // checkGrid writes each comparison so that NaN fails it.
-func checkGrid(t *wire.Target) error {
+func checkGrid(t *wire.Target, isAlone bool) error {
+	mostBins := uint32(MaxBins)
+	if isAlone && t.Event == "" {
+		mostBins = MaxLoneBins
+	}
 	switch {
 	case len(t.Classes) > 0 || t.DefaultClass != 0 || t.Threshold != 0:
 		return errors.New("classes, default_class and threshold are for a class, and not for a time or a number")
-	case t.Bins < 2 || t.Bins > MaxBins:
-		return fmt.Errorf("bins must be from 2 to %d, not %d", MaxBins, t.Bins)
+	case t.Bins < 2 || t.Bins > mostBins:
+		return fmt.Errorf("bins must be from 2 to %d, not %d", mostBins, t.Bins)
 	case len(t.Grid) < 2 || len(t.Grid) > MaxGrid:
 		return fmt.Errorf("its grid must have 2 to %d values, not %d", MaxGrid, len(t.Grid))
 	case !(0 <= t.Resolution && t.Resolution <= maxGridValue):

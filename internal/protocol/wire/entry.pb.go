@@ -2041,7 +2041,9 @@ type Target struct {
 	Resolution float32   `protobuf:"fixed32,9,opt,name=resolution,proto3" json:"resolution,omitempty"` // to which the truth is recorded, such as 1 for whole days; 0 if it is continuous
 	// A number's errors are given as those of the model with its predictions clipped to its bins, and are named so.
 	// That is for a table which cannot show a rare wild prediction: one with noise, or with few bins.
-	Clipped       bool `protobuf:"varint,10,opt,name=clipped,proto3" json:"clipped,omitempty"`
+	Clipped bool `protobuf:"varint,10,opt,name=clipped,proto3" json:"clipped,omitempty"`
+	// The truths are heaped, as times are on visits or pressures on round tens. A table then hides more, and its figures allow for that.
+	Heaped        bool `protobuf:"varint,11,opt,name=heaped,proto3" json:"heaped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2142,6 +2144,13 @@ func (x *Target) GetResolution() float32 {
 func (x *Target) GetClipped() bool {
 	if x != nil {
 		return x.Clipped
+	}
+	return false
+}
+
+func (x *Target) GetHeaped() bool {
+	if x != nil {
+		return x.Heaped
 	}
 	return false
 }
@@ -4663,7 +4672,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x14min_subgroup_records\x18\" \x01(\rR\x12minSubgroupRecords\x12*\n" +
 	"\x11final_patience_ms\x18# \x01(\rR\x0ffinalPatienceMs\x12*\n" +
 	"\x05noise\x18P \x01(\v2\x14.tallyboard.v1.NoiseR\x05noise\x12'\n" +
-	"\x0fsame_records_as\x18\xdc\x01 \x01(\tR\rsameRecordsAs\"\x87\x02\n" +
+	"\x0fsame_records_as\x18\xdc\x01 \x01(\tR\rsameRecordsAs\"\x9f\x02\n" +
 	"\x06Target\x12\x14\n" +
 	"\x05label\x18\x01 \x01(\tR\x05label\x12\x12\n" +
 	"\x04bins\x18\x02 \x01(\rR\x04bins\x12\x18\n" +
@@ -4677,7 +4686,8 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"resolution\x18\t \x01(\x02R\n" +
 	"resolution\x12\x18\n" +
 	"\aclipped\x18\n" +
-	" \x01(\bR\aclipped\"\x9a\x01\n" +
+	" \x01(\bR\aclipped\x12\x16\n" +
+	"\x06heaped\x18\v \x01(\bR\x06heaped\"\x9a\x01\n" +
 	"\x05Noise\x12\x16\n" +
 	"\x06budget\x18\x01 \x01(\x04R\x06budget\x12\x14\n" +
 	"\x05delta\x18\x02 \x01(\x01R\x05delta\x12\x14\n" +

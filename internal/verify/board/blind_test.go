@@ -19,13 +19,15 @@ type numbers struct {
 	truths []float64
 }
 
-func numbersOf(truths []float64) numbers {
-	return numbers{&wire.Target{Bins: 64, Grid: binning.ValueGrid(truths, 64, slices.Min(truths)-1, slices.Max(truths)+1, 0)}, truths}
+func numbersOf(truths []float64) numbers { return numbersIn(64, truths) }
+
+func numbersIn(size int, truths []float64) numbers {
+	return numbers{&wire.Target{Bins: uint32(size), Grid: binning.ValueGrid(truths, size, slices.Min(truths)-1, slices.Max(truths)+1, 0)}, truths}
 }
 
 // score gives a wild model one prediction far past its bins.
 func (c numbers) score(t *testing.T, tally uint64, predictions []float32, isWild bool) *score.Score {
-	row := &wire.Row{Tally: tally, Cohort: []uint32{0}, Bins: binning.Choose(c.spec, false, predictions), Counts: make([]uint64, 64*len(c.spec.Grid))}
+	row := &wire.Row{Tally: tally, Cohort: []uint32{0}, Bins: binning.Choose(c.spec, false, predictions), Counts: make([]uint64, int(c.spec.Bins)*len(c.spec.Grid))}
 	bins, err := binning.New(c.spec, row.Bins)
 	if err != nil {
 		t.Fatal(err)
@@ -36,7 +38,7 @@ func (c numbers) score(t *testing.T, tally uint64, predictions []float32, isWild
 			prediction = 1e9
 		}
 		at, _ := target.Nearest(c.spec.Grid, float32(truth))
-		row.Counts[64*at+bins.Of(prediction, 0)]++
+		row.Counts[int(c.spec.Bins)*at+bins.Of(prediction, 0)]++
 	}
 	panel := &wire.Panel{Seats: []*wire.Seat{{Hospital: "a", Records: uint64(len(c.truths))}}}
 	s, err := score.Of(&wire.ChallengeSpec{Targets: []*wire.Target{c.spec}, RankBy: "mae"}, panel, row)
@@ -55,7 +57,7 @@ func TestAWildModelTakesNoRankFromAUsefulOne(t *testing.T) {
 			known := math.Sqrt(r2) * r.NormFloat64()
 			truths[i], predictions[i] = known+math.Sqrt(1-r2)*r.NormFloat64(), float32(known)
 		}
-		c := numbersOf(truths)
+		c := numbersIn(100, truths) // the default, in which 100 records are enough for an error
 		scores := []*score.Score{c.score(t, 1, make([]float32, records), true), c.score(t, 2, predictions, false)}
 		for _, by := range []string{"mae", "rmse", "r2"} {
 			if first := Rank(scores, by)[0].Scores[0]; first.Tally != 2 || first.Rank != 1 {

@@ -131,7 +131,7 @@ func (w *Worker) admitScratch(ctx context.Context, request *ledger.Request, mode
 		})
 	})
 	if err == nil {
-		err = w.Blobs.PutDay(request.Submission)
+		err = w.keepForItsDay(request)
 	}
 	if err == nil {
 		err = w.Blobs.PutScratch(model)
@@ -143,6 +143,14 @@ func (w *Worker) admitScratch(ctx context.Context, request *ledger.Request, mode
 	return err
 }
 
+// keepForItsDay charges a large model to its team, and keeps it from being discarded before its submission's day is past.
+func (w *Worker) keepForItsDay(request *ledger.Request) error {
+	if err := w.limits.stored.charge(request, int(request.Submission.ModelBytes)); err != nil {
+		return err
+	}
+	return w.Blobs.PutDay(request.Submission)
+}
+
 // acceptApart vouches for a submission whose large model this member has admitted. If it has not, it
 // asks a team to upload the model, or begins to pull one that a peer holds.
 func (w *Worker) acceptApart(o *Offer) error {
@@ -152,7 +160,7 @@ func (w *Worker) acceptApart(o *Offer) error {
 	key := largeKey(o.Request)
 	proof, admitted := w.large.admitted.Get(key)
 	if admitted {
-		if err := w.Blobs.PutDay(o.Submission); err != nil {
+		if err := w.keepForItsDay(o.Request); err != nil {
 			return err
 		}
 	}

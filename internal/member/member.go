@@ -297,6 +297,7 @@ func (m *member) startConsensus(listen string) (*consensus.Node, error) {
 		InTime: m.replica.InTime,
 		Tamper: m.tamper,
 
+		BringerOf: m.submitter.BringerOf,
 		RoundTrip: m.mesh.RoundTrip(m.life, trust.Latest()),
 	}, m.replica)
 }

@@ -55,6 +55,6 @@ One worked, and is fixed: a table that the disk had no room for stopped the whol
 - **By reading,** a child gets only a read-only descriptor of the values that it saw before, and can neither reopen nor shorten that file. The systemd unit allows the folder and every call.
   The privacy officer's page spoke only of large tables, though a small one goes to disk once others have taken the 64 MiB. It now says so.
 
-By arithmetic, the reader of a wide Parquet file comes on top of a heavy model, if the operator lists that file while the model runs. That was not measured.
+The reader of a wide Parquet file comes on top of a heavy model, if the operator lists that file while the model runs: [R164](R164-a-parquet-reader-beside-a-heavy-model.md).
 
 **An independent check of the changed test** found it as strict as before. It lost only its mark, and has the same records, seed, forest and limit.

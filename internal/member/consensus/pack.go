@@ -27,12 +27,17 @@ func newPacker(members int) *packer {
 	return p
 }
 
-// pack returns the transactions of a block that holds as many of the entries as fit, from the first.
-func (p *packer) pack(entries [][]byte) [][]byte {
-	n, size := 0, 0
-	for ; n < min(len(entries), maxBlockEntries) && size+len(entries[n]) <= p.maxEntryBytes; n++ {
+// fitting returns how many of the entries a block holds, from the first.
+func (p *packer) fitting(entries [][]byte) (n int) {
+	for size := 0; n < min(len(entries), maxBlockEntries) && size+len(entries[n]) <= p.maxEntryBytes; n++ {
 		size += len(entries[n])
 	}
+	return n
+}
+
+// pack returns the transactions of a block that holds as many of the entries as fit, from the first.
+func (p *packer) pack(entries [][]byte) [][]byte {
+	n := p.fitting(entries)
 	if n == 0 {
 		return nil
 	}

@@ -23,6 +23,9 @@ const (
 	pruneEvery     = 50
 	evidenceBlocks = 16
 
+	// These bound the mempool.
+	mostWaiting, mostWaitingBytes = 20_000, 64 << 20
+
 	rememberedEntries = 40_000
 	bufferedEvents    = 64
 
@@ -60,10 +63,10 @@ func newSettings(c Config) (*config.Config, error) {
 	// Members send each entry straight to each other: n messages, where flooding takes n².
 	s.Mempool.Broadcast = false
 	s.Mempool.Recheck = false
-	s.Mempool.Size = 20_000
+	s.Mempool.Size = mostWaiting
 	s.Mempool.CacheSize = rememberedEntries
 	s.Mempool.MaxTxBytes = ledger.MaxDealBytes(len(c.Trust.Genesis.Members))
-	s.Mempool.MaxTxsBytes = 64 << 20
+	s.Mempool.MaxTxsBytes = mostWaitingBytes
 
 	// CometBFT would panic on a decided block whose time is a minute ahead of this machine's clock.
 	// The check adds nothing: a block's time lies between those of two honest votes.

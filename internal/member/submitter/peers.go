@@ -3,6 +3,7 @@ package submitter
 import (
 	"bytes"
 	"crypto/sha256"
+	"fmt"
 	"sync"
 	"time"
 
@@ -41,6 +42,23 @@ func (s *Submitter) Carry(peer *wire.Member, entry []byte, try func([]byte) erro
 		s.debts.charge(from, hash, len(entry))
 	}
 	_ = s.offer(entry) // its sender repeats it
+}
+
+// BringerOf names who answers for an entry that has been offered: its author if this member has taken it on,
+// and otherwise the account of the peer that brought it first. All that have been forgotten share the empty name.
+func (s *Submitter) BringerOf(entry []byte) string {
+	hash := sha256.Sum256(entry)
+	s.mu.Lock()
+	own := s.pending[hash] != nil
+	s.mu.Unlock()
+	if own {
+		signed, _ := wire.Decode[wire.Signed](entry)
+		return "key " + string(signed.GetAuthor())
+	}
+	if c, ok := s.debts.charges.Peek(hash); ok {
+		return fmt.Sprint("peer ", c.from)
+	}
+	return ""
 }
 
 // debts is safe for concurrent use.

@@ -63,3 +63,36 @@ func TestWhatOthersPostThroughAPeerKeepsOutNoVouchAndNoSignOfLife(t *testing.T) 
 		}
 	}
 }
+
+type noPeers struct{}
+
+func (noPeers) Broadcast(*wire.GossipMessage) {}
+func (noPeers) Peers() int                    { return 1 }
+
+// Nobody has checked the author of what a peer brings, so a liar must gain no part of a block by naming others.
+func TestALiarHasOnlyItsOwnPartsOfABlock(t *testing.T) {
+	s := New(nil, nil, noPeers{}, func([]byte) error { return nil })
+	entryBy := func(author string) []byte {
+		return wire.Encode(&wire.Signed{Author: []byte(author), Payload: []byte(rand.Text())})
+	}
+	carried := func(id uint32, peer, author string) string {
+		entry := entryBy(author)
+		s.Carry(&wire.Member{Id: id, Card: &wire.Card{Key: []byte(peer)}}, entry, nil)
+		return s.BringerOf(entry)
+	}
+	taken := func(author string) string {
+		entry := entryBy(author)
+		s.Send(entry)
+		return s.BringerOf(entry)
+	}
+	liars := map[string]bool{}
+	for _, author := range []string{"liar", "honest", "self", "hospital", "nobody"} {
+		liars[carried(3, "liar", author)] = true
+	}
+	honest := map[string]bool{carried(1, "honest", "honest"): true, carried(1, "honest", "hospital"): true, taken("self"): true, taken("hospital"): true}
+	for name := range honest {
+		if liars[name] || len(liars) != 2 || len(honest) != 4 {
+			t.Fatalf("the liar has %v, and the others %v", liars, honest)
+		}
+	}
+}

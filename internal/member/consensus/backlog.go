@@ -1,0 +1,49 @@
+package consensus
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+)
+
+// A liar can give each member junk of its own, faster than that member's turns to propose take it away. If entries only
+// waited in line, honest ones would wait behind all of that, at every member, until no more could even join the line.
+// So when more waits than a block holds, those who brought it share the block. And a mempool that is nearly full is
+// emptied after the next block, since honest senders offer their entries again.
+
+// inRotation orders entries so that all who brought some get equal parts of a block, as far as they need them.
+// It keeps the order of each one's own. An entry's place is drawn from within its span, so that none is always passed over for its size.
+func (p *packer) inRotation(entries [][]byte, bringerOf func([]byte) string) [][]byte {
+	type placed struct {
+		entry []byte
+		place int
+	}
+	var (
+		all   = make([]placed, len(entries))
+		taken = map[string]int{}
+	)
+	for i, entry := range entries {
+		bringer, span := bringerOf(entry), max(len(entry), p.maxEntryBytes/maxBlockEntries)
+		all[i] = placed{entry, taken[bringer] + rand.N(span)}
+		taken[bringer] += span
+	}
+	slices.SortStableFunc(all, func(a, b placed) int { return cmp.Compare(a.place, b.place) })
+	ordered := make([][]byte, len(all))
+	for i := range all {
+		ordered[i] = all[i].entry
+	}
+	return ordered
+}
+
+// nextBlock returns the entries that get the next block, of all that wait.
+func (n *Node) nextBlock(bringerOf func([]byte) string) [][]byte {
+	entries := n.app.inRotation(n.node.Mempool().ReapMaxTxs(-1).ToSliceOfBytes(), bringerOf)
+	return entries[:n.app.fitting(entries)]
+}
+
+// dropIfNearlyFull must not run beside another removal from the mempool, so it is only for the application's calls.
+func (n *Node) dropIfNearlyFull() {
+	if waiting := n.node.Mempool(); waiting.Size() > mostWaiting*3/4 || waiting.SizeBytes() > mostWaitingBytes*3/4 {
+		waiting.Flush()
+	}
+}

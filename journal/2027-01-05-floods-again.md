@@ -44,3 +44,36 @@ Neither figure breaks the guide, which asks for 2 GiB, and promises 1 GiB only a
 A reading of what grows with a member's queue, and with a hospital's records, went with the work on [R101](bugs/R101-a-long-queue-outside-the-budget.md) and [R96](bugs/R96-millions-of-records.md).
 It found more of each, which those files list: a slow peer's queue, a panel's copies, commitments, a review's view, packed features, and the maps with which sets are compared. It found no other bug.
 It did not cover what the ledger's own view holds while it runs a block, the fetches that a member far behind has yet to make, or a proof's memory for each record. No panel of hundreds was run as processes.
+
+## Pass 3: disks under each attack
+
+This is not yet the attack that finds nothing more. It found [R160](bugs/R160-models-that-are-never-saved.md), [R161](bugs/R161-junk-keeps-honest-entries-out.md) and [R162](bugs/R162-large-entries-that-wait.md), which are fixed,
+and [R163](bugs/R163-refused-entries-on-the-disk.md) and [R164](bugs/R164-a-parquet-reader-beside-a-heavy-model.md), which are open.
+
+Each line is one run of real nodes on four cores of a busy machine, with four members unless it says otherwise, and before those fixes. An honest team got 12 scores over five hospitals in 30 s, and then 12 more under the attack.
+All were right. Growth is that of one member's folder and log, with the database's own log. Without an attack it was 2.1 to 2.5 MiB, or 3.3 among ten members.
+
+| as | attack | a member's disk, MiB | members' memory, MiB | slowest score, s |
+| --- | --- | --- | --- | --- |
+| a stranger | held requests from 100 addresses, unread answers, junk on both ports, entries, models, made-up hashes | 2.6 | 445 | 3.9 |
+| a team | 100 models race for its quota, again and again | 6.1, with its own 20 scores | 216 | 4.1 |
+| a team | uploads that it never submits, and 5,000 bad models | **542**: R160 | 213 | 1.5 |
+| a hospital | false reports, of 8 kB and of 8 MiB | 2.5, and 8 of scratch for a moment | 466 | 2.3 |
+| a hospital | signs of life with 32 claims, as fast as they count | 2.9 | 181 | 2.8 |
+| a hospital | the largest policies, one after another | **22**, of which the ledger kept 2.2 | 229 | 4.3 |
+| three members of ten | junk as entries | **625**, in six minutes: R163 | 632 | **89**: R161 |
+
+An honest hospital's disk grew by 7 KiB in every run, and by 19 with the team's 20 scores. It took at most 249 MiB with its sandboxes.
+
+So "twice what honest work needs" does not hold beside so light a load. What the three attacks in bold can add now has a bound, which does not follow the load: twice a team's quota of the largest models in a day,
+a key's 16 MiB a day on the ledger, and consensus's last 500 blocks. The policies are within the second, and their refused copies are R163.
+
+**A nearly full disk.** All four members had 3 MiB free of 32. Each that was asked told a team so, and to try again in 20 s, for a small model and for an upload. Four saved submissions were then scored, and every member gave all five receipts.
+
+**What was newest.** These found nothing.
+- *Tables on disk.* A team sent 19 models to a hospital's table of 60,000 by 2,000, and nearly the largest forest to another challenge. The hospital reached 787 MiB, delivered all 20, and its scratch files did not grow.
+- *Totals and turns.* Three teams sent 59 models of 10,000 counts, whose totals do not fit their pool, while a hospital was dead and one member of four held every call open. A member was then killed and started again, and the hospital came back.
+  All 59 were published, and the four that were compared were right. Members reached 824 to 919 MiB. A light score that was sent at that moment took 64 s, and needed the restarted member; what held it was not found out.
+- *Refusals that take a poll.* The 5,000 bad models above delayed no score.
+
+Not tried: tables with proofs, noise or training under attack, a liar that also proposes, hospitals or teams in league, and a run long enough for consensus to prune its blocks.

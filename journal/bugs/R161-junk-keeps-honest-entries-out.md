@@ -10,7 +10,7 @@ The [measurement of disks under attack](../2027-01-05-floods-again.md#pass-3-dis
 | 12 | 26 bytes, 400 a second | 2.7 s | none in 90 s | 0.9 to 3.4 s |
 | 10 | 200 KiB, twice a second | 4 s at most | up to 89 s | 3.9 s at most |
 
-Each cell is one run, on four cores of a busy machine. The earlier tests of junk had four members, whose turns come often enough to keep up with one liar.
+The last column has five scores and twelve. Each cell is one run, on four cores of a busy machine. The earlier tests of junk had four members, whose turns come often enough to keep up with one liar.
 
 ## Cause
 A member proposed the entries that it held in the order in which they had come. Junk that only it holds leaves only in its own turn, 1,024 entries or 1.5 MiB at a time, and came faster than that.

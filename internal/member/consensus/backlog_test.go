@@ -57,6 +57,10 @@ func TestALiarsBacklogKeepsNoHonestEntryOut(t *testing.T) {
 	honest, since := []byte("honest 0"), 0
 	for step := range 14 {
 		block := <-machine.blocks
+		for block.Height <= uint64(step) { // a round has failed, and that height is run again
+			machine.goOn <- struct{}{}
+			block = <-machine.blocks
+		}
 		if slices.ContainsFunc(block.Entries, func(entry []byte) bool { return bytes.Equal(entry, honest) }) {
 			honest, since = fmt.Append(nil, "honest ", step), step
 		}

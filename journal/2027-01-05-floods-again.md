@@ -65,7 +65,7 @@ All were right. Growth is that of one member's folder and log, with the database
 
 An honest hospital's disk grew by 7 KiB in every run, and by 19 with the team's 20 scores. It took at most 249 MiB with its sandboxes.
 
-So "twice what honest work needs" does not hold beside so light a load. What the three attacks in bold can add now has a bound, which does not follow the load: twice a team's quota of the largest models in a day,
+So "twice what honest work needs" does not hold beside so light a load. What the three attacks in bold can add has a bound, which does not follow the load: twice a team's quota of the largest models in a day,
 a key's 16 MiB a day on the ledger, and consensus's last 500 blocks. The policies are within the second, and their refused copies are R163.
 
 **A nearly full disk.** All four members had 3 MiB free of 32. Each that was asked told a team so, and to try again in 20 s, for a small model and for an upload. Four saved submissions were then scored, and every member gave all five receipts.

@@ -16,6 +16,7 @@ For each team and day, a member takes models up to 40 times the challenge's limi
 
 ## Tests
 All three cases of `tallies.TestModelsThatAreNeverSavedTakeNoMoreThanTwiceTheQuota` were seen to fail without the fix. `tallies.TestAModelIsChargedOnceForEachDayAndByItsSize` is of the new part.
+With the fix, a real member took 40 uploads of the default limit of 16 MiB and refused the rest, while another team got its scores.
 
 ## Cost
 A team that sends 40 different models of the largest size in a day, or 640 small ones, is told to wait until midnight for any other, even if an outage has left it with quota. It can still send any of those again.

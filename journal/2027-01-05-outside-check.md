@@ -1467,6 +1467,18 @@ This is one seed, and what [the check does not cover](#edits-to-what-was-there) 
 
 ## Pass 3
 
+**At commit AB, where pass 2 ended, no promise was broken.** No run was repeated to make it pass. Scenarios ran twelve at a time, on 30 cores that other work shared, with a load that passed 280.
+
+| runs | what, by the check as pass 2 left it |
+| --- | --- |
+| 82 | every scenario, with the fresh seed 666646. They saved 7,052 submissions and gave 7,543 scores through 1,758 faults, and all 89 doctored histories were caught |
+| 40 | *survivor-hiccups*, *most-disks-old*, *most-disks-very-old*, *most-disks-old-of-12* and *replace-of-12*, with seeds 1, 2, 3, 7 and 4242, and the fresh 843265, 811622 and 635836 |
+| 15 | *tight-budget*, *latecomers* and *low-threshold*, with the first five |
+| 42 | every other scenario and seed that this file names as having broken a promise or failed in its set-up, even by the check's fault |
+
+The longest stall was 8 s, where 30 are allowed. Runs that were only cut short, for want of cores or process ids, were not repeated with their seeds.
+The check as it stood at ba3a578 again stopped in the set-up of *calm*, for want of `allow_unproved_models`.
+
 ### The judge of D7, in pass 3
 
 D7 excused a score for 30 s after a hospital's fault, and took a lie to end when the check lifted it. But a forger goes on sending the false reports that it has made, and members take those at one in 5 s.
@@ -1498,3 +1510,206 @@ They bring three more edits, which also want a second reading. No limit, timing,
 
 In the two runs of *false-deals* that ended while it was written, 14 of the 16 false deals in resharings came before their ceremony's end. In those of *aimed-noise* the counts moved by −0.02 and −0.03 standard deviations, where 0.24 would be caught.
 **Not covered:** a deal that is good but for one member's share, which takes a prover; aimed noise in bins; and a second draw of noise.
+
+### Every run of pass 3
+
+Commit AB is "Record the last runs of the second pass".
+
+| date | commit | seed | scenario | saved | scores | faults | longest stall | result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 2027-01-05 | AB | 666646 | calm, as at ba3a578 |  |  |  |  | stopped in its set-up |
+| 2027-01-05 | AB | 666646 | sick-sandboxes | 89 | 89 | 9 | 3 s | held |
+| 2027-01-05 | AB | 666646 | calm | 39 | 39 | 0 | 2 s | held |
+| 2027-01-05 | AB | 666646 | quiet-ledger | 6 | 6 | 31 | 3 s | held |
+| 2027-01-05 | AB | 666646 | sick-hospitals | 91 | 92 | 10 | 2 s | held |
+| 2027-01-05 | AB | 666646 | lost-disks | 68 | 68 | 23 | 2 s | held |
+| 2027-01-05 | AB | 666646 | churn-of-4 | 99 | 99 | 54 | 3 s | held |
+| 2027-01-05 | AB | 666646 | mayhem-of-4 | 101 | 101 | 127 | 2 s | held |
+| 2027-01-05 | AB | 666646 | mayhem-of-7 | 67 | 67 | 151 | 3 s | held |
+| 2027-01-05 | AB | 666646 | bad-links | 92 | 92 | 4 | 3 s | held |
+| 2027-01-05 | AB | 666646 | churn-of-12 | 59 | 61 | 55 | 2 s | held |
+| 2027-01-05 | AB | 666646 | outages | 109 | 109 | 10 | 2 s | held |
+| 2027-01-05 | AB | 666646 | most-disks-lost | 45 | 45 | 14 | 1 s | held |
+| 2027-01-05 | AB | 666646 | lost-disks-of-12 | 38 | 38 | 24 | 2 s | held |
+| 2027-01-05 | AB | 666646 | most-disks-old | 45 | 45 | 8 | 1 s | held |
+| 2027-01-05 | AB | 666646 | long-partition | 16 | 16 | 5 | 1 s | held |
+| 2027-01-05 | AB | 666646 | most-disks-very-old | 72 | 72 | 8 | 1 s | held |
+| 2027-01-05 | AB | 666646 | survivor-hiccups | 75 | 75 | 9 | 1 s | held |
+| 2027-01-05 | AB | 666646 | power-cuts | 90 | 90 | 56 | 2 s | held |
+| 2027-01-05 | AB | 666646 | most-disks-old-of-12 | 67 | 67 | 24 | 1 s | held |
+| 2027-01-05 | AB | 666646 | dying-disks | 141 | 141 | 19 | 2 s | held |
+| 2027-01-05 | AB | 666646 | crashes-in-recovery | 117 | 117 | 49 | 3 s | held |
+| 2027-01-05 | AB | 666646 | full-disks | 123 | 137 | 38 | 2 s | held |
+| 2027-01-05 | AB | 666646 | twins-from-the-start | 95 | 95 | 10 | 2 s | held |
+| 2027-01-05 | AB | 666646 | twins | 121 | 121 | 10 | 2 s | held |
+| 2027-01-05 | AB | 666646 | latecomers | 41 | 68 | 13 | 1 s | held |
+| 2027-01-05 | AB | 666646 | gone-for-good | 50 | 60 | 9 | 1 s | held |
+| 2027-01-05 | AB | 666646 | tight-budget | 80 | 106 | 1 | 1 s | held |
+| 2027-01-05 | AB | 666646 | dropouts | 67 | 106 | 18 | 2 s | held |
+| 2027-01-05 | AB | 666646 | large-models | 26 | 26 | 19 | 2 s | held |
+| 2027-01-05 | AB | 666646 | twins-that-fall-silent | 169 | 169 | 4 | 2 s | held |
+| 2027-01-05 | AB | 666646 | long-absence | 178 | 178 | 2 | 2 s | held |
+| 2027-01-05 | AB | 666646 | burst | 288 | 320 | 23 | 3 s | held |
+| 2027-01-05 | AB | 666646 | low-threshold | 4 | 8 | 1 | 0 s | held |
+| 2027-01-05 | AB | 666646 | quota-race | 60 | 60 | 6 | 1 s | held |
+| 2027-01-05 | AB | 666646 | new-key | 20 | 20 | 1 | 1 s | held |
+| 2027-01-05 | AB | 666646 | awkward-final | 15 | 18 | 26 | 1 s | held |
+| 2027-01-05 | AB | 666646 | backlog | 2060 | 2060 | 13 | 2 s | held |
+| 2027-01-05 | AB | 666646 | close-in-an-outage | 14 | 20 | 7 | 1 s | held |
+| 2027-01-05 | AB | 666646 | replace-of-4 | 51 | 51 | 13 | 2 s | held |
+| 2027-01-05 | AB | 666646 | newcomer-never-comes | 31 | 31 | 9 | 3 s | held |
+| 2027-01-05 | AB | 666646 | final | 66 | 83 | 48 | 2 s | held |
+| 2027-01-05 | AB | 666646 | replace-of-12 | 30 | 30 | 42 | 2 s | held |
+| 2027-01-05 | AB | 666646 | motions | 36 | 35 | 8 | 2 s | held |
+| 2027-01-05 | AB | 666646 | resharing-of-4 | 142 | 142 | 51 | 6 s | held |
+| 2027-01-05 | AB | 666646 | resharing-of-7 | 82 | 82 | 65 | 5 s | held |
+| 2027-01-05 | AB | 666646 | handover-at-the-close | 43 | 72 | 8 | 1 s | held |
+| 2027-01-05 | AB | 666646 | two-handovers | 80 | 107 | 45 | 2 s | held |
+| 2027-01-05 | AB | 666646 | lying-hospitals | 33 | 64 | 4 | 1 s | held |
+| 2027-01-05 | AB | 666646 | lying-member | 54 | 54 | 1 | 2 s | held |
+| 2027-01-05 | AB | 666646 | two-sets-under-one-key | 39 | 39 | 3 | 1 s | held |
+| 2027-01-05 | AB | 666646 | swapped-records | 43 | 59 | 12 | 1 s | held |
+| 2027-01-05 | AB | 666646 | lying-members-of-7 | 54 | 54 | 2 | 1 s | held |
+| 2027-01-05 | AB | 666646 | images | 45 | 45 | 10 | 1 s | held |
+| 2027-01-05 | AB | 666646 | revoked-under-noise | 74 | 74 | 9 | 1 s | held |
+| 2027-01-05 | AB | 666646 | hostile-models | 54 | 54 | 7 | 1 s | held |
+| 2027-01-05 | AB | 666646 | time-and-number | 24 | 24 | 11 | 1 s | held |
+| 2027-01-05 | AB | 666646 | revoked-before-a-final | 48 | 55 | 16 | 0 s | held |
+| 2027-01-05 | AB | 666646 | same-records | 54 | 76 | 3 | 1 s | held |
+| 2027-01-05 | AB | 666646 | a-day-behind | 9 | 9 | 2 | 1 s | held |
+| 2027-01-05 | AB | 666646 | lies-in-consensus-of-7 | 38 | 38 | 19 | 3 s | held |
+| 2027-01-05 | AB | 666646 | several-targets | 36 | 50 | 23 | 3 s | held |
+| 2027-01-05 | AB | 666646 | lies-in-consensus | 78 | 78 | 10 | 1 s | held |
+| 2027-01-05 | AB | 666646 | slow-at-the-close | 26 | 26 | 4 | 3 s | held |
+| 2027-01-05 | AB | 666646 | forged-proofs | 51 | 87 | 26 | 1 s | held |
+| 2027-01-05 | AB | 666646 | stepped-clock | 39 | 39 | 1 | 1 s | held |
+| 2027-01-05 | AB | 666646 | midnight | 120 | 120 | 8 | 1 s | held |
+| 2027-01-05 | AB | 666646 | a-fork | 9 | 9 | 20 | 2 s | held |
+| 2027-01-05 | AB | 666646 | training-budgets | 1 | 1 | 51 | 1 s | held |
+| 2027-01-05 | AB | 666646 | wrong-clocks | 85 | 93 | 44 | 3 s | held |
+| 2027-01-05 | AB | 666646 | prying | 16 | 25 | 4 | 1 s | held |
+| 2027-01-05 | AB | 666646 | wrong-clocks-of-7 | 58 | 66 | 56 | 2 s | held |
+| 2027-01-05 | AB | 666646 | training-with-dropouts | 22 | 31 | 31 | 2 s | held |
+| 2027-01-05 | AB | 666646 | wrong-clocks-years-on | 85 | 93 | 52 | 3 s | held |
+| 2027-01-05 | AB | 666646 | uneven-subgroups | 55 | 100 | 40 | 1 s | held |
+| 2027-01-05 | AB | 666646 | own-results | 9 | 12 | 2 | 0 s | held |
+| 2027-01-05 | AB | 666646 | flood | 20 | 20 | 9 | 2 s | held |
+| 2027-01-05 | AB | 666646 | damaged-disks | 38 | 38 | 9 | 1 s | held |
+| 2027-01-05 | AB | 666646 | approvals | 18 | 18 | 13 | 1 s | held |
+| 2027-01-05 | AB | 666646 | training-through-changes | 13 | 13 | 18 | 0 s | held |
+| 2027-01-05 | AB | 666646 | self-test | 45 | 69 | 3 | 1 s | held |
+| 2027-01-05 | AB | 666646 | rotten-ledger | 116 | 116 | 28 | 3 s | held |
+| 2027-01-05 | AB | 666646 | all-at-once | 45 | 60 | 27 | 6 s | held |
+| 2027-01-05 | AB | 120524 | all-at-once | 42 | 54 | 38 | 5 s | held |
+| 2027-01-05 | AB | 120524 | burst | 288 | 288 | 31 | 2 s | held |
+| 2027-01-05 | AB | 1 | wrong-clocks | 90 | 98 | 40 | 4 s | held |
+| 2027-01-05 | AB | 1 | wrong-clocks-of-7 | 51 | 59 | 68 | 2 s | held |
+| 2027-01-05 | AB | 1 | a-day-behind | 9 | 9 | 2 | 2 s | held |
+| 2027-01-05 | AB | 1 | slow-at-the-close | 18 | 18 | 4 | 2 s | held |
+| 2027-01-05 | AB | 1 | midnight | 119 | 119 | 7 | 2 s | held |
+| 2027-01-05 | AB | 1 | a-fork | 9 | 9 | 20 | 2 s | held |
+| 2027-01-05 | AB | 1 | prying | 16 | 22 | 4 | 1 s | held |
+| 2027-01-05 | AB | 1 | same-records | 54 | 78 | 3 | 1 s | held |
+| 2027-01-05 | AB | 1 | several-targets | 26 | 40 | 27 | 3 s | held |
+| 2027-01-05 | AB | 1 | time-and-number | 24 | 24 | 10 | 4 s | held |
+| 2027-01-05 | AB | 1 | calm | 39 | 39 | 0 | 0 s | held |
+| 2027-01-05 | AB | 1 | self-test | 39 | 61 | 3 | 1 s | held |
+| 2027-01-05 | AB | 1 | sick-sandboxes | 90 | 90 | 9 | 7 s | held |
+| 2027-01-05 | AB | 1 | final | 53 | 70 | 39 | 3 s | held |
+| 2027-01-05 | AB | 1 | motions | 24 | 23 | 12 | 1 s | held |
+| 2027-01-05 | AB | 1 | dropouts | 65 | 83 | 18 | 2 s | held |
+| 2027-01-05 | AB | 829133 | wrong-clocks | 93 | 101 | 51 | 3 s | held |
+| 2027-01-05 | AB | 829133 | wrong-clocks-of-7 | 62 | 70 | 71 | 2 s | held |
+| 2027-01-05 | AB | 829133 | a-day-behind | 3 | 3 | 2 | 3 s | held |
+| 2027-01-05 | AB | 829133 | slow-at-the-close | 20 | 20 | 4 | 2 s | held |
+| 2027-01-05 | AB | 3 | calm | 39 | 39 | 0 | 2 s | held |
+| 2027-01-05 | AB | 346713 | mayhem-of-4 | 105 | 105 | 126 | 2 s | held |
+| 2027-01-05 | AB | 360106 | self-test | 51 | 83 | 3 | 1 s | held |
+| 2027-01-05 | AB | 611030 | sick-sandboxes | 88 | 88 | 9 | 3 s | held |
+| 2027-01-05 | AB | 666665 | forged-proofs | 21 | 31 | 22 | 1 s | held |
+| 2027-01-05 | AB | 666665 | lying-hospitals | 33 | 64 | 4 | 1 s | held |
+| 2027-01-05 | AB | 695927 | lying-hospitals | 33 | 64 | 4 | 1 s | held |
+| 2027-01-05 | AB | 678698 | quiet-ledger | 6 | 6 | 31 | 2 s | held |
+| 2027-01-05 | AB | 678698 | sick-hospitals | 91 | 92 | 10 | 1 s | held |
+| 2027-01-05 | AB | 678698 | churn-of-4 | 96 | 105 | 48 | 3 s | held |
+| 2027-01-05 | AB | 678698 | mayhem-of-4 | 103 | 103 | 143 | 2 s | held |
+| 2027-01-05 | AB | 727297 | churn-of-4 | 95 | 99 | 57 | 2 s | held |
+| 2027-01-05 | AB | 727297 | long-absence | 155 | 155 | 2 | 4 s | held |
+| 2027-01-05 | AB | 727297 | mayhem-of-4 | 94 | 94 | 136 | 3 s | held |
+| 2027-01-05 | AB | 727297 | mayhem-of-7 | 60 | 60 | 159 | 2 s | held |
+| 2027-01-05 | AB | 727297 | most-disks-very-old | 69 | 69 | 8 | 2 s | held |
+| 2027-01-05 | AB | 727297 | sick-hospitals | 91 | 92 | 10 | 1 s | held |
+| 2027-01-05 | AB | 727297 | survivor-hiccups | 70 | 70 | 9 | 2 s | held |
+| 2027-01-05 | AB | 776657 | time-and-number | 24 | 24 | 15 | 2 s | held |
+| 2027-01-05 | AB | 937418 | time-and-number | 24 | 24 | 20 | 3 s | held |
+| 2027-01-05 | AB | 1 | survivor-hiccups | 86 | 86 | 9 | 2 s | held |
+| 2027-01-05 | AB | 1 | most-disks-old | 40 | 40 | 8 | 1 s | held |
+| 2027-01-05 | AB | 1 | most-disks-very-old | 82 | 82 | 8 | 2 s | held |
+| 2027-01-05 | AB | 1 | most-disks-old-of-12 | 71 | 71 | 24 | 2 s | held |
+| 2027-01-05 | AB | 1 | replace-of-12 | 25 | 25 | 33 | 3 s | held |
+| 2027-01-05 | AB | 2 | survivor-hiccups | 62 | 62 | 9 | 3 s | held |
+| 2027-01-05 | AB | 2 | most-disks-old | 20 | 20 | 8 | 1 s | held |
+| 2027-01-05 | AB | 2 | most-disks-very-old | 52 | 52 | 8 | 1 s | held |
+| 2027-01-05 | AB | 2 | most-disks-old-of-12 | 39 | 39 | 24 | 2 s | held |
+| 2027-01-05 | AB | 2 | replace-of-12 | 18 | 18 | 36 | 2 s | held |
+| 2027-01-05 | AB | 3 | survivor-hiccups | 78 | 78 | 9 | 1 s | held |
+| 2027-01-05 | AB | 3 | most-disks-old | 44 | 44 | 8 | 1 s | held |
+| 2027-01-05 | AB | 3 | most-disks-very-old | 75 | 75 | 8 | 1 s | held |
+| 2027-01-05 | AB | 3 | most-disks-old-of-12 | 65 | 65 | 24 | 1 s | held |
+| 2027-01-05 | AB | 3 | replace-of-12 | 26 | 26 | 27 | 5 s | held |
+| 2027-01-05 | AB | 7 | survivor-hiccups | 104 | 104 | 9 | 2 s | held |
+| 2027-01-05 | AB | 7 | most-disks-old | 45 | 45 | 8 | 2 s | held |
+| 2027-01-05 | AB | 7 | most-disks-very-old | 116 | 116 | 8 | 5 s | held |
+| 2027-01-05 | AB | 7 | most-disks-old-of-12 | 85 | 85 | 24 | 5 s | held |
+| 2027-01-05 | AB | 7 | replace-of-12 | 42 | 42 | 31 | 6 s | held |
+| 2027-01-05 | AB | 4242 | survivor-hiccups | 115 | 115 | 9 | 4 s | held |
+| 2027-01-05 | AB | 4242 | most-disks-old | 43 | 43 | 8 | 4 s | held |
+| 2027-01-05 | AB | 4242 | most-disks-very-old | 96 | 96 | 8 | 3 s | held |
+| 2027-01-05 | AB | 4242 | most-disks-old-of-12 | 78 | 78 | 24 | 2 s | held |
+| 2027-01-05 | AB | 4242 | replace-of-12 | 30 | 30 | 32 | 1 s | held |
+| 2027-01-05 | AB | 843265 | survivor-hiccups | 71 | 71 | 9 | 2 s | held |
+| 2027-01-05 | AB | 843265 | most-disks-old | 37 | 37 | 8 | 1 s | held |
+| 2027-01-05 | AB | 843265 | most-disks-very-old | 73 | 73 | 8 | 2 s | held |
+| 2027-01-05 | AB | 843265 | most-disks-old-of-12 | 59 | 59 | 24 | 2 s | held |
+| 2027-01-05 | AB | 843265 | replace-of-12 | 28 | 28 | 34 | 8 s | held |
+| 2027-01-05 | AB | 811622 | survivor-hiccups | 88 | 88 | 9 | 5 s | held |
+| 2027-01-05 | AB | 811622 | most-disks-old | 43 | 43 | 8 | 2 s | held |
+| 2027-01-05 | AB | 811622 | most-disks-very-old | 89 | 89 | 8 | 4 s | held |
+| 2027-01-05 | AB | 811622 | most-disks-old-of-12 | 77 | 77 | 24 | 3 s | held |
+| 2027-01-05 | AB | 811622 | replace-of-12 | 28 | 28 | 31 | 4 s | held |
+| 2027-01-05 | AB | 635836 | survivor-hiccups | 84 | 84 | 9 | 5 s | held |
+| 2027-01-05 | AB | 635836 | most-disks-old | 36 | 36 | 8 | 3 s | held |
+| 2027-01-05 | AB | 635836 | most-disks-very-old | 78 | 78 | 8 | 3 s | held |
+| 2027-01-05 | AB | 635836 | most-disks-old-of-12 | 67 | 67 | 24 | 2 s | held |
+| 2027-01-05 | AB | 635836 | replace-of-12 | 23 | 23 | 35 | 5 s | held |
+| 2027-01-05 | AB | 1 | tight-budget | 80 | 106 | 1 | 2 s | held |
+| 2027-01-05 | AB | 1 | latecomers | 27 | 40 | 13 | 2 s | held |
+| 2027-01-05 | AB | 1 | low-threshold | 4 | 8 | 1 | 0 s | held |
+| 2027-01-05 | AB | 2 | tight-budget | 80 | 106 | 1 | 1 s | held |
+| 2027-01-05 | AB | 2 | latecomers | 18 | 26 | 13 | 1 s | held |
+| 2027-01-05 | AB | 2 | low-threshold | 4 | 8 | 1 | 0 s | held |
+| 2027-01-05 | AB | 3 | tight-budget | 80 | 110 | 1 | 0 s | held |
+| 2027-01-05 | AB | 3 | latecomers | 30 | 48 | 13 | 1 s | held |
+| 2027-01-05 | AB | 3 | low-threshold | 4 | 8 | 1 | 0 s | held |
+| 2027-01-05 | AB | 7 | tight-budget | 80 | 110 | 1 | 0 s | held |
+| 2027-01-05 | AB | 7 | latecomers | 41 | 54 | 13 | 1 s | held |
+| 2027-01-05 | AB | 7 | low-threshold | 4 | 8 | 1 | 0 s | held |
+| 2027-01-05 | AB | 4242 | tight-budget | 80 | 110 | 1 | 0 s | held |
+| 2027-01-05 | AB | 4242 | latecomers | 40 | 66 | 13 | 0 s | held |
+| 2027-01-05 | AB | 4242 | low-threshold | 4 | 8 | 1 | 0 s | held |
+| 2027-01-05 | AB | 1 | false-deals, by the check as it was being edited |  |  |  |  | stopped by a slip in the new scenario, which asked a member that was still starting |
+| 2027-01-05 | AB | 1 | aimed-noise, by the check as it was being edited | 70 | 70 | 28 | 0 s | held |
+| 2027-01-05 | AB | 1 | forged-proofs, by the check as it was being edited | 45 | 75 | 24 | 2 s | held |
+| 2027-01-05 | AB | 1 | false-deals, by the check as it was being edited | 27 | 27 | 25 | 3 s | held |
+| 2027-01-05 | AB | 1 | reformed-forger, by the check as it was being edited | 137 | 180 | 1 | 5 s | held |
+| 2027-01-05 | AB | 120524 | all-at-once, by the check as it was being edited | 42 | 57 | 38 | 4 s | held |
+| 2027-01-05 | AB | 666646 | aimed-noise, by the check as it was being edited | 70 | 70 | 32 | 0 s | held |
+| 2027-01-05 | AB | 666646 | false-deals, by the check as it was being edited | 35 | 35 | 25 | 3 s | held |
+| 2027-01-05 | AB | 666646 | reformed-forger, by the check as it was being edited | 135 | 193 | 1 | 4 s | held |
+| 2027-01-05 | AB | 597444 | aimed-noise, by the edited check | 70 | 70 | 24 | 0 s | held |
+| 2027-01-05 | AB | 597444 | self-test, by the edited check | 49 | 76 | 3 | 2 s | held |
+| 2027-01-05 | AB | 597444 | forged-proofs, by the edited check | 34 | 52 | 20 | 2 s | held |
+| 2027-01-05 | AB | 597444 | lying-hospitals, by the edited check | 33 | 64 | 4 | 1 s | held |
+| 2027-01-05 | AB | 597444 | false-deals, by the edited check | 53 | 53 | 25 | 5 s | held |
+| 2027-01-05 | AB | 597444 | reformed-forger, by the edited check | 157 | 218 | 1 | 4 s | held |
+| 2027-01-05 | AB | 597444 | all-at-once, by the edited check | 51 | 68 | 26 | 4 s | held |

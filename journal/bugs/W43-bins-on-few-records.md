@@ -34,7 +34,8 @@ These are the shares of 2,400 panels, for twelve made-up models, on which AUROC 
 
 On real nodes, eight fitted models were scored on about 1,000 real patients, of whom 23 died. The worst gap in AUROC fell from 0.0021 to 0.0007.
 
-Since the third pass, it also gets them if a class has under 200 records in the sample, as with the diabetes and breast cancer tables. By the table above, that takes the misses at 30% from 4.2% to 0.2% on 221 records, and from 24% to 6.9% on 100.
+Since the third pass, it also gets them if the sample has under 300 records, as with the diabetes and breast cancer tables. By the table above, that takes the misses at 30% from 4.2% to 0.2% on 221 records, and from 24% to 6.9% on 100.
+At first the rule was that a class has under 200 records in the sample. That changed the default of nearly every ordinary sample, such as a balanced one of 400, and teams' files of 64 bins were refused, so it was narrowed.
 
 ## Tests
 `test_auroc_is_within_its_limit_on_a_few_hundred_records` has lost its mark, and is otherwise as it was. `trial.TestASamplesLabelsBringASmallPanelsAUROCNearer` was seen to fail with the labels withheld.
@@ -42,7 +43,7 @@ Since the third pass, it also gets them if a class has under 200 records in the 
 `trial.TestTwiceTheBinsKeepTheAUROCOfARareOutcomeOnAThousandRecords` and `challenge.TestALoneRareOutcomeWithExactCountsGetsTwiceTheBins` are for the finer table. The first was seen to fail in 64 bins.
 
 **Tests that changed.** `target.TestRefusedTargets` has the new limit for a lone target of two classes, and two new cases for the old one.
-In the third pass, `TestALoneRareOutcomeWithExactCountsGetsTwiceTheBins` expects 128 bins for 20 positive records of 200, and 64 for 201 of 2,000. The outside check gives its challenges the 64 that they had.
+In the third pass, `TestALoneRareOutcomeWithExactCountsGetsTwiceTheBins` has its case of exactly a tenth on 400 records, where it had 200, and new ones on each side of 300 records. The outside check takes the default for two classes, as it did.
 
 ## Cost
 At a prevalence of 30%, average precision misses a little more often: on 0.5% of the panels of 221 records, where it was 0.1%, and on 5.5% of those of 100, where it was 3.8%.

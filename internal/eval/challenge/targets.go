@@ -122,8 +122,9 @@ func (f *File) setTargets(spec *wire.ChallengeSpec) error {
 	return nil
 }
 
-// A class is rare if it has under rareShare of a sample, or under fewOfAClass records there. A panel may then have so few of it that their order within bins moves AUROC.
-const rareShare, fewOfAClass = 0.1, 200
+// A class is rare if it has under rareShare of a sample, and any is if the sample has under smallSample records.
+// A panel may then have so few of it that their order within bins moves AUROC.
+const rareShare, smallSample = 0.1, 300
 
 // showsRareOutcome reports whether a challenge has one table of two classes, with exact counts and no subgroups, and one of them is rare in its sample.
 func (f *File) showsRareOutcome(spec *wire.ChallengeSpec) bool {
@@ -139,7 +140,7 @@ func (f *File) showsRareOutcome(spec *wire.ChallengeSpec) bool {
 		positives += label
 	}
 	rarer := min(positives, len(set.Labels)-positives) // a column of one class only holds the place of labels
-	return rarer > 0 && float64(rarer) < max(rareShare*float64(len(set.Labels)), fewOfAClass)
+	return rarer > 0 && (float64(rarer) < rareShare*float64(len(set.Labels)) || len(set.Labels) < smallSample)
 }
 
 // clipNumbers marks every number as clipped if the table of any has no spare bins, and so cannot show a rare wild prediction.

@@ -77,3 +77,8 @@ a key's 16 MiB a day on the ledger, and consensus's last 500 blocks. The policie
 - *Refusals that take a poll.* The 5,000 bad models above delayed no score.
 
 Not tried: tables with proofs, noise or training under attack, a liar that also proposes, hospitals or teams in league, and a run long enough for consensus to prune its blocks.
+
+## Those two fixes attacked, in pass 3
+
+A second reading, with runs on real nodes, found [S150](bugs/S150-a-few-teams-fill-a-wide-queue.md) and [R180](bugs/R180-shelves-take-the-reserve.md) in the fix of R101, and nothing in that of R96.
+Their files say what was run. It did not cover a panel of hundreds as processes, a failing disk under a mapping, or a member with few descriptors.

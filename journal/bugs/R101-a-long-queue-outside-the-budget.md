@@ -75,3 +75,20 @@ which on the widest panel takes them four days; one could before, in a hundred. 
 **What is left,** all by arithmetic. The notes take up to about 100 MiB for a challenge, and 500 second scores on 988 hospitals 120 more. One sum with noise over hundreds of hospitals, and the checks under way, are as they were.
 The budget has 10 MiB to spare, so no bound that the brief's queue fits in would close this without taking from the large room. The marked test still fails, at 529 KiB. Over 250 of those are its own record of what was sent, and its own ledger,
 so a full fix could not pass it as it stands.
+
+## Attempts to break that, in pass 3
+A hostile reading by another found two faults, both fixed: [S150](S150-a-few-teams-fill-a-wide-queue.md) and [R180](R180-shelves-take-the-reserve.md).
+Since the first, scores that never end can again fill a wide panel's queue to 2,000, with some 500 to 600 MiB of notes by arithmetic. That takes 32 teams four days, or 100 one.
+It found no wrong count, lost share or endless decryption. The scratch files hold ciphertexts, shares and a cohort's totals, and nothing of one hospital in the clear.
+
+- **The workloads,** by arithmetic. Those with 900 or 988 hospitals send 105 submissions at most, against limits of 277 and 253, and a team can send 20 of its 63. Those with 40 keep their 2,000.
+  At the brief's 5,000 a day, 988 hospitals that publish nothing fill the queue in 73 minutes, where they took 10 hours. Teams are then told to try again, which can cost one a deadline. Nothing saved is touched.
+- **The refusal on real nodes,** in a build with a limit of 200 reports and every shelf on the disk. With one of five hospitals dead, all four members turned a 41st submission away, took no quota, and still confirmed a saved one.
+  Two members were killed and started again, and the hospital came back. The client then got through by itself, and all 41 scores were exact. No panel of hundreds was run as processes.
+- **Races.** All of `tallies` and `mesh` passed with `-race`, the first in 207 s on four busy cores, with no test over 43 s. Nothing hung.
+- **The tests.** The changed one of `Pack` checks all that it did, and `totals_test.go` only had its helpers split. `TestTheSumsAndSharesOfALongerBacklogWaitOnTheDisk` held 273 to 441 KiB in 32 runs, against its 640.
+
+**The marked test was wrong, and is replaced.** It counted its own ledger and its record of what was sent, which take about as much as its whole limit. Without those, its 20 tallies held 228 to 494 KiB against 256, which shows nothing for sure.
+It now leaves those out, keeps its budget and its limit, and has 60 tallies. They held 979 KiB, of which a profile gave about 700 to the member's decrypters and 150 to its database and the test.
+
+The queue's limit is looked at once in each review, so what arrives together can pass it, and a lying member's relays are not held to it. Both were so for the 2,000.

@@ -21,7 +21,7 @@ By reading, so did the features as the prover packs them, and a map of all a set
 ## Fix
 - Once a set has its commitment, its labels, kinds and the hashes of its ids go into files with no name, as a large table's features do, unless they take under 4 MiB. So do its packed features.
 - A run's predictions count with its model, so runs on millions of records share the heavy memory.
-- A set on which one run's predictions could pass 128 MiB is refused, with the `heavy_models_mib` that would allow it. That is 14.9 million records with one table, 8.9 million with proofs, or 466,000 with 32 tables.
+- A set on which one run's predictions could pass 128 MiB is refused, with the `heavy_models_mib` that would allow it. That is 14.9 million records with one table, or 466,000 with 32. With proofs and one table the rules' own limit of 4.2 million comes first.
   It is judged alone, so listing one set never shuts another out. The workloads' largest has 467,000 records and one table.
 - Two sets are compared in parts of about 700,000 records, and the search for repeated ids keeps 8 bytes for each.
 
@@ -46,3 +46,12 @@ By its author only, on real nodes, once each. Neither found anything.
 - A build that kept every set's columns on disk, and compared sets in parts of 40 records, passed 20 tests of `e2e`, among them those of proofs, subgroups, every kind of target, training, images, audits and shared patients.
 
 No set of millions was run with proofs, and the time that proofs lose to reading their packs from the system's cache was not measured.
+
+A hostile reading by another, later in pass 3, found no bug. Each run was made once, on four cores of a busy machine.
+- A real hospital with 2^22 records, the most that can be proved, and two with 800,000 gave two proved scores and one that was not. All were exact, and it reached 380 MiB. A kill left no scratch file.
+- One with 15 million was refused, and told to set 644. With that it enrolled, and three scores were exact. Reading took it to 888 MiB.
+- Counting took 57 to 61 ns for each record with the kinds on disk, and 54 to 61 from memory, whether one label in 50 was ill or one in two. The kinds are read in order, so the page faults do not depend on them. Proofs were not timed in this way.
+- By reading, every use of a mapped column keeps its set alive, and nothing asks for the ids once they are hashes. A kill between making a scratch file and removing its name leaves an empty file.
+- No workload is refused: the largest set, in `shapes.json`, has 1.03 million records and one table. The marked test lost only its mark. All of package `hospital` passed with `-race`.
+
+A disk that fails under a mapping was not tried. It ends the process, as it does for tables.

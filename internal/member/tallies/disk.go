@@ -27,7 +27,7 @@ const (
 
 // CheckDisk returns nil if the disk can take so many bytes beside its reserve, and otherwise tells the caller to try again.
 func (w *Worker) CheckDisk(bytes uint64) error {
-	size, free, needed := w.measureDisk(bytes)
+	size, free, needed := measureDisk(w.Blobs.Dir, bytes)
 	if free >= needed {
 		return nil
 	}
@@ -38,9 +38,9 @@ func (w *Worker) CheckDisk(bytes uint64) error {
 }
 
 // measureDisk also returns what must be free for the disk to take so many bytes.
-func (w *Worker) measureDisk(bytes uint64) (size, free, needed uint64) {
+func measureDisk(folder string, bytes uint64) (size, free, needed uint64) {
 	var disk unix.Statfs_t
-	if err := unix.Statfs(w.Blobs.Dir, &disk); err != nil || disk.Blocks == 0 {
+	if err := unix.Statfs(folder, &disk); err != nil || disk.Blocks == 0 {
 		return 0, 0, 0 // a file system that gives no size is not held to one
 	}
 	size = disk.Blocks * uint64(disk.Bsize)
@@ -128,7 +128,7 @@ func (w *Worker) roomForJobs(v *ledger.View) (kept uint64, unvouched [][]byte, _
 		if bytes == 0 {
 			continue
 		}
-		if _, free, needed := w.measureDisk(jobRoom * (kept + bytes)); free >= needed {
+		if _, free, needed := measureDisk(w.Blobs.Dir, jobRoom*(kept+bytes)); free >= needed {
 			kept, unvouched = kept+bytes, append(unvouched, agenda.Jobs[i])
 		}
 	}

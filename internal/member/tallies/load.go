@@ -158,8 +158,13 @@ func (l *load) countPanels(v *ledger.View, agenda *wire.Agenda) error {
 }
 
 // findFull returns the queuers that have as many first scores collecting as they may, with that number.
-// Second scores do not count, since one hospital's claims can keep those collecting.
+// Second scores do not count, since one hospital's claims can keep those collecting. One that K hospitals overrun on
+// may never end, so it counts only against its team, or a few teams could shut all others out of a wide panel.
 func (l *load) findFull(v *ledger.View, agenda *wire.Agenda) (map[queuer]int, error) {
+	claims, err := countClaims(v, agenda)
+	if err != nil {
+		return nil, err
+	}
 	known, collecting, full := l.queuers, map[queuer]int{}, map[queuer]int{}
 	l.queuers = make(map[uint64]queuer, len(agenda.Collecting))
 	for _, number := range agenda.Collecting {
@@ -176,6 +181,8 @@ func (l *load) findFull(v *ledger.View, agenda *wire.Agenda) (map[queuer]int, er
 		l.queuers[number] = q
 		if q.team != "" {
 			collecting[q]++
+		}
+		if q.team != "" && claims[number] < ledger.MinHospitals {
 			collecting[queuer{panel: q.panel}]++
 		}
 	}
@@ -192,6 +199,23 @@ func (l *load) findFull(v *ledger.View, agenda *wire.Agenda) (map[queuer]int, er
 		}
 	}
 	return full, nil
+}
+
+// countClaims returns how many hospitals overrun on each tally. [ledger.View.Queue] reads the same records.
+func countClaims(v *ledger.View, agenda *wire.Agenda) (map[uint64]int, error) {
+	claims := map[uint64]int{}
+	for _, name := range agenda.Owing {
+		hospital, err := v.Hospital(name)
+		if err != nil {
+			return nil, err
+		}
+		for _, duty := range hospital.Duties {
+			for _, number := range duty.Overruns {
+				claims[number]++
+			}
+		}
+	}
+	return claims, nil
 }
 
 // most returns how many first scores a queuer may have collecting on a panel with so many seats.

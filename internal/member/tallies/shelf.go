@@ -136,7 +136,11 @@ func (s *shelf) moveToDisk() {
 	}
 }
 
+// write leaves the disk's reserve alone, since the member needs that to finish what is saved, and stops if it cannot write.
 func (s *shelf) write(thing shelved) (err error) {
+	if _, free, needed := measureDisk(s.folder, uint64(thing.size)); free < needed {
+		return errShelf
+	}
 	if s.file == nil {
 		s.file, err = durable.Scratch(s.folder)
 	}

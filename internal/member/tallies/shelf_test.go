@@ -3,6 +3,9 @@ package tallies
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"io"
+	"os/exec"
 	"path/filepath"
 	"testing"
 
@@ -53,4 +56,28 @@ func TestWhatTheDiskHasDamagedIsNeverReturnedAndCanBePutAgain(t *testing.T) {
 	}
 	s.put(key, []byte("share"))
 	wantShelved(t, s, key, []byte("share"))
+}
+
+// A disk of 200 MiB has a reserve of 20, and 24 are free. It is mounted in a user namespace, and reached through the process that holds that.
+func TestAShelfLeavesTheDisksReserveAlone(t *testing.T) {
+	mount := t.TempDir()
+	holder := exec.Command("unshare", "-Urm", "sh", "-c", `mount -t tmpfs -o size=200m disk "$0" && fallocate -l 176M "$0/ballast" && echo && exec cat`, mount)
+	in, out := lt.Must(holder.StdinPipe()), lt.Must(holder.StdoutPipe())
+	err := holder.Start()
+	if err == nil {
+		t.Cleanup(func() { in.Close(); holder.Wait() })
+		_, err = io.ReadFull(out, make([]byte, 1))
+	}
+	if err != nil {
+		t.Skipf("this system gives no small disk without root: %v", err)
+	}
+	s := newShelf(t, fair.NewPool(1), fmt.Sprintf("/proc/%d/root%s", holder.Process.Pid, mount))
+	for member := range uint32(10) {
+		key, share := shelfKey{newShare, member}, bytes.Repeat([]byte{byte(member)}, 1<<20)
+		s.put(key, share)
+		wantShelved(t, s, key, share)
+	}
+	if size := lt.Must(s.file.Stat()).Size(); size != 4<<20 {
+		t.Errorf("it has taken %d KiB of the disk", size>>10)
+	}
 }

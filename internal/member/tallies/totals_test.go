@@ -34,16 +34,19 @@ type backlog struct {
 	reports map[uint64][][]byte // by tally, and then by seat
 }
 
-func newBacklog(t *testing.T) backlog {
+func newBacklog(t *testing.T) backlog { return backlogOf(t, "ada") }
+
+// backlogOf has the quota of each of these teams.
+func backlogOf(t *testing.T, teams ...string) backlog {
 	c := lt.New(4)
-	spec := c.NoisySpec("sepsis", 1, ledger.DailyQuota+1)
+	spec := c.NoisySpec("sepsis", uint32(len(teams)), ledger.DailyQuota+1)
 	spec.Targets[0].Bins = 128
-	c.Launch(spec, slices.Repeat([]uint64{1000}, hospitals), "ada")
+	c.Launch(spec, slices.Repeat([]uint64{1000}, hospitals), teams...)
 	fair.Memory.Limit(smallBudget, 0)
 	t.Cleanup(func() { fair.Memory.Limit(math.MaxInt, 0) })
 	b := backlog{rig: startRig(t, c), reports: map[uint64][][]byte{}}
-	for i := range ledger.DailyQuota {
-		number := c.Save("ada", "sepsis", fmt.Sprint("model ", i))
+	for i := range len(teams) * ledger.DailyQuota {
+		number := c.Save(teams[i/ledger.DailyQuota], "sepsis", fmt.Sprint("model ", i))
 		b.numbers = append(b.numbers, number)
 		for seat := range uint32(hospitals) {
 			b.reports[number] = append(b.reports[number], c.Report(number, seat))
@@ -138,14 +141,23 @@ func TestABacklogThatIsSealedAtOnceStaysWithinTheBudget(t *testing.T) {
 }
 
 // A budget of an eighth stands for a queue that is eight times as long.
+// The test's own ledger and its record of what the member has sent are left out, since those alone pass the limit.
+// What is left is mostly the member's notes on each tally.
 func TestALongerBacklogThatIsSealedAtOnceStaysWithinTheBudget(t *testing.T) {
 	if bugtest.StillOpen(t, "R101") {
 		return
 	}
 	const budget = smallBudget / 8
-	b := newBacklog(t)
+	b := backlogOf(t, "ada", "bob", "cat")
 	fair.Memory.Limit(budget, 0)
-	if grown := b.sealAtOnce(); grown > 2*budget {
+	b.deliverAll(hospitals-1, b.numbers[0])
+	b.sealElsewhere(b.numbers...)
+	before := liveBytes()
+	b.learnOfSeals(b.numbers...)
+	b.awaitShares()
+	b.ForgetSent()
+	grown := liveBytes() - before
+	if grown > 2*budget {
 		t.Errorf("the sealed tallies hold %d KiB, with a budget of %d", grown>>10, budget>>10)
 	}
 }

@@ -1,0 +1,25 @@
+# R180: a backlog's scratch files could take the reserve of a member's disk
+
+**Status:** fixed in pass 3
+
+## How it showed
+A hostile reading of [R101](R101-a-long-queue-outside-the-budget.md)'s shelves found it. On a disk of 200 MiB with 24 free, a shelf took 8, though the member keeps a tenth free to finish what is saved.
+By arithmetic, 100 of the widest tallies take some 800 MiB with 12 members, and would leave any smaller reserve with 16 MiB. A member that then cannot write a report or a set of shares stops. That stop was not run.
+
+## Cause
+A shelf left only the 16 MiB that any scratch file must, and admission counts no shelves.
+
+## Fix
+A shelf writes nothing that would leave less than the reserve. That stays in memory, as it did before there were shelves.
+
+## Tests
+`tallies.TestAShelfLeavesTheDisksReserveAlone` was seen to fail without the fix.
+
+## Cost
+A member whose disk is down to its reserve holds a sealed backlog outside its budget. Shelves can still use, until their tallies are published, room that admission meant for other tallies' reports. Those then draw on the reserve.
+
+## What was tried and failed
+Nothing.
+
+## Attempts to break the fix
+None yet by another.

@@ -1,0 +1,26 @@
+# S150: a few teams could shut all others out of a challenge with many hospitals
+
+**Status:** fixed in pass 3
+
+## How it showed
+A hostile reading of [R101](R101-a-long-queue-outside-the-budget.md)'s shorter queue found it. With 988 hospitals, 13 teams sent one day's quota, and five hospitals claimed an overrun on each model.
+A team with nothing in the queue was then told to try again, and would have been until the members set those models aside. Four teams could do it in four days. Promise 39 says that a flood starves nobody.
+
+## Cause
+A model that K hospitals never finish collects for good, and counted towards the 253 first scores that such a panel may have.
+
+## Fix
+A score on which five hospitals have an open claim counts against its own team and towards the 2,000, and no longer towards the panel's 250,000 reports. Fewer hospitals cannot lift that bound.
+
+## Tests
+`tallies.TestAFewTeamsModelsThatNeverFinishShutNoOtherOutOfAWidePanel` was seen to fail without the fix. It runs on the rules and one member's view of them, and not on processes.
+
+## Cost
+The notes on such scores are bounded only by 63 for each team and 2,000 in all, which R101 now says. Until the hospitals have claimed, they count as before.
+To fill the 2,000 takes 100 teams one day, as it always did, or 32 teams four.
+
+## What was tried and failed
+Keeping the last places for teams with nothing in the queue was thought through. A team can send its 20 before a review has seen the first, so four more teams would have filled those.
+
+## Attempts to break the fix
+None yet by another.

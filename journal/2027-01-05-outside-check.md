@@ -1479,6 +1479,9 @@ This is one seed, and what [the check does not cover](#edits-to-what-was-there) 
 The longest stall was 8 s, where 30 are allowed. Runs that were only cut short, for want of cores or process ids, were not repeated with their seeds.
 The check as it stood at ba3a578 again stopped in the set-up of *calm*, for want of `allow_unproved_models`.
 
+Commit AC has this pass's first fixes. There 30 of the 85 scenarios ran with the fresh seed 718419, by the edited check, fifteen at a time with a load that passed 380. **All held.**
+The longest stall was 20 s, in *several-targets*, and six more were of 10 to 14 s. Whether the load or a fix lengthened them was not tried. The other 55 have not run on those fixes.
+
 ### The judge of D7, in pass 3
 
 D7 excused a score for 30 s after a hospital's fault, and took a lie to end when the check lifted it. But a forger goes on sending the false reports that it has made, and members take those at one in 5 s.
@@ -1514,6 +1517,7 @@ In the two runs of *false-deals* that ended while it was written, 14 of the 16 f
 ### Every run of pass 3
 
 Commit AB is "Record the last runs of the second pass".
+Commit AC is "Record the run of R160's fix on real members".
 
 | date | commit | seed | scenario | saved | scores | faults | longest stall | result |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -1713,3 +1717,33 @@ Commit AB is "Record the last runs of the second pass".
 | 2027-01-05 | AB | 597444 | false-deals, by the edited check | 53 | 53 | 25 | 5 s | held |
 | 2027-01-05 | AB | 597444 | reformed-forger, by the edited check | 157 | 218 | 1 | 4 s | held |
 | 2027-01-05 | AB | 597444 | all-at-once, by the edited check | 51 | 68 | 26 | 4 s | held |
+| 2027-01-05 | AC | 718419 | flood | 19 | 19 | 9 | 10 s | held |
+| 2027-01-05 | AC | 718419 | hostile-models | 56 | 56 | 3 | 5 s | held |
+| 2027-01-05 | AC | 718419 | large-models | 26 | 26 | 23 | 4 s | held |
+| 2027-01-05 | AC | 718419 | training-budgets | 1 | 1 | 104 | 1 s | held |
+| 2027-01-05 | AC | 718419 | images | 54 | 54 | 10 | 6 s | held |
+| 2027-01-05 | AC | 718419 | time-and-number | 24 | 24 | 47 | 11 s | held |
+| 2027-01-05 | AC | 718419 | same-records | 54 | 73 | 3 | 2 s | held |
+| 2027-01-05 | AC | 718419 | mayhem-of-4 | 97 | 97 | 116 | 11 s | held |
+| 2027-01-05 | AC | 718419 | all-at-once | 36 | 55 | 19 | 10 s | held |
+| 2027-01-05 | AC | 718419 | churn-of-12 | 54 | 54 | 51 | 13 s | held |
+| 2027-01-05 | AC | 718419 | burst | 288 | 288 | 13 | 9 s | held |
+| 2027-01-05 | AC | 718419 | training-through-changes | 18 | 18 | 17 | 0 s | held |
+| 2027-01-05 | AC | 718419 | several-targets | 24 | 42 | 15 | 20 s | held |
+| 2027-01-05 | AC | 718419 | training-with-dropouts | 41 | 47 | 32 | 14 s | held |
+| 2027-01-05 | AC | 718419 | quota-race | 60 | 60 | 9 | 1 s | held |
+| 2027-01-05 | AC | 718419 | calm | 39 | 39 | 0 | 1 s | held |
+| 2027-01-05 | AC | 718419 | midnight | 115 | 115 | 4 | 6 s | held |
+| 2027-01-05 | AC | 718419 | lies-in-consensus | 84 | 84 | 10 | 4 s | held |
+| 2027-01-05 | AC | 718419 | own-results | 9 | 12 | 2 | 1 s | held |
+| 2027-01-05 | AC | 718419 | replace-of-4 | 59 | 59 | 12 | 4 s | held |
+| 2027-01-05 | AC | 718419 | final | 38 | 49 | 25 | 4 s | held |
+| 2027-01-05 | AC | 718419 | self-test | 44 | 67 | 3 | 1 s | held |
+| 2027-01-05 | AC | 718419 | sick-sandboxes | 72 | 72 | 9 | 3 s | held |
+| 2027-01-05 | AC | 718419 | uneven-subgroups | 50 | 88 | 34 | 2 s | held |
+| 2027-01-05 | AC | 718419 | swapped-records | 45 | 61 | 12 | 2 s | held |
+| 2027-01-05 | AC | 718419 | most-disks-very-old | 124 | 124 | 8 | 4 s | held |
+| 2027-01-05 | AC | 718419 | backlog | 2060 | 2060 | 17 | 3 s | held |
+| 2027-01-05 | AC | 718419 | power-cuts | 130 | 130 | 56 | 3 s | held |
+| 2027-01-05 | AC | 718419 | prying | 41 | 70 | 4 | 2 s | held |
+| 2027-01-05 | AC | 718419 | false-deals | 45 | 45 | 25 | 5 s | held |

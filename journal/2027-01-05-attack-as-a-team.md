@@ -77,10 +77,38 @@ It read something in two ways, and both are fixed. Restores were not part of it.
 | long proofs that let others go first | Five hospitals had 710,000 records on disk. One team sent the forest of P41, and a second a lesser one a moment later, which was scored first each time. The sample was 200. A member timed both steps of both. | Nothing. The best of eight guesses was right in 6 of 19 tries, where chance gives 4. |
 
 Without nodes, both steps of a proof were timed on 100,000 records in one cell and in up to 2,464, for a risk, a number and three tables of survival. No difference was told from the machine's noise.
-But the second step took twice its estimate with 544 cells, and over three times with 2,048, on any records. Such proofs miss their slots.
+But the second step took twice its estimate with 544 cells, and over three times with 2,048, on any records. Such proofs missed their slots, until the fifth attack.
 
 These were only read: claims that a model failed, which no proved model is known to bring about; the rules for finals of S111 and S122, beyond their own tests; and runs in parts.
 A long proof that is ended keeps its tier for a fixed time, but frees its cores and its memory as soon as it stops. That could show how far it had come, which is not known to depend on the records.
+
+## A fifth attack, in pass 3
+
+It ran on real nodes and four busy cores, with default timers and noise at an ε of 8 for 300 teams. Each score had to be the true counts and exactly one draw from each hospital's key. It looked at counts and cohorts, and timed nothing on nodes.
+Nothing was read. Attempts on the fourth attack's fixes found [P190](bugs/P190-a-stopped-round-shows-its-time.md) and [P191](bugs/P191-padding-stalls-a-slow-hospital.md).
+
+| tried | how | read |
+| --- | --- | --- |
+| claims and second scores, with labels and packs on disk | Ten hospitals had default settings, and three of them 140,000 records. Three teams sent proved networks that moved one patient, or nobody. That patient's hospital missed four scores. It came back with an error planted in its prover, claimed a second score, and then lost its folder. | Nothing. The four first scores had one cohort of five, and all second scores had all ten. 0.90 to 1.09 of σ was left in the nine scores. |
+| a final with a hospital that finishes nothing | The same hospital failed on all three finalists, and then came back without its folder. | Nothing. All three had the other nine, with 0.98 to 1.06 of σ left, and none was scored again. The strongest correlation among all 66 pairs was 3.4 standard errors, which chance passes about once in 20. `audit` passed. |
+| images | Hospitals with default settings were offered records of 16 × 16 with proofs, and of 12 × 5,000 on default terms. | Nothing. None enrolled for the second. In the first, a model that cannot be proved was refused, and three scores had 0.85 to 1.12 of σ left. |
+| runs in parts | These need `allow_unproved_models`. A model of 36 MiB ran at two hospitals with one core and little memory, beside four heavy ones. | Nothing. All five scores had all hospitals, and 0.93 to 1.11 of σ left. |
+
+The comparison of sets in parts was only read: equal keys fall in one part, and an id's key is the same hash on disk and in memory. A finalist that only some hospitals fail, subgroups and widened noise were not part of it.
+
+**Proofs that missed their slots.** In processor time, against a rehearsal in the same minute, the estimate did lack two terms.
+
+| | before | after |
+| --- | --- | --- |
+| the first step of a linear model on 200 to 2,000 features | 2.0 to 3.2 times its estimate | 0.6 to 0.8 |
+| the second step with 544 to 2,112 cells, where it used buckets | 1.6 to 4.0 | 0.7 to 1.0 |
+| the second step with 64 cells, which is unchanged | 1.1 to 1.3 | 1.0 to 1.4 |
+
+A value takes 2 ns to load where 0.7 was allowed, and a cell 4 to 6 µs for each page where 1.3 was. Both are now allowed for, beyond 32 features and 128 cells. A page with more cells than about a quarter of its records
+is now committed to without buckets, which gives the same point. Slots are longer for that: the first step's by 2.6 times on 2,000 features, and the second's by 1.4 with 256 cells and 2.1 with 544.
+A model's cost rises a little with over 128 cells. `proving.TestWorkAllowsForWideRecordsAndLargeTables` holds the terms.
+
+This was not counted as a bug. Equal and varied records differed by up to about 6% in those second steps, in either direction, which was not told from the machine's noise. The longest took 1.2 s, far from any stall time.
 
 ## What is left
 

@@ -49,14 +49,21 @@ func (t *task) train(ctx context.Context, modelMemory room) error {
 
 // countRound returns a round's counts after a fixed processor time. A gradient takes longer the more records
 // the model gets wrong, and on features that the team's scaling picks out, and anyone can time the report.
+// If the team stops its job, the gradient stops as soon as the padding would, since the next task on its core would show when it had ended.
 func (t *task) countRound(ctx context.Context, plan *training.Plan) (counts []uint64, err error) {
 	defer t.set.read()()
-	round, records := t.form.Tally, training.Records{Features: t.set.records.Features, Labels: t.set.records.Labels}
-	length := time.Duration(float64(plan.Work(round.Round, len(records.Labels))) * costMargin * t.slowness)
-	err = padded(ctx, length, func() {
+	round, records := t.form.Tally, training.Records{Features: t.set.records.Features, Labels: t.set.records.Labels, Stop: ctx.Done()}
+	err = padded(ctx, t.roundSlot(plan.Work(round.Round, len(records.Labels))), func() {
 		counts = plan.Counts(round.Round, t.form.Job.Weights, records, t.key.Derive("training secret", t.form.Consortium, round.Id))
 	})
 	return counts, err
+}
+
+// roundSlot returns the length of a round's slot. A machine's slowness is that of its vector instructions, which a gradient
+// does not use. So it stretches the slot only to half of the stall time, or the padding alone could make a hospital absent.
+func (t *task) roundSlot(work time.Duration) time.Duration {
+	usual, stall := float64(work)*costMargin, time.Duration(t.form.Spec.StallMs)*time.Millisecond
+	return time.Duration(max(usual, min(usual*t.slowness, float64(stall/2))))
 }
 
 // checkRound holds a round against the operator's settings as they are now, which the ledger may

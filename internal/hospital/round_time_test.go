@@ -55,3 +55,32 @@ func TestPaddingEndsWithItsTask(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// A team can stop its job at any time, and time the model that gets the core next. To reach these records would be a panic.
+func TestAStoppedRoundGoesNoFurtherThroughItsRecords(t *testing.T) {
+	spec := testSpec("sepsis")
+	spec.MinHospitals = ledger.MinHospitals
+	job := &wire.JobSpec{Architecture: wire.Architecture_ARCHITECTURE_LOGISTIC, Rounds: 1, LearningRateMilli: 1, ClipMilli: 700, Centres: []float32{0}, Scales: []float32{1}}
+	k := &task{hospital: &hospital{site: &site{key: identity.NewKey()}, slowness: 1}, set: setOf(t, "sepsis", "0,well", "1,ill")}
+	k.form = ledger.Form{Spec: spec, Tally: &wire.Tally{Round: 1}, Job: &wire.Job{Spec: job, Weights: []int64{0, 0}}}
+	k.set.records.Labels = []int{-1, -1}
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	if counts, err := k.countRound(stopped, must(training.NewPlan(job, spec))); counts != nil || !errors.Is(err, context.Canceled) {
+		t.Errorf("it gave %v and %v", counts, err)
+	}
+}
+
+func TestPaddingAloneStallsNoSlowHospital(t *testing.T) {
+	const largest = 17 * time.Second // 666 hidden units on a million records
+	k := &task{hospital: new(hospital), form: ledger.Form{Spec: testSpec("sepsis")}}
+	for _, k.slowness = range []float64{1, 2, 3, 10} {
+		if slot := k.roundSlot(largest); slot < largest*3/2 || slot > 30*time.Second {
+			t.Errorf("on a machine that is %v times slower, the slot is %v", k.slowness, slot)
+		}
+	}
+	k.form.Spec.StallMs = 1000
+	if slot := k.roundSlot(largest); slot < largest*3/2 {
+		t.Errorf("a short stall time cuts the slot to %v", slot)
+	}
+}

@@ -33,7 +33,7 @@ func inSlot(ctx context.Context, length time.Duration, work func() error) error 
 }
 
 // padded is [inSlot] in processor time, for work that needs only the calling goroutine. It keeps the core busy
-// until the slot ends, so other programs stretch the slot alike on any records.
+// until the slot ends, so other programs stretch the slot alike on any records. The work must return at once if ctx ends.
 func padded(ctx context.Context, length time.Duration, work func()) error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()

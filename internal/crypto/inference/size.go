@@ -1,6 +1,10 @@
 package inference
 
-import "time"
+import (
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/pedersen"
+)
 
 // Size says how large a proof is, and what it costs. It is the same on every machine.
 type Size struct {
@@ -28,7 +32,7 @@ func (m *Model) Size(records int, strides Strides) (Size, error) {
 	each := func(items int, nanoseconds time.Duration) time.Duration { return time.Duration(items) * nanoseconds }
 	places, tableEntries := records*p.tables(), 0
 	for _, page := range p.pages {
-		tableEntries += min(m.cells(page.table), p.pageSize)
+		tableEntries += pedersen.TableWork(m.cells(page.table), p.pageSize)
 	}
 	points, sampled := l.messages().Points, l.chunks*l.run
 	masked := l.length() + columns*p.pageSize + l.jointCounts()

@@ -29,14 +29,19 @@ func (s Step) Total() time.Duration { return s.Serial + s.Parallel }
 // On returns how long it takes so many cores.
 func (s Step) On(cores int) time.Duration { return s.Serial + s.Parallel/time.Duration(cores) }
 
-// perCount is for each record in each table.
-const perCount = 5 * time.Nanosecond
+const (
+	// perCount is for each record in each table.
+	perCount = 5 * time.Nanosecond
+	// An integer model's cost allows too little for loading records of over fittedFeatures. Each ten more take perTenFeatures beyond it.
+	fittedFeatures, perTenFeatures = 32, 14 * time.Nanosecond
+)
 
 // Work returns the work of a report on so many records.
 func (m *Model) Work(records int, sampling *wire.Sampling) (Work, error) {
 	size, err := m.circuit.Size(records, ledger.Strides(sampling))
 	n := time.Duration(records)
-	evaluation := n * time.Duration(m.Integer.Cost())
+	loading := time.Duration(max(len(m.Integer.Features)-fittedFeatures, 0)) * perTenFeatures / 10
+	evaluation := n * (time.Duration(m.Integer.Cost()) + loading)
 	return Work{
 		Commit: Step{Serial: n*time.Duration(len(m.layout.Tables))*perCount + size.Commit/2, Parallel: size.Commit/2 + evaluation, Evaluation: evaluation},
 		Prove:  Step{Serial: size.Serial, Parallel: size.Prove - size.Serial},

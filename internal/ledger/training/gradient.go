@@ -13,13 +13,20 @@ const clipUnits = 1 << 10
 type Records struct {
 	Features []float32 // one record after another
 	Labels   []int
+	// Stop may be nil. Once it is closed, [Plan.Counts] begins no further record, and then returns nil.
+	Stop <-chan struct{} `json:"-"`
 }
 
 // gradient returns the sum of the records' clipped gradients of the cross-entropy, in the units of
-// a count. The sum is exact and is rounded once, so the order of the records does not matter.
+// a count. The sum is exact and is rounded once, so the order of the records does not matter. It is nil if it was stopped.
 func (p *Plan) gradient(weights []int64, records Records) []int64 {
 	sum, pass, width := make([]int64, p.Parameters), p.newPass(weights), p.Layers[0].Inputs
 	for i, label := range records.Labels {
+		select {
+		case <-records.Stop:
+			return nil
+		default:
+		}
 		pass.forward(records.Features[i*width:][:width])
 		pass.backward(label)
 		pass.clipErrors()

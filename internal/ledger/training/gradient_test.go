@@ -62,8 +62,8 @@ func TestOneRecordMovesTheCountsNoFurtherThanTheSensitivity(t *testing.T) {
 			t.Fatalf("a clipped gradient has the squared norm %v, above %v", square, limit)
 		}
 
-		a := p.Counts(1, weights, Records{all.Features[:3*shape[0]], all.Labels[:3]}, [32]byte{})
-		b := p.Counts(1, weights, Records{all.Features[shape[0]:], all.Labels[1:]}, [32]byte{})
+		a := p.Counts(1, weights, Records{Features: all.Features[:3*shape[0]], Labels: all.Labels[:3]}, [32]byte{})
+		b := p.Counts(1, weights, Records{Features: all.Features[shape[0]:], Labels: all.Labels[1:]}, [32]byte{})
 		var moved uint64
 		for i, bound := range p.Statement(nil, 1, 3).Bounds {
 			moved += (a[i] - b[i]) * (a[i] - b[i])
@@ -80,7 +80,7 @@ func TestOneRecordMovesTheCountsNoFurtherThanTheSensitivity(t *testing.T) {
 func TestAnyKHospitalsAddTheStatedNoise(t *testing.T) {
 	const cost = 20_000_000
 	noisy, exact := testPlan(199, 0, 10, 1000, cost), testPlan(199, 0, 10, 1000, 0)
-	weights, records := make([]int64, noisy.Parameters), Records{make([]float32, 199), []int{3}}
+	weights, records := make([]int64, noisy.Parameters), Records{Features: make([]float32, 199), Labels: []int{3}}
 	noiseOf := func(records Records, secret byte) (noise []float64) {
 		clean, counts := exact.Counts(1, weights, records, [32]byte{}), noisy.Counts(1, weights, records, [32]byte{secret})
 		for i := range clean {
@@ -106,7 +106,7 @@ func TestAnyKHospitalsAddTheStatedNoise(t *testing.T) {
 	if !slices.Equal(noiseOf(records, 0), noiseOf(records, 0)) {
 		t.Error("a second report has fresh noise, which would average out")
 	}
-	if slices.Equal(noiseOf(records, 0), noiseOf(Records{records.Features, []int{4}}, 0)) {
+	if slices.Equal(noiseOf(records, 0), noiseOf(Records{Features: records.Features, Labels: []int{4}}, 0)) {
 		t.Error("two gradients got the same noise, so their difference would be exact")
 	}
 }

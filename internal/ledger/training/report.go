@@ -89,6 +89,9 @@ func (p *Plan) Counts(round uint32, weights []int64, records Records, secret [32
 		return counts
 	}
 	gradient, reach := p.gradient(weights, records), p.reach(uint64(len(records.Labels)))
+	if gradient == nil {
+		return nil
+	}
 	for i := range counts {
 		counts[i] = uint64(reach + clamp(gradient[i], reach))
 	}

@@ -1,0 +1,30 @@
+package proving
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
+	"github.com/tallyboard/tallyboard/internal/eval/quantize"
+	"github.com/tallyboard/tallyboard/internal/ledger/scale"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// A value was measured to take 2 ns to load, and a cell 4 µs for each page. A proof that misses its slot is no longer hidden by it.
+func TestWorkAllowsForWideRecordsAndLargeTables(t *testing.T) {
+	const records, pages, features, classes = 100_000, 49, 200, 24
+	m := modelOfSize(t, &wire.ChallengeSpec{
+		Inference: wire.Inference_INFERENCE_REQUIRED, Features: make([]string, features), Targets: []*wire.Target{target.Numbered(classes, 0)},
+		Scales: slices.Repeat([]*wire.Scale{{Low: -scale.MaxInteger, High: scale.MaxInteger}}, features),
+	}, 100)
+	m.Model = &quantize.Model{Integer: &intmodel.Model{Features: make([]intmodel.Range, features)}}
+	work := must(m.Work(records, &wire.Sampling{Stride: records, RareStride: records}))
+	if least := records * features * 18 / 10 * time.Nanosecond; work.Commit.Evaluation < least {
+		t.Errorf("it allows %v for records that take over %v to load", work.Commit.Evaluation, least)
+	}
+	if least := pages * classes * classes * 4 * time.Microsecond; work.Prove.Total() < least {
+		t.Errorf("it allows %v for a proof whose cells take %v", work.Prove.Total(), least)
+	}
+}

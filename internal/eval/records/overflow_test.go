@@ -1,16 +1,12 @@
 package records
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"math"
 	"reflect"
-	"slices"
 	"strings"
 	"testing"
-
-	"github.com/parquet-go/parquet-go"
 )
 
 type testOverflow struct {
@@ -58,32 +54,6 @@ func TestABadCellIsFoundAfterMuchHasOverflowed(t *testing.T) {
 		if cell, ok := errors.AsType[*RowError](err); !ok || cell.Row != chunkValues {
 			t.Errorf("%s: got %v", extension, err)
 		}
-	}
-}
-
-func TestARowGroupThatWouldFillAHospitalIsRefused(t *testing.T) {
-	const width = 2000
-	schema, fields := randomSet(1, width-1).Schema, parquet.Group{"y": parquet.String()}
-	for _, name := range schema.Features {
-		fields[name] = parquet.Leaf(parquet.BooleanType)
-	}
-	var file bytes.Buffer
-	w := parquet.NewWriter(&file, parquet.NewSchema("records", fields))
-	for i, column := range w.ColumnWriters() {
-		value := parquet.BooleanValue(true)
-		if i == width-1 {
-			value = parquet.ByteArrayValue([]byte("a"))
-		}
-		if _, err := column.WriteRowValues(slices.Repeat([]parquet.Value{value.Level(0, 0, i)}, mostOpenCells/width+1)); err != nil {
-			t.Fatal(err)
-		}
-	}
-	if err := w.Close(); err != nil {
-		t.Fatal(err)
-	}
-	_, err := LoadWith(tempFile(t, "set.parquet", file.Bytes()), schema, &testOverflow{takes: true})
-	if !strings.Contains(fmt.Sprint(err), "row_group_size of at most 16777") {
-		t.Errorf("got %v", err)
 	}
 }
 

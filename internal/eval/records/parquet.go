@@ -1,6 +1,7 @@
 package records
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -15,11 +16,11 @@ const (
 	// cursorValues is how far ahead each column is read.
 	cursorValues = 256
 	// Small pages and row groups keep a writer's and a reader's memory small.
-	pageBytes    = 64 << 10
-	rowGroupRows = 1 << 16
-	// A reader holds a page and a dictionary of every column, and those of other writers can span pageRows of a row group.
-	// mostOpenCells bounds that for a table that may overflow, since nothing else bounds that table.
-	pageRows, mostOpenCells = 1 << 18, 1 << 25
+	pageBytes                   = 64 << 10
+	rowGroupRows, rowGroupCells = 1 << 16, 1 << 25
+	// A file's footer describes every column of every row group, and takes a reader some ten times its size.
+	// mostFooterBytes bounds it for a table that may overflow, since nothing else bounds that table.
+	mostFooterBytes = 8 << 20
 )
 
 // readParquet can take any amount of memory, so only [readParquetInChild] calls it.
@@ -30,6 +31,9 @@ func readParquet(file *io.SectionReader, b *builder) (err error) {
 			err = fmt.Errorf("damaged Parquet file: %v", r)
 		}
 	}()
+	if b.overflow != nil && footerBytes(file) > mostFooterBytes {
+		return errors.New("with so many row groups, reading it would take too much memory; save the same table as CSV, or with a larger row_group_size")
+	}
 	table, err := parquet.OpenFile(file, file.Size(), parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true))
 	if err != nil {
 		return fmt.Errorf("not a Parquet file: %w", err)
@@ -56,9 +60,6 @@ func readParquet(file *io.SectionReader, b *builder) (err error) {
 	b.reserve(table.NumRows(), file.Size())
 	first := 1
 	for _, group := range table.RowGroups() {
-		if most := mostOpenCells / len(columns); b.overflow != nil && min(group.NumRows(), pageRows) > int64(most) {
-			return fmt.Errorf("with so many columns, reading it would take too much memory; save the same table as CSV, or with a row_group_size of at most %d", most)
-		}
 		if err := readRowGroup(group, first, cursors, b); err != nil {
 			return err
 		}
@@ -73,12 +74,28 @@ func readParquet(file *io.SectionReader, b *builder) (err error) {
 	return nil
 }
 
+// footerBytes returns the length that a file gives for its footer, or 0 if it does not end as a Parquet file does.
+func footerBytes(file *io.SectionReader) uint32 {
+	var end [8]byte
+	if _, err := file.ReadAt(end[:], file.Size()-8); err != nil || string(end[4:]) != "PAR1" {
+		return 0
+	}
+	return binary.LittleEndian.Uint32(end[:])
+}
+
 func readRowGroup(group parquet.RowGroup, first int, cursors []cursor, b *builder) error {
-	chunks := group.ColumnChunks()
-	for i := range cursors {
-		values := parquet.NewColumnChunkValueReader(chunks[cursors[i].leaf])
-		defer values.Close()
-		cursors[i].values, cursors[i].ahead = values, nil
+	chunks, unstaged := group.ColumnChunks(), cursors
+	if width := len(b.set.Schema.Features); b.stages(group.NumRows(), len(cursors)) {
+		file, err := b.stage(group.NumRows(), chunks, cursors[:width])
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		unstaged = cursors[width:]
+	}
+	for i := range unstaged {
+		unstaged[i].open(chunks)
+		defer unstaged[i].values.Close()
 	}
 	for row := range int(group.NumRows()) {
 		for i := range cursors {
@@ -97,9 +114,10 @@ type cursor struct {
 	column
 	leaf     int // the column's index among a row group's chunks
 	unsigned bool
-	values   parquet.ValueReader
+	values   parquet.ColumnChunkValueReader
 	buffer   []parquet.Value
 	ahead    []parquet.Value // the part of buffer not yet used
+	staged   *stagedColumn   // or nil; it takes the place of those
 }
 
 func newCursor(c column, field *parquet.Column) (cursor, error) {
@@ -110,7 +128,7 @@ func newCursor(c column, field *parquet.Column) (cursor, error) {
 	if !ok {
 		return cursor{}, fmt.Errorf("column %q has type %v; convert it to float, integer or text", c.name, field.Type())
 	}
-	return cursor{column: c, leaf: field.Index(), unsigned: unsigned, buffer: make([]parquet.Value, cursorValues)}, nil
+	return cursor{column: c, leaf: field.Index(), unsigned: unsigned}, nil
 }
 
 // plainType reports whether a column's values are what is stored. A decimal or
@@ -128,7 +146,17 @@ func plainType(t parquet.Type) (unsigned, ok bool) {
 	return false, false
 }
 
+func (c *cursor) open(chunks []parquet.ColumnChunk) {
+	c.values, c.ahead, c.staged = parquet.NewColumnChunkValueReader(chunks[c.leaf]), nil, nil
+	if c.buffer == nil {
+		c.buffer = make([]parquet.Value, cursorValues)
+	}
+}
+
 func (c *cursor) addNext(b *builder) error {
+	if c.staged != nil {
+		return c.staged.addNext(b)
+	}
 	if len(c.ahead) == 0 {
 		n, err := c.values.ReadValues(c.buffer)
 		if n == 0 {
@@ -188,7 +216,7 @@ func writeParquet(file io.Writer, s *Set) error {
 		row[leaf] = v.Level(0, 0, leaf)
 	}
 
-	w := parquet.NewWriter(file, schema, parquet.PageBufferSize(pageBytes), parquet.MaxRowsPerRowGroup(int64(min(rowGroupRows, mostOpenCells/len(fields)))))
+	w := parquet.NewWriter(file, schema, parquet.PageBufferSize(pageBytes), parquet.MaxRowsPerRowGroup(int64(min(rowGroupRows, rowGroupCells/len(fields)))))
 	for i := range s.Len() {
 		for j, v := range s.Row(i) {
 			name, value := s.Schema.Features[j], parquet.FloatValue(v)

@@ -32,6 +32,7 @@ type Schema struct {
 	// With a shape and no Features, the records are kept on disk: see [Stored].
 	Shape []int
 	// Scratch is the folder for those. A caller that names one trusts the files further, and lets them grow eight times as much.
+	// With an [Overflow], it also takes the large row groups of a Parquet file while they are read.
 	Scratch string
 	// Groupings are read only with labels.
 	Groupings []Grouping

@@ -9,16 +9,12 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 )
 
-// While a team's forest runs, the operator saves another challenge's Parquet file again and again, with the largest row group that is allowed.
+// While a team's forest runs, the operator saves another challenge's Parquet file again and again, with a row group of 32 million cells.
 func TestAWideParquetFileBesideAHeavyModelLeavesAHospitalWithinItsMemory(t *testing.T) {
-	if bugtest.StillOpen(t, "R164") {
-		return
-	}
 	const many, width = 16_000, 2000
 	forests, sets, random := wideTask(), newTask("genes", 5).sets, rand.New(rand.NewPCG(1, 2))
 	for _, set := range sets {

@@ -48,7 +48,7 @@ It did not cover what the ledger's own view holds while it runs a block, the fet
 ## Pass 3: disks under each attack
 
 This is not yet the attack that finds nothing more. It found [R160](bugs/R160-models-that-are-never-saved.md), [R161](bugs/R161-junk-keeps-honest-entries-out.md) and [R162](bugs/R162-large-entries-that-wait.md), which are fixed,
-and [R163](bugs/R163-refused-entries-on-the-disk.md) and [R164](bugs/R164-a-parquet-reader-beside-a-heavy-model.md), which are open.
+and [R163](bugs/R163-refused-entries-on-the-disk.md) and [R164](bugs/R164-a-parquet-reader-beside-a-heavy-model.md), which it left open.
 
 Each line is one run of real nodes on four cores of a busy machine, with four members unless it says otherwise, and before those fixes. An honest team got 12 scores over five hospitals in 30 s, and then 12 more under the attack.
 All were right. Growth is that of one member's folder and log, with the database's own log. Without an attack it was 2.1 to 2.5 MiB, or 3.3 among ten members.

@@ -151,3 +151,4 @@ On whole nodes, before those two fixes, nine fresh attacks on consensus and four
 **One fresh attack on twelve members failed:** seed 2216913147, with 55 of 57 pending, and nothing wrong or lost. It had four cores that other work shared, at a load of 337, and its driver itself stood still for 14 s.
 It ran with a first form of L171's fix, which counted callers on the same machine too. With the present form, on the same cores at a load of about 250, all 56 were scored. A run in between was stopped just after its start.
 The first form was then run again, as the load fell to 85. All 56 were scored, and no member counted more than 11 of the 64 connections at which it refuses any. So we take the cause to be starvation, which is not proved.
+Its workload is now kept, as `internal/lab/e2e/testdata/faults/2216913147.json`. That file was run once more, on four cores at a load of 54 to 99: all 56 were scored, and no promise was broken.

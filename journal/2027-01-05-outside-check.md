@@ -1485,7 +1485,7 @@ The longest stall was 20 s, in *several-targets*, and six more were of 10 to 14 
 ### The judge of D7, in pass 3
 
 D7 excused a score for 30 s after a hospital's fault, and took a lie to end when the check lifted it. But a forger goes on sending the false reports that it has made, and members take those at one in 5 s.
-That gave the false alarm of *all-at-once* with seed 120524. **This edit eases the judge for that case alone, and has not yet had its second reading.**
+That gave the false alarm of *all-at-once* with seed 120524. **This edit eases the judge for that case,** and has had [a second reading](#a-second-reading-of-those-edits-in-pass-3).
 
 | file | edit |
 | --- | --- |
@@ -1505,7 +1505,7 @@ were refused up to 37 s after a lie had ended. So its case was planted in a hist
 | *false-deals* | Of seven members, one deals junk as the key is made. Another deals falsely in eight resharings, with junk, old deals, spoilt ones and another's. Each must be on record once, fresh shares must be dealt, and both liars' shares are then needed. |
 | *aimed-noise* | Three hospitals of seven put the most noise on right answers and none on wrong ones, through crashes and lost disks. D42 wants no gain on average. |
 
-They bring three more edits, which also want a second reading. No limit, timing, load or seed of an earlier scenario changed.
+They bring three more edits, which have had that reading too. No limit, timing, load or seed of an earlier scenario changed.
 
 - B4 and D11 measure noise by `spread`, and not by the stated σ. It is that σ unless a hospital in the score aims its noise, which threat-model.md says widens it. No earlier scenario has one in a score with noise.
 - D25 and D33 gained a condition each, on events that only *false-deals* writes.
@@ -1513,6 +1513,20 @@ They bring three more edits, which also want a second reading. No limit, timing,
 
 In the two runs of *false-deals* that ended while it was written, 14 of the 16 false deals in resharings came before their ceremony's end. In those of *aimed-noise* the counts moved by −0.02 and −0.03 standard deviations, where 0.24 would be caught.
 **Not covered:** a deal that is good but for one member's share, which takes a prover; aimed noise in bins; and a second draw of noise.
+
+### A second reading of those edits, in pass 3
+
+**D7 is as strict as before, except while a forger's own false reports are still being refused.** That exception is right: threat-model.md says that members then take one report in 5 s, so the hospital is not yet healthy.
+It ends, since each tally from before the lie's end gives one excuse at most. A refusal that the watcher misses makes the judge stricter.
+
+- *forged-proofs* and *reformed-forger* were run with the fresh seed 831907, on "Record the third pass's outside check of all 82 scenarios, the seed lists and every seed that has failed". Both held.
+  They had 3 and 8 late refusals, up to 13 s after a lie. The old and the new judge made the same checks of D7 on each, none and 83, so the excuse was not used.
+- Each of the four conditions was taken out or widened in turn, and its doctor then went uncaught. So the doctors test what they say.
+- **The excuse covers the whole score.** A planted one that lacked the forger and six others passed. Some others must go, since a cohort leaves out whole cells, and the 30 s after a fault always excused as much. D7 does not ask how many.
+- The watcher cannot tell a false report from a true one that is wrongly refused, once, on such an old tally.
+
+The other edits ease nothing for an earlier scenario. `spread` is σ where nobody aims, and the only earlier hospital that aims, in *training-through-changes*, is in a challenge with exact counts.
+The conditions of D25, D33 and D42 only add checks, and `consortium_id` has the same lines. *false-deals* and *aimed-noise* were read, and not run again.
 
 ### Every run of pass 3
 

@@ -26,5 +26,8 @@ None.
 Nothing.
 
 ## Attempts to break the fix
-Only by its author so far. By reading, a connection can still be left if it has passed that check and the node stops within the next few instructions.
+By its author's reading, a connection can still be left if it has passed that check and the node stops within the next few instructions.
 The same trials were run again with the fix: see [the search](../2027-01-05-load-and-faults.md#pass-3-consensus-and-recovery).
+
+A second reading of CometBFT's transport and switch found only that same gap. The mark belongs to one node and is never cleared, so it cannot refuse the links of the next, and it adds no wait to a stop.
+The test passed eight times of eight with the race detector on two busy cores.

@@ -26,4 +26,23 @@ Members that reach a port from the same address as a liar, as through one proxy,
 Nothing. More places would only have given the liar more memory and descriptors to fill.
 
 ## Attempts to break the fix
-Only by its author so far. The liar kept 600 connections to each node, dialled again with no pause, and sent nearly a megabyte on each. In three runs of three there was a block within 10 s.
+In its author's attempt, the liar kept 600 connections to each node, dialled again with no pause, and sent nearly a megabyte on each. In three runs of three there was a block within 10 s.
+
+A second hostile reading found nothing beyond the stated cost. It used real nodes of `consensus` and a build that counts 127.0.0.1 too, so that all honest members had one address, as behind one NAT. The tests' honest members are otherwise never counted.
+Each line is one run, with f members away, and with honest ones that began to dial 4 s after the liar.
+
+| members | the liar's addresses | its connections to each | its pause before it dials again | the first block came after |
+| --- | --- | --- | --- | --- |
+| 7 | 1 | 100, silent | 0.5 s | 1.6 s |
+| 4 | 100 | 500, silent | 0.5 s | 0.8 s |
+| 4 | 140 | 1,600, silent | 1 ms | 3.4 s |
+| 4 | 200 | 1,600, silent | 1 ms | 5.7 s |
+| 4 | the honest members' own | 400, silent | 0.3 s | 3.7 s |
+| 4 | the honest members' own | 400, silent | 1 ms | 40 s |
+
+The last is the cost of a proxy, which the guide forbids: 400 connections did not fill the port before. With some 150 addresses, honest dials race the liar's for each place that falls free. They won here, but need not against a faster liar.
+Those addresses can be shared among f liars, or lie in one IPv6 prefix, so the guide now says how many a firewall may admit. `TestRandomLinksWithstandLiarsInConsensus` passed with its 22 nodes on one counted address.
+A hundred members on one machine were not run, since 127.0.0.1 is not counted.
+
+By reading, the list of arrivals is bounded, no lock is held over a wait, and nothing outlives a node. A node's own dial is counted after all if it takes over 250 ms to connect, which matters only when that address or the port has no places left.
+Both tests passed eight times of eight with the race detector on two busy cores, and the whole package passed with it once. Handshakes that stall in their second half were only read: they end within the 7 s.

@@ -27,7 +27,7 @@ The two hospitals above now take 62 and 85 MiB to read their records, 153 and 15
 What is kept of each record beside its features still grows: [R96](R96-millions-of-records.md).
 
 ## Tests
-`e2e.TestTheLargestForestLeavesAHospitalWithManyWideRecordsWithinItsMemory` lost its mark, and its body became a function that R96's test shares. `records.TestARowGroupThatWouldFillAHospitalIsRefused` was seen to fail without the refusal.
+`e2e.TestTheLargestForestLeavesAHospitalWithManyWideRecordsWithinItsMemory` lost its mark, and its body became a function that R96's test shares. A test of the refusal was seen to fail without it. Both went with [R164](R164-a-parquet-reader-beside-a-heavy-model.md)'s fix.
 `hospital.TestATableOnDiskEnrolsAndCountsAsOneInMemoryDoes`, `hospital.TestATableThatCannotBeWrittenIsRefused` and the others in `records/overflow_test.go` are of the new parts, and were not run without them.
 A build that kept every table on disk passed twelve tests on real nodes, of proofs, training, audits, shared patients and runs in parts. No large table was run with proofs.
 
@@ -55,6 +55,6 @@ One worked, and is fixed: a table that the disk had no room for stopped the whol
 - **By reading,** a child gets only a read-only descriptor of the values that it saw before, and can neither reopen nor shorten that file. The systemd unit allows the folder and every call.
   The privacy officer's page spoke only of large tables, though a small one goes to disk once others have taken the 64 MiB. It now says so.
 
-The reader of a wide Parquet file comes on top of a heavy model, if the operator lists that file while the model runs: [R164](R164-a-parquet-reader-beside-a-heavy-model.md).
+The reader of a wide Parquet file came on top of a heavy model, if the operator listed that file while the model ran: [R164](R164-a-parquet-reader-beside-a-heavy-model.md), whose fix reads large row groups too.
 
 **An independent check of the changed test** found it as strict as before. It lost only its mark, and has the same records, seed, forest and limit.

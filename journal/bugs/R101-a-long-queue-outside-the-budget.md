@@ -91,4 +91,8 @@ It found no wrong count, lost share or endless decryption. The scratch files hol
 **The marked test was wrong, and is replaced.** It counted its own ledger and its record of what was sent, which take about as much as its whole limit. Without those, its 20 tallies held 228 to 494 KiB against 256, which shows nothing for sure.
 It now leaves those out, keeps its budget and its limit, and has 60 tallies. They held 979 KiB, of which a profile gave about 700 to the member's decrypters and 150 to its database and the test.
 
+A third reader checked that test. It has the same budget and limit, and failed at 933, 1,005 and 1,017 KiB. With 20, 60 and 120 tallies it held 412, 881 and 1,691, and about the same two seconds later.
+With the member made to start no decrypter, those were 38, 247 and 547. So it is no easier to pass, and shows about 8 KiB for each sealed tally that is in no budget. It does not show a member passing 1 GiB.
+A fix of the decrypters alone would pass it only just, since the rest is near its limit of 256.
+
 The queue's limit is looked at once in each review, so what arrives together can pass it, and a lying member's relays are not held to it. Both were so for the 2,000.

@@ -23,6 +23,9 @@ In pass 3 the limit of 500 was taken out, on the rules alone. This bug's test th
 13 ms of processor time with 500 collecting, 33 with 2,000 and 87 with 5,000, each timed once. While anything is queued, every block goes through all that collect. Members would also review the queue
 that much less often, and would have to leave second scores out of their 2,000. One liar would then slow all first scores, which is worse than this bug, so the limit stays.
 
+A reserve of 100 more places, only for teams with no second score collecting, was tried too, and not kept. This bug's test passed with it, and failed as before with 650 teams, behind 600 second scores.
+A model's failure shows only once its second score has begun, so the next hostile team looks like a sound one, and takes the reserve. That only moves the number.
+
 The rest was on paper.
 
 - Without the 500, one lying hospital among 2,000 teams has every submission turned away, which was [S4](S4-second-scores.md) and is worse. A higher number only moves the bug.

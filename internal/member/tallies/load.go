@@ -107,7 +107,7 @@ func (l *load) follow(v *ledger.View, agenda *wire.Agenda) error {
 		}
 		waited = time.Duration(v.At().TimeMs-middle.Saved.TimeMs) * time.Millisecond
 	}
-	full, err := l.findFull(v, agenda)
+	full, err := l.findFull(v, agenda, queue)
 	if err != nil {
 		return err
 	}
@@ -158,10 +158,10 @@ func (l *load) countPanels(v *ledger.View, agenda *wire.Agenda) error {
 }
 
 // findFull returns the queuers that have as many first scores collecting as they may, with that number.
-// Second scores do not count, since one hospital's claims can keep those collecting. One that K hospitals overrun on
-// may never end, so it counts only against its team, or a few teams could shut all others out of a wide panel.
-func (l *load) findFull(v *ledger.View, agenda *wire.Agenda) (map[queuer]int, error) {
-	claims, err := countClaims(v, agenda)
+// Second scores do not count, since one hospital's claims can keep those collecting. One that may never end
+// counts only against its team, or a few teams could shut all others out of a wide panel.
+func (l *load) findFull(v *ledger.View, agenda *wire.Agenda, queue []uint64) (map[queuer]int, error) {
+	stuck, err := findStuck(v, agenda, queue)
 	if err != nil {
 		return nil, err
 	}
@@ -182,7 +182,7 @@ func (l *load) findFull(v *ledger.View, agenda *wire.Agenda) (map[queuer]int, er
 		if q.team != "" {
 			collecting[q]++
 		}
-		if q.team != "" && claims[number] < ledger.MinHospitals {
+		if q.team != "" && !stuck[number] {
 			collecting[queuer{panel: q.panel}]++
 		}
 	}
@@ -201,21 +201,32 @@ func (l *load) findFull(v *ledger.View, agenda *wire.Agenda) (map[queuer]int, er
 	return full, nil
 }
 
-// countClaims returns how many hospitals overrun on each tally. [ledger.View.Queue] reads the same records.
-func countClaims(v *ledger.View, agenda *wire.Agenda) (map[uint64]int, error) {
-	claims := map[uint64]int{}
+// findStuck returns the tallies that may never end: those that five hospitals overrun on, and those that have outlasted
+// the wait for one's claim while no other is at work on them. [ledger.View.Queue] reads the same records.
+func findStuck(v *ledger.View, agenda *wire.Agenda, queue []uint64) (map[uint64]bool, error) {
+	claims, stuck := map[uint64]int{}, map[uint64]bool{}
 	for _, name := range agenda.Owing {
 		hospital, err := v.Hospital(name)
 		if err != nil {
 			return nil, err
 		}
 		for _, duty := range hospital.Duties {
+			if len(duty.Overruns) == 0 {
+				continue
+			}
+			lapsed, err := v.ClaimsLapsed(duty)
+			if err != nil {
+				return nil, err
+			}
 			for _, number := range duty.Overruns {
 				claims[number]++
+				if _, atWork := slices.BinarySearch(queue, number); claims[number] >= ledger.MinHospitals || (lapsed && !atWork) {
+					stuck[number] = true
+				}
 			}
 		}
 	}
-	return claims, nil
+	return stuck, nil
 }
 
 // most returns how many first scores a queuer may have collecting on a panel with so many seats.

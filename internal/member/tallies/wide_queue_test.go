@@ -104,3 +104,61 @@ func TestAFewTeamsModelsThatNeverFinishShutNoOtherOutOfAWidePanel(t *testing.T) 
 		t.Error("a team with 80 such models may send more")
 	}
 }
+
+// K is 500 of 988 hospitals, so a model that one of them never finishes collects for good. One team's are the twenty that would fill the queue.
+func TestModelsThatOneHospitalNeverFinishesShutNoOtherOutOfAWidePanel(t *testing.T) {
+	t.Parallel()
+	const seats = 988
+	c, teams := lt.New(4), []string{"ada"}
+	for i := range 14 {
+		teams = append(teams, fmt.Sprint("team", i))
+	}
+	spec := c.Spec("sepsis")
+	spec.MinHospitals, spec.StallMs, spec.SilenceMs = 500, 4000, 4000
+	c.Launch(spec, slices.Repeat([]uint64{100}, seats), teams...)
+	submitQuotas := func(teams ...string) {
+		day, offers := ledger.Day(c.At.TimeMs), &wire.Vouch{ClockMs: c.At.TimeMs}
+		for _, team := range teams {
+			for model := range ledger.DailyQuota {
+				offers.Offers = append(offers.Offers, &wire.OfferRef{Submission: c.Submission(team, "sepsis", fmt.Sprint(model), day)})
+			}
+		}
+		c.Accept(c.Vouches(c.Quorum(), offers)...)
+	}
+	duty := func() *wire.Duty { return lt.Must(c.View().Hospital("h0")).Duties[0] }
+	claimAll := func() {
+		for numbers := range slices.Chunk(duty().Owed, 32) {
+			c.Accept(c.Entry("h0", &wire.Entry{Step: &wire.Entry_Working{Working: &wire.Working{SeenHeight: c.At.Height, Overruns: numbers}}}))
+		}
+	}
+	roomForAda := func() error {
+		l := new(load)
+		lt.Must(0, l.follow(c.View(), lt.Must(c.View().Agenda())))
+		return l.roomFor(ledger.TestPanel("sepsis"), "ada")
+	}
+
+	submitQuotas(teams[1])
+	claimAll()
+	for _, number := range duty().Owed {
+		reports := new(wire.Vouch)
+		for seat := uint32(1); seat < seats; seat++ {
+			reports.Reports = append(reports.Reports, lt.MadeUp(number, seat, ""))
+		}
+		c.BlockAt(c.At.TimeMs, c.NextProposer(), c.Vouches(c.Quorum(), reports)...)
+	}
+	for end := c.At.TimeMs + 11*int64(spec.StallMs); c.At.TimeMs < end; {
+		c.BlockAt(c.At.TimeMs+500, c.NextProposer(), c.Working("h0"))
+	}
+	submitQuotas(teams[2:14]...)
+	if n := len(lt.Must(c.View().Agenda()).Collecting); n != 260 {
+		t.Fatalf("%d tallies are collecting", n)
+	}
+	if err := roomForAda(); err != nil {
+		t.Errorf("a team with nothing in the queue: %v", err)
+	}
+	submitQuotas(teams[14])
+	claimAll()
+	if roomForAda() == nil {
+		t.Error("one hospital's claims lift the bound while the others are at work")
+	}
+}

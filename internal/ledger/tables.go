@@ -19,6 +19,7 @@ var (
 	handovers        = newTable[wire.Handover]("handover/") // by the epoch of the roster that it ends
 	exposures        = newTable[wire.Exposure]("exposure/") // by the member's id
 	directories      = newTable[wire.Directory]("directory")
+	restores         = newTable[wire.Restores]("restores")
 	agendas          = newTable[wire.Agenda]("agenda")
 	ceremonies       = newTable[wire.Ceremony]("ceremony/")       // by number
 	sealedShares     = newTable[wire.SealedShares]("sealed/")     // by ceremony and dealer

@@ -21,7 +21,7 @@ const (
 	// MaxClaims bounds the claims of overruns in one sign of life.
 	MaxClaims = 32
 
-	// dailyBytes is for a member's words on motions, and for a hospital's enrolments and consents. It is room for
+	// dailyBytes is for a member's words on motions and restores, and for a hospital's enrolments and consents. It is room for
 	// 64 of the largest. Teams are many, so each has less, which is room for some 300 choices.
 	dailyBytes     = 16 << 20
 	dailyTeamBytes = 64 << 10
@@ -44,7 +44,7 @@ func errPadded(what string) error {
 func (s *step) withinAllowance(author []byte, entry *wire.Entry, size int, rule func() error) error {
 	most := dailyBytes
 	switch entry.Step.(type) {
-	case *wire.Entry_Approve, *wire.Entry_Withdraw, *wire.Entry_Enrol, *wire.Entry_Consent:
+	case *wire.Entry_Approve, *wire.Entry_Withdraw, *wire.Entry_NoteRestore, *wire.Entry_Enrol, *wire.Entry_Consent:
 	case *wire.Entry_Choose:
 		most = dailyTeamBytes
 	default:

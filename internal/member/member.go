@@ -198,6 +198,7 @@ func (m *member) connectParts() (err error) {
 	m.recovery = recovery.New(recovery.Config{
 		Dir: m.config.Data, Replica: m.replica, Signer: m.signer, Peers: m.mesh, Membership: m.membership, Blobs: m.blobs,
 		Log: m.log, Fail: m.fail, Replicated: m.replication.setBlocks,
+		Post: func(ctx context.Context, entry *wire.Entry) error { return m.submitter.Post(entry).Wait(ctx) },
 	})
 	m.tallies, err = tallies.New(m.life, tallies.Config{
 		Replica: m.replica, Peers: m.mesh, Submitter: m.submitter, Blobs: m.blobs, Log: m.log, Fail: m.fail, Cores: cores,

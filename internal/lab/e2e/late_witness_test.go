@@ -1,16 +1,14 @@
 package e2e
 
 import (
-	"errors"
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 )
 
-// After a restore, member 0 loses its disk while member 3 is away. Member 1 denies the restore to it, as a liar would.
+// After a restore, member 0 loses its disk while member 3 is away. Member 1 denies the restore.
 func TestAMemberLearnsOfARestoreFromAPeerThatComesLate(t *testing.T) {
 	k := newTask("sepsis", 5)
 	c := start(t, setup{tasks: []*task{k}})
@@ -18,17 +16,16 @@ func TestAMemberLearnsOfARestoreFromAPeerThatComesLate(t *testing.T) {
 	c.moveAllMembers()
 	wiped, denier, late := c.Members[0], c.Members[1], c.Members[3]
 	each([]*local.Node{wiped, denier, late}, (*local.Node).Stop)
-	ok(t, errors.Join(os.RemoveAll(wiped.Data()), os.Remove(filepath.Join(denier.Data(), "restore"))))
-	c.restart(wiped, denier)
+	ok(t, os.RemoveAll(wiped.Data()))
+	c.hideRestore(1, nil)
+	c.restart(wiped)
 	c.awaitReady(wiped)
 	wiped.Stop()
 	c.restart(wiped)
 	c.scoreOver(5, c.submitAs(0, k.linear(1))) // which needs both
 
 	c.restart(late)
-	for _, n := range []*local.Node{wiped, denier} {
-		c.await(func() error { _, err := os.Stat(filepath.Join(n.Data(), "restore")); return err })
-	}
+	c.awaitSettled(wiped)
 	late.Stop()
 	c.Hospitals[0].Stop()
 	ok(t, os.RemoveAll(c.Hospitals[0].Data()))

@@ -1,16 +1,54 @@
 package e2e
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"connectrpc.com/connect"
+
 	"github.com/tallyboard/tallyboard/internal/lab/local"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 func restoreOf(n *local.Node) string { return filepath.Join(n.Data(), "restore") }
+
+// awaitSettled waits until a member tells of a restore from its ledger and not from a note of its own.
+func (c *cluster) awaitSettled(n *local.Node) (restore *wire.Restore) {
+	c.t.Helper()
+	door := c.doors(c.keyOf(c.Hospitals[0]))[slices.Index(c.Members, n)]
+	c.await(func() (err error) {
+		restore, err = door.hospital.GetRestore(c.ctx, new(wire.Empty))
+		if _, noNote := os.Stat(restoreOf(n)); err == nil && (noNote == nil || restore.Height == 0) {
+			return errors.New("it has no settled restore yet")
+		}
+		return err
+	})
+	return restore
+}
+
+// hideRestore has a member say that it is on its own folder, and tell hospitals of an earlier restore, or of none.
+func (c *cluster) hideRestore(member int, earlier *wire.Restore) {
+	c.runAs(member, connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
+		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+			response, err := next(ctx, request)
+			if err != nil || request.Spec().IsClient {
+				return response, err
+			}
+			switch answer := response.Any().(type) {
+			case *wire.LastVotes:
+				answer.Copied = false
+			case *wire.Restore:
+				answer.Height, answer.Challenges = earlier.GetHeight(), earlier.GetChallenges()
+			}
+			return response, nil
+		}
+	}))
+}
 
 func (c *cluster) requireRetired(n *local.Node) {
 	c.t.Helper()
@@ -20,11 +58,11 @@ func (c *cluster) requireRetired(n *local.Node) {
 }
 
 // Member 3 is cut off while the others give a score and go back to their backups, and it never starts again.
-// Later member 0 loses its disk, and member 1 denies the restore to it, as a liar would.
+// Later member 0 loses its disk, and member 1 denies the restore.
 func TestAMemberThatRunsOnLearnsOfAFork(t *testing.T) {
 	k := newTask("sepsis", 5)
 	c := start(t, setup{tasks: []*task{k}})
-	wiped, denier, others, away := c.Members[0], c.Members[1], c.Members[:3], c.Members[3]
+	wiped, others, away := c.Members[0], c.Members[:3], c.Members[3]
 	each(c.Members, c.awaitReady)
 	away.Pause()
 	each(others, (*local.Node).Stop)
@@ -41,32 +79,33 @@ func TestAMemberThatRunsOnLearnsOfAFork(t *testing.T) {
 	c.restart(others...)
 	each(others, c.awaitReady)
 	away.Resume()
-	c.await(func() error { _, err := os.Stat(restoreOf(away)); return err })
+	c.awaitSettled(away)
 
-	each([]*local.Node{wiped, denier}, (*local.Node).Stop)
-	ok(t, errors.Join(os.RemoveAll(wiped.Data()), os.Remove(restoreOf(denier)), os.RemoveAll(c.Hospitals[0].Data())))
-	c.restart(wiped, denier)
+	wiped.Stop()
+	ok(t, errors.Join(os.RemoveAll(wiped.Data()), os.RemoveAll(c.Hospitals[0].Data())))
+	c.hideRestore(1, nil)
+	c.restart(wiped)
 	each(c.Members, c.awaitReady)
 	c.requireRetired(c.Hospitals[0])
 }
 
-// A second restore names no new challenge. While member 3 is away, member 1 tells only of the first, as a liar would,
+// A second restore names no new challenge. While member 3 is away, member 1 tells only of the first,
 // and the other two lose their disks one after the other. The hospital is on a copy from between the two restores.
 func TestASecondRestoreOfTheSameChallengesIsNotHidden(t *testing.T) {
 	k := newTask("sepsis", 5)
 	c := start(t, setup{tasks: []*task{k}})
 	denier, away, n := c.Members[1], c.Members[3], c.Hospitals[0]
 	c.moveAllMembers()
-	first, err := os.ReadFile(restoreOf(denier))
-	ok(t, err)
+	first := c.awaitSettled(denier)
 	c.scoreOver(5, c.submitAs(0, k.linear(0)))
 	each(c.Hospitals, (*local.Node).Stop)
 	c.replaceByCopy(n)
 	c.moveAllMembers()
 
 	each([]*local.Node{c.Members[0], denier, away}, (*local.Node).Stop)
-	ok(t, errors.Join(os.RemoveAll(c.Members[0].Data()), os.WriteFile(restoreOf(denier), first, 0o600)))
-	c.restart(c.Members[0], denier)
+	ok(t, os.RemoveAll(c.Members[0].Data()))
+	c.hideRestore(1, first)
+	c.restart(c.Members[0])
 	each(c.Members[:3], c.awaitReady)
 	c.Members[2].Stop()
 	ok(t, os.RemoveAll(c.Members[2].Data()))

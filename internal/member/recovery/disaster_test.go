@@ -2,136 +2,294 @@ package recovery
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/host/original"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/member/membertest"
+	"github.com/tallyboard/tallyboard/internal/member/mesh"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
 )
 
-// answerAs has peer i say what the letter i-1 stands for: n that there was no restore, k that there was one, K the same
-// at a greater height, 2 that there was a second, and c that it is on a copy. One with a dash is left as it was.
-func (s *testStart) answerAs(letters string) {
-	for i, letter := range letters {
-		answer := &wire.LastVotes{Height: s.member.At.Height, Copied: letter == 'c'}
-		switch letter {
-		case '-':
-			continue
-		case 'k':
-			answer.Restore = &wire.Restore{Height: 1001, Challenges: []string{"old"}}
-		case 'K':
-			answer.Restore = &wire.Restore{Height: 1002, Challenges: []string{"old"}}
-		case '2':
-			answer.Restore = &wire.Restore{Height: 2000, Challenges: []string{"new", "old"}}
-		}
-		s.peers.Answer(uint32(i+1), answer)
-	}
+// A restoreStart is a start whose entries go into blocks at once. It must be made inside its bubble.
+type restoreStart struct {
+	*testStart
+	t      *testing.T
+	blocks sync.Mutex // held while the ledger changes, or is read
+	stop   func()
 }
 
-// runOn takes member 0 through a start, on its own folder or on a copy, until it has caught up and run for an hour.
-func runOn(t *testing.T, m *membertest.Member, dir string, own bool, peers string) (_ *testStart, stop func()) {
-	s := newStart(t, m, dir)
-	if !own {
-		lt.Must(0, os.Remove(s.path("original")))
-		s.recallRestore()
+// founded holds a consortium of each size, since generating its key takes most of a test's time.
+var founded sync.Map
+
+// withChallenge returns a consortium that has one challenge, named old.
+func withChallenge(members int) *lt.Consortium {
+	if c, ok := founded.Load(members); ok {
+		return c.(*lt.Consortium).Clone()
 	}
+	c := lt.New(members)
+	c.Pass(lt.ChallengeMotion(c.Spec("old")))
+	founded.Store(members, c.Clone())
+	return c
+}
+
+// recordRestore has the last f+1 members note a restore.
+func recordRestore(c *lt.Consortium) {
+	ids, note := c.Everyone(), c.Present()
+	c.Accept(lt.Each(ids[len(ids)-1-c.Faulty():], func(id uint32) []byte { return c.NoteRestore(id, note) })...)
+}
+
+// startIn begins a start in a folder as it is. An empty one counts as a copy.
+func startIn(t *testing.T, m *membertest.Member, dir string) *restoreStart {
+	s := &restoreStart{testStart: newStart(t, m, t.TempDir()), t: t}
+	s.Dir = dir
+	s.recallRestore()
+	s.Post = func(_ context.Context, entry *wire.Entry) error {
+		s.onLedger(func(c *lt.Consortium) { c.Block(c.Entry("m0", entry)) })
+		return nil
+	}
+	return s
+}
+
+// folder returns an original folder, or an empty one.
+func folder(t *testing.T, own bool) string {
+	dir := t.TempDir()
+	if own {
+		lt.Must(0, original.Stamp(dir))
+	}
+	return dir
+}
+
+// runOn takes member 0 through a start, on its own folder or on a copy, until it has caught up and run for a minute.
+func runOn(t *testing.T, c *lt.Consortium, own bool, peers string) *restoreStart {
+	s := startIn(t, decided(t, c), folder(t, own))
 	s.answerAs(peers)
 	<-s.begin()
-	lt.Must(0, s.noteRestore(s.life))
+	s.catchUp()
+	return s
+}
+
+// answerAs has peer i say what the letter i-1 stands for: n that it is on its own folder, and c that it is on a copy.
+// One with a dash is left as it was.
+func (s *restoreStart) answerAs(letters string) {
+	for i, letter := range letters {
+		if letter != '-' {
+			s.peers.Answer(uint32(i+1), &wire.LastVotes{Height: s.Replica.Head().Height, Copied: letter == 'c'})
+		}
+	}
+}
+
+// catchUp takes a start on from its first stage, and runs it for a minute.
+func (s *restoreStart) catchUp() {
+	lt.Must(0, s.noteRestore())
 	s.caughtUp.Store(true)
-	ctx, stop := context.WithCancel(s.life)
-	go s.SettleRestore(ctx)
-	go s.KeepOriginal(ctx)
-	time.Sleep(time.Hour)
-	return s, stop
+	var loops sync.WaitGroup
+	ctx, cancel := context.WithCancel(s.life)
+	loops.Go(func() { s.SettleRestore(ctx) })
+	loops.Go(func() { s.KeepOriginal(ctx) })
+	s.stop = func() { cancel(); loops.Wait() }
+	s.t.Cleanup(s.stop)
+	time.Sleep(time.Minute)
 }
 
-// says describes the member's answer to a hospital.
-func (s *testStart) says() string {
-	restore, err := s.SureRestore(s.life)
-	switch {
-	case errors.Is(err, ErrUnsure):
-		return "unsure"
-	case lt.Must(restore, err).Height == 0:
-		return "none"
-	case restore.Height <= s.member.At.Height:
-		return "its own"
+func (s *restoreStart) onLedger(do func(*lt.Consortium)) {
+	s.blocks.Lock()
+	defer s.blocks.Unlock()
+	do(s.member.Consortium)
+	s.member.CatchUp()
+}
+
+// then changes the ledger, and runs the member for a minute.
+func (s *restoreStart) then(do func(*lt.Consortium)) {
+	s.onLedger(do)
+	time.Sleep(time.Minute)
+}
+
+func admitLater(c *lt.Consortium) { c.Pass(lt.ChallengeMotion(c.Spec("later"))) }
+
+// expect checks the challenges that the member names to a hospital, and whether its folder counts as a copy.
+func (s *restoreStart) expect(want string, copied bool) {
+	s.t.Helper()
+	restore, got := lt.Must(s.LastRestore(s.life)), "none"
+	if restore.Height > 0 {
+		got = fmt.Sprint(restore.Challenges)
 	}
-	return fmt.Sprint(restore.Challenges)
+	if got != want || s.Copied() != copied || original.Is(s.Dir) == copied {
+		s.t.Errorf("of restores the member says %s, and not %s; that it is on a copy: %t", got, want, s.Copied())
+	}
 }
 
+func inBubble(t *testing.T, name string, test func(*testing.T)) {
+	t.Run(name, func(t *testing.T) { synctest.Test(t, test) })
+}
+
+// A peer cannot speak of restores, so one that lies, or was away, is like any other.
 func TestAMemberDeniesNoRestoreThatItsLatePeersCouldShow(t *testing.T) {
-	for name, c := range map[string]struct {
-		own         bool
-		early, late string // the peers, at its start and an hour later
-		first, then string // what it says
-	}{
-		"a liar hides it":              {false, "nk-", "--k", "unsure", "[old]"},
-		"from a member that was away":  {true, "nk-", "--k", "unsure", "[old]"},
-		"a liar hides a second":        {false, "k2-", "--2", "unsure", "[new old]"},
-		"a liar makes one up":          {false, "nk-", "--n", "unsure", "none"},
-		"the late one lost its disk":   {false, "nk-", "--c", "unsure", "its own"},
-		"only a liar could deny it":    {false, "nkc", "", "its own", "its own"},
-		"one peer is dead":             {false, "nn-", "", "none", "none"},
-		"dead, after a restore":        {false, "kK-", "", "[old]", "[old]"},
-		"a liar, and nobody is dead":   {false, "nkn", "", "none", "none"},
-		"of 7, a liar and one dead":    {false, "nnnnk-", "", "none", "none"},
-		"of 12, three dead, two wiped": {false, "nnnnnnnc---", "", "none", "none"},
-		"of 12, two liars, one dead":   {false, "nnnnnnnnkk-", "", "none", "none"},
-		"of 12, three liars hide it":   {false, "nnnnnkkk---", "--------k--", "unsure", "[old]"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			m, dir := decided(t, lt.New(len(c.early)+1)), t.TempDir()
-			synctest.Test(t, func(t *testing.T) {
-				s, stop := runOn(t, m, dir, c.own, c.early)
-				defer stop()
-				expect := func(when, want string) {
-					_, copied := s.Restore()
-					if got := s.says(); got != want || copied != (want == "unsure" && !c.own) || original.Is(dir) == copied {
-						t.Errorf("%s it says %s, and not %s; that it is on a copy: %t", when, got, want, copied)
+	for _, peers := range []string{"nn-", "nnn", "nnc", "nnnnn-", "nnnnnnnc---", "nnnnnnnnnn-", "nnnnnccc---"} {
+		for restores, want := range []string{"none", "[old]", "[old later]"} {
+			for _, own := range []bool{false, true} {
+				inBubble(t, fmt.Sprint(peers, restores, own), func(t *testing.T) {
+					c := withChallenge(len(peers) + 1)
+					for i := range restores {
+						recordRestore(c)
+						c.Pass(lt.ChallengeMotion(c.Spec([]string{"later", "latest"}[i])))
 					}
-				}
-				expect("at first", c.first)
-				s.answerAs(c.late)
-				time.Sleep(time.Minute)
-				expect("then", c.then)
-				before, _ := s.Restore()
-				s.recallRestore()
-				if kept, _ := s.Restore(); kept.Height != before.Height {
-					t.Errorf("its folder has a restore at %d, and not %d", kept.Height, before.Height)
-				}
-			})
+					runOn(t, c, own, peers).expect(want, false)
+				})
+			}
+		}
+	}
+}
+
+func TestARunningMemberTakesARestoreFromEnoughPeers(t *testing.T) {
+	for _, peers := range []string{"nnn", "nn-", "nnnnnnnnnnn", "nnnnnnnn---"} {
+		inBubble(t, peers, func(t *testing.T) {
+			s := runOn(t, withChallenge(len(peers)+1), true, peers)
+			liars := func(c *lt.Consortium) {
+				c.Accept(lt.Each(c.Everyone()[1:1+c.Faulty()], func(id uint32) []byte { return c.NoteRestore(id, c.Present()) })...)
+			}
+			s.then(recordRestore)
+			s.then(admitLater)
+			s.then(liars)
+			s.expect("[old]", false)
+			s.then(recordRestore)
+			s.expect("[old later]", false)
 		})
 	}
 }
 
-// Member 0 has lost its disk, and member 1 lies.
-func TestALiarAndALatePeerNeitherHideNorInventARestore(t *testing.T) {
-	if bugtest.StillOpen(t, "P101") {
-		return
-	}
-	for name, c := range map[string]struct{ early, late, want string }{
-		"hide":   {"nkn", "", "[old]"},   // member 3 was away for the restore, and is only now starting
-		"invent": {"cn-", "--n", "none"}, // member 3 is late
-	} {
-		t.Run(name, func(t *testing.T) {
-			m, dir := decided(t, lt.New(4)), t.TempDir()
-			synctest.Test(t, func(t *testing.T) {
-				s, stop := runOn(t, m, dir, false, c.early)
-				defer stop()
-				s.answerAs(c.late)
-				time.Sleep(time.Minute)
-				if got := s.says(); got != c.want {
-					t.Errorf("of restores the member says %s, and not %s", got, c.want)
-				}
+// A block of its own would fork the ledger before a late survivor could bring the lost ones back.
+func TestANoteWaitsForTheLedgerToGoOnAndIsToldMeanwhile(t *testing.T) {
+	for _, peers := range []string{"cc-", "cn-", "cccccnnn---"} {
+		inBubble(t, peers, func(t *testing.T) {
+			c := withChallenge(len(peers) + 1)
+			note := c.Present()
+			s := runOn(t, c, false, peers)
+			s.expect("[old]", true)
+			if got := s.Replica.Head().Height; got != note.Height {
+				t.Errorf("it has taken the ledger from height %d to %d", note.Height, got)
+			}
+			s.then(admitLater)
+			s.expect("[old]", true)
+			s.then(func(c *lt.Consortium) {
+				c.Accept(lt.Each(c.Everyone()[1:1+c.Faulty()], func(id uint32) []byte { return c.NoteRestore(id, note) })...)
 			})
+			s.expect("[old]", false)
 		})
 	}
+}
+
+// A survivor comes late, and proves a block that this member cannot get yet.
+func TestNoNoteIsPostedBelowABlockThatWasShown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := withChallenge(4)
+		height, last := c.At.Height, laterBlock(t, c.Clone())
+		s := runOn(t, c, false, "cn-")
+		s.peers.Answer(3, last)
+		time.Sleep(time.Minute)
+		if got := s.Replica.Head().Height; got != height {
+			t.Errorf("it has taken the ledger from height %d to %d", height, got)
+		}
+	})
+}
+
+// It is killed before its note is on the ledger. At its next start enough folders are original, since a survivor has come, too late.
+func TestANoteOutlastsARestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := withChallenge(4)
+		note := c.Present()
+		s := runOn(t, c, false, "cn-")
+		s.stop()
+		s.then(admitLater)
+		s.then(func(c *lt.Consortium) { c.Accept(c.NoteRestore(1, note)) })
+
+		s = startIn(t, s.member, s.Dir)
+		s.answerAs("nnn")
+		<-s.begin()
+		s.catchUp()
+		s.expect("[old]", false)
+		if _, err := os.Stat(s.path(restoreFile)); err == nil {
+			t.Error("it keeps a note that is settled")
+		}
+	})
+}
+
+// All start on copies, and member 3 may be dead. A challenge is admitted before member 0 has caught up.
+func TestMembersComeToAgreeOnOneRestore(t *testing.T) {
+	for _, peers := range []string{"ccc", "cc-"} {
+		inBubble(t, peers, func(t *testing.T) {
+			c := withChallenge(4)
+			theirs := c.Present()
+			s := startIn(t, decided(t, c), t.TempDir())
+			s.answerAs(peers)
+			<-s.begin()
+			s.then(admitLater)
+			s.catchUp()
+			s.then(func(c *lt.Consortium) { c.Block(c.NoteRestore(1, theirs), c.NoteRestore(2, theirs)) })
+			s.answerAs("nn-")
+			time.Sleep(time.Minute)
+			s.expect("[old]", false)
+			if got := lt.Must(s.LastRestore(s.life)); got.Height != theirs.Height {
+				t.Errorf("it tells of %v, and its peers of %v", got, theirs)
+			}
+		})
+	}
+}
+
+// slowPeers are peers of which the third takes a while over each answer.
+type slowPeers struct {
+	Peers
+	delay time.Duration
+}
+
+type slowPeer struct {
+	wireconnect.RecoveryServiceClient
+	delay time.Duration
+}
+
+func (p slowPeers) Sources(roster *wire.Roster) []mesh.Source {
+	sources := p.Peers.Sources(roster)
+	sources[2].RecoveryServiceClient = slowPeer{sources[2].RecoveryServiceClient, p.delay}
+	return sources
+}
+
+func (p slowPeer) GetLastVotes(ctx context.Context, empty *wire.Empty) (*wire.LastVotes, error) {
+	if !wait.For(ctx, p.delay) {
+		return nil, ctx.Err()
+	}
+	return p.RecoveryServiceClient.GetLastVotes(ctx, empty)
+}
+
+func TestALiarAndASlowLinkLeaveNoMemberUnsure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := withChallenge(4)
+		c.Accept(c.NoteRestore(1, c.Present()))
+		s := startIn(t, decided(t, c), folder(t, true))
+		s.Peers = slowPeers{s.peers, 5 * time.Second}
+		s.answerAs("cnn")
+		<-s.begin()
+		s.catchUp()
+		s.expect("none", false)
+	})
+}
+
+// Liars cannot keep a member's note for the history after another restore.
+func TestANoteExpires(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := runOn(t, withChallenge(4), false, "ccc") // all have answered, so it posts at once
+		s.stop()
+		c := s.member.Consortium
+		entry := lt.Must(wire.Decode[wire.Entry](lt.Must(wire.Decode[wire.Signed](c.Blocks[len(c.Blocks)-1].Entries[0])).Payload))
+		if entry.GetNoteRestore() == nil || !ledger.Expired(entry.ExpiresMs, c.At.TimeMs+ledger.RequestLifeMs+1) {
+			t.Errorf("its entry is %v", entry)
+		}
+	})
 }

@@ -3,6 +3,7 @@ package recovery
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -11,59 +12,87 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// Member 0 has lost its disk, and member 1 was away for a restore. Member 2 tells of it, and is out of reach once member 0 has caught up.
-func TestAPeerThatFallsSilentTakesNothingBack(t *testing.T) {
-	for last, want := range map[string]string{"--c": "its own", "--k": "[old]", "--n": "none", "---": "unsure"} {
-		t.Run(last, func(t *testing.T) {
-			m, dir := decided(t, lt.New(4)), t.TempDir()
-			synctest.Test(t, func(t *testing.T) {
-				s := startOnCopy(t, m, dir)
-				s.answerAs("nk-")
-				<-s.begin()
-				synctest.Wait()
-				s.peers.Answer(2, nil)
-				s.answerAs(last)
-				defer s.catchUp()()
-				if got := s.says(); got != want {
-					t.Errorf("of restores the member says %s, and not %s", got, want)
-				}
-			})
-		})
+// laterBlock takes a consortium ten blocks on, and returns the answer of a member that holds them.
+func laterBlock(t *testing.T, c *lt.Consortium) *wire.LastVotes {
+	for range 10 {
+		c.Block()
 	}
+	return &wire.LastVotes{Height: c.At.Height, Last: lt.Must(consensus.DecisionAt(decided(t, c).Replica.DB, c.At.Height))}
+}
+
+// Member 0 has lost its disk after a restore. Member 1 lies, member 3 was away for it, and member 2 then loses its disk too, or falls silent.
+func TestAPeerThatLosesItsDiskOrFallsSilentTakesNothingBack(t *testing.T) {
+	for _, peers := range []string{"nnn", "nn-"} {
+		for name, answer := range map[string]*wire.LastVotes{"wiped": {Copied: true}, "silent": nil} {
+			inBubble(t, peers+name, func(t *testing.T) {
+				c := withChallenge(4)
+				recordRestore(c)
+				s := runOn(t, c, false, peers)
+				s.expect("[old]", false)
+				s.peers.Answer(2, answer)
+				s.answerAs("--n")
+				time.Sleep(time.Minute)
+				s.expect("[old]", false)
+			})
+		}
+	}
+}
+
+// Members 0 and 2 are on backups from before an earlier restore, and member 1 lies that it has no later block.
+// Member 3 is on its own folder, but was away for those blocks. It comes late, and brings the ledger past that earlier restore.
+func TestALiarAndALateSurvivorPassNoEarlierRestoreOffAsThisOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := withChallenge(4)
+		s := startIn(t, decided(t, c), t.TempDir())
+		s.answerAs("nc-")
+		<-s.begin()
+		s.then(recordRestore)
+		s.then(admitLater)
+		note := c.Present()
+		s.answerAs("n-n")
+		s.catchUp()
+		s.then(func(c *lt.Consortium) { c.Accept(c.NoteRestore(2, note)) })
+		s.expect("[old later]", false)
+	})
+}
+
+// As above, but member 3 is heard at the start.
+func TestALiarAndASurvivorThatWasAwayHideNoRestore(t *testing.T) {
+	if bugtest.StillOpen(t, "P135") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		c := withChallenge(4)
+		note := c.Present()
+		s := runOn(t, c, false, "ncn")
+		s.then(func(c *lt.Consortium) { c.Accept(c.NoteRestore(2, note)) }) // though it has as little reason to
+		s.expect("[old]", false)
+	})
 }
 
 // Three members that have lost their disks take that for a founding, and are stopped before any block. Then the fourth starts on a backup.
 func TestAFoundingThatCameToNothingHidesNoRestore(t *testing.T) {
 	founder := &wire.LastVotes{}
-	t.Run("from the member on the backup", func(t *testing.T) {
-		c := lt.New(4)
+	inBubble(t, "from the member on the backup", func(t *testing.T) {
+		c := withChallenge(4)
 		for c.At.Height <= fetchLag {
 			c.Block()
 		}
-		m, dir := decided(t, c), t.TempDir()
-		synctest.Test(t, func(t *testing.T) {
-			s := startOnCopy(t, m, dir)
-			lt.Must(0, s.hearFrom(founder, founder, founder))
-			defer s.catchUp()()
-			if got := s.says(); got != "its own" {
-				t.Errorf("of restores the member says %s", got)
-			}
-		})
+		s := startIn(t, decided(t, c), t.TempDir())
+		lt.Must(0, s.hearFrom(founder, founder, founder))
+		s.catchUp()
+		s.expect("[old]", true)
 	})
-	t.Run("from a founder", func(t *testing.T) {
+	inBubble(t, "from a founder", func(t *testing.T) {
 		m, dir := membertest.New(t, lt.New(4)), t.TempDir()
-		synctest.Test(t, func(t *testing.T) {
-			empty, backup := &wire.LastVotes{Copied: true}, &wire.LastVotes{Height: fetchLag + 1, Copied: true}
-			lt.Must(0, startOnCopy(t, m, dir).hearFrom(empty, empty, empty))
-			s := newStart(t, m, t.TempDir())
-			s.Dir = dir
-			s.recallRestore()
-			lt.Must(0, s.hearFrom(founder, backup, backup))
-			s.recallRestore() // as after a snapshot
-			if _, copied := s.Restore(); !copied || !s.disaster.suspected {
-				t.Errorf("that it is on a copy: %t; that it suspects a restore: %t", copied, s.disaster.suspected)
-			}
-		})
+		empty, backup := &wire.LastVotes{Copied: true}, &wire.LastVotes{Height: fetchLag + 1, Copied: true}
+		lt.Must(0, startIn(t, m, dir).hearFrom(empty, empty, empty))
+		s := startIn(t, m, dir)
+		lt.Must(0, s.hearFrom(founder, backup, backup))
+		s.recallRestore() // as after a snapshot
+		if !s.Copied() || !s.disaster.suspected {
+			t.Errorf("that it is on a copy: %t; that it suspects a restore: %t", s.Copied(), s.disaster.suspected)
+		}
 	})
 }
 
@@ -72,19 +101,16 @@ func TestAQuorumOnEmptyFoldersHidesNoRestore(t *testing.T) {
 	if bugtest.StillOpen(t, "P142") {
 		return
 	}
-	c, dir := lt.New(4), t.TempDir()
-	m := membertest.New(t, c)
-	for range 10 {
-		c.Block()
-	}
-	last := lt.Must(consensus.DecisionAt(decided(t, c).Replica.DB, c.At.Height))
 	synctest.Test(t, func(t *testing.T) {
-		s, empty := startOnCopy(t, m, dir), &wire.LastVotes{Copied: true}
+		c := lt.New(4)
+		backup := laterBlock(t, c.Clone())
+		backup.Copied = true
+		s, empty := startIn(t, membertest.New(t, c), t.TempDir()), &wire.LastVotes{Copied: true}
 		lt.Must(0, s.hearFrom(empty, empty))
 		s.answerAs("nn-")
-		s.peers.Answer(3, &wire.LastVotes{Copied: true, Height: c.At.Height, Last: last})
-		defer s.catchUp()()
-		if got := s.says(); got == "none" {
+		s.peers.Answer(3, backup)
+		s.catchUp()
+		if lt.Must(s.LastRestore(s.life)).Height == 0 {
 			t.Error("it denies a restore, though a peer proves a history from before its founding")
 		}
 	})

@@ -22,7 +22,7 @@ const witnessPatience = 3 * time.Second
 // answersWanted returns how many answers take in f+1 peers of any quorum, or 0 if this member has nothing to recall.
 // That is more than make a quorum with it only among 3f+1 members.
 func (r *Recovery) answersWanted() int {
-	if _, copied := r.Restore(); !copied || r.Node() != nil || max(r.startHeight, r.proved()) == 0 {
+	if !r.Copied() || r.Node() != nil || max(r.startHeight, r.proved()) == 0 {
 		return 0
 	}
 	members := len(r.roster().Members)

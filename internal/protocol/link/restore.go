@@ -6,7 +6,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// AssuredRestore returns the heights that f+1 of the answers reach, and the challenges that f+1 of them name, so that f liars add nothing.
+// AssuredRestore returns the height that f+1 of the answers reach, and the challenges that f+1 of them name, so that f liars add nothing.
 // Among 2f+1 answers, they take nothing away either. It sorts each answer's names in place, since a liar's can be a million.
 func AssuredRestore(answers []*wire.Restore, faulty int) *wire.Restore {
 	assured := new(wire.Restore)
@@ -14,16 +14,14 @@ func AssuredRestore(answers []*wire.Restore, faulty int) *wire.Restore {
 		return assured
 	}
 	var (
-		heights, sinces []uint64
-		lists           [][]string
+		heights []uint64
+		lists   [][]string
 	)
 	for _, answer := range answers {
 		heights, lists = append(heights, answer.GetHeight()), append(lists, answer.GetChallenges())
-		sinces = append(sinces, min(answer.GetSince(), answer.GetHeight())) // or the result could pass for later than itself
 	}
 	slices.Sort(heights)
-	slices.Sort(sinces)
-	assured.Height, assured.Since = heights[len(heights)-1-faulty], sinces[len(sinces)-1-faulty]
+	assured.Height = heights[len(heights)-1-faulty]
 	for _, list := range lists {
 		slices.Sort(list)
 	}

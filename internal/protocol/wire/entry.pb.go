@@ -638,6 +638,7 @@ type Entry struct {
 	//	*Entry_Unreachable
 	//	*Entry_TwoCommitments
 	//	*Entry_FalseCoinShare
+	//	*Entry_NoteRestore
 	Step          isEntry_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -874,6 +875,15 @@ func (x *Entry) GetFalseCoinShare() *Signed {
 	return nil
 }
 
+func (x *Entry) GetNoteRestore() *RestoreNote {
+	if x != nil {
+		if x, ok := x.Step.(*Entry_NoteRestore); ok {
+			return x.NoteRestore
+		}
+	}
+	return nil
+}
+
 type isEntry_Step interface {
 	isEntry_Step()
 }
@@ -958,6 +968,10 @@ type Entry_FalseCoinShare struct {
 	FalseCoinShare *Signed `protobuf:"bytes,71,opt,name=false_coin_share,json=falseCoinShare,proto3,oneof"` // by a hospital: a CoinAnswer
 }
 
+type Entry_NoteRestore struct {
+	NoteRestore *RestoreNote `protobuf:"bytes,80,opt,name=note_restore,json=noteRestore,proto3,oneof"` // by a member
+}
+
 func (*Entry_Approve) isEntry_Step() {}
 
 func (*Entry_Withdraw) isEntry_Step() {}
@@ -997,6 +1011,8 @@ func (*Entry_Unreachable) isEntry_Step() {}
 func (*Entry_TwoCommitments) isEntry_Step() {}
 
 func (*Entry_FalseCoinShare) isEntry_Step() {}
+
+func (*Entry_NoteRestore) isEntry_Step() {}
 
 // Approval is what a member gives to a motion, or takes back.
 type Approval struct {
@@ -2606,6 +2622,59 @@ func (x *Tick) GetSeenHeight() uint64 {
 	return 0
 }
 
+// RestoreNote is a member's word that the ledger may have lost blocks, and went on from this height.
+type RestoreNote struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Challenges    uint32                 `protobuf:"varint,2,opt,name=challenges,proto3" json:"challenges,omitempty"` // how many it then had
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreNote) Reset() {
+	*x = RestoreNote{}
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreNote) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreNote) ProtoMessage() {}
+
+func (x *RestoreNote) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreNote.ProtoReflect.Descriptor instead.
+func (*RestoreNote) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *RestoreNote) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *RestoreNote) GetChallenges() uint32 {
+	if x != nil {
+		return x.Challenges
+	}
+	return 0
+}
+
 // Choose names the submission that a team sends to a challenge's final.
 type Choose struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2617,7 +2686,7 @@ type Choose struct {
 
 func (x *Choose) Reset() {
 	*x = Choose{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2629,7 +2698,7 @@ func (x *Choose) String() string {
 func (*Choose) ProtoMessage() {}
 
 func (x *Choose) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2642,7 +2711,7 @@ func (x *Choose) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Choose.ProtoReflect.Descriptor instead.
 func (*Choose) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{26}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Choose) GetSubmission() []byte {
@@ -2674,7 +2743,7 @@ type Dealing struct {
 
 func (x *Dealing) Reset() {
 	*x = Dealing{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2686,7 +2755,7 @@ func (x *Dealing) String() string {
 func (*Dealing) ProtoMessage() {}
 
 func (x *Dealing) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2699,7 +2768,7 @@ func (x *Dealing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dealing.ProtoReflect.Descriptor instead.
 func (*Dealing) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{27}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Dealing) GetCeremony() uint32 {
@@ -2768,7 +2837,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2780,7 +2849,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2793,7 +2862,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{28}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Vouch) GetOffers() []*OfferRef {
@@ -2870,7 +2939,7 @@ type OfferRef struct {
 
 func (x *OfferRef) Reset() {
 	*x = OfferRef{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2882,7 +2951,7 @@ func (x *OfferRef) String() string {
 func (*OfferRef) ProtoMessage() {}
 
 func (x *OfferRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2895,7 +2964,7 @@ func (x *OfferRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferRef.ProtoReflect.Descriptor instead.
 func (*OfferRef) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{29}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *OfferRef) GetSubmission() *Signed {
@@ -2925,7 +2994,7 @@ type ProofDue struct {
 
 func (x *ProofDue) Reset() {
 	*x = ProofDue{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2937,7 +3006,7 @@ func (x *ProofDue) String() string {
 func (*ProofDue) ProtoMessage() {}
 
 func (x *ProofDue) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2950,7 +3019,7 @@ func (x *ProofDue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofDue.ProtoReflect.Descriptor instead.
 func (*ProofDue) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{30}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ProofDue) GetIntegerModel() []byte {
@@ -2992,7 +3061,7 @@ type Sampling struct {
 
 func (x *Sampling) Reset() {
 	*x = Sampling{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3004,7 +3073,7 @@ func (x *Sampling) String() string {
 func (*Sampling) ProtoMessage() {}
 
 func (x *Sampling) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3017,7 +3086,7 @@ func (x *Sampling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sampling.ProtoReflect.Descriptor instead.
 func (*Sampling) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{31}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Sampling) GetStride() uint32 {
@@ -3046,7 +3115,7 @@ type ResultCommitment struct {
 
 func (x *ResultCommitment) Reset() {
 	*x = ResultCommitment{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3058,7 +3127,7 @@ func (x *ResultCommitment) String() string {
 func (*ResultCommitment) ProtoMessage() {}
 
 func (x *ResultCommitment) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3071,7 +3140,7 @@ func (x *ResultCommitment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultCommitment.ProtoReflect.Descriptor instead.
 func (*ResultCommitment) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{32}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ResultCommitment) GetTally() uint64 {
@@ -3109,7 +3178,7 @@ type CoinAnswer struct {
 
 func (x *CoinAnswer) Reset() {
 	*x = CoinAnswer{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3121,7 +3190,7 @@ func (x *CoinAnswer) String() string {
 func (*CoinAnswer) ProtoMessage() {}
 
 func (x *CoinAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3134,7 +3203,7 @@ func (x *CoinAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoinAnswer.ProtoReflect.Descriptor instead.
 func (*CoinAnswer) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{33}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CoinAnswer) GetTally() uint64 {
@@ -3183,7 +3252,7 @@ type Coin struct {
 
 func (x *Coin) Reset() {
 	*x = Coin{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3195,7 +3264,7 @@ func (x *Coin) String() string {
 func (*Coin) ProtoMessage() {}
 
 func (x *Coin) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3208,7 +3277,7 @@ func (x *Coin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coin.ProtoReflect.Descriptor instead.
 func (*Coin) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{34}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Coin) GetSharing() uint32 {
@@ -3236,7 +3305,7 @@ type TwoCommitments struct {
 
 func (x *TwoCommitments) Reset() {
 	*x = TwoCommitments{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3248,7 +3317,7 @@ func (x *TwoCommitments) String() string {
 func (*TwoCommitments) ProtoMessage() {}
 
 func (x *TwoCommitments) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3261,7 +3330,7 @@ func (x *TwoCommitments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TwoCommitments.ProtoReflect.Descriptor instead.
 func (*TwoCommitments) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{35}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *TwoCommitments) GetFirst() *Signed {
@@ -3291,7 +3360,7 @@ type ReportRef struct {
 
 func (x *ReportRef) Reset() {
 	*x = ReportRef{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3303,7 +3372,7 @@ func (x *ReportRef) String() string {
 func (*ReportRef) ProtoMessage() {}
 
 func (x *ReportRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3316,7 +3385,7 @@ func (x *ReportRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRef.ProtoReflect.Descriptor instead.
 func (*ReportRef) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{36}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ReportRef) GetTally() uint64 {
@@ -3365,7 +3434,7 @@ type ShareRef struct {
 
 func (x *ShareRef) Reset() {
 	*x = ShareRef{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3377,7 +3446,7 @@ func (x *ShareRef) String() string {
 func (*ShareRef) ProtoMessage() {}
 
 func (x *ShareRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3390,7 +3459,7 @@ func (x *ShareRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRef.ProtoReflect.Descriptor instead.
 func (*ShareRef) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{37}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ShareRef) GetTally() uint64 {
@@ -3428,7 +3497,7 @@ type Decryption struct {
 
 func (x *Decryption) Reset() {
 	*x = Decryption{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3440,7 +3509,7 @@ func (x *Decryption) String() string {
 func (*Decryption) ProtoMessage() {}
 
 func (x *Decryption) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3453,7 +3522,7 @@ func (x *Decryption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decryption.ProtoReflect.Descriptor instead.
 func (*Decryption) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{38}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Decryption) GetTally() uint64 {
@@ -3507,7 +3576,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3519,7 +3588,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3532,7 +3601,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{39}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Enrol) GetPanel() string {
@@ -3596,7 +3665,7 @@ type Working struct {
 
 func (x *Working) Reset() {
 	*x = Working{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3608,7 +3677,7 @@ func (x *Working) String() string {
 func (*Working) ProtoMessage() {}
 
 func (x *Working) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3621,7 +3690,7 @@ func (x *Working) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Working.ProtoReflect.Descriptor instead.
 func (*Working) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{40}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Working) GetSeenHeight() uint64 {
@@ -3656,7 +3725,7 @@ type Unreachable struct {
 
 func (x *Unreachable) Reset() {
 	*x = Unreachable{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[41]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3668,7 +3737,7 @@ func (x *Unreachable) String() string {
 func (*Unreachable) ProtoMessage() {}
 
 func (x *Unreachable) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[41]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3681,7 +3750,7 @@ func (x *Unreachable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unreachable.ProtoReflect.Descriptor instead.
 func (*Unreachable) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{41}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Unreachable) GetHospitals() []string {
@@ -3708,7 +3777,7 @@ type Invite struct {
 
 func (x *Invite) Reset() {
 	*x = Invite{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[42]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3720,7 +3789,7 @@ func (x *Invite) String() string {
 func (*Invite) ProtoMessage() {}
 
 func (x *Invite) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[42]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3733,7 +3802,7 @@ func (x *Invite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invite.ProtoReflect.Descriptor instead.
 func (*Invite) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{42}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Invite) GetChallenge() string {
@@ -3759,7 +3828,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3771,7 +3840,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3784,7 +3853,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{43}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Open) GetChallenge() string {
@@ -3813,7 +3882,7 @@ type Submission struct {
 
 func (x *Submission) Reset() {
 	*x = Submission{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3825,7 +3894,7 @@ func (x *Submission) String() string {
 func (*Submission) ProtoMessage() {}
 
 func (x *Submission) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3838,7 +3907,7 @@ func (x *Submission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submission.ProtoReflect.Descriptor instead.
 func (*Submission) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{44}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Submission) GetChallenge() string {
@@ -3904,7 +3973,7 @@ type Bins struct {
 
 func (x *Bins) Reset() {
 	*x = Bins{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3916,7 +3985,7 @@ func (x *Bins) String() string {
 func (*Bins) ProtoMessage() {}
 
 func (x *Bins) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3929,7 +3998,7 @@ func (x *Bins) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bins.ProtoReflect.Descriptor instead.
 func (*Bins) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{45}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Bins) GetEdges() []float32 {
@@ -3965,7 +4034,7 @@ type Consent struct {
 
 func (x *Consent) Reset() {
 	*x = Consent{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3977,7 +4046,7 @@ func (x *Consent) String() string {
 func (*Consent) ProtoMessage() {}
 
 func (x *Consent) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3990,7 +4059,7 @@ func (x *Consent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consent.ProtoReflect.Descriptor instead.
 func (*Consent) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{46}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Consent) GetPanel() string {
@@ -4029,7 +4098,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4041,7 +4110,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4054,7 +4123,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{47}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Policy) GetAnyTeam() bool {
@@ -4122,7 +4191,7 @@ type JobSpec struct {
 
 func (x *JobSpec) Reset() {
 	*x = JobSpec{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4134,7 +4203,7 @@ func (x *JobSpec) String() string {
 func (*JobSpec) ProtoMessage() {}
 
 func (x *JobSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4147,7 +4216,7 @@ func (x *JobSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobSpec.ProtoReflect.Descriptor instead.
 func (*JobSpec) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{48}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *JobSpec) GetChallenge() string {
@@ -4243,7 +4312,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4255,7 +4324,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4268,7 +4337,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{49}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Stop) GetJob() []byte {
@@ -4293,7 +4362,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4305,7 +4374,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4318,7 +4387,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{50}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Report) GetTally() uint64 {
@@ -4378,7 +4447,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4390,7 +4459,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4403,7 +4472,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{51}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Share) GetTally() uint64 {
@@ -4460,7 +4529,7 @@ type ShareSet struct {
 
 func (x *ShareSet) Reset() {
 	*x = ShareSet{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4472,7 +4541,7 @@ func (x *ShareSet) String() string {
 func (*ShareSet) ProtoMessage() {}
 
 func (x *ShareSet) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4485,7 +4554,7 @@ func (x *ShareSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareSet.ProtoReflect.Descriptor instead.
 func (*ShareSet) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{52}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ShareSet) GetShares() []*Signed {
@@ -4546,7 +4615,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\fendorsements\x18\x02 \x03(\v2\x1a.tallyboard.v1.EndorsementR\fendorsements\"C\n" +
 	"\vEndorsement\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xd1\b\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x92\t\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1d\n" +
 	"\n" +
@@ -4572,7 +4641,8 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x06choose\x18  \x01(\v2\x15.tallyboard.v1.ChooseH\x00R\x06choose\x12>\n" +
 	"\vunreachable\x18d \x01(\v2\x1a.tallyboard.v1.UnreachableH\x00R\vunreachable\x12H\n" +
 	"\x0ftwo_commitments\x18F \x01(\v2\x1d.tallyboard.v1.TwoCommitmentsH\x00R\x0etwoCommitments\x12A\n" +
-	"\x10false_coin_share\x18G \x01(\v2\x15.tallyboard.v1.SignedH\x00R\x0efalseCoinShareB\x06\n" +
+	"\x10false_coin_share\x18G \x01(\v2\x15.tallyboard.v1.SignedH\x00R\x0efalseCoinShare\x12?\n" +
+	"\fnote_restore\x18P \x01(\v2\x1a.tallyboard.v1.RestoreNoteH\x00R\vnoteRestoreB\x06\n" +
 	"\x04step\"M\n" +
 	"\bApproval\x12-\n" +
 	"\x06motion\x18\x01 \x01(\v2\x15.tallyboard.v1.MotionR\x06motion\x12\x12\n" +
@@ -4713,7 +4783,12 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x04data\x18\x03 \x01(\fR\x04data\"'\n" +
 	"\x04Tick\x12\x1f\n" +
 	"\vseen_height\x18\x01 \x01(\x04R\n" +
-	"seenHeight\"D\n" +
+	"seenHeight\"E\n" +
+	"\vRestoreNote\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1e\n" +
+	"\n" +
+	"challenges\x18\x02 \x01(\rR\n" +
+	"challenges\"D\n" +
 	"\x06Choose\x12\x1e\n" +
 	"\n" +
 	"submission\x18\x01 \x01(\fR\n" +
@@ -4900,7 +4975,7 @@ func file_tallyboard_v1_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_tallyboard_v1_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_tallyboard_v1_entry_proto_goTypes = []any{
 	(Grounds)(0),             // 0: tallyboard.v1.Grounds
 	(Inference)(0),           // 1: tallyboard.v1.Inference
@@ -4931,33 +5006,34 @@ var file_tallyboard_v1_entry_proto_goTypes = []any{
 	(*Sample)(nil),           // 26: tallyboard.v1.Sample
 	(*SamplePart)(nil),       // 27: tallyboard.v1.SamplePart
 	(*Tick)(nil),             // 28: tallyboard.v1.Tick
-	(*Choose)(nil),           // 29: tallyboard.v1.Choose
-	(*Dealing)(nil),          // 30: tallyboard.v1.Dealing
-	(*Vouch)(nil),            // 31: tallyboard.v1.Vouch
-	(*OfferRef)(nil),         // 32: tallyboard.v1.OfferRef
-	(*ProofDue)(nil),         // 33: tallyboard.v1.ProofDue
-	(*Sampling)(nil),         // 34: tallyboard.v1.Sampling
-	(*ResultCommitment)(nil), // 35: tallyboard.v1.ResultCommitment
-	(*CoinAnswer)(nil),       // 36: tallyboard.v1.CoinAnswer
-	(*Coin)(nil),             // 37: tallyboard.v1.Coin
-	(*TwoCommitments)(nil),   // 38: tallyboard.v1.TwoCommitments
-	(*ReportRef)(nil),        // 39: tallyboard.v1.ReportRef
-	(*ShareRef)(nil),         // 40: tallyboard.v1.ShareRef
-	(*Decryption)(nil),       // 41: tallyboard.v1.Decryption
-	(*Enrol)(nil),            // 42: tallyboard.v1.Enrol
-	(*Working)(nil),          // 43: tallyboard.v1.Working
-	(*Unreachable)(nil),      // 44: tallyboard.v1.Unreachable
-	(*Invite)(nil),           // 45: tallyboard.v1.Invite
-	(*Open)(nil),             // 46: tallyboard.v1.Open
-	(*Submission)(nil),       // 47: tallyboard.v1.Submission
-	(*Bins)(nil),             // 48: tallyboard.v1.Bins
-	(*Consent)(nil),          // 49: tallyboard.v1.Consent
-	(*Policy)(nil),           // 50: tallyboard.v1.Policy
-	(*JobSpec)(nil),          // 51: tallyboard.v1.JobSpec
-	(*Stop)(nil),             // 52: tallyboard.v1.Stop
-	(*Report)(nil),           // 53: tallyboard.v1.Report
-	(*Share)(nil),            // 54: tallyboard.v1.Share
-	(*ShareSet)(nil),         // 55: tallyboard.v1.ShareSet
+	(*RestoreNote)(nil),      // 29: tallyboard.v1.RestoreNote
+	(*Choose)(nil),           // 30: tallyboard.v1.Choose
+	(*Dealing)(nil),          // 31: tallyboard.v1.Dealing
+	(*Vouch)(nil),            // 32: tallyboard.v1.Vouch
+	(*OfferRef)(nil),         // 33: tallyboard.v1.OfferRef
+	(*ProofDue)(nil),         // 34: tallyboard.v1.ProofDue
+	(*Sampling)(nil),         // 35: tallyboard.v1.Sampling
+	(*ResultCommitment)(nil), // 36: tallyboard.v1.ResultCommitment
+	(*CoinAnswer)(nil),       // 37: tallyboard.v1.CoinAnswer
+	(*Coin)(nil),             // 38: tallyboard.v1.Coin
+	(*TwoCommitments)(nil),   // 39: tallyboard.v1.TwoCommitments
+	(*ReportRef)(nil),        // 40: tallyboard.v1.ReportRef
+	(*ShareRef)(nil),         // 41: tallyboard.v1.ShareRef
+	(*Decryption)(nil),       // 42: tallyboard.v1.Decryption
+	(*Enrol)(nil),            // 43: tallyboard.v1.Enrol
+	(*Working)(nil),          // 44: tallyboard.v1.Working
+	(*Unreachable)(nil),      // 45: tallyboard.v1.Unreachable
+	(*Invite)(nil),           // 46: tallyboard.v1.Invite
+	(*Open)(nil),             // 47: tallyboard.v1.Open
+	(*Submission)(nil),       // 48: tallyboard.v1.Submission
+	(*Bins)(nil),             // 49: tallyboard.v1.Bins
+	(*Consent)(nil),          // 50: tallyboard.v1.Consent
+	(*Policy)(nil),           // 51: tallyboard.v1.Policy
+	(*JobSpec)(nil),          // 52: tallyboard.v1.JobSpec
+	(*Stop)(nil),             // 53: tallyboard.v1.Stop
+	(*Report)(nil),           // 54: tallyboard.v1.Report
+	(*Share)(nil),            // 55: tallyboard.v1.Share
+	(*ShareSet)(nil),         // 56: tallyboard.v1.ShareSet
 }
 var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	4,  // 0: tallyboard.v1.Genesis.members:type_name -> tallyboard.v1.Card
@@ -4967,62 +5043,63 @@ var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	8,  // 4: tallyboard.v1.Handover.endorsements:type_name -> tallyboard.v1.Endorsement
 	10, // 5: tallyboard.v1.Entry.approve:type_name -> tallyboard.v1.Approval
 	10, // 6: tallyboard.v1.Entry.withdraw:type_name -> tallyboard.v1.Approval
-	30, // 7: tallyboard.v1.Entry.dealing:type_name -> tallyboard.v1.Dealing
-	31, // 8: tallyboard.v1.Entry.vouch:type_name -> tallyboard.v1.Vouch
-	42, // 9: tallyboard.v1.Entry.enrol:type_name -> tallyboard.v1.Enrol
-	43, // 10: tallyboard.v1.Entry.working:type_name -> tallyboard.v1.Working
-	45, // 11: tallyboard.v1.Entry.invite:type_name -> tallyboard.v1.Invite
-	46, // 12: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
-	49, // 13: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
-	51, // 14: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
-	52, // 15: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
+	31, // 7: tallyboard.v1.Entry.dealing:type_name -> tallyboard.v1.Dealing
+	32, // 8: tallyboard.v1.Entry.vouch:type_name -> tallyboard.v1.Vouch
+	43, // 9: tallyboard.v1.Entry.enrol:type_name -> tallyboard.v1.Enrol
+	44, // 10: tallyboard.v1.Entry.working:type_name -> tallyboard.v1.Working
+	46, // 11: tallyboard.v1.Entry.invite:type_name -> tallyboard.v1.Invite
+	47, // 12: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
+	50, // 13: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
+	52, // 14: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
+	53, // 15: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
 	17, // 16: tallyboard.v1.Entry.expose:type_name -> tallyboard.v1.DoubleSigning
 	13, // 17: tallyboard.v1.Entry.renounce:type_name -> tallyboard.v1.Empty
 	28, // 18: tallyboard.v1.Entry.tick:type_name -> tallyboard.v1.Tick
 	27, // 19: tallyboard.v1.Entry.sample_part:type_name -> tallyboard.v1.SamplePart
-	29, // 20: tallyboard.v1.Entry.choose:type_name -> tallyboard.v1.Choose
-	44, // 21: tallyboard.v1.Entry.unreachable:type_name -> tallyboard.v1.Unreachable
-	38, // 22: tallyboard.v1.Entry.two_commitments:type_name -> tallyboard.v1.TwoCommitments
+	30, // 20: tallyboard.v1.Entry.choose:type_name -> tallyboard.v1.Choose
+	45, // 21: tallyboard.v1.Entry.unreachable:type_name -> tallyboard.v1.Unreachable
+	39, // 22: tallyboard.v1.Entry.two_commitments:type_name -> tallyboard.v1.TwoCommitments
 	3,  // 23: tallyboard.v1.Entry.false_coin_share:type_name -> tallyboard.v1.Signed
-	11, // 24: tallyboard.v1.Approval.motion:type_name -> tallyboard.v1.Motion
-	4,  // 25: tallyboard.v1.Motion.admit_hospital:type_name -> tallyboard.v1.Card
-	20, // 26: tallyboard.v1.Motion.admit_challenge:type_name -> tallyboard.v1.ChallengeSpec
-	6,  // 27: tallyboard.v1.Motion.change_roster:type_name -> tallyboard.v1.Change
-	16, // 28: tallyboard.v1.Motion.revoke:type_name -> tallyboard.v1.Revocation
-	12, // 29: tallyboard.v1.Motion.set_aside:type_name -> tallyboard.v1.SetAside
-	15, // 30: tallyboard.v1.Motion.switch_rules:type_name -> tallyboard.v1.RulesSwitch
-	14, // 31: tallyboard.v1.Motion.amend_challenge:type_name -> tallyboard.v1.Amendment
-	0,  // 32: tallyboard.v1.SetAside.grounds:type_name -> tallyboard.v1.Grounds
-	18, // 33: tallyboard.v1.DoubleSigning.first:type_name -> tallyboard.v1.Statement
-	18, // 34: tallyboard.v1.DoubleSigning.second:type_name -> tallyboard.v1.Statement
-	24, // 35: tallyboard.v1.ChallengeSpec.columns:type_name -> tallyboard.v1.Column
-	21, // 36: tallyboard.v1.ChallengeSpec.targets:type_name -> tallyboard.v1.Target
-	1,  // 37: tallyboard.v1.ChallengeSpec.inference:type_name -> tallyboard.v1.Inference
-	23, // 38: tallyboard.v1.ChallengeSpec.scales:type_name -> tallyboard.v1.Scale
-	26, // 39: tallyboard.v1.ChallengeSpec.sample:type_name -> tallyboard.v1.Sample
-	25, // 40: tallyboard.v1.ChallengeSpec.groupings:type_name -> tallyboard.v1.Grouping
-	22, // 41: tallyboard.v1.ChallengeSpec.noise:type_name -> tallyboard.v1.Noise
-	32, // 42: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.OfferRef
-	39, // 43: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
-	39, // 44: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
-	41, // 45: tallyboard.v1.Vouch.decryptions:type_name -> tallyboard.v1.Decryption
-	40, // 46: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
-	3,  // 47: tallyboard.v1.Vouch.commitments:type_name -> tallyboard.v1.Signed
-	3,  // 48: tallyboard.v1.OfferRef.submission:type_name -> tallyboard.v1.Signed
-	33, // 49: tallyboard.v1.OfferRef.proof:type_name -> tallyboard.v1.ProofDue
-	3,  // 50: tallyboard.v1.TwoCommitments.first:type_name -> tallyboard.v1.Signed
-	3,  // 51: tallyboard.v1.TwoCommitments.second:type_name -> tallyboard.v1.Signed
-	4,  // 52: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
-	48, // 53: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
-	50, // 54: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
-	2,  // 55: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
-	37, // 56: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
-	3,  // 57: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	29, // 24: tallyboard.v1.Entry.note_restore:type_name -> tallyboard.v1.RestoreNote
+	11, // 25: tallyboard.v1.Approval.motion:type_name -> tallyboard.v1.Motion
+	4,  // 26: tallyboard.v1.Motion.admit_hospital:type_name -> tallyboard.v1.Card
+	20, // 27: tallyboard.v1.Motion.admit_challenge:type_name -> tallyboard.v1.ChallengeSpec
+	6,  // 28: tallyboard.v1.Motion.change_roster:type_name -> tallyboard.v1.Change
+	16, // 29: tallyboard.v1.Motion.revoke:type_name -> tallyboard.v1.Revocation
+	12, // 30: tallyboard.v1.Motion.set_aside:type_name -> tallyboard.v1.SetAside
+	15, // 31: tallyboard.v1.Motion.switch_rules:type_name -> tallyboard.v1.RulesSwitch
+	14, // 32: tallyboard.v1.Motion.amend_challenge:type_name -> tallyboard.v1.Amendment
+	0,  // 33: tallyboard.v1.SetAside.grounds:type_name -> tallyboard.v1.Grounds
+	18, // 34: tallyboard.v1.DoubleSigning.first:type_name -> tallyboard.v1.Statement
+	18, // 35: tallyboard.v1.DoubleSigning.second:type_name -> tallyboard.v1.Statement
+	24, // 36: tallyboard.v1.ChallengeSpec.columns:type_name -> tallyboard.v1.Column
+	21, // 37: tallyboard.v1.ChallengeSpec.targets:type_name -> tallyboard.v1.Target
+	1,  // 38: tallyboard.v1.ChallengeSpec.inference:type_name -> tallyboard.v1.Inference
+	23, // 39: tallyboard.v1.ChallengeSpec.scales:type_name -> tallyboard.v1.Scale
+	26, // 40: tallyboard.v1.ChallengeSpec.sample:type_name -> tallyboard.v1.Sample
+	25, // 41: tallyboard.v1.ChallengeSpec.groupings:type_name -> tallyboard.v1.Grouping
+	22, // 42: tallyboard.v1.ChallengeSpec.noise:type_name -> tallyboard.v1.Noise
+	33, // 43: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.OfferRef
+	40, // 44: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
+	40, // 45: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
+	42, // 46: tallyboard.v1.Vouch.decryptions:type_name -> tallyboard.v1.Decryption
+	41, // 47: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
+	3,  // 48: tallyboard.v1.Vouch.commitments:type_name -> tallyboard.v1.Signed
+	3,  // 49: tallyboard.v1.OfferRef.submission:type_name -> tallyboard.v1.Signed
+	34, // 50: tallyboard.v1.OfferRef.proof:type_name -> tallyboard.v1.ProofDue
+	3,  // 51: tallyboard.v1.TwoCommitments.first:type_name -> tallyboard.v1.Signed
+	3,  // 52: tallyboard.v1.TwoCommitments.second:type_name -> tallyboard.v1.Signed
+	4,  // 53: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
+	49, // 54: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
+	51, // 55: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
+	2,  // 56: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
+	38, // 57: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
+	3,  // 58: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_entry_proto_init() }
@@ -5051,6 +5128,7 @@ func file_tallyboard_v1_entry_proto_init() {
 		(*Entry_Unreachable)(nil),
 		(*Entry_TwoCommitments)(nil),
 		(*Entry_FalseCoinShare)(nil),
+		(*Entry_NoteRestore)(nil),
 	}
 	file_tallyboard_v1_entry_proto_msgTypes[8].OneofWrappers = []any{
 		(*Motion_AdmitHospital)(nil),
@@ -5062,7 +5140,7 @@ func file_tallyboard_v1_entry_proto_init() {
 		(*Motion_AmendChallenge)(nil),
 	}
 	file_tallyboard_v1_entry_proto_msgTypes[11].OneofWrappers = []any{}
-	file_tallyboard_v1_entry_proto_msgTypes[27].OneofWrappers = []any{
+	file_tallyboard_v1_entry_proto_msgTypes[28].OneofWrappers = []any{
 		(*Dealing_Deal)(nil),
 		(*Dealing_Ready)(nil),
 	}
@@ -5072,7 +5150,7 @@ func file_tallyboard_v1_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyboard_v1_entry_proto_rawDesc), len(file_tallyboard_v1_entry_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   53,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

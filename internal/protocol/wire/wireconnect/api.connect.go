@@ -476,7 +476,7 @@ type HospitalServiceClient interface {
 	Duties(context.Context, *wire.Empty) (*connect.ServerStreamForClient[wire.Assignment], error)
 	// GetModel returns the model of a tally on whose panel the caller sits.
 	GetModel(context.Context, *wire.Number) (*wire.Blob, error)
-	// GetRestore returns the last restore that the member knows of, which is empty if there has been none. It fails while the member cannot tell.
+	// GetRestore returns the last restore on the ledger, or the member's own note if that is later and not settled. It is empty if there is neither.
 	GetRestore(context.Context, *wire.Empty) (*wire.Restore, error)
 }
 
@@ -551,7 +551,7 @@ type HospitalServiceHandler interface {
 	Duties(context.Context, *wire.Empty, *connect.ServerStream[wire.Assignment]) error
 	// GetModel returns the model of a tally on whose panel the caller sits.
 	GetModel(context.Context, *wire.Number) (*wire.Blob, error)
-	// GetRestore returns the last restore that the member knows of, which is empty if there has been none. It fails while the member cannot tell.
+	// GetRestore returns the last restore on the ledger, or the member's own note if that is later and not settled. It is empty if there is neither.
 	GetRestore(context.Context, *wire.Empty) (*wire.Restore, error)
 }
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+The fix below is gone. Since pass 3 a restore is on [the ledger](../2027-01-05-restores.md), and that entry says what became of the tests.
+
 ## How it showed
 It was the first half of [P101](P101-a-member-misses-a-restore.md). A member lost its disk, a liar denied a restore, one peer told of it, and the other was out of reach. The member then told hospitals and peers that there had been none.
 Once a second member had done so, a hospital with no memory would spend a forgotten budget again. That breaks D13.

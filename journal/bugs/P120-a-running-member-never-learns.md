@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+The fix below is gone. Since pass 3 a restore is on [the ledger](../2027-01-05-restores.md), and that entry says what became of the tests.
+
 ## How it showed
 An attack on [P111](P111-a-member-judges-once.md) found it, on real nodes. One of four members was cut off while the others gave a score and went back to their backups. It then followed the new history, and knew of no restore.
 Later, with all four up, another lost its disk and a third denied the restore. A hospital with no memory was ready to report on the same records. That breaks D13.

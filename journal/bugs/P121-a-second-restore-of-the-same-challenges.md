@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+The fix below is gone. Since pass 3 a restore is on [the ledger](../2027-01-05-restores.md), and that entry says what became of the tests.
+
 ## How it showed
 [P101](P101-a-member-misses-a-restore.md) noted it by reading, and real nodes bore it out. After two restores, one member told only of the first, one was away, and the other two lost their disks in turn.
 A hospital on a copy from between the two was then ready to report on its old records, also once all four were up. Had the second restore lost scores, it would have spent their budget again. That breaks D13.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+The fix below is gone. Since pass 3 a restore is on [the ledger](../2027-01-05-restores.md), and that entry says what became of the tests.
+
 ## How it showed
 An attack on [P111](P111-a-member-judges-once.md) found it, with stand-ins for the peers. A liar made a restore up, and an honest peer took 5 s over each answer. The member stayed unsure, and among four no hospital with no memory could then start.
 

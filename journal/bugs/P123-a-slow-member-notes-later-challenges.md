@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+The fix below is gone. Since pass 3 a restore is on [the ledger](../2027-01-05-restores.md), and that entry says what became of the tests.
+
 ## How it showed
 An attack on [P110](P110-a-second-restore-is-hidden.md) found it, on real nodes, with no liar. Four members started together, three on copies and one on an empty folder. A challenge was admitted before that one had caught up.
 Then another member died. A hospital with no folder was refused with `too few agree`, so it could enrol in nothing, new challenges included, with only f members dead.

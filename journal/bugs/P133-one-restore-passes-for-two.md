@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+The fix below is gone. Since pass 3 a restore is on [the ledger](../2027-01-05-restores.md), and that entry says what became of the tests.
+
 ## How it showed
 An attack on [P121](P121-a-second-restore-of-the-same-challenges.md) found it, with stand-ins for the peers. One member had joined a restore late. A liar backed that member's `since`, and not its height.
 The others then held a `since` above their height, so each took the others' notes for a second restore. At a plain restart, one was about to note it, with every challenge admitted since. That is [P90](P90-a-liar-widens-a-restore.md) again.

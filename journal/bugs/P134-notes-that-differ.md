@@ -1,6 +1,6 @@
 # P134: honest members can note one restore differently, and a hospital with no memory then waits for a dead member
 
-**Status:** open. Two rules that would end it were worked through, and each is less safe than the wait. A restore on the ledger would end it: see [P101](P101-a-member-misses-a-restore.md).
+**Status:** fixed in pass 3
 
 ## How it showed
 [P123](P123-a-slow-member-notes-later-challenges.md) noted it by reading, and a test with stand-ins for the peers bore it out. After a restore, a member asks its peers just before they note it, and a challenge is admitted before it makes its own note.
@@ -11,13 +11,16 @@ By reading, the late joiner of [P121](P121-a-second-restore-of-the-same-challeng
 Each member makes its own note, at its own moment. One that says more than the others looks like the only witness to a second restore.
 
 ## Fix
-None yet. [P130](P130-a-founder-notes-a-restore.md) takes away one way to join late, which was to judge by old answers.
+There is one record, on [the ledger](../2027-01-05-restores.md). A member whose note goes further posts it, and drops it once enough of its peers are on original folders again. It then tells hospitals what they do.
 
 ## Tests
-`recovery.TestMembersComeToAgreeOnOneRestore`, marked, and seen to fail.
+`recovery.TestMembersComeToAgreeOnOneRestore`, which was seen to fail before the fix, and is no longer marked.
+
+## Tests that changed
+Its stand-ins now post their notes in the place of telling them. It requires the very height and challenges of the peers' note, and that the folder is stamped.
 
 ## Cost
-None.
+Notes can still differ for some seconds after a restore. If f members are dead then, `hospital enrol` on an empty folder fails and must be run again. A node asks again by itself.
 
 ## What was tried and failed
 Both were worked through, and not built.

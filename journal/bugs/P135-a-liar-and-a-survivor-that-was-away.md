@@ -1,6 +1,6 @@
 # P135: a liar and a survivor that was away can hide a restore from every member
 
-**Status:** open. No rule mends the first case of its test without letting one liar make a restore up. The second goes if P123's rule does, which a restore on the ledger would allow: see [P101](P101-a-member-misses-a-restore.md).
+**Status:** open. No rule mends the first case below without letting one liar make a restore up. The second was fixed in pass 3.
 
 ## How it showed
 An attack on [P123](P123-a-slow-member-notes-later-challenges.md) found it, with stand-ins for the peers. It takes three faults among four. Members 0 and 2 go back to backups, and member 1 lies that it has no later block. Member 3 is on its own folder, but was away for those blocks.
@@ -13,14 +13,17 @@ By reading, a hospital with no memory then spends a forgotten budget again, as d
 Two original folders among four include one that signed the last block, but that one can be the liar's.
 
 ## Fix
-None. To ask for f more originals would have a member that has lost its disk note a restore whenever one peer is dead, or says that it is on a copy. One liar could then end challenges at every replacement.
+The second case is fixed. A member drops its note for the record on [the ledger](../2027-01-05-restores.md) only if that reaches the note, which an earlier restore cannot.
+
+For the first none is possible. Take a world with no fork, in which the ledger ends where member 3 left it. Member 0 has gone back to a backup, members 1 and 3 are honest, and member 2 is a liar that says that it is on a copy.
+Members 0, 1 and 3, and a hospital with no memory, hear just what they hear in the case above. So a rule that notes the restore there lets one liar end challenges whenever any member has lost a disk or is being replaced.
+Among 12 the same holds for three liars and three lost disks. That would be worse, since it takes no disaster.
 
 ## Tests
-`recovery.TestALiarAndASurvivorThatWasAwayHideNoRestore`, marked, and seen to fail in both cases.
+`recovery.TestALiarAndASurvivorThatWasAwayHideNoRestore`, marked, and seen to fail. Its second case, which was seen to fail before the fix, is now `recovery.TestALiarAndALateSurvivorPassNoEarlierRestoreOffAsThisOne`, with both restores on the ledger.
 
 ## Cost
 None.
 
 ## What was tried and failed
-To undo P123 was weighed. It would end only the second case, whose faults are enough for the first, and would bring back a bug that needs no liar.
-To require that the peers' note reach the height at which the member caught up would undo P123 too, since a slow member's is always greater.
+To ask for f more originals would have a member that has lost its disk note a restore whenever one peer is dead, or says that it is on a copy.

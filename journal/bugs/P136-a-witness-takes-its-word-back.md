@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+The fix below is gone. Since pass 3 a restore is on [the ledger](../2027-01-05-restores.md), and that entry says what became of the tests.
+
 ## How it showed
 `e2e.TestASecondRestoreOfTheSameChallengesIsNotHidden` failed with the fix of [P130](P130-a-founder-notes-a-restore.md). A member was unsure of a second restore, which one peer had told of. That peer lost its disk, and the member became sure that there was none.
 A hospital on an old copy was then ready to report on its old records. That breaks D13. The test had passed only because the wiped peer asked its questions before the member's next round, and P130 has it ask again.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+The fix below is gone. Since pass 3 a restore is on [the ledger](../2027-01-05-restores.md), and that entry says what became of the tests.
+
 ## How it showed
 An attack on [P136](P136-a-witness-takes-its-word-back.md) found it, with stand-ins for the peers, and no liar. A member on a new folder heard of a restore from one peer, and a denial from one that had been away.
 Once it had caught up, the first was out of reach, and the fourth was on a copy. It became sure that there had been no restore, and stamped its folder. By reading, that helps a hospital with no memory to spend a budget again, which breaks D13.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+Members no longer take a restore from each other's word, as they do below. Since pass 3 it is on [the ledger](../2027-01-05-restores.md).
+
 ## How it showed
 A reading of the documents found it, and real nodes bore it out. A team had all 16 scores that the budget allowed. Every member was then restored from an earlier backup, and
 every hospital lost its data folder. With no warning, the same records gave a 17th score. That breaks D13 and D41, and the requirement that a restore forgets no budget.

@@ -30,10 +30,11 @@ const restoreFile = "restore"
 const restoreRound = time.Second
 
 type disaster struct {
-	mu        sync.Mutex
-	copied    bool              // the folder is not the original, and this start has not caught up, or has a note
-	suspected bool              // this start found too few members that had kept their memory
-	note      *wire.RestoreNote // or nil; it is replaced, and never changed
+	suspected bool // this start found too few members that had kept their memory; only the start's goroutine uses it
+
+	mu     sync.Mutex
+	copied bool              // the folder is not the original, and this start has not caught up, or has a note
+	note   *wire.RestoreNote // or nil; it is replaced, and never changed
 }
 
 func (r *Recovery) recallRestore() {
@@ -91,15 +92,30 @@ func (r *Recovery) suspectRestore(answers []*wire.LastVotes) error {
 	if max(r.decided, r.startHeight) == 0 { // the consortium is being founded
 		return r.becomeOriginal()
 	}
-	d, tooFew := &r.disaster, r.tooFewOriginals(answers)
+	d := &r.disaster
+	d.suspected = r.tooFewOriginals(answers)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.suspected = tooFew
 	if d.copied || r.Dir == "" || !r.missedFounding(r.startHeight) {
 		return nil
 	}
 	d.copied = true
 	return original.Unstamp(r.Dir) // before it fetches blocks, which a next start would take for its own
+}
+
+// suspectAgain is for a member that has rebuilt its folder, and not voted yet, so it is as safe as a later start. If the ledger
+// has gone on meanwhile, a note would name challenges that were admitted since, and a liar's note could make that count.
+func (r *Recovery) suspectAgain(ctx context.Context) error {
+	if !r.disaster.suspected || r.Replica.Head().Height <= r.decided {
+		return nil
+	}
+	answers, err := r.ask(ctx, r.sources(), true)
+	if err != nil {
+		return err
+	}
+	r.Signer.Spend(r.proved())
+	r.disaster.suspected = r.tooFewOriginals(answers)
+	return nil
 }
 
 // noteRestore is for a member that has caught up. After a crash the folder is still a copy, with the note or without.

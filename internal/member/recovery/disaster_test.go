@@ -13,6 +13,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/member/blobs"
 	"github.com/tallyboard/tallyboard/internal/member/membertest"
 	"github.com/tallyboard/tallyboard/internal/member/mesh"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -240,6 +241,28 @@ func TestMembersComeToAgreeOnOneRestore(t *testing.T) {
 			if got := lt.Must(s.LastRestore(s.life)); got.Height != theirs.Height {
 				t.Errorf("it tells of %v, and its peers of %v", got, theirs)
 			}
+		})
+	}
+}
+
+// All four start on copies or empty folders, and member 1 lies. While member 0 rebuilds its folder, a challenge is admitted.
+func TestASlowMemberTakesTheRestoreThatItsPeersHaveNoted(t *testing.T) {
+	for peers, want := range map[string]string{"cnn": "[old]", "nn-": "[old]", "ccn": "[old later]"} {
+		inBubble(t, peers, func(t *testing.T) {
+			m := membertest.New(t, withChallenge(4))
+			s := startIn(t, m, t.TempDir())
+			s.Blobs = lt.Must(blobs.Open(t.Context(), blobs.Config{Dir: s.Dir, Replica: m.Replica, Peers: m, Log: s.Log, Replicated: func(error) {}}))
+			defer s.Blobs.Close()
+			s.answerAs("ccc")
+			<-s.begin()
+			s.then(recordRestore)
+			s.then(admitLater)
+			s.then(func(c *lt.Consortium) { c.Accept(c.NoteRestore(1, c.Present())) })
+			s.peers.Answer(3, nil)
+			s.answerAs(peers)
+			lt.Must(0, s.Rebuild(s.life))
+			s.catchUp()
+			s.expect(want, peers == "ccn") // with so few originals it must still note one
 		})
 	}
 }

@@ -73,6 +73,9 @@ func (r *Recovery) Rebuild(ctx context.Context) error {
 		r.Log.Warn("no member gave some recent blobs; going on without them, and asking again in the background", "tallies", missing)
 	}
 	r.Log.Info("the recent blobs are back", "tallies", held, "took", time.Since(began).Round(time.Millisecond))
+	if err := r.suspectAgain(ctx); err != nil {
+		return err
+	}
 	// If a crash brings the file back, the next start only reads the blobs again.
 	if err := os.Remove(r.path(rebuildFile)); err != nil {
 		return err

@@ -25,7 +25,7 @@ All were worked through, and not built.
 - A member could note a restore whenever it is shown a decided block of another history. But a liar could keep such a block from one fork, and show it again after each new challenge.
   With restores on [the ledger](../2027-01-05-restores.md), that could be bounded to a ledger that has recorded none. It needs running members to ask for such blocks, and covers only a folder that comes before the hospitals do.
 - A founding could need the operators' word, given once. That would mend the case with no older folder too, and changes how every consortium is first started.
-- `member init` could give that word, by a file in the data folder that the first start uses up. But operators move or mount that folder after `init`, as the guide's service does.
+- `member init` could give that word, by a file in the data folder that the first start uses up. But operators may name another folder after `init`, or mount a disk on it.
   Their founding would then pass for a restore, and every hospital would retire its first challenges. Nor can the file lie beside the settings, where a service may not write.
 - Each founding could have a fresh id. A hospital with no memory has no earlier id to hold it against, since its trust file is made before the founding.
 - A founding long after the trust file's date could count as a restore. Honest founders can be as late, and a disaster as early.

@@ -18,7 +18,7 @@ took others' notes on the word of f+1. Six batches of fixes to that hearsay each
 ## The design
 
 1. A member *suspects* a restore if it starts among no more original folders than a quorum leaves out. That test is unchanged. One that had to rebuild while the ledger went on makes it again before it votes.
-2. Once it has caught up, it notes the height and the number of challenges, on its disk.
+2. Once it has caught up, it notes the height and the number of challenges, on its disk. If a newer backup comes late, the note follows its blocks ([P150](bugs/P150-a-newer-backup-that-starts-late.md)).
 3. It posts that note once the ledger has gone on, or all its peers have answered, or enough of them are original. A block made sooner could fork the ledger just before a late survivor would have mended it.
 4. The note is *settled* once the record reaches it, or once it is on the ledger and enough folders are original. Until then the member tells it to hospitals, and a copy stays a copy.
 
@@ -42,8 +42,8 @@ and no lost disk can change. A later restore from older backups loses it, but is
 ## Cost
 
 One kind of entry, one record, and a few blocks after each restore. A member whose note is not settled asks each peer once a second. The questions that every member asked once a minute, for ever, are gone.
-`disaster.go` went from 349 lines to 213, and the rule has 79. A member's answer to a peer has no list of names any more. An answer to a hospital about restores takes a read index.
-A restore that an earlier build noted is not carried over. The golden ledger replays unchanged, since the new record is absent until a note is posted.
+`disaster.go` went from 349 lines to 243, and the rule has 79. A member's answer to a peer has no list of names any more. An answer to a hospital about restores takes a read index.
+A restore that an earlier build noted is not carried over. The golden ledger replays unchanged, since the new record is absent until a note is posted, so it was kept. It holds no note.
 
 ## Tests that changed
 

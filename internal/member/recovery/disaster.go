@@ -30,7 +30,9 @@ const restoreFile = "restore"
 const restoreRound = time.Second
 
 type disaster struct {
-	suspected bool // this start found too few members that had kept their memory; only the start's goroutine uses it
+	// These two do not change once the member has caught up.
+	started   time.Time
+	suspected bool // this start found too few members that had kept their memory
 
 	mu     sync.Mutex
 	copied bool              // the folder is not the original, and this start has not caught up, or has a note
@@ -38,7 +40,7 @@ type disaster struct {
 }
 
 func (r *Recovery) recallRestore() {
-	r.disaster.copied, r.disaster.note = r.Dir != "" && !original.Is(r.Dir), nil
+	r.disaster.started, r.disaster.copied, r.disaster.note = time.Now(), r.Dir != "" && !original.Is(r.Dir), nil
 	if data, err := os.ReadFile(r.path(restoreFile)); err == nil {
 		r.disaster.note, _ = wire.Decode[wire.RestoreNote](data)
 	}
@@ -66,7 +68,15 @@ func (r *Recovery) LastRestore(ctx context.Context) (*wire.Restore, error) {
 	if err := r.Replica.AwaitReadIndex(ctx); err != nil {
 		return nil, err
 	}
-	return replica.Get(r.Replica, func(v *ledger.View) (*wire.Restore, error) { return v.Restore(note) })
+	return replica.Get(r.Replica, func(v *ledger.View) (_ *wire.Restore, err error) {
+		if r.isOvertaken(note) {
+			note, err = presentOf(v)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return v.Restore(note)
+	})
 }
 
 // tooFewOriginals reports whether the members that have kept their memory, by these answers, could all have missed a block.
@@ -124,10 +134,7 @@ func (r *Recovery) noteRestore() error {
 	if !d.suspected && kept == nil {
 		return r.becomeOriginal()
 	}
-	now, err := replica.Get(r.Replica, func(v *ledger.View) (*wire.RestoreNote, error) {
-		directory, err := v.Directory()
-		return &wire.RestoreNote{Height: v.At().Height, Challenges: uint32(len(directory.GetChallenges()))}, err
-	})
+	now, err := replica.Get(r.Replica, presentOf)
 	// A note from an earlier start stands, unless it cannot be of this history, whose rules would refuse it.
 	if err != nil || (!d.suspected && kept.Height <= now.Height && kept.Challenges <= now.Challenges) {
 		return err
@@ -138,6 +145,26 @@ func (r *Recovery) noteRestore() error {
 	defer d.mu.Unlock()
 	d.note = now
 	return durable.WriteFile(r.path(restoreFile), wire.Encode(now), 0o600)
+}
+
+func presentOf(v *ledger.View) (*wire.RestoreNote, error) {
+	directory, err := v.Directory()
+	return &wire.RestoreNote{Height: v.At().Height, Challenges: uint32(len(directory.GetChallenges()))}, err
+}
+
+// isOvertaken reports whether the block after a note of this start was decided before this start. A newer backup has then come late,
+// and the ledger goes on from that. A block has the time of the votes for the one before it. The start is dated by the members'
+// agreed time, since with a clock that was ahead every note would be overtaken by its own block.
+func (r *Recovery) isOvertaken(note *wire.RestoreNote) bool {
+	if note == nil || !r.disaster.suspected {
+		return false
+	}
+	blocks, _ := r.Replica.Blocks(note.Height+2, note.Height+2)
+	if len(blocks) == 0 {
+		return false
+	}
+	block, err := wire.Decode[wire.Block](blocks[0])
+	return err == nil && block.TimeMs < r.Replica.Now().Add(-time.Since(r.disaster.started)).UnixMilli()
 }
 
 // becomeOriginal stamps the folder, and drops any note.
@@ -190,6 +217,9 @@ func (r *Recovery) settle(ctx context.Context, note *wire.RestoreNote) (settled 
 		settled, held = ledger.HoldsNote(record, r.Replica.Self(), note)
 		return err
 	})
+	if err == nil && r.isOvertaken(note) {
+		return false, r.noteRestore()
+	}
 	if settled || err != nil {
 		return settled, err
 	}

@@ -56,7 +56,24 @@ func TestALiarAndALateSurvivorPassNoEarlierRestoreOffAsThisOne(t *testing.T) {
 	})
 }
 
-// As above, but member 3 is heard at the start.
+// Member 3 comes late with a newer backup, which holds an earlier restore and another challenge. The ledger then goes on, an hour later.
+func TestANoteFollowsBlocksFromBeforeTheStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := runOn(t, withChallenge(4), false, "cc-")
+		s.onLedger(func(c *lt.Consortium) {
+			c.Block()
+			recordRestore(c)
+			admitLater(c)
+			c.BlockAt(c.At.TimeMs+time.Hour.Milliseconds(), c.NextProposer())
+		})
+		s.expect("[old later]", true)
+		time.Sleep(time.Minute)
+		s.then(func(c *lt.Consortium) { c.Accept(c.NoteRestore(1, c.Present())) })
+		s.expect("[old later]", false)
+	})
+}
+
+// Members 0 and 2 are on backups, and member 1 lies that it has no later block. Member 3 was away for those, and is heard at the start.
 func TestALiarAndASurvivorThatWasAwayHideNoRestore(t *testing.T) {
 	if bugtest.StillOpen(t, "P135") {
 		return

@@ -1,0 +1,44 @@
+package e2e
+
+import (
+	"errors"
+	"os"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/lab/local"
+)
+
+// Three members go back to backups from before two scores. Member 3 and a hospital go back to between the two, and member 3 starts last.
+func TestARestoreReachesANewerBackupThatStartsLate(t *testing.T) {
+	k := newTask("sepsis", 5)
+	c := start(t, setup{tasks: []*task{k}})
+	older, newer, hospital := c.Members[:3], c.Members[3], c.Hospitals[0]
+	backUp := func(nodes ...*local.Node) {
+		each(c.Members, c.awaitReady)
+		each(nodes, (*local.Node).Stop)
+		for _, n := range nodes {
+			ok(t, os.CopyFS(n.Data()+"-backup", os.DirFS(n.Data())))
+		}
+		c.restart(nodes...)
+	}
+	backUp(older...)
+	c.scoreOver(5, c.submitAs(0, k.linear(0)))
+	backUp(hospital)
+	backUp(newer)
+	c.scoreOver(5, c.submitAs(0, k.linear(1)))
+
+	each(c.Hospitals, (*local.Node).Stop)
+	each(c.Members, (*local.Node).Kill)
+	for _, n := range append([]*local.Node{hospital}, c.Members...) {
+		ok(t, errors.Join(os.RemoveAll(n.Data()), os.Rename(n.Data()+"-backup", n.Data())))
+	}
+	c.restart(older...)
+	each(older, c.awaitReady)
+	c.restart(newer)
+	for _, n := range older {
+		c.awaitSettled(n)
+	}
+	if sets, _ := c.readyFor(hospital); sets != "" {
+		t.Errorf("the hospital is ready for %s", sets)
+	}
+}

@@ -43,7 +43,7 @@ and no lost disk can change. A later restore from older backups loses it, but is
 
 One kind of entry, one record, and a few blocks after each restore. A member whose note is not settled asks each peer once a second. The questions that every member asked once a minute, for ever, are gone.
 `disaster.go` went from 349 lines to 243, and the rule has 79. A member's answer to a peer has no list of names any more. An answer to a hospital about restores takes a read index.
-A restore that an earlier build noted is not carried over. The golden ledger replays unchanged, since the new record is absent until a note is posted, so it was kept. It holds no note.
+A restore that an earlier build noted is not carried over. The old golden ledger replayed unchanged, since the new record is absent until a note is posted. It was made again, with a restore in it.
 
 ## Tests that changed
 

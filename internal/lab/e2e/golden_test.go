@@ -76,6 +76,8 @@ func TestMakeGolden(t *testing.T) {
 	c.playReuse(sampled)
 	c.playAbsenceAndLie(plain)
 	c.playFinalAndTraining()
+	c.moveAllMembers()
+	c.awaitSettled(c.Members[0])
 	c.playReplacement(plain)
 
 	c.audit()

@@ -61,3 +61,14 @@ The stand-ins of the tests in package `recovery` told of restores in their answe
 | `e2e.AMemberLearnsOfARestoreFromAPeerThatComesLate`, `e2e.AMemberThatRunsOnLearnsOfAFork`, `e2e.ASecondRestoreOfTheSameChallengesIsNotHidden` | They made a liar by changing its file `restore`, and waited for that file. The liar now lies in every answer, and they wait for a member's answer. The faults, and what they require of the hospital, are the same. |
 
 The hospital's tests, and the other tests on real nodes, are unchanged.
+
+## What was run
+
+- The tests on real nodes about restores, forks and lost folders passed, before and after the fix of P150. The two heavy ones of the guide's restores ran only before it.
+- Outside scenarios, all of which held. With seed 1, before that fix: *a-fork*, *most-disks-old*, *most-disks-very-old*, *most-disks-lost*, *survivor-hiccups* and *lost-disks*.
+  With seed 2, after it: *a-fork*, *most-disks-old*, *most-disks-old-of-12*, *two-handovers* and *training-budgets*.
+- Eight conditions of the member's code and the rule were spoilt in turn, and a test failed for each.
+- Two runs on real nodes, before that fix, are not kept. Three of four were restored, a hospital with no folder retired its challenge, and a survivor that came over 10 s late still brought the lost score back.
+  Among 12 with three dead, the other nine came to one record, and a hospital with no folder got it, also after one more lost disk.
+
+No liar posted notes on real nodes, no member was replaced while a note was unsettled, and no clock was wrong during a restore. The design has had no second reading yet.

@@ -20,7 +20,7 @@ took others' notes on the word of f+1. Six batches of fixes to that hearsay each
 1. A member *suspects* a restore if it starts among no more original folders than a quorum leaves out. That test is unchanged. One that had to rebuild while the ledger went on makes it again before it votes.
 2. Once it has caught up, it notes the height and the number of challenges, on its disk. If a newer backup comes late, the note follows its blocks ([P150](bugs/P150-a-newer-backup-that-starts-late.md)).
 3. It posts that note once the ledger has gone on, or all its peers have answered, or enough of them are original. A block made sooner could fork the ledger just before a late survivor would have mended it.
-4. The note is *settled* once the record reaches it, or once it is on the ledger and enough folders are original. Until then the member tells it to hospitals, and a copy stays a copy.
+4. The note is *settled* once the record reaches it, or once it is on the ledger and enough folders of this history are original ([P210](bugs/P210-a-survivor-lets-a-member-off.md)). Until then the member tells it to hospitals, and a copy stays a copy.
 
 Hospitals ask as before, and a member answers them from the ledger, after a read index.
 
@@ -38,6 +38,7 @@ and no lost disk can change. A later restore from older backups loses it, but is
 - By reading, P135's faults have a little more time. While a member is absent and the ledger is quiet, which is five minutes at most, the notes are only on their members' disks.
 - By reading, a liar can widen a true restore up to the latest honest note. That is later than the others only if the member began to vote before its peers had settled, and names more only if a challenge was admitted meanwhile.
 - By reading, a member that is restarted in the seconds before its note is settled notes the height of that start. If f+1 do, the record names the challenges up to there.
+- By reading, a member votes a moment before it makes its note. One that is killed in between, and starts again among enough originals, such as a survivor, makes none. The design before it had the same gap.
 
 ## Cost
 
@@ -71,4 +72,18 @@ The hospital's tests, and the other tests on real nodes, are unchanged.
 - Two runs on real nodes, before that fix, are not kept. Three of four were restored, a hospital with no folder retired its challenge, and a survivor that came over 10 s late still brought the lost score back.
   Among 12 with three dead, the other nine came to one record, and a hospital with no folder got it, also after one more lost disk.
 
-No liar posted notes on real nodes, no member was replaced while a note was unsettled, and no clock was wrong during a restore. The design has had no second reading yet.
+## A second reading (pass 3)
+
+It found [P210](bugs/P210-a-survivor-lets-a-member-off.md) and [P211](bugs/P211-a-newer-backup-and-slow-clocks.md), and none of the earlier bugs. These ran on four real members, and are not kept:
+
+| run | what was seen |
+| --- | --- |
+| A liar says that it is on a copy, tells hospitals of a restore, and posts over 140 notes. The others move one by one, one loses its disk, and all are killed. | A hospital with no folder enrolled, a score followed, and the audit passed. |
+| The same liar after a true restore and a later challenge, with a lost disk and a kill of all. | The record did not change, and the audit passed. |
+| A fork by three, and at once a replacement, of the dead member or of one with a note. | All settled, and the hospital retired. |
+| A fork by three on a quiet ledger, four kills, each disk lost in turn, and then the survivor. | The hospital retired, before and after. |
+| A fork with half of the clocks ahead, all ahead, all behind, and one wrong beside a dead member. | One note each at the first member, and the hospital retired. |
+
+The rule reads no clock and no map, and a liar's notes take one place in the state, and its daily allowance in blocks.
+Each test that changed was held against its earlier text, and none requires less. Cases that went were about fields that are gone. Those of P136 and P140 now begin with the restore on the ledger, so they say nothing of a witness that is lost before then;
+P210's test and the fourth run above do. None of these runs had 12 members or load, and none pruned the ledger.

@@ -33,3 +33,7 @@ See [the design](../2027-01-05-restores.md#cost).
 
 To take a false restore back once member 3 returns on its own folder was worked through, and not built. Hospitals that had asked meanwhile would stay retired. And member 3 may by then have been restored too,
 or have left the lost history for a snapshot of the new one, so its word would undo a true restore with no liar at all. That is worse than a false one, which operators can overrule.
+
+## Attempts to break the fix
+On real nodes, a liar made a restore up in every answer, and posted over 140 notes. Others moved one by one, lost a disk, and were killed together. No restore was made up, and a true one was not widened.
+The letting off could lose a true restore, which is [P210](P210-a-survivor-lets-a-member-off.md).

@@ -26,3 +26,6 @@ Notes can still differ for some seconds after a restore. If f members are dead t
 Both were worked through, and not built.
 - A member could later give up its note for that of f+1 peers. But they may be taking its wider note at that moment, and then they differ. It would also give the liars of [P135](P135-a-liar-and-a-survivor-that-was-away.md) all the time they want.
 - A hospital could take an answer for the same restore if its `since` is at most the height that 2f+1 answers reach. But a second restore from older backups has such a `since`, and can name more challenges.
+
+## Attempts to break the fix
+On real nodes, a dead member was replaced while the others' notes were unsettled, and in another run one of those was. The newcomer made a note of its own, all settled within seconds of the handover, and a hospital with no folder got its answer.

@@ -27,3 +27,6 @@ None.
 
 ## What was tried and failed
 To ask for f more originals would have a member that has lost its disk note a restore whenever one peer is dead, or says that it is on a copy.
+
+## Attempts to break the fix
+A second reading found no way around the fix of the second case. [The design](../2027-01-05-restores.md#a-second-reading-pass-3) says what was run.

@@ -17,7 +17,10 @@ Until its note is settled, a member looks at when the block after the note was d
 `e2e.TestARestoreReachesANewerBackupThatStartsLate`, seen to fail without the fix, and `recovery.TestANoteFollowsBlocksFromBeforeTheStart`.
 
 ## Cost
-A survivor that comes late moves the note too, though nothing was lost. The time is the members' agreed one, so by reading a quorum of clocks that are behind the backups would still leave the note too low.
+A survivor that comes late moves the note too, though nothing was lost.
 
 ## What was tried and failed
 To move the note whenever one peer alone proves a later block was worked through, and not built. Consensus can bring those blocks before the proof does.
+
+## Attempts to break the fix
+With all clocks an hour behind, real nodes still noted it too low, which is [P211](P211-a-newer-backup-and-slow-clocks.md). By reading, no liar can make a block seem older, since its time is the true median of its votes ([L18](L18-false-proposer-and-time.md)).

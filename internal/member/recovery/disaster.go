@@ -1,8 +1,10 @@
 package recovery
 
 import (
+	"bytes"
 	"context"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -10,6 +12,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/original"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/member/clock"
+	"github.com/tallyboard/tallyboard/internal/member/consensus"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -28,6 +32,9 @@ const restoreFile = "restore"
 
 // restoreRound is how long a member whose note is not settled waits until it looks again.
 const restoreRound = time.Second
+
+// clockSlack is more than right clocks differ by, so a ledger that is further ahead was not put there by their votes.
+const clockSlack = 2 * clock.Tolerance
 
 type disaster struct {
 	// These two do not change once the member has caught up.
@@ -159,12 +166,25 @@ func (r *Recovery) isOvertaken(note *wire.RestoreNote) bool {
 	if note == nil || !r.disaster.suspected {
 		return false
 	}
-	blocks, _ := r.Replica.Blocks(note.Height+2, note.Height+2)
-	if len(blocks) == 0 {
+	next, afterNext, head := r.timeOf(note.Height+1), r.timeOf(note.Height+2), r.Replica.Head()
+	if next == 0 || afterNext == 0 {
 		return false
 	}
-	block, err := wire.Decode[wire.Block](blocks[0])
-	return err == nil && block.TimeMs < r.Replica.Now().Add(-time.Since(r.disaster.started)).UnixMilli()
+	// Clocks that are behind the ledger date nothing. But their votes take its time on by only a millisecond a block, so more is from a backup.
+	if head.TimeMs > r.Replica.Latest().Add(clockSlack).UnixMilli() && head.TimeMs-next > int64(head.Height-note.Height-1) {
+		return true
+	}
+	return afterNext < r.Replica.Now().Add(-time.Since(r.disaster.started)).UnixMilli()
+}
+
+// timeOf returns the time of a block, or 0 if this member does not hold it.
+func (r *Recovery) timeOf(height uint64) int64 {
+	blocks, _ := r.Replica.Blocks(height, height)
+	if len(blocks) == 0 {
+		return 0
+	}
+	block, _ := wire.Decode[wire.Block](blocks[0])
+	return block.GetTimeMs()
 }
 
 // becomeOriginal stamps the folder, and drops any note.
@@ -207,7 +227,7 @@ func (r *Recovery) SettleRestore(ctx context.Context) {
 	}
 }
 
-// settle reports whether the last restore reaches the note, or the ledger holds the note and enough folders are original.
+// settle reports whether the last restore reaches the note, or the ledger holds the note and enough folders of this history are original.
 // The second is for a member that is alone with its note, or was the last to catch up. It goes by the certified state, which
 // every member that starts later will see.
 func (r *Recovery) settle(ctx context.Context, note *wire.RestoreNote) (settled bool, _ error) {
@@ -228,16 +248,23 @@ func (r *Recovery) settle(ctx context.Context, note *wire.RestoreNote) (settled 
 	if err != nil {
 		return false, err
 	}
-	enough := !r.tooFewOriginals(answers)
 	if held {
-		return enough, nil
+		_ = r.Replica.Reach(ctx, r.proved()) // or a peer that is a block ahead would not count
+		return !r.tooFewOriginals(slices.DeleteFunc(answers, r.isOfOtherHistory)), nil
 	}
 	// An entry makes a block. While the ledger is quiet, a survivor that has not answered could still bring back all that was lost.
-	harmless := enough || len(answers) == len(sources) || r.Replica.Head().Height > note.Height
+	harmless := !r.tooFewOriginals(answers) || len(answers) == len(sources) || r.Replica.Head().Height > note.Height
 	if harmless && r.Replica.Reach(ctx, r.proved()) == nil {
 		// It expires, so that liars cannot keep it for the history after another restore.
 		expires := max(r.Replica.Now().UnixMilli(), r.Replica.Head().TimeMs) + ledger.RequestLifeMs
 		_ = r.Post(ctx, &wire.Entry{ExpiresMs: expires, Step: &wire.Entry_NoteRestore{NoteRestore: note}}) // the state shows whether it counted
 	}
 	return false, nil
+}
+
+// isOfOtherHistory reports whether a peer's newest block is one that this member does not hold. A survivor of the lost history
+// is on its original folder too, but that is no sign that nothing was lost.
+func (r *Recovery) isOfOtherHistory(answer *wire.LastVotes) bool {
+	own, _ := consensus.DecisionAt(r.Replica.DB, answer.Height) // after an error, the next round looks again
+	return answer.Last != nil && !bytes.Equal(answer.Last.Block, own.GetBlock())
 }

@@ -56,6 +56,38 @@ func TestALiarAndALateSurvivorPassNoEarlierRestoreOffAsThisOne(t *testing.T) {
 	})
 }
 
+// Members 0 and 1 are on backups, and fork the ledger with member 2, which ran on while it was cut off. Member 1 dies before it posts its note.
+// Then member 3 comes on its own folder. If that holds the lost history, it must not let member 0 off, since no other note would follow.
+func TestASurvivorOfTheLostHistoryLetsNoMemberOff(t *testing.T) {
+	for _, history := range []string{"longer", "shorter", "other at a common height", "common"} {
+		inBubble(t, history, func(t *testing.T) {
+			c := withChallenge(4)
+			height, survivor := c.At.Height, laterBlock(t, c.Clone())
+			s := runOn(t, c, false, "cn-")
+			s.then(admitLater)
+			switch history {
+			case "shorter":
+				s.then(func(c *lt.Consortium) {
+					for c.At.Height <= survivor.Height {
+						c.Block()
+					}
+				})
+			case "other at a common height":
+				survivor.Height, survivor.Last.Commit = height, nil
+			case "common":
+				survivor.Height, survivor.Last = height, lt.Must(consensus.DecisionAt(s.Replica.DB, height))
+			}
+			s.peers.Answer(3, survivor)
+			time.Sleep(time.Minute)
+			if history == "common" {
+				s.expect("none", false)
+			} else {
+				s.expect("[old]", true)
+			}
+		})
+	}
+}
+
 // Member 3 comes late with a newer backup, which holds an earlier restore and another challenge. The ledger then goes on, an hour later.
 func TestANoteFollowsBlocksFromBeforeTheStart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -71,6 +103,33 @@ func TestANoteFollowsBlocksFromBeforeTheStart(t *testing.T) {
 		s.then(func(c *lt.Consortium) { c.Accept(c.NoteRestore(1, c.Present())) })
 		s.expect("[old later]", false)
 	})
+}
+
+// All clocks are an hour behind the backups. Blocks that they decide are a millisecond apart, and those of a newer backup are not.
+func TestANoteFollowsANewerBackupWhileTheClocksAreBehind(t *testing.T) {
+	for name, apartMs := range map[string]int64{"new blocks": 1, "a newer backup": lt.StepMs} {
+		inBubble(t, name, func(t *testing.T) {
+			c := withChallenge(4)
+			want, behind := c.At.Height, time.UnixMilli(c.At.TimeMs).Add(-time.Hour)
+			s := startIn(t, decided(t, c), t.TempDir())
+			s.Replica.Now = func() time.Time { return behind }
+			s.Replica.Latest = s.Replica.Now
+			s.answerAs("cc-")
+			<-s.begin()
+			s.catchUp()
+			s.onLedger(func(c *lt.Consortium) {
+				for range 5 {
+					c.BlockAt(c.At.TimeMs+apartMs, c.NextProposer())
+				}
+			})
+			if apartMs > 1 {
+				want += 5
+			}
+			if got := lt.Must(s.LastRestore(s.life)).Height; got != want {
+				t.Errorf("it tells of a restore at height %d, and not %d", got, want)
+			}
+		})
+	}
 }
 
 // Members 0 and 2 are on backups, and member 1 lies that it has no later block. Member 3 was away for those, and is heard at the start.

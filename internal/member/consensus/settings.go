@@ -23,6 +23,9 @@ const (
 	pruneEvery     = 50
 	evidenceBlocks = 16
 
+	// These bound the mempool.
+	mostWaiting, mostWaitingBytes = 20_000, 64 << 20
+
 	rememberedEntries = 40_000
 	bufferedEvents    = 64
 
@@ -51,8 +54,8 @@ func newSettings(c Config) (*config.Config, error) {
 	s.P2P.PexReactor = false
 	s.P2P.AddrBookStrict = false
 	s.P2P.AllowDuplicateIP = true
-	s.P2P.MaxNumInboundPeers = 2 * identity.MaxMembers
-	s.P2P.HandshakeTimeout = 3 * time.Second
+	s.P2P.MaxNumInboundPeers = maxIncoming
+	s.P2P.HandshakeTimeout = handshakeTimeout
 	s.P2P.FlushThrottleTimeout = 2 * time.Millisecond
 	s.P2P.MaxPacketMsgPayloadSize = 64 << 10
 	s.P2P.SendRate, s.P2P.RecvRate = 100<<20, 100<<20
@@ -60,10 +63,10 @@ func newSettings(c Config) (*config.Config, error) {
 	// Members send each entry straight to each other: n messages, where flooding takes n².
 	s.Mempool.Broadcast = false
 	s.Mempool.Recheck = false
-	s.Mempool.Size = 20_000
+	s.Mempool.Size = mostWaiting
 	s.Mempool.CacheSize = rememberedEntries
 	s.Mempool.MaxTxBytes = ledger.MaxDealBytes(len(c.Trust.Genesis.Members))
-	s.Mempool.MaxTxsBytes = 64 << 20
+	s.Mempool.MaxTxsBytes = mostWaitingBytes
 
 	// CometBFT would panic on a decided block whose time is a minute ahead of this machine's clock.
 	// The check adds nothing: a block's time lies between those of two honest votes.

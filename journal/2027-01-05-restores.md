@@ -74,7 +74,7 @@ The hospital's tests, and the other tests on real nodes, are unchanged.
 
 ## A second reading (pass 3)
 
-It found [P210](bugs/P210-a-survivor-lets-a-member-off.md) and [P211](bugs/P211-a-newer-backup-and-slow-clocks.md), and none of the earlier bugs. These ran on four real members, and are not kept:
+It found [P210](bugs/P210-a-survivor-lets-a-member-off.md) and [P211](bugs/P211-a-newer-backup-and-slow-clocks.md), and none of the earlier bugs. These ran on real members, four unless it says otherwise, and are not kept:
 
 | run | what was seen |
 | --- | --- |
@@ -83,7 +83,10 @@ It found [P210](bugs/P210-a-survivor-lets-a-member-off.md) and [P211](bugs/P211-
 | A fork by three, and at once a replacement, of the dead member or of one with a note. | All settled, and the hospital retired. |
 | A fork by three on a quiet ledger, four kills, each disk lost in turn, and then the survivor. | The hospital retired, before and after. |
 | A fork with half of the clocks ahead, all ahead, all behind, and one wrong beside a dead member. | One note each at the first member, and the hospital retired. |
+| A fork by nine of 12 on a quiet ledger, and a kill of all nine before their notes were settled. | All nine came to one record, and hospitals retired before and after. |
 
 The rule reads no clock and no map, and a liar's notes take one place in the state, and its daily allowance in blocks.
 Each test that changed was held against its earlier text, and none requires less. Cases that went were about fields that are gone. Those of P136 and P140 now begin with the restore on the ledger, so they say nothing of a witness that is lost before then;
-P210's test and the fourth run above do. None of these runs had 12 members or load, and none pruned the ledger.
+P210's test and the fourth run above do. None of these runs was under load, and none pruned the ledger.
+
+In P150's case, which is against the guide's order, the three members on older backups voted again at heights that the newer one held, and went on record as liars. They did so with the earlier design too. That was not pursued.

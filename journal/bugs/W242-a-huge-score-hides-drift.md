@@ -69,7 +69,19 @@ So one file in one runtime gives a record either class. Neither running the file
 - A limit on ties that the file does not add up exactly was not built. It would have to allow the 97 in 1,024 that a default forest has reached, so a file could still differ on a tenth of all records.
 
 Ties thus have no full fix while plain forests are proved. The share of 1 in 16 with a hidden layer is different. At 1 in 64, none of the usual entries of `make test` is refused, but 75 other honest conversions were,
-as above. A closer bound, worked out for each drawn record, might allow a lower share, though never none. That is left to try.
+as above. A closer bound, worked out for each drawn record, might allow a lower share, though never none.
+
+### Pass 3: a bound for each record does not allow 1 in 64
+It was built as a trial. A ReLU that is shut for a record by more than its sum's error is charged nothing, and a curve only what it does rise within that error.
+scikit-learn's networks of 8 and 100 ReLUs, tanhs or sigmoids were trained on nine real tables of up to 2,000 features, and converted on default and fitted scales. Of 216 conversions, 207 are proved today.
+
+| the share of classes, and twice that of orders | refused of those, with today's bound | with a bound for each record |
+| --- | --- | --- |
+| 1 in 64 | 21 | 10 |
+| 1 in 32 | 9 | 1 |
+
+Seven of the ten are on 500 features or more. For the other three the closer bound changes next to nothing. A sum's error cannot be scaled down to a record's own values,
+since terms that cancel have left its form by then. The trial was not kept. It would halve the share at the price of more honest refusals and more work at admission, while ties would still have no limit.
 
 ## Attempts to break the fix
 Its author built 2,640 files, of both kinds, with a huge score for an eighth to nearly all of the records. The worst that was admitted gave another class to 1,391 of 4,000 records before the fix.

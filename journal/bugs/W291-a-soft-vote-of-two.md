@@ -39,3 +39,6 @@ Shifting weight between two curves helps only if it goes to the surer one, which
 ## Attempts to break the fix
 Its author's. Through a real client on breast cancer, 14 votes were checked before and after, with weights of 0 and of 10 to 1, a nested vote, AdaBoost and bagged regressions. Three more are proved, and none fewer.
 Three of the 14 are stopped, as they were, by the package's own check: their regressions are so sure that 32 bits lose the library's classes or order.
+
+A hostile reading found votes that the fix refused, since their ties are real ([W340](W340-a-weight-that-broke-true-ties.md)). It now applies only beside a known curve, and where proofs are required.
+In the other votes that it tried, on records held out from flchain, AUROC was within 0.0005 of the library's, and the Brier score within 0.0002.

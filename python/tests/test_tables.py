@@ -21,9 +21,9 @@ from sklearn.ensemble import (
 )
 from sklearn.frozen import FrozenEstimator
 from sklearn.impute import SimpleImputer
-from sklearn.linear_model import LogisticRegression
+from sklearn.linear_model import LogisticRegression, SGDClassifier
 from sklearn.metrics import roc_auc_score
-from sklearn.model_selection import FixedThresholdClassifier
+from sklearn.model_selection import FixedThresholdClassifier, GridSearchCV
 from sklearn.multiclass import OneVsRestClassifier
 from sklearn.neural_network import MLPClassifier
 from sklearn.pipeline import make_pipeline
@@ -308,6 +308,38 @@ def test_a_soft_vote_with_equal_weights_is_proved(arteries: Consortium, members:
     model = text_first(vote).fit(features[::2], labels[::2])
     require_proved_as_it_predicts(arteries, model, model.predict_proba(features)[:, 1])
     assert vote.weights is None
+
+
+def other_tree(seed: int = 1) -> Any:
+    return DecisionTreeClassifier(max_features=2, random_state=seed)
+
+
+SURE: dict[str, Callable[[], Any]] = {
+    "search": lambda: GridSearchCV(other_tree(), {"criterion": ["gini"]}, cv=2),
+    "vote": lambda: VotingClassifier(
+        [("c", other_tree()), ("d", other_tree(2))], voting="soft", flatten_transform=False
+    ),
+    "huber": lambda: SGDClassifier(loss="modified_huber", random_state=0),
+}
+
+
+@pytest.mark.parametrize("name", SURE)
+def test_a_soft_vote_with_no_curve_keeps_its_ties(arteries: Consortium, name: str) -> None:
+    features, labels = arteries.records.drop(columns="label"), arteries.records.label
+    model = text_first(VotingClassifier([("a", other_tree(0)), ("b", SURE[name]())], voting="soft"))
+    model.fit(features[::2], labels[::2])
+    require_proved_as_it_predicts(arteries, model, model.predict_proba(features)[:, 1])
+
+
+def test_a_soft_vote_that_needs_no_proof_keeps_its_ties(tmp_path: Path) -> None:
+    """On features that are not scaled, this curve is so steep that it does reach 0 and 1."""
+    records = plain_patients(1000, 2, 1)
+    features = records.drop(columns="label")
+    members = [("a", other_tree()), ("b", SGDClassifier(loss="log_loss", alpha=1e-7, random_state=0))]
+    model = VotingClassifier(members, voting="soft").fit(features[::2], records.label[::2])
+    with running(tmp_path, records, ["no", "yes"], 'inference = "provable"\n') as up:
+        checked = up.teams[0].check(model, sample=up.sample)
+    assert checked.metrics["accuracy"] == pytest.approx(model.score(features, records.label), abs=0.005)
 
 
 @pytest.mark.filterwarnings("ignore::sklearn.exceptions.ConvergenceWarning")

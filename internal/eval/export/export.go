@@ -16,12 +16,16 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/eval/quantize"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/scale"
 	"github.com/tallyboard/tallyboard/internal/ledger/training"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // maxFactor bounds the search below, both ways. With sound scaling, the largest weights that training allows need about 2^12.
 const maxFactor = 1 << 30
+
+// maxMultipliedLogit keeps multiplied risks away from 0 and 1. There they would be far from what was learnt, and a float32 would tie them.
+const maxMultipliedLogit = 2
 
 // ONNX returns the model with these weights. They are exact in the file, but it rounds otherwise
 // than training does, so a record on the very edge between two classes may fall on the other side.
@@ -31,8 +35,12 @@ const maxFactor = 1 << 30
 // The integer model also has errors of a fixed size, which swamp scores that hardly vary. So if no such divisor helps, it tries those below 1.
 func ONNX(plan *training.Plan, challenge *wire.ChallengeSpec, weights []int64) (file []byte, divisor float64) {
 	var larger, smaller []float64
+	size := logitSize(plan, challenge, weights)
 	for factor := 2.0; factor <= maxFactor; factor *= 2 {
-		larger, smaller = append(larger, factor), append(smaller, 1/factor)
+		larger = append(larger, factor)
+		if factor*size <= maxMultipliedLogit {
+			smaller = append(smaller, 1/factor)
+		}
 	}
 	for _, divisor := range slices.Concat([]float64{1}, larger, smaller) {
 		if file := write(plan, challenge, weights, divisor); len(challenge.Scales) == 0 || converts(challenge, file) {
@@ -40,6 +48,18 @@ func ONNX(plan *training.Plan, challenge *wire.ChallengeSpec, weights []int64) (
 		}
 	}
 	return write(plan, challenge, weights, 1), 1
+}
+
+// logitSize returns how far apart the logits are, about the challenge's threshold, in the middle of the scales.
+// Scores that are to be multiplied hardly vary, so one record stands for all.
+func logitSize(plan *training.Plan, challenge *wire.ChallengeSpec, weights []int64) float64 {
+	record := make([]float32, len(challenge.Features))
+	for i, s := range challenge.Scales {
+		record[i] = float32(scale.Value(s, s.Low+(s.High-s.Low)/2))
+	}
+	logits := plan.Logits(weights, record)
+	logits[len(logits)-1] -= int64(binning.Logit(binning.Threshold(challenge.Targets[0])) * training.One)
+	return float64(slices.Max(logits)-slices.Min(logits)) / training.One
 }
 
 // converts reports whether a file has an integer model. It ignores the limits that an amendment can raise, so that none changes a job's file.

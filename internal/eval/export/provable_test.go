@@ -230,6 +230,21 @@ func TestMultipliedLogitsKeepEveryClass(t *testing.T) {
 	}
 }
 
+// Jobs ended with these weights. Their scales are so wide that they learnt little but the bias, which a factor multiplies too.
+func TestMultipliedLogitsTakeNoRiskNearZeroOrOne(t *testing.T) {
+	pool, table := must(sandbox.NewPool(sandbox.Options{})), must(sandbox.NewFeatures([]float32{15, 15, 15}, 3))
+	defer pool.Close()
+	defer table.Close()
+	for scale, weights := range map[float32][]int64{3e4: {579, -117, 321, -134303}, 1e5: {-37, 373, -67, 3211}} {
+		spec := onTightScales(3, 2)
+		plan := must((&jobfile.File{Model: "logistic", ExactSums: true, Scaling: map[string][2]float32{"*": {15, scale}}}).Plan(spec))
+		file, divisor := export.ONNX(plan, spec, weights)
+		if risk := must(pool.Run(t.Context(), must(model.Admit(file, model.TaskOf(spec))), table, 1)).At(0).Risk; risk < 0.1 || risk > 0.9 {
+			t.Errorf("%v: with a factor of %v, the risk is %v", weights, 1/divisor, risk)
+		}
+	}
+}
+
 // The centres are far off the features' scales, so the job clips every value but the greatest. No factor mends that.
 func TestAJobWhoseInputsAreNearlyAllClippedIsRefusedOrCanBeProved(t *testing.T) {
 	if bugtest.StillOpen(t, "W222") {

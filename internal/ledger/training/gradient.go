@@ -69,6 +69,13 @@ func (p *Plan) Predict(weights []int64, features []float32) (classes []int) {
 	return classes
 }
 
+// Logits returns one record's logit for each class, in fixed point. With one output, that of class 0 is 0.
+func (p *Plan) Logits(weights []int64, record []float32) []int64 {
+	pass := p.newPass(weights)
+	pass.forward(record)
+	return pass.logits
+}
+
 // A pass takes one record after another through the model. A layer's gradient is the outer
 // product of its errors and its inputs, so it is never written out.
 //

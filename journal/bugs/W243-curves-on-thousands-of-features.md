@@ -39,3 +39,7 @@ The closer bound of [W244](W244-a-tree-on-a-sum-with-a-year.md) changed no verdi
 ## Attempts to break the fix
 Its author's. Every conversion above that is proved gives the library's class to all real records, and its file's to all of 1,024 drawn ones.
 Through a real client on 520 features, a forest behind a PCA, a regression behind an SVD, a deeper network, a vote, and a classifier beside a regressor were all proved.
+
+A hostile reading sent 19 pipelines on 784 pixels through a real client, with and without `float64`. It found one that had become too large ([W342](W342-too-large-once-widened.md)), and two more that are proved.
+AUROC was within 0.0007 of the library's and the Brier score within 0.0008. Two were published with proofs, and the exports of two others gave the library's class to every record.
+By reading, no sum has more than the 52 bits that it could have before, and bounds and drift are worked out from the integers as they are. The new vector also passes when compiled to WebAssembly.

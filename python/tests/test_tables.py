@@ -27,7 +27,14 @@ from sklearn.model_selection import FixedThresholdClassifier, GridSearchCV
 from sklearn.multiclass import OneVsRestClassifier
 from sklearn.neural_network import MLPClassifier
 from sklearn.pipeline import make_pipeline
-from sklearn.preprocessing import OneHotEncoder, OrdinalEncoder, QuantileTransformer, StandardScaler, TargetEncoder
+from sklearn.preprocessing import (
+    MinMaxScaler,
+    OneHotEncoder,
+    OrdinalEncoder,
+    QuantileTransformer,
+    StandardScaler,
+    TargetEncoder,
+)
 from sklearn.svm import LinearSVC
 from sklearn.tree import DecisionTreeClassifier
 from SurvSet.data import SurvLoader
@@ -351,6 +358,15 @@ def test_a_network_on_very_many_features_is_proved(tmp_path: Path) -> None:
     model.fit(genes[::2], labels[::2])
     with running(tmp_path, pd.concat([genes, labels.rename("label")], axis=1), ["no", "yes"], "") as up:
         require_proved_as_it_predicts(up, model, model.predict_proba(genes)[:, 1])
+
+
+@pytest.mark.filterwarnings("ignore::sklearn.exceptions.ConvergenceWarning")
+def test_a_network_that_is_nearly_too_large_is_proved(tmp_path: Path) -> None:
+    pixels = pd.DataFrame(np.random.default_rng(1).integers(0, 256, (300, 784))).add_prefix("pixel")
+    labels = (pixels.pixel0 > 127).astype(int)
+    model = make_pipeline(MinMaxScaler(), MLPClassifier([660, 2600], max_iter=1, random_state=0)).fit(pixels, labels)
+    with running(tmp_path, pd.concat([pixels, labels.rename("label")], axis=1), ["no", "yes"], "") as up:
+        require_proved_as_it_predicts(up, model, model.predict_proba(pixels)[:, 1])
 
 
 def test_xgboost_takes_a_column_of_truth_values(arteries: Consortium) -> None:

@@ -17,6 +17,7 @@ _ML = "ai.onnx.ml"
 _MOST_OPERANDS = 1024  # of one node, for admission
 _LONG_SUM = 512  # terms
 _MOST_WIDE_PRODUCTS = 2**19  # which add about a sixth of the default limit to a model's cost
+_MOST_WEIGHTS_TO_WIDEN = 2**20  # in a whole file, which is about half of what can be proved
 
 
 @dataclass(frozen=True)
@@ -209,12 +210,15 @@ def name_quotients(model: onnx.ModelProto) -> None:
     _prune(graph)
 
 
-def widen_long_sums(model: onnx.ModelProto) -> None:
+def widen_long_sums(model: onnx.ModelProto, parts: int) -> None:
     """Has the first product with a matrix add up in 64 bits, if its sums are long.
 
     What 32 bits could do to a sum grows with its terms, so a network on thousands of features would be refused a proof.
+    But widening takes work at admission, which a large file cannot spare. The model is one of so many parts of that.
     """
     graph = model.graph
+    if parts * sum(np.prod(constant.dims) for constant in graph.initializer) > _MOST_WEIGHTS_TO_WIDEN:
+        return
     at, node = next(((i, node) for i, node in enumerate(graph.node) if node.op_type == "MatMul"), (0, None))
     matrix = next((c for c in graph.initializer if node and c.name == node.input[1]), None)
     if not node or not matrix or len(matrix.dims) != 2 or matrix.data_type != TensorProto.FLOAT:

@@ -18,7 +18,7 @@ _LINEAR = ("CoxPHSurvivalAnalysis", "CoxnetSurvivalAnalysis", "ComponentwiseGrad
 _GENERALISED = ("PoissonRegressor", "GammaRegressor", "TweedieRegressor")
 _LOG_LINK = ("count:poisson", "reg:gamma", "reg:tweedie", "survival:cox", "survival:aft")
 _MEANS = ("RandomForestClassifier", "ExtraTreesClassifier", "BaggingClassifier", "VotingClassifier")
-_CURVES = ("Logistic", "LinearDiscriminant", "MLP", "Calibrated", "AdaBoost", "Gradient", "XGB", "LGBM", "CatBoost")
+_CURVES = ("Logistic", "MLP", "Calibrated", "AdaBoost", "Gradient", "XGB", "LGBM", "CatBoost")
 
 
 def library(thing: Any) -> str:

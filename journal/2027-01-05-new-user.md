@@ -88,3 +88,14 @@ those of [W290](bugs/W290-unused-sums-of-a-forest.md) and [W292](bugs/W292-baggi
 Some 20,000 made-up and real studies of a time, and 6,000 of a number, were scored in the tables that the program chooses, and held against the figures on the exact records. They had exact counts, samples of 100 to 2,000, and 30 to 10,000 records.
 That found a C-index 0.02 off in the default table ([W252](bugs/W252-only-some-times-are-of-visits.md)), and tenths that were taken to the wrong row ([W173](bugs/W173-an-error-on-few-records.md)). It closed [W134](bugs/W134-a-c-index-on-few-events.md), and narrowed those two.
 The search ran no nodes and added no noise, and chose bins on the sample alone, without the records that `submit` adds to it. An attack on [W280](bugs/W280-a-wild-model-took-useful-ranks.md) found nothing.
+
+## Four more tables, and the last fixes for proofs, in pass 3
+
+ISLP's OJ, Wage, Bikeshare and College went to five hospitals and one member, with default terms and exact counts. Each model was fitted on the public sample, which was two fifths of its table.
+The 19 pipelines had elastic nets, recursive elimination, unions, calibrations, pruned and balanced trees, votes, a stack, three libraries' boosting with unusual settings, and a network.
+Of 76 submissions, 66 were scored, each within its limits. The worst gap in AUROC was 0.0016. Ten were refused before sending: a Binarizer and a vote with a discriminant analysis on each table,
+and two kinds of boosting that relied on digits of Wage which its scales round away. Noise, times and numbers were not tried.
+
+An attack on the fixes of W222, W243 and W291 found [W340](bugs/W340-a-weight-that-broke-true-ties.md), [W341](bugs/W341-multiplied-logits-tie-every-risk.md), [W342](bugs/W342-too-large-once-widened.md),
+[W343](bugs/W343-a-weight-that-ranked-ties.md) and [W344](bugs/W344-a-heap-in-the-next-bin.md). It built no hostile files: those fixes change no limit of admission.
+After those three fixes, `make provable` again proved 123 of 124 entries, with all 26 on each table, and refused the same network.

@@ -20,7 +20,7 @@ Trees get more weight only if some member that has weight is of a kind known to 
 In a challenge that also takes unproved models, an equal vote of a tree and a regression is often scored without a proof, as it was before W291's fix.
 
 ## What was tried and failed
-Nothing. A regression that is steep enough to reach 0 and 1 is still taken for a curve where proofs are required. The one above was not provable before either, and the package's check stops it.
+Nothing. A regression that is steep enough to reach 0 and 1 is still taken for a curve where proofs are required. The one above was not provable before either, and the package's check stops it. Others led to [W343](W343-a-weight-that-ranked-ties.md).
 
 ## Attempts to break the fix
-Its author's: the same 17 votes, under both kinds of challenge. See [the journal](../2027-01-05-new-user.md).
+Its author's: 20 votes, under both kinds of challenge. Each that was taken without W291's fix is taken now, and proved if it was.

@@ -22,7 +22,7 @@ from sklearn.ensemble import (
 from sklearn.frozen import FrozenEstimator
 from sklearn.impute import SimpleImputer
 from sklearn.linear_model import LogisticRegression, SGDClassifier
-from sklearn.metrics import roc_auc_score
+from sklearn.metrics import average_precision_score, roc_auc_score
 from sklearn.model_selection import FixedThresholdClassifier, GridSearchCV
 from sklearn.multiclass import OneVsRestClassifier
 from sklearn.neural_network import MLPClassifier
@@ -347,6 +347,30 @@ def test_a_soft_vote_that_needs_no_proof_keeps_its_ties(tmp_path: Path) -> None:
     with running(tmp_path, records, ["no", "yes"], 'inference = "provable"\n') as up:
         checked = up.teams[0].check(model, sample=up.sample)
     assert checked.metrics["accuracy"] == pytest.approx(model.score(features, records.label), abs=0.005)
+
+
+@pytest.mark.filterwarnings("ignore:The counts are too coarse")
+@pytest.mark.parametrize(("inference", "seed"), [("required", 2), ("provable", 0)])
+def test_a_vote_with_a_very_steep_curve_is_stopped_or_right(tmp_path: Path, inference: str, seed: int) -> None:
+    """The trees know the public sample by heart, so it does not show what the ties are worth."""
+    table = SurvLoader().load_dataset("flchain")["df"]
+    table = table.filter(regex="^num_|^event$").astype(float)
+    table = table.fillna(table.median()).round(2).iloc[np.random.default_rng(0).permutation(len(table))[:3000]]
+    features, labels = table.drop(columns="event"), table.event.astype(int)
+    members = [("a", other_tree(seed)), ("b", other_tree(seed + 1))]
+    members.append(("c", SGDClassifier(loss="log_loss", random_state=seed)))
+    model = VotingClassifier(members, voting="soft").fit(features[:1500], labels[:1500])
+    records, risks = features.assign(label=labels), model.predict_proba(features[1500:])[:, 1]
+    named(records[:1500], ["no", "yes"]).to_csv(tmp_path / "sample.csv", index=False)
+    with running(tmp_path, records[1500:], ["no", "yes"], f'sample = "sample.csv"\ninference = "{inference}"\n') as up:
+        try:
+            figures = up.teams[0].submit(model, progress=None).metrics
+        except tallyboard.ConversionError as error:
+            assert inference == "required"
+            assert "lose their tie" in str(error)
+            return
+    assert figures["auroc"] == pytest.approx(roc_auc_score(labels[1500:], risks), abs=0.002)
+    assert figures["average_precision"] == pytest.approx(average_precision_score(labels[1500:], risks), abs=0.01)
 
 
 @pytest.mark.filterwarnings("ignore::sklearn.exceptions.ConvergenceWarning")

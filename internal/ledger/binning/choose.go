@@ -107,6 +107,35 @@ func ChooseAllOn(spec *wire.ChallengeSpec, predictions []float32, rows []int) *w
 	return Join(tables, each)
 }
 
+// MarkMovedTies also marks as tied each bin to which the integer model moves records that both it and the file tie. Its curves stop just short of 0 and 1,
+// so a heap of risks can lie in another bin than it was fitted to. Both lists are of the same records, as for [ChooseAll].
+func MarkMovedTies(spec *wire.ChallengeSpec, bins *wire.Bins, own, scored []float32) {
+	if isWaived(bins) {
+		return
+	}
+	tables := slices.DeleteFunc(target.Tables(spec.Targets), func(t target.Table) bool { return !t.HasBins() })
+	first := 0 // of a table's bins, among all
+	for place, table := range tables {
+		edges, records, heaps := bins.Edges[first-place:][:table.Columns-1], make([]int, table.Columns), map[[2]float32]int{}
+		binOf := func(risk float32) int {
+			bin, _ := slices.BinarySearch(edges, risk)
+			return bin
+		}
+		for i := place; i < len(own) && table.Event == "" && len(table.Grid) == 0; i += len(tables) {
+			records[binOf(scored[i])]++
+			heaps[[2]float32{own[i], scored[i]}]++
+		}
+		for risks, count := range heaps {
+			if bin := binOf(risks[1]); bin != binOf(risks[0]) && isTied(count, records[bin]) {
+				bins.Tied = append(bins.Tied, uint32(first+bin))
+			}
+		}
+		first += table.Columns
+	}
+	slices.Sort(bins.Tied)
+	bins.Tied = slices.Compact(bins.Tied)
+}
+
 // Choose returns one table's bins, to suit a model which gave these risks on some records. It
 // returns nil if there are no risks or the target has no bins.
 //

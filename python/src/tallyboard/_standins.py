@@ -72,22 +72,24 @@ def simplify(model: Any) -> None:
             each.estimator = each.estimator.estimator
 
 
-def break_ties(model: Any) -> None:
+def break_ties(model: Any) -> bool:
     """Gives trees 1/512 more weight in a soft vote with a curve, on two classes. The model must be a copy.
 
     Where the members are sure and disagree, the risk is a hair from one half, and rounding would decide the class.
     A curve is never quite as sure as a tree, so the trees win there in the library too. No risk moves by over 0.0005.
-    Without a curve the library's ties are exact, and must stay ties.
+    Without a curve the library's ties are exact, and must stay ties. It returns whether it changed anything.
     """
     vote = last_step(model)
     if type(vote).__name__ != "VotingClassifier" or vote.voting != "soft" or len(vote.classes_) != 2:
-        return
+        return False
     members = [_averaged(vote.named_estimators_[name]) for name, _ in vote.estimators]
     weights = np.ones(len(members)) if vote.weights is None else np.asarray(vote.weights, float)
     are_trees = [all(hasattr(each, "tree_") for each in member) for member in members]
     have_curves = [any(map(_is_a_curve, member)) for member in members]
-    if weights[are_trees].any() and weights[have_curves].any():
-        vote.weights = weights * np.where(are_trees, 1 + 1 / 512, 1)
+    if not weights[are_trees].any() or not weights[have_curves].any():
+        return False
+    vote.weights = weights * np.where(are_trees, 1 + 1 / 512, 1)
+    return True
 
 
 def _averaged(model: Any) -> list[Any]:

@@ -99,3 +99,23 @@ and two kinds of boosting that relied on digits of Wage which its scales round a
 An attack on the fixes of W222, W243 and W291 found [W340](bugs/W340-a-weight-that-broke-true-ties.md), [W341](bugs/W341-multiplied-logits-tie-every-risk.md), [W342](bugs/W342-too-large-once-widened.md),
 [W343](bugs/W343-a-weight-that-ranked-ties.md) and [W344](bugs/W344-a-heap-in-the-next-bin.md). It built no hostile files: those fixes change no limit of admission.
 After those three fixes, `make provable` again proved 123 of 124 entries, with all 26 on each table, and refused the same network.
+
+## A second reading of those changes, in pass 3
+
+Fresh seeds reopened [W134](bugs/W134-a-c-index-on-few-events.md), found a C-index 0.028 off under [W252](bugs/W252-only-some-times-are-of-visits.md), and found nothing under [W173](bugs/W173-an-error-on-few-records.md). Their files have the numbers.
+The search had exact counts only. For a made-up model it added records as `submit` does. It did not do that for real models, whose risks cannot be mixed as their features are. When it mixed them anyway, the bins did not fit,
+and 3% of the figures were up to 0.01 too low. Whether `submit` ever fits such bins to a real model of survival was not measured. By reading, `heaped` follows from the file and its sample alone, and an organiser who sets it can only leave figures out.
+
+Each changed test was run in its first form. None came from the reports of known bugs, and none had its limit on a gap widened. But several asked for a figure that is now left out, and so were not as strict. **These figures were given up**, since the rules that give them also give wrong ones:
+
+| the figure that is no longer given | the test | what it asks for now |
+| --- | --- | --- |
+| four fifths of a good model's errors on 200 to 1,000 records, in 64 bins | `TestChanceTakesNoErrorOfAFewHundredRecordsPastItsLimit`, which had never passed | its 200 in the default table, and 40 in 64 bins, where it had come to ask for none |
+| the RMSE of two real models with a long tail, in 64 bins | `TestChosenTablesLoseLittle`, `make test-outcomes` | every error in the default table, and again every other in 64 bins |
+| the errors of an R² of 0.6 on 100 records in 64 bins, and so its rank | `TestAWildModelTakesNoRankFromAUsefulOne` | both tables again, and in that one case only the first place |
+| MAE, RMSE and R² on 5 and 200 records in 32 bins | `TestEachKindOfTargetAgreesWithItsReferenceLibrary` | the table's own figures, and again the published ones, on each record 20 times over; for 5 records, not RMSE or R² |
+| a C-index on 1,500 records in 12 by 16, now for 16 subgroups or more | `TestChanceNeverTakesACIndexInASmallTablePastItsLimit` | 3,000 records there, and again 1,500 in the table that eight subgroups get |
+| a C-index of a steep hazard among short stays, in 8 by 24 with exact counts | `TestASteeplyRisingHazardAmongShortStaysHasACIndex` | the default table only; in 24 intervals it has none either |
+| a strong model's C-index on 8,000 records in 8 by 16 | `TestACIndexInSixteenBinsIsCloseOrStopped` | the same limit on the table's own figure |
+
+`TestChanceNeverTakesACIndexInFewIntervalsAndManyBinsPastItsLimit` also asks for figures on 1,300 records now. The other changed tests only follow the new sizes, and are as strict. The outside check still gives its lone number 64 bins, so it does not try the default of 100.

@@ -1,6 +1,6 @@
 # W134: on few events, chance can take a C-index past its limit
 
-**Status:** fixed in pass 3
+**Status:** open. About one C-index in 9,000 is from 0.005 to 0.0065 too low, nearly always that of a model above 0.8 on up to a few thousand records.
 
 ## How it showed
 In 12 intervals and 24 bins, a C-index missed its limit in 25% to 45% of made-up test sets of 100 records, in 9% to 23% of those of 200, and in up to 10% of those of 400.
@@ -9,7 +9,7 @@ In 12 intervals and 24 bins, a C-index missed its limit in 25% to 45% of made-up
 The order within an interval or a bin is unknown, and counts as half right. On few records it does not average out.
 
 ## Fix
-A C-index is left out if chance could pass the limit. The estimate of that chance was a third too small, so its three standard deviations let 1% to 5% through.
+In part. A C-index is left out if chance could pass the limit. The estimate of that chance was a third too small, so its three standard deviations let 1% to 5% through.
 With exact counts the default table is now 48 intervals by 24 bins, or 24 by 24 with four to seven subgroups, and in those the rule asks for twice as much.
 Of 3,885 made-up figures that pass it in those tables, on 70 to 750 records, one missed the limit. Smaller tables, and those with noise, kept the old rule.
 
@@ -29,9 +29,13 @@ The worst gap is 0.0059.
 
 In the third pass, half of the misses proved to be in 16 bins, where chance came on top of what the bins lose. With exact counts, 3.25 deviations are now added to the loss in full in under 24 bins,
 and the 2.8 deviations are left only to tables with noise, for which no limit is promised. On made-up and real studies in whole days or exact times, 16 of 17,929 figures were wrong before, all in 12 intervals or fewer.
-With three deviations, on other seeds, one of about 7,900 was, with a gap of 0.00506. The last quarter was added for that one, and has had no seed of its own. That is as in the default table: a chance beyond three or four deviations remains, which only the worst case could rule out.
+With three deviations, on other seeds, one of about 7,900 was, with a gap of 0.00506. The last quarter was added for that one, and was measured only later, as below. That is as in the default table: a chance beyond three or four deviations remains, which only the worst case could rule out.
+
+A hostile reading then found a corner in 12 by 24 where 52 of 700 studies were wrong: a rising hazard, a C-index of 0.87 and 1,300 records. So in 9 to 16 intervals, chance is also added in full
+for a model above 0.8, if it is over half of the limit. None of 700 such studies on fresh seeds was then wrong.
 
 ## Tests
+`challenge.TestAStrongModelInFewIntervalsTakesNoCIndexPastItsLimit` was seen to fail without that. `challenge.TestChanceTakesNoCIndexOfAStrongModelPastItsLimitOnAnySeed` is expected to fail.
 `metrics.TestACIndexOnFewEventsIsCloseOrLeftOut` was seen to fail without the rule. `TestChanceNeverTakesACIndexPastItsLimit` failed until the rule was doubled, and lost its mark.
 `TestTheDefaultTableHoldsACIndexOfAFewHundredRecordsToItsLimit` holds that figures are still given. `TestChanceNeverTakesACIndexInASmallTablePastItsLimit` was seen to fail without the last rule, and has lost its mark. It is otherwise as it was.
 `TestChanceNeverTakesACIndexInFewIntervalsAndManyBinsPastItsLimit` failed until the third pass, and has lost its mark.
@@ -55,6 +59,8 @@ With three deviations, the third pass gives a figure to 35% of its studies in 12
 The doubled rule in small tables too took the figure from a study of 58,000 short stays, and from an ordinary model on 6,000 records in 8 intervals, both well within the limit. With 40 bins, four more of the 78 had a figure, but bins that teams have written for the default 24 would be refused.
 Four of the new deviations in every small table, with all of the average loss, left 1 wrong of 5,260, by under 0.0001. But `trial.TestASteeplyRisingHazardAmongShortStaysHasACIndex` asks for a figure
 whose deviation is 0.0017, and `TestACIndexInSixteenBinsIsCloseOrStopped` for one whose loss is put at 0.0049. The rule is the strictest that gives both. Four and a half took the figure from two real studies in the default table.
+Adding chance in full in every table would leave 3 of the 6 misses below, and cost 2% of the figures by default and 13% in 12 by 24. For every model above 0.8 in up to 16 intervals,
+it took seven figures that `TestACIndexInADefaultTableIsCloseOrLeftOut` asks for. Neither was kept.
 Only the worst case could rule out every miss, and that is over the limit for any table.
 
 ## Attempts to break the fix
@@ -69,3 +75,6 @@ It now also has 40 of 1,500 records, drawn after those, each of which must have 
 By running: in about 1,000 made-up studies, with tied risks, three kinds of censoring and three tables, the rule gave 695 figures where the old one gave 617. The 30 largest studies that lost theirs were all in 12 by 16.
 Nearly all that were wrong, under either rule, had times that were those of visits: [W251](W251-times-of-visits.md).
 With noise, 537 of 567 studies of 3,000 or 20,000 records have a figure, where 536 had.
+
+The third pass's rule was measured on fresh seeds, in six tables, with skills up to a C-index of 0.89, three shapes of hazard, samples of 150 to 1,000, and 400 to 6,000 records. With bins fitted to the sample alone, 12 of 15,851 figures were wrong,
+which is the rate that the bug had, and 1 of 9,163 on real studies. With the records that `submit` adds, 6 of 55,220 were, by up to 0.0063. Those were all too low, of models above 0.8, and half were in the default table. None was in 16 bins. So the bug was opened again.

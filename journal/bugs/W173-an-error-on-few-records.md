@@ -74,3 +74,7 @@ The search above found W231, and otherwise no error that was over 3.8% off.
 A later one, on 10,000 records, found 12 of about 2,200 ranked errors over 2% off, and one by 5.3%. All were RMSEs, and most had a long tail and a sample of 100 or 300.
 The worst of those had another cause, which is [W270](W270-a-spare-bin-overstated-an-rmse.md). With that fixed, 11 of 2,080 RMSEs on up to 10,000 records were over 2% off, and the worst by 3.9%.
 Most had a sample of 100 or 300, and came of the rows and the bins together.
+
+The third pass's rule was tried on fresh seeds, with eight other made-up kinds of number and the real columns, in 100, 64, 48 and 32 bins, with samples of 100 to 1,000 and up to 3,000 records. None of 7,996 errors was wrong, and the worst was 1.7% off.
+But in 32 bins only a tenth of the models had an MAE on 400 records or fewer, and a third on 1,000, and nothing told the organiser. `challenge check` and `member admit` now warn of a table of under 64 bins.
+On real nodes, a table of 100 by 100 was scored with proofs for a linear model, trees and a network, each within 0.4% of scikit-learn's MAE and RMSE. A receipt of six hospitals had 5.8 MB, and a member held 460 MB. Python, `verify`, the pages and the browser's verifier took it.

@@ -1,6 +1,6 @@
 # W252: if only some times are those of visits, a C-index can pass its limit
 
-**Status:** open. If some of a study's times are heaped on visits and the others are known to the day, about one C-index in 1,400 is from 0.005 to 0.009 off, mostly after a sample of about 100 events.
+**Status:** open. If some of a study's times are heaped on visits and the others are known to the day, about one C-index in 2,000 is from 0.005 to 0.008 off, mostly after a small sample or in a small table.
 
 ## How it showed
 In the measurements for [W251](W251-times-of-visits.md), 10 of 892 such figures were wrong, where 80 of 728 had been. Most had visits every 91 days, or a very strong model, and a sample of 500 records or fewer.
@@ -32,14 +32,22 @@ samples of 150 to 1,500, and 400 to 10,000 records. The last columns are on othe
 
 On a last seed, with that too, one of 1,230 was wrong, by under 0.0001 past the limit.
 
+Two more changes came of a hostile reading:
+
+- The step stays as written if the sample is not heaped without its largest heap. With one early heap, on fresh seeds, 19 of 8,744 figures were wrong before, by up to 0.013, and 3 of 8,624 after, by up to 0.0076.
+- If an event of the sample lies within half a step of another, or of the start, the step is taken to misjudge at least 3% of the pairs, so heaps are set apart where that does better. A sample with events on days 1 and 2,
+  and then none until the visit on day 14, had made one time of days 3 to 14, and a C-index of 0.850 was given as 0.878 in the default table. Of 1,499 such small samples, 7 figures were wrong without this, 2 with 1% and 1 with 3%.
+  With some or all times on visits, on fresh seeds, 6 of 7,449 figures were wrong before both changes, by up to 0.021, and 5 of 7,303 after, by up to 0.0061. Four of those had a heap at 0, in 16 intervals or fewer.
+
 ## Tests
 `challenge.TestVisitsThatOutnumberTheIntervalsTakeNoCIndexPastItsLimit` has lost its mark. It and `TestTimesOfWhichOnlySomeAreOfVisitsTakeNoCIndexPastItsLimit` keep their tables, and also take the new ones.
 The studies of `TestASmallSampleTakesNoIntervalForOneTime` and `TestAHeapAtTheStartTakesNoCIndexPastItsLimit` were seen to fail without their fixes. `TestHeapsAreNotedWhereCountsAreExact` holds the mark.
-`TestOneHeapTakesNoCIndexPastItsLimitOnAnySeed` is expected to fail.
+`TestOneHeapTakesNoCIndexPastItsLimitOnAnySeed` has lost its mark, and is otherwise as it was. `TestAnIntervalInWhichASampleShowsOnlyAVisitIsNotTakenForOneTime` was seen to fail without its fix.
+`TestMostTimesOnVisitsTakeNoCIndexPastItsLimitOnAnySeed` is expected to fail. `TestAnOrganiserIsToldOfATableThatWillLeaveModelsWithoutAFigure` holds the warning.
 
 ## Cost
 A target has one more field. Of the studies above, 95% have a C-index in the default table, where 97% had, 67% in 24 by 24, where 92% had, and 31% in 12 by 24, where 91% had.
-With 16 subgroups or more, a heaped study has none, and nothing tells its organiser so in advance but the guide. Its scores are still listed in order.
+With 16 subgroups or more, a heaped study has none, and `challenge check` and `member admit` say so. Its scores are still listed in order. The last two changes cost about 2% of the figures of heaped studies.
 
 ## What was tried and failed
 Limits from 0.5% to 20% on the pairs that the step may misjudge were measured. A lower one keeps the old resolution more often, with which more figures are wrong. The fewest were wrong from 4% to 6%.
@@ -50,7 +58,6 @@ A share of ties for each interval among the challenge's terms was built and meas
 and 55 of 4,095 with the shares of all the records. The ties were not the main cause: extrapolation has little weight between heaps, and the loss that it would have made up for was not allowed for. It was not kept.
 The same allowance for every target, heaped or not, took the figure from ordinary studies on 6,000 records in 8 and 12 intervals.
 
-Not tried: keeping the written resolution where one early heap alone lengthens the step, as in the open test.
-
 ## Attempts to break the fix
 The search above, on its own seeds. It found that a heap at the very start went unmarked, with 28 or more of 80 such studies wrong in 12 by 24, and none once a tenth of the events made a heap.
+A hostile reading, on some 10,000 fresh studies, found the gap of 0.028 that is described above. The two changes that came of it have had only the fresh seeds that are given there.

@@ -148,7 +148,7 @@ func Caution(spec *wire.ChallengeSpec) string {
 func noiseCaution(spec *wire.ChallengeSpec) string {
 	if spec.Noise == nil {
 		return fmt.Sprintf("warning: %s publishes exact counts, from which a team can read patients' outcomes and whole records. "+
-			"Only hospitals that set allow_exact_counts will join.", spec.Name)
+			"Only hospitals that set allow_exact_counts will join.", spec.Name) + tableCaution(spec)
 	}
 	caution := fmt.Sprintf("%s has noise, with an epsilon of %g for %d scores.", spec.Name, noiseOf(spec).Epsilon, ledger.PromisedScores(spec.Noise))
 	const records, prevalence = 100_000, 0.1
@@ -156,6 +156,21 @@ func noiseCaution(spec *wire.ChallengeSpec) string {
 		caution += fmt.Sprintf(" On %d records with a prevalence of %g, that is an error of about %.2g in %s.", records, prevalence, *f.Errors[0].Noise, spec.RankBy)
 	}
 	return caution + ` It cannot be changed later: "tallyboard challenge check" gives the error for the records that you expect.`
+}
+
+// tableCaution says which tables with exact counts are so small that models will lack their figures. With noise, a [Forecast] says how many records it takes.
+func tableCaution(spec *wire.ChallengeSpec) (caution string) {
+	for _, t := range target.Tables(spec.Targets) {
+		isTime := t.Event != "" && t.Bins >= metrics.FewestForConcordance
+		switch {
+		case isTime && metrics.IsTooHeaped(t.Target):
+			caution += fmt.Sprintf(" No model will have a C-index for %q, or a rank by it, since its times are heaped. That takes 24 bins, and so fewer subgroups or targets.", t.Label)
+		case (isTime && (t.Bins < 24 || len(t.Grid) <= 16)) || (t.Kind == target.Number && !t.Clipped && t.Bins < target.MaxBins):
+			caution += fmt.Sprintf(" The table for %q is small, so on under a few thousand records many models may have no figure for it, and no rank by one. "+
+				"Fewer subgroups or targets leave room for a larger one.", t.Label)
+		}
+	}
+	return caution
 }
 
 // UsualHospitals is assumed where an organiser does not say how many there will be. It matters little from 20 up.

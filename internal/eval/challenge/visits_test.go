@@ -1,6 +1,7 @@
 package challenge
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -66,9 +67,7 @@ func requireCloseOf(t *testing.T, r *rand.Rand, draw func(*rand.Rand, int) ([]fl
 		for j := 0; died[i] && j < len(times); j++ {
 			if time < times[j] || (time == times[j] && !died[j]) {
 				compared++
-				if risks[i] > risks[j] {
-					right++
-				}
+				right += float64(1+cmp.Compare(risks[i], risks[j])) / 2
 			}
 		}
 	}
@@ -144,11 +143,16 @@ func TestASmallSampleTakesNoIntervalForOneTime(t *testing.T) {
 
 // withFallingHazard draws no more than so many patients, of whom many have the event within days.
 func withFallingHazard(most int, written func(r *rand.Rand, days float64) float64) func(*rand.Rand, int) ([]float32, []bool, []float32) {
+	return study{2, 100, written}.withHazard(0.7, most)
+}
+
+// withHazard draws no more than so many patients. Their hazard rises if the shape is over 1.
+func (s study) withHazard(shape float64, most int) func(*rand.Rand, int) ([]float32, []bool, []float32) {
 	return func(r *rand.Rand, n int) (times []float32, died []bool, risks []float32) {
 		for range min(n, most) {
-			risk := 2 * r.NormFloat64()
-			event, end := 100*math.Pow(r.ExpFloat64()/math.Exp(risk), 1/0.7), 1200*r.Float64()
-			time := written(r, min(event, end))
+			risk := s.skill * r.NormFloat64()
+			event, end := s.typicalDays*math.Pow(r.ExpFloat64()/math.Exp(risk), 1/shape), 1200*r.Float64()
+			time := s.written(r, min(event, end))
 			times, died, risks = append(times, float32(time)), append(died, event <= end), append(risks, float32(risk))
 		}
 		return times, died, risks
@@ -167,11 +171,8 @@ func TestAHeapAtTheStartTakesNoCIndexPastItsLimit(t *testing.T) {
 	}
 }
 
-// Nine in ten times of the first week are written as its end. The seeds are the only three of 400 on which the figure misses its limit.
+// Nine in ten times of the first week are written as its end. The seeds are the only three of 400 on which a step that follows that heap misses the limit.
 func TestOneHeapTakesNoCIndexPastItsLimitOnAnySeed(t *testing.T) {
-	if bugtest.StillOpen(t, "W252") {
-		return
-	}
 	for _, seed := range []uint64{5, 67, 224} {
 		requireCloseOf(t, rand.New(rand.NewPCG(seed, 2)), withFallingHazard(600, func(r *rand.Rand, days float64) float64 {
 			if days <= 7 && r.Float64() < 0.9 {
@@ -179,6 +180,61 @@ func TestOneHeapTakesNoCIndexPastItsLimitOnAnySeed(t *testing.T) {
 			}
 			return math.Ceil(days)
 		}), 150, loneSizes)
+	}
+}
+
+// mostlyFortnightly has nine in ten times on a visit, and most of its events before the first.
+var mostlyFortnightly = study{2, 10, func(r *rand.Rand, days float64) float64 {
+	if r.Float64() < 0.9 {
+		return 14 * math.Ceil(days/14)
+	}
+	return math.Ceil(days)
+}}.withHazard(0.7, 600)
+
+// The sample has events on the first two days, and by chance no more until the visit.
+func TestAnIntervalInWhichASampleShowsOnlyAVisitIsNotTakenForOneTime(t *testing.T) {
+	for seed := range uint64(5) {
+		isGiven := requireCloseOf(t, rand.New(rand.NewPCG(seed, 2)), func(r *rand.Rand, n int) ([]float32, []bool, []float32) {
+			times, died, risks := mostlyFortnightly(r, n)
+			for i, time := range times {
+				risks[i] = float32(math.Round(1.5 * float64(risks[i]))) // as a tree's
+				if n == 150 && time > 2 {
+					times[i] = 14 * float32(math.Ceil(float64(time)/14))
+				}
+			}
+			return times, died, risks
+		}, 150, loneSizes)
+		if !isGiven {
+			t.Errorf("with seed %d, no C-index is given", seed)
+		}
+	}
+}
+
+// The seeds are the only three of 700 on which the figure misses its limit.
+func TestMostTimesOnVisitsTakeNoCIndexPastItsLimitOnAnySeed(t *testing.T) {
+	if bugtest.StillOpen(t, "W252") {
+		return
+	}
+	for _, seed := range []uint64{42, 250, 432} {
+		requireCloseOf(t, rand.New(rand.NewPCG(seed, 2)), mostlyFortnightly, 150, loneSizes)
+	}
+}
+
+// That is the table for 12 to 15 subgroups. The model's C-index is about 0.87.
+func TestAStrongModelInFewIntervalsTakesNoCIndexPastItsLimit(t *testing.T) {
+	inDays := study{2.5, 10, func(_ *rand.Rand, days float64) float64 { return math.Ceil(days) }}.withHazard(2, 1300)
+	for seed := range uint64(80) {
+		requireCloseOf(t, rand.New(rand.NewPCG(seed, 2)), inDays, 1000, sizesToTry[false][4])
+	}
+}
+
+// The seeds are the only two of 700 on which the figure misses its limit.
+func TestChanceTakesNoCIndexOfAStrongModelPastItsLimitOnAnySeed(t *testing.T) {
+	if bugtest.StillOpen(t, "W134") {
+		return
+	}
+	for _, seed := range []uint64{1, 36} {
+		requireCloseOf(t, rand.New(rand.NewPCG(seed, 2)), study{2, 10, func(_ *rand.Rand, days float64) float64 { return days }}.withHazard(1, 400), 400, loneSizes)
 	}
 }
 

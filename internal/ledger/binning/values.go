@@ -46,11 +46,11 @@ func TimeGrid(eventTimes []float64, steps int, longest, resolution float64) []fl
 // each such pair as half right. So if that is beyond chance, and could move a C-index, the step grows until it implies as many ties as the sample has.
 //
 // It stays as it was if no one step fits the intervals, as when only the events are seen at visits. A table would then take
-// pairs for tied whose order it does not know, and give a C-index that it should leave out.
+// pairs for tied whose order it does not know, and give a C-index that it should leave out. It also stays if one heap alone has the ties, which says nothing of the other intervals.
 func TimeResolution(grid []float32, times, eventTimes []float64, resolution float64) float64 {
 	times, eventTimes = slices.Sorted(slices.Values(times)), slices.Sorted(slices.Values(eventTimes))
 	net := func(step float64) float64 { return netMissedTies(grid, eventTimes, step) }
-	if !IsHeaped(grid, eventTimes, resolution) {
+	if !IsHeaped(grid, eventTimes, resolution) || !IsHeaped(grid, withoutLargestHeap(eventTimes), resolution) {
 		return resolution
 	}
 	const growth = 1.02
@@ -62,6 +62,20 @@ func TimeResolution(grid []float32, times, eventTimes []float64, resolution floa
 		return resolution
 	}
 	return step
+}
+
+// withoutLargestHeap returns rising values without the commonest.
+func withoutLargestHeap(sorted []float64) []float64 {
+	var from, to, first int
+	for i, value := range sorted {
+		if value != sorted[first] {
+			first = i
+		}
+		if i+1-first > to-from {
+			from, to = first, i+1
+		}
+	}
+	return slices.Concat(sorted[:from], sorted[to:])
 }
 
 // IsHeaped reports whether more of a sample's events or numbers are tied than a resolution implies, beyond chance and by enough to move a figure.
@@ -114,6 +128,9 @@ func SetHeapsApart(grid []float32, steps int, times, eventTimes []float64, resol
 	if step > resolution { // In a small sample each event between the visits can end an interval, which then only seems to hold one time.
 		isLone := func(end float32) bool { return upTo(end)-upTo(math.Nextafter32(end, -1)) < 2 }
 		before = max(before, misjudged(slices.DeleteFunc(slices.Clone(grid), isLone), times, eventTimes, step))
+		if hasTimesWithin(eventTimes, step/2) { // Some events are between the visits, then, in any interval in which the sample happens to show none.
+			before = max(before, unseenMissedTies)
+		}
 	}
 	for ends := len(grid); ends >= 2 && before > fewMissedTies; ends-- {
 		apart, last := []float32{}, float32(0)
@@ -135,6 +152,21 @@ func SetHeapsApart(grid []float32, steps int, times, eventTimes []float64, resol
 	}
 	return grid, step
 }
+
+// hasTimesWithin reports whether one of some rising times comes less than a step after an earlier one, or after the start.
+func hasTimesWithin(times []float64, step float64) bool {
+	var last float64
+	for _, time := range times {
+		if time > last && time-last < step {
+			return true
+		}
+		last = time
+	}
+	return false
+}
+
+// unseenMissedTies is the least share of comparable pairs that a step is then taken to misjudge. journal/bugs/W252-only-some-times-are-of-visits.md has the measurements.
+const unseenMissedTies = 0.03
 
 // fewMissedTies is the share of a sample's comparable pairs that a step may misjudge before heaps are set apart. A heap has fewestInHeap records.
 const fewMissedTies, fewestInHeap = 0.005, 4

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
@@ -137,14 +138,23 @@ func TestEachKindOfTargetAgreesWithItsReferenceLibrary(t *testing.T) {
 	for _, o := range readOutcomeCases(t, "testdata/outcome_cases.jsonl") {
 		tables := must(Score(o.lossless()...))
 		overall := tables.Overall()
-		if tables[0].Kind == target.Number { // a table cannot tell that predictions are their bins' own values, and leaves out errors on so few records
-			overall = tables[0].rough
-		}
-		for name, want := range o.Figures {
-			if got := overall.Named(name); got == nil || math.Abs(*got-want) > 1e-9 {
-				t.Errorf("%s: %s is %v, not %v", o.Name, name, *cmp.Or(got, new(math.NaN())), want)
+		requireSame := func(m Metrics) {
+			for name, want := range o.Figures {
+				if got := m.Named(name); got == nil || math.Abs(*got-want) > 1e-9 {
+					t.Errorf("%s: %s is %v, not %v", o.Name, name, *cmp.Or(got, new(math.NaN())), want)
+				}
 			}
 		}
+		// A table cannot tell that predictions are their bins' own values, and leaves out errors on so few records. Each record many times over has the same errors.
+		if tables[0].Kind == target.Number {
+			requireSame(tables[0].rough)
+			if len(o.Truths) == 5 { // whose few bins are too long for an RMSE
+				o.Figures = map[string]float64{"mae": o.Figures["mae"], "mean_error": o.Figures["mean_error"]}
+			}
+			o.Truths, o.Predictions = slices.Repeat(o.Truths, 20), slices.Repeat(o.Predictions, 20)
+			overall = must(Score(o.countIn(tables[0].Counts))).Overall()
+		}
+		requireSame(overall)
 		for i, want := range o.Curve {
 			if got := tables[0].Survival()[0].Points[i].Survival; math.Abs(got-want) > 1e-9 {
 				t.Errorf("%s: the Kaplan-Meier estimate at time %d is %v, not %v", o.Name, i+1, got, want)
@@ -157,7 +167,12 @@ func TestEachKindOfTargetAgreesWithItsReferenceLibrary(t *testing.T) {
 func requireNear(t *testing.T, o outcomeCase) {
 	if o.Events == nil {
 		requireNearIn(t, o, must(o.countIn(o.chosen(100, 100)).Metrics()))
-		requireNearIn(t, o, must(Score(o.countIn(o.chosen(64, 64))))[0].rough)
+		beside := must(Score(o.countIn(o.chosen(64, 64)))) // other targets
+		requireNearIn(t, o, beside[0].rough)
+		if strings.HasPrefix(o.Name, "flchain kappa") { // whose long tail leaves the RMSE to chance in this table
+			o.Figures = map[string]float64{"mae": o.Figures["mae"]}
+		}
+		requireNearIn(t, o, beside.Overall())
 		return
 	}
 	requireNearIn(t, o, must(o.countIn(o.chosen(48, 24)).Metrics()))

@@ -255,7 +255,7 @@ func TestTruthsThatAreAllRoundedDownTakeNoErrorPastItsLimit(t *testing.T) {
 
 // The records' roundings fail to cancel by chance, which comes on top of what they add on average.
 func TestChanceTakesNoErrorOfAFewHundredRecordsPastItsLimit(t *testing.T) {
-	requireCloseOnFewRecords(t, 64, 0)
+	requireCloseOnFewRecords(t, 64, 40)
 	requireCloseOnFewRecords(t, 100, 200) // which is the default
 }
 
@@ -325,10 +325,11 @@ func TestTheDefaultTableHoldsACIndexOfAFewHundredRecordsToItsLimit(t *testing.T)
 	}
 }
 
-// That is the default table of a challenge with eight subgroups or more.
+// That is the default table of a challenge with 16 subgroups or more. One with eight has the other.
 func TestChanceNeverTakesACIndexInASmallTablePastItsLimit(t *testing.T) {
 	r, c, wrong := rand.New(rand.NewPCG(1, 2)), followed("most die", 1, 300, 1500), 0.0
-	like := c.records(r, 1000).chosen(12, 16)
+	sample := c.records(r, 1000)
+	like, forEight := sample.chosen(12, 16), sample.chosen(16, 24)
 	for range 100 {
 		test := c.records(r, 650)
 		m := must(test.countIn(like).Metrics())
@@ -344,10 +345,13 @@ func TestChanceNeverTakesACIndexInASmallTablePastItsLimit(t *testing.T) {
 		if (m.CIndex == nil && try >= 40) || math.Abs(*m.Merit("c_index")-test.naive()["c_index"]) > 0.005 {
 			t.Errorf("on %d records, the C-index is wrong, or left out: %v", len(test.Truths), m.LeftOut)
 		}
+		if m := must(test.countIn(forEight).Metrics()); m.CIndex == nil || math.Abs(*m.CIndex-test.naive()["c_index"]) > 0.005 {
+			t.Errorf("with eight subgroups and %d records, the C-index is wrong, or left out: %v", len(test.Truths), m.LeftOut)
+		}
 	}
 }
 
-// No challenge with exact counts has such a table by default. With noise, these are about the fewest records on which it gives a figure.
+// That is the default table of a challenge with 12 to 15 subgroups.
 func TestChanceNeverTakesACIndexInFewIntervalsAndManyBinsPastItsLimit(t *testing.T) {
 	r, c, wrong := rand.New(rand.NewPCG(1, 2)), followed("most die", 1, 300, 1500), 0.0
 	like := c.records(r, 1000).chosen(12, 24)
@@ -358,6 +362,13 @@ func TestChanceNeverTakesACIndexInFewIntervalsAndManyBinsPastItsLimit(t *testing
 	}
 	if wrong > 0 {
 		t.Errorf("%v of 600 are wrong", wrong)
+	}
+	// None of those has a figure while the rule holds. These are about the fewest records on which one is given.
+	for range 40 {
+		test := c.records(r, 1300)
+		if m := must(test.countIn(like).Metrics()); m.CIndex == nil || math.Abs(*m.CIndex-test.naive()["c_index"]) > 0.005 {
+			t.Errorf("on 1,300 records, the C-index is wrong, or left out: %v", m.LeftOut)
+		}
 	}
 }
 

@@ -230,20 +230,28 @@ func outdoesSurvival(t *table) string {
 	case together > most:
 		return FewEvents
 	}
-	// Few bins lose enough, and so do few intervals among heaps, that chance must be added to that in full. With noise no limit is promised.
-	if t.noise.variance > 0 || len(t.target.Grid) > 32 || (len(t.columns) >= 24 && !t.target.Heaped) {
+	// Few bins lose enough, and so do few intervals among heaps or of a strong model on few events, that chance must be added to that in full. With noise no limit is promised.
+	value, _ := cIndex(t)
+	hasFewIntervals := fewestExtrapolated < len(t.target.Grid) && len(t.target.Grid) <= 16 // as the defaults for 8 to 15 subgroups have
+	isStrongInFew := hasFewIntervals && math.Abs(value-0.5) > 0.3 && chance > most/2
+	if t.noise.variance > 0 || len(t.target.Grid) > 32 || (len(t.columns) >= 24 && !t.target.Heaped && !isStrongInFew) {
 		return ""
 	}
 	if t.target.Heaped {
 		lost = lostWithinBins(t) + lostAmongHeaps(t)
 	}
 	switch {
-	case t.target.Heaped && (lost > most || len(t.columns) < 24): // in the smallest tables, no estimate held
+	case IsTooHeaped(t.target) || (t.target.Heaped && lost > most):
 		return heapedTimes
 	case lost+float64(3.25*chanceInOrder(t)) > most:
 		return FewEvents
 	}
 	return ""
+}
+
+// IsTooHeaped reports whether no model has a C-index for a time with exact counts. In the smallest tables, no estimate of what heaps hide held.
+func IsTooHeaped(t *wire.Target) bool {
+	return t.Heaped && len(t.Grid) <= 32 && FewestForConcordance <= t.Bins && t.Bins < 24
 }
 
 // lostAmongHeaps estimates what the intervals lose if events are heaped on visits. A table cannot show which of an interval's records are tied,

@@ -57,11 +57,13 @@ func TestAWildModelTakesNoRankFromAUsefulOne(t *testing.T) {
 			known := math.Sqrt(r2) * r.NormFloat64()
 			truths[i], predictions[i] = known+math.Sqrt(1-r2)*r.NormFloat64(), float32(known)
 		}
-		c := numbersIn(100, truths) // the default, in which 100 records are enough for an error
-		scores := []*score.Score{c.score(t, 1, make([]float32, records), true), c.score(t, 2, predictions, false)}
-		for _, by := range []string{"mae", "rmse", "r2"} {
-			if first := Rank(scores, by)[0].Scores[0]; first.Tally != 2 || first.Rank != 1 {
-				t.Errorf("by %s on %d records, an R² of %v is not first, because %s", by, records, r2, first.NotRanked)
+		for _, size := range []int{100, 64} {
+			c, hasError := numbersIn(size, truths), size == 100 || records > 100 // in 64 bins, rounding leaves out the errors of so few
+			scores := []*score.Score{c.score(t, 1, make([]float32, records), true), c.score(t, 2, predictions, false)}
+			for _, by := range []string{"mae", "rmse", "r2"} {
+				if first := Rank(scores, by)[0].Scores[0]; first.Tally != 2 || (hasError && first.Rank != 1) {
+					t.Errorf("by %s on %d records in %d bins, an R² of %v is not first, because %s", by, records, size, r2, first.NotRanked)
+				}
 			}
 		}
 	}

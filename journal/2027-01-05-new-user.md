@@ -103,8 +103,8 @@ After those three fixes, `make provable` again proved 123 of 124 entries, with a
 ## A second reading of those changes, in pass 3
 
 Fresh seeds reopened [W134](bugs/W134-a-c-index-on-few-events.md), found a C-index 0.028 off under [W252](bugs/W252-only-some-times-are-of-visits.md), and found nothing under [W173](bugs/W173-an-error-on-few-records.md). Their files have the numbers.
-The search had exact counts only. For a made-up model it added records as `submit` does. It did not do that for real models, whose risks cannot be mixed as their features are. When it mixed them anyway, the bins did not fit,
-and 3% of the figures were up to 0.01 too low. Whether `submit` ever fits such bins to a real model of survival was not measured. By reading, `heaped` follows from the file and its sample alone, and an organiser who sets it can only leave figures out.
+The search had exact counts only. For made-up models it added records as `submit` does. For 20 real ones it did so in a copy of that method, and none of 1,821 figures was wrong.
+In bins that were fitted to other risks than a model's own, 3% of the figures were up to 0.01 too low. By reading, `heaped` follows from the file and its sample alone, and an organiser who sets it can only leave figures out.
 
 Each changed test was run in its first form. None came from the reports of known bugs, and none had its limit on a gap widened. But several asked for a figure that is now left out, and so were not as strict. **These figures were given up**, since the rules that give them also give wrong ones:
 

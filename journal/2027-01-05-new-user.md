@@ -100,7 +100,7 @@ An attack on the fixes of W222, W243 and W291 found [W340](bugs/W340-a-weight-th
 [W343](bugs/W343-a-weight-that-ranked-ties.md) and [W344](bugs/W344-a-heap-in-the-next-bin.md). It built no hostile files: those fixes change no limit of admission.
 After those three fixes, `make provable` again proved 123 of 124 entries, with all 26 on each table, and refused the same network.
 
-## A second reading of those changes, in pass 3
+## A second reading of the changes for times and numbers, in pass 3
 
 Fresh seeds reopened [W134](bugs/W134-a-c-index-on-few-events.md), found a C-index 0.028 off under [W252](bugs/W252-only-some-times-are-of-visits.md), and found nothing under [W173](bugs/W173-an-error-on-few-records.md). Their files have the numbers.
 The search had exact counts only. For made-up models it added records as `submit` does. For 20 real ones it did so in a copy of that method, and none of 1,821 figures was wrong.

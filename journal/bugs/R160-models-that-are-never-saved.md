@@ -26,5 +26,9 @@ If it sends more than that at once to different members, they may each take othe
 Deleting a model when its submission expires was thought through. It would not help, since a team chooses its own expiry.
 
 ## Attempts to break the fix
-Only its author's, by reading. A liar can bring only what the team has signed for that day, and each model counts once, so nobody else can use up a team's room. A model that is refused is not counted.
+Its author's were by reading. A liar can bring only what the team has signed for that day, and each model counts once, so nobody else can use up a team's room. A model that is refused is not counted.
 A saved model is fetched without this check. Teams that an organiser makes up each have their own room, as each has its own quota.
+
+A second, hostile reading found no new way to lock a team out. A retry is the same model, a refused one is not charged, a restart only gives room back, and the quota is the team's over all challenges, as this room is.
+A submission that is saved may name any day, which would make a member forget today's counts, but every path returns on it before the charge. In a burst of 400 on real members, with small models, every good one was scored.
+The cost above has a worst case, by arithmetic. If a team signs 45 different models of the largest size in a day, before its quota is used, three liars could hand each honest member another 40, and none be saved that day. That was not run.

@@ -33,5 +33,13 @@ Two ways were thought through, and not built. Trying each entry first does not s
 A bound on what each peer has waiting must allow one largest entry, and three liars' two accounts then fill a block.
 
 ## Attempts to break the fix
-Only its author's, by reading. Nothing that members must agree on has changed, and no block is judged differently. A liar that passes an honest entry on first puts it in its own part at that member, but not at its author's.
+Its author's were by reading. Nothing that members must agree on has changed, and no block is judged differently. A liar that passes an honest entry on first puts it in its own part at that member, but not at its author's.
 An organiser's made-up teams each get a part, which was not tried. A mempool is emptied only after a block, so the ledger goes on however often that happens.
+
+A second, hostile attempt did not break it, and found the older [R200](R200-a-removal-beside-an-offer.md) beside it. Each run was one, of 12 real members on four cores of a busy machine.
+- *Lying proposers.* Three members filled their own blocks with junk alone, and each sent every other 400 entries of 300 bytes a second. In 48 s, 89 proposals were drawn from a backlog, and mempools were emptied 24 times.
+  Six scores were right, and took 0.8 to 2.4 s, against 0.6 to 1.1 without the liars. The member that was watched reached 458 MiB.
+- *An honest burst.* `burst.json`, with 10 hospitals, 20,000 records and a tenth of its reads, had all its 384 good submissions scored rightly. No proposer had a backlog and no mempool was emptied, so the fix did nothing.
+  The fullest block had 288 entries of 1,024, and the largest a quarter of the bytes that it may.
+- *By reading.* The emptying takes the mempool's lock, and forgets its cache, so a dropped entry can come again. Nothing is confirmed before a block holds it, and a lying proposer could always choose the order.
+  Three liars' rates fill a mempool about every 12 s, and a sender repeats itself in two. Hundreds of hospitals, and more than 12 members, were not run.

@@ -22,4 +22,6 @@ After 8 MiB, which is two of the largest samples, a key posts 200 KiB a second t
 Nothing.
 
 ## Attempts to break the fix
-Only its author's, by reading. The largest entry counts 65 times, which is far below the burst. An entry that is on its way is not counted again. What waits is still outside the budget, and many keys in league were not tried.
+Its author's were by reading. The largest entry counts 65 times, which is far below the burst. An entry that is on its way is not counted again. What waits is still outside the budget, and many keys in league were not tried.
+
+A second, hostile reading found nothing. Only an entry that the rules would take is counted, so a liar cannot spend a key's rate on one that has been accepted. Members' own vouches and deals do not come this way, and a hospital counts as before.

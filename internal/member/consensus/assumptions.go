@@ -66,6 +66,8 @@ import (
 //  23. It asks about each connection's address before the handshake, and about its peer afterwards, even once it has stopped.
 //     It closes one that is refused, and gives each half of a handshake 3 s whatever its settings say (app.go, arrivals.go).
 //     TestALiarsSilentConnectionsKeepNobodyUnlinked, TestANodeThatStopsWhileItDialsLeavesNoLinkOpen
+//  24. An entry may be taken out of its mempool under that pool's lock, which it does not hold while a block is proposed or run (consensus.go).
+//     TestAnEntryThatIsOrderedWhileItIsOfferedStopsNoMember
 
 // reviewedVersion is the version of CometBFT whose source was read for those assumptions.
 const reviewedVersion = "v0.40.1"

@@ -41,7 +41,7 @@ func (n *Node) nextBlock(bringerOf func([]byte) string) [][]byte {
 	return entries[:n.app.fitting(entries)]
 }
 
-// dropIfNearlyFull must not run beside another removal from the mempool, so it is only for the application's calls.
+// dropIfNearlyFull takes the mempool's lock, which CometBFT holds during the application's Commit.
 func (n *Node) dropIfNearlyFull() {
 	if waiting := n.node.Mempool(); waiting.Size() > mostWaiting*3/4 || waiting.SizeBytes() > mostWaitingBytes*3/4 {
 		waiting.Flush()

@@ -1,0 +1,26 @@
+# R200: an entry that was ordered while it was being offered could stop a member
+
+**Status:** fixed in pass 3
+
+## How it showed
+A hostile reading of [R161](R161-junk-keeps-honest-entries-out.md) found it, though it is older than that fix. A test offered a consensus node an entry, and at the same moment told it that a block held that entry.
+In each of five runs CometBFT panicked within some 200 tries, with "notified txs available but mempool is empty!". By reading, that ends the member if the entry is one that it sends or repeats itself.
+It was not seen on real members: four were each sent some 270 entries at moments near their blocks, in 90 s.
+
+## Cause
+CometBFT adds an entry, hashes it for a line of its log, and then insists that its mempool is not empty. It holds a lock meanwhile, which its own removals take too. The member's removal of a block's entries did not.
+
+## Fix
+That removal takes the lock. This is now on the list of what the package assumes about CometBFT.
+
+## Tests
+`consensus.TestAnEntryThatIsOrderedWhileItIsOfferedStopsNoMember` failed five times of five without the fix, and passed five times with it. It needs two cores to fail.
+
+## Cost
+A decided block waits for the offers that are under way, as it already did when it was committed. That was not timed.
+
+## What was tried and failed
+Nothing.
+
+## Attempts to break the fix
+Only its author's. By reading, nothing that holds the lock waits for consensus, and CometBFT does not hold it when it has a block run. Twelve real members with the fix went through the burst and the attack that R161's file describes.

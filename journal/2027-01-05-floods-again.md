@@ -82,3 +82,9 @@ Not tried: tables with proofs, noise or training under attack, a liar that also 
 
 A second reading, with runs on real nodes, found [S150](bugs/S150-a-few-teams-fill-a-wide-queue.md) and [R180](bugs/R180-shelves-take-the-reserve.md) in the fix of R101, and nothing in that of R96.
 Their files say what was run. It did not cover a panel of hundreds as processes, a failing disk under a mapping, or a member with few descriptors.
+
+## Pass 3: a second attempt on the fixes of R160 to R162
+
+It broke none of the three, and each one's file says what was tried: lying proposers, an honest burst, and a reading of the mempool's locks. That reading found [R200](bugs/R200-a-removal-beside-an-offer.md), which is fixed.
+A fix of [R163](bugs/R163-refused-entries-on-the-disk.md) was built and failed, and a run past the pruning of blocks showed that it can take twice the disk that was stated.
+Not tried: more than 12 members, hundreds of hospitals, an organiser's made-up teams in a backlog, and a team at its limit of stored models on real members, which was only read.

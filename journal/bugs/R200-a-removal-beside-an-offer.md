@@ -23,4 +23,7 @@ A decided block waits for the offers that are under way, as it already did when 
 Nothing.
 
 ## Attempts to break the fix
-Only its author's. By reading, nothing that holds the lock waits for consensus, and CometBFT does not hold it when it has a block run. Twelve real members with the fix went through the burst and the attack that R161's file describes.
+By its author's reading, nothing that holds the lock waits for consensus, and CometBFT does not hold it when it has a block run. Twelve real members with the fix went through the burst and the attack that R161's file describes.
+
+A second reading looked for a deadlock, and found none. An offer holds the mempool's lock while it calls the application, but each of CometBFT's connections to that has a lock of its own,
+and the removal holds none that an offer needs. Every other call of the member that changes the mempool takes the lock itself.

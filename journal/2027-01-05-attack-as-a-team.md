@@ -110,6 +110,18 @@ A model's cost rises a little with over 128 cells. `proving.TestWorkAllowsForWid
 
 This was not counted as a bug. Equal and varied records differed by up to about 6% in those second steps, in either direction, which was not told from the machine's noise. The longest took 1.2 s, far from any stall time.
 
+## An attempt on the fifth attack's changes, in pass 3
+
+It found [P230](bugs/P230-a-higher-estimate-refuses-old-receipts.md) and [P231](bugs/P231-large-tables-without-avx2.md). The rest held.
+
+- **Costs and room.** Old and new estimates were compared on 11 shapes of challenge, each with a circuit of 100 bits and one of a million. Room in a report was the same in all, and a record's cost rose by at most 2.6 µs, where the usual limit is 25 ms.
+  Members must agree on that cost, and it does not depend on the processor. With a sample of 800, the longest estimate on a largest set is 26 s, and was 16 for that shape.
+- **Nodes.** Five hospitals of 40,000 records on average had tables of 1,200 and 9,900 cells, a sample of 300 and default timers. A linear model was scored in under 2 s and one of the largest circuits in 23, each by all five. With the portable arithmetic, after the fixes, the linear model took 5 s and 23.
+- **The two methods** gave the same point in 168 cases, with each of the three kinds of arithmetic. Those had 0, 1, −1 and large values, and pages from one record to full. The method follows from public sizes alone.
+  Both read a table at addresses that depend on the records, as the protocol says. Without buckets, equal and varied records differed by up to a fifth in either direction, which was not told from the machine's noise.
+
+The workloads that prove inference have 32 features and at most 220 cells, so by arithmetic a record costs at most 0.7 µs more. None was run, and no job was stopped on nodes.
+
 ## What is left
 
 - A proved forest that is too small to be padded takes up to about 5% longer on varied records. The second step of a proof differed by up to 8% in one of four shapes, and by 3% or less in the others. That was not told from the machine's noise, or attacked.

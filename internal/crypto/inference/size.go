@@ -15,6 +15,8 @@ type Size struct {
 	// nearly three times as much. Commit leaves out the model's own evaluation, and more cores
 	// shorten half of it. Verify is for one proof in a large batch. Serial is the part of Prove that more cores do not shorten.
 	Commit, Prove, Serial, Verify time.Duration
+	// LargeTables is the part of Prove that only an accelerated processor needs, since its buckets gain less from that than the rest of a proof.
+	LargeTables time.Duration
 }
 
 // Size returns the size of the model's proof on a test set. It fails if there can be
@@ -30,9 +32,10 @@ func (m *Model) Size(records int, strides Strides) (Size, error) {
 	}
 	// The nanoseconds for each item were fitted to BenchmarkProve and BenchmarkScore. An idle core takes 0.6 of them.
 	each := func(items int, nanoseconds time.Duration) time.Duration { return time.Duration(items) * nanoseconds }
-	places, tableEntries := records*p.tables(), 0
+	places, tableEntries, buckets := records*p.tables(), 0, 0
 	for _, page := range p.pages {
 		tableEntries += pedersen.TableWork(m.cells(page.table), p.pageSize)
+		buckets += min(m.cells(page.table), p.pageSize)
 	}
 	points, sampled := l.messages().Points, l.chunks*l.run
 	masked := l.length() + columns*p.pageSize + l.jointCounts()
@@ -46,5 +49,5 @@ func (m *Model) Size(records int, strides Strides) (Size, error) {
 	parallel := each(l.run, ofCircuit) + each(l.width, 2200) + each(masked, 670) + each(points, 950) +
 		each(places, 50) + each(records, each(p.packs(), 5)) + each(tableEntries, 1300) +
 		each(sampled, each(m.words, 400)+each(len(m.program.Wires), 2)+each(len(m.terms), 100)+each(len(m.sides), 15))
-	return Size{l.sampled, l.bytes(), time.Millisecond + each(places, 38), serial + parallel, serial, verify}, nil
+	return Size{l.sampled, l.bytes(), time.Millisecond + each(places, 38), serial + parallel, serial, verify, each(tableEntries-buckets, 1300)}, nil
 }

@@ -58,7 +58,7 @@ func (a *Admission) Due() *wire.ProofDue {
 // Admit is [model.Admit] on a challenge's terms, inference included, for a submission that brings
 // these bins, or nil if they are yet to be chosen. Its errors are for the team.
 func Admit(spec *wire.ChallengeSpec, file []byte, bins *wire.Bins) (*Admission, error) {
-	return admit(anySize, spec, file, bins)
+	return admit(anySize, spec, spec.MaxProofCost, file, bins)
 }
 
 // Judge is [Admit] for a caller that will not run the model. Of a file that is too large to prove, it returns only the verdict.
@@ -88,7 +88,7 @@ var ErrLarge = errors.New("the model's circuit is large")
 // hundreds of megabytes, so a node that admits several models at once calls this first, and
 // takes the large ones in turn.
 func AdmitSmall(spec *wire.ChallengeSpec, file []byte, bins *wire.Bins) (*Admission, error) {
-	return admit(small, spec, file, bins)
+	return admit(small, spec, spec.MaxProofCost, file, bins)
 }
 
 // maxProvedBytes bounds the file of a proved model, which members and verifiers hold in memory beside its circuit.
@@ -103,7 +103,7 @@ var (
 	medium  = limits{quantize.MaxWork / 4, circuit.MaxBits / 4}
 )
 
-func admit(within limits, spec *wire.ChallengeSpec, file []byte, bins *wire.Bins) (*Admission, error) {
+func admit(within limits, spec *wire.ChallengeSpec, maxCost uint32, file []byte, bins *wire.Bins) (*Admission, error) {
 	layout, err := ledger.LayoutWith(spec, cmp.Or(bins, binning.Waived()))
 	if err != nil {
 		return nil, err
@@ -118,7 +118,7 @@ func admit(within limits, spec *wire.ChallengeSpec, file []byte, bins *wire.Bins
 	}
 	a := &Admission{Admitted: admitted}
 	if spec.Inference != wire.Inference_INFERENCE_OFF {
-		a.Proved, a.Why = convert(within, spec, layout, provable, admitted)
+		a.Proved, a.Why = convert(within, spec, maxCost, layout, provable, admitted)
 	}
 	if within != anySize && (errors.Is(a.Why, quantize.ErrTooLarge) || errors.Is(a.Why, compile.ErrTooLarge)) {
 		return nil, ErrLarge
@@ -129,7 +129,7 @@ func admit(within limits, spec *wire.ChallengeSpec, file []byte, bins *wire.Bins
 	return a, nil
 }
 
-func convert(within limits, spec *wire.ChallengeSpec, layout counts.Layout, file []byte, admitted *model.Model) (*Model, error) {
+func convert(within limits, spec *wire.ChallengeSpec, maxCost uint32, layout counts.Layout, file []byte, admitted *model.Model) (*Model, error) {
 	if file == nil {
 		return nil, errLargeFile
 	}
@@ -152,8 +152,8 @@ func convert(within limits, spec *wire.ChallengeSpec, layout counts.Layout, file
 		return nil, errors.New("its proof would not fit in a report")
 	}
 	cost := m.costPerRecord(most)
-	if cost > uint64(spec.MaxProofCost) {
-		return nil, fmt.Errorf("its proof would cost %d for each record, and the limit is %d", cost, spec.MaxProofCost)
+	if cost > uint64(maxCost) {
+		return nil, fmt.Errorf("its proof would cost %d for each record, and the limit is %d", cost, maxCost)
 	}
 	// With the file in it, the digest is no easier to guess from than the file's own hash.
 	m.Due = &wire.ProofDue{
@@ -190,6 +190,10 @@ func MediumModelOf(spec *wire.ChallengeSpec, t *wire.Tally, file []byte) (*Model
 	return modelOf(medium, spec, t, file)
 }
 
+// costLeeway is how many times the challenge's limit a saved model may cost. A program with a lower estimate may have saved it,
+// and its reports and receipts would otherwise be refused for good.
+const costLeeway = 2
+
 func modelOf(within limits, spec *wire.ChallengeSpec, t *wire.Tally, file []byte) (*Model, error) {
 	if found := t.Proof.GetVersion(); found > version.IntegerModel {
 		return nil, &version.TooOld{What: "integer models", Found: found, Known: version.IntegerModel}
@@ -201,7 +205,7 @@ func modelOf(within limits, spec *wire.ChallengeSpec, t *wire.Tally, file []byte
 	if err != nil {
 		return nil, err
 	}
-	a, err := admit(within, spec, file, submission.Bins)
+	a, err := admit(within, spec, costLeeway*spec.MaxProofCost, file, submission.Bins)
 	// The digest alone is compared. The cost is an estimate, which a later program may make otherwise.
 	if err != nil || a.Proved == nil || !bytes.Equal(a.Due().IntegerModel, t.Proof.GetIntegerModel()) {
 		return nil, errors.Join(errors.New("the file does not give the integer model that the members vouched for; check that all run the same version"), err)

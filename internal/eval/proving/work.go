@@ -4,12 +4,13 @@ import (
 	"sort"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// Work estimates what a proof of inference costs its hospital. It follows from public facts alone.
+// Work estimates what a proof of inference costs its hospital. It follows from public facts and the kind of processor alone.
 type Work struct{ Commit, Prove Step }
 
 // Total returns how long both steps take one core.
@@ -38,7 +39,14 @@ const (
 
 // Work returns the work of a report on so many records.
 func (m *Model) Work(records int, sampling *wire.Sampling) (Work, error) {
+	return m.work(records, sampling, group.Accelerated())
+}
+
+func (m *Model) work(records int, sampling *wire.Sampling, accelerated bool) (Work, error) {
 	size, err := m.circuit.Size(records, ledger.Strides(sampling))
+	if !accelerated {
+		size.Prove -= size.LargeTables // such a machine's slots are over ten times the estimate, so this alone could stall it
+	}
 	n := time.Duration(records)
 	loading := time.Duration(max(len(m.Integer.Features)-fittedFeatures, 0)) * perTenFeatures / 10
 	evaluation := n * (time.Duration(m.Integer.Cost()) + loading)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 	"github.com/tallyboard/tallyboard/internal/eval/quantize"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -20,11 +21,26 @@ func TestWorkAllowsForWideRecordsAndLargeTables(t *testing.T) {
 		Scales: slices.Repeat([]*wire.Scale{{Low: -scale.MaxInteger, High: scale.MaxInteger}}, features),
 	}, 100)
 	m.Model = &quantize.Model{Integer: &intmodel.Model{Features: make([]intmodel.Range, features)}}
-	work := must(m.Work(records, &wire.Sampling{Stride: records, RareStride: records}))
+	work := must(m.work(records, &wire.Sampling{Stride: records, RareStride: records}, true))
 	if least := records * features * 18 / 10 * time.Nanosecond; work.Commit.Evaluation < least {
 		t.Errorf("it allows %v for records that take over %v to load", work.Commit.Evaluation, least)
 	}
 	if least := pages * classes * classes * 4 * time.Microsecond; work.Prove.Total() < least {
 		t.Errorf("it allows %v for a proof whose cells take %v", work.Prove.Total(), least)
+	}
+}
+
+// Without AVX2 a rehearsal takes 12 times its estimate, and a slot has a fifth more. The table is as large as a number's usual one.
+func TestALargeTableStallsNoHospitalWithoutAnAccelerator(t *testing.T) {
+	const slowness, stall = 14, time.Minute
+	spec := &wire.ChallengeSpec{
+		Inference: wire.Inference_INFERENCE_REQUIRED, Features: make([]string, 1), Targets: []*wire.Target{target.Numbered(34, 0)},
+		Scales: []*wire.Scale{{Low: -scale.MaxInteger, High: scale.MaxInteger}},
+	}
+	m := modelOfSize(t, spec, 100)
+	m.Model = &quantize.Model{Integer: &intmodel.Model{Features: make([]intmodel.Range, 1)}}
+	work := must(m.work(ledger.MaxProvedRecords, ledger.SamplingFor(spec, ledger.MaxProvedRecords, 1000), false))
+	if slots := slowness * work.Total(); slots > stall {
+		t.Errorf("its slots take one core %v", slots)
 	}
 }

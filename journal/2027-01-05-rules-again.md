@@ -115,3 +115,20 @@ With the two pinned worlds, it had only three seals after a wait of over 90 stal
 
 Every 37 blocks it copied the state node by node and record by record, with the checks that a member's restore makes, and ran the following blocks on the copy too.
 After 823 such restores, all 30,068 blocks gave the same checkpoint. That is the rules on a restored state, and no real member or database.
+
+## A sixth reading, in pass 3
+
+It attacked the shorter queue of [R101](bugs/R101-a-long-queue-outside-the-budget.md) and its two repairs, and found [S160](bugs/S160-one-open-claim-fills-a-wide-queue.md), which changes no rule.
+It also tried a reserve for [S131](bugs/S131-500-teams-hold-second-scores.md), which only moved the number. Each run below was made once, with `TestEveryFeatureTogether` at `8de9427d`.
+
+| seeds | outcome |
+| --- | --- |
+| 568507906054 to 568507907053 | held |
+| 304444811930 to 304444812929 | held |
+| 617210209052 to 617210210051 | held |
+
+With the two pinned worlds of each run, they sealed 134,115 first scores. The driver excused 2,979 tallies on panels with fewer than K hospitals, 2,646 that revocations left without a safe cohort,
+77 queues of second scores with no budget to spare, and 15 finalists of [S10](bugs/S10-waits-for-ever.md). It plays the rules alone, so it has no member's limit on the queue.
+
+With S160's fix, the 63 tests that S1 to S17 name outside `lab` and `mixed` passed, two of them only as expected failures, of S10 and [S16](bugs/S16-large-circuits-wait.md). So did five on real nodes, those of widened noise, S5, S6, S13 and S15.
+The outside check's *tight-budget*, *latecomers* and *low-threshold* held with seed 1. A first run of *latecomers* was stopped for time before it had any outcome. The other four seeds were not run again.

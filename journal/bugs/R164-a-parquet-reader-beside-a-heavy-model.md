@@ -47,3 +47,15 @@ If it went last, a team's models could keep a hospital from its records in anoth
 ## Attempts to break the fix
 Only by its author so far. The footer and the very wide, short groups were found that way. A build that staged every row group passed the other tests of `records`, among them those of damaged files and bombs.
 With R130's small disk and a Parquet file in place of its CSV, a real hospital refused the table for want of room to stage it, and went on scoring its other challenge.
+
+A hostile reading then compared 404 random files with the values that were written, and with the reader before the fix. 322 were staged. They came from pyarrow, polars, DuckDB and fastparquet, with 7 to 2,100 features.
+They had numbers of each width, truth values, text, categories, nulls, nested columns that are not used, dictionary, plain, delta and split encodings, both versions of pages, six compressions, and empty and uneven row groups on both sides of the threshold.
+Staging changed no value, label, id or list of bad cells. The error for a damaged page of a staged column has no row.
+Four of DuckDB's files were misread by both readers, which is [W380](W380-duckdb-deltas-read-as-other-numbers.md). It also found [R230](R230-a-wide-file-from-pandas-refused.md), [R231](R231-a-long-narrow-row-group.md) and [R232](R232-an-error-quotes-a-parquet-cell.md).
+R230 lets some footers have 16 MiB.
+
+- 163 files with bytes changed at random were refused by both readers or read alike, in under a second and 133 MiB. A file of 0.8 MB that holds 360 million nulls was refused before anything was staged.
+- A disk that would be left with under 16 MiB, and one that is read-only, each gave a refusal that names the data folder. So a recount on a read-only copy of that folder is now refused for a large row group too.
+- By reading, only a hospital's node and its recount stage, and only in the data folder, which its systemd unit may write. No other command does, and neither Windows nor macOS was run.
+- The test that was removed held a refusal that is gone. A file of its shape, 16,778 by 2,000 bits, is now read rightly. The three new tests check values, faults and the two new refusals, and none measures memory.
+  The end-to-end test does, with its limit unchanged. So together they are as strict.

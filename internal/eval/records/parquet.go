@@ -1,14 +1,18 @@
 package records
 
 import (
+	"bufio"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
 )
 
@@ -19,8 +23,10 @@ const (
 	pageBytes                   = 64 << 10
 	rowGroupRows, rowGroupCells = 1 << 16, 1 << 25
 	// A file's footer describes every column of every row group, and takes a reader some ten times its size.
-	// mostFooterBytes bounds it for a table that may overflow, since nothing else bounds that table.
-	mostFooterBytes = 8 << 20
+	// mostDenseFooterBytes bounds it for a table that may overflow, since nothing else bounds that table.
+	// Most of the footer of a wide, short file from pandas is text about its columns, which takes far less. So with at most
+	// fewChunks columns in all its row groups together, a footer may have mostFooterBytes.
+	mostDenseFooterBytes, mostFooterBytes, fewChunks = 8 << 20, 16 << 20, 1 << 15
 )
 
 // readParquet can take any amount of memory, so only [readParquetInChild] calls it.
@@ -31,8 +37,9 @@ func readParquet(file *io.SectionReader, b *builder) (err error) {
 			err = fmt.Errorf("damaged Parquet file: %v", r)
 		}
 	}()
-	if b.overflow != nil && footerBytes(file) > mostFooterBytes {
-		return errors.New("with so many row groups, reading it would take too much memory; save the same table as CSV, or with a larger row_group_size")
+	if b.overflow != nil && footerIsTooLarge(file) {
+		return errors.New("with so many columns and row groups, reading it would take too much memory; " +
+			"save the same table as CSV, or with only the columns that are needed, or with a larger row_group_size")
 	}
 	table, err := parquet.OpenFile(file, file.Size(), parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true))
 	if err != nil {
@@ -56,6 +63,9 @@ func readParquet(file *io.SectionReader, b *builder) (err error) {
 		if err != nil {
 			return err
 		}
+		if hasWideDeltas(table.Metadata(), cursors[i].leaf) {
+			return fmt.Errorf("column %q has 32-bit integers too far apart for DuckDB's encoding of them; cast it to BIGINT, or save it with PARQUET_VERSION v1", c.name)
+		}
 	}
 	b.reserve(table.NumRows(), file.Size())
 	first := 1
@@ -74,13 +84,44 @@ func readParquet(file *io.SectionReader, b *builder) (err error) {
 	return nil
 }
 
-// footerBytes returns the length that a file gives for its footer, or 0 if it does not end as a Parquet file does.
-func footerBytes(file *io.SectionReader) uint32 {
+// footerIsTooLarge is false for a file that does not end as a Parquet file does, which the library then refuses.
+func footerIsTooLarge(file *io.SectionReader) bool {
 	var end [8]byte
 	if _, err := file.ReadAt(end[:], file.Size()-8); err != nil || string(end[4:]) != "PAR1" {
-		return 0
+		return false
 	}
-	return binary.LittleEndian.Uint32(end[:])
+	size := int64(binary.LittleEndian.Uint32(end[:]))
+	if size <= mostDenseFooterBytes || size > mostFooterBytes {
+		return size > mostFooterBytes
+	}
+	var outline struct { // of a [format.FileMetaData], whose other fields are skipped
+		RowGroups []struct {
+			Columns []struct{} `thrift:"1"`
+		} `thrift:"4"`
+	}
+	footer := bufio.NewReader(io.NewSectionReader(file, file.Size()-8-size, size))
+	err := thrift.NewDecoder(new(thrift.CompactProtocol).NewReader(footer)).Decode(&outline)
+	chunks := 0
+	for _, group := range outline.RowGroups {
+		chunks += len(group.Columns)
+	}
+	return err != nil || chunks > fewChunks
+}
+
+// hasWideDeltas reports whether DuckDB may have given 33 bits to the differences between a column's 32-bit integers.
+// The format forbids that, and the library would silently read other numbers. Values that are under 2^31 apart never need it.
+func hasWideDeltas(file *format.FileMetaData, leaf int) bool {
+	return strings.HasPrefix(file.CreatedBy, "DuckDB") && slices.ContainsFunc(file.RowGroups, func(group format.RowGroup) bool {
+		chunk := &group.Columns[leaf].MetaData
+		if chunk.Type != format.Int32 || !slices.Contains(chunk.Encoding, format.DeltaBinaryPacked) {
+			return false
+		}
+		low, high := chunk.Statistics.MinValue, chunk.Statistics.MaxValue
+		if len(low) != 4 || len(high) != 4 {
+			return chunk.Statistics.NullCount != chunk.NumValues
+		}
+		return binary.LittleEndian.Uint32(high)-binary.LittleEndian.Uint32(low) >= 1<<31 // with or without a sign
+	})
 }
 
 func readRowGroup(group parquet.RowGroup, first int, cursors []cursor, b *builder) error {
@@ -160,7 +201,7 @@ func (c *cursor) addNext(b *builder) error {
 	if len(c.ahead) == 0 {
 		n, err := c.values.ReadValues(c.buffer)
 		if n == 0 {
-			return errors.Join(errDamaged, err)
+			return unreadablePage(err)
 		}
 		c.ahead = c.buffer[:n]
 	}
@@ -175,6 +216,14 @@ func (c *cursor) addNext(b *builder) error {
 		return b.addNumber(&c.column, v.Double())
 	}
 	return b.addCell(&c.column, c.text(v))
+}
+
+// unreadablePage passes on only what the system said, since the library's words can quote a cell.
+func unreadablePage(err error) error {
+	if failed, ok := errors.AsType[*fs.PathError](err); ok {
+		return errors.Join(errDamaged, failed)
+	}
+	return fmt.Errorf("%w, or an encoding that cannot be read; save the table again with pandas, or as CSV", errDamaged)
 }
 
 // text returns a value as a CSV file would hold it.

@@ -19,9 +19,9 @@ import (
 // So a hospital *stages* a large row group: it decodes one feature's column at a time into a scratch file, and goes along the rows of that.
 
 const (
-	// A page or a dictionary of other writers can span pageRows of a row group. One with over mostOpenCells in those is staged.
+	// A page or a dictionary of other writers can span a whole row group. One with over mostOpenCells is staged.
 	// An open column takes as much as fewestRows would, however short it is.
-	pageRows, fewestRows, mostOpenCells = 1 << 18, 1 << 10, 1 << 21
+	fewestRows, mostOpenCells = 1 << 10, 1 << 21
 	// A staged cell is a float32, or else firstFault plus the index of what is wrong with it. Those are NaNs that [canonical] never gives.
 	// No fault quotes its cell, so a column has only a few.
 	firstFault = 0x7fc00001
@@ -35,7 +35,7 @@ type stagedColumn struct {
 
 // stages reports whether a row group is to be staged.
 func (b *builder) stages(rows int64, columns int) bool {
-	return rows > 0 && b.overflow != nil && b.set.Schema.Scratch != "" && min(max(rows, fewestRows), pageRows) > int64(mostOpenCells/columns)
+	return rows > 0 && b.overflow != nil && b.set.Schema.Scratch != "" && max(rows, fewestRows) > int64(mostOpenCells/columns)
 }
 
 // stage has the features' cursors read a row group from a scratch file, which the caller must close.

@@ -26,3 +26,6 @@ Nothing.
 ## Attempts to break the fix
 By its author only. With AVX2 alone the two methods are about equal where they meet. Without AVX2, a hospital still needs more cores or a longer `stall` for millions of records in a table of 4,096 cells or more, as it did before:
 by arithmetic, the largest set takes one core 88 s.
+
+A second reader found nothing. By reading, only a hospital's own slots use `Work`, and the vouched cost and room do not depend on the processor. Nothing was timed.
+`TestWorkAllowsForWideRecordsAndLargeTables` has the same sizes and limits, and the estimate that it checks is the same. It failed when either allowance was taken out, so it is as strict.

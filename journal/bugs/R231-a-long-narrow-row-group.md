@@ -22,3 +22,5 @@ Nothing.
 
 ## Attempts to break the fix
 Only by its author so far, with random files of 3 features on both sides of the threshold.
+
+A second reader found nothing, by reading. The new condition multiplies nothing, and a false number of rows is refused before anything is staged if it would pass the table's room. No memory was measured.

@@ -21,4 +21,5 @@ The error no longer says what was wrong with the page.
 Nothing.
 
 ## Attempts to break the fix
-None so far. The words of a panic in the library, and its errors about a footer, are still passed on.
+A second reader found nothing. By reading, staged and unstaged columns both go through the new error. 18 of [W380](W380-duckdb-deltas-read-as-other-numbers.md)'s files from DuckDB were refused as damaged, and no search was made for a panic that quotes a cell.
+The words of a panic in the library, and its errors about a footer, are still passed on.

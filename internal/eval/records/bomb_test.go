@@ -4,6 +4,7 @@ import (
 	"archive/zip"
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -83,6 +84,15 @@ func TestASmallFileCannotTakeMuchMemory(t *testing.T) {
 				t.Errorf("it was not refused cheaply: %v", err)
 			}
 		})
+	}
+}
+
+// Each byte of this footer opens a struct in the last. A reader that follows them to the end takes over 300 MiB, and names each in its error.
+func TestAReaderDoesNotFollowADeeplyNestedFooter(t *testing.T) {
+	footer := append([]byte{0xfc}, bytes.Repeat([]byte{0x1c}, 1<<20)...)
+	file := slices.Concat([]byte("PAR1"), footer, binary.LittleEndian.AppendUint32(nil, uint32(len(footer))), []byte("PAR1"))
+	if _, err := LoadUnlabelled(tempFile(t, "set.parquet", file), oneFeature); !errors.Is(err, errTooLarge) {
+		t.Errorf("got an error of %d bytes: %.200v", len(fmt.Sprint(err)), err)
 	}
 }
 

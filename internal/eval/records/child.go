@@ -25,6 +25,9 @@ import (
 // childVariable, in its environment, makes this program such a reader.
 const childVariable = "TALLYBOARD_READ_PARQUET"
 
+// mostStackBytes ends a reader too. The library follows nested metadata to any depth, and a stack is not part of the heap.
+const mostStackBytes = 2 << 20
+
 // A request is followed by the file, unless it has the path. The child then holds neither the file nor the table: see [relay].
 type request struct {
 	Schema    Schema
@@ -149,6 +152,7 @@ func serve(in *bufio.Reader, out *bufio.Writer) error {
 		return err
 	}
 	go exitAbove(3 * mostBytes(q.FileBytes))
+	debug.SetMaxStack(mostStackBytes)
 	b, parent := newBuilder(q.Schema, q.Labelled, q.FileBytes), &relay{out: out, replies: gob.NewEncoder(out)}
 	if q.Path != "" {
 		b.overflow = parent

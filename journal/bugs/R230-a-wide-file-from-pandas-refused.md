@@ -30,4 +30,4 @@ A second reader tried 11 hostile footers, each at 8 and 16 MiB: false lengths of
 Deep nesting took up to 798 MiB at either size, which is [X140](X140-a-deeply-nested-footer.md). Of the rest, 10 million empty row groups took 284 MiB, and the others at most 64. A sample is too small for such a footer, so only the operator's own file can have one.
 
 `TestAFooterThatWouldFillAHospitalIsRefused` failed when the limit of 16 MiB was taken out. Alone it is weaker than it was, since a footer of 8 MiB of text is now read on purpose.
-The new test holds the old limit for dense footers, and failed when the count was taken out. Both follow the constants, as the old one did, and passed with a limit of 64 MiB.
+The new test holds the old limit for dense footers, and failed when the count was taken out. Both followed the constants, as the old one did, and passed with a limit of 64 MiB, so they now name their sizes.

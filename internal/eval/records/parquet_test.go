@@ -20,7 +20,7 @@ func TestALargeFooterIsReadOnlyIfItDescribesFewColumns(t *testing.T) {
 	}
 	for groups, refused := range map[int]bool{1: false, fewChunks / 2: false, fewChunks/2 + 1: true} {
 		var file bytes.Buffer
-		rows, note := make([]row, groups), parquet.KeyValueMetadata("note", strings.Repeat("a", mostDenseFooterBytes))
+		rows, note := make([]row, groups), parquet.KeyValueMetadata("note", strings.Repeat("a", 8<<20))
 		for i := range rows {
 			rows[i].Y = "a"
 		}

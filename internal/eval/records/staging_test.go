@@ -97,7 +97,7 @@ func TestAFooterThatWouldFillAHospitalIsRefused(t *testing.T) {
 		Y string  `parquet:"y"`
 	}
 	var file bytes.Buffer
-	if err := parquet.Write(&file, []row{{1, "a"}}, parquet.KeyValueMetadata("note", strings.Repeat("a", mostFooterBytes))); err != nil {
+	if err := parquet.Write(&file, []row{{1, "a"}}, parquet.KeyValueMetadata("note", strings.Repeat("a", 16<<20))); err != nil {
 		t.Fatal(err)
 	}
 	path, schema := tempFile(t, "set.parquet", file.Bytes()), randomSet(1, 1).Schema

@@ -110,12 +110,16 @@ Each changed test was run in its first form. None came from the reports of known
 
 | the figure that is no longer given | the test | what it asks for now |
 | --- | --- | --- |
-| four fifths of a good model's errors on 200 to 1,000 records, in 64 bins | `TestChanceTakesNoErrorOfAFewHundredRecordsPastItsLimit`, which had never passed | its 200 in the default table, and 40 in 64 bins, where it had come to ask for none |
-| the RMSE of two real models with a long tail, in 64 bins | `TestChosenTablesLoseLittle`, `make test-outcomes` | every error in the default table, and again every other in 64 bins |
+| nine tenths of a good model's errors on 200 to 1,000 records, in 64 bins: 41 are given, where 420 were | `TestChanceTakesNoErrorOfAFewHundredRecordsPastItsLimit`, which had never passed | its 200 in the default table, and 40 in 64 bins, where it had come to ask for none |
+| the RMSE of two real models with a long tail, in 64 bins | `make test-outcomes` | every error in the default table, and again every other in 64 bins |
 | the errors of an R² of 0.6 on 100 records in 64 bins, and so its rank | `TestAWildModelTakesNoRankFromAUsefulOne` | both tables again, and in that one case only the first place |
-| MAE, RMSE and R² on 5 and 200 records in 32 bins | `TestEachKindOfTargetAgreesWithItsReferenceLibrary` | the table's own figures, and again the published ones, on each record 20 times over; for 5 records, not RMSE or R² |
+| MAE, RMSE and R² on 5 records in 32 bins, and MAE on 200 | `TestEachKindOfTargetAgreesWithItsReferenceLibrary` | the table's own figures, and again the published ones, on each record 20 times over; for 5 records, not RMSE or R² |
 | a C-index on 1,500 records in 12 by 16, now for 16 subgroups or more | `TestChanceNeverTakesACIndexInASmallTablePastItsLimit` | 3,000 records there, and again 1,500 in the table that eight subgroups get |
 | a C-index of a steep hazard among short stays, in 8 by 24 with exact counts | `TestASteeplyRisingHazardAmongShortStaysHasACIndex` | the default table only; in 24 intervals it has none either |
 | a strong model's C-index on 8,000 records in 8 by 16 | `TestACIndexInSixteenBinsIsCloseOrStopped` | the same limit on the table's own figure |
 
 `TestChanceNeverTakesACIndexInFewIntervalsAndManyBinsPastItsLimit` also asks for figures on 1,300 records now. The other changed tests only follow the new sizes, and are as strict. The outside check still gives its lone number 64 bins, so it does not try the default of 100.
+
+A third reading, in pass 3, ran those tests in their first form again. Exactly these seven fail, each for a figure that is left out, and each still holds to its limit the figures that it did. It corrected three cells of the table.
+Its search found no family of studies that the last changes made worse. It found [W252](bugs/W252-only-some-times-are-of-visits.md) larger than was said, and [W410](bugs/W410-a-grid-that-followed-the-processor.md).
+Real linear models had records added as `submit` adds them, and none of their C-indexes was wrong with exact counts. Trees had bins from the sample alone. It started no nodes.

@@ -61,7 +61,7 @@ Four of the new deviations in every small table, with all of the average loss, l
 whose deviation is 0.0017, and `TestACIndexInSixteenBinsIsCloseOrStopped` for one whose loss is put at 0.0049. The rule is the strictest that gives both. Four and a half took the figure from two real studies in the default table.
 Adding chance in full in every table would leave 3 of the 6 misses below, and cost 2% of the figures by default and 13% in 12 by 24. For every model above 0.8 in up to 16 intervals,
 it took seven figures that `TestACIndexInADefaultTableIsCloseOrLeftOut` asks for. Neither was kept.
-Only the worst case could rule out every miss, and that is over the limit for any table.
+**No fix that ends it is left to try.** Only the worst case could rule out every miss, and that is over the limit for any table. Stricter rules, as above, only make a miss rarer.
 
 ## Attempts to break the fix
 By running: `TestChanceNeverTakesACIndexPastItsLimit` fails with the old rule, but with the new one none of its 300 test sets had a figure. It now also has 100 of 500 records, of which at least 30 must have one.
@@ -78,3 +78,7 @@ With noise, 537 of 567 studies of 3,000 or 20,000 records have a figure, where 5
 
 The third pass's rule was measured on fresh seeds, in six tables, with skills up to a C-index of 0.89, three shapes of hazard, samples of 150 to 1,000, and 400 to 6,000 records. With bins fitted to the sample alone, 12 of 15,851 figures were wrong,
 which is the rate that the bug had, and 1 of 9,163 on real studies. With the records that `submit` adds, 6 of 55,220 were, by up to 0.0063. Those were all too low, of models above 0.8, and half were in the default table. None was in 16 bins. So the bug was opened again.
+
+A third reading found nothing wrong with the rule for strong models, which can only leave figures out, and only with exact counts. No C-index was wrong in the default tables for 754 made-up studies in whole days or exact times,
+or for 486 draws from real ones. That is too few to test the rate above. With a `grid` of equal steps that was given by hand, one of 47 was 0.0062 too low, as it was after the second pass.
+That model's C-index was 0.69, and the grid ended before many of its events. The cause was not looked into. [W252](W252-only-some-times-are-of-visits.md) has the rest of that search.

@@ -28,12 +28,13 @@ These are eight made-up kinds of number and 12 real columns, with samples of 100
 So a lone number has as many figures as it had, and a tenth of the wrong ones. The one that is left was 2.4% off, on 100 records after a sample of 100.
 
 ## Tests
-`metrics.TestChanceTakesNoErrorOfAFewHundredRecordsPastItsLimit` has lost its mark. It allows no wrong error in 64 bins or in 100, and asks for its 200 figures in 100.
+`metrics.TestChanceTakesNoErrorOfAFewHundredRecordsPastItsLimit` has lost its mark. It allows no wrong error in 64 bins or in 100, and asks for its 200 figures in 100, and for 40 in 64.
 The cases of `TestHeapsThatHaveNoRowTakeNoErrorPastItsLimit` and `TestTenthsHalfWayBetweenRowsTakeNoErrorPastItsLimit` were seen to fail without their fixes.
 `TestChanceTakesNoErrorOfAHundredRecordsPastItsLimitOnAnySeed` is expected to fail.
 
-Tests that changed: `TestChosenTablesLoseLittle` and `make test-outcomes` ask for their errors in the new default table, and still hold that of 64 to the limit, given or not. `board.TestAWildModelTakesNoRankFromAUsefulOne` takes the new default.
-`TestEachKindOfTargetAgreesWithItsReferenceLibrary` compares the table's own errors, which on 5 and 200 records in 32 bins are now left out. `target.TestRefusedTargets` and `challenge.TestDefaultTablesAreAsFineAsAScoreHasRoomFor` have the new sizes.
+Tests that changed: `TestChosenTablesLoseLittle` and `make test-outcomes` ask for their errors in the new default table, and in that of 64 for all but the RMSE of two real models, which must be within the limit all the same.
+`board.TestAWildModelTakesNoRankFromAUsefulOne` takes both tables, and asks for no rank on 100 records in 64 bins.
+`TestEachKindOfTargetAgreesWithItsReferenceLibrary` compares the table's own errors, which on 5 records in 32 bins are now left out, as is the MAE on 200. It then compares the published ones on each record 20 times over. `target.TestRefusedTargets` and `challenge.TestDefaultTablesAreAsFineAsAScoreHasRoomFor` have the new sizes.
 The outside check gives its lone number the 64 bins that it had.
 
 ## Cost
@@ -54,12 +55,12 @@ Many misses had another cause, which is [W231](W231-heaped-truths.md). With that
 
 | deviations | given | of those wrong | the worst | share that is kept at an R² under 0.7, on 100, 200 and 500 records | given in the open test, which asks for 200 |
 | --- | --- | --- | --- | --- | --- |
-| 1.75, as now | 22,260 | 79 | 3.2% | all | 420 |
+| 1.75, as then | 22,260 | 79 | 3.2% | all | 420 |
 | 2.25 | 19,966 | 18 | 2.7% | 84%, 92%, 95% | 227, with one wrong |
 | 2.5 | 18,908 | 11 | 2.6% | 73%, 88%, 94% | 188 |
 | 3.25 | 16,084 | 0 | 2.0% | 38%, 69%, 88% | 75 |
 
-On 50 records, 82 of 2,137 are wrong today, by up to 3.8%. On 100, at an R² of 0.73 to 0.86, 73 of 1,949 are. Allowing in full for under 100 records took every error
+On 50 records, 82 of 2,137 were wrong then, by up to 3.8%. On 100, at an R² of 0.73 to 0.86, 73 of 1,949 are. Allowing in full for under 100 records took every error
 from the five numbers on which `TestEachKindOfTargetAgreesWithItsReferenceLibrary` compares with scikit-learn.
 
 Past 1.88 deviations, a ridge regression on 5,874 real records with a long tail loses its RMSE, which `make test-outcomes` asks for. Its deviation is 1% of it.
@@ -78,3 +79,4 @@ Most had a sample of 100 or 300, and came of the rows and the bins together.
 The third pass's rule was tried on fresh seeds, with eight other made-up kinds of number and the real columns, in 100, 64, 48 and 32 bins, with samples of 100 to 1,000 and up to 3,000 records. None of 7,996 errors was wrong, and the worst was 1.7% off.
 But in 32 bins only a tenth of the models had an MAE on 400 records or fewer, and a third on 1,000, and nothing told the organiser. `challenge check` and `member admit` now warn of a table of under 64 bins.
 On real nodes, a table of 100 by 100 was scored with proofs for a linear model, trees and a network, each within 0.4% of scikit-learn's MAE and RMSE. A receipt of six hospitals had 5.8 MB, and a member held 460 MB. Python, `verify`, the pages and the browser's verifier took it.
+A third reading ran the changed tests in their first form, and found each as strict on wrong figures. It drew no new numbers.

@@ -1,6 +1,6 @@
 # W252: if only some times are those of visits, a C-index can pass its limit
 
-**Status:** open. If some of a study's times are heaped on visits and the others are known to the day, about one C-index in 2,000 is from 0.005 to 0.008 off, mostly after a small sample or in a small table.
+**Status:** open. If some of a study's times are heaped on visits and the others are known to the day, a C-index can be from 0.005 to 0.03 off: about one in 500 by default, mostly after a sample of 100 or 150, and one in 20 with a `grid` that is given by hand.
 
 ## How it showed
 In the measurements for [W251](W251-times-of-visits.md), 10 of 892 such figures were wrong, where 80 of 728 had been. Most had visits every 91 days, or a very strong model, and a sample of 500 records or fewer.
@@ -43,7 +43,7 @@ Two more changes came of a hostile reading:
 `challenge.TestVisitsThatOutnumberTheIntervalsTakeNoCIndexPastItsLimit` has lost its mark. It and `TestTimesOfWhichOnlySomeAreOfVisitsTakeNoCIndexPastItsLimit` keep their tables, and also take the new ones.
 The studies of `TestASmallSampleTakesNoIntervalForOneTime` and `TestAHeapAtTheStartTakesNoCIndexPastItsLimit` were seen to fail without their fixes. `TestHeapsAreNotedWhereCountsAreExact` holds the mark.
 `TestOneHeapTakesNoCIndexPastItsLimitOnAnySeed` has lost its mark, and is otherwise as it was. `TestAnIntervalInWhichASampleShowsOnlyAVisitIsNotTakenForOneTime` was seen to fail without its fix.
-`TestMostTimesOnVisitsTakeNoCIndexPastItsLimitOnAnySeed` is expected to fail. `TestAnOrganiserIsToldOfATableThatWillLeaveModelsWithoutAFigure` holds the warning.
+`TestMostTimesOnVisitsTakeNoCIndexPastItsLimitOnAnySeed` and `TestTimesBetweenVisitsThatASampleMissesTakeNoCIndexPastItsLimit` are expected to fail. No test shows a grid that is given by hand. `TestAnOrganiserIsToldOfATableThatWillLeaveModelsWithoutAFigure` holds the warning.
 
 ## Cost
 A target has one more field. Of the studies above, 95% have a C-index in the default table, where 97% had, 67% in 24 by 24, where 92% had, and 31% in 12 by 24, where 91% had.
@@ -58,6 +58,28 @@ A share of ties for each interval among the challenge's terms was built and meas
 and 55 of 4,095 with the shares of all the records. The ties were not the main cause: extrapolation has little weight between heaps, and the loss that it would have made up for was not allowed for. It was not kept.
 The same allowance for every target, heaped or not, took the figure from ordinary studies on 6,000 records in 8 and 12 intervals.
 
+**Fixes are left to try,** and none of these was built or measured. Visits could be set apart even if a sample shows no event between them, or a small sample could be refused for a heaped time.
+A grid that is given by hand could be refused for such a time, and the allowance for heaps could hold in over 32 intervals too. Each would cost figures.
+
 ## Attempts to break the fix
 The search above, on its own seeds. It found that a heap at the very start went unmarked, with 28 or more of 80 such studies wrong in 12 by 24, and none once a tenth of the events made a heap.
-A hostile reading, on some 10,000 fresh studies, found the gap of 0.028 that is described above. The two changes that came of it have had only the fresh seeds that are given there.
+A hostile reading, on some 10,000 fresh studies, found the gap of 0.028 that is described above.
+
+A third reading found no family of studies that those two changes made worse, but found the bug larger than was said: up to 0.008 off, for one figure in 2,000. It took 4,961 made-up studies,
+nine in ten of them heaped in one of nine ways, with samples of 100 to 1,000, 1,300 or 3,000 records, and bins fitted as `submit` fits them. These are the figures that were given, and of those the wrong ones:
+
+| table | after the second pass | before the two changes and W134's last | now | the worst now |
+| --- | --- | --- | --- | --- |
+| the default | 4,291, 331 | 3,853, 19 | 3,794, 8 | 0.026 |
+| that for 12 subgroups | 3,572, 163 | 2,484, 15 | 2,186, 7 | 0.026 |
+| a `grid` of up to 48 equal steps, given by hand | 1,407, 99 | 1,158, 60 | 1,103, 60 | 0.027 |
+
+- By default, all eight had a sample of 100 or 150. In six, one time in 50 was between the visits, and the step was that of the visits, so a table took those for tied. In one, only the events were on visits.
+  Those seven had the same figure after the second pass. The other was right then, and is 0.0052 off.
+- A grid that is given by hand has no heaps set apart, whatever the sample's size. Leaving out the largest heap made two of its figures wrong, by up to 0.009, and two that were wrong no longer are.
+- Of 754 made-up studies in whole days or exact times, two lost their C-index in the default table. Both had most events within days, and a sample of 100, and were marked as heaped.
+  Of 486 draws from 27 real studies, 427 have one by default, where 428 had after the second pass, and none that was given with exact counts was wrong, in any of four tables.
+- With noise, those real draws kept all 461 of their figures. Of 1,216 other made-up studies, 1,121 have one, where 1,130 had, and all nine that lost it are heaped. The counts were taken 20 times over, with slight noise, so that says nothing of the gaps.
+- Of 3,000 odd samples, with no events, one time, or negative, tiny, huge or missing times, 220 were accepted, and none crashed or hung. Each of those gave the same terms when it was read again.
+  Built with fused products, 345 other samples gave the same terms for a time. Those of a number could differ: [W410](W410-a-grid-that-followed-the-processor.md).
+- The warning of a small table also comes if a lone time has few visits, and told its organiser to have fewer subgroups. It now says that this holds only if there are any.

@@ -96,3 +96,4 @@ it takes every rank from a challenge of 100 records, and leaves the misses on 22
 On real nodes in 128 bins, a linear model, trees and a network were proved, each within 0.0004 of the library's AUROC, and the browser's verifier passed their receipts. The tests of a final with subgroups and of proved inference also passed in 128 bins.
 A team's file of 64 bins is refused with the number that it needs. `target.TestRefusedTargets` was read against its earlier text, and is as strict.
 With the narrowed rule of the third pass, the outside check's scenario *calm* held with the default bins.
+A third reading found that the narrowed rule gives 128 bins to every sample that had them after the second pass, and that its test holds both sides of each bound. It measured no panels.

@@ -167,7 +167,7 @@ func tableCaution(spec *wire.ChallengeSpec) (caution string) {
 			caution += fmt.Sprintf(" No model will have a C-index for %q, or a rank by it, since its times are heaped. That takes 24 bins, and so fewer subgroups or targets.", t.Label)
 		case (isTime && (t.Bins < 24 || len(t.Grid) <= 16)) || (t.Kind == target.Number && !t.Clipped && t.Bins < target.MaxBins):
 			caution += fmt.Sprintf(" The table for %q is small, so on under a few thousand records many models may have no figure for it, and no rank by one. "+
-				"Fewer subgroups or targets leave room for a larger one.", t.Label)
+				"If there are subgroups or other targets, fewer may leave room for a larger one.", t.Label)
 		}
 	}
 	return caution

@@ -187,3 +187,14 @@ func TestAnOrganiserIsToldOfATableThatWillLeaveModelsWithoutAFigure(t *testing.T
 		}
 	}
 }
+
+// Each member works out the grid, and they must approve the same terms. This can only fail where products are fused: on arm64, or with GOAMD64=v3.
+func TestEveryProcessorFindsTheSameGridForANumber(t *testing.T) {
+	spec, err := specBesideSample(t, "noise = \"off\"\n"+`targets = [{ label = "n", min = -10, max = 100 }]`)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if point := spec.Targets[0].Grid[9]; point != 0 {
+		t.Errorf("the tenth point is %v", point)
+	}
+}

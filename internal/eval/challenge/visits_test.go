@@ -310,3 +310,18 @@ func TestNoGridKeepsTheStepOfTimesFromBeingFound(t *testing.T) {
 		}
 	}
 }
+
+// One time in 50 is known to the day, so a sample of 100 has few of those, or none. The seeds are the four of 40 on which the figure misses its limit.
+func TestTimesBetweenVisitsThatASampleMissesTakeNoCIndexPastItsLimit(t *testing.T) {
+	if bugtest.StillOpen(t, "W252") {
+		return
+	}
+	for _, seed := range []uint64{8, 21, 32, 38} {
+		requireCloseOf(t, rand.New(rand.NewPCG(seed, 2)), study{1.2, 20, func(r *rand.Rand, days float64) float64 {
+			if r.Float64() < 0.02 {
+				return math.Ceil(days)
+			}
+			return 30 * math.Ceil(days/30)
+		}}.withHazard(0.7, 3000), 100, loneSizes)
+	}
+}

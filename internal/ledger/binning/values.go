@@ -10,8 +10,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// This file chooses the rows and the columns of a table whose truth is a time or a number. The organiser's program chooses
-// the rows once, and a team's chooses the columns for each model, so neither has to give the same bits on every machine.
+// This file chooses the rows and the columns of a table whose truth is a time or a number. Each member works out the rows from the
+// challenge's file, so no product that goes into them may be fused with a sum. A team chooses the columns for each model, and those need not have the same bits on every machine.
 // journal/2027-01-04-outcomes.md has the measurements behind each rule.
 
 // Resolution returns the greatest of 1, 0.1, 0.01 and 0.001 of which every value is a multiple, or else 0.
@@ -262,7 +262,7 @@ func sharingIntervals(grid []float32, times, eventTimes []float64) float64 {
 // Their density is the cube root of a sample's, which gives the least squared error (Panter and Dite, 1951).
 // With no sample they are evenly spaced, or closer near a least value of 0, as suits a stay, a cost or a dose.
 func ValueGrid(values []float64, steps int, least, most, resolution float64) []float32 {
-	at := func(share float64) float64 { return least + (most-least)*share }
+	at := func(share float64) float64 { return least + float64((most-least)*share) }
 	switch {
 	case len(values) > 0:
 		at = cubeRootSpacing(slices.Sorted(slices.Values(values)), least, most)
@@ -342,7 +342,7 @@ func cubeRootSpacing(sorted []float64, least, most float64) func(share float64) 
 		weights[i] = weights[i-1] + math.Cbrt(records*width*width)
 	}
 	return func(share float64) float64 {
-		weight := share * weights[len(weights)-1]
+		weight := float64(share * weights[len(weights)-1])
 		i, _ := slices.BinarySearch(weights, weight)
 		if i == 0 {
 			return least

@@ -1528,10 +1528,30 @@ It ends, since each tally from before the lie's end gives one excuse at most. A 
 The other edits ease nothing for an earlier scenario. `spread` is σ where nobody aims, and the only earlier hospital that aims, in *training-through-changes*, is in a challenge with exact counts.
 The conditions of D25, D33 and D42 only add checks, and `consortium_id` has the same lines. *false-deals* and *aimed-noise* were read, and not run again.
 
+### All 85, after most fixes of pass 3
+
+**At commit AD no promise was broken.** It has the changes to consensus, restores on the ledger, the shorter queue and the new default tables. Every scenario ran once with the fresh seed 416130, eleven at a time,
+on 30 cores that other work shared, with a load from 80 to over 240. They saved 7,158 submissions and gave 7,611 scores through 1,913 faults, and all 97 doctored histories were caught.
+
+The longest stall was 5 s. In *several-targets* it was 2 s, against 20 s at commit AC and 3 s at AB. That points to the load of 380 and not to a fix, but neither that load nor that seed was tried again.
+
+An independent reading went through the edits that the new default tables made to `consortium.py`. No limit, timing, load or seed changed.
+
+| edit | verdict |
+| --- | --- |
+| `bins = 64` for two classes, by the first fix of [W43](bugs/W43-bins-on-few-records.md) | Taken out again by its second. Nothing of it is left. |
+| `bins = 64` for a lone number with exact counts, by the fix of [W173](bugs/W173-an-error-on-few-records.md) | **Not needed, and taken out.** Only *time-and-number* has such a challenge, and there the client fits all bins. The setting kept the one scenario that tries D86 off the new default of 100 bins. |
+
+The run of all 85 still had that setting. Without it, *time-and-number* held with seed 416130, in 100 bins, and with seeds 1, 776657 and 937418.
+
+Commit AE has further fixes. There eight scenarios ran without the setting, with the fresh seed 398686, and held. The other 77 have not run on those fixes, and the lists of seeds have not run since commit AB.
+
 ### Every run of pass 3
 
 Commit AB is "Record the last runs of the second pass".
 Commit AC is "Record the run of R160's fix on real members".
+Commit AD is "Merge the record of restores on the ledger".
+Commit AE is "Refuse DuckDB's 33-bit deltas (W380), read pandas' wide footers (R230), stage long narrow row groups (R231), and quote no cell of a bad page (R232)".
 
 | date | commit | seed | scenario | saved | scores | faults | longest stall | result |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -1761,3 +1781,100 @@ Commit AC is "Record the run of R160's fix on real members".
 | 2027-01-05 | AC | 718419 | power-cuts | 130 | 130 | 56 | 3 s | held |
 | 2027-01-05 | AC | 718419 | prying | 41 | 70 | 4 | 2 s | held |
 | 2027-01-05 | AC | 718419 | false-deals | 45 | 45 | 25 | 5 s | held |
+| 2027-01-05 | AD | 416130 | sick-sandboxes | 90 | 90 | 9 | 3 s | held |
+| 2027-01-05 | AD | 416130 | quiet-ledger | 6 | 6 | 31 | 3 s | held |
+| 2027-01-05 | AD | 416130 | calm | 39 | 39 | 0 | 1 s | held |
+| 2027-01-05 | AD | 416130 | sick-hospitals | 91 | 92 | 10 | 1 s | held |
+| 2027-01-05 | AD | 416130 | churn-of-4 | 105 | 128 | 45 | 2 s | held |
+| 2027-01-05 | AD | 416130 | mayhem-of-4 | 112 | 112 | 127 | 2 s | held |
+| 2027-01-05 | AD | 416130 | mayhem-of-7 | 67 | 67 | 162 | 2 s | held |
+| 2027-01-05 | AD | 416130 | churn-of-12 | 57 | 57 | 43 | 4 s | held |
+| 2027-01-05 | AD | 416130 | bad-links | 103 | 103 | 4 | 2 s | held |
+| 2027-01-05 | AD | 416130 | lost-disks | 67 | 67 | 23 | 2 s | held |
+| 2027-01-05 | AD | 416130 | most-disks-lost | 45 | 45 | 14 | 2 s | held |
+| 2027-01-05 | AD | 416130 | outages | 113 | 113 | 10 | 2 s | held |
+| 2027-01-05 | AD | 416130 | lost-disks-of-12 | 29 | 29 | 24 | 2 s | held |
+| 2027-01-05 | AD | 416130 | long-partition | 16 | 16 | 5 | 1 s | held |
+| 2027-01-05 | AD | 416130 | most-disks-old | 37 | 37 | 8 | 2 s | held |
+| 2027-01-05 | AD | 416130 | most-disks-very-old | 83 | 83 | 8 | 2 s | held |
+| 2027-01-05 | AD | 416130 | survivor-hiccups | 85 | 85 | 9 | 2 s | held |
+| 2027-01-05 | AD | 416130 | power-cuts | 100 | 100 | 56 | 2 s | held |
+| 2027-01-05 | AD | 416130 | most-disks-old-of-12 | 70 | 70 | 24 | 2 s | held |
+| 2027-01-05 | AD | 416130 | dying-disks | 146 | 146 | 19 | 3 s | held |
+| 2027-01-05 | AD | 416130 | crashes-in-recovery | 116 | 116 | 49 | 2 s | held |
+| 2027-01-05 | AD | 416130 | full-disks | 128 | 139 | 50 | 3 s | held |
+| 2027-01-05 | AD | 416130 | twins-from-the-start | 103 | 103 | 10 | 1 s | held |
+| 2027-01-05 | AD | 416130 | twins | 130 | 130 | 10 | 2 s | held |
+| 2027-01-05 | AD | 416130 | tight-budget | 80 | 107 | 1 | 0 s | held |
+| 2027-01-05 | AD | 416130 | latecomers | 27 | 40 | 13 | 1 s | held |
+| 2027-01-05 | AD | 416130 | gone-for-good | 42 | 51 | 12 | 0 s | held |
+| 2027-01-05 | AD | 416130 | twins-that-fall-silent | 184 | 184 | 4 | 3 s | held |
+| 2027-01-05 | AD | 416130 | long-absence | 188 | 188 | 2 | 5 s | held |
+| 2027-01-05 | AD | 416130 | large-models | 17 | 17 | 17 | 2 s | held |
+| 2027-01-05 | AD | 416130 | dropouts | 60 | 114 | 18 | 1 s | held |
+| 2027-01-05 | AD | 416130 | burst | 288 | 288 | 21 | 2 s | held |
+| 2027-01-05 | AD | 416130 | quota-race | 60 | 60 | 5 | 3 s | held |
+| 2027-01-05 | AD | 416130 | new-key | 20 | 20 | 1 | 1 s | held |
+| 2027-01-05 | AD | 416130 | low-threshold | 4 | 8 | 1 | 0 s | held |
+| 2027-01-05 | AD | 416130 | backlog | 2060 | 2060 | 18 | 3 s | held |
+| 2027-01-05 | AD | 416130 | awkward-final | 15 | 18 | 24 | 0 s | held |
+| 2027-01-05 | AD | 416130 | close-in-an-outage | 13 | 19 | 7 | 0 s | held |
+| 2027-01-05 | AD | 416130 | replace-of-4 | 45 | 45 | 14 | 3 s | held |
+| 2027-01-05 | AD | 416130 | newcomer-never-comes | 21 | 21 | 9 | 3 s | held |
+| 2027-01-05 | AD | 416130 | final | 54 | 76 | 48 | 2 s | held |
+| 2027-01-05 | AD | 416130 | replace-of-12 | 21 | 21 | 32 | 3 s | held |
+| 2027-01-05 | AD | 416130 | motions | 21 | 20 | 16 | 1 s | held |
+| 2027-01-05 | AD | 416130 | resharing-of-4 | 160 | 160 | 53 | 4 s | held |
+| 2027-01-05 | AD | 416130 | resharing-of-7 | 85 | 85 | 78 | 5 s | held |
+| 2027-01-05 | AD | 416130 | images | 35 | 39 | 9 | 1 s | held |
+| 2027-01-05 | AD | 416130 | lying-member | 45 | 45 | 1 | 1 s | held |
+| 2027-01-05 | AD | 416130 | handover-at-the-close | 41 | 72 | 8 | 1 s | held |
+| 2027-01-05 | AD | 416130 | two-sets-under-one-key | 29 | 29 | 2 | 0 s | held |
+| 2027-01-05 | AD | 416130 | lying-members-of-7 | 45 | 45 | 2 | 1 s | held |
+| 2027-01-05 | AD | 416130 | swapped-records | 32 | 42 | 12 | 1 s | held |
+| 2027-01-05 | AD | 416130 | lying-hospitals | 33 | 64 | 4 | 0 s | held |
+| 2027-01-05 | AD | 416130 | two-handovers | 80 | 93 | 55 | 2 s | held |
+| 2027-01-05 | AD | 416130 | hostile-models | 43 | 43 | 5 | 0 s | held |
+| 2027-01-05 | AD | 416130 | time-and-number | 24 | 24 | 6 | 1 s | held |
+| 2027-01-05 | AD | 416130 | revoked-under-noise | 74 | 74 | 13 | 0 s | held |
+| 2027-01-05 | AD | 416130 | a-day-behind | 4 | 4 | 2 | 1 s | held |
+| 2027-01-05 | AD | 416130 | revoked-before-a-final | 48 | 56 | 22 | 0 s | held |
+| 2027-01-05 | AD | 416130 | same-records | 54 | 74 | 3 | 0 s | held |
+| 2027-01-05 | AD | 416130 | forged-proofs | 24 | 34 | 32 | 0 s | held |
+| 2027-01-05 | AD | 416130 | lies-in-consensus-of-7 | 28 | 28 | 19 | 2 s | held |
+| 2027-01-05 | AD | 416130 | slow-at-the-close | 18 | 18 | 4 | 1 s | held |
+| 2027-01-05 | AD | 416130 | lies-in-consensus | 78 | 78 | 10 | 1 s | held |
+| 2027-01-05 | AD | 416130 | several-targets | 27 | 39 | 25 | 2 s | held |
+| 2027-01-05 | AD | 416130 | midnight | 116 | 116 | 12 | 3 s | held |
+| 2027-01-05 | AD | 416130 | training-budgets | 1 | 1 | 63 | 2 s | held |
+| 2027-01-05 | AD | 416130 | stepped-clock | 25 | 25 | 1 | 1 s | held |
+| 2027-01-05 | AD | 416130 | wrong-clocks | 92 | 100 | 51 | 3 s | held |
+| 2027-01-05 | AD | 416130 | wrong-clocks-of-7 | 51 | 59 | 56 | 3 s | held |
+| 2027-01-05 | AD | 416130 | a-fork | 9 | 9 | 20 | 1 s | held |
+| 2027-01-05 | AD | 416130 | wrong-clocks-years-on | 95 | 103 | 47 | 3 s | held |
+| 2027-01-05 | AD | 416130 | prying | 8 | 9 | 4 | 1 s | held |
+| 2027-01-05 | AD | 416130 | uneven-subgroups | 46 | 73 | 55 | 1 s | held |
+| 2027-01-05 | AD | 416130 | training-with-dropouts | 14 | 20 | 38 | 1 s | held |
+| 2027-01-05 | AD | 416130 | damaged-disks | 37 | 37 | 9 | 1 s | held |
+| 2027-01-05 | AD | 416130 | flood | 12 | 12 | 9 | 1 s | held |
+| 2027-01-05 | AD | 416130 | approvals | 18 | 18 | 16 | 1 s | held |
+| 2027-01-05 | AD | 416130 | own-results | 9 | 12 | 2 | 0 s | held |
+| 2027-01-05 | AD | 416130 | training-through-changes | 4 | 4 | 23 | 0 s | held |
+| 2027-01-05 | AD | 416130 | self-test | 38 | 58 | 3 | 1 s | held |
+| 2027-01-05 | AD | 416130 | false-deals | 26 | 26 | 25 | 4 s | held |
+| 2027-01-05 | AD | 416130 | aimed-noise | 70 | 70 | 28 | 0 s | held |
+| 2027-01-05 | AD | 416130 | reformed-forger | 149 | 201 | 1 | 5 s | held |
+| 2027-01-05 | AD | 416130 | rotten-ledger | 137 | 137 | 28 | 2 s | held |
+| 2027-01-05 | AD | 416130 | all-at-once | 36 | 45 | 44 | 1 s | held |
+| 2027-01-05 | AD | 416130 | time-and-number, without `bins = 64` | 24 | 24 | 6 | 2 s | held |
+| 2027-01-05 | AD | 1 | time-and-number, without `bins = 64` | 24 | 24 | 8 | 3 s | held |
+| 2027-01-05 | AD | 776657 | time-and-number, without `bins = 64` | 24 | 24 | 9 | 2 s | held |
+| 2027-01-05 | AD | 937418 | time-and-number, without `bins = 64` | 24 | 24 | 18 | 2 s | held |
+| 2027-01-05 | AE | 398686 | time-and-number | 24 | 24 | 16 | 3 s | held |
+| 2027-01-05 | AE | 398686 | hostile-models | 58 | 58 | 5 | 3 s | held |
+| 2027-01-05 | AE | 398686 | large-models | 26 | 26 | 16 | 4 s | held |
+| 2027-01-05 | AE | 398686 | same-records | 54 | 75 | 3 | 1 s | held |
+| 2027-01-05 | AE | 398686 | burst | 288 | 288 | 26 | 3 s | held |
+| 2027-01-05 | AE | 398686 | backlog | 2060 | 2060 | 15 | 2 s | held |
+| 2027-01-05 | AE | 398686 | mayhem-of-4 | 105 | 105 | 129 | 1 s | held |
+| 2027-01-05 | AE | 398686 | several-targets | 38 | 51 | 29 | 2 s | held |

@@ -35,7 +35,7 @@ The cases of `TestHeapsThatHaveNoRowTakeNoErrorPastItsLimit` and `TestTenthsHalf
 Tests that changed: `TestChosenTablesLoseLittle` and `make test-outcomes` ask for their errors in the new default table, and in that of 64 for all but the RMSE of two real models, which must be within the limit all the same.
 `board.TestAWildModelTakesNoRankFromAUsefulOne` takes both tables, and asks for no rank on 100 records in 64 bins.
 `TestEachKindOfTargetAgreesWithItsReferenceLibrary` compares the table's own errors, which on 5 records in 32 bins are now left out, as is the MAE on 200. It then compares the published ones on each record 20 times over. `target.TestRefusedTargets` and `challenge.TestDefaultTablesAreAsFineAsAScoreHasRoomFor` have the new sizes.
-The outside check gives its lone number the 64 bins that it had.
+The outside check takes the new default for its lone number.
 
 ## Cost
 A lone number's report has up to 10,000 counts, where it had 4,096. The ledger's rules admit up to 128 bins for it. Other tables cannot grow, and lose figures. These are the shares of the errors that are given at an R² under 0.7, before and after, on a part of those seeds:

@@ -89,4 +89,9 @@ The rule reads no clock and no map, and a liar's notes take one place in the sta
 Each test that changed was held against its earlier text, and none requires less. Cases that went were about fields that are gone. Those of P136 and P140 now begin with the restore on the ledger, so they say nothing of a witness that is lost before then;
 P210's test and the fourth run above do. None of these runs was under load, and none pruned the ledger.
 
-In P150's case, which is against the guide's order, the three members on older backups voted again at heights that the newer one held, and went on record as liars. They did so with the earlier design too. That was not pursued.
+In P150's case, which is against the guide's order, the three members on older backups voted again at heights that the newer one held, and went on record as liars. They did so with the earlier design too.
+
+## A third reading (pass 3)
+
+That record is [L200](bugs/L200-a-late-backup-accuses-the-others.md), and its runs showed [L202](bugs/L202-a-fork-while-catching-up.md). After a true fork it remains, as [L201](bugs/L201-on-record-after-a-fork.md).
+Attacks on the fixes of P210 and P211, under load and after pruning, found nothing: their files have the runs. None had over seven members, a handover, or a liar in consensus.

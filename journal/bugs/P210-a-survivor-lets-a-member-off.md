@@ -24,3 +24,15 @@ To go by the peer's height alone was worked through. The lost history can be lon
 
 ## Attempts to break the fix
 On real nodes, a member was replaced while notes were unsettled, and the newcomer was still let off its own.
+
+Another reading found no way to make a restore up with it. A peer is passed over only when a note is to be settled, and not when one is made, and within f faults no honest member has one.
+A member first reaches the newest block that its peers prove, so a faster peer counts. One that stores a block in the middle of its answer is passed over until the next second.
+These ran on real nodes, while three callers posted entries without a pause, and are not kept:
+
+| run | what was seen |
+| --- | --- |
+| Of seven, one is dead, and three others lose their disks in turn. Twice. | No note, and no restore. |
+| Then five start on copies, with two dead. | All had settled within 7 s of the first answer, on one record. |
+| Of four, one loses its disk beside a liar that says it is on a copy, or claims a huge height, or shows a false block. | No note, and no restore. |
+| The same with a third member paused at that start, which is more than f, so that the member is alone with a note. | It was let off within 1.5 s of that member's return, and no restore was recorded. |
+| Both again past height 1,700, with the blocks before 1,250 pruned, and so from a snapshot. | The same. |

@@ -24,3 +24,7 @@ To move the note whenever the ledger is ahead of the clocks was worked through. 
 ## Attempts to break the fix
 On real nodes, restores with all clocks an hour behind, and with one behind and a member dead, were each noted once, at the backups' height.
 By reading, the note is still too low if the clocks are behind both backups' last blocks, and the newer one's by under 10 s. It is then low by the blocks of those seconds.
+
+Another reading found no way for f liars to keep a note moving. They cannot hold the members' latest time back, nor add to a median that honest votes agree on. Under load, four real members were restored
+with three clocks 90 s behind and one two hours ahead. Each made one note, all had settled within 3 s, and a lost disk after that made none.
+With right clocks, five of seven that were killed under load and restored each moved their note once, in one run of two, and then settled. By reading, a block was in its votes at the kill.

@@ -4,9 +4,23 @@ import (
 	"errors"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 )
+
+// awaitRest waits until the ledger has made no block for a while. A quorum on backups from the middle of a round
+// ends that round at once, and so forks the ledger before any newer folder can come.
+func (c *cluster) awaitRest() {
+	for height := uint64(0); ; time.Sleep(watchFor) {
+		view, err := c.Client.Consortium(c.ctx)
+		ok(c.t, err)
+		if view.At().Height == height {
+			return
+		}
+		height = view.At().Height
+	}
+}
 
 // Three members go back to backups from before two scores. Member 3 and a hospital go back to between the two, and member 3 starts last.
 func TestARestoreReachesANewerBackupThatStartsLate(t *testing.T) {
@@ -15,6 +29,7 @@ func TestARestoreReachesANewerBackupThatStartsLate(t *testing.T) {
 	older, newer, hospital := c.Members[:3], c.Members[3], c.Hospitals[0]
 	backUp := func(nodes ...*local.Node) {
 		each(c.Members, c.awaitReady)
+		c.awaitRest()
 		each(nodes, (*local.Node).Stop)
 		for _, n := range nodes {
 			ok(t, os.CopyFS(n.Data()+"-backup", os.DirFS(n.Data())))

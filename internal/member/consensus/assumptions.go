@@ -27,7 +27,7 @@ import (
 //  6. With its experimental adaptive sync, consensus starts at once and takes decided blocks from us, so
 //     every reactor but the one named CONSENSUS can be removed (settings.go, decided.go).
 //     TestADecidedBlockIsTakenHoweverItsProposerEncodedIt
-//  7. It holds its state's lock while it asks for a vote, and lets the signer set that vote's time (stamp.go).
+//  7. It holds its state's lock while it asks for a vote, and lets the signer set that vote's time (stamp.go, restored.go).
 //     TestWildClocksNeitherStopTheLedgerNorMoveItsTime
 //  8. A proposal and a decided block with one hash have the same time, proposer and transactions (ahead.go).
 //     TestAnEarlyRunServesOnlyTheBlockThatItRan

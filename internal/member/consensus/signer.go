@@ -41,6 +41,8 @@ type Signer struct {
 	// This member may have decided that block alone, on a liar's precommit, so the others may still need its votes for it.
 	begun int64
 	cast  func(*types.Vote) // hands consensus a vote that it did not ask for, without waiting
+	// afterDecision is [isAfterDecision], and only for a vote that CometBFT is asking for.
+	afterDecision func(*cmtproto.Vote) bool
 
 	shown []lockProof // which nothing has checked; once consensus has started, they belong to its goroutine
 
@@ -48,6 +50,7 @@ type Signer struct {
 	last        memory
 	lock        *lock
 	lost        []types.BlockID // which no voter holds: see [Node.EndLostLock]
+	restored    bool            // see [Signer.Restored]
 	withholding bool
 	withheld    []cmtproto.Vote // the last that consensus asked for meanwhile
 }
@@ -183,6 +186,9 @@ func (s *Signer) SignProposal(chain string, proposal *cmtproto.Proposal) (err er
 func (s *Signer) SignVote(chain string, vote *cmtproto.Vote) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.restored && s.afterDecision != nil && s.afterDecision(vote) {
+		return errSpent
+	}
 	if s.withholding {
 		s.withhold(*vote)
 		return errSpent

@@ -14,6 +14,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/member/clock"
 	"github.com/tallyboard/tallyboard/internal/member/consensus"
+	"github.com/tallyboard/tallyboard/internal/member/mesh"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -111,6 +112,9 @@ func (r *Recovery) suspectRestore(answers []*wire.LastVotes) error {
 	}
 	d := &r.disaster
 	d.suspected = r.tooFewOriginals(answers)
+	if d.suspected {
+		r.Signer.Restored()
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.copied || r.Dir == "" || !r.missedFounding(r.startHeight) {
@@ -216,6 +220,16 @@ func (r *Recovery) KeepOriginal(ctx context.Context) {
 
 // SettleRestore sees this member's note onto the ledger, if it has one. It is for a member that has caught up.
 func (r *Recovery) SettleRestore(ctx context.Context) {
+	if r.ownNote() == nil {
+		return
+	}
+	var watchers sync.WaitGroup
+	defer watchers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for _, source := range r.sources() {
+		watchers.Go(func() { r.awaitLateFolder(ctx, source) })
+	}
 	for note := r.ownNote(); note != nil && wait.For(ctx, restoreRound); note = r.ownNote() {
 		settled, err := r.settle(ctx, note)
 		if settled && err == nil {
@@ -224,6 +238,15 @@ func (r *Recovery) SettleRestore(ctx context.Context) {
 		if err != nil && ctx.Err() == nil {
 			r.Fail(err)
 		}
+	}
+}
+
+// awaitLateFolder goes by a peer's newest block as soon as that peer answers. Consensus would bring a newer folder's blocks one by one,
+// and the work that they hold could make a quorum decide another block before it had the last of them.
+func (r *Recovery) awaitLateFolder(ctx context.Context, source mesh.Source) {
+	if _, err := r.lastVotesFrom(ctx, source); err == nil {
+		r.Signer.Spend(r.proved())
+		r.Replica.Expect(r.proved())
 	}
 }
 

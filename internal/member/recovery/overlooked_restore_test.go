@@ -105,6 +105,20 @@ func TestANoteFollowsBlocksFromBeforeTheStart(t *testing.T) {
 	})
 }
 
+// Member 3 comes late with a newer backup, and the others have run none of its blocks yet.
+func TestARestoredMemberSignsNothingBelowALateFoldersNewestBlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := withChallenge(4)
+		newer := laterBlock(t, c.Clone())
+		s := runOn(t, c, false, "cc-")
+		s.peers.Answer(3, newer)
+		time.Sleep(restoreRound / 4)
+		if s.prevote(newer.Height) != nil || s.prevote(newer.Height+1) == nil {
+			t.Error("it must sign nothing up to that block, and go on after it")
+		}
+	})
+}
+
 // All clocks are an hour behind the backups. Blocks that they decide are a millisecond apart, and those of a newer backup are not.
 func TestANoteFollowsANewerBackupWhileTheClocksAreBehind(t *testing.T) {
 	for name, apartMs := range map[string]int64{"new blocks": 1, "a newer backup": lt.StepMs} {

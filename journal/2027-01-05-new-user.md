@@ -123,3 +123,12 @@ Each changed test was run in its first form. None came from the reports of known
 A third reading, in pass 3, ran those tests in their first form again. Exactly these seven fail, each for a figure that is left out, and each still holds to its limit the figures that it did. It corrected three cells of the table.
 Its search found no family of studies that the last changes made worse. It found [W252](bugs/W252-only-some-times-are-of-visits.md) larger than was said, and [W410](bugs/W410-a-grid-that-followed-the-processor.md).
 Real linear models had records added as `submit` adds them, and none of their C-indexes was wrong with exact counts. Trees had bins from the sample alone. It started no nodes.
+
+## Heaps of equal risks, in pass 3
+
+An attack on the fixes of W340 to W344 fitted 21 single models and 40 soft votes on public samples of seven real tables, though not each on every table. It ran them through the Python package and `model check`,
+with the program from before those fixes and after, and held the figures on other records against scikit-learn's. Only a few went through hospitals. With noise, it judged the bins, and drew no noise.
+Nearest neighbours and isotonic calibration are not admitted, and naive Bayes is not proved, so those had no figure. It tried only two classes and one target.
+
+It found [W400](bugs/W400-a-moved-heap-had-another-risk.md), [W401](bugs/W401-a-sixth-of-the-records-tied.md) and [W402](bugs/W402-the-integer-model-merged-bins.md), and had the fix of [W291](bugs/W291-a-soft-vote-of-two.md) undone.
+With the bins for noise, one forest's AUROC was 0.0023 off before and after, which is [W31](bugs/W31-bins-with-noise.md).

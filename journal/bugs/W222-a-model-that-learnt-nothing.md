@@ -42,3 +42,5 @@ Its author's are the random weights above.
 
 A hostile reading found that a factor could take every risk to 0 or 1 ([W341](W341-multiplied-logits-tie-every-risk.md)), so a model with a large bias gets none. With thresholds from 0.02 to 0.45, no job got a factor.
 By reading, `train` and `verify` write the file with the same code. The tests that changed are as strict: the first has the same model and no mark, and the others differ only in a type.
+
+A second reading held the files' risks against the documents, and found nothing ([W341](W341-multiplied-logits-tie-every-risk.md)).

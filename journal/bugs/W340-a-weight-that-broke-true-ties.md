@@ -24,3 +24,5 @@ Nothing. A regression that is steep enough to reach 0 and 1 is still taken for a
 
 ## Attempts to break the fix
 Its author's: 20 votes, under both kinds of challenge. Each that was taken without W291's fix is taken now, and proved if it was.
+
+W291's fix has since been undone, and this one with it, so no vote's weights are changed. The tests stay, and pass.

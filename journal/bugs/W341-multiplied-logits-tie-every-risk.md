@@ -25,3 +25,6 @@ A limit on the factor alone was not built: even 2 would take a learnt risk of 0.
 ## Attempts to break the fix
 Its author's. 30 of 432 such jobs still get a factor. In 28, the integer model's AUROC is within 0.002 of that of the file without one.
 In the other two it is within 0.004. Their learnt risks all lie within 0.00002 of one half, where a `float32` ties many of them.
+
+A hostile reading exported 300 logistic regressions with small random weights, at thresholds of 0.1, 0.3 and 0.5, and 37 got a factor. On 500 records each, the file's risk was within 6e-8 of
+the learnt logit multiplied about the threshold, as the documents say. No logit was over 0.51 from the threshold's. It found nothing, and tried no networks and no more than two classes.

@@ -22,3 +22,5 @@ Nothing. Widening still adds to a file's cost, as W243 records, which matters if
 
 ## Attempts to break the fix
 Its author's: the networks above and three smaller ones are proved. A file for several targets was not tried at this size.
+
+A second reading of the change found nothing. It ran no more networks.

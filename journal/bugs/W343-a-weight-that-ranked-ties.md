@@ -23,3 +23,6 @@ Nothing. Leaving out the weight for such a vote would score it, but then `to_onn
 
 ## Attempts to break the fix
 Its author's. The sixth of those votes, and three with an ordinary regression, were published within their limits.
+
+A hostile reading found that the check stopped five votes on flchain and the Rotterdam table whose figures had been within their limits. [W291](W291-a-soft-vote-of-two.md)'s fix was undone, and this check with it.
+The test is now `test_a_vote_with_a_very_steep_curve_is_scored_as_it_predicts`. It is stricter: it no longer accepts a refusal.

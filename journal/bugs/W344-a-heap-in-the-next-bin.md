@@ -14,7 +14,7 @@ so hospitals counted those records in a later bin, where average precision takes
 A bin is also marked as tied if most of the records that the integer model puts there have one risk in both models, and the file would put them in another bin. No edge changes, and no rule of the ledger.
 
 ## Tests
-`test_a_vote_with_a_very_steep_curve_is_stopped_or_right`, in `python/tests/test_tables.py`, was seen to fail without the fix where unproved models are admitted too.
+`test_a_vote_with_a_very_steep_curve_is_scored_as_it_predicts`, in `python/tests/test_tables.py`, was seen to fail without the fix where unproved models are admitted too.
 `binning.TestABinToWhichTheIntegerModelMovesAHeapIsTied` holds what must not be marked.
 
 ## Cost
@@ -25,3 +25,7 @@ Nothing. Fitting the edges to the integer model was not built, since they would 
 
 ## Attempts to break the fix
 Its author's. All six such votes were then published within 0.0004 in AUROC and 0.0002 in average precision.
+
+A hostile reading held trees, forests, boosting, calibrations, regressions, networks and votes against scikit-learn on seven real tables, before and after, with the bins for exact counts and for noise.
+No model that had been within its limits left them. Calibrated trees that had been stopped were now scored rightly. But the marked bin kept a risk that was not the heap's ([W400](W400-a-moved-heap-had-another-risk.md)),
+and one vote that the old error had stopped by chance was now published wrongly ([W401](W401-a-sixth-of-the-records-tied.md)). Both are fixed.

@@ -34,3 +34,5 @@ Letting labels excuse only linear models and naive Bayes still let the logistic 
 ## Attempts to break the fix
 Fifteen ordinary models were run on scikit-learn's table of breast cancer, where risks near 0 and 1 are common, with either class as the positive one. Every published figure was within its limit,
 and only a logistic regression with a tenth of the default penalty was refused for its ties.
+
+The first limit has since been lowered to 2% ([W401](W401-a-sixth-of-the-records-tied.md)).

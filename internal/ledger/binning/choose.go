@@ -109,6 +109,7 @@ func ChooseAllOn(spec *wire.ChallengeSpec, predictions []float32, rows []int) *w
 
 // MarkMovedTies also marks as tied each bin to which the integer model moves records that both it and the file tie. Its curves stop just short of 0 and 1,
 // so a heap of risks can lie in another bin than it was fitted to. Both lists are of the same records, as for [ChooseAll].
+// The heap's risk then stands for that bin, which may be wide, and was fitted to no record.
 func MarkMovedTies(spec *wire.ChallengeSpec, bins *wire.Bins, own, scored []float32) {
 	if isWaived(bins) {
 		return
@@ -128,6 +129,9 @@ func MarkMovedTies(spec *wire.ChallengeSpec, bins *wire.Bins, own, scored []floa
 		for risks, count := range heaps {
 			if bin := binOf(risks[1]); bin != binOf(risks[0]) && isTied(count, records[bin]) {
 				bins.Tied = append(bins.Tied, uint32(first+bin))
+				if low, high := bounds(edges, bin); risks[1] > low {
+					bins.Risks[first+bin] = inside(float64(risks[1]), low, high)
+				}
 			}
 		}
 		first += table.Columns

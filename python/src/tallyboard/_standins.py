@@ -17,8 +17,6 @@ from tallyboard.errors import ConversionError
 _LINEAR = ("CoxPHSurvivalAnalysis", "CoxnetSurvivalAnalysis", "ComponentwiseGradientBoostingSurvivalAnalysis")
 _GENERALISED = ("PoissonRegressor", "GammaRegressor", "TweedieRegressor")
 _LOG_LINK = ("count:poisson", "reg:gamma", "reg:tweedie", "survival:cox", "survival:aft")
-_MEANS = ("RandomForestClassifier", "ExtraTreesClassifier", "BaggingClassifier", "VotingClassifier")
-_CURVES = ("Logistic", "MLP", "Calibrated", "AdaBoost", "Gradient", "XGB", "LGBM", "CatBoost")
 
 
 def library(thing: Any) -> str:
@@ -70,39 +68,6 @@ def simplify(model: Any) -> None:
     for each in getattr(last, "calibrated_classifiers_", []):
         if type(each.estimator).__name__ == "FrozenEstimator":
             each.estimator = each.estimator.estimator
-
-
-def break_ties(model: Any) -> bool:
-    """Gives trees 1/512 more weight in a soft vote with a curve, on two classes. The model must be a copy.
-
-    Where the members are sure and disagree, the risk is a hair from one half, and rounding would decide the class.
-    A curve is never quite as sure as a tree, so the trees win there in the library too. No risk moves by over 0.0005.
-    Without a curve the library's ties are exact, and must stay ties. It returns whether it changed anything.
-    """
-    vote = last_step(model)
-    if type(vote).__name__ != "VotingClassifier" or vote.voting != "soft" or len(vote.classes_) != 2:
-        return False
-    members = [_averaged(vote.named_estimators_[name]) for name, _ in vote.estimators]
-    weights = np.ones(len(members)) if vote.weights is None else np.asarray(vote.weights, float)
-    are_trees = [all(hasattr(each, "tree_") for each in member) for member in members]
-    have_curves = [any(map(_is_a_curve, member)) for member in members]
-    if not weights[are_trees].any() or not weights[have_curves].any():
-        return False
-    vote.weights = weights * np.where(are_trees, 1 + 1 / 512, 1)
-    return True
-
-
-def _averaged(model: Any) -> list[Any]:
-    """Returns the models whose mean it is, or else only it, without their first steps and searches."""
-    last = last_step(without_searches(model))
-    if type(last).__name__ not in _MEANS:
-        return [last]
-    return [each for member in last.estimators_ for each in _averaged(member)]
-
-
-def _is_a_curve(model: Any) -> bool:
-    """Whether its risk is the logistic function of some score."""
-    return type(model).__name__.startswith(_CURVES) or getattr(model, "loss", None) == "log_loss"
 
 
 def one_for_each_target(model: Any) -> list[Any]:

@@ -1546,12 +1546,18 @@ The run of all 85 still had that setting. Without it, *time-and-number* held wit
 
 Commit AE has further fixes. There eight scenarios ran without the setting, with the fresh seed 398686, and held. The other 77 have not run on those fixes, and the lists of seeds have not run since commit AB.
 
+### The scenarios that lose disks, after L200 and L202, in pass 3
+
+At commit AF six scenarios ran once with each of the seeds 1, 7 and 4242, fifteen at a time on shared cores, and all 18 held. The longest stall was 5 s. No other scenario ran.
+They did not show [L210](bugs/L210-a-fork-of-one-block.md), which takes backups from just as a block is due, and a newer folder that starts late.
+
 ### Every run of pass 3
 
 Commit AB is "Record the last runs of the second pass".
 Commit AC is "Record the run of R160's fix on real members".
 Commit AD is "Merge the record of restores on the ledger".
 Commit AE is "Refuse DuckDB's 33-bit deltas (W380), read pandas' wide footers (R230), stage long narrow row groups (R231), and quote no cell of a bad page (R232)".
+Commit AF is "Keep restored members off the record, and from forking, when a newer backup starts late (L200, L202); record L201 and attempts on P210 and P211".
 
 | date | commit | seed | scenario | saved | scores | faults | longest stall | result |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -1878,3 +1884,21 @@ Commit AE is "Refuse DuckDB's 33-bit deltas (W380), read pandas' wide footers (R
 | 2027-01-05 | AE | 398686 | backlog | 2060 | 2060 | 15 | 2 s | held |
 | 2027-01-05 | AE | 398686 | mayhem-of-4 | 105 | 105 | 129 | 1 s | held |
 | 2027-01-05 | AE | 398686 | several-targets | 38 | 51 | 29 | 2 s | held |
+| 2027-01-05 | AF | 1 | most-disks-old | 40 | 40 | 8 | 2 s | held |
+| 2027-01-05 | AF | 1 | most-disks-lost | 45 | 45 | 14 | 3 s | held |
+| 2027-01-05 | AF | 1 | most-disks-very-old | 72 | 72 | 8 | 2 s | held |
+| 2027-01-05 | AF | 1 | survivor-hiccups | 78 | 78 | 9 | 4 s | held |
+| 2027-01-05 | AF | 1 | most-disks-old-of-12 | 70 | 70 | 24 | 3 s | held |
+| 2027-01-05 | AF | 1 | a-fork | 9 | 9 | 20 | 1 s | held |
+| 2027-01-05 | AF | 7 | most-disks-old | 45 | 45 | 8 | 2 s | held |
+| 2027-01-05 | AF | 7 | most-disks-lost | 45 | 45 | 14 | 3 s | held |
+| 2027-01-05 | AF | 7 | most-disks-very-old | 84 | 84 | 8 | 4 s | held |
+| 2027-01-05 | AF | 7 | survivor-hiccups | 86 | 86 | 9 | 4 s | held |
+| 2027-01-05 | AF | 7 | most-disks-old-of-12 | 82 | 82 | 24 | 3 s | held |
+| 2027-01-05 | AF | 7 | a-fork | 9 | 9 | 20 | 1 s | held |
+| 2027-01-05 | AF | 4242 | most-disks-old | 42 | 42 | 8 | 3 s | held |
+| 2027-01-05 | AF | 4242 | most-disks-lost | 45 | 45 | 14 | 1 s | held |
+| 2027-01-05 | AF | 4242 | most-disks-very-old | 78 | 78 | 8 | 4 s | held |
+| 2027-01-05 | AF | 4242 | survivor-hiccups | 81 | 81 | 9 | 2 s | held |
+| 2027-01-05 | AF | 4242 | most-disks-old-of-12 | 76 | 76 | 24 | 5 s | held |
+| 2027-01-05 | AF | 4242 | a-fork | 9 | 9 | 20 | 1 s | held |

@@ -26,4 +26,8 @@ To withhold that precommit after every start was worked through, and not built. 
 
 ## Attempts to break the fix
 With this fix alone, P150's order ran eight times on real nodes. Six had nobody on record. One forked at once, which is [L201](L201-on-record-after-a-fork.md)'s case, and one showed L202. With both fixes, 18 runs of 18 had no fork and nobody on record.
-`e2e.TestTwinsAreExposedAndChangeNoScore` and `e2e.TestARestoreGoesOnThoughTheSurvivorHeardVotesForABlockThatIsLost` passed. No other reader has tried to break it yet.
+`e2e.TestTwinsAreExposedAndChangeNoScore` and `e2e.TestARestoreGoesOnThoughTheSurvivorHeardVotesForABlockThatIsLost` passed.
+
+A hostile reading found no halt. The withheld precommit matters where a liar shows a quorum's precommits only to the restored member, as in [L151](L151-a-block-withheld-from-one-member.md), since the others then lack a third.
+`consensus.TestARestoredMembersSilenceAfterADecisionStopsNobody` tries that, and the ledger went on in ten cases of ten. The vote to skip a round does not pass through this rule.
+By reading, a start within f faults switches it on only if honest peers take over 3 s to answer, and then nothing depends on that precommit either. The test of twins passed again.

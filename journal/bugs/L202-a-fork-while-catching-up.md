@@ -29,4 +29,10 @@ To keep silent while any peer claims to be ahead was worked through. One liar co
 
 ## Attempts to break the fix
 See L200 for the runs. A gap of up to a fifth of a second and one answer remains, and a quorum that has work before the newer folder starts forks at once. Only the guide's order rules those out.
-By reading, a liar gains nothing: it could show the same proof at a start, or after a claim. No other reader has tried to break it yet.
+By reading, a liar gains nothing: it could show the same proof at a start, or after a claim.
+
+A hostile reading agreed, since a claim needs no proof and can come at any moment. A member with no note runs none of this. Six scenarios of the outside check held with three seeds each.
+The halt under Cost showed on real nodes in two runs of three, and is now open as [L210](L210-a-fork-of-one-block.md). This fix only widens it by two blocks, and the guide's way out worked,
+whereas the bug left a running member's history behind. So the fix stays.
+
+The same reading checked the changed test. It requires the same of the same faults, and passed. But its wait does keep it clear of that halt, which is the product's, so L210 has a test of its own.

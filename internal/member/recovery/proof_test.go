@@ -11,6 +11,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/member/consensus"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -131,5 +132,20 @@ func TestASnapshotFromOneMemberNeedsTheSignaturesOfMoreThanF(t *testing.T) {
 		if s.isCertified(first) {
 			t.Errorf("it took %s", name)
 		}
+	}
+}
+
+// The backups were taken as a block was due, so the members decided that one anew. Its time is that of the votes in the backups.
+func TestAForkOfOneBlockIsNotStoppedByTheHistoryThatItLeft(t *testing.T) {
+	if bugtest.StillOpen(t, "L210") {
+		return
+	}
+	c := lt.New(4)
+	lost := survivor(t, c, 10)
+	c.BlockAt(c.At.TimeMs+1, 0)
+	s := newStart(t, decided(t, c), t.TempDir())
+	lt.Must(0, s.hearFrom(lost, &wire.LastVotes{Height: c.At.Height}))
+	if s.prevote(c.At.Height+1) == nil {
+		t.Error("it waits for a history that it can never run")
 	}
 }

@@ -31,3 +31,4 @@ With this fix alone, P150's order ran eight times on real nodes. Six had nobody 
 A hostile reading found no halt. The withheld precommit matters where a liar shows a quorum's precommits only to the restored member, as in [L151](L151-a-block-withheld-from-one-member.md), since the others then lack a third.
 `consensus.TestARestoredMembersSilenceAfterADecisionStopsNobody` tries that, and the ledger went on in ten cases of ten. The vote to skip a round does not pass through this rule.
 By reading, a start within f faults switches it on only if honest peers take over 3 s to answer, and then nothing depends on that precommit either. The test of twins passed again.
+With the rule forced on in every member, 46 of the package's tests of locks, lost blocks, liars and restarts passed, three of them as the open bugs that they mark. Two that wait for this very precommit were left out.

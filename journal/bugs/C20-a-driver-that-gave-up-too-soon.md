@@ -1,0 +1,25 @@
+# C20: the driver of mixed worlds could call a ledger stuck before it had offered a decryption
+
+**Status:** fixed in pass 3
+
+## How it showed
+Of 3,000 fresh worlds at 0ea0b0e, that of seed 308165231141 ended with a sealed tally that was not published.
+
+## Cause
+The test was wrong. Its members offer each decryption in three turns of five, and it took ten turns with no change for rest. A trace of its draws showed that they had withheld this one in all twelve turns since the seal.
+So the rules had refused nothing. The fixed seeds of `make test` cannot fail in this way unless their draws move.
+
+## Fix
+A turn in which chance withheld a decryption does not count towards rest. No draw has changed, and a decryption that is offered in ten turns and not taken fails the world, as before.
+
+## Tests
+That seed is now pinned in `mixed.TestEveryFeatureTogether`. It failed before the change, and passes with it.
+
+## Cost
+None.
+
+## What was tried and failed
+Nothing.
+
+## Attempts to break the fix
+None yet.

@@ -1,6 +1,6 @@
 # W252: if only some times are those of visits, a C-index can pass its limit
 
-**Status:** open. If some of a study's times are heaped on visits and the others are known to the day, a C-index can be from 0.005 to 0.03 off: about one in 500 by default, mostly after a sample of 100 or 150, and one in 20 with a `grid` that is given by hand.
+**Status:** open. If some of a study's times are heaped on visits and the others are known to the day, a C-index can be from 0.005 to about 0.01 off: about one in 500 by default, mostly after a sample of 100, and one in 20 with a `grid` that is given by hand and not refused. A `resolution` that is given by hand is not checked, and can cost more.
 
 ## How it showed
 In the measurements for [W251](W251-times-of-visits.md), 10 of 892 such figures were wrong, where 80 of 728 had been. Most had visits every 91 days, or a very strong model, and a sample of 500 records or fewer.
@@ -39,15 +39,36 @@ Two more changes came of a hostile reading:
   and then none until the visit on day 14, had made one time of days 3 to 14, and a C-index of 0.850 was given as 0.878 in the default table. Of 1,499 such small samples, 7 figures were wrong without this, 2 with 1% and 1 with 3%.
   With some or all times on visits, on fresh seeds, 6 of 7,449 figures were wrong before both changes, by up to 0.021, and 5 of 7,303 after, by up to 0.0061. Four of those had a heap at 0, in 16 intervals or fewer.
 
+Last, with exact counts, a challenge's file is refused in two cases if its sample shows visits: a tenth of the events are on times that each have eight more than the two steps on either side together.
+
+- The sample has under 200 records, or under 500 if the table would take the step of the visits for that of all times. With one time in 50 between the visits, 86 of 600 studies had a wrong figure after a sample of 100,
+  31 after 150, 17 after 200, 4 after 300 and none after 500. Those 17 and 4 are just the ones that are now refused at their size.
+- The file gives a `grid` that misjudges the ties of over 1% of the sample's comparable pairs. A limit of 0.5% stopped no more wrong figures, and 108 more right ones, of 1,156.
+
+Neither holds if the file gives `resolution`, as terms that were written out do, or asks for so few bins that the figure is a coarse one. These are 5,697 made-up studies, on other seeds than those on which the rules were chosen,
+with samples of 100 to 1,000 and 1,300 or 3,000 records. In 1,258 the times were exact or in whole days, and none of those was refused. Nor was any of 221 samples from 17 real studies, of 100 to 2,000 records, in the default table.
+
+| table | given before | of those wrong | the worst | given now | of those wrong | the worst |
+| --- | --- | --- | --- | --- | --- | --- |
+| the default | 4,823 | 20 | 0.024 | 3,881 | 6 | 0.011 |
+| that for 12 subgroups | 1,704 | 12 | 0.024 | 1,340 | 2 | 0.011 |
+| a `grid` of 24 to 48 equal steps, given by hand | 1,538 | 114 | 0.025 | 568 | 24 | 0.010 |
+
+The six by default had a sample of 100, with too few events on any one time, or only on the first, to show visits; one had exact times. Of the 24, nine had exact times or whole days, and were up to 0.007 off,
+so a grid that is given by hand can miss the limit without any heap.
+
 ## Tests
 `challenge.TestVisitsThatOutnumberTheIntervalsTakeNoCIndexPastItsLimit` has lost its mark. It and `TestTimesOfWhichOnlySomeAreOfVisitsTakeNoCIndexPastItsLimit` keep their tables, and also take the new ones.
 The studies of `TestASmallSampleTakesNoIntervalForOneTime` and `TestAHeapAtTheStartTakesNoCIndexPastItsLimit` were seen to fail without their fixes. `TestHeapsAreNotedWhereCountsAreExact` holds the mark.
 `TestOneHeapTakesNoCIndexPastItsLimitOnAnySeed` has lost its mark, and is otherwise as it was. `TestAnIntervalInWhichASampleShowsOnlyAVisitIsNotTakenForOneTime` was seen to fail without its fix.
-`TestMostTimesOnVisitsTakeNoCIndexPastItsLimitOnAnySeed` and `TestTimesBetweenVisitsThatASampleMissesTakeNoCIndexPastItsLimit` are expected to fail. No test shows a grid that is given by hand. `TestAnOrganiserIsToldOfATableThatWillLeaveModelsWithoutAFigure` holds the warning.
+`TestMostTimesOnVisitsTakeNoCIndexPastItsLimitOnAnySeed` and `TestTimesBetweenVisitsThatASampleMissesTakeNoCIndexPastItsLimit` are expected to fail. They make their tables without a file, and so without the refusals.
+`TestTimesBetweenVisitsThatALargeSampleMissesTakeNoCIndexPastItsLimit` is also expected to fail, with a sample that is not refused. `TestVisitsThatASampleOrAGridCannotHoldAreRefused` was seen to fail without the refusals.
+No test shows a wrong figure in a grid that is given by hand. `TestAnOrganiserIsToldOfATableThatWillLeaveModelsWithoutAFigure` holds the warning.
 
 ## Cost
 A target has one more field. Of the studies above, 95% have a C-index in the default table, where 97% had, 67% in 24 by 24, where 92% had, and 31% in 12 by 24, where 91% had.
 With 16 subgroups or more, a heaped study has none, and `challenge check` and `member admit` say so. Its scores are still listed in order. The last two changes cost about 2% of the figures of heaped studies.
+The refusals stop far more right figures than wrong ones: 928 for 14 by default, where an organiser must find a larger sample, and 880 for 90 with a grid.
 
 ## What was tried and failed
 Limits from 0.5% to 20% on the pairs that the step may misjudge were measured. A lower one keeps the old resolution more often, with which more figures are wrong. The fewest were wrong from 4% to 6%.
@@ -58,10 +79,12 @@ A share of ties for each interval among the challenge's terms was built and meas
 and 55 of 4,095 with the shares of all the records. The ties were not the main cause: extrapolation has little weight between heaps, and the loss that it would have made up for was not allowed for. It was not kept.
 The same allowance for every target, heaped or not, took the figure from ordinary studies on 6,000 records in 8 and 12 intervals.
 
-**Fixes are left to try,** and none of these was built or measured. Visits could be set apart even if a sample shows no event between them, or a small sample could be refused for a heaped time.
-A grid that is given by hand could be refused for such a time, and the allowance for heaps could hold in over 32 intervals too. Each would cost figures.
+**Fixes are left to try,** and none of these was built or measured. Visits could be set apart even if a sample shows no event between them, every time could need a sample of 200,
+a grid or a resolution that is given by hand could always be refused with exact counts, and the allowance for heaps could hold in over 32 intervals too. Each would cost figures.
 
 ## Attempts to break the fix
+The two refusals have had no hostile reading, and all that follows is from before them.
+
 The search above, on its own seeds. It found that a heap at the very start went unmarked, with 28 or more of 80 such studies wrong in 12 by 24, and none once a tenth of the events made a heap.
 A hostile reading, on some 10,000 fresh studies, found the gap of 0.028 that is described above.
 

@@ -115,6 +115,11 @@ func (f *File) setTargets(spec *wire.ChallengeSpec) error {
 			break
 		}
 	}
+	for i, t := range targets {
+		if err := t.checkVisits(spec.Targets[i], f.Sample, spec.Noise != nil); err != nil {
+			return fmt.Errorf("the target %q: %w", t.Label, err)
+		}
+	}
 	if targets[0].Bins == nil && f.showsRareOutcome(spec) {
 		spec.Targets[0].Bins = target.MaxLoneBins
 	}
@@ -260,6 +265,32 @@ func checkIntervals(made *wire.Target, times, ofEvents []float64) error {
 		advice = fmt.Sprintf("leave out steps and grid, and %d or more that fit will be chosen", len(grid))
 	}
 	return fmt.Errorf("in %d intervals of time, so many of the sample's records share one that models would get no C-index; %s", len(made.Grid), advice)
+}
+
+// A sample needs fewestWithVisits records to show what lies between visits, and fewestForLongerStep for a table to take their step for that of all times.
+// journal/bugs/W252-only-some-times-are-of-visits.md has the measurements.
+const fewestWithVisits, fewestForLongerStep = 200, 500
+
+// checkVisits refuses a time that is heaped on visits, if its sample or its grid could take a C-index past its limit. With noise, none is promised.
+// A given resolution is taken on trust. Terms that were written out have one, and so can always be read again.
+func (t Target) checkVisits(made *wire.Target, sample string, noisy bool) error {
+	if noisy || t.Event == "" || t.Resolution != nil || made.Bins < metrics.FewestForConcordance {
+		return nil
+	}
+	times, ofEvents := t.valuesIn(sample)
+	written, fewest := binning.Resolution(times), fewestWithVisits
+	if made.Resolution > max(float32(written), slices.Max(made.Grid)/1000) { // a heap that is set apart has a shorter one
+		fewest = fewestForLongerStep
+	}
+	switch {
+	case !binning.ShowsVisits(ofEvents, written):
+	case len(times) < fewest:
+		return fmt.Errorf("its events are heaped on visits, and %d records are too few to show what lies between those, so a C-index could be far off; "+
+			"give a sample of %d or more, or, if no time is ever between two visits, give their step as resolution", len(times), fewest)
+	case t.Grid != nil && binning.MissesHeaps(made.Grid, times, ofEvents, float64(made.Resolution)):
+		return errors.New("its events are heaped on visits, which this grid does not set apart from other times, so a C-index could be far off; leave out grid")
+	}
+	return nil
 }
 
 // valuesIn returns the target's values in a sample, and those of the records that had the event.

@@ -95,6 +95,27 @@ func HasLargeHeap(eventTimes []float64) bool {
 	return false
 }
 
+// ShowsVisits reports whether a tenth of a sample's events are on times that stand out, each with eight events more than the two steps on either side have together.
+// The first step is no such time, since a hazard may be far higher there.
+func ShowsVisits(eventTimes []float64, resolution float64) bool {
+	sorted, onVisits := slices.Sorted(slices.Values(eventTimes)), 0
+	within := func(time, reach float64) int {
+		return sort.SearchFloat64s(sorted, math.Nextafter(time+reach, math.Inf(1))) - sort.SearchFloat64s(sorted, time-reach)
+	}
+	for _, time := range sorted {
+		heap := within(time, 0)
+		if beside := within(time, float64(2.5*resolution)) - heap; time > 1.5*resolution && heap >= 2*fewestInHeap+beside {
+			onVisits++
+		}
+	}
+	return onVisits > 0 && 10*onVisits >= len(sorted)
+}
+
+// MissesHeaps reports whether a grid and its step misjudge the ties of over a hundredth of a sample's comparable pairs.
+func MissesHeaps(grid []float32, times, eventTimes []float64, step float64) bool {
+	return misjudged(grid, slices.Sorted(slices.Values(times)), slices.Sorted(slices.Values(eventTimes)), step) > 0.01
+}
+
 // netMissedTies is the sum of [missedTies] among the events themselves.
 func netMissedTies(grid []float32, eventTimes []float64, step float64) (net float64) {
 	for _, inInterval := range missedTies(grid, eventTimes, eventTimes, step) {

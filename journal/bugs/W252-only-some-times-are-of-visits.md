@@ -1,6 +1,6 @@
 # W252: if only some times are those of visits, a C-index can pass its limit
 
-**Status:** open. If some of a study's times are heaped on visits and the others are known to the day, a C-index can be from 0.005 to about 0.01 off: about one in 500 by default, mostly after a sample of 100, and one in 20 with a `grid` that is given by hand and not refused. A `resolution` that is given by hand is not checked, and can cost more.
+**Status:** open. If some of a study's times are heaped on visits and the others are known to the day, a C-index can be from 0.005 to about 0.01 off: about one in 500 by default, mostly after a sample of 100, and one in 20 with a `grid` that is given by hand and not refused. So such a `grid` can miss the limit more often, even with no heap. A `resolution` that is given by hand is not checked, and can cost more; even a true one missed the limit for one in 17 after a sample of 100.
 
 ## How it showed
 In the measurements for [W251](W251-times-of-visits.md), 10 of 892 such figures were wrong, where 80 of 728 had been. Most had visits every 91 days, or a very strong model, and a sample of 500 records or fewer.
@@ -83,7 +83,29 @@ The same allowance for every target, heaped or not, took the figure from ordinar
 a grid or a resolution that is given by hand could always be refused with exact counts, and the allowance for heaps could hold in over 32 intervals too. Each would cost figures.
 
 ## Attempts to break the fix
-The two refusals have had no hostile reading, and all that follows is from before them.
+A short hostile reading of the two refusals found no crash, and no terms that could not be read again. **It found that one piece of their advice leads back to wrong figures.**
+
+- It read 3,072 files, of 16 kinds of made-up study, with samples of 100 to 1,000, with and without a `grid`. None of the 1,344 with exact times, whole units, tenths, or long times in days written as years was newly refused.
+  A coarse step that is no power of ten counts as visits: half years, months or a few days written as years, and days written as hours. Those now mostly need a sample of 500, or a `resolution`.
+- A larger sample, or leaving out the grid, always ended in a file that was accepted. That can take three refusals: 36 files that were asked for 200 records were then asked for 500.
+- Of 3,000 odd files, with empty or absurd grids, no sample, no events, or negative, tiny, huge or missing times, 282 were accepted, and none crashed or hung. Every accepted file of either search gave the same terms when it was written out and read again.
+- The refusal of a small sample also advised giving the step as `resolution`, if no time is between two visits. Below, all times are on visits, and most events come before the first few. Each row has 150 seeds, and 3,000 records.
+  With a sample under 500, the rows with a `resolution` count only the studies that were refused without one.
+
+| visits | sample | `resolution` | figures given | of those wrong | the worst |
+| --- | --- | --- | --- | --- | --- |
+| every 30 days | 100 | none, and no refusal | 97 | 6 | 0.0090 |
+| every 30 days | 100 | 30 | 101 | 6 | 0.0084 |
+| every 30 days | 300 | 30 | 125 | 0 | 0.0044 |
+| every 30 days | 500 | none | 146 | 0 | 0.0042 |
+| each month, in days | 100 | 30.44 | 57 | 1 | 0.0055 |
+| each month, in days | 300 | 30.44 | 108 | 14 | 0.0061 |
+| each month, in days | 500 | 30.44 | 146 | 14 | 0.0070 |
+| each month, in days | 500 | none | 146 | 0 | 0.0042 |
+
+So even a true `resolution` does not make up for a sample of 100. With 30.44, 51 files at 100 records and 11 at 300 were refused again, for crowded intervals. No test shows these figures. Real studies and several targets were not tried.
+
+All that follows is from before the two refusals.
 
 The search above, on its own seeds. It found that a heap at the very start went unmarked, with 28 or more of 80 such studies wrong in 12 by 24, and none once a tenth of the events made a heap.
 A hostile reading, on some 10,000 fresh studies, found the gap of 0.028 that is described above.

@@ -22,4 +22,9 @@ None.
 Nothing.
 
 ## Attempts to break the fix
-None yet.
+A hostile reading traced the old driver on that seed. Tally 19 was sealed in turn 191, and its decryption was withheld in each of the next twelve. So the test was wrong.
+With a planted rule that refuses that tally's decryption, the new driver fails the seed. Rules that refuse one tally's, every third's and all were then planted on six seeds, and both drivers failed all 18 worlds.
+
+It is more patient with a refusal that ends by itself. While several decryptions wait, a turn counts only if all are offered, so one of them can be refused more than ten times.
+A rule that refuses every third tally for 20 blocks failed four of eight worlds under the old driver, and two under the new, so the test still fails. For 8 or 12 blocks, it failed none under either.
+A driver that discounts a turn only if no decryption at all was offered failed three of the eight, and passed the seed above.

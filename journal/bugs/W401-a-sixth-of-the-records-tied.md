@@ -23,3 +23,5 @@ Nothing. The limit is measured, and is no bound: the vote lost most of its avera
 
 ## Attempts to break the fix
 Its author's. The models of the search in W344 were run again on six of its tables. This limit stopped none that had been within its limits.
+
+A hostile reading found no ordinary model that this limit stops, in the search that [W402](W402-the-integer-model-merged-bins.md) describes.

@@ -27,3 +27,8 @@ did not stop it at 5% either. Only labelled records that the model has not seen 
 
 ## Attempts to break the fix
 Its author's. Models of the search in [W344](W344-a-heap-in-the-next-bin.md) were run again on six of its tables, with one or other of those stricter rules. Only that one vote was stopped though it had been within its limits, and it ties 3%.
+
+A hostile reading ran trees, forests, boosting, logistic regressions and a small network through a real client's `check`, on breast cancer, flchain and the Rotterdam table, with exact counts or the bins for noise,
+on the whole sample and on 30 records. None of 73 checks with two classes was refused, nor any of nine with three on the whole sample. On 30 records those nine were stopped, before and after, since they knew their classes only by number.
+By reading, `mergedInScoring` is called only for a table of risks, indexes what `lostInScoring` does, and gives 0 for no records. It was not run with several targets or waived bins, and no figure was held against the library's.
+Of the two Python tests that changed, that of a steep curve no longer accepts a refusal, and passes. That of equal weights is weaker: it has [W291](W291-a-soft-vote-of-two.md)'s mark, and no longer asks that the vote is left unchanged.

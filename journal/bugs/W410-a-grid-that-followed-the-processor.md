@@ -24,3 +24,5 @@ Nothing.
 ## Attempts to break the fix
 Its author's. Compiled for arm64, the code that chooses rows fuses only a halving, which is exact, and that for default scales only products that are exact. With a sample, a number's grid also takes `math.Cbrt`,
 whose last bit may follow the processor. That changed none of those terms. Nothing was run on arm64.
+
+A hostile reading listed the fused instructions in `binning`, `challenge` and `target` with `GOAMD64=v3`. None is in `ValueGrid` or the functions that it calls there. It compared no more terms, and did not try `math.Cbrt`.

@@ -286,7 +286,7 @@ func (t Target) checkVisits(made *wire.Target, sample string, noisy bool) error 
 	case !binning.ShowsVisits(ofEvents, written):
 	case len(times) < fewest:
 		return fmt.Errorf("its events are heaped on visits, and %d records are too few to show what lies between those, so a C-index could be far off; "+
-			"give a sample of %d or more, or, if no time is ever between two visits, give their step as resolution", len(times), fewest)
+			"give a sample of %d or more", len(times), fewest)
 	case t.Grid != nil && binning.MissesHeaps(made.Grid, times, ofEvents, float64(made.Resolution)):
 		return errors.New("its events are heaped on visits, which this grid does not set apart from other times, so a C-index could be far off; leave out grid")
 	}

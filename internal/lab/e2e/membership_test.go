@@ -44,8 +44,9 @@ func (c *cluster) inviteTeam(number int) local.Team {
 }
 
 func TestAMemberIsReplacedWhileScoringGoesOn(t *testing.T) {
-	k, later := newTask("sepsis", 5), newTask("stroke", 5)
-	c := layOut(t, setup{tasks: []*task{k, later}})
+	k, later, apart := newTask("sepsis", 5), newTask("stroke", 5), newTask("trauma", 6)
+	apart.file.MinHospitals = 6
+	c := layOut(t, setup{tasks: []*task{k, later, apart}})
 	all := c.Challenges
 	for _, step := range []func(context.Context) error{c.StartMembers, c.Admit, c.StartHospitals, c.Invite} {
 		ok(t, step(c.ctx))
@@ -53,6 +54,11 @@ func TestAMemberIsReplacedWhileScoringGoesOn(t *testing.T) {
 	ok(t, c.Client.Open(c.ctx, all[0].Name))
 	first := c.submit(k.linear(0))
 	c.write("before", c.score(first).Data)
+
+	// The handover can fall between any two of the other submissions. This one waits for a hospital that they do not need.
+	ok(t, c.Client.Open(c.ctx, all[2].Name))
+	c.Hospitals[5].Pause()
+	held := c.submit(apart.linear(0))
 
 	leaver := c.Members[0]
 	leaver.Dismiss()
@@ -71,15 +77,17 @@ func TestAMemberIsReplacedWhileScoringGoesOn(t *testing.T) {
 	}
 	c.Teams = []local.Team{c.inviteTeam(len(load) + 1)}
 	c.scoreOver(5, load...)
+	c.Hospitals[5].Resume()
+	c.scoreOver(6, held)
 	astride, handover := 0, c.roster().SinceHeight
-	for _, s := range load {
+	for _, s := range append(load, held) {
 		view, err := c.Client.Read(c.ctx, about(s))
 		ok(t, err)
 		if tally, _ := view.Tally(s.tally); tally.Saved.Height < handover && tally.Result.At.Height > handover {
 			astride++
 		}
 	}
-	t.Logf("%d of %d submissions were saved before the handover and published after it", astride, len(load))
+	t.Logf("%d of %d submissions were saved before the handover and published after it", astride, len(load)+1)
 	ok(t, atLeast(1, astride, "submissions were under way at the handover"))
 	c.await(func() error { return atLeast(0, -leaver.PID(), "is the retired member's process") })
 	c.expectInLog(leaver, "has been replaced")

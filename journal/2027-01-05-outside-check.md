@@ -1551,6 +1551,12 @@ Commit AE has further fixes. There eight scenarios ran without the setting, with
 At commit AF six scenarios ran once with each of the seeds 1, 7 and 4242, fifteen at a time on shared cores, and all 18 held. The longest stall was 5 s. No other scenario ran.
 They did not show [L210](bugs/L210-a-fork-of-one-block.md), which takes backups from just as a block is due, and a newer folder that starts late.
 
+### All 85, after the last fix of pass 3
+
+**At commit AG no promise was broken.** Every scenario ran once with the fresh seed 408996, sixteen at a time, on 30 cores that other work shared, with a load from under 80 to over 350.
+They saved 7,486 submissions and gave 7,988 scores through 1,857 faults, and all 97 doctored histories were caught. The longest stall was 7 s, in *lies-in-consensus*.
+Nothing in the check was changed for this run. The lists of seeds did not run, and nor did any later commit.
+
 ### Every run of pass 3
 
 Commit AB is "Record the last runs of the second pass".
@@ -1558,6 +1564,7 @@ Commit AC is "Record the run of R160's fix on real members".
 Commit AD is "Merge the record of restores on the ledger".
 Commit AE is "Refuse DuckDB's 33-bit deltas (W380), read pandas' wide footers (R230), stage long narrow row groups (R231), and quote no cell of a bad page (R232)".
 Commit AF is "Keep restored members off the record, and from forking, when a newer backup starts late (L200, L202); record L201 and attempts on P210 and P211".
+Commit AG is "Refuse a time on visits whose sample or grid cannot hold its C-index (W252, in part)".
 
 | date | commit | seed | scenario | saved | scores | faults | longest stall | result |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -1902,3 +1909,88 @@ Commit AF is "Keep restored members off the record, and from forking, when a new
 | 2027-01-05 | AF | 4242 | survivor-hiccups | 81 | 81 | 9 | 2 s | held |
 | 2027-01-05 | AF | 4242 | most-disks-old-of-12 | 76 | 76 | 24 | 5 s | held |
 | 2027-01-05 | AF | 4242 | a-fork | 9 | 9 | 20 | 1 s | held |
+| 2027-01-05 | AG | 408996 | sick-sandboxes | 87 | 87 | 9 | 2 s | held |
+| 2027-01-05 | AG | 408996 | calm | 39 | 39 | 0 | 2 s | held |
+| 2027-01-05 | AG | 408996 | sick-hospitals | 91 | 98 | 10 | 2 s | held |
+| 2027-01-05 | AG | 408996 | most-disks-old | 45 | 45 | 8 | 3 s | held |
+| 2027-01-05 | AG | 408996 | most-disks-lost | 45 | 45 | 14 | 3 s | held |
+| 2027-01-05 | AG | 408996 | quiet-ledger | 6 | 6 | 31 | 3 s | held |
+| 2027-01-05 | AG | 408996 | lost-disks-of-12 | 38 | 38 | 24 | 5 s | held |
+| 2027-01-05 | AG | 408996 | lost-disks | 84 | 84 | 23 | 3 s | held |
+| 2027-01-05 | AG | 408996 | most-disks-very-old | 93 | 93 | 8 | 4 s | held |
+| 2027-01-05 | AG | 408996 | mayhem-of-4 | 107 | 107 | 126 | 3 s | held |
+| 2027-01-05 | AG | 408996 | churn-of-4 | 107 | 123 | 48 | 3 s | held |
+| 2027-01-05 | AG | 408996 | mayhem-of-7 | 72 | 72 | 144 | 2 s | held |
+| 2027-01-05 | AG | 408996 | long-partition | 16 | 16 | 5 | 2 s | held |
+| 2027-01-05 | AG | 408996 | bad-links | 105 | 105 | 4 | 4 s | held |
+| 2027-01-05 | AG | 408996 | churn-of-12 | 69 | 71 | 53 | 3 s | held |
+| 2027-01-05 | AG | 408996 | outages | 118 | 118 | 10 | 3 s | held |
+| 2027-01-05 | AG | 408996 | power-cuts | 105 | 105 | 56 | 2 s | held |
+| 2027-01-05 | AG | 408996 | survivor-hiccups | 93 | 93 | 9 | 3 s | held |
+| 2027-01-05 | AG | 408996 | most-disks-old-of-12 | 84 | 84 | 24 | 2 s | held |
+| 2027-01-05 | AG | 408996 | dying-disks | 140 | 140 | 19 | 2 s | held |
+| 2027-01-05 | AG | 408996 | crashes-in-recovery | 121 | 121 | 49 | 2 s | held |
+| 2027-01-05 | AG | 408996 | full-disks | 135 | 144 | 41 | 3 s | held |
+| 2027-01-05 | AG | 408996 | gone-for-good | 49 | 59 | 14 | 1 s | held |
+| 2027-01-05 | AG | 408996 | latecomers | 42 | 55 | 13 | 1 s | held |
+| 2027-01-05 | AG | 408996 | tight-budget | 80 | 106 | 1 | 3 s | held |
+| 2027-01-05 | AG | 408996 | twins-from-the-start | 105 | 105 | 10 | 2 s | held |
+| 2027-01-05 | AG | 408996 | quota-race | 60 | 60 | 11 | 2 s | held |
+| 2027-01-05 | AG | 408996 | twins | 132 | 132 | 10 | 3 s | held |
+| 2027-01-05 | AG | 408996 | dropouts | 73 | 106 | 18 | 1 s | held |
+| 2027-01-05 | AG | 408996 | large-models | 26 | 26 | 24 | 2 s | held |
+| 2027-01-05 | AG | 408996 | burst | 288 | 322 | 28 | 3 s | held |
+| 2027-01-05 | AG | 408996 | twins-that-fall-silent | 164 | 164 | 4 | 2 s | held |
+| 2027-01-05 | AG | 408996 | low-threshold | 4 | 8 | 1 | 0 s | held |
+| 2027-01-05 | AG | 408996 | long-absence | 170 | 170 | 2 | 3 s | held |
+| 2027-01-05 | AG | 408996 | new-key | 20 | 20 | 1 | 1 s | held |
+| 2027-01-05 | AG | 408996 | close-in-an-outage | 19 | 25 | 7 | 1 s | held |
+| 2027-01-05 | AG | 408996 | awkward-final | 15 | 18 | 20 | 1 s | held |
+| 2027-01-05 | AG | 408996 | replace-of-4 | 49 | 49 | 14 | 2 s | held |
+| 2027-01-05 | AG | 408996 | final | 65 | 84 | 53 | 2 s | held |
+| 2027-01-05 | AG | 408996 | backlog | 2060 | 2060 | 20 | 2 s | held |
+| 2027-01-05 | AG | 408996 | newcomer-never-comes | 27 | 27 | 9 | 1 s | held |
+| 2027-01-05 | AG | 408996 | motions | 33 | 32 | 9 | 1 s | held |
+| 2027-01-05 | AG | 408996 | replace-of-12 | 27 | 27 | 35 | 3 s | held |
+| 2027-01-05 | AG | 408996 | resharing-of-4 | 152 | 152 | 58 | 4 s | held |
+| 2027-01-05 | AG | 408996 | lying-hospitals | 33 | 63 | 4 | 1 s | held |
+| 2027-01-05 | AG | 408996 | lying-member | 62 | 62 | 1 | 1 s | held |
+| 2027-01-05 | AG | 408996 | two-sets-under-one-key | 39 | 39 | 2 | 0 s | held |
+| 2027-01-05 | AG | 408996 | resharing-of-7 | 98 | 98 | 78 | 4 s | held |
+| 2027-01-05 | AG | 408996 | lying-members-of-7 | 63 | 63 | 2 | 1 s | held |
+| 2027-01-05 | AG | 408996 | time-and-number | 24 | 24 | 7 | 2 s | held |
+| 2027-01-05 | AG | 408996 | swapped-records | 42 | 54 | 12 | 0 s | held |
+| 2027-01-05 | AG | 408996 | images | 44 | 47 | 9 | 1 s | held |
+| 2027-01-05 | AG | 408996 | handover-at-the-close | 46 | 75 | 8 | 1 s | held |
+| 2027-01-05 | AG | 408996 | hostile-models | 47 | 47 | 1 | 1 s | held |
+| 2027-01-05 | AG | 408996 | revoked-under-noise | 74 | 74 | 10 | 0 s | held |
+| 2027-01-05 | AG | 408996 | two-handovers | 80 | 97 | 48 | 1 s | held |
+| 2027-01-05 | AG | 408996 | same-records | 54 | 76 | 3 | 0 s | held |
+| 2027-01-05 | AG | 408996 | revoked-before-a-final | 48 | 55 | 14 | 0 s | held |
+| 2027-01-05 | AG | 408996 | a-day-behind | 8 | 8 | 2 | 1 s | held |
+| 2027-01-05 | AG | 408996 | training-budgets | 1 | 1 | 55 | 1 s | held |
+| 2027-01-05 | AG | 408996 | forged-proofs | 26 | 40 | 24 | 2 s | held |
+| 2027-01-05 | AG | 408996 | slow-at-the-close | 24 | 24 | 4 | 2 s | held |
+| 2027-01-05 | AG | 408996 | lies-in-consensus-of-7 | 40 | 40 | 19 | 2 s | held |
+| 2027-01-05 | AG | 408996 | several-targets | 39 | 53 | 31 | 3 s | held |
+| 2027-01-05 | AG | 408996 | midnight | 119 | 119 | 11 | 2 s | held |
+| 2027-01-05 | AG | 408996 | lies-in-consensus | 94 | 94 | 10 | 7 s | held |
+| 2027-01-05 | AG | 408996 | a-fork | 9 | 9 | 20 | 2 s | held |
+| 2027-01-05 | AG | 408996 | prying | 12 | 17 | 4 | 0 s | held |
+| 2027-01-05 | AG | 408996 | stepped-clock | 38 | 38 | 1 | 1 s | held |
+| 2027-01-05 | AG | 408996 | training-with-dropouts | 19 | 28 | 45 | 2 s | held |
+| 2027-01-05 | AG | 408996 | damaged-disks | 43 | 43 | 9 | 1 s | held |
+| 2027-01-05 | AG | 408996 | flood | 17 | 17 | 9 | 1 s | held |
+| 2027-01-05 | AG | 408996 | uneven-subgroups | 54 | 97 | 26 | 1 s | held |
+| 2027-01-05 | AG | 408996 | wrong-clocks | 97 | 105 | 47 | 3 s | held |
+| 2027-01-05 | AG | 408996 | wrong-clocks-of-7 | 66 | 74 | 57 | 3 s | held |
+| 2027-01-05 | AG | 408996 | own-results | 9 | 12 | 2 | 0 s | held |
+| 2027-01-05 | AG | 408996 | wrong-clocks-years-on | 97 | 105 | 45 | 2 s | held |
+| 2027-01-05 | AG | 408996 | approvals | 18 | 18 | 16 | 2 s | held |
+| 2027-01-05 | AG | 408996 | training-through-changes | 9 | 9 | 26 | 0 s | held |
+| 2027-01-05 | AG | 408996 | self-test | 52 | 80 | 3 | 1 s | held |
+| 2027-01-05 | AG | 408996 | aimed-noise | 70 | 70 | 26 | 0 s | held |
+| 2027-01-05 | AG | 408996 | false-deals | 29 | 29 | 25 | 4 s | held |
+| 2027-01-05 | AG | 408996 | rotten-ledger | 87 | 87 | 28 | 2 s | held |
+| 2027-01-05 | AG | 408996 | reformed-forger | 146 | 199 | 1 | 4 s | held |
+| 2027-01-05 | AG | 408996 | all-at-once | 49 | 57 | 35 | 2 s | held |

@@ -59,11 +59,14 @@ The rules and formats changed in place again, and the golden ledger was made aga
 | run | commit | result |
 | --- | --- | --- |
 | `desk-private-faults.json`, on 30 cores | f77ffbc | passed: 382 of 382 scored, nothing wrong or lost, and drained 31 s after the last fault. A member took 928 MiB |
+| `make test` on two cores | f77ffbc | passed, in 137 minutes |
 | `make test`, at a load of up to 400 | 36bff90 | passed, in 42 minutes |
-| `make test` on busy cores | 0ea0b0e | **failed** one test, by a race of its own: [C21](bugs/C21-a-handover-between-two-submissions.md) |
+| `make test` on busy cores | 0ea0b0e | **failed** one test, by a race of its own: [C21](bugs/C21-a-race-with-the-handover.md) |
 | `make provable` | before 9f35345 | 123 of 124 proved, with 26 of 26 on each table. The other is W97 |
 | `make demo`, and `make test-final` with seed 3590926910 | 9d23a99 | passed |
 | 3,000 fresh worlds of `mixed`, from seed 308165230716 | 0ea0b0e | **one failed**, by a fault of the driver: [C20](bugs/C20-a-driver-that-gave-up-too-soon.md) |
+| 3,000 more, from seed 755256658698, on the final rules and with the first form of C20's fix | d6cc04b | held |
+| the outside check, all 85 scenarios with a fresh seed | de451f1, after which only the words of one refusal changed | all held |
 | an attack on consensus with 12 members, seed 2216913147, at a load of 337 | before 367eb62 | **failed**, with 55 pending and nothing wrong or lost, while its driver froze for 14 s. It passed three times since. We infer starvation, and keep it |
 
 [The outside check](2027-01-05-outside-check.md) has its own table. Not run in this pass: `wide.json` and the whole of `make test-planted`. Never run: `wide-burst.json` and the rush.

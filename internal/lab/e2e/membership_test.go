@@ -55,7 +55,7 @@ func TestAMemberIsReplacedWhileScoringGoesOn(t *testing.T) {
 	first := c.submit(k.linear(0))
 	c.write("before", c.score(first).Data)
 
-	// The handover can fall between any two of the other submissions. This one waits for a hospital that they do not need.
+	// The other submissions can all miss the handover. This one waits for a hospital that they do not need.
 	ok(t, c.Client.Open(c.ctx, all[2].Name))
 	c.Hospitals[5].Pause()
 	held := c.submit(apart.linear(0))
@@ -64,11 +64,11 @@ func TestAMemberIsReplacedWhileScoringGoesOn(t *testing.T) {
 	leaver.Dismiss()
 	newcomer, _, err := c.Newcomer("newcomer")
 	ok(t, err)
-	c.restart(newcomer)
 	for i, words := range []string{"1 of 3 approvals", "2 of 3 approvals", "passed"} {
 		c.succeed(words, "member", "replace", leaver.Name, identity.CardPath(newcomer.Folder, newcomer.Name), "--config", c.Members[i+1].Config())
 	}
-	var load []submission
+	load := c.submitAll(k.linears(1, 2)...) // before the handover, which waits for the newcomer
+	c.restart(newcomer)
 	for roster := c.roster(); roster.Epoch == 0 || roster.KeyIsInherited; roster = c.roster() {
 		if len(load)%ledger.DailyQuota == 0 {
 			c.Teams = []local.Team{c.inviteTeam(len(load))}

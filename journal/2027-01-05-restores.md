@@ -95,3 +95,11 @@ In P150's case, which is against the guide's order, the three members on older b
 
 That record is [L200](bugs/L200-a-late-backup-accuses-the-others.md), and its runs showed [L202](bugs/L202-a-fork-while-catching-up.md). After a true fork it remains, as [L201](bugs/L201-on-record-after-a-fork.md).
 Attacks on the fixes of P210 and P211, under load and after pruning, found nothing: their files have the runs. None had over seven members, a handover, or a liar in consensus.
+
+## Pass 4: what the fixed bugs' files admit
+
+The fix, the cost and the attempts in the file of each fixed bug from L1 to L202 were read for a remainder that breaks a promise. One does, and is now open: [L220](bugs/L220-a-survivor-out-of-reach.md).
+The others are stated costs, or were never shown. That reading covered no code but a member's start, and no other kind of bug.
+
+A script also held the journal and [promises.md](../docs/promises.md) against the tests. Three files named a test that had gone, and now name the one in its place. All 185 tests that came with the first 90 bugs are here under their names.
+Two of them would have skipped if their set-up had stopped working, and now fail: `e2e.TestABacklogOfSmallFilesFitsAHospitalsMemory` and `ledger.TestAnyDoubleVoteThatConsensusCountsGoesOnRecord`. Nothing else in them changed.

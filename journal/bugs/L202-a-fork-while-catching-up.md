@@ -28,7 +28,7 @@ That was seen before this fix, with a history several blocks longer, and the log
 To keep silent while any peer claims to be ahead was worked through. One liar could then stop a restored ledger.
 
 ## Attempts to break the fix
-See L200 for the runs. A gap of up to a fifth of a second and one answer remains, and a quorum that has work before the newer folder starts forks at once. Only the guide's order rules those out.
+See L200 for the runs. A gap of up to a fifth of a second and one answer remains, and a quorum that has work before the newer folder starts forks at once. Both are open, as [L220](L220-a-survivor-out-of-reach.md).
 By reading, a liar gains nothing: it could show the same proof at a start, or after a claim.
 
 A hostile reading agreed, since a claim needs no proof and can come at any moment. A member with no note runs none of this. Six scenarios of the outside check held with three seeds each.

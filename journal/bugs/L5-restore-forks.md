@@ -20,7 +20,7 @@ members with the same state, and blocks with their votes are kept for only 500 h
   block is therefore stored with the newest certificate and with the values that it overwrites, and the source reads back through those.
 - A proof whose time is before the member's own last block is of a history that was left. It is logged, and not followed.
 
-One thing cannot be checked. A quorum that never hears from the survivor cannot know of it, so the guide says to start survivors first.
+One thing cannot be checked. A quorum that never hears from the survivor cannot know of it, so the guide says to start survivors first. That is open, as [L220](L220-a-survivor-out-of-reach.md).
 No block records whose turn it is to propose, so that is checked against the restored state: see [L56](L56-false-turns.md).
 
 ## Tests

@@ -15,7 +15,7 @@ The height and the `since` that f+1 answers reach were found apart.
 An answer's `since` counts only up to its own height.
 
 ## Tests
-`recovery.TestALiarCannotMakeOneRestorePassForTwo`, seen to fail without the fix.
+`recovery.TestALiarCannotMakeOneRestorePassForTwo`, seen to fail without the fix. Since pass 3, `ledger.TestTheLastRestoreIsWhatTheNotesOfMoreThanFMembersReach` has its place.
 
 ## Cost
 None.

@@ -15,7 +15,7 @@ Since [P111](P111-a-member-judges-once.md), each answer took the place of the pe
 Until it is sure, a member keeps the highest restore that each peer has told of in this start. An honest note never gets lower, and a liar could as well have gone on telling it.
 
 ## Tests
-`recovery.TestAPeerThatLosesItsDiskTakesNothingBack`, seen to fail in both cases without this fix or P130's. The test that showed it is unchanged.
+`recovery.TestAPeerThatLosesItsDiskTakesNothingBack`, seen to fail in both cases without this fix or P130's. The test that showed it is unchanged. Since pass 3 the first is part of `recovery.TestAPeerThatLosesItsDiskOrFallsSilentTakesNothingBack`.
 
 ## Cost
 A liar's answer is held until the member has caught up and is sure. A member that starts again meanwhile forgets what it was told, which is part of [P101](P101-a-member-misses-a-restore.md).

@@ -16,9 +16,13 @@ The member begins its later questions with the answers of those that told of a r
 
 ## Tests
 `recovery.TestAPeerThatFallsSilentTakesNothingBack`. Two of its four cases were seen to fail without the fix. The others require that one peer alone makes no restore up.
+Since pass 3 it is part of `recovery.TestAPeerThatLosesItsDiskOrFallsSilentTakesNothingBack`.
 
 ## Cost
 A liar that falls silent counts as if it had gone on lying.
 
 ## What was tried and failed
 To keep all the answers from the start was worked through, and not built. One that was on a copy then may be original now, so it would bring back [P130](P130-a-founder-notes-a-restore.md).
+
+## Attempts to break the fix
+None was made before the fix went. What took its place had [a second and a third reading](../2027-01-05-restores.md#a-second-reading-pass-3).

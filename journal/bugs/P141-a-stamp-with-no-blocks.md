@@ -21,3 +21,8 @@ A founder that was cut off before the first block counts as a lost disk until it
 
 ## What was tried and failed
 To undo P132 was weighed. It would leave the older way open. Founders that do not start again are [P142](P142-a-quorum-on-empty-folders.md).
+
+## Attempts to break the fix
+A hostile reading in pass 4 found nothing new, and ran nothing. A liar that says it has no block gains only what it would by saying that it is on a copy. It cannot switch the rule on early,
+since the ledger's height comes from f+1 answers, a proof or the member's own disk. The rule does not apply if the only older folder has two blocks or fewer, which is P142's case.
+A founder with no block, a liar and an absent peer can make a restore up, which is the stated cost, and [P101](P101-a-member-misses-a-restore.md)'s case.

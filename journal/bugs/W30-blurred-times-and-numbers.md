@@ -26,6 +26,6 @@ Wider intervals. The widening is an estimate, and `bins_could_hide` is still the
 Leaving a blurred figure out would unrank the best models, and put the worst first. Subtracting the rounding would let a team gain by claiming wide bins.
 
 ## Attempts to break the fix
-A hostile reading tried nine odd kinds of number, at four sizes of error and with a shifted sample. Intervals often missed, for near-perfect models most of all: W55 mends that, and W56 is open.
+A hostile reading tried nine odd kinds of number, at four sizes of error and with a shifted sample. Intervals often missed, for near-perfect models most of all: W55 mends that, and W56 the rest.
 Such a model's error is still given and ranked, and can be several times too large, but its interval is now the worst case of its table.
 The three tests that take the interval before it is widened are as strict, since widening can only add to coverage. `TestErrorAndCoverageAtFullSize` keeps its limits, and lost only the case that is now refused.

@@ -119,6 +119,29 @@ func TestARestoredMemberSignsNothingBelowALateFoldersNewestBlock(t *testing.T) {
 	})
 }
 
+// Members 0 to 2 are on backups. Member 3 has kept its folder, with ten more blocks, but is out of reach for a minute.
+func TestARestoredQuorumSignsNoOtherBlockWhileASurvivorIsOutOfReach(t *testing.T) {
+	if bugtest.StillOpen(t, "L220") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		c := withChallenge(4)
+		survivor := laterBlock(t, c.Clone())
+		s := startIn(t, decided(t, c), t.TempDir())
+		s.answerAs("cc-")
+		started := s.begin()
+		select {
+		case <-started:
+			if s.prevote(c.At.Height+1) != nil {
+				t.Error("it votes at a height that the survivor has decided")
+			}
+		case <-time.After(time.Minute):
+		}
+		s.peers.Answer(3, survivor)
+		<-started
+	})
+}
+
 // All clocks are an hour behind the backups. Blocks that they decide are a millisecond apart, and those of a newer backup are not.
 func TestANoteFollowsANewerBackupWhileTheClocksAreBehind(t *testing.T) {
 	for name, apartMs := range map[string]int64{"new blocks": 1, "a newer backup": lt.StepMs} {

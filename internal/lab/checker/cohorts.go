@@ -190,7 +190,7 @@ func (q *inquiry) checkCohorts(p *Panel) {
 // absences lengthens each fault by the time that a hospital takes to return. By the rule on absence, one that stalled
 // or cheated is absent until it delivers, which takes a new job.
 func (q *inquiry) absences(sealed []*wire.Tally) []Fault {
-	faults := slices.Clone(q.Schedule.Faults)
+	faults := slices.Concat(q.Schedule.Faults, q.lateLies())
 	for i, f := range faults {
 		if f.Do.IsLie() {
 			if job := slices.IndexFunc(sealed, func(t *wire.Tally) bool { return timeOf(t.Saved).After(f.To) }); job >= 0 {
@@ -200,6 +200,23 @@ func (q *inquiry) absences(sealed []*wire.Tally) []Fault {
 		faults[i].To = f.To.Add(returnTime)
 	}
 	return faults
+}
+
+// lateLies returns, as faults that take no time, the lies that were recorded once their fault had ended, about tallies from before its end.
+// A proof of false results can be long in the making, and the true ones are then a second commitment.
+func (q *inquiry) lateLies() (late []Fault) {
+	for _, lie := range q.Ledger.Lies {
+		if lie.Tally == 0 || lie.Tally > uint64(len(q.Ledger.Tallies)) {
+			continue
+		}
+		at, saved := timeOf(lie.At), timeOf(q.Ledger.Tallies[lie.Tally-1].Saved)
+		for _, f := range q.Schedule.Faults {
+			if f.Do.IsLie() && f.Node == lie.Liar.GetName() && saved.Before(f.To) && at.After(f.To) {
+				late = append(late, Fault{Node: f.Node, Do: f.Do, From: at, To: at})
+			}
+		}
+	}
+	return late
 }
 
 // checkLies wants every liar on record whose false report was awaited, and nobody else.

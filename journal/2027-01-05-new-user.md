@@ -132,3 +132,9 @@ Nearest neighbours and isotonic calibration are not admitted, and naive Bayes is
 
 It found [W400](bugs/W400-a-moved-heap-had-another-risk.md), [W401](bugs/W401-a-sixth-of-the-records-tied.md) and [W402](bugs/W402-the-integer-model-merged-bins.md), and had the fix of [W291](bugs/W291-a-soft-vote-of-two.md) undone.
 With the bins for noise, one forest's AUROC was 0.0023 off before and after, which is [W31](bugs/W31-bins-with-noise.md).
+
+## Pass 4: the last remedies for a C-index among heaps
+
+Each remedy that [W252](bugs/W252-only-some-times-are-of-visits.md) had left was built and measured on fresh seeds, and its file has the figures. Searches that were aimed at very large heaps, and at the time 0, found three more causes, which are mended there.
+The same means made [W134](bugs/W134-a-c-index-on-few-events.md) rarer, and end neither it nor [W173](bugs/W173-an-error-on-few-records.md).
+The searches counted the tables in the clear, with exact counts and bins that were fitted to the sample alone. They did not cover noise, a team's own bins, or a subgroup's own figure.

@@ -1,6 +1,6 @@
 # W134: on few events, chance can take a C-index past its limit
 
-**Status:** open. About one C-index in 9,000 is from 0.005 to 0.0065 too low, nearly always that of a model above 0.8 on up to a few thousand records.
+**Status:** open. By chance, about one C-index in 9,000 is from 0.005 to 0.0065 too low, and one in 2,000 for a good model on only 400 records.
 
 ## How it showed
 In 12 intervals and 24 bins, a C-index missed its limit in 25% to 45% of made-up test sets of 100 records, in 9% to 23% of those of 200, and in up to 10% of those of 400.
@@ -34,8 +34,12 @@ With three deviations, on other seeds, one of about 7,900 was, with a gap of 0.0
 A hostile reading then found a corner in 12 by 24 where 52 of 700 studies were wrong: a rising hazard, a C-index of 0.87 and 1,300 records. So in 9 to 16 intervals, chance is also added in full
 for a model above 0.8, if it is over half of the limit. None of 700 such studies on fresh seeds was then wrong.
 
+In pass 4, that rule was extended to every table of over 8 intervals. Of 6,862 figures of strong models on 400 to 1,300 records, with times that were not heaped, 8 were wrong before, by up to 0.0065, and one of 6,439 after, by 0.0001 past the limit.
+Those are the seeds on which it was chosen. A time's sample now needs 200 records too ([W252](W252-only-some-times-are-of-visits.md)). Neither ends the bug: on fresh seeds, one of 2,133 figures of a model near 0.8 on 400 records was 0.0051 too low.
+
 ## Tests
-`challenge.TestAStrongModelInFewIntervalsTakesNoCIndexPastItsLimit` was seen to fail without that. `challenge.TestChanceTakesNoCIndexOfAStrongModelPastItsLimitOnAnySeed` is expected to fail.
+`challenge.TestAStrongModelInFewIntervalsTakesNoCIndexPastItsLimit` was seen to fail without that. `challenge.TestChanceTakesNoCIndexOfAStrongModelPastItsLimitOnAnySeed` failed until pass 4, and has lost its mark.
+`challenge.TestChanceTakesNoCIndexOfAFewHundredRecordsPastItsLimitOnAnySeed` is expected to fail.
 `metrics.TestACIndexOnFewEventsIsCloseOrLeftOut` was seen to fail without the rule. `TestChanceNeverTakesACIndexPastItsLimit` failed until the rule was doubled, and lost its mark.
 `TestTheDefaultTableHoldsACIndexOfAFewHundredRecordsToItsLimit` holds that figures are still given. `TestChanceNeverTakesACIndexInASmallTablePastItsLimit` was seen to fail without the last rule, and has lost its mark. It is otherwise as it was.
 `TestChanceNeverTakesACIndexInFewIntervalsAndManyBinsPastItsLimit` failed until the third pass, and has lost its mark.

@@ -1,6 +1,6 @@
 # W173: on few records, chance can take an MAE or an RMSE past its limit
 
-**Status:** open. With a sample of only 100 records, chance puts about one in 3,000 of the MAEs and RMSEs that are given from 2% to 3% off; that is a small part of their intervals.
+**Status:** open. On only 100 records or so, chance puts about one in 3,000 of the MAEs and RMSEs that are given from 2% to 3% off; that is a small part of their intervals.
 
 ## How it showed
 Of 590 errors of models on real columns, three RMSEs were from 2.1% to 2.3% off, on 600 to 1,500 records. Of 2,088 made-up ones near the point of being left out, 52 were over 2% off, and none over 2.8%.
@@ -66,6 +66,9 @@ from the five numbers on which `TestEachKindOfTargetAgreesWithItsReferenceLibrar
 Past 1.88 deviations, a ridge regression on 5,874 real records with a long tail loses its RMSE, which `make test-outcomes` asks for. Its deviation is 1% of it.
 To give 200 in the open test, a rule must give some on 500 records, where such an RMSE is 0.6% high on average and varies by 0.53%. So about one in 250 is wrong, and the table does not show which.
 So leaving figures out does end the misses, but only if those three tests ask for fewer figures, and most scores and subgroups of 100 records go without. It was not kept until the table was made finer.
+
+A larger least sample was measured in pass 4, in the table of 100, on test sets of 100 records. Of 427 errors after a sample of 100, and 1,441 after 200 or 500, none was wrong.
+But one of 798 after a sample of 1,000 was, an RMSE of a long tail, by 2.3%. So it is the few records and not the sample that let one through, and no refusal was added.
 
 No other kind of fix is left to try. The table is as large as a score may be, and shows nothing of where a record lies in its cell. Each further deviation makes a miss rarer and leaves out more figures,
 but only the worst case of every cell rules one out, and that is over 2% for ordinary models on any number of records.

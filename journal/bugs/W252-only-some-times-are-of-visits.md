@@ -1,6 +1,6 @@
 # W252: if only some times are those of visits, a C-index can pass its limit
 
-**Status:** open. If some of a study's times are heaped on visits and the others are known to the day, a C-index can be from 0.005 to about 0.01 off: about one in 500 by default, mostly after a sample of 100, and one in 20 with a `grid` that is given by hand and not refused. So such a `grid` can miss the limit more often, even with no heap. A `resolution` that is given by hand is not checked, and can cost more; even a true one missed the limit for one in 17 after a sample of 100.
+**Status:** fixed in pass 4, by refusing what cannot be checked and leaving out more figures. What chance alone does is [W134](W134-a-c-index-on-few-events.md).
 
 ## How it showed
 In the measurements for [W251](W251-times-of-visits.md), 10 of 892 such figures were wrong, where 80 of 728 had been. Most had visits every 91 days, or a very strong model, and a sample of 500 records or fewer.
@@ -57,18 +57,61 @@ with samples of 100 to 1,000 and 1,300 or 3,000 records. In 1,258 the times were
 The six by default had a sample of 100, with too few events on any one time, or only on the first, to show visits; one had exact times. Of the 24, nine had exact times or whole days, and were up to 0.007 off,
 so a grid that is given by hand can miss the limit without any heap.
 
+### Pass 4
+
+Each remedy that was left was built and measured, on made-up studies of 11 kinds: exact times, whole days, and all, most, some or only the events' times on visits, even or not, rounded up or to the nearest.
+They had samples of 100 to 2,000, 600 to 10,000 records, three kinds of censoring, smooth risks or a tree's, and the default table or one for subgroups. All counts were exact.
+
+| remedy | what it did | kept |
+| --- | --- | --- |
+| a sample of 200 for every time | 25 of 3,154 figures were wrong after 100 or 150 records, and 6 of 11,608 after more | yes |
+| 500 for every heaped time | with the next two remedies, 5 of 6,993 were wrong after 200 or 300, and none of 7,586 after more | yes |
+| visits set apart though the sample shows no event between them | those 6 became 2 of 11,367. In the table for noise it took a fifth of the figures, and the others were further off | with exact counts |
+| the same, but keeping the visits' step | 3 of 11,452 | no |
+| the allowance for heaps in over 32 intervals | it took 3% of the figures, and with them 3 of 11 wrong ones | yes |
+| a `grid` or a `resolution` by hand, held to the allowance for heaps | 25 of 1,438 were still wrong with a grid, where 47 of 1,780 were. With the step of the visits, true or not, 367 of 4,304 were | no |
+| refusing both beside a labelled sample | no such figure is given | yes |
+
+Terms that were written out have a grid, a resolution and only the hashes of their sample. They are still read, but may have been changed by hand, so `member admit` refuses them if they have such a time.
+Nothing is refused with noise, with under 16 bins, or with no labelled sample, for none of which a limit is promised. The two refusals of the third pass are gone, since these include them.
+
+Searches that were aimed at large heaps then found three more causes, each with samples of 500 or more:
+
+- If nearly every event is on one visit, the comparable pairs rest on a tree's rarest risks, which share a tied bin with others. Figures were up to 0.0097 too low. A heaped time now has none if one interval's events are over four fifths of the records.
+- A first interval of one step also holds the time 0, and a table took the two for one. Figures were up to 0.013 too high. With exact counts, 0 now gets an interval to itself, and the time is marked as heaped.
+- A heap at 0 in 16 intervals or fewer left figures up to 0.011 too low. A twentieth of the events now make a heap there, and in so few intervals the allowance for heaps is half as large again.
+
+With all of that, on fresh seeds, no figure was wrong in any of three searches:
+
+| search | figures given | the worst |
+| --- | --- | --- |
+| all 11 kinds | 5,586 | 0.0044 |
+| strong models and very large heaps | 3,368 | 0.0049 |
+| events within days, and some at the time 0 | 3,258 | 0.0044 |
+
+The rules rest on such measurements, and on no proof. Two of those searches are of the kinds that had just found a cause, so a kind of study that none has tried may still hold another.
+
 ## Tests
 `challenge.TestVisitsThatOutnumberTheIntervalsTakeNoCIndexPastItsLimit` has lost its mark. It and `TestTimesOfWhichOnlySomeAreOfVisitsTakeNoCIndexPastItsLimit` keep their tables, and also take the new ones.
 The studies of `TestASmallSampleTakesNoIntervalForOneTime` and `TestAHeapAtTheStartTakesNoCIndexPastItsLimit` were seen to fail without their fixes. `TestHeapsAreNotedWhereCountsAreExact` holds the mark.
 `TestOneHeapTakesNoCIndexPastItsLimitOnAnySeed` has lost its mark, and is otherwise as it was. `TestAnIntervalInWhichASampleShowsOnlyAVisitIsNotTakenForOneTime` was seen to fail without its fix.
-`TestMostTimesOnVisitsTakeNoCIndexPastItsLimitOnAnySeed` and `TestTimesBetweenVisitsThatASampleMissesTakeNoCIndexPastItsLimit` are expected to fail. They make their tables without a file, and so without the refusals.
-`TestTimesBetweenVisitsThatALargeSampleMissesTakeNoCIndexPastItsLimit` is also expected to fail, with a sample that is not refused. `TestVisitsThatASampleOrAGridCannotHoldAreRefused` was seen to fail without the refusals.
-No test shows a wrong figure in a grid that is given by hand. `TestAnOrganiserIsToldOfATableThatWillLeaveModelsWithoutAFigure` holds the warning.
+`TestAnOrganiserIsToldOfATableThatWillLeaveModelsWithoutAFigure` holds the warning.
+
+In pass 4, `TestTimesBetweenVisitsThatALargeSampleMissesTakeNoCIndexPastItsLimit` lost its mark, and is otherwise as it was.
+`TestMostTimesOnVisitsTakeNoCIndexPastItsLimitOnAnySeed` and `TestTimesBetweenVisitsThatASampleMissesTakeNoCIndexPastItsLimit` made their tables without a file, from samples that are now refused, and in that form they still fail.
+They were replaced: the same studies, seeds, samples and limit now go through a challenge's file, which must be refused or give no wrong figure. Each also takes a sample of 500, which must give figures.
+`TestVisitsThatASampleOrAGridCannotHoldAreRefused` follows the new refusals, so five of its files that were accepted no longer are. Two tests of the tables' sizes have a sample of 500, where it had 100.
+`TestOneVisitWithNearlyEveryEventTakesNoCIndexPastItsLimit`, `TestTimesOfZeroTakeNoCIndexInFewIntervalsPastItsLimit` and `TestAGridOrAResolutionThatIsGivenByHandTakesNoCIndexPastItsLimit` were seen to fail without their fixes.
+`TestTimesThatAreNotHeapedNeedASampleOfOnly200` holds that a figure is still given, and the script `institutions` holds the refusal by `member admit`.
 
 ## Cost
 A target has one more field. Of the studies above, 95% have a C-index in the default table, where 97% had, 67% in 24 by 24, where 92% had, and 31% in 12 by 24, where 91% had.
 With 16 subgroups or more, a heaped study has none, and `challenge check` and `member admit` say so. Its scores are still listed in order. The last two changes cost about 2% of the figures of heaped studies.
 The refusals stop far more right figures than wrong ones: 928 for 14 by default, where an organiser must find a larger sample, and 880 for 90 with a grid.
+
+Since pass 4, an organiser with exact counts and a labelled sample cannot choose the intervals, except by `steps`, and needs a larger sample. To admit written-out terms again takes the sample's file.
+Of the 17 real studies of `make test-outcomes`, put through a file, 16 give both models a C-index, within 0.002. The other, grace, has a heap of early deaths and a sample of 333, and is asked for 500.
+The larger allowance takes a fifth to a quarter of the figures that heaped studies had in 12 or 16 intervals.
 
 ## What was tried and failed
 Limits from 0.5% to 20% on the pairs that the step may misjudge were measured. A lower one keeps the old resolution more often, with which more figures are wrong. The fewest were wrong from 4% to 6%.
@@ -79,10 +122,9 @@ A share of ties for each interval among the challenge's terms was built and meas
 and 55 of 4,095 with the shares of all the records. The ties were not the main cause: extrapolation has little weight between heaps, and the loss that it would have made up for was not allowed for. It was not kept.
 The same allowance for every target, heaped or not, took the figure from ordinary studies on 6,000 records in 8 and 12 intervals.
 
-**Fixes are left to try,** and none of these was built or measured. Visits could be set apart even if a sample shows no event between them, every time could need a sample of 200,
-a grid or a resolution that is given by hand could always be refused with exact counts, and the allowance for heaps could hold in over 32 intervals too. Each would cost figures.
-
 ## Attempts to break the fix
+All of this section is from before pass 4, whose searches are above.
+
 A short hostile reading of the two refusals found no crash, and no terms that could not be read again. **It found that one piece of their advice leads back to wrong figures.**
 
 - It read 3,072 files, of 16 kinds of made-up study, with samples of 100 to 1,000, with and without a `grid`. None of the 1,344 with exact times, whole units, tenths, or long times in days written as years was newly refused.

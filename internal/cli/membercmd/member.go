@@ -145,6 +145,9 @@ that this holds no patient's record: it becomes public, and can never be taken b
 			return nil, err
 		}
 		spec, err := file.Spec()
+		if err == nil {
+			err = file.CheckAdmissible(spec)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", paths[0], err)
 		}

@@ -30,7 +30,7 @@ func TestIntervalsAllowForRecordsThatAreCensoredBeforeTheEvents(t *testing.T) {
 		if err := os.WriteFile(sample, []byte(text.String()), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if err := spec.setGrid(made, sample, 8); err != nil {
+		if err := spec.setGrid(made, sample, 8, true); err != nil {
 			t.Fatal(err)
 		}
 		times, ofEvents := spec.valuesIn(sample)

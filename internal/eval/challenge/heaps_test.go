@@ -4,14 +4,10 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
-
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 )
 
 // onVisits has this share of its times on a visit, every 30 days, and the others to the day.
@@ -24,52 +20,119 @@ func onVisits(share float64) func(*rand.Rand, int) ([]float32, []bool, []float32
 	}}.withHazard(0.7, 3000)
 }
 
+const exact, noised = `"off"`, "{ epsilon = 8, teams = 30 }"
+
+// fileOfTimes writes a sample, and beside it a challenge whose time has these further settings. It returns the challenge's path.
+func fileOfTimes(t *testing.T, times []float32, died []bool, noise, own string) string {
+	dir, sample := t.TempDir(), new(strings.Builder)
+	sample.WriteString("x,days,died\n")
+	for i, time := range times {
+		fmt.Fprintf(sample, "%d,%g,%d\n", i, time, map[bool]int{true: 1}[died[i]])
+	}
+	writeIn(t, dir, "sample.csv", sample.String())
+	return writeIn(t, dir, "c.toml", fmt.Sprintf("name = 'c'\norganiser_key = '%064d'\nfeatures = ['x']\nsample = 'sample.csv'\nnoise = %s\n"+
+		"targets = [{ label = 'days', event = 'died'%s }]", 0, noise, own))
+}
+
+// requireRefusedOrClose is [requireCloseOf] through a challenge's file, which may be refused lest its C-index be off. It reports whether one is given.
+func requireRefusedOrClose(t *testing.T, seed uint64, draw func(*rand.Rand, int) ([]float32, []bool, []float32), inSample int, own string) bool {
+	t.Helper()
+	r := rand.New(rand.NewPCG(seed, 2))
+	times, died, risks := draw(r, inSample)
+	spec, err := Read(fileOfTimes(t, times, died, exact, own))
+	if err != nil && !strings.Contains(err.Error(), "a C-index") {
+		t.Fatal(err)
+	}
+	return err == nil && requireCloseIn(t, spec.Targets[0], r, draw, risks)
+}
+
 func TestVisitsThatASampleOrAGridCannotHoldAreRefused(t *testing.T) {
-	const exact, noisy = `"off"`, "{ epsilon = 8, teams = 30 }"
 	const monthly = ", grid = [2, 5, 10, 20, 30, 60, 90, 120, 150, 180, 240, 300, 600]"
 	const apart = ", grid = [2, 5, 10, 20, 29, 30, 59, 60, 89, 90, 119, 120, 149, 150, 179, 180, 240, 300, 600]"
+	const larger, leaveOut = "a sample of 500 or more", "leave out grid and resolution"
 	for _, c := range []struct {
 		share               float64
 		records             int
 		noise, own, refusal string
 	}{
-		{1, 499, exact, "", "a sample of 500 or more"}, {0.5, 199, exact, "", "a sample of 200 or more"},
-		{1, 500, exact, "", ""}, {0.5, 200, exact, "", ""}, {0.98, 100, noisy, "", ""}, {1, 100, exact, ", resolution = 30", ""}, {0, 100, exact, "", ""},
-		{0.5, 1000, exact, monthly, "leave out grid"},
-		{0.5, 1000, exact, apart, ""}, {0.5, 1000, exact, "", ""}, {0.5, 1000, noisy, monthly, ""}, {0, 1000, exact, monthly, ""},
+		{1, 499, exact, "", larger}, {0.5, 499, exact, "", larger}, {0.5, 199, exact, "", "a sample of 200 or more"}, {0, 199, exact, "", "a sample of 200 or more"},
+		{1, 500, exact, "", ""}, {0.5, 500, exact, "", ""}, {0.5, 1000, exact, "", ""}, {0.98, 100, noised, "", ""}, {0.98, 100, exact, ", bins = 15", ""},
+		{0.5, 1000, exact, monthly, leaveOut}, {0.5, 1000, exact, apart, leaveOut}, {0, 1000, exact, monthly, leaveOut}, {1, 1000, exact, ", resolution = 30", leaveOut},
+		{0.5, 1000, noised, monthly, ""}, {1, 100, noised, ", resolution = 30", ""}, {0.5, 1000, exact, monthly + ", bins = 15", ""},
 	} {
-		dir, sample := t.TempDir(), "x,days,died\n"
 		times, died, _ := onVisits(c.share)(rand.New(rand.NewPCG(1, 2)), c.records)
-		for i, time := range times {
-			sample += fmt.Sprintf("%d,%g,%d\n", i, time, map[bool]int{true: 1}[died[i]])
-		}
-		write := func(name, text string) string {
-			if err := os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600); err != nil {
-				t.Fatal(err)
-			}
-			return filepath.Join(dir, name)
-		}
-		write("sample.csv", sample)
-		spec, err := Read(write("c.toml", fmt.Sprintf("name = 'c'\norganiser_key = '%064d'\nfeatures = ['x']\nsample = 'sample.csv'\nnoise = %s\n"+
-			"targets = [{ label = 'days', event = 'died'%s }]", 0, c.noise, c.own)))
+		spec, err := Read(fileOfTimes(t, times, died, c.noise, c.own))
 		if (err == nil) != (c.refusal == "") || (err != nil && !strings.Contains(err.Error(), c.refusal)) {
 			t.Errorf("%v: got %v", c, err)
 		}
 		if err != nil {
 			continue
 		}
-		if again, err := Read(write("again.toml", string(FileOf(spec).Encode()))); err != nil || !proto.Equal(again, spec) {
+		if again, err := Read(writeIn(t, t.TempDir(), "again.toml", string(FileOf(spec).Encode()))); err != nil || !proto.Equal(again, spec) {
 			t.Errorf("%v came back as %v: %v", c, again, err)
+		}
+		if err := FileOf(spec).CheckAdmissible(spec); (err != nil) != (c.noise == exact && spec.Targets[0].Bins >= 16) {
+			t.Errorf("%v, written out: got %v", c, err)
 		}
 	}
 }
 
-// One time in 100 is between the visits, and no sample of this size is refused. The seeds are the only two of 500 on which the figure misses its limit.
-func TestTimesBetweenVisitsThatALargeSampleMissesTakeNoCIndexPastItsLimit(t *testing.T) {
-	if bugtest.StillOpen(t, "W252") {
-		return
+func TestTimesThatAreNotHeapedNeedASampleOfOnly200(t *testing.T) {
+	if !requireRefusedOrClose(t, 1, study{1.2, 400, func(_ *rand.Rand, days float64) float64 { return math.Ceil(days) }}.records, 200, "") {
+		t.Error("no C-index is given")
 	}
+}
+
+func TestAGridOrAResolutionThatIsGivenByHandTakesNoCIndexPastItsLimit(t *testing.T) {
+	for seed := range uint64(3) {
+		requireRefusedOrClose(t, seed, onVisits(0.9), 1000, ", resolution = 30")
+		requireRefusedOrClose(t, seed, onVisits(0.9), 1000, ", grid = [15, 30, 45, 60, 75, 90, 120, 150, 180, 240, 300, 600]")
+	}
+}
+
+// One time in 100 is between the visits, and no sample of this size is refused. The seeds are the only two of 500 on which the figure missed its limit.
+func TestTimesBetweenVisitsThatALargeSampleMissesTakeNoCIndexPastItsLimit(t *testing.T) {
 	for _, seed := range []uint64{162, 203} {
-		requireCloseOf(t, rand.New(rand.NewPCG(seed, 2)), onVisits(0.99), fewestForLongerStep, loneSizes)
+		requireCloseOf(t, rand.New(rand.NewPCG(seed, 2)), onVisits(0.99), fewestWithHeaps, loneSizes)
+	}
+}
+
+// asATree rounds the risks of a study to a few grades.
+func asATree(draw func(*rand.Rand, int) ([]float32, []bool, []float32)) func(*rand.Rand, int) ([]float32, []bool, []float32) {
+	return func(r *rand.Rand, n int) ([]float32, []bool, []float32) {
+		times, died, risks := draw(r, n)
+		for i, risk := range risks {
+			risks[i] = float32(math.Round(1.5 * float64(risk)))
+		}
+		return times, died, risks
+	}
+}
+
+// Nearly every event is on the first visit, so the pairs that can be compared rest on the rarest of a tree's risks, which share a tied bin with others.
+func TestOneVisitWithNearlyEveryEventTakesNoCIndexPastItsLimit(t *testing.T) {
+	for seed := range uint64(6) {
+		requireRefusedOrClose(t, seed, asATree(study{2.5, 10, func(r *rand.Rand, days float64) float64 {
+			if r.Float64() < 0.99 {
+				return 91 * math.Ceil(days/91)
+			}
+			return math.Ceil(days)
+		}}.withHazard(2, 3000)), 2000, "")
+	}
+}
+
+// Some times are rounded to the nearest visit, which for most is the start. The tables are those for 8 to 15 subgroups.
+func TestTimesOfZeroTakeNoCIndexInFewIntervalsPastItsLimit(t *testing.T) {
+	nearest := func(share float64) func(*rand.Rand, float64) float64 {
+		return func(r *rand.Rand, days float64) float64 {
+			if r.Float64() < share {
+				return 91 * math.Round(days/91)
+			}
+			return math.Ceil(days)
+		}
+	}
+	for seed := range uint64(4) {
+		requireCloseOf(t, rand.New(rand.NewPCG(seed, 2)), study{2.5, 10, nearest(0.09)}.withHazard(2, 3000), 1000, sizesToTry[false][4])
+		requireCloseOf(t, rand.New(rand.NewPCG(seed, 2)), study{2.5, 5, nearest(0.04)}.withHazard(2, 3000), 1000, sizesToTry[false][3])
+		requireCloseOf(t, rand.New(rand.NewPCG(seed, 2)), asATree(study{2, 20, nearest(0.3)}.records), 500, sizesToTry[false][3])
 	}
 }

@@ -95,6 +95,11 @@ func (f *File) setTargets(spec *wire.ChallengeSpec) error {
 	if err != nil {
 		return err
 	}
+	for _, t := range targets {
+		if err := t.checkChoice(f.Sample, spec.Noise != nil); err != nil {
+			return fmt.Errorf("the target %q: %w", t.Label, err)
+		}
+	}
 	toTry := sizesToTry[spec.Noise != nil]
 	if len(targets) == 1 && spec.Noise == nil && len(f.Subgroups) == 0 {
 		toTry = append([]defaultSizes{loneSizes}, toTry...)
@@ -116,7 +121,7 @@ func (f *File) setTargets(spec *wire.ChallengeSpec) error {
 		}
 	}
 	for i, t := range targets {
-		if err := t.checkVisits(spec.Targets[i], f.Sample, spec.Noise != nil); err != nil {
+		if err := t.checkHeaps(spec.Targets[i], f.Sample, spec.Noise != nil); err != nil {
 			return fmt.Errorf("the target %q: %w", t.Label, err)
 		}
 	}
@@ -198,14 +203,14 @@ func (t Target) spec(sample string, noisy bool, sizes defaultSizes) (*wire.Targe
 	if t.Classes != nil {
 		return made, nil
 	}
-	err := t.setGrid(made, sample, cmp.Or(t.Steps, size.steps))
+	err := t.setGrid(made, sample, cmp.Or(t.Steps, size.steps), noisy)
 	if noisy { // no limit is promised then, and the table is always small
 		made.Heaped = t.Heaped
 	}
 	return made, err
 }
 
-func (t Target) setGrid(made *wire.Target, sample string, steps int) error {
+func (t Target) setGrid(made *wire.Target, sample string, steps int, noisy bool) error {
 	values, ofEvents := t.valuesIn(sample)
 	resolution := binning.Resolution(values)
 	if t.Resolution != nil {
@@ -245,7 +250,10 @@ func (t Target) setGrid(made *wire.Target, sample string, steps int) error {
 		resolution = binning.TimeResolution(made.Grid, values, ofEvents, resolution)
 	default:
 		plain := made.Grid
-		made.Grid, resolution = binning.SetHeapsApart(plain, steps, values, ofEvents, resolution)
+		made.Grid, resolution = binning.SetHeapsApart(plain, steps, values, ofEvents, resolution, noisy)
+		if !noisy {
+			made.Grid = binning.SetStartApart(made.Grid, steps, values, resolution)
+		}
 		made.Heaped = made.Heaped || !slices.Equal(made.Grid, plain)
 	}
 	made.Resolution = float32(resolution)
@@ -260,35 +268,58 @@ func checkIntervals(made *wire.Target, times, ofEvents []float64) error {
 	if made.Bins < metrics.FewestForConcordance || len(ofEvents) < fewestEvents || binning.GridFits(made.Grid, times, ofEvents) {
 		return nil
 	}
-	advice := "give a larger sample, or a grid with more intervals where the events and the ends of follow-up are densest"
+	advice := "give a larger sample or more steps, or with noise, a grid with more intervals where the events and the ends of follow-up are densest"
 	if grid := binning.TimeGridAmong(times, ofEvents, 8, 0, float64(made.Resolution)); binning.GridFits(grid, times, ofEvents) {
 		advice = fmt.Sprintf("leave out steps and grid, and %d or more that fit will be chosen", len(grid))
 	}
 	return fmt.Errorf("in %d intervals of time, so many of the sample's records share one that models would get no C-index; %s", len(made.Grid), advice)
 }
 
-// A sample needs fewestWithVisits records to show what lies between visits, and fewestForLongerStep for a table to take their step for that of all times.
+// A C-index is held to its limit only in intervals that were chosen on fewestForTimes records, or on fewestWithHeaps if the times are heaped.
 // journal/bugs/W252-only-some-times-are-of-visits.md has the measurements.
-const fewestWithVisits, fewestForLongerStep = 200, 500
+const fewestForTimes, fewestWithHeaps = 200, 500
 
-// checkVisits refuses a time that is heaped on visits, if its sample or its grid could take a C-index past its limit. With noise, none is promised.
-// A given resolution is taken on trust. Terms that were written out have one, and so can always be read again.
-func (t Target) checkVisits(made *wire.Target, sample string, noisy bool) error {
-	if noisy || t.Event == "" || t.Resolution != nil || made.Bins < metrics.FewestForConcordance {
+// isHeldToLimit reports whether a target has a C-index that must be within its limit, if the challenge has a labelled sample.
+func (t Target) isHeldToLimit(noisy bool) bool {
+	return !noisy && t.Event != "" && (t.Bins == nil || *t.Bins >= metrics.FewestForConcordance)
+}
+
+// checkChoice refuses a time whose intervals a labelled sample is too small to choose, or is not left to choose.
+// Terms that were written out have only the hashes of their sample, and so can always be read again.
+func (t Target) checkChoice(sample string, noisy bool) error {
+	if !t.isHeldToLimit(noisy) {
 		return nil
 	}
-	times, ofEvents := t.valuesIn(sample)
-	written, fewest := binning.Resolution(times), fewestWithVisits
-	if made.Resolution > max(float32(written), slices.Max(made.Grid)/1000) { // a heap that is set apart has a shorter one
-		fewest = fewestForLongerStep
+	switch times, ofEvents := t.valuesIn(sample); {
+	case len(times) == 0:
+	case t.Grid != nil || t.Resolution != nil:
+		return errors.New("with exact counts, a C-index is within its limit only in intervals that are chosen from the sample; leave out grid and resolution")
+	case len(times) < fewestForTimes || len(ofEvents) < fewestEvents:
+		return fmt.Errorf("%d records with %d events are too few to choose the intervals of time, so a C-index could be far off; "+
+			"give a sample of %d or more with at least %d events, or of %d if its times are heaped, as on visits", len(times), len(ofEvents), fewestForTimes, fewestEvents, fewestWithHeaps)
 	}
-	switch {
-	case !binning.ShowsVisits(ofEvents, written):
-	case len(times) < fewest:
-		return fmt.Errorf("its events are heaped on visits, and %d records are too few to show what lies between those, so a C-index could be far off; "+
-			"give a sample of %d or more", len(times), fewest)
-	case t.Grid != nil && binning.MissesHeaps(made.Grid, times, ofEvents, float64(made.Resolution)):
-		return errors.New("its events are heaped on visits, which this grid does not set apart from other times, so a C-index could be far off; leave out grid")
+	return nil
+}
+
+// checkHeaps refuses a time that was found to be heaped, if its sample is too small to show what lies between the heaps.
+func (t Target) checkHeaps(made *wire.Target, sample string, noisy bool) error {
+	if !t.isHeldToLimit(noisy) || !made.Heaped {
+		return nil
+	}
+	if times, _ := t.valuesIn(sample); len(times) > 0 && len(times) < fewestWithHeaps {
+		return fmt.Errorf("its times are heaped, as on visits, and %d records are too few to show what lies between the heaps, so a C-index could be far off; "+
+			"give a sample of %d or more", len(times), fewestWithHeaps)
+	}
+	return nil
+}
+
+// CheckAdmissible refuses terms that were written out, if they have a time with exact counts. Its grid may have been changed by hand, and only the sample can show that.
+func (f *File) CheckAdmissible(spec *wire.ChallengeSpec) error {
+	for _, t := range f.Targets {
+		if f.SampleHashes != nil && t.isHeldToLimit(spec.Noise != nil) {
+			return fmt.Errorf("the target %q: with exact counts, its intervals of time must be chosen from the sample itself; "+
+				"give sample in place of sample_hashes, and leave out grid and resolution", t.Label)
+		}
 	}
 	return nil
 }

@@ -16,13 +16,13 @@ import (
 
 // specEndingIn reads a file that ends with these lines. Beside it is a sample with times of whole days.
 func specEndingIn(t *testing.T, lines string) (*wire.ChallengeSpec, error) {
-	return specBesideSample(t, "noise = { epsilon = 8, teams = 30 }\n"+lines)
+	return specBesideSample(t, 100, "noise = { epsilon = 8, teams = 30 }\n"+lines)
 }
 
-// specBesideSample is [specEndingIn] for lines that also choose between noise and exact counts.
-func specBesideSample(t *testing.T, lines string) (*wire.ChallengeSpec, error) {
+// specBesideSample is [specEndingIn] for lines that also choose between noise and exact counts, and a sample of any size.
+func specBesideSample(t *testing.T, records int, lines string) (*wire.ChallengeSpec, error) {
 	sample := "x,days,died\n"
-	for i := range 100 {
+	for i := range records {
 		sample += fmt.Sprintf("%d,%d,%d\n", i, 1+i*i, i%2)
 	}
 	dir := t.TempDir()
@@ -155,7 +155,7 @@ func TestDefaultTablesAreAsFineAsAScoreHasRoomFor(t *testing.T) {
 	const time, number = `targets = [{ label = "days", event = "died" }]`, `targets = [{ label = "n", min = 0, max = 90 }]`
 	const two, four = "\n" + `subgroups = [{ column = "x", cuts = [50] }]`, "\n" + `subgroups = [{ column = "x", cuts = [25, 50, 75] }]`
 	for lines, want := range map[string][2]int{time: {48, 24}, time + four: {24, 24}, number: {100, 100}, number + two: {48, 48}} {
-		spec, err := specBesideSample(t, "sample = \"sample.csv\"\nnoise = \"off\"\n"+lines)
+		spec, err := specBesideSample(t, 500, "sample = \"sample.csv\"\nnoise = \"off\"\n"+lines)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -178,7 +178,7 @@ func TestAnOrganiserIsToldOfATableThatWillLeaveModelsWithoutAFigure(t *testing.T
 	for lines, want := range map[string]string{
 		time: "", heaped: "", number: "", time + groups(4): "", time + groups(8): some, number + groups(4): some, heaped + groups(15): some, heaped + groups(16): none,
 	} {
-		spec, err := specBesideSample(t, "sample = \"sample.csv\"\nnoise = \"off\"\n"+lines)
+		spec, err := specBesideSample(t, 500, "sample = \"sample.csv\"\nnoise = \"off\"\n"+lines)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -190,7 +190,7 @@ func TestAnOrganiserIsToldOfATableThatWillLeaveModelsWithoutAFigure(t *testing.T
 
 // Each member works out the grid, and they must approve the same terms. This can only fail where products are fused: on arm64, or with GOAMD64=v3.
 func TestEveryProcessorFindsTheSameGridForANumber(t *testing.T) {
-	spec, err := specBesideSample(t, "noise = \"off\"\n"+`targets = [{ label = "n", min = -10, max = 100 }]`)
+	spec, err := specBesideSample(t, 100, "noise = \"off\"\n"+`targets = [{ label = "n", min = -10, max = 100 }]`)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -54,13 +54,20 @@ func requireCloseOf(t *testing.T, r *rand.Rand, draw func(*rand.Rand, int) ([]fl
 	if err != nil {
 		t.Fatal(err)
 	}
+	return requireCloseIn(t, made, r, draw, risks)
+}
+
+// requireCloseIn takes a target and the risks of its sample, to which it fits the bins.
+func requireCloseIn(t *testing.T, made *wire.Target, r *rand.Rand, draw func(*rand.Rand, int) ([]float32, []bool, []float32), risks []float32) bool {
+	t.Helper()
+	var err error
 	c := metrics.Counts{Table: target.Tables([]*wire.Target{made})[0]}
 	c.Histogram = slices.Collect(slices.Chunk(make([]uint64, c.Rows*c.Columns), c.Columns))
 	c.Bins, err = binning.New(made, binning.Choose(made, false, risks))
 	if err != nil {
 		t.Fatal(err)
 	}
-	times, died, risks = draw(r, 3000)
+	times, died, risks := draw(r, 3000)
 	var right, compared float64
 	for i, time := range times {
 		c.Histogram[target.Outcome(made.Grid, time, died[i])][c.Bins.Of(risks[i], 0)]++
@@ -210,13 +217,15 @@ func TestAnIntervalInWhichASampleShowsOnlyAVisitIsNotTakenForOneTime(t *testing.
 	}
 }
 
-// The seeds are the only three of 700 on which the figure misses its limit.
+// The seeds are the only three of 700 on which the figure would miss its limit after a sample of 150.
 func TestMostTimesOnVisitsTakeNoCIndexPastItsLimitOnAnySeed(t *testing.T) {
-	if bugtest.StillOpen(t, "W252") {
-		return
-	}
+	var isAnyGiven bool
 	for _, seed := range []uint64{42, 250, 432} {
-		requireCloseOf(t, rand.New(rand.NewPCG(seed, 2)), mostlyFortnightly, 150, loneSizes)
+		requireRefusedOrClose(t, seed, mostlyFortnightly, 150, "")
+		isAnyGiven = requireRefusedOrClose(t, seed, mostlyFortnightly, 500, "") || isAnyGiven
+	}
+	if !isAnyGiven {
+		t.Error("no sample of 500 gives a C-index")
 	}
 }
 
@@ -228,14 +237,19 @@ func TestAStrongModelInFewIntervalsTakesNoCIndexPastItsLimit(t *testing.T) {
 	}
 }
 
-// The seeds are the only two of 700 on which the figure misses its limit.
+// The seeds are the only two of 700 on which the figure missed its limit.
 func TestChanceTakesNoCIndexOfAStrongModelPastItsLimitOnAnySeed(t *testing.T) {
-	if bugtest.StillOpen(t, "W134") {
-		return
-	}
 	for _, seed := range []uint64{1, 36} {
 		requireCloseOf(t, rand.New(rand.NewPCG(seed, 2)), study{2, 10, func(_ *rand.Rand, days float64) float64 { return days }}.withHazard(1, 400), 400, loneSizes)
 	}
+}
+
+// The seed is the only one of 2,300 on which the figure misses its limit. The times are not heaped, and the model's C-index is 0.78.
+func TestChanceTakesNoCIndexOfAFewHundredRecordsPastItsLimitOnAnySeed(t *testing.T) {
+	if bugtest.StillOpen(t, "W134") {
+		return
+	}
+	requireRefusedOrClose(t, 1240, study{1.5, 400, func(_ *rand.Rand, days float64) float64 { return math.Ceil(days) }}.withHazard(2, 400), 200, "")
 }
 
 func TestHeapsAreNotedWhereCountsAreExact(t *testing.T) {
@@ -292,7 +306,7 @@ func TestEventsAloneOnVisitsGetIntervalsOfTheirOwn(t *testing.T) {
 			}
 		}
 		resolution := binning.Resolution(times)
-		grid, step := binning.SetHeapsApart(binning.TimeGrid(ofEvents, 24, 0, resolution), 24, times, ofEvents, resolution)
+		grid, step := binning.SetHeapsApart(binning.TimeGrid(ofEvents, 24, 0, resolution), 24, times, ofEvents, resolution, false)
 		for visit := 91.0; visit < 500; visit += 91 {
 			if target.Outcome(grid, float32(day*visit), false) == target.Outcome(grid, float32(day*(visit-1)), false) || step > day {
 				t.Errorf("day %v shares its interval in %v, with a step of %v", visit, grid, step)
@@ -311,17 +325,18 @@ func TestNoGridKeepsTheStepOfTimesFromBeingFound(t *testing.T) {
 	}
 }
 
-// One time in 50 is known to the day, so a sample of 100 has few of those, or none. The seeds are the four of 40 on which the figure misses its limit.
+// One time in 50 is known to the day, so a sample of 100 has few of those, or none. The seeds are the four of 40 on which the figure missed its limit.
 func TestTimesBetweenVisitsThatASampleMissesTakeNoCIndexPastItsLimit(t *testing.T) {
-	if bugtest.StillOpen(t, "W252") {
-		return
-	}
+	draw := study{1.2, 20, func(r *rand.Rand, days float64) float64 {
+		if r.Float64() < 0.02 {
+			return math.Ceil(days)
+		}
+		return 30 * math.Ceil(days/30)
+	}}.withHazard(0.7, 3000)
 	for _, seed := range []uint64{8, 21, 32, 38} {
-		requireCloseOf(t, rand.New(rand.NewPCG(seed, 2)), study{1.2, 20, func(r *rand.Rand, days float64) float64 {
-			if r.Float64() < 0.02 {
-				return math.Ceil(days)
-			}
-			return 30 * math.Ceil(days/30)
-		}}.withHazard(0.7, 3000), 100, loneSizes)
+		requireRefusedOrClose(t, seed, draw, 100, "")
+		if !requireRefusedOrClose(t, seed, draw, 500, "") {
+			t.Errorf("with seed %d, a sample of 500 gives no C-index", seed)
+		}
 	}
 }

@@ -84,36 +84,19 @@ func IsHeaped(grid []float32, values []float64, resolution float64) bool {
 	return netMissedTies(grid, sorted, resolution) > max(n*n/500, 3*math.Sqrt(2*netMissedTies(grid, sorted, 0)))
 }
 
-// HasLargeHeap reports whether one time has a tenth of a sample's events. Even in an interval of its own, it leaves a C-index little extrapolation for the others.
+// HasLargeHeap reports whether one time has a tenth of a sample's events, or the very start has a twentieth, as when times are rounded to the nearest visit.
+// Even in an interval of its own, it leaves a C-index little extrapolation for the others.
 func HasLargeHeap(eventTimes []float64) bool {
 	sorted, heap := slices.Sorted(slices.Values(eventTimes)), max(len(eventTimes)/10, fewestInHeap)
+	if atStart := max(len(sorted)/20, fewestInHeap); atStart <= len(sorted) && sorted[atStart-1] == 0 {
+		return true
+	}
 	for i := heap - 1; i < len(sorted); i++ {
 		if sorted[i] == sorted[i+1-heap] {
 			return true
 		}
 	}
 	return false
-}
-
-// ShowsVisits reports whether a tenth of a sample's events are on times that stand out, each with eight events more than the two steps on either side have together.
-// The first step is no such time, since a hazard may be far higher there.
-func ShowsVisits(eventTimes []float64, resolution float64) bool {
-	sorted, onVisits := slices.Sorted(slices.Values(eventTimes)), 0
-	within := func(time, reach float64) int {
-		return sort.SearchFloat64s(sorted, math.Nextafter(time+reach, math.Inf(1))) - sort.SearchFloat64s(sorted, time-reach)
-	}
-	for _, time := range sorted {
-		heap := within(time, 0)
-		if beside := within(time, float64(2.5*resolution)) - heap; time > 1.5*resolution && heap >= 2*fewestInHeap+beside {
-			onVisits++
-		}
-	}
-	return onVisits > 0 && 10*onVisits >= len(sorted)
-}
-
-// MissesHeaps reports whether a grid and its step misjudge the ties of over a hundredth of a sample's comparable pairs.
-func MissesHeaps(grid []float32, times, eventTimes []float64, step float64) bool {
-	return misjudged(grid, slices.Sorted(slices.Values(times)), slices.Sorted(slices.Values(eventTimes)), step) > 0.01
 }
 
 // netMissedTies is the sum of [missedTies] among the events themselves.
@@ -139,7 +122,7 @@ func misjudged(grid []float32, times, eventTimes []float64, step float64) float6
 // SetHeapsApart returns a grid of up to so many intervals, and its step, for a sample of which only some times are those of visits.
 // No one step says which intervals hold the ties. So each time at which events are heaped gets an interval to itself, one step long,
 // and a table knows all of its records to be tied. It returns the given grid and its [TimeResolution] if those do as well.
-func SetHeapsApart(grid []float32, steps int, times, eventTimes []float64, resolution float64) ([]float32, float64) {
+func SetHeapsApart(grid []float32, steps int, times, eventTimes []float64, resolution float64, noisy bool) ([]float32, float64) {
 	times, eventTimes = slices.Sorted(slices.Values(times)), slices.Sorted(slices.Values(eventTimes))
 	step := TimeResolution(grid, times, eventTimes, resolution)
 	before, short := misjudged(grid, times, eventTimes, step), max(resolution, float64(grid[len(grid)-1])/1e4)
@@ -149,7 +132,8 @@ func SetHeapsApart(grid []float32, steps int, times, eventTimes []float64, resol
 	if step > resolution { // In a small sample each event between the visits can end an interval, which then only seems to hold one time.
 		isLone := func(end float32) bool { return upTo(end)-upTo(math.Nextafter32(end, -1)) < 2 }
 		before = max(before, misjudged(slices.DeleteFunc(slices.Clone(grid), isLone), times, eventTimes, step))
-		if hasTimesWithin(eventTimes, step/2) { // Some events are between the visits, then, in any interval in which the sample happens to show none.
+		// Some events may be between the visits in any interval in which the sample shows none. A table with noise is so small that it allows for those only if there is a sign of them.
+		if !noisy || hasTimesWithin(eventTimes, step/2) {
 			before = max(before, unseenMissedTies)
 		}
 	}
@@ -172,6 +156,19 @@ func SetHeapsApart(grid []float32, steps int, times, eventTimes []float64, resol
 		break
 	}
 	return grid, step
+}
+
+// SetStartApart gives the time 0 an interval to itself, if a sample has it and the first is one step long. A table would take the two times in that for one.
+// If there are then more intervals than steps, the last two are joined.
+func SetStartApart(grid []float32, steps int, times []float64, step float64) []float32 {
+	if !slices.Contains(times, 0) || grid[0] <= 0 || float64(grid[0]) >= 1.5*step {
+		return grid
+	}
+	grid = slices.Concat([]float32{0}, grid)
+	if len(grid) > steps {
+		return slices.Delete(grid, len(grid)-2, len(grid)-1)
+	}
+	return grid
 }
 
 // hasTimesWithin reports whether one of some rising times comes less than a step after an earlier one, or after the start.

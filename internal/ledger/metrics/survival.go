@@ -230,18 +230,18 @@ func outdoesSurvival(t *table) string {
 	case together > most:
 		return FewEvents
 	}
-	// Few bins lose enough, and so do few intervals among heaps or of a strong model on few events, that chance must be added to that in full. With noise no limit is promised.
+	// Few bins lose enough, and so do heaps and a strong model on few events, that chance must be added to that in full. With noise no limit is promised.
 	value, _ := cIndex(t)
-	hasFewIntervals := fewestExtrapolated < len(t.target.Grid) && len(t.target.Grid) <= 16 // as the defaults for 8 to 15 subgroups have
-	isStrongInFew := hasFewIntervals && math.Abs(value-0.5) > 0.3 && chance > most/2
-	if t.noise.variance > 0 || len(t.target.Grid) > 32 || (len(t.columns) >= 24 && !t.target.Heaped && !isStrongInFew) {
+	hasFewBins := len(t.columns) < 24 && len(t.target.Grid) <= 32
+	isStrongOnFew := len(t.target.Grid) > fewestExtrapolated && math.Abs(value-0.5) > 0.3 && chance > most/2
+	if t.noise.variance > 0 || (!hasFewBins && !t.target.Heaped && !isStrongOnFew) {
 		return ""
 	}
 	if t.target.Heaped {
 		lost = lostWithinBins(t) + lostAmongHeaps(t)
 	}
 	switch {
-	case IsTooHeaped(t.target) || (t.target.Heaped && lost > most):
+	case IsTooHeaped(t.target) || (t.target.Heaped && (lost > most || restsOnFew(t))):
 		return heapedTimes
 	case lost+float64(3.25*chanceInOrder(t)) > most:
 		return FewEvents
@@ -254,13 +254,28 @@ func IsTooHeaped(t *wire.Target) bool {
 	return t.Heaped && len(t.Grid) <= 32 && FewestForConcordance <= t.Bins && t.Bins < 24
 }
 
+// restsOnFew reports whether the events of one interval are over four fifths of all records. Nearly every pair that can be compared then has
+// one of the few others, whose risks are the rarest, and so are in the bins that fit worst.
+func restsOnFew(t *table) bool {
+	for i := range t.intervals() {
+		if 5*t.rows[2*i+1] > 4*t.total {
+			return true
+		}
+	}
+	return false
+}
+
 // lostAmongHeaps estimates what the intervals lose if events are heaped on visits. A table cannot show which of an interval's records are tied,
 // and extrapolation makes up for little between heaps. So each pair in unknown order counts for a part of the model's skill, which grows
 // as extrapolation has less weight. The parts were measured, as journal/bugs/W252-only-some-times-are-of-visits.md says.
 func lostAmongHeaps(t *table) float64 {
 	value, _ := cIndex(t)
 	_, weight := t.joinedIntervals()
-	return float64((0.6 - 0.5*weight/extrapolated) * math.Abs(value-0.5) * sharingIntervals(t))
+	part := 0.6 - 0.5*weight/extrapolated
+	if len(t.target.Grid) <= 16 { // a heap then leaves the other times so few that extrapolation makes up for less
+		part *= 1.5
+	}
+	return float64(part * math.Abs(value-0.5) * sharingIntervals(t))
 }
 
 // chanceInOrder is the standard deviation of what the unknown order within bins and intervals does to a C-index.

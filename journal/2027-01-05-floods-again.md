@@ -88,3 +88,22 @@ Their files say what was run. It did not cover a panel of hundreds as processes,
 It broke none of the three, and each one's file says what was tried: lying proposers, an honest burst, and a reading of the mempool's locks. That reading found [R200](bugs/R200-a-removal-beside-an-offer.md), which is fixed.
 A fix of [R163](bugs/R163-refused-entries-on-the-disk.md) was built and failed, and a run past the pruning of blocks showed that it can take twice the disk that was stated.
 Not tried: more than 12 members, hundreds of hospitals, an organiser's made-up teams in a backlog, and a team at its limit of stored models on real members, which was only read.
+
+## Pass 4: the last fixes of pass 3 attacked
+
+X140, R200, R230, R231, P230, P231, S160, P210 and P211 were read again, and each one's file says what was run. None had brought a bug. Beside X140 lay [R240](bugs/R240-a-sample-that-takes-an-hour.md), which is fixed.
+
+The fixes, costs and attempts in the files of the P, R and S bugs of passes 2 and 3 were then read for remainders that break a promise. Two were shown, and are open:
+[P250](bugs/P250-a-sampled-proof-on-millions-of-records.md) and [P251](bugs/P251-slow-clocks-reach-a-newer-backup.md). These were judged by reading to break none:
+
+| remainder | why |
+| --- | --- |
+| R44's mixture, and R180's backlog on a disk that is down to its reserve | Promise 283 is of what one party can do. |
+| R96's reading beside a heavy model, and R230's widest files | The bounds state both, and only the operator brings them about. |
+| R160's 45 largest models | The team must itself sign over twice its quota. |
+| R80's batch that takes over a part | Large runs are said to give way, even past the stall time. |
+| P191's slow machine | Promise 100 is for a run that keeps to its slot. |
+| P93's challenge that is listed only later | The guide has the operator keep it listed. |
+| S160's first ten stall times | The queue is full for a bounded time, and says when to try again. |
+
+Not tried: new cases of S160, P210 or P230, P251 on real nodes, and slow samples in CSV or `.npz`.

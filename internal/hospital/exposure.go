@@ -232,7 +232,24 @@ func (s *site) publicSample(ctx context.Context, spec *wire.ChallengeSpec) (*rec
 	if err := os.WriteFile(path, file, 0o600); err != nil {
 		return nil, err
 	}
-	return challenge.LoadSample(path, spec)
+	// A hostile sample can take a minute to refuse, and a hospital that is stopping does not wait for that. Its reader ends by itself.
+	var (
+		set     *records.Set
+		trouble error
+		loaded  = make(chan struct{})
+	)
+	go func() {
+		defer close(loaded)
+		set, trouble = challenge.LoadSample(path, spec)
+	}()
+	select {
+	case <-loaded:
+	case <-ctx.Done():
+	}
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	return set, trouble
 }
 
 // sampleFile fetches a sample once, since a hospital that refuses a set tries it again for as long as it is listed.

@@ -1,9 +1,12 @@
 package hospital
 
 import (
+	"context"
+	"errors"
 	"strings"
 	"testing"
 
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -26,5 +29,19 @@ func TestUnprovedModelsNeedTheOperatorsConsent(t *testing.T) {
 		if err := cfg.joined()[0].allow(spec); err != nil {
 			t.Errorf("%v, with consent at the top: %v", spec.Inference, err)
 		}
+	}
+}
+
+func TestAHospitalThatIsStoppingGivesUpOnASample(t *testing.T) {
+	file, s := []byte("x\n1\n"), new(site)
+	spec := &wire.ChallengeSpec{Features: []string{"x"}, Targets: []*wire.Target{{Label: "y", Classes: []string{"no", "yes"}}}, Sample: ledger.SampleOf("sample.csv", file)}
+	s.samples.Store(string(spec.Sample.Hash), file)
+	ctx, stop := context.WithCancel(t.Context())
+	if set, err := s.publicSample(ctx, spec); err != nil || set.Len() != 1 {
+		t.Fatalf("while it runs, got %v and %v", set, err)
+	}
+	stop()
+	if _, err := s.publicSample(ctx, spec); !errors.Is(err, context.Canceled) {
+		t.Errorf("got %v", err)
 	}
 }

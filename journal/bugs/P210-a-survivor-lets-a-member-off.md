@@ -36,3 +36,5 @@ These ran on real nodes, while three callers posted entries without a pause, and
 | Of four, one loses its disk beside a liar that says it is on a copy, or claims a huge height, or shows a false block. | No note, and no restore. |
 | The same with a third member paused at that start, which is more than f, so that the member is alone with a note. | It was let off within 1.5 s of that member's return, and no restore was recorded. |
 | Both again past height 1,700, with the blocks before 1,250 pruned, and so from a snapshot. | The same. |
+
+A reading in pass 4 found nothing. A folder that holds its newest block always shows it, and a liar that shows none gains only what it could by showing the true one. The test passed, and no new case was run.

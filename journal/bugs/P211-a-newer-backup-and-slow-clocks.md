@@ -28,3 +28,5 @@ By reading, the note is still too low if the clocks are behind both backups' las
 Another reading found no way for f liars to keep a note moving. They cannot hold the members' latest time back, nor add to a median that honest votes agree on. Under load, four real members were restored
 with three clocks 90 s behind and one two hours ahead. Each made one note, all had settled within 3 s, and a lost disk after that made none.
 With right clocks, five of seven that were killed under load and restored each moved their note once, in one run of two, and then settled. By reading, a block was in its votes at the kill.
+
+In pass 4 the note that is still too low was shown, and can be lower by any number of blocks. It is open: [P251](P251-slow-clocks-reach-a-newer-backup.md).

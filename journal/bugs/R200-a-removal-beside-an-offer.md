@@ -27,3 +27,5 @@ By its author's reading, nothing that holds the lock waits for consensus, and Co
 
 A second reading looked for a deadlock, and found none. An offer holds the mempool's lock while it calls the application, but each of CometBFT's connections to that has a lock of its own,
 and the removal holds none that an offer needs. Every other call of the member that changes the mempool takes the lock itself.
+
+In pass 4 the test passed ten times more. A third reading found that the one lock which an offer takes in the application is not held during the removal.

@@ -31,3 +31,6 @@ Deep nesting took up to 798 MiB at either size, which is [X140](X140-a-deeply-ne
 
 `TestAFooterThatWouldFillAHospitalIsRefused` failed when the limit of 16 MiB was taken out. Alone it is weaker than it was, since a footer of 8 MiB of text is now read on purpose.
 The new test holds the old limit for dense footers, and failed when the count was taken out. Both followed the constants, as the old one did, and passed with a limit of 64 MiB, so they now name their sizes.
+
+In pass 4, 13 tables of 20,000 or 30,000 columns came from pyarrow, with and without page indexes, and from fastparquet, polars and DuckDB. Ten, with footers of up to 15.4 MiB, gave the values that were written, within 71 MiB.
+The other three had long names and footers of over 16 MiB, and were refused in the stated words.

@@ -36,3 +36,5 @@ To leave out every claimed score at once was thought through. One liar could the
 ## Attempts to break the fix
 A second reader found nothing, by reading. The queue that is searched is sorted, the new view changes nothing on the ledger, and a score that is left out still counts against its team and towards the 2,000.
 The test was run once, and passed. No new case was run.
+
+A third reading, in pass 4, found nothing. A liar that puts the lapse off must deliver its oldest claim each time, which takes that score out of the queue. The test passed, and no new case was run.

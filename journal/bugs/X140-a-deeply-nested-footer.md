@@ -24,3 +24,5 @@ Nothing.
 ## Attempts to break the fix
 By its author, and by a second reading, which found that the limit is set only in the reader's own process. Footers nested from 2,000 to 16 million deep took at most 33 MiB and 0.1 s. The longest error had 180 kB.
 Five schemas of up to 4 MB, with up to 600,000 levels or 500,000 columns, were refused within 197 MiB.
+
+In pass 4, files that take time and no memory hung a real hospital: [R240](R240-a-sample-that-takes-an-hour.md). None of 35 honest files met the limit on the stack.

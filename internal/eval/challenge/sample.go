@@ -26,7 +26,7 @@ func LoadSample(path string, spec *wire.ChallengeSpec) (*records.Set, error) {
 	schema := Schema(spec)
 	schema.Groupings = nil
 	set, err := records.Load(path, schema)
-	if _, badRow := errors.AsType[*records.RowError](err); err != nil && !badRow {
+	if _, badRow := errors.AsType[*records.RowError](err); err != nil && !badRow && !errors.Is(err, records.ErrTooSlow) {
 		return records.LoadUnlabelled(path, schema)
 	}
 	return set, err

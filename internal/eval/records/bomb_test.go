@@ -3,9 +3,11 @@ package records
 import (
 	"archive/zip"
 	"bytes"
+	"encoding/base64"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"runtime/debug"
@@ -13,6 +15,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/compress"
@@ -93,6 +96,46 @@ func TestAReaderDoesNotFollowADeeplyNestedFooter(t *testing.T) {
 	file := slices.Concat([]byte("PAR1"), footer, binary.LittleEndian.AppendUint32(nil, uint32(len(footer))), []byte("PAR1"))
 	if _, err := LoadUnlabelled(tempFile(t, "set.parquet", file), oneFeature); !errors.Is(err, errTooLarge) {
 		t.Errorf("got an error of %d bytes: %.200v", len(fmt.Sprint(err)), err)
+	}
+}
+
+// In this file's schema for Arrow, every field is the same one, and so is each of that field's notes. It is sound otherwise,
+// and a reader that follows them all takes seconds. With 4 MiB of them it would take most of an hour.
+func TestAReaderOfASampleEndsWhenItsTimeIsSpent(t *testing.T) {
+	const entries = 20_000
+	var schema []byte
+	put := func(n int) { schema = binary.LittleEndian.AppendUint32(schema, uint32(n)) }
+	put(24)
+	schema = append(append(schema, 20, 0, 8, 0), bytes.Repeat([]byte{4, 0}, 8)...) // every member of every table is what follows that table
+	for _, listed := range []int{0, entries, entries} {
+		put(len(schema) - 4)
+		put(4)
+		if listed > 0 {
+			put(listed)
+		}
+		for i := range listed {
+			put(4 * (listed - i))
+		}
+	}
+	put(len(schema) - 4)
+	put(4)
+	put(0)
+	type row struct {
+		X float32 `parquet:"x"`
+	}
+	var file bytes.Buffer
+	note := parquet.KeyValueMetadata("ARROW:schema", base64.StdEncoding.EncodeToString(append(make([]byte, 4), schema...)))
+	if err := parquet.Write(&file, []row{{1}}, note); err != nil {
+		t.Fatal(err)
+	}
+	b := newBuilder(oneFeature, false, 4<<20)
+	if b.mostTime < time.Minute || b.mostTime > 70*time.Second {
+		t.Errorf("the largest sample has %v", b.mostTime)
+	}
+	b.mostTime = 50 * time.Millisecond
+	err := readParquetInChild(io.NewSectionReader(bytes.NewReader(file.Bytes()), 0, int64(file.Len())), b)
+	if !errors.Is(err, ErrTooSlow) {
+		t.Errorf("got %v", err)
 	}
 }
 

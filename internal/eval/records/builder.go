@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -28,6 +29,7 @@ type builder struct {
 	labelled bool
 	room     int64 // how many more bytes the set may take
 	bad      BadCells
+	mostTime time.Duration // for the reader of a Parquet file that may be a stranger's
 
 	path      string   // of the file
 	overflow  Overflow // or nil
@@ -37,6 +39,7 @@ type builder struct {
 
 func newBuilder(schema Schema, labelled bool, fileBytes int64) *builder {
 	b := &builder{set: &Set{Schema: schema}, labelled: labelled, room: mostBytes(fileBytes)}
+	b.mostTime = time.Duration(b.room) * timePerByte
 	if schema.IsStored() && schema.Scratch != "" {
 		b.room *= 8
 	}
@@ -46,6 +49,9 @@ func newBuilder(schema Schema, labelled bool, fileBytes int64) *builder {
 // mostBytes bounds the memory of the set that a file gives. A compressed file of a few kilobytes can
 // describe gigabytes, and a challenge's sample comes from a stranger. No CSV file comes near the bound.
 func mostBytes(fileBytes int64) int64 { return max(128<<20, 32*fileBytes) }
+
+// timePerByte is for each byte of that bound, which makes 67 s for a sample. An honest table that fills it takes seconds, or tens of them.
+const timePerByte = 500 * time.Nanosecond
 
 // take makes room for one more cell.
 func (b *builder) take(bytes int) error {

@@ -21,6 +21,7 @@ import (
 // The Parquet library believes every length in a file: of lists in its metadata, of pages before and
 // after decompression, and of runs within a page. Go cannot refuse an allocation or recover from one
 // that fails. So a Parquet file is read by a copy of this program, which ends itself if it grows too large.
+// Its parts can also point at each other's bytes, so a small file can take hours. The reader ends itself then too.
 
 // childVariable, in its environment, makes this program such a reader.
 const childVariable = "TALLYBOARD_READ_PARQUET"
@@ -28,12 +29,19 @@ const childVariable = "TALLYBOARD_READ_PARQUET"
 // mostStackBytes ends a reader too. The library follows nested metadata to any depth, and a stack is not part of the heap.
 const mostStackBytes = 2 << 20
 
+// outOfTime is the exit status of a reader that has spent its time.
+const outOfTime = 3
+
+// ErrTooSlow is for a file whose reader has spent its time.
+var ErrTooSlow = errors.New("the Parquet file takes too long to read for one of its size; use fewer records, or save it as CSV")
+
 // A request is followed by the file, unless it has the path. The child then holds neither the file nor the table: see [relay].
 type request struct {
 	Schema    Schema
 	Labelled  bool
 	FileBytes int64
 	Path      string
+	MostTime  time.Duration // of the processor, or 0 for a hospital's own file
 }
 
 // A reply is followed by so many features, as little-endian float32.
@@ -72,6 +80,8 @@ func readParquetInChild(file *io.SectionReader, b *builder) error {
 	q, in := request{Schema: b.set.Schema, Labelled: b.labelled, FileBytes: file.Size()}, io.MultiReader(&head, file)
 	if b.overflow != nil {
 		q.Path, in = b.path, &head
+	} else {
+		q.MostTime = b.mostTime
 	}
 	if err := gob.NewEncoder(&head).Encode(q); err != nil {
 		return err
@@ -85,9 +95,13 @@ func readParquetInChild(file *io.SectionReader, b *builder) error {
 	if err != nil {
 		return fmt.Errorf("starting a process to read Parquet: %w", err)
 	}
-	defer child.Wait()
-	defer child.Process.Kill()
-	return receive(bufio.NewReader(out), b)
+	err = receive(bufio.NewReader(out), b)
+	_ = child.Process.Kill() // it has usually ended
+	_ = child.Wait()
+	if err != nil && child.ProcessState.ExitCode() == outOfTime {
+		return ErrTooSlow
+	}
+	return err
 }
 
 func receive(from *bufio.Reader, b *builder) error {
@@ -151,7 +165,7 @@ func serve(in *bufio.Reader, out *bufio.Writer) error {
 	if err := gob.NewDecoder(in).Decode(&q); err != nil {
 		return err
 	}
-	go exitAbove(3 * mostBytes(q.FileBytes))
+	go exitAbove(3*mostBytes(q.FileBytes), q.MostTime)
 	debug.SetMaxStack(mostStackBytes)
 	b, parent := newBuilder(q.Schema, q.Labelled, q.FileBytes), &relay{out: out, replies: gob.NewEncoder(out)}
 	if q.Path != "" {
@@ -187,15 +201,18 @@ func (q request) open(in io.Reader) (io.ReaderAt, error) {
 	return bytes.NewReader(file), err
 }
 
-// exitAbove ends the process once its heap passes a size. A large allocation counts as soon as it is
+// exitAbove ends the process once its heap passes a size, or it has spent a time that is not 0. A large allocation counts as soon as it is
 // made, which is well before it is filled. The collector is told to keep garbage from reaching the limit.
-func exitAbove(bytes int64) {
+func exitAbove(bytes int64, mostTime time.Duration) {
 	debug.SetMemoryLimit(bytes / 2)
 	heap := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
 	for range time.Tick(time.Millisecond) {
 		metrics.Read(heap)
 		if heap[0].Value.Uint64() > uint64(bytes) {
 			os.Exit(1)
+		}
+		if mostTime > 0 && timeSpent() > mostTime {
+			os.Exit(outOfTime)
 		}
 	}
 }

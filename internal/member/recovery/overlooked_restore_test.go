@@ -169,6 +169,34 @@ func TestANoteFollowsANewerBackupWhileTheClocksAreBehind(t *testing.T) {
 	}
 }
 
+// All clocks are a minute behind the backups at the start. By the time that the newer one comes, they have nearly reached its last block, or passed it.
+func TestANoteFollowsANewerBackupThatSlowClocksHaveReached(t *testing.T) {
+	if bugtest.StillOpen(t, "P251") {
+		return
+	}
+	for _, late := range []time.Duration{time.Minute, time.Hour} {
+		inBubble(t, late.String(), func(t *testing.T) {
+			c := withChallenge(4)
+			want, wrongBy := c.At.Height+5, time.Until(time.UnixMilli(c.At.TimeMs))-time.Minute
+			s := startIn(t, decided(t, c), t.TempDir())
+			s.Replica.Now = func() time.Time { return time.Now().Add(wrongBy) }
+			s.Replica.Latest = s.Replica.Now
+			s.answerAs("cc-")
+			<-s.begin()
+			s.catchUp()
+			time.Sleep(late)
+			s.onLedger(func(c *lt.Consortium) {
+				for range 5 {
+					c.BlockAt(c.At.TimeMs+late.Milliseconds()/60, c.NextProposer())
+				}
+			})
+			if got := lt.Must(s.LastRestore(s.life)).Height; got != want {
+				t.Errorf("it tells of a restore at height %d, and not %d", got, want)
+			}
+		})
+	}
+}
+
 // Members 0 and 2 are on backups, and member 1 lies that it has no later block. Member 3 was away for those, and is heard at the start.
 func TestALiarAndASurvivorThatWasAwayHideNoRestore(t *testing.T) {
 	if bugtest.StillOpen(t, "P135") {

@@ -1,0 +1,36 @@
+# R240: an organiser's sample could hang a hospital, and a team's commands
+
+**Status:** fixed in pass 4
+
+## How it showed
+In an attempt on [X140](X140-a-deeply-nested-footer.md), whose fix did not bring it. A Parquet file of 4 MiB had a schema for Arrow in which 390,000 fields were the same one, with as many notes.
+A real hospital listed a challenge with that sample, and an honest one. After 150 s it had enrolled in neither and logged no reason, and it had to be killed 10 s after it was told to stop. That breaks D5.
+By reading, it would also notice no change of its settings or records, and a team's `submit` reads the sample in the same way.
+
+Smaller files took 2 s with 10,000 fields and 6 s with 20,000, so that one would take about 40 minutes. Row groups that all name one page of 32 MiB did the like, at 60 ms for each 80 bytes of the file.
+
+## Cause
+The reader's memory had a bound, and its time had none. The parts of a file can point at the same bytes.
+
+## Fix
+- A reader ends after 67 s of processor time, or more in proportion for a file of over 4 MiB, and the file is refused. A hospital's own records have no such limit. On Windows it goes by the clock, which was not run.
+- A hospital that is stopping does not wait for a sample.
+
+## Tests
+`records.TestAReaderOfASampleEndsWhenItsTimeIsSpent` was seen to fail without the limit. It gives the reader 50 ms.
+`hospital.TestAHospitalThatIsStoppingGivesUpOnASample` checks only the error, with a small sample.
+The case was run again, on cores so busy that the reader had a third of one. The hospital refused the sample in plain words after 209 s, enrolled in the honest challenge, and stopped within 0.1 s.
+In another run it stopped as quickly in the middle of the reading. Those runs are not kept, since they take minutes.
+
+## Cost
+While such a challenge is listed and refused, each try takes a core that long again, and a change of the settings waits for it. A team's command can pass its `--timeout` by as much.
+A file that spends nearly all that time and then fails in another way is read twice.
+
+An honest sample can be refused if it all but fills its 128 MiB. Ten were read on very busy cores, each of 30 or 32 million cells in under 2 MiB. Seven took 3 to 16 s, and two were refused by the older bound on memory.
+One, of 2,000 columns of text, was refused for time.
+
+## What was tried and failed
+To check the schema for Arrow alone would have left the row groups. Half of that time was tried first, and was too near to what honest files can take.
+
+## Attempts to break the fix
+By its author only, with those files.

@@ -20,13 +20,15 @@ func TestEachBreachIsFoundAndNothingElse(t *testing.T) {
 	lie := func(s *scene, name string) {
 		s.Ledger.Lies = append(s.Ledger.Lies, &wire.Lie{Liar: &wire.Party{Name: name}, At: s.moment(20)})
 	}
-	// h0 cheats in tally 2, and has stopped in tally 3. Its last lie, about one of them, is recorded at 58.
+	// h0 cheats in tallies 2 and 3, and has stopped in tally 4. Only tally 2 is published when its last lie is recorded, at 58.
 	lateLie := func(s *scene, tally uint64) {
 		s.fault("h0", workload.Cheat, 10, 25)
 		s.score(20, 21, 22, everyone[5:])
 		lie(s, "h0")
+		slow := s.rescoreAt(57, s.Ledger.Tallies[1], everyone)
+		slow.Saved = s.moment(23)
 		s.score(26, 27, 28, everyone)
-		s.Ledger.Lies = append(s.Ledger.Lies, &wire.Lie{Liar: &wire.Party{Name: "h0"}, At: s.moment(58), Tally: tally})
+		s.Ledger.Lies = append(s.Ledger.Lies, &wire.Lie{Liar: &wire.Party{Role: wire.Role_ROLE_HOSPITAL, Name: "h0"}, At: s.moment(58), Tally: tally})
 	}
 	for name, c := range map[string]struct {
 		play func(*scene)
@@ -153,10 +155,24 @@ func TestEachBreachIsFoundAndNothingElse(t *testing.T) {
 			s.Ledger.Lies[0].At.TimeMs = s.moment(10).TimeMs // when the block before was decided
 		}},
 		"a cheat on record":         {play: func(s *scene) { s.fault("h0", workload.Cheat, 10, 40); s.score(20, 21, 22, everyone[5:]); lie(s, "h0") }},
-		"out for a late lie":        {play: func(s *scene) { lateLie(s, 2); s.score(60, 61, 62, everyone[5:]) }},
-		"others out for a late lie": {func(s *scene) { lateLie(s, 2); s.score(60, 61, 62, everyone[:5]) }, promises{HealthyKeepPlace}},
-		"out long after it":         {func(s *scene) { lateLie(s, 2); s.score(60, 61, 62, everyone); s.score(91, 92, 93, everyone[5:]) }, promises{HealthyKeepPlace}},
-		"out for an honest tally":   {func(s *scene) { lateLie(s, 3); s.score(60, 61, 62, everyone[5:]) }, promises{HealthyKeepPlace}},
+		"out for a late lie":        {play: func(s *scene) { lateLie(s, 3); s.score(60, 61, 62, everyone[5:]) }},
+		"others out for a late lie": {func(s *scene) { lateLie(s, 3); s.score(60, 61, 62, everyone[:5]) }, promises{HealthyKeepPlace}},
+		"out long after it":         {func(s *scene) { lateLie(s, 3); s.score(60, 61, 62, everyone); s.score(91, 92, 93, everyone[5:]) }, promises{HealthyKeepPlace}},
+		"out for an honest tally":   {func(s *scene) { lateLie(s, 4); s.score(60, 61, 62, everyone[5:]) }, promises{HealthyKeepPlace}},
+		"out for a harmless lie":    {func(s *scene) { lateLie(s, 2); s.score(60, 61, 62, everyone[5:]) }, promises{HealthyKeepPlace}},
+		"out for a staller's lie": {func(s *scene) {
+			lateLie(s, 3)
+			s.Schedule.Faults[0].Do = workload.Stall
+			s.score(60, 61, 62, everyone[5:])
+		}, promises{HealthyKeepPlace}},
+		"out for a lie elsewhere": {func(s *scene) {
+			lateLie(s, 5)
+			s.Schedule.Faults[0].To = s.at(27)
+			s.train(everyone, 26, 59)
+			s.score(28, 29, 30, everyone)
+			s.score(60, 61, 62, everyone[5:])
+		}, promises{HealthyKeepPlace}},
+		"framed after it lied":      {func(s *scene) { lateLie(s, 5); s.score(50, 51, 52, everyone) }, promises{LiesOnRecord}},
 		"a cheat unrecorded":        {func(s *scene) { s.fault("h0", workload.Cheat, 10, 40); s.score(20, 21, 22, everyone[5:]) }, promises{LiesOnRecord}},
 		"frozen by one pause":       {func(s *scene) { s.fault("m3", workload.Pause, 5, 50); s.score(10, 11, 51, everyone) }, promises{PublishesWhileUp}},
 		"waiting out two":           {play: func(s *scene) { outage(s, 12, 50); s.score(10, 11, 51, everyone) }},

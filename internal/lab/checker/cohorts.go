@@ -127,7 +127,7 @@ func (p *Panel) couldCover(cohort, sick group, earlier, cells []group) bool {
 // seats that no cohort tells apart. Then it takes linear algebra to check both limits.
 func (q *inquiry) checkCohorts(p *Panel) {
 	sealed, leaked := q.Ledger.sealedOn(p), q.Ledger.leakOn(p)
-	cells, cohorts, away := []group{p.everyone()}, []group(nil), q.absences(sealed)
+	cells, cohorts, away := []group{p.everyone()}, []group(nil), q.absences(p, sealed)
 	patched, beforePatches := false, cells // the ledger's cells never join, so these can always be left out
 	for _, t := range sealed {
 		cohort := q.Ledger.cohortOn(p, t)
@@ -189,8 +189,8 @@ func (q *inquiry) checkCohorts(p *Panel) {
 
 // absences lengthens each fault by the time that a hospital takes to return. By the rule on absence, one that stalled
 // or cheated is absent until it delivers, which takes a new job.
-func (q *inquiry) absences(sealed []*wire.Tally) []Fault {
-	faults := slices.Concat(q.Schedule.Faults, q.lateLies())
+func (q *inquiry) absences(p *Panel, sealed []*wire.Tally) []Fault {
+	faults := slices.Concat(q.Schedule.Faults, q.lateLies(p))
 	for i, f := range faults {
 		if f.Do.IsLie() {
 			if job := slices.IndexFunc(sealed, func(t *wire.Tally) bool { return timeOf(t.Saved).After(f.To) }); job >= 0 {
@@ -202,21 +202,32 @@ func (q *inquiry) absences(sealed []*wire.Tally) []Fault {
 	return faults
 }
 
-// lateLies returns, as faults that take no time, the lies that were recorded once their fault had ended, about tallies from before its end.
+// lateLies returns, as faults that take no time, the lies that barred a hospital on p once it had stopped falsifying its results.
 // A proof of false results can be long in the making, and the true ones are then a second commitment.
-func (q *inquiry) lateLies() (late []Fault) {
+// A lie bars only on its tally's panel, and only until that tally is published.
+func (q *inquiry) lateLies(p *Panel) (late []Fault) {
 	for _, lie := range q.Ledger.Lies {
-		if lie.Tally == 0 || lie.Tally > uint64(len(q.Ledger.Tallies)) {
+		t := q.Ledger.tallyOf(lie)
+		if t == nil || !p.sharesRecordsWith(q.Ledger.Panels[t.Panel]) || t.Result != nil && t.Result.At.GetHeight() < lie.At.GetHeight() {
 			continue
 		}
-		at, saved := timeOf(lie.At), timeOf(q.Ledger.Tallies[lie.Tally-1].Saved)
+		at := timeOf(lie.At)
 		for _, f := range q.Schedule.Faults {
-			if f.Do.IsLie() && f.Node == lie.Liar.GetName() && saved.Before(f.To) && at.After(f.To) {
+			falsifies := f.Do == workload.Cheat || f.Do == workload.Favour
+			if falsifies && f.Node == lie.Liar.GetName() && timeOf(t.Saved).Before(f.To) && at.After(f.To) {
 				late = append(late, Fault{Node: f.Node, Do: f.Do, From: at, To: at})
 			}
 		}
 	}
 	return late
+}
+
+// tallyOf returns the tally that a lie is about, or nil.
+func (l *Ledger) tallyOf(lie *wire.Lie) *wire.Tally {
+	if lie.Tally == 0 || lie.Tally > uint64(len(l.Tallies)) {
+		return nil
+	}
+	return l.Tallies[lie.Tally-1]
 }
 
 // checkLies wants every liar on record whose false report was awaited, and nobody else.
@@ -229,7 +240,11 @@ func (q *inquiry) checkLies() {
 		if lie.At.GetHeight() < uint64(len(q.Ledger.Blocks)) && q.decided(lie.At).After(by) {
 			by = q.decided(lie.At)
 		}
-		if !q.Schedule.lied(name, time.Time{}, by) {
+		var since time.Time
+		if t := q.Ledger.tallyOf(lie); t != nil && lie.Liar.GetRole() == wire.Role_ROLE_HOSPITAL {
+			since = timeOf(t.Saved).Add(-clockSlack) // a hospital's fault cannot touch a tally that came after it
+		}
+		if !q.Schedule.lied(name, since, by) {
 			q.broken(LiesOnRecord, "%s was honest, and is on record for %q in tally %d", name, lie.Kind, lie.Tally)
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime/debug"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -20,7 +22,21 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	testscript.Main(m, map[string]func(){"tallyboard": func() { os.Exit(localtest.Commands()) }})
+	testscript.Main(m, map[string]func(){"tallyboard": tallyboard})
+}
+
+// tallyboard ends the test at a command that hangs. Only nodes may run for as long as their script.
+func tallyboard() {
+	const patience = 2 * time.Minute
+	if !slices.Contains(os.Args, "run") && !slices.Contains(os.Args, "up") {
+		time.AfterFunc(patience, func() {
+			// To exit would satisfy a script that expects a failure.
+			_ = os.WriteFile(os.Getenv("HUNG"), fmt.Append(nil, os.Args[1:]), 0o600)
+			debug.SetTraceback("all")
+			panic("the command hangs")
+		})
+	}
+	os.Exit(localtest.Commands())
 }
 
 // TestScripts runs what a user would type. Each script starts with the files of writeFixtures,
@@ -31,7 +47,13 @@ func TestScripts(t *testing.T) {
 		t.Fatal(err)
 	}
 	ports := localtest.LayOut(t, local.Plan{Members: 1})
-	const patience = 5 * time.Minute // only ends scripts that hang
+	hung := filepath.Join(t.TempDir(), "hung")
+	t.Cleanup(func() {
+		if command, err := os.ReadFile(hung); err == nil {
+			t.Errorf("tallyboard %s hung", command)
+		}
+	})
+	const patience = 15 * time.Minute // only ends a node that does not stop
 	ledgertest.AvoidMidnight(patience)
 	testscript.Run(t, testscript.Params{
 		Dir:      "testdata",
@@ -41,6 +63,7 @@ func TestScripts(t *testing.T) {
 			env.Setenv(ort.PathVariable, runtime)
 			env.Setenv("TALLYBOARD_STATE", filepath.Join(env.WorkDir, "state"))
 			env.Setenv("XDG_CONFIG_HOME", filepath.Join(env.WorkDir, "settings"))
+			env.Setenv("HUNG", hung)
 			env.Setenv("GORACE", "atexit_sleep_ms=0 halt_on_error=1")
 			for i := range 8 {
 				address, err := ports.ClaimAddress()

@@ -74,20 +74,25 @@ func (s *scene) score(model int) *client.Status {
 // TestLiars runs in order on one consortium. Cases that add scores come last.
 func TestLiars(t *testing.T) {
 	s := newScene(t)
-	t.Run("status", s.testStatus)
-	t.Run("time never goes back", s.testHeight)
-	t.Run("receipt", s.testReceipt)
-	t.Run("blocks and evidence", s.testRecord)
-	t.Run("refusals", s.testRefusals)
-	t.Run("swallowed entry", s.testSwallowedEntry)
-	t.Run("replayed entry", s.testReplayedEntry)
-	t.Run("slow members", s.testSlowMembers)
-	t.Run("far members", s.testFarMembers)
-	t.Run("a near member that dawdles", s.testDawdlingMember)
-	t.Run("busy members", s.testBusyMembers)
-	t.Run("leaderboard", s.testLeaderboard)
-	t.Run("submit", s.testSubmit)
-	t.Run("silent streams", s.testSilentStreams)
+	run := func(name string, test func(*scene, *testing.T)) {
+		own := *s
+		own.ctx = localtest.Context(t) // or the time that all cases take together would pass for a hang
+		t.Run(name, func(t *testing.T) { test(&own, t) })
+	}
+	run("status", (*scene).testStatus)
+	run("time never goes back", (*scene).testHeight)
+	run("receipt", (*scene).testReceipt)
+	run("blocks and evidence", (*scene).testRecord)
+	run("refusals", (*scene).testRefusals)
+	run("swallowed entry", (*scene).testSwallowedEntry)
+	run("replayed entry", (*scene).testReplayedEntry)
+	run("slow members", (*scene).testSlowMembers)
+	run("far members", (*scene).testFarMembers)
+	run("a near member that dawdles", (*scene).testDawdlingMember)
+	run("busy members", (*scene).testBusyMembers)
+	run("leaderboard", (*scene).testLeaderboard)
+	run("submit", (*scene).testSubmit)
+	run("silent streams", (*scene).testSilentStreams)
 }
 
 func (s *scene) testStatus(t *testing.T) {

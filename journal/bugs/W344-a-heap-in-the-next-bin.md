@@ -29,3 +29,5 @@ Its author's. All six such votes were then published within 0.0004 in AUROC and 
 A hostile reading held trees, forests, boosting, calibrations, regressions, networks and votes against scikit-learn on seven real tables, before and after, with the bins for exact counts and for noise.
 No model that had been within its limits left them. Calibrated trees that had been stopped were now scored rightly. But the marked bin kept a risk that was not the heap's ([W400](W400-a-moved-heap-had-another-risk.md)),
 and one vote that the old error had stopped by chance was now published wrongly ([W401](W401-a-sixth-of-the-records-tied.md)). Both are fixed.
+
+In pass 4, calibrated trees, whose heaps the integer model moves, were within their limits on four real tables, and through real nodes as the last of four targets.

@@ -26,3 +26,5 @@ Its author's. A calibrated tree's Brier score on flchain went from 0.0002 off to
 
 A hostile reading drew 1,500 challenges of one to three targets: two or three classes, thresholds, numbers and times, with and without noise. It moved heaps at 0, 1 and the threshold up, down, out of range and to NaN,
 on 0 to 200 records, and with waived bins too. `MarkMovedTies` never panicked. It changed a risk in 224, and the ledger's check took the bins of all. The changed test asks for all that it did, and more.
+
+In pass 4, calibrated trees, whose heaps the integer model moves, were within their limits on four real tables, and through real nodes as the last of four targets.

@@ -25,3 +25,5 @@ Nothing. The limit is measured, and is no bound: the vote lost most of its avera
 Its author's. The models of the search in W344 were run again on six of its tables. This limit stopped none that had been within its limits.
 
 A hostile reading found no ordinary model that this limit stops, in the search that [W402](W402-the-integer-model-merged-bins.md) describes.
+
+In pass 4, this limit stopped none of 198 submissions of [ordinary pipelines](../2027-01-05-new-user.md). It did stop a steep vote in the place of either label among four targets.

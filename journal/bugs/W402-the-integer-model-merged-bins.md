@@ -1,6 +1,6 @@
 # W402: the integer model tied records that the file ranks, and an AUROC was 0.011 off
 
-**Status:** open. Fixed in part in pass 3. If a soft vote's small forest was fitted on the sample, and its other member ranks records only by differences that are too fine for the integer model or the bins, AUROC can miss its limit with no refusal.
+**Status:** fixed in pass 4
 
 ## How it showed
 A soft vote of four trees and a very strongly penalised regression was fitted on the public sample of flchain. With default terms and exact counts, its AUROC was published as 0.774 for the library's 0.786, with no refusal.
@@ -11,18 +11,29 @@ The regression ranks the records of each of the trees' heaps, by less than a ste
 Nor do labels that are drawn from the model's risks, since those are all but equal.
 
 ## Fix
-In part. The trial stops a model if what is scored ties over 5% more of all pairs than its own risks do in the same bins. That needs no labels. Both votes above are stopped.
-The first, fitted on the Rotterdam table, is not, and loses 0.0023 of AUROC.
+Since pass 3, the trial stops a model if what is scored ties over 5% more of all pairs than its own risks do in the same bins. That needs no labels. Both votes above are stopped.
+The first, fitted on the Rotterdam table, was not, and lost 0.0023 of AUROC. Others lost up to 0.006.
+
+Pass 4 measured that share for votes of 2 to 20 trees and ever flatter curves, and for ordinary models, on samples of 1,500 from four real tables. The limit is now 1.5%. These had not been stopped at 5%:
+
+| models | how many | the share that they tie | stopped at 1.5% |
+| --- | --- | --- | --- |
+| votes that missed a limit | 12 | 2.2% to 5% | 12 |
+| such votes that did not | 58 | up to 4.8% | 7 |
+| ordinary ones | 89 | up to 1.3%, for a calibrated forest | 0 |
+
+The limit is measured, and is no bound. The worst of those votes that it lets through was 0.0016 off.
 
 ## Tests
 `test_a_vote_with_a_very_flat_curve_is_stopped`, in `python/tests/test_tables.py`. Without the fix, its vote was seen to be published with the figure above.
-`test_a_vote_with_a_flat_curve_is_stopped_or_right` is marked as expected to fail.
+`test_a_vote_with_a_flat_curve_is_stopped_or_right` was seen to fail at 5%. It has lost its mark, and is otherwise as it was.
 
 ## Cost
 A model is stopped even if the order that it loses is worth nothing. `--force` still sends it.
+On a small sample, chance can take a calibrated forest past 1.5%. With those samples cut into parts, that was so for 3 of the ordinary models' 1,335 parts of 100 records, 17 of 4,450 of 30, and none of 300.
 
 ## What was tried and failed
-A limit of 2% stopped that vote on only one of two samples of the Rotterdam table, and stopped another that was within its limits. Counting every pair that changes from two bins to one, and not the net share,
+In pass 3, a limit of 2% stopped that vote on only one of two samples of the Rotterdam table, and stopped another that was within its limits. Counting every pair that changes from two bins to one, and not the net share,
 did not stop it at 5% either. Only labelled records that the model has not seen would show what such an order is worth.
 
 ## Attempts to break the fix
@@ -32,3 +43,7 @@ A hostile reading ran trees, forests, boosting, logistic regressions and a small
 on the whole sample and on 30 records. None of 73 checks with two classes was refused, nor any of nine with three on the whole sample. On 30 records those nine were stopped, before and after, since they knew their classes only by number.
 By reading, `mergedInScoring` is called only for a table of risks, indexes what `lostInScoring` does, and gives 0 for no records. It was not run with several targets or waived bins, and no figure was held against the library's.
 Of the two Python tests that changed, that of a steep curve no longer accepts a refusal, and passes. That of equal weights is weaker: it has [W291](W291-a-soft-vote-of-two.md)'s mark, and no longer asks that the vote is left unchanged.
+
+In pass 4, four targets went through real nodes: a number, two labels and three classes. A flat vote was stopped in the place of either label, by that label's name. With ordinary models, all five tables of risk were within their limits.
+Waived bins crashed the trial, though not in this rule ([W431](W431-empty-bins-crashed-the-trial.md)). The limit of 1.5% has been tried only by its author:
+on seven other samples, it stopped all 3 votes that missed, 4 of 64 that did not, and none of 19 ordinary models. One vote that it let through was only just within 0.002, so a rare miss is not ruled out.

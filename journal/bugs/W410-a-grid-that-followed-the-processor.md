@@ -26,3 +26,5 @@ Its author's. Compiled for arm64, the code that chooses rows fuses only a halvin
 whose last bit may follow the processor. That changed none of those terms. Nothing was run on arm64.
 
 A hostile reading listed the fused instructions in `binning`, `challenge` and `target` with `GOAMD64=v3`. None is in `ValueGrid` or the functions that it calls there. It compared no more terms, and did not try `math.Cbrt`.
+
+In pass 4, 30,000 grids were found from samples, and so through `math.Cbrt`, with and without `GOAMD64=v3`. The samples were whole numbers, tenths, even and skewed, and half had a negative `min`. No grid differed. Nothing was run on arm64.

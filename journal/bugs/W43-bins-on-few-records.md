@@ -97,3 +97,5 @@ On real nodes in 128 bins, a linear model, trees and a network were proved, each
 A team's file of 64 bins is refused with the number that it needs. `target.TestRefusedTargets` was read against its earlier text, and is as strict.
 With the narrowed rule of the third pass, the outside check's scenario *calm* held with the default bins.
 A third reading found that the narrowed rule gives 128 bins to every sample that had them after the second pass, and that its test holds both sides of each bound. It measured no panels.
+
+In pass 4, an overfitted network's AUROC was published 0.00201 too low on 1,095 real patients, with a common outcome and default terms. In the bins that followed [W430](W430-bins-for-risks-that-nobody-has.md)'s fix it was 0.0006.

@@ -383,7 +383,6 @@ def test_a_vote_with_a_very_flat_curve_is_stopped(tmp_path: Path) -> None:
         require_published_as_it_predicts(tmp_path, flat_vote(1e-6), "required")
 
 
-@pytest.mark.xfail(reason="W402", raises=AssertionError)
 @pytest.mark.filterwarnings("ignore:The counts are too coarse")
 def test_a_vote_with_a_flat_curve_is_stopped_or_right(tmp_path: Path) -> None:
     with suppress(tallyboard.BadModel, tallyboard.ConversionError):

@@ -19,14 +19,16 @@ const fewRecords, enlargedRecords = 2000, 4096
 //
 // Of a table it makes more, which reach further than the sample does, and which the model cannot know by heart. Each mixes two of the sample's records
 // and stretches the result about the mean, as in a smoothed bootstrap. A feature with few values only takes that of one or the other,
-// and a value that a tenth of the records share, such as a count of 0, stays as it is.
+// and a value that a tenth of the records share, such as a count of 0, stays as it is. So does one that would go below 0 where the sample never does.
+// If a model's risk is highest at the least count or length, the finest bins would otherwise go to risks that no real record has.
+// With noise that holds only for a long tail, since its few bins were spaced on other features that did go below 0.
 func ForBins(spec *wire.ChallengeSpec, sample *records.Set) *records.Set {
 	if len(spec.Shape) > 0 {
 		return sample
 	}
 	const fewValues, kept = 10, 0.9
 	rng, width, size := rand.New(rand.NewPCG(0, 0)), len(spec.Features), sample.Len()
-	means, discrete, shared := make([]float64, width), make([]bool, width), make([][]float32, width)
+	means, discrete, floored, shared := make([]float64, width), make([]bool, width), make([]bool, width), make([][]float32, width)
 	for f, column := range ledger.Dictionary(spec) {
 		var values []float32
 		for i := f; i < len(sample.Features); i += width {
@@ -41,6 +43,7 @@ func ForBins(spec *wire.ChallengeSpec, sample *records.Set) *records.Set {
 				shared[f] = append(shared[f], values[i])
 			}
 		}
+		floored[f] = len(values) > 0 && values[0] >= 0 && (spec.Noise == nil || hasLongTail(values, means[f]))
 		discrete[f] = len(column.Categories) > 0 || len(slices.Compact(values)) <= fewValues
 	}
 	set := &records.Set{Schema: sample.Schema}
@@ -55,7 +58,7 @@ func ForBins(spec *wire.ChallengeSpec, sample *records.Set) *records.Set {
 			switch {
 			case discrete[f] && rng.Float64() > kept:
 				value = second[f]
-			case discrete[f] || mixed != mixed || slices.Contains(shared[f], value):
+			case discrete[f] || mixed != mixed || slices.Contains(shared[f], value) || (mixed < 0 && floored[f]):
 			case len(spec.Scales) == 0:
 				value = mixed
 			default:
@@ -67,4 +70,13 @@ func ForBins(spec *wire.ChallengeSpec, sample *records.Set) *records.Set {
 		}
 	}
 	return set
+}
+
+// hasLongTail reports whether the standard deviation of some values is over three quarters of their mean.
+func hasLongTail(values []float32, mean float64) bool {
+	var squares float64
+	for _, value := range values {
+		squares += (float64(value) - mean) * (float64(value) - mean)
+	}
+	return math.Sqrt(squares/float64(len(values))) > 0.75*mean
 }

@@ -11,6 +11,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -107,5 +109,56 @@ func TestAModelThatAnswersNoRecordIsStoppedWithOrWithoutASample(t *testing.T) {
 		if r, _ := Run(t.Context(), spec, b.Model().Bytes(), sample, nil); r.FarOff == nil || !strings.Contains(r.FarOff.Error(), "error or NaN on all") {
 			t.Errorf("got %v", r.FarOff)
 		}
+	}
+}
+
+func TestBinsAreFineWhereRisksCrowdUnderTheirCeiling(t *testing.T) {
+	if err := requireFineUnderTheCeiling(t, termsOfOneFeature(0), 600); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestRisksThatCrowdUnderTheirCeilingAreStoppedOrRightInTheBinsForNoise(t *testing.T) {
+	spec := termsOfOneFeature(0)
+	spec.Noise, spec.Targets[0].Bins = new(wire.Noise), counts.NoisyBins
+	if err := requireFineUnderTheCeiling(t, spec, 300); err != nil {
+		t.Log(err)
+	}
+}
+
+// requireFineUnderTheCeiling returns why the model was stopped, if it was. Its feature is a length with a long tail,
+// and the shortest are the likeliest, so its risks crowd under the one that it gives to 0.
+func requireFineUnderTheCeiling(t *testing.T, spec *wire.ChallengeSpec, inSample int) error {
+	b := onnx.NewBuilder()
+	logit := b.Op("Mul", []string{b.Input("x", onnx.DataType_FLOAT, 1), b.Constant(onnx.NewTensor([]float32{-0.05}))})
+	b.Output(b.Op("Sigmoid", []string{b.Op("Sub", []string{logit, b.Constant(onnx.NewTensor([]float32{1}))})}), onnx.DataType_FLOAT, 1)
+	rng := rand.New(rand.NewPCG(1, 2))
+	draw := func(count int) *records.Set {
+		set := &records.Set{Schema: challenge.Schema(spec)}
+		for range count {
+			x := min(math.Round(100*math.Exp(1+1.7*rng.NormFloat64()))/100, 500)
+			set.Features, set.Labels = append(set.Features, float32(x)), append(set.Labels, int(one(rng.Float64() < 1/(1+12*x))))
+		}
+		return set
+	}
+	tried := must(Run(t.Context(), spec, b.Model().Bytes(), draw(inSample), nil))
+	if tried.FarOff != nil {
+		return tried.FarOff
+	}
+	r := must(Run(t.Context(), spec, b.Model().Bytes(), draw(20_000), tried.Bins))
+	for _, limit := range limits {
+		if published := *r.Metrics.Named(limit.name); math.Abs(published-r.Exact[limit.name]) > limit.most {
+			t.Errorf("%s would be published as %.4f, and is %.4f", limit.name, published, r.Exact[limit.name])
+		}
+	}
+	return nil
+}
+
+func TestAModelWhoseBinsAreWaivedCanBeTriedOnALabelledSample(t *testing.T) {
+	spec, b := termsOfOneFeature(0), onnx.NewBuilder()
+	b.Output(b.Op("Sigmoid", []string{b.Input("x", onnx.DataType_FLOAT, 1)}), onnx.DataType_FLOAT, 1)
+	r := must(Run(t.Context(), spec, b.Model().Bytes(), patients(spec, rand.New(rand.NewPCG(1, 2))), binning.Waived()))
+	if r.FarOff != nil || r.Metrics.AUROC != nil || r.Metrics.Named("accuracy") == nil {
+		t.Errorf("got %v and %+v", r.FarOff, r.Metrics)
 	}
 }

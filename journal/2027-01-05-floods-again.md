@@ -106,4 +106,4 @@ The fixes, costs and attempts in the files of the P, R and S bugs of passes 2 an
 | P93's challenge that is listed only later | The guide has the operator keep it listed. |
 | S160's first ten stall times | The queue is full for a bounded time, and says when to try again. |
 
-Not tried: new cases of S160, P210 or P230, P251 on real nodes, and slow samples in CSV or `.npz`.
+Not tried: new cases of S160, P210 or P230, and P251 on real nodes. Slow samples in CSV or `.npz` were tried later, and are [R250](bugs/R250-slow-samples-in-other-formats.md).

@@ -27,7 +27,10 @@ func TestMain(m *testing.M) {
 
 // tallyboard ends the test at a command that hangs. Only nodes may run for as long as their script.
 func tallyboard() {
-	const patience = 2 * time.Minute
+	patience := time.Minute // the usual --timeout, which no command may wait out
+	if slices.Contains(os.Args, "--wait") {
+		patience *= 2
+	}
 	if !slices.Contains(os.Args, "run") && !slices.Contains(os.Args, "up") {
 		time.AfterFunc(patience, func() {
 			// To exit would satisfy a script that expects a failure.

@@ -33,4 +33,10 @@ One, of 2,000 columns of text, was refused for time.
 To check the schema for Arrow alone would have left the row groups. Half of that time was tried first, and was too near to what honest files can take.
 
 ## Attempts to break the fix
-By its author only, with those files.
+By its author, with those files. A hostile reading then found no bug that it brought. Slow samples in the other formats were run, and are [R250](R250-slow-samples-in-other-formats.md). The rest is by reading:
+- Every file that a hospital's node or commands read as its records goes through one loader, which has no limit. But `tallyboard up --records-dir` first checks each file as it would a sample,
+  and so do a team's `--sample` and a job's `scale_like`. Those have 67 s, or 16 s for each megabyte.
+- Only the end of the hospital or of its command gives a reading up, so readers do not pile up, and no sample is refused for that. The abandoned goroutine's results are not read, and the folder is removed at once.
+  The reader outlives the hospital for up to its 67 s, and holds none of its files or locks.
+- The reader's time includes its collector's, so a sample near the limit may pass at one hospital and not at another. Honest samples were not timed again.
+- Neither test depends on the clock: one counts processor time, with a hundredfold margin, and the other's context has ended before the call.

@@ -171,15 +171,24 @@ func (b *builder) textColumns(header []string) (wanted []column) {
 }
 
 func locate(wanted []column, header []string) ([]column, error) {
+	places := map[string][]int{} // the first two of each name
+	for _, c := range wanted {
+		places[c.name] = nil
+	}
+	for index, name := range header {
+		if found, isWanted := places[name]; isWanted && len(found) < 2 {
+			places[name] = append(found, index)
+		}
+	}
 	for i, c := range wanted {
-		index := slices.Index(header, c.name)
-		if index < 0 {
+		found := places[c.name]
+		if len(found) == 0 {
 			return nil, fmt.Errorf("there is no column named %q; name the columns as \"tallyboard challenge show\" does", c.name)
 		}
-		if slices.Contains(header[index+1:], c.name) {
+		if len(found) > 1 {
 			return nil, fmt.Errorf("two columns are named %q", c.name)
 		}
-		wanted[i].index = index
+		wanted[i].index = found[0]
 	}
 	return wanted, nil
 }

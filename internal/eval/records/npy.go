@@ -19,6 +19,7 @@ const maxValues = 1 << 40
 
 var (
 	errDamagedArray = errors.New("the array is damaged")
+	errSubnormal    = errors.New("the number is too near to 0; write 0")
 
 	// npyHeader matches what NumPy writes for little-endian numbers or short text in C order.
 	npyHeader = regexp.MustCompile(`^\{'descr': '[<|](b1|[ui][1248]|f[48]|U[1-9]\d{0,2})', 'fortran_order': False, 'shape': \(([\d, ]+)\), \}`)
@@ -132,7 +133,11 @@ func (a *array) nextText() (string, error) {
 	bits, err := a.nextBits()
 	switch a.kind {
 	case 'f':
-		return strconv.FormatFloat(a.numberOf(bits), 'f', -1, 8*len(a.value)), err
+		x := a.numberOf(bits)
+		if x != 0 && math.Abs(x) < 0x1p-1022 {
+			return "", errSubnormal // its text takes 60 times as long to parse as that of 1, and a small file can hold millions
+		}
+		return strconv.FormatFloat(x, 'f', -1, 8*len(a.value)), err
 	case 'i':
 		return strconv.FormatInt(int64(bits), 10), err
 	case 'U':

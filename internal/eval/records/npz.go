@@ -18,6 +18,14 @@ func readNPZ(file *io.SectionReader, b *builder) error {
 	if err != nil {
 		return fmt.Errorf("not an .npz file: %w", err)
 	}
+	// Arrays that share their bytes would have them unpacked again for each.
+	left := uint64(file.Size())
+	for _, entry := range archive.File {
+		if entry.CompressedSize64 > left {
+			return errDamagedArray
+		}
+		left -= entry.CompressedSize64
+	}
 	images, err := openArray(archive, imagesArray)
 	if err != nil {
 		return err

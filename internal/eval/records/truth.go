@@ -36,11 +36,11 @@ func (b *builder) truthColumns(t *wire.Target) []column {
 			return nil
 		}}}
 	}
-	classes := spellingsOf(t.Classes)
+	classes, unknown := spellingsOf(t.Classes), notOneOf("classes", t.Classes)
 	return []column{{name: t.Label, addText: func(text string) error {
 		class, ok := classes.find(text)
 		if !ok {
-			return notOneOf("classes", t.Classes)
+			return unknown
 		}
 		b.set.Labels = append(b.set.Labels, class)
 		return nil

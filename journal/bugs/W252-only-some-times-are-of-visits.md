@@ -1,6 +1,6 @@
 # W252: if only some times are those of visits, a C-index can pass its limit
 
-**Status:** fixed in pass 4, by refusing what cannot be checked and leaving out more figures. What chance alone does is [W134](W134-a-c-index-on-few-events.md).
+**Status:** open. Pass 4 narrowed it, but some kinds of heaped study still have a C-index up to 0.014 off, nearly always in 24 intervals or fewer. What chance alone does is [W134](W134-a-c-index-on-few-events.md).
 
 ## How it showed
 In the measurements for [W251](W251-times-of-visits.md), 10 of 892 such figures were wrong, where 80 of 728 had been. Most had visits every 91 days, or a very strong model, and a sample of 500 records or fewer.
@@ -89,7 +89,7 @@ With all of that, on fresh seeds, no figure was wrong in any of three searches:
 | strong models and very large heaps | 3,368 | 0.0049 |
 | events within days, and some at the time 0 | 3,258 | 0.0044 |
 
-The rules rest on such measurements, and on no proof. Two of those searches are of the kinds that had just found a cause, so a kind of study that none has tried may still hold another.
+The rules rest on such measurements, and on no proof. Two of those searches are of the kinds that had just found a cause, so a kind of study that none has tried may still hold another. The attempts below found some.
 
 ## Tests
 `challenge.TestVisitsThatOutnumberTheIntervalsTakeNoCIndexPastItsLimit` has lost its mark. It and `TestTimesOfWhichOnlySomeAreOfVisitsTakeNoCIndexPastItsLimit` keep their tables, and also take the new ones.
@@ -103,6 +103,7 @@ They were replaced: the same studies, seeds, samples and limit now go through a 
 `TestVisitsThatASampleOrAGridCannotHoldAreRefused` follows the new refusals, so five of its files that were accepted no longer are. Two tests of the tables' sizes have a sample of 500, where it had 100.
 `TestOneVisitWithNearlyEveryEventTakesNoCIndexPastItsLimit`, `TestTimesOfZeroTakeNoCIndexInFewIntervalsPastItsLimit` and `TestAGridOrAResolutionThatIsGivenByHandTakesNoCIndexPastItsLimit` were seen to fail without their fixes.
 `TestTimesThatAreNotHeapedNeedASampleOfOnly200` holds that a figure is still given, and the script `institutions` holds the refusal by `member admit`.
+`challenge.TestRecordsCensoredAtTheStartTakeNoCIndexPastItsLimit` is expected to fail.
 
 ## Cost
 A target has one more field. Of the studies above, 95% have a C-index in the default table, where 97% had, 67% in 24 by 24, where 92% had, and 31% in 12 by 24, where 91% had.
@@ -123,7 +124,40 @@ and 55 of 4,095 with the shares of all the records. The ties were not the main c
 The same allowance for every target, heaped or not, took the figure from ordinary studies on 6,000 records in 8 and 12 intervals.
 
 ## Attempts to break the fix
-All of this section is from before pass 4, whose searches are above.
+### In pass 4
+
+**A hostile reading broke the fix, so the bug is open again.** It put made-up studies of 18 kinds through a challenge's file, and held each figure against Harrell's on 1,500 and 8,000 records.
+Among them were uneven schedules, windows round a visit, round numbers, midpoints, two sites, censoring at the last visit, and visits for only the healthier patients. Samples had 200 to 1,000 records, and bins were fitted to those alone.
+
+| table | figures given | of those wrong | the worst |
+| --- | --- | --- | --- |
+| the defaults for 0, 4, 8 or 12 subgroups | 16,616 | 5 | 0.0141 |
+| the same on fresh seeds, after [W450](W450-the-time-zero-took-a-heaps-interval.md) | 6,929 | 4 | 0.0095 |
+| `steps` or `bins` by hand | 9,120 | 10 | 0.0127 |
+
+Only one of the 19 was in 48 by 24, at 0.0052. Most were on 8,000 records, so they are not the chance of W134. These kinds were then drawn 60 times each:
+
+| study | table | figures given | of those wrong | wrong before pass 4 |
+| --- | --- | --- | --- | --- |
+| events to the day, and most of the censored at their last yearly visit, which is the start | 8 subgroups | 77 | 74 | 120 of 120 |
+| the same, with another hazard | `steps = 12` | 37 | 36 | not run |
+| weekly visits for most, and a weak model | 12 subgroups | 61 | 28 | 36 of 73 |
+| nearly every event at one midpoint, and the censored at 0 | the default, with about 9 intervals | 23 | 6 | 6 of 23 |
+
+The first and the third had no wrong figure of 120 with no subgroups. Records that are censored at 0 can be compared with no later event, but a table that has them in its first interval counts half of those pairs.
+Where 0 has its own, the figure is too low, most likely since extrapolation joins that with the next. The other causes were not looked into, and no remedy was built. To give no heaped time a figure in 16 intervals or fewer
+would stop many of these, but also right ones of studies that have only a few visits, and none that the sample does not mark.
+
+It also found two bugs that the fix had brought, and both are fixed: W450 and [W451](W451-a-check-that-members-would-refuse.md). One more cost is that a study with only a few visits can be refused for crowded intervals after a sample of 1,000.
+A `grid` is then no way out, and only noise, under 16 bins or a sample with no labels is. Of 12,451 studies, 46 with a sample of 500 or more were refused for crowding, as they were before with no `grid`, and 42 for a grid of only one value.
+
+The tests that changed are as strict. With the refusals turned off, both that were replaced fail, and the two of the tables' sizes pass with their larger sample. On the code from before the fix,
+the two that lost their marks fail, as do the three new ones of figures and that of the refusals. The two that were replaced pass there, since the third pass had refused their samples already.
+
+On real nodes, a challenge with a heaped time and a number was checked, admitted, scored through the Python package to within 0.001, amended and downloaded. A later one on the same records was enrolled and scored as well, and one with noise was approved alike from its file and from its download.
+`make example-survival`, `make test-outcomes`, `make demo` and the outside scenarios `several-targets`, `time-and-number` and `same-records`, on seed 4252, all passed. A team's own bins and a subgroup's own figure were not searched.
+
+### Before pass 4
 
 A short hostile reading of the two refusals found no crash, and no terms that could not be read again. **It found that one piece of their advice leads back to wrong figures.**
 

@@ -46,6 +46,9 @@ Run it before you send the file, since its noise and its proofs cannot be change
 			return err
 		}
 		spec, err := file.Spec()
+		if err == nil {
+			err = file.CheckAdmissible(spec)
+		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", args[0], err)
 		}

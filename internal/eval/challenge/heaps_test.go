@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 )
 
 // onVisits has this share of its times on a visit, every 30 days, and the others to the day.
@@ -134,5 +136,43 @@ func TestTimesOfZeroTakeNoCIndexInFewIntervalsPastItsLimit(t *testing.T) {
 		requireCloseOf(t, rand.New(rand.NewPCG(seed, 2)), study{2.5, 10, nearest(0.09)}.withHazard(2, 3000), 1000, sizesToTry[false][4])
 		requireCloseOf(t, rand.New(rand.NewPCG(seed, 2)), study{2.5, 5, nearest(0.04)}.withHazard(2, 3000), 1000, sizesToTry[false][3])
 		requireCloseOf(t, rand.New(rand.NewPCG(seed, 2)), asATree(study{2, 20, nearest(0.3)}.records), 500, sizesToTry[false][3])
+	}
+}
+
+// Deaths on the first day are at the time 0, and a fifth of the times are of a late visit, whose interval is the last but one.
+func TestRoomForTheTimeZeroIsNotTakenFromAHeap(t *testing.T) {
+	draw := asATree(study{1.2, 30, func(r *rand.Rand, days float64) float64 {
+		if r.Float64() < 0.2 {
+			days = 182 * math.Ceil(days/182)
+		}
+		return math.Round(days/3.6525) / 100
+	}}.withHazard(1.6, 8000))
+	for seed := range uint64(6) {
+		if !requireCloseOf(t, rand.New(rand.NewPCG(seed, 2)), draw, 1000, sizesToTry[false][1]) {
+			t.Errorf("with seed %d, no C-index is given", seed)
+		}
+	}
+}
+
+// Events are known to the day, but most of the others are censored at their last yearly visit, which for many is the start. The table is that for 8 to 11 subgroups.
+func TestRecordsCensoredAtTheStartTakeNoCIndexPastItsLimit(t *testing.T) {
+	if bugtest.StillOpen(t, "W252") {
+		return
+	}
+	draw := func(r *rand.Rand, n int) (times []float32, died []bool, risks []float32) {
+		for range n {
+			risk := 0.8 * r.NormFloat64()
+			event, end := 100*math.Pow(r.ExpFloat64()/math.Exp(risk), 1/0.6), 200*r.ExpFloat64()
+			time := math.Ceil(min(event, end))
+			if event > end && r.Float64() < 0.95 {
+				time = 365 * math.Floor(end/365)
+			}
+			times, died, risks = append(times, float32(time)), append(died, event <= end), append(risks, float32(risk))
+		}
+		return times, died, risks
+	}
+	for seed := range uint64(4) {
+		requireCloseOf(t, rand.New(rand.NewPCG(seed, 2)), draw, 1000, sizesToTry[false][3])
+		requireRefusedOrClose(t, seed, draw, 1000, ", steps = 16")
 	}
 }

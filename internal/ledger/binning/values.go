@@ -159,16 +159,26 @@ func SetHeapsApart(grid []float32, steps int, times, eventTimes []float64, resol
 }
 
 // SetStartApart gives the time 0 an interval to itself, if a sample has it and the first is one step long. A table would take the two times in that for one.
-// If there are then more intervals than steps, the last two are joined.
+// If there are then more intervals than steps, the two later neighbours with the fewest records are joined, so that a heap keeps its own.
 func SetStartApart(grid []float32, steps int, times []float64, step float64) []float32 {
 	if !slices.Contains(times, 0) || grid[0] <= 0 || float64(grid[0]) >= 1.5*step {
 		return grid
 	}
 	grid = slices.Concat([]float32{0}, grid)
-	if len(grid) > steps {
-		return slices.Delete(grid, len(grid)-2, len(grid)-1)
+	if len(grid) <= steps {
+		return grid
 	}
-	return grid
+	records, first := make([]int, len(grid)+1), len(grid)-2
+	for _, time := range times {
+		interval, _ := slices.BinarySearch(grid, float32(time))
+		records[interval]++
+	}
+	for i := first - 1; i > 0; i-- {
+		if records[i]+records[i+1] < records[first]+records[first+1] {
+			first = i
+		}
+	}
+	return slices.Delete(grid, first, first+1)
 }
 
 // hasTimesWithin reports whether one of some rising times comes less than a step after an earlier one, or after the start.

@@ -5,7 +5,7 @@ runs every node as its own process, breaks nodes under load, records what client
 It was written from the documents, and shares no code with Tallyboard. `make test-outside` runs it.
 
 Every run goes in this file, whether it held or not. No scenario's limits, timing, load or seed may change. A scenario may gain just the
-setting that a fix adds, and each such edit is listed here. The latest runs are those of [pass 3](#pass-3).
+setting that a fix adds, and each such edit is listed here. The latest runs are those of [pass 4](#pass-4).
 
 ## Pass 1
 
@@ -1994,3 +1994,279 @@ Commit AG is "Refuse a time on visits whose sample or grid cannot hold its C-ind
 | 2027-01-05 | AG | 408996 | rotten-ledger | 87 | 87 | 28 | 2 s | held |
 | 2027-01-05 | AG | 408996 | reformed-forger | 146 | 199 | 1 | 4 s | held |
 | 2027-01-05 | AG | 408996 | all-at-once | 49 | 57 | 35 | 2 s | held |
+
+## Pass 4
+
+**No promise was broken in 215 runs.** Nothing in the check was changed, and no run was repeated to make it pass. The first 15 ran two at a time on four cores.
+The others ran sixteen at a time on 32 cores that other work shared, with a load that passed 600.
+
+| runs | commit | what |
+| --- | --- | --- |
+| 85 | AH | every scenario, with the fresh seed 477244. They saved 7,956 submissions and gave 8,461 scores through 1,779 faults, and all 97 doctored histories were caught |
+| 15 | AH | *tight-budget*, *latecomers* and *low-threshold*, with seeds 1, 2, 3, 7 and 4242 |
+| 40 | AI | *survivor-hiccups*, *most-disks-old*, *most-disks-very-old*, *most-disks-old-of-12* and *replace-of-12*, with those five and the fresh 829426, 170090 and 293053 |
+| 43 | AI | every other scenario and seed that has ever failed, even by the check's fault: the 42 of pass 3, and *false-deals* with seed 1 |
+| 32 | AJ | as many scenarios as there was time for, with the fresh seed 738643, beginning with those nearest to this pass's fixes |
+
+The longest stall was 6 s, in *approvals*, where 30 are allowed. The check as it stood at ba3a578 again stopped in the set-up of *calm*, for want of `allow_unproved_models`.
+Commit AH is where pass 3 ended, so the run of all 85 has none of this pass's fixes. The other 53 scenarios did not run at commit AJ, and none of these runs is of a later commit.
+*a-fork* wants only that a fork is refused, so it does not clear [L220](bugs/L220-a-survivor-out-of-reach.md). Nor do these runs clear any other open bug.
+
+### The list itself, in pass 4
+
+**No promise was removed, and none has been weakened since pass 1.** The list was compared word by word with the one that was frozen, and each later commit to it was read.
+Of the first hundred, 98 have the same words, source and check. D25 lost "or change t", and D62 gained an exception. Each says so, and names its conflict with B8.
+The later D102 to D108 and D114 keep their words, with notes that they have lapsed in whole or in part, as [the second check](#the-second-check) recorded.
+
+Of the 158 promises, the check was written to try 48. Of the other 110, 79 name a number in [promises.md](../docs/promises.md), and every test, script, workload and make target that is named there exists.
+Whether each of those tests covers the whole of its promise was not read again. **The other 31 name no test,** so one was looked for:
+
+| promise | what guards it |
+| --- | --- |
+| B13, B19 | Promises 11, 44 and 81 of promises.md. Not kept for a hospital that a model recognises: [P9](bugs/P9-recognised-hospital.md). |
+| B16, B20, D48 | Promises 27, 28, 30 and 47. |
+| B17 | Promise 40 bounds the queues, and *backlog* has 2,060 submissions. **No test has 5,000 from 40 hospitals, and no whole rush has run since the fixes,** as [performance.md](../docs/performance.md) says. |
+| D32, D57 | *lying-member*, *lies-in-consensus* and *all-at-once*; promises 37, 160 and 280. |
+| D47 | The check lists a hospital's listening ports, and promise 11 searches logs. **No test holds all that a hospital sends against the privacy officer's table.** |
+| D54 | *lost-disks* and promise 34, for members and hospitals. None was found that starts a team or an organiser from its key alone. |
+| D63 | `revocation.txt`, for a team. `entries.txt` shows who may invite and open. None was found that tries every other step with an organiser's key. |
+| D67 | `e2e.ABudgetOutlivesTheDiskAndBadJobsAreRefused` |
+| D71 | `test_a_model_converts_to_the_same_bytes_in_another_process`, `test_estimator`, `test_each_error_has_its_type_and_a_way_out` |
+| D72, D77 | Every scenario, and `cli.AFailedAuditHasItsErrorBesideItsResult`; *own-results*. |
+| D80 | `score.TheDefaultSampleLetsUnderThreeInAThousandThrough` |
+| D89 | `model.EachHeadReadsItsOwnScores`, and *several-targets* |
+| D90, D91 | `trial.OutputsInAnotherOrderAreNoticed`, `test_outcomes.py`, and *time-and-number* |
+| D94 | `records.EveryFormOfTheSameImagesGivesOneSet`, `e2e.LargeImagesAndSignalsAreScoredFromDisk` |
+| D96 | `tallies.LargeModelsAreUsedOneAtATime`, and promise 143 for the pool. `e2e.HeavyAttacksLeaveAMemberWithinItsMemory` offers over 2 GiB of uploads, but measures memory and not the disk. |
+| D100, D101 | `same-records.txt`; `hospital.RecordsServeALaterChallengeOnlyWholeAndOnTheSameTerms` |
+| D103, D105, D107 | None: what they describe was taken out. |
+| D113 | `golden.EveryOldLedgerReplaysToTheSameRoots`, `golden.EveryOldReceiptStillProvesTheSame` |
+| D115 | `trial.WithoutASandboxPythonRunsTheTrial`, `nosandbox.ARawLogitIsStoppedWithoutASandboxToo` |
+| D117, D118, D119 | `tally.ColludingHospitalsPushesMostlyCancel`; `e2e.TheCommandsThatChangeARoster`; `e2e.Tutorial` |
+
+So B17 and parts of D47, D54, D63 and D96 have neither a test nor a known issue. None of them was seen to be broken.
+
+### Every run of pass 4
+
+Commit AH is "Save a pair between the vote and the handover (C21), and record the last runs of the third pass".
+Commit AI is "Choose a time's intervals only from a large enough sample, set visits and the time 0 apart, and allow for heaps and strong models in every table (W252; W134 in part)".
+Commit AJ is "Spend no bins on negative lengths (W430), try a model whose bins are waived (W431), and stop the flat votes that missed their limit (W402)".
+
+| date | commit | seed | scenario | saved | scores | faults | longest stall | result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 2027-01-05 | AH | 477244 | calm, as at ba3a578 |  |  |  |  | stopped in its set-up |
+| 2027-01-05 | AH | 1 | low-threshold | 4 | 8 | 1 | 0 s | held |
+| 2027-01-05 | AH | 1 | tight-budget | 80 | 106 | 1 | 3 s | held |
+| 2027-01-05 | AH | 1 | latecomers | 30 | 45 | 13 | 2 s | held |
+| 2027-01-05 | AH | 2 | low-threshold | 4 | 8 | 1 | 0 s | held |
+| 2027-01-05 | AH | 2 | tight-budget | 80 | 106 | 1 | 5 s | held |
+| 2027-01-05 | AH | 2 | latecomers | 18 | 25 | 13 | 2 s | held |
+| 2027-01-05 | AH | 3 | low-threshold | 4 | 8 | 1 | 0 s | held |
+| 2027-01-05 | AH | 3 | tight-budget | 80 | 106 | 1 | 3 s | held |
+| 2027-01-05 | AH | 3 | latecomers | 36 | 60 | 13 | 5 s | held |
+| 2027-01-05 | AH | 7 | low-threshold | 4 | 8 | 1 | 0 s | held |
+| 2027-01-05 | AH | 7 | tight-budget | 80 | 106 | 1 | 2 s | held |
+| 2027-01-05 | AH | 7 | latecomers | 45 | 59 | 13 | 3 s | held |
+| 2027-01-05 | AH | 4242 | low-threshold | 4 | 8 | 1 | 0 s | held |
+| 2027-01-05 | AH | 4242 | tight-budget | 80 | 106 | 1 | 5 s | held |
+| 2027-01-05 | AH | 4242 | latecomers | 49 | 78 | 13 | 4 s | held |
+| 2027-01-05 | AH | 477244 | aimed-noise | 70 | 70 | 30 | 0 s | held |
+| 2027-01-05 | AH | 477244 | self-test | 45 | 74 | 3 | 1 s | held |
+| 2027-01-05 | AH | 477244 | own-results | 9 | 12 | 2 | 3 s | held |
+| 2027-01-05 | AH | 477244 | approvals | 18 | 18 | 16 | 6 s | held |
+| 2027-01-05 | AH | 477244 | flood | 20 | 20 | 9 | 2 s | held |
+| 2027-01-05 | AH | 477244 | rotten-ledger | 92 | 92 | 28 | 4 s | held |
+| 2027-01-05 | AH | 477244 | training-through-changes | 8 | 8 | 13 | 0 s | held |
+| 2027-01-05 | AH | 477244 | false-deals | 44 | 44 | 25 | 6 s | held |
+| 2027-01-05 | AH | 477244 | reformed-forger | 164 | 221 | 1 | 4 s | held |
+| 2027-01-05 | AH | 477244 | a-fork | 9 | 9 | 20 | 1 s | held |
+| 2027-01-05 | AH | 477244 | prying | 17 | 24 | 4 | 1 s | held |
+| 2027-01-05 | AH | 477244 | uneven-subgroups | 54 | 89 | 21 | 1 s | held |
+| 2027-01-05 | AH | 477244 | damaged-disks | 41 | 41 | 9 | 1 s | held |
+| 2027-01-05 | AH | 477244 | training-with-dropouts | 25 | 27 | 42 | 2 s | held |
+| 2027-01-05 | AH | 477244 | midnight | 119 | 119 | 8 | 2 s | held |
+| 2027-01-05 | AH | 477244 | stepped-clock | 37 | 37 | 1 | 2 s | held |
+| 2027-01-05 | AH | 477244 | a-day-behind | 6 | 6 | 2 | 1 s | held |
+| 2027-01-05 | AH | 477244 | lies-in-consensus-of-7 | 40 | 40 | 19 | 1 s | held |
+| 2027-01-05 | AH | 477244 | training-budgets | 1 | 1 | 63 | 2 s | held |
+| 2027-01-05 | AH | 477244 | lies-in-consensus | 104 | 104 | 10 | 6 s | held |
+| 2027-01-05 | AH | 477244 | slow-at-the-close | 25 | 25 | 4 | 4 s | held |
+| 2027-01-05 | AH | 477244 | wrong-clocks-years-on | 113 | 121 | 43 | 2 s | held |
+| 2027-01-05 | AH | 477244 | wrong-clocks | 113 | 121 | 38 | 2 s | held |
+| 2027-01-05 | AH | 477244 | all-at-once | 45 | 62 | 32 | 4 s | held |
+| 2027-01-05 | AH | 477244 | wrong-clocks-of-7 | 62 | 70 | 50 | 2 s | held |
+| 2027-01-05 | AH | 477244 | hostile-models | 55 | 55 | 8 | 1 s | held |
+| 2027-01-05 | AH | 477244 | revoked-under-noise | 74 | 74 | 10 | 1 s | held |
+| 2027-01-05 | AH | 477244 | several-targets | 38 | 50 | 23 | 3 s | held |
+| 2027-01-05 | AH | 477244 | same-records | 54 | 77 | 3 | 1 s | held |
+| 2027-01-05 | AH | 477244 | revoked-before-a-final | 48 | 54 | 19 | 0 s | held |
+| 2027-01-05 | AH | 477244 | forged-proofs | 48 | 83 | 21 | 1 s | held |
+| 2027-01-05 | AH | 477244 | two-sets-under-one-key | 36 | 36 | 3 | 1 s | held |
+| 2027-01-05 | AH | 477244 | handover-at-the-close | 44 | 72 | 8 | 1 s | held |
+| 2027-01-05 | AH | 477244 | time-and-number | 24 | 24 | 34 | 4 s | held |
+| 2027-01-05 | AH | 477244 | swapped-records | 43 | 62 | 12 | 4 s | held |
+| 2027-01-05 | AH | 477244 | two-handovers | 80 | 108 | 49 | 2 s | held |
+| 2027-01-05 | AH | 477244 | lying-hospitals | 33 | 64 | 4 | 1 s | held |
+| 2027-01-05 | AH | 477244 | lying-member | 62 | 62 | 1 | 5 s | held |
+| 2027-01-05 | AH | 477244 | images | 48 | 48 | 9 | 2 s | held |
+| 2027-01-05 | AH | 477244 | lying-members-of-7 | 63 | 63 | 2 | 3 s | held |
+| 2027-01-05 | AH | 477244 | motions | 32 | 31 | 8 | 2 s | held |
+| 2027-01-05 | AH | 477244 | resharing-of-7 | 102 | 102 | 63 | 4 s | held |
+| 2027-01-05 | AH | 477244 | newcomer-never-comes | 38 | 38 | 9 | 3 s | held |
+| 2027-01-05 | AH | 477244 | low-threshold | 4 | 8 | 1 | 0 s | held |
+| 2027-01-05 | AH | 477244 | new-key | 20 | 20 | 1 | 1 s | held |
+| 2027-01-05 | AH | 477244 | awkward-final | 15 | 18 | 17 | 2 s | held |
+| 2027-01-05 | AH | 477244 | close-in-an-outage | 17 | 23 | 7 | 2 s | held |
+| 2027-01-05 | AH | 477244 | replace-of-12 | 34 | 34 | 34 | 3 s | held |
+| 2027-01-05 | AH | 477244 | final | 53 | 71 | 36 | 3 s | held |
+| 2027-01-05 | AH | 477244 | resharing-of-4 | 156 | 156 | 45 | 3 s | held |
+| 2027-01-05 | AH | 477244 | replace-of-4 | 52 | 52 | 14 | 2 s | held |
+| 2027-01-05 | AH | 477244 | large-models | 26 | 26 | 18 | 2 s | held |
+| 2027-01-05 | AH | 477244 | quota-race | 60 | 60 | 14 | 2 s | held |
+| 2027-01-05 | AH | 477244 | burst | 288 | 288 | 16 | 2 s | held |
+| 2027-01-05 | AH | 477244 | twins-from-the-start | 126 | 126 | 10 | 4 s | held |
+| 2027-01-05 | AH | 477244 | latecomers | 36 | 59 | 13 | 2 s | held |
+| 2027-01-05 | AH | 477244 | dropouts | 82 | 120 | 18 | 3 s | held |
+| 2027-01-05 | AH | 477244 | tight-budget | 80 | 106 | 1 | 2 s | held |
+| 2027-01-05 | AH | 477244 | twins | 150 | 150 | 10 | 6 s | held |
+| 2027-01-05 | AH | 477244 | twins-that-fall-silent | 193 | 193 | 4 | 4 s | held |
+| 2027-01-05 | AH | 477244 | backlog | 2060 | 2060 | 10 | 3 s | held |
+| 2027-01-05 | AH | 477244 | gone-for-good | 46 | 58 | 10 | 2 s | held |
+| 2027-01-05 | AH | 477244 | dying-disks | 142 | 142 | 19 | 3 s | held |
+| 2027-01-05 | AH | 477244 | long-absence | 217 | 217 | 2 | 5 s | held |
+| 2027-01-05 | AH | 477244 | crashes-in-recovery | 160 | 160 | 49 | 3 s | held |
+| 2027-01-05 | AH | 477244 | most-disks-old-of-12 | 85 | 85 | 24 | 2 s | held |
+| 2027-01-05 | AH | 477244 | full-disks | 165 | 174 | 47 | 3 s | held |
+| 2027-01-05 | AH | 477244 | power-cuts | 136 | 136 | 56 | 2 s | held |
+| 2027-01-05 | AH | 477244 | survivor-hiccups | 117 | 117 | 9 | 4 s | held |
+| 2027-01-05 | AH | 477244 | quiet-ledger | 6 | 6 | 31 | 3 s | held |
+| 2027-01-05 | AH | 477244 | lost-disks-of-12 | 36 | 36 | 24 | 3 s | held |
+| 2027-01-05 | AH | 477244 | most-disks-very-old | 118 | 118 | 8 | 3 s | held |
+| 2027-01-05 | AH | 477244 | lost-disks | 99 | 99 | 23 | 3 s | held |
+| 2027-01-05 | AH | 477244 | most-disks-lost | 45 | 45 | 14 | 2 s | held |
+| 2027-01-05 | AH | 477244 | outages | 136 | 136 | 10 | 5 s | held |
+| 2027-01-05 | AH | 477244 | bad-links | 118 | 118 | 4 | 5 s | held |
+| 2027-01-05 | AH | 477244 | churn-of-4 | 118 | 128 | 45 | 3 s | held |
+| 2027-01-05 | AH | 477244 | mayhem-of-4 | 126 | 126 | 122 | 6 s | held |
+| 2027-01-05 | AH | 477244 | churn-of-12 | 70 | 70 | 54 | 4 s | held |
+| 2027-01-05 | AH | 477244 | mayhem-of-7 | 82 | 82 | 148 | 2 s | held |
+| 2027-01-05 | AH | 477244 | sick-sandboxes | 90 | 90 | 9 | 3 s | held |
+| 2027-01-05 | AH | 477244 | calm | 39 | 39 | 0 | 1 s | held |
+| 2027-01-05 | AH | 477244 | most-disks-old | 45 | 45 | 8 | 2 s | held |
+| 2027-01-05 | AH | 477244 | sick-hospitals | 91 | 92 | 10 | 1 s | held |
+| 2027-01-05 | AH | 477244 | long-partition | 14 | 14 | 5 | 1 s | held |
+| 2027-01-05 | AI | 1 | most-disks-old | 40 | 40 | 8 | 2 s | held |
+| 2027-01-05 | AI | 2 | most-disks-old | 21 | 21 | 8 | 2 s | held |
+| 2027-01-05 | AI | 3 | most-disks-old | 43 | 43 | 8 | 2 s | held |
+| 2027-01-05 | AI | 1 | survivor-hiccups | 102 | 102 | 9 | 3 s | held |
+| 2027-01-05 | AI | 1 | most-disks-very-old | 95 | 95 | 8 | 3 s | held |
+| 2027-01-05 | AI | 2 | most-disks-very-old | 56 | 56 | 8 | 3 s | held |
+| 2027-01-05 | AI | 2 | survivor-hiccups | 70 | 70 | 9 | 3 s | held |
+| 2027-01-05 | AI | 1 | replace-of-12 | 27 | 27 | 29 | 5 s | held |
+| 2027-01-05 | AI | 3 | survivor-hiccups | 85 | 85 | 9 | 3 s | held |
+| 2027-01-05 | AI | 1 | most-disks-old-of-12 | 77 | 77 | 24 | 3 s | held |
+| 2027-01-05 | AI | 2 | most-disks-old-of-12 | 43 | 43 | 24 | 5 s | held |
+| 2027-01-05 | AI | 3 | most-disks-very-old | 84 | 84 | 8 | 3 s | held |
+| 2027-01-05 | AI | 2 | replace-of-12 | 20 | 20 | 33 | 3 s | held |
+| 2027-01-05 | AI | 3 | most-disks-old-of-12 | 75 | 75 | 24 | 3 s | held |
+| 2027-01-05 | AI | 7 | most-disks-old | 45 | 45 | 8 | 2 s | held |
+| 2027-01-05 | AI | 7 | survivor-hiccups | 95 | 95 | 9 | 2 s | held |
+| 2027-01-05 | AI | 3 | replace-of-12 | 27 | 27 | 27 | 4 s | held |
+| 2027-01-05 | AI | 4242 | most-disks-old | 43 | 43 | 8 | 1 s | held |
+| 2027-01-05 | AI | 7 | most-disks-very-old | 91 | 91 | 8 | 2 s | held |
+| 2027-01-05 | AI | 829426 | most-disks-old | 28 | 28 | 8 | 3 s | held |
+| 2027-01-05 | AI | 7 | most-disks-old-of-12 | 82 | 82 | 24 | 2 s | held |
+| 2027-01-05 | AI | 7 | replace-of-12 | 36 | 36 | 31 | 4 s | held |
+| 2027-01-05 | AI | 4242 | most-disks-very-old | 87 | 87 | 8 | 3 s | held |
+| 2027-01-05 | AI | 4242 | survivor-hiccups | 94 | 94 | 9 | 3 s | held |
+| 2027-01-05 | AI | 829426 | survivor-hiccups | 75 | 75 | 9 | 4 s | held |
+| 2027-01-05 | AI | 829426 | most-disks-very-old | 76 | 76 | 8 | 5 s | held |
+| 2027-01-05 | AI | 4242 | most-disks-old-of-12 | 83 | 83 | 24 | 5 s | held |
+| 2027-01-05 | AI | 4242 | replace-of-12 | 31 | 31 | 32 | 4 s | held |
+| 2027-01-05 | AI | 829426 | most-disks-old-of-12 | 56 | 56 | 24 | 2 s | held |
+| 2027-01-05 | AI | 170090 | most-disks-old | 36 | 36 | 8 | 3 s | held |
+| 2027-01-05 | AI | 829426 | replace-of-12 | 21 | 21 | 33 | 2 s | held |
+| 2027-01-05 | AI | 170090 | survivor-hiccups | 78 | 78 | 9 | 2 s | held |
+| 2027-01-05 | AI | 170090 | most-disks-very-old | 75 | 75 | 8 | 2 s | held |
+| 2027-01-05 | AI | 293053 | most-disks-old | 35 | 35 | 8 | 2 s | held |
+| 2027-01-05 | AI | 170090 | most-disks-old-of-12 | 62 | 62 | 24 | 2 s | held |
+| 2027-01-05 | AI | 170090 | replace-of-12 | 25 | 25 | 25 | 5 s | held |
+| 2027-01-05 | AI | 293053 | survivor-hiccups | 79 | 79 | 9 | 3 s | held |
+| 2027-01-05 | AI | 293053 | most-disks-very-old | 78 | 78 | 8 | 3 s | held |
+| 2027-01-05 | AI | 293053 | most-disks-old-of-12 | 62 | 62 | 24 | 3 s | held |
+| 2027-01-05 | AI | 293053 | replace-of-12 | 22 | 22 | 34 | 3 s | held |
+| 2027-01-05 | AI | 1 | a-day-behind | 9 | 9 | 2 | 2 s | held |
+| 2027-01-05 | AI | 120524 | burst | 288 | 288 | 31 | 3 s | held |
+| 2027-01-05 | AI | 1 | a-fork | 9 | 9 | 20 | 2 s | held |
+| 2027-01-05 | AI | 1 | prying | 17 | 24 | 4 | 1 s | held |
+| 2027-01-05 | AI | 1 | slow-at-the-close | 18 | 18 | 4 | 2 s | held |
+| 2027-01-05 | AI | 1 | time-and-number | 24 | 24 | 13 | 4 s | held |
+| 2027-01-05 | AI | 1 | midnight | 118 | 118 | 7 | 2 s | held |
+| 2027-01-05 | AI | 1 | same-records | 54 | 78 | 3 | 1 s | held |
+| 2027-01-05 | AI | 1 | calm | 39 | 39 | 0 | 1 s | held |
+| 2027-01-05 | AI | 1 | sick-sandboxes | 90 | 90 | 9 | 2 s | held |
+| 2027-01-05 | AI | 1 | self-test | 39 | 61 | 3 | 2 s | held |
+| 2027-01-05 | AI | 829133 | a-day-behind | 3 | 3 | 2 | 1 s | held |
+| 2027-01-05 | AI | 1 | motions | 27 | 26 | 12 | 2 s | held |
+| 2027-01-05 | AI | 1 | wrong-clocks | 91 | 99 | 40 | 3 s | held |
+| 2027-01-05 | AI | 1 | wrong-clocks-of-7 | 51 | 59 | 67 | 3 s | held |
+| 2027-01-05 | AI | 120524 | all-at-once | 42 | 52 | 38 | 4 s | held |
+| 2027-01-05 | AI | 1 | several-targets | 26 | 39 | 27 | 3 s | held |
+| 2027-01-05 | AI | 3 | calm | 39 | 39 | 0 | 1 s | held |
+| 2027-01-05 | AI | 1 | final | 52 | 70 | 39 | 3 s | held |
+| 2027-01-05 | AI | 611030 | sick-sandboxes | 88 | 88 | 9 | 6 s | held |
+| 2027-01-05 | AI | 829133 | slow-at-the-close | 20 | 20 | 4 | 1 s | held |
+| 2027-01-05 | AI | 360106 | self-test | 50 | 81 | 3 | 1 s | held |
+| 2027-01-05 | AI | 1 | dropouts | 65 | 86 | 18 | 2 s | held |
+| 2027-01-05 | AI | 666665 | forged-proofs | 21 | 31 | 22 | 0 s | held |
+| 2027-01-05 | AI | 678698 | quiet-ledger | 6 | 6 | 31 | 2 s | held |
+| 2027-01-05 | AI | 695927 | lying-hospitals | 33 | 64 | 4 | 1 s | held |
+| 2027-01-05 | AI | 666665 | lying-hospitals | 33 | 64 | 4 | 2 s | held |
+| 2027-01-05 | AI | 346713 | mayhem-of-4 | 108 | 108 | 133 | 2 s | held |
+| 2027-01-05 | AI | 829133 | wrong-clocks | 95 | 103 | 52 | 2 s | held |
+| 2027-01-05 | AI | 829133 | wrong-clocks-of-7 | 63 | 71 | 71 | 3 s | held |
+| 2027-01-05 | AI | 678698 | sick-hospitals | 91 | 92 | 10 | 1 s | held |
+| 2027-01-05 | AI | 678698 | churn-of-4 | 96 | 104 | 48 | 3 s | held |
+| 2027-01-05 | AI | 727297 | churn-of-4 | 82 | 86 | 53 | 3 s | held |
+| 2027-01-05 | AI | 678698 | mayhem-of-4 | 102 | 102 | 143 | 2 s | held |
+| 2027-01-05 | AI | 776657 | time-and-number | 24 | 24 | 17 | 2 s | held |
+| 2027-01-05 | AI | 937418 | time-and-number | 24 | 24 | 20 | 2 s | held |
+| 2027-01-05 | AI | 727297 | most-disks-very-old | 68 | 68 | 8 | 1 s | held |
+| 2027-01-05 | AI | 727297 | sick-hospitals | 91 | 92 | 10 | 1 s | held |
+| 2027-01-05 | AI | 727297 | mayhem-of-4 | 91 | 91 | 132 | 3 s | held |
+| 2027-01-05 | AI | 727297 | mayhem-of-7 | 60 | 60 | 157 | 2 s | held |
+| 2027-01-05 | AI | 727297 | survivor-hiccups | 72 | 72 | 9 | 2 s | held |
+| 2027-01-05 | AI | 727297 | long-absence | 152 | 152 | 2 | 4 s | held |
+| 2027-01-05 | AI | 1 | false-deals | 31 | 31 | 25 | 3 s | held |
+| 2027-01-05 | AJ | 738643 | time-and-number | 24 | 24 | 11 | 2 s | held |
+| 2027-01-05 | AJ | 738643 | calm | 39 | 39 | 0 | 1 s | held |
+| 2027-01-05 | AJ | 738643 | hostile-models | 51 | 51 | 8 | 1 s | held |
+| 2027-01-05 | AJ | 738643 | images | 43 | 49 | 10 | 1 s | held |
+| 2027-01-05 | AJ | 738643 | awkward-final | 15 | 18 | 17 | 0 s | held |
+| 2027-01-05 | AJ | 738643 | large-models | 26 | 26 | 19 | 3 s | held |
+| 2027-01-05 | AJ | 738643 | same-records | 54 | 73 | 3 | 1 s | held |
+| 2027-01-05 | AJ | 738643 | motions | 40 | 39 | 17 | 2 s | held |
+| 2027-01-05 | AJ | 738643 | sick-sandboxes | 85 | 85 | 9 | 3 s | held |
+| 2027-01-05 | AJ | 738643 | several-targets | 32 | 45 | 27 | 3 s | held |
+| 2027-01-05 | AJ | 738643 | self-test | 46 | 69 | 3 | 1 s | held |
+| 2027-01-05 | AJ | 738643 | final | 60 | 88 | 37 | 2 s | held |
+| 2027-01-05 | AJ | 738643 | forged-proofs | 29 | 42 | 23 | 3 s | held |
+| 2027-01-05 | AJ | 738643 | quota-race | 60 | 60 | 9 | 2 s | held |
+| 2027-01-05 | AJ | 738643 | prying | 18 | 28 | 4 | 1 s | held |
+| 2027-01-05 | AJ | 738643 | own-results | 9 | 12 | 2 | 1 s | held |
+| 2027-01-05 | AJ | 738643 | sick-hospitals | 91 | 92 | 10 | 1 s | held |
+| 2027-01-05 | AJ | 738643 | uneven-subgroups | 50 | 87 | 42 | 1 s | held |
+| 2027-01-05 | AJ | 738643 | swapped-records | 41 | 56 | 12 | 1 s | held |
+| 2027-01-05 | AJ | 738643 | training-with-dropouts | 20 | 28 | 35 | 2 s | held |
+| 2027-01-05 | AJ | 738643 | tight-budget | 80 | 108 | 1 | 1 s | held |
+| 2027-01-05 | AJ | 738643 | a-fork | 9 | 9 | 20 | 2 s | held |
+| 2027-01-05 | AJ | 738643 | lying-hospitals | 33 | 64 | 4 | 2 s | held |
+| 2027-01-05 | AJ | 738643 | all-at-once | 41 | 57 | 20 | 3 s | held |
+| 2027-01-05 | AJ | 738643 | lost-disks | 71 | 71 | 23 | 2 s | held |
+| 2027-01-05 | AJ | 738643 | burst | 288 | 288 | 26 | 3 s | held |
+| 2027-01-05 | AJ | 738643 | replace-of-4 | 50 | 50 | 13 | 3 s | held |
+| 2027-01-05 | AJ | 738643 | approvals | 18 | 18 | 10 | 4 s | held |
+| 2027-01-05 | AJ | 738643 | aimed-noise | 70 | 70 | 37 | 0 s | held |
+| 2027-01-05 | AJ | 738643 | mayhem-of-4 | 96 | 96 | 128 | 2 s | held |
+| 2027-01-05 | AJ | 738643 | churn-of-12 | 59 | 59 | 48 | 4 s | held |
+| 2027-01-05 | AJ | 738643 | lies-in-consensus | 84 | 84 | 10 | 3 s | held |

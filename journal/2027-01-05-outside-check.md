@@ -1997,7 +1997,7 @@ Commit AG is "Refuse a time on visits whose sample or grid cannot hold its C-ind
 
 ## Pass 4
 
-**No promise was broken in 215 runs.** Nothing in the check was changed, and no run was repeated to make it pass. The first 15 ran two at a time on four cores.
+**No promise was broken in 231 runs.** Nothing in the check was changed, and no run was repeated to make it pass. The first 15 ran two at a time on four cores.
 The others ran sixteen at a time on 32 cores that other work shared, with a load that passed 600.
 
 | runs | commit | what |
@@ -2006,10 +2006,10 @@ The others ran sixteen at a time on 32 cores that other work shared, with a load
 | 15 | AH | *tight-budget*, *latecomers* and *low-threshold*, with seeds 1, 2, 3, 7 and 4242 |
 | 40 | AI | *survivor-hiccups*, *most-disks-old*, *most-disks-very-old*, *most-disks-old-of-12* and *replace-of-12*, with those five and the fresh 829426, 170090 and 293053 |
 | 43 | AI | every other scenario and seed that has ever failed, even by the check's fault: the 42 of pass 3, and *false-deals* with seed 1 |
-| 32 | AJ | as many scenarios as there was time for, with the fresh seed 738643, beginning with those nearest to this pass's fixes |
+| 48 | AJ | as many scenarios as there was time for, with the fresh seed 738643, beginning with those nearest to this pass's fixes |
 
 The longest stall was 6 s, in *approvals*, where 30 are allowed. The check as it stood at ba3a578 again stopped in the set-up of *calm*, for want of `allow_unproved_models`.
-Commit AH is where pass 3 ended, so the run of all 85 has none of this pass's fixes. The other 53 scenarios did not run at commit AJ, and none of these runs is of a later commit.
+Commit AH is where pass 3 ended, so the run of all 85 has none of this pass's fixes. The other 37 scenarios did not run at commit AJ, and none of these runs is of a later commit.
 *a-fork* wants only that a fork is refused, so it does not clear [L220](bugs/L220-a-survivor-out-of-reach.md). Nor do these runs clear any other open bug.
 
 ### The list itself, in pass 4
@@ -2270,3 +2270,19 @@ Commit AJ is "Spend no bins on negative lengths (W430), try a model whose bins a
 | 2027-01-05 | AJ | 738643 | mayhem-of-4 | 96 | 96 | 128 | 2 s | held |
 | 2027-01-05 | AJ | 738643 | churn-of-12 | 59 | 59 | 48 | 4 s | held |
 | 2027-01-05 | AJ | 738643 | lies-in-consensus | 84 | 84 | 10 | 3 s | held |
+| 2027-01-05 | AJ | 738643 | a-day-behind | 10 | 10 | 2 | 3 s | held |
+| 2027-01-05 | AJ | 738643 | damaged-disks | 42 | 42 | 9 | 2 s | held |
+| 2027-01-05 | AJ | 738643 | false-deals | 38 | 38 | 25 | 5 s | held |
+| 2027-01-05 | AJ | 738643 | flood | 21 | 21 | 9 | 3 s | held |
+| 2027-01-05 | AJ | 738643 | lies-in-consensus-of-7 | 35 | 35 | 19 | 2 s | held |
+| 2027-01-05 | AJ | 738643 | midnight | 119 | 119 | 12 | 2 s | held |
+| 2027-01-05 | AJ | 738643 | reformed-forger | 140 | 196 | 1 | 4 s | held |
+| 2027-01-05 | AJ | 738643 | revoked-before-a-final | 48 | 63 | 20 | 1 s | held |
+| 2027-01-05 | AJ | 738643 | rotten-ledger | 71 | 71 | 28 | 4 s | held |
+| 2027-01-05 | AJ | 738643 | slow-at-the-close | 22 | 22 | 4 | 5 s | held |
+| 2027-01-05 | AJ | 738643 | stepped-clock | 37 | 37 | 1 | 2 s | held |
+| 2027-01-05 | AJ | 738643 | training-budgets | 1 | 1 | 72 | 0 s | held |
+| 2027-01-05 | AJ | 738643 | training-through-changes | 15 | 15 | 16 | 0 s | held |
+| 2027-01-05 | AJ | 738643 | wrong-clocks-of-7 | 56 | 64 | 55 | 4 s | held |
+| 2027-01-05 | AJ | 738643 | wrong-clocks-years-on | 83 | 91 | 39 | 2 s | held |
+| 2027-01-05 | AJ | 738643 | wrong-clocks | 83 | 91 | 50 | 3 s | held |

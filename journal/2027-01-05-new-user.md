@@ -153,5 +153,14 @@ LightGBM's `mape` is refused with general advice. A column with only one categor
 
 The entries of `make provable` were run without PyTorch's, and all 26 were proved on each of the four tables.
 
-The attempts on W344, W380, W400, W401, W402 and W410 are in their files. They found [W431](bugs/W431-empty-bins-crashed-the-trial.md), and a limit that closed W402.
+The attempts on W344, W380, W400, W401, W402 and W410 are in their files. They found [W431](bugs/W431-empty-bins-crashed-the-trial.md), and a limit that narrowed W402.
 A reading of W31, W43, W173 and W242 found no refusal or withheld figure that their files do not already measure or rule out, and nothing was built for them.
+
+## Pass 4: the closing check after the last fixes
+
+It was run again, with new scripts and other splits, after the fixes of W430, W431 and W402. The tables were all nine above, Benefits and credit_data, each with five hospitals, one member, default terms and exact counts.
+Of 252 submissions of the four libraries' pipelines, 209 were within their limits, and none missed. The worst gaps were 0.0014, 0.004 and 0.0003. Another 26 were refused: 22 for isotonic calibration, and 4 on three classes that cannot be proved.
+The other 17 were on three classes, which by default have no figure of risks. The three tables of numbers, times and `make provable` were not run again.
+
+**The check still does not hold.** Attempts on those fixes tried other tables, and found figures beyond their limits with no refusal: [W460](bugs/W460-bins-beyond-other-bounds.md), [W461](bugs/W461-an-order-in-the-last-bit.md),
+[W462](bugs/W462-splits-finer-than-the-scale.md), and [W402](bugs/W402-the-integer-model-merged-bins.md) again. None comes of the fixes. What those attempts covered is in [W430](bugs/W430-bins-for-risks-that-nobody-has.md)'s file.

@@ -1,6 +1,6 @@
 # W402: the integer model tied records that the file ranks, and an AUROC was 0.011 off
 
-**Status:** fixed in pass 4
+**Status:** open. Fixed in part in passes 3 and 4. If a soft vote's small forest was fitted on the sample, and its other member ranks records only by differences that are too fine for the integer model or the bins, AUROC can miss its limit with no refusal.
 
 ## How it showed
 A soft vote of four trees and a very strongly penalised regression was fitted on the public sample of flchain. With default terms and exact counts, its AUROC was published as 0.774 for the library's 0.786, with no refusal.
@@ -27,6 +27,7 @@ The limit is measured, and is no bound. The worst of those votes that it lets th
 ## Tests
 `test_a_vote_with_a_very_flat_curve_is_stopped`, in `python/tests/test_tables.py`. Without the fix, its vote was seen to be published with the figure above.
 `test_a_vote_with_a_flat_curve_is_stopped_or_right` was seen to fail at 5%. It has lost its mark, and is otherwise as it was.
+`test_a_flat_vote_that_ties_just_under_the_limit_is_stopped_or_right` is marked as expected to fail.
 
 ## Cost
 A model is stopped even if the order that it loses is worth nothing. `--force` still sends it.
@@ -45,5 +46,9 @@ By reading, `mergedInScoring` is called only for a table of risks, indexes what 
 Of the two Python tests that changed, that of a steep curve no longer accepts a refusal, and passes. That of equal weights is weaker: it has [W291](W291-a-soft-vote-of-two.md)'s mark, and no longer asks that the vote is left unchanged.
 
 In pass 4, four targets went through real nodes: a number, two labels and three classes. A flat vote was stopped in the place of either label, by that label's name. With ordinary models, all five tables of risk were within their limits.
-Waived bins crashed the trial, though not in this rule ([W431](W431-empty-bins-crashed-the-trial.md)). The limit of 1.5% has been tried only by its author:
+Waived bins crashed the trial, though not in this rule ([W431](W431-empty-bins-crashed-the-trial.md)). The limit of 1.5% was first tried by its author:
 on seven other samples, it stopped all 3 votes that missed, 4 of 64 that did not, and none of 19 ordinary models. One vote that it let through was only just within 0.002, so a rare miss is not ruled out.
+
+**An independent attempt then broke it.** It tried 348 flat votes of 1 to 10 trees on real tables, with exact counts. Of the 315 that could be proved, the trial stopped 198. Four of the other 117 missed, by an AUROC from 0.0021 to 0.0024 off, and tied from 1.3% to 1.45%.
+Two of the four went through real nodes. One was stopped there, and the other was published as 0.5727 for 0.5748; it is the marked test. No lower limit was tried, since ordinary models reach 1.3%.
+The limit of 1.5% is kept. Among the 604 ordinary models in [W430](W430-bins-for-risks-that-nobody-has.md), each in two kinds of bins, it stopped two that 5% had not. Both are calibrated forests, and both would have missed.

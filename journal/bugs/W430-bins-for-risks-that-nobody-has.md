@@ -30,9 +30,23 @@ The two that now miss in 32 bins had not before. Both are on 262 positive record
 
 ## What was tried and failed
 With noise too, the fix was at first for every feature. In the study of the bins for noise, one model of 40 then missed, by an AUROC 0.0021 off on 500 positive records. That test was left as it is,
-and the fix narrowed to longer tails than the study has. The three quarters were not measured, and no real table was tried with noise.
+and the fix narrowed to longer tails than the study has. The three quarters were not measured.
 
-A feature with another bound than 0, on which under a tenth of the records lie, can still be stretched past it. No such table was seen to miss a limit.
+A feature with another bound than 0, on which under a tenth of the records lie, can still be stretched past it. That is [W460](W460-bins-beyond-other-bounds.md).
 
 ## Attempts to break the fix
-Only by its author, in the table above and in [the trial as a new user](../2027-01-05-new-user.md).
+First by its author, in the table above and in [the trial as a new user](../2027-01-05-new-user.md).
+
+An independent attempt ran the trial with and without this fix and the new limit of [W402](W402-the-integer-model-merged-bins.md), and held the integer model's figures on other records against the library's. It had 604 models of up to 20 kinds, on 13 real tables and 32 made-up ones, with samples of 60 to 2,500.
+The made-up features were long-tailed, near the three quarters, often 0, whole, negative, missing, constant or categories. **It found no family of models that got worse.**
+
+| bins | missed a limit with no refusal, before and after | stopped, before and after |
+| --- | --- | --- |
+| the default for exact counts | 2, 0 | 0, 2 |
+| the 32 for noise | 34, 22 | 7, 4 |
+
+One model that is newly stopped, with exact counts, would have been within its limits. Some of the 22 had not missed before, by an AUROC up to 0.0026 off; the worst of all is 0.0036, as it was.
+Those were counted before noise, and without the rule that leaves out an AUROC whose bins are too wide, so some would not be published. Many have over 1,000 positive records, which is more than [W31](W31-bins-with-noise.md) speaks of.
+
+In 24 more tables, the highest risks were at rare negative values that the sample lacked. None missed, but in the bins for noise two gaps in average precision grew from about 0.001 to 0.009.
+The same length as in the tests, negated or with 100 added, is as far off as before the fix ([W460](W460-bins-beyond-other-bounds.md)). Times and numbers as targets were not tried.

@@ -21,4 +21,5 @@ None.
 Nothing.
 
 ## Attempts to break the fix
-Only by its author. `model check` with such a file now passes for a lone label, and for a label beside a number.
+First by its author. `model check` with such a file now passes for a lone label, and for a label beside a number.
+An independent attempt sent `bins={}` through real nodes for a lone label, for three classes, and for those beside two labels, with exact counts and with noise. All six were scored, and none had a figure that needs bins.

@@ -389,6 +389,43 @@ def test_a_vote_with_a_flat_curve_is_stopped_or_right(tmp_path: Path) -> None:
         require_published_as_it_predicts(tmp_path, flat_vote(1e-6), "required", "rott2")
 
 
+@pytest.mark.xfail(reason="W402", raises=AssertionError)
+@pytest.mark.filterwarnings("ignore:The counts are too coarse")
+def test_a_flat_vote_that_ties_just_under_the_limit_is_stopped_or_right(tmp_path: Path) -> None:
+    members = [("a", RandomForestClassifier(2, max_depth=8, random_state=0)), ("b", LogisticRegression(C=1e-7))]
+    model = make_pipeline(StandardScaler(), VotingClassifier(members, voting="soft"))
+    with suppress(tallyboard.BadModel, tallyboard.ConversionError):
+        require_published_as_it_predicts(tmp_path, model, "required", "nwtco")
+
+
+def require_boosting_stopped_or_right(folder: Path, features: pd.DataFrame, labels: Any, in_sample: int) -> None:
+    model = GradientBoostingClassifier(n_estimators=50, random_state=0).fit(features[:in_sample], labels[:in_sample])
+    records, risks = features.assign(label=labels), model.predict_proba(features[in_sample:])[:, 1]
+    named(records[:in_sample], ["no", "yes"]).to_csv(folder / "sample.csv", index=False)
+    refusals = suppress(tallyboard.BadModel, tallyboard.ConversionError)
+    with running(folder, records[in_sample:], ["no", "yes"], 'sample = "sample.csv"\n') as up, refusals:
+        figures = up.teams[0].submit(model, progress=None).metrics
+        assert figures["auroc"] == pytest.approx(roc_auc_score(labels[in_sample:], risks), abs=0.002)
+
+
+@pytest.mark.xfail(reason="W461", raises=AssertionError)
+@pytest.mark.filterwarnings("ignore:The counts are too coarse")
+def test_boosting_that_ranks_by_its_last_bits_is_stopped_or_right(tmp_path: Path) -> None:
+    table = SurvLoader().load_dataset("flchain")["df"].filter(regex="^num_|^event$").astype(float)
+    table = table.fillna(table.median()).round(2).iloc[np.random.default_rng(14).permutation(len(table))[:1500]]
+    require_boosting_stopped_or_right(tmp_path, table.drop(columns="event"), table.event.astype(int), 30)
+
+
+@pytest.mark.xfail(reason="W462", raises=AssertionError)
+@pytest.mark.filterwarnings("ignore:The counts are too coarse")
+def test_boosting_on_finer_digits_than_its_scale_has_is_stopped_or_right(tmp_path: Path) -> None:
+    random = np.random.default_rng(289)
+    weight = random.choice(random.lognormal(4, 2, 400).clip(0, 50_000).round(2), 4000)
+    age = random.integers(18, 90, 4000).astype(float)
+    labels = (age / 30 - np.log1p(weight) / 3 + random.logistic(size=4000) > 4).astype(int)
+    require_boosting_stopped_or_right(tmp_path, pd.DataFrame({"weight": weight, "age": age}), labels, 1000)
+
+
 @pytest.mark.filterwarnings("ignore::sklearn.exceptions.ConvergenceWarning")
 def test_a_network_on_very_many_features_is_proved(tmp_path: Path) -> None:
     random = np.random.default_rng(1)

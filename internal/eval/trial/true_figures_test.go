@@ -11,6 +11,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -113,7 +114,7 @@ func TestAModelThatAnswersNoRecordIsStoppedWithOrWithoutASample(t *testing.T) {
 }
 
 func TestBinsAreFineWhereRisksCrowdUnderTheirCeiling(t *testing.T) {
-	if err := requireFineUnderTheCeiling(t, termsOfOneFeature(0), 600); err != nil {
+	if err := requireFineUnderTheCeiling(t, termsOfOneFeature(0), 600, 1); err != nil {
 		t.Error(err)
 	}
 }
@@ -121,23 +122,32 @@ func TestBinsAreFineWhereRisksCrowdUnderTheirCeiling(t *testing.T) {
 func TestRisksThatCrowdUnderTheirCeilingAreStoppedOrRightInTheBinsForNoise(t *testing.T) {
 	spec := termsOfOneFeature(0)
 	spec.Noise, spec.Targets[0].Bins = new(wire.Noise), counts.NoisyBins
-	if err := requireFineUnderTheCeiling(t, spec, 300); err != nil {
+	if err := requireFineUnderTheCeiling(t, spec, 300, 1); err != nil {
+		t.Log(err)
+	}
+}
+
+func TestRisksThatCrowdAtAFeaturesGreatestValueAreStoppedOrRight(t *testing.T) {
+	if bugtest.StillOpen(t, "W460") {
+		return
+	}
+	if err := requireFineUnderTheCeiling(t, termsOfOneFeature(0), 600, -1); err != nil {
 		t.Log(err)
 	}
 }
 
 // requireFineUnderTheCeiling returns why the model was stopped, if it was. Its feature is a length with a long tail,
-// and the shortest are the likeliest, so its risks crowd under the one that it gives to 0.
-func requireFineUnderTheCeiling(t *testing.T, spec *wire.ChallengeSpec, inSample int) error {
+// and the shortest are the likeliest, so its risks crowd under the one that it gives to 0. The length is multiplied by sign.
+func requireFineUnderTheCeiling(t *testing.T, spec *wire.ChallengeSpec, inSample int, sign float32) error {
 	b := onnx.NewBuilder()
-	logit := b.Op("Mul", []string{b.Input("x", onnx.DataType_FLOAT, 1), b.Constant(onnx.NewTensor([]float32{-0.05}))})
+	logit := b.Op("Mul", []string{b.Input("x", onnx.DataType_FLOAT, 1), b.Constant(onnx.NewTensor([]float32{-0.05 * sign}))})
 	b.Output(b.Op("Sigmoid", []string{b.Op("Sub", []string{logit, b.Constant(onnx.NewTensor([]float32{1}))})}), onnx.DataType_FLOAT, 1)
 	rng := rand.New(rand.NewPCG(1, 2))
 	draw := func(count int) *records.Set {
 		set := &records.Set{Schema: challenge.Schema(spec)}
 		for range count {
 			x := min(math.Round(100*math.Exp(1+1.7*rng.NormFloat64()))/100, 500)
-			set.Features, set.Labels = append(set.Features, float32(x)), append(set.Labels, int(one(rng.Float64() < 1/(1+12*x))))
+			set.Features, set.Labels = append(set.Features, sign*float32(x)), append(set.Labels, int(one(rng.Float64() < 1/(1+12*x))))
 		}
 		return set
 	}

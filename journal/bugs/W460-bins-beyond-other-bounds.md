@@ -1,0 +1,28 @@
+# W460: bins still go to risks that no record can have, beyond any other bound than a least value of 0
+
+**Status:** open. If a feature has a long tail from another bound than a least value of 0, and a model's risks are highest at that bound, the bins can be too coarse there, with no refusal.
+
+## How it showed
+An attempt on the fix of [W430](W430-bins-for-risks-that-nobody-has.md) took the length in that bug's test, and negated it or added 100 to it. A logistic regression was fitted on a sample of 600, and tried on 20,000 others, on three seeds.
+With exact counts, five of the six were not stopped, and their average precision was from 0.04 to 0.10 too low. In the bins for noise all six were stopped.
+With the emails' two lengths negated, one regression of nine missed with exact counts, by an AUROC 0.0021 off, and at least six did in the bins for noise. It was so before W430's fix too.
+
+## Cause
+That of W430. Its fix keeps made-up records only from going below 0.
+
+## Fix
+None has landed.
+
+## Tests
+`trial.TestRisksThatCrowdAtAFeaturesGreatestValueAreStoppedOrRight` is marked as expected to fail. It gives an average precision of 0.276 for 0.393. The helper that it shares with W430's tests now takes a sign, and those are otherwise as they were.
+
+## Cost
+None.
+
+## What was tried and failed
+W430's test for a long tail was also made from the sample's least and greatest values, and made-up records were kept within such an end. All 15 models above were then within their limits, in both kinds of bins.
+Among 126 ordinary models on samples of 50 to 1,200, 3 missed with exact counts both with and without it, and 11 for 12 in the bins for noise. So it did not fail.
+But it changes the bins of other models once more, and nobody but its author has tried to break it.
+
+## Attempts to break the fix
+There is no fix.

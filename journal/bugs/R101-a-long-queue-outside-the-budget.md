@@ -96,3 +96,6 @@ With the member made to start no decrypter, those were 38, 247 and 547. So it is
 A fix of the decrypters alone would pass it only just, since the rest is near its limit of 256.
 
 The queue's limit is looked at once in each review, so what arrives together can pass it, and a lying member's relays are not held to it. Both were so for the 2,000.
+
+## In pass 4
+A member reached 1,087 MiB in `wide-burst.json`, with 988 hospitals and no attack. No profile was taken, so how much of that is this bug's is not known.

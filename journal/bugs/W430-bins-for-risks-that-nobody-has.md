@@ -32,7 +32,7 @@ The two that now miss in 32 bins had not before. Both are on 262 positive record
 With noise too, the fix was at first for every feature. In the study of the bins for noise, one model of 40 then missed, by an AUROC 0.0021 off on 500 positive records. That test was left as it is,
 and the fix narrowed to longer tails than the study has. The three quarters were not measured.
 
-A feature with another bound than 0, on which under a tenth of the records lie, can still be stretched past it. That is [W460](W460-bins-beyond-other-bounds.md).
+A feature with another bound than 0, on which under a tenth of the records lie, could still be stretched past it. That was [W460](W460-bins-beyond-other-bounds.md).
 
 ## Attempts to break the fix
 First by its author, in the table above and in [the trial as a new user](../2027-01-05-new-user.md).
@@ -49,4 +49,4 @@ One model that is newly stopped, with exact counts, would have been within its l
 Those were counted before noise, and without the rule that leaves out an AUROC whose bins are too wide, so some would not be published. Many have over 1,000 positive records, which is more than [W31](W31-bins-with-noise.md) speaks of.
 
 In 24 more tables, the highest risks were at rare negative values that the sample lacked. None missed, but in the bins for noise two gaps in average precision grew from about 0.001 to 0.009.
-The same length as in the tests, negated or with 100 added, is as far off as before the fix ([W460](W460-bins-beyond-other-bounds.md)). Times and numbers as targets were not tried.
+The same length as in the tests, negated or with 100 added, was as far off as before the fix ([W460](W460-bins-beyond-other-bounds.md)). Times and numbers as targets were not tried.

@@ -1,6 +1,6 @@
 # W460: bins still go to risks that no record can have, beyond any other bound than a least value of 0
 
-**Status:** open. If a feature has a long tail from another bound than a least value of 0, and a model's risks are highest at that bound, the bins can be too coarse there, with no refusal.
+**Status:** fixed in pass 4
 
 ## How it showed
 An attempt on the fix of [W430](W430-bins-for-risks-that-nobody-has.md) took the length in that bug's test, and negated it or added 100 to it. A logistic regression was fitted on a sample of 600, and tried on 20,000 others, on three seeds.
@@ -11,18 +11,16 @@ With the emails' two lengths negated, one regression of nine missed with exact c
 That of W430. Its fix keeps made-up records only from going below 0.
 
 ## Fix
-None has landed.
+W430's test for a long tail is also made from the sample's least and greatest values, and made-up records are kept within such an end.
 
 ## Tests
-`trial.TestRisksThatCrowdAtAFeaturesGreatestValueAreStoppedOrRight` is marked as expected to fail. It gives an average precision of 0.276 for 0.393. The helper that it shares with W430's tests now takes a sign, and those are otherwise as they were.
+`trial.TestRisksThatCrowdAtAFeaturesGreatestValueAreStoppedOrRight` was seen to fail without the fix, with an average precision of 0.276 for 0.393. The helper that it shares with W430's tests now takes a sign, and those are otherwise as they were.
 
 ## Cost
-None.
+A model on such a feature gets other bins than before. A feature with a long tail from 0 is treated as it was.
 
 ## What was tried and failed
-W430's test for a long tail was also made from the sample's least and greatest values, and made-up records were kept within such an end. All 15 models above were then within their limits, in both kinds of bins.
-Among 126 ordinary models on samples of 50 to 1,200, 3 missed with exact counts both with and without it, and 11 for 12 in the bins for noise. So it did not fail.
-But it changes the bins of other models once more, and nobody but its author has tried to break it.
+Nothing. A bound at which records crowd, with no long tail beyond them, was not tried.
 
 ## Attempts to break the fix
-There is no fix.
+Only by its author. All 15 models above are now within their limits, in both kinds of bins. Among 126 ordinary models on samples of 50 to 1,200, 3 missed with exact counts both with and without the fix, and 11 for 12 in the bins for noise.

@@ -22,13 +22,14 @@ const fewRecords, enlargedRecords = 2000, 4096
 // and a value that a tenth of the records share, such as a count of 0, stays as it is. So does one that would go below 0 where the sample never does.
 // If a model's risk is highest at the least count or length, the finest bins would otherwise go to risks that no real record has.
 // With noise that holds only for a long tail, since its few bins were spaced on other features that did go below 0.
+// Nor does a value pass any other end of the sample from which a long tail leads away.
 func ForBins(spec *wire.ChallengeSpec, sample *records.Set) *records.Set {
 	if len(spec.Shape) > 0 {
 		return sample
 	}
 	const fewValues, kept = 10, 0.9
 	rng, width, size := rand.New(rand.NewPCG(0, 0)), len(spec.Features), sample.Len()
-	means, discrete, floored, shared := make([]float64, width), make([]bool, width), make([]bool, width), make([][]float32, width)
+	means, discrete, bounds, shared := make([]float64, width), make([]bool, width), make([][2]float32, width), make([][]float32, width)
 	for f, column := range ledger.Dictionary(spec) {
 		var values []float32
 		for i := f; i < len(sample.Features); i += width {
@@ -43,7 +44,7 @@ func ForBins(spec *wire.ChallengeSpec, sample *records.Set) *records.Set {
 				shared[f] = append(shared[f], values[i])
 			}
 		}
-		floored[f] = len(values) > 0 && values[0] >= 0 && (spec.Noise == nil || hasLongTail(values, means[f]))
+		bounds[f] = boundsOf(values, means[f], spec.Noise != nil)
 		discrete[f] = len(column.Categories) > 0 || len(slices.Compact(values)) <= fewValues
 	}
 	set := &records.Set{Schema: sample.Schema}
@@ -58,7 +59,7 @@ func ForBins(spec *wire.ChallengeSpec, sample *records.Set) *records.Set {
 			switch {
 			case discrete[f] && rng.Float64() > kept:
 				value = second[f]
-			case discrete[f] || mixed != mixed || slices.Contains(shared[f], value) || (mixed < 0 && floored[f]):
+			case discrete[f] || mixed != mixed || slices.Contains(shared[f], value) || mixed < bounds[f][0] || mixed > bounds[f][1]:
 			case len(spec.Scales) == 0:
 				value = mixed
 			default:
@@ -72,11 +73,31 @@ func ForBins(spec *wire.ChallengeSpec, sample *records.Set) *records.Set {
 	return set
 }
 
-// hasLongTail reports whether the standard deviation of some values is over three quarters of their mean.
-func hasLongTail(values []float32, mean float64) bool {
+// boundsOf returns the least and the greatest value to make up for a feature, whose values are sorted.
+// A tail is long if the standard deviation is over three quarters of the way from the mean to the other end.
+func boundsOf(values []float32, mean float64, withNoise bool) [2]float32 {
+	bounds := [2]float32{float32(math.Inf(-1)), float32(math.Inf(1))}
+	if len(values) == 0 {
+		return bounds
+	}
 	var squares float64
 	for _, value := range values {
 		squares += (float64(value) - mean) * (float64(value) - mean)
 	}
-	return math.Sqrt(squares/float64(len(values))) > 0.75*mean
+	isNear := func(end float32) bool {
+		return math.Sqrt(squares/float64(len(values))) > 0.75*math.Abs(mean-float64(end))
+	}
+	least, greatest := values[0], values[len(values)-1]
+	switch {
+	case least >= 0 && isNear(0):
+		bounds[0] = 0
+	case isNear(least):
+		bounds[0] = least
+	case least >= 0 && !withNoise:
+		bounds[0] = 0
+	}
+	if isNear(greatest) {
+		bounds[1] = greatest
+	}
+	return bounds
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -128,9 +127,6 @@ func TestRisksThatCrowdUnderTheirCeilingAreStoppedOrRightInTheBinsForNoise(t *te
 }
 
 func TestRisksThatCrowdAtAFeaturesGreatestValueAreStoppedOrRight(t *testing.T) {
-	if bugtest.StillOpen(t, "W460") {
-		return
-	}
 	if err := requireFineUnderTheCeiling(t, termsOfOneFeature(0), 600, -1); err != nil {
 		t.Log(err)
 	}

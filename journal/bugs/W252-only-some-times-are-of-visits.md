@@ -1,6 +1,6 @@
 # W252: if only some times are those of visits, a C-index can pass its limit
 
-**Status:** open. Pass 4 narrowed it, but some kinds of heaped study still have a C-index up to 0.014 off, nearly always in 24 intervals or fewer. What chance alone does is [W134](W134-a-c-index-on-few-events.md).
+**Status:** open. Pass 4 narrowed it twice, but if only the healthiest few are on visits, a C-index can still be 0.01 off, mostly in a small table whose sample is not marked as heaped. What chance alone does is [W134](W134-a-c-index-on-few-events.md).
 
 ## How it showed
 In the measurements for [W251](W251-times-of-visits.md), 10 of 892 such figures were wrong, where 80 of 728 had been. Most had visits every 91 days, or a very strong model, and a sample of 500 records or fewer.
@@ -91,6 +91,33 @@ With all of that, on fresh seeds, no figure was wrong in any of three searches:
 
 The rules rest on such measurements, and on no proof. Two of those searches are of the kinds that had just found a cause, so a kind of study that none has tried may still hold another. The attempts below found some.
 
+### Pass 4, after those attempts
+
+No grid and no estimate changed. More figures are left out, by one more mark and three more rules for a heaped time:
+
+| cause | what is done |
+| --- | --- |
+| only the censored are heaped, and the mark looked only at events | a twentieth of the sample censored at one time, before its last event, also marks it |
+| records censored at 0 count for pairs that they do not have, in any size of table | no figure if over a tenth are censored in a first interval that is the time 0, or holds several times |
+| who is on visits depends on the risk, so the pairs in unknown order move even a weak model's figure | no figure in 32 intervals or fewer if those are over 2% of the pairs. At 3% some were still wrong |
+| the step is that of the visits, so times between them count as tied | no figure in 16 intervals or fewer with such a step |
+
+The hostile reading's studies were written anew from its description, as 26 kinds, and each of its four failures showed again. These are 9,866 studies, on other seeds than those on which the rules were chosen, with samples of 200 to 1,000, and 1,500 or 8,000 records:
+
+| intervals by bins | given before | of those wrong | the worst | given now | of those wrong | the worst |
+| --- | --- | --- | --- | --- | --- | --- |
+| 48 by 24 | 9,096 | 14 | 0.0082 | 8,223 | 0 | 0.0044 |
+| 24 by 24 | 8,533 | 37 | 0.015 | 5,988 | 0 | 0.0046 |
+| 16 by 24 | 6,369 | 52 | 0.015 | 4,059 | 0 | 0.0039 |
+| 12 by 24 | 5,176 | 68 | 0.024 | 3,037 | 0 | 0.0040 |
+| `steps` or `bins` by hand, with [W470](W470-few-bins-in-many-intervals.md) | 14,264 | 56 | 0.017 | 8,415 | 1 | 0.0060 |
+
+That one had exact times, 16 bins and a sample of 200.
+
+**A harder search still found misses, so the bug stays open.** Of 14,866 figures, in 11 kinds that were aimed at these rules, 13 were wrong, by up to 0.0091. They were of seven studies, in each of which only the healthiest twentieth or fifth were on visits.
+Eleven had a sample that was not marked, and one was in 48 by 24. Two such kinds were then drawn 40 times each, in 12 intervals: 2 of 8 and 5 of 8 figures were wrong, by up to 0.0104. The first had no wrong one of 40 by default.
+A sample cannot tell so slight a heap from chance. Only holding every small table to these rules would stop most of them, and that would take the figures of studies with exact times or whole days as well.
+
 ## Tests
 `challenge.TestVisitsThatOutnumberTheIntervalsTakeNoCIndexPastItsLimit` has lost its mark. It and `TestTimesOfWhichOnlySomeAreOfVisitsTakeNoCIndexPastItsLimit` keep their tables, and also take the new ones.
 The studies of `TestASmallSampleTakesNoIntervalForOneTime` and `TestAHeapAtTheStartTakesNoCIndexPastItsLimit` were seen to fail without their fixes. `TestHeapsAreNotedWhereCountsAreExact` holds the mark.
@@ -103,7 +130,8 @@ They were replaced: the same studies, seeds, samples and limit now go through a 
 `TestVisitsThatASampleOrAGridCannotHoldAreRefused` follows the new refusals, so five of its files that were accepted no longer are. Two tests of the tables' sizes have a sample of 500, where it had 100.
 `TestOneVisitWithNearlyEveryEventTakesNoCIndexPastItsLimit`, `TestTimesOfZeroTakeNoCIndexInFewIntervalsPastItsLimit` and `TestAGridOrAResolutionThatIsGivenByHandTakesNoCIndexPastItsLimit` were seen to fail without their fixes.
 `TestTimesThatAreNotHeapedNeedASampleOfOnly200` holds that a figure is still given, and the script `institutions` holds the refusal by `member admit`.
-`challenge.TestRecordsCensoredAtTheStartTakeNoCIndexPastItsLimit` is expected to fail.
+`TestRecordsCensoredAtTheStartTakeNoCIndexPastItsLimit` has lost its mark, and is otherwise as it was. Each study of `TestHeapsThatATableCannotShowTakeNoCIndexPastItsLimit` was seen to fail without one of the last four changes.
+`TestAnOrganiserIsToldWhatHeapsMayCost` holds the warnings. `challenge.TestHeapsThatASampleDoesNotMarkTakeNoCIndexPastItsLimit` is expected to fail.
 
 ## Cost
 A target has one more field. Of the studies above, 95% have a C-index in the default table, where 97% had, 67% in 24 by 24, where 92% had, and 31% in 12 by 24, where 91% had.
@@ -113,6 +141,10 @@ The refusals stop far more right figures than wrong ones: 928 for 14 by default,
 Since pass 4, an organiser with exact counts and a labelled sample cannot choose the intervals, except by `steps`, and needs a larger sample. To admit written-out terms again takes the sample's file.
 Of the 17 real studies of `make test-outcomes`, put through a file, 16 give both models a C-index, within 0.002. The other, grace, has a heap of early deaths and a sample of 333, and is asked for 500.
 The larger allowance takes a fifth to a quarter of the figures that heaped studies had in 12 or 16 intervals.
+
+The last rules take far more right figures than wrong ones, as their table shows, and 178 of its studies are now asked for a sample of 500. Exact times lost no figure in a default table.
+Whole days lost 2 of 682 in 48 intervals, and from 5% to 7% in the tables for subgroups, since a study with many events or exits on one day counts as heaped.
+The 16 real studies keep their figures in 48 by 24. Two, dataDIVAT1 and acath, now have none with four subgroups or more.
 
 ## What was tried and failed
 Limits from 0.5% to 20% on the pairs that the step may misjudge were measured. A lower one keeps the old resolution more often, with which more figures are wrong. The fewest were wrong from 4% to 6%.
@@ -145,7 +177,7 @@ Only one of the 19 was in 48 by 24, at 0.0052. Most were on 8,000 records, so th
 | nearly every event at one midpoint, and the censored at 0 | the default, with about 9 intervals | 23 | 6 | 6 of 23 |
 
 The first and the third had no wrong figure of 120 with no subgroups. Records that are censored at 0 can be compared with no later event, but a table that has them in its first interval counts half of those pairs.
-Where 0 has its own, the figure is too low, most likely since extrapolation joins that with the next. The other causes were not looked into, and no remedy was built. To give no heaped time a figure in 16 intervals or fewer
+Where 0 has its own, the figure is too low, most likely since extrapolation joins that with the next. The other causes were not looked into then, and the remedies above came later. To give no heaped time a figure in 16 intervals or fewer
 would stop many of these, but also right ones of studies that have only a few visits, and none that the sample does not mark.
 
 It also found two bugs that the fix had brought, and both are fixed: W450 and [W451](W451-a-check-that-members-would-refuse.md). One more cost is that a study with only a few visits can be refused for crowded intervals after a sample of 1,000.

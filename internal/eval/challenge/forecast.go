@@ -164,10 +164,19 @@ func tableCaution(spec *wire.ChallengeSpec) (caution string) {
 		isTime := t.Event != "" && t.Bins >= metrics.FewestForConcordance
 		switch {
 		case isTime && metrics.IsTooHeaped(t.Target):
-			caution += fmt.Sprintf(" No model will have a C-index for %q, or a rank by it, since its times are heaped. That takes 24 bins, and so fewer subgroups or targets.", t.Label)
+			caution += fmt.Sprintf(" No model will have a C-index for %q, or a rank by it, since its times are heaped. "+
+				"That takes 24 bins, and with this resolution it can take over 16 intervals. If there are subgroups or other targets, fewer may leave room for those.", t.Label)
+			continue
 		case (isTime && (t.Bins < 24 || len(t.Grid) <= 16)) || (t.Kind == target.Number && !t.Clipped && t.Bins < target.MaxBins):
 			caution += fmt.Sprintf(" The table for %q is small, so on under a few thousand records many models may have no figure for it, and no rank by one. "+
 				"If there are subgroups or other targets, fewer may leave room for a larger one.", t.Label)
+		}
+		if isTime && t.Heaped {
+			caution += fmt.Sprintf(" The times of %q are heaped, so it may have no C-index, on any number of records, if over a tenth are censored at the start", t.Label)
+			if len(t.Grid) <= 32 {
+				caution += fmt.Sprintf(", or if its %d intervals leave the order of over 2%% of the pairs unknown", len(t.Grid))
+			}
+			caution += "."
 		}
 	}
 	return caution

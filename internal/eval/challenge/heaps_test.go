@@ -156,9 +156,6 @@ func TestRoomForTheTimeZeroIsNotTakenFromAHeap(t *testing.T) {
 
 // Events are known to the day, but most of the others are censored at their last yearly visit, which for many is the start. The table is that for 8 to 11 subgroups.
 func TestRecordsCensoredAtTheStartTakeNoCIndexPastItsLimit(t *testing.T) {
-	if bugtest.StillOpen(t, "W252") {
-		return
-	}
 	draw := func(r *rand.Rand, n int) (times []float32, died []bool, risks []float32) {
 		for range n {
 			risk := 0.8 * r.NormFloat64()
@@ -174,5 +171,105 @@ func TestRecordsCensoredAtTheStartTakeNoCIndexPastItsLimit(t *testing.T) {
 	for seed := range uint64(4) {
 		requireCloseOf(t, rand.New(rand.NewPCG(seed, 2)), draw, 1000, sizesToTry[false][3])
 		requireRefusedOrClose(t, seed, draw, 1000, ", steps = 16")
+	}
+}
+
+// seen has patients who leave after 200 days on average. written gives each one's time.
+func seen(skill, typicalDays, shape float64, written func(r *rand.Rand, days, risk float64, died bool) float64) func(*rand.Rand, int) ([]float32, []bool, []float32) {
+	return func(r *rand.Rand, n int) (times []float32, died []bool, risks []float32) {
+		for range n {
+			risk := skill * r.NormFloat64()
+			event, end := typicalDays*math.Pow(r.ExpFloat64()/math.Exp(risk), 1/shape), 200*r.ExpFloat64()
+			time := written(r, min(event, end), risk, event <= end)
+			times, died, risks = append(times, float32(time)), append(died, event <= end), append(risks, float32(risk))
+		}
+		return times, died, risks
+	}
+}
+
+// censoredOnVisits has the events to the day, and nearly all the others on a visit, to which round takes them.
+func censoredOnVisits(step float64, round func(float64) float64) func(*rand.Rand, float64, float64, bool) float64 {
+	return func(r *rand.Rand, days, _ float64, died bool) float64 {
+		if !died && r.Float64() < 0.95 {
+			return step * round(days/step)
+		}
+		return math.Ceil(days)
+	}
+}
+
+// weeklyBelow has the patients under some risk on weekly visits, and the others to the day.
+func weeklyBelow(limit float64) func(*rand.Rand, float64, float64, bool) float64 {
+	return func(_ *rand.Rand, days, risk float64, _ bool) float64 {
+		if risk < limit {
+			return 7 * math.Ceil(days/7)
+		}
+		return math.Ceil(days)
+	}
+}
+
+// Each study needs another of the rules by which a figure is left out.
+func TestHeapsThatATableCannotShowTakeNoCIndexPastItsLimit(t *testing.T) {
+	for name, c := range map[string]struct {
+		draw func(*rand.Rand, int) ([]float32, []bool, []float32)
+		own  string
+	}{
+		"half are censored at 0":            {seen(0.8, 300, 0.6, censoredOnVisits(365, math.Floor)), ""},
+		"only the censored are on visits":   {seen(2.5, 30, 1.6, censoredOnVisits(91, math.Ceil)), ", steps = 12"},
+		"the healthier half are on visits":  {seen(0.4, 30, 1.6, weeklyBelow(0)), ", steps = 16"},
+		"all but the sickest are on visits": {seen(0.3, 30, 1.6, weeklyBelow(0.4)), ", steps = 12"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range uint64(16) {
+				requireRefusedOrClose(t, seed, c.draw, 1000, c.own)
+			}
+		})
+	}
+}
+
+// The healthiest few are seen only at visits, too few for the sample to be marked as heaped. The table is that for 12 to 15 subgroups.
+func TestHeapsThatASampleDoesNotMarkTakeNoCIndexPastItsLimit(t *testing.T) {
+	if bugtest.StillOpen(t, "W252") {
+		return
+	}
+	for _, seed := range []uint64{3, 19} {
+		requireRefusedOrClose(t, seed, seen(0.4, 30, 1.6, weeklyBelow(-0.34)), 500, ", steps = 12")
+	}
+	for _, seed := range []uint64{4, 11} {
+		requireRefusedOrClose(t, seed, asATree(seen(1.2, 10, 1.6, func(_ *rand.Rand, days, risk float64, _ bool) float64 {
+			if risk < -1.97 {
+				return 182 * math.Round(days/182)
+			}
+			return math.Ceil(days)
+		})), 1000, ", steps = 12")
+	}
+}
+
+// The times are whole days, and the model is strong. The seeds are three of the seven in 40 on which the figure missed its limit.
+func TestFewBinsInManyIntervalsTakeNoCIndexPastItsLimit(t *testing.T) {
+	inDays := study{1.8, 30, func(_ *rand.Rand, days float64) float64 { return math.Ceil(days) }}.withHazard(1.6, 1500)
+	for _, seed := range []uint64{4, 5, 10} {
+		requireRefusedOrClose(t, seed, inDays, 500, ", bins = 16")
+	}
+}
+
+func TestAnOrganiserIsToldWhatHeapsMayCost(t *testing.T) {
+	const start, unknown, none = "censored at the start", "of the pairs unknown", "No model will have"
+	for _, c := range []struct {
+		written   func(*rand.Rand, float64, float64, bool) float64
+		own, want string
+	}{
+		{weeklyBelow(math.Inf(-1)), ", steps = 24", ""}, {censoredOnVisits(91, math.Ceil), "", start}, {censoredOnVisits(91, math.Ceil), ", steps = 24", start + unknown},
+		{weeklyBelow(math.Inf(1)), ", steps = 12", none}, {censoredOnVisits(91, math.Ceil), ", bins = 23", none},
+	} {
+		times, died, _ := seen(0.8, 100, 1, c.written)(rand.New(rand.NewPCG(1, 2)), 1000)
+		spec, err := Read(fileOfTimes(t, times, died, exact, c.own))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, words := range []string{start, unknown, none} {
+			if said := Caution(spec); strings.Contains(said, words) != strings.Contains(c.want, words) {
+				t.Errorf("with %q, %q is due, and got %s", c.own, c.want, said)
+			}
+		}
 	}
 }

@@ -243,7 +243,7 @@ func (t Target) setGrid(made *wire.Target, sample string, steps int, noisy bool)
 	if err := checkIntervals(made, values, ofEvents); err != nil {
 		return err
 	}
-	made.Heaped = t.Heaped || binning.IsHeaped(made.Grid, ofEvents, resolution) || binning.HasLargeHeap(ofEvents)
+	made.Heaped = t.Heaped || binning.IsHeaped(made.Grid, ofEvents, resolution) || binning.HasLargeHeap(ofEvents) || binning.HasCensoredHeap(values, ofEvents, resolution)
 	switch {
 	case t.Resolution != nil:
 	case t.Grid != nil:

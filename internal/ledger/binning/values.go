@@ -99,6 +99,20 @@ func HasLargeHeap(eventTimes []float64) bool {
 	return false
 }
 
+// HasCensoredHeap reports whether a twentieth of a sample's records are censored at one time before its last event, and far fewer one step later.
+// That is so if follow-up ends at the last visit. A table takes an interval's censored to be spread over it, and so misjudges which events they outlived.
+func HasCensoredHeap(times, eventTimes []float64, resolution float64) bool {
+	times, eventTimes = slices.Sorted(slices.Values(times)), slices.Sorted(slices.Values(eventTimes))
+	before := func(time float64) int {
+		return sort.SearchFloat64s(times, time) - sort.SearchFloat64s(eventTimes, time)
+	}
+	upTo := func(time float64) int { return before(math.Nextafter(time, math.Inf(1))) }
+	return len(eventTimes) > 0 && slices.ContainsFunc(times, func(time float64) bool {
+		heap, next := upTo(time)-before(time), upTo(time+float64(1.5*resolution))-upTo(time)
+		return time < eventTimes[len(eventTimes)-1] && heap >= max(len(times)/20, fewestInHeap) && heap > 4*next
+	})
+}
+
 // netMissedTies is the sum of [missedTies] among the events themselves.
 func netMissedTies(grid []float32, eventTimes []float64, step float64) (net float64) {
 	for _, inInterval := range missedTies(grid, eventTimes, eventTimes, step) {

@@ -2,6 +2,7 @@ package metrics
 
 import (
 	"math"
+	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -232,7 +233,7 @@ func outdoesSurvival(t *table) string {
 	}
 	// Few bins lose enough, and so do heaps and a strong model on few events, that chance must be added to that in full. With noise no limit is promised.
 	value, _ := cIndex(t)
-	hasFewBins := len(t.columns) < 24 && len(t.target.Grid) <= 32
+	hasFewBins := len(t.columns) < 24
 	isStrongOnFew := len(t.target.Grid) > fewestExtrapolated && math.Abs(value-0.5) > 0.3 && chance > most/2
 	if t.noise.variance > 0 || (!hasFewBins && !t.target.Heaped && !isStrongOnFew) {
 		return ""
@@ -241,8 +242,10 @@ func outdoesSurvival(t *table) string {
 		lost = lostWithinBins(t) + lostAmongHeaps(t)
 	}
 	switch {
-	case IsTooHeaped(t.target) || (t.target.Heaped && (lost > most || restsOnFew(t))):
+	case IsTooHeaped(t.target) || (t.target.Heaped && (lost > most || restsOnFew(t) || hidesHeaps(t))):
 		return heapedTimes
+	case t.target.Heaped && isCensoredAtStart(t):
+		return earlyExits
 	case lost+float64(3.25*chanceInOrder(t)) > most:
 		return FewEvents
 	}
@@ -250,8 +253,20 @@ func outdoesSurvival(t *table) string {
 }
 
 // IsTooHeaped reports whether no model has a C-index for a time with exact counts. In the smallest tables, no estimate of what heaps hide held.
+// Nor did one if few intervals have the step of the visits, and not one in which times are written: a table then takes those between the visits for tied.
 func IsTooHeaped(t *wire.Target) bool {
-	return t.Heaped && len(t.Grid) <= 32 && FewestForConcordance <= t.Bins && t.Bins < 24
+	hasStepOfVisits := !slices.Contains([]float32{0, 0.001, 0.01, 0.1, 1}, t.Resolution)
+	return t.Heaped && t.Bins >= FewestForConcordance && (t.Bins < 24 || (len(t.Grid) <= 16 && hasStepOfVisits))
+}
+
+// hidesHeaps reports whether a table of 32 intervals or fewer has over a fiftieth of its pairs in unknown order.
+// If who is seen only at visits depends on their risk, those pairs can move the C-index even of a model with no skill.
+func hidesHeaps(t *table) bool { return len(t.target.Grid) <= 32 && sharingIntervals(t) > 0.02 }
+
+// isCensoredAtStart reports whether over a tenth of the records were censored in a first interval that is the time 0, or holds several times.
+// Those at 0 can be compared with no later event, but count for some in that interval, or once it is joined with the next. More intervals do not help.
+func isCensoredAtStart(t *table) bool {
+	return 10*t.rows[0] > t.total && (t.target.Grid[0] <= 0 || t.tiedShare(0) < 1)
 }
 
 // restsOnFew reports whether the events of one interval are over four fifths of all records. Nearly every pair that can be compared then has

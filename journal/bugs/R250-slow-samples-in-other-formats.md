@@ -32,4 +32,6 @@ and subnormal numbers in CSV 13 s. That is of the order of what Parquet is allow
 A limit by the clock was weighed, and would refuse honest samples on a busy machine. A process for each format would be a change of design.
 
 ## Attempts to break the fix
-By its author only, with those files.
+By its author, with those files.
+A hostile reading found nothing. All of 74 honest files from NumPy's `savez` and `savez_compressed` loaded: plain, zip64 and written to a pipe, of 1 to 20,000 records, with six types of label,
+an empty array and a subnormal feature. No file of 4 GB was made, and the times were not measured again.

@@ -21,4 +21,5 @@ Such a file gives another grid than it did. No figures were lost on the whole.
 Nothing.
 
 ## Attempts to break the fix
-Only its author's. The study above has no wrong figure of 120. On 3,303 fresh studies of kinds that can have times of 0, 46 of 5,554 figures were wrong before W252's fix, 2 of 5,048 with it, and none of 5,094 now.
+By its author: the study above has no wrong figure of 120. On 3,303 fresh studies of kinds that can have times of 0, 46 of 5,554 figures were wrong before W252's fix, 2 of 5,048 with it, and none of 5,094 now.
+A hostile reading found nothing. On 300,000 random grids of 2 to 31 steps, the result always rose from 0 to the same end, in no more intervals than steps. No C-index was measured again.

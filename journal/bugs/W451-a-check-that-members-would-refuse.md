@@ -21,4 +21,4 @@ Such terms can be checked only once their file names the sample.
 Nothing.
 
 ## Attempts to break the fix
-None.
+A hostile reading found nothing: both commands now make the same call on the same terms. The script `institutions` was run again, and passed.

@@ -23,4 +23,20 @@ A model on such a feature gets other bins than before. A feature with a long tai
 Nothing. A bound at which records crowd, with no long tail beyond them, was not tried.
 
 ## Attempts to break the fix
-Only by its author. All 15 models above are now within their limits, in both kinds of bins. Among 126 ordinary models on samples of 50 to 1,200, 3 missed with exact counts both with and without the fix, and 11 for 12 in the bins for noise.
+By its author: all 15 models above are now within their limits, in both kinds of bins. Among 126 ordinary models on samples of 50 to 1,200, 3 missed with exact counts both with and without the fix, and 11 for 12 in the bins for noise.
+
+A hostile attempt then ran it against its parent, on fresh seeds. Regressions were fitted on 1 to 8 features of 18 shapes, as they are, in straight pieces or by rank, and the samples had 50 to 2,500 records.
+Their risks went straight to the bins and to the trial's checks, with no file and no integer model. These missed a limit with no refusal, before and with the fix:
+
+| models | exact counts | bins for noise |
+| --- | --- | --- |
+| 5,669 made-up, on about 20,000 records, some with under 1% positive | 201, 138 | 589, 384 |
+| 1,237 whose sample lacks a twentieth at each end of a feature | 33, 36 | 115, 110 |
+| 922 on five real tables | 0, 0 | 5, 6 |
+| 1,005 of a time | 11, 8 | not tried |
+| 346 of a number, by MAE | 0, 0 | not tried |
+
+So it helps on the whole, and fewer models are stopped. It is no gain where the hospitals' records go beyond the sample's ends, and a few shapes did worse where the highest risks lie at the short end of a mild tail:
+with exact counts 3 of 153 missed for none, and with noise and such a narrow sample 9 of 38 for 3. Those were picked from 36 families, so they may be chance.
+Constant, two-valued, missing, infinite and huge features give the same made-up records as before. The 26 entries of `make provable` that need no PyTorch were proved on each of its four tables.
+Most misses with exact counts are of two older bugs, [W480](W480-a-feature-in-two-clusters.md) and [W481](W481-ties-in-a-whole-numbers-tail.md). The others were not looked into.

@@ -1,6 +1,6 @@
 # W461: a library ranked a heap by the last bit of its risk, and an AUROC differed by 0.08
 
-**Status:** open. Boosting that was fitted on a few dozen records can rank large heaps of records by the last bit of a 64-bit risk. Hospitals count those as tied, with no refusal.
+**Status:** open. Boosting that was fitted on few records can rank heaps of records by the last bit of a 64-bit risk. Since pass 4 Python refuses that, but only if the sample shows enough of those ties.
 
 ## How it showed
 scikit-learn's gradient boosting was fitted on a public sample of 60 records of nafld1, four of them positive, and scored through real nodes with default terms and exact counts on 8,000 others.
@@ -11,17 +11,23 @@ The trees fit the sample perfectly, so most records get one risk but for roundin
 The published figure is exactly the library's on its own risks in 32 bits. The sample does not show the gap, since its records with such risks are all of one class.
 
 ## Fix
-None.
+In part. The Python package refuses a fitted model if only the file ties over 2% of the sample's pairs of records, at any risk and not just near 0 and 1. That needs no labels, and `force=True` still sends it.
+A model that is sent as a file has no 64-bit risks to be compared with. The first case, on nafld1, was not run again, since that table was not at hand.
 
 ## Tests
-`test_boosting_that_ranks_by_its_last_bits_is_stopped_or_right`, in `python/tests/test_tables.py`, is marked as expected to fail. It gives 0.667 for 0.715.
+`test_boosting_that_ranks_by_its_last_bits_is_stopped_or_right`, in `python/tests/test_tables.py`, gave 0.667 for 0.715. It now passes, and has lost its mark.
+`test_boosting_whose_sample_hides_its_last_bits_is_stopped_or_right` is marked as expected to fail. Its sample has no such ties, and it gives 0.6655 for 0.6695.
 
 ## Cost
-None.
+Ten kinds of model (forests, a tree, AdaBoost, scikit-learn's two kinds of boosting, XGBoost, LightGBM and logistic regression) were fitted on samples of 30 to 1,200 records of 18 real tables.
+Each file's AUROC on other records, before bins, was held against the library's. Of 916 models that passed the older checks of the sample's figures and ties, 904 were within 0.002.
+This stops none of those. It stops all nine that missed by their last bits, by up to 0.065. Several classes were not measured.
 
 ## What was tried and failed
-Nothing was built, since it was found at the very end of pass 4. The Python package counts pairs that only the file ties, but only near 0 and 1. Counting them at every risk might stop such a model.
-How many ordinary forests that would stop, whose votes also differ in their last bits, was not measured.
+Boosting on 110 or 150 records can still miss, by up to 0.03: one record of such a sample is under 2% of its pairs. A limit of 1% away from 0 and 1 was built and undone.
+It stopped none of those, whose risks are under 1e-6, and would stop two of the 904. Near 0, `test_a_few_tied_risks_are_refused_if_both_classes_have_them` requires that 1.96% be sent.
 
 ## Attempts to break the fix
-There is no fix.
+Only by its author. Boosting was fitted 2,052 times on 30 to 150 records of three real tables, mostly with a rare outcome, and its risks were rounded to 32 bits, with no nodes.
+That moved AUROC by over 0.002 for 343, and 332 of those tie over 2% of the sample's pairs, as do 9 of the other 1,709. The older check near 0 and 1 stops some of both, which were not counted.
+Of the 11 that are left, ten are those on 110 or 150 records, and one is the marked test. Two of the ten were then sent through real nodes, and were published 0.024 and 0.030 off.

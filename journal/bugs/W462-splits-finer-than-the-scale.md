@@ -1,6 +1,6 @@
 # W462: trees split a feature more finely than its scale, and an AUROC was 0.003 off
 
-**Status:** open. If trees split a feature more finely than its scale, and were fitted on the sample, rounding can move AUROC past its limit with no refusal.
+**Status:** open. If trees split a feature more finely than its scale, and were fitted on the sample, rounding can move AUROC past its limit. Since pass 4 Python refuses that, but only if the sample's risks move far.
 
 ## How it showed
 scikit-learn's gradient boosting was fitted on a public sample of 1,200 records of nassCDS, and scored through real nodes with default terms and exact counts on 8,000 others, 365 of them positive.
@@ -11,16 +11,21 @@ One feature has two decimals and a tail to 47,000 in the sample, so its default 
 The checks of [W12](W12-rounding-was-hidden.md) go by the sample, on which the gap is within the limit. Given the other records as its sample, the Python package does refuse the model.
 
 ## Fix
-None. A team that rounds its table to the challenge's scales before it fits avoids it.
+In part. The Python package ranks the sample by the library's risks, and again with the file's risks for the records that rounding changes. It refuses a fitted model if the root mean square of the moves is over 2.5% of the sample.
+That needs no labels, and `force=True` still sends it. A model that is sent as a file has no such check. The first case, on nassCDS, was not run again.
+A team that rounds its table to the challenge's scales before it fits avoids both the miss and the refusal.
 
 ## Tests
-`test_boosting_on_finer_digits_than_its_scale_has_is_stopped_or_right`, in `python/tests/test_tables.py`, is marked as expected to fail. Its table is made up. Of 600 seeds, 16 were sent for a gap that the sample all but hides. Eleven of those were refused, and four missed, by up to 0.0043.
+`test_boosting_on_finer_digits_than_its_scale_has_is_stopped_or_right`, in `python/tests/test_tables.py`, now passes, and has lost its mark. Its table is made up, and is now built by a function that it shares, with the same values.
+`test_a_forest_whose_sample_rounding_hardly_moves_is_stopped_or_right` is marked as expected to fail. It gives 0.5648 for 0.5696.
 
 ## Cost
-None.
+Of the 904 models on real tables that were within the limit in [W461](W461-an-order-in-the-last-bit.md)'s study, this stops one, a forest on 60 records.
+On tables like the test's, which are made to show the fault, 109 models passed the older checks. It stops 27 of the 34 that missed, and also 22 of the 75 that did not: the sample shows that risks move, but not which way AUROC will.
 
 ## What was tried and failed
-Nothing was built, since it was found at the very end of pass 4. A stop on the share of the sample whose risks rounding changes might catch it. What that would cost ordinary models was not measured.
+The share of the sample whose risks change does not tell the two apart: it is 0.8% in the first test, and up to 9% for forests that are right. Nor does the mean move.
+The limit was chosen on the first 767 of the 1,320 models that were fitted, with the first test's among them, which moves by 2.9%. No limit would stop every miss, since the sample of some does not move at all.
 
 ## Attempts to break the fix
-There is no fix.
+Only by its author, in that study. Seven models on made-up tables still miss, by up to 0.0048, and three on real ones, by up to 0.0041. The samples of two of those three do not move, and their cause was not looked into.

@@ -399,7 +399,12 @@ def test_a_flat_vote_that_ties_just_under_the_limit_is_stopped_or_right(tmp_path
 
 
 def require_boosting_stopped_or_right(folder: Path, features: pd.DataFrame, labels: Any, in_sample: int) -> None:
-    model = GradientBoostingClassifier(n_estimators=50, random_state=0).fit(features[:in_sample], labels[:in_sample])
+    model = GradientBoostingClassifier(n_estimators=50, random_state=0)
+    require_stopped_or_right(folder, model, features, labels, in_sample)
+
+
+def require_stopped_or_right(folder: Path, model: Any, features: pd.DataFrame, labels: Any, in_sample: int) -> None:
+    model.fit(features[:in_sample], labels[:in_sample])
     records, risks = features.assign(label=labels), model.predict_proba(features[in_sample:])[:, 1]
     named(records[:in_sample], ["no", "yes"]).to_csv(folder / "sample.csv", index=False)
     refusals = suppress(tallyboard.BadModel, tallyboard.ConversionError)
@@ -408,7 +413,6 @@ def require_boosting_stopped_or_right(folder: Path, features: pd.DataFrame, labe
         assert figures["auroc"] == pytest.approx(roc_auc_score(labels[in_sample:], risks), abs=0.002)
 
 
-@pytest.mark.xfail(reason="W461", raises=AssertionError)
 @pytest.mark.filterwarnings("ignore:The counts are too coarse")
 def test_boosting_that_ranks_by_its_last_bits_is_stopped_or_right(tmp_path: Path) -> None:
     table = SurvLoader().load_dataset("flchain")["df"].filter(regex="^num_|^event$").astype(float)
@@ -416,14 +420,33 @@ def test_boosting_that_ranks_by_its_last_bits_is_stopped_or_right(tmp_path: Path
     require_boosting_stopped_or_right(tmp_path, table.drop(columns="event"), table.event.astype(int), 30)
 
 
-@pytest.mark.xfail(reason="W462", raises=AssertionError)
+@pytest.mark.xfail(reason="W461", raises=AssertionError)
 @pytest.mark.filterwarnings("ignore:The counts are too coarse")
-def test_boosting_on_finer_digits_than_its_scale_has_is_stopped_or_right(tmp_path: Path) -> None:
-    random = np.random.default_rng(289)
+def test_boosting_whose_sample_hides_its_last_bits_is_stopped_or_right(tmp_path: Path) -> None:
+    table = SurvLoader().load_dataset("flchain")["df"].filter(regex="^num_|^event$").astype(float)
+    table = table.fillna(table.median()).round(2)[(table.event == 0) | (np.arange(len(table)) % 5 == 0)]
+    table = table.iloc[np.random.default_rng(506).permutation(len(table))[:1500]]
+    model = GradientBoostingClassifier(random_state=0)
+    require_stopped_or_right(tmp_path, model, table.drop(columns="event"), table.event.astype(int), 60)
+
+
+def finer_than_its_scale(seed: int) -> tuple[pd.DataFrame, Any]:
+    random = np.random.default_rng(seed)
     weight = random.choice(random.lognormal(4, 2, 400).clip(0, 50_000).round(2), 4000)
     age = random.integers(18, 90, 4000).astype(float)
     labels = (age / 30 - np.log1p(weight) / 3 + random.logistic(size=4000) > 4).astype(int)
-    require_boosting_stopped_or_right(tmp_path, pd.DataFrame({"weight": weight, "age": age}), labels, 1000)
+    return pd.DataFrame({"weight": weight, "age": age}), labels
+
+
+@pytest.mark.filterwarnings("ignore:The counts are too coarse")
+def test_boosting_on_finer_digits_than_its_scale_has_is_stopped_or_right(tmp_path: Path) -> None:
+    require_boosting_stopped_or_right(tmp_path, *finer_than_its_scale(289), 1000)
+
+
+@pytest.mark.xfail(reason="W462", raises=AssertionError)
+@pytest.mark.filterwarnings("ignore:The counts are too coarse")
+def test_a_forest_whose_sample_rounding_hardly_moves_is_stopped_or_right(tmp_path: Path) -> None:
+    require_stopped_or_right(tmp_path, RandomForestClassifier(50, random_state=0), *finer_than_its_scale(105), 1000)
 
 
 @pytest.mark.filterwarnings("ignore::sklearn.exceptions.ConvergenceWarning")

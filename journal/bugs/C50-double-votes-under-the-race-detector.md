@@ -1,0 +1,25 @@
+# C50: the test of many double votes ran too slowly under the race detector
+
+**Status:** fixed in pass 4
+
+## How it showed
+`consensus.TestOneMembersManyDoubleVotesDoNotStopTheOthers` failed in `make test` at 9f38545, at a load of about 170: `the members have stopped at heights [38 39 39 39], short of 41`.
+
+## Cause
+They had not stopped. The test wants 32 blocks in 25 s, from four members that are built with the race detector, while all other packages are tested too.
+Six copies on two busy cores failed in that way three times, with their heights logged. Blocks came at about one a second throughout, and no gap was over 2.7 s.
+
+## Fix
+The test is unchanged. It now runs with the heavy tests, after the others and without the race detector. Six copies on the same two cores then all passed, in 14 to 18 s, where those that passed had taken over 70.
+
+## Tests
+That test.
+
+## Cost
+The race detector no longer sees this case. It still sees the package's other tests of double votes.
+
+## What was tried and failed
+A limit on the gap between blocks was weighed. It would let a ledger that only crawls pass.
+
+## Attempts to break the fix
+None yet.

@@ -156,6 +156,20 @@ and 55 of 4,095 with the shares of all the records. The ties were not the main c
 The same allowance for every target, heaped or not, took the figure from ordinary studies on 6,000 records in 8 and 12 intervals.
 
 ## Attempts to break the fix
+### In pass 4, of the last mark and three rules
+
+A hostile reading looked for what those broke, and not for more wrong figures. It found reasons that misled, which is [W485](W485-a-reason-that-blamed-the-table.md), and nothing worse.
+
+- Of 336 files, with 14 ways of writing times in 8 tables, 265 were accepted, and each gave the same terms when it was written out and read again. As many were accepted before the change.
+- Their 11,130 tables included those with no record, one record, no event, and all records at the time 0, censored or not. None crashed or gave a NaN, and no figure that was left out kept its interval or its bound.
+- In 116 of the 265, neither of two models had a C-index on 30,000 records, where that was so in 36 before. Each of the 116 had a warning, though it may say only that there may be no figure. No warning that no model would have one was false.
+- On real nodes, with two subgroups and with one time or two, a figure that was left out had no value or rank in Python or on the command line. A receipt and the JSON were read for one time, and the pages and the CSV for two.
+  A mean was left out with it, and a sound subgroup or target kept its own. A subgroup with no records cannot be enrolled.
+- `make example-survival` gives all nine figures. `TestRecordsCensoredAtTheStartTakeNoCIndexPastItsLimit` lost the three lines of its mark, and nothing else.
+
+Two documents were mended. The organiser's guide advised the visits' step, `heaped` and 8 intervals or more for a time with no sample, which now gives no figure in 16 or fewer, with a warning.
+The reference said that a score with no figure among heaped times is listed last, but it is listed by its table's own figure. Noise, a team's own bins and the blind final were not tried.
+
 ### In pass 4
 
 **A hostile reading broke the fix, so the bug is open again.** It put made-up studies of 18 kinds through a challenge's file, and held each figure against Harrell's on 1,500 and 8,000 records.

@@ -21,4 +21,6 @@ All 38 of those figures are now left out. No default table has such a size, and 
 Nothing.
 
 ## Attempts to break the fix
-Only its author's. Of 8,415 figures in tables that were sized by hand, one was wrong, by 0.0060, in 16 bins after a sample of 200. That is taken for the chance of [W134](W134-a-c-index-on-few-events.md).
+A hostile reading of it and of [W252](W252-only-some-times-are-of-visits.md), which describes that, took tables of 16 and 20 bins too. It found no crash, and none that lacked both a figure and a warning.
+
+Its author looked for wrong figures. Of 8,415 figures in tables that were sized by hand, one was wrong, by 0.0060, in 16 bins after a sample of 200. That is taken for the chance of [W134](W134-a-c-index-on-few-events.md).

@@ -34,7 +34,7 @@ const (
 	ownRound    = "rounding to the bins that the team supplied could move it by over its limit"
 	badGrid     = "too many of the events fall in one of the challenge's intervals of time, where their order is unknown"
 	heapedTimes = "the times are heaped, as on visits, and the challenge's table is too small to show which are tied"
-	earlyExits  = "the times are heaped, and so many records are censored in the first interval of time that the table cannot show which events they outlived"
+	earlyExits  = "the times are heaped, and over a tenth of the records are censored in the first interval of time, which can put such a figure off"
 	strayed     = "some predictions lie so far beyond those that its bins were fitted to that their errors are unknown"
 	unbounded   = "some predictions may lie in its lowest or its highest bin, which have no end, so their errors are unknown"
 )

@@ -242,10 +242,10 @@ func outdoesSurvival(t *table) string {
 		lost = lostWithinBins(t) + lostAmongHeaps(t)
 	}
 	switch {
-	case IsTooHeaped(t.target) || (t.target.Heaped && (lost > most || restsOnFew(t) || hidesHeaps(t))):
-		return heapedTimes
 	case t.target.Heaped && isCensoredAtStart(t):
 		return earlyExits
+	case IsTooHeaped(t.target) || (t.target.Heaped && (lost > most || restsOnFew(t) || hidesHeaps(t))):
+		return heapedTimes
 	case lost+float64(3.25*chanceInOrder(t)) > most:
 		return FewEvents
 	}

@@ -22,4 +22,6 @@ The race detector no longer sees this case. It still sees the package's other te
 A limit on the gap between blocks was weighed. It would let a ledger that only crawls pass.
 
 ## Attempts to break the fix
-None yet.
+A second reading found the test unchanged. The command of `make test-heavy`, with `-list` for `-run`, names it in its package. Without the race detector it passed, in 8 s.
+With a store that keeps evidence put back ([L3](L3-floods-of-double-votes.md)), it failed in three runs of three, without the race detector: the liar deadlocked in `removeExpiredPendingEvidence`, and could not be stopped.
+The other three went on, so the test fails by hanging until Go's timeout, which was 150 s there and is 90 minutes in `make test-heavy`. The whole of that target was not run.

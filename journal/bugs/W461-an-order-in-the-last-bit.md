@@ -28,6 +28,12 @@ Boosting on 110 or 150 records can still miss, by up to 0.03: one record of such
 It stopped none of those, whose risks are under 1e-6, and would stop two of the 904. Near 0, `test_a_few_tied_risks_are_refused_if_both_classes_have_them` requires that 1.96% be sent.
 
 ## Attempts to break the fix
-Only by its author. Boosting was fitted 2,052 times on 30 to 150 records of three real tables, mostly with a rare outcome, and its risks were rounded to 32 bits, with no nodes.
+By its author first. Boosting was fitted 2,052 times on 30 to 150 records of three real tables, mostly with a rare outcome, and its risks were rounded to 32 bits, with no nodes.
 That moved AUROC by over 0.002 for 343, and 332 of those tie over 2% of the sample's pairs, as do 9 of the other 1,709. The older check near 0 and 1 stops some of both, which were not counted.
 Of the 11 that are left, ten are those on 110 or 150 records, and one is the marked test. Two of the ten were then sent through real nodes, and were published 0.024 and 0.030 off.
+
+A second reading ran the checks from before and after this fix and W462's on 429 pairs of a model and a sample, with real nodes, and found no crash.
+They had two, three and five classes, several labels, mixed targets, regressors and survival models, constant risks, gaps, pandas categoricals, XGBoost and LightGBM.
+The samples were the public one, none, or from 0 to 1,000 records, among them 1 and 2. CatBoost and PyTorch were not installed, and were not tried.
+This check newly stopped a logistic regression so penalised that its risks differ only past 32 bits, rightly. It also stopped a sound LightGBM on one of eight samples of 30 records: see [W462](W462-splits-finer-than-the-scale.md).
+The test that lost its mark kept its data, its model and its assertion, and passes by this refusal. With `force=True` its model is sent with a warning, and gives 0.667 as before.

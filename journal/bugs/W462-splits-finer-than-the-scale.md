@@ -28,4 +28,9 @@ The share of the sample whose risks change does not tell the two apart: it is 0.
 The limit was chosen on the first 767 of the 1,320 models that were fitted, with the first test's among them, which moves by 2.9%. No limit would stop every miss, since the sample of some does not move at all.
 
 ## Attempts to break the fix
-Only by its author, in that study. Seven models on made-up tables still miss, by up to 0.0048, and three on real ones, by up to 0.0041. The samples of two of those three do not move, and their cause was not looked into.
+By its author first, in that study. Seven models on made-up tables still miss, by up to 0.0048, and three on real ones, by up to 0.0041. The samples of two of those three do not move, and their cause was not looked into.
+
+A second reading, which W461's file describes, found no crash. It found a needless refusal with small samples, on the first test's table, where rounding moves a LightGBM's AUROC by only 0.0001.
+Of eight samples of 30 records, this check stopped that model on one and W461's on another, where the older checks stopped neither. The public sample of 1,000 passed, as did 24 samples of 2 to 10.
+A logistic regression, a forest and XGBoost passed on all 32 small samples. Nothing was changed: the refusal names `force=True`, and a larger sample avoided it.
+The test that lost its mark kept its data, its model and its assertion, and passes by this refusal. With `force=True` its model is sent with a warning, and gives 0.7024 for 0.6986.

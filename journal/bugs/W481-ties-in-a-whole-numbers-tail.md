@@ -1,6 +1,6 @@
 # W481: ties in the tail of a whole number are not marked
 
-**Status:** open. If a model rests on one feature of whole numbers, and its highest risks lie in that feature's tail, average precision can be too high with no refusal.
+**Status:** open. If a model rests on one feature that comes in steps other than 1, and its highest risks lie in that feature's tail, average precision can be too high with no refusal. For steps of 1 it was fixed in pass 4.
 
 ## How it showed
 In an attempt on the fix of [W460](W460-bins-beyond-other-bounds.md), with a made-up saturation in whole percents, the default scale and exact counts.
@@ -8,20 +8,38 @@ A regression's average precision on 20,000 records would be published as 0.617 f
 Of 156 fitted models on such features, 16 missed, all on that one feature alone, with samples of 50 to 600. It was so before W460's fix too.
 
 ## Cause
-Made-up records get fractions, unless a tenth of the sample shares the value. So the bins of the rarer values are not marked as tied, though all their real records are.
+Made-up records got fractions, unless a tenth of the sample shares the value. So the bins of the rarer values are not marked as tied, though all their real records are.
 
 ## Fix
-None.
+In part. `challenge.ForBins` rounds a feature's made-up values if all of the sample's are whole. They still fall between other steps, such as 5 or 0.01.
 
 ## Tests
-`trial.TestTiesInTheTailOfAWholeNumberAreStoppedOrRight` is marked as expected to fail.
+`trial.TestTiesInTheTailOfAWholeNumberAreStoppedOrRight` fails without the fix, on four samples of five, and passes with it. It lost its mark, and is otherwise as it was.
+`trial.TestTiesInTheTailOfOtherStepsAreStoppedOrRight` has the same saturation as a share of 1. It fails alike with and without the fix, and is marked as expected to fail.
 
 ## Cost
-None.
+The bins that are fitted to most real tables change, so a few models newly miss or are newly stopped, as counted below. No format or rule changes.
 
 ## What was tried and failed
-Made-up values were rounded where all of the sample's are whole. The test then passed, and the misses with exact counts among 2,514 made-up models fell from 60 to 52, with no new one.
-Of 922 models on real tables, 4 were stopped, for 2. That changes the bins of nearly every real table, and came at the very end of pass 4, too late to be attacked. It was not kept.
+Nothing else. Finding a feature's step from the sample was not tried, since it would have come too late to be attacked.
 
 ## Attempts to break the fix
-There is no fix.
+In its author's search, the misses with exact counts among 2,514 made-up models fell from 60 to 52, with no new one. Of 922 models on real tables, 4 were stopped, for 2.
+
+A separate attempt held it against its parent on fresh seeds. It took 13 shapes of whole numbers with 12 to 1,000 values (ages, counts, days, scores), one to eight features,
+samples of 30 to 2,500, three kinds of regression, and boosted trees. A miss is over 0.002 of AUROC or 0.01 of average precision, with no refusal.
+
+| Models | Bins | Misses before | After | Of those, new | Stopped before | After |
+|---|---|---|---|---|---|---|
+| 1,705 on made-up records | exact counts | 61 | 17 | 2 | 38 | 12 |
+| the same | 32, for noise | 113 | 73 | 16 | 38 | 8 |
+| 1,442 on five real tables | exact counts | 0 | 0 | 0 | 13 | 10 |
+| the same | 32, for noise | 7 | 7 | 5 | 3 | 1 |
+| 2,665 more on Framingham | exact counts | 0 | 0 | 0 | 28 | 33 |
+| the same | 32, for noise | 13 | 9 | 2 | 9 | 9 |
+
+No family got clearly worse. Framingham had gone from 1 miss to 4 in the five tables, and so was tried again. The worst new misses were 0.0036 of AUROC and 0.019 of average precision.
+Of the 17 with exact counts, 8 were on steps of 5, 7 were of the older [W490](W490-a-feature-with-a-hard-end.md), and 2 were 0.0021 of AUROC.
+None of 292 C-indices and 457 mean absolute errors missed or was stopped, and as many were left out as before, 7.
+
+The attempt fitted and judged bins as a trial does, but on the models' own risks: no file, no integer model, and no noise drawn. `make provable` was not run again.

@@ -30,6 +30,7 @@ func ForBins(spec *wire.ChallengeSpec, sample *records.Set) *records.Set {
 	const fewValues, kept = 10, 0.9
 	rng, width, size := rand.New(rand.NewPCG(0, 0)), len(spec.Features), sample.Len()
 	means, discrete, bounds, shared := make([]float64, width), make([]bool, width), make([][2]float32, width), make([][]float32, width)
+	whole := make([]bool, width)
 	for f, column := range ledger.Dictionary(spec) {
 		var values []float32
 		for i := f; i < len(sample.Features); i += width {
@@ -45,6 +46,7 @@ func ForBins(spec *wire.ChallengeSpec, sample *records.Set) *records.Set {
 			}
 		}
 		bounds[f] = boundsOf(values, means[f], spec.Noise != nil)
+		whole[f] = !slices.ContainsFunc(values, func(v float32) bool { return float64(v) != math.Round(float64(v)) })
 		discrete[f] = len(column.Categories) > 0 || len(slices.Compact(values)) <= fewValues
 	}
 	set := &records.Set{Schema: sample.Schema}
@@ -56,6 +58,9 @@ func ForBins(spec *wire.ChallengeSpec, sample *records.Set) *records.Set {
 		for f, mean := range means {
 			value := first[f]
 			mixed := float32(mean + stretch*(kept*(float64(value)-mean)+math.Sqrt(1-kept*kept)*(float64(second[f])-mean)))
+			if whole[f] {
+				mixed = float32(math.Round(float64(mixed)))
+			}
 			switch {
 			case discrete[f] && rng.Float64() > kept:
 				value = second[f]

@@ -26,12 +26,31 @@ func TestAFeatureInTwoNarrowClustersIsStoppedOrRight(t *testing.T) {
 
 // The feature is a saturation in whole percents, and the highest risks lie in its tail.
 func TestTiesInTheTailOfAWholeNumberAreStoppedOrRight(t *testing.T) {
-	if bugtest.StillOpen(t, "W481") {
-		return
-	}
 	requireStoppedOrRight(t, 100, -0.4, 35, func(rng *rand.Rand) (x, logit float64) {
 		x = 100 - 4*rng.ExpFloat64()
 		return math.Round(x), 35 - 0.4*x
+	})
+}
+
+// The same saturation, given as a share of 1.
+func TestTiesInTheTailOfOtherStepsAreStoppedOrRight(t *testing.T) {
+	if bugtest.StillOpen(t, "W481") {
+		return
+	}
+	requireStoppedOrRight(t, 100, -40, 35, func(rng *rand.Rand) (x, logit float64) {
+		x = 100 - 4*rng.ExpFloat64()
+		return math.Round(x) / 100, 35 - 0.4*x
+	})
+}
+
+// The feature is a percentile, so its values stop short at 100, and the highest risks crowd just below that.
+func TestAFeatureWithAHardEndIsStoppedOrRight(t *testing.T) {
+	if bugtest.StillOpen(t, "W490") {
+		return
+	}
+	requireStoppedOrRight(t, 300, 0.12, -13.5, func(rng *rand.Rand) (x, logit float64) {
+		z := rng.NormFloat64()
+		return 50 * math.Erfc(-z/math.Sqrt2), 2.4*z - 5.5
 	})
 }
 

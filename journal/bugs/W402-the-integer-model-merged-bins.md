@@ -27,7 +27,8 @@ The limit is measured, and is no bound. The worst of those votes that it lets th
 ## Tests
 `test_a_vote_with_a_very_flat_curve_is_stopped`, in `python/tests/test_tables.py`. Without the fix, its vote was seen to be published with the figure above.
 `test_a_vote_with_a_flat_curve_is_stopped_or_right` was seen to fail at 5%. It has lost its mark, and is otherwise as it was.
-`test_a_flat_vote_that_ties_just_under_the_limit_is_stopped_or_right` is marked as expected to fail.
+`test_a_flat_vote_that_ties_just_under_the_limit_is_stopped_or_right` was marked until the fix of [W481](W481-ties-in-a-whole-numbers-tail.md) moved its bins. Its vote is now stopped, so it has lost its mark, and is otherwise as it was.
+The bug remains: of 25 votes like it, 23 were stopped and 2 missed. One of those, published as 0.5723 for 0.5746, is `test_a_flat_vote_with_three_trees_is_stopped_or_right`, which is marked as expected to fail.
 
 ## Cost
 A model is stopped even if the order that it loses is worth nothing. `--force` still sends it.
@@ -50,5 +51,5 @@ Waived bins crashed the trial, though not in this rule ([W431](W431-empty-bins-c
 on seven other samples, it stopped all 3 votes that missed, 4 of 64 that did not, and none of 19 ordinary models. One vote that it let through was only just within 0.002, so a rare miss is not ruled out.
 
 **An independent attempt then broke it.** It tried 348 flat votes of 1 to 10 trees on real tables, with exact counts. Of the 315 that could be proved, the trial stopped 198. Four of the other 117 missed, by an AUROC from 0.0021 to 0.0024 off, and tied from 1.3% to 1.45%.
-Two of the four went through real nodes. One was stopped there, and the other was published as 0.5727 for 0.5748; it is the marked test. No lower limit was tried, since ordinary models reach 1.3%.
+Two of the four went through real nodes. One was stopped there, and the other was published as 0.5727 for 0.5748; it became a marked test. No lower limit was tried, since ordinary models reach 1.3%.
 The limit of 1.5% is kept. Among the 604 ordinary models in [W430](W430-bins-for-risks-that-nobody-has.md), each in two kinds of bins, it stopped two that 5% had not. Both are calibrated forests, and both would have missed.

@@ -16,6 +16,7 @@ In part. `challenge.ForBins` rounds a feature's made-up values if all of the sam
 ## Tests
 `trial.TestTiesInTheTailOfAWholeNumberAreStoppedOrRight` fails without the fix, on four samples of five, and passes with it. It lost its mark, and is otherwise as it was.
 `trial.TestTiesInTheTailOfOtherStepsAreStoppedOrRight` has the same saturation as a share of 1. It fails alike with and without the fix, and is marked as expected to fail.
+The Python suite and both examples pass as they were. The marked test of [W402](W402-the-integer-model-merged-bins.md) now passes too, so that bug has another.
 
 ## Cost
 The bins that are fitted to most real tables change, so a few models newly miss or are newly stopped, as counted below. No format or rule changes.

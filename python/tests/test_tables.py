@@ -389,10 +389,18 @@ def test_a_vote_with_a_flat_curve_is_stopped_or_right(tmp_path: Path) -> None:
         require_published_as_it_predicts(tmp_path, flat_vote(1e-6), "required", "rott2")
 
 
-@pytest.mark.xfail(reason="W402", raises=AssertionError)
 @pytest.mark.filterwarnings("ignore:The counts are too coarse")
 def test_a_flat_vote_that_ties_just_under_the_limit_is_stopped_or_right(tmp_path: Path) -> None:
     members = [("a", RandomForestClassifier(2, max_depth=8, random_state=0)), ("b", LogisticRegression(C=1e-7))]
+    model = make_pipeline(StandardScaler(), VotingClassifier(members, voting="soft"))
+    with suppress(tallyboard.BadModel, tallyboard.ConversionError):
+        require_published_as_it_predicts(tmp_path, model, "required", "nwtco")
+
+
+@pytest.mark.xfail(reason="W402", raises=AssertionError)
+@pytest.mark.filterwarnings("ignore:The counts are too coarse")
+def test_a_flat_vote_with_three_trees_is_stopped_or_right(tmp_path: Path) -> None:
+    members = [("a", RandomForestClassifier(3, max_depth=8, random_state=0)), ("b", LogisticRegression(C=1e-7))]
     model = make_pipeline(StandardScaler(), VotingClassifier(members, voting="soft"))
     with suppress(tallyboard.BadModel, tallyboard.ConversionError):
         require_published_as_it_predicts(tmp_path, model, "required", "nwtco")

@@ -62,3 +62,5 @@ A floor on records is the rule of three deviations, since that deviation follows
 
 ## Attempts to break the fix
 The new spacing was run on 38 other made-up models. It missed the limit on AUROC where most patients have the outcome: [W100](W100-an-outcome-that-most-have.md).
+
+In pass 4, the attempt on [W430](W430-bins-for-risks-that-nobody-has.md) found 22 of 604 models past a limit in the bins for noise, many with over 1,000 positive records. It did not count how many of those figures are withheld.

@@ -146,7 +146,12 @@ func TestARunThatHasFinishedGivesWayNoSoonerThanAWorkingChildCouldEnd(t *testing
 	k, m := taskInParts(t, 1000)
 	k.parts.counts = []uint64{1}
 	began := time.Now()
-	if _, err := k.count(t.Context(), m); !errors.Is(err, errChangedTier) || time.Since(began) < 500*time.Millisecond {
+	_, err := k.count(t.Context(), m)
+	if errors.Is(err, sandbox.ErrStarved) { // a task then starts again, in a child of the usual priority
+		began = time.Now()
+		_, err = k.count(t.Context(), m)
+	}
+	if !errors.Is(err, errChangedTier) || time.Since(began) < 500*time.Millisecond {
 		t.Errorf("it gave way after %v: %v", time.Since(began), err)
 	}
 }

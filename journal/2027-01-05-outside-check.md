@@ -1997,7 +1997,7 @@ Commit AG is "Refuse a time on visits whose sample or grid cannot hold its C-ind
 
 ## Pass 4
 
-**No promise was broken in 231 runs.** Nothing in the check was changed, and no run was repeated to make it pass. The first 15 ran two at a time on four cores.
+**No promise was broken in the first 231 runs.** In [the later ones](#after-the-last-fixes-of-pass-4), the judge raised one false alarm. Nothing in the check was changed, and no run was repeated to make it pass. The first 15 ran two at a time on four cores.
 The others ran sixteen at a time on 32 cores that other work shared, with a load that passed 600.
 
 | runs | commit | what |
@@ -2286,3 +2286,148 @@ Commit AJ is "Spend no bins on negative lengths (W430), try a model whose bins a
 | 2027-01-05 | AJ | 738643 | wrong-clocks-of-7 | 56 | 64 | 55 | 4 s | held |
 | 2027-01-05 | AJ | 738643 | wrong-clocks-years-on | 83 | 91 | 39 | 2 s | held |
 | 2027-01-05 | AJ | 738643 | wrong-clocks | 83 | 91 | 50 | 3 s | held |
+
+### After the last fixes of pass 4
+
+**Of 122 more runs, 121 held. One, *aimed-noise* with seed 616381, was judged to break D15, and the fault is the judge's.**
+Nothing in the check was changed, and no run was repeated. They ran about sixteen at a time, on 32 cores that other work shared.
+
+| runs | commit | what |
+| --- | --- | --- |
+| 85 | AK | every scenario, with the fresh seed 616381. They saved 7,584 submissions and gave 8,178 scores through 1,789 faults, and every doctored history was caught |
+| 37 | AL | as many as there was time for, with the fresh seed 245581, beginning with those that compare figures |
+
+Commit AK is ba566eef, "Record attempts to break the fixes of C50, W461 and W462".
+Commit AL is 9d03c48f, "Give W402 another marked test, since the new bins stop the vote of its first". Its one change to the product since AK narrows [W481](bugs/W481-ties-in-a-whole-numbers-tail.md).
+The other 48 scenarios have no result at commit AL. The longest stall was 10 s, in *several-targets*, where 30 are allowed. These runs clear no open bug.
+
+**The false alarm.** Two scores had no rank, with balanced accuracies of 0.520 and 0.507 among three classes, and the judge held that noise could not account for those.
+Their noisy counts add up to 2,760 and 2,735, for 2,129 records. The product first shares out that difference, as [privacy.md](../docs/explanation/privacy.md) says.
+The judge's `best_by_luck` does not, so it took the noise's standard deviations to be 0.030 and 0.028. Worked out apart from both, they are 0.039 and 0.035, and a simulation gave 0.040 and 0.036.
+So the scores lead chance by 4.8 and 4.9 standard deviations, under the five that [metrics.md](../docs/reference/metrics.md) asks for a rank, and the board was right.
+In a trial that shared out the difference in the judge too, the same history broke no promise. **That edit was not made in the check,** so this false alarm can come back.
+
+| date | commit | seed | scenario | saved | scores | faults | longest stall | result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 2027-01-05 | AK | 616381 | survivor-hiccups | 116 | 116 | 9 | 4 s | held |
+| 2027-01-05 | AK | 616381 | burst | 288 | 368 | 11 | 2 s | held |
+| 2027-01-05 | AK | 616381 | dropouts | 73 | 109 | 18 | 4 s | held |
+| 2027-01-05 | AK | 616381 | twins | 125 | 125 | 10 | 5 s | held |
+| 2027-01-05 | AK | 616381 | most-disks-old-of-12 | 85 | 85 | 24 | 4 s | held |
+| 2027-01-05 | AK | 616381 | several-targets | 27 | 43 | 12 | 10 s | held |
+| 2027-01-05 | AK | 616381 | long-partition | 16 | 16 | 5 | 2 s | held |
+| 2027-01-05 | AK | 616381 | twins-that-fall-silent | 156 | 156 | 4 | 3 s | held |
+| 2027-01-05 | AK | 616381 | wrong-clocks-of-7 | 52 | 60 | 58 | 8 s | held |
+| 2027-01-05 | AK | 616381 | wrong-clocks-years-on | 89 | 97 | 41 | 7 s | held |
+| 2027-01-05 | AK | 616381 | all-at-once | 38 | 51 | 29 | 6 s | held |
+| 2027-01-05 | AK | 616381 | outages | 117 | 117 | 10 | 5 s | held |
+| 2027-01-05 | AK | 616381 | full-disks | 154 | 165 | 44 | 3 s | held |
+| 2027-01-05 | AK | 616381 | uneven-subgroups | 61 | 107 | 44 | 3 s | held |
+| 2027-01-05 | AK | 616381 | long-absence | 195 | 195 | 2 | 4 s | held |
+| 2027-01-05 | AK | 616381 | backlog | 2060 | 2060 | 15 | 2 s | held |
+| 2027-01-05 | AK | 616381 | power-cuts | 104 | 104 | 56 | 2 s | held |
+| 2027-01-05 | AK | 616381 | resharing-of-4 | 143 | 143 | 42 | 4 s | held |
+| 2027-01-05 | AK | 616381 | replace-of-12 | 33 | 33 | 37 | 5 s | held |
+| 2027-01-05 | AK | 616381 | resharing-of-7 | 98 | 98 | 68 | 5 s | held |
+| 2027-01-05 | AK | 616381 | churn-of-12 | 68 | 69 | 55 | 3 s | held |
+| 2027-01-05 | AK | 616381 | reformed-forger | 145 | 194 | 1 | 9 s | held |
+| 2027-01-05 | AK | 616381 | wrong-clocks | 102 | 110 | 42 | 3 s | held |
+| 2027-01-05 | AK | 616381 | two-handovers | 80 | 110 | 40 | 3 s | held |
+| 2027-01-05 | AK | 616381 | forged-proofs | 50 | 89 | 17 | 4 s | held |
+| 2027-01-05 | AK | 616381 | final | 64 | 88 | 40 | 3 s | held |
+| 2027-01-05 | AK | 616381 | bad-links | 106 | 106 | 4 | 3 s | held |
+| 2027-01-05 | AK | 616381 | mayhem-of-7 | 77 | 77 | 159 | 3 s | held |
+| 2027-01-05 | AK | 616381 | crashes-in-recovery | 132 | 132 | 49 | 2 s | held |
+| 2027-01-05 | AK | 616381 | churn-of-4 | 113 | 113 | 46 | 4 s | held |
+| 2027-01-05 | AK | 616381 | mayhem-of-4 | 123 | 123 | 136 | 2 s | held |
+| 2027-01-05 | AK | 616381 | images | 44 | 44 | 10 | 1 s | held |
+| 2027-01-05 | AK | 616381 | tight-budget | 80 | 107 | 1 | 0 s | held |
+| 2027-01-05 | AK | 616381 | twins-from-the-start | 117 | 117 | 10 | 2 s | held |
+| 2027-01-05 | AK | 616381 | most-disks-very-old | 90 | 90 | 8 | 1 s | held |
+| 2027-01-05 | AK | 616381 | gone-for-good | 42 | 47 | 11 | 1 s | held |
+| 2027-01-05 | AK | 616381 | false-deals | 34 | 34 | 25 | 4 s | held |
+| 2027-01-05 | AK | 616381 | lying-members-of-7 | 52 | 52 | 2 | 1 s | held |
+| 2027-01-05 | AK | 616381 | lost-disks | 89 | 89 | 23 | 3 s | held |
+| 2027-01-05 | AK | 616381 | training-through-changes | 11 | 11 | 16 | 0 s | held |
+| 2027-01-05 | AK | 616381 | dying-disks | 158 | 158 | 19 | 2 s | held |
+| 2027-01-05 | AK | 616381 | lost-disks-of-12 | 33 | 33 | 24 | 2 s | held |
+| 2027-01-05 | AK | 616381 | handover-at-the-close | 48 | 79 | 8 | 1 s | held |
+| 2027-01-05 | AK | 616381 | lying-member | 52 | 52 | 1 | 1 s | held |
+| 2027-01-05 | AK | 616381 | rotten-ledger | 93 | 93 | 28 | 2 s | held |
+| 2027-01-05 | AK | 616381 | lies-in-consensus | 93 | 93 | 10 | 2 s | held |
+| 2027-01-05 | AK | 616381 | sick-hospitals | 91 | 92 | 10 | 2 s | held |
+| 2027-01-05 | AK | 616381 | time-and-number | 24 | 24 | 10 | 1 s | held |
+| 2027-01-05 | AK | 616381 | latecomers | 41 | 64 | 13 | 0 s | held |
+| 2027-01-05 | AK | 616381 | damaged-disks | 40 | 40 | 9 | 1 s | held |
+| 2027-01-05 | AK | 616381 | lying-hospitals | 33 | 64 | 4 | 1 s | held |
+| 2027-01-05 | AK | 616381 | most-disks-lost | 45 | 45 | 14 | 2 s | held |
+| 2027-01-05 | AK | 616381 | swapped-records | 41 | 56 | 12 | 1 s | held |
+| 2027-01-05 | AK | 616381 | replace-of-4 | 48 | 48 | 12 | 1 s | held |
+| 2027-01-05 | AK | 616381 | stepped-clock | 34 | 34 | 1 | 1 s | held |
+| 2027-01-05 | AK | 616381 | large-models | 26 | 26 | 15 | 2 s | held |
+| 2027-01-05 | AK | 616381 | approvals | 18 | 18 | 10 | 1 s | held |
+| 2027-01-05 | AK | 616381 | same-records | 54 | 78 | 3 | 1 s | held |
+| 2027-01-05 | AK | 616381 | training-with-dropouts | 20 | 29 | 36 | 4 s | held |
+| 2027-01-05 | AK | 616381 | revoked-before-a-final | 48 | 58 | 25 | 0 s | held |
+| 2027-01-05 | AK | 616381 | flood | 18 | 18 | 9 | 1 s | held |
+| 2027-01-05 | AK | 616381 | two-sets-under-one-key | 38 | 38 | 2 | 0 s | held |
+| 2027-01-05 | AK | 616381 | awkward-final | 15 | 18 | 20 | 0 s | held |
+| 2027-01-05 | AK | 616381 | lies-in-consensus-of-7 | 36 | 36 | 19 | 2 s | held |
+| 2027-01-05 | AK | 616381 | close-in-an-outage | 21 | 27 | 7 | 1 s | held |
+| 2027-01-05 | AK | 616381 | self-test | 47 | 74 | 3 | 1 s | held |
+| 2027-01-05 | AK | 616381 | revoked-under-noise | 74 | 74 | 9 | 1 s | held |
+| 2027-01-05 | AK | 616381 | quota-race | 60 | 60 | 1 | 1 s | held |
+| 2027-01-05 | AK | 616381 | most-disks-old | 45 | 45 | 8 | 1 s | held |
+| 2027-01-05 | AK | 616381 | newcomer-never-comes | 34 | 34 | 9 | 2 s | held |
+| 2027-01-05 | AK | 616381 | aimed-noise | 70 | 70 | 27 | 0 s | broke D15, by the fault of the judge |
+| 2027-01-05 | AK | 616381 | own-results | 9 | 12 | 2 | 0 s | held |
+| 2027-01-05 | AK | 616381 | new-key | 20 | 20 | 1 | 1 s | held |
+| 2027-01-05 | AK | 616381 | quiet-ledger | 6 | 6 | 31 | 2 s | held |
+| 2027-01-05 | AK | 616381 | hostile-models | 50 | 50 | 2 | 1 s | held |
+| 2027-01-05 | AK | 616381 | motions | 38 | 37 | 17 | 1 s | held |
+| 2027-01-05 | AK | 616381 | slow-at-the-close | 24 | 24 | 4 | 2 s | held |
+| 2027-01-05 | AK | 616381 | prying | 15 | 22 | 4 | 1 s | held |
+| 2027-01-05 | AK | 616381 | calm | 39 | 39 | 0 | 1 s | held |
+| 2027-01-05 | AK | 616381 | low-threshold | 4 | 8 | 1 | 0 s | held |
+| 2027-01-05 | AK | 616381 | midnight | 120 | 120 | 6 | 1 s | held |
+| 2027-01-05 | AK | 616381 | sick-sandboxes | 90 | 90 | 9 | 3 s | held |
+| 2027-01-05 | AK | 616381 | training-budgets | 1 | 1 | 78 | 1 s | held |
+| 2027-01-05 | AK | 616381 | a-day-behind | 12 | 12 | 2 | 1 s | held |
+| 2027-01-05 | AK | 616381 | a-fork | 9 | 9 | 20 | 1 s | held |
+| 2027-01-05 | AL | 245581 | several-targets | 24 | 38 | 26 | 2 s | held |
+| 2027-01-05 | AL | 245581 | time-and-number | 24 | 24 | 11 | 2 s | held |
+| 2027-01-05 | AL | 245581 | self-test | 39 | 58 | 3 | 1 s | held |
+| 2027-01-05 | AL | 245581 | calm | 39 | 39 | 0 | 1 s | held |
+| 2027-01-05 | AL | 245581 | hostile-models | 44 | 44 | 5 | 1 s | held |
+| 2027-01-05 | AL | 245581 | images | 33 | 33 | 10 | 1 s | held |
+| 2027-01-05 | AL | 245581 | same-records | 54 | 78 | 3 | 1 s | held |
+| 2027-01-05 | AL | 245581 | final | 56 | 75 | 50 | 3 s | held |
+| 2027-01-05 | AL | 245581 | awkward-final | 15 | 18 | 19 | 0 s | held |
+| 2027-01-05 | AL | 245581 | own-results | 9 | 12 | 2 | 0 s | held |
+| 2027-01-05 | AL | 245581 | tight-budget | 80 | 110 | 1 | 0 s | held |
+| 2027-01-05 | AL | 245581 | uneven-subgroups | 43 | 79 | 36 | 0 s | held |
+| 2027-01-05 | AL | 245581 | swapped-records | 29 | 39 | 12 | 0 s | held |
+| 2027-01-05 | AL | 245581 | large-models | 21 | 21 | 24 | 3 s | held |
+| 2027-01-05 | AL | 245581 | lying-hospitals | 33 | 64 | 4 | 1 s | held |
+| 2027-01-05 | AL | 245581 | sick-sandboxes | 90 | 90 | 9 | 1 s | held |
+| 2027-01-05 | AL | 245581 | motions | 25 | 24 | 13 | 1 s | held |
+| 2027-01-05 | AL | 245581 | quota-race | 60 | 60 | 10 | 5 s | held |
+| 2027-01-05 | AL | 245581 | prying | 10 | 13 | 4 | 0 s | held |
+| 2027-01-05 | AL | 245581 | low-threshold | 4 | 8 | 1 | 0 s | held |
+| 2027-01-05 | AL | 245581 | training-budgets | 1 | 1 | 65 | 0 s | held |
+| 2027-01-05 | AL | 245581 | new-key | 20 | 20 | 1 | 1 s | held |
+| 2027-01-05 | AL | 245581 | a-fork | 9 | 9 | 20 | 1 s | held |
+| 2027-01-05 | AL | 245581 | a-day-behind | 6 | 6 | 2 | 1 s | held |
+| 2027-01-05 | AL | 245581 | midnight | 118 | 118 | 4 | 1 s | held |
+| 2027-01-05 | AL | 245581 | slow-at-the-close | 19 | 19 | 4 | 3 s | held |
+| 2027-01-05 | AL | 245581 | newcomer-never-comes | 22 | 22 | 9 | 1 s | held |
+| 2027-01-05 | AL | 245581 | quiet-ledger | 6 | 6 | 31 | 2 s | held |
+| 2027-01-05 | AL | 245581 | most-disks-old | 38 | 38 | 8 | 1 s | held |
+| 2027-01-05 | AL | 245581 | revoked-under-noise | 74 | 74 | 7 | 0 s | held |
+| 2027-01-05 | AL | 245581 | close-in-an-outage | 18 | 24 | 7 | 2 s | held |
+| 2027-01-05 | AL | 245581 | two-sets-under-one-key | 26 | 26 | 2 | 0 s | held |
+| 2027-01-05 | AL | 245581 | lies-in-consensus-of-7 | 25 | 25 | 19 | 1 s | held |
+| 2027-01-05 | AL | 245581 | replace-of-4 | 41 | 41 | 12 | 1 s | held |
+| 2027-01-05 | AL | 245581 | revoked-before-a-final | 48 | 54 | 18 | 0 s | held |
+| 2027-01-05 | AL | 245581 | training-with-dropouts | 14 | 17 | 42 | 3 s | held |
+| 2027-01-05 | AL | 245581 | latecomers | 25 | 37 | 13 | 0 s | held |

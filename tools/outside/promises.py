@@ -590,6 +590,7 @@ def best_by_luck(h, score, figure):
         chance, slopes = 0.5, (np.array([1 - below[1], below[0]]) - value) / rows
     else:  # balanced accuracy
         counts = np.array(score["signed"]["matrix"])
+        counts = counts - (counts.sum() - score["records"]) / counts.size  # as privacy.md has it
         rows, classes = counts.sum(1, keepdims=True), len(counts)
         chance, slopes = 1 / classes, (np.eye(classes) - counts.diagonal()[:, None] / rows) / rows / classes
     return chance + min(6 * score["privacy"]["sigma"] * np.linalg.norm(slopes), 5 * 0.04)

@@ -2305,7 +2305,7 @@ The other 48 scenarios have no result at commit AL. The longest stall was 10 s, 
 Their noisy counts add up to 2,760 and 2,735, for 2,129 records. The product first shares out that difference, as [privacy.md](../docs/explanation/privacy.md) says.
 The judge's `best_by_luck` does not, so it took the noise's standard deviations to be 0.030 and 0.028. Worked out apart from both, they are 0.039 and 0.035, and a simulation gave 0.040 and 0.036.
 So the scores lead chance by 4.8 and 4.9 standard deviations, under the five that [metrics.md](../docs/reference/metrics.md) asks for a rank, and the board was right.
-In a trial that shared out the difference in the judge too, the same history broke no promise. **That edit was not made in the check,** so this false alarm can come back.
+In a trial that shared out the difference in the judge too, the same history broke no promise. That edit was made in the check after these runs: [X170](bugs/X170-a-judge-that-did-not-centre-counts.md).
 
 | date | commit | seed | scenario | saved | scores | faults | longest stall | result |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |

@@ -21,4 +21,4 @@ None.
 Nothing. By reading, the other tests in its file that start a child could fail in the same way on such a machine. None has been seen to, and they are unchanged.
 
 ## Attempts to break the fix
-None yet.
+An independent check took R93's wait out, and the test failed, with and without a first attempt that was made to starve. With the wait it passed both ways, where the old test failed as above.

@@ -49,7 +49,7 @@ Each of these would change a design. For W252, W402 and the five new wrong figur
 | the script of `make provable`, without PyTorch | 6ba6ece | 26 of 26 on each of four tables |
 | `make test-heavy` | d2d1d5a | passed |
 | `make demo`, from a fresh clone | 323e61f | passed |
-| the outside check | ba566ee, and 21 scenarios at 9d03c48, the last change to the product | 105 of 106 held, and the other was a false alarm: [X170](bugs/X170-a-judge-that-did-not-centre-counts.md) |
+| the outside check | ba566ee, and 37 scenarios at 9d03c48, the last change to the product | 121 of 122 held, and the other was a false alarm: [X170](bugs/X170-a-judge-that-did-not-centre-counts.md) |
 
 So `make test` is not to be relied on beside other work that overloads the machine several times over, and it has not passed three times running since. [The outside check](2027-01-05-outside-check.md) has its own table.
 

@@ -14,6 +14,7 @@ import (
 var (
 	bugFile    = regexp.MustCompile(`^\.\./journal/bugs/([A-Z]\d+)-[^/]*\.md$`)
 	bugStatus  = regexp.MustCompile(`(?m)^\*\*Status:\*\* (open|fixed|no bug found)`)
+	bugFinder  = regexp.MustCompile(`(?m)^\*\*Status:\*\* (?:.+\n)+\n\*\*Found by:\*\* \S`)
 	bugMark    = regexp.MustCompile(`(?m)^\s*(?:if bugtest\.StillOpen\(t, |@pytest\.mark\.xfail\(reason=)"(\w+)"`)
 	knownIssue = regexp.MustCompile(`\]\(journal/bugs/([A-Z]\d+)-`)
 )
@@ -49,6 +50,9 @@ func TestTheKnownIssuesTheMarksAndTheJournalAgree(t *testing.T) {
 		name := bugFile.FindStringSubmatch(path)
 		if name == nil {
 			continue
+		}
+		if !bugFinder.MatchString(text) {
+			t.Errorf("%s must have a paragraph that begins with **Found by:**, right after its status", path)
 		}
 		status := bugStatus.FindStringSubmatch(text)
 		if status == nil || statuses[name[1]] != "" {

@@ -4,6 +4,8 @@ One entry for each design decision: the problem, the options with their numbers,
 Each file's name begins with its date, and its figures are of the code as it then was. An entry that a later one has superseded says so at its top.
 Start with the first three.
 
+Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line says who or what found it, or "not recorded" where the record does not say.
+
 | the job and its speed | |
 | --- | --- |
 | [main-job](2027-01-04-main-job.md) | the one job, and the one number, that we steer by |

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 
 `TestTwinsAreExposedAndChangeNoScore` hung in CI, and in 11 of 20 runs with member-3 started 3 s late. One liar could also leave a slow member

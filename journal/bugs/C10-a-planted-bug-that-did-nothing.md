@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** a run of `make test-planted`.
+
 ## How it showed
 `make test-planted`, which is no part of `make test`, was run for the first time since the first pass. It passed 48 of 50 cases. One failure was [X42](X42-a-diverged-member-waits.md).
 The other found nothing wrong with a build that should swap two scores of one record.

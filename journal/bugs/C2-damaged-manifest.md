@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 
 `TestADamagedFolderGivesAnErrorThatNamesTheCure` failed in 4 of 5 runs on busy cores. The member stopped with "the ledger's state lacks roster".

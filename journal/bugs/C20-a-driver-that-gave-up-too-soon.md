@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 3
 
+**Found by:** a run of the mixed worlds on fresh seeds.
+
 ## How it showed
 Of 3,000 fresh worlds at 0ea0b0e, that of seed 308165231141 ended with a sealed tally that was not published.
 

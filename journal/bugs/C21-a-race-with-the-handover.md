@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 3
 
+**Found by:** a run of `make test`.
+
 ## How it showed
 `e2e.TestAMemberIsReplacedWhileScoringGoesOn` failed in `make test` at 0ea0b0e, on a busy machine, with `only 0 of 1 submissions were under way at the handover`. All four of its submissions had been scored.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 
 14 of 150 members ran on after a SIGTERM in their first 15 ms, and the lab could wait for ever for a node to pause.

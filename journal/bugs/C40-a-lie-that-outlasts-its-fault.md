@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 4
 
+**Found by:** a run under load and faults.
+
 ## How it showed
 A fifth of the rush, with proofs, noise and the faults of `rush-faults.json`, failed with seed 5: `promise 14: tally 799, saved at 714.513 s and sealed at 716.383 s, leaves out` five hospitals. Nothing was wrong, lost or pending.
 One of the five had been set to cheat from 620 s to 680 s, and the other four were the rest of its cell.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 4
 
+**Found by:** a run of `make test`.
+
 ## How it showed
 `make test` failed at 23a16b2 on 32 cores, at a load of about 350. `client.TestLiars` ran out of its three minutes in the twelfth of its fourteen cases, 10 s after that had begun.
 The script `institutions` of `cli.TestScripts` ran out of its five minutes in its ninth part, with every earlier command done. That run was ended before the later packages had reported.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 4
 
+**Found by:** a run of `make test`.
+
 ## How it showed
 `consensus.TestOneMembersManyDoubleVotesDoNotStopTheOthers` failed in `make test` at 9f38545, at a load of about 170: `the members have stopped at heights [38 39 39 39], short of 41`.
 

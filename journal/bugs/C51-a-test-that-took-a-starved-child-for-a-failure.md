@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 4
 
+**Found by:** a run of `make test`.
+
 ## How it showed
 `hospital.TestARunThatHasFinishedGivesWayNoSoonerThanAWorkingChildCouldEnd` failed in `make test` at d2d1d5a, at a load of about 300: `it gave way after 1.001771741s: the child has had almost no time on a core`.
 

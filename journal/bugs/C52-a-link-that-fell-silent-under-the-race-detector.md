@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 4
 
+**Found by:** a run of `make test`.
+
 ## How it showed
 `api.TestStrangersAreReadAtOneRateOverAllTheirLinks` failed after 45 s in `make test` at d2d1d5a, on a machine with a load of 100 to 300: `http2: client connection lost`.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a run of `make test`.
+
 ## How it showed
 
 Beside other work that kept every core busy, `make test` spent twelve minutes in the Python tests and had not finished them, with ten cores spinning. A slower machine could have passed CI's limit.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a run of `make test`.
+
 ## How it showed
 
 `e2e.TestAFullDiskStopsANodeUntilThereIsRoom` failed once, on busy cores. The hospital stopped as it should, but with only the system's words.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 
 A block dated at the end of 9999 crashed every honest member, and again at each start. One dated 50 years ahead moved the ledger's time there.

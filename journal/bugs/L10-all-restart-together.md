@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 
 All members stopped in the middle of a round, and one came back on an empty disk. It voted against its past, and went on record as a liar.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of L11.
+
 ## How it showed
 In an attack on the fix of [L11](L11-recalled-lock.md), on real nodes. A liar held a quorum's precommits for a block, and showed them to nobody. One of the two honest members that had
 precommitted it lost its disk, and was reminded of its lock. All three honest members were up, and they decided another block.

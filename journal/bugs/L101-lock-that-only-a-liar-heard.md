@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of L11.
+
 ## How it showed
 As in [L100](L100-prevote-for-no-block.md), but the member's precommit had reached only the liar when its disk was lost. Every honest peer answered its start, and one was locked on that block.
 The other two and the liar decided another.

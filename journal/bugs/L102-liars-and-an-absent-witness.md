@@ -2,6 +2,8 @@
 
 **Status:** open. If f of 3f+1 members lie, another loses its disk in the middle of a block, and every honest member that saw that block's votes is out of reach until the block is decided again, the ledger can fork.
 
+**Found by:** an attempt to break the fix of L62.
+
 ## How it showed
 On real nodes. Of four members, a liar, a slow member and a third precommit a block. The third loses its disk, and starts on the answers of the liar and of the fourth, which has seen nothing.
 Those three decide another block, while the liar holds a quorum's votes for the first. In the same way the third can sign twice in a round that its silence does not cover.

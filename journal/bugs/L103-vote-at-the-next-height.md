@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** a hostile reading of how votes are recalled.
+
 ## How it showed
 In a hostile reading of how votes are recalled. A liar gives its precommit to one member alone, which decides the block and casts a vote at the next height. The others drop that vote, since they are not there yet.
 The member loses its disk. The liar recalls the vote, keeps back the block, and falls silent.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of L62.
+
 ## How it showed
 In an attack on the skip rounds of [L62](L62-witness-away.md). A locked member got a quorum's prevotes for another block in a round that it had not reached, and then the votes of a skip round.
 It went on prevoting for its earlier block. If another member is locked on the later one and the ledger needs both, no block is decided.

@@ -2,6 +2,8 @@
 
 **Status:** open. Among 3f+1 members, if one loses its disk in the middle of a round, a liar that passes on its lock without the proof can stop the ledger while f members stay silent.
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 
 One member alone precommitted a block, and lost its disk. With f others down, no block was ever decided.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** a reading of L102.
+
 ## How it showed
 A reading of [L102](L102-liars-and-an-absent-witness.md) foresaw it, and a test with a real signer showed it. Of four members, one decides the block after a handover with a second and with the one that leaves,
 and votes for the next. It loses its disk, and the second is slow. It starts on the answers of the third and of the newcomer, who have heard nothing, and signs another prevote in the same round.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of L11.
+
 ## How it showed
 In an attack on the fix of [L11](L11-recalled-lock.md), on real nodes. A liar gave a witness a prevote for no block, and another member one for the block. The witness then got that member's proof and a precommit, and kept only the precommit.
 Had the precommit's author lost its disk, and the liar fallen silent, the ledger would have stopped as in L11.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of L11.
+
 ## How it showed
 In an attack on the fix of [L11](L11-recalled-lock.md), on real nodes. One member is locked on a block of round 0. Another locks on a second block in round 1, and loses its disk. A liar recalls that lock,
 keeps back its proof, and falls silent. Every honest member is up, and no block is decided. Among 3f+1 members this is still open, as L11.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** the work on the fix of L110.
+
 ## How it showed
 In the test of [L110](L110-lost-disk-during-a-replacement.md) on real nodes. With one of four dead, a member started with a handover whose block was not yet decided. It took the member that leaves for a stranger.
 That one had restarted too, and waited for a quorum of answers for good. A handover is signed before its block is decided, so any member can show it that early.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 
 A liar sent 128 MiB at one height. The members that it had filled restarted in round 0, where they could not sign.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of L112.
+
 ## How it showed
 In an attack on the fix of [L112](L112-lock-without-its-proof.md), on a real node of five. A member on an empty disk was given its lock, and an honest peer's proof. Then came, in one burst, the votes to skip,
 three prevotes for another block and its proposal. The member gave that block the fourth prevote in five runs of six. With one liar and a second lost disk, that is a fork that an honest witness had ruled out before.

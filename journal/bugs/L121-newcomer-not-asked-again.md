@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of L110.
+
 ## How it showed
 In an attack on the fix of [L110](L110-lost-disk-during-a-replacement.md). Two of four members start just after a handover, and the newcomer answers before it has the former members' last block.
 It then gets that block, and the member that left and the fourth go away. A quorum of the new roster is up, and the two wait until one of them is restarted.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 A wiped member took in 400 MiB in 90 s, and still lacked a model that would cross its link in 2.5 s.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fixes of L101 and X70.
+
 ## How it showed
 In an attack on the fixes of [L101](L101-lock-that-only-a-liar-heard.md) and [X70](X70-a-skipped-round-loses-the-block.md), on real nodes of four, with nobody lying. Three vote for a block and lose their disks.
 The fourth has had their votes and not yet the block. They are restored as the guide says, all four are up, and no block follows. By reading, neither a restart nor any other step of the guide would help, since the survivor's log holds the votes.

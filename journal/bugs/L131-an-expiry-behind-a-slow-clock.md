@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of X32.
+
 ## How it showed
 [X32](X32-saved-after-the-close.md) had left an entry's expiry to the ledger's time. Four real members were down for two hours, and came back with one away and one clock two hours slow.
 Two invitations that had been signed for ten minutes before that both counted. One was posted with no key, and a member passed on the other. Approvals and training jobs expire by the same rule.

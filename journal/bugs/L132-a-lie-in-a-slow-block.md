@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** a run under load and faults.
+
 ## How it showed
 Seed 3906401151 of the attacks on consensus, with 22 members and a load of about 500, broke promise 18: "member-10 was honest, and is on record" for two votes.
 

@@ -2,6 +2,8 @@
 
 **Status:** open. If every honest member that held a block loses its disk in the middle of its round, and a survivor has heard the votes, the ledger waits until all members are up and none lies about that block.
 
+**Found by:** the work on the fix of L130.
+
 ## How it showed
 It is what the fix of [L130](L130-a-lock-on-a-lost-block.md) leaves. Of four real members, a survivor and two on empty disks are up, and decide nothing. It takes more than f lost disks at one moment, and nothing is lost by it.
 

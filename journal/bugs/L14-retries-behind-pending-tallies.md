@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 Once 32 pending tallies had each failed one fetch, no other missing blob was asked for until they ended, or until the next scrub.
 

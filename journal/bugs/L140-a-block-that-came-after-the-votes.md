@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an independent attempt to break the fix of L130.
+
 ## How it showed
 In an attack on the fix of [L130](L130-a-lock-on-a-lost-block.md), on real nodes of four, with nobody lying. Three vote for a block and lose their disks. The fourth casts both of its votes without the block, and gets it only then.
 The three, restored, gave up their locks on its word. Where it had decided that block, and was then out of reach, they decided another.

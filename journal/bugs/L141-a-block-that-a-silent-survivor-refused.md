@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an independent attempt to break the fix of L130.
+
 ## How it showed
 In an attack on the fix of [L130](L130-a-lock-on-a-lost-block.md), on real nodes of four, with nobody lying. A member that has just restarted is silent in a round, and finds that round's block late.
 Two others precommit it, and all three others lose their disks. They are restored, and no block follows.

@@ -2,6 +2,8 @@
 
 **Status:** open. If every honest member that held a block loses its disk in the middle of its round, a liar that keeps the block back until the locks on it have ended can have a survivor decide it, while the rest decide another.
 
+**Found by:** an independent attempt to break the fix of L130.
+
 ## How it showed
 In an attack on the fix of [L130](L130-a-lock-on-a-lost-block.md), on real nodes of four. A liar and two members precommit a block, and those two lose their disks. The survivor has heard the prevotes, and shows them.
 The liar says that it lacks the block, and the two give up their locks. It then gives the survivor the block and its votes, and decides a second one with the two.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** a run of an existing test.
+
 ## How it showed
 The test of [L130](L130-a-lock-on-a-lost-block.md) failed once in its case "a quorum's precommits", when it was repeated on two busy cores. With the code of that fix alone, the same script stopped in 3 runs of 40.
 Every lock had ended, and three of four members waited in round 7 for the block that was lost.

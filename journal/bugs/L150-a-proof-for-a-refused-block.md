@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an independent attempt to break the fix of L141.
+
 ## How it showed
 In an attack on the fix of [L141](L141-a-block-that-a-silent-survivor-refused.md), on real nodes of four, with nobody lying. As there, a silent member finds a block late, and the other three lose their disks.
 But it has also heard a quorum's prevotes for that block, after it left their round. The three are restored, all are locked by that proof, and no block follows.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an independent attempt to break the fix of L143.
+
 ## How it showed
 In an attack on the fix of [L143](L143-late-precommits-for-a-lost-block.md), on real nodes of four, with that fix taken out. No disk is lost. A liar proposes its block to two members, who precommit it.
 It gives its own precommit only to the third, and falls silent. No block follows.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an independent attempt to break the fix of L143.
+
 ## How it showed
 In an attack on the fix of [L143](L143-late-precommits-for-a-lost-block.md), on real nodes of four with one liar. It begins as [L151](L151-a-block-withheld-from-one-member.md), but the member gets the liar's precommit in round 6.
 It is cut off while the liar takes the other two to round 14. The liar falls silent, the links come back, and no block follows.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** a run of an existing test.
+
 ## How it showed
 The case "a quorum's precommits" of the test of [L130](L130-a-lock-on-a-lost-block.md) failed in one of five runs of the whole package with `-race` on busy cores, though [L143](L143-late-precommits-for-a-lost-block.md) was fixed.
 Its script, with 14 copies at once on two or three cores, stopped 27 times within about a minute.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 Three of four founders had been replaced. The fourth started on an empty folder, and waited for ever for the three that were gone.
 

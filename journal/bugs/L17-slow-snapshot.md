@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 A source that sent a true part of a snapshot every 9 s kept a member from voting for as long as it had parts.
 

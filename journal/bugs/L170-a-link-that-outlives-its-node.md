@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 3
 
+**Found by:** a hostile reading of consensus.
+
 ## How it showed
 In random trials on real nodes of four, which were stopped and started again in one process, often several times a second. In 16 of 120, some member had no further block 75 s after the faults had ended.
 In all but one, two members disagreed about being linked. When it was run again with each link listed, a member held links on which no byte had ever come.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 3
 
+**Found by:** a hostile reading of consensus.
+
 ## How it showed
 By reading how a connection is accepted, and then on real nodes of four. A liar kept 1,600 silent connections to the ledger port of each of the other three, who had just started. They decided no block in three minutes.
 With 800 they did, after 4 s, and the outside check's *flood* has 650. Links that exist are not touched, so the stop comes with the next restarts or broken links, and lasts for as long as the liar likes.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 
 The ledger recorded a block under a name that its proposer had chosen. Among 3f+1 members, a block could have a liar's time, before every honest vote.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 
 Votes signed with a point of small order in R counted in consensus, and the ledger refused them as evidence. A hostile reading found the rest.

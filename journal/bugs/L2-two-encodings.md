@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 
 A proposer sent one member its block with an unknown field. That member panicked when the others decided the plain one, and again after restarts.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 `consortium show` listed the new roster. The leaver was dead, three more members were stopped, and nothing was saved although 9 of the 12 new members were up.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 3
 
+**Found by:** a reading of restores on the ledger.
+
 ## How it showed
 In [P150](P150-a-newer-backup-that-starts-late.md)'s order, three of four members start on older backups, and a newer one comes while the ledger is quiet. All three went on record as having "voted twice", in two runs of two
 on real nodes, with no liar. That breaks D18. In the guide's order, with the newest first by a second or by a moment, nobody did.

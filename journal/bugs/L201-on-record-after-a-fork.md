@@ -2,6 +2,8 @@
 
 **Status:** open. They did sign twice, once in each history, and no rule can tell that from a liar's two signatures.
 
+**Found by:** an attempt to break the fix of L200.
+
 ## How it showed
 On real nodes, with no liar. Three of four members went back to backups and decided new blocks while the fourth was down, which the guide warns against. The fourth then started on the lost history.
 In the runs where that was 40 blocks long, honest members were accused of voting twice in two of three, one of them before the fix of [L200](L200-a-late-backup-accuses-the-others.md). Where it was short, nobody was, in two. That breaks D18.

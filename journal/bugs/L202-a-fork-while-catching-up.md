@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 3
 
+**Found by:** an attempt to break the fix of L200.
+
 ## How it showed
 Once in the eight runs that followed the fix of [L200](L200-a-late-backup-accuses-the-others.md). The three on older backups ran the newer one's blocks up to 22, and then decided a block 23 of their own, while the newer member was up and held another.
 That member was left behind, and two of the three went on record. That breaks D18, and the rule that the others sign no other block while a running member holds one.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 Members put an upgrade off twice. The second time each was told "passed", nothing was posted, and the switch took effect for good.
 

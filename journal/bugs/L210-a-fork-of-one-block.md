@@ -2,6 +2,8 @@
 
 **Status:** open. The ledger stops until its operators go back to the newer folder, which loses nothing of that folder's history.
 
+**Found by:** an attempt to break the fix of L202.
+
 ## How it showed
 On real nodes of four, with no liar, in two runs of three. Three members were killed just after a score, and their folders copied. After another score they went back to those copies while the fourth was down,
 which the guide warns against. When the fourth started, no member answered any more. The one whose log was read said `a member sent a block that is not the ledger's`, ten times a second.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 `up --dir .` beside a real trust file replaced its addresses. `receipt --trust mine.json --out mine.json` replaced the trust file, and
 `--out` replaced a device by a plain file. After a team or a hospital was revoked, `up` never started on its folder again.

@@ -2,6 +2,8 @@
 
 **Status:** open. What was saved since the backups is then gone, unless the operators go back to a survivor's folder, which loses what the fork has saved. It takes a quorum of lost or old disks.
 
+**Found by:** a reading of what the files of fixed bugs admit.
+
 ## How it showed
 [L5](L5-restore-forks.md) and [L202](L202-a-fork-while-catching-up.md) had each noted it, and neither had counted it as open. It was then run once on real nodes of four, with no liar, and in the guide's order.
 The survivor started first, and was then paused. The other three started on their backups, 5 s apart, and took three invitations before the survivor ran again.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 
 A hundred pieces of evidence deadlocked each member that held them, which then could not stop either. 600,000 conflicting votes held up the ledger for minutes.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the work on the fix of C1.
+
 ## How it showed
 
 With the first fix for [C1](C1-one-block-behind.md), `TestTwinsAreExposedAndChangeNoScore` ran for five minutes. The twin met a conflicting vote

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a reading of the code.
+
 ## How it showed
 
 Reading found it. A member locked on a quorum of prevotes, of which one was a liar's second. After a restart it was locked on nothing, and so could

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a reading of the code.
+
 ## How it showed
 
 By going through each kind of consensus message. Each bad one made a warning, which could quote a megabyte. Reading found that a list of votes that is too short

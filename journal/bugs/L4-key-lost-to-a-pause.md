@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 A liar dealt bad shares to whoever missed ten seconds of a ceremony. Once the liars fell silent, the honest members held 8 of the 9 shares
 that decrypting and resharing both need.

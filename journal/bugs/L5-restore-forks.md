@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 Three of four members were restored from backups, and the survivor was started first. The three went on from the backups, and published
 scores were gone. With a small gap they voted again at old heights, and went on record as liars. Four backups of different ages never started.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a hostile reading of the fix of L5.
+
 ## How it showed
 
 A hostile reading of the fix for [L5](L5-restore-forks.md) found it. The former members vote for the first block after a replacement. A liar that alone held a quorum

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a hostile reading of the fix of L5.
+
 ## How it showed
 
 A hostile reading of the fix for [L5](L5-restore-forks.md) found it. A member takes one peer's snapshot if no f+1 give one, as when its other links are down for 15 s.

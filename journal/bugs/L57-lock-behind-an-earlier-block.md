@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a hostile reading of the fix of L11.
+
 ## How it showed
 
 A hostile reading of the fix for [L11](L11-recalled-lock.md) found it. Two members saw a quorum's prevotes for a block in round 0, too late to lock. A third locked on

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 A liar sent a good handover with another quorum's signatures than the ledger's. Whoever saw that copy first refused every honest member from then on, and
 `verify` called true receipts invalid.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a hostile reading of the fix of L9.
+
 ## How it showed
 In a hostile reading of L9's fix. If the storage was away at a member's first start with it, or at a start on an empty data folder, evidence moved to the bare mount point,
 where a later mount hid it.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a hostile reading of the fix of L9.
+
 ## How it showed
 In a hostile reading of L9's fix. With a named pipe for a volume, a rebuild and the repair loop waited for ever.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the outside check.
+
 ## How it showed
 The outside check's *mayhem-of-4*, with seed 346713, broke D18. Nothing was lost or miscounted, and the ledger did not fork.
 

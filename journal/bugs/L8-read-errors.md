@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 A read failed for a moment during a move. The move succeeded, and the blob was neither in the data folder nor in the archive. One bad sector
 made a whole pack unreadable, with an error that sent nobody to fetch its blobs again.

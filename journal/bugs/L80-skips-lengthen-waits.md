@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the outside check.
+
 ## How it showed
 After the fix of [L62](L62-witness-away.md), the outside check saw a stall of 22 s, where 30 are allowed. With a line of log for each round, *mayhem-of-4* reached round 42 and *mayhem-of-7* round 110.
 With the silence after a start taken out, *mayhem-of-4* never passed round 2.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** an attempt to break the fix of C4.
+
 ## How it showed
 In an attack on the second fix of [C4](C4-signals-at-a-start.md). Under `unshare --pid --fork`, `tallyboard member --help` took 10.05 s, and not 0.05.
 

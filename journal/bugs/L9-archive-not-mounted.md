@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 A member restarted while its archive's storage was away. It moved its evidence to the bare mount point, deleted it from the data folder, and
 said that it was whole. With storage that hung, two requests from a stranger kept every hospital from getting a model.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a reading of the documents.
+
 ## How it showed
 A reading of the documents found it. A report still waited for a core when the others published its tally without it, as they do if its hospital is
 absent already. The member then acknowledged the false report and accused nobody, against D33 and D109.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** an attempt to break the fix of X11.
+
 ## How it showed
 In an attempt to break the fix for [X11](X11-partly-enrolled.md). With `--json`, a failed `doctor`, `audit` or `bench`, and a `train` whose job stopped early,
 printed a result and ended with 1. [api.md](../../docs/reference/api.md#the-command-line) says that a failure prints its `error`.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 With noise and default terms, 12 scores read a patient's feature exactly, and 3 more that hospital's accuracy. `audit` passed.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a reading of the code.
+
 ## How it showed
 By reading. Ordinary models were compiled and run by package `native`, partly in assembly, beside the labels. A panic or a bad address there would have stopped every hospital
 at once, and again at each start. No member runs that code, so none would have refused such a model first. No such model was found.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of P90.
+
 ## How it showed
 An attack on [P90](P90-a-liar-widens-a-restore.md) found it. Of four members, one lied that there had been no restore, one had missed it, and one of the two that knew was 2 s late.
 A hospital with no memory took that for none, for good, and would spend a forgotten budget again. That breaks D13.

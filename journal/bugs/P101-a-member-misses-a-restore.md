@@ -2,6 +2,8 @@
 
 **Status:** open. A restore that is on [the ledger](../2027-01-05-restores.md) can no longer be missed, since pass 3. A false one is still possible with more than f faults at once, and no rule can prevent that.
 
+**Found by:** the work on the fix of P60.
+
 ## How it showed
 [P60](P60-lost-folder-in-a-fork.md) noted it by reading, and a test bore both halves out. Among four members it takes three faults, where one is allowed. Member 0 has lost its disk, and member 1 lies.
 - The liar denies a restore. Member 3 was away for it, and has not learnt of it yet, so only member 2 knows. A hospital with no memory then hears a quorum deny it, and spends a forgotten budget again.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** a run of `make test-e2e`.
+
 ## How it showed
 `make test-e2e` failed twice in two runs. A hospital that had met a fork listed a new challenge, and left out `report = false` for the old one. `hospital enrol` enrolled the new records, and then failed.
 

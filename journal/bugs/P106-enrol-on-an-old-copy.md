@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of P105.
+
 ## How it showed
 After a restore of the members, a hospital on an old copy of its data folder retired its older challenges, and `hospital enrol` gave no error for that if a later one was in order.
 An attempt to break the fix of [P105](P105-no-new-challenge-after-a-fork.md) found it, on real nodes. The command listed only the later challenge. Nothing retired is reported on, and by reading the node's log still says so.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a timing of random graphs against their costs.
+
 ## How it showed
 With the optimiser off ([P1](P1-one-record-changes-others.md)), random graphs were timed against their costs. Pools took up to 29 times theirs, a product with a vector 25 times, and convolutions 11 times.
 Such a model overruns, and can use the claims as a signal.

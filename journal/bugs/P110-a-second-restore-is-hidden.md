@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of P100.
+
 ## How it showed
 An attack on [P100](P100-too-few-rule-out-a-restore.md) found it, with stand-ins for the members. There had been two restores. A liar and a member that had missed the second both told of the first, and one of the two that knew was 2 s late.
 A hospital with no memory took the first for the last. It kept a challenge that was admitted between the two, or on a copy from between them kept all, and would spend a forgotten budget again. That breaks D13.

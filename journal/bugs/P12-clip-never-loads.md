@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 It is one of X2. A model that the runtime cannot load fails every record, and takes quota for a useless score.
 

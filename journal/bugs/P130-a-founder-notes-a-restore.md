@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of P120.
+
 ## How it showed
 An attack on [P120](P120-a-running-member-never-learns.md) found it, on real nodes. One of four founders heard a second while both waited for a quorum. It was cut off while the others began the ledger, and then heard only one more.
 It noted a restore, for good. With one member dead, a new hospital was then refused with `too few agree`. By reading, f liars could at any later time have added their word, and had every new hospital retire its challenges.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of P120.
+
 ## How it showed
 An attack on [P120](P120-a-running-member-never-learns.md) found it, with stand-ins for the peers. One of four members restarted on its own folder while a newcomer had not caught up. A liar said that it was on a copy, and the fourth answered a second later.
 The member noted a restore. With the liar's word that makes f+1, which the others now take within a minute. Among 12 it took three liars and three members on new folders.

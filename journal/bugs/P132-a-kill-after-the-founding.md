@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** a hostile reading of the fix of P60.
+
 ## How it showed
 A hostile reading of [P60](P60-lost-folder-in-a-fork.md) found it, and a test with stand-ins for the peers bore it out. Members that were killed between the first block and catching up came back on folders with no stamp, and noted a restore.
 Every new hospital would then have retired the challenges that it listed at its first start.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 3
 
+**Found by:** an attempt to break the fix of P123.
+
 ## How it showed
 [P123](P123-a-slow-member-notes-later-challenges.md) noted it by reading, and a test with stand-ins for the peers bore it out. After a restore, a member asks its peers just before they note it, and a challenge is admitted before it makes its own note.
 An hour later it still names that challenge, and they do not. While another of four is dead, a hospital with no memory is refused with `too few agree`, until that member is back or replaced. Nothing is lost, or spent twice.

@@ -2,6 +2,8 @@
 
 **Status:** open. No rule mends the first case below without letting one liar make a restore up. The second was fixed in pass 3.
 
+**Found by:** an attempt to break the fix of P123.
+
 ## How it showed
 An attack on [P123](P123-a-slow-member-notes-later-challenges.md) found it, with stand-ins for the peers. It takes three faults among four. Members 0 and 2 go back to backups, and member 1 lies that it has no later block. Member 3 is on its own folder, but was away for those blocks.
 - If member 3 is heard at the start, two folders seem original, and nobody notes a restore. That has been so since [P60](P60-lost-folder-in-a-fork.md).

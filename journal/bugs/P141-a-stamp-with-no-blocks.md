@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of P132.
+
 ## How it showed
 An attack on [P132](P132-a-kill-after-the-founding.md) found it, with stand-ins for the peers, and no liar. Three members that had lost their disks took that for a founding, stamped their folders, and were stopped before any block. They started again beside a backup, and nobody noted a restore.
 

@@ -2,6 +2,8 @@
 
 **Status:** open. With no older folder left, no program can tell it from a founding. If one comes later, its block could show the restore, and that is not built.
 
+**Found by:** an attempt to break the fix of P132.
+
 ## How it showed
 An attack on [P132](P132-a-kill-after-the-founding.md) found it, with stand-ins for the peers, and no liar. It has been so since [P60](P60-lost-folder-in-a-fork.md).
 Three of four members lose their disks and start before the fourth, which the guide warns against. They begin the ledger anew. The fourth then shows a block of the old history, and they still deny a restore.

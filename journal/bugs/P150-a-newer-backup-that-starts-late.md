@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 3
 
+**Found by:** a hostile reading of restores on the ledger.
+
 ## How it showed
 A hostile reading of [restores on the ledger](../2027-01-05-restores.md) found it, and real nodes bore it out, with no liar. The design before it failed in the same way.
 Three of four members started on old backups. The fourth came later with a newer one, against the guide's order, and the ledger went on from that. A hospital on a copy of that age had seen beyond the restore,

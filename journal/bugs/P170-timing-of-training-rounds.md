@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 3
 
+**Found by:** an attack as a team.
+
 ## How it showed
 In an attack as a team, on real nodes and busy cores, with an ordinary job at an ε of 2. Four hospitals had 150,000 records, in which 32 findings were present in 2%, 14%, 26% and 38%.
 Over 46 rounds, a member got their reports a mean of 256, 289, 342 and 366 ms after a small hospital's, which is their true order. No noise covers that, and it costs no budget.

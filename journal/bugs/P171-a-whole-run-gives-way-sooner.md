@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 3
 
+**Found by:** an attack as a team.
+
 ## How it showed
 An attack as a team found it by reading, and timed it with a hospital's own code and real children, on busy cores. A heavy model waited 3 to 22 ms for the memory of a large run that had finished its work,
 and in five of six tries 67 to 667 ms for one that had not. The hospital then fetches the waiting model, which a member sees. So a team could ask whether the work was done at a moment of its choice,

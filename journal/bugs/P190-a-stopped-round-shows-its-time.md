@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 3
 
+**Found by:** an independent attempt to break the fix of P170.
+
 ## How it showed
 In an attempt on [P170](P170-timing-of-training-rounds.md), with a hospital's own code and no nodes. A network of 100 units had 40,000 records, of which none, a fifth or all were varied.
 A whole round took 279 ms of processor time on each. One that was stopped after 5 ms kept its core for 179, 187 and 209 ms, and the varied records took longer than the equal ones in 15 of 15 tries.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 3
 
+**Found by:** an independent attempt to break the fix of P170.
+
 ## How it showed
 In an attempt on [P170](P170-timing-of-training-rounds.md), whose fix brought it. Six real hospitals had default timers, and a build that took their machine for three times slower. One had a million training records,
 and the job had 666 hidden units. That hospital was stalled after 62 s, and the job took 108 s. With no padding it had not been stalled, and the job took 56 s. Both ran on busy cores, but that slot is 76 s on idle ones too.

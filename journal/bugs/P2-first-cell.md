@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 With 50,000, 1, 1, 1 and 1 records, the ledger published the large hospital's matrix, give or take one.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a hostile reading of the fix of P1.
+
 ## How it showed
 A graph that computes 160 MiB of constants was given a thread for every core. The figure is the constants' size times the threads, and was not run.
 

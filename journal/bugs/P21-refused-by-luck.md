@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** an attempt to break the fix of P9.
+
 ## How it showed
 With 300 columns and a sample of 40 records, 18 of 100 hospitals with the sample's own distribution were told from it. Since [P9](P9-recognised-hospital.md), that is a refusal.
 And one that wrote 0 for a test in 30% of its records was not, though a model reads its result from those.

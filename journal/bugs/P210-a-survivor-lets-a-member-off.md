@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 3
 
+**Found by:** a hostile reading of restores on the ledger.
+
 ## How it showed
 A hostile reading of [restores on the ledger](../2027-01-05-restores.md) found it, and stand-ins for the peers bore it out, with no liar. Of four members, two are on backups, and fork the ledger with a third, which ran on while it was cut off.
 One of the two posts its note, and the other dies before it does. The fourth then comes on its own folder, with the lost history. The first dropped its note, stamped its folder, and told hospitals that there had been no restore.

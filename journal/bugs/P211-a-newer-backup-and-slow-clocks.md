@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 3
 
+**Found by:** an attempt to break the fix of P150.
+
 ## How it showed
 [P150](P150-a-newer-backup-that-starts-late.md) noted it by reading, and real nodes bore it out. Its test was run with every member's clock an hour behind from the restore on.
 The record stayed at the older backups' height, and the hospital was ready to report on its old records, though a later score was lost. That breaks D13.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** an attempt to break the fix of P9.
+
 ## How it showed
 At 80 kB/s, every fetch of a sample of 2.4 MB ran out of time.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a hostile reading of the fix of P2.
+
 ## How it showed
 A hospital that is too large for the first cell ([P2](P2-first-cell.md)) required its approval before any team had joined. One joined all the same. Four more large hospitals enrolled, and it owed that team a report.
 

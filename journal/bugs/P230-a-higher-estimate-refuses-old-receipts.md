@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 3
 
+**Found by:** a hostile reading.
+
 ## How it showed
 A hostile reading found it, once the estimate had risen for tables of over 128 cells. It was shown without nodes. A tally had a cost of 9,731, which was its challenge's limit, and the program estimated 9,732.
 `proving.ModelOf` refused it. Hospitals, members, the verifier and the audit all call that, and [old receipts must verify with every later program](../../docs/guides/upgrading.md#what-is-too-old). No release has had another estimate.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 3
 
+**Found by:** an attempt to break the fifth attack's change to proofs.
+
 ## How it showed
 In an attempt on the [fifth attack's](../2027-01-05-attack-as-a-team.md#a-fifth-attack-in-pass-3) change to proofs, which brought it. The portable arithmetic, which arm64 uses too, was timed on busy cores.
 A record in a table of 1,152 cells took 18 to 22 µs without buckets, and had taken 3 to 4 with them. A rehearsal takes 12 times its estimate there, and slots grow with that.

@@ -2,6 +2,8 @@
 
 **Status:** open. A hospital with millions of records and too few or too slow cores can look stalled, and so be left out of proved scores or hold them up, unless the challenge has a longer `stall`.
 
+**Found by:** a reading of what the files of fixed bugs admit.
+
 ## How it showed
 [P231](P231-large-tables-without-avx2.md) noted it by arithmetic. Promise 58 says that a long proof makes no hospital look stalled, so it is a bug.
 On the rules, two cores without AVX2 had slots of 89 s for 4.2 million records in two tables of 4,096 cells, and the hospital was stalled after 60.5 s.

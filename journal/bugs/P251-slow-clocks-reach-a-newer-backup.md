@@ -2,6 +2,8 @@
 
 **Status:** open. If a quorum is restored with clocks that are behind its backups, and a newer backup starts only once those clocks are near its last block or past it, the restore is noted too low.
 
+**Found by:** a reading of what the files of fixed bugs admit.
+
 ## How it showed
 [P211](P211-a-newer-backup-and-slow-clocks.md) noted a part of it by reading. With stand-ins for the peers, the clocks were a minute behind the older backups at the start, and the newer one came a minute or an hour later.
 Both times the member told of the older backups' height. So the gap is not limited to the blocks of ten seconds, as that file had it.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 A OneHotEncoder whose categories all shared a bucket took 14 to 29 times its cost on records of the model's choice. The claims named exactly the hospitals with many of those.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a hostile reading.
+
 ## How it showed
 A hostile reading found it. An operator cut the list of teams, lowered ε from 8 to 1 and turned exact sums off. The node was restarted with its earlier settings,
 and at once posted the earlier policy. Any team could then get exact sums, from which records can be recovered.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 A children's hospital joins nine general ones with 5 children each. It held 5,000 of the 5,045 children in every score.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** an attack as a team.
+
 ## How it showed
 On real nodes, five hospitals had 64 to 500 records from one distribution. One score with noise, at a σ of 6, gave the smallest one's accuracy as 0.69. It was 0.70, and the others' 0.9.
 The same model picks out the last records of any hospital that has up to 64 more than a multiple of 1,024.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** an attack as a team.
+
 ## How it showed
 On real nodes with noise and required proofs, six trees of depth 250 tested 384 sums of the features. Records with a trait took many paths, and all others one.
 The hospital with the trait was the last to ask for its coin in 12 of 20 tries, where chance gives 4. Any member sees that. It was the last in the public blocks in 7.

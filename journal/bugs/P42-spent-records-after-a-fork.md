@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** an attempt to break the fix of P7.
+
 ## How it showed
 In an attempt to break the fix for [P7](P7-budget-spent-again.md), on real nodes:
 - The backups were older than a challenge. A hospital then enrolled that challenge's records in a new one, even when it listed them with `report = false`, as the guide says.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** an attempt to break the fix of P20.
+
 ## How it showed
 In an attempt to break the fix for [P20](P20-constants-in-every-thread.md). A model that computes large constants took 819 MiB with six threads, and 217 MiB with one. Eight such runs may go at once.
 The figure for eight is their sum, and was not run.

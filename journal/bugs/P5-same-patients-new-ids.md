@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 Many exports number their rows afresh. The hospital logged a warning, and enrolled the set for good.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** an attempt to break the fix of P4.
+
 ## How it showed
 An attack on [P4](P4-one-hospitals-subgroup.md) found it. Three of twenty hospitals held nearly all the children, and hid each other. Once one of them was absent, no score had a cohort until it came back.
 With other sizes, one of the three was left out of every score for no need. Of 150 random panels of 40 hospitals, with three groupings and one specialist in ten, three could be stalled so.

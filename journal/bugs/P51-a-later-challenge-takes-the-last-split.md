@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** an attempt to break the fix of P4.
+
 ## How it showed
 An attack on [P4](P4-one-hospitals-subgroup.md) found it. Two challenges shared the records of ten hospitals, and had different subgroups. Each by itself left the cell a split, and no split suited both.
 So once the later one had opened, any one absence left both with no cohort, as in [S2](S2-one-hospital-ends-a-challenge.md).

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of P4.
+
 ## How it showed
 An attack on [P4](P4-one-hospitals-subgroup.md) found it. A hospital with 17 children and 25 adults stated 24 and 24 for the column `age`, and 16 and 32 for `age group`. With 42 records, that leaves only the true sizes.
 One challenge could do the same, with two columns that say the same thing, or with three that each pick out one of three subgroups.

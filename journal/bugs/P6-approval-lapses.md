@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 A hospital was set up again from its key and records, or had a challenge out of its settings for 5 s. A team that it had refused then joined for good.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** a reading of the documents.
+
 Members no longer take a restore from each other's word, as they do below. Since pass 3 it is on [the ledger](../2027-01-05-restores.md).
 
 ## How it showed

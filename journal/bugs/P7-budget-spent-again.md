@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 After a fork, the guide had hospitals take the old challenge out of their settings. They could then enrol in no new one, and the error said
 to list the old records again. That made them report to a ledger that had forgotten what those records had spent.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 Against one of five hospitals, a round cost 24,992,808 where 20,000,000 was charged. A report's range had room for 14σ of noise, and a liar could send its end.
 

@@ -2,6 +2,8 @@
 
 **Status:** open. No program can tell a restored snapshot from a loss of power, so its operator must say so by deleting the file `original`.
 
+**Found by:** the work on the fix of P60.
+
 ## How it showed
 It is what is left of [P60](P60-lost-folder-in-a-fork.md). The members go back to folders that pass for their originals, every hospital loses its own, and the same records give a 17th score of 16.
 A hospital that goes back to a snapshot from before the fork does the same, however the members were restored.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** not recorded.
+
 ## How it showed
 In the case of [P51](P51-a-later-challenge-takes-the-last-split.md), `challenge open` said nothing, and no score could come until K new hospitals had enrolled. Where a specialist could not be split off the
 first challenge's cell, it said only that this hospital would be left out. Opening cannot be undone.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of P11.
+
 ## How it showed
 An attack on [P11](P11-costs-without-the-optimiser.md) timed single operators on tensors of up to five axes. `ReduceSum` and `ReduceMean` over the middle axis of a record of 256 × 1 × 2 took over 20 times their cost.
 Such a model overruns, and can use the claims as a signal, at hospitals that allow unproved models.

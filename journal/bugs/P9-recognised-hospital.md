@@ -2,6 +2,8 @@
 
 **Status:** open. A model that can recognise a hospital's records can read that hospital's overall result, whatever the noise; no scheme prevents that, so a hospital whose records stand out from the public sample enrols only if its operator overrules the refusal.
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 One hospital of five wrote 0 for a feature. One proved score with noise gave its accuracy as 0.596. It was 0.600, and the others' 0.9.
 

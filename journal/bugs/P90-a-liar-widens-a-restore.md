@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of P60.
+
 ## How it showed
 An attack on [P60](P60-lost-folder-in-a-fork.md) found it. Long after a restore that lost nothing, a hospital lost its folder. One member named a far greater height and every challenge, and the hospital retired one that had been admitted since. Its saved submissions could then wait for ever.
 

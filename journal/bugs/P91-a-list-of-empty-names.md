@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of P60.
+
 ## How it showed
 An attack on the bounds of the call that [P60](P60-lost-folder-in-a-fork.md) added found it. An answer of 32 MiB held 16 million empty names of challenges. Reading it allocated 1,541 MiB, and the process reached 1,061 MiB. Every member that starts reads such an answer from each peer, and every hospital that has no memory.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of P60.
+
 ## How it showed
 An attack on [P60](P60-lost-folder-in-a-fork.md) found it. The hospitals were killed just after a score, as in a loss of power, and the members came back on copies with nothing lost. The hospitals retired the challenge, though the guide says that those on their own folders just go on.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of P60.
+
 ## How it showed
 [P60](P60-lost-folder-in-a-fork.md) listed the first as a limit, and an attack on it found the second. Both break D13 or D65.
 - A challenge that the restored ledger has forgotten is admitted again before the hospital starts. The hospital enrolled in it.

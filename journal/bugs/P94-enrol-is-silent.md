@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of P60.
+
 ## How it showed
 An attack on [P60](P60-lost-folder-in-a-fork.md) found it. After a restore that lost nothing, a hospital with an empty folder enrolled nothing, and the command gave no error. A new hospital would have taken itself for enrolled.
 

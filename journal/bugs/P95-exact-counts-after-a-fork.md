@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** the work on the fix of P60.
+
 ## How it showed
 [P60](P60-lost-folder-in-a-fork.md) listed it as a limit. On real nodes, one model was scored over six hospitals. The members were restored from backups, the hospitals lost their folders, and five of them scored it again. The difference is the sixth's result, which breaks B15.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of P82.
+
 ## How it showed
 An attack on [P82](P82-sums-over-a-middle-axis.md) timed 1,110 reductions over random sets of axes. `ReduceL2` and `ReduceSumSquare` over an axis of one element took up to 3.9 times their cost, where the timed search allows 3.
 Such a model can overrun, at hospitals that allow unproved models.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 One member's key put 89 MB of random bytes into blocks in 30 s. Blocks are kept for good, and a full disk stops a member.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a hostile reading.
+
 ## How it showed
 A hostile reading found it. A liar relays three submissions of large models that no honest member has, and sends them as slowly as a pull
 allows, which is over two hours for 128 MiB. Meanwhile a member pulled no other large model. A team whose submission was among them was told

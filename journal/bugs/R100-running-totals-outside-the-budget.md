@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attack on the list of bounds.
+
 ## How it showed
 The [third attack on the list of bounds](../2027-01-05-floods-again.md) found it, in heap profiles of a backlog. The list named the totals of training jobs alone.
 In a test, one team's 20 tallies held 4.9 MiB, with the budget set to 1 MiB. By arithmetic, 2,000 tallies of 100 counts with noise hold 680 MiB with 40 hospitals,

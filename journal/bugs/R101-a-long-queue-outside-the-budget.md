@@ -2,6 +2,8 @@
 
 **Status:** open. Totals, sums and shares are in the budget, and the queue is bounded by its reports. The notes on each tally, a sum that is larger than its room, and checks under way are still outside.
 
+**Found by:** an attack on the list of bounds.
+
 ## How it showed
 The [third attack on the list of bounds](../2027-01-05-floods-again.md) found it by reading. In a test, 20 tallies that were sealed at once held 3.1 MiB, with the budget set to 1 MiB.
 

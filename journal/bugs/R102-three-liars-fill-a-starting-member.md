@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attack on the list of bounds.
+
 ## How it showed
 In the [third attack on the list of bounds](../2027-01-05-floods-again.md), three of ten members answered each request for last votes with a third of a million empty handovers, and 30 MiB beside them.
 A member that restarted reached 1,061 MiB.

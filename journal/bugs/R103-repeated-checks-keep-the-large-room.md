@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fixes of R42 and R50.
+
 ## How it showed
 An attempt to break the fixes of [R42](R42-late-reports-keep-the-large-room.md) and [R50](R50-two-hospitals-keep-the-large-room.md) found it. Those cover only reports that come after the seal.
 While a tally on a large circuit is collecting, one member can accuse each seat's good report. Its peers check each again every 8 s, six at a time. Hospitals can also each send a false report every 5 s.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 By reading; these are two of X2's small bugs. Neither was seen to do harm, and no model is known that makes admission panic.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an independent attempt to break the fix of R100.
+
 ## How it showed
 An attempt to break the fix of [R100](R100-running-totals-outside-the-budget.md) found it. In a test of one member's worker, a tally that took the whole room lacked a report, whose fetch never ended.
 The member then made no share of any other tally that lacked one. A real fetch that gets nothing ends after 10 s and is tried again, so each such tally would cost the others that long, over and over. It was not run against a process.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of X80.
+
 ## How it showed
 An attempt to break the fix of [X80](X80-a-stopping-member-refuses-good-models.md) found it. In a test of one member's API, an amendment raised the limit on a model's size, and the member had yet to run that block.
 It refused a model within the new limit as `bad_model`, both when that was submitted and when it was uploaded. A client believes that from f+1 members, so one slow member and f liars would make it final. That was not run with a client.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an independent attempt to break the fix of R110.
+
 ## How it showed
 An attempt to break the fix of [R110](R110-a-fetch-keeps-the-room-for-sums.md) found it. In a test of one member's worker, 19 tallies lacked 95 reports whose fetches never ended.
 The member then made no share of another tally, though all of that one's reports were on its disk, as they are after a restart or once a total has given way.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of R91.
+
 ## How it showed
 An attempt to break [R91](R91-wide-tables-fill-a-hospital.md)'s fix gave a real hospital a disk of 32 MiB, and then a table of 153 MiB in one of its two challenges. Only that table was to be refused.
 The hospital stopped within seconds, since it could not write to its data folder. By reading, it would fill the disk again at each restart.

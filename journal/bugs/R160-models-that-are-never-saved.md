@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 3
 
+**Found by:** a measurement of disks under attack.
+
 ## How it showed
 The [measurement of disks under attack](../2027-01-05-floods-again.md#pass-3-disks-under-each-attack) found it. A team uploaded models of 9 MiB to a real member, and submitted none.
 In 30 s that member kept 60, or 540 MiB, and the team's quota was untouched. By arithmetic it would keep 1,500 in a day: 23 GiB at the default limit and 187 at the largest, or 75 times what the quota allows.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 3
 
+**Found by:** a measurement of disks under attack.
+
 ## How it showed
 The [measurement of disks under attack](../2027-01-05-floods-again.md#pass-3-disks-under-each-attack) found it, with real members. Three liars sent each of the others junk of its own as entries, within their rates.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 3
 
+**Found by:** an attack on the list of bounds.
+
 ## How it showed
 An attack on the list of bounds found it. One member posted approvals of 242 KiB to a real member, many copies of each, and hung up. In a minute that member reached 887 MiB, with nothing else to do.
 A second run, on busier cores, reached 485, and one with the fix 430. By arithmetic the rate allowed 1.2 GiB, all of it on top of the budget. No run passed 1 GiB.

@@ -2,6 +2,8 @@
 
 **Status:** open. Consensus keeps its last 500 blocks whole, and liars can fill those, which is 750 MiB or more among 12 members, and took up to 1.5 GiB of a disk.
 
+**Found by:** a measurement of disks under attack.
+
 ## How it showed
 Under any attack a member's disk is to grow by no more than twice what honest work needs. In the [measurement of that](../2027-01-05-floods-again.md#pass-3-disks-under-each-attack), 12 scores took 3.2 MiB.
 With three liars' junk they took 185 MiB in 31 s, and before the fix of [R161](R161-junk-keeps-honest-entries-out.md) 625 MiB in 355 blocks. The ledger kept none of it.

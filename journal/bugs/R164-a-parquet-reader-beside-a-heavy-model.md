@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 3
 
+**Found by:** the work on the fix of R91.
+
 ## How it showed
 [R91](R91-wide-tables-fill-a-hospital.md) left it by arithmetic. A team sent a real hospital three of nearly the largest forests. Meanwhile its operator put a file of 48,000 by 2,000 doubles in place of another challenge's table.
 That came from pyarrow, in row groups of 16,000, which are nearly the largest that are allowed. The hospital reached 1,313 MiB with its children, and delivered all three reports.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 3
 
+**Found by:** a hostile reading of the fix of R101.
+
 ## How it showed
 A hostile reading of [R101](R101-a-long-queue-outside-the-budget.md)'s shelves found it. On a disk of 200 MiB with 24 free, a shelf took 8, though the member keeps a tenth free to finish what is saved.
 By arithmetic, 100 of the widest tallies take some 800 MiB with 12 members, and would leave any smaller reserve with 16 MiB. A member that then cannot write a report or a set of shares stops. That stop was not run.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 A member accused itself with a "share" of 32 MiB, once for each score, and every honest member kept it. Eight scores went from 799 KiB to
 256 MiB. A hospital sent each member another false report of 8 MiB, and each kept them all. Any hospital could also send a member's whole

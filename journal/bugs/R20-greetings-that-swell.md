@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a hostile reading of the fix of R3.
+
 ## How it showed
 A hostile reading of R3's fix found four ways, and a test showed that the server kept each. A certificate with 9,000 names, a hello with 14,000
 protocols and a request with 3,000 empty headers each have under 32 KiB, and by estimate take 250 kB to 1.5 MB once parsed. After its handshake, TLS also

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 3
 
+**Found by:** a hostile reading of the fix of R161.
+
 ## How it showed
 A hostile reading of [R161](R161-junk-keeps-honest-entries-out.md) found it, though it is older than that fix. A test offered a consensus node an entry, and at the same moment told it that a block held that entry.
 In each of five runs CometBFT panicked within some 200 tries, with "notified txs available but mempool is empty!". By reading, that ends the member if the entry is one that it sends or repeats itself.

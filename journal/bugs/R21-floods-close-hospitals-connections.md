@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a hostile reading of the fix of R3.
+
 ## How it showed
 A hostile reading of R3's fix found it. With three connections from each of 988 hospitals, a team that also came as a stranger had 1,259 of them closed.
 

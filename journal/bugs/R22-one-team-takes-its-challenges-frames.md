@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a hostile reading of the fix of R3.
+
 ## How it showed
 A hostile reading of R3's fix found it. With a frame waiting on each of 5,000 connections, any other frame of that challenge's teams
 would wait half a second, and a model of 1 MiB has 64. One address could do the same to all strangers.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a hostile reading of the fix of R1.
+
 ## How it showed
 A hostile reading of R1's fix found it. A team sends each member submissions that its peers will not vouch for, such as ones that expire just
 after it takes them. None is saved, so none uses quota. At 40 in 20 s, every honest member has brought in its 4,096 within 35 minutes.

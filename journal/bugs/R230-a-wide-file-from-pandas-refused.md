@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 3
 
+**Found by:** an independent attempt to break the fix of R164.
+
 ## How it showed
 pandas saved 200 patients by 20,000 genes, of which a challenge uses 500. Before [R164](R164-a-parquet-reader-beside-a-heavy-model.md)'s fix, a hospital's reader took 57 MiB for it.
 After, it refused the file for its "many row groups", and asked for larger ones. The file has one.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 3
 
+**Found by:** an independent attempt to break the fix of R164.
+
 ## How it showed
 The bounds say that a row group of over 2 million values is read one column at a time. A file from fastparquet, of 8 million rows by 6 doubles, was not, and its reader took 767 MiB.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 3
 
+**Found by:** an independent attempt to break the fix of R164.
+
 ## How it showed
 For a column of unsigned integers from DuckDB, the reader said `first value out of range: 3416687512`. That was the cell in row 1, and could have been an id. Errors end up in logs, and must never quote a cell.
 

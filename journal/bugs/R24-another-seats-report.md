@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a hostile reading of the fix of R2.
+
 ## How it showed
 A hostile reading of R2's fix found it. A liar vouches first for a seat, and names the report of another seat. A member that held that report
 never fetched the seat's true one. In a test, that then never reached a quorum.

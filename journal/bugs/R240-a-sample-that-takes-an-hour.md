@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 4
 
+**Found by:** an attempt to break the fix of X140.
+
 ## How it showed
 In an attempt on [X140](X140-a-deeply-nested-footer.md), whose fix did not bring it. A Parquet file of 4 MiB had a schema for Arrow in which 390,000 fields were the same one, with as many notes.
 A real hospital listed a challenge with that sample, and an honest one. After 150 s it had enrolled in neither and logged no reason, and it had to be killed 10 s after it was told to stop. That breaks D5.

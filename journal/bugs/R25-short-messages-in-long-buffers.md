@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a hostile reading.
+
 ## How it showed
 A hostile reading found it. A hospital sends a request of 8 MiB, announces a short one on another stream, and stalls. The short one is charged
 128 KiB, and gets the long one's buffer. By estimate its credit allows 768 MiB of those.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 4
 
+**Found by:** an independent attempt to break the fix of R240.
+
 ## How it showed
 In an attempt on [R240](R240-a-sample-that-takes-an-hour.md), whose limit is only for Parquet, and whose fix did not bring it. A hospital enrols in nothing else while it reads a sample.
 Small files were read with `records.Load`, on busy cores, and no hospital was run. The last column is worked out from those.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a hostile reading of the fixes of R3 and R4.
+
 ## How it showed
 A hostile reading of R3's and R4's fixes ran their attacks together. One team held 1,900 connections with long headers, filled the strangers' pool,
 sent models of 16 MiB while three members of twelve were paused, and uploaded files that are costly to admit. The test stopped at 1,100 MiB.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a hostile reading.
+
 ## How it showed
 A hostile reading found it. On one connection, as a browser or a proxy keeps, the eighth request of 4 KiB got "400 Bad Request".
 

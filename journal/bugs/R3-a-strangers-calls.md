@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 400 connections each started a thousand calls, and the member passed 3 GiB. Bodies that no handler read took it to 679 MiB. Two more ways
 came to light with the fix: pings whose answers are never read took it to 1,617 MiB, and 8,000 idle connections to 943 MiB.

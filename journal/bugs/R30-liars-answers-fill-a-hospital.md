@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a listing of what hospitals and clients take in.
+
 ## How it showed
 Listing what a hospital takes in found it. A hospital with a backlog fetched 32 models at once. Three members of ten answered each request with most of 32 MiB,
 and then stalled. The hospital reached 1,291 MiB.

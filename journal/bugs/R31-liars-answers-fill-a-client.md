@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a listing of what hospitals and clients take in.
+
 ## How it showed
 Listing what a client takes in found it. While the honest members were slow, three of ten answered each read with 128 MiB. `consortium show` reached 1,851 MiB.
 Each of a leaderboard's unproved rows could also have 16 KiB more than it needs, which is 1.5 GiB from each liar on a board of 100,000.

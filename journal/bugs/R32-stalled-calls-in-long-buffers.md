@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** an attempt to break the fix of R25.
+
 ## How it showed
 An attempt to break R25's fix found it. A stranger sends a long request, begins another, and stalls. In a test the second, which had sent nothing and was charged
 48 KiB, held a buffer of 4 MiB. By estimate the strangers' pool allowed over 1 GiB of those. An answer that nobody reads, and a liar's stalled answer, could hold one too.

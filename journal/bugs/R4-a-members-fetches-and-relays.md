@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 A liar's answers took a member to 3 GiB, and so did its compressed relays, and one hospital's 2,000 streams of duties. With gzip refused,
 long plain answers still took it to 2.7 GiB. One team's 20 models took it to 1.1 GiB while three peers were paused.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** an independent attempt to break the fix of R26.
+
 ## How it showed
 An attempt to break R26's fix found it by reading. A caller stops reading, its request runs out of time, and the member closes the connection. If that request
 is evicted at the same moment, the member takes no further connection or call until it is restarted. A stranger can arrange both, and try as often as it likes.

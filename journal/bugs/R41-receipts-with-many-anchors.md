@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** an attempt to break the fix of R31.
+
 ## How it showed
 An attempt to break R31's fix found it. With 12 classes and 63 subgroups an enrolment has 52 KiB of anchors, and a receipt holds each hospital's. From about 650 hospitals on,
 a client refused every honest receipt as too long. A member also built such a proof, of 50 MiB for 988 hospitals, in several ordinary turns at once, outside its budget.

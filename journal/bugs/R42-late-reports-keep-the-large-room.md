@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** an independent attempt to break the fix of R26.
+
 ## How it showed
 An attempt to break R26's fix found it by reading. A stalled hospital sends its late report on a large circuit again and again, four times a second, to too few
 members to be brought back. Those then admit no large model, check no other large circuit and serve no wide receipt, and their pools stay small.

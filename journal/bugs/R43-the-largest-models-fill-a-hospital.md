@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of R30.
+
 ## How it showed
 Under any attack a hospital is to stay under 1 GiB. One forest of 101 MiB took one to 2,079 MiB with its sandboxes, and a circuit near the limit of what can be proved to 1.4 GiB.
 A large circuit and four forests at once took one to 1,354 MiB, though none of them would have alone.

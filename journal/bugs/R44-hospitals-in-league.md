@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of R26.
+
 ## How it showed
 By the arithmetic of [bounds.md](../../docs/reference/bounds.md#a-members-budget). Then 64 hospitals kept 4,000 connections to one member, with unfinished requests and reports on them, and took it to 1,770 MiB.
 

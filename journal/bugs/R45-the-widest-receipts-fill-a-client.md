@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of R31.
+
 ## How it showed
 [R31](R31-liars-answers-fill-a-client.md) left it. A client asks one more member each time that its delay passes, even while an answer is arriving. Each may send a whole receipt,
 which can take three times its size while it is read. Eight calls for a receipt of 80 MiB, to twelve members that were slow to send its end, took a process to 3,797 MiB.

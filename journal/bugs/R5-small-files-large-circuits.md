@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 Each multiplied out to a circuit of 200 MiB, and a hospital with a backlog compiled all at once.
 

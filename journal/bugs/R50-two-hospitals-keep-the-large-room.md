@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** an attempt to break the fix of R42.
+
 ## How it showed
 An attempt to break the fix of [R42](R42-late-reports-keep-the-large-room.md) found it by reading. Two stalled hospitals send their late reports on one large circuit again and again,
 so that one check is always under way. The member then admits no large model, checks no other large circuit and serves no wide receipt.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 A liar gave one true block every 18 s, and the client never left it. It could also fill the client's disk with false blocks.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of R26.
+
 ## How it showed
 An attempt to break [R26](R26-bounds-do-not-add-up.md)'s fix measured compiled models. A forest of 100 trees of depth 11, in a file of 10 MiB, takes 133 MiB and costs 3.2 ms a record, which did not count as large.
 Each report holds its model while it waits for its batch, so a backlog on one team's twenty would hold over 2 GiB. No such backlog was run against a member's process.

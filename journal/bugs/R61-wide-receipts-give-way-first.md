@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of R26.
+
 ## How it showed
 An attempt to break [R26](R26-bounds-do-not-add-up.md)'s fix found it by reading. While the large room is in use, the pools have 144 MiB at most. A receipt of 30 MiB or more was charged 60,
 so with two other pools flooded it was refused, or was the first to be evicted. One team can keep the room in use with models that are refused. No such attack was run against a member's process.

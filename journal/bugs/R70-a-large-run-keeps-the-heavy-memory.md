@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of R43.
+
 ## How it showed
 An attempt to break [R43](R43-the-largest-models-fill-a-hospital.md)'s fix ran a network of 36 MiB on 400,000 records, and sent files of 10 MiB to another challenge, one after another.
 The fourth waited for the whole of the large run, and the hospital was absent after a minute. The hospitals had `heavy_models_mib` at 200; by the estimate, ResNet-18 on a dozen cores fills the default.

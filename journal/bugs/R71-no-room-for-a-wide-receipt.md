@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of R45.
+
 ## How it showed
 An attempt to break [R45](R45-the-widest-receipts-fill-a-client.md)'s fix set `TMPDIR` to a missing folder. The client fetched 8 MiB from each member again and again, for as long as its caller let it,
 and then said to check that the members were running. A reading also found that on Windows every such scratch file stayed behind.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of R60.
+
 ## How it showed
 [R60](R60-deep-forests-outside-the-budget.md) left it. With one report waiting on each of a team's twenty forests of 60 MiB, the checks held 1,201 MiB. No such backlog was run against a member's process.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of R44.
+
 ## How it showed
 [R44](R44-hospitals-in-league.md) left it by arithmetic. With 2,000 hospitals that each kept two unfinished reports, and 1,900 strangers' connections, a member took 730 MiB.
 An honest forest of 101 MiB then took it to 1,011 MiB, and files made to swell to 1,049 and 1,092 in two runs. With 988 hospitals, R44 measured 887.

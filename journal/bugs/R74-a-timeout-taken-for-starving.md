@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** a run of an existing test.
+
 ## How it showed
 `sandbox.TestTimeoutIsAnError` failed once on busy cores. A run that had timed out was reported as starved, which has it started again.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of R70.
+
 ## How it showed
 An attempt to break [R70](R70-a-large-run-keeps-the-heavy-memory.md)'s fix simulated a model that takes 3 s more on chosen records, in a run with a slot of 30 minutes.
 Whole, the run took the same time with none of those, with one and with ten. In parts it took 2.8 s more for each. No real model with such a gap was built.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of R72.
+
 ## How it showed
 An attempt to break [R72](R72-a-backlog-of-smaller-circuits.md)'s fix had a report wait on each of 17 forests of one team. Another team's model of 1.3 MiB was then checked in the large room,
 for the rest of its tally, where it waits for the first team's other forests and for large admissions.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of R73.
+
 ## How it showed
 An attempt to break [R73](R73-thousands-of-hospitals-beside-a-large-admission.md)'s fix had 1,000 parties fill a pool like that of the hospitals' calls, in equal shares.
 One more claim of that size then evicted an honest party that held only what it was spared. At a member, that is a hospital's stream of duties. This was not run against a member's process.

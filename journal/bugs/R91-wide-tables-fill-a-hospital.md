@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of R43.
+
 ## How it showed
 [R43](R43-the-largest-models-fill-a-hospital.md) left it by arithmetic. Under any attack a hospital is to stay under 1 GiB, and its guide asked for 2 GiB whatever its records.
 A real hospital had a table of 2,000 features in one challenge, with no proofs. A team sent nearly the largest forest to another. Each line is one run, in MiB, with the sandboxes.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of R80.
+
 ## How it showed
 An attempt to break [R80](R80-each-part-shows-its-delay.md)'s fix gave each part time for three children, with a real sandbox and a model that the first of 3,072 records crashes. After 60 parts the run stood at that record.
 By reading, it would have overrun in the end, which its team can see. So one record showed, where a whole run's slot hides the search. It takes a crash that admission does not know.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of R80.
+
 ## How it showed
 An attempt to break [R80](R80-each-part-shows-its-delay.md)'s fix timed the end of real children on busy cores, five times each. One that had only loaded its model took 3 to 21 ms, and one that had run it, in 180 MiB, took 72 to 260.
 The waiting model starts when that child has ended. So its team could tell in which part the work had finished, and learn the run's real time to within 5 s. No team's view of this was measured.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of R80.
+
 ## How it showed
 An attempt to break [R80](R80-each-part-shows-its-delay.md)'s fix found that a task still held them when it had its counts, and when it had overrun. That is up to 9 bytes for each record in each table, outside the heavy memory.
 Over a thousand reports can wait to be delivered, and any number of tasks for the last tier. No hospital was filled in this way.

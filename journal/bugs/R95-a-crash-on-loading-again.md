@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of R80.
+
 ## How it showed
 An attempt to break [R80](R80-each-part-shows-its-delay.md)'s fix found it by reading, and a test that sets the crash by hand showed it. The counts would be wrong, and would show how far the run had come. No model is known that crashes on only some loads.
 

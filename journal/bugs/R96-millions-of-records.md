@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 3
 
+**Found by:** the work on the fix of R91.
+
 ## How it showed
 It is what [R91](R91-wide-tables-fill-a-hospital.md)'s fix leaves. A real hospital had records of four features with ids, one label and no proofs. A team sent nearly the largest forest to another challenge.
 Each line is one run, in MiB, with the sandboxes. Each delivered its report.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 With one hospital of ten revoked, 91 of 99 saved submissions waited for good. After an outage of 15 s, a team was refused after 6 of its 20 scores.
 One heavy finalist stalled a whole final. A challenge with a budget for very few scores waited while any hospital was away.

@@ -2,6 +2,8 @@
 
 **Status:** open. If a final is sealed without a model that some hospitals could not finish, and one of those is then revoked, that model never gets a rank; its status says so.
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 A postponed finalist was never scored once any hospital of the cohort was revoked, even one that had reported on it. A second score waited for a hospital that had lost its coin.
 A panel that revocations had left without a cohort went on saving submissions.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of S91.
+
 ## How it showed
 In an attempt on [S91](S91-a-job-waits-for-ever.md), whose fix caused it. For five minutes only one member's blocks got through, and it left the vouches out of them.
 The job was stopped for good, took one of its team's five for the day, and said that too few members had room for it.

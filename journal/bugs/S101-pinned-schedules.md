@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** a reading of the changed tests.
+
 ## How it showed
 In a check that followed [S92](S92-a-seed-lost-its-case.md). Two seeds were kept for a patch and a cell that overlap. Neither came to that any more, nor did any of the usual schedules.
 Another, 3193328045404766280, was kept for a dropped round that made a hospital absent, and passed with that bug planted again.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 With t = 4 to 8 of 12, that many members had decrypted a sum and could not publish it. Lowering t after a close also stranded second scores.
 

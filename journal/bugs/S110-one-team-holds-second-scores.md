@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** a hostile reading of the ledger's rules.
+
 ## How it showed
 In a hostile reading of claims, on the rules alone, with every hospital honest. One team had ten unproved models that fail at one hospital, and all were first scored while that was away.
 Eight of their second scores began, and could never be sealed. None of another team's six was ever scored again, so those stayed ranked apart, against promise 114.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** a hostile reading of the ledger's rules.
+
 ## How it showed
 In a hostile reading of finals with noise. Of 40 hospitals, 20 were down. One of the rest withheld its report on one finalist, which the other 19 had finished.
 The final was sealed over all 20, without that finalist. It could then get no rank unless the hospital relented, and none ever if that was revoked ([S10](S10-waits-for-ever.md)).

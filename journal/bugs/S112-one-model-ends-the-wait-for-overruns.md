@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** a hostile reading of the ledger's rules.
+
 ## How it showed
 In a hostile reading of claims, with every hospital honest. One team's model failed everywhere, and stayed claimed. Another team's then overran at one hospital of ten.
 It was sealed at once, over five hospitals, and the only cell was split for good. The architecture gives it one stall time, and ten before a split.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** a hostile reading of the ledger's rules.
+
 ## How it showed
 In a hostile reading of the pace. An honest hospital took 44 s over each of seven submissions, and was in every score. An hour later it was left out of the next after 31.5 s.
 

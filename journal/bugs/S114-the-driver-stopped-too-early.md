@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** a run of the mixed worlds on fresh seeds.
+
 ## How it showed
 One fresh world of 2,000, with the seed 473211347260, failed with "unfinished business": a key generation was still open at the end.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 With over f clocks behind the ledger, a silent hospital held all scores for 9,901 blocks.
 

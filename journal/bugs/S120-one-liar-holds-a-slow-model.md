@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** a hostile reading of the ledger's rules.
+
 ## How it showed
 In a hostile reading, on the rules alone. On a panel of one cell, a model overran at four hospitals of ten, which then finished it. A fifth claimed an overrun too, and never reported.
 Nine had reported, no timer ran, and the score waited for good. The threat model said so, but the brief lets a score wait only if K hospitals cannot be had, and promise 102 says that fewer than K hold none for ever.

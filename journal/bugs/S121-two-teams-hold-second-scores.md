@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an independent attempt to break the fix of S110.
+
 ## How it showed
 In an attempt on [S110](S110-one-team-holds-second-scores.md), with every hospital honest and back. Two teams' unproved models failed at one hospital, and took all eight places.
 None of a third team's six submissions was ever scored again, against promise 114.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an independent attempt to break the fix of S111.
+
 ## How it showed
 In an attempt on [S111](S111-one-hospital-postpones-a-finalist.md), on the rules alone, with 20 hospitals of which some gave only signs of life.
 With 10 to 15 of those, one finalist that only two could finish stalled the final, though K or more had finished all the others. That is against promise 65.

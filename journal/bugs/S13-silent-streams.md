@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 Four liars held a hospital's four streams open, and sent no news. It was absent, and its log said that it was ready.
 

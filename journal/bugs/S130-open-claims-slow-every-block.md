@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an independent attempt to break the fix of S120.
+
 ## How it showed
 In an attempt on [S120](S120-one-liar-holds-a-slow-model.md), on the rules alone, with every hospital honest. One team sent a day's 20 models, which overran at all of 400 hospitals.
 Only the 200 that claimed first ever finished them. From then on an empty block took about 118 ms, on a busy machine, and each further day's models would add as much.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 With 100 tallies collecting, a liar named made-up reports, and after 30 s a member had fetched none of five good ones. Eight hospitals
 announced large reports and never sent them, and an honest one of 300 kB waited 60 s to be read.

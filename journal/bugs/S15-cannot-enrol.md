@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 1. One member said that an enrolment was accepted, and dropped it. `hospital enrol` failed with three honest members up.
 2. With 1,500 features, a set of 120,000 records was too large for an entry, while one of 160,000 was not.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 3
 
+**Found by:** a hostile reading of the fix of R101.
+
 ## How it showed
 A hostile reading of [R101](R101-a-long-queue-outside-the-budget.md)'s shorter queue found it. With 988 hospitals, 13 teams sent one day's quota, and five hospitals claimed an overrun on each model.
 A team with nothing in the queue was then told to try again, and would have been until the members set those models aside. Four teams could do it in four days. Promise 39 says that a flood starves nobody.

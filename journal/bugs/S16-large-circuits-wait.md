@@ -2,6 +2,8 @@
 
 **Status:** open. If a team has spent its quota on the largest provable models, another team's large model can still wait for some of those proofs, when a hospital has no time left to put them off.
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 By reading, and in simulated time: behind twenty proofs of 20 s, one of 5 s waited over six minutes.
 

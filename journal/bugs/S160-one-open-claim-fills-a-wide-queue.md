@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 3
 
+**Found by:** an independent attempt to break the fix of S150.
+
 ## How it showed
 In an attempt on [S150](S150-a-few-teams-fill-a-wide-queue.md), on the rules and one member's view of them. With 988 hospitals, 13 teams sent one day's quota, and all but a few hospitals reported on each.
 A team with nothing in the queue was then told to try again:

@@ -2,6 +2,8 @@
 
 **Status:** no bug found in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 Each happened once, and left nothing to look at. In [`capacity.json`](../2027-01-04-capacity.md#what-is-left), with no faults, seals slowed for 15 s while members had room.
 And [one training job](../2027-01-04-bugs.md) did not finish within 130 s of harsh faults. A third stall, of 400 scores after a hospital stopped lying, is [S8](S8-queue-after-a-lie.md).

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 A hospital enrolled 6,000,001 made-up records beside 40 honest ones, and no score ever came, even after its revocation. So it was when one of nine left before the first score.
 A lone latecomer, which is in no score, could require its approval and so keep every team out.

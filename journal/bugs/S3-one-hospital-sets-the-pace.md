@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 39 of 40 hospitals reported on 40 submissions at once, and the last was sealed after 38 minutes. A hospital that stalled, sent one late report and stalled again made eight scores in a row wait 60 s.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a hostile reading of the fix of S1.
+
 ## How it showed
 A hostile reading of [S1](S1-scores-that-the-budget-held.md) found it. Of 40 hospitals, 14 had reported on 19 of 20 finalists, and one more was at work and delivered nothing.
 No finalist was ever sealed. Without noise, 19 would have been.

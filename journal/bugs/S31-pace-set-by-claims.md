@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a hostile reading of the fix of S3.
+
 ## How it showed
 A hostile reading of [S3](S3-one-hospital-sets-the-pace.md) found two ways, both on models that are not proved. With one claim every 59 s, the last of 40 scores came after 38 minutes.
 A hospital that claimed all 40, and then delivered one every ten minutes, held every score to that pace while the panel had one cell.

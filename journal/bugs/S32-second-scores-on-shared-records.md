@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a hostile reading of the fix of W16.
+
 ## How it showed
 A hostile reading of [W16](W16-narrower-second-score.md) found it. A later challenge lacked two hospitals of a patch, and one of them then enrolled.
 A submission was scored again over the very same hospitals, which spends budget and gives a cheat another try. `audit` failed that, and also a second score that did cover more records.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a hostile reading of the fix of S2.
+
 ## How it showed
 One hospital of 41 held 75%, reported on the first final, and not on the later one. That never had a cohort, against promise 65.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a hostile reading of the fix of P23.
+
 ## How it showed
 A hostile reading of [P23](P23-approval-while-waiting.md) found it. Five hospitals were left, and one had not approved the team. The status of the submission and of its finalist
 said that their sums could be subtracted from another challenge's, of which there was none, and that "5 of 6 hospitals" had come.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 One hospital's claims began 2,000 second scores, and every team was turned away. One withheld report stopped all others. An old second score made a busy hospital stalled.
 With no budget to spare at that moment, a submission left the queue for good.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** an attempt to break the fix of W71.
+
 ## How it showed
 An attack on [W71](W71-a-finalist-before-the-test-set.md) found it. A hospital with a seat only in the final fetched a finalist after the close. It then enrolled a test set, made a cell with four
 latecomers, and held over half of the records on which that model's pending score was counted. The threat model said that it could.

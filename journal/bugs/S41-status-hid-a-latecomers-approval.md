@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** an attempt to break the fix of S34.
+
 ## How it showed
 An attack on [S34](S34-status-hid-an-approval.md) found it. A revocation had left a panel no cohort, and five new hospitals had enrolled. One had not approved the team, and the status still said
 that no score could come until five had enrolled.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** an attempt to break the fix of W27.
+
 ## How it showed
 An attack on [W27](W27-baseline-and-entry.md) found it. With two labels, of which no patient had the second, the board gave an average precision of 0.20 for a model that ignores the patient. That model gets about 0.40.
 

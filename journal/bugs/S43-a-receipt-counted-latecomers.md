@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** an attempt to break the fix of W15.
+
 ## How it showed
 An attack on [W15](W15-latecomers-change-a-score.md) found it. For a score over all five hospitals, `verify` said "5 of 6 hospitals were sealed as the cohort" once a sixth had enrolled. The score itself was right.
 

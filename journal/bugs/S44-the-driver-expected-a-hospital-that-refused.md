@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a run of the mixed worlds on fresh seeds.
+
 ## How it showed
 One of 3,000 fresh worlds, with seed 837054814638, failed with "a final leaves out a healthy hospital".
 

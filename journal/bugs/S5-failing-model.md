@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 Its run ran out of memory. Every hospital tried again for ever, stalled, and the panel's cell was split for good.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a hostile reading.
+
 ## How it showed
 A hostile reading found it. If the challenge was amended after a client had the head of a job's receipt, each later round was refused with
 "the round ran on other terms than the job's", from every honest member. `train` then saved no model, and `audit` would have reported a finding.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a hostile reading.
+
 ## How it showed
 A hostile reading found it. A member with a disk of 32 MiB took a job whose reports need 60 MB. The largest job at 40 hospitals stores 5.6 GB on every member,
 and each team may start five a day. Members whose disks are full must stop, and they all store the same.

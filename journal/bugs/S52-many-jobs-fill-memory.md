@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a hostile reading of the fix of P8.
+
 ## How it showed
 A hostile reading of the fix for [P8](P8-training-noise.md) found it, by arithmetic. A member holds 6.4 MB for a round of 2,000 parameters at 40 hospitals, where it held 0.6 MB.
 If 300 teams each started such a job, and the rounds waited for a hospital, that was 1.9 GB.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of S5.
+
 ## How it showed
 A hospital's runs failed for a few seconds, with an hour of its stall time to spare. It claimed an overrun, and for as long as it ran it treated that team's other models as suspect.
 

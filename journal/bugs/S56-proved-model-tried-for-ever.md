@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** an attempt to break the fix of S5.
+
 ## How it showed
 With an error planted in the prover, a hospital tried one model 7,683 times in a simulated day. No model is known that fails so by itself.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of S5.
+
 ## How it showed
 With an error planted in the prover on real nodes, the hospital was absent after its stall time.
 

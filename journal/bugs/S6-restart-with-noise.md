@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 One member of four was down, and another restarted after it had vouched for the counts. A minute later the tally was still decrypting.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of S51.
+
 ## How it showed
 In an attempt to break the fix for [S51](S51-a-job-fills-the-disks.md), on real nodes. Three of four members had disks of 32 MiB, and the fourth took a job whose reports need 60 MB.
 Another team's small model was then refused with "this member's disk is nearly full, with 31 of 32 MiB free". It takes no liar, since a client that one member turns away asks the next.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** an attempt to break the fix of S16.
+
 ## How it showed
 In an attempt to break the fix for [S16](S16-large-circuits-wait.md), in simulated time. A hospital had one core, of which other programs took half. A minute into a proof that
 was estimated at 100 s, another team's short proof ended it. The hospital was then stalled after 260 s. Left alone, it would have delivered after 200.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 A latecomer with 200,000 records owed a proof of 22 MB, where a report has 8 MiB. It owed it for good, and so stayed stalled.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** not recorded.
+
 ## How it showed
 By arithmetic, and then with forged seats. With 64 subgroups and 12 classes, an enrolment has 54 kB of anchors, and each receipt holds them all. The verifier reads 160 MiB of a state proof.
 That was passed at about 3,100 hospitals, or at about 1,240 with the most feature commitments, and the rules took more.

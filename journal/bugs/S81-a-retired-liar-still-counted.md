@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** a hostile reading of the ledger's rules.
+
 ## How it showed
 A hostile reading of a handover beside the counts that came after it. With never more than f liars at a time:
 - One said that an honest report lacked its coin, and was replaced by another who said so too. The seal counted it, so the score stated a wider bound, and that a hospital had done without its sample.

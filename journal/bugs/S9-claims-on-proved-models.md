@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 One hospital claimed an overrun on a rival's proved model, and its whole cell of 35 was left out.
 

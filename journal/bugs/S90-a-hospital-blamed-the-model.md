@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of S57.
+
 ## How it showed
 In an attempt on [S57](S57-failing-proved-model.md), whose fix caused it. Five of 40 hospitals claimed an unproved model, as they would with a version that refuses it. The other 35 had reported.
 An hour later there was no score, and the status said that the model "runs far longer than its cost says". One such hospital took its whole cell out, or cost ten stall times if there was only one.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of S65.
+
 ## How it showed
 In an attempt on [S65](S65-one-member-starts-a-job.md), whose fix caused it. Two of four members had room for a job that took every hospital's whole budget for training.
 It never ran, and never ended. Every other team's job was refused for the budget until its team chose to stop it. The same holds for its room in the members' memory, and on the disks of those that had vouched.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** a reading of the changed tests.
+
 ## How it showed
 In a check of the tests that [S65](S65-one-member-starts-a-job.md) changed. The seed of [S44](S44-the-driver-expected-a-hospital-that-refused.md) had sealed three finalists without a hospital that refused a team.
 It now had no such hospital, nor did any of the usual worlds, and the test still passed.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 A model that flags nobody had a balanced accuracy of 0.999 for a true 0.5. With empty bins above the threshold, its best of 600 tries had an MCC and an average precision of 1.000.
 On a few exact records, the interval of MCC missed in up to 70% of the scores that had one.

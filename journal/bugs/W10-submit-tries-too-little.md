@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 With a shuffled sample, a raw logit passed on 12 of 20 samples, and was published with an AUROC of 0.614 for 0.811. With several classes, a model that the
 runtime cannot load was scored as a constant, and one that gave NaN for 37% of the records got no warning.

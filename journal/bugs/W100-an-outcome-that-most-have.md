@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a hostile reading of the fix of W82.
+
 ## How it showed
 A hostile reading of [W82](W82-stopped-in-the-bins-for-noise.md) measured 38 made-up models on 200,000 records, in the 32 bins for noise. At prevalences from 72% to 98%, six missed the limit of 0.002, by up to twice over.
 Of the 62 samples of 4,000 whose bins missed, the rule before W82 stopped 41, and the rule after it 2.

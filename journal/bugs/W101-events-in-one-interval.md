@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** an attempt to break the fix of W80.
+
 ## How it showed
 An organiser gave `max = 900` and no sample, and the typical event came within days. A C-index of 0.692 was published as 0.642, with a wide interval.
 Of 16 samples of 400 records, 12 let that model through, and 1 had before [W80](W80-stopped-by-chance.md). In 8 intervals, a gap of 0.02 passed all 16 under either rule.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** the work on the fix of W100.
+
 ## How it showed
 At a prevalence of 78%, a model whose risks averaged one half lost 0.003 of AUROC in 32 bins. Of 20 samples of 1,000, 13 let it through. Of 12 samples of 4,000, one did.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** the work on the fix of W101.
+
 ## How it showed
 With 15% to 25% of the pairs in one interval, made-up models with a C-index of 0.87 lost up to 0.038, those of 0.79 up to 0.013, and those of 0.70 up to 0.002.
 Of 34 real models in 8 intervals from the longest time alone, three lost 0.005 to 0.007. A gap of 0.008 passed 15 of 20 samples of 400.

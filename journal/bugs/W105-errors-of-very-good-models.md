@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** a trial as a new user.
+
 ## How it showed
 In [a trial as a new user](../2027-01-05-new-user.md), boosting on the prices of diamonds had an MAE up to 8% too high, and was ranked by it. In a simulation with exact counts and the default table, it was 30% at an R² of 0.998,
 and 14% at an R² of 0.91 that was due to a few far misses. On real columns that a model all but knows, it was 35% and more, and in the table for noise up to 280%.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a trial as a new user.
+
 ## How it showed
 In [a trial as a new user](../2027-01-05-new-user.md), a published AUROC was 0.003 from XGBoost's own, with no refusal.
 

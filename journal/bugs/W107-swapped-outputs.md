@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** a trial as a new user.
+
 ## How it showed
 In [a trial as a new user](../2027-01-05-new-user.md), a MultiOutputClassifier with two swapped labels was not stopped. Two swapped numbers were never looked for.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** an attempt to break the fixes of W95 and W96.
+
 ## How it showed
 In an attempt to break [W95](W95-ordinary-pipelines-refused.md) and [W96](W96-advice-that-misled.md), a weighted soft vote with one model set to `"drop"` was told to try plainer settings. So were calibrated LightGBM,
 and a pipeline inside CalibratedClassifierCV. Trees behind a OneHotEncoder that pools infrequent numbers were told to use a OneHotEncoder.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 At a threshold of 0.02, a default forest had a sensitivity of 0.748 for a true 0.685.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 For a model that is not proved, with a feature of about 0.0002, it gave 0.515 as the exact AUROC, which is 0.827.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** an attempt to break the fix of W101.
+
 ## How it showed
 An attack on [W101](W101-events-in-one-interval.md) found it, on made-up records. Most patients left within days, and the hazard rose with the square of the time.
 In the 8 intervals that were chosen on a sample of 2,000, no model had a C-index, and the trial stopped ordinary ones. The reference said that a sample avoids that.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** the work on the fix of W120.
+
 ## How it showed
 With the fix of [W120](W120-short-stays-and-late-events.md), 111 of 256 made-up studies with Weibull shapes from 3.5 to 6 had no C-index in 8 or 12 intervals. None that was given missed its limit.
 

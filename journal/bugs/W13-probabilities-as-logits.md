@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 A forest whose leaves give each class a share was proved with a softmax on top: a Brier score of 0.175 for 0.149. MultinomialNB had 0.2529 for its file's 0.2584.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of W56.
+
 ## How it showed
 A team supplied an inner bin that reached to millions, with a low value. One prediction in 5,000 was twenty times too large, and its RMSE was given and ranked as 10.1 for a true 39.4, marked only as blurred.
 

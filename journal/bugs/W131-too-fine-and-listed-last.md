@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of W45.
+
 ## How it showed
 A model that was too fine for its table had no C-index, and was listed below all others. A worse one that was also too fine marked its bins as tied, got a figure that was too low, and had rank 1.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of W80.
+
 ## How it showed
 A default XGBoost was fitted on the sample of SUPPORT. Its C-index there was 0.966, and the trial said that the table could not show it. On other records it was 0.845, and within 0.002.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** not recorded.
+
 ## How it showed
 With a time, a number and 23 subgroups, the time got 4 intervals and 12 bins, and the number 8 bins. Such tables count as an organiser's choice of coarse figures, which are given however far off they are.
 

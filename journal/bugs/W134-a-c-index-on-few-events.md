@@ -2,6 +2,8 @@
 
 **Status:** open. By chance, about one C-index in 9,000 is from 0.005 to 0.0065 too low, and one in 2,000 for a good model on only 400 records.
 
+**Found by:** not recorded.
+
 ## How it showed
 In 12 intervals and 24 bins, a C-index missed its limit in 25% to 45% of made-up test sets of 100 records, in 9% to 23% of those of 200, and in up to 10% of those of 400.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 With `threshold = 0.05`, three of three fitted models were refused, since "the converter does not follow it".
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fixes of W100 and W102.
+
 ## How it showed
 In an attack on [W100](W100-an-outcome-that-most-have.md) and [W102](W102-a-common-outcome-and-middling-risks.md), the median risk of some made-up models was 0.12. Their AUROC was 0.003 too low at a prevalence of 50%, 0.007 at 78%, and 0.027 at 98.5%.
 Two with middling risks missed by up to 0.0025, at prevalences over 93%. Seven of these were also scored with noise on 300,000 records, and each interval held the true figure.

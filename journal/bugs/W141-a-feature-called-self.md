@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** a trial as a new user.
+
 ## How it showed
 In [a trial as a new user](../2027-01-05-new-user.md), every model on a table of German health records raised a TypeError. One of its columns, `self`, says who is self-employed.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 A score said that up to 1,353 records could be misreported. After five latecomers it said 2,044.
 

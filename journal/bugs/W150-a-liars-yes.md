@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of W4.
+
 ## How it showed
 In an attempt on [W4](W4-old-proofs.md). One member said yes to an entry and dropped it. `challenge invite` then said that a revoked key was invited, or a key under another team's name.
 `challenge open` said that a withdrawn challenge was open.

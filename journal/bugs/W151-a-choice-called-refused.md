@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of W4.
+
 ## How it showed
 In an attempt on [W4](W4-old-proofs.md). One member got a team's choice in just before the close, and did not answer. The others then refused the same entry, since the challenge had closed.
 The team was told so, and took its latest submission for its finalist.

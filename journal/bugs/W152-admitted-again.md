@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of W4.
+
 ## How it showed
 With no liar. A member who ran the command again, to undo a revocation or a withdrawal, was told "admitted". The key stayed revoked, and the challenge withdrawn.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 A hospital was revoked while a second score was collecting. That was sealed over 5 hospitals, and took the place of one over 9. The audit passed it.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of W102.
+
 ## How it showed
 In an attack on [W102](W102-a-common-outcome-and-middling-risks.md), models of a rare outcome had their log odds raised until the median risk was near 0.9. In the bins from a labelled sample, 14 of 470 shifted models
 lost more than 0.002 of AUROC for that reason, and up to 0.0036. Where the sample showed the gap, the model was stopped, and no sample could have helped it.

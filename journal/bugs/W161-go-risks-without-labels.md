@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** a reading of the fix of W102.
+
 ## How it showed
 A reading of the fix of [W102](W102-a-common-outcome-and-middling-risks.md) found that `Entry.Risks` got the bins of a sample without labels, though the challenge's had some. `--risks` did use them.
 So the two gave one model different bins, and with noise the package's could be too wide for its AUROC.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of W107.
+
 ## How it showed
 In an attack on [W107](W107-swapped-outputs.md), a challenge had 18 labels of 60 letters each. A dict with a model for each was refused, for a malformed name that the team had never given.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 A lone latecomer enrolled 2^22 made-up records. Every later score on ten other hospitals was proved on 16 of their 8,000.
 

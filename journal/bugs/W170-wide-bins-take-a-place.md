@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fixes of W130 and W131.
+
 ## How it showed
 The truth lay in two groups, and a model missed each by 30. Its team's bins stood for the groups themselves, so the table had an MAE of 0.9. That was left out as too fine, and
 [took the first place](W131-too-fine-and-listed-last.md) from every other model. A model that was 30 too high got a merit of 21 by bins whose values lay at their low edges.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of W105.
+
 ## How it showed
 On ages in whole years or months, MAE and RMSE were given up to 3.4% too high. A made-up model of blood pressure that was a little high lost 3.5% on 50,000 records.
 

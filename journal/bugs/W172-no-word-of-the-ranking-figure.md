@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of W132.
+
 ## How it showed
 A challenge ranked by RMSE. A model kept its MAE on the sample and lost its RMSE, and `model check` gave no warning, so its team would spend quota on a score with no rank.
 

@@ -2,6 +2,8 @@
 
 **Status:** open. On only 100 records or so, chance puts about one in 3,000 of the MAEs and RMSEs that are given from 2% to 3% off; that is a small part of their intervals.
 
+**Found by:** an attempt to break the fix of W105.
+
 ## How it showed
 Of 590 errors of models on real columns, three RMSEs were from 2.1% to 2.3% off, on 600 to 1,500 records. Of 2,088 made-up ones near the point of being left out, 52 were over 2% off, and none over 2.8%.
 

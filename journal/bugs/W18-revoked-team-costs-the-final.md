@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 The final was sealed without a hospital that delivered every 10 s and held 53% of the records.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** a hostile reading.
+
 ## How it showed
 A hostile reading trained on scikit-learn's breast cancer data, on real nodes, in a challenge with the default settings. With the template's ε of 2, a network of 16 units ended
 "ready for `tallyboard submit`", which refused it: "rounding could make the file and its integer model differ, by 1 in a score". The hospitals' budgets had been spent by then.

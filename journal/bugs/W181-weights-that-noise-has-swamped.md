@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** the work on the fix of W180.
+
 ## How it showed
 After [W180](W180-a-trained-model-is-refused.md), networks on the two small data sets of training.md are still refused at an ε of 1 or less, and softmax on digits at 0.5. Those got 60% to 64% of breast cancer right,
 which is what a guess gets, and under 30% of digits. Random weights show it for 500 features too, from a standard deviation of 3. So did a job with a `learning_rate` of 20 and a `clip` of 64, and one with a scale of 10⁻³⁰,

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** a hostile reading.
+
 ## How it showed
 A hostile reading found it. web.md says that "Check the receipt" compares the receipt's counts with those that the page was made from, and so catches a member whose data is wrong. With noise, figures follow from
 counts that can be negative. A page that was made from −90, where the receipt has −1, gave the verifier the same to compare.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** a hostile reading.
+
 ## How it showed
 A hostile reading found it. A file with `clip = 0`, `rounds = 0` or `learning_rate = 0` made a job with the default, and one with `learning_rate = 0.0025` made one with 0.003. Nothing said so, and a job spends the hospitals' budgets.
 

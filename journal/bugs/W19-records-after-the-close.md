@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 It enrolled 100,000 records beside ten hospitals of 100, when the finalists were known.
 

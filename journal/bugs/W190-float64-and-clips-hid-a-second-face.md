@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** a hostile reading.
+
 ## How it showed
 A hostile reading built four files on tight scales, all refused before [W180](W180-a-trained-model-is-refused.md), and all admitted as provable after it. ONNX Runtime gave another class than the integer model to:
 

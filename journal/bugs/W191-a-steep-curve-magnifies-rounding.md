@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** a hostile reading.
+
 ## How it showed
 A hostile reading built a file with one layer of tanhs, on a scale of tenths. It was admitted as provable with a drift of 0.043, and gave another class than its integer model to 49 of 2,000 records. It was the same before W180.
 The score is right for the integer model, and no receipt calls the file proved ([W8](W8-the-file-is-not-proved.md)). But promise 130 makes an exception only for deeper networks.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 On flchain, with 3.4% deaths, a forest in a search was published with an AUROC of 0.734 for a true 0.802, and one CatBoost model with 0.202 for 0.799,
 each as "proved exactly". A model that was fitted on an array got 0 to 3 for the stages "1" to "4", CatBoost in a pipeline got its columns in the wrong

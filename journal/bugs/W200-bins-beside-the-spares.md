@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of W170.
+
 ## How it showed
 A model missed every truth by 60. Its team's first and last bins before the spares reached far out, and stood for the usual truths. It got an MAE of 6.5 and a rank.
 Where the truths were closer together, it looked too fine for its table and took the first place.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 After three of four members had been rebuilt in turn, all three answered a second commitment. With one liar, one lost disk was enough, and nothing went on record.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of W107.
+
 ## How it showed
 In an attack on [W107](W107-swapped-outputs.md), a file had two labels swapped, and its team stated the challenge's order. With the challenge's sample it was stopped. With an unlabelled sample of the team's own it was sent.
 

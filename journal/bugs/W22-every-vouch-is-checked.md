@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 A busy member vouched for a report whose proof of inference was the words "no proof at all". A false score took f+1 lying members where it
 should take a quorum, and a false report could escape the record.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** the author of the fix of W191.
+
 ## How it showed
 A search for more of [W191](W191-a-steep-curve-magnifies-rounding.md)'s kind built a file with no hidden layer, on a scale of tenths. Each of its thresholds lay between a number of tenths and that number's `float32`.
 It was admitted with a drift of 0.0002, and ONNX Runtime gave another class than the integer model to 460 of 2,000 records. Trees did the same as Greater.

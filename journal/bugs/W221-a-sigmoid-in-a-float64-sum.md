@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an independent attempt to break the fix of W190.
+
 ## How it showed
 An attack on the fix of [W190](W190-float64-and-clips-hid-a-second-face.md) took a sigmoid p, and added p and 1 − p in a `float64` Gemm, with weights of 2^26. The file was admitted with a drift of 0.0023,
 and ONNX Runtime gave another class than the integer model to 568 of 2,000 records.

@@ -2,6 +2,8 @@
 
 **Status:** open. Fixed in part in pass 3. A trained model whose centres and scales are far from the features' own, or a network whose scores all but never vary, can still be refused by a challenge that requires proofs.
 
+**Found by:** the author of the fix of W181.
+
 ## How it showed
 While [W181](W181-weights-that-noise-has-swamped.md) was being fixed, jobs without noise were run in the clear on the digits. On tight scales, softmax was refused after one round with the least `learning_rate` and `clip`.
 So were networks of one or two units after one round, or with a `learning_rate` of 20 and a `clip` of 64. Their drifts were 0.07 to 4.6 times their spreads. None of those jobs was refused on the default scale, nor with 16 units, nor on breast cancer.

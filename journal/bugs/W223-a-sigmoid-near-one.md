@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of W220.
+
 ## How it showed
 An attack on the fix of [W220](W220-many-comparisons-in-doubt.md) compared a sigmoid with 0.9989, and kept its logit 0.00001 above the threshold's for most records. The file was admitted with a drift of 0.000006,
 and ONNX Runtime gave another class than the integer model to 1,579 of 2,000 records. The fault is older than that fix.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 - A sample's bound was for one team's 1,200 tries, on a board of 180,000. With no opening time, it assumed a month.
 - "Under 0.3% of the records" was 0.42% on 8,001 records.

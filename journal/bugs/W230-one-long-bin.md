@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of W200.
+
 ## How it showed
 In an attack on [W200](W200-bins-beside-the-spares.md), one prediction in 400 was far too high, and the team's last bin before the spares held those at a usual value.
 An RMSE of 6.47 was given as 4.29, and an R² of 0.64 as 0.84, with a rank.

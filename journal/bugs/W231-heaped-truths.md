@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** the work on the fix of W173.
+
 ## How it showed
 In the measurements for [W173](W173-an-error-on-few-records.md), the truths were multiples of 2, 5, 10 or 20. On 50,000 records, 53 of 733 MAEs and RMSEs were from 2% to 3.5% off, for ordinary models too.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of W210.
+
 ## How it showed
 In an attack on [W210](W210-a-falsely-stated-order.md), a file gave a label and a number in each other's places, and its team stated the challenge's order. A sample of 2,000 showed the swap, and it was not stopped.
 Nor was a time. And `model check` with a challenge's file and `--sample` passed swapped labels that `submit` would stop.

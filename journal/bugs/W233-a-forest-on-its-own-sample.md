@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** not recorded.
+
 ## How it showed
 A random forest was fitted on the sample of the rhc study, in 32 bins. It was stopped, since its Brier score there would be 0.0281 for 0.0263, and told that its bins could not show it more closely.
 The only advice was `--force`. On the hospitals' records the gap was 0.0002.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of W181.
+
 ## How it showed
 An attack on the fix of [W181](W181-weights-that-noise-has-swamped.md) gave a challenge a `threshold` of 0.05. Divisors of 8 and 16 changed the class of 106 and 131 of 500 records, while `train` and `verify` said that classes were the same.
 

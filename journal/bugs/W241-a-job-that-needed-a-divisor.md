@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of W181.
+
 ## How it showed
 An attack on the fix of [W181](W181-weights-that-noise-has-swamped.md) tried seven shapes of model, five scales and eleven scalings. `export.Check` refused 16 of those jobs. For 15, a file with random weights was indeed refused a proof.
 The other was softmax on 190 features with centres of 7,000 and scales of 0.5, whose file was proved with a divisor of 8.

@@ -2,6 +2,8 @@
 
 **Status:** open. A file can be proved, and differ from its integer model on any number of records for which that model's scores tie, or with a hidden layer on one in 16 of the others.
 
+**Found by:** an attempt to break the fixes of W191 and W220.
+
 ## How it showed
 An attack on the fixes of [W191](W191-a-steep-curve-magnifies-rounding.md) and [W220](W220-many-comparisons-in-doubt.md) added 1,000 to the logit of W220's file, at one of a feature's 401 values. It was admitted again, and ONNX Runtime gave
 another class than the integer model to 459 of 2,000 records that filled the scales evenly. So it did to 301 with a file that has no hidden layer and compares no sum. Both are the same without those fixes.

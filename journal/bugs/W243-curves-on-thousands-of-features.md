@@ -2,6 +2,8 @@
 
 **Status:** open. Fixed in part in pass 3. An honest network with one hidden layer on some 1,000 features or more is often refused a proof if the team exports it by hand, and now and then from Python.
 
+**Found by:** an attempt to break the fix of W191.
+
 ## How it showed
 Pipelines from scikit-learn, XGBoost and LightGBM were trained on nine real tables, and converted on default, fitted and tight scales, before and after the fix of [W191](W191-a-steep-curve-magnifies-rounding.md).
 Of 1,238 conversions that were proved before, 11 are now refused. One is [W244](W244-a-tree-on-a-sum-with-a-year.md). Ten are MLPClassifiers with one layer of curves, on 2,000 genes, behind a scaler or a PCA.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of W220.
+
 ## How it showed
 In the comparison of [W243](W243-curves-on-thousands-of-features.md), a decision tree behind a one-hot encoder, a scaler and a PCA was refused on the tight scales of one table, by the check of [W220](W220-many-comparisons-in-doubt.md).
 It had given every record the same class as its file. It is proved on wider scales, and the forests and boosted trees behind a PCA all kept their verdicts.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 A job that had been refused started 30 days later, and took 99% of each hospital's budget. A draft that had been refused in the morning took a team's place in the final.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of W230.
+
 ## How it showed
 After [W230](W230-one-long-bin.md), 31 more of 2,400 honest settings in the program's bins had no rank by any error, and were listed below a blind model. Most had an R² of over 0.9, and a long tail or a narrow range.
 Errors that had been left out were now given unranked, and one RMSE was over three times the true one.

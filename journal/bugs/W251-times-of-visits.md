@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of W134.
+
 ## How it showed
 In an attack on [W134](W134-a-c-index-on-few-events.md), times were multiples of 7, 30 or 91 days, or months that were written in days or in years.
 With default terms and 3,000 records, a C-index of 0.812 was given as 0.797. Of 758 such figures, 167 were over 0.005 off, and more records did not help.

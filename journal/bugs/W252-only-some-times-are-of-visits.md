@@ -2,6 +2,8 @@
 
 **Status:** open. Pass 4 narrowed it twice, but if only the healthiest few are on visits, a C-index can still be 0.01 off, mostly in a small table whose sample is not marked as heaped. What chance alone does is [W134](W134-a-c-index-on-few-events.md).
 
+**Found by:** the work on the fix of W251.
+
 ## How it showed
 In the measurements for [W251](W251-times-of-visits.md), 10 of 892 such figures were wrong, where 80 of 728 had been. Most had visits every 91 days, or a very strong model, and a sample of 500 records or fewer.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 With 988 hospitals and 3,000 features, a receipt's state proof had 76 MB, and the verifier read 64 MiB. With 988 hospitals and 33,000 different cohorts,
 the search for a leak ran out of its budget, which an audit counts as a finding.

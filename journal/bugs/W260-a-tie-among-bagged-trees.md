@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** the work on the fix of W242.
+
 ## How it showed
 A first form of the check of drawn records in [W242](W242-a-huge-score-hides-drift.md) refused two default BaggingClassifiers, on scales with no decimals. It was right to. They had been proved,
 and their integer models gave another class than their files to 199 of 2,982 real records, and to 51 of 686.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 With one of three classes empty, the board gave 0.3333 for a model that ignores the patient, which gets 0.5000. A team sent A, B and A, the final scored B, and nothing had said that it would.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** a hostile reading of the fix of W250.
+
 ## How it showed
 It was first taken for a form of [W173](W173-an-error-on-few-records.md). On 10,000 made-up costs with a long tail, in the program's own bins, a ranked RMSE was 8% too high with a sample of 300, and 41% with one of 2,000.
 On a real column, against scikit-learn, it was 2.7%.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** the work on the fix of W250.
+
 ## How it showed
 It was noted in [W250](W250-a-long-tail-lost-a-good-model-its-place.md). With truths such as 2015 ± 0.4 or 10,000 ± 1, 129 of 432 honest settings had no rank by any error, and were listed last.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** the work on the fix of W250.
+
 ## How it showed
 It was noted in [W250](W250-a-long-tail-lost-a-good-model-its-place.md). A good model with a few predictions past its bins has no RMSE, and sometimes no MAE. A model that gave every patient the same number was then ranked, even first.
 

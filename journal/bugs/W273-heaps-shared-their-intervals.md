@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an independent attempt to break the fix of W251.
+
 ## How it showed
 In an attack on [W251](W251-times-of-visits.md), the times of 17 real studies were moved to visits every 7 to 182 days, and held against scikit-survival. With only the events on visits, 52 of 294 figures were over 0.005 off,
 by up to 0.014. With seven times in ten on visits, it was up to 0.018. That is far more than [W252](W252-only-some-times-are-of-visits.md) said.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 Three of 87,222 random graphs differed, each with a comparison or a tree that tests a computed value. They were not kept. A search aimed at such tests found 9 more in 12,000, which differed on 3% to 100% of the records.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an independent attempt to break the fix of W272.
+
 ## How it showed
 In an attack on [W272](W272-a-blind-model-ranked-above-unknown-errors.md), a constant model with one wild prediction took first place from an honest one, by MAE, RMSE and R² alike.
 That one had an R² of 0.6 on 100 records, 0.3 on 400, 0.1 on 2,000 or 0.05 on 10,000. Those are ordinary for a stay or a cost, so any losing team could have done it. That was worse than W272.

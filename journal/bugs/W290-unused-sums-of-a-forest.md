@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** a hostile reading of the fix of W242.
+
 ## How it showed
 A hostile reading of the fix of [W242](W242-a-huge-score-hides-drift.md) built a forest of 100 sums, and read one. That sum climbs to 512 and comes back, and in a float32 it loses 2,048 small leaves on the way.
 The file was proved, and ONNX Runtime gave another class than the integer model to 854 of 2,000 records, none of them a tie. The score was right for the integer model, but promise 130 was broken.

@@ -2,6 +2,8 @@
 
 **Status:** open. An honest soft vote of two members with equal weights, such as a logistic regression and one tree, is often refused a proof, and must be given unequal weights.
 
+**Found by:** a hostile reading of the fix of W242.
+
 ## How it showed
 The fix of [W242](W242-a-huge-score-hides-drift.md) brought it. Some 60 pipelines went through the Python package on seven tables, and were converted on default, fitted and tight scales, before that fix and after it.
 Of 1,124 conversions that were proved, 17 are now refused. 16 are a VotingClassifier of a LogisticRegression and a DecisionTreeClassifier on two classes, of 24 such. The other is one of two logistic regressions.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** a hostile reading of the fix of W242.
+
 ## How it showed
 The fix of [W242](W242-a-huge-score-hides-drift.md) brought it. A BaggingClassifier of 100 trees on 3,000 features had been converted, and was then refused as too large.
 

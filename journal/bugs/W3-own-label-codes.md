@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 With the classes benign and malignant, one of five hospitals exported scikit-learn's column, in which 0 is malignant. Every score was wrong: 0.804 for a true AUROC of 0.994.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** not recorded.
+
 ## How it showed
 MAE was off by 2.3% at an R² of 0.97, and by 23% in the smaller table that goes with noise, with an interval far narrower than that. A nearly perfect model had 1.01 for a true 0.16.
 On 200,000 records the C-index was off by up to 0.009, and `mean_error` by a quarter of a unit, since truths half way between two values of the grid all round one way.

@@ -2,6 +2,8 @@
 
 **Status:** open. With noise and only a few hundred positive records, bins alone can, for about one model in 40, move AUROC by 0.0025 or average precision by 0.012, and AUROC by 0.005 on the smallest real tables; the noise is then larger still.
 
+**Found by:** a search for wrong figures.
+
 ## How it showed
 The study of bins, once it was held to its limits at 32 bins, missed on 5 of 40 models. All were at a prevalence of 0.5%, with 500 positive records.
 

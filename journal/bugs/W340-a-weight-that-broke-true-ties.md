@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 3
 
+**Found by:** a hostile reading of the fix of W291.
+
 ## How it showed
 The fix of [W291](W291-a-soft-vote-of-two.md) brought it. 17 soft votes were fitted on flchain and checked through a real client, with and without that fix. Five that had been taken were now stopped by the package's own check.
 Four of them had been proved: a tree or a forest beside a search for a tree, beside a vote of trees, or beside stochastic gradient descent with the modified Huber loss.

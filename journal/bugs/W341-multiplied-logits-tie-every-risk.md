@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 3
 
+**Found by:** a hostile reading of the fix of W222.
+
 ## How it showed
 The fix of [W222](W222-a-model-that-learnt-nothing.md) brought it. Jobs were run in the clear on made-up tables of 3 to 64 features, with scalings up to 100,000 on features from 0 to 30.
 One logistic regression with the default settings learnt risks of 0.114, and an AUROC of 0.78. Its logits were multiplied by 64, and the file was admitted with a proof.

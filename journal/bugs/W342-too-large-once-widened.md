@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 3
 
+**Found by:** a hostile reading of the fix of W243.
+
 ## How it showed
 The fix of [W243](W243-curves-on-thousands-of-features.md) brought it. A network of 660 and 2,600 units on 784 pixels was proved without that fix, and refused as too large with it. One of 660 and 2,000 was proved both ways.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 3
 
+**Found by:** an attempt to break the fixes of W222, W243 and W291.
+
 ## How it showed
 The fix of [W291](W291-a-soft-vote-of-two.md) brought it. A soft vote of two trees and a regression by stochastic gradient descent was fitted on the public sample of flchain, whose features were not scaled.
 With default terms and exact counts its AUROC was published as 0.750, and the library's was 0.760. Without that fix the gap was 0.0004.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 3
 
+**Found by:** an attempt to break the fixes of W222, W243 and W291.
+
 ## How it showed
 The votes of [W343](W343-a-weight-that-ranked-ties.md) were sent with their weights as they were. Two had their average precision published 0.019 and 0.021 too high, with their AUROC exact.
 Nothing was refused, since the trees knew the sample by heart. A warning said to rely on the interval.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 3
 
+**Found by:** an independent attempt to break the fix of R164.
+
 ## How it showed
 An attempt to break [R164](R164-a-parquet-reader-beside-a-heavy-model.md)'s fix compared random Parquet files with the values that were written. Some from DuckDB 2.0.1, with `PARQUET_VERSION v2`, were read
 without an error, and nearly every value of one column was wrong. The reader before that fix gave the same. DuckDB and polars read those columns rightly, and pyarrow refuses them.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 One member of four repeated true, old state proofs. New clients got boards without most scores, and audits passed on a cut ledger. `member revoke`,
 `member threshold`, `hospital enrol` and `final choose` said that they had done what they had not.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 It raised `StillPending` for a score that was long published. So did any patience shorter than the check of the receipt.
 

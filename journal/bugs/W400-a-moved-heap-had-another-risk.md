@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 3
 
+**Found by:** an independent attempt to break the fixes of W340 to W344.
+
 ## How it showed
 An attack on [W344](W344-a-heap-in-the-next-bin.md). Two soft votes of a small forest and a steep regression on flchain were stopped for their Brier score. Sent with `force=True`,
 one had 0.1908 published for the library's 0.1919. Their trees had the extra weight of [W291](W291-a-soft-vote-of-two.md)'s fix, but any file's heap can be moved.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 3
 
+**Found by:** an independent attempt to break the fixes of W340 to W344.
+
 ## How it showed
 An overconfident network was fitted on the public sample of SUPPORT. With default terms and exact counts, on 3,000 records, its AUROC was published 0.003 too low and its average precision 0.012, with no refusal.
 A vote of a tree and a steep regression on the Wilms' tumour table lost 0.017 of average precision. Before [W344](W344-a-heap-in-the-next-bin.md)'s fix it had been stopped, though only by that bug's error.

@@ -2,6 +2,8 @@
 
 **Status:** open. Fixed in part in passes 3 and 4. If a soft vote's small forest was fitted on the sample, and its other member ranks records only by differences that are too fine for the integer model or the bins, AUROC can miss its limit with no refusal.
 
+**Found by:** an attempt to break the fixes of W340 to W344.
+
 ## How it showed
 A soft vote of four trees and a very strongly penalised regression was fitted on the public sample of flchain. With default terms and exact counts, its AUROC was published as 0.774 for the library's 0.786, with no refusal.
 A vote of two trees and a steep regression lost 0.003, and 0.012 of average precision. Both were so before this pass too.

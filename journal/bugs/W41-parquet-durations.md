@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 A stay of one day was read as 86,400, or as a million or a billion times that, by the writer's version.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 3
 
+**Found by:** a search for wrong figures.
+
 ## How it showed
 Of 1,345 challenges, 18 had other terms in a build with `GOAMD64=v3`, which fuses products as one for arm64 does. All were of a number with a negative `min` and no sample.
 Members approve the terms that they work out from the file, so two kinds of build would have approved two different challenges.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the work on the fix of W2.
+
 ## How it showed
 In the survey for W2, componentwise boosting on the Rotterdam table had a C-index of 0.6754 for scikit-survival's 0.6835. One bin of 24 held 29% of the records.
 

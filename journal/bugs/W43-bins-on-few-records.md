@@ -2,6 +2,8 @@
 
 **Status:** open. If all the hospitals together have only a few hundred records, or a few dozen of one class, a published AUROC or average precision can miss its limit with no refusal, by the chance order of records within bins.
 
+**Found by:** the work on the fix of W2.
+
 ## How it showed
 In the survey for W2, 3 of 37 models on scikit-learn's diabetes table, with 221 test records, were off by 0.0021 to 0.0027. None was on the six other tables.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 4
 
+**Found by:** a trial as a new user.
+
 ## How it showed
 Two logistic regressions were fitted on a public sample of 1,200 emails, and scored with default terms and exact counts on 2,721 others. Their average precision was published 0.011 and 0.021 too low, with no refusal.
 The gaps on the sample were no more than chance could give.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 4
 
+**Found by:** an attempt to break the fix of W402.
+
 ## How it showed
 `model check --bins` with a file that holds `{}`, and `submit(model, bins={})` in Python, ended in a panic if the sample had labels of two classes. Nothing was sent.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a run of an existing test.
+
 ## How it showed
 `test_catboost_takes_its_own_cat_features` failed, and such a model was refused wherever proofs are required. Only `make test-pytorch` runs that test.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** not recorded.
+
 ## How it showed
 The fix of [W42](W42-bins-miss-a-shared-value.md) stopped a model whose C-index was off by 0.005. With 16 bins that stopped good models in two tests, so the limit there was raised to 0.01 and then to 0.02.
 A C-index of 0.830 was thus published as 0.816, with an interval from 0.811 to 0.844.

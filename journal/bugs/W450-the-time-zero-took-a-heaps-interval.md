@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 4
 
+**Found by:** a hostile reading of the fix of W252.
+
 ## How it showed
 In a made-up study with deaths on the first day, and a fifth of the times on a late visit, 48 of 86 C-indices in the table for four subgroups were wrong, by about 0.01. Before that pass's fix of [W252](W252-only-some-times-are-of-visits.md), none of 120 was.
 

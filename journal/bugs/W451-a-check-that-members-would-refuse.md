@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 4
 
+**Found by:** a hostile reading of the fix of W252.
+
 ## How it showed
 Of the downloaded terms of a challenge with a time and exact counts, `challenge check` said that it "can be admitted as it is". `member admit` refused that file.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 4
 
+**Found by:** an independent attempt to break the fix of W430.
+
 ## How it showed
 An attempt on the fix of [W430](W430-bins-for-risks-that-nobody-has.md) took the length in that bug's test, and negated it or added 100 to it. A logistic regression was fitted on a sample of 600, and tried on 20,000 others, on three seeds.
 With exact counts, five of the six were not stopped, and their average precision was from 0.04 to 0.10 too low. In the bins for noise all six were stopped.

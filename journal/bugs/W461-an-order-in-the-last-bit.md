@@ -2,6 +2,8 @@
 
 **Status:** open. Boosting that was fitted on few records can rank heaps of records by the last bit of a 64-bit risk. Since pass 4 Python refuses that, but only if the sample shows enough of those ties.
 
+**Found by:** an attempt to break the fixes of W430, W431 and W402.
+
 ## How it showed
 scikit-learn's gradient boosting was fitted on a public sample of 60 records of nafld1, four of them positive, and scored through real nodes with default terms and exact counts on 8,000 others.
 Its AUROC was published as 0.608, for the library's 0.526. On 30 records of flchain or nwtco, 32 bits moved the library's AUROC by over 0.002 for 8 of up to 80 samples, either way.

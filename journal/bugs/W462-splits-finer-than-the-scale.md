@@ -2,6 +2,8 @@
 
 **Status:** open. If trees split a feature more finely than its scale, and were fitted on the sample, rounding can move AUROC past its limit. Since pass 4 Python refuses that, but only if the sample's risks move far.
 
+**Found by:** an attempt to break the fixes of W430, W431 and W402.
+
 ## How it showed
 scikit-learn's gradient boosting was fitted on a public sample of 1,200 records of nassCDS, and scored through real nodes with default terms and exact counts on 8,000 others, 365 of them positive.
 Its AUROC was published as 0.8756, for the library's 0.8784. It missed in the bins from before [W430](W430-bins-for-risks-that-nobody-has.md)'s fix too.

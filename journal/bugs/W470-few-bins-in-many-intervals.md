@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 4
 
+**Found by:** a search for wrong figures.
+
 ## How it showed
 In the search for [W252](W252-only-some-times-are-of-visits.md), with `bins = 16` and the default 48 intervals. For times in whole days, and a strong model on 1,500 records, 7 of 38 figures were over 0.005 off.
 

@@ -2,6 +2,8 @@
 
 **Status:** open. If a model rests on a feature whose values lie in two narrow clusters, far apart, AUROC and average precision can miss their limits with no refusal.
 
+**Found by:** an attempt to break the fix of W460.
+
 ## How it showed
 In an attempt on the fix of [W460](W460-bins-beyond-other-bounds.md). A made-up feature has two clusters, 20 of their standard deviations apart, and the order within each matters.
 With exact counts and a sample of 100, a regression's AUROC on 20,000 others would be published as 0.848 for 0.876, and its average precision as 0.456 for 0.568.

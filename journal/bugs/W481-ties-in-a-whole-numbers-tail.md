@@ -2,6 +2,8 @@
 
 **Status:** open. If a model rests on one feature that comes in steps other than 1, and its highest risks lie in that feature's tail, average precision can be too high with no refusal. For steps of 1 it was fixed in pass 4.
 
+**Found by:** an attempt to break the fix of W460.
+
 ## How it showed
 In an attempt on the fix of [W460](W460-bins-beyond-other-bounds.md), with a made-up saturation in whole percents, the default scale and exact counts.
 A regression's average precision on 20,000 records would be published as 0.617 for 0.596, and was about so far off for four samples of five, each of 100. Its AUROC was right.

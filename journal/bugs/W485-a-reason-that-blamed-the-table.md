@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 4
 
+**Found by:** an independent attempt to break the fix of W252.
+
 ## How it showed
 In an attempt on the last rules of [W252](W252-only-some-times-are-of-visits.md), with over a tenth of the records censored at the time 0. In 24 intervals, a score said that the table was too small, but the same times had no figure in 48 either.
 There it said that the table could not show which events those records outlived. It said so even where each time had an interval to itself.

@@ -2,6 +2,8 @@
 
 **Status:** open. If a model rests on a feature whose values stop short, such as a percentile, and a rare outcome crowds at that end, average precision can be too low with no refusal.
 
+**Found by:** an attempt to break the fix of W481.
+
 ## How it showed
 In an attempt on the fix of [W481](W481-ties-in-a-whole-numbers-tail.md), with made-up features spread evenly from 0 to 1,000, and exact counts. Of 74 fitted models whose risk rose with those, 7 missed, and 6 before that fix.
 With one such feature, a regression's average precision on 20,000 records would be published as 0.339 for 0.410. It was 0.02 to 0.07 too low for five samples of five, each of 300, with and without that fix.

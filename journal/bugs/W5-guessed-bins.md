@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 A submission with no bins got standard ones, and an AUROC of 0.5000 (0.4999 to 0.5001) for a true 0.85. With no sample, bins were fitted to made-up records, and missed by up to 0.02.
 With no sandbox, a raw logit was sent.

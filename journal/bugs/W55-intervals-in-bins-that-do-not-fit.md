@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a hostile reading of the fixes of W5 and W30.
+
 ## How it showed
 With bins from a shifted sample, the Brier score was 0.1246 (0.1245 to 0.1247) for a true 0.0196. With bins from 20 records, average precision was 0.645 (0.636 to 0.654) for 0.767.
 A perfect model of costs had an RMSE of 3,558 (533 to 6,303), and a perfect model of doses a mean error of 0.33 (0.16 to 0.51), both in bins that fitted.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a hostile reading of the fix of W30.
+
 ## How it showed
 One prediction in 5,000 was twenty times too large. RMSE was 10.1 (10.0 to 10.2) for a true 37.7, and MAE 8.04 for 8.51.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a hostile reading of the fix of W1.
+
 ## How it showed
 Over 14 labels, the intervals of mean sensitivity, specificity, F1 and average precision covered as little as 74%. Kaplan-Meier points covered 90%.
 Near the limit of noise, points of observed against predicted covered 80%, and where they were rarely given, 1 in 11.

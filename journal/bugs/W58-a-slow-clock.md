@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a hostile reading of the fix of W25.
+
 ## How it showed
 With a clock eleven minutes slow and an idle ledger, an invitation ran until its timeout, and then blamed the members.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 A team chose a model that cannot be proved. A friendly hospital with 23% of the records reported that it was right on all of its own. That turned 80% into 84.6%,
 and won the final against a proved 83%.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a hostile reading of the fix of W2.
+
 ## How it showed
 With a 2% outcome and 6,600 test records, LightGBM with 300 trees had an AUROC of 0.934 for its own 0.940, with no warning.
 

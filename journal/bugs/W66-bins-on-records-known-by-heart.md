@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a hostile reading of the fix of W2.
+
 ## How it showed
 With its 5,400 training records as the sample, a forest of extra trees had an average precision of 0.746 for its own 0.735. LightGBM's Brier score on a real table was
 off by 0.0011. With 100 of those records as the sample, both were within the limits.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 A hospital got its coin just after a resharing. A member that had yet to run that block called the good report false, and with f liars
 the hospital went on record and was barred.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a hostile reading of the fix of W13.
+
 ## How it showed
 A hostile reading of [W13](W13-probabilities-as-logits.md) found it. Fitted on "no" and "yes", MultinomialNB again had a Brier score of 0.2528 for its file's 0.2584. A soft vote of two had 0.2546.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a hostile reading of the fix of W24.
+
 ## How it showed
 After a change of key it moved only its final's records. After the close it fetched a finalist, and moved its test set with 100 positive records where it had 50.
 That model could still be pending on the test sets, or be scored again.

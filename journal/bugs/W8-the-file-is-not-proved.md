@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 Three small files were admitted as proved, and gave another class than was scored to 39%, 76% and 100% of the records. Two files of over 25 layers were known to differ too.
 The score and `verify --model` said that the counts were that model's results.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a run of an existing test.
+
 ## How it showed
 Once a table with noise had 24 bins ([W45](W45-c-index-in-sixteen-bins.md)), `e2e.TestEveryKindOfTargetIsScoredWithProofsAndNoise` was told that the table could not show its model: 0.7366 for 0.7465, on 400 records.
 On 100,000 records of the same kind, the gap is 0.0002. Of 500 such samples, 12 stopped an ordinary model.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** an attempt to break the fix of W55.
+
 ## How it showed
 An attempt to break [W55](W55-intervals-in-bins-that-do-not-fit.md) fitted bins to risks that were shifted, or spread otherwise than the records'. Of 672 intervals of a C-index, 177 missed: 0.78 (0.73 to 0.91) for 0.94, say.
 With noise such a figure was ranked, though an AUROC in such bins is left out. Of 972 intervals for risks, 29 missed by up to 0.015. Most were the average precision of a model that is the wrong way round,

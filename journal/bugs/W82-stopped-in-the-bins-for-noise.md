@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a run of an existing test.
+
 ## How it showed
 Once the bins for noise were spaced anew ([W31](W31-bins-with-noise.md)), `test_a_score_with_noise_says_so` was told that 32 bins could not show its logistic model: 0.8094 for 0.8119, on 1,000 records.
 Of 500 such samples, 34 stopped an ordinary model, and 67 with the earlier spacing. With 64 bins none did.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a hostile reading.
+
 ## How it showed
 A hostile reading found it. Where one of five hospitals held over 75% of the training records, a team was told "5 hospitals have enrolled training records in sepsis, and a job takes 5".
 The limit itself held. docs/reference/training.md did not mention it.

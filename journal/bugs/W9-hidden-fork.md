@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 After a quorum was restored from backups, one member passed reads on without the `Tallyboard-Seen` header. Clients took the forked board, replaced their
 checkpoint, and could never notice. An honest member that lacked its early blocks did the same by itself.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a trial as a new user.
+
 ## How it showed
 LightGBM with 200 to 500 trees was fitted on 80% or 95% of a team's records, and all of those were its sample. With default terms, its AUROC was published 0.003 too low on a
 real table of road accidents, and 0.005 to 0.008 too low on a simulated 2% outcome, with no warning. A weakly penalised logistic regression lost 0.003, and a naive Bayes 0.006.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** an attempt to break the fix of W41.
+
 ## How it showed
 In an attempt to break [W41](W41-parquet-durations.md), the year 2020 was read as 50.
 

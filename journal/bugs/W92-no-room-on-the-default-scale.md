@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a trial as a new user.
+
 ## How it showed
 On two real tables, a feature stayed under 8,000 in a sample of 1,000 and passed it in a few hospital records. A scale cannot be changed once a challenge is admitted.
 

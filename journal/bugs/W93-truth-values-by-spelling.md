@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a trial as a new user.
+
 ## How it showed
 With the classes False and True, as pandas writes them, every cell of a Parquet column of truth values was refused as a code of the hospital's own.
 

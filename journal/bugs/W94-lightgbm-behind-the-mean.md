@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a trial as a new user.
+
 ## How it showed
 `make_pipeline(SimpleImputer(), StandardScaler(), LGBMClassifier())` predicted otherwise as ONNX for 9% and 28% of two real tables, and was told to try plainer settings.
 

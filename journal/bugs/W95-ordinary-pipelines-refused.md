@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a trial as a new user.
+
 ## How it showed
 In [a trial as a new user](../2027-01-05-new-user.md), each of these was refused with a converter's or admission's own words:
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a trial as a new user.
+
 ## How it showed
 `submit` had not returned after four minutes on a pipeline with a default QuantileTransformer. A pipeline inside CalibratedClassifierCV was told to use the ColumnTransformer that it had.
 Trees on an ordinal code of a number were told to take out large terms. A number with the dtype `category` got a library's stack trace. Isotonic calibration and tuned thresholds

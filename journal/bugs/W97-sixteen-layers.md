@@ -2,6 +2,8 @@
 
 **Status:** open. An honest network of 16 layers with batch normalisation is now and then refused a proof, and must be made shallower.
 
+**Found by:** a run of `make provable`.
+
 ## How it showed
 In `make provable`, one of four such networks, on three classes, had a drift of 0.068 on fitted scales and of 0.11 against the rest, where 0.0625 is allowed. The code from before this pass gives
 the same figures for the same file.

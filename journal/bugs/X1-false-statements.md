@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the review of commit ba3a578 that began the correctness passes.
+
 ## How it showed
 Promise 80, the threat model's word on deadlines and the page on metrics each said what the code did not do. `verify` did not say that hospitals' keys and the cohort rest on a quorum,
 or that a file may differ from what was proved. The specification said that a verifier need not work out a proof's cost, and ours compared it, so a new estimate would have voided old receipts.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the outside check.
+
 ## How it showed
 The outside check's *sick-hospitals*, with seed 727297 on overloaded cores, broke D8: a score took 118 s, where 100 are allowed. One hospital, whose sandboxes were getting
 SIGINT and SIGHUP, did nothing for 60.2 s, though the signals ended after 8. It was found stalled, and 49 scores were sealed over five of ten hospitals. Their second scores then

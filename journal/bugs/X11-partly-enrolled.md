@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** the outside check.
+
 ## How it showed
 The outside check's *time-and-number* gives one of a hospital's two test sets a bad cell. [api.md](../../docs/reference/api.md#the-command-line) says that a failure prints its
 `error` and `reason`, which is part of D72. A script got neither.

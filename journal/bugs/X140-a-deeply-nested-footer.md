@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 3
 
+**Found by:** an independent attempt to break the fix of R230.
+
 ## How it showed
 In an attempt on [R230](R230-a-wide-file-from-pandas-refused.md), whose fix did not bring it. The [bounds](../../docs/reference/bounds.md) say that a hospital reads an organiser's sample, of up to 4 MiB, in a process of 384 MiB.
 In a footer of 3 MiB, each byte opened a struct inside the last. Its reader took 788 MiB. One of 2 MiB took 641 MiB and 11 s, and gave its parent an error of 42 MB. This was shown on the reader alone, and no hospital was run.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 4
 
+**Found by:** a run of the outside check, whose own judge was wrong.
+
 ## How it showed
 *aimed-noise* with seed 616381 was judged to break D15, since two scores had no rank. [The record of that run](../2027-01-05-outside-check.md#after-the-last-fixes-of-pass-4) has the figures.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 1
 
+**Found by:** a reading of the documents against the code.
+
 ## How it showed
 The documents were read as a whole against the code, its `--help` and the other files here.
 - The threat model and two explanations said that four members check a proof of inference, and that a busy one may skip it. A quorum checks it.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** the outside check.
+
 ## How it showed
 The outside check's new *wrong-clocks*, with seed 1, broke B8 and D59. One member started with its clock 90 s behind, and did nothing for 39 s, though the clock was set right meanwhile. Another started two hours
 behind, and did nothing until it was killed. With one more member down, the ledger stood still both times. Neither logged why, and the guide says that scores go on, and that no restart is needed.

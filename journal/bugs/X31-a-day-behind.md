@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** the outside check.
+
 ## How it showed
 The outside check's *wrong-clocks-of-7*, with seed 1, broke B8 and D59: nothing was saved for three minutes with a quorum up. The first 35 s of that were [X30](X30-asleep-until-the-founding.md).
 *a-day-behind* then showed it alone, with the same seed.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** the outside check.
+
 ## How it showed
 The outside check's *wrong-clocks*, with seed 829133, broke D23. One clock of four was 90 s behind, and one member was away. Submissions that were first sent up to 67 s after the close were saved and scored.
 *slow-at-the-close* shows it alone.

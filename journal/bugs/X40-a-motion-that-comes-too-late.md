@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of W4.
+
 ## How it showed
 With no liar. `member revoke` of a key that had renounced itself, and `member set-aside` of a submission that was set aside on other grounds, ended after a minute
 with "no member gave a proved answer". With `--timeout 0` they never ended.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of X2.
+
 ## How it showed
 In an attempt on [X2](X2-small-things.md), whose fix caused it. The run that won the key said that all was well.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** a run of `make test-planted`.
+
 ## How it showed
 `make test-planted` failed on the bug that gives one member another state, as bad memory could. That member used to crash. It now stayed at that block and answered nobody,
 and logged some thirty times a second that its peers sent false blocks. Only a gap of 128 blocks would have made it start again.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** a reading of the uses of the time.
+
 ## How it showed
 Reading the uses of the agreed time for [X31](X31-a-day-behind.md) found it. With that bug mended alone, a score would wait for a silent hospital until the slow clock had caught up with the ledger.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** a reading of the uses of the time.
+
 ## How it showed
 Reading the uses of the agreed time for [X32](X32-saved-after-the-close.md) found it. In the same state, a team's choice counted an hour after the close.
 

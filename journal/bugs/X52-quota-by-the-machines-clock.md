@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** a reading of the uses of the time.
+
 ## How it showed
 Reading the uses of the time found it. A member whose clock was a day ahead showed a whole quota for a team that had used its own.
 

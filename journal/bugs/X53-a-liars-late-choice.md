@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** the author of the fix of X51.
+
 ## How it showed
 An attack on the fix of [X51](X51-chosen-after-the-close.md) found it. A member that took no other part passed a team's choice to the rest an hour after the close, and it counted.
 

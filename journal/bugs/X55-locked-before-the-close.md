@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of X53.
+
 ## How it showed
 An attack on the fix of [X53](X53-a-liars-late-choice.md) found it, on real nodes of four. Just before the close a liar shows a block with a choice to two members, lets one lock on it, and falls silent.
 No block followed in three minutes, and it took no restart. In a second form, the locked member loses its disk and the only other one that holds the block restarts.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fixes of X51 and X53.
+
 ## How it showed
 An attack on the fixes of [X51](X51-chosen-after-the-close.md) and [X53](X53-a-liars-late-choice.md) found it. Of four members one was away, and one told nobody its clock.
 Both of the others had the right time, and yet took a team's choice an hour after the close, and it counted.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an attempt to break the fix of X53.
+
 ## How it showed
 An attack on the fix of [X53](X53-a-liars-late-choice.md) found it. With a block's worth of such choices waiting, real nodes made 500 blocks and ordered no other entry.
 A lying member need not sign them, since a peer's entries are not tried while it owes little.

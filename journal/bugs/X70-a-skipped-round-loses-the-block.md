@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** an independent attempt to break the fix of X55.
+
 ## How it showed
 An attack on the fix of [X55](X55-locked-before-the-close.md) found it, on real nodes of four. Just before the close a liar shows a block with a choice to two members, and one locks on it and loses its disk.
 The other is taken to a later round before it precommits, and restarts after the close. With the liar silent, no block followed. With no close, one came in seconds.

@@ -2,6 +2,8 @@
 
 **Status:** fixed in pass 2
 
+**Found by:** the outside check.
+
 ## How it showed
 The outside check's *burst*, with seed 120524, broke D19. All four members got SIGTERM together, while up to 24 submissions were under way. Nine of those ended within 0.5 s in `bad_model`, with the text "context canceled".
 One of the nine was saved 9 s later, once the members were back. Nothing that was confirmed was lost, and no count was wrong.

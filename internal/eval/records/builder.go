@@ -215,16 +215,22 @@ func (b *builder) addCell(c *column, text string) error {
 	case c.categories != nil:
 		return c.unknown
 	}
+	if x, ok := numberIn(text); ok {
+		return b.addFeature(c, x)
+	}
+	return errNotNumber
+}
+
+// numberIn reads a cell of a feature that has no categories.
+func numberIn(text string) (x float64, ok bool) {
 	x, err := strconv.ParseFloat(text, 64)
 	switch {
 	case err == nil || errors.Is(err, strconv.ErrRange):
-		return b.addFeature(c, x)
+		return x, true
 	case strings.EqualFold(text, "true"):
-		return b.addFeature(c, 1)
-	case strings.EqualFold(text, "false"):
-		return b.addFeature(c, 0)
+		return 1, true
 	}
-	return errNotNumber
+	return 0, strings.EqualFold(text, "false")
 }
 
 func meansMissing(text string) bool {

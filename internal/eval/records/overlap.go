@@ -18,17 +18,20 @@ import (
 // columns need ids to show that their patients differ.
 func Overlap(a, b *Set) int { return overlap(a, b, partsFor(a, b)) }
 
-func overlap(a, b *Set, parts int) (count int) {
-	keyA, keyB := identify(a, b)
-	for part := 0; keyA != nil && part < parts; part++ {
-		inA, _ := a.countRows(keyA, part, parts)
-		for key := range b.keysIn(keyB, part, parts) {
-			if inA[key] > 0 {
-				count++
+func overlap(a, b *Set, parts int) (most int) {
+	for _, m := range identify(a, b) {
+		count := 0
+		for part := range parts {
+			inA, _ := a.countRows(m.keyA, part, parts)
+			for key := range b.keysIn(m.keyB, part, parts) {
+				if inA[key] > 0 {
+					count++
+				}
 			}
 		}
+		most = max(most, count)
 	}
-	return count
+	return most
 }
 
 // partsFor returns in how many parts two sets are compared, so that a hospital holds the keys of only so many records of each at once.
@@ -53,39 +56,49 @@ func (s *Set) keysIn(keyOf func(int) recordKey, part, parts int) iter.Seq[record
 func SamePatients(a, b *Set) bool { return samePatients(a, b, partsFor(a, b)) }
 
 func samePatients(a, b *Set, parts int) bool {
-	keyA, keyB := identify(a, b)
-	if keyA == nil || a.Len() != b.Len() {
-		return false
-	}
-	for part := range parts {
-		unmatched, _ := a.countRows(keyA, part, parts)
-		for key := range b.keysIn(keyB, part, parts) {
-			if unmatched[key] == 0 {
-				return false
+	return a.Len() == b.Len() && slices.ContainsFunc(identify(a, b), func(m matching) bool {
+		for part := range parts {
+			unmatched, _ := a.countRows(m.keyA, part, parts)
+			for key := range b.keysIn(m.keyB, part, parts) {
+				if unmatched[key] == 0 {
+					return false
+				}
+				unmatched[key]--
 			}
-			unmatched[key]--
 		}
-	}
-	return true
+		return true
+	})
 }
 
-// identify returns, for each set, a function that gives a record's key, or nils if the two cannot be compared.
-func identify(a, b *Set) (keyA, keyB func(int) recordKey) {
+// A matching is one way to tell the same record in two sets. It has, for each set, a function that gives a record's key.
+type matching struct{ keyA, keyB func(int) recordKey }
+
+// identify returns the ways in which two sets can be compared, which may be none.
+func identify(a, b *Set) []matching {
 	if a.hasIDs() && b.hasIDs() {
-		return a.idKey, b.idKey
+		return []matching{{a.idKey, b.idKey}}
 	}
 	return identifyByFeatures(a, b)
 }
 
-func identifyByFeatures(a, b *Set) (keyA, keyB func(int) recordKey) {
+// identifyByFeatures compares categories by their places, and where two challenges list them differently, by their names too.
+// One challenge may give the same categories other names, and another may put the same names in another order.
+func identifyByFeatures(a, b *Set) []matching {
 	if a.Stored != nil && b.Stored != nil {
-		return func(i int) recordKey { return a.Stored.digests[i] }, func(i int) recordKey { return b.Stored.digests[i] }
+		return []matching{{func(i int) recordKey { return a.Stored.digests[i] }, func(i int) recordKey { return b.Stored.digests[i] }}}
 	}
 	shared := sharedFeatures(a, b)
 	if len(shared) == 0 {
-		return nil, nil
+		return nil
 	}
-	return a.featureKey(shared), b.featureKey(shared)
+	ways := []matching{{a.featureKey(shared, nil), b.featureKey(shared, nil)}}
+	unlike := slices.DeleteFunc(slices.Clone(shared), func(name string) bool {
+		return slices.Equal(a.Schema.Columns[name].Categories, b.Schema.Columns[name].Categories)
+	})
+	if len(unlike) > 0 {
+		ways = append(ways, matching{a.featureKey(shared, unlike), b.featureKey(shared, unlike)})
+	}
+	return ways
 }
 
 // LookAlikes returns how many records of a and b agree in every shared feature, whatever their ids, or 0 if chance
@@ -95,12 +108,18 @@ func identifyByFeatures(a, b *Set) (keyA, keyB func(int) recordKey) {
 // expect is at most twice the geometric mean of how many rows occur exactly twice in each, however coarse the columns.
 func LookAlikes(a, b *Set) int { return lookAlikes(a, b, partsFor(a, b)) }
 
-func lookAlikes(a, b *Set, parts int) int {
-	keyA, keyB := identifyByFeatures(a, b)
+func lookAlikes(a, b *Set, parts int) (most int) {
+	for _, m := range identifyByFeatures(a, b) {
+		most = max(most, m.lookAlikes(a, b, parts))
+	}
+	return most
+}
+
+func (m matching) lookAlikes(a, b *Set, parts int) int {
 	var alike, twiceInA, twiceInB int
-	for part := 0; keyA != nil && part < parts; part++ {
-		inA, ofA := a.countRows(keyA, part, parts)
-		inB, ofB := b.countRows(keyB, part, parts)
+	for part := range parts {
+		inA, ofA := a.countRows(m.keyA, part, parts)
+		inB, ofB := b.countRows(m.keyB, part, parts)
 		twiceInA, twiceInB = twiceInA+ofA, twiceInB+ofB
 		for key, n := range inA {
 			if n == 1 && inB[key] == 1 {
@@ -183,19 +202,40 @@ func (s *Set) AppendIDHashes(hashes [][sha256.Size]byte, first, end int) [][sha2
 	return hashes
 }
 
-// featureKey returns a function that identifies a record by the named features.
-func (s *Set) featureKey(names []string) func(int) recordKey {
-	positions := make([]int, len(names))
+// featureKey returns a function that identifies a record by the named features. In those of byName, a category counts by its name and not its place.
+func (s *Set) featureKey(names, byName []string) func(int) recordKey {
+	positions, categories := make([]int, len(names)), make([][][]byte, len(names))
 	for i, name := range names {
 		positions[i] = slices.Index(s.Schema.Features, name)
+		if slices.Contains(byName, name) {
+			for _, category := range s.Schema.Columns[name].Categories {
+				categories[i] = append(categories[i], categoryKey(category))
+			}
+		}
 	}
 	var buf []byte
 	return func(i int) recordKey {
 		row := s.Row(i)
 		buf = buf[:0]
-		for _, position := range positions {
-			buf = appendFeature(buf, row[position])
+		for feature, position := range positions {
+			if v := row[position]; categories[feature] == nil || math.IsNaN(float64(v)) {
+				buf = appendFeature(buf, v)
+			} else {
+				buf = append(buf, categories[feature][int(v)]...)
+			}
 		}
 		return sha256.Sum256(buf)
 	}
+}
+
+// categoryKey returns what stands for a category in a record's key. Another challenge may take the same cell for a number or for a gap,
+// so such a name stands for that. Any other follows an infinity, which no feature holds.
+func categoryKey(name string) []byte {
+	if meansMissing(name) {
+		return appendFeature(nil, float32(math.NaN()))
+	}
+	if x, ok := numberIn(name); ok && !math.IsInf(float64(float32(x)), 0) {
+		return appendFeature(nil, float32(x))
+	}
+	return appendString(appendFeature(nil, float32(math.Inf(1))), name)
 }

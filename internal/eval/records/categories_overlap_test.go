@@ -1,0 +1,55 @@
+package records
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// P260: a feature holds a category's place, which is another in each challenge's list.
+func TestTheSamePatientsAreFoundHoweverCategoriesAreListed(t *testing.T) {
+	const patients = 100
+	// load reads patients who differ in their weights, and have each of the cells in turn.
+	load := func(t *testing.T, kind Column, cells string) *Set {
+		table, kinds := "weight,kind\n", strings.Fields(cells)
+		for i := range patients {
+			table += fmt.Sprintf("%d,%s\n", i, kinds[i%len(kinds)])
+		}
+		path := filepath.Join(t.TempDir(), "records.csv")
+		if err := os.WriteFile(path, []byte(table), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		set, err := LoadUnlabelled(path, Schema{Features: []string{"weight", "kind"}, Columns: map[string]Column{"kind": kind}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return set
+	}
+	of := func(names string) Column { return Column{Categories: strings.Fields(names)} }
+	for name, c := range map[string]struct {
+		a, b           Column
+		cellsA, cellsB string
+		want           int
+	}{
+		"another order":        {of("female male"), of("male female"), "female male", "female male", patients},
+		"one more in front":    {of("b c"), of("a b c"), "b c", "b c", patients},
+		"numbers in one":       {of("1 2 3"), Column{}, "1 2 3", "1 2 3", patients},
+		"truth values":         {of("True False"), of("false true"), "true false", "true false", patients},
+		"a category for a gap": {of("NA x y"), Column{Missing: true, Categories: []string{"x", "y"}}, "x y NA", "x y NA", patients},
+		"other names":          {of("F M"), of("female male"), "F M", "female male", patients},
+		"codes for names":      {of("no yes"), Column{}, "no yes", "0 1", patients},
+		"other patients":       {of("a b c"), of("b c a"), "a", "c", 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, b := load(t, c.a, c.cellsA), load(t, c.b, c.cellsB)
+			for _, pair := range [][2]*Set{{a, b}, {b, a}} {
+				shared, alike, same := Overlap(pair[0], pair[1]), LookAlikes(pair[0], pair[1]), SamePatients(pair[0], pair[1])
+				if shared != c.want || alike != c.want || same != (c.want == patients) {
+					t.Errorf("%d shared, %d alike, the same patients: %v; want %d", shared, alike, same, c.want)
+				}
+			}
+		})
+	}
+}

@@ -39,6 +39,7 @@ func RemoteFlags(cmd *cobra.Command, party string) *Remote {
 }
 
 func (r *Remote) LinkFlags(cmd *cobra.Command) {
+	// For when to use a proxy, see Proxy in [link.Routes].
 	cmd.Flags().StringVar(&r.Routes.Proxy, "proxy", "", ProxyUsage)
 	r.TimeoutFlag(cmd)
 }

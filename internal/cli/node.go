@@ -21,6 +21,8 @@ func ConfigFlag(cmd *cobra.Command, party string) *string {
 
 // LogFlag adds --verbose, and returns the maker of a node's log. With --json the log is JSON too.
 func (a *App) LogFlag(cmd *cobra.Command) func() *slog.Logger {
+	// This adds the debug level to the log. It is off to keep the log short. Give it while looking into a fault. The gain was not measured, and no
+	// journal entry covers it.
 	verbose := cmd.Flags().BoolP("verbose", "v", false, "log in more detail")
 	return func() *slog.Logger {
 		options := new(slog.HandlerOptions)
@@ -62,6 +64,7 @@ func NodeFlags(cmd *cobra.Command, party string) *NodeFiles {
 	RequiredFlag(cmd, &f.Key, "key", "the "+party+"'s key `FILE`")
 	RequiredFlag(cmd, &f.Trust, "trust", TrustUsage)
 	cmd.Flags().StringVar(&f.Data, "data", party+"-data", "the `FOLDER` for what the "+party+" keeps")
+	// See Monitor in the Config of package member or hospital.
 	cmd.Flags().Var((*Address)(&f.Monitor), "monitor", "a private `HOST:PORT` at which to serve health and metrics")
 	return f
 }

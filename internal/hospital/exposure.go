@@ -20,23 +20,29 @@ import (
 // Limits say what scores may show of the hospital's test sets. They can stand at the top of the settings,
 // for every challenge, or in one challenge's table, where a limit on ε replaces the one at the top.
 type Limits struct {
-	// AllowExactCounts also joins challenges without noise. A team can read patients' outcomes,
-	// and whole records, from exact counts. Set it only for records that are public or made up.
+	// AllowExactCounts also joins challenges without noise, whose scores are sharper: Off, in [challenge.Noise], has the figures. It is off because a
+	// team can read patients' outcomes, and whole records, from exact counts. On real nodes, one read 2,646 of 2,646 known patients' outcomes in 48 s.
+	// Set it only for records that are public or made up. See journal/2027-01-04-noise.md.
 	AllowExactCounts bool `toml:"allow_exact_counts,omitempty"`
-	// AllowUnprovedModels also joins challenges that do not require a proof of inference. Their models run in ONNX Runtime,
-	// and one that finds a flaw there or in the cost model can signal past the noise: see [unprovedRisk].
+	// AllowUnprovedModels also joins challenges that do not require a proof of inference, as those on images do not by default. The gain was not
+	// measured. It is off because their models run in ONNX Runtime, and one that finds a flaw there or in the cost model can signal past the noise: see
+	// [unprovedRisk]. Set it to join such a challenge, if the hospital accepts that risk. See journal/bugs/W6-unproved-scores-win.md.
 	AllowUnprovedModels bool `toml:"allow_unproved_models,omitempty"`
-	// AllowRecognisableRecords also enrols a test set whose features can be told from the public sample's.
-	// A model can then recognise the hospital's records, and read its overall result whatever the noise.
+	// AllowRecognisableRecords also enrols a test set whose features can be told from the public sample's, so an unusual hospital can take part. The
+	// gain was not measured. It is off because a model can then recognise the hospital's records, and read its overall result whatever the noise: among
+	// five hospitals, one score gave an accuracy of 0.600 as 0.596. Set it only if that result may be known. See journal/bugs/P9-recognised-hospital.md.
 	AllowRecognisableRecords bool `toml:"allow_recognisable_records,omitempty"`
-	// AllowLookAlikeRecords also enrols a set that seems to hold patients of another, under other ids.
-	// Set it only if they really are other patients.
+	// AllowLookAlikeRecords also enrols a set that seems to hold patients of another, under other ids, and so overrules a false alarm. The gain was not
+	// measured. It is off because many exports number their rows afresh, and the same patients would be enrolled twice, for good. Set it only if they
+	// really are other patients. See journal/bugs/P5-same-patients-new-ids.md.
 	AllowLookAlikeRecords bool `toml:"allow_look_alike_records,omitempty"`
-	// AllowOtherSubgroups also enrols patients in a challenge with other subgroups than those whose rounded sizes the hospital
-	// has stated for them. The two statements together can, rarely, show an exact size.
+	// AllowOtherSubgroups also enrols patients in a challenge with other subgroups than those whose rounded sizes the hospital has stated for them. The
+	// gain was not measured. It is off because the two statements together can, rarely, show an exact size. Set it if the hospital accepts that, as when
+	// an organiser has withdrawn a challenge to correct its subgroups. See journal/bugs/P52-renamed-subgroups.md.
 	AllowOtherSubgroups bool `toml:"allow_other_subgroups,omitempty"`
-	// MaxEpsilon is the greatest privacy budget of a challenge that the hospital joins, at a δ of one in a million.
-	// Left out, it is any.
+	// MaxEpsilon is the greatest privacy budget of a challenge that the hospital joins, at a δ of one in a million. It keeps the hospital out of those
+	// with too little noise. The gain was not measured. Left out, it is any, since the limit is each hospital's own choice. Set it once the hospital has
+	// made that choice. No journal entry covers the default; journal/2027-01-04-noise.md explains the budget.
 	MaxEpsilon float64 `toml:"max_epsilon,omitzero"`
 }
 

@@ -28,8 +28,9 @@ type Training struct {
 	// Epsilon and Delta are the budget of these records, over all jobs together, for ever.
 	Epsilon float64 `toml:"epsilon,omitzero"`
 	Delta   float64 `toml:"delta,omitzero"`
-	// AllowExactSums also joins jobs without noise. No budget covers those: enough exact
-	// sums can give away a record.
+	// AllowExactSums also joins jobs without noise, which train better on small sets: ExactSums, in a job's file (package jobfile), has the figures. It
+	// is off because no budget covers those jobs: enough exact sums can give away a record. Set it only for records that are public or made up. See
+	// journal/2027-01-04-training.md and journal/bugs/P35-a-restore-widens-training.md.
 	AllowExactSums bool `toml:"allow_exact_sums,omitempty"`
 }
 

@@ -17,6 +17,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
+// This saves rewriting the scenarios by hand. It is off because it accepts any output, so give it only after a change that was meant, and read the
+// difference. The gain was not measured. See journal/2027-01-04-versions.md.
 var update = flag.Bool("update", false, "accept what the scenarios print")
 
 // TestScenarios plays each file in testdata/scenarios. A line that starts with "> " is a command,

@@ -148,6 +148,8 @@ func TestALaterChallengeHidesItsOwnSubgroups(t *testing.T) {
 	}
 }
 
+// Fresh seeds reach more cases. It is off so that the usual run is short and repeats. Set it after a change to cohorts or subgroups. The gain was
+// not measured. journal/bugs/S44-the-driver-expected-a-hospital-that-refused.md has a run.
 var subgroupWorlds = flag.Int("subgroup-worlds", 0, "play so many worlds with subgroups from fresh seeds")
 
 // Up to three challenges, with the same subgroups or none, share records through absences, revocations and finals.

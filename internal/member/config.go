@@ -19,20 +19,27 @@ type Config struct {
 	Trust string `toml:"trust"`
 	// Data is the folder for the ledger and the blobs.
 	Data string `toml:"data"`
-	// Archive is a folder on cheaper storage, to which the evidence of closed challenges moves. Without it all stays in Data.
+	// Archive is a folder on cheaper storage, to which the evidence of closed challenges moves. Without it all stays in Data, on the disk that consensus
+	// syncs to. The gain was not measured; by estimate, a year at a deadline's rate is 1.8 million scores, and terabytes. It is off because it needs
+	// storage that the operator has mounted and marked. Set it before closed challenges fill the data disk. See journal/2027-01-04-archive.md.
 	Archive string `toml:"archive,omitempty"`
 
-	// JoinWithGaps lets a newcomer take office without the blobs and blocks that no member gives. It is for those that are lost for good.
+	// JoinWithGaps lets a newcomer take office without the blobs and blocks that no member gives, which would otherwise stop every replacement. The gain
+	// was not measured. It is off because a replacement could then drop the only copy of something that was saved. Set it only if they are lost for
+	// good. See journal/bugs/L15-quick-replacements.md.
 	JoinWithGaps bool `toml:"join_with_gaps,omitempty"`
 
 	// APIListen and LedgerListen are where to listen, if not at the addresses on the member's card.
 	APIListen    string `toml:"api_listen,omitempty"`
 	LedgerListen string `toml:"ledger_listen,omitempty"`
 
-	// Monitor is an address at which to serve health, Prometheus metrics and Go profiles. Keep it private.
+	// Monitor is an address at which to serve health, Prometheus metrics and Go profiles. The gain was not measured. It is off because it has no
+	// authentication. Set it, to a private address, where something watches the node. See journal/2027-01-04-operators.md.
 	Monitor string `toml:"monitor,omitempty"`
 
-	// Web is where browsers reach this member's pages. Without it none are served.
+	// Web is where browsers reach this member's pages. Without it none are served. With it, a first visitor had a board of 5,000 scores in 0.31 to 0.87
+	// s, on loopback. It is off because it opens another port to anyone: a flood of pages took 0.50 to 0.58 of a core. Set it on the members that are to
+	// show the leaderboard. See journal/2027-01-04-web.md.
 	Web web.Config `toml:"web,omitempty"`
 
 	Routes link.Routes `toml:"routes,omitempty"`

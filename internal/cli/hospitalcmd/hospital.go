@@ -60,18 +60,21 @@ add a [[challenge]] table, with name and records, to that file. A running hospit
 	files := cli.NodeFlags(cmd, "hospital")
 	joins := cmd.Flags().StringArray("join", nil, "join a challenge with a .csv, .parquet or .npz test set, or a folder of images, as `CHALLENGE=FILE`; may be repeated")
 	finals := cmd.Flags().StringArray("final", nil, "enrol a test set for a challenge's final, apart from the others, as `CHALLENGE=FILE`; may be repeated")
+	// See Training in [hospital.Challenge].
 	trains := cmd.Flags().StringArray("train", nil, "enrol a training set, apart from the test set, as `CHALLENGE=FILE`; may be repeated")
 	var policy hospital.Training
 	cmd.Flags().StringSliceVar(&policy.Teams, "train-for", nil, "the `TEAMS` whose training jobs the hospital joins, or * for all")
 	cmd.Flags().Float64Var(&policy.Epsilon, "epsilon", 0, "each training set's privacy budget, over all jobs")
 	cmd.Flags().Float64Var(&policy.Delta, "delta", 0, "the delta of that budget, such as 1e-6")
 	cmd.MarkFlagsRequiredTogether("train", "train-for", "epsilon", "delta")
+	// For what the next five gain, why they are off and when to set them, see their fields in [hospital.Limits].
 	cmd.Flags().BoolVar(&cfg.AllowExactCounts, "allow-exact-counts", false, "also join challenges without noise, from whose scores a team can read patients' records")
 	cmd.Flags().BoolVar(&cfg.AllowUnprovedModels, "allow-unproved-models", false, "also join challenges that admit models with no proof of inference, which could signal past the noise what records are here")
 	cmd.Flags().BoolVar(&cfg.AllowRecognisableRecords, "allow-recognisable-records", false, "also enrol records that can be told from the public sample, so that a model could read this hospital's overall result")
 	cmd.Flags().BoolVar(&cfg.AllowLookAlikeRecords, "allow-look-alike-records", false, "also enrol a set that seems to hold patients of another under other ids")
 	cmd.Flags().Float64Var(&cfg.MaxEpsilon, "max-epsilon", 0, "join no challenge whose scores have a larger privacy budget (default: any)")
 	cmd.Flags().IntVar(&cfg.Cores, "cores", 0, "how many cores to use (default: all)")
+	// For when to use a proxy, see Proxy in [link.Routes].
 	cmd.Flags().StringVar(&cfg.Routes.Proxy, "proxy", "", cli.ProxyUsage)
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		_, trust, err := files.Read()

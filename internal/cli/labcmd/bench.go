@@ -54,6 +54,7 @@ func (a *app) benchOptions() *bench.Options {
 }
 
 func tapFlag(cmd *cobra.Command, options *bench.Options) {
+	// See Tap in [bench.Options].
 	cmd.Flags().BoolVar(&options.Tap, "tap", false, "make each member record its decrypted traffic, and search that for plaintext")
 }
 
@@ -96,6 +97,8 @@ workload to the same.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	seed := cmd.Flags().Int64("seed", 0, "the seed (default: a fresh one)")
+	// This has f of 4, 12 or 22 members attack consensus under load. The gain was not measured. It is off because it is another family, in which a seed
+	// gives another workload. Give it after a change to consensus, as make test-faults does. See journal/bugs/L37-floods-in-consensus.md.
 	derail := cmd.Flags().Bool("derail", false, "draw from the family of seeds in which members attack consensus")
 	show := cmd.Flags().Bool("show", false, "print the workload's file, and run nothing")
 	options := a.benchOptions()

@@ -33,6 +33,7 @@ func (a *app) memberInit() *cobra.Command {
 	files := cli.NodeFlags(cmd, "member")
 	cmd.Flags().Var((*cli.Address)(&cfg.APIListen), "api-listen", "the `HOST:PORT` to serve the API on (default: the card's)")
 	cmd.Flags().Var((*cli.Address)(&cfg.LedgerListen), "ledger-listen", "the `HOST:PORT` to run the ledger on (default: the card's)")
+	// For what the next two gain, why they are off and when to set them, see Web and Archive in [member.Config].
 	cmd.Flags().Var((*cli.Address)(&cfg.Web.Listen), "web-listen", "the `HOST:PORT` to serve the web pages on (default: none)")
 	archive := cmd.Flags().String("archive", "", "move the evidence of closed challenges to this `FOLDER`, on cheaper storage (default: keep it with the data)")
 	join := cmd.Flags().String("join", "", "be a newcomer, with the card in this `FILE`: the node waits until a quorum runs \"member replace\"")
@@ -84,6 +85,9 @@ func (a *app) memberMarkArchive() *cobra.Command {
 	cmd.Long = `Let a member use the storage that is now at its archive's folder. A member moves evidence only to storage that
 has this mark, since a mount point whose storage is away looks like any other folder.`
 	config := cli.ConfigFlag(cmd, "member")
+	// This lets an archive be a folder that is not a mount point. The gain was not measured. It is off because a bare mount point looks the same, and a
+	// later mount would hide the evidence that had moved there. Give it only if nothing will be mounted over the folder. See
+	// journal/bugs/L60-first-start-unmounted.md.
 	plain := cmd.Flags().Bool("plain-folder", false, "the archive is not itself a mount point, and nothing will be mounted over it")
 	cmd.RunE = func(*cobra.Command, []string) error {
 		cfg, err := member.ReadConfig(*config)

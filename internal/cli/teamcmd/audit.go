@@ -23,6 +23,7 @@ score, so it can take a long time. --timeout applies to each piece of evidence, 
 Proofs of inference can be checked only for the models that it is given.`,
 		Args: cobra.NoArgs,
 	}
+	// For when to give the model, see the same flag of "tallyboard verify".
 	models := cmd.Flags().StringArray("model", nil, "a submitted `FILE`, whose proofs of inference are then checked too; may be repeated")
 	var r *cli.Remote
 	r = a.Online(cmd, "", func(_ context.Context, c *cli.Connection, _ []string) error {

@@ -286,6 +286,9 @@ func (a *app) challengeOpen() *cobra.Command {
 that enrol later join only in groups of min_hospitals. "tallyboard challenge show" says who has enrolled.`,
 		Args: cobra.ExactArgs(1),
 	}
+	// This opens a challenge without waiting for more hospitals. The gain was not measured. It is off because opening cannot be undone, and scores may
+	// then wait for ever. Give it if enough hospitals are sure to join later, or the forecast is wrong. See journal/2027-01-04-first-use.md and
+	// journal/bugs/P2-first-cell.md.
 	early := cmd.Flags().Bool("early", false, "open it though too few hospitals have enrolled for a score, or one holds too many of the records or of a subgroup")
 	a.Online(cmd, "organiser", func(ctx context.Context, c *cli.Connection, args []string) error {
 		info, err := readChallenge(ctx, c, args[0])

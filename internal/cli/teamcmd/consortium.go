@@ -121,6 +121,8 @@ func (a *app) consortiumShow() *cobra.Command {
 	var wait bool
 	var lies uint64
 	cmd := &cobra.Command{Use: "show", Short: "Show the members, key, hospitals, challenges and recorded lies", Args: cobra.NoArgs}
+	// This returns only once the consortium has its key. It is off so that the command can show one that is still starting. Give it in a script that
+	// founds a consortium. The gain was not measured, and no journal entry covers it.
 	cmd.Flags().BoolVar(&wait, "wait", false, "wait until the members have generated their key")
 	cmd.Flags().Uint64Var(&lies, "lies", 20, "how many of the latest lies to show")
 	a.Online(cmd, "", func(ctx context.Context, c *cli.Connection, _ []string) error {

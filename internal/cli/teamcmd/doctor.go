@@ -18,6 +18,7 @@ as the user that runs it. Nothing is changed. The exit status is 1 if a check fa
 	r := new(cli.Remote)
 	cmd.Flags().StringVar(&r.TrustFile, "trust", "", cli.TrustUsage)
 	cmd.Flags().StringVar(&r.KeyFile, "key", "", "the team's or organiser's key `FILE`")
+	// For when to use a proxy, see Proxy in [link.Routes].
 	cmd.Flags().StringVar(&r.Routes.Proxy, "proxy", "", cli.ProxyUsage)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		a.Ran = true

@@ -36,6 +36,7 @@ func (a *app) profileSet() *cobra.Command {
 	cmd.Flags().String("trust", "", cli.TrustUsage)
 	cmd.Flags().String("key", "", "a team's or an organiser's key `FILE`")
 	cmd.Flags().String("challenge", "", "the challenge's `NAME`")
+	// For when to use a proxy, see Proxy in [link.Routes].
 	cmd.Flags().String("proxy", "", cli.ProxyUsage)
 	cmd.Flags().String("timeout", "", "how long to keep trying members: a `DURATION` such as 2m")
 	return a.onProfiles(cmd, func(file *profile.File, args []string) error {

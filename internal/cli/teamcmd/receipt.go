@@ -25,6 +25,9 @@ import (
 func (a *app) receipt() *cobra.Command {
 	cmd := &cobra.Command{Use: "receipt SUBMISSION", Short: "Fetch, check and save the receipt for a score", Args: cobra.ExactArgs(1)}
 	out := cmd.Flags().StringP("out", "o", "", "the `FILE` to write (default CHALLENGE-NUMBER.receipt)")
+	// Over 988 hospitals, without proofs of inference, a short receipt was 101 kB and the full one 17.6 MB. It is off because a short one takes the
+	// hospitals' proofs on the members' word. Give it where the full one is too large to fetch or pass on. See journal/2027-01-04-width.md for the
+	// design, and journal/2027-01-04-earlier-figures.md for the figures.
 	short := cmd.Flags().Bool("short", false, "fetch the short receipt, which proves the decryption and takes the hospitals' proofs on the members' word")
 	modelFile := modelFlag(cmd)
 	a.Online(cmd, "", func(ctx context.Context, c *cli.Connection, args []string) error {
@@ -59,6 +62,7 @@ func (a *app) receipt() *cobra.Command {
 }
 
 func modelFlag(cmd *cobra.Command) *string {
+	// For when to give the model, see the same flag of "tallyboard verify".
 	return cmd.Flags().String("model", "", "the submitted `FILE`, with which the receipt's proofs of inference are checked too")
 }
 
@@ -159,7 +163,13 @@ func (a *app) verify() *cobra.Command {
 		},
 	}
 	cli.RequiredFlag(cmd, &trustFile, "trust", cli.TrustUsage)
+	// With this, no hospital's report is taken on the members' word. The gain was not measured. It is off because a short receipt still proves the
+	// decryption, and the output says what was not checked. Give it in a script that reads only the exit status. No journal entry covers the flag;
+	// journal/2027-01-04-width.md explains short receipts.
 	cmd.Flags().BoolVar(&full, "full", false, "refuse a short receipt")
+	// With the model, the proofs of inference are checked too, and that step no longer rests on the quorum. It is off because a receipt is public, and
+	// so does not hold the model. Give it whenever you have the file. Over 988 hospitals, a linear model's receipt took 2.0 s on four cores with it, and
+	// 1.3 s without. See journal/2027-01-04-proved-scores.md, and journal/2027-01-04-earlier-figures.md for the figures.
 	cmd.Flags().StringVar(&modelFile, "model", "", "also check that this `FILE` is the one that was submitted, and with it the proofs of inference")
 	return cmd
 }

@@ -31,6 +31,9 @@ A model whose published score would be far from its exact one is not sent, and n
 	cli.RequiredFlag(cmd, &challenge, "challenge", "the challenge's `NAME`")
 	cmd.Flags().StringVar(&title, "title", "", "a few words for the leaderboard")
 	options := binFlags(cmd)
+	// This sends a model that the trial would stop. The gain was not measured. It is off because the score can then be far off or lack figures, and
+	// still takes quota: in bins that did not fit, an AUROC of 0.85 was once given as 0.5000. Give it if the trial is wrong, or those figures do not
+	// matter. See journal/bugs/W5-guessed-bins.md.
 	cmd.Flags().BoolVar(&options.force, "force", false, "send the model even if its score would be far off, or if it has no bins and so gets no figure that needs them")
 	wait := waitFlags(cmd)
 	var remote *cli.Remote
@@ -95,6 +98,8 @@ type waiting struct {
 
 func waitFlags(cmd *cobra.Command) *waiting {
 	w := new(waiting)
+	// This gets the score and checks its receipt in the same command. It is off because the wait has no limit. Give it when the next step needs the
+	// score. The gain was not measured, and no journal entry covers it.
 	cmd.Flags().BoolVar(&w.on, "wait", false, "wait for the score, however long it takes, then check and save its receipt")
 	cmd.Flags().StringVar(&w.receipt, "receipt", "", "with --wait, the `FILE` for the receipt (default CHALLENGE-NUMBER.receipt)")
 	cmd.PreRunE = func(*cobra.Command, []string) error {

@@ -31,6 +31,8 @@ nothing new, and carries on following it.`,
 		Args: cobra.ExactArgs(1),
 	}
 	files := trainedFlags(cmd)
+	// This frees the terminal while the job runs. It is off because the command then neither checks the receipt nor saves the model. Give it for a long
+	// job, and run "tallyboard train wait" later. The gain was not measured, and no journal entry covers it.
 	detach := cmd.Flags().Bool("no-wait", false, "return once the job has started")
 	a.Online(cmd, "team", func(ctx context.Context, c *cli.Connection, args []string) error {
 		plan, err := readJob(ctx, c, args[0])

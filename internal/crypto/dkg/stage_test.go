@@ -11,6 +11,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 )
 
+// This saves rewriting the scenarios by hand. It is off because it accepts any output, so give it only after a change that was meant, and read the
+// difference. No gain was measured, and no journal entry covers it.
 var update = flag.Bool("update", false, "rewrite the scenarios' expected output")
 
 // A stage plays every member of a ceremony, the liars too.

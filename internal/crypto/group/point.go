@@ -6,6 +6,12 @@
 //
 // Everything runs in time independent of scalars and counts, except decoding
 // and the functions named VarTime, which are for public values only.
+//
+// The build tag purego leaves the assembly out of this and the other packages
+// of arithmetic. It is off because checking a report in a batch then took 7.3 ms
+// on one busy core, against 0.98 ms with IFMA. Set it to test the code that other
+// processors run, as make test does; that gain was not measured. See
+// journal/2027-01-04-protocol-review.md.
 package group
 
 import (

@@ -60,6 +60,8 @@ func differentBounds(n int) []uint64 {
 	return bounds
 }
 
+// This covers shapes with over 200 bounds, and is off because they are slow. Run make test-proofs after a change to the proof or its layout. No gain
+// was measured, and no journal entry covers it.
 var large = flag.Bool("large", false, "also prove and verify the largest shapes")
 
 func TestShapes(t *testing.T) {

@@ -12,6 +12,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 )
 
+// This saves writing vectors by hand. It is off because they are frozen, so give it only to add cases, or for a new version of the protocol. No gain
+// was measured, and no journal entry covers it.
 var update = flag.Bool("update", false, "rewrite testdata/vectors.json")
 
 const vectorPath = "testdata/vectors.json"

@@ -15,6 +15,7 @@ import (
 // Remake asks a test to make its vectors anew. They are frozen so that stored
 // proofs keep verifying: remake them only to add cases, or with a new version
 // of the protocol.
+// The gain was not measured, and no journal entry covers it.
 var Remake = flag.Bool("remake", false, "make the test vectors anew")
 
 // Hex is bytes that JSON holds in hexadecimal.

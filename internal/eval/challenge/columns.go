@@ -17,6 +17,7 @@ import (
 
 // Column is a feature's entry in the data dictionary.
 type Column struct {
+	// Missing overrules the one in [File], which says when to set it.
 	Missing     *bool    `toml:"missing" json:"missing"`
 	Categories  []string `toml:"categories,omitempty" json:"categories,omitempty"`
 	Unit        string   `toml:"unit,omitempty" json:"unit,omitempty"`

@@ -55,11 +55,16 @@ type File struct {
 
 	// Columns are the data dictionary, by feature. Missing is the default for each feature that gives no subgroups.
 	Columns map[string]*Column `toml:"columns,omitempty" json:"columns,omitempty"`
-	Missing bool               `toml:"missing,omitempty" json:"-"`
+	// With Missing, hospitals need not fill gaps in: 37% of SUPPORT's patients have no albumin. The gain in accuracy was not measured. It is off because
+	// models must then take a NaN, which only listed operators can with a proof, and joint training is refused. Set it if the records have gaps. See
+	// journal/2027-01-04-tables.md.
+	Missing bool `toml:"missing,omitempty" json:"-"`
 
 	// Noise has no default.
 	Noise *Noise `toml:"noise" json:"noise"`
-	// SameRecordsAs names the first challenge on these records, if this is a later one.
+	// SameRecordsAs names the first challenge on these records, if this is a later one. Without it, hospitals refuse to enrol the same patients again.
+	// The gain was not measured. It is off because both must share one budget and one history of cohorts. Set it to study them for another target, if
+	// the first has exact counts or left a share of its budget. See journal/2027-01-04-same-records.md.
 	SameRecordsAs string `toml:"same_records_as,omitempty" json:"same_records_as,omitempty"`
 
 	Opens         *Time  `toml:"opens" json:"opens"`
@@ -71,22 +76,37 @@ type File struct {
 	Sample       string        `toml:"sample,omitempty" json:"-"`
 	SampleHashes *SampleHashes `toml:"sample_hashes" json:"sample"`
 
+	// Subgroups get every metric too, which shows a model that is poor for some patients. The gain was not measured. They are off because each adds to
+	// every report, 132 ciphertexts with 64 bins, and a hospital that lacks one cannot enrol. Set them if results must be known by sex, age or the like.
+	// See journal/2027-01-04-subgroups.md.
 	Subgroups          []Grouping `toml:"subgroups,omitempty" json:"subgroups,omitempty"`
 	MinSubgroupRecords uint32     `toml:"min_subgroup_records,omitzero" json:"min_subgroup_records,omitempty"`
 
 	MinHospitals uint32 `toml:"min_hospitals,omitzero" json:"min_hospitals"`
 	// Lanes can be set to zero.
-	Lanes     *uint32 `toml:"lanes" json:"lanes"`
-	PerRecord bool    `toml:"per_record,omitempty" json:"per_record"`
+	Lanes *uint32 `toml:"lanes" json:"lanes"`
+	// PerRecord gives each record a lane, which binds a hospital to each result for an audit. It is off because a report then grows with the test set,
+	// and t members together could decrypt each record's result. Set it only for small test sets. The gain was not measured, and no journal entry covers
+	// it.
+	PerRecord bool `toml:"per_record,omitempty" json:"per_record"`
 
 	Silence       string `toml:"silence,omitempty" json:"silence"`
 	Stall         string `toml:"stall,omitempty" json:"stall"`
 	MaxModelBytes uint32 `toml:"max_model_bytes,omitzero" json:"max_model_bytes"`
 	MaxModelCost  uint64 `toml:"max_model_cost,omitzero" json:"max_model_cost"`
 
-	Inference    string            `toml:"inference,omitempty" json:"inference"`
-	MaxProofCost uint32            `toml:"max_proof_cost,omitzero" json:"max_proof_cost,omitempty"`
-	ProofSample  *ProofSample      `toml:"proof_sample" json:"proof_sample,omitempty"`
+	// Inference is by default required for tables. "provable" and "off" also admit models that cannot be proved. The gain was not measured. They are not
+	// the default because a hospital can misreport such a model: one with 23% of the records turned 80% into 84.6%. Choose them if such models must
+	// compete, and hospitals will allow that. See journal/bugs/W6-unproved-scores-win.md.
+	Inference    string `toml:"inference,omitempty" json:"inference"`
+	MaxProofCost uint32 `toml:"max_proof_cost,omitzero" json:"max_proof_cost,omitempty"`
+	// A ProofSample of "all" leaves no record unproved, where a stride of 256 lets 3,720 of 2 million be misreported. It is not the default because it
+	// is slow: for 50 trees on 50,000 records, one busy core took 5.8 to 9.2 s, against 0.11 to 0.15 s at a stride of 250. Choose it for small test
+	// sets, or where scores are few. See journal/2027-01-04-spot-check.md.
+	ProofSample *ProofSample `toml:"proof_sample" json:"proof_sample,omitempty"`
+	// RareClasses get half of the spot check, since a few false results move their figures far. The gain was not measured. There are none by default,
+	// because a hospital with more than RareShare of them cannot enrol. Name one when "tallyboard challenge check" warns of it. No journal entry covers
+	// the choice; journal/2027-01-04-spot-check-review.md has attacks on it.
 	RareClasses  []string          `toml:"rare_classes,omitempty" json:"rare_classes,omitempty"`
 	RareShare    float64           `toml:"rare_share,omitzero" json:"rare_share,omitempty"`
 	DefaultScale *Scale            `toml:"default_scale" json:"-"`

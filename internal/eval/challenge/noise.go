@@ -36,6 +36,9 @@ var errNoChoice = errors.New(`say whether scores have noise, since that is a tra
 
 // Noise is a challenge file's choice between noise and exact counts: a table, or the word "off".
 type Noise struct {
+	// Off publishes exact counts. That saves the error from noise, which was 0.0016 to 0.0019 in AUROC on 2 million records with 20% positives and a
+	// public sample, and is greater on fewer. But a team can then read patients' outcomes and whole records. Neither choice suits all, so a file must
+	// make one. Turn noise off only for records that are public or made up. See journal/2027-01-04-noise.md.
 	Off bool `json:"-"`
 
 	Epsilon       float64 `json:"epsilon"`
@@ -44,6 +47,8 @@ type Noise struct {
 	ScoresPerTeam uint32  `json:"scores_per_team"`
 	// Where challenges have the same records, epsilon is for them all. The first says what share
 	// of that budget it Leaves, and each later one what share it Takes.
+	// By default it leaves nothing, since a smaller share means more noise. Set Leaves if a later challenge may need these patients, as it cannot be set
+	// afterwards. The gain was not measured. See journal/2027-01-04-same-records.md.
 	Leaves float64 `json:"leaves,omitempty"`
 	Takes  float64 `json:"takes,omitempty"`
 }

@@ -32,7 +32,9 @@ type Target struct {
 	Unit  string `toml:"unit,omitempty" json:"unit,omitempty"`
 	// Resolution can be set to zero. By default it is found in the sample.
 	Resolution *float32 `toml:"resolution" json:"resolution,omitempty"`
-	// Heaped is also set if counts are exact, and the sample shows that.
+	// Heaped makes figures allow for truths that are heaped on round values or on visits. It is also set if counts are exact, and the sample shows that.
+	// The gain of this setting alone was not measured. It is otherwise off because more figures are then left out. Set it if the truths are heaped, and
+	// no sample shows it. See journal/bugs/W173-an-error-on-few-records.md and journal/bugs/W252-only-some-times-are-of-visits.md.
 	Heaped bool `toml:"heaped,omitempty" json:"heaped,omitempty"`
 	// Grid is by default chosen to suit the sample, with up to so many Steps from Min to Max.
 	Grid  []float32 `toml:"grid,omitempty" json:"grid,omitempty"`

@@ -53,9 +53,12 @@ type File struct {
 	Model     string `toml:"model"`
 	Hidden    uint32 `toml:"hidden,omitzero"`
 
-	Epsilon   float64 `toml:"epsilon,omitzero"`
-	Delta     float64 `toml:"delta,omitzero"`
-	ExactSums bool    `toml:"exact_sums,omitempty"`
+	Epsilon float64 `toml:"epsilon,omitzero"`
+	Delta   float64 `toml:"delta,omitzero"`
+	// ExactSums trains without noise. A softmax on 1,131 digits then had an accuracy of 96.3%, against 83.4% at ε = 8; on 37,800 made-up records it
+	// gained nothing over that (docs/reference/training.md). It is off because exact sums can give away a record, so hospitals join only if they allow
+	// them. Set it for small sets that are public or made up. See journal/2027-01-04-training.md.
+	ExactSums bool `toml:"exact_sums,omitempty"`
 
 	Rounds       uint32   `toml:"rounds,omitzero"`
 	LearningRate float64  `toml:"learning_rate,omitzero"`

@@ -24,7 +24,8 @@ import (
 //go:embed testdata/entries.py
 var entriesScript []byte
 
-// entriesFile has what testdata/entries.py printed, in place of running its short form.
+// entriesFile has what testdata/entries.py printed, in place of running its short form. All the entries need PyTorch and CatBoost, so run make
+// provable after a change to integer models. The gain was not measured. See journal/2027-01-04-one-integer-model.md.
 var entriesFile = os.Getenv("ENTRIES")
 
 const deepEntry = "rotterdam-size/PyTorch, 16 layers with batch normalisation"

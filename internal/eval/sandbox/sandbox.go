@@ -33,6 +33,7 @@ type Options struct {
 	// AllowUnconfined runs models even where [Probe] finds no sandbox, so that
 	// only admission stands between a model and the machine. Where there is a
 	// sandbox it changes nothing.
+	// For when to set it, see RunModelsWithoutASandbox in package hospital.
 	AllowUnconfined bool
 	// Warm is how many children wait, ready for a model. The default is 1.
 	Warm int

@@ -23,6 +23,8 @@ var (
 	graphs    = flag.Int("graphs", 1500, "how many random graphs to search for records that affect one another")
 	firstSeed = flag.Int("first-graph", 0, "the seed of the first of those")
 	mostRatio = flag.Float64("most-ratio", 3, "how many times its cost a graph may take")
+	// This finds operators that cost too little. It goes by the clock, so it is off: run make test-timed after a change to the costs. The gain was not
+	// measured. See journal/bugs/P11-costs-without-the-optimiser.md.
 	timeCosts = flag.Bool("costs", false, "also time random graphs against their costs")
 )
 

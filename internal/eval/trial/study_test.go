@@ -28,7 +28,9 @@ var studyScript []byte
 
 var (
 	study = flag.String("study", "1 100000 0.5 0.005", "a seed, the number of test records, and the prevalences or the names of real tables")
-	wide  = flag.Bool("wide", false, "also report on bins that do not follow the model")
+	// This shows how far other bins miss: 64 equal ones did by up to 0.48 in AUROC. It is off because it only reports. Give it after a change to how
+	// bins are chosen. See journal/2027-01-04-bins.md.
+	wide = flag.Bool("wide", false, "also report on bins that do not follow the model")
 )
 
 // The figures that need bins, and how near to scikit-learn's each must be.

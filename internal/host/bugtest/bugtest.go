@@ -22,6 +22,8 @@ import (
 )
 
 const (
+	// With modeVariable set to "fail", an open bug's test fails like any other. The gain was not measured. It is off so that CI passes while bugs are
+	// open. Set it to see such a bug, or to try a fix. See journal/2027-01-05-pass-1.md.
 	modeVariable = "KNOWN_BUGS"
 	// logVariable names a file that gets a line for each marked test, since go test prints nothing of a test that passes.
 	logVariable = "KNOWN_BUGS_LOG"

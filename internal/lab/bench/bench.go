@@ -50,7 +50,8 @@ type Options struct {
 	Progress io.Writer
 	// NotBefore is the earliest time at which the clock may start.
 	NotBefore time.Time
-	// Tap makes members record their traffic, for the checker to search.
+	// Tap makes members record their traffic, for the checker to search for plaintext. It is off because every message is then written to disk, which
+	// would count in a benchmark's times. Set it after a change to what nodes send. The gain was not measured, and no journal entry covers it.
 	Tap bool
 }
 

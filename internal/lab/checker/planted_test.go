@@ -15,6 +15,8 @@ import (
 	"github.com/BurntSushi/toml"
 )
 
+// This shows that the checker can fail, and once found a check that had gone blind. It is off because each bug takes a build and a run. Run make
+// test-planted after a change to the checker. See journal/2027-01-04-closing-check.md.
 var planted = flag.Bool("planted", false, "build the product with each bug in testdata, and run it")
 
 type bug struct {

@@ -25,6 +25,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
+// This shows what grows with the ledger's age. It is off because it is a benchmark, whose 100,000 scores take 52 to 77 s to make. Run make bench-age
+// after a change to starts or restores. See journal/2027-01-04-archive.md.
 var agedScores = flag.Int("aged-scores", 0, "time a member's start and its recovery on a ledger with this many scores")
 
 const (

@@ -28,7 +28,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
 )
 
-// A busy machine can double a wait with no help from an attack, so the usual run does not judge that.
+// A busy machine can double a wait with no help from an attack, so the usual run does not judge that. Run make test-attacks on an idle one after a
+// change to a member's limits. The gain was not measured. See journal/2027-01-04-crowds.md.
 var timedScores = flag.Int("timed-scores", 0, "time so many scores before and during each attack, and fail if the median doubles")
 
 const (

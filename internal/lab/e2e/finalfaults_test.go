@@ -27,6 +27,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
+// This covers a close and a final under faults, which no workload has. It is off because it is a long run: run make test-final after a change to
+// either. The gain was not measured. See journal/2027-01-04-history-checker.md.
 var finalSeed = flag.Uint64("final-seed", 0, "also run a final under load, with faults drawn from this seed")
 
 const (

@@ -22,6 +22,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
+// The golden ledger holds later code to the old rules, so remaking it is off. Run make golden once for each new version of the rules. The gain was
+// not measured. See journal/2027-01-04-versions.md.
 var makeGolden = flag.Bool("golden", false, "make the evidence that package golden keeps for a new version of the rules")
 
 const goldenTargets = `targets = [

@@ -31,6 +31,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
+// This checks memory and waits with the largest inputs. It is off because it needs an idle machine: run make test-large after a change to how they
+// are handled. The gain was not measured. See journal/2027-01-04-large-inputs.md.
 var heavyImages = flag.Int("heavy-images", 0, "run the tests of large inputs and models, with so many images at one hospital")
 
 func skipUnlessHeavy(t *testing.T) {

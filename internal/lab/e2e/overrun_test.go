@@ -21,6 +21,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
+// These find leaks and delays by the clock, so they are off. Run make test-timed after a change to how hospitals run models. The gain was not
+// measured. See journal/2027-01-04-running-time.md and journal/2027-01-04-overruns.md.
 var timed = flag.Bool("timed", false, "also run the attacks that measure time, which need a core for each hospital")
 
 const victims = 5 // hospitals

@@ -13,6 +13,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/member/statedb"
 )
 
+// This covers restarts after pruning. It is off because it took 402 s on a shared machine. Run make test-pruning after a change to how blocks are
+// kept. The gain was not measured. See journal/2027-01-04-bugs.md.
 var pruning = flag.Bool("pruning", false, "also run the test that needs thousands of blocks")
 
 func TestMembersRestartAndRestoreAfterConsensusHasPruned(t *testing.T) {

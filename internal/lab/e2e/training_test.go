@@ -26,6 +26,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/verify/jobreceipt"
 )
 
+// This covers a larger job on real nodes, and is off because it is slow. Run make test-training after a change to training. No gain was measured,
+// and no journal entry covers it.
 var long = flag.Bool("long", false, "also train on the digits")
 
 // trial is a consortium whose ten hospitals hold one of scikit-learn's data sets.

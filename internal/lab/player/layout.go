@@ -30,7 +30,7 @@ type Layout struct {
 	Machines []Machine `json:"machines"`
 	// Listen is the interface on which everything listens.
 	Listen string `json:"listen"`
-	// Tap makes members record their traffic.
+	// Tap makes members record their traffic. For when to set it, see the Options of package bench.
 	Tap bool `json:"tap,omitempty"`
 }
 

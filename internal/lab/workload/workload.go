@@ -49,16 +49,21 @@ type Teams struct {
 
 // A Challenge is one task that models are scored on.
 type Challenge struct {
-	Name           string  `json:"name"`
-	Share          float64 `json:"share"` // of the arrivals, in proportion to the other challenges' shares
-	Classes        int     `json:"classes"`
-	Features       int     `json:"features"`
-	Ciphertexts    int     `json:"ciphertexts"` // in one report
-	LabelSkew      float64 `json:"label_skew"`
-	MinHospitals   int     `json:"min_hospitals"`
-	ProveInference bool    `json:"prove_inference,omitempty"`
-	Sample         int     `json:"sample,omitempty"` // on about how many records of a score inference is proved; 0 for all
-	Noise          bool    `json:"noise,omitempty"`
+	Name         string  `json:"name"`
+	Share        float64 `json:"share"` // of the arrivals, in proportion to the other challenges' shares
+	Classes      int     `json:"classes"`
+	Features     int     `json:"features"`
+	Ciphertexts  int     `json:"ciphertexts"` // in one report
+	LabelSkew    float64 `json:"label_skew"`
+	MinHospitals int     `json:"min_hospitals"`
+	// ProveInference makes the run cover proofs of inference. It is off so that a workload pays only for what it names: over 988 hospitals, a linear
+	// model's score took 15.8 s with them, and 10.1 s without. Set it to measure what a real challenge does by default. See
+	// journal/2027-01-04-proved-by-default.md, and journal/2027-01-04-earlier-figures.md for the figures.
+	ProveInference bool `json:"prove_inference,omitempty"`
+	Sample         int  `json:"sample,omitempty"` // on about how many records of a score inference is proved; 0 for all
+	// Noise makes the run cover noise, and is off for the same reason. When it was built, it added about 0.02 s to the median wait of desk.json, on 32
+	// idle cores. Set it to measure a challenge on real patients. See journal/2027-01-04-noise.md.
+	Noise bool `json:"noise,omitempty"`
 	// ClassBins gives each of over two classes a table of its own, of its risk against the rest, with so many bins.
 	ClassBins int `json:"class_bins,omitempty"`
 	// SameRecordsAs names an earlier challenge, whose records this one uses.

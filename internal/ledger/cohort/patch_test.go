@@ -12,6 +12,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/lab/checker/dominance"
 )
 
+// This adds panels of over 40 hospitals, which are off because they are slow. Set it after a change to patches or to the audit's search. The gain
+// was not measured. See journal/2027-01-04-cohort-rule.md.
 var patchRuns = flag.Int("patch-runs", 0, "histories to make for each shape of panel; 0 makes one, for the quick shapes")
 
 // outages returns what comes of many outages, each of two seals.

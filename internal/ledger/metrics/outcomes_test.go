@@ -18,6 +18,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
+// This checks figures on real tables, and is off because Python must first fit the models. Run make test-outcomes after a change to the metrics of
+// times or numbers. The gain was not measured. See journal/2027-01-04-outcomes.md.
 var realCases = flag.String("real", "", "a `FILE` that testdata/outcome_cases.py wrote of real tables")
 
 // An outcomeCase is records and a reference library's figures. Events is nil for a number.

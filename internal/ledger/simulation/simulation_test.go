@@ -14,7 +14,9 @@ import (
 )
 
 var (
-	oneSeed   = flag.Uint64("seed", 0, "play only this schedule")
+	oneSeed = flag.Uint64("seed", 0, "play only this schedule")
+	// Fresh seeds reach rare cases: one of 10,000 showed a bug (journal/2027-01-04-bugs.md). It is off so that the usual run is short and repeats. Run
+	// make test-simulation after a change to the rules.
 	schedules = flag.Int("schedules", 0, "play this many schedules from fresh seeds, in place of the usual ones")
 )
 

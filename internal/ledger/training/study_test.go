@@ -13,6 +13,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
+// This measures accuracy, and is off because it is slow. Run make test-training after a change to the step or the noise. The gain was not measured.
+// See journal/2027-01-04-training.md.
 var study = flag.Bool("study", false, "print the tables of docs/reference/training.md")
 
 func planFor(t *testing.T, d *trainingtest.Data, f *jobfile.File) *training.Plan {

@@ -18,6 +18,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
+// This times a full board: 5,000 rows in one table took 4.2 to 4.7 s. It is off because it goes by the clock. Run make bench-board after a change to
+// the board. See journal/2027-01-04-web.md.
 var scores = flag.Int("scores", 0, "time a board of this many scores, a multiple of 20, in a browser")
 
 const (

@@ -17,8 +17,9 @@ import (
 type Config struct {
 	// Listen is HOST:PORT. Without it no pages are served.
 	Listen string `toml:"listen"`
-	// Certificate and Key are PEM files, which may be renewed in place. Without them the site
-	// speaks plain HTTP, which is for one machine, or for a proxy in front that adds TLS.
+	// Certificate and Key are PEM files, which may be renewed in place. Without them the site speaks plain HTTP, which is for one machine, or for a
+	// proxy in front that adds TLS. They have no default, since an authority must issue them. Set them for any other site. The gain was not measured,
+	// and no journal entry covers it.
 	Certificate string `toml:"certificate,omitempty"`
 	Key         string `toml:"key,omitempty"`
 }

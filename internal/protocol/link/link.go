@@ -49,8 +49,9 @@ const (
 
 // Routes says how to reach members, where that differs from their cards.
 type Routes struct {
-	// Proxy is the URL of an HTTP or SOCKS5 proxy, for sites that allow no direct connections.
-	// The link stays encrypted from end to end.
+	// Proxy is the URL of an HTTP or SOCKS5 proxy. The link stays encrypted from end to end. The gain was not measured. It is off because a proxy hides
+	// a cut link from the kernel, so links must be pinged more often. Set it at sites that allow no direct connections. See journal/2027-01-04-width.md,
+	// on pings.
 	Proxy string `toml:"proxy,omitempty"`
 	// API replaces members' API addresses, by name.
 	API map[string]string `toml:"api,omitempty"`

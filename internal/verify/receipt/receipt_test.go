@@ -18,6 +18,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/verify/receipt"
 )
 
+// This finds any byte that the verifier ignores, and is off because it is slow. Run make test-simulation after a change to receipts. The gain was
+// not measured. journal/2027-01-05-rules-again.md has a run.
 var everyByte = flag.Bool("every-byte", false, "change each byte of reports and shares too, not only a sample")
 
 type consortium = *ledgertest.Consortium

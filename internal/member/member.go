@@ -158,6 +158,10 @@ func (m *member) run(trust *identity.Trust) error {
 		return err
 	}
 	defer m.blobs.Close()
+	m.health.AskWhole(func(ctx context.Context) error {
+		m.blobs.CheckArchive(ctx) // an operator may ask just after changing the storage
+		return m.replication.check(ctx)
+	})
 	if err := m.connectParts(); err != nil {
 		return err
 	}

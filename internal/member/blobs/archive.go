@@ -6,11 +6,10 @@ import (
 	"fmt"
 	"maps"
 	"net/url"
-	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 )
@@ -25,6 +24,10 @@ const (
 	volumeTallies = 256
 	// archiveEvery is the pause between two searches for evidence to move.
 	archiveEvery = 10 * time.Minute
+	// archivePatience is how long a listing of the archive may take before the storage counts as away.
+	archivePatience = 30 * time.Second
+
+	volumeSuffix = ".volume"
 )
 
 // volumeOf returns the name of the volume in which a pack belongs, or "" if it belongs in the data folder.
@@ -45,7 +48,7 @@ func (k *Keeper) volumeOf(ref Ref) (name string) {
 		}
 		challenge, err := v.Challenge(submission.Challenge)
 		if challenge.GetClosed() {
-			name = fmt.Sprintf("%s.%09d.volume", url.PathEscape(submission.Challenge), t.Number-t.Number%volumeTallies)
+			name = fmt.Sprintf("%s.%09d%s", url.PathEscape(submission.Challenge), t.Number-t.Number%volumeTallies, volumeSuffix)
 		}
 		return err
 	})
@@ -73,9 +76,12 @@ func (k *Keeper) evidenceOf(tallyID Hash) ([]Hash, error) {
 }
 
 // KeepArchive moves the evidence of closed challenges to the archive at intervals, until ctx ends.
-// It returns at once if there is no archive. A failure of the archive never stops the member.
+// Meanwhile it watches the storage, even if the settings no longer name any. A failure of the archive never stops the member.
 func (k *Keeper) KeepArchive(ctx context.Context) {
-	for ok := k.archive != nil; ok; ok = k.watchMount(ctx) {
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	watching.Go(func() { k.watchArchive(ctx) })
+	for ok := k.archive != nil; ok; ok = wait.For(ctx, archiveEvery) {
 		if err := k.moveToArchive(ctx); err != nil && ctx.Err() == nil {
 			k.Log.Warn("some evidence stays in the data folder; check that the archive is mounted, sound and has room", "error", err)
 		}
@@ -100,15 +106,10 @@ func (k *Keeper) moveToArchive(ctx context.Context) error {
 			volumes[name] = append(volumes[name], id)
 		}
 	}
-	if len(volumes) > 0 && !k.archiveIsUsed() {
-		if err := durable.WriteFile(filepath.Join(k.Dir, usedFile), nil, 0o600); err != nil {
-			return err
-		}
-	}
 	var lastErr error // one bad volume must not hold up the others
 	for _, name := range slices.Sorted(maps.Keys(volumes)) {
 		began := time.Now()
-		if err := k.archive.Move(ctx, name, k.evidence, volumes[name]); err != nil {
+		if err := k.move(ctx, name, volumes[name]); err != nil {
 			lastErr = err
 		} else {
 			k.Log.Info("moved evidence to the archive", "volume", name, "tallies", len(volumes[name]))
@@ -118,4 +119,14 @@ func (k *Keeper) moveToArchive(ctx context.Context) error {
 		}
 	}
 	return lastErr
+}
+
+// move writes one volume. It takes the inventory first, so that an earlier change to that volume does not pass for its own.
+func (k *Keeper) move(ctx context.Context, volume string, packs []Hash) error {
+	if err := k.takeInventory(); err != nil {
+		return err
+	}
+	k.watch.setWriting(volume)
+	defer k.watch.setWriting("")
+	return k.archive.Move(ctx, volume, k.evidence, packs)
 }

@@ -113,8 +113,8 @@ type Keeper struct {
 	evidence *packs.Store   // a pack for each tally
 	archive  *packs.Archive // nil if there is none
 
-	received    atomic.Int64 // bytes of blobs that peers have sent
-	archiveAway atomic.Bool  // evidence has been moved to storage that is not there now
+	received atomic.Int64 // bytes of blobs that peers have sent
+	watch    archiveWatch
 
 	dating        sync.RWMutex // read-locked to store a blob with a day, and locked to discard one
 	fetching      singleflight.Group
@@ -129,8 +129,9 @@ func Open(ctx context.Context, c Config) (*Keeper, error) {
 	k := &Keeper{Config: c, life: ctx, pulls: fair.NewTurns(pullsAtOnce), modelRoom: semaphore.NewWeighted(fetchedModelBytes)}
 	if c.Archive != "" {
 		k.archive = packs.NewArchive(c.Archive)
-		k.archive.Mounted = k.checkMounted
+		k.archive.Mounted = k.takeInventory
 	}
+	k.loadInventory()
 	var opening errgroup.Group // all at once, since each waits for the disk
 	for name, store := range map[string]**packs.Store{"models": &k.models, "evidence": &k.evidence} {
 		opening.Go(func() (err error) {

@@ -1,32 +1,24 @@
 package blobs
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/tallyboard/tallyboard/internal/host/durable"
-	"github.com/tallyboard/tallyboard/internal/host/wait"
 )
 
 // The archive's setting is often a mount point, which is there even when its storage is not, and then looks like any
 // other folder. So a member moves evidence only to storage that has its mark, and never makes that mark while it runs.
 // Its operator does, with [MarkArchive].
 
-const (
-	markSuffix = ".mounted"     // the mark lies beside this member's folder in the archive
-	usedFile   = "archive-used" // in the data folder, from just before the first move
-
-	watchMountEvery = 5 * time.Second
-)
+// markSuffix names the mark, which lies beside this member's folder in the archive.
+const markSuffix = ".mounted"
 
 var errArchiveAway = errors.New("the storage of its archive is not mounted")
 
@@ -94,21 +86,4 @@ func (k *Keeper) checkMounted() error {
 		return fmt.Errorf(`%w, or is new and needs "tallyboard member mark-archive": %w`, errArchiveAway, err)
 	}
 	return nil
-}
-
-func (k *Keeper) archiveIsUsed() bool {
-	_, err := os.Stat(filepath.Join(k.Dir, usedFile))
-	return !errors.Is(err, fs.ErrNotExist)
-}
-
-// watchMount keeps the member from counting as fully replicated while its archive is away, for one pause between moves.
-// It reports whether ctx has not ended.
-func (k *Keeper) watchMount(ctx context.Context) bool {
-	for range archiveEvery / watchMountEvery {
-		k.archiveAway.Store(k.archiveIsUsed() && k.checkMounted() != nil)
-		if !wait.For(ctx, watchMountEvery) {
-			return false
-		}
-	}
-	return true
 }

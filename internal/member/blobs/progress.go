@@ -31,6 +31,8 @@ type progress struct {
 	NextScrub  time.Time
 	// Scrubbed means that some scrub of this disk has ended.
 	Scrubbed bool
+	// Epoch is that of the archive's inventory, for which the three fields above hold.
+	Epoch string
 }
 
 func (k *Keeper) progressFile() string { return filepath.Join(k.Dir, "evidence", "progress") }

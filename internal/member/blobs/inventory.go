@@ -1,0 +1,182 @@
+package blobs
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/tallyboard/tallyboard/internal/host/durable"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
+)
+
+// A scrub speaks only of the storage that it read. That can be replaced, put back from a snapshot or emptied, and
+// the setting can change. So the data folder has an inventory of the archive's volumes. If they change, except by this
+// member's own move, the member is not fully replicated until a new scrub has ended.
+
+const (
+	inventoryFile     = "archive-used" // in the data folder
+	watchArchiveEvery = 5 * time.Second
+)
+
+var errArchiveSilent = errors.New("the storage of its archive does not answer")
+
+// An inventory is what the archive held when it was last listed. It is replaced, and never changed.
+type inventory struct {
+	Epoch   string // drawn anew at each change that the member did not make
+	Volumes map[string]volumeStamp
+}
+
+type volumeStamp struct{ Bytes, ModifiedNs int64 }
+
+// archiveWatch is what a keeper knows of its archive's storage.
+type archiveWatch struct {
+	checks  singleflight.Group
+	listing sync.Mutex // held from a listing until it is saved, so that an older one never follows a newer one
+
+	mu      sync.Mutex // never held while the storage is asked; held to give a verdict, so that no stale one comes last
+	known   inventory  // changed under both locks
+	writing string     // the volume that a move is writing
+	fault   error      // why the known volumes cannot be counted on now
+}
+
+// loadInventory takes up the saved inventory. One that cannot be read stands for a volume that no archive has.
+func (k *Keeper) loadInventory() {
+	data, err := os.ReadFile(filepath.Join(k.Dir, inventoryFile))
+	if !errors.Is(err, fs.ErrNotExist) && json.Unmarshal(data, &k.watch.known) != nil {
+		k.watch.known = inventory{Volumes: map[string]volumeStamp{"unknown": {}}}
+	}
+	if len(k.watch.known.Volumes) > 0 {
+		k.watch.fault = ErrUnread
+	}
+}
+
+// watchArchive checks the archive at intervals, until ctx ends.
+func (k *Keeper) watchArchive(ctx context.Context) {
+	for ok := true; ok; ok = wait.For(ctx, watchArchiveEvery) {
+		bounded, cancel := context.WithTimeout(ctx, archivePatience)
+		k.CheckArchive(bounded)
+		cancel()
+	}
+}
+
+// CheckArchive lists the archive now, and tells [Config.Replicated] if it has changed, is away, or has not answered when ctx ends.
+func (k *Keeper) CheckArchive(ctx context.Context) {
+	_, err := wait.Shared(ctx, &k.watch.checks, "", func() (struct{}, error) {
+		_ = k.takeInventory() // it has given its verdict
+		return struct{}{}, nil
+	})
+	if errors.Is(err, context.DeadlineExceeded) {
+		k.setArchiveFault(errArchiveSilent)
+	}
+}
+
+// takeInventory lists the archive, and returns once the data folder has that list. A move calls it before it
+// deletes a pack, so a restart finds in the inventory every volume that has the only copy of a blob.
+func (k *Keeper) takeInventory() (err error) {
+	w := &k.watch
+	w.listing.Lock()
+	defer w.listing.Unlock()
+	defer func() { k.setArchiveFault(err) }()
+	volumes, err := k.listVolumes()
+	if err != nil || maps.Equal(volumes, w.known.Volumes) {
+		return err
+	}
+	if err := k.life.Err(); err != nil {
+		return err // a later start may have the data folder by now
+	}
+	next := inventory{w.known.Epoch, volumes}
+	changed := !w.moveExplains(volumes)
+	if changed {
+		next.Epoch = rand.Text()
+		k.Log.Warn("the archive is not as this member left it, so it reads every blob again", "volumes", len(volumes), "before", len(w.known.Volumes))
+	}
+	data, err := json.Marshal(next)
+	if err != nil {
+		return err
+	}
+	if err := durable.WriteFile(filepath.Join(k.Dir, inventoryFile), data, 0o600); err != nil {
+		return err
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.known = next
+	if changed {
+		k.Replicated(ErrUnread)
+	}
+	return nil
+}
+
+// listVolumes returns the volumes on marked storage. There are none if the settings name no archive.
+func (k *Keeper) listVolumes() (map[string]volumeStamp, error) {
+	if k.archive == nil {
+		return nil, nil
+	}
+	if err := k.checkMounted(); err != nil {
+		return nil, err
+	}
+	entries, err := os.ReadDir(k.Archive)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("listing the archive: %w", err)
+	}
+	volumes := map[string]volumeStamp{}
+	for _, entry := range entries {
+		if !strings.HasSuffix(entry.Name(), volumeSuffix) {
+			continue
+		}
+		info, err := os.Stat(filepath.Join(k.Archive, entry.Name()))
+		if err == nil {
+			volumes[entry.Name()] = volumeStamp{info.Size(), info.ModTime().UnixNano()}
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return nil, fmt.Errorf("listing the archive: %w", err)
+		}
+	}
+	return volumes, k.checkMounted() // storage that went away meanwhile has not been emptied
+}
+
+// moveExplains reports whether the only change is to the volume that is being written, and that has not shrunk.
+func (w *archiveWatch) moveExplains(volumes map[string]volumeStamp) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	expected := map[string]volumeStamp{}
+	maps.Copy(expected, w.known.Volumes)
+	if now, found := volumes[w.writing]; found && now.Bytes >= expected[w.writing].Bytes {
+		expected[w.writing] = now
+	}
+	return maps.Equal(volumes, expected)
+}
+
+func (w *archiveWatch) setWriting(volume string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.writing = volume
+}
+
+func (w *archiveWatch) epoch() string {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.known.Epoch
+}
+
+// setArchiveFault ignores a fault of storage that holds no evidence.
+func (k *Keeper) setArchiveFault(err error) {
+	k.watch.mu.Lock()
+	defer k.watch.mu.Unlock()
+	if len(k.watch.known.Volumes) == 0 {
+		err = nil
+	}
+	k.watch.fault = err
+	if err != nil {
+		k.Replicated(err)
+	}
+}

@@ -134,3 +134,25 @@ func TestAnArchiveThatIsAwayOrSilentForAWhileCostsNoScrub(t *testing.T) {
 		t.Errorf("its own moves or the outage began a scrub, or its verdict is %v", err)
 	}
 }
+
+func TestARebuiltMemberNoticesThatItsArchiveIsAway(t *testing.T) {
+	for _, marked := range []bool{true, false} {
+		a := newArchiver(t)
+		if !marked {
+			lt.Must(0, os.Remove(a.Archive+markSuffix))
+		}
+		a.Dir = t.TempDir()
+		a.restart(t)
+		a.loop = a.newRepairer(a.loop.inProgress)
+		a.CheckArchive(t.Context())
+		if err := a.step(); marked && err != nil {
+			t.Errorf("with its archive there, its verdict is %v", err)
+		}
+		storage := filepath.Dir(a.Archive)
+		lt.Must(0, os.Rename(storage, storage+".away"))
+		a.CheckArchive(t.Context())
+		if a.step() == nil && !a.holdsTally(1) {
+			t.Errorf("it is whole with no evidence in reach; the storage was marked: %v", marked)
+		}
+	}
+}

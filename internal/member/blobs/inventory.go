@@ -1,6 +1,7 @@
 package blobs
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -88,9 +89,12 @@ func (k *Keeper) takeInventory() (err error) {
 	w.listing.Lock()
 	defer w.listing.Unlock()
 	defer func() { k.setArchiveFault(err) }()
+	before := k.checkMounted()
 	volumes, err := k.listVolumes()
-	if err != nil || maps.Equal(volumes, w.known.Volumes) {
-		return err
+	away := cmp.Or(before, k.checkMounted())
+	// Storage that is away has not been emptied. But reads need no mark, so a first inventory needs none either.
+	if err != nil || maps.Equal(volumes, w.known.Volumes) || (away != nil && len(w.known.Volumes) > 0) {
+		return cmp.Or(away, err)
 	}
 	if err := k.life.Err(); err != nil {
 		return err // a later start may have the data folder by now
@@ -114,16 +118,13 @@ func (k *Keeper) takeInventory() (err error) {
 	if changed {
 		k.Replicated(ErrUnread)
 	}
-	return nil
+	return away
 }
 
-// listVolumes returns the volumes on marked storage. There are none if the settings name no archive.
+// listVolumes returns the volumes that the storage shows. There are none if the settings name no archive.
 func (k *Keeper) listVolumes() (map[string]volumeStamp, error) {
 	if k.archive == nil {
 		return nil, nil
-	}
-	if err := k.checkMounted(); err != nil {
-		return nil, err
 	}
 	entries, err := os.ReadDir(k.Archive)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -141,7 +142,7 @@ func (k *Keeper) listVolumes() (map[string]volumeStamp, error) {
 			return nil, fmt.Errorf("listing the archive: %w", err)
 		}
 	}
-	return volumes, k.checkMounted() // storage that went away meanwhile has not been emptied
+	return volumes, nil
 }
 
 // moveExplains reports whether the only change is to the volume that is being written, and that has not shrunk.

@@ -82,6 +82,9 @@ func deviceOf(folder string) uint64 {
 }
 
 func (k *Keeper) checkMounted() error {
+	if k.archive == nil {
+		return nil
+	}
 	if _, err := os.Stat(k.Archive + markSuffix); err != nil {
 		return fmt.Errorf(`%w, or is new and needs "tallyboard member mark-archive": %w`, errArchiveAway, err)
 	}

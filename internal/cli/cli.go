@@ -54,7 +54,7 @@ type App struct {
 // Main runs the command on the command line, and returns the exit status.
 // Each of parts adds one party's commands.
 func Main(parts ...func(*App)) int {
-	a := &App{Stdout: plainText{os.Stdout}, Stderr: plainText{os.Stderr}}
+	a := &App{Stdout: &plainText{Writer: os.Stdout}, Stderr: &plainText{Writer: os.Stderr}}
 	a.root = a.newRoot()
 	for _, add := range parts {
 		add(a)

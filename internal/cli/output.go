@@ -4,7 +4,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
+	"sync"
 	"text/tabwriter"
 	"unicode"
 	"unicode/utf8"
@@ -35,17 +37,26 @@ func (a *App) Note(format string, args ...any) { fmt.Fprintf(a.Stderr, format+"\
 
 // plainText keeps other people's text, such as a member's error, from taking over a terminal.
 // It writes an unsafe character as \uXXXX, which inside a JSON string still means the same.
-type plainText struct{ io.Writer }
+type plainText struct {
+	io.Writer
+	mu    sync.Mutex
+	begun []byte // the first bytes of a letter, with which the last write ended; mu guards it
+}
 
-func (p plainText) Write(text []byte) (int, error) {
-	safe := make([]byte, 0, len(text))
-	for _, r := range string(text) {
+func (p *plainText) Write(text []byte) (int, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	safe, rest := make([]byte, 0, len(text)), slices.Concat(p.begun, text)
+	for utf8.FullRune(rest) {
+		r, size := utf8.DecodeRune(rest)
+		rest = rest[size:]
 		if r != '\n' && r != '\t' && unicode.In(r, unicode.Cc, unicode.Bidi_Control, unicode.Zl, unicode.Zp) {
 			safe = fmt.Appendf(safe, `\u%04x`, r)
 		} else {
 			safe = utf8.AppendRune(safe, r)
 		}
 	}
+	p.begun = rest
 	if _, err := p.Writer.Write(safe); err != nil {
 		return 0, err
 	}

@@ -19,6 +19,13 @@ import (
 // Only the end of the hash chain is signed, so the pages are fetched from the last to the first. Each is then
 // proved as it comes, and can come from any member. They wait in a temporary file until the first is there.
 func (c *Client) Blocks(ctx context.Context, after, upTo *wire.Checkpoint, visit func(*wire.Block) error) error {
+	return c.BlocksWithin(ctx, context.WithCancel, after, upTo, visit)
+}
+
+// BlocksWithin is [Client.Blocks] with a limit on the wait for each page, however many there are.
+func (c *Client) BlocksWithin(ctx context.Context, limit func(context.Context) (context.Context, context.CancelFunc),
+	after, upTo *wire.Checkpoint, visit func(*wire.Block) error,
+) error {
 	spool, err := os.CreateTemp("", "tallyboard-blocks-")
 	if err != nil {
 		return err
@@ -31,7 +38,9 @@ func (c *Client) Blocks(ctx context.Context, after, upTo *wire.Checkpoint, visit
 		end   int64
 	)
 	for last := markOf(upTo).Seen; last.Height > after.Height; {
-		page, err := c.pageOfBlocks(ctx, after, last)
+		asking, cancel := limit(ctx)
+		page, err := c.pageOfBlocks(asking, after, last)
+		cancel()
 		if err != nil {
 			return fmt.Errorf("fetching the ledger's blocks: %w", err)
 		}

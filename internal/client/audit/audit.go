@@ -45,14 +45,16 @@ type Config struct {
 	Trust  *identity.Trust
 	Client *client.Client
 	// Patience is how long to keep trying members for any one answer or piece of evidence.
-	// Evidence that nobody gives in that time is a finding. With 0 there is no limit.
+	// Evidence that nobody gives in that time is a finding, if the members are in reach. With 0 there is no limit.
 	Patience time.Duration
 }
 
 // Run audits the ledger as it is now. An error means that the audit could not be finished,
 // and says nothing about the record.
 func Run(ctx context.Context, config Config) (*Report, error) {
-	a := &auditor{Config: config, store: new(merkle.Memory), record: NewRecord()}
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	a := &auditor{Config: config, store: new(merkle.Memory), record: NewRecord(), giveUp: giveUp}
 	asking, cancel := a.limit(ctx)
 	defer cancel()
 	current, err := a.Client.Consortium(asking)
@@ -84,6 +86,7 @@ type auditor struct {
 	store  *merkle.Memory
 	at     *wire.Checkpoint
 	record *Record
+	giveUp context.CancelCauseFunc // ends the audit with an error, and no verdict
 }
 
 func (a *auditor) limit(ctx context.Context) (context.Context, context.CancelFunc) {
@@ -108,7 +111,7 @@ func (a *auditor) replay(ctx context.Context, signed *wire.Checkpoint) (Check, e
 		return Check{}, err
 	}
 	entries := 0
-	err := a.Client.Blocks(ctx, a.at, signed, func(block *wire.Block) error {
+	err := a.Client.BlocksWithin(ctx, a.limit, a.at, signed, func(block *wire.Block) error {
 		entries += len(block.Entries)
 		if ctx.Err() != nil {
 			return context.Cause(ctx)

@@ -2,6 +2,7 @@ package audit_test
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"net/http"
@@ -62,8 +63,23 @@ func (m member) GetEvidence(_ context.Context, request *wire.EvidenceRequest) (*
 }
 
 func (m member) audit(t *testing.T, patience time.Duration) *audit.Report {
+	report, err := m.auditThrough(t.Context(), patience, func(string) bool { return true })
+	if err != nil {
+		t.Fatal(err)
+	}
+	return report
+}
+
+// auditThrough audits over a link that carries only the calls which it is told to.
+func (m member) auditThrough(ctx context.Context, patience time.Duration, carries func(call string) bool) (*audit.Report, error) {
 	mux := http.NewServeMux()
-	mux.Handle(wireconnect.NewPublicServiceHandler(m))
+	service, handler := wireconnect.NewPublicServiceHandler(m)
+	mux.HandleFunc(service, func(w http.ResponseWriter, r *http.Request) {
+		if !carries(strings.TrimPrefix(r.URL.Path, service)) {
+			panic(http.ErrAbortHandler)
+		}
+		handler.ServeHTTP(w, r)
+	})
 	routes := link.Routes{API: map[string]string{}}
 	for _, id := range m.c.Everyone() {
 		listener := ledgertest.Must(net.Listen("tcp", "127.0.0.1:0"))
@@ -74,11 +90,7 @@ func (m member) audit(t *testing.T, patience time.Duration) *audit.Report {
 	}
 	outsider := ledgertest.Must(client.New(m.c.Trust, nil, routes))
 	defer outsider.Close()
-	report, err := audit.Run(t.Context(), audit.Config{Trust: m.c.Trust, Client: outsider, Patience: patience})
-	if err != nil {
-		t.Fatal(err)
-	}
-	return report
+	return audit.Run(ctx, audit.Config{Trust: m.c.Trust, Client: outsider, Patience: patience})
 }
 
 func failed(checks []audit.Check) (names []string, findings string) {
@@ -167,6 +179,28 @@ func TestRun(t *testing.T) {
 			}
 			if m.falsePages.Load() >= 0 {
 				t.Error("no member was asked for blocks after the false ones")
+			}
+		})
+	}
+}
+
+// W512 and S200: an auditor whose own link drops must end, and has found nothing against the members.
+func TestAnAuditThatIsCutOffGivesNoVerdict(t *testing.T) {
+	c := ledgertest.New(4)
+	c.Launch(c.Spec("sepsis"), []uint64{10, 20, 30, 40, 50}, "ada")
+	c.Score("ada", "sepsis", "first")
+	for _, from := range []string{"GetBlocks", "GetReceipt"} {
+		t.Run(from, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute) // against a hang
+			defer cancel()
+			var isCut atomic.Bool
+			m := member{c: c, receipts: c, falsePages: new(atomic.Int32)}
+			report, err := m.auditThrough(ctx, 3*time.Second, func(call string) bool {
+				isCut.CompareAndSwap(false, call == from)
+				return !isCut.Load()
+			})
+			if !errors.Is(err, client.ErrNoAnswer) || ctx.Err() != nil {
+				t.Errorf("got the report %+v and the error %v; want an end for want of an answer", report, err)
 			}
 		})
 	}

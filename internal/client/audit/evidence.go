@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -29,9 +30,7 @@ func (a *auditor) each(ctx context.Context, c *Check, n int, check func(ctx cont
 	group.SetLimit(min(runtime.GOMAXPROCS(0), maxFetches))
 	for i := 0; i < n && ctx.Err() == nil; i++ {
 		group.Go(func() error {
-			ctx, cancel := a.limit(ctx)
-			defer cancel()
-			errs[i] = check(ctx, i)
+			errs[i] = a.insist(ctx, func(ctx context.Context) error { return check(ctx, i) })
 			return nil
 		})
 	}
@@ -41,6 +40,27 @@ func (a *auditor) each(ctx context.Context, c *Check, n int, check func(ctx cont
 			c.find("%v", err)
 		}
 	}
+}
+
+// insist runs one check of evidence. An auditor that is cut off knows nothing against the members, so silence counts only
+// if they answer other calls both before and after a second try. If they do not, the audit is given up.
+func (a *auditor) insist(ctx context.Context, check func(context.Context) error) (err error) {
+	patiently := func(call func(context.Context) error) error {
+		ctx, cancel := a.limit(ctx)
+		defer cancel()
+		return call(ctx)
+	}
+	for range 2 {
+		err = patiently(check)
+		if !errors.Is(err, client.ErrNoAnswer) {
+			break
+		}
+		if cutOff := patiently(a.Client.CatchUp); cutOff != nil {
+			a.giveUp(cutOff)
+			break
+		}
+	}
+	return err
 }
 
 func (a *auditor) scores(ctx context.Context) Check {

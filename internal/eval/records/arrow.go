@@ -3,6 +3,8 @@ package records
 import (
 	"encoding/base64"
 	"encoding/binary"
+	"encoding/json"
+	"strings"
 
 	"github.com/parquet-go/parquet-go"
 )
@@ -39,6 +41,27 @@ func durations(table *parquet.File) (names []string) {
 		}
 		if isTime {
 			names = append(names, string(b.text(field, fieldName)))
+		}
+	}
+	return names
+}
+
+// sparkIntervals returns the names of the columns that hold Spark's spans of time. It stores those as plain counts of microseconds or months,
+// and says what they are only in a schema of its own, as JSON.
+func sparkIntervals(table *parquet.File) (names []string) {
+	var schema struct {
+		Fields []struct {
+			Name string `json:"name"`
+			Type any    `json:"type"` // a nested type is an object
+		} `json:"fields"`
+	}
+	text, _ := table.Lookup("org.apache.spark.sql.parquet.row.metadata")
+	if err := json.Unmarshal([]byte(text), &schema); err != nil {
+		return nil
+	}
+	for _, field := range schema.Fields {
+		if kind, _ := field.Type.(string); strings.HasPrefix(kind, "interval") {
+			names = append(names, field.Name)
 		}
 	}
 	return names

@@ -78,3 +78,26 @@ func TestAPeriodIsNotReadAsItsOrdinal(t *testing.T) {
 		t.Errorf("a period that is not wanted gave %+v, %v", set, err)
 	}
 }
+
+// W511: Spark counts three days as 259,200,000,000.
+func TestSparksIntervalIsNotReadAsItsMicroseconds(t *testing.T) {
+	type row struct {
+		Stay int64 `parquet:"stay"`
+		Age  int64 `parquet:"age"`
+	}
+	for _, kind := range []string{"interval day", "interval day to second", "interval year to month"} {
+		spark := `{"type":"struct","fields":[{"name":"notes","type":{"type":"array","elementType":"string"}},` +
+			`{"name":"stay","type":"` + kind + `","nullable":true,"metadata":{}},{"name":"age","type":"long"}]}`
+		var file bytes.Buffer
+		if err := parquet.Write(&file, []row{{259_200_000_000, 61}}, parquet.KeyValueMetadata("org.apache.spark.sql.parquet.row.metadata", spark)); err != nil {
+			t.Fatal(err)
+		}
+		path := tempFile(t, "set.parquet", file.Bytes())
+		if set, err := LoadUnlabelled(path, Schema{Features: []string{"stay"}}); err == nil || !strings.Contains(err.Error(), `"stay" holds durations`) {
+			t.Errorf("%s: got %+v, %v", kind, set, err)
+		}
+		if set, err := LoadUnlabelled(path, Schema{Features: []string{"age"}}); err != nil || set.Features[0] != 61 {
+			t.Errorf("an interval that is not wanted gave %+v, %v", set, err)
+		}
+	}
+}

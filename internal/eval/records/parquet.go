@@ -54,7 +54,7 @@ func readParquet(file *io.SectionReader, b *builder) (err error) {
 	if err != nil {
 		return err
 	}
-	cursors, spans := make([]cursor, len(columns)), durations(table)
+	cursors, spans := make([]cursor, len(columns)), slices.Concat(durations(table), sparkIntervals(table))
 	for i, c := range columns {
 		if slices.Contains(spans, c.name) {
 			return fmt.Errorf("column %q holds durations or periods; convert them to numbers in the challenge's unit", c.name)

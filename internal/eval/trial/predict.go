@@ -5,6 +5,7 @@ import (
 	"context"
 	_ "embed"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -39,6 +40,9 @@ func predict(ctx context.Context, m *model.Model, set *records.Set) ([]model.Pre
 	}
 	return nil, fmt.Errorf("%w: %w, and %s could not run it (\"pip install onnxruntime\" lets it)", ErrNoRuntime, err, pythons[0])
 }
+
+// MayPass reports whether a trial's error is a trouble that another trial on this machine may not have, such as a process that was killed.
+func MayPass(err error) bool { return errors.Is(err, ErrCannotRun) && !errors.Is(err, ErrNoRuntime) }
 
 // noSandbox is the reason why the sandbox could not start.
 type noSandbox struct{ error }

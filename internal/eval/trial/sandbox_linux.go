@@ -17,7 +17,7 @@ func predictInSandbox(ctx context.Context, m *model.Model, set *records.Set) ([]
 		return nil, err
 	}
 	defer features.Close()
-	pool, err := sandbox.NewPool(sandbox.Options{})
+	pool, err := startPool(sandbox.NewPool)
 	if err != nil {
 		return nil, noSandbox{err}
 	}
@@ -31,6 +31,18 @@ func predictInSandbox(ctx context.Context, m *model.Model, set *records.Set) ([]
 		predictions[i] = result.At(i)
 	}
 	return predictions, nil
+}
+
+// startPool tries a few times, so that one process which was killed does not pass for a machine with no sandbox.
+// A model gets other bins on such a machine, and with them it is another submission.
+func startPool(start func(sandbox.Options) (*sandbox.Pool, error)) (pool *sandbox.Pool, err error) {
+	for range 3 {
+		pool, err = start(sandbox.Options{})
+		if err == nil {
+			break
+		}
+	}
+	return pool, err
 }
 
 func featuresOf(set *records.Set) (*sandbox.Features, error) {

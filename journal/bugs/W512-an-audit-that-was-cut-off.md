@@ -1,0 +1,25 @@
+# W512: an audit whose own link dropped said that an honest ledger had failed
+
+**Status:** fixed in pass 4
+
+**Found by:** an independent test of the clients and the readers of files, on real nodes.
+
+## How it showed
+The auditor's proxy was killed while receipts were fetched. `audit` failed every score, and told its user to show that to the members.
+
+## Cause
+Evidence that nobody gave in time was a finding, whether or not any member could be reached.
+
+## Fix
+Silence is a finding only if the members answer another call both before and after a second try. Otherwise the audit ends with `unreachable`, and no verdict.
+
+## Tests
+`audit.TestAnAuditThatIsCutOffGivesNoVerdict`, seen to fail without the fix. The first case was run again, and ended with `unreachable`.
+
+## Cost
+Evidence that is really withheld takes twice as long to become a finding.
+
+## What was tried and failed
+Nothing. A link that is down for both tries, and up for both calls between and after them, still looks like members that withhold.
+
+## Attempts to break the fix

@@ -1,6 +1,7 @@
 package records
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"strings"
 )
 
 // Overlap returns how many of b's records are also in a.
@@ -161,7 +163,7 @@ func (s *Set) CheckIDs() error {
 	// A map of all the ids would double the set's memory, so it takes only those whose hash occurs twice.
 	seed, hashes, repeated := maphash.MakeSeed(), make([]uint64, len(s.IDs)), map[uint64]bool{}
 	for i, id := range s.IDs {
-		hashes[i] = maphash.String(seed, id)
+		hashes[i] = maphash.String(seed, plainID(id))
 	}
 	slices.Sort(hashes)
 	for i := 1; i < len(hashes); i++ {
@@ -171,6 +173,7 @@ func (s *Set) CheckIDs() error {
 	}
 	rows := map[string]int{}
 	for i, id := range s.IDs {
+		id = plainID(id)
 		if !repeated[maphash.String(seed, id)] {
 			continue
 		}
@@ -191,7 +194,19 @@ func (s *Set) idKey(i int) recordKey {
 	if s.IDHashes != nil {
 		return s.IDHashes[i]
 	}
-	return sha256.Sum256([]byte(s.IDs[i]))
+	return sha256.Sum256([]byte(plainID(s.IDs[i])))
+}
+
+// plainID returns an id that is a whole number in one spelling. A data frame drops the zeros in front of such an id, and may add ".0".
+func plainID(id string) string {
+	digits := id
+	if whole, fraction, _ := strings.Cut(id, "."); strings.Trim(fraction, "0") == "" {
+		digits = whole
+	}
+	if digits == "" || strings.Trim(digits, "0123456789") != "" {
+		return id
+	}
+	return cmp.Or(strings.TrimLeft(digits, "0"), "0")
 }
 
 // AppendIDHashes appends the hashes of the ids of the records from first to before end.

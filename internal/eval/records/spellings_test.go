@@ -53,3 +53,19 @@ func TestTheSamePatientsAreFoundHoweverCategoriesAreListed(t *testing.T) {
 		})
 	}
 }
+
+// P270: pandas writes a whole number as 1000.0 once its column has had a gap, and reads 00123 as 123.
+func TestAnIDThatIsANumberIsTheSameInEachSpelling(t *testing.T) {
+	of := func(ids ...string) *Set {
+		return &Set{Schema: Schema{Features: []string{"x"}}, Features: make([]float32, len(ids)), IDs: ids}
+	}
+	for pair, same := range map[[2]string]bool{
+		{"1000", "1000.0"}: true, {"00123", "123"}: true, {"0", "0.00"}: true,
+		{"1000", "100"}: false, {"7.1", "7.10"}: false, {"7.1", "7"}: false, {"a7.0", "a7"}: false, {"0a", "a"}: false, {".0", "0"}: false,
+	} {
+		shared, repeated := Overlap(of(pair[0]), of(pair[1])), of(pair[0], pair[1]).CheckIDs()
+		if (shared == 1) != same || (repeated != nil) != same {
+			t.Errorf("%q: %d shared, and in one set %v", pair, shared, repeated)
+		}
+	}
+}

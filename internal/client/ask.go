@@ -27,6 +27,9 @@ func falseAnswer(err error) error {
 	if tooOld, ok := errors.AsType[*version.TooOld](err); ok {
 		return tooOld // a quorum signed the answer, and this program cannot read it
 	}
+	if errors.Is(err, checkpoint.ErrHandedOver) {
+		return fmt.Errorf("%w: %w", errFalse, err)
+	}
 	return fmt.Errorf("%w: %v", errFalse, err)
 }
 
@@ -303,12 +306,20 @@ func (q *inquiry) gaveUp(ctx context.Context) error {
 	if len(q.answered) > 0 {
 		lines = append(lines, fmt.Sprintf("\n  only %d could say how far the ledger has come, and that takes %d", len(q.answered), q.faulty+1))
 	}
+	outdated := 0
 	for m, err := range q.failures {
+		if errors.Is(err, checkpoint.ErrHandedOver) {
+			outdated++
+		}
 		lines = append(lines, fmt.Sprintf("\n  %s: %.200s", m.card().Name, strings.ReplaceAll(err.Error(), "\n", " ")))
 	}
 	for m := range q.silent {
 		lines = append(lines, fmt.Sprintf("\n  %s: no answer", m.card().Name))
 	}
-	return fmt.Errorf("%w (%w); check that a quorum of them is running and can be reached, as \"tallyboard doctor\" does%s",
-		ErrNoAnswer, context.Cause(ctx), strings.Join(lines[:min(len(lines), shown)], ""))
+	advice := `check that a quorum of them is running and can be reached, as "tallyboard doctor" does`
+	if outdated > q.faulty {
+		// Retired members could say this too, so the client forgets no handover by itself.
+		advice = `they lack a change of members or shares that is known here; if their operators say that a restore has lost it, take step 5 of "After a disaster" in the operations guide`
+	}
+	return fmt.Errorf("%w (%w); %s%s", ErrNoAnswer, context.Cause(ctx), advice, strings.Join(lines[:min(len(lines), shown)], ""))
 }

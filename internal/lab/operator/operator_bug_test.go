@@ -93,6 +93,10 @@ func TestNoHospitalReportsOnItsOldRecordsAfterADisasterWhateverItsSettingsLeaveO
 	follow(t, "after-a-disaster.sh", "FORGET=1")
 }
 
+func TestEveryPartyCanFollowARestoreThatLostAHandover(t *testing.T) {
+	follow(t, "after-a-disaster.sh", "HANDOVER=1")
+}
+
 func TestASwitchOfRulesCanBeCalledOffASecondTime(t *testing.T) {
 	follow(t, "call-off-twice.sh")
 }

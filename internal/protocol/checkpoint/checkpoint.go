@@ -93,10 +93,13 @@ func (v *Verifier) Fresh(w *wire.StateProof) (*wire.Checkpoint, *merkle.Partial,
 	outdated := c.GetRoster() < v.trust.Epoch() && c.GetHeight() >= v.since
 	v.mu.Unlock()
 	if outdated {
-		return nil, nil, fmt.Errorf("the checkpoint is signed by roster %d, which has handed over", c.GetRoster())
+		return nil, nil, fmt.Errorf("the checkpoint is signed by roster %d, which %w", c.GetRoster(), ErrHandedOver)
 	}
 	return v.StateProof(w)
 }
+
+// ErrHandedOver is the error for an answer about the present from a roster that is no longer in office.
+var ErrHandedOver = errors.New("has handed over")
 
 // ErrOtherConsortium is the error for a checkpoint that does not name the trust file's consortium.
 var ErrOtherConsortium = errors.New("the checkpoint is not from the consortium in this trust file")

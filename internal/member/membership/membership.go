@@ -30,6 +30,8 @@ const (
 	keptTrust = "trust.json"
 	// farewellBlocks is how long a retired member stays a peer. It votes for consensus.Lag of them.
 	farewellBlocks = 16
+	// stillFor is how long a member's ledger stands still before it asks a peer whether it has been replaced.
+	stillFor = 10 * time.Second
 )
 
 // ErrRetired is why a member stops once the roster can do without it.
@@ -116,13 +118,14 @@ func (t *Tracker) IsReleased(key []byte) bool {
 	return identity.ByKey(roster.Retired, key) != nil && t.Replica.Head().Height >= roster.SinceHeight+consensus.Lag
 }
 
-// AwaitRelease stops a member that starts as a retired one, once f+1 others say that they can do without it.
+// AwaitRelease stops a member that was retired while it was away, once f+1 others say that they can do without it.
 // Its own ledger may never show that, since they do not stay linked to it.
 func (t *Tracker) AwaitRelease(ctx context.Context) {
-	if identity.ByKey(t.trust.Latest().Retired, t.Key.Public()) == nil {
+	roster := t.awaitRetirement(ctx)
+	if roster == nil {
 		return
 	}
-	_, err := link.Gather(ctx, t.Peers.Sources(t.trust.Latest()), t.Replica.Faulty()+1, nil, func(ctx context.Context, source mesh.Source) (struct{}, error) {
+	_, err := link.Gather(ctx, t.Peers.Sources(roster), t.Replica.Faulty()+1, nil, func(ctx context.Context, source mesh.Source) (struct{}, error) {
 		for ok := true; ok; ok = wait.For(ctx, time.Second) {
 			if answer, _ := source.GetLastVotes(ctx, new(wire.Empty)); answer.GetReleased() {
 				return struct{}{}, nil
@@ -133,6 +136,29 @@ func (t *Tracker) AwaitRelease(ctx context.Context) {
 	if err == nil {
 		t.Fail(ErrRetired)
 	}
+}
+
+// awaitRetirement returns a roster that a quorum has signed, and that has retired this member, or nil if ctx ends first.
+// One that was paused or cut off for the whole farewell gets no more blocks. So while its ledger stands still, it asks its peers in turn.
+func (t *Tracker) awaitRetirement(ctx context.Context) *wire.Roster {
+	trust := t.trust
+	for turn, height := 0, t.Replica.Head().Height; identity.ByKey(trust.Latest().Retired, t.Key.Public()) == nil; turn++ {
+		if !wait.For(ctx, stillFor) {
+			return nil
+		}
+		before, sources := height, t.Peers.Sources(t.Replica.Roster())
+		height = t.Replica.Head().Height
+		if height > before || len(sources) == 0 {
+			continue
+		}
+		asking, cancel := context.WithTimeout(ctx, stillFor)
+		answer, _ := sources[turn%len(sources)].GetLastVotes(asking, new(wire.Empty))
+		cancel()
+		if newer, err := trust.Extend(answer.GetHandovers()); err == nil {
+			trust = newer
+		}
+	}
+	return trust.Latest()
 }
 
 // Attach links a consensus node to the peers, now and whenever they change.

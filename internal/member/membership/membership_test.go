@@ -130,3 +130,28 @@ func TestOnePeerCannotMakeARetiredMemberStop(t *testing.T) {
 		}
 	})
 }
+
+// S201: the member was paused until its peers had dropped it, so it gets no more blocks, and has no start at which to ask.
+func TestAMemberThatSleptThroughItsReplacementStops(t *testing.T) {
+	c := lt.New(4)
+	k := newTracker(t, c)
+	ofAnother, ownHandovers := handoversAfter(c, 3), handoversAfter(c, 0)
+	synctest.Test(t, func(t *testing.T) {
+		k.restart(t, k.Dir)
+		forged := proto.CloneOf(ofAnother[0])
+		forged.Change.Retire = lt.MemberName(0)
+		for id := range uint32(3) {
+			k.peers.Answer(id+1, &wire.LastVotes{Released: true, Handovers: []*wire.Handover{forged}})
+		}
+		go k.AwaitRelease(k.life)
+		time.Sleep(time.Hour)
+		if k.life.Err() != nil {
+			t.Fatal("it stopped with no handover that a quorum had signed")
+		}
+		k.peers.Answer(2, &wire.LastVotes{Released: true, Handovers: ownHandovers})
+		time.Sleep(time.Minute)
+		if err := context.Cause(k.life); !errors.Is(err, ErrRetired) {
+			t.Errorf("once a peer had shown its handover, it stopped with %v", err)
+		}
+	})
+}

@@ -50,7 +50,7 @@ func (r *Recovery) backfill(ctx context.Context) {
 	// A liar could send a block now and then for days, so each peer has a time, which grows if all need more.
 	for ok, allowed := true, time.Minute; ok; ok, allowed = wait.For(ctx, 5*time.Second), min(2*allowed, 24*time.Hour) {
 		sources := r.Peers.Sources(r.Replica.Roster())
-		for i := range sources {
+		for i := range max(len(sources), 1) { // a consortium's only member has no sources, and is done if it has no gaps
 			ctx, cancel := context.WithTimeout(ctx, allowed)
 			inTurn := slices.Concat(sources[i:], sources[:i])
 			err := r.Replica.Backfill(func(from, to uint64) ([][]byte, error) { return fetchPage(ctx, inTurn, from, to) })
@@ -71,6 +71,7 @@ func (r *Recovery) backfill(ctx context.Context) {
 func fetchPage(ctx context.Context, sources []mesh.Source, from, to uint64) (_ [][]byte, err error) {
 	ctx, cancel := context.WithTimeout(ctx, partTimeout)
 	defer cancel()
+	err = errors.New("there is no other member")
 	for _, source := range sources {
 		var page *wire.Blocks
 		page, err = source.GetBlocks(ctx, &wire.BlocksRequest{From: from, To: to})

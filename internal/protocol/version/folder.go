@@ -15,14 +15,21 @@ import (
 // MarkFolder makes sure that a data folder has a layout that this program knows, and makes and marks a new one.
 // Call it before anything else touches the folder: one from a newer program is left exactly as it was.
 func MarkFolder(dir string, known uint32) error {
-	path := filepath.Join(dir, "VERSION")
-	text, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		if err := durable.MkdirAll(dir, 0o700); err != nil {
-			return err
-		}
-		return durable.WriteFile(path, fmt.Appendln(nil, known), 0o600)
+	if err := CheckFolder(dir, known); !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
+	if err := durable.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return durable.WriteFile(filepath.Join(dir, markFile), fmt.Appendln(nil, known), 0o600)
+}
+
+const markFile = "VERSION"
+
+// CheckFolder is [MarkFolder] for a command that makes no folder. Its error is [fs.ErrNotExist] if there is no mark.
+func CheckFolder(dir string, known uint32) error {
+	path := filepath.Join(dir, markFile)
+	text, err := os.ReadFile(path)
 	if err != nil {
 		return err
 	}

@@ -57,7 +57,8 @@ func (h *hospital) work(ctx context.Context) {
 }
 
 // unwanted returns the tasks to drop: those whose tally is no longer owed, or whose records have gone.
-// One whose tally's noise has been widened is dropped too, and so started again.
+// One whose tally's noise has been widened is dropped too, and so started again. So is a round under way that the policy
+// no longer allows, whose report could otherwise wait for the members for any time.
 //
 // Nobody waits for a stalled hospital, so if it dropped each task at the seal it might never finish
 // one. It keeps one on each such panel, since a late report is how it stops being absent.
@@ -69,7 +70,9 @@ func unwanted(tasks map[uint64]*task, asked *duties, seats seats, faulty int) (d
 		switch kept := late[panel]; {
 		case seats.ready(panel) == nil:
 		case asked.owed[number] != nil:
-			if asked.owed[number].NoiseWidth == t.form.Tally.NoiseWidth {
+			withdrawn := t.form.Job != nil && t.reached() != waiting &&
+				ledger.Objects(seats[panel].policy, t.form.Job, ledger.DutyOn(asked.record, panel).GetSpent()) != ""
+			if !withdrawn && asked.owed[number].NoiseWidth == t.form.Tally.NoiseWidth {
 				continue
 			}
 		case t.reached() == finished || !ledger.WantsLate(ledger.DutyOn(asked.record, panel), t.form.Spec, faulty, number):

@@ -134,7 +134,9 @@ func Run(ctx context.Context, cfg *Config, log *slog.Logger, options ...Option) 
 
 	health.Ask(h.isReady)
 	var parts sync.WaitGroup
-	parts.Go(func() { newWatcher(h, cfg).run(ctx) })
+	watcher := newWatcher(h, cfg)
+	parts.Go(func() { watcher.run(ctx) })
+	parts.Go(func() { watcher.heedSettings(ctx) })
 	parts.Go(func() { h.work(ctx) })
 	parts.Go(func() { h.rehearse(ctx) })
 	parts.Go(func() { h.stayPresent(ctx) })

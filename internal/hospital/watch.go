@@ -4,10 +4,13 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"reflect"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 )
 
@@ -20,7 +23,7 @@ const (
 )
 
 // A watcher runs the registrar whenever the operator's files change or something is still to be
-// settled, and tells the operator where the hospital stands. It is for one goroutine.
+// settled, and tells the operator where the hospital stands. It is for one goroutine, apart from [watcher.heedSettings].
 type watcher struct {
 	*hospital
 	registrar *registrar
@@ -29,10 +32,14 @@ type watcher struct {
 	listed     []Challenge
 	asked      map[string]bool   // panels on which a report has been owed
 	said       map[string]string // the last news on each subject, so that none is repeated
+
+	mu       sync.Mutex  // guards these two, and is held while the hospital's seats are set from them
+	settings []Challenge // as they were last read, by either goroutine
+	found    seats       // by the last reading of the ledger, under the settings of that time
 }
 
 func newWatcher(h *hospital, cfg *Config) *watcher {
-	w := &watcher{hospital: h, configPath: cfg.path, listed: cfg.joined(), asked: map[string]bool{}, said: map[string]string{}}
+	w := &watcher{hospital: h, configPath: cfg.path, listed: cfg.joined(), settings: cfg.joined(), asked: map[string]bool{}, said: map[string]string{}}
 	w.registrar = newRegistrar(h.site, cfg.cores(), w.tellExposure)
 	w.registrar.atStart = map[string]string{}
 	listed, _ := listings(w.listed) // settling reports a list that is wrong
@@ -62,9 +69,14 @@ func (w *watcher) run(ctx context.Context) {
 			if now := w.look(); now != stamp {
 				stamp, changed = now, time.Now()
 			}
-			w.settled.Store(w.settle(ctx))
+			began := time.Now()
+			settled, err := w.settle(ctx)
+			w.settled.Store(settled)
 			retry = nil
-			if !w.settled.Load() {
+			if err != nil && time.Since(began) >= askTimeout {
+				// The members are out of reach, and must get a new policy as soon as they are back. The try was pause enough.
+				retry = time.After(soonestRetry)
+			} else if !settled {
 				retry = time.After(min(max(time.Since(changed)/4, soonestRetry), latestRetry))
 			}
 		}
@@ -102,10 +114,10 @@ func (w *watcher) newlyAsked(d *duties) (found bool) {
 // look reads the list of challenges again. It returns text that changes when the list or its files do.
 func (w *watcher) look() string {
 	if w.configPath != "" {
-		if cfg, err := ReadConfig(w.configPath); err != nil {
+		if listed, err := w.readSettings(); err != nil {
 			w.say(slog.LevelError, "settings", "keeping the earlier list of challenges", "reason", err)
 		} else {
-			w.listed = cfg.joined()
+			w.listed = listed
 			delete(w.said, "settings")
 		}
 	}
@@ -117,14 +129,53 @@ func (w *watcher) look() string {
 	return stamp
 }
 
+// heedSettings reads the settings beside [watcher.run], which can be kept for minutes by the members or by a large file.
+// What the operator withdraws must not wait for either, since a sum that has been decrypted cannot be taken back.
+func (w *watcher) heedSettings(ctx context.Context) {
+	for w.configPath != "" && wait.For(ctx, lookAtFiles) {
+		_, _ = w.readSettings() // run reports settings that are wrong
+	}
+}
+
+// readSettings returns the list of challenges, once the seats are within it.
+func (w *watcher) readSettings() ([]Challenge, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	cfg, err := ReadConfig(w.configPath)
+	if err != nil {
+		return nil, err
+	}
+	if listed := cfg.joined(); !reflect.DeepEqual(listed, w.settings) {
+		w.settings = listed
+		w.seats.set(w.allowedSeats())
+	}
+	return w.settings, nil
+}
+
+// allowedSeats returns the seats that were found, less those that the latest settings rule out, and with the policies of those settings.
+func (w *watcher) allowedSeats() seats {
+	allowed := seats{}
+	listed, _ := listings(w.settings) // they were checked as they were read
+	for _, l := range listed {
+		found := w.found[l.panel]
+		if found == nil || w.isRetired(l, listed) || (l.isScored() && l.limits.allow(found.form.Spec) != nil) {
+			continue
+		}
+		now := *found
+		now.policy = l.policy
+		allowed[l.panel] = &now
+	}
+	return allowed
+}
+
 // settle reports whether the hospital is ready for every challenge that it lists.
-func (w *watcher) settle(ctx context.Context) bool {
+func (w *watcher) settle(ctx context.Context) (bool, error) {
 	standings, err := w.registrar.settle(ctx, w.listed, w.publish)
 	if err != nil {
 		if ctx.Err() == nil {
 			w.say(slog.LevelWarn, "ledger", "waiting for the consortium", "reason", err)
 		}
-		return false
+		return false, err
 	}
 	delete(w.said, "ledger")
 	settled := true
@@ -143,7 +194,7 @@ func (w *watcher) settle(ctx context.Context) bool {
 		w.say(slog.LevelWarn, st.panel, "not reporting", "panel", st.panel, "reason", st.problem)
 		settled = settled && (st.problem == errNotListed || st.problem == errRetired)
 	}
-	return settled
+	return settled, nil
 }
 
 func (w *watcher) publish(standings []*standing) {
@@ -155,10 +206,13 @@ func (w *watcher) publish(standings []*standing) {
 		}
 		if st.problem == nil {
 			form := ledger.Form{Consortium: w.trust.ID, Spec: st.set.spec, Enrolment: st.enrolment, Key: st.key}
-			found[st.panel] = &seat{set: st.set, form: form, policy: st.policy, frozen: st.open}
+			found[st.panel] = &seat{set: st.set, form: form, frozen: st.open}
 		}
 	}
-	w.seats.set(found)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.found = found
+	w.seats.set(w.allowedSeats())
 }
 
 func (w *watcher) say(level slog.Level, subject, message string, args ...any) {

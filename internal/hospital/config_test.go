@@ -3,6 +3,7 @@ package hospital
 import (
 	"path/filepath"
 	"reflect"
+	"strings"
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
@@ -42,4 +43,29 @@ func TestConfigRefusals(t *testing.T) {
 		_, err := ReadConfig(writeFile(t, "hospital.toml", text))
 		wantError(t, err, want)
 	}
+}
+
+func TestAChallengesOwnFalseOverrulesTheTop(t *testing.T) {
+	var top string
+	var allowances []reflect.StructField
+	for field := range reflect.TypeFor[Limits]().Fields() {
+		if field.Type.Kind() == reflect.Bool {
+			allowances, top = append(allowances, field), top+settingOf(field)+" = true\n"
+		}
+	}
+	for _, denied := range allowances {
+		text := "name = 'north'\nkey = 'k'\ntrust = 't'\ndata = 'd'\n" + top +
+			"[[challenge]]\nname = 'silent'\nrecords = 'a'\n[[challenge]]\nname = 'strict'\nrecords = 'b'\n" + settingOf(denied) + " = false"
+		for _, c := range must(ReadConfig(writeFile(t, "hospital.toml", text))).joined() {
+			for _, field := range allowances {
+				if got := reflect.ValueOf(c.Limits).FieldByName(field.Name).Bool(); got == (c.Name == "strict" && field.Name == denied.Name) {
+					t.Errorf("with %s = false in strict, %s has %s = %v", settingOf(denied), c.Name, settingOf(field), got)
+				}
+			}
+		}
+	}
+}
+
+func settingOf(field reflect.StructField) string {
+	return strings.TrimSuffix(field.Tag.Get("toml"), ",omitempty")
 }

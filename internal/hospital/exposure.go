@@ -18,7 +18,7 @@ import (
 )
 
 // Limits say what scores may show of the hospital's test sets. They can stand at the top of the settings,
-// for every challenge, or in one challenge's table, where a limit on ε replaces the one at the top.
+// for every challenge, or in one challenge's table, where each replaces the one at the top.
 type Limits struct {
 	// AllowExactCounts also joins challenges without noise, whose scores are sharper: Off, in [challenge.Noise], has the figures. It is off because a
 	// team can read patients' outcomes, and whole records, from exact counts. On real nodes, one read 2,646 of 2,646 known patients' outcomes in 48 s.

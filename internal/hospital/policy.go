@@ -98,6 +98,7 @@ type listing struct {
 	policy                 *wire.Policy // for a training set, or a test set whose teams need approval
 	delta                  float64      // of its budget
 	limits                 Limits       // of which only the one on look-alikes holds for a training set
+	needsApproval          bool         // it is a test set or a final's, and the settings say that teams need approval
 	liftsApproval          bool         // it is a test set, and the settings say that no team needs approval
 	retired                bool         // it is listed only for others to be checked against
 	revived                bool         // the settings say to report on it, even if it was retired
@@ -114,10 +115,11 @@ func listings(challenges []Challenge) (_ []listing, err error) {
 				return nil, fmt.Errorf("approved_teams in %s: %w", c.Name, err)
 			}
 			tests = append(tests, listing{challenge: c.Name, panel: ledger.TestPanel(c.Name), path: c.Records, policy: approval, limits: c.Limits, withoutFinal: c.FinalRecords == "",
-				liftsApproval: c.liftsApproval, retired: c.retired, revived: c.revived})
+				needsApproval: c.RequireApproval, liftsApproval: c.liftsApproval, retired: c.retired, revived: c.revived})
 		}
 		if c.FinalRecords != "" {
-			tests = append(tests, listing{challenge: c.Name, panel: ledger.FinalPanel(c.Name), path: c.FinalRecords, limits: c.Limits, retired: c.retired, revived: c.revived})
+			tests = append(tests, listing{challenge: c.Name, panel: ledger.FinalPanel(c.Name), path: c.FinalRecords, limits: c.Limits,
+				needsApproval: c.RequireApproval, retired: c.retired, revived: c.revived})
 		}
 		l := listing{challenge: c.Name, panel: ledger.TrainingPanel(c.Name), path: c.Training.Records, delta: c.Training.Delta, limits: c.Limits, retired: c.retired, revived: c.revived}
 		l.policy, err = c.Training.policy()

@@ -1,0 +1,113 @@
+package e2e
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/eval/challenge"
+	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
+	"github.com/tallyboard/tallyboard/internal/lab/local"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// approveOnly writes a hospital's list of teams for its first challenge.
+func (c *cluster) approveOnly(n *local.Node, teams ...local.Team) {
+	c.t.Helper()
+	cfg, err := hospital.ReadConfig(n.Config())
+	ok(c.t, err)
+	cfg.Challenges[0].RequireApproval, cfg.Challenges[0].ApprovedTeams = true, nil
+	for _, team := range teams {
+		cfg.Challenges[0].ApprovedTeams = append(cfg.Challenges[0].ApprovedTeams, team.Name)
+	}
+	ok(c.t, cfg.Write(n.Config()))
+}
+
+// dieBeforeTheList leaves what a node leaves that dies between its enrolment and its policy. Its settings approve only the second team.
+func dieBeforeTheList(t *testing.T) (*cluster, *task, *local.Node) {
+	k := newTask("sepsis", 5)
+	c := start(t, setup{tasks: []*task{k}})
+	strict := c.Hospitals[4]
+	strict.Kill()
+	c.approveOnly(strict, c.Teams[1])
+	return c, k, strict
+}
+
+func TestAHospitalThatDiedBeforeItPostedItsListReportsForNoOtherTeam(t *testing.T) {
+	c, k, strict := dieBeforeTheList(t)
+	s := c.submitAs(0, k.linear(0))
+	c.restart(strict)
+	c.fail("not on this hospital's list: "+c.Teams[0].Name+";", "hospital", "enrol", "--config", strict.Config())
+	if t.Failed() {
+		return
+	}
+	c.awaitLog(strict, "not on this hospital's list")
+	c.held(s, "4 of 5 hospitals")
+
+	c.approveOnly(strict, c.Teams[:2]...)
+	c.scoreOver(5, s)
+}
+
+func TestATeamIsRefusedThoughAHospitalDiedBeforeItPostedItsList(t *testing.T) {
+	if bugtest.StillOpen(t, "S197") {
+		return
+	}
+	c, k, _ := dieBeforeTheList(t)
+	if _, err := c.Client.Submit(c.ctx, c.Teams[0].Key, "sepsis", k.linear(0).file, ""); wire.ReasonOf(err) != wire.Reason_REASON_NOT_ALLOWED {
+		t.Errorf("a team without approval gave %v", err)
+	}
+}
+
+func TestALatecomerDoesNotEnrolBesideATeamThatItHasNotListed(t *testing.T) {
+	k := newTask("sepsis", 5)
+	c := layOut(t, setup{tasks: []*task{k}})
+	ok(t, c.StartMembers(c.ctx))
+	ok(t, c.Admit(c.ctx))
+	c.enrolUpTo(4)
+	ok(t, c.Invite(c.ctx))
+	ok(t, c.Client.Open(c.ctx, "sepsis"))
+	saved := []submission{c.submitAs(1, k.linear(0)), c.submitAs(0, k.linear(1))}
+
+	late := c.Hospitals[4]
+	c.approveOnly(late, c.Teams[1])
+	for _, command := range []string{"check", "enrol"} {
+		c.fail("not on this hospital's list: "+c.Teams[0].Name+";", "hospital", command, "--config", late.Config())
+	}
+	if _, panel, err := c.Client.Challenge(c.ctx, "sepsis"); err != nil || len(panel.Seats) != 4 {
+		t.Fatalf("the panel is %v: %v", panel, err)
+	}
+
+	c.approveOnly(late, c.Teams[:2]...)
+	c.succeed("sepsis", "hospital", "enrol", "--config", late.Config())
+	c.restart(late)
+	c.scoreOver(5, saved...)
+
+	// Once it has reported, a shorter list changes nothing, even at a start.
+	late.Kill()
+	c.approveOnly(late)
+	c.restart(late)
+	c.scoreOver(5, c.submitAs(0, k.linear(2)))
+}
+
+func TestApprovalIsNotDroppedForWantOfATestSet(t *testing.T) {
+	public, blind := newTask("sepsis", 1), newTask("sepsis-final", 1)
+	c := layOut(t, setup{hospitals: 1})
+	ok(t, c.StartMembers(c.ctx))
+	ok(t, c.Admit(c.ctx))
+	c.giveFinalRecords(public, blind)
+	public.file.Closes, public.file.Final = &challenge.Time{Time: time.Now().Add(time.Hour)}, new(true)
+	c.admitFile(public.file)
+
+	n := c.Hospitals[0]
+	c.approveOnly(n, c.Teams[1])
+	cfg, err := hospital.ReadConfig(n.Config())
+	ok(t, err)
+	cfg.AllowUnprovedModels, cfg.Challenges[0].Records = true, ""
+	ok(t, cfg.Write(n.Config()))
+	c.fail("require_approval = true needs a test set", "hospital", "enrol", "--config", n.Config())
+
+	cfg.Challenges[0].Records = filepath.Join(n.Folder, "test.csv")
+	ok(t, cfg.Write(n.Config()))
+	c.succeed("final", "hospital", "enrol", "--config", n.Config())
+}

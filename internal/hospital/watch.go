@@ -16,6 +16,8 @@ import (
 
 const (
 	lookAtFiles = 2 * time.Second
+	// stillFor is how long a running node takes a file that has changed to be still being written.
+	stillFor = 3 * time.Second
 	// While something is wrong, the ledger is read again after a quarter of the time
 	// since anything last changed, within these bounds.
 	soonestRetry = 200 * time.Millisecond
@@ -41,7 +43,7 @@ type watcher struct {
 func newWatcher(h *hospital, cfg *Config) *watcher {
 	w := &watcher{hospital: h, configPath: cfg.path, listed: cfg.joined(), settings: cfg.joined(), asked: map[string]bool{}, said: map[string]string{}}
 	w.registrar = newRegistrar(h.site, cfg.cores(), w.tellExposure)
-	w.registrar.atStart = map[string]string{}
+	w.registrar.atStart, w.registrar.stillFor = map[string]string{}, stillFor
 	listed, _ := listings(w.listed) // settling reports a list that is wrong
 	for _, l := range listed {
 		w.registrar.atStart[l.panel] = l.approvalText()

@@ -144,7 +144,7 @@ func (st *standing) policyToPost(mayBeOld bool) (_ *wire.Policy, stricter bool) 
 	case st.retired && !st.isScored():
 		return nil, false
 	case mayBeOld && !st.isScored() && st.policy != nil && st.consent.GetRevision() > 0:
-		both := allowedByBoth(st.policy, posted)
+		both := allowedByBoth(st.policy, posted, st.jobTeams)
 		return both, !proto.Equal(both, st.policy)
 	case !posted.GetRequiresApproval() || !st.isScored():
 		return st.policy, false
@@ -158,7 +158,8 @@ func (st *standing) policyToPost(mayBeOld bool) (_ *wire.Policy, stricter bool) 
 }
 
 // allowedByBoth returns the training policy of the settings, less what the posted one does not allow.
-func allowedByBoth(settings, posted *wire.Policy) *wire.Policy {
+// One may allow a job by its id, and the other by its team.
+func allowedByBoth(settings, posted *wire.Policy, jobTeams map[string]string) *wire.Policy {
 	both := proto.CloneOf(settings)
 	both.Budget, both.ExactSums = min(both.Budget, posted.GetBudget()), both.ExactSums && posted.GetExactSums()
 	switch {
@@ -168,10 +169,19 @@ func allowedByBoth(settings, posted *wire.Policy) *wire.Policy {
 	default:
 		both.Teams = slices.DeleteFunc(both.Teams, func(team string) bool { return !slices.Contains(posted.GetTeams(), team) })
 		both.Jobs = slices.DeleteFunc(both.Jobs, func(id []byte) bool {
-			return !slices.ContainsFunc(posted.GetJobs(), func(other []byte) bool { return bytes.Equal(id, other) })
+			return !namesJob(posted, id) && !slices.Contains(posted.GetTeams(), jobTeams[string(id)])
 		})
+		for _, id := range posted.GetJobs() {
+			if team := jobTeams[string(id)]; !namesJob(both, id) && slices.Contains(settings.Teams, team) && !slices.Contains(both.Teams, team) {
+				both.Jobs = append(both.Jobs, id)
+			}
+		}
 	}
 	return both
+}
+
+func namesJob(policy *wire.Policy, id []byte) bool {
+	return slices.ContainsFunc(policy.GetJobs(), func(other []byte) bool { return bytes.Equal(id, other) })
 }
 
 // approvalText changes whenever what a listing says of approval, or of the jobs that it joins, does.

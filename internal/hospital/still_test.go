@@ -34,16 +34,20 @@ func TestOnlyAFileThatWasLatelyChangedIsWaitedFor(t *testing.T) {
 	}
 }
 
+// These registrars have no client, so they could not go on to enrol.
 func TestAFileThatGrowsIsNotEnrolled(t *testing.T) {
-	_, err := awaitFile(t, 0, 2*time.Second)
-	wantError(t, err, "may still be being written")
-
-	// A command does not wait, and looks again all the same. This registrar has no client to enrol with.
-	st := &standing{listing: listing{challenge: "sepsis", panel: "sepsis/training", path: writeFile(t, "records.csv", "x,y\n1,well\n")}}
-	r := newRegistrar(new(site), 1, nil)
-	r.files[st.panel] = recordsFile{stamp: stampOf(st.path)}
-	wantError(t, os.WriteFile(st.path, []byte("x,y\n1,well\n2,ill\n"), 0o600), "")
-	wantError(t, r.enrol(t.Context(), st, nil), "may still be being written")
+	for pause, r := range map[time.Duration]*registrar{
+		2 * time.Second: newWatcher(new(hospital), new(Config)).registrar,
+		0:               newRegistrar(new(site), 1, nil), // a command does not wait, and looks again all the same
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			st := &standing{listing: listing{challenge: "sepsis", panel: "sepsis/training", path: writeFile(t, "records.csv", "x,y\n1,well\n")}}
+			r.files[st.panel] = recordsFile{stamp: stampOf(st.path)}
+			time.AfterFunc(pause, func() { wantError(t, os.WriteFile(st.path, []byte("x,y\n1,well\n2,ill\n"), 0o600), "") })
+			time.Sleep(time.Millisecond)
+			wantError(t, r.enrol(t.Context(), st, nil), "may still be being written")
+		})
+	}
 }
 
 func TestAFileWhoseWriterPausesIsNotEnrolled(t *testing.T) {

@@ -26,6 +26,8 @@ const (
 	archiveEvery = 10 * time.Minute
 	// archivePatience is how long a listing of the archive may take before the storage counts as away.
 	archivePatience = 30 * time.Second
+	// stopPatience is how long a member that stops waits for a move.
+	stopPatience = 3 * time.Second
 
 	volumeSuffix = ".volume"
 )
@@ -78,10 +80,28 @@ func (k *Keeper) evidenceOf(tallyID Hash) ([]Hash, error) {
 // KeepArchive moves the evidence of closed challenges to the archive at intervals, until ctx ends.
 // Meanwhile it watches the storage, even if the settings no longer name any. A failure of the archive never stops the member.
 func (k *Keeper) KeepArchive(ctx context.Context) {
-	var watching sync.WaitGroup
-	defer watching.Wait()
-	watching.Go(func() { k.watchArchive(ctx) })
-	for ok := k.archive != nil; ok; ok = wait.For(ctx, archiveEvery) {
+	moved := make(chan struct{})
+	go func() {
+		defer close(moved)
+		if k.archive != nil {
+			k.keepMoving(ctx)
+		}
+	}()
+	k.watchArchive(ctx)
+	select {
+	case <-moved:
+	case <-time.After(stopPatience): // a call on storage that hangs cannot be stopped, and a closed store deletes nothing
+	}
+}
+
+// movers has a *sync.Mutex for each archive. A member can start again within its process, while the last start's move still hangs.
+var movers sync.Map
+
+func (k *Keeper) keepMoving(ctx context.Context) {
+	mover, _ := movers.LoadOrStore(k.Archive, new(sync.Mutex))
+	mover.(*sync.Mutex).Lock()
+	defer mover.(*sync.Mutex).Unlock()
+	for ok := ctx.Err() == nil; ok; ok = wait.For(ctx, archiveEvery) {
 		if err := k.moveToArchive(ctx); err != nil && ctx.Err() == nil {
 			k.Log.Warn("some evidence stays in the data folder; check that the archive is mounted, sound and has room", "error", err)
 		}

@@ -129,7 +129,7 @@ func Open(ctx context.Context, c Config) (*Keeper, error) {
 	k := &Keeper{Config: c, life: ctx, pulls: fair.NewTurns(pullsAtOnce), modelRoom: semaphore.NewWeighted(fetchedModelBytes)}
 	if c.Archive != "" {
 		k.archive = packs.NewArchive(c.Archive)
-		k.archive.Mounted = k.takeInventory
+		k.archive.Mounted, k.archive.Stopped = k.takeInventory, ctx.Done()
 	}
 	k.loadInventory()
 	var opening errgroup.Group // all at once, since each waits for the disk

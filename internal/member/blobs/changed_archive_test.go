@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -154,5 +156,39 @@ func TestARebuiltMemberNoticesThatItsArchiveIsAway(t *testing.T) {
 		if a.step() == nil && !a.holdsTally(1) {
 			t.Errorf("it is whole with no evidence in reach; the storage was marked: %v", marked)
 		}
+	}
+}
+
+// A named pipe stands for storage that does not answer.
+func TestAMemberStopsWhileItsArchiveHangs(t *testing.T) {
+	a := newArchiver(t)
+	lt.Must(0, errors.Join(os.Remove(a.volume), unix.Mkfifo(a.volume, 0o600)))
+	defer func() { lt.Must(os.OpenFile(a.volume, os.O_RDWR, 0)).Close() }()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	a.Close()
+	k := lt.Must(Open(ctx, a.Config))
+	a.Keeper, k.archive.Patience = k, time.Hour
+	tally := a.c.Tally(1)
+	lt.Must(0, k.PutEvidence(tally.Id, []byte("to be moved")))
+	asked := make(chan struct{})
+	k.archive.Mounted = func() error {
+		close(asked)
+		<-t.Context().Done()
+		return errArchiveAway
+	}
+
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		k.KeepArchive(ctx)
+		k.Holds(Evidence(tally.Id, tally.Seal.Reports[0]))
+	}()
+	<-asked
+	stop()
+	select {
+	case <-stopped:
+	case <-time.After(time.Minute):
+		t.Fatal("it waits for the archive")
 	}
 }

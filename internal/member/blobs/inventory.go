@@ -176,6 +176,9 @@ func (k *Keeper) setArchiveFault(err error) {
 	if len(k.watch.known.Volumes) == 0 {
 		err = nil
 	}
+	if err != nil && (k.watch.fault == nil || k.watch.fault == ErrUnread) {
+		k.Log.Warn("the evidence in the archive is out of reach", "error", err)
+	}
 	k.watch.fault = err
 	if err != nil {
 		k.Replicated(err)

@@ -37,6 +37,8 @@ type Archive struct {
 	// Patience is how long a read may take, except by [Archive.Copy], whose writer may be the slow one.
 	Patience time.Duration
 	hung     atomic.Int32 // reads that have outlasted it, and go on
+	// Stopped is closed once no read need be waited for.
+	Stopped <-chan struct{}
 
 	// Tests replace these to fail the storage.
 	write  func(f *os.File, b []byte) (int, error)
@@ -77,6 +79,7 @@ func patiently[T any](a *Archive, read func() (T, error)) (none T, _ error) {
 		if err == nil {
 			return found, nil
 		}
+	case <-a.Stopped:
 	case <-time.After(a.Patience):
 		a.hung.Add(1)
 		go func() {

@@ -20,6 +20,7 @@ It is not whole either while the listing fails or hangs, or after a start until 
 ## Tests
 `blobs.TestAMemberWhoseArchiveHasChangedIsWholeOnlyOnceItHasEveryBlobAgain` has nine kinds of change. Each was seen to fail with the comparison taken out.
 `TestAnArchiveThatIsAwayOrSilentForAWhileCostsNoScrub` has the other side. In the first case, run again on real nodes, each member fetched its evidence before it answered 200, and the receipts and the audit passed.
+A member that restarted without the setting, behind 256 newer tallies, had said that it was whole with the evidence of 256 of 259. It now had all 259.
 
 ## Cost
 A listing of the archive every 5 s and at each probe, and one more synced file for each volume that is written. Neither was timed. A probe answers 503 if the listing takes over 3 s.

@@ -25,4 +25,6 @@ One more step by hand, in which all nodes are stopped.
 Nothing. Forgetting the handovers whenever `seen` is deleted was weighed, and not built. After a fork that lost none, a party would then believe retired rosters again, and could lose the present members' addresses.
 
 ## Attempts to break the fix
-Only the lost replacement.
+The same test left a lost replacement in the members' trust files, and had the new history deal fresh shares. Members then exited, and the ledger stopped. They still do, but now name step 5:
+`membership.TestAMemberWhoseLedgerLostAKnownHandoverAndMadeAnotherNamesTheCure` was seen to fail without that. After the step, on real nodes, the three restored founders were ready, with the new shares.
+The replaced one had not been put back on its backup, and stopped as replaced.

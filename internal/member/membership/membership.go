@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"log/slog"
 	"path/filepath"
 	"slices"
@@ -71,12 +72,21 @@ func Open(c Config) (*Tracker, error) {
 	if err != nil {
 		return nil, err
 	}
-	trust, err = trust.Extend(c.Replica.Membership().Handovers)
+	trust, err = withLedgers(trust, c.Replica.Membership().Handovers)
 	if err != nil {
 		return nil, err
 	}
 	t := &Tracker{Config: c, trust: trust}
 	return t, t.meet(trust)
+}
+
+// withLedgers adds the handovers of this member's own ledger, which differ from those known before only after a fork.
+func withLedgers(trust *identity.Trust, handovers []*wire.Handover) (*identity.Trust, error) {
+	trust, err := trust.Extend(handovers)
+	if err != nil {
+		return nil, fmt.Errorf(`%w; if a restore has lost a change of members or shares, take step 5 of "After a disaster" in the operations guide`, err)
+	}
+	return trust, nil
 }
 
 // Trust returns the trust file, with the handovers that were known at this start.
@@ -221,7 +231,7 @@ func (t *Tracker) peers() []*wire.Member {
 func (t *Tracker) Follow(ctx context.Context) {
 	for trust := t.trust; ctx.Err() == nil; {
 		advanced, membership := t.Replica.Advanced(), t.Replica.Membership()
-		newer, err := trust.Extend(membership.Handovers)
+		newer, err := withLedgers(trust, membership.Handovers)
 		if err == nil && newer != trust {
 			t.Log.Info("the members have changed", "roster", newer.Epoch(), "height", membership.Roster.SinceHeight)
 			trust, err = newer, newer.Write(filepath.Join(t.Dir, keptTrust))

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -154,4 +155,20 @@ func TestAMemberThatSleptThroughItsReplacementStops(t *testing.T) {
 			t.Errorf("once a peer had shown its handover, it stopped with %v", err)
 		}
 	})
+}
+
+func TestAMemberWhoseLedgerLostAKnownHandoverAndMadeAnotherNamesTheCure(t *testing.T) {
+	c := lt.New(4)
+	k := newTracker(t, c)
+	lt.Must(k.Learn(handoversAfter(c, 3)))
+	k.restart(t, k.Dir)
+	k.member.Go(k.Follow)
+	c.Change(c.Replacement(2, 4))
+	k.member.Await("it to stop", func() bool { return k.life.Err() != nil })
+	_, atStart := Open(k.Config)
+	for _, err := range []error{context.Cause(k.life), atStart} {
+		if err == nil || !strings.Contains(err.Error(), "step 5") {
+			t.Errorf("it stopped with %v", err)
+		}
+	}
 }

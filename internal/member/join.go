@@ -2,10 +2,12 @@ package member
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/member/recovery"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -41,6 +43,11 @@ func (m *member) isNewcomer() bool {
 	return identity.ByKey(identity.PastAndPresent(m.replica.Roster()), m.key.Public()) == nil
 }
 
+// mayJoinWithGaps allows only for blocks that every peer has been asked for. The one that leaves may have the only copy of the rest.
+func mayJoinWithGaps(c *Config, blocks error) bool {
+	return c.JoinWithGaps && !errors.Is(blocks, recovery.ErrBlocksUnread)
+}
+
 // copyEverything returns once this member holds all that the ledger names now.
 func (m *member) copyEverything(ctx context.Context) error {
 	blobs, err := m.blobs.NewCopy()
@@ -54,7 +61,7 @@ func (m *member) copyEverything(ctx context.Context) error {
 			return err
 		case missing == 0 && blocks == nil:
 			return nil
-		case m.config.JoinWithGaps:
+		case mayJoinWithGaps(m.config, blocks):
 			m.log.Warn("joining with gaps, as join_with_gaps allows", "tallies", missing, "blocks", blocks)
 			return nil
 		case time.Since(warned) >= 5*time.Second:

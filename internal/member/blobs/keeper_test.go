@@ -265,6 +265,14 @@ func TestAStartReadsOnlyTheNewestBlobsAndAScrubAllOfThem(t *testing.T) {
 	lose("0")
 	lose("200")
 	expect("a start, with a recent blob lost too", 2)
+
+	// X193: the last scrub ended while the clock was a year ahead.
+	setProgress(func(p *progress) { p.NextScrub = time.Now().AddDate(1, 0, 0) })
+	r := k.newRepairer(nil)
+	lt.Must(0, r.follow())
+	if r.Unscrubbed == 0 {
+		t.Error("no scrub has begun, and the next is a year off")
+	}
 }
 
 func TestADamagedBlobIsFetchedOnceForAllWhoAsk(t *testing.T) {

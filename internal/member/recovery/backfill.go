@@ -20,6 +20,9 @@ const scrubEvery = 6 * time.Hour
 // ErrBlocksUnread is the reason why a member that has just started is not known to hold every block.
 var ErrBlocksUnread = errors.New("it has not yet read or fetched every block")
 
+// ErrBlocksLacking takes its place once the member has asked each peer in vain.
+var ErrBlocksLacking = errors.New("it has not yet read or fetched every block, and no peer has given some of them")
+
 // KeepBlocks fetches the blocks from before a snapshot, and then scrubs the database at intervals until ctx ends.
 // The member counts as fully replicated only while no read of the database has found it damaged.
 func (r *Recovery) KeepBlocks(ctx context.Context) {
@@ -64,6 +67,7 @@ func (r *Recovery) backfill(ctx context.Context) {
 			}
 			return
 		}
+		r.Replicated(ErrBlocksLacking)
 	}
 }
 

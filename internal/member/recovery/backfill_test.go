@@ -2,11 +2,18 @@ package recovery
 
 import (
 	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/host/original"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/member/membertest"
+	"github.com/tallyboard/tallyboard/internal/member/replica"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // X191: it waited for a peer to say that it lacked nothing.
@@ -18,5 +25,46 @@ func TestAMemberWithNoPeerComesToHoldEveryBlock(t *testing.T) {
 	r.backfill(ctx)
 	if ctx.Err() != nil {
 		t.Error("it is still fetching, with no gap to fill")
+	}
+}
+
+// L260: a newcomer may go without only those blocks which it has asked for.
+func TestAMemberSaysWhenItHasAskedEveryPeerInVain(t *testing.T) {
+	c := lt.Found(4, 3)
+	source, catchUp := membertest.Replica(t, c, 0)
+	c.Block()
+	catchUp()
+	ctx, stop := context.WithCancelCause(t.Context())
+	guard := time.AfterFunc(time.Minute, func() { stop(nil) })
+	defer guard.Stop()
+	r := &Recovery{Config: Config{Dir: t.TempDir(), Peers: new(membertest.Peers), Log: slog.New(slog.DiscardHandler), Replicated: stop}}
+	restoreInto(r.path(restoredDir, stateDir), source)
+	db := lt.Must(OpenLedger(r.Dir))
+	defer func() { db.Close(); db.Wait() }()
+	r.Replica = lt.Must(replica.Open(replica.Config{DB: db, Key: c.Member(1), Trust: c.Trust, Peers: membertest.NoPeers{}, Committed: func(*wire.Block, []error) {}}))
+	defer r.Replica.Close()
+	r.backfill(ctx)
+	if err := context.Cause(ctx); !errors.Is(err, ErrBlocksLacking) {
+		t.Errorf("it said %v", err)
+	}
+}
+
+// L261: that is the cure for a damaged database, and takes the member's memory of its votes.
+func TestAFolderWhoseLedgerWasDeletedIsNoOriginal(t *testing.T) {
+	dir := t.TempDir()
+	isOriginalOnceOpened := func() bool {
+		db := lt.Must(OpenLedger(dir))
+		db.Close()
+		db.Wait()
+		return original.Is(dir)
+	}
+	isOriginalOnceOpened()
+	lt.Must(0, original.Stamp(dir))
+	if !isOriginalOnceOpened() {
+		t.Fatal("a restart took the stamp")
+	}
+	lt.Must(0, os.RemoveAll(filepath.Join(dir, ledgerDir)))
+	if isOriginalOnceOpened() {
+		t.Error("it still passes for one that has kept its memory")
 	}
 }

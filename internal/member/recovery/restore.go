@@ -18,6 +18,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 	"github.com/tallyboard/tallyboard/internal/host/durable"
+	"github.com/tallyboard/tallyboard/internal/host/original"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/member/consensus"
@@ -54,7 +55,14 @@ func OpenLedger(dir string) (*statedb.DB, error) {
 	if err := adoptRestored(dir); err != nil {
 		return nil, err
 	}
-	return statedb.Open(filepath.Join(dir, ledgerDir, stateDir))
+	// Deleting the ledger alone is the cure for damage. It takes this member's memory of its votes, so the stamp must go too, and first.
+	state := filepath.Join(dir, ledgerDir, stateDir)
+	if _, err := os.Stat(state); errors.Is(err, fs.ErrNotExist) && original.Is(dir) {
+		if err := original.Unstamp(dir); err != nil {
+			return nil, err
+		}
+	}
+	return statedb.Open(state)
 }
 
 // ConsensusDir returns where in a data folder CometBFT keeps its own files.

@@ -15,6 +15,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"os"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble"
@@ -48,14 +49,19 @@ func Open(dir string) (*DB, error) {
 	if err := create(dir); err != nil {
 		return nil, fmt.Errorf("making the state database in %s: %w", dir, err)
 	}
-	return OpenOn(vfs.Default, dir)
+	// Without its marker, which a copy of a running member may lack, Pebble would take the folder for a new database, and panic on the old log.
+	files, _ := os.ReadDir(dir) // opening it reports any trouble
+	return open(vfs.Default, dir, len(files) > 0)
 }
 
 // OpenOn is [Open] on another file system, such as one that can lose power.
-func OpenOn(fs vfs.FS, dir string) (*DB, error) {
+func OpenOn(fs vfs.FS, dir string) (*DB, error) { return open(fs, dir, false) }
+
+func open(fs vfs.FS, dir string, mustExist bool) (*DB, error) {
 	damage := &damage{dir: dir, found: make(chan struct{})}
 	opts := options(fs, damage)
 	defer opts.Cache.Unref()
+	opts.ErrorIfNotExists = mustExist
 	p, err := pebble.Open(dir, opts)
 	if err != nil {
 		return nil, fmt.Errorf("opening the state database in %s: %w", dir, damage.recordAtOpen(err))

@@ -1,0 +1,26 @@
+# L260: with `join_with_gaps`, a newcomer took office before it had asked for the early blocks
+
+**Status:** fixed in pass 4
+
+**Found by:** an independent test of the operator's tools, by reading.
+
+## How it showed
+The setting is for what no member gives. On real nodes, with the leaving member paused, five newcomers of six went on before they had fetched and read the blocks, and two of those took office so.
+A block that only the leaving member held would have been lost. That loss was not run.
+
+## Cause
+The setting waived any reason why the member was not known to hold every block, even that it had only just begun to ask.
+
+## Fix
+It waives missing blocks only once each peer has been asked in vain.
+
+## Tests
+`member.TestANewcomerGoesWithoutNoBlockThatItHasYetToAskFor`, seen to fail without the fix, and `recovery.TestAMemberSaysWhenItHasAskedEveryPeerInVain`. The first case was run again: six newcomers of six were whole first.
+
+## Cost
+Such a handover waits for one round of the peers, of up to a minute each.
+
+## What was tried and failed
+Nothing. Blocks that take more than that round to fetch still count as lacking.
+
+## Attempts to break the fix

@@ -1,0 +1,25 @@
+# X192: a member panicked on a backup that lacked Pebble's marker
+
+**Status:** fixed in pass 4
+
+**Found by:** an independent test of the operator's tools, on real nodes.
+
+## How it showed
+A backup that was copied while the member restarted lacked the marker of the manifest, which Pebble renames at each start. Restored, the member panicked, with no advice. Nothing was lost.
+
+## Cause
+Pebble took the folder for a new database, and replayed the old log into that.
+
+## Fix
+A folder that has any file must hold a database already.
+
+## Tests
+`statedb.TestADatabaseWithoutItsMarkerIsDamaged`, seen to fail without the fix. The first case was run again, and each start named the cure.
+
+## Cost
+None.
+
+## What was tried and failed
+Nothing.
+
+## Attempts to break the fix

@@ -1,0 +1,162 @@
+package ledger_test
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// A splitStage has challenges on the same 20 hospitals. Seat 0 has been away once, and its cell has the four small
+// hospitals. So without a patch, any other that is absent takes four large ones along.
+type splitStage struct {
+	*stage
+	challenges []string
+}
+
+func newSplitStage(challenges ...string) splitStage {
+	s := splitStage{&stage{Consortium: lt.New(4)}, challenges}
+	records := slices.Repeat([]uint64{300}, 20)
+	copy(records[1:], []uint64{60, 60, 60, 60})
+	for _, name := range challenges {
+		s.Launch(s.Spec(name), records, "ada")
+	}
+	s.score(0)
+	s.comeBack(0)
+	s.settle()
+	return s
+}
+
+// score has a new model scored in each challenge, while some hospitals are away. Their reports come in the same block.
+func (s splitStage) score(away ...uint32) (numbers []uint64) {
+	s.models++
+	for _, name := range s.challenges {
+		numbers = append(numbers, s.Save("ada", name, fmt.Sprint("model ", s.models)))
+	}
+	s.reportOnAll(away...)
+	for _, number := range numbers {
+		s.wait(time.Minute, s.sealed(number))
+		s.PretendToPublish(number)
+	}
+	return numbers
+}
+
+// reportOnAll has all hospitals but some report on what they owe, in one block.
+func (s splitStage) reportOnAll(except ...uint32) {
+	vouch := new(wire.Vouch)
+	for _, seat := range firstSeats(20, except...) {
+		for _, duty := range lt.Must(s.View().Hospital(lt.HospitalName(seat))).Duties {
+			for _, number := range duty.Owed {
+				vouch.Reports = append(vouch.Reports, lt.MadeUp(number, seat, ""))
+			}
+		}
+	}
+	s.Block(s.Vouches(s.Everyone(), vouch)...)
+}
+
+func (s splitStage) comeBack(seat uint32) { s.Accept(s.Working(lt.HospitalName(seat))) }
+
+// settle serves every tally. Like consensus, it makes blocks only for as long as they change the state. Their time stands still.
+func (s splitStage) settle() {
+	for before := []byte(nil); !bytes.Equal(before, s.At.Root); {
+		before = s.At.Root
+		s.BlockAt(s.At.TimeMs, s.NextProposer())
+		s.serve(nil, firstSeats(20)...)
+	}
+}
+
+// rankedCohort returns the cohort of the score that a board shows for a submission.
+func (s splitStage) rankedCohort(number uint64) []uint32 {
+	return s.Tally(cmp.Or(s.status(number).RescoredAs, number)).GetSeal().GetCohort()
+}
+
+// wantRankedWithLaterScores takes a submission of each challenge.
+func (s splitStage) wantRankedWithLaterScores(t *testing.T, numbers []uint64) {
+	t.Helper()
+	s.settle()
+	var later []uint64
+	for range len(s.challenges) + 1 {
+		s.wait(4*time.Second, nil)
+		later = s.score()
+	}
+	s.settle()
+	for i, number := range numbers {
+		if got, want := s.rankedCohort(number), s.rankedCohort(later[i]); !slices.Equal(got, want) {
+			t.Errorf("submission %d is ranked over %v, and later ones over %v", number, got, want)
+		}
+		if panel := lt.Must(s.View().Panel(s.Tally(number).Panel)); len(panel.Patches) != 1 {
+			t.Errorf("%s has %d patches", panel.Challenge, len(panel.Patches))
+		}
+	}
+}
+
+// S210, against promise 114. With several challenges, all but one must wait for their search.
+func TestScoresAroundARevocationAreRankedWithLaterOnes(t *testing.T) {
+	for name, play := range map[string]func(splitStage) []uint64{
+		"the first score after it": func(s splitStage) []uint64 {
+			s.revoke(19)
+			return s.score()
+		},
+		"a score that is queued": func(s splitStage) []uint64 {
+			defer s.revoke(19)
+			return s.score(19)
+		},
+		"a second score that waits for the revoked hospital": func(s splitStage) []uint64 {
+			numbers := s.score(0, 19)
+			s.comeBack(0)
+			s.comeBack(19)
+			s.reportOnAll(19)
+			s.revoke(19)
+			return numbers
+		},
+		"a second score that only the patch makes wider": func(s splitStage) []uint64 {
+			numbers := s.score(19)
+			s.comeBack(19)
+			s.revoke(19)
+			return numbers
+		},
+	} {
+		for _, challenges := range [][]string{{"sepsis"}, {"sepsis", "stroke", "falls"}} {
+			t.Run(fmt.Sprint(name, ", in ", len(challenges)), func(t *testing.T) {
+				s := newSplitStage(challenges...)
+				s.wantRankedWithLaterScores(t, play(s))
+			})
+		}
+	}
+}
+
+func TestSearchesAfterARevocationAreRationedAndHoldNoFirstScore(t *testing.T) {
+	s := newSplitStage("sepsis", "stroke", "falls")
+	patches := func() (n int) {
+		for _, name := range s.challenges {
+			n += len(lt.Must(s.View().Panel(ledger.TestPanel(name))).Patches)
+		}
+		return n
+	}
+	s.revoke(19)
+	s.settle()
+	if patches() != 0 {
+		t.Errorf("%d patches were made before any score needed one", patches())
+	}
+	for _, name := range s.challenges {
+		s.Save("ada", name, "the next model")
+	}
+	s.reportOnAll()
+	if agenda := lt.Must(s.View().Agenda()); patches() != 1 || len(agenda.Decrypting) != 3 {
+		t.Fatalf("one block made %d patches and %d seals", patches(), len(agenda.Decrypting))
+	}
+	s.BlockAt(s.At.TimeMs, s.NextProposer())
+	if patches() != 1 {
+		t.Errorf("there are %d patches before the pause has ended", patches())
+	}
+	s.settle()
+	if patches() != 3 {
+		t.Errorf("the ledger came to rest with %d patches", patches())
+	}
+}

@@ -1,0 +1,34 @@
+# S211: a later outage can leave the scores since a revocation ranked apart
+
+**Status:** open. After a hospital's revocation, another's outage can give all later scores a slightly wider cohort, and those in between are then ranked apart and not scored again.
+
+**Found by:** the work on the fix of S210.
+
+## How it showed
+On the rules alone, one of 20 hospitals was revoked, and scores covered 3,700 records. Another was away for two seals, and got a patch that held both.
+Once it was back, scores covered 3,800 records, and the earlier ones were not scored again, against promise 114. No count is wrong.
+
+On the rule against subtraction alone, 600 random panels of 12 to 31 hospitals each had one outage, one revocation, and then three outages of two seals each. The cohort grew in 131.
+In the first five of those, it grew by 20 to 140 records, which was under 3%.
+
+## Cause
+No patch is made for the revoked hospital if it would win back under 3% of the records, and the search for one is not exhaustive. A patch for a later outage holds the revoked
+hospital too, and can be cheaper to leave out than what was left out before. Nothing looks back at scores that were the widest when they were sealed.
+
+## Fix
+None. A team can have a changed copy of its model scored, which takes quota. A final has one cohort, and is not touched.
+
+## Tests
+`ledger.TestALaterOutageLeavesNoScoreSinceARevocationRankedApart`, marked as expected to fail.
+
+## Cost
+None.
+
+## What was tried and failed
+Where the two cohorts have the same number of records, the older now stays ([S212](S212-a-tie-between-patches.md)). The rest was on paper, and each way changes the design.
+- To keep the older cohort when the newer is wider would leave out more than the rule against subtraction requires, against promise 14.
+- To score them all again would spend a second score on every submission since the revocation, for a few more records. Those that have had theirs would still be
+  ranked apart, since a third is another try at a sampled proof, against promise 110.
+
+## Attempts to break the fix
+There is no fix.

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -21,9 +22,14 @@ type splitStage struct {
 }
 
 func newSplitStage(challenges ...string) splitStage {
+	return newSplitStageWith([]uint64{60, 60, 60, 60}, challenges...)
+}
+
+// newSplitStageWith takes the records of the small hospitals, from seat 1 on.
+func newSplitStageWith(small []uint64, challenges ...string) splitStage {
 	s := splitStage{&stage{Consortium: lt.New(4)}, challenges}
 	records := slices.Repeat([]uint64{300}, 20)
-	copy(records[1:], []uint64{60, 60, 60, 60})
+	copy(records[1:], small)
 	for _, name := range challenges {
 		s.Launch(s.Spec(name), records, "ada")
 	}
@@ -158,5 +164,32 @@ func TestSearchesAfterARevocationAreRationedAndHoldNoFirstScore(t *testing.T) {
 	s.settle()
 	if patches() != 3 {
 		t.Errorf("the ledger came to rest with %d patches", patches())
+	}
+}
+
+// S212, against promise 114.
+func TestALaterPatchOfTheSameSizeChangesNoCohort(t *testing.T) {
+	newSplitStage("sepsis").wantNoScoreApartAfterAnOutage(t)
+}
+
+// S211, against promise 114. The revoked hospital's own patch would win back too little to be made.
+func TestALaterOutageLeavesNoScoreSinceARevocationRankedApart(t *testing.T) {
+	if bugtest.StillOpen(t, "S211") {
+		return
+	}
+	newSplitStageWith([]uint64{100, 100, 100, 100, 200, 200, 200, 200}, "sepsis").wantNoScoreApartAfterAnOutage(t)
+}
+
+func (s splitStage) wantNoScoreApartAfterAnOutage(t *testing.T) {
+	s.revoke(19)
+	first := s.score()[0]
+	s.score(10)
+	s.score(10)
+	s.comeBack(10)
+	s.settle()
+	later := s.score()[0]
+	s.settle()
+	if got, want := s.rankedCohort(first), s.rankedCohort(later); !slices.Equal(got, want) {
+		t.Errorf("the first submission is ranked over %v, and a later one over %v", got, want)
 	}
 }

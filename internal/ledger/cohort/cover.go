@@ -30,6 +30,13 @@ func (r Rule) cover(h History, absent []int) []int {
 		}
 	}
 	s.extend(absent, nil, 0)
+
+	// The steps that are left give a tie to the oldest. The same absence then keeps its cohort, and its scores are ranked together.
+	for _, hospital := range absent {
+		slices.Reverse(s.holders[hospital])
+	}
+	s.bestRecords++
+	s.extend(absent, nil, 0)
 	return s.best
 }
 

@@ -13,8 +13,8 @@ Any trouble in the trial was taken for a machine that cannot run models. The bin
 ## Fix
 The sandbox is started up to three times before the machine is taken to have none. After a run that failed, nothing is sent, unless the team gave its bins or risks, or `--force`.
 
-The same test saw two more submissions of one file: from the Go package after the command line, which fit their bins to different risks, and from a team's new key. Both follow the rule, that a submission is
-one key's model with its bins, and are unchanged. The team's guide now names them.
+The same test saw two more submissions of one file: from the Go package after the command line, which fit their bins to different risks, and from a team's new key. The first follows the rule, that a submission is
+a model with its bins, and is unchanged. The team's guide now names it. The second is [S213](S213-a-new-key-paid-twice.md).
 
 ## Tests
 `trial.TestAKilledProcessDoesNotPassForAMachineWithNoSandbox`, seen to fail without the fix. It does not reach the command's refusal. The first case was run again: 9 of 9 were the same submission.

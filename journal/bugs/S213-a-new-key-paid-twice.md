@@ -1,0 +1,27 @@
+# S213: the same model counted again under a team's new key
+
+**Status:** fixed in pass 4
+
+**Found by:** independent tests of the operator's tools and of the clients, on real nodes.
+
+## How it showed
+The members moved a team to a new key, and it sent the same file with the same bins again. That was a new submission, which took quota and the last of the team's scores with noise.
+The same model is promised to count once.
+
+## Cause
+A submission's id covers the team's key.
+
+## Fix
+The ledger keeps a team's former keys. It refuses a submission that is saved under one of them, and gives that one's number. One that was set aside bars nothing, since a thief may have sent it.
+
+## Tests
+`ledger.TestATeamsNewKeyPaysForNoModelTwice`, seen to fail without the fix. The first case was run again on real nodes: the repeat was refused, and named the first submission.
+
+## Cost
+The rules change, and `Team` has one more field. Such a repeat gets a refusal, where one under the same key gets the score. Only the last 64 keys are kept, and each change takes f+1 members.
+
+## What was tried and failed
+To derive the id from the team's name was weighed, and not built. Clients and receipts derive it from the key that signed.
+
+## Attempts to break the fix
+By running: a key that is two changes old, a repeat that every member vouches for, and another team's copy of the model.

@@ -25,3 +25,5 @@ Such a pair of sets is compared twice. Not measured.
 Nothing was built in vain. Names alone would have missed the same categories under other names, such as F and M, which their places find.
 
 ## Attempts to break the fix
+An independent attempt on real nodes saw the same patients refused where categories were reordered, renamed or added to, and other patients taken.
+The same patients, with no ids, still enrolled twice where neither places nor names matched in every feature, as with female and male against Male and Female, or with one feature renamed and another reordered.

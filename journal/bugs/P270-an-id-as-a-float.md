@@ -23,3 +23,5 @@ A hospital at which 007 and 7 are two patients must put a letter before its ids.
 Nothing.
 
 ## Attempts to break the fix
+An independent attempt on real nodes saw ids refused that had a point or zeros in front, and other ids taken.
+The same patients still enrolled twice from a CSV file in which Spark had written 40012345 as 4.0012345E7.

@@ -23,3 +23,4 @@ A link that cannot bring a page, of a mebibyte or more, within `--timeout` needs
 Nothing.
 
 ## Attempts to break the fix
+An independent attempt on real nodes cut the link at 18 points of an audit with `--timeout 5s`, and each audit ended within 21 s. So did those over links that were too slow for the blocks.

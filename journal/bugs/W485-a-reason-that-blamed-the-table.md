@@ -24,4 +24,4 @@ None.
 Nothing.
 
 ## Attempts to break the fix
-None but its test.
+An independent attempt on real nodes had heaped times, in two sizes of table. With 12% or 20% of the records censored at 0, each score gave the new reason. With 8% or none, each C-index was within 0.0003 of the exact one.

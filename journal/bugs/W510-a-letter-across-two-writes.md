@@ -23,3 +23,4 @@ None.
 Nothing.
 
 ## Attempts to break the fix
+An independent attempt read the filter, and ran the first case again on real nodes. None of 36 boards was spoilt.

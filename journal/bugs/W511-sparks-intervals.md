@@ -24,3 +24,5 @@ Such a file must be saved again with numbers.
 Nothing. A writer that marks its durations nowhere leaves nothing to tell them by.
 
 ## Attempts to break the fix
+An independent attempt on real nodes saw five kinds of interval from Spark refused, and durations from Polars, DuckDB and fastparquet, while days that Spark or pandas had converted were taken.
+Days that pyarrow had converted were refused, since it keeps Spark's old schema in the footer.

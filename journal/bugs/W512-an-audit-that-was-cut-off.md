@@ -23,3 +23,5 @@ Evidence that is really withheld takes twice as long to become a finding.
 Nothing. A link that is down for both tries, and up for both calls between and after them, still looks like members that withhold.
 
 ## Attempts to break the fix
+An independent attempt on real nodes got no verdict when the link dropped in a score's receipt, a pass when it came back in time, and a finding when every member had lost the evidence.
+An honest ledger still failed in 6 of 6 cuts in a training job's receipt, and in 3 of 5 audits with `--timeout 5s` over a link of 60 to 90 kB/s.

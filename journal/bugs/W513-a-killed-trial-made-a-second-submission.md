@@ -26,3 +26,5 @@ A machine on which the sandbox starts, and a model's run always fails, needs `--
 The refusal alone left the first case as it was, since the killed process was the one that tests the sandbox.
 
 ## Attempts to break the fix
+An independent attempt on real nodes killed one process of the trial in each of 59 runs: 47 were the same submission, and 12 sent nothing. Limits on memory and on open files refused no honest run.
+Where its processes were killed again and again, 3 of 3 runs still warned and were saved as new submissions.

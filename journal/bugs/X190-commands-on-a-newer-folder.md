@@ -23,3 +23,4 @@ None.
 Nothing.
 
 ## Attempts to break the fix
+An independent attempt ran `enrol`, `check`, `results`, `audit` and `run` on a real folder whose mark was newer, damaged or empty. Each refused and changed nothing, and a folder with no mark was still taken.

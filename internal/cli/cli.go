@@ -49,6 +49,7 @@ type App struct {
 	Printed        bool         // stdout has had its one result
 	log            *slog.Logger // set once a node has one
 	root           *cobra.Command
+	keepSeen       func() // set while a command has a connection
 }
 
 // Main runs the command on the command line, and returns the exit status.
@@ -238,7 +239,7 @@ func (a *App) failureOf(err error) Failure {
 		f.Reason = "too_old"
 	case reason != wire.Reason_REASON_UNSPECIFIED:
 		f.Reason = wire.EnumName(reason)
-	case errors.Is(err, client.ErrNoAnswer):
+	case errors.Is(err, client.ErrNoAnswer), errors.As(err, new(timedOut)):
 		f.Reason = "unreachable"
 	case !a.Ran:
 		f.Reason = "usage"

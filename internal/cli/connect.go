@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -53,7 +54,14 @@ func (r *Remote) Limit(ctx context.Context) (context.Context, context.CancelFunc
 	if r.Timeout <= 0 {
 		return context.WithCancel(ctx)
 	}
-	return context.WithTimeoutCause(ctx, r.Timeout, fmt.Errorf("the --timeout of %v has passed", r.Timeout))
+	return context.WithTimeoutCause(ctx, r.Timeout, timedOut(r.Timeout))
+}
+
+// timedOut is the cause with which that context ends.
+type timedOut time.Duration
+
+func (t timedOut) Error() string {
+	return fmt.Sprintf("the --timeout of %v has passed", time.Duration(t))
 }
 
 // Connection is a client, and what it was made from.
@@ -94,11 +102,18 @@ func (a *App) Connect(cmd *cobra.Command, r *Remote, use func(context.Context, *
 		return SetupError{err}
 	}
 	defer c.Close()
-	if err := syncSeen(c); err != nil {
-		a.Note("warning: an answer may be older than one seen before, since heights cannot be kept (%v); set %s to a folder that can be written", err, StateVariable)
-	} else {
-		defer syncSeen(c)
+	var warning sync.Once
+	keep := func() {
+		if err := syncSeen(c); err != nil {
+			warning.Do(func() {
+				a.Note("warning: an answer may be older than one seen before, since heights cannot be kept (%v); set %s to a folder that can be written", err, StateVariable)
+			})
+		}
 	}
+	keep()
+	defer keep()
+	a.keepSeen = keep
+	defer func() { a.keepSeen = nil }()
 	ctx, cancel := r.Limit(cmd.Context())
 	defer cancel()
 	return use(ctx, c)

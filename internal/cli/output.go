@@ -20,6 +20,7 @@ const (
 // Print writes a command's result: the value with --json, and otherwise whatever text writes.
 // Tabs in the text line up as columns.
 func (a *App) Print(value any, text func(w io.Writer)) error {
+	a.keep()
 	a.Printed = true
 	if a.JSON {
 		encoder := json.NewEncoder(a.Stdout)
@@ -34,6 +35,20 @@ func (a *App) Print(value any, text func(w io.Writer)) error {
 
 // Note writes a line that is no part of the result.
 func (a *App) Note(format string, args ...any) { fmt.Fprintf(a.Stderr, format+"\n", args...) }
+
+// Confirm is [App.Note] for something that the ledger has been seen to hold.
+func (a *App) Confirm(format string, args ...any) {
+	a.keep()
+	a.Note(format, args...)
+}
+
+// keep puts what the command has seen of the ledger on disk, before the user is told of it.
+// The command may be killed at any time after that, and the next must still notice a fork that loses it.
+func (a *App) keep() {
+	if a.keepSeen != nil {
+		a.keepSeen()
+	}
+}
 
 // plainText keeps other people's text, such as a member's error, from taking over a terminal.
 // It writes an unsafe character as \uXXXX, which inside a JSON string still means the same.

@@ -119,3 +119,28 @@ func TestAChoiceThatCountsIsNotCalledRefused(t *testing.T) {
 		}
 	}
 }
+
+// W533: the ledger still holds the choice, so nothing is sent that it could refuse.
+func TestAChoiceThatCanGiveNoScoreIsNotConfirmedAgain(t *testing.T) {
+	t.Parallel()
+	for _, want := range []wire.Reason{wire.Reason_REASON_SET_ASIDE, wire.Reason_REASON_CLOSED} {
+		c := sepsis()
+		number := c.Save("ada", "sepsis", "first")
+		c.Accept(c.Choose("ada", number, 1))
+		c.Block()
+		ctx, cl := postingAs(t, c.Clone(), "ada", nil)
+		status := must(cl.TallyStatus(ctx, number))
+		if err := cl.Choose(ctx, status); err != nil {
+			t.Fatal(err)
+		}
+		if want == wire.Reason_REASON_SET_ASIDE {
+			c.Pass(lt.SetAsideMotion(status.ID, wire.Grounds_GROUNDS_OVERRUN))
+		} else {
+			c.Pass(&wire.Motion{To: &wire.Motion_AmendChallenge{AmendChallenge: &wire.Amendment{Challenge: "sepsis", Revision: 1, Withdraw: true}}})
+		}
+		ctx, cl = postingAs(t, c, "ada", nil)
+		if err := cl.Choose(ctx, status); wire.ReasonOf(err) != want {
+			t.Errorf("got %v, want %v", err, want)
+		}
+	}
+}

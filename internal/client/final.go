@@ -60,13 +60,29 @@ func (c *Client) Choose(ctx context.Context, submission *Status) error {
 		case entrant.GetAsked() != 0: // the next block takes it, unless that closes the challenge
 			wait.For(ctx, backoff(waits))
 		case entrant.GetChosen() == submission.Tally:
-			return nil
+			return c.stillCounts(ctx, submission)
 		default:
 			if err := c.askFor(ctx, submission, entrant.GetRevision()+1); err != nil {
 				return err
 			}
 		}
 	}
+}
+
+// stillCounts refuses a choice that the ledger holds, and that can no longer give a score. The ledger would refuse it if it were new.
+func (c *Client) stillCounts(ctx context.Context, chosen *Status) error {
+	admitted, _, err := c.Challenge(ctx, chosen.Challenge)
+	if err != nil {
+		return err
+	}
+	if admitted.Withdrawn {
+		return wire.Refuse(wire.Reason_REASON_CLOSED, "the members have withdrawn %s, so it has no final", chosen.Challenge)
+	}
+	status, err := c.TallyStatus(ctx, chosen.Tally)
+	if err != nil {
+		return err
+	}
+	return status.Err()
 }
 
 func (c *Client) askFor(ctx context.Context, submission *Status, revision uint32) error {

@@ -200,3 +200,22 @@ def test_a_score_with_noise_says_so(tmp_path: Path) -> None:
         model.intercept_ += 1
         with pytest.raises(tallyboard.BudgetSpent, match="do not reset"):
             team.submit(model)
+
+
+def test_a_model_is_checked_where_there_is_no_sample(tmp_path: Path) -> None:
+    """W531."""
+    with (
+        running(tmp_path, patients(500, 2, 1), ["well", "ill"], AS_FLOATS, sample=False) as up,
+        pytest.warns(tallyboard.TallyboardWarning, match="sample"),
+    ):
+        checked = up.teams[0].check(tree(0))
+    assert (checked.metrics, checked.exact, checked.bins) == ({}, {}, None)
+
+
+@pytest.mark.parametrize("name", ["nowhere.csv", "empty.csv", "empty.npz", "empty.parquet"])
+def test_a_sample_that_cannot_be_read_is_a_setup_error(two: Consortium, name: str) -> None:
+    """W532."""
+    if name.startswith("empty"):
+        Path(name).touch()
+    with pytest.raises(tallyboard.SetupError, match="sample"):
+        two.teams[0].submit(tree(0), sample=name)

@@ -559,3 +559,25 @@ def test_a_feature_may_be_called_self(tmp_path: Path) -> None:
         score = up.teams[0].submit(model, sample=up.sample, progress=None)
     own = roc_auc_score(records.label, model.predict_proba(features)[:, 1])
     assert score.metrics["auroc"] == pytest.approx(own, abs=0.002)
+
+
+def test_names_that_are_one_number_stay_apart(tmp_path: Path) -> None:
+    """W530: 250.1 and 250.10 are two diagnoses."""
+    codes, classes, random = ["250.1", "250.10", "038.9"], ["1.1", "1.10"], np.random.default_rng(0)
+    records = pd.DataFrame({"age": random.integers(20, 95, 2000), "icd": random.choice(codes, 2000)})
+    records["label"] = (records.age / 25 + 4 * (records.icd == "250.10") + random.logistic(size=2000) > 4).astype(int)
+    with running(tmp_path, records, classes, f"columns.icd.categories = {codes}") as up:
+        team = up.teams[0]
+        sample = team.sample()
+        assert (list(sample.icd), list(sample.label)) == (list(records.icd), list(up.sample.label))
+        encoder = make_column_transformer((OneHotEncoder(), ["icd"]), remainder=StandardScaler())
+        model = make_pipeline(encoder, LogisticRegression()).fit(features := sample[["age", "icd"]], sample.label)
+        own = roc_auc_score(records.label, model.predict_proba(features)[:, 1])
+        assert team.check(model, sample=sample).exact["auroc"] == pytest.approx(own, abs=0.002)
+        assert team.submit(model, progress=None).metrics["auroc"] == pytest.approx(own, abs=0.002)
+
+        merged = sample.astype({"icd": float})
+        with pytest.raises(tallyboard.SetupError, match="dtype=str"):
+            team.check(model, sample=merged)
+        with pytest.raises(tallyboard.ConversionError, match="dtype=str"):
+            team.check(model.fit(merged[["age", "icd"]], sample.label))

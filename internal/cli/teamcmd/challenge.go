@@ -118,7 +118,7 @@ func (c *challengeInfo) writeTimes(w io.Writer) {
 	for _, at := range c.Amended {
 		fmt.Fprintf(w, "amended\t%s\n", at.Format(cli.TimeFormat))
 	}
-	if c.HasFinal() {
+	if c.HasFinal() && !c.admitted.GetWithdrawn() {
 		fmt.Fprintln(w, "final\tafter the close, on other records; see \"tallyboard final\"")
 	}
 }

@@ -53,6 +53,8 @@ type finalInfo struct {
 	// Entered is what the team whose key was given sends, and Chosen whether it said so.
 	Entered uint64 `json:"entered,omitempty"`
 	Chosen  bool   `json:"chosen,omitempty"`
+	// EnteredSetAside means that the members set that submission aside, so that it gets no score in the final.
+	EnteredSetAside bool `json:"entered_set_aside,omitempty"`
 }
 
 type finalist struct {
@@ -108,7 +110,7 @@ func readFinal(ctx context.Context, c *cli.Connection, challenge string) (*final
 			info.SetAside++
 		}
 	}
-	if c.Key == nil {
+	if c.Key == nil || info.Phase == ledger.Withdrawn {
 		return info, nil
 	}
 	team, err := c.Team(ctx, c.Key.Public())
@@ -117,7 +119,15 @@ func readFinal(ctx context.Context, c *cli.Connection, challenge string) (*final
 	}
 	entrant := ledger.EntrantOf(team, challenge)
 	info.Entered, info.Chosen = ledger.Entered(entrant), entrant.GetChosen() != 0
-	return info, err
+	if err != nil || info.Entered == 0 {
+		return info, err
+	}
+	entered, err := c.TallyStatus(ctx, info.Entered)
+	if err != nil {
+		return nil, err
+	}
+	info.EnteredSetAside = entered.Stage == ledger.SetAside
+	return info, nil
 }
 
 func (f *finalInfo) stage() string {
@@ -146,6 +156,9 @@ func (f *finalInfo) write(w io.Writer) {
 		fmt.Fprintf(w, "you send\tsubmission %d, which you chose\n", f.Entered)
 	} else if f.Entered != 0 {
 		fmt.Fprintf(w, "you send\tsubmission %d, your latest, since you have not run \"tallyboard final choose\"\n", f.Entered)
+	}
+	if f.EnteredSetAside && f.Phase != ledger.Closed {
+		fmt.Fprintln(w, "\nThat submission was set aside, and will get no score. Send another with \"tallyboard final choose\" before the close.")
 	}
 	if f.Phase != ledger.Closed || len(f.Finalists) == 0 {
 		return

@@ -39,7 +39,9 @@ Once the hospitals are back, a score that left some out is scored again, and the
 			return err
 		}
 		if *final {
-			if f, err := c.Final(ctx, challenge); err == nil && len(b.Scores) < len(f.Teams) {
+			if f, err := c.Final(ctx, challenge); err == nil && f.Challenge.Withdrawn {
+				a.Note("warning: %s was withdrawn, so its final will have no scores.", challenge)
+			} else if err == nil && len(b.Scores) < len(f.Teams) {
 				a.Note("warning: %d of %d finalists have a score; \"tallyboard final show\" says more.", len(b.Scores), len(f.Teams))
 			}
 		}

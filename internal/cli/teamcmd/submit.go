@@ -62,7 +62,7 @@ A model whose published score would be far from its exact one is not sent, and n
 		}
 		a.warnIfNotEntered(ctx, c, status)
 		if wait.on {
-			a.Note("saved as submission %d; %s", status.Tally, allowance(status))
+			a.Confirm("saved as submission %d; %s", status.Tally, allowance(status))
 			return a.await(cmd.Context(), c, status, wait)
 		}
 		defer a.Note("Follow it with \"tallyboard status %d --wait\".", status.Tally)
@@ -115,7 +115,7 @@ func (a *app) await(ctx context.Context, c *cli.Connection, saved *client.Status
 	latest := saved
 	receipt, err := c.Wait(ctx, saved.ID, func(s *client.Status) {
 		latest = s
-		a.Note("%s", stage(s))
+		a.Confirm("%s", stage(s))
 	})
 	if err != nil {
 		return err

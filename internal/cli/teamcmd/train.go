@@ -47,7 +47,7 @@ nothing new, and carries on following it.`,
 			defer a.Note("Follow it with \"tallyboard train wait\".")
 			return a.printJob(job)
 		}
-		a.Note("job %s: %d parameters, %d hospitals", job.Job, plan.Parameters, job.Hospitals)
+		a.Confirm("job %s: %d parameters, %d hospitals", job.Job, plan.Parameters, job.Hospitals)
 		return a.awaitModel(cmd.Context(), c, job.ID, files)
 	})
 	cmd.AddCommand(a.trainTemplate(), a.trainCheck(), a.trainStatus(), a.trainWait(), a.trainStop())

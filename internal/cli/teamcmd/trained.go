@@ -85,7 +85,7 @@ func (a *app) jobProgress() func(*client.Job) {
 	return func(job *client.Job) {
 		if job.Round > round {
 			round, since = job.Round, time.Now()
-			a.Note("round %d of %d", round, job.Planned)
+			a.Confirm("round %d of %d", round, job.Planned)
 		}
 		if news := jobStage(job); news != said && time.Since(since) > roundPatience {
 			said = news

@@ -37,9 +37,11 @@ var (
 	errNoFile      = errors.New("there is no such file in the folder, or it cannot be read")
 	errUnknownKind = errors.New("the file is not PNG, JPEG or .npy; convert it")
 	errBadImage    = errors.New("the image is damaged")
-	errDeep        = errors.New("the image has 16 bits for each value, and other hospitals' may have 8; convert it to 8, or give it as .npy if the challenge asks for such values")
-	errColour      = errors.New("the image is in colour, and the challenge's are grey; convert it")
-	errClear       = errors.New("the image is partly transparent; give it a background")
+	// The decoder's errors do not tell a damaged file from a sound one that it cannot read.
+	errBadJPEG = errors.New("the JPEG file is damaged, or of a kind that cannot be read here, such as progressive with restart markers, 12-bit or lossless; if other programs open it, save it as an 8-bit PNG")
+	errDeep    = errors.New("the image has 16 bits for each value, and other hospitals' may have 8; convert it to 8, or give it as .npy if the challenge asks for such values")
+	errColour  = errors.New("the image is in colour, and the challenge's are grey; convert it")
+	errClear   = errors.New("the image is partly transparent; give it a background")
 )
 
 // troubleError is a failure of the machine while it read a file, and no fault of the file's.
@@ -200,15 +202,15 @@ func readBounded(path string, limit int64) (data []byte, _ error) {
 
 // decode reads an image's size first, so that a small file which claims a huge one is never decoded.
 func decode(data []byte, schema Schema) (im image, _ error) {
-	config, pixels := png.DecodeConfig, png.Decode
+	config, pixels, unreadable := png.DecodeConfig, png.Decode, errBadImage
 	if bytes.HasPrefix(data, []byte("\xff\xd8")) {
-		config, pixels, im.file = jpeg.DecodeConfig, jpeg.Decode, new(sha256.Sum256(data))
+		config, pixels, unreadable, im.file = jpeg.DecodeConfig, jpeg.Decode, errBadJPEG, new(sha256.Sum256(data))
 	} else if !bytes.HasPrefix(data, []byte("\x89PNG")) {
 		return im, errUnknownKind
 	}
 	size, err := config(bytes.NewReader(data))
 	if err != nil {
-		return im, errBadImage
+		return im, unreadable
 	}
 	shape := slices.Concat([]int{1, 1}, schema.Shape)
 	channels, height, width := shape[len(shape)-3], shape[len(shape)-2], shape[len(shape)-1]
@@ -222,7 +224,7 @@ func decode(data []byte, schema Schema) (im image, _ error) {
 	}
 	decoded, err := pixels(bytes.NewReader(data))
 	if err != nil || decoded.Bounds() != stdimage.Rect(0, 0, width, height) {
-		return im, errBadImage
+		return im, unreadable
 	}
 	im.pixels, err = planes(decoded, channels)
 	return im, err

@@ -79,6 +79,9 @@ func summarise(v *ledger.View, name string, final bool) (*summary, error) {
 	return c, err
 }
 
+// FinalDecides reports whether the challenge's result is that of a final. One that was withdrawn has none.
+func (c *summary) FinalDecides() bool { return c.HasFinal && c.Phase != ledger.Withdrawn }
+
 // onChallenge is for the addresses that name a challenge, or its final.
 func (s *Site) onChallenge(final bool, build func(*visit, *summary) (*response, error)) handler {
 	return s.current(func(v *visit) (*response, error) {

@@ -187,6 +187,30 @@ func TestAFinalHasItsOwnBoard(t *testing.T) {
 	m.says("/teams", http.StatusOK, "ada 2 1", "idle 1 0")
 }
 
+// W533 and W534.
+func TestNoPagePromisesAFinalScoreThatWillNotCome(t *testing.T) {
+	t.Parallel()
+	m := newMember(t, busyLedger().Clone())
+	m.Pass(ledgertest.SetAsideMotion(m.Tally(m.Save("idle", "flu", "hostile")).Id, wire.Grounds_GROUNDS_OVERRUN))
+	m.says("/teams/idle", http.StatusOK, "It was set aside, and will get no score there")
+
+	promises := map[string]string{
+		"/challenges/flu/leaderboard.json": `"provisional":true`,
+		"/challenges/flu/about":            "Blind, after the close",
+		"/teams/ada":                       "goes to the",
+	}
+	for _, withdrawn := range []bool{false, true} {
+		if withdrawn {
+			m.Pass(&wire.Motion{To: &wire.Motion_AmendChallenge{AmendChallenge: &wire.Amendment{Challenge: "flu", Revision: 1, Withdraw: true}}})
+		}
+		for address, words := range promises {
+			if strings.Contains(m.get(address, http.StatusOK).body, words) == withdrawn {
+				t.Errorf("withdrawn: %t; does %s say %q? %[1]t", withdrawn, address, words)
+			}
+		}
+	}
+}
+
 func TestCohortsAreRankedApart(t *testing.T) {
 	t.Parallel()
 	m := newMember(t, ledgertest.New(1))

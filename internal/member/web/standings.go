@@ -38,10 +38,11 @@ type cohort struct {
 func (s *Site) standingsOf(v *ledger.View, c *summary, subgroups bool) (_ *standings, err error) {
 	var scores []*score.Score
 	key := standingsKey{ledger.BoardName(c.Name, c.Final), subgroups && len(c.Groupings) > 0}
+	provisional := c.FinalDecides() && !c.Final
 	// A latecomer changes the coverage of every score.
 	if known := s.boards[key]; known != nil && known.seats == len(c.panel.Seats) {
 		scores = known.Scores
-		if uint64(len(scores)) == c.Scores {
+		if uint64(len(scores)) == c.Scores && known.Provisional == provisional {
 			return known, nil
 		}
 	}
@@ -50,7 +51,7 @@ func (s *Site) standingsOf(v *ledger.View, c *summary, subgroups bool) (_ *stand
 		return nil, err
 	}
 	b := &standings{Board: board.New(c.ChallengeSpec, scores, c.Final), seats: len(c.panel.Seats), files: map[format]*response{}}
-	b.Height = v.At().Height
+	b.Height, b.Provisional = v.At().Height, provisional
 	for _, group := range b.Groups {
 		next := cohortOf(group, c.Hospitals)
 		next.Apart = group.Proved != b.Groups[0].Proved

@@ -99,6 +99,7 @@ type teamPage struct {
 type entry struct {
 	*wire.Entrant
 	Entered  uint64
+	SetAside bool        // that submission was
 	Finalist *submission // from the close
 }
 
@@ -108,7 +109,18 @@ func entriesOf(v *ledger.View, team *wire.Team) (entries []entry, _ error) {
 		if err != nil {
 			return nil, err
 		}
-		e := entry{Entrant: entrant, Entered: ledger.Entered(entrant)}
+		admitted, err := v.Challenge(entrant.Challenge)
+		if err != nil {
+			return nil, err
+		}
+		if admitted.Withdrawn {
+			continue
+		}
+		entered, err := v.Tally(ledger.Entered(entrant))
+		if err != nil {
+			return nil, err
+		}
+		e := entry{Entrant: entrant, Entered: entered.Number, SetAside: entered.Dropped != nil}
 		if i := slices.Index(final.Teams, team.Card.Name); i >= 0 && i < len(final.Tallies) {
 			e.Finalist, err = submissionOf(v, final.Tallies[i])
 			if err != nil {

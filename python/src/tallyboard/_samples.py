@@ -1,6 +1,6 @@
 """Records to try a model on, as DataFrames with a column for each feature."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -14,10 +14,21 @@ _MISSING = ["", "NaN", "nan", "NAN", "NA", "na", "N/A", "n/a", "null", "NULL", "
 
 
 def read(path: Path, challenge: Challenge) -> pd.DataFrame:
+    try:
+        return _read(path, challenge)
+    except SetupError:
+        raise
+    except Exception as error:  # each library has errors of its own for a file that it cannot read
+        advice = "give the path of a .csv, .parquet or .npz file of records, or a DataFrame"
+        raise SetupError(f"cannot read the sample {path}: {error}; {advice}") from error
+
+
+def _read(path: Path, challenge: Challenge) -> pd.DataFrame:
     if path.suffix == ".csv":  # a class or a category may be called None, or even NA
         categories = challenge.categories
         gaps = {name: [w for w in _MISSING if w not in categories.get(name, ())] for name in challenge.may_be_missing}
-        return pd.read_csv(path, keep_default_na=False, na_values=gaps, skipinitialspace=True)
+        text = {column: str for column, names in _named(challenge).items() if as_read(names) == list(names)}
+        return pd.read_csv(path, keep_default_na=False, na_values=gaps, skipinitialspace=True, dtype=text)
     if path.suffix == ".npz":
         with np.load(path, allow_pickle=False) as file:
             arrays = dict(file)
@@ -59,7 +70,7 @@ def as_scored(sample: pd.DataFrame, challenge: Challenge) -> pd.DataFrame:
 
 def within_scales(sample: pd.DataFrame, challenge: Challenge) -> pd.DataFrame:
     """Returns the records in 32 bits, and in the range of each scale, but not rounded to it."""
-    _require_features(sample, challenge)
+    _require_columns(sample, challenge)
     scales = challenge.raw.get("scales", {}).items()
     return with_columns(
         sample, {n: sample[n].astype("float32").astype(float).clip(s["min"], s["max"]) for n, s in scales}
@@ -69,10 +80,14 @@ def within_scales(sample: pd.DataFrame, challenge: Challenge) -> pd.DataFrame:
 def as_csv(sample: pd.DataFrame, challenge: Challenge) -> bytes:
     if not challenge.features:
         raise SetupError("these records are too large for a table; give the path of an .npz file or of a folder")
-    _require_features(sample, challenge)
-    named = challenge.categories | {t.label: list(t.classes) for t in challenge.targets if t.classes}
-    cells = {column: by_name(sample[column], names) for column, names in named.items() if column in sample}
+    _require_columns(sample, challenge)
+    cells = {column: by_name(sample[column], names) for column, names in _named(challenge).items() if column in sample}
     return with_columns(sample, cells).to_csv(index=False).encode()
+
+
+def _named(challenge: Challenge) -> dict[str, Sequence[str]]:
+    """Returns the names that each column of categories or classes may hold."""
+    return {**challenge.categories, **{t.label: t.classes for t in challenge.targets if t.classes}}
 
 
 def by_name(cells: "pd.Series[Any]", names: Sequence[str]) -> "pd.Series[Any]":
@@ -82,13 +97,30 @@ def by_name(cells: "pd.Series[Any]", names: Sequence[str]) -> "pd.Series[Any]":
 
 
 def as_read(names: Sequence[str]) -> list[Any]:
-    """Returns names as pandas reads them from a file: as numbers or truth values, if they all are."""
+    """Returns names as they are read from a file: as numbers or truth values, if they all are.
+
+    They stay text if two would become one, as the codes 250.1 and 250.10 would.
+    """
+    values: list[Any]
     if {name.lower() for name in names} == {"true", "false"}:
-        return [name.lower() == "true" for name in names]
-    try:
-        return [float(name) for name in names]
-    except ValueError:
-        return list(names)
+        values = [name.lower() == "true" for name in names]
+    else:
+        try:
+            values = [float(name) for name in names]
+        except ValueError:
+            return list(names)
+    return values if len(set(values)) == len(names) else list(names)
+
+
+def merged(values: Iterable[Any], names: Sequence[str]) -> str | None:
+    """Says why, if one of the values could stand for two names. A team's own read_csv makes such numbers."""
+    spelt: dict[str, list[str]] = {}
+    for name in names:
+        spelt.setdefault(spelling(as_read([name])[0]), []).append(name)
+    for value in values:
+        if not isinstance(value, str) and len(alike := spelt.get(spelling(value), [])) > 1:
+            return f"as numbers, which cannot tell {alike[0]} from {alike[1]}; read that column with dtype=str"
+    return None
 
 
 def spelling(value: Any) -> str:
@@ -112,6 +144,9 @@ def with_gaps(records: pd.DataFrame, challenge: Challenge) -> pd.DataFrame:
     )
 
 
-def _require_features(sample: pd.DataFrame, challenge: Challenge) -> None:
+def _require_columns(sample: pd.DataFrame, challenge: Challenge) -> None:
     if missing := [name for name in challenge.features if name not in getattr(sample, "columns", ())]:
         raise SetupError(f"the sample has no column {missing[0]}; give a DataFrame with each feature of the challenge")
+    for column, names in _named(challenge).items():
+        if column in sample and (why := merged(sample[column].dropna().unique(), names)):
+            raise SetupError(f"the sample has {column} {why}")

@@ -106,8 +106,9 @@ class Check:
 
     @classmethod
     def from_json(cls, raw: Json) -> Self:
-        figures, inference = _figures(raw["trial"].get("metrics", {})), raw["inference"]
-        exact, bins = _figures(raw["trial"].get("exact", {})), raw["trial"].get("bins")
+        trial = raw["trial"] or {}  # there is none without a sample, or without a runtime
+        figures, inference = _figures(trial.get("metrics", {})), raw["inference"]
+        exact, bins = _figures(trial.get("exact", {})), trial.get("bins")
         return cls(
             raw["bytes"], raw["cost"], figures, exact, bins, inference["proved"], inference.get("agreement"), raw
         )

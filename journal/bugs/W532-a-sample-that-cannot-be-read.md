@@ -1,0 +1,25 @@
+# W532: a sample that Python could not read raised another library's error
+
+**Status:** fixed in pass 4
+
+**Found by:** an independent test of the clients and the readers of files, on real nodes.
+
+## How it showed
+`submit` of a fitted model with a mistyped `sample=` raised `FileNotFoundError`. Every error should be a `TallyboardError`.
+
+## Cause
+Nothing caught the errors of pandas and NumPy as they read the file.
+
+## Fix
+Any such error becomes a `SetupError`, which names the file and says what to give.
+
+## Tests
+`test_a_sample_that_cannot_be_read_is_a_setup_error` in `python/tests/test_client.py`, seen to fail without the fix for a missing file and two empty ones. The first case was run again, and raised `SetupError`.
+
+## Cost
+None.
+
+## What was tried and failed
+Nothing.
+
+## Attempts to break the fix

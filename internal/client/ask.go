@@ -20,6 +20,9 @@ import (
 // What was sent may still take effect, and is safe to send again.
 var ErrNoAnswer = errors.New("no member gave a proved answer")
 
+// ErrStillWaiting is an [ErrNoAnswer] in which no more than f members had failed. The answers of the rest may have been on their way.
+var ErrStillWaiting = fmt.Errorf("%w", ErrNoAnswer)
+
 // errFalse marks an answer that no honest member would give.
 var errFalse = errors.New("its answer is false")
 
@@ -321,5 +324,9 @@ func (q *inquiry) gaveUp(ctx context.Context) error {
 		// Retired members could say this too, so the client forgets no handover by itself.
 		advice = `they lack a change of members or shares that is known here; if their operators say that a restore has lost it, take step 5 of "After a disaster" in the operations guide`
 	}
-	return fmt.Errorf("%w (%w); %s%s", ErrNoAnswer, context.Cause(ctx), advice, strings.Join(lines[:min(len(lines), shown)], ""))
+	kind := ErrNoAnswer
+	if len(q.failures) <= q.faulty {
+		kind = ErrStillWaiting
+	}
+	return fmt.Errorf("%w (%w); %s%s", kind, context.Cause(ctx), advice, strings.Join(lines[:min(len(lines), shown)], ""))
 }

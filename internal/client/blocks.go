@@ -22,10 +22,11 @@ func (c *Client) Blocks(ctx context.Context, after, upTo *wire.Checkpoint, visit
 	return c.BlocksWithin(ctx, context.WithCancel, after, upTo, visit)
 }
 
+// A Limit gives one call its time.
+type Limit func(context.Context) (context.Context, context.CancelFunc)
+
 // BlocksWithin is [Client.Blocks] with a limit on the wait for each page, however many there are.
-func (c *Client) BlocksWithin(ctx context.Context, limit func(context.Context) (context.Context, context.CancelFunc),
-	after, upTo *wire.Checkpoint, visit func(*wire.Block) error,
-) error {
+func (c *Client) BlocksWithin(ctx context.Context, limit Limit, after, upTo *wire.Checkpoint, visit func(*wire.Block) error) error {
 	spool, err := os.CreateTemp("", "tallyboard-blocks-")
 	if err != nil {
 		return err

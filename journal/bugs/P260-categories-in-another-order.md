@@ -27,3 +27,5 @@ Nothing was built in vain. Names alone would have missed the same categories und
 ## Attempts to break the fix
 An independent attempt on real nodes saw the same patients refused where categories were reordered, renamed or added to, and other patients taken.
 The same patients, with no ids, still enrolled twice where neither places nor names matched in every feature, as with female and male against Male and Female, or with one feature renamed and another reordered.
+
+Look-alikes are now also sought without the features whose categories are listed differently. The test has that case, and on real nodes all three such files were refused, while other patients were taken.

@@ -25,3 +25,5 @@ Nothing.
 ## Attempts to break the fix
 An independent attempt on real nodes saw ids refused that had a point or zeros in front, and other ids taken.
 The same patients still enrolled twice from a CSV file in which Spark had written 40012345 as 4.0012345E7.
+
+An id with an exponent is now read too, if it has a point or a plus sign. The test has Spark's spelling and R's, and Spark's file was refused on real nodes.

@@ -25,3 +25,5 @@ Nothing.
 ## Attempts to break the fix
 An independent attempt on real nodes saw the member stop after about 20 s, and no other member stop wrongly.
 Where two of its three peers had also been replaced while it slept, it was still running after 100 s, in 2 of 2 runs, though it stopped at once at a start.
+
+It now links to the roster that it has learnt of. The test has that case, and on real nodes the member stopped after 90 s.

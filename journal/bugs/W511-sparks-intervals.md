@@ -26,3 +26,5 @@ Nothing. A writer that marks its durations nowhere leaves nothing to tell them b
 ## Attempts to break the fix
 An independent attempt on real nodes saw five kinds of interval from Spark refused, and durations from Polars, DuckDB and fastparquet, while days that Spark or pandas had converted were taken.
 Days that pyarrow had converted were refused, since it keeps Spark's old schema in the footer.
+
+Such a file cannot be told from a copy that was not converted, so it is still refused. The error now says to save it without that schema.

@@ -25,3 +25,7 @@ Nothing. A link that is down for both tries, and up for both calls between and a
 ## Attempts to break the fix
 An independent attempt on real nodes got no verdict when the link dropped in a score's receipt, a pass when it came back in time, and a finding when every member had lost the evidence.
 An honest ledger still failed in 6 of 6 cuts in a training job's receipt, and in 3 of 5 audits with `--timeout 5s` over a link of 60 to 90 kB/s.
+
+Both were then mended. A job's receipt goes the same way as the rest, and a lack of evidence counts only if over f members have failed to give it, and not while their answers may be on the way.
+An audit that is given up now keeps what it had found, so that members cannot escape that by silence (`audit.TestAnAuditThatIsCutOffKeepsWhatItFound`). The new cases were seen to fail before, and on real nodes no cut or slow audit of 15 failed the ledger.
+That costs a verdict where members sit on a call for evidence and never answer: the audit then ends unfinished.

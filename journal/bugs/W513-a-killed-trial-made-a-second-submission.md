@@ -28,3 +28,5 @@ The refusal alone left the first case as it was, since the killed process was th
 ## Attempts to break the fix
 An independent attempt on real nodes killed one process of the trial in each of 59 runs: 47 were the same submission, and 12 sent nothing. Limits on memory and on open files refused no honest run.
 Where its processes were killed again and again, 3 of 3 runs still warned and were saved as new submissions.
+
+Now a machine that has a sandbox and a runtime is never taken to have none, though Python is still tried. Those three runs then sent nothing. A machine whose sandbox never starts, and whose Python cannot run the model, needs `--risks` or `--force`.

@@ -25,3 +25,5 @@ Nothing.
 ## Attempts to break the fix
 An independent attempt on real nodes saw the only member whole after a stop, a kill and its replacement, and not whole with one damaged byte.
 Its message then said to delete the ledger and fetch it from the others, of which there are none, and doing so began the ledger anew.
+
+That is [X194](X194-advice-for-the-only-member.md).

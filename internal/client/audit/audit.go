@@ -9,6 +9,7 @@ package audit
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -75,9 +76,14 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	for _, check := range report.Checks {
 		report.Passed = report.Passed && len(check.Findings) == 0
 	}
-	if ctx.Err() != nil {
+	if ctx.Err() == nil {
+		return report, nil
+	}
+	if report.Passed {
 		return nil, context.Cause(ctx)
 	}
+	// What was found stands, or members could escape it by falling silent. The other checks may be unfinished.
+	report.Checks = slices.DeleteFunc(report.Checks, func(c Check) bool { return len(c.Findings) == 0 })
 	return report, nil
 }
 

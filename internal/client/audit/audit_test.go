@@ -184,24 +184,61 @@ func TestRun(t *testing.T) {
 	}
 }
 
-// W512 and S200: an auditor whose own link drops must end, and has found nothing against the members.
+// W512 and S200: an auditor whose own link drops, or is slow, must end, and has found nothing against the members.
 func TestAnAuditThatIsCutOffGivesNoVerdict(t *testing.T) {
-	c := ledgertest.New(4)
-	c.Launch(c.Spec("sepsis"), []uint64{10, 20, 30, 40, 50}, "ada")
-	c.Score("ada", "sepsis", "first")
-	for _, from := range []string{"GetBlocks", "GetReceipt"} {
-		t.Run(from, func(t *testing.T) {
+	scored, trained := ledgertest.New(4), ledgertest.New(4)
+	scored.Launch(scored.Spec("sepsis"), []uint64{10, 20, 30, 40, 50}, "ada")
+	scored.Score("ada", "sepsis", "first")
+	trained.LaunchTraining(trained.Spec("sepsis"), 5, &wire.Policy{AnyTeam: true, ExactSums: true}, "ada")
+	trained.PlayRounds(trained.Start("ada", ledgertest.JobSpec("sepsis", 1, 0)), 2)
+	for name, test := range map[string]struct {
+		c      *ledgertest.Consortium
+		from   string
+		isSlow bool
+	}{
+		"in the blocks":      {c: scored, from: "GetBlocks"},
+		"in a receipt":       {c: scored, from: "GetReceipt"},
+		"in a job's receipt": {c: trained, from: "GetReceipt"},
+		"a slow receipt":     {c: scored, from: "GetReceipt", isSlow: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute) // against a hang
 			defer cancel()
 			var isCut atomic.Bool
+			c := test.c.Clone()
 			m := member{c: c, receipts: c, falsePages: new(atomic.Int32)}
 			report, err := m.auditThrough(ctx, 3*time.Second, func(call string) bool {
-				isCut.CompareAndSwap(false, call == from)
+				if call == test.from && test.isSlow {
+					<-ctx.Done()
+				}
+				isCut.CompareAndSwap(false, call == test.from)
 				return !isCut.Load()
 			})
 			if !errors.Is(err, client.ErrNoAnswer) || ctx.Err() != nil {
 				t.Errorf("got the report %+v and the error %v; want an end for want of an answer", report, err)
 			}
 		})
+	}
+}
+
+// Members must not escape a finding by falling silent afterwards.
+func TestAnAuditThatIsCutOffKeepsWhatItFound(t *testing.T) {
+	c := ledgertest.New(4)
+	c.Launch(c.Spec("sepsis"), []uint64{10, 20, 30, 40, 50}, "ada")
+	accuseHospital(c, func(n uint64) []byte { return c.FalseReport(n, 0) })
+	m := member{c: c, receipts: c.Clone(), falsePages: new(atomic.Int32)}
+	m.receipts.Score("ada", "sepsis", "forked")
+	c.Score("ada", "sepsis", "forked")
+	ctx, cutOff := context.WithCancel(t.Context())
+	defer cutOff()
+	report, err := m.auditThrough(ctx, 0, func(call string) bool {
+		if call == "GetEvidence" {
+			cutOff()
+		}
+		return ctx.Err() == nil
+	})
+	if err != nil || report.Passed || len(report.Checks) != 1 || report.Checks[0].Name != "scores" {
+		t.Errorf("got the report %+v and the error %v; want only the finding on the score", report, err)
 	}
 }

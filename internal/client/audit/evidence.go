@@ -30,7 +30,7 @@ func (a *auditor) each(ctx context.Context, c *Check, n int, check func(ctx cont
 	group.SetLimit(min(runtime.GOMAXPROCS(0), maxFetches))
 	for i := 0; i < n && ctx.Err() == nil; i++ {
 		group.Go(func() error {
-			errs[i] = a.insist(ctx, func(ctx context.Context) error { return check(ctx, i) })
+			errs[i] = a.insist(ctx, a.limit, func(ctx context.Context) error { return check(ctx, i) })
 			return nil
 		})
 	}
@@ -42,23 +42,30 @@ func (a *auditor) each(ctx context.Context, c *Check, n int, check func(ctx cont
 	}
 }
 
-// insist runs one check of evidence. An auditor that is cut off knows nothing against the members, so silence counts only
-// if they answer other calls both before and after a second try. If they do not, the audit is given up.
-func (a *auditor) insist(ctx context.Context, check func(context.Context) error) (err error) {
-	patiently := func(call func(context.Context) error) error {
-		ctx, cancel := a.limit(ctx)
+// insist runs one check of evidence. An auditor that is cut off knows nothing against the members, and nor does one on a slow link.
+// So a lack of evidence counts only if over f members fail to give it, twice, and they answer another call after each try. Otherwise the audit is given up.
+func (a *auditor) insist(ctx context.Context, limit client.Limit, check func(context.Context) error) (err error) {
+	within := func(limit client.Limit, call func(context.Context) error) error {
+		ctx, cancel := limit(ctx)
 		defer cancel()
 		return call(ctx)
 	}
 	for range 2 {
-		err = patiently(check)
+		err = within(limit, check)
+		if ctx.Err() != nil {
+			return nil // it was cut short, and [Run] claims nothing for it
+		}
 		if !errors.Is(err, client.ErrNoAnswer) {
-			break
+			return err
 		}
-		if cutOff := patiently(a.Client.CatchUp); cutOff != nil {
+		if cutOff := within(a.limit, a.Client.CatchUp); cutOff != nil {
 			a.giveUp(cutOff)
-			break
+			return nil
 		}
+	}
+	if errors.Is(err, client.ErrStillWaiting) {
+		a.giveUp(fmt.Errorf("some evidence did not come in time, which a slow link can cause, so give a longer --timeout: %w", err))
+		return nil
 	}
 	return err
 }

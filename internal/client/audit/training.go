@@ -72,7 +72,9 @@ func (a *auditor) models(ctx context.Context) Check {
 		if job.GetFinished() == 0 {
 			continue
 		}
-		if err := a.model(ctx, job); err != nil {
+		patient := *a
+		patient.Patience *= time.Duration(job.Finished)
+		if err := a.insist(ctx, patient.limit, func(ctx context.Context) error { return a.model(ctx, job) }); err != nil {
 			c.find("the job %s: %v", id, err)
 		}
 	}
@@ -81,10 +83,6 @@ func (a *auditor) models(ctx context.Context) Check {
 }
 
 func (a *auditor) model(ctx context.Context, replayed *wire.Job) error {
-	patient := *a
-	patient.Patience *= time.Duration(replayed.Finished)
-	ctx, cancel := patient.limit(ctx)
-	defer cancel()
 	trained, err := a.Client.JobReceipt(ctx, replayed.Id, io.Discard)
 	// A running job may have gone on since the replay.
 	if err == nil && trained.Rounds < replayed.Finished && !slices.Equal(trained.Weights, replayed.Weights) {

@@ -9,6 +9,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -94,13 +95,15 @@ func identifyByFeatures(a, b *Set) []matching {
 		return nil
 	}
 	ways := []matching{{a.featureKey(shared, nil), b.featureKey(shared, nil)}}
-	unlike := slices.DeleteFunc(slices.Clone(shared), func(name string) bool {
-		return slices.Equal(a.Schema.Columns[name].Categories, b.Schema.Columns[name].Categories)
-	})
+	unlike := slices.DeleteFunc(slices.Clone(shared), func(name string) bool { return !listedUnlike(a, b, name) })
 	if len(unlike) > 0 {
 		ways = append(ways, matching{a.featureKey(shared, unlike), b.featureKey(shared, unlike)})
 	}
 	return ways
+}
+
+func listedUnlike(a, b *Set, feature string) bool {
+	return !slices.Equal(a.Schema.Columns[feature].Categories, b.Schema.Columns[feature].Categories)
 }
 
 // LookAlikes returns how many records of a and b agree in every shared feature, whatever their ids, or 0 if chance
@@ -111,7 +114,14 @@ func identifyByFeatures(a, b *Set) []matching {
 func LookAlikes(a, b *Set) int { return lookAlikes(a, b, partsFor(a, b)) }
 
 func lookAlikes(a, b *Set, parts int) (most int) {
-	for _, m := range identifyByFeatures(a, b) {
+	ways := identifyByFeatures(a, b)
+	// One feature's categories may have other names, and another's another order. So the rest are also compared alone, which
+	// is safe only here, where chance is allowed for.
+	if len(ways) > 1 {
+		rest := slices.DeleteFunc(sharedFeatures(a, b), func(name string) bool { return listedUnlike(a, b, name) })
+		ways = append(ways, matching{a.featureKey(rest, nil), b.featureKey(rest, nil)})
+	}
+	for _, m := range ways {
 		most = max(most, m.lookAlikes(a, b, parts))
 	}
 	return most
@@ -198,7 +208,13 @@ func (s *Set) idKey(i int) recordKey {
 }
 
 // plainID returns an id that is a whole number in one spelling. A data frame drops the zeros in front of such an id, and may add ".0".
+// Spark writes a large one as 4.0012345E7, and R a round one as 1e+05.
 func plainID(id string) string {
+	if strings.ContainsAny(id, ".+") && strings.ContainsAny(id, "eE") && strings.Trim(id, "0123456789.eE+") == "" {
+		if x, err := strconv.ParseFloat(id, 64); err == nil && x == math.Trunc(x) && x < 1<<53 {
+			return strconv.FormatFloat(x, 'f', 0, 64)
+		}
+	}
 	digits := id
 	if whole, fraction, _ := strings.Cut(id, "."); strings.Trim(fraction, "0") == "" {
 		digits = whole

@@ -54,10 +54,14 @@ func readParquet(file *io.SectionReader, b *builder) (err error) {
 	if err != nil {
 		return err
 	}
-	cursors, spans := make([]cursor, len(columns)), slices.Concat(durations(table), sparkIntervals(table))
+	cursors, spans, intervals := make([]cursor, len(columns)), durations(table), sparkIntervals(table)
 	for i, c := range columns {
 		if slices.Contains(spans, c.name) {
 			return fmt.Errorf("column %q holds durations or periods; convert them to numbers in the challenge's unit", c.name)
+		}
+		if slices.Contains(intervals, c.name) {
+			return fmt.Errorf("column %q holds durations, by Spark's note in the file; convert them to numbers in the challenge's unit, "+
+				"and if that is done already, save the table without its metadata, or as CSV", c.name)
 		}
 		cursors[i], err = newCursor(c, fields[c.index])
 		if err != nil {

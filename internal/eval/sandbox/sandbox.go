@@ -43,6 +43,9 @@ type Options struct {
 	Timeout time.Duration
 }
 
+// ErrNoStart means that this machine has a sandbox and a runtime, and that their first child failed.
+var ErrNoStart = errors.New("the sandbox did not start")
+
 var errClosed = errors.New("the sandbox is closed")
 
 // A Pool starts children ahead of need. It is safe for concurrent use, and does
@@ -86,7 +89,7 @@ func newPool(options Options, support Support) (*Pool, error) {
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	if err := p.startFirst(); err != nil {
 		p.Close()
-		return nil, fmt.Errorf("sandbox: %w", err)
+		return nil, fmt.Errorf("%w: %w", ErrNoStart, err)
 	}
 	return p, nil
 }

@@ -23,7 +23,9 @@ func TestAKilledProcessDoesNotPassForAMachineWithNoSandbox(t *testing.T) {
 	if err != nil {
 		t.Errorf("one failed start gave %v", err)
 	}
-	if !MayPass(fmt.Errorf("%w: %w", ErrCannotRun, killed)) || MayPass(fmt.Errorf("%w: %w", ErrCannotRun, ErrNoRuntime)) || MayPass(ErrNoSample) {
-		t.Error("only a run that failed may go otherwise the next time")
+	for cause, want := range map[error]bool{killed: true, noSandbox{killed, true}: true, noSandbox{sandbox.ErrUnsupported, false}: false} {
+		if MayPass(fmt.Errorf("%w: %w", ErrCannotRun, cause)) != want || MayPass(ErrNoSample) {
+			t.Errorf("%#v: want that it may pass: %v", cause, want)
+		}
 	}
 }

@@ -42,10 +42,18 @@ func predict(ctx context.Context, m *model.Model, set *records.Set) ([]model.Pre
 }
 
 // MayPass reports whether a trial's error is a trouble that another trial on this machine may not have, such as a process that was killed.
-func MayPass(err error) bool { return errors.Is(err, ErrCannotRun) && !errors.Is(err, ErrNoRuntime) }
+func MayPass(err error) bool {
+	if absent, ok := errors.AsType[noSandbox](err); ok {
+		return absent.mayPass
+	}
+	return errors.Is(err, ErrCannotRun)
+}
 
 // noSandbox is the reason why the sandbox could not start.
-type noSandbox struct{ error }
+type noSandbox struct {
+	error
+	mayPass bool // the machine has one
+}
 
 // predictInPython sends predict.py the model and the records, and reads back any labels and then any scores.
 func predictInPython(ctx context.Context, python string, m *model.Model, set *records.Set) ([]model.Prediction, error) {

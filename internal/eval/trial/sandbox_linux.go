@@ -4,6 +4,7 @@ package trial
 
 import (
 	"context"
+	"errors"
 	"runtime"
 
 	"github.com/tallyboard/tallyboard/internal/eval/model"
@@ -19,7 +20,7 @@ func predictInSandbox(ctx context.Context, m *model.Model, set *records.Set) ([]
 	defer features.Close()
 	pool, err := startPool(sandbox.NewPool)
 	if err != nil {
-		return nil, noSandbox{err}
+		return nil, noSandbox{err, errors.Is(err, sandbox.ErrNoStart)}
 	}
 	defer pool.Close()
 	result, err := pool.Run(ctx, m, features, runtime.GOMAXPROCS(0))

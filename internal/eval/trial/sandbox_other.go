@@ -11,5 +11,5 @@ import (
 )
 
 func predictInSandbox(context.Context, *model.Model, *records.Set) ([]model.Prediction, error) {
-	return nil, noSandbox{errors.New("the hospitals' sandbox exists only on Linux")}
+	return nil, noSandbox{error: errors.New("the hospitals' sandbox exists only on Linux")}
 }

@@ -131,11 +131,11 @@ func (t *Tracker) IsReleased(key []byte) bool {
 // AwaitRelease stops a member that was retired while it was away, once f+1 others say that they can do without it.
 // Its own ledger may never show that, since they do not stay linked to it.
 func (t *Tracker) AwaitRelease(ctx context.Context) {
-	roster := t.awaitRetirement(ctx)
-	if roster == nil {
+	trust := t.awaitRetirement(ctx)
+	if trust == nil {
 		return
 	}
-	_, err := link.Gather(ctx, t.Peers.Sources(roster), t.Replica.Faulty()+1, nil, func(ctx context.Context, source mesh.Source) (struct{}, error) {
+	_, err := link.Gather(ctx, t.Peers.Sources(trust.Latest()), t.Replica.Faulty()+1, nil, func(ctx context.Context, source mesh.Source) (struct{}, error) {
 		for ok := true; ok; ok = wait.For(ctx, time.Second) {
 			if answer, _ := source.GetLastVotes(ctx, new(wire.Empty)); answer.GetReleased() {
 				return struct{}{}, nil
@@ -148,9 +148,9 @@ func (t *Tracker) AwaitRelease(ctx context.Context) {
 	}
 }
 
-// awaitRetirement returns a roster that a quorum has signed, and that has retired this member, or nil if ctx ends first.
+// awaitRetirement returns the handovers by which a quorum has retired this member, or nil if ctx ends first.
 // One that was paused or cut off for the whole farewell gets no more blocks. So while its ledger stands still, it asks its peers in turn.
-func (t *Tracker) awaitRetirement(ctx context.Context) *wire.Roster {
+func (t *Tracker) awaitRetirement(ctx context.Context) *identity.Trust {
 	trust := t.trust
 	for turn, height := 0, t.Replica.Head().Height; identity.ByKey(trust.Latest().Retired, t.Key.Public()) == nil; turn++ {
 		if !wait.For(ctx, stillFor) {
@@ -168,7 +168,12 @@ func (t *Tracker) awaitRetirement(ctx context.Context) *wire.Roster {
 			trust = newer
 		}
 	}
-	return trust.Latest()
+	if trust != t.trust {
+		if err := t.meet(trust); err != nil { // too few of its own peers may be left to release it
+			t.Fail(err)
+		}
+	}
+	return trust
 }
 
 // Attach links a consensus node to the peers, now and whenever they change.

@@ -136,7 +136,7 @@ func TestOnePeerCannotMakeARetiredMemberStop(t *testing.T) {
 func TestAMemberThatSleptThroughItsReplacementStops(t *testing.T) {
 	c := lt.New(4)
 	k := newTracker(t, c)
-	ofAnother, ownHandovers := handoversAfter(c, 3), handoversAfter(c, 0)
+	ofAnother, ownHandovers := handoversAfter(c, 3), handoversAfter(c, 0) // member 4 takes its place
 	synctest.Test(t, func(t *testing.T) {
 		k.restart(t, k.Dir)
 		forged := proto.CloneOf(ofAnother[0])
@@ -149,7 +149,10 @@ func TestAMemberThatSleptThroughItsReplacementStops(t *testing.T) {
 		if k.life.Err() != nil {
 			t.Fatal("it stopped with no handover that a quorum had signed")
 		}
+		k.peers.Answer(1, nil)
 		k.peers.Answer(2, &wire.LastVotes{Released: true, Handovers: ownHandovers})
+		k.peers.Answer(3, nil)
+		k.peers.Answer(4, &wire.LastVotes{Released: true})
 		time.Sleep(time.Minute)
 		if err := context.Cause(k.life); !errors.Is(err, ErrRetired) {
 			t.Errorf("once a peer had shown its handover, it stopped with %v", err)

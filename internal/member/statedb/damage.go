@@ -51,7 +51,8 @@ func (db *DB) StopIfDamaged(err error) {
 
 func (d *damage) set(cause error) error {
 	d.once.Do(func() {
-		d.err = fmt.Errorf("the ledger's database is damaged (%v); check the disk, stop this member, delete the folder %s and start it again, and it will fetch the ledger from the others", cause, filepath.Dir(d.dir))
+		d.err = fmt.Errorf("the ledger's database is damaged (%v); check the disk, stop this member, delete the folder %s and start it again, and it will fetch the ledger from the others; "+
+			"if no other member has it, keep that folder, and go back to a backup", cause, filepath.Dir(d.dir))
 		close(d.found)
 	})
 	return d.err

@@ -18,7 +18,7 @@ func TestADatabaseWithoutItsMarkerIsDamaged(t *testing.T) {
 	markers, err := filepath.Glob(filepath.Join(dir, "marker.manifest.*"))
 	must(t, err)
 	must(t, os.Remove(markers[0]))
-	if _, err := Open(dir); err == nil || !strings.Contains(err.Error(), "delete the folder") {
+	if _, err := Open(dir); err == nil || !strings.Contains(err.Error(), "delete the folder") || !strings.Contains(err.Error(), "go back to a backup") {
 		t.Errorf("got %v", err)
 	}
 }

@@ -1997,7 +1997,7 @@ Commit AG is "Refuse a time on visits whose sample or grid cannot hold its C-ind
 
 ## Pass 4
 
-**No promise was broken in the first 231 runs.** In [the later ones](#after-the-last-fixes-of-pass-4), the judge raised one false alarm. Nothing in the check was changed, and no run was repeated to make it pass. The first 15 ran two at a time on four cores.
+**No promise was broken in the first 231 runs.** In [the later ones](#after-the-last-fixes-of-pass-4), the judge raised one false alarm, and [on 6 January](#pass-4-on-2027-01-06) one run broke two promises after a hospital was stopped by a signal. Nothing in the check was changed, and no run was repeated to make it pass. The first 15 ran two at a time on four cores.
 The others ran sixteen at a time on 32 cores that other work shared, with a load that passed 600.
 
 | runs | commit | what |
@@ -2431,3 +2431,205 @@ In a trial that shared out the difference in the judge too, the same history bro
 | 2027-01-05 | AL | 245581 | revoked-before-a-final | 48 | 54 | 18 | 0 s | held |
 | 2027-01-05 | AL | 245581 | training-with-dropouts | 14 | 17 | 42 | 3 s | held |
 | 2027-01-05 | AL | 245581 | latecomers | 25 | 37 | 13 | 0 s | held |
+
+### Pass 4, on 2027-01-06
+
+**Of 163 runs, 162 held. One, *quota-race* with seed 945354, broke D4 and B8, after a signal that the scenario did not send had stopped a hospital.**
+No saved submission was lost, and no count was wrong. No limit, timing, load or seed was changed. They ran about eight at a time on nine cores, on a shared machine whose load passed 300.
+
+| runs | commit | what |
+| --- | --- | --- |
+| 85 | AM | every scenario, with the fresh seed 945354. They saved 7,330 submissions and gave 7,724 scores through 1,800 faults, and all 97 doctored histories were caught |
+| 53 | AN | *aimed-noise* with seed 616381, and 52 other pairs of a scenario and a seed that have failed, even by the check's fault |
+| 1 | AN | *quota-race* with seed 945354, to see whether the seed brings that stop about. It did not, and that run does not undo the breach |
+| 24 | AO | the scenarios nearest to that day's fixes, with the fresh seed 119671 |
+
+Commit AM is cd8da1aa, "Count all the last runs of the outside check".
+Commit AN is baab1db7, "Take an id that is a whole number for the same in each spelling (P270)".
+Commit AO is ae8aca34, "Name the cure when a member's ledger contradicts a handover that a restore has lost (R260)".
+The other 61 scenarios have no result at commit AO, and no run is of a later commit. The full lists of seeds for restored members did not run.
+In the runs that held, the longest stall was 8 s, where 30 are allowed. These runs clear no open bug.
+
+**The breach.** Hospital h4 ended with status 0 after 16 s, and logged nothing. The check does not start such a node again.
+Five scores had covered all six hospitals, so the other 55 waited for h4, and the board stood still for 106 s. Their status gave the reason: leaving it out would expose a hospital's results.
+
+- It was an orderly stop. The hospital wrote its file `seen` at that moment, off its beat of five seconds, as it does when it stops.
+- By the code, `hospital run` ends with status 0 only on SIGINT or SIGTERM. A failure of its own gives status 1 and a line in the log.
+- The scenario signals only members, and its first SIGTERM came 13 s later. A hospital sends neither signal to any process.
+
+So we infer that the signal came from other work on the machine, which a scenario's namespaces do not keep out. **The sender was not found.** No fault in the product was found, and nothing in it was changed.
+
+**The check as it stood at ba3a578** again stopped in the set-up of *calm*, for want of `allow_unproved_models`. Its *final* ran to the end, and that history was judged to break three promises.
+D19 and D23 broke because 15 models that cannot be proved were refused, for want of `inference = "provable"`, and one of its clients failed on such a refusal.
+B10 broke in 25 scores, which differed only in `not_ranked`. [The second check](#the-second-check) has the reading of those edits. These two runs are not among the 163.
+
+**One edit to the judge** followed these runs: it now centres the counts for an AUROC too, and allows less for luck. [X170](bugs/X170-a-judge-that-did-not-centre-counts.md) has the figures.
+The 157 histories that were kept were judged again for D15, and held.
+
+| date | commit | seed | scenario | saved | scores | faults | longest stall | result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 2027-01-06 | AM | 1 | calm, as at ba3a578 |  |  |  |  | stopped in its set-up |
+| 2027-01-06 | AM | 1 | final, as at ba3a578 |  |  |  |  | broke B10, D19 and D23, for want of the edits of pass 1 |
+| 2027-01-06 | AM | 945354 | sick-sandboxes | 85 | 85 | 9 | 2 s | held |
+| 2027-01-06 | AM | 945354 | calm | 39 | 39 | 0 | 3 s | held |
+| 2027-01-06 | AM | 945354 | sick-hospitals | 91 | 92 | 10 | 2 s | held |
+| 2027-01-06 | AM | 945354 | quiet-ledger | 6 | 6 | 31 | 6 s | held |
+| 2027-01-06 | AM | 945354 | churn-of-4 | 105 | 112 | 36 | 4 s | held |
+| 2027-01-06 | AM | 945354 | bad-links | 101 | 101 | 4 | 6 s | held |
+| 2027-01-06 | AM | 945354 | churn-of-12 | 57 | 61 | 58 | 3 s | held |
+| 2027-01-06 | AM | 945354 | outages | 119 | 119 | 10 | 6 s | held |
+| 2027-01-06 | AM | 945354 | long-partition | 16 | 16 | 5 | 1 s | held |
+| 2027-01-06 | AM | 945354 | lost-disks | 72 | 72 | 23 | 4 s | held |
+| 2027-01-06 | AM | 945354 | mayhem-of-4 | 111 | 111 | 133 | 4 s | held |
+| 2027-01-06 | AM | 945354 | most-disks-lost | 45 | 45 | 14 | 3 s | held |
+| 2027-01-06 | AM | 945354 | lost-disks-of-12 | 32 | 32 | 24 | 7 s | held |
+| 2027-01-06 | AM | 945354 | mayhem-of-7 | 61 | 61 | 144 | 2 s | held |
+| 2027-01-06 | AM | 945354 | most-disks-old | 44 | 44 | 8 | 1 s | held |
+| 2027-01-06 | AM | 945354 | most-disks-very-old | 81 | 81 | 8 | 3 s | held |
+| 2027-01-06 | AM | 945354 | survivor-hiccups | 84 | 84 | 9 | 3 s | held |
+| 2027-01-06 | AM | 945354 | most-disks-old-of-12 | 71 | 71 | 24 | 3 s | held |
+| 2027-01-06 | AM | 945354 | power-cuts | 110 | 110 | 56 | 2 s | held |
+| 2027-01-06 | AM | 945354 | dying-disks | 147 | 147 | 19 | 3 s | held |
+| 2027-01-06 | AM | 945354 | full-disks | 147 | 158 | 38 | 2 s | held |
+| 2027-01-06 | AM | 945354 | crashes-in-recovery | 153 | 153 | 49 | 4 s | held |
+| 2027-01-06 | AM | 945354 | long-absence | 171 | 171 | 2 | 5 s | held |
+| 2027-01-06 | AM | 945354 | twins | 137 | 137 | 10 | 2 s | held |
+| 2027-01-06 | AM | 945354 | twins-from-the-start | 106 | 106 | 10 | 2 s | held |
+| 2027-01-06 | AM | 945354 | gone-for-good | 45 | 59 | 8 | 1 s | held |
+| 2027-01-06 | AM | 945354 | latecomers | 40 | 59 | 13 | 1 s | held |
+| 2027-01-06 | AM | 945354 | tight-budget | 80 | 106 | 1 | 1 s | held |
+| 2027-01-06 | AM | 945354 | dropouts | 62 | 78 | 18 | 1 s | held |
+| 2027-01-06 | AM | 945354 | twins-that-fall-silent | 181 | 181 | 4 | 3 s | held |
+| 2027-01-06 | AM | 945354 | burst | 288 | 288 | 22 | 3 s | held |
+| 2027-01-06 | AM | 945354 | large-models | 26 | 26 | 20 | 3 s | held |
+| 2027-01-06 | AM | 945354 | quota-race | 60 | 5 | 16 | 106 s | broke D4 and B8, after a hospital was stopped by a signal |
+| 2027-01-06 | AM | 945354 | close-in-an-outage | 20 | 26 | 7 | 2 s | held |
+| 2027-01-06 | AM | 945354 | low-threshold | 4 | 8 | 1 | 0 s | held |
+| 2027-01-06 | AM | 945354 | new-key | 20 | 20 | 1 | 1 s | held |
+| 2027-01-06 | AM | 945354 | awkward-final | 15 | 18 | 24 | 1 s | held |
+| 2027-01-06 | AM | 945354 | final | 64 | 85 | 43 | 2 s | held |
+| 2027-01-06 | AM | 945354 | replace-of-4 | 42 | 42 | 12 | 3 s | held |
+| 2027-01-06 | AM | 945354 | backlog | 2060 | 2060 | 13 | 3 s | held |
+| 2027-01-06 | AM | 945354 | replace-of-12 | 25 | 25 | 24 | 2 s | held |
+| 2027-01-06 | AM | 945354 | newcomer-never-comes | 29 | 29 | 9 | 2 s | held |
+| 2027-01-06 | AM | 945354 | resharing-of-4 | 155 | 155 | 42 | 3 s | held |
+| 2027-01-06 | AM | 945354 | motions | 29 | 28 | 9 | 2 s | held |
+| 2027-01-06 | AM | 945354 | resharing-of-7 | 86 | 86 | 69 | 4 s | held |
+| 2027-01-06 | AM | 945354 | two-handovers | 80 | 98 | 46 | 2 s | held |
+| 2027-01-06 | AM | 945354 | handover-at-the-close | 40 | 72 | 8 | 1 s | held |
+| 2027-01-06 | AM | 945354 | lying-member | 52 | 52 | 1 | 2 s | held |
+| 2027-01-06 | AM | 945354 | lying-hospitals | 33 | 63 | 4 | 1 s | held |
+| 2027-01-06 | AM | 945354 | lying-members-of-7 | 51 | 51 | 2 | 3 s | held |
+| 2027-01-06 | AM | 945354 | two-sets-under-one-key | 32 | 32 | 3 | 0 s | held |
+| 2027-01-06 | AM | 945354 | swapped-records | 38 | 51 | 12 | 1 s | held |
+| 2027-01-06 | AM | 945354 | images | 38 | 38 | 9 | 1 s | held |
+| 2027-01-06 | AM | 945354 | revoked-under-noise | 74 | 74 | 12 | 1 s | held |
+| 2027-01-06 | AM | 945354 | hostile-models | 48 | 48 | 9 | 1 s | held |
+| 2027-01-06 | AM | 945354 | time-and-number | 24 | 24 | 23 | 3 s | held |
+| 2027-01-06 | AM | 945354 | revoked-before-a-final | 48 | 60 | 17 | 1 s | held |
+| 2027-01-06 | AM | 945354 | same-records | 54 | 76 | 3 | 1 s | held |
+| 2027-01-06 | AM | 945354 | several-targets | 34 | 48 | 26 | 3 s | held |
+| 2027-01-06 | AM | 945354 | forged-proofs | 25 | 41 | 17 | 4 s | held |
+| 2027-01-06 | AM | 945354 | lies-in-consensus-of-7 | 36 | 36 | 19 | 2 s | held |
+| 2027-01-06 | AM | 945354 | lies-in-consensus | 83 | 83 | 10 | 3 s | held |
+| 2027-01-06 | AM | 945354 | a-day-behind | 10 | 10 | 2 | 1 s | held |
+| 2027-01-06 | AM | 945354 | wrong-clocks | 91 | 99 | 47 | 2 s | held |
+| 2027-01-06 | AM | 945354 | slow-at-the-close | 21 | 21 | 4 | 2 s | held |
+| 2027-01-06 | AM | 945354 | wrong-clocks-of-7 | 54 | 62 | 55 | 2 s | held |
+| 2027-01-06 | AM | 945354 | midnight | 119 | 119 | 6 | 1 s | held |
+| 2027-01-06 | AM | 945354 | wrong-clocks-years-on | 92 | 100 | 43 | 2 s | held |
+| 2027-01-06 | AM | 945354 | stepped-clock | 32 | 32 | 1 | 1 s | held |
+| 2027-01-06 | AM | 945354 | training-with-dropouts | 21 | 30 | 39 | 4 s | held |
+| 2027-01-06 | AM | 945354 | a-fork | 9 | 9 | 20 | 2 s | held |
+| 2027-01-06 | AM | 945354 | training-budgets | 1 | 1 | 57 | 1 s | held |
+| 2027-01-06 | AM | 945354 | uneven-subgroups | 49 | 81 | 43 | 2 s | held |
+| 2027-01-06 | AM | 945354 | prying | 13 | 18 | 4 | 1 s | held |
+| 2027-01-06 | AM | 945354 | flood | 14 | 14 | 9 | 2 s | held |
+| 2027-01-06 | AM | 945354 | damaged-disks | 39 | 39 | 9 | 1 s | held |
+| 2027-01-06 | AM | 945354 | approvals | 18 | 18 | 13 | 2 s | held |
+| 2027-01-06 | AM | 945354 | own-results | 9 | 12 | 2 | 0 s | held |
+| 2027-01-06 | AM | 945354 | training-through-changes | 10 | 10 | 20 | 0 s | held |
+| 2027-01-06 | AM | 945354 | rotten-ledger | 77 | 77 | 28 | 3 s | held |
+| 2027-01-06 | AM | 945354 | aimed-noise | 70 | 70 | 29 | 0 s | held |
+| 2027-01-06 | AM | 945354 | false-deals | 29 | 29 | 25 | 4 s | held |
+| 2027-01-06 | AM | 945354 | self-test | 43 | 70 | 3 | 2 s | held |
+| 2027-01-06 | AM | 945354 | reformed-forger | 152 | 200 | 1 | 5 s | held |
+| 2027-01-06 | AM | 945354 | all-at-once | 45 | 58 | 29 | 2 s | held |
+| 2027-01-06 | AN | 1 | a-day-behind | 9 | 9 | 2 | 2 s | held |
+| 2027-01-06 | AN | 1 | a-fork | 9 | 9 | 20 | 2 s | held |
+| 2027-01-06 | AN | 1 | calm | 39 | 39 | 0 | 1 s | held |
+| 2027-01-06 | AN | 1 | dropouts | 64 | 103 | 18 | 1 s | held |
+| 2027-01-06 | AN | 1 | false-deals | 28 | 28 | 25 | 3 s | held |
+| 2027-01-06 | AN | 1 | final | 58 | 75 | 42 | 3 s | held |
+| 2027-01-06 | AN | 1 | latecomers | 28 | 39 | 13 | 1 s | held |
+| 2027-01-06 | AN | 1 | low-threshold | 4 | 8 | 1 | 0 s | held |
+| 2027-01-06 | AN | 1 | midnight | 119 | 119 | 7 | 1 s | held |
+| 2027-01-06 | AN | 1 | most-disks-very-old | 77 | 77 | 8 | 2 s | held |
+| 2027-01-06 | AN | 1 | motions | 24 | 23 | 12 | 1 s | held |
+| 2027-01-06 | AN | 1 | prying | 12 | 15 | 4 | 1 s | held |
+| 2027-01-06 | AN | 1 | same-records | 54 | 74 | 3 | 1 s | held |
+| 2027-01-06 | AN | 1 | self-test | 41 | 64 | 3 | 1 s | held |
+| 2027-01-06 | AN | 1 | several-targets | 26 | 40 | 27 | 4 s | held |
+| 2027-01-06 | AN | 1 | sick-sandboxes | 90 | 90 | 9 | 2 s | held |
+| 2027-01-06 | AN | 1 | slow-at-the-close | 19 | 19 | 4 | 1 s | held |
+| 2027-01-06 | AN | 1 | tight-budget | 80 | 106 | 1 | 0 s | held |
+| 2027-01-06 | AN | 1 | time-and-number | 24 | 24 | 5 | 2 s | held |
+| 2027-01-06 | AN | 1 | wrong-clocks-of-7 | 51 | 59 | 60 | 2 s | held |
+| 2027-01-06 | AN | 1 | wrong-clocks | 91 | 99 | 41 | 3 s | held |
+| 2027-01-06 | AN | 120524 | all-at-once | 43 | 58 | 38 | 2 s | held |
+| 2027-01-06 | AN | 120524 | burst | 288 | 288 | 31 | 3 s | held |
+| 2027-01-06 | AN | 2 | latecomers | 18 | 26 | 13 | 1 s | held |
+| 2027-01-06 | AN | 3 | calm | 39 | 39 | 0 | 1 s | held |
+| 2027-01-06 | AN | 3 | latecomers | 30 | 50 | 13 | 1 s | held |
+| 2027-01-06 | AN | 3 | replace-of-12 | 26 | 26 | 27 | 4 s | held |
+| 2027-01-06 | AN | 346713 | mayhem-of-4 | 107 | 107 | 131 | 2 s | held |
+| 2027-01-06 | AN | 360106 | self-test | 51 | 84 | 3 | 1 s | held |
+| 2027-01-06 | AN | 4242 | latecomers | 40 | 66 | 13 | 1 s | held |
+| 2027-01-06 | AN | 611030 | sick-sandboxes | 88 | 88 | 9 | 8 s | held |
+| 2027-01-06 | AN | 616381 | aimed-noise | 70 | 70 | 27 | 0 s | held |
+| 2027-01-06 | AN | 666665 | forged-proofs | 21 | 31 | 22 | 1 s | held |
+| 2027-01-06 | AN | 666665 | lying-hospitals | 33 | 64 | 4 | 1 s | held |
+| 2027-01-06 | AN | 678698 | churn-of-4 | 96 | 105 | 48 | 2 s | held |
+| 2027-01-06 | AN | 678698 | mayhem-of-4 | 103 | 107 | 145 | 2 s | held |
+| 2027-01-06 | AN | 678698 | quiet-ledger | 6 | 6 | 31 | 2 s | held |
+| 2027-01-06 | AN | 678698 | sick-hospitals | 91 | 92 | 10 | 1 s | held |
+| 2027-01-06 | AN | 695927 | lying-hospitals | 33 | 64 | 4 | 1 s | held |
+| 2027-01-06 | AN | 7 | latecomers | 40 | 52 | 13 | 2 s | held |
+| 2027-01-06 | AN | 727297 | churn-of-4 | 94 | 99 | 57 | 3 s | held |
+| 2027-01-06 | AN | 727297 | long-absence | 155 | 155 | 2 | 5 s | held |
+| 2027-01-06 | AN | 727297 | mayhem-of-4 | 91 | 91 | 136 | 2 s | held |
+| 2027-01-06 | AN | 727297 | mayhem-of-7 | 60 | 60 | 160 | 2 s | held |
+| 2027-01-06 | AN | 727297 | most-disks-very-old | 67 | 67 | 8 | 1 s | held |
+| 2027-01-06 | AN | 727297 | sick-hospitals | 91 | 92 | 10 | 1 s | held |
+| 2027-01-06 | AN | 727297 | survivor-hiccups | 68 | 68 | 9 | 1 s | held |
+| 2027-01-06 | AN | 776657 | time-and-number | 24 | 24 | 8 | 3 s | held |
+| 2027-01-06 | AN | 829133 | a-day-behind | 3 | 3 | 2 | 1 s | held |
+| 2027-01-06 | AN | 829133 | slow-at-the-close | 20 | 20 | 4 | 1 s | held |
+| 2027-01-06 | AN | 829133 | wrong-clocks-of-7 | 63 | 71 | 71 | 2 s | held |
+| 2027-01-06 | AN | 829133 | wrong-clocks | 93 | 101 | 52 | 2 s | held |
+| 2027-01-06 | AN | 937418 | time-and-number | 24 | 24 | 19 | 2 s | held |
+| 2027-01-06 | AN | 945354 | quota-race | 60 | 60 | 6 | 2 s | held |
+| 2027-01-06 | AO | 119671 | latecomers | 32 | 38 | 13 | 2 s | held |
+| 2027-01-06 | AO | 119671 | approvals | 18 | 18 | 10 | 2 s | held |
+| 2027-01-06 | AO | 119671 | swapped-records | 39 | 54 | 12 | 0 s | held |
+| 2027-01-06 | AO | 119671 | training-through-changes | 10 | 10 | 21 | 0 s | held |
+| 2027-01-06 | AO | 119671 | survivor-hiccups | 78 | 78 | 9 | 2 s | held |
+| 2027-01-06 | AO | 119671 | training-with-dropouts | 22 | 27 | 48 | 3 s | held |
+| 2027-01-06 | AO | 119671 | handover-at-the-close | 42 | 77 | 8 | 1 s | held |
+| 2027-01-06 | AO | 119671 | two-handovers | 80 | 103 | 40 | 2 s | held |
+| 2027-01-06 | AO | 119671 | newcomer-never-comes | 26 | 26 | 9 | 2 s | held |
+| 2027-01-06 | AO | 119671 | replace-of-4 | 51 | 51 | 14 | 3 s | held |
+| 2027-01-06 | AO | 119671 | lost-disks | 71 | 71 | 23 | 3 s | held |
+| 2027-01-06 | AO | 119671 | images | 38 | 38 | 10 | 1 s | held |
+| 2027-01-06 | AO | 119671 | damaged-disks | 39 | 39 | 9 | 2 s | held |
+| 2027-01-06 | AO | 119671 | same-records | 54 | 78 | 3 | 1 s | held |
+| 2027-01-06 | AO | 119671 | most-disks-lost | 45 | 45 | 14 | 2 s | held |
+| 2027-01-06 | AO | 119671 | two-sets-under-one-key | 37 | 37 | 3 | 0 s | held |
+| 2027-01-06 | AO | 119671 | calm | 39 | 39 | 0 | 1 s | held |
+| 2027-01-06 | AO | 119671 | most-disks-old | 45 | 45 | 8 | 1 s | held |
+| 2027-01-06 | AO | 119671 | training-budgets | 1 | 1 | 56 | 0 s | held |
+| 2027-01-06 | AO | 119671 | close-in-an-outage | 20 | 26 | 7 | 3 s | held |
+| 2027-01-06 | AO | 119671 | self-test | 49 | 73 | 3 | 1 s | held |
+| 2027-01-06 | AO | 119671 | a-fork | 9 | 9 | 20 | 1 s | held |
+| 2027-01-06 | AO | 119671 | own-results | 9 | 12 | 2 | 0 s | held |
+| 2027-01-06 | AO | 119671 | dying-disks | 130 | 130 | 19 | 2 s | held |

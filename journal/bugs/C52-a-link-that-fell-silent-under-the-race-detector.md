@@ -24,4 +24,7 @@ The race detector no longer sees this case.
 Nothing.
 
 ## Attempts to break the fix
-There was no time for one.
+An independent reading on 2027-01-06 found the test **no less strict, and in practice stricter.** Its text is unchanged, and `make test` still runs it, through `test-heavy`.
+It then took away the strangers' rate in `pacedAs`, and ran the test three times each way on a busy machine.
+Without the race detector it failed each time, having read 96 MiB in under 0.8 s. With the detector it passed each time, in 9 to 11 s, so there it was too slow to see the bug.
+With the rate in place, it passed three times without the detector. The lost link was not seen again, so its cause is still inferred.

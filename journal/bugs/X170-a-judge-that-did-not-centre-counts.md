@@ -11,7 +11,7 @@
 The judge was wrong. It worked out the noise from counts that it had not first made to add up to the number of records, as the documents say.
 
 ## Fix
-It does that for a balanced accuracy. Its limits are as they were.
+It does that for a balanced accuracy and for an AUROC, and allows for the noise that this takes off. Its limits are as they were: six standard deviations, and at most 0.2.
 
 ## Tests
 That run's history, judged again, breaks no promise. The doctored history `good_noisy_score_has_no_rank` is still caught in it.
@@ -20,7 +20,20 @@ That run's history, judged again, breaks no promise. The doctored history `good_
 None.
 
 ## What was tried and failed
-Nothing. The judge's estimate for an AUROC is unchanged.
+The first fix centred only the counts of a balanced accuracy, and still overstated their noise.
 
 ## Attempts to break the fix
-The cause and the remedy were found by one who wrote none of the product, and held against the documents by another. No scenario was run again with it.
+The cause and the remedy were found by one who wrote none of the product, and held against the documents by another.
+
+An independent reading on 2027-01-06 found the first fix right, but **incomplete, and very slightly less strict.** It simulated noisy scores of 1,400 to 3,100 records, and worked out their noise by the documents.
+The table has the lead, in true standard deviations, up to which the judge lets a score go without a rank. Under 5 it could raise a false alarm. It also has how many scores that were due a rank could have lost it unnoticed.
+
+| judge | lead, for 30,269 balanced accuracies | unnoticed, of 15,726 | lead, for 6,131 AUROCs | unnoticed, of 3,383 |
+| --- | --- | --- | --- | --- |
+| before | 4.7 to 8.6 | 3,033 | 4.9 to 7.4 | 505 |
+| first fix | 5.0 to 7.4 | 3,077 | 4.9 to 7.4 | 505 |
+| now | 5.0 to 6.0 | 2,516 | 5.0 to 6.0 | 460 |
+
+So the AUROC's raw counts had the same fault. The same reading mended both. With that, D15 held in 157 histories of that day, which had 114 AUROCs and 32 balanced accuracies with noise and no rank.
+All 37 doctored histories of *self-test* were still caught, in each of four runs. `good_noisy_score_has_no_rank` is past the limit of 0.2, so it does not test the estimate itself.
+*aimed-noise* with seed 616381 held under the first fix. Its first history was not at hand to be judged again. **The last edit has had no second reading.**

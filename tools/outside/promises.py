@@ -583,17 +583,16 @@ def best_by_luck(h, score, figure):
     if predicts(h, score) and "tables" in score:  # the noise in these is not worked out, so only that limit is held, and none for an error
         return math.inf if figure in ("mae", "clipped_mae") else 0.5 + 5 * 0.04
     value = score["metrics"][figure]
+    counts = np.array(score["signed"]["histogram" if figure == "auroc" else "matrix"])
+    counts = counts - (counts.sum() - score["records"]) / counts.size  # as privacy.md has it, which takes the noise's mean off too
     if figure == "auroc":
-        counts = np.array(score["signed"]["histogram"])
         rows = counts.sum(1, keepdims=True)
         below = (counts.cumsum(1) - counts / 2) / rows
         chance, slopes = 0.5, (np.array([1 - below[1], below[0]]) - value) / rows
     else:  # balanced accuracy
-        counts = np.array(score["signed"]["matrix"])
-        counts = counts - (counts.sum() - score["records"]) / counts.size  # as privacy.md has it
         rows, classes = counts.sum(1, keepdims=True), len(counts)
         chance, slopes = 1 / classes, (np.eye(classes) - counts.diagonal()[:, None] / rows) / rows / classes
-    return chance + min(6 * score["privacy"]["sigma"] * np.linalg.norm(slopes), 5 * 0.04)
+    return chance + min(6 * score["privacy"]["sigma"] * np.linalg.norm(slopes - slopes.mean()), 5 * 0.04)
 
 
 @promise("D15", "Metrics follow from the counts, and a board ranks each cohort by itself, best first.")

@@ -26,4 +26,7 @@ The settings are read twice as often. A hospital with something to settle asks t
 Nothing.
 
 ## Attempts to break the fix
-By its author only, by reading. A withdrawal still takes up to 2 s, and a report that a member has already is not called back. Settings that cannot be parsed withdraw nothing, and the log says so.
+By its author, by reading. A withdrawal still takes up to 2 s, and a report that a member has already is not called back. Settings that cannot be parsed withdraw nothing, and the log says so.
+
+An independent attempt on real nodes saw the first case hold, and saw no score published in ten withdrawals of exact counts, each of which was published once consent was back.
+It found that an enrolment which is under way does not heed a withdrawal: in 2 of 2 runs a node enrolled 2.6 s after the challenge was taken out of its settings, and then did not report.

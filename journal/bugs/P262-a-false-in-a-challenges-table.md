@@ -23,4 +23,7 @@ A hospital whose settings have such a false now stays out of that challenge.
 Nothing.
 
 ## Attempts to break the fix
-By its author only, by reading.
+By its author, by reading.
+
+An independent attempt on real nodes saw the first case hold. It found that the file is read twice, so a save in place between the readings loses the false: a hospital enrolled
+in 3 of 3 runs, after 7,000 to 28,000 such saves, and none did in 32,500 saves by renaming.

@@ -26,4 +26,7 @@ that has been taken off the list since. The unlisted team is still let in: see [
 Nothing was built in vain. The board and the pending tallies are quicker to read, but lack a team whose submissions were all set aside.
 
 ## Attempts to break the fix
-By its author only, by reading.
+By its author, by reading.
+
+An independent attempt on real nodes saw the first case hold, and a node on a ledger of 1,017 tallies ready 1.6 s after its start. It found that a requirement which is written before the first report
+is not heeded while the node reads a large file for another challenge (3 of 3 runs), nor always as it returns from being cut off (2 of 14): an unlisted team's score then covered the hospital.

@@ -23,4 +23,6 @@ A hospital cannot both vet teams and join only the final.
 Nothing.
 
 ## Attempts to break the fix
-By its author only, by reading.
+By its author, by reading.
+
+An independent attempt ran the first case on real nodes twice, and `hospital enrol` refused with that reason. It found no way round by reading.

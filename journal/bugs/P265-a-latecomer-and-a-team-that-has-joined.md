@@ -23,4 +23,7 @@ Such a latecomer must approve every team that has joined, even one that has been
 Nothing.
 
 ## Attempts to break the fix
-By its author only, by reading.
+By its author, by reading.
+
+An independent attempt on real nodes saw the first case hold. In 2 of 2 runs, a team joined during the 3 s for which a latecomer waited for its new file ([S195](S195-a-file-that-is-still-being-written.md)).
+The hospital then enrolled and did not report, as in [S197](S197-a-team-joins-before-the-list.md), but with no fault.

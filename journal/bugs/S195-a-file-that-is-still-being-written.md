@@ -24,4 +24,7 @@ A new or corrected file is enrolled up to 3 s later, so a correction must come t
 Nothing.
 
 ## Attempts to break the fix
-By its author only. A writer that pauses for longer, or dies, is still taken to have finished: see [S198](S198-a-writer-that-pauses.md). So is any writer, if a file server's clock is over 3 s behind the node's.
+By its author. A writer that pauses for longer, or dies, is still taken to have finished: see [S198](S198-a-writer-that-pauses.md). So is any writer, if a file server's clock is over 3 s behind the node's.
+
+An independent attempt on real nodes saw all 20,000 records of the first case enrolled. It found that after its wait the node looks again at neither the settings nor the teams that have joined:
+see [P261](P261-a-withdrawal-during-an-outage.md) and [P265](P265-a-latecomer-and-a-team-that-has-joined.md).

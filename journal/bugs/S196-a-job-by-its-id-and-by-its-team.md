@@ -23,4 +23,7 @@ One reading of the ledger for each such id, whenever the node compares the two p
 Nothing.
 
 ## Attempts to break the fix
-By its author only, by reading.
+By its author, by reading.
+
+An independent attempt on real nodes killed a node three times under running jobs, and started it on teams swapped for ids, on ids swapped for teams, and on any team.
+The two jobs that both policies allowed ran all 500 rounds, a third ended when it was left out, and its team's next job was refused though the settings at a start listed that team again.

@@ -30,4 +30,7 @@ A scrub follows a copy of the archive that does not keep the files' times, and t
 Nothing. A random id in the mark was weighed, and not built: a snapshot or a partial copy has the same id.
 
 ## Attempts to break the fix
-Only the test's cases. Rot that leaves a volume's size and time as they were is still found by a read or by the six-hourly scrub, as in the data folder.
+Rot that leaves a volume's size and time as they were is still found by a read or by the six-hourly scrub, as in the data folder.
+
+An independent attempt on real nodes emptied the storage, or removed or cut a volume, 16 times, with kills, rebuilds and restores, and 24 times more during a move. The member always had its evidence again when it answered 200, and stayed at 503 while its peers were down.
+With 1,000 volumes a probe took 3 ms on local storage. With each look at a file delayed by 4 ms, seven probes of eight answered 503, though nothing was missing.

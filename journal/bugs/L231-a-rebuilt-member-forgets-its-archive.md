@@ -23,4 +23,4 @@ A member whose evidence is on storage with no mark is not whole until `member ma
 L230's fix alone listed only marked storage. The test's second case, a copy of the archive without its mark, failed on it.
 
 ## Attempts to break the fix
-Only that case.
+An independent attempt on real nodes emptied the storage of a rebuilt member, twice. It answered 503 at once, and 200 only with its evidence back.

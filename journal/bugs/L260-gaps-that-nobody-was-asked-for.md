@@ -24,3 +24,5 @@ Such a handover waits for one round of the peers, of up to a minute each.
 Nothing. Blocks that take more than that round to fetch still count as lacking.
 
 ## Attempts to break the fix
+An independent attempt on real nodes paused the leaving member, and three newcomers of three were whole before they took office.
+With the early blocks lost at every member, a newcomer with the setting took office in 2 s, or in 28 s with a peer paused, and one without it waited.

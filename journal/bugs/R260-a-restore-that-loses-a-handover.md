@@ -28,3 +28,6 @@ Nothing. Forgetting the handovers whenever `seen` is deleted was weighed, and no
 The same test left a lost replacement in the members' trust files, and had the new history deal fresh shares. Members then exited, and the ledger stopped. They still do, but now name step 5:
 `membership.TestAMemberWhoseLedgerLostAKnownHandoverAndMadeAnotherNamesTheCure` was seen to fail without that. After the step, on real nodes, the three restored founders were ready, with the new shares.
 The replaced one had not been put back on its backup, and stopped as replaced.
+
+An independent attempt on real nodes kept one replacement, and lost a `member threshold` and a second replacement, with only some trust files updated.
+After steps 4 and 5 a new challenge was scored, the lost newcomer joined again on an empty folder, and the audit passed.

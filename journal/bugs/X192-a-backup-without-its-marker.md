@@ -23,3 +23,4 @@ None.
 Nothing.
 
 ## Attempts to break the fix
+An independent attempt on real nodes left out each of a backup's nine database files in turn, and three sets of them. In 24 starts the member named the cure or came up whole, and never panicked.

@@ -23,3 +23,4 @@ A clock that is set back can bring one scrub early.
 Nothing.
 
 ## Attempts to break the fix
+An independent attempt started a real node on saved progress that had been edited. A scrub that was a year off ran at once, and one that was an hour off kept its time.

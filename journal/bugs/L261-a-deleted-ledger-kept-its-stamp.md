@@ -26,3 +26,5 @@ Nothing.
 ## Attempts to break the fix
 An independent attempt on real nodes deleted `ledger`, all that is in it, or `ledger/state`. Each start took the stamp away, and after a kill the member came back whole, and nobody noted a fork.
 If `ledger/state` is emptied and not deleted, which is not the cure that is named, the start still finds the stamp and leaves it.
+
+An emptied folder now counts as a missing one, and the test has that case.

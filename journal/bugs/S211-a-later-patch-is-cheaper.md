@@ -1,6 +1,6 @@
 # S211: a later outage can leave the scores since a revocation ranked apart
 
-**Status:** open. After a hospital's revocation, another's outage can give all later scores a slightly wider cohort, and those in between are then ranked apart and not scored again.
+**Status:** open. After a hospital's revocation, another's outage can give all later scores a wider cohort, and those in between are then ranked apart and not scored again.
 
 **Found by:** the work on the fix of S210.
 
@@ -10,6 +10,9 @@ Once it was back, scores covered 3,800 records, and the earlier ones were not sc
 
 On the rule against subtraction alone, 600 random panels of 12 to 31 hospitals each had one outage, one revocation, and then three outages of two seals each. The cohort grew in 131.
 In the first five of those, it grew by 20 to 140 records, which was under 3%.
+
+An independent attempt then showed that it can be far more. On real nodes with 14 equal hospitals and two revocations, three scores stayed on 1,500 records while later ones had 2,700.
+On the rule alone, the cohort grew in 108 of 5,303 panels of 11 to 22 hospitals, and in three by over 10%.
 
 ## Cause
 No patch is made for the revoked hospital if it would win back under 3% of the records, and the search for one is not exhaustive. A patch for a later outage holds the revoked
@@ -29,6 +32,7 @@ Where the two cohorts have the same number of records, the older now stays ([S21
 - To keep the older cohort when the newer is wider would leave out more than the rule against subtraction requires, against promise 14.
 - To score them all again would spend a second score on every submission since the revocation, for a few more records. Those that have had theirs would still be
   ranked apart, since a third is another try at a sampled proof, against promise 110.
+- To queue only those that have had no second score, and only if the cohort grows by 3% or more, would narrow it. The rules keep no list of such scores, and that was not built.
 
 ## Attempts to break the fix
 There is no fix.

@@ -63,8 +63,13 @@ func TestAFolderWhoseLedgerWasDeletedIsNoOriginal(t *testing.T) {
 	if !isOriginalOnceOpened() {
 		t.Fatal("a restart took the stamp")
 	}
-	lt.Must(0, os.RemoveAll(filepath.Join(dir, ledgerDir)))
-	if isOriginalOnceOpened() {
-		t.Error("it still passes for one that has kept its memory")
+	for _, leavesFolder := range []bool{false, true} {
+		lt.Must(0, errors.Join(original.Stamp(dir), os.RemoveAll(filepath.Join(dir, ledgerDir))))
+		if leavesFolder {
+			lt.Must(0, os.MkdirAll(filepath.Join(dir, ledgerDir, stateDir), 0o700))
+		}
+		if isOriginalOnceOpened() {
+			t.Errorf("it still passes for one that has kept its memory; the empty folder was left: %v", leavesFolder)
+		}
 	}
 }

@@ -57,7 +57,7 @@ func OpenLedger(dir string) (*statedb.DB, error) {
 	}
 	// Deleting the ledger alone is the cure for damage. It takes this member's memory of its votes, so the stamp must go too, and first.
 	state := filepath.Join(dir, ledgerDir, stateDir)
-	if _, err := os.Stat(state); errors.Is(err, fs.ErrNotExist) && original.Is(dir) {
+	if files, err := os.ReadDir(state); len(files) == 0 && (err == nil || errors.Is(err, fs.ErrNotExist)) && original.Is(dir) {
 		if err := original.Unstamp(dir); err != nil {
 			return nil, err
 		}

@@ -35,3 +35,5 @@ These were weighed, and not built.
 By running: the ledger's time stood still during the pause, and blocks were made only while the state changed. Every panel still had its turn.
 By reading: no patch is made on records with no seal, whose cells could yet be formed anew under it.
 Random outages after the revocation did break the promise in two more ways, which are [S211](S211-a-later-patch-is-cheaper.md) and [S212](S212-a-tie-between-patches.md).
+An independent attempt on real nodes revoked two hospitals in four challenges, one with noise and two on the same records, with and without members being killed. The scores after each revocation were ranked together, and every receipt and the audit passed.
+On the rule alone, over 20,000 random panels showed no leak, and no cohort that changed without an outage or a further revocation.

@@ -36,3 +36,4 @@ Where the two cohorts have the same number of records, the older now stays ([S21
 
 ## Attempts to break the fix
 There is no fix.
+An independent attempt repeated the case of 14 equal hospitals in both of two runs on real nodes. Without the outage, all six scores after the second revocation were ranked together.

@@ -33,16 +33,18 @@ type joinings struct {
 
 // checkApproval says why a test set or a final's must not be enrolled or reported on, if the hospital requires its approval of teams.
 func (r *registrar) checkApproval(ctx context.Context, st *standing, all []*standing, hurry bool) error {
-	test, hasReported := new(standing), false
+	test := new(standing)
 	for _, other := range all {
 		if other.panel == ledger.TestPanel(st.challenge) {
 			test = other
 		}
-		hasReported = hasReported || (other.challenge == st.challenge && other.isScored() && other.duty.GetDelivered() > 0)
 	}
 	policy, isPosted := test.consent.GetPolicy(), test.consent.GetPolicy().GetRequiresApproval()
+	if !isPosted || test.liftsApproval {
+		delete(r.approvalHolds, st.challenge) // any team can join meanwhile
+	}
 	switch {
-	case hasReported || (!isPosted && !st.needsApproval) || (isPosted && r.approvalHolds[st.challenge]):
+	case st.hasReported(all) || (!isPosted && !st.needsApproval) || (isPosted && r.approvalHolds[st.challenge]):
 		return nil
 	case isPosted:
 	case test.path == "":
@@ -70,8 +72,35 @@ func (r *registrar) checkApproval(ctx context.Context, st *standing, all []*stan
 		return fmt.Errorf("these teams have joined %s, and are not on this hospital's list: %s; their scores would cover its records, so stay out, "+
 			`or add them to approved_teams and run "tallyboard hospital enrol"`, st.challenge, strings.Join(teams, ", "))
 	}
-	r.approvalHolds[st.challenge] = isPosted
+	r.approvalHolds[st.challenge] = isPosted && !test.liftsApproval
 	return nil
+}
+
+// recheckApproval is [registrar.checkApproval] for a set that is about to be enrolled. The challenge may have opened since the survey, and teams may have joined.
+func (r *registrar) recheckApproval(ctx context.Context, st *standing, all []*standing) error {
+	if !st.needsApproval || st.enrolment != nil {
+		return nil
+	}
+	view, err := r.read(ctx, &wire.Query{About: &wire.Query_Challenge{Challenge: st.challenge}})
+	if err != nil {
+		return err
+	}
+	challenge, err := view.Challenge(st.challenge)
+	if err != nil {
+		return err
+	}
+	now := *st
+	now.open = challenge.Open
+	return r.checkApproval(ctx, &now, all, false)
+}
+
+// hasReported reports whether the survey found a report of the hospital's on the challenge's test set or its final's.
+func (st *standing) hasReported(all []*standing) bool {
+	return slices.ContainsFunc(all, func(other *standing) bool { return showsReport(other.duty, st.challenge) })
+}
+
+func showsReport(duty *wire.Duty, challenge string) bool {
+	return duty.GetDelivered() > 0 && (duty.Panel == ledger.TestPanel(challenge) || duty.Panel == ledger.FinalPanel(challenge))
 }
 
 // readJoinings reads the tallies that it has not read yet. A board would not do: it lacks those that are pending, or were set aside.

@@ -13,6 +13,8 @@ type seat struct {
 	// frozen means that the form was read after the challenge opened. One from before might since
 	// have been revised by another process, and a report on it would go on record as a lie.
 	frozen bool
+	// vetted means that it was found under settings that require approval of teams, or after the hospital's first report in the challenge.
+	vetted bool
 }
 
 // seats are kept by panel.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 const (
@@ -25,7 +26,7 @@ const (
 )
 
 // A watcher runs the registrar whenever the operator's files change or something is still to be
-// settled, and tells the operator where the hospital stands. It is for one goroutine, apart from [watcher.heedSettings].
+// settled, and tells the operator where the hospital stands. It is for one goroutine, apart from [watcher.heedSettings] and [watcher.postLists].
 type watcher struct {
 	*hospital
 	registrar *registrar
@@ -34,6 +35,7 @@ type watcher struct {
 	listed     []Challenge
 	asked      map[string]bool   // panels on which a report has been owed
 	said       map[string]string // the last news on each subject, so that none is repeated
+	unsettled  chan struct{}     // tells run that a list of teams was posted beside it
 
 	mu       sync.Mutex  // guards these two, and is held while the hospital's seats are set from them
 	settings []Challenge // as they were last read, by either goroutine
@@ -41,9 +43,13 @@ type watcher struct {
 }
 
 func newWatcher(h *hospital, cfg *Config) *watcher {
-	w := &watcher{hospital: h, configPath: cfg.path, listed: cfg.joined(), settings: cfg.joined(), asked: map[string]bool{}, said: map[string]string{}}
+	w := &watcher{hospital: h, configPath: cfg.path, listed: cfg.joined(), settings: cfg.joined(), asked: map[string]bool{}, said: map[string]string{},
+		unsettled: make(chan struct{}, 1)}
 	w.registrar = newRegistrar(h.site, cfg.cores(), w.tellExposure)
 	w.registrar.atStart, w.registrar.stillFor = map[string]string{}, stillFor
+	if w.configPath != "" {
+		w.registrar.isOutdated = w.isOutdated
+	}
 	listed, _ := listings(w.listed) // settling reports a list that is wrong
 	for _, l := range listed {
 		w.registrar.atStart[l.panel] = l.approvalText()
@@ -68,6 +74,10 @@ func (w *watcher) run(ctx context.Context) {
 	)
 	for due := true; ctx.Err() == nil; {
 		if due {
+			// The settings that are about to be read are as new as any list that has been posted.
+			w.registrar.posting.Lock()
+			w.registrar.overtaken = nil
+			w.registrar.posting.Unlock()
 			if now := w.look(); now != stamp {
 				stamp, changed = now, time.Now()
 			}
@@ -90,6 +100,8 @@ func (w *watcher) run(ctx context.Context) {
 		}
 		select {
 		case <-retry:
+			due = true
+		case <-w.unsettled:
 			due = true
 		case <-looks:
 			due = w.look() != stamp
@@ -116,10 +128,11 @@ func (w *watcher) newlyAsked(d *duties) (found bool) {
 // look reads the list of challenges again. It returns text that changes when the list or its files do.
 func (w *watcher) look() string {
 	if w.configPath != "" {
-		if listed, err := w.readSettings(); err != nil {
+		var err error
+		w.listed, err = w.readSettings()
+		if err != nil {
 			w.say(slog.LevelError, "settings", "keeping the earlier list of challenges", "reason", err)
 		} else {
-			w.listed = listed
 			delete(w.said, "settings")
 		}
 	}
@@ -139,13 +152,66 @@ func (w *watcher) heedSettings(ctx context.Context) {
 	}
 }
 
-// readSettings returns the list of challenges, once the seats are within it.
+// postLists posts each list of approved teams that the operator changes, beside [watcher.run], since a team that joins meanwhile stays for good.
+// It lifts no requirement, and leaves the settings of the node's start to run, since they may be an old copy.
+func (w *watcher) postLists(ctx context.Context, atStart []Challenge) {
+	handled := map[string]string{} // by panel
+	listed, _ := listings(atStart)
+	for _, l := range listed {
+		handled[l.panel] = l.approvalText()
+	}
+	for ctx.Err() == nil {
+		_, changed := w.seats.get() // they are set whenever the settings change
+		var retry <-chan time.Time
+		if !w.postNewLists(ctx, handled) {
+			retry = time.After(lookAtFiles)
+		}
+		select {
+		case <-changed:
+		case <-retry:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (w *watcher) postNewLists(ctx context.Context, handled map[string]string) (done bool) {
+	w.registrar.posting.Lock()
+	defer w.registrar.posting.Unlock()
+	w.mu.Lock()
+	listed, _ := listings(w.settings) // they were checked as they were read
+	w.mu.Unlock()
+	done = true
+	for _, l := range listed {
+		if l.policy.GetRequiresApproval() && handled[l.panel] != l.approvalText() {
+			if w.registrar.postList(ctx, l) != nil { // run meets the same trouble, and reports it
+				done = false
+				continue
+			}
+		}
+		handled[l.panel] = l.approvalText()
+	}
+	if len(w.registrar.overtaken) > 0 {
+		select {
+		case w.unsettled <- struct{}{}:
+		default:
+		}
+	}
+	return done
+}
+
+// isOutdated reads the settings, and reports whether they differ from those of the last look.
+func (w *watcher) isOutdated() bool {
+	listed, _ := w.readSettings() // look reports settings that are wrong
+	return fmt.Sprint(listed) != fmt.Sprint(w.listed)
+}
+
+// readSettings returns the list of challenges, once the seats are within it. With an error, it returns the last good list.
 func (w *watcher) readSettings() ([]Challenge, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	cfg, err := ReadConfig(w.configPath)
 	if err != nil {
-		return nil, err
+		return w.settings, err
 	}
 	if listed := cfg.joined(); !reflect.DeepEqual(listed, w.settings) {
 		w.settings = listed
@@ -163,11 +229,20 @@ func (w *watcher) allowedSeats() seats {
 		if found == nil || w.isRetired(l, listed) || (l.isScored() && l.limits.allow(found.form.Spec) != nil) {
 			continue
 		}
+		// A first report cannot be taken back, so it waits until a survey has looked for teams that are not on the list.
+		if l.needsApproval && !found.vetted && !w.hasReported(l.challenge) {
+			continue
+		}
 		now := *found
 		now.policy = l.policy
 		allowed[l.panel] = &now
 	}
 	return allowed
+}
+
+func (w *watcher) hasReported(challenge string) bool {
+	d, _ := w.duties.get()
+	return slices.ContainsFunc(d.record.GetDuties(), func(duty *wire.Duty) bool { return showsReport(duty, challenge) })
 }
 
 // settle reports whether the hospital is ready for every challenge that it lists.
@@ -208,7 +283,7 @@ func (w *watcher) publish(standings []*standing) {
 		}
 		if st.problem == nil {
 			form := ledger.Form{Consortium: w.trust.ID, Spec: st.set.spec, Enrolment: st.enrolment, Key: st.key}
-			found[st.panel] = &seat{set: st.set, form: form, frozen: st.open}
+			found[st.panel] = &seat{set: st.set, form: form, frozen: st.open, vetted: st.needsApproval || st.hasReported(standings)}
 		}
 	}
 	w.mu.Lock()

@@ -30,3 +30,4 @@ By its author, by reading. A withdrawal still takes up to 2 s, and a report that
 
 An independent attempt on real nodes saw the first case hold, and saw no score published in ten withdrawals of exact counts, each of which was published once consent was back.
 It found that an enrolment which is under way does not heed a withdrawal: in 2 of 2 runs a node enrolled 2.6 s after the challenge was taken out of its settings, and then did not report.
+That is fixed: see [P273](P273-an-enrolment-on-old-settings.md).

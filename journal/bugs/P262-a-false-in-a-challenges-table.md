@@ -27,3 +27,4 @@ By its author, by reading.
 
 An independent attempt on real nodes saw the first case hold. It found that the file is read twice, so a save in place between the readings loses the false: a hospital enrolled
 in 3 of 3 runs, after 7,000 to 28,000 such saves, and none did in 32,500 saves by renaming.
+That is fixed: see [P274](P274-settings-that-are-read-twice.md).

@@ -30,3 +30,4 @@ By its author, by reading.
 
 An independent attempt on real nodes saw the first case hold, and a node on a ledger of 1,017 tallies ready 1.6 s after its start. It found that a requirement which is written before the first report
 is not heeded while the node reads a large file for another challenge (3 of 3 runs), nor always as it returns from being cut off (2 of 14): an unlisted team's score then covered the hospital.
+That is fixed: see [P271](P271-a-first-report-under-a-new-requirement.md) and [P272](P272-a-list-waits-for-a-large-file.md).

@@ -27,3 +27,4 @@ By its author, by reading.
 
 An independent attempt on real nodes saw the first case hold. In 2 of 2 runs, a team joined during the 3 s for which a latecomer waited for its new file ([S195](S195-a-file-that-is-still-being-written.md)).
 The hospital then enrolled and did not report, as in [S197](S197-a-team-joins-before-the-list.md), but with no fault.
+That is fixed: see [S221](S221-a-team-joins-while-a-latecomer-waits.md).

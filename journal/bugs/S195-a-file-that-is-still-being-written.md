@@ -28,6 +28,7 @@ By its author. A writer that pauses for longer, or dies, is still taken to have 
 
 An independent attempt on real nodes saw all 20,000 records of the first case enrolled. It found that after its wait the node looks again at neither the settings nor the teams that have joined:
 see [P261](P261-a-withdrawal-during-an-outage.md) and [P265](P265-a-latecomer-and-a-team-that-has-joined.md).
+It now does: see [P273](P273-an-enrolment-on-old-settings.md) and [S221](S221-a-team-joins-while-a-latecomer-waits.md).
 
 An independent reading found that the lab's backdating changes only the files' times, before a node starts, and no test's limits or checks. The rewritten `TestAFileThatGrowsIsNotEnrolled` is as strict, and was seen to fail without the wait, or without the look that ends it.
 Neither its old nor its new form reaches the second look, just before the enrolment is sent.

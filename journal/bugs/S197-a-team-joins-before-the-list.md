@@ -7,6 +7,7 @@
 ## How it showed
 It is what remains of [P263](P263-death-before-the-list.md). The node dies, or is cut off, between the two entries, and an unlisted team joins. The hospital then reports for no team until it approves that one.
 It may be in a cell, so scores leave out that cell's hospitals, or wait. Its records are in no score against its will.
+With no fault, a team has only the moment that the two entries take.
 
 ## Cause
 The ledger takes a hospital's policy only after its enrolment, as a second entry.

@@ -3,9 +3,9 @@ package config
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 
 	"github.com/BurntSushi/toml"
@@ -15,10 +15,17 @@ import (
 
 // Read fills settings from a file, and refuses a key that settings has no place for.
 func Read(path string, settings any) error {
-	meta, err := toml.DecodeFile(path, settings)
-	if _, unread := errors.AsType[*fs.PathError](err); unread {
+	text, err := os.ReadFile(path)
+	if err != nil {
 		return err
-	} else if err != nil {
+	}
+	return Decode(path, string(text), settings)
+}
+
+// Decode is [Read] for text that has been read from the file already.
+func Decode(path, text string, settings any) error {
+	meta, err := toml.Decode(text, settings)
+	if err != nil {
 		return fmt.Errorf("%s: %w; mend that line", path, err)
 	}
 	if unknown := meta.Undecoded(); len(unknown) > 0 {

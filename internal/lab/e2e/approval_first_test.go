@@ -1,7 +1,13 @@
 package e2e
 
 import (
+	"errors"
+	"fmt"
+	"os"
 	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -9,6 +15,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital"
 	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -54,9 +61,7 @@ func TestATeamIsRefusedThoughAHospitalDiedBeforeItPostedItsList(t *testing.T) {
 		return
 	}
 	c, k, _ := dieBeforeTheList(t)
-	if _, err := c.Client.Submit(c.ctx, c.Teams[0].Key, "sepsis", k.linear(0).file, ""); wire.ReasonOf(err) != wire.Reason_REASON_NOT_ALLOWED {
-		t.Errorf("a team without approval gave %v", err)
-	}
+	c.isRefused(0, k.linear(0))
 }
 
 func TestALatecomerDoesNotEnrolBesideATeamThatItHasNotListed(t *testing.T) {
@@ -110,4 +115,102 @@ func TestApprovalIsNotDroppedForWantOfATestSet(t *testing.T) {
 	cfg.Challenges[0].Records = filepath.Join(n.Folder, "test.csv")
 	ok(t, cfg.Write(n.Config()))
 	c.succeed("final", "hospital", "enrol", "--config", n.Config())
+}
+
+// The challenge opens and a team joins after the hospital has looked, and before it enrols.
+func TestALatecomerLooksForTeamsAgainJustBeforeItEnrols(t *testing.T) {
+	k := newTask("sepsis", 5)
+	c := layOut(t, setup{tasks: []*task{k}})
+	ok(t, c.StartMembers(c.ctx))
+	ok(t, c.Admit(c.ctx))
+	c.enrolUpTo(4)
+	ok(t, c.Invite(c.ctx))
+
+	late := c.Hospitals[4]
+	c.approveOnly(late, c.Teams[1])
+	cfg, err := hospital.ReadConfig(late.Config())
+	ok(t, err)
+	_, err = hospital.Enrol(c.ctx, cfg, func(*hospital.Exposure) {
+		ok(t, c.Client.Open(c.ctx, "sepsis"))
+		c.submitAs(0, k.linear(0))
+	})
+	if err == nil || !strings.Contains(err.Error(), "not on this hospital's list") {
+		t.Errorf("enrolling gave %v", err)
+	}
+	if _, panel, err := c.Client.Challenge(c.ctx, "sepsis"); err != nil || len(panel.Seats) != 4 {
+		t.Fatalf("the panel has %d seats: %v", len(panel.GetSeats()), err)
+	}
+}
+
+func (c *cluster) isRefused(team int, m *model) {
+	c.t.Helper()
+	if _, err := c.Client.Submit(c.ctx, c.Teams[team].Key, "sepsis", m.file, ""); wire.ReasonOf(err) != wire.Reason_REASON_NOT_ALLOWED {
+		c.t.Errorf("a team without approval gave %v", err)
+	}
+}
+
+// Two files are pipes. The first shows that the node has begun to read, and the second keeps it for as long as a large file would.
+func TestANewListOfTeamsDoesNotWaitForALargeFile(t *testing.T) {
+	k := newTask("sepsis", 5)
+	c := start(t, setup{tasks: []*task{k, newTask("stroke", 5)}})
+	strict := c.Hospitals[4]
+	c.scoreOver(5, c.submitAs(1, k.linear(0)))
+
+	cfg, err := hospital.ReadConfig(strict.Config())
+	ok(t, err)
+	pipeOf := func(name string) string { return filepath.Join(strict.Folder, name+"-pipe.csv") }
+	for _, name := range []string{"sepsis", "stroke"} {
+		ok(t, syscall.Mkfifo(pipeOf(name), 0o600))
+		cfg.AddTraining(name, hospital.Training{Records: pipeOf(name)})
+	}
+	cfg.Challenges[0].RequireApproval, cfg.Challenges[0].ApprovedTeams = true, []string{c.Teams[0].Name}
+	ok(t, cfg.Write(strict.Config()))
+	letPass := func(name string) {
+		c.await(func() error {
+			pipe, err := os.OpenFile(pipeOf(name), os.O_WRONLY|syscall.O_NONBLOCK, 0)
+			if err != nil {
+				return err
+			}
+			return errors.Join(os.Remove(pipeOf(name)), pipe.Close())
+		})
+	}
+	letPass("sepsis")
+
+	c.approveOnly(strict, c.Teams[2])
+	posted := func() *wire.Consent {
+		view, err := c.Client.Read(c.ctx, &wire.Query{About: &wire.Query_Hospital{Hospital: strict.Name}})
+		ok(t, err)
+		consent, err := view.Consent(ledger.TestPanel("sepsis"), strict.Name)
+		ok(t, err)
+		return consent
+	}
+	c.await(func() error {
+		if teams := posted().GetPolicy().GetTeams(); !slices.Equal(teams, []string{c.Teams[2].Name}) {
+			return fmt.Errorf("the ledger's list is %v", teams)
+		}
+		return nil
+	})
+	c.isRefused(0, k.linear(1))
+	c.scoreOver(5, c.submitAs(1, k.linear(2)))
+
+	// The reading ends, under the settings of its start. Those must not let the first team in.
+	revision := posted().Revision
+	letPass("stroke")
+	c.awaitLog(strict, "not reporting")
+	if now := posted(); now.Revision != revision {
+		t.Errorf("the ledger's list became %v", now)
+	}
+}
+
+func TestATeamIsRefusedThoughAHospitalCannotPostItsNewList(t *testing.T) {
+	if bugtest.StillOpen(t, "S220") {
+		return
+	}
+	k := newTask("sepsis", 5)
+	c := start(t, setup{tasks: []*task{k}})
+	strict := c.Hospitals[4]
+	strict.Pause()
+	defer strict.Resume()
+	c.approveOnly(strict, c.Teams[1])
+	c.isRefused(0, k.linear(0))
 }

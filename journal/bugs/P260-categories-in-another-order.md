@@ -29,3 +29,6 @@ An independent attempt on real nodes saw the same patients refused where categor
 The same patients, with no ids, still enrolled twice where neither places nor names matched in every feature, as with female and male against Male and Female, or with one feature renamed and another reordered.
 
 Look-alikes are now also sought without the features whose categories are listed differently. The test has that case, and on real nodes all three such files were refused, while other patients were taken.
+
+An independent attempt on that saw other patients taken in 16 of 16 pairs of sets, of 40 to 50,000 records, and the same patients refused wherever the features included a fine number.
+They still enrolled twice, in 6 of 8 runs, where only a whole age was left, and four features' categories were all both spelt otherwise and reordered.

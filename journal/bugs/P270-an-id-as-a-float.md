@@ -27,3 +27,5 @@ An independent attempt on real nodes saw ids refused that had a point or zeros i
 The same patients still enrolled twice from a CSV file in which Spark had written 40012345 as 4.0012345E7.
 
 An id with an exponent is now read too, if it has a point or a plus sign. The test has Spark's spelling and R's, and Spark's file was refused on real nodes.
+
+An independent attempt on that saw ids refused in four spellings with an exponent, and other ids in such a spelling taken.

@@ -27,3 +27,5 @@ An independent attempt on real nodes saw the member stop after about 20 s, and n
 Where two of its three peers had also been replaced while it slept, it was still running after 100 s, in 2 of 2 runs, though it stopped at once at a start.
 
 It now links to the roster that it has learnt of. The test has that case, and on real nodes the member stopped after 90 s.
+
+An independent attempt on that ran the case of three replacements once more. The member stopped 30 s after it woke, and the four present members ran on.

@@ -28,3 +28,5 @@ An independent attempt on real nodes saw five kinds of interval from Spark refus
 Days that pyarrow had converted were refused, since it keeps Spark's old schema in the footer.
 
 Such a file cannot be told from a copy that was not converted, so it is still refused. The error now says to save it without that schema.
+
+An independent attempt followed that advice with pyarrow, and the file was taken. The other files were refused or taken as before.

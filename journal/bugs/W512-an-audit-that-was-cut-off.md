@@ -29,3 +29,6 @@ An honest ledger still failed in 6 of 6 cuts in a training job's receipt, and in
 Both were then mended. A job's receipt goes the same way as the rest, and a lack of evidence counts only if over f members have failed to give it, and not while their answers may be on the way.
 An audit that is given up now keeps what it had found, so that members cannot escape that by silence (`audit.TestAnAuditThatIsCutOffKeepsWhatItFound`). The new cases were seen to fail before, and on real nodes no cut or slow audit of 15 failed the ledger.
 That costs a verdict where members sit on a call for evidence and never answer: the audit then ends unfinished.
+
+An independent attempt on that saw no cut or slow link fail an honest ledger, with one member of four down or with a lone member. Evidence that all had lost was still a finding, but with one of them paused the audit ended unfinished.
+An honest ledger still failed in 5 of 24 audits with `--timeout 5s`, where a link of about 50 kB/s dropped once for 0.3 s: a broken connection counts as a member's failure, though its next answer is on the way.

@@ -30,3 +30,5 @@ An independent attempt on real nodes killed one process of the trial in each of 
 Where its processes were killed again and again, 3 of 3 runs still warned and were saved as new submissions.
 
 Now a machine that has a sandbox and a runtime is never taken to have none, though Python is still tried. Those three runs then sent nothing. A machine whose sandbox never starts, and whose Python cannot run the model, needs `--risks` or `--force`.
+
+An independent attempt on that killed two, three or all of the trial's processes in 10 runs, and limited memory or open files in 4. Each was the same submission, or sent nothing.

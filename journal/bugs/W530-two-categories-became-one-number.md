@@ -25,3 +25,5 @@ A model that was fitted on the merged numbers must be fitted again.
 Keeping the text was not enough. A model that was fitted on the merged numbers then got only a warning about spelling.
 
 ## Attempts to break the fix
+An independent attempt on real nodes used classes and categories such as 1.1 and 1.10, 1 and 01, 1E1 and 10, and codes of 18 digits. `sample()` kept them apart, and four kinds of model were published within 0.0002 of their true AUROC.
+Models and samples with merged numbers were refused. So is such a sample for a model that does not use that column.

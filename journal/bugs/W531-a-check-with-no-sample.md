@@ -23,3 +23,4 @@ None.
 Nothing.
 
 ## Attempts to break the fix
+An independent attempt on real nodes checked a fitted model and a file with no sample, and both passed with the warning. `submit` and `sample()` raised errors of the package's own.

@@ -26,3 +26,5 @@ The first case was run again, and the choice was refused.
 Nothing.
 
 ## Attempts to break the fix
+An independent attempt on real nodes set aside one team's choice and another's latest, and `final choose` refused both, while `final show` and the teams' pages said so.
+A new choice was then scored in the final, and a sound choice was confirmed again, before the close and after it.

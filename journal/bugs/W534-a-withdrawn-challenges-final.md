@@ -24,3 +24,4 @@ None.
 Nothing.
 
 ## Attempts to break the fix
+An independent attempt on real nodes withdrew a challenge whose exported board had been fetched before. No command or page that was tried still promised a final, and another challenge's board stayed provisional.

@@ -24,3 +24,4 @@ A trial that is cut off says so, says that nothing was sent, and advises a longe
 Nothing.
 
 ## Attempts to break the fix
+An independent attempt on real nodes cut off the trial of a large sample with four timeouts, from 0.3 to 3 s. Each gave `unreachable` and the advice, and sent nothing. With 5 s the model was saved.

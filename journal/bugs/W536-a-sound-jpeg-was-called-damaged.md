@@ -25,3 +25,4 @@ None. Such files must be converted, as before.
 Nothing.
 
 ## Attempts to break the fix
+An independent attempt gave `hospital check` 60 kinds of JPEG from libjpeg. It refused, with the new advice, only the 8 that were progressive with restart markers and subsampled colour, and took all 60 once they were saved as PNG.

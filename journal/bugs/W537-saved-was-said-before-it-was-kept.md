@@ -25,3 +25,5 @@ One small synced write before each such line, if the ledger has moved. Its time 
 Nothing.
 
 ## Attempts to break the fix
+An independent attempt on real nodes killed `submit --wait` and `status --wait` at their first note, and then took every node back to a backup. The next command gave `fork` both times, as it did after SIGHUP and SIGTERM.
+A state folder that could not be written gave one warning.

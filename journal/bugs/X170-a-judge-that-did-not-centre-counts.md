@@ -36,4 +36,7 @@ The table has the lead, in true standard deviations, up to which the judge lets 
 
 So the AUROC's raw counts had the same fault. The same reading mended both. With that, D15 held in 157 histories of that day, which had 114 AUROCs and 32 balanced accuracies with noise and no rank.
 All 37 doctored histories of *self-test* were still caught, in each of four runs. `good_noisy_score_has_no_rank` is past the limit of 0.2, so it does not test the estimate itself.
-*aimed-noise* with seed 616381 held under the first fix. Its first history was not at hand to be judged again. **The last edit has had no second reading.**
+*aimed-noise* with seed 616381 held under the first fix. Its first history was not at hand to be judged again.
+
+An independent attempt then read the last edit, and simulated 5,000 noisy scores of its own, with the noise worked out numerically. The judge raised no false alarm, and allowed a lead of 5.0 to 6.0 standard deviations, where the first judge allowed 4.7 to 9.6.
+Of 3,232 scores that were due a rank, it catches the loss of 74 that the first judge missed, and misses 9, all within the stated six, for which that judge had understated the noise. So its limits are the same, and it is stricter on the whole.

@@ -23,3 +23,4 @@ None.
 Nothing.
 
 ## Attempts to break the fix
+An independent attempt on real nodes damaged the only member's database, and saw the new words. Going back to a copy of its folder brought back the published submission.

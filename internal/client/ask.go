@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -20,7 +22,7 @@ import (
 // What was sent may still take effect, and is safe to send again.
 var ErrNoAnswer = errors.New("no member gave a proved answer")
 
-// ErrStillWaiting is an [ErrNoAnswer] in which no more than f members had failed. The answers of the rest may have been on their way.
+// ErrStillWaiting is an [ErrNoAnswer] in which no more than f members had failed, unless by a broken link. The answers of the rest may have been on their way.
 var ErrStillWaiting = fmt.Errorf("%w", ErrNoAnswer)
 
 // errFalse marks an answer that no honest member would give.
@@ -324,8 +326,13 @@ func (q *inquiry) gaveUp(ctx context.Context) error {
 		// Retired members could say this too, so the client forgets no handover by itself.
 		advice = `they lack a change of members or shares that is known here; if their operators say that a restore has lost it, take step 5 of "After a disaster" in the operations guide`
 	}
-	kind := ErrNoAnswer
-	if len(q.failures) <= q.faulty {
+	kind, ownFailures := ErrNoAnswer, 0
+	for _, err := range q.failures {
+		if call, ok := errors.AsType[*connect.Error](err); !ok || connect.IsWireError(call) {
+			ownFailures++
+		}
+	}
+	if ownFailures <= q.faulty {
 		kind = ErrStillWaiting
 	}
 	return fmt.Errorf("%w (%w); %s%s", kind, context.Cause(ctx), advice, strings.Join(lines[:min(len(lines), shown)], ""))

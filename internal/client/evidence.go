@@ -164,6 +164,11 @@ func (e scratchError) Error() string {
 	return "a wide receipt needs a temporary file; set TMPDIR, or TMP on Windows, to a folder with room: " + e.error.Error()
 }
 
+// ErrOwnDisk matches an error from this machine's folder for temporary files.
+var ErrOwnDisk = errors.New("this machine cannot keep a temporary file")
+
+func (scratchError) Is(target error) bool { return target == ErrOwnDisk }
+
 // scratchWriter tells a file's errors from those of the answer that is copied to it.
 type scratchWriter struct{ file *os.File }
 

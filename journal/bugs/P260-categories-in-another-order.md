@@ -32,3 +32,5 @@ Look-alikes are now also sought without the features whose categories are listed
 
 An independent attempt on that saw other patients taken in 16 of 16 pairs of sets, of 40 to 50,000 records, and the same patients refused wherever the features included a fine number.
 They still enrolled twice, in 6 of 8 runs, where only a whole age was left, and four features' categories were all both spelt otherwise and reordered.
+
+Names are now compared in lower case, and those files were refused on real nodes. Categories with wholly other names in another order count as other columns, which the threat model says that nobody can notice.

@@ -32,3 +32,6 @@ That costs a verdict where members sit on a call for evidence and never answer: 
 
 An independent attempt on that saw no cut or slow link fail an honest ledger, with one member of four down or with a lone member. Evidence that all had lost was still a finding, but with one of them paused the audit ended unfinished.
 An honest ledger still failed in 5 of 24 audits with `--timeout 5s`, where a link of about 50 kB/s dropped once for 0.3 s: a broken connection counts as a member's failure, though its next answer is on the way.
+
+Now only a failure that a member itself sent counts, and not a broken link. The test has that case, and on real nodes none of 18 such audits failed the ledger.
+By reading, an auditor whose own disk was full during a wide receipt also got a finding. It now gets an error (`audit.TestAnAuditorsOwnFullDiskIsNoFinding`); that was not run on real nodes.

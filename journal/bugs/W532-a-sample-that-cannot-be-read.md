@@ -25,3 +25,5 @@ Nothing.
 ## Attempts to break the fix
 An independent attempt on real nodes gave twelve odd samples, such as a folder, UTF-16 and a broken archive, with a fitted model and with a file. Every error was a `TallyboardError`.
 With a fitted model, a file whose name ends in `.CSV`, in capitals, is taken for Parquet, and refused.
+
+The ending may now be in capitals, as it may for the command line (`test_a_samples_ending_may_be_in_capitals`).

@@ -219,3 +219,9 @@ def test_a_sample_that_cannot_be_read_is_a_setup_error(two: Consortium, name: st
         Path(name).touch()
     with pytest.raises(tallyboard.SetupError, match="sample"):
         two.teams[0].submit(tree(0), sample=name)
+
+
+def test_a_samples_ending_may_be_in_capitals(two: Consortium) -> None:
+    """W532."""
+    named(patients(2000, 2, 5), ["well", "ill"]).to_csv("SAMPLE.CSV", index=False)
+    assert two.teams[0].check(tree(0), sample="SAMPLE.CSV").metrics

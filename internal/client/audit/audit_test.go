@@ -195,22 +195,31 @@ func TestAnAuditThatIsCutOffGivesNoVerdict(t *testing.T) {
 		c      *ledgertest.Consortium
 		from   string
 		isSlow bool
+		drops  int32 // so many of those calls lose their link, in each try, before the rest are slow
 	}{
 		"in the blocks":      {c: scored, from: "GetBlocks"},
 		"in a receipt":       {c: scored, from: "GetReceipt"},
 		"in a job's receipt": {c: trained, from: "GetReceipt"},
 		"a slow receipt":     {c: scored, from: "GetReceipt", isSlow: true},
+		"slow, with drops":   {c: scored, from: "GetReceipt", isSlow: true, drops: 4},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute) // against a hang
 			defer cancel()
-			var isCut atomic.Bool
+			isCut, calls := new(atomic.Bool), new(atomic.Int32)
 			c := test.c.Clone()
 			m := member{c: c, receipts: c, falsePages: new(atomic.Int32)}
 			report, err := m.auditThrough(ctx, 3*time.Second, func(call string) bool {
-				if call == test.from && test.isSlow {
-					<-ctx.Done()
+				if test.isSlow && call != test.from {
+					calls.Store(0)
+					return true
+				}
+				if test.isSlow {
+					if calls.Add(1) > test.drops {
+						<-ctx.Done()
+					}
+					return false
 				}
 				isCut.CompareAndSwap(false, call == test.from)
 				return !isCut.Load()

@@ -260,7 +260,7 @@ func (s *Set) featureKey(names, byName []string) func(int) recordKey {
 }
 
 // categoryKey returns what stands for a category in a record's key. Another challenge may take the same cell for a number or for a gap,
-// so such a name stands for that. Any other follows an infinity, which no feature holds.
+// so such a name stands for that. Any other, in lower case, follows an infinity, which no feature holds.
 func categoryKey(name string) []byte {
 	if meansMissing(name) {
 		return appendFeature(nil, float32(math.NaN()))
@@ -268,5 +268,5 @@ func categoryKey(name string) []byte {
 	if x, ok := numberIn(name); ok && !math.IsInf(float64(float32(x)), 0) {
 		return appendFeature(nil, float32(x))
 	}
-	return appendString(appendFeature(nil, float32(math.Inf(1))), name)
+	return appendString(appendFeature(nil, float32(math.Inf(1))), strings.ToLower(name))
 }

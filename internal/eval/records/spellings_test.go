@@ -28,7 +28,7 @@ func TestTheSamePatientsAreFoundHoweverCategoriesAreListed(t *testing.T) {
 		return set
 	}
 	of := func(names string) Column { return Column{Categories: strings.Fields(names)} }
-	if a, b := load(t, of("female male"), "female male"), load(t, of("Male Female"), "Female Male"); LookAlikes(a, b) != patients {
+	if a, b := load(t, of("female male"), "female male"), load(t, of("M F"), "F M"); LookAlikes(a, b) != patients {
 		t.Errorf("with other names in another order, %d are alike", LookAlikes(a, b))
 	}
 	if a, b := load(t, of("a b c"), "a"), load(t, of("b c a"), "c"); Overlap(a, b) != 0 || SamePatients(a, b) {
@@ -39,6 +39,7 @@ func TestTheSamePatientsAreFoundHoweverCategoriesAreListed(t *testing.T) {
 		cellsA, cellsB string
 	}{
 		"another order":        {of("female male"), of("male female"), "female male", "female male"},
+		"another case too":     {of("female male"), of("Male Female"), "female male", "Female Male"},
 		"one more in front":    {of("b c"), of("a b c"), "b c", "b c"},
 		"numbers in one":       {of("1 2 3"), Column{}, "1 2 3", "1 2 3"},
 		"truth values":         {of("True False"), of("false true"), "true false", "true false"},

@@ -24,12 +24,12 @@ def read(path: Path, challenge: Challenge) -> pd.DataFrame:
 
 
 def _read(path: Path, challenge: Challenge) -> pd.DataFrame:
-    if path.suffix == ".csv":  # a class or a category may be called None, or even NA
+    if path.suffix.lower() == ".csv":  # a class or a category may be called None, or even NA
         categories = challenge.categories
         gaps = {name: [w for w in _MISSING if w not in categories.get(name, ())] for name in challenge.may_be_missing}
         text = {column: str for column, names in _named(challenge).items() if as_read(names) == list(names)}
         return pd.read_csv(path, keep_default_na=False, na_values=gaps, skipinitialspace=True, dtype=text)
-    if path.suffix == ".npz":
+    if path.suffix.lower() == ".npz":
         with np.load(path, allow_pickle=False) as file:
             arrays = dict(file)
         images = arrays.pop("images")

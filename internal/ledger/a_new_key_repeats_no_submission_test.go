@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -31,4 +32,33 @@ func TestATeamsNewKeyPaysForNoModelTwice(t *testing.T) {
 	// A thief's copy that was set aside has no score, and bars nothing. Nor does another team's.
 	s.Save("third", "sepsis", "set aside")
 	s.Save("bob", "sepsis", "saved")
+}
+
+// S215, against promise 114. The hospital comes back while the team has no key.
+func TestATeamThatIsBackUnderANewKeyHasItsScoresMadeAgain(t *testing.T) {
+	s := newSplitStage("sepsis", "stroke")
+	numbers := slices.Concat(s.score(10), s.score(10))
+	s.Accept(renouncing(s.Consortium, "ada"))
+	s.comeBack(10)
+	s.settle()
+	for _, number := range numbers {
+		if status := s.status(number); status.RescoredAs != 0 || status.RescoreDue {
+			t.Fatalf("submission %d of a revoked team is scored again", number)
+		}
+	}
+
+	s.Pass(lt.RevocationMotion(s.Key("ada").Public(), s.Key("second").Public()))
+	s.settle()
+	for _, number := range numbers {
+		if cohort := s.rankedCohort(number); len(cohort) != 20 {
+			t.Errorf("submission %d is ranked over %v", number, cohort)
+		}
+	}
+
+	before := lt.Must(s.View().Agenda()).Tallies
+	s.Pass(lt.RevocationMotion(s.Key("second").Public(), s.Key("third").Public()))
+	s.settle()
+	if now := lt.Must(s.View().Agenda()).Tallies; now != before {
+		t.Errorf("a further key began %d tallies", now-before)
+	}
 }

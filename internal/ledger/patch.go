@@ -81,14 +81,14 @@ func (s *step) patchRevoked(name string) {
 	s.pauseSearches(work)
 }
 
-// cannotCoverMore reports whether no cohort has more records than a tally's. It is not sure of that while a search for a patch waits.
-func (s *step) cannotCoverMore(t *wire.Tally) (cannot, sure bool) {
-	if s.couldCoverMore(t) {
+// cannotImprove reports whether the widest cohort is a tally's own, or has fewer records. It is not sure of that while a search for a patch waits.
+func (s *step) cannotImprove(t *wire.Tally) (cannot, sure bool) {
+	if s.couldImprove(t) {
 		return false, true
 	}
 	if !panels.must(s.View, t.Panel).SearchDue {
 		return true, true
 	}
 	sure = s.settleWidest(t.Panel)
-	return sure && !s.couldCoverMore(t), sure
+	return sure && !s.couldImprove(t), sure
 }

@@ -193,3 +193,23 @@ func (s splitStage) wantNoScoreApartAfterAnOutage(t *testing.T) {
 		t.Errorf("the first submission is ranked over %v, and a later one over %v", got, want)
 	}
 }
+
+// S214, against promise 114. The outage's patch leaves out as many records as the revoked hospital's own.
+func TestScoresOnAPatchThatTiesAreRankedWithLaterOnes(t *testing.T) {
+	s := newSplitStage("sepsis")
+	s.revoke(19)
+	before := s.score()[0]
+	during := slices.Concat(s.score(10), s.score(10), s.score(10))
+	s.comeBack(10)
+	s.settle()
+	later := s.score()[0]
+	s.settle()
+	for _, number := range append(during, before) {
+		if got, want := s.rankedCohort(number), s.rankedCohort(later); !slices.Equal(got, want) {
+			t.Errorf("submission %d is ranked over %v, and a later one over %v", number, got, want)
+		}
+	}
+	if again := s.status(before).RescoredAs; again != 0 {
+		t.Errorf("tally %d scores again what had the widest cohort", again)
+	}
+}

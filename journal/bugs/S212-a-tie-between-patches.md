@@ -26,4 +26,4 @@ Nothing.
 ## Attempts to break the fix
 A later patch that is cheaper still takes the earlier one's place, which is S211.
 An independent attempt on real nodes found that the scores before and after an outage are now ranked together, but that those sealed on the later patch during it stay apart, since a second score must cover more records.
-Five of an outage's six scores were left so, where before the fix only the one score before the outage was.
+Five of an outage's six scores were left so, where before the fix only the one score before the outage was. That is [S214](S214-scores-on-a-patch-that-ties.md).

@@ -27,3 +27,4 @@ To derive the id from the team's name was weighed, and not built. Clients and re
 By running: a key that is two changes old, a repeat that every member vouches for, and another team's copy of the model.
 An independent attempt on real nodes was refused each repeat, also of a pending score, of a 9 MB model and under a key 64 changes old, and five races with a change of key each counted once.
 But a score that leaves the queue for second scores between a team's `renounce` and its new key stays ranked apart, and sending that model again no longer cures it.
+An independent attempt on real nodes found that it refused the only cure for a score that had missed its second one between two keys. That is [S215](S215-a-second-score-missed-between-keys.md).

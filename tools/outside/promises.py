@@ -474,7 +474,7 @@ def nobody_healthy_is_left_out(h):
 TITLES["D8"] = "An absent hospital costs one wait, and scores go on without it."
 
 
-@promise("D9", "A second score is of a submission that left hospitals out, is wider, and is its last.")
+@promise("D9", "A second score is of a submission that left hospitals out, has another cohort with no fewer records, and is its last.")
 def second_scores(h):
     seconds_of = collections.Counter(s["rescores"] for s in h.last_scores.values() if s.get("rescores"))
     for score in h.last_scores.values():
@@ -482,7 +482,8 @@ def second_scores(h):
             first = h.last_scores.get(score["rescores"])
             sound = first and is_first(first) and whose(first) == whose(score) and first.get("bins") == score.get("bins") and seconds_of[first["tally"]] == 1
             everyone = set(score["hospitals"]) >= h.everyone(score) or revoked(h) & set(h.panel(score)) or h.stay_out(score["challenge"])
-            yield sound and everyone and first["records"] < score["records"], f"tally {score['tally']} over {len(score['hospitals'])} hospitals scores {score['rescores']} again"
+            better = sound and first["records"] <= score["records"] and set(first["hospitals"]) != set(score["hospitals"])
+            yield better and everyone, f"tally {score['tally']} over {len(score['hospitals'])} hospitals scores {score['rescores']} again"
 
 
 @promise("D10", "Once hospitals are back or revoked, nothing stays ranked apart.")

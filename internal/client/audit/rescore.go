@@ -28,7 +28,8 @@ func (r *Record) checkRescoring(scores []*wire.Tally) Check {
 			c.find("tally %d scores submission %d for a third time", t.Number, first.Number)
 		case first.Result == nil || first.Result.At.GetHeight() > t.Saved.GetHeight() || len(first.Seal.GetCohort()) >= len(r.panels[t.Panel].GetSeats()):
 			c.find("tally %d began when submission %d had no score that left a hospital out", t.Number, first.Number)
-		case t.Seal != nil && (r.recordsIn(t) <= r.recordsIn(first) || (r.hasEveryone(t.Panel) && !isWider(t.Seal.Cohort, first.Seal.Cohort))):
+		case t.Seal != nil && (r.recordsIn(t) < r.recordsIn(first) || slices.Equal(t.Seal.Cohort, first.Seal.Cohort) ||
+			(r.hasEveryone(t.Panel) && !isWider(t.Seal.Cohort, first.Seal.Cohort))):
 			c.find("tally %d is over no wider a cohort than submission %d, whose place it takes", t.Number, first.Number)
 		}
 		rescored[t.Rescores] = true
@@ -36,7 +37,7 @@ func (r *Record) checkRescoring(scores []*wire.Tally) Check {
 			sealed++
 		}
 	}
-	c.Claim = fmt.Sprintf("%d submissions whose score left hospitals out were scored again, each once, unchanged and over a wider cohort", sealed)
+	c.Claim = fmt.Sprintf("%d submissions whose score left hospitals out were scored again, each once, unchanged and over another cohort with no fewer records", sealed)
 	return c
 }
 

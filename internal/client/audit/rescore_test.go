@@ -76,3 +76,28 @@ func TestSecondScoresSpendOnlyWhatIsSpare(t *testing.T) {
 		t.Error(findings)
 	}
 }
+
+// S214. The first score is over seats 0 to 4. Once seat 0 is revoked, all later ones are over the other five.
+func TestASecondScoreMayTieWithTheFirstOnlyOnOtherHospitals(t *testing.T) {
+	c := withOutage(nil, 1)
+	c.Pass(ledgertest.RevocationMotion(c.Key(ledgertest.HospitalName(0)).Public(), nil))
+	vouch := new(wire.Vouch)
+	for seat := uint32(1); seat < 10; seat++ {
+		vouch.Reports = append(vouch.Reports, ledgertest.MadeUp(2, seat, ""))
+	}
+	c.Block(c.Vouches(c.Quorum(), vouch)...)
+	if cohort := c.Tally(2).GetSeal().GetCohort(); !slices.Equal(cohort, []uint32{5, 6, 7, 8, 9}) {
+		t.Fatalf("the second score is over %v", cohort)
+	}
+	if names, findings := failed(recordWith(c, "", nil).Check()); len(names) > 0 {
+		t.Error(findings)
+	}
+	same := rewriting(func(t *wire.Tally) {
+		if t.Seal != nil {
+			t.Seal.Cohort = c.Tally(1).Seal.Cohort
+		}
+	})
+	if names, _ := failed(recordWith(c, "tally/2", same).Check()); !slices.Contains(names, "rescoring") {
+		t.Errorf("a second score over the same hospitals has findings in %q", names)
+	}
+}

@@ -37,3 +37,5 @@ By reading: no patch is made on records with no seal, whose cells could yet be f
 Random outages after the revocation did break the promise in two more ways, which are [S211](S211-a-later-patch-is-cheaper.md) and [S212](S212-a-tie-between-patches.md).
 An independent attempt on real nodes revoked two hospitals in four challenges, one with noise and two on the same records, with and without members being killed. The scores after each revocation were ranked together, and every receipt and the audit passed.
 On the rule alone, over 20,000 random panels showed no leak, and no cohort that changed without an outage or a further revocation.
+One of 300 fresh schedules, seed 8165487128689917820, failed with "the state changes with nothing on the agenda". A search was waiting on the agenda, and the simulation did not look there.
+It now waits for that search too before it wants the ledger at rest, and keeps the seed.

@@ -30,3 +30,4 @@ To undo S212 was weighed. It would leave the scores from before the outage apart
 ## Attempts to break the fix
 By running: a score that had the widest cohort is not made again, and the audit finds a second score over the first one's own hospitals.
 By reading: a score that was queued only because a search was due leaves the queue if its cohort is still the widest. A search cannot turn a tie back into the first cohort, since a patch must win records.
+With this fix and S215, `mixed` passed 300 fresh seeds. The simulation failed one of 300, which failed without them too, and is recorded under S210.

@@ -44,7 +44,7 @@ func TestSchedules(t *testing.T) {
 }
 
 func TestSchedulesWithChangesAndTraining(t *testing.T) {
-	playAll(t, seeds(40, 3193328045404766280, 1801524548549652744), kind{changing: true}, "handovers with a tally half decrypted", "handovers during a job", "changes overruled", "liars replaced by liars",
+	playAll(t, seeds(40, 3193328045404766280, 1801524548549652744, 8165487128689917820), kind{changing: true}, "handovers with a tally half decrypted", "handovers during a job", "changes overruled", "liars replaced by liars",
 		"hospitals revoked", "cells formed anew", "rounds", "jobs that ended with CAUSE_UNSPECIFIED", "jobs that ended with CAUSE_WITHDRAWALS", "jobs that ended with CAUSE_REVOCATION",
 		"teams revoked while their tallies collect")
 }

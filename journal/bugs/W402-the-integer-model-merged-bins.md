@@ -16,7 +16,7 @@ Nor do labels that are drawn from the model's risks, since those are all but equ
 Since pass 3, the trial stops a model if what is scored ties over 5% more of all pairs than its own risks do in the same bins. That needs no labels. Both votes above are stopped.
 The first, fitted on the Rotterdam table, was not, and lost 0.0023 of AUROC. Others lost up to 0.006.
 
-Pass 4 measured that share for votes of 2 to 20 trees and ever flatter curves, and for ordinary models, on samples of 1,500 from four real tables. The limit is now 1.5%. These had not been stopped at 5%:
+Pass 4 measured that share for votes of 2 to 20 trees and ever flatter curves, and for ordinary models, on samples of 1,500 from four real tables. The limit became 1.5%. These had not been stopped at 5%:
 
 | models | how many | the share that they tie | stopped at 1.5% |
 | --- | --- | --- | --- |
@@ -26,19 +26,28 @@ Pass 4 measured that share for votes of 2 to 20 trees and ever flatter curves, a
 
 The limit is measured, and is no bound. The worst of those votes that it lets through was 0.0016 off.
 
+The limit was then lowered again, to 0.7%. Of 240 fresh votes of 2 to 5 trees, on samples of 300 or 1,500 from five real tables, 113 passed at 1.5%, and 12 of those missed, by up to 0.003 of AUROC or 0.02 of average precision.
+At 0.7%, 11 of the 12 are stopped, and 13 of the other 101. Of 180 more votes, 4 still missed, by up to 0.0031.
+
 ## Tests
 `test_a_vote_with_a_very_flat_curve_is_stopped`, in `python/tests/test_tables.py`. Without the fix, its vote was seen to be published with the figure above.
 `test_a_vote_with_a_flat_curve_is_stopped_or_right` was seen to fail at 5%. It has lost its mark, and is otherwise as it was.
 `test_a_flat_vote_that_ties_just_under_the_limit_is_stopped_or_right` was marked until the fix of [W481](W481-ties-in-a-whole-numbers-tail.md) moved its bins. Its vote is now stopped, so it has lost its mark, and is otherwise as it was.
-The bug remains: of 25 votes like it, 23 were stopped and 2 missed. One of those, published as 0.5723 for 0.5746, is `test_a_flat_vote_with_three_trees_is_stopped_or_right`, which is marked as expected to fail.
+The bug remains: of 25 votes like it, 23 were stopped and 2 missed. One of those, published as 0.5723 for 0.5746, is `test_a_flat_vote_with_three_trees_is_stopped_or_right`, which was marked as expected to fail.
+
+At 0.7% that vote is stopped too, and has lost its mark. `test_a_flat_vote_that_ties_few_pairs_is_stopped_or_right` ties 0.6%, gives 0.5853 for 0.5886, and is marked as expected to fail.
 
 ## Cost
 A model is stopped even if the order that it loses is worth nothing. `--force` still sends it.
 On a small sample, chance can take a calibrated forest past 1.5%. With those samples cut into parts, that was so for 3 of the ordinary models' 1,335 parts of 100 records, 17 of 4,450 of 30, and none of 300.
 
+The limit of 0.7% newly stopped 2 of 87 sound calibrated forests, and none of 30 ordinary votes. Nor did it stop any of the 1,398 models on fresh seeds in [W480](W480-a-feature-in-two-clusters.md), 936 of them on real tables.
+
 ## What was tried and failed
 In pass 3, a limit of 2% stopped that vote on only one of two samples of the Rotterdam table, and stopped another that was within its limits. Counting every pair that changes from two bins to one, and not the net share,
 did not stop it at 5% either. Only labelled records that the model has not seen would show what such an order is worth.
+
+A limit of 0.5% would have stopped no more of those 12 votes, and 6 of the 87 calibrated forests. One calibrated forest that tied just under 0.5% missed, by 0.0033 of AUROC.
 
 ## Attempts to break the fix
 Its author's. Models of the search in [W344](W344-a-heap-in-the-next-bin.md) were run again on six of its tables, with one or other of those stricter rules. Only that one vote was stopped though it had been within its limits, and it ties 3%.
@@ -53,5 +62,5 @@ Waived bins crashed the trial, though not in this rule ([W431](W431-empty-bins-c
 on seven other samples, it stopped all 3 votes that missed, 4 of 64 that did not, and none of 19 ordinary models. One vote that it let through was only just within 0.002, so a rare miss is not ruled out.
 
 **An independent attempt then broke it.** It tried 348 flat votes of 1 to 10 trees on real tables, with exact counts. Of the 315 that could be proved, the trial stopped 198. Four of the other 117 missed, by an AUROC from 0.0021 to 0.0024 off, and tied from 1.3% to 1.45%.
-Two of the four went through real nodes. One was stopped there, and the other was published as 0.5727 for 0.5748; it became a marked test. No lower limit was tried, since ordinary models reach 1.3%.
-The limit of 1.5% is kept. Among the 604 ordinary models in [W430](W430-bins-for-risks-that-nobody-has.md), each in two kinds of bins, it stopped two that 5% had not. Both are calibrated forests, and both would have missed.
+Two of the four went through real nodes. One was stopped there, and the other was published as 0.5727 for 0.5748; it became a marked test. No lower limit was tried then, since ordinary models reach 1.3%.
+The limit of 1.5% was kept then. Among the 604 ordinary models in [W430](W430-bins-for-risks-that-nobody-has.md), each in two kinds of bins, it stopped two that 5% had not. Both are calibrated forests, and both would have missed.

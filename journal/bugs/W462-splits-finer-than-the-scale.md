@@ -17,17 +17,27 @@ In part. The Python package ranks the sample by the library's risks, and again w
 That needs no labels, and `force=True` still sends it. A model that is sent as a file has no such check. The first case, on nassCDS, was not run again.
 A team that rounds its table to the challenge's scales before it fits avoids both the miss and the refusal.
 
+The limit was then lowered to 2%.
+
 ## Tests
 `test_boosting_on_finer_digits_than_its_scale_has_is_stopped_or_right`, in `python/tests/test_tables.py`, now passes, and has lost its mark. Its table is made up, and is now built by a function that it shares, with the same values.
 `test_a_forest_whose_sample_rounding_hardly_moves_is_stopped_or_right` is marked as expected to fail. It gives 0.5648 for 0.5696.
+
+`test_a_forest_whose_sample_rounding_moves_a_little_is_stopped_or_right` was seen to fail at 2.5%.
 
 ## Cost
 Of the 904 models on real tables that were within the limit in [W461](W461-an-order-in-the-last-bit.md)'s study, this stops one, a forest on 60 records.
 On tables like the test's, which are made to show the fault, 109 models passed the older checks. It stops 27 of the 34 that missed, and also 22 of the 75 that did not: the sample shows that risks move, but not which way AUROC will.
 
+Those figures are for 2.5%. Among models that passed at that limit, with the library's risks alone and scales like the default ones, 2% stops 12 of 2,436 sound ones on 17 real tables, and 1 of the 3 that missed.
+On tables like the test's, it stops 18 of 32 that missed, and 22 of 157 that did not.
+
 ## What was tried and failed
 The share of the sample whose risks change does not tell the two apart: it is 0.8% in the first test, and up to 9% for forests that are right. Nor does the mean move.
 The limit was chosen on the first 767 of the 1,320 models that were fitted, with the first test's among them, which moves by 2.9%. No limit would stop every miss, since the sample of some does not move at all.
+
+A limit of 1.5% would stop 27 of those 32, but 40 of the 2,436. The same move was also measured on the sample's values in other combinations. At 2% that stopped 20 of the 32 and 11 of the 2,436, which is little better,
+and it refused the sound model of `test_xgboost_keeps_its_splits_on_values_with_more_decimals_than_the_scales`. It was not kept.
 
 ## Attempts to break the fix
 By its author first, in that study. Seven models on made-up tables still miss, by up to 0.0048, and three on real ones, by up to 0.0041. The samples of two of those three do not move, and their cause was not looked into.

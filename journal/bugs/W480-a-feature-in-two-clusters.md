@@ -1,6 +1,6 @@
 # W480: bins go to the gap between a feature's two clusters
 
-**Status:** open. If a model rests on a feature whose values lie in two narrow clusters, far apart, AUROC and average precision can miss their limits with no refusal.
+**Status:** open. If a model rests on a feature whose values lie in two narrow clusters, far apart, AUROC and average precision can miss their limits with no refusal. Since pass 4 most such figures are left out.
 
 **Found by:** an attempt to break the fix of W460.
 
@@ -13,17 +13,35 @@ Of 315 fitted models on such features, 81 missed with exact counts, on samples o
 Made-up records mix two of the sample's and are stretched, so they fill the gap and pass both ends. Few bins are left for the narrow ranges of risk that real records have.
 
 ## Fix
-None.
+In part, by leaving the figure out. The bins are as they were. A model with normal scores and the table's AUROC is cut into bins that hold as many records as the table's, and what it loses there is the estimate.
+On 500 records or more, AUROC is left out if that is over 0.0015, with exact counts in 64 bins or more. Average precision is left out if it is over 0.007, and half of the deviation from any noise, in 32 bins or more.
+The score keeps its place on the board, with no rank. The trial still judges a figure that the sample's own table would leave out, so it stops what it did.
 
 ## Tests
-`trial.TestAFeatureInTwoNarrowClustersIsStoppedOrRight` is marked as expected to fail.
+`trial.TestAFeatureInTwoNarrowClustersIsStoppedOrRight` has lost its mark. Its helper now takes a figure that is left out as stopped, as both are on three samples of five.
+`metrics.TestWithNoiseAnAveragePrecisionIsLeftOutOnlyIfItsHighestRisksShareABin` holds the rule with noise. `metrics.TestCoverage` now takes its population's figures from before any is left out, as it did those of its samples.
+`trial.TestAFeatureInTwoFarClustersIsStoppedOrRight` is marked as expected to fail. Its average precision is 0.011 to 0.027 too low on four samples of five.
 
 ## Cost
-None.
+Some right figures are left out, as counted below. A mean over several tables is left out with any one of them. Bins of a team's own that fit badly now lose these figures with exact counts too.
+No format or rule of the ledger changes, but a score that was published earlier can now be shown without a figure.
 
 ## What was tried and failed
 A feature with a wide gap amid its values was left as the sample has it. On 143 such models the misses fell from 36 to 8 with exact counts, and from 58 to 17 in the bins for noise.
 But the test still failed, on four samples of five, by 0.011 to 0.022 of average precision. With the rounding of [W481](W481-ties-in-a-whole-numbers-tail.md), 7 of 922 models on real tables were stopped, for 2. It was not kept.
 
 ## Attempts to break the fix
-There is no fix.
+By its author. Nine kinds of model were fitted on 18 real tables and 20 shapes of made-up feature, with samples of 60 to 2,500, and went through the trial as files. Their figures on up to 20,000 other records were held against their own risks'.
+The limits were chosen on this first search, of 2,078 models. With exact counts in the default bins:
+
+| models that were not stopped | AUROCs that missed | of those left out | right ones left out | average precisions that missed | of those left out | right ones left out |
+| --- | --- | --- | --- | --- | --- | --- |
+| 220 on clusters | 21 | 15 | 21 | 12 | 10 | 8 |
+| 297 on hard ends ([W490](W490-a-feature-with-a-hard-end.md)) | 0 | 0 | 1 | 8 | 6 | 14 |
+| 932 on real tables | 0 | 0 | 0 | 0 | 0 | 2 |
+
+On fresh seeds, with 1,398 models, those that missed fell from 17 to 3 on clusters, and stayed at 1 on hard ends. Of 936 on real tables, none missed, and one lost its average precision. All three such losses were on hdfail.
+In 1,389 subgroups of the real tables, cut by one feature and with 500 records or more, it left out 8 of 40 wrong AUROCs and 10 right ones, and 4 of 9 wrong average precisions and 8 right ones.
+
+In the 32 bins for noise, 46 average precisions missed on clusters and hard ends. With noise of deviation 2, 43 were left out, and so were 41 of 441 right ones there, and 3 of 892 on real tables.
+With a deviation of 20, 13 of the 21 that noise allowed were left out, and none of 197 on real tables. With exact counts in those bins, 7 of 930 on real tables are. Several targets were not searched.

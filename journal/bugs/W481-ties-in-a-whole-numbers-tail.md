@@ -1,6 +1,6 @@
 # W481: ties in the tail of a whole number are not marked
 
-**Status:** open. If a model rests on one feature that comes in steps other than 1, and its highest risks lie in that feature's tail, average precision can be too high with no refusal. For steps of 1 it was fixed in pass 4.
+**Status:** open. If a model rests on one feature that comes in uneven steps, such as the logarithm of a count, and its highest risks lie in that feature's tail, average precision can be too high with no refusal. For even steps it was fixed in pass 4.
 
 **Found by:** an attempt to break the fix of W460.
 
@@ -13,18 +13,20 @@ Of 156 fitted models on such features, 16 missed, all on that one feature alone,
 Made-up records got fractions, unless a tenth of the sample shares the value. So the bins of the rarer values are not marked as tied, though all their real records are.
 
 ## Fix
-In part. `challenge.ForBins` rounds a feature's made-up values if all of the sample's are whole. They still fall between other steps, such as 5 or 0.01.
+In part. `challenge.ForBins` rounds a feature's made-up values if all of the sample's are whole. A second change rounds them to any other even step, such as 5, 0.01 or a twelfth.
+The sample must show ten values, two of them one step apart, with no more than 1,000 steps between its ends. One stray value is allowed, such as a mean that fills the gaps. Made-up values still fall between uneven steps.
 
 ## Tests
-`trial.TestTiesInTheTailOfAWholeNumberAreStoppedOrRight` fails without the fix, on four samples of five, and passes with it. It lost its mark, and is otherwise as it was.
-`trial.TestTiesInTheTailOfOtherStepsAreStoppedOrRight` has the same saturation as a share of 1. It fails alike with and without the fix, and is marked as expected to fail.
-The Python suite and both examples pass as they were. The marked test of [W402](W402-the-integer-model-merged-bins.md) now passes too, so that bug has another.
+`trial.TestTiesInTheTailOfAWholeNumberAreStoppedOrRight` fails without the first change, on four samples of five. `trial.TestTiesInTheTailOfOtherStepsAreStoppedOrRight` has the same saturation as a share of 1, and failed alike until the second.
+Both have lost their marks, and give every figure. `challenge.TestAFeaturesStepsAreFoundOnlyIfTheyAreEven` holds how a step is found.
+`trial.TestTiesInTheTailOfUnevenStepsAreStoppedOrRight` is marked as expected to fail. It is 0.02 too high on five samples of five.
+The first change made the marked test of [W402](W402-the-integer-model-merged-bins.md) pass too, so that bug got another.
 
 ## Cost
 The bins that are fitted to most real tables change, so a few models newly miss or are newly stopped, as counted below. No format or rule changes.
 
 ## What was tried and failed
-Nothing else. Finding a feature's step from the sample was not tried, since it would have come too late to be attacked.
+Nothing. Uneven steps were not tried, since a sample does not show the values in their tail.
 
 ## Attempts to break the fix
 In its author's search, the misses with exact counts among 2,514 made-up models fell from 60 to 52, with no new one. Of 922 models on real tables, 4 were stopped, for 2.
@@ -46,3 +48,14 @@ Of the 17 with exact counts, 8 were on steps of 5, 7 were of the older [W490](W4
 None of 292 C-indices and 457 mean absolute errors missed or was stopped, and as many were left out as before, 7.
 
 The attempt fitted and judged bins as a trial does, but on the models' own risks: no file, no integer model, and no noise drawn. `make provable` was not run again.
+
+The second change was tried by its author, in the first search of [W480](W480-a-feature-in-two-clusters.md), with files and integer models. These are the models that had a feature whose step it found. The others keep their bins.
+
+| Models | Bins | Misses before | After | Of those, new | Stopped before | After |
+|---|---|---|---|---|---|---|
+| 402 on made-up records, in seven kinds of step | exact counts | 9 | 0 | 0 | 13 | 1 |
+| the same | 32, for noise | 18 | 0 | 0 | 25 | 1 |
+| 344 on real tables | exact counts | 0 | 0 | 0 | 3 | 0 |
+| the same | 32, for noise | 11 | 8 | 3 | 4 | 2 |
+
+The three new misses are AUROCs 0.0022 to 0.0028 off, on 308 or 451 positive records, which had been 0.0017 to 0.0019 off ([W31](W31-bins-with-noise.md)). Times and numbers as targets were not searched.

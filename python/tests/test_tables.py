@@ -10,6 +10,7 @@ import numpy as np
 import pandas as pd
 import pytest
 from lightgbm import LGBMClassifier
+from skl2onnx import to_onnx
 from sklearn.calibration import CalibratedClassifierCV
 from sklearn.compose import make_column_transformer
 from sklearn.ensemble import (
@@ -397,10 +398,18 @@ def test_a_flat_vote_that_ties_just_under_the_limit_is_stopped_or_right(tmp_path
         require_published_as_it_predicts(tmp_path, model, "required", "nwtco")
 
 
-@pytest.mark.xfail(reason="W402", raises=AssertionError)
 @pytest.mark.filterwarnings("ignore:The counts are too coarse")
 def test_a_flat_vote_with_three_trees_is_stopped_or_right(tmp_path: Path) -> None:
     members = [("a", RandomForestClassifier(3, max_depth=8, random_state=0)), ("b", LogisticRegression(C=1e-7))]
+    model = make_pipeline(StandardScaler(), VotingClassifier(members, voting="soft"))
+    with suppress(tallyboard.BadModel, tallyboard.ConversionError):
+        require_published_as_it_predicts(tmp_path, model, "required", "nwtco")
+
+
+@pytest.mark.xfail(reason="W402", raises=AssertionError)
+@pytest.mark.filterwarnings("ignore:The counts are too coarse")
+def test_a_flat_vote_that_ties_few_pairs_is_stopped_or_right(tmp_path: Path) -> None:
+    members = [("a", RandomForestClassifier(4, max_depth=8, random_state=1)), ("b", LogisticRegression(C=3e-7))]
     model = make_pipeline(StandardScaler(), VotingClassifier(members, voting="soft"))
     with suppress(tallyboard.BadModel, tallyboard.ConversionError):
         require_published_as_it_predicts(tmp_path, model, "required", "nwtco")
@@ -411,10 +420,15 @@ def require_boosting_stopped_or_right(folder: Path, features: pd.DataFrame, labe
     require_stopped_or_right(folder, model, features, labels, in_sample)
 
 
-def require_stopped_or_right(folder: Path, model: Any, features: pd.DataFrame, labels: Any, in_sample: int) -> None:
+def require_stopped_or_right(
+    folder: Path, model: Any, features: pd.DataFrame, labels: Any, in_sample: int, as_file: bool = False
+) -> None:
     model.fit(features[:in_sample], labels[:in_sample])
     records, risks = features.assign(label=labels), model.predict_proba(features[in_sample:])[:, 1]
     named(records[:in_sample], ["no", "yes"]).to_csv(folder / "sample.csv", index=False)
+    if as_file:
+        file = to_onnx(model, features[:1].to_numpy("float32"), options={"zipmap": False}, target_opset=17)
+        (model := folder / "model.onnx").write_bytes(file.SerializeToString())
     refusals = suppress(tallyboard.BadModel, tallyboard.ConversionError)
     with running(folder, records[in_sample:], ["no", "yes"], 'sample = "sample.csv"\n') as up, refusals:
         figures = up.teams[0].submit(model, progress=None).metrics
@@ -428,14 +442,23 @@ def test_boosting_that_ranks_by_its_last_bits_is_stopped_or_right(tmp_path: Path
     require_boosting_stopped_or_right(tmp_path, table.drop(columns="event"), table.event.astype(int), 30)
 
 
-@pytest.mark.xfail(reason="W461", raises=AssertionError)
-@pytest.mark.filterwarnings("ignore:The counts are too coarse")
-def test_boosting_whose_sample_hides_its_last_bits_is_stopped_or_right(tmp_path: Path) -> None:
+def require_hidden_last_bits_stopped_or_right(folder: Path, as_file: bool) -> None:
     table = SurvLoader().load_dataset("flchain")["df"].filter(regex="^num_|^event$").astype(float)
     table = table.fillna(table.median()).round(2)[(table.event == 0) | (np.arange(len(table)) % 5 == 0)]
     table = table.iloc[np.random.default_rng(506).permutation(len(table))[:1500]]
     model = GradientBoostingClassifier(random_state=0)
-    require_stopped_or_right(tmp_path, model, table.drop(columns="event"), table.event.astype(int), 60)
+    require_stopped_or_right(folder, model, table.drop(columns="event"), table.event.astype(int), 60, as_file)
+
+
+@pytest.mark.filterwarnings("ignore:The counts are too coarse")
+def test_boosting_whose_sample_hides_its_last_bits_is_stopped_or_right(tmp_path: Path) -> None:
+    require_hidden_last_bits_stopped_or_right(tmp_path, as_file=False)
+
+
+@pytest.mark.xfail(reason="W461", raises=AssertionError)
+@pytest.mark.filterwarnings("ignore:The counts are too coarse")
+def test_a_file_of_boosting_that_ranks_by_its_last_bits_is_stopped_or_right(tmp_path: Path) -> None:
+    require_hidden_last_bits_stopped_or_right(tmp_path, as_file=True)
 
 
 def finer_than_its_scale(seed: int) -> tuple[pd.DataFrame, Any]:
@@ -449,6 +472,11 @@ def finer_than_its_scale(seed: int) -> tuple[pd.DataFrame, Any]:
 @pytest.mark.filterwarnings("ignore:The counts are too coarse")
 def test_boosting_on_finer_digits_than_its_scale_has_is_stopped_or_right(tmp_path: Path) -> None:
     require_boosting_stopped_or_right(tmp_path, *finer_than_its_scale(289), 1000)
+
+
+@pytest.mark.filterwarnings("ignore:The counts are too coarse")
+def test_a_forest_whose_sample_rounding_moves_a_little_is_stopped_or_right(tmp_path: Path) -> None:
+    require_stopped_or_right(tmp_path, RandomForestClassifier(50, random_state=0), *finer_than_its_scale(199), 1000)
 
 
 @pytest.mark.xfail(reason="W462", raises=AssertionError)

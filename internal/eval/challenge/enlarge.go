@@ -23,6 +23,7 @@ const fewRecords, enlargedRecords = 2000, 4096
 // If a model's risk is highest at the least count or length, the finest bins would otherwise go to risks that no real record has.
 // With noise that holds only for a long tail, since its few bins were spaced on other features that did go below 0.
 // Nor does a value pass any other end of the sample from which a long tail leads away.
+// A feature that comes in even steps keeps them, so that the bins of its rarer values are marked as tied.
 func ForBins(spec *wire.ChallengeSpec, sample *records.Set) *records.Set {
 	if len(spec.Shape) > 0 {
 		return sample
@@ -30,7 +31,7 @@ func ForBins(spec *wire.ChallengeSpec, sample *records.Set) *records.Set {
 	const fewValues, kept = 10, 0.9
 	rng, width, size := rand.New(rand.NewPCG(0, 0)), len(spec.Features), sample.Len()
 	means, discrete, bounds, shared := make([]float64, width), make([]bool, width), make([][2]float32, width), make([][]float32, width)
-	whole := make([]bool, width)
+	steps := make([]evenSteps, width)
 	for f, column := range ledger.Dictionary(spec) {
 		var values []float32
 		for i := f; i < len(sample.Features); i += width {
@@ -46,7 +47,7 @@ func ForBins(spec *wire.ChallengeSpec, sample *records.Set) *records.Set {
 			}
 		}
 		bounds[f] = boundsOf(values, means[f], spec.Noise != nil)
-		whole[f] = !slices.ContainsFunc(values, func(v float32) bool { return float64(v) != math.Round(float64(v)) })
+		steps[f] = stepsOf(values)
 		discrete[f] = len(column.Categories) > 0 || len(slices.Compact(values)) <= fewValues
 	}
 	set := &records.Set{Schema: sample.Schema}
@@ -58,9 +59,7 @@ func ForBins(spec *wire.ChallengeSpec, sample *records.Set) *records.Set {
 		for f, mean := range means {
 			value := first[f]
 			mixed := float32(mean + stretch*(kept*(float64(value)-mean)+math.Sqrt(1-kept*kept)*(float64(second[f])-mean)))
-			if whole[f] {
-				mixed = float32(math.Round(float64(mixed)))
-			}
+			mixed = steps[f].nearest(mixed)
 			switch {
 			case discrete[f] && rng.Float64() > kept:
 				value = second[f]

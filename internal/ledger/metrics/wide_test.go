@@ -64,3 +64,30 @@ func TestNoNoiseMakesTheBinsOfAnOrdinaryModelSeemWide(t *testing.T) {
 		}
 	}
 }
+
+// withTopJoined moves the records of so many of the highest bins into the lowest of them, as if the others had gone to risks that no record has.
+func withTopJoined(c Counts, bins int) Counts {
+	for _, row := range c.Histogram {
+		first := len(row) - bins
+		for bin := first + 1; bin < len(row); bin++ {
+			row[first], row[bin] = row[first]+row[bin], 0
+		}
+	}
+	return c
+}
+
+func TestWithNoiseAnAveragePrecisionIsLeftOutOnlyIfItsHighestRisksShareABin(t *testing.T) {
+	r := rand.New(rand.NewPCG(3, 4))
+	for _, prevalence := range []float64{0.02, 0.1} {
+		counted, _ := inBinsForNoise(prevalence, 1.5, 0)
+		for sigma := 6.3; sigma < 2000; sigma *= 2 {
+			if m := must(withNoise(r, counted, sigma).Metrics()); m.LeftOut["average_precision"] == crowded {
+				t.Errorf("at a prevalence of %v and a sigma of %.0f, average precision is left out", prevalence, sigma)
+			}
+		}
+		m := must(withNoise(r, withTopJoined(counted, 14), 6.3).Metrics())
+		if m.LeftOut["average_precision"] != crowded || m.Merit("average_precision") == nil {
+			t.Errorf("at a prevalence of %v, %v are left out, and the merit is %v", prevalence, m.LeftOut, m.Merit("average_precision"))
+		}
+	}
+}

@@ -15,6 +15,7 @@ Made-up records mix two of the sample's and are stretched, so they fill the gap 
 ## Fix
 In part, by leaving the figure out. The bins are as they were. A model with normal scores and the table's AUROC is cut into bins that hold as many records as the table's, and what it loses there is the estimate.
 On 500 records or more, AUROC is left out if that is over 0.0015, with exact counts in 64 bins or more. Average precision is left out if it is over 0.007, and half of the deviation from any noise, in 32 bins or more.
+With exact counts in 32 to 63 bins that limit is 0.009, since 0.007 took the figure from two sound models in `trial.TestFiguresAreScikitLearnsInTheBinsOfAChallengeWithNoise`.
 The score keeps its place on the board, with no rank. The trial still judges a figure that the sample's own table would leave out, so it stops what it did.
 
 ## Tests
@@ -44,4 +45,4 @@ On fresh seeds, with 1,398 models, those that missed fell from 17 to 3 on cluste
 In 1,389 subgroups of the real tables, cut by one feature and with 500 records or more, it left out 8 of 40 wrong AUROCs and 10 right ones, and 4 of 9 wrong average precisions and 8 right ones.
 
 In the 32 bins for noise, 46 average precisions missed on clusters and hard ends. With noise of deviation 2, 43 were left out, and so were 41 of 441 right ones there, and 3 of 892 on real tables.
-With a deviation of 20, 13 of the 21 that noise allowed were left out, and none of 197 on real tables. With exact counts in those bins, 7 of 930 on real tables are. Several targets were not searched.
+With a deviation of 20, 13 of the 21 that noise allowed were left out, and none of 197 on real tables. With exact counts in those bins, 43 of the 46 are, and 3 of 930 on real tables. Several targets were not searched.

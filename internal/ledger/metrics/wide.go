@@ -28,7 +28,9 @@ func hasMisplacedBins(t *table) bool {
 const (
 	// These are the greatest estimates of the loss at which AUROC is given with exact counts, and at which average precision is given.
 	mostLostExactAUROC, mostLostPrecision = 0.0015, 0.007
-	// Noise moves the latter estimate too, so it is allowed this part of the deviation that noise gives average precision.
+	// With exact counts in under fewestJudgedBins, ordinary models of a rare outcome pass the latter, and so are held to this.
+	mostLostInFewBins = 0.009
+	// Noise moves the estimate of average precision too, so it is allowed this part of the deviation that noise gives that figure.
 	precisionPerNoise = 0.5
 	// In under fewestJudgedBins, ordinary models come near that limit of AUROC. Under fewestJudgedRecords crowd into some bins by chance.
 	fewestJudgedBins, fewestJudgedRecords = 64, 500
@@ -47,7 +49,11 @@ func (m Metric) isCrowded(t *table) bool {
 	case "average_precision":
 		area, _ := auroc(t)
 		_, slope := averagePrecision(t)
-		return area > 0.5 && lostPrecision(t, area) > mostLostPrecision+float64(precisionPerNoise*math.Sqrt(t.noiseVariance(slope)))
+		most := mostLostPrecision + float64(precisionPerNoise*math.Sqrt(t.noiseVariance(slope)))
+		if t.noise.variance == 0 && len(t.columns) < fewestJudgedBins {
+			most = mostLostInFewBins
+		}
+		return area > 0.5 && lostPrecision(t, area) > most
 	}
 	return false
 }

@@ -26,28 +26,29 @@ Pass 4 measured that share for votes of 2 to 20 trees and ever flatter curves, a
 
 The limit is measured, and is no bound. The worst of those votes that it lets through was 0.0016 off.
 
-The limit was then lowered again, to 0.7%. Of 240 fresh votes of 2 to 5 trees, on samples of 300 or 1,500 from five real tables, 113 passed at 1.5%, and 12 of those missed, by up to 0.003 of AUROC or 0.02 of average precision.
-At 0.7%, 11 of the 12 are stopped, and 13 of the other 101. Of 180 more votes, 4 still missed, by up to 0.0031.
+The limit was then lowered again, to 1%. Of 240 fresh votes of 2 to 5 trees, on samples of 300 or 1,500 from five real tables, 113 passed at 1.5%, and 12 of those missed, by up to 0.003 of AUROC or 0.02 of average precision.
+At 1%, 4 of the 12 are stopped, and 5 of the other 101. Among 180 more votes, one that it lets through was 0.0041 off.
 
 ## Tests
 `test_a_vote_with_a_very_flat_curve_is_stopped`, in `python/tests/test_tables.py`. Without the fix, its vote was seen to be published with the figure above.
 `test_a_vote_with_a_flat_curve_is_stopped_or_right` was seen to fail at 5%. It has lost its mark, and is otherwise as it was.
 `test_a_flat_vote_that_ties_just_under_the_limit_is_stopped_or_right` was marked until the fix of [W481](W481-ties-in-a-whole-numbers-tail.md) moved its bins. Its vote is now stopped, so it has lost its mark, and is otherwise as it was.
-The bug remains: of 25 votes like it, 23 were stopped and 2 missed. One of those, published as 0.5723 for 0.5746, is `test_a_flat_vote_with_three_trees_is_stopped_or_right`, which was marked as expected to fail.
+The bug remains: of 25 votes like it, 23 were stopped and 2 missed. One of those, published as 0.5723 for 0.5746, is `test_a_flat_vote_with_three_trees_is_stopped_or_right`, which is marked as expected to fail.
 
-At 0.7% that vote is stopped too, and has lost its mark. `test_a_flat_vote_that_ties_few_pairs_is_stopped_or_right` ties 0.6%, gives 0.5853 for 0.5886, and is marked as expected to fail.
+`test_a_flat_vote_that_ties_over_one_pair_in_a_hundred_is_stopped_or_right` ties 1.4%, and was seen to fail at 1.5%.
 
 ## Cost
 A model is stopped even if the order that it loses is worth nothing. `--force` still sends it.
 On a small sample, chance can take a calibrated forest past 1.5%. With those samples cut into parts, that was so for 3 of the ordinary models' 1,335 parts of 100 records, 17 of 4,450 of 30, and none of 300.
 
-The limit of 0.7% newly stopped 2 of 87 sound calibrated forests, and none of 30 ordinary votes. Nor did it stop any of the 1,398 models on fresh seeds in [W480](W480-a-feature-in-two-clusters.md), 936 of them on real tables.
+The limit of 1% newly stopped 2 of 87 sound calibrated forests, and none of 30 ordinary votes. Nor did even 0.7% stop any of the 1,398 models on fresh seeds in [W480](W480-a-feature-in-two-clusters.md), 936 of them on real tables.
 
 ## What was tried and failed
 In pass 3, a limit of 2% stopped that vote on only one of two samples of the Rotterdam table, and stopped another that was within its limits. Counting every pair that changes from two bins to one, and not the net share,
 did not stop it at 5% either. Only labelled records that the model has not seen would show what such an order is worth.
 
-A limit of 0.5% would have stopped no more of those 12 votes, and 6 of the 87 calibrated forests. One calibrated forest that tied just under 0.5% missed, by 0.0033 of AUROC.
+A limit of 0.7% was built and undone. It stopped 11 of those 12 votes, the marked test's, and 13 of the other 101, but also the sound model of `test_a_frozen_model_can_be_calibrated`, which ties 0.8%.
+One of 0.5% would stop no more of the 12, and 6 of the 87 calibrated forests. One calibrated forest that tied just under 0.5% missed, by 0.0033 of AUROC.
 
 ## Attempts to break the fix
 Its author's. Models of the search in [W344](W344-a-heap-in-the-next-bin.md) were run again on six of its tables, with one or other of those stricter rules. Only that one vote was stopped though it had been within its limits, and it ties 3%.

@@ -35,7 +35,7 @@ At 1%, 4 of the 12 are stopped, and 5 of the other 101. Among 180 more votes, on
 `test_a_flat_vote_that_ties_just_under_the_limit_is_stopped_or_right` was marked until the fix of [W481](W481-ties-in-a-whole-numbers-tail.md) moved its bins. Its vote is now stopped, so it has lost its mark, and is otherwise as it was.
 The bug remains: of 25 votes like it, 23 were stopped and 2 missed. One of those, published as 0.5723 for 0.5746, is `test_a_flat_vote_with_three_trees_is_stopped_or_right`, which is marked as expected to fail.
 
-`test_a_flat_vote_that_ties_over_one_pair_in_a_hundred_is_stopped_or_right` ties 1.4%, and was seen to fail at 1.5%.
+`test_a_flat_vote_that_ties_over_one_pair_in_a_hundred_is_stopped_or_right` ties 1.3%. At 1.5% its vote was published as 0.7794 for 0.7819.
 
 ## Cost
 A model is stopped even if the order that it loses is worth nothing. `--force` still sends it.

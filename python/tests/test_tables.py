@@ -409,10 +409,10 @@ def test_a_flat_vote_with_three_trees_is_stopped_or_right(tmp_path: Path) -> Non
 
 @pytest.mark.filterwarnings("ignore:The counts are too coarse")
 def test_a_flat_vote_that_ties_over_one_pair_in_a_hundred_is_stopped_or_right(tmp_path: Path) -> None:
-    members = [("a", RandomForestClassifier(2, max_depth=8, random_state=3)), ("b", LogisticRegression(C=1e-6))]
+    members = [("a", RandomForestClassifier(3, max_depth=8, random_state=0)), ("b", LogisticRegression(C=3e-7))]
     model = make_pipeline(StandardScaler(), VotingClassifier(members, voting="soft"))
     with suppress(tallyboard.BadModel, tallyboard.ConversionError):
-        require_published_as_it_predicts(tmp_path, model, "required", "nwtco")
+        require_published_as_it_predicts(tmp_path, model, "required", "flchain")
 
 
 def require_boosting_stopped_or_right(folder: Path, features: pd.DataFrame, labels: Any, in_sample: int) -> None:

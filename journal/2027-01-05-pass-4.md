@@ -26,7 +26,7 @@ Every search for wrong figures in this pass found some, so we expect that there 
 ## What has a fix left to try
 
 L220 has one: a restore that waits for every member, unless operators give up the absent ones by name. The wait alone was built, and undone. L210, P142, P250, R101 and R163 have remedies that were worked through, or built and not kept.
-Each of these would change a design. For W252, W402 and the five new wrong figures, no remedy that was built ended the bug. Blunter refusals, and W481's rounding for other even steps, narrowed all but W252, and their files have the numbers.
+Each of these would change a design. For W252, W402 and the five new wrong figures, no remedy that was built ended the bug. Blunter refusals, and W481's rounding for other even steps, narrowed all but W252, for which one took the figure from ordinary studies. Their files have the numbers.
 
 ## What the fixes cost
 

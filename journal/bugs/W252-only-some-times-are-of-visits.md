@@ -157,6 +157,9 @@ A share of ties for each interval among the challenge's terms was built and meas
 and 55 of 4,095 with the shares of all the records. The ties were not the main cause: extrapolation has little weight between heaps, and the loss that it would have made up for was not allowed for. It was not kept.
 The same allowance for every target, heaped or not, took the figure from ordinary studies on 6,000 records in 8 and 12 intervals.
 
+A blunter rule was built in pass 4: no C-index with exact counts in 16 intervals or fewer if over 2% of the pairs share one, heaped or not. The marked test then passed.
+But 80 ordinary studies in whole days, on 8,000 records in 12 or 16 intervals, all had a right figure without it, and none had one with it. It was not kept.
+
 ## Attempts to break the fix
 ### In pass 4, of the last mark and three rules
 

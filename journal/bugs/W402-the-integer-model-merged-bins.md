@@ -65,3 +65,6 @@ on seven other samples, it stopped all 3 votes that missed, 4 of 64 that did not
 **An independent attempt then broke it.** It tried 348 flat votes of 1 to 10 trees on real tables, with exact counts. Of the 315 that could be proved, the trial stopped 198. Four of the other 117 missed, by an AUROC from 0.0021 to 0.0024 off, and tied from 1.3% to 1.45%.
 Two of the four went through real nodes. One was stopped there, and the other was published as 0.5727 for 0.5748; it became a marked test. No lower limit was tried then, since ordinary models reach 1.3%.
 The limit of 1.5% was kept then. Among the 604 ordinary models in [W430](W430-bins-for-risks-that-nobody-has.md), each in two kinds of bins, it stopped two that 5% had not. Both are calibrated forests, and both would have missed.
+
+The limit of 1% newly stopped none of the 419 files in [W480](W480-a-feature-in-two-clusters.md)'s independent attempt, in either kind of bins, and none of the 120 fitted models in [W461](W461-an-order-in-the-last-bit.md)'s.
+Those had 12 calibrated forests and 24 soft votes. Two votes of a forest and a regression were stopped, but they tie 3.1% and 12.6%, which is over the old limit too. No flat votes were tried.

@@ -46,3 +46,7 @@ This check newly stopped a logistic regression so penalised that its risks diffe
 The test that lost its mark kept its data, its model and its assertion, and passes by this refusal. With `force=True` its model is sent with a warning, and gives 0.667 as before.
 
 The second check was tried by its author, on that boosting. Five more models passed the first check and missed by their last bits, by up to 0.042. It stops all five. Its limit was chosen with two of them in view.
+
+**An independent attempt** checked ten kinds of fitted model on 12 samples, of 60 to 1,000 records, with real nodes. The second check refused 2 of the 120, both needlessly.
+Each was a soft vote of a forest and extra trees, with 30 trees each, whose equal sums of votes differ in their last bit. They tie about 1% of the pairs, and without the check were published within 0.0003 of the library's AUROC.
+The other ten such votes passed. The check was kept, since it stops misses of up to 0.042, and its refusal names `force=True`.

@@ -46,3 +46,5 @@ A second reading, which W461's file describes, found no crash. It found a needle
 Of eight samples of 30 records, this check stopped that model on one and W461's on another, where the older checks stopped neither. The public sample of 1,000 passed, as did 24 samples of 2 to 10.
 A logistic regression, a forest and XGBoost passed on all 32 small samples. Nothing was changed: the refusal names `force=True`, and a larger sample avoided it.
 The test that lost its mark kept its data, its model and its assertion, and passes by this refusal. With `force=True` its model is sent with a warning, and gives 0.7024 for 0.6986.
+
+The limit of 2% refused none of the 120 fitted models in [W461](W461-an-order-in-the-last-bit.md)'s independent attempt. Their tables had at most four decimals, and none was made to show this fault.

@@ -14,13 +14,14 @@ Made-up records mix two of the sample's and are stretched, so they fill the gap 
 
 ## Fix
 In part, by leaving the figure out. The bins are as they were. A model with normal scores and the table's AUROC is cut into bins that hold as many records as the table's, and what it loses there is the estimate.
-On 500 records or more, AUROC is left out if that is over 0.0015, with exact counts in 64 bins or more. Average precision is left out if it is over 0.007, and half of the deviation from any noise, in 32 bins or more.
+On 500 records or more, with 20 of each class, AUROC is left out if that is over 0.0015, with exact counts in 64 bins or more. Average precision is left out if it is over 0.007, and half of the deviation from any noise, in 32 bins or more.
 With exact counts in 32 to 63 bins that limit is 0.009, since 0.007 took the figure from two sound models in `trial.TestFiguresAreScikitLearnsInTheBinsOfAChallengeWithNoise`.
 The score keeps its place on the board, with no rank. The trial still judges a figure that the sample's own table would leave out, so it stops what it did.
 
 ## Tests
-`trial.TestAFeatureInTwoNarrowClustersIsStoppedOrRight` has lost its mark. Its helper now takes a figure that is left out as stopped, as both are on three samples of five.
+`trial.TestAFeatureInTwoNarrowClustersIsStoppedOrRight` has lost its mark. Its helper now lets a test name figures that this rule may leave out, as both are on three samples of five. Any other must still be given.
 `metrics.TestWithNoiseAnAveragePrecisionIsLeftOutOnlyIfItsHighestRisksShareABin` holds the rule with noise. `metrics.TestCoverage` now takes its population's figures from before any is left out, as it did those of its samples.
+`metrics.TestAFewPositiveRecordsDoNotCrowdTheirBins` fails if the rule is applied to a class of under 20 records.
 `trial.TestAFeatureInTwoFarClustersIsStoppedOrRight` is marked as expected to fail. Its average precision is 0.011 to 0.027 too low on four samples of five.
 
 ## Cost
@@ -46,3 +47,14 @@ In 1,389 subgroups of the real tables, cut by one feature and with 500 records o
 
 In the 32 bins for noise, 46 average precisions missed on clusters and hard ends. With noise of deviation 2, 43 were left out, and so were 41 of 441 right ones there, and 3 of 892 on real tables.
 With a deviation of 20, 13 of the 21 that noise allowed were left out, and none of 197 on real tables. With exact counts in those bins, 43 of the 46 are, and 3 of 930 on real tables. Several targets were not searched.
+
+**An independent attempt** held the change against its parent. Regressions, trees, forests, boosting and small networks went through the trial as files, and were counted on up to 12,000 other records.
+Of those with two classes, 295 were on real tables, some with a rare outcome or a sample unlike the other records, and 80 on made-up ones. Another 44 had 3 to 10 classes.
+With exact counts in the default bins, or 64 for several classes, none was newly stopped, and no whole table lost a figure. In the 32 bins for noise, with exact counts, six made-up ones lost their average precision, five of them needlessly. With noise drawn, none did.
+
+It found needless losses in subgroups and small tables of a rare outcome. In 130 with under 20 records of a class, the rule left out 50 right average precisions and 16 right AUROCs, for 5 and 1 wrong ones.
+So it no longer applies to those, which are given as before. In the 1,485 other tables it left out six right average precisions, and no AUROC.
+In 64 bins of equal width, it left out the AUROCs of four of seven models with normal scores. Two of them were 0.005 and 0.027 off, and two were within the limit, at 0.0012 and 0.0017.
+
+A score that lost both figures went through four real members. Their pages, its receipt and Python agreed, and it kept the first place with no rank. The demo and the examples on SUPPORT and flchain still pass.
+`TestCoverage` has the same populations, seeds, truths and limits as before. The helper for clusters had let any figure be left out for any reason, in [W481](W481-ties-in-a-whole-numbers-tail.md)'s tests too, and was made stricter.

@@ -1,6 +1,6 @@
 # W481: ties in the tail of a whole number are not marked
 
-**Status:** open. If a model rests on one feature that comes in uneven steps, such as the logarithm of a count, and its highest risks lie in that feature's tail, average precision can be too high with no refusal. For even steps it was fixed in pass 4.
+**Status:** open. If a model rests on one feature that comes in uneven steps, such as the logarithm of a count, and its highest risks lie in that feature's tail, average precision can be too high with no refusal. For even steps it was fixed in pass 4, but a sample in coarser steps than hospitals have can now put a figure off.
 
 **Found by:** an attempt to break the fix of W460.
 
@@ -20,13 +20,16 @@ The sample must show ten values, two of them one step apart, with no more than 1
 `trial.TestTiesInTheTailOfAWholeNumberAreStoppedOrRight` fails without the first change, on four samples of five. `trial.TestTiesInTheTailOfOtherStepsAreStoppedOrRight` has the same saturation as a share of 1, and failed alike until the second.
 Both have lost their marks, and give every figure. `challenge.TestAFeaturesStepsAreFoundOnlyIfTheyAreEven` holds how a step is found.
 `trial.TestTiesInTheTailOfUnevenStepsAreStoppedOrRight` is marked as expected to fail. It is 0.02 too high on five samples of five.
+So is `test_a_sample_with_ages_in_bands_is_stopped_or_right`, in `python/tests/test_tables.py`. It gives an AUROC of 0.6190 for 0.6234, and gave 0.6217 before the second change.
 The first change made the marked test of [W402](W402-the-integer-model-merged-bins.md) pass too, so that bug got another.
 
 ## Cost
 The bins that are fitted to most real tables change, so a few models newly miss or are newly stopped, as counted below. No format or rule changes.
 
 ## What was tried and failed
-Nothing. Uneven steps were not tried, since a sample does not show the values in their tail.
+Uneven steps were not tried, since a sample does not show the values in their tail.
+
+For a sample in bands, one made-up record in seven was left between the steps. With exact counts, that cut the nine new misses below only to five, and left out two more that were wrong. It was not kept.
 
 ## Attempts to break the fix
 In its author's search, the misses with exact counts among 2,514 made-up models fell from 60 to 52, with no new one. Of 922 models on real tables, 4 were stopped, for 2.
@@ -59,3 +62,19 @@ The second change was tried by its author, in the first search of [W480](W480-a-
 | the same | 32, for noise | 11 | 8 | 3 | 4 | 2 |
 
 The three new misses are AUROCs 0.0022 to 0.0028 off, on 308 or 451 positive records, which had been 0.0017 to 0.0019 off ([W31](W31-bins-with-noise.md)). Times and numbers as targets were not searched.
+
+**An independent attempt broke the second change.** It rounded the sample alone to bands, such as five years of age, and fitted the models on exact values. Their bins then suit the bands, and not the hospitals' records.
+
+| Models | Bins | Figures that newly miss | That no longer miss | Models no longer stopped |
+|---|---|---|---|---|
+| 55 on one feature, in bands in the sample | exact counts | 9 | 0 | 0 |
+| the same | 32, for noise | 10 | 3 | 4 |
+| 35 with a second feature | exact counts | 0 | 0 | 0 |
+| the same | 32, for noise | 4 | 0 | 0 |
+| 60 on a long tail in true even steps | exact counts | 0 | 21 | 11 |
+| the same | 32, for noise | 0 | 26 | 12 |
+
+The worst new misses were 0.0064 of AUROC and 0.014 of average precision. Five went through real nodes, and missed only after the change. Of 24 more there, on ages in acath, two did, by 0.004.
+The change was kept, since the old misses were commoner, reached 0.025 of average precision, and needed no unfaithful sample.
+Among the 375 models with two classes in W480's independent attempt, no whole table newly missed with exact counts. In their subgroups and smaller tables, ten figures newly missed and four no longer did.
+In the bins for noise, four figures of whole tables newly missed, and three no longer did.

@@ -30,3 +30,6 @@ and those in the 32 bins for noise rose from 37 to 46. It was not kept.
 
 ## Attempts to break the fix
 W480's file has the search. With exact counts in the default bins, three average precisions of 415 still missed, by 0.012 to 0.026. All three were on a feature whose values crowd at both of its ends.
+
+The independent attempt in that file also covers this rule. It tried no new hard end. The test that lost its mark now requires that its AUROC be given.
+The rule no longer applies to a class of under 20 records, so such a table can miss as before.

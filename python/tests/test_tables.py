@@ -461,6 +461,19 @@ def test_a_file_of_boosting_that_ranks_by_its_last_bits_is_stopped_or_right(tmp_
     require_hidden_last_bits_stopped_or_right(tmp_path, as_file=True)
 
 
+@pytest.mark.xfail(reason="W481", raises=AssertionError)
+@pytest.mark.filterwarnings("ignore:The counts are too coarse")
+def test_a_sample_with_ages_in_bands_is_stopped_or_right(tmp_path: Path) -> None:
+    table = SurvLoader().load_dataset("acath")["df"].sample(frac=1, random_state=0)
+    records = table[["num_age"]].astype(float).assign(label=table.event.astype(int))
+    own, others = records[:500], records[500:]
+    model = GradientBoostingClassifier(n_estimators=50, random_state=0).fit(own[["num_age"]], own.label)
+    named(own.assign(num_age=5 * (own.num_age / 5).round()), ["no", "yes"]).to_csv(tmp_path / "sample.csv", index=False)
+    exact = roc_auc_score(others.label, model.predict_proba(others[["num_age"]])[:, 1])
+    with running(tmp_path, others, ["no", "yes"], 'sample = "sample.csv"\n') as up, suppress(tallyboard.BadModel):
+        assert up.teams[0].submit(model, progress=None).metrics["auroc"] in (None, pytest.approx(exact, abs=0.002))
+
+
 def finer_than_its_scale(seed: int) -> tuple[pd.DataFrame, Any]:
     random = np.random.default_rng(seed)
     weight = random.choice(random.lognormal(4, 2, 400).clip(0, 50_000).round(2), 4000)

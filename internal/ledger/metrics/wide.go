@@ -34,12 +34,14 @@ const (
 	precisionPerNoise = 0.5
 	// In under fewestJudgedBins, ordinary models come near that limit of AUROC. Under fewestJudgedRecords crowd into some bins by chance.
 	fewestJudgedBins, fewestJudgedRecords = 64, 500
+	// So do under fewestOfAClass, however many the other class has.
+	fewestOfAClass = 20
 )
 
 // isCrowded reports whether so many records share some bins of a histogram that their order could move this figure past its limit.
 // AUROC with noise is left to [hasMisplacedBins].
 func (m Metric) isCrowded(t *table) bool {
-	if m.source != riskHistogram || len(t.columns) < counts.NoisyBins || t.total < fewestJudgedRecords {
+	if m.source != riskHistogram || len(t.columns) < counts.NoisyBins || t.total < fewestJudgedRecords || slices.Min(t.rows) < fewestOfAClass {
 		return false
 	}
 	switch m.Name {

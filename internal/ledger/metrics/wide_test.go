@@ -91,3 +91,25 @@ func TestWithNoiseAnAveragePrecisionIsLeftOutOnlyIfItsHighestRisksShareABin(t *t
 		}
 	}
 }
+
+// A bin with one of five positive records has a fifth of its class, and is not crowded for that.
+func TestAFewPositiveRecordsDoNotCrowdTheirBins(t *testing.T) {
+	r, p := rand.New(rand.NewPCG(3, 4)), patients(0.005, 2)
+	table, sample := target.Tables([]*wire.Target{target.Numbered(2, target.MaxBins)})[0], make([]float32, 4000)
+	for i := range sample {
+		_, _, risk := p.draw(r)
+		sample[i] = float32(risk)
+	}
+	bins := binning.Choose(table.Target, false, sample)
+	for range 100 {
+		c := emptyCounts(table, bins)
+		for range 1000 {
+			label, class, risk := p.draw(r)
+			c.Histogram[label][c.Bins.Of(float32(risk), class)]++
+			c.Matrix[label][class]++
+		}
+		if m := must(c.Metrics()); m.LeftOut["auroc"] == crowded || m.LeftOut["average_precision"] == crowded {
+			t.Fatalf("%v are left out", m.LeftOut)
+		}
+	}
+}

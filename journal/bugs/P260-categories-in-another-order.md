@@ -34,3 +34,5 @@ An independent attempt on that saw other patients taken in 16 of 16 pairs of set
 They still enrolled twice, in 6 of 8 runs, where only a whole age was left, and four features' categories were all both spelt otherwise and reordered.
 
 Names are now compared in lower case, and those files were refused on real nodes. Categories with wholly other names in another order count as other columns, which the threat model says that nobody can notice.
+
+An independent attempt on that saw the same patients refused in 10 of 10 pairs of sets with categories in another case and order, and other patients taken in 12 of 12.

@@ -26,3 +26,5 @@ Nothing.
 
 ## Attempts to break the fix
 By its author, by reading. That found [P275](P275-approval-is-lifted-and-required-again.md). The node takes up to 2 s to see the new line. After a first report, see [S220](S220-a-list-that-cannot-be-posted.md).
+
+An independent attempt on real nodes repeated the cut-off and the busy case once each, and in neither did the team's score cover the hospital. The new test passed 100 times on two busy cores.

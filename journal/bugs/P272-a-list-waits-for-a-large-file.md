@@ -25,3 +25,6 @@ The test first used one pipe as the large file, and passed without the fix: the 
 
 ## Attempts to break the fix
 By its author, by reading. A node that cannot reach the members still cannot post its list: see [S220](S220-a-list-that-cannot-be-posted.md).
+
+An independent attempt on real nodes changed lists during a large file and during outages, and an unlisted team was refused 216 times of 216. Two nodes under the race detector had no race.
+A first list still waits for a survey of the other files: beside 3 million records, a team joined 1.5 s after the enrolment in 6 of 6 runs. And with its key's bytes for the day spent, a node sent its refused list again with no pause, at over 2 MB/s, in 2 of 2.

@@ -25,3 +25,5 @@ Nothing.
 
 ## Attempts to break the fix
 By its author, by reading. An enrolment that has been sent is not called back, and `hospital enrol` goes by the settings of its start.
+
+An independent attempt on real nodes took the table out, and added a requirement, before the enrolment, and the hospital's records were in no score. An enrolment of 2.5 million records that a change had put off was made at a later try.

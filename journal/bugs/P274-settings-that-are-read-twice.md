@@ -25,3 +25,5 @@ Nothing.
 
 ## Attempts to break the fix
 By its author, by reading. If a writer pauses between two lines of the settings, the first part is taken for the whole for that long.
+
+An independent attempt on real nodes saved the settings in place 34,000 times, and no hospital enrolled.

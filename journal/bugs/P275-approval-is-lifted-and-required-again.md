@@ -24,3 +24,5 @@ Nothing.
 
 ## Attempts to break the fix
 By its author, by reading.
+
+An independent attempt on real nodes lifted approval, let a team join while the node was cut off, and required approval again. The node named the team and did not report, and it reported once the team was approved.

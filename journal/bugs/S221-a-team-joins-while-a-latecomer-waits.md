@@ -24,3 +24,5 @@ Nothing.
 
 ## Attempts to break the fix
 By its author, by reading. A team can still join in the moment between that look and the list's reaching the ledger, even with no fault. That is [S197](S197-a-team-joins-before-the-list.md).
+
+An independent attempt on real nodes had a team join during the wait, and the hospital did not enrol. The new test passed 5 times on two busy cores.

@@ -27,3 +27,5 @@ An independent attempt on real nodes gave twelve odd samples, such as a folder, 
 With a fitted model, a file whose name ends in `.CSV`, in capitals, is taken for Parquet, and refused.
 
 The ending may now be in capitals, as it may for the command line (`test_a_samples_ending_may_be_in_capitals`).
+
+An independent attempt on that read the change and ran its test, and found no fault.

@@ -88,6 +88,7 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [pass-2](2027-01-05-pass-2.md) | the second pass: the bugs that the first left open, two forks in its fixes, and wrong clocks |
 | [pass-3](2027-01-05-pass-3.md) | the third pass: a real attempt at each bug that still had a fix to try |
 | [pass-4](2027-01-05-pass-4.md) | the last pass: the largest workloads, new searches for wrong figures, and what is left open |
+| [four-attacks](2027-01-06-four-attacks.md) | the rest of that pass: independent tests of the core, the clients, the operator's tools and the hospital, and of each fix |
 | [cost](2027-01-05-cost.md) | what three passes of fixes cost, in alternating runs of the burst and the desk |
 | [outside-check](2027-01-05-outside-check.md) | the frozen list of promises held against real processes: every run, and the bug behind each breach |
 | [load-and-faults](2027-01-05-load-and-faults.md) | the first pass's fixes under load and faults on a crowded machine, and three runs that drained too late |

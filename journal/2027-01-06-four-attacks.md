@@ -3,22 +3,22 @@
 This is the second part of [pass 4](2027-01-05-pass-4.md). Four independent tests each took one part of cd8da1a: the core, the clients and readers of files, the operator's tools, and the hospital's node with training.
 Each had the brief, the promises and the known bugs, and ran the unchanged programs as separate processes. A find had to repeat, and to go away without its trigger. Each batch of fixes was then attacked by one who had not made it.
 
-**All four found bugs, in under an hour, and mostly by plain use.** With what the attacks on their fixes found, that is 49, of which 45 are fixed. The outside check had held on the same code. So we expect that there are more.
+**All four found bugs, in under an hour, and mostly by plain use.** With what the attacks on their fixes found, that is 53, of which 49 are fixed. The outside check had held on the same code. So we expect that there are more.
 
 ## What was found
 
 | | fixed | open |
 | --- | --- | --- |
-| lost evidence | L230, a member that called itself whole after its archive was replaced, so that a rolling replacement lost receipts for good; L231, L232, L260, L261, X194 | |
-| wrong answers | W511, Spark's durations, with a C-index of 0.672 for 0.703; W530, codes that Python merged; W512, an audit that failed an honest ledger; W510, W513, W533 to W535, W537, S213 | |
-| a hospital's consent | P261, P262 to P265, P271 to P275, S221, S196 | S197, S220 |
+| lost evidence | L230, a member that called itself whole after its archive was replaced, so that a rolling replacement lost receipts for good; L231, L232, L260, L261, X194, X200 | |
+| wrong answers | W511, Spark's durations, with a C-index of 0.672 for 0.703; W530, codes that Python merged; W512, an audit that failed an honest ledger; W510, W513, W533 to W535, W537, W540, S213 | |
+| a hospital's consent | P261, P262 to P265, P271 to P275, S221, S222, S196 | S197, S220 |
 | patients enrolled twice | P260, P270 | |
 | scores that waited, or stayed ranked apart | S195, S210, S212, S214, S215 | S198, S211 |
-| hangs, crashes and small things | S200, S201, R260, W531, W532, W536, X190 to X193 | |
+| hangs, crashes and small things | S200, S201, R260, R280, W531, W532, W536, X190 to X193 | |
 
-R260 and W536 were mended in words only: a step in the guide, and a refusal that is now true.
+R260, W536, X194 and X200 were mended in words only: a step in the guide, and errors that are now true.
 
-Many first fixes were partial. Those of P260, P270, S201, W512, W513, P261 and P263 each missed a case, and those of S195, S212 and S213 brought one. All of those were mended, but for S220.
+Many first fixes were partial. Those of P260, P270, S201, W512, W513, P261, P263 and P272 each missed a case, and those of S195, S212, S213, W512 and P272 brought one. All of those were mended, but for S220.
 
 The last remedies for wrong figures were tried too. They narrowed W402, W461, W462, W480, W481 and W490, and ended none. **W481's brought a smaller miss of its own,** where the sample has a feature in coarser steps than hospitals do. It was kept, since the old one was worse.
 
@@ -51,6 +51,5 @@ None was timed. Each bug's file has the rest.
 - An upgrade between two builds, and approvals that lapse after a week.
 - Delay and loss on links, slow disks, and full disks or power cuts at hospitals.
 - A hospital's settings that are made invalid keep the old consent, with only an error in the log. A read of records that hangs may delay a stop.
-- The advice for a damaged `VERSION` file, to delete a hospital's folder, also destroys its log for audits and its notes of retired challenges.
 - A delayed `final choose` that overrides a later one, and a repeated training job under a team's new key.
 - `up`, interrupted while it set up, once came back without its sample models.

@@ -22,7 +22,7 @@ import (
 // What was sent may still take effect, and is safe to send again.
 var ErrNoAnswer = errors.New("no member gave a proved answer")
 
-// ErrStillWaiting is an [ErrNoAnswer] in which no more than f members had failed, unless by a broken link. The answers of the rest may have been on their way.
+// ErrStillWaiting is an [ErrNoAnswer] in which no more than f members had failed, unless by a broken link or by being busy. The answers of the rest may have been on their way.
 var ErrStillWaiting = fmt.Errorf("%w", ErrNoAnswer)
 
 // errFalse marks an answer that no honest member would give.
@@ -88,6 +88,9 @@ func askSeveral[R, T any](ctx context.Context, c *Client, p *pace, enough int, s
 			if tooOld, ok := err.(*version.TooOld); ok {
 				return none, tooOld
 			}
+			if ctx.Err() != nil && errors.Is(err, ErrNoAnswer) {
+				return none, err // the check needed more, such as a receipt's reports, and this says what the members did about that
+			}
 			if ctx.Err() != nil {
 				return none, q.gaveUp(ctx)
 			}
@@ -146,8 +149,8 @@ func judge[R, T any](r reply[R], check func(R) (T, error)) (value T, err error) 
 		return value, r.err
 	}
 	value, err = check(r.answer)
-	if err == nil {
-		return value, nil
+	if err == nil || errors.Is(err, ErrNoAnswer) {
+		return value, err
 	}
 	// Asking on would not help if more than f members say this, so it counts as a refusal.
 	if errors.Is(err, checkpoint.ErrOtherConsortium) {
@@ -328,7 +331,7 @@ func (q *inquiry) gaveUp(ctx context.Context) error {
 	}
 	kind, ownFailures := ErrNoAnswer, 0
 	for _, err := range q.failures {
-		if call, ok := errors.AsType[*connect.Error](err); !ok || connect.IsWireError(call) {
+		if call, ok := errors.AsType[*connect.Error](err); !ok || (connect.IsWireError(call) && link.RetryAfter(err) == 0) {
 			ownFailures++
 		}
 	}

@@ -1,6 +1,7 @@
 package hospital
 
 import (
+	"context"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -110,4 +111,22 @@ func TestAFalseIsNotLostToASaveInPlace(t *testing.T) {
 	if must(ReadConfig(path)).joined()[0].AllowExactCounts {
 		t.Error("exact counts are allowed")
 	}
+}
+
+// R280: each try at a list that the ledger refuses leads to a survey, which sets the seats.
+func TestAListThatIsRefusedIsNotTriedWithoutAPause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, tries := &watcher{hospital: &hospital{seats: new(latest[seats])}}, 0
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		w.atEachChange(ctx, func() bool {
+			tries++
+			time.Sleep(time.Millisecond)
+			w.seats.set(seats{})
+			return false
+		})
+		if tries < 10 || tries > 60 {
+			t.Errorf("it tried %d times in a minute", tries)
+		}
+	})
 }

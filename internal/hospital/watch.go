@@ -160,11 +160,17 @@ func (w *watcher) postLists(ctx context.Context, atStart []Challenge) {
 	for _, l := range listed {
 		handled[l.panel] = l.approvalText()
 	}
+	w.atEachChange(ctx, func() bool { return w.postNewLists(ctx, handled) })
+}
+
+// atEachChange calls try whenever the seats are set, as they are when the settings change. After a failure it only pauses, and tries again:
+// a list that the ledger refuses leads to a survey, which sets the seats, so it would otherwise try without a pause.
+func (w *watcher) atEachChange(ctx context.Context, try func() (done bool)) {
 	for ctx.Err() == nil {
-		_, changed := w.seats.get() // they are set whenever the settings change
+		_, changed := w.seats.get()
 		var retry <-chan time.Time
-		if !w.postNewLists(ctx, handled) {
-			retry = time.After(lookAtFiles)
+		if !try() {
+			changed, retry = nil, time.After(lookAtFiles)
 		}
 		select {
 		case <-changed:

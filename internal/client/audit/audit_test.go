@@ -31,6 +31,8 @@ type member struct {
 	receipts *ledgertest.Consortium
 	// falsePages is how many more pages of blocks the members will falsify between them.
 	falsePages *atomic.Int32
+	// With lostReports, a receipt comes without them, and the call for them fails.
+	lostReports bool
 }
 
 func (m member) Read(_ context.Context, request *wire.ReadRequest) (*wire.StateProof, error) {
@@ -55,7 +57,11 @@ func (m member) GetReceipt(_ context.Context, request *wire.ReceiptRequest) (*wi
 	if err != nil {
 		return nil, err
 	}
-	return &wire.Blob{Data: wire.Encode(m.receipts.Receipt(t.Number))}, nil
+	receipt := m.receipts.Receipt(t.Number)
+	if m.lostReports {
+		receipt.Reports = nil
+	}
+	return &wire.Blob{Data: wire.Encode(receipt)}, nil
 }
 
 func (m member) GetEvidence(_ context.Context, request *wire.EvidenceRequest) (*wire.Blob, error) {
@@ -144,6 +150,9 @@ func TestRun(t *testing.T) {
 		}},
 		{name: "a quorum vouches for reports that do not exist", check: "scores", finding: `"reports"`, neverProved: true, play: func(c *ledgertest.Consortium, _ *member) {
 			c.Pretend("ada", "sepsis", "second")
+		}},
+		{name: "every member has lost the reports", check: "scores", finding: "no member gave", neverProved: true, play: func(_ *ledgertest.Consortium, m *member) {
+			m.lostReports = true
 		}},
 		{name: "a good receipt from a fork", check: "scores", finding: "another history", play: func(c *ledgertest.Consortium, m *member) {
 			m.receipts = c.Clone()

@@ -214,3 +214,32 @@ func TestATeamIsRefusedThoughAHospitalCannotPostItsNewList(t *testing.T) {
 	c.approveOnly(strict, c.Teams[1])
 	c.isRefused(0, k.linear(0))
 }
+
+// S222: just before the enrolment, another file becomes a pipe, which keeps the next survey for as long as a large file would.
+func TestAFirstListOfTeamsDoesNotWaitForALargeFile(t *testing.T) {
+	c := layOut(t, setup{tasks: []*task{newTask("sepsis", 5)}})
+	ok(t, c.StartMembers(c.ctx))
+	ok(t, c.Admit(c.ctx))
+	strict := c.Hospitals[4]
+	c.approveOnly(strict, c.Teams[1])
+	cfg, err := hospital.ReadConfig(strict.Config())
+	ok(t, err)
+	path := filepath.Join(strict.Folder, "pipe.csv")
+	cfg.AddTraining("sepsis", hospital.Training{Records: path})
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		_, _ = hospital.Enrol(c.ctx, cfg, func(*hospital.Exposure) { _ = syscall.Mkfifo(path, 0o600) })
+	}()
+	var pipe *os.File
+	c.await(func() (err error) {
+		pipe, err = os.OpenFile(path, os.O_WRONLY|syscall.O_NONBLOCK, 0) // which fails until the survey reads it
+		return err
+	})
+	view, err := c.Client.Read(c.ctx, &wire.Query{About: &wire.Query_Hospital{Hospital: strict.Name}})
+	ok(t, errors.Join(err, os.Remove(path), pipe.Close()))
+	<-ended
+	if consent, err := view.Consent(ledger.TestPanel("sepsis"), strict.Name); !consent.GetPolicy().GetRequiresApproval() {
+		t.Errorf("during the survey the ledger had %v: %v", consent, err)
+	}
+}

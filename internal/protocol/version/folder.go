@@ -35,7 +35,7 @@ func CheckFolder(dir string, known uint32) error {
 	}
 	found, err := strconv.ParseUint(strings.TrimSpace(string(text)), 10, 32)
 	if err != nil {
-		return fmt.Errorf("%s is damaged; delete the folder %s and start again, and the node will fetch what it needs", path, dir)
+		return fmt.Errorf("%s is damaged; check the disk, and put that file back from a backup, or if no newer program has used this folder, write %d in it", path, known)
 	}
 	if uint32(found) > known {
 		return fmt.Errorf("%s was left untouched, since %w", dir, &TooOld{What: "data folders", Found: uint32(found), Known: known})

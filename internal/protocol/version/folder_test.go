@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 )
 
@@ -18,5 +19,16 @@ func TestAFolderThatIsTooNewIsLeftUntouched(t *testing.T) {
 	entries, _ := os.ReadDir(dir)
 	if text, _ := os.ReadFile(filepath.Join(dir, "VERSION")); len(entries) != 1 || string(text) != "2\n" {
 		t.Errorf("the folder holds %v, with the version %q", entries, text)
+	}
+}
+
+// X200: a hospital's folder holds what nobody else can give back, such as which challenges it has retired.
+func TestADamagedMarkIsMendedAndNotDeleted(t *testing.T) {
+	dir := t.TempDir()
+	if err := os.WriteFile(filepath.Join(dir, markFile), nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if err := MarkFolder(dir, 2); err == nil || !strings.Contains(err.Error(), "write 2 in it") {
+		t.Errorf("got %v", err)
 	}
 }

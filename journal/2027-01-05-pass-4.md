@@ -19,14 +19,14 @@ W252 and W402 were each called fixed for a while, until an independent attempt b
 None of these came from this pass's fixes.
 
 - L220, P250 and P251 had been noted as remainders in the files of fixed bugs, and not counted. **L220 loses data:** a quorum that is restored while every survivor is out of reach forks the ledger.
-- W461, W462, W480, W481 and W490 are figures that differ from the library's with no refusal. All five were narrowed, W480 and W490 by leaving figures out.
+- W461, W462, W480, W481 and W490 are figures that differ from the library's with no refusal. W461, W462 and W481 were narrowed, and attempts on the other two failed.
 
 Every search for wrong figures in this pass found some, so we expect that there are more. No count was found wrong. The gaps lie between a model's own risks and the bins, scales and 32 bits in which they are counted.
 
 ## What has a fix left to try
 
 L220 has one: a restore that waits for every member, unless operators give up the absent ones by name. The wait alone was built, and undone. L210, P142, P250, R101 and R163 have remedies that were worked through, or built and not kept.
-Each of these would change a design. For W252, W402 and the five new wrong figures, no remedy that was built ended the bug. Blunter refusals, and W481's rounding for other even steps, narrowed all but W252, for which one took the figure from ordinary studies. Their files have the numbers.
+Each of these would change a design. For W252, W402 and the five new wrong figures, no remedy that was built ended the bug. Blunter refusals, and W481's rounding for other even steps, narrowed W402, W461, W462 and W481. Those for W252, W480 and W490 took figures from ordinary models, and were not kept. Their files have the numbers.
 
 ## What the fixes cost
 
@@ -35,7 +35,6 @@ Each of these would change a design. For W252, W402 and the five new wrong figur
 - With exact counts, a time's sample needs 200 records, or 500 if it is heaped, and a `grid` or a `resolution` beside it is refused.
 - A heaped time often has no C-index with subgroups. In a search of mostly heaped studies, a third of the figures in those tables went, and a tenth in the default one.
 - Many models get other bins. A few more are stopped before they are sent, for ties or for rounding.
-- About one model in 600 on real tables loses its average precision to crowded bins, and up to one large subgroup in 50 loses that or its AUROC.
 
 ## Runs
 

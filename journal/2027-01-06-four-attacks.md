@@ -20,7 +20,7 @@ R260, W536, X194 and X200 were mended in words only: a step in the guide, and er
 
 Many first fixes were partial. Those of P260, P270, S201, W512, W513, P261, P263 and P272 each missed a case, and those of S195, S212, S213, W512 and P272 brought one. All of those were mended, but for S220.
 
-The last remedies for wrong figures were tried too. They narrowed W402, W461, W462, W480, W481 and W490, and ended none. **W481's brought a smaller miss of its own,** where the sample has a feature in coarser steps than hospitals do. It was kept, since the old one was worse.
+The last remedies for wrong figures were tried too. They narrowed W402, W461, W462 and W481, and ended none. One for W480 and W490 was undone, since it failed the outside check. **W481's brought a smaller miss of its own,** where the sample has a feature in coarser steps than hospitals do. It was kept, since the old one was worse.
 
 ## The promises
 
@@ -44,7 +44,7 @@ None was timed. Each bug's file has the rest.
 - A running hospital waits up to 3 s for a fresh file. One that requires approval reads every tally before its first report, which took 1.6 s for 1,017.
 - A member lists its archive every 5 s, and is not whole if that takes over 3 s. `submit` makes one more synced write.
 - An audit whose members sit on a call ends with no verdict.
-- A few more figures are left out, and a few more models are stopped: 3 of 1,868 real ones lost a figure, and 12 of 2,436 were stopped for rounding.
+- A few more models are stopped, such as 12 of 2,436 on real tables for rounding.
 
 ## Leads that were not run
 

@@ -1,6 +1,6 @@
 # W480: bins go to the gap between a feature's two clusters
 
-**Status:** open. If a model rests on a feature whose values lie in two narrow clusters, far apart, AUROC and average precision can miss their limits with no refusal. Since pass 4 most such figures are left out.
+**Status:** open. If a model rests on a feature whose values lie in two narrow clusters, far apart, AUROC and average precision can miss their limits with no refusal.
 
 **Found by:** an attempt to break the fix of W460.
 
@@ -13,27 +13,24 @@ Of 315 fitted models on such features, 81 missed with exact counts, on samples o
 Made-up records mix two of the sample's and are stretched, so they fill the gap and pass both ends. Few bins are left for the narrow ranges of risk that real records have.
 
 ## Fix
-In part, by leaving the figure out. The bins are as they were. A model with normal scores and the table's AUROC is cut into bins that hold as many records as the table's, and what it loses there is the estimate.
-On 500 records or more, with 20 of each class, AUROC is left out if that is over 0.0015, with exact counts in 64 bins or more. Average precision is left out if it is over 0.007, and half of the deviation from any noise, in 32 bins or more.
-With exact counts in 32 to 63 bins that limit is 0.009, since 0.007 took the figure from two sound models in `trial.TestFiguresAreScikitLearnsInTheBinsOfAChallengeWithNoise`.
-The score keeps its place on the board, with no rank. The trial still judges a figure that the sample's own table would leave out, so it stops what it did.
+None.
 
 ## Tests
-`trial.TestAFeatureInTwoNarrowClustersIsStoppedOrRight` has lost its mark. Its helper now lets a test name figures that this rule may leave out, as both are on three samples of five. Any other must still be given.
-`metrics.TestWithNoiseAnAveragePrecisionIsLeftOutOnlyIfItsHighestRisksShareABin` holds the rule with noise. `metrics.TestCoverage` now takes its population's figures from before any is left out, as it did those of its samples.
-`metrics.TestAFewPositiveRecordsDoNotCrowdTheirBins` fails if the rule is applied to a class of under 20 records.
-`trial.TestAFeatureInTwoFarClustersIsStoppedOrRight` is marked as expected to fail. Its average precision is 0.011 to 0.027 too low on four samples of five.
+`trial.TestAFeatureInTwoNarrowClustersIsStoppedOrRight` is marked as expected to fail.
 
 ## Cost
-Some right figures are left out, as counted below. A mean over several tables is left out with any one of them. Bins of a team's own that fit badly now lose these figures with exact counts too.
-No format or rule of the ledger changes, but a score that was published earlier can now be shown without a figure.
+None.
 
 ## What was tried and failed
 A feature with a wide gap amid its values was left as the sample has it. On 143 such models the misses fell from 36 to 8 with exact counts, and from 58 to 17 in the bins for noise.
 But the test still failed, on four samples of five, by 0.011 to 0.022 of average precision. With the rounding of [W481](W481-ties-in-a-whole-numbers-tail.md), 7 of 922 models on real tables were stopped, for 2. It was not kept.
 
-## Attempts to break the fix
-By its author. Nine kinds of model were fitted on 18 real tables and 20 shapes of made-up feature, with samples of 60 to 2,500, and went through the trial as files. Their figures on up to 20,000 other records were held against their own risks'.
+**The figure was then left out where the published table shows crowded bins. That was merged, and undone.** A model with normal scores and the table's AUROC was cut into bins that hold as many records as the table's.
+On 500 records or more, AUROC was left out if that model lost over 0.0015 there, and average precision if it lost over 0.007. The marked test passed, but one with clusters further apart still failed.
+The outside check then failed, with the seed 158792. Its teams bring even bins of their own, and about 7% of their scores lost their AUROC and their rank, which D15 requires of every exact score.
+The table does not say whose its bins are, so the rule could not spare them. The old bug has been seen only on made-up features.
+
+Its author searched first. Nine kinds of model were fitted on 18 real tables and 20 shapes of made-up feature, with samples of 60 to 2,500, and went through the trial as files. Their figures on up to 20,000 other records were held against their own risks'.
 The limits were chosen on this first search, of 2,078 models. With exact counts in the default bins:
 
 | models that were not stopped | AUROCs that missed | of those left out | right ones left out | average precisions that missed | of those left out | right ones left out |
@@ -56,5 +53,5 @@ It found needless losses in subgroups and small tables of a rare outcome. In 130
 So it no longer applies to those, which are given as before. In the 1,485 other tables it left out six right average precisions, and no AUROC.
 In 64 bins of equal width, it left out the AUROCs of four of seven models with normal scores. Two of them were 0.005 and 0.027 off, and two were within the limit, at 0.0012 and 0.0017.
 
-A score that lost both figures went through four real members. Their pages, its receipt and Python agreed, and it kept the first place with no rank. The demo and the examples on SUPPORT and flchain still pass.
-`TestCoverage` has the same populations, seeds, truths and limits as before. The helper for clusters had let any figure be left out for any reason, in [W481](W481-ties-in-a-whole-numbers-tail.md)'s tests too, and was made stricter.
+## Attempts to break the fix
+There is no fix.

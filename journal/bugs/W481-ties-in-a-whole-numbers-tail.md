@@ -78,3 +78,5 @@ The worst new misses were 0.0064 of AUROC and 0.014 of average precision. Five w
 The change was kept, since the old misses were commoner, reached 0.025 of average precision, and needed no unfaithful sample.
 Among the 375 models with two classes in W480's independent attempt, no whole table newly missed with exact counts. In their subgroups and smaller tables, ten figures newly missed and four no longer did.
 In the bins for noise, four figures of whole tables newly missed, and three no longer did.
+
+These searches were made beside W480's rule for crowded bins, which was later undone. They were not made again without it.

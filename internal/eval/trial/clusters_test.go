@@ -5,23 +5,23 @@ package trial
 import (
 	"math"
 	"math/rand/v2"
-	"slices"
-	"strings"
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/host/bugtest"
-	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // Seven records in ten are near 10, and the rest near 31. The order within each cluster matters more than a regression finds.
 func TestAFeatureInTwoNarrowClustersIsStoppedOrRight(t *testing.T) {
+	if bugtest.StillOpen(t, "W480") {
+		return
+	}
 	requireStoppedOrRight(t, 100, 0.14, -5, func(rng *rand.Rand) (x, logit float64) {
 		z := rng.NormFloat64()
 		return math.Round(1000*(10+z+20*one(z > 0.5))) / 1000, 2*z - 3
-	}, "auroc", "average_precision")
+	})
 }
 
 // The feature is a saturation in whole percents, and the highest risks lie in its tail.
@@ -42,21 +42,13 @@ func TestTiesInTheTailOfOtherStepsAreStoppedOrRight(t *testing.T) {
 
 // The feature is a percentile, so its values stop short at 100, and the highest risks crowd just below that.
 func TestAFeatureWithAHardEndIsStoppedOrRight(t *testing.T) {
+	if bugtest.StillOpen(t, "W490") {
+		return
+	}
 	requireStoppedOrRight(t, 300, 0.12, -13.5, func(rng *rand.Rand) (x, logit float64) {
 		z := rng.NormFloat64()
 		return 50 * math.Erfc(-z/math.Sqrt2), 2.4*z - 5.5
-	}, "average_precision")
-}
-
-// The clusters are 100 of their standard deviations apart.
-func TestAFeatureInTwoFarClustersIsStoppedOrRight(t *testing.T) {
-	if bugtest.StillOpen(t, "W480") {
-		return
-	}
-	requireStoppedOrRight(t, 60, 0.035, -4.5, func(rng *rand.Rand) (x, logit float64) {
-		z := rng.NormFloat64()
-		return math.Round(1000*(10+z+100*one(z > -0.3))) / 1000, 2.4*z - 3
-	}, "auroc", "average_precision")
+	})
 }
 
 // The feature is the logarithm of a count, so its steps shrink along its tail.
@@ -67,31 +59,12 @@ func TestTiesInTheTailOfUnevenStepsAreStoppedOrRight(t *testing.T) {
 	requireStoppedOrRight(t, 100, 4, -10, func(rng *rand.Rand) (x, logit float64) {
 		count := math.Round(4 * rng.ExpFloat64())
 		return math.Round(1000*math.Log1p(count)) / 1000, 0.4*count - 5
-	}, "average_precision")
+	})
 }
 
-// The feature is the percentile again. With exact counts in so few bins, no figure is left out.
-func TestAFeatureWithAHardEndIsStoppedOrRightInFewBins(t *testing.T) {
-	if bugtest.StillOpen(t, "W490") {
-		return
-	}
-	spec := termsOfOneFeature(0)
-	spec.Targets[0].Bins = 32
-	requireStoppedOrRightIn(t, spec, 300, 0.12, -13.5, func(rng *rand.Rand) (x, logit float64) {
-		z := rng.NormFloat64()
-		return 50 * math.Erfc(-z/math.Sqrt2), 2.4*z - 5.5
-	}, "auroc", "average_precision")
-}
-
-// requireStoppedOrRight tries a regression on one feature, with exact counts, on five samples. Only the named figures may be left out.
-func requireStoppedOrRight(t *testing.T, inSample int, slope, intercept float32, record func(*rand.Rand) (x, logit float64), mayLack ...string) {
-	requireStoppedOrRightIn(t, termsOfOneFeature(0), inSample, slope, intercept, record, mayLack...)
-}
-
-func requireStoppedOrRightIn(t *testing.T, spec *wire.ChallengeSpec, inSample int, slope, intercept float32,
-	record func(*rand.Rand) (x, logit float64), mayLack ...string,
-) {
-	b := onnx.NewBuilder()
+// requireStoppedOrRight tries a regression on one feature, with exact counts, on five samples.
+func requireStoppedOrRight(t *testing.T, inSample int, slope, intercept float32, record func(*rand.Rand) (x, logit float64)) {
+	spec, b := termsOfOneFeature(0), onnx.NewBuilder()
 	scaled := b.Op("Mul", []string{b.Input("x", onnx.DataType_FLOAT, 1), b.Constant(onnx.NewTensor([]float32{slope}))})
 	b.Output(b.Op("Sigmoid", []string{b.Op("Add", []string{scaled, b.Constant(onnx.NewTensor([]float32{intercept}))})}), onnx.DataType_FLOAT, 1)
 	for seed := range uint64(5) {
@@ -110,12 +83,6 @@ func requireStoppedOrRightIn(t *testing.T, spec *wire.ChallengeSpec, inSample in
 		}
 		r := must(Run(t.Context(), spec, b.Model().Bytes(), draw(20_000), tried.Bins))
 		for _, limit := range limits {
-			if reason := r.Metrics.LeftOut[limit.name]; reason != "" {
-				if !slices.Contains(mayLack, limit.name) || !strings.Contains(reason, "share some of its bins") {
-					t.Errorf("on seed %d, %s is left out because %s", seed, limit.name, reason)
-				}
-				continue
-			}
 			if published := *r.Metrics.Named(limit.name); math.Abs(published-r.Exact[limit.name]) > limit.most {
 				t.Errorf("on seed %d, %s would be published as %.4f, and is %.4f", seed, limit.name, published, r.Exact[limit.name])
 			}

@@ -31,15 +31,14 @@ func (r *Result) holdToLimits(layout counts.Layout, labels []int, outputs []floa
 	bins, earlier := layout.Tables[0].Bins, r.FarOff
 	for _, limit := range limits {
 		// without returns the exact and the published figure without one part of the records, or NaN.
-		// A figure that the sample's table leaves out counts too, since the hospitals' table may give it.
 		without := func(part int, a answers) (exact, published float64) {
 			kept := omit(labels, part)
 			truth := exactOf(kept, omit(outputs, part))
 			_, figures, err := score(layout, kept, answers{omit(a.classes, part), omit(a.risks, part)})
-			if truth == nil || err != nil || figures.Merit(limit.name) == nil {
+			if truth == nil || err != nil || figures.Named(limit.name) == nil {
 				return math.NaN(), math.NaN()
 			}
-			return limit.exact(truth), *figures.Merit(limit.name)
+			return limit.exact(truth), *figures.Named(limit.name)
 		}
 		exact, published := without(noPart, scored)
 		gap := math.Abs(published - exact)

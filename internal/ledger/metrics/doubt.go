@@ -28,7 +28,6 @@ const (
 	badBins     = "its bins do not fit the model's risks on these records"
 	tooFine     = "the model orders the patients more finely than the challenge's table can show"
 	misplaced   = "its bins are too wide where one class has most of its records; a sample like the hospitals' records, with labels, gives bins that fit"
-	crowded     = "so many records share some of its bins that their order there could move it by over its limit; bins that are fitted to its risks on many real records, with --risks, fit better"
 	tooRound    = "its misses are too small beside the steps of the challenge's table, or its bins, for the table to measure them"
 	longTail    = "some predictions lie in a bin that is so long that their places in it could move it by over its limit; a larger sample gives bins that fit"
 	wideBins    = "some predictions may lie in bins that are so wide that they could hide much of its error"
@@ -135,8 +134,6 @@ func (m Metric) outdoes(t *table) string {
 	switch {
 	case m.source == survivalTable && len(t.columns) >= FewestForConcordance:
 		return outdoesSurvival(t)
-	case m.isCrowded(t):
-		return crowded
 	case m.source >= numberTable && m.isTooRounded(t, 0):
 		return tooRound
 	case m.source == numberTable && m.isTooRounded(t, overstatedByOneBin(t)):

@@ -66,8 +66,7 @@ func TestCoverage(t *testing.T) {
 	const trials = 1000
 	for _, p := range populations {
 		r := rand.New(rand.NewPCG(1, 2))
-		matrix, histogram := p.sample(r, 2_000_000)
-		truth := unblurred(Counts{Matrix: matrix, Histogram: histogram, Bins: binningtest.Equal(p.bins)}).Figures
+		truth, _ := p.compute(p.sample(r, 2_000_000))
 		for _, size := range []struct {
 			records int
 			most    float64

@@ -27,8 +27,9 @@ But the test still failed, on four samples of five, by 0.011 to 0.022 of average
 
 **The figure was then left out where the published table shows crowded bins. That was merged, and undone.** A model with normal scores and the table's AUROC was cut into bins that hold as many records as the table's.
 On 500 records or more, AUROC was left out if that model lost over 0.0015 there, and average precision if it lost over 0.007. The marked test passed, but one with clusters further apart still failed.
-The outside check then failed, with the seed 158792. Its teams bring even bins of their own, and about 7% of their scores lost their AUROC and their rank, which D15 requires of every exact score.
-The table does not say whose its bins are, so the rule could not spare them. The old bug has been seen only on made-up features.
+The outside check then failed, with the seed 158792. Its teams bring even bins of their own, and 91 of 560 exact scores lost their AUROC and their rank, which its judge of D15 requires.
+The rule was mostly right by its own measure: in 70 of those, the bins moved AUROC by over 0.0015, and by up to 0.017. But those bins were the teams' own choice, the table does not say whose its bins are, and
+the old bug has been seen only on made-up features. So the rule went, and the judge stayed as it was.
 
 Its author searched first. Nine kinds of model were fitted on 18 real tables and 20 shapes of made-up feature, with samples of 60 to 2,500, and went through the trial as files. Their figures on up to 20,000 other records were held against their own risks'.
 The limits were chosen on this first search, of 2,078 models. With exact counts in the default bins:

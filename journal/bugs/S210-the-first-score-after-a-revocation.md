@@ -39,3 +39,4 @@ An independent attempt on real nodes revoked two hospitals in four challenges, o
 On the rule alone, over 20,000 random panels showed no leak, and no cohort that changed without an outage or a further revocation.
 One of 300 fresh schedules, seed 8165487128689917820, failed with "the state changes with nothing on the agenda". A search was waiting on the agenda, and the simulation did not look there.
 It now waits for that search too before it wants the ledger at rest, and keeps the seed.
+An independent attempt found that as strict: with a search that never gets its turn, that seed fails for want of progress. By reading, `checkHistory` became stricter when it allowed a patch with no seal only on a test panel.

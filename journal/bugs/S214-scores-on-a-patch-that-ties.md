@@ -31,3 +31,7 @@ To undo S212 was weighed. It would leave the scores from before the outage apart
 By running: a score that had the widest cohort is not made again, and the audit finds a second score over the first one's own hospitals.
 By reading: a score that was queued only because a search was due leaves the queue if its cohort is still the widest. A search cannot turn a tie back into the first cohort, since a patch must win records.
 With this fix and S215, `mixed` passed 300 fresh seeds. The simulation failed one of 300, which failed without them too, and is recorded under S210.
+
+An independent attempt on real nodes had 17 second scores that tie, with noise, on shared records, with members killed, and with a second revocation while they collected. Each was ranked with the later scores, and every receipt and the audit passed.
+On the rules alone, 562 random runs with a revocation and up to three outages had 941 such ties, and left no score apart.
+It found the changed tests as strict but for the tie, and saw the board's test and D9 catch a second score over fewer records. The audit's tests of second scores passed without its check of that, so one now has that case.

@@ -25,3 +25,6 @@ To take the repeat instead was weighed, and not built. It would cost the team qu
 
 ## Attempts to break the fix
 By running: nothing is scored again while the team is revoked, two challenges each get their own submissions back, and a further key begins no third score.
+
+An independent attempt on real nodes gave the new key after a close, a final and the replacement of a member, with noise and with proofs, and then killed all members and changed the key twice more. Each score was made again once, and every receipt and the audit passed.
+A new key also begins second scores in a withdrawn challenge. If a hospital has taken that out of its settings, they wait until it is put back. The first scores stood meanwhile, another challenge was scored as usual, and the ledger came to rest.

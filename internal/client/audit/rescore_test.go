@@ -100,4 +100,12 @@ func TestASecondScoreMayTieWithTheFirstOnlyOnOtherHospitals(t *testing.T) {
 	if names, _ := failed(recordWith(c, "tally/2", same).Check()); !slices.Contains(names, "rescoring") {
 		t.Errorf("a second score over the same hospitals has findings in %q", names)
 	}
+	fewer := rewriting(func(t *wire.Tally) {
+		if t.Seal != nil {
+			t.Seal.Cohort, t.Seal.Reports = t.Seal.Cohort[1:], t.Seal.Reports[1:]
+		}
+	})
+	if names, _ := failed(recordWith(c, "tally/2", fewer).Check()); !slices.Contains(names, "rescoring") {
+		t.Errorf("a second score over fewer records has findings in %q", names)
+	}
 }

@@ -23,3 +23,5 @@ A list that is changed just after a failure waits up to 2 s.
 Nothing.
 
 ## Attempts to break the fix
+An independent attempt on real nodes spent a key's bytes for the day and changed the list. The node moved under 0.2 MB a second, and took 2% of a core.
+While lists changed and the link was cut again and again, an unlisted team was refused 22 times of 22, and the last list took effect.

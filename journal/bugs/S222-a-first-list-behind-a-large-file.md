@@ -23,3 +23,5 @@ None.
 Nothing.
 
 ## Attempts to break the fix
+An independent attempt on real nodes ran the first case again, and the team was refused. But a list that is saved while the enrolment is on its way still waits for a survey of the other files.
+With that request delayed by 4 s, beside 2 million records, a team that had just been taken off the list joined 3 s after the enrolment, and its score covered the hospital, in 3 of 3 runs. So it did before this fix, in 2 of 2. Beside a small file it was refused.

@@ -23,3 +23,5 @@ None.
 Nothing.
 
 ## Attempts to break the fix
+An independent attempt on real nodes flipped one bit of a score's evidence at every member, and got a finding in 4 of 4 audits, also with one member paused or down. With the shares damaged too and one member paused, 2 of 2 ended unfinished, as W512 allows.
+None of 24 audits failed an honest ledger, with slow links, drops, restarts, one member down, or three members' evidence damaged. A busy member was not tried.

@@ -23,3 +23,5 @@ None.
 Nothing.
 
 ## Attempts to break the fix
+An independent attempt on real nodes damaged a hospital's mark and a member's, in three ways each. Each node stopped with its folder untouched, and was ready again once the number in the error was written.
+A new score was then published, and an audit passed.

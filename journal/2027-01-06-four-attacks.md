@@ -3,7 +3,7 @@
 This is the second part of [pass 4](2027-01-05-pass-4.md). Four independent tests each took one part of cd8da1a: the core, the clients and readers of files, the operator's tools, and the hospital's node with training.
 Each had the brief, the promises and the known bugs, and ran the unchanged programs as separate processes. A find had to repeat, and to go away without its trigger. Each batch of fixes was then attacked by one who had not made it.
 
-**All four found bugs, in under an hour, and mostly by plain use.** With what the attacks on their fixes found, that is 53, of which 49 are fixed. The outside check had held on the same code. So we expect that there are more.
+**All four found bugs, in under an hour, and mostly by plain use.** With what the attacks on their fixes found, that is 54, of which 50 are fixed. The outside check had held on the same code. So we expect that there are more.
 
 ## What was found
 
@@ -11,7 +11,7 @@ Each had the brief, the promises and the known bugs, and ran the unchanged progr
 | --- | --- | --- |
 | lost evidence | L230, a member that called itself whole after its archive was replaced, so that a rolling replacement lost receipts for good; L231, L232, L260, L261, X194, X200 | |
 | wrong answers | W511, Spark's durations, with a C-index of 0.672 for 0.703; W530, codes that Python merged; W512, an audit that failed an honest ledger; W510, W513, W533 to W535, W537, W540, S213 | |
-| a hospital's consent | P261, P262 to P265, P271 to P275, S221, S222, S196 | S197, S220 |
+| a hospital's consent | P261, P262 to P265, P271 to P275, P280, S221, S222, S196 | S197, S220 |
 | patients enrolled twice | P260, P270 | |
 | scores that waited, or stayed ranked apart | S195, S210, S212, S214, S215 | S198, S211 |
 | hangs, crashes and small things | S200, S201, R260, R280, W531, W532, W536, X190 to X193 | |

@@ -243,3 +243,37 @@ func TestAFirstListOfTeamsDoesNotWaitForALargeFile(t *testing.T) {
 		t.Errorf("during the survey the ledger had %v: %v", consent, err)
 	}
 }
+
+// P280: a pipe keeps the node's survey, and a command enrols the set meanwhile, under the settings from before the list.
+func TestAListThatIsSavedBeforeItsSetIsEnrolledDoesNotWaitForALargeFile(t *testing.T) {
+	c := layOut(t, setup{tasks: []*task{newTask("sepsis", 5)}})
+	ok(t, c.StartMembers(c.ctx))
+	ok(t, c.Admit(c.ctx))
+	strict := c.Hospitals[4]
+	earlier, errEarlier := hospital.ReadConfig(strict.Config())
+	cfg, err := hospital.ReadConfig(strict.Config())
+	path := filepath.Join(strict.Folder, "pipe.csv")
+	ok(t, errors.Join(errEarlier, err, syscall.Mkfifo(path, 0o600)))
+	cfg.AddTraining("sepsis", hospital.Training{Records: path})
+	ok(t, cfg.Write(strict.Config()))
+	ok(t, strict.Start())
+	c.awaitLog(strict, "hospital started")
+	defer func() {
+		if pipe, err := os.OpenFile(path, os.O_RDWR, 0); err == nil { // which lets the survey go on
+			ok(t, errors.Join(os.Remove(path), pipe.Close()))
+		}
+	}()
+
+	c.approveOnly(strict, c.Teams[1])
+	time.Sleep(5 * time.Second) // for the node to see the list first; if it is slower, this test only shows less
+	_, err = hospital.Enrol(c.ctx, earlier, func(*hospital.Exposure) {})
+	ok(t, err)
+	c.await(func() error {
+		view, err := c.Client.Read(c.ctx, &wire.Query{About: &wire.Query_Hospital{Hospital: strict.Name}})
+		ok(t, err)
+		if consent, _ := view.Consent(ledger.TestPanel("sepsis"), strict.Name); !consent.GetPolicy().GetRequiresApproval() {
+			return errors.New("the ledger has no list")
+		}
+		return nil
+	})
+}

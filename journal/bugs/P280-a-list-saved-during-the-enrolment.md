@@ -1,0 +1,25 @@
+# P280: a list of teams that was saved while its set was being enrolled waited for another challenge's large file
+
+**Status:** fixed in pass 4
+
+**Found by:** an independent attempt to break the fix of S222, on real nodes.
+
+## How it showed
+The enrolment's request was delayed by 4 s, beside a file of 2 million records, and the operator took a team off the list meanwhile. That team joined 3 s after the enrolment, and its score covered the hospital, in 3 of 3 runs.
+
+## Cause
+A new list for a set that was not enrolled yet counted as dealt with. The enrolment then posted the older one.
+
+## Fix
+Such a list is tried again every 2 s, until its set is enrolled.
+
+## Tests
+`e2e.TestAListThatIsSavedBeforeItsSetIsEnrolledDoesNotWaitForALargeFile`, seen to fail without the fix. The first case was run again, and the team was refused.
+
+## Cost
+One query every 2 s meanwhile. The older list can still stand for up to 2 s, as after any change to the settings.
+
+## What was tried and failed
+Nothing.
+
+## Attempts to break the fix

@@ -23,3 +23,5 @@ One query every 2 s meanwhile. The older list can still stand for up to 2 s, as 
 Nothing.
 
 ## Attempts to break the fix
+An independent attempt on real nodes saw the team refused in the first case, and when the list was changed twice before the enrolment; the test passed 8 of 8 times on two busy cores.
+It found that a list which was widened, and put back to that of the node's start while the enrolment was on its way, still waited for the large file: the team joined and its score covered the hospital, in 2 of 2 runs, and in one run without this fix.

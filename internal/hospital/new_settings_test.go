@@ -2,7 +2,9 @@ package hospital
 
 import (
 	"context"
+	"errors"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -129,4 +131,24 @@ func TestAListThatIsRefusedIsNotTriedWithoutAPause(t *testing.T) {
 			t.Errorf("it tried %d times in a minute", tries)
 		}
 	})
+}
+
+// P280: an enrolment may post the list that came between.
+func TestAListThatIsPutBackAfterAFailedTryIsPostedToo(t *testing.T) {
+	path := writeFile(t, "hospital.toml", northTop+sepsisTable+onlyOwls)
+	cfg := must(ReadConfig(path))
+	trust := must(identity.NewTrust(&wire.Genesis{Name: "solo", Threshold: 1, Members: []*wire.Card{identity.NewKey().MemberCard("first", "localhost:1", "localhost:2")}}))
+	wantError(t, errors.Join(trust.Write(cfg.Trust), testKey.Write(cfg.Key), os.Mkdir(cfg.Data, 0o700)), "")
+	w := newWatcher(&hospital{site: must(openSite(cfg)), seats: new(latest[seats])}, cfg)
+	defer w.close()
+	ended, end := context.WithCancel(t.Context())
+	end() // so that each try fails
+	handled := maps.Clone(w.registrar.atStart)
+	for _, list := range []string{"require_approval = true\napproved_teams = ['larks', 'owls']\n", onlyOwls} {
+		wantError(t, os.WriteFile(path, []byte(northTop+sepsisTable+list), 0o600), "")
+		must(w.readSettings())
+		if w.postNewLists(ended, handled) {
+			t.Errorf("it did not try to post %q", list)
+		}
+	}
 }

@@ -190,6 +190,7 @@ func (w *watcher) postNewLists(ctx context.Context, handled map[string]string) (
 	for _, l := range listed {
 		if l.policy.GetRequiresApproval() && handled[l.panel] != l.approvalText() {
 			if w.registrar.postList(ctx, l) != nil { // run meets the same trouble, and reports it
+				delete(handled, l.panel) // the ledger may yet get this list, so the one before must be posted again if it comes back
 				done = false
 				continue
 			}

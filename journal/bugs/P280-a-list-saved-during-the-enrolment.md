@@ -25,3 +25,6 @@ Nothing.
 ## Attempts to break the fix
 An independent attempt on real nodes saw the team refused in the first case, and when the list was changed twice before the enrolment; the test passed 8 of 8 times on two busy cores.
 It found that a list which was widened, and put back to that of the node's start while the enrolment was on its way, still waited for the large file: the team joined and its score covered the hospital, in 2 of 2 runs, and in one run without this fix.
+
+A failed try now forgets which list was dealt with, which is the one line that this attempt had tried on real nodes. `hospital.TestAListThatIsPutBackAfterAFailedTryIsPostedToo` was seen to fail without it, and the case was run again, with the team refused.
+While one set waits so, a change to another challenge's list can take 4 s, and not 2.

@@ -215,7 +215,12 @@ func (p *party) start(line string) error {
 		cmd.Wait()
 	}()
 	p.node = node
-	p.t.Cleanup(p.stop)
+	p.t.Cleanup(func() {
+		p.stop()
+		if log, _ := os.ReadFile(p.logFile()); p.t.Failed() {
+			p.t.Logf("the log of %s ends:\n%s", p.name, log[max(len(log)-3000, 0):])
+		}
+	})
 	return nil
 }
 

@@ -1,7 +1,7 @@
 # Correctness, pass 4
 
 This is the last of four passes, and it changed no design. Its first part, which this entry tells of, changed no rule of the ledger either. It ran the workloads that had not been run, attacked the last fixes of [pass 3](2027-01-05-pass-3.md), and searched again for wrong figures.
-It fixed 15 bugs, all found in this pass, and six of them in tests. [The second part](2027-01-06-four-attacks.md) fixed 50 more, and left four. There are 39 open, where there were 27, and none of those 27 has ended. They are the README's [known issues](../README.md#known-issues), and each has a file in [bugs](bugs).
+It fixed 15 bugs, all found in this pass, and six of them in tests. [The second part](2027-01-06-four-attacks.md) fixed 51 more, and left four. There are 39 open, where there were 27, and none of those 27 has ended. They are the README's [known issues](../README.md#known-issues), and each has a file in [bugs](bugs).
 
 ## What was fixed
 
@@ -53,4 +53,4 @@ Each of these would change a design. For W252, W402 and the five new wrong figur
 
 So `make test` is not to be relied on beside other work that overloads the machine several times over, and it has not passed three times running since. [The outside check](2027-01-05-outside-check.md) has its own table.
 
-Not run in this pass: `wide.json`, `desk-private-faults.json`, `make test` on two cores, `make test-timed` and the whole of `make test-planted`. The whole rush needs more than one machine.
+Not run in this pass: `wide.json`, `desk-private-faults.json`, `make test-timed` and the whole of `make test-planted`. The whole rush needs more than one machine.

@@ -46,6 +46,17 @@ None was timed. Each bug's file has the rest.
 - An audit whose members sit on a call ends with no verdict.
 - A few more models are stopped, such as 12 of 2,436 on real tables for rounding.
 
+## Runs
+
+| run | commit | result |
+| --- | --- | --- |
+| `make test`, beside work on every core | cd8da1a and 623dccc | passed, in 33 and 28 minutes |
+| `make test`, on two cores | cd8da1a | passed, in 117 minutes |
+| the end-to-end tests alone, on busy cores | from 4a35a94 on | passed 9 times of 9 |
+| `make test`, on busy cores | 6c5763e | **failed** in `TestGuides`: [C60](bugs/C60-a-guides-node-died-with-a-thread.md), a fault of the test, which is not among the 54 |
+
+[The outside check](2027-01-05-outside-check.md) has its own table. No workload was run in this part, nor `make test-timed` or the whole of `make test-planted`.
+
 ## Leads that were not run
 
 - An upgrade between two builds, and approvals that lapse after a week.

@@ -10,8 +10,10 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -19,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyboard/tallyboard/internal/eval/ort"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/lab/local/localtest"
 )
@@ -187,6 +190,8 @@ func (p *party) command(script string) *exec.Cmd {
 }
 
 func (p *party) try(script string) (string, error) {
+	runtime.LockOSThread() // as in start
+	defer runtime.UnlockOSThread()
 	output, err := p.command(script).CombinedOutput()
 	if err != nil {
 		err = fmt.Errorf("%s typed\n%s\nand got %w:\n%s", p.name, script, err, output)
@@ -206,15 +211,19 @@ func (p *party) logFile() string { return filepath.Join(p.dir, "log") }
 // start leaves a node running, and logging as it would under systemd.
 func (p *party) start(line string) error {
 	cmd := p.command("exec " + line + " --json 2>>" + p.logFile())
-	if err := cmd.Start(); err != nil {
-		return err
-	}
-	node := &background{cmd.Process, make(chan struct{})}
+	started, done := make(chan error), make(chan struct{})
 	go func() {
-		defer close(node.done)
+		defer close(done)
+		// Pdeathsig fires when the thread that started the child ends, so this one must outlive it.
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		started <- cmd.Start()
 		cmd.Wait()
 	}()
-	p.node = node
+	if err := <-started; err != nil {
+		return err
+	}
+	p.node = &background{cmd.Process, done}
 	p.t.Cleanup(func() {
 		p.stop()
 		if log, _ := os.ReadFile(p.logFile()); p.t.Failed() {
@@ -245,6 +254,28 @@ func (p *party) awaitHealth(probe string, status int) string {
 			if response.StatusCode == status {
 				return string(said)
 			}
+		}
+	}
+}
+
+// C60: other tests run members in this process, and their verifiers end the threads that they ran on.
+func TestAReadersNodeOutlivesThreadsThatEnd(t *testing.T) {
+	g := &guides{t: t, ctx: t.Context()}
+	var readers []*party
+	for range 8 {
+		p := &party{guides: g, dir: t.TempDir()}
+		ok(t, p.start("sh -c 'exec sleep 3600'"))
+		readers = append(readers, p)
+	}
+	for range 1000 {
+		var ending sync.WaitGroup
+		ending.Go(runtime.LockOSThread)
+		ending.Wait()
+	}
+	time.Sleep(100 * time.Millisecond)
+	for _, p := range readers {
+		if wait.Closed(p.node.done) {
+			t.Error("a node was killed")
 		}
 	}
 }

@@ -2447,7 +2447,7 @@ No saved submission was lost, and no count was wrong. No limit, timing, load or 
 Commit AM is cd8da1aa, "Count all the last runs of the outside check".
 Commit AN is baab1db7, "Take an id that is a whole number for the same in each spelling (P270)".
 Commit AO is ae8aca34, "Name the cure when a member's ledger contradicts a handover that a restore has lost (R260)".
-The other 61 scenarios have no result at commit AO, and no run is of a later commit. The full lists of seeds for restored members did not run.
+The other 61 scenarios have no result at commit AO, and none of these runs is of a later commit. The full lists of seeds for restored members did not run.
 In the runs that held, the longest stall was 8 s, where 30 are allowed. These runs clear no open bug.
 
 **The breach.** Hospital h4 ended with status 0 after 16 s, and logged nothing. The check does not start such a node again.
@@ -2633,3 +2633,100 @@ The 157 histories that were kept were judged again for D15, and held.
 | 2027-01-06 | AO | 119671 | a-fork | 9 | 9 | 20 | 1 s | held |
 | 2027-01-06 | AO | 119671 | own-results | 9 | 12 | 2 | 0 s | held |
 | 2027-01-06 | AO | 119671 | dying-disks | 130 | 130 | 19 | 2 s | held |
+
+### All 85, after the last fixes of 2027-01-06, in pass 4
+
+**All 85 scenarios ran once with the seed 158792, and all held.** They saved 7,603 submissions and gave 8,089 scores through 1,836 faults, and all 97 doctored histories were caught.
+That seed had failed at 6c5763e7, through a rule for [W480](bugs/W480-a-feature-in-two-clusters.md) that has since been undone. No limit, timing, load, seed or judge was changed.
+They ran seventeen at a time on 30 cores, on a shared machine whose load passed 280. The longest stall was 6 s, where 30 are allowed.
+
+The run is of d9711f15, "Try a new list of teams again until its set is enrolled (P280)".
+So it lacks the one line that 7b54a07d then added to the hospital for [P280](bugs/P280-a-list-saved-during-the-enrolment.md). It clears no open bug.
+
+| date | commit | seed | scenario | saved | scores | faults | longest stall | result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 2027-01-06 | d9711f15 | 158792 | sick-sandboxes | 81 | 81 | 9 | 4 s | held |
+| 2027-01-06 | d9711f15 | 158792 | quiet-ledger | 6 | 6 | 31 | 3 s | held |
+| 2027-01-06 | d9711f15 | 158792 | calm | 39 | 39 | 0 | 3 s | held |
+| 2027-01-06 | d9711f15 | 158792 | most-disks-old | 45 | 45 | 8 | 3 s | held |
+| 2027-01-06 | d9711f15 | 158792 | most-disks-lost | 45 | 45 | 14 | 3 s | held |
+| 2027-01-06 | d9711f15 | 158792 | sick-hospitals | 91 | 92 | 10 | 2 s | held |
+| 2027-01-06 | d9711f15 | 158792 | lost-disks | 86 | 86 | 23 | 3 s | held |
+| 2027-01-06 | d9711f15 | 158792 | most-disks-very-old | 92 | 92 | 8 | 4 s | held |
+| 2027-01-06 | d9711f15 | 158792 | survivor-hiccups | 97 | 97 | 9 | 4 s | held |
+| 2027-01-06 | d9711f15 | 158792 | lost-disks-of-12 | 34 | 34 | 24 | 2 s | held |
+| 2027-01-06 | d9711f15 | 158792 | churn-of-4 | 114 | 121 | 47 | 3 s | held |
+| 2027-01-06 | d9711f15 | 158792 | mayhem-of-4 | 117 | 117 | 133 | 2 s | held |
+| 2027-01-06 | d9711f15 | 158792 | long-partition | 16 | 16 | 5 | 1 s | held |
+| 2027-01-06 | d9711f15 | 158792 | bad-links | 106 | 106 | 4 | 6 s | held |
+| 2027-01-06 | d9711f15 | 158792 | mayhem-of-7 | 80 | 80 | 148 | 3 s | held |
+| 2027-01-06 | d9711f15 | 158792 | churn-of-12 | 69 | 69 | 52 | 3 s | held |
+| 2027-01-06 | d9711f15 | 158792 | outages | 127 | 127 | 10 | 3 s | held |
+| 2027-01-06 | d9711f15 | 158792 | power-cuts | 109 | 109 | 56 | 2 s | held |
+| 2027-01-06 | d9711f15 | 158792 | most-disks-old-of-12 | 80 | 80 | 24 | 2 s | held |
+| 2027-01-06 | d9711f15 | 158792 | dying-disks | 148 | 148 | 19 | 2 s | held |
+| 2027-01-06 | d9711f15 | 158792 | crashes-in-recovery | 138 | 138 | 49 | 2 s | held |
+| 2027-01-06 | d9711f15 | 158792 | gone-for-good | 41 | 44 | 7 | 1 s | held |
+| 2027-01-06 | d9711f15 | 158792 | latecomers | 35 | 46 | 13 | 1 s | held |
+| 2027-01-06 | d9711f15 | 158792 | tight-budget | 80 | 106 | 1 | 1 s | held |
+| 2027-01-06 | d9711f15 | 158792 | full-disks | 138 | 147 | 41 | 2 s | held |
+| 2027-01-06 | d9711f15 | 158792 | quota-race | 60 | 60 | 8 | 4 s | held |
+| 2027-01-06 | d9711f15 | 158792 | twins-from-the-start | 120 | 120 | 10 | 2 s | held |
+| 2027-01-06 | d9711f15 | 158792 | large-models | 26 | 26 | 18 | 2 s | held |
+| 2027-01-06 | d9711f15 | 158792 | awkward-final | 15 | 18 | 24 | 1 s | held |
+| 2027-01-06 | d9711f15 | 158792 | close-in-an-outage | 22 | 28 | 7 | 2 s | held |
+| 2027-01-06 | d9711f15 | 158792 | twins | 144 | 144 | 10 | 2 s | held |
+| 2027-01-06 | d9711f15 | 158792 | dropouts | 82 | 129 | 18 | 1 s | held |
+| 2027-01-06 | d9711f15 | 158792 | burst | 288 | 288 | 25 | 2 s | held |
+| 2027-01-06 | d9711f15 | 158792 | twins-that-fall-silent | 184 | 184 | 4 | 2 s | held |
+| 2027-01-06 | d9711f15 | 158792 | long-absence | 209 | 209 | 2 | 4 s | held |
+| 2027-01-06 | d9711f15 | 158792 | low-threshold | 4 | 8 | 1 | 0 s | held |
+| 2027-01-06 | d9711f15 | 158792 | new-key | 20 | 20 | 1 | 2 s | held |
+| 2027-01-06 | d9711f15 | 158792 | final | 47 | 66 | 35 | 3 s | held |
+| 2027-01-06 | d9711f15 | 158792 | newcomer-never-comes | 26 | 26 | 9 | 1 s | held |
+| 2027-01-06 | d9711f15 | 158792 | backlog | 2060 | 2060 | 15 | 3 s | held |
+| 2027-01-06 | d9711f15 | 158792 | replace-of-4 | 50 | 50 | 15 | 2 s | held |
+| 2027-01-06 | d9711f15 | 158792 | replace-of-12 | 29 | 29 | 28 | 1 s | held |
+| 2027-01-06 | d9711f15 | 158792 | motions | 38 | 37 | 20 | 2 s | held |
+| 2027-01-06 | d9711f15 | 158792 | two-sets-under-one-key | 34 | 34 | 2 | 0 s | held |
+| 2027-01-06 | d9711f15 | 158792 | resharing-of-7 | 91 | 91 | 77 | 4 s | held |
+| 2027-01-06 | d9711f15 | 158792 | resharing-of-4 | 155 | 155 | 49 | 4 s | held |
+| 2027-01-06 | d9711f15 | 158792 | lying-hospitals | 33 | 64 | 4 | 1 s | held |
+| 2027-01-06 | d9711f15 | 158792 | swapped-records | 39 | 54 | 12 | 1 s | held |
+| 2027-01-06 | d9711f15 | 158792 | time-and-number | 24 | 24 | 14 | 3 s | held |
+| 2027-01-06 | d9711f15 | 158792 | lying-member | 58 | 58 | 1 | 2 s | held |
+| 2027-01-06 | d9711f15 | 158792 | lying-members-of-7 | 58 | 58 | 2 | 3 s | held |
+| 2027-01-06 | d9711f15 | 158792 | images | 41 | 41 | 9 | 1 s | held |
+| 2027-01-06 | d9711f15 | 158792 | hostile-models | 52 | 52 | 8 | 1 s | held |
+| 2027-01-06 | d9711f15 | 158792 | revoked-under-noise | 74 | 74 | 17 | 1 s | held |
+| 2027-01-06 | d9711f15 | 158792 | handover-at-the-close | 46 | 80 | 8 | 2 s | held |
+| 2027-01-06 | d9711f15 | 158792 | two-handovers | 80 | 101 | 51 | 3 s | held |
+| 2027-01-06 | d9711f15 | 158792 | a-day-behind | 11 | 11 | 2 | 1 s | held |
+| 2027-01-06 | d9711f15 | 158792 | revoked-before-a-final | 48 | 60 | 20 | 1 s | held |
+| 2027-01-06 | d9711f15 | 158792 | same-records | 54 | 76 | 3 | 1 s | held |
+| 2027-01-06 | d9711f15 | 158792 | lies-in-consensus-of-7 | 35 | 35 | 19 | 2 s | held |
+| 2027-01-06 | d9711f15 | 158792 | training-budgets | 1 | 1 | 59 | 0 s | held |
+| 2027-01-06 | d9711f15 | 158792 | slow-at-the-close | 23 | 23 | 4 | 2 s | held |
+| 2027-01-06 | d9711f15 | 158792 | forged-proofs | 32 | 56 | 14 | 1 s | held |
+| 2027-01-06 | d9711f15 | 158792 | lies-in-consensus | 92 | 92 | 10 | 4 s | held |
+| 2027-01-06 | d9711f15 | 158792 | midnight | 115 | 115 | 7 | 2 s | held |
+| 2027-01-06 | d9711f15 | 158792 | several-targets | 34 | 51 | 29 | 2 s | held |
+| 2027-01-06 | d9711f15 | 158792 | a-fork | 9 | 9 | 20 | 1 s | held |
+| 2027-01-06 | d9711f15 | 158792 | prying | 15 | 21 | 4 | 0 s | held |
+| 2027-01-06 | d9711f15 | 158792 | flood | 21 | 21 | 9 | 1 s | held |
+| 2027-01-06 | d9711f15 | 158792 | stepped-clock | 35 | 35 | 1 | 1 s | held |
+| 2027-01-06 | d9711f15 | 158792 | damaged-disks | 41 | 41 | 9 | 1 s | held |
+| 2027-01-06 | d9711f15 | 158792 | training-with-dropouts | 22 | 35 | 51 | 2 s | held |
+| 2027-01-06 | d9711f15 | 158792 | uneven-subgroups | 53 | 88 | 49 | 2 s | held |
+| 2027-01-06 | d9711f15 | 158792 | wrong-clocks | 94 | 102 | 50 | 2 s | held |
+| 2027-01-06 | d9711f15 | 158792 | wrong-clocks-of-7 | 65 | 73 | 36 | 3 s | held |
+| 2027-01-06 | d9711f15 | 158792 | wrong-clocks-years-on | 96 | 104 | 49 | 3 s | held |
+| 2027-01-06 | d9711f15 | 158792 | own-results | 9 | 12 | 2 | 0 s | held |
+| 2027-01-06 | d9711f15 | 158792 | approvals | 18 | 18 | 7 | 2 s | held |
+| 2027-01-06 | d9711f15 | 158792 | self-test | 47 | 73 | 3 | 1 s | held |
+| 2027-01-06 | d9711f15 | 158792 | aimed-noise | 70 | 70 | 33 | 0 s | held |
+| 2027-01-06 | d9711f15 | 158792 | training-through-changes | 11 | 11 | 21 | 0 s | held |
+| 2027-01-06 | d9711f15 | 158792 | false-deals | 32 | 32 | 25 | 3 s | held |
+| 2027-01-06 | d9711f15 | 158792 | rotten-ledger | 101 | 101 | 28 | 3 s | held |
+| 2027-01-06 | d9711f15 | 158792 | reformed-forger | 152 | 205 | 1 | 5 s | held |
+| 2027-01-06 | d9711f15 | 158792 | all-at-once | 44 | 59 | 22 | 4 s | held |

@@ -1997,7 +1997,7 @@ Commit AG is "Refuse a time on visits whose sample or grid cannot hold its C-ind
 
 ## Pass 4
 
-**No promise was broken in the first 231 runs.** In [the later ones](#after-the-last-fixes-of-pass-4), the judge raised one false alarm, and [on 6 January](#pass-4-on-2027-01-06) one run broke two promises after a hospital was stopped by a signal. Nothing in the check was changed, and no run was repeated to make it pass. The first 15 ran two at a time on four cores.
+**No promise was broken in the first 231 runs.** In [the later ones](#after-the-last-fixes-of-pass-4), the judge raised one false alarm, and [on 6 January](#pass-4-on-2027-01-06) one run broke two promises after a hospital was stopped by a signal. [The last check](#the-last-check-of-pass-4) failed on a fix, which was undone. Nothing in the check was changed, and no run was repeated to make it pass. The first 15 ran two at a time on four cores.
 The others ran sixteen at a time on 32 cores that other work shared, with a load that passed 600.
 
 | runs | commit | what |
@@ -2730,3 +2730,161 @@ So it lacks the one line that 7b54a07d then added to the hospital for [P280](bug
 | 2027-01-06 | d9711f15 | 158792 | rotten-ledger | 101 | 101 | 28 | 3 s | held |
 | 2027-01-06 | d9711f15 | 158792 | reformed-forger | 152 | 205 | 1 | 5 s | held |
 | 2027-01-06 | d9711f15 | 158792 | all-at-once | 44 | 59 | 22 | 4 s | held |
+
+### The last check of pass 4
+
+**At commit AP the judge stopped with an error in 67 of 85 runs, and the other 18 held. The rule that caused it was undone, and all 48 runs that ended after that held.**
+Nothing in the check was changed. They ran twelve at a time on 24 cores, on a shared machine whose load passed 600.
+
+| runs | commit | what |
+| --- | --- | --- |
+| 85 | AP | every scenario, with the fresh seed 158792 |
+| 36 | AQ | the scenarios nearest to the changes since AP, with the fresh seed 530856. All 77 of their doctored histories were caught |
+| 12 | AR | scenarios in which the judge had stopped, with seed 158792 again |
+
+Commit AP is 6c5763e7, "Give figures of a class with under 20 records as before, hold the tests of clusters to the figures that they name, and record a sample in bands (W480, W481)".
+Commit AQ is d9711f15, "Try a new list of teams again until its set is enrolled (P280)".
+Commit AR is 7b54a07d, "Post a list of teams that is put back after a failed try (P280)".
+**No run of all 85 followed the undoing,** for want of time. One with seed 158792 began at commit AQ, and was stopped within two minutes, since it took too much memory beside the other.
+The longest stall was 8 s, where 30 are allowed. These runs clear no open bug.
+
+**The failure.** A rule for [W480](bugs/W480-a-feature-in-two-clusters.md) left out an exact AUROC in crowded bins, and took the score's rank. The judge of D15 requires that figure, and stopped where it was missing.
+That ended the first run after 14 scenarios. The other 71 then ran with the same seed, under a wrapper that let the rest go on after such an error.
+The 67 histories were also judged by a trial copy of the judge, which excused a missing AUROC only where that rule called for it. It found no other breach. That copy was not kept, and those runs do not count as held.
+
+| date | commit | seed | scenario | saved | scores | faults | longest stall | result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 2027-01-06 | AP | 158792 | quiet-ledger | 6 | 6 | 31 | 2 s | held |
+| 2027-01-06 | AP | 158792 | bad-links | 112 | 112 | 4 | 2 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | calm | 39 | 39 | 0 | 1 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | churn-of-12 | 71 | 71 | 54 | 3 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | churn-of-4 | 125 | 125 | 49 | 2 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | long-partition | 16 | 16 | 5 | 1 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | lost-disks-of-12 | 33 | 33 | 24 | 2 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | lost-disks | 81 | 81 | 23 | 2 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | mayhem-of-4 | 126 | 126 | 136 | 2 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | mayhem-of-7 | 81 | 81 | 153 | 2 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | most-disks-lost | 45 | 45 | 14 | 2 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | outages | 130 | 130 | 10 | 3 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | sick-hospitals | 91 | 92 | 10 | 1 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | sick-sandboxes | 90 | 90 | 9 | 1 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | most-disks-old | 45 | 45 | 8 | 2 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | power-cuts | 110 | 110 | 56 | 2 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | dying-disks | 146 | 146 | 19 | 2 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | crashes-in-recovery | 143 | 143 | 49 | 3 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | most-disks-very-old | 83 | 83 | 8 | 2 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | survivor-hiccups | 88 | 88 | 9 | 2 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | most-disks-old-of-12 | 80 | 80 | 24 | 1 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | twins-from-the-start | 122 | 122 | 10 | 2 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | full-disks | 135 | 144 | 41 | 8 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | twins | 138 | 138 | 10 | 3 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | twins-that-fall-silent | 181 | 181 | 4 | 2 s | held |
+| 2027-01-06 | AP | 158792 | long-absence | 177 | 177 | 2 | 3 s | held |
+| 2027-01-06 | AP | 158792 | latecomers | 35 | 47 | 13 | 1 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | gone-for-good | 42 | 45 | 7 | 1 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | quota-race | 60 | 60 | 3 | 1 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | large-models | 26 | 26 | 18 | 2 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | tight-budget | 80 | 106 | 1 | 1 s | held |
+| 2027-01-06 | AP | 158792 | dropouts | 80 | 124 | 18 | 1 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | backlog | 2060 | 2060 | 15 | 2 s | held |
+| 2027-01-06 | AP | 158792 | burst | 288 | 288 | 26 | 3 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | low-threshold | 4 | 8 | 1 | 0 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | new-key | 20 | 20 | 1 | 1 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | awkward-final | 15 | 18 | 24 | 0 s | held |
+| 2027-01-06 | AP | 158792 | close-in-an-outage | 19 | 25 | 7 | 2 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | replace-of-4 | 45 | 45 | 15 | 2 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | newcomer-never-comes | 24 | 24 | 9 | 1 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | final | 53 | 68 | 49 | 2 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | replace-of-12 | 28 | 28 | 28 | 2 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | motions | 36 | 35 | 20 | 1 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | resharing-of-4 | 156 | 156 | 52 | 4 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | resharing-of-7 | 99 | 99 | 96 | 4 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | lying-hospitals | 33 | 64 | 4 | 0 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | lying-member | 60 | 60 | 1 | 1 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | handover-at-the-close | 50 | 83 | 8 | 1 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | lying-members-of-7 | 60 | 60 | 2 | 1 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | two-sets-under-one-key | 35 | 35 | 3 | 0 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | swapped-records | 37 | 52 | 12 | 0 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | two-handovers | 80 | 100 | 52 | 3 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | revoked-under-noise | 74 | 74 | 17 | 0 s | held |
+| 2027-01-06 | AP | 158792 | images | 40 | 40 | 9 | 1 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | hostile-models | 51 | 51 | 8 | 1 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | time-and-number | 24 | 24 | 16 | 2 s | held |
+| 2027-01-06 | AP | 158792 | a-day-behind | 11 | 11 | 2 | 1 s | held |
+| 2027-01-06 | AP | 158792 | revoked-before-a-final | 48 | 59 | 22 | 0 s | held |
+| 2027-01-06 | AP | 158792 | same-records | 54 | 76 | 3 | 0 s | held |
+| 2027-01-06 | AP | 158792 | forged-proofs | 31 | 52 | 15 | 3 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | lies-in-consensus-of-7 | 35 | 35 | 19 | 2 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | slow-at-the-close | 24 | 24 | 4 | 2 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | lies-in-consensus | 91 | 91 | 10 | 3 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | several-targets | 33 | 50 | 29 | 2 s | held |
+| 2027-01-06 | AP | 158792 | midnight | 117 | 117 | 7 | 2 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | stepped-clock | 31 | 31 | 1 | 1 s | held |
+| 2027-01-06 | AP | 158792 | training-budgets | 1 | 1 | 59 | 0 s | held |
+| 2027-01-06 | AP | 158792 | wrong-clocks | 96 | 104 | 51 | 2 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | training-with-dropouts | 22 | 38 | 51 | 3 s | held |
+| 2027-01-06 | AP | 158792 | wrong-clocks-of-7 | 65 | 73 | 36 | 2 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | a-fork | 9 | 9 | 20 | 1 s | held |
+| 2027-01-06 | AP | 158792 | prying | 14 | 20 | 4 | 0 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | wrong-clocks-years-on | 96 | 104 | 50 | 3 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | uneven-subgroups | 50 | 83 | 49 | 2 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | flood | 21 | 21 | 9 | 2 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | damaged-disks | 42 | 42 | 9 | 1 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | approvals | 18 | 18 | 7 | 0 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | own-results | 9 | 12 | 2 | 0 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | self-test | 47 | 72 | 3 | 2 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | aimed-noise | 70 | 70 | 33 | 0 s | held |
+| 2027-01-06 | AP | 158792 | training-through-changes | 13 | 13 | 21 | 0 s | held |
+| 2027-01-06 | AP | 158792 | rotten-ledger | 92 | 92 | 28 | 3 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | false-deals | 42 | 42 | 25 | 5 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | reformed-forger | 150 | 208 | 1 | 4 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AP | 158792 | all-at-once | 44 | 55 | 22 | 6 s | the judge stopped; see [W480](bugs/W480-a-feature-in-two-clusters.md) |
+| 2027-01-06 | AQ | 530856 | calm | 39 | 39 | 0 | 3 s | held |
+| 2027-01-06 | AQ | 530856 | self-test | 39 | 61 | 3 | 1 s | held |
+| 2027-01-06 | AQ | 530856 | approvals | 18 | 18 | 10 | 3 s | held |
+| 2027-01-06 | AQ | 530856 | latecomers | 34 | 45 | 13 | 1 s | held |
+| 2027-01-06 | AQ | 530856 | lying-member | 48 | 48 | 1 | 3 s | held |
+| 2027-01-06 | AQ | 530856 | revoked-before-a-final | 48 | 54 | 12 | 1 s | held |
+| 2027-01-06 | AQ | 530856 | lost-disks | 76 | 76 | 23 | 4 s | held |
+| 2027-01-06 | AQ | 530856 | final | 55 | 72 | 28 | 2 s | held |
+| 2027-01-06 | AQ | 530856 | dropouts | 60 | 75 | 18 | 1 s | held |
+| 2027-01-06 | AQ | 530856 | damaged-disks | 40 | 40 | 9 | 4 s | held |
+| 2027-01-06 | AQ | 530856 | several-targets | 31 | 49 | 21 | 5 s | held |
+| 2027-01-06 | AQ | 530856 | uneven-subgroups | 51 | 90 | 34 | 2 s | held |
+| 2027-01-06 | AQ | 530856 | time-and-number | 24 | 24 | 17 | 3 s | held |
+| 2027-01-06 | AQ | 530856 | sick-hospitals | 91 | 92 | 10 | 1 s | held |
+| 2027-01-06 | AQ | 530856 | swapped-records | 40 | 54 | 12 | 1 s | held |
+| 2027-01-06 | AQ | 530856 | mayhem-of-4 | 106 | 106 | 131 | 3 s | held |
+| 2027-01-06 | AQ | 530856 | aimed-noise | 70 | 70 | 29 | 0 s | held |
+| 2027-01-06 | AQ | 530856 | same-records | 54 | 76 | 3 | 1 s | held |
+| 2027-01-06 | AQ | 530856 | revoked-under-noise | 74 | 74 | 10 | 1 s | held |
+| 2027-01-06 | AQ | 530856 | a-fork | 9 | 9 | 20 | 1 s | held |
+| 2027-01-06 | AQ | 530856 | churn-of-4 | 106 | 106 | 46 | 3 s | held |
+| 2027-01-06 | AQ | 530856 | own-results | 9 | 12 | 2 | 1 s | held |
+| 2027-01-06 | AQ | 530856 | most-disks-old | 39 | 39 | 8 | 2 s | held |
+| 2027-01-06 | AQ | 530856 | quota-race | 60 | 60 | 3 | 1 s | held |
+| 2027-01-06 | AQ | 530856 | tight-budget | 80 | 110 | 1 | 0 s | held |
+| 2027-01-06 | AQ | 530856 | hostile-models | 47 | 47 | 2 | 1 s | held |
+| 2027-01-06 | AQ | 530856 | new-key | 20 | 20 | 1 | 1 s | held |
+| 2027-01-06 | AQ | 530856 | low-threshold | 4 | 8 | 1 | 0 s | held |
+| 2027-01-06 | AQ | 530856 | prying | 14 | 21 | 4 | 1 s | held |
+| 2027-01-06 | AQ | 530856 | most-disks-lost | 44 | 44 | 14 | 2 s | held |
+| 2027-01-06 | AQ | 530856 | two-sets-under-one-key | 33 | 33 | 2 | 0 s | held |
+| 2027-01-06 | AQ | 530856 | sick-sandboxes | 90 | 90 | 9 | 6 s | held |
+| 2027-01-06 | AQ | 530856 | images | 40 | 40 | 10 | 1 s | held |
+| 2027-01-06 | AQ | 530856 | gone-for-good | 44 | 58 | 12 | 1 s | held |
+| 2027-01-06 | AQ | 530856 | replace-of-4 | 44 | 44 | 14 | 2 s | held |
+| 2027-01-06 | AQ | 530856 | training-budgets | 1 | 1 | 68 | 0 s | held |
+| 2027-01-06 | AQ | 158792 | the first twelve |  |  |  |  | stopped by hand for want of memory, before any had ended |
+| 2027-01-06 | AR | 158792 | sick-sandboxes | 90 | 90 | 9 | 1 s | held |
+| 2027-01-06 | AR | 158792 | calm | 39 | 39 | 0 | 2 s | held |
+| 2027-01-06 | AR | 158792 | self-test | 43 | 66 | 3 | 1 s | held |
+| 2027-01-06 | AR | 158792 | most-disks-lost | 45 | 45 | 14 | 2 s | held |
+| 2027-01-06 | AR | 158792 | approvals | 18 | 18 | 7 | 1 s | held |
+| 2027-01-06 | AR | 158792 | sick-hospitals | 91 | 92 | 10 | 1 s | held |
+| 2027-01-06 | AR | 158792 | lost-disks | 81 | 81 | 23 | 2 s | held |
+| 2027-01-06 | AR | 158792 | lost-disks-of-12 | 34 | 34 | 24 | 2 s | held |
+| 2027-01-06 | AR | 158792 | churn-of-4 | 126 | 126 | 49 | 2 s | held |
+| 2027-01-06 | AR | 158792 | mayhem-of-4 | 128 | 128 | 136 | 2 s | held |
+| 2027-01-06 | AR | 158792 | churn-of-12 | 71 | 71 | 54 | 2 s | held |
+| 2027-01-06 | AR | 158792 | bad-links | 112 | 112 | 4 | 3 s | held |

@@ -2733,7 +2733,7 @@ So it lacks the one line that 7b54a07d then added to the hospital for [P280](bug
 
 ### The last check of pass 4
 
-**At commit AP the judge stopped with an error in 67 of 85 runs, and the other 18 held. The rule that caused it was undone, and all 48 runs that ended after that held.**
+**At commit AP the judge stopped with an error in 67 of 85 runs, and the other 18 held. The rule that caused it was undone, and the 48 runs here that ended after that held.**
 Nothing in the check was changed. They ran twelve at a time on 24 cores, on a shared machine whose load passed 600.
 
 | runs | commit | what |
@@ -2745,7 +2745,7 @@ Nothing in the check was changed. They ran twelve at a time on 24 cores, on a sh
 Commit AP is 6c5763e7, "Give figures of a class with under 20 records as before, hold the tests of clusters to the figures that they name, and record a sample in bands (W480, W481)".
 Commit AQ is d9711f15, "Try a new list of teams again until its set is enrolled (P280)".
 Commit AR is 7b54a07d, "Post a list of teams that is put back after a failed try (P280)".
-**No run of all 85 followed the undoing,** for want of time. One with seed 158792 began at commit AQ, and was stopped within two minutes, since it took too much memory beside the other.
+The section above has a separate run of all 85 at commit AQ, with seed 158792. Another such run was stopped within two minutes, since it took too much memory beside that of the 36.
 The longest stall was 8 s, where 30 are allowed. These runs clear no open bug.
 
 **The failure.** A rule for [W480](bugs/W480-a-feature-in-two-clusters.md) left out an exact AUROC in crowded bins, and took the score's rank. The judge of D15 requires that figure, and stopped where it was missing.

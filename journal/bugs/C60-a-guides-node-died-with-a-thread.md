@@ -25,3 +25,4 @@ None.
 Nothing.
 
 ## Attempts to break the fix
+An independent reading found `TestGuides` as strict as before, and no other child that this process starts from a thread which may end.

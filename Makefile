@@ -191,8 +191,8 @@ test-training: runtime venv
 # The C-index, MAE and RMSE from tables, against scikit-survival and scikit-learn, for 58 models on real data.
 .PHONY: test-outcomes
 test-outcomes: venv
-	OMP_NUM_THREADS=1 OPENBLAS_NUM_THREADS=1 $(VENV)/bin/python internal/ledger/metrics/testdata/outcome_cases.py real > .cache/outcomes.jsonl
-	go test ./internal/ledger/metrics -run RealTables -v -real $(abspath .cache/outcomes.jsonl)
+	OMP_NUM_THREADS=1 OPENBLAS_NUM_THREADS=1 $(VENV)/bin/python internal/eval/metrics/testdata/outcome_cases.py real > .cache/outcomes.jsonl
+	go test ./internal/eval/metrics -run RealTables -v -real $(abspath .cache/outcomes.jsonl)
 
 # Some 2,500 blocks on real processes, so that consensus forgets its first ones. It takes about six minutes.
 .PHONY: test-pruning

@@ -16,6 +16,7 @@
 //	proving    ties the proof of inference to a tally, for hospitals and for verifiers
 //	sandbox    runs a model that has no proof, with ort in a confined child process
 //	trial      runs a model on a team's own machine, as the hospitals will, before it is submitted
+//	metrics    turns decrypted counts into figures and curves
 //	export     writes a jointly trained model as ONNX
 //
 // Only sandbox and ort need Linux and cgo.

@@ -50,6 +50,5 @@
 //	scale     turns features into integers, for the proof of inference
 //	cohort    which hospitals a sum may cover
 //	privacy   the accountant of the privacy budget, and the noise
-//	metrics   turns decrypted counts into figures and curves
 //	training  the arithmetic of joint training
 package ledger

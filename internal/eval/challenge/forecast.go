@@ -6,8 +6,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyboard/tallyboard/internal/eval/metrics"
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -131,7 +131,7 @@ func remedies(spec *wire.ChallengeSpec, p Population, present *float64) []Remedy
 	try(true, fmt.Sprint(2*p.Records, " records"), func(_ *wire.ChallengeSpec, p *Population) { p.Records *= 2 })
 	try(len(spec.Groupings) > 0, "no subgroups", func(s *wire.ChallengeSpec, _ *Population) { s.Groupings = nil })
 	try(len(spec.Targets) == 1 && spec.Targets[0].Bins >= 16, fmt.Sprint("bins = ", spec.Targets[0].Bins/4*2, ", which blurs the figures a little"), func(s *wire.ChallengeSpec, _ *Population) { s.Targets[0].Bins = s.Targets[0].Bins / 4 * 2 })
-	try(len(spec.Targets) > 1 && metrics.CheckRanking(spec.RankBy, target.Tables(spec.Targets[:1])) == nil, "only the first target", func(s *wire.ChallengeSpec, _ *Population) { s.Targets = s.Targets[:1] })
+	try(len(spec.Targets) > 1 && target.CheckRanking(spec.RankBy, target.Tables(spec.Targets[:1])) == nil, "only the first target", func(s *wire.ChallengeSpec, _ *Population) { s.Targets = s.Targets[:1] })
 	budget, err := privacy.Budget(2*epsilon, noise.Delta)
 	try(err == nil, fmt.Sprint("epsilon = ", 2*epsilon, ", which protects patients less"), func(s *wire.ChallengeSpec, _ *Population) { s.Noise.Budget = budget })
 	return all

@@ -113,7 +113,7 @@ func (f *File) Prevalence(spec *wire.ChallengeSpec) float64 {
 	}
 	product, known := 1.0, 0.0
 	for place, t := range spec.Targets {
-		if t.Event == "" && len(t.Classes) == 0 {
+		if target.TypeOf(t) == target.Numeric {
 			continue
 		}
 		sizes := make([]float64, max(len(t.Classes), 2))

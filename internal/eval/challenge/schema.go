@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -44,7 +45,7 @@ func TableSchema(spec *wire.ChallengeSpec) []byte {
 	for _, t := range spec.Targets {
 		add(t.Label, "label", t.Classes)
 		fields[len(fields)-1].Unit = t.Unit
-		if t.Event != "" {
+		if target.TypeOf(t) == target.TimeToEvent {
 			add(t.Event, "event", nil)
 		}
 	}

@@ -28,6 +28,29 @@ const (
 	MaxLoneBins = 128
 )
 
+// Type says what a target asks models to predict.
+type Type int
+
+const (
+	// Categorical is one of several classes.
+	Categorical Type = iota
+	// TimeToEvent is a time that may be censored.
+	TimeToEvent
+	// Numeric is a number.
+	Numeric
+)
+
+// TypeOf is the one place that reads a target's type from the fields that it sets.
+func TypeOf(t *wire.Target) Type {
+	switch {
+	case t.Event != "":
+		return TimeToEvent
+	case len(t.Grid) > 0:
+		return Numeric
+	}
+	return Categorical
+}
+
 // Kind says what a table's rows and columns stand for.
 type Kind int
 
@@ -64,9 +87,9 @@ func Tables(targets []*wire.Target) []Table {
 	for of, t := range targets {
 		classes, bins := len(t.Classes), int(t.Bins)
 		switch {
-		case t.Event != "":
+		case TypeOf(t) == TimeToEvent:
 			tables = append(tables, Table{Target: t, Of: of, Kind: Survival, Rows: 2 * (len(t.Grid) + 1), Columns: bins})
-		case len(t.Grid) > 0:
+		case TypeOf(t) == Numeric:
 			tables = append(tables, Table{Target: t, Of: of, Kind: Number, Rows: len(t.Grid), Columns: bins})
 		case classes == 2 && bins > 0:
 			tables = append(tables, Table{Target: t, Of: of, Kind: Risk, Positive: 1, Rows: 2, Columns: bins})
@@ -106,7 +129,7 @@ func OnlyClasses(targets []*wire.Target) []string {
 func Columns(targets []*wire.Target) (names []string) {
 	for _, t := range targets {
 		names = append(names, t.Label)
-		if t.Event != "" {
+		if TypeOf(t) == TimeToEvent {
 			names = append(names, t.Event)
 		}
 	}
@@ -205,7 +228,7 @@ func Check(targets []*wire.Target) error {
 	}
 	for _, t := range targets {
 		check := checkClass
-		if t.Event != "" || len(t.Grid) > 0 {
+		if TypeOf(t) != Categorical {
 			check = checkGrid
 		}
 		if err := check(t, len(targets) == 1); err != nil {
@@ -246,7 +269,7 @@ const maxGridValue = 1e15
 // checkGrid writes each comparison so that NaN fails it.
 func checkGrid(t *wire.Target, isAlone bool) error {
 	mostBins := uint32(MaxBins)
-	if isAlone && t.Event == "" {
+	if isAlone && TypeOf(t) == Numeric {
 		mostBins = MaxLoneBins
 	}
 	switch {
@@ -258,9 +281,9 @@ func checkGrid(t *wire.Target, isAlone bool) error {
 		return fmt.Errorf("its grid must have 2 to %d values, not %d", MaxGrid, len(t.Grid))
 	case !(0 <= t.Resolution && t.Resolution <= maxGridValue):
 		return fmt.Errorf("its resolution is a step such as 1, or 0 for none, and not %v", t.Resolution)
-	case t.Event != "" && t.Clipped:
+	case TypeOf(t) == TimeToEvent && t.Clipped:
 		return errors.New("only a number is clipped, and not a time")
-	case t.Event != "" && t.Grid[0] < 0:
+	case TypeOf(t) == TimeToEvent && t.Grid[0] < 0:
 		return errors.New("a time cannot be negative, so neither can the end of an interval")
 	}
 	for i, value := range t.Grid {

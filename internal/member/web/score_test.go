@@ -3,7 +3,7 @@ package web
 import (
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
+	"github.com/tallyboard/tallyboard/internal/eval/metrics"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
 

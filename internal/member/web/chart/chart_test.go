@@ -7,9 +7,9 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/tallyboard/tallyboard/internal/eval/metrics"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
-	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
 )
 
 func TestAKnownHistogramIsDrawnWhereItBelongs(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/tallyboard/tallyboard/internal/eval/metrics"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
-	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
 )
 
 // Curves are the charts of a histogram of risk.

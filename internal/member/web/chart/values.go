@@ -5,7 +5,7 @@ import (
 	"math"
 	"strconv"
 
-	"github.com/tallyboard/tallyboard/internal/ledger/metrics"
+	"github.com/tallyboard/tallyboard/internal/eval/metrics"
 )
 
 // Survival draws Kaplan-Meier curves against time, or returns nil if there are none. Only the ends of the intervals are known,

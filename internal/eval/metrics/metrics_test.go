@@ -6,6 +6,7 @@ import (
 	"math"
 	"os"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
@@ -117,7 +118,7 @@ func TestRankings(t *testing.T) {
 		{"mcc", 10, 0, true}, {"f1", 2, 0, true}, {"brier", 2, 8, true},
 		{"f1", 3, 0, false}, {"auroc", 2, 0, false}, {"sensitivity", 2, 8, false}, {"classes", 2, 8, false},
 	} {
-		if err := CheckRanking(c.name, target.Tables([]*wire.Target{target.Numbered(c.classes, c.bins)})); (err == nil) != c.allowed {
+		if err := target.CheckRanking(c.name, target.Tables([]*wire.Target{target.Numbered(c.classes, c.bins)})); (err == nil) != c.allowed {
 			t.Errorf("%+v: %v", c, err)
 		}
 	}
@@ -128,5 +129,19 @@ func TestAClassThatNoiseSwampsLeavesTheMeanOut(t *testing.T) {
 	m, err := Counts{Signed: &Noisy{Matrix: [][]int64{{9000, 1000, 0}, {1000, 9000, 0}, {10, 0, 0}}, Sigma: 20, Records: 20_010}}.Metrics()
 	if err != nil || m.BalancedAccuracy != nil || m.LeftOut["balanced_accuracy"] != tooNoisy {
 		t.Errorf("got %+v, %v", m, err)
+	}
+}
+
+func TestTheCatalogueAgreesWithTheRulesOnWhatRanks(t *testing.T) {
+	grid := []float32{1, 2}
+	for _, table := range target.Tables([]*wire.Target{
+		target.Numbered(2, 0), target.Numbered(2, 8), target.Numbered(3, 8),
+		{Event: "died", Grid: grid, Bins: 8}, {Grid: grid, Bins: 8}, {Grid: grid, Bins: 8, Clipped: true},
+	}) {
+		for _, m := range All {
+			if want := slices.Contains(table.Rankings(), m.Name); want != (m.Ranks && m.Applies(table)) {
+				t.Errorf("%s in a table of kind %d: by the rules, ranks is %v", m.Name, table.Kind, want)
+			}
+		}
 	}
 }

@@ -10,10 +10,8 @@ package metrics
 
 import (
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
@@ -240,20 +238,6 @@ func Find(name string) *Metric {
 // Of returns the metrics that a challenge with these tables has.
 func Of(tables []target.Table) []Metric {
 	return slices.DeleteFunc(slices.Clone(All), func(m Metric) bool { return !m.Applies(tables...) })
-}
-
-// CheckRanking says why a challenge with these tables cannot rank by the named metric, if it cannot.
-func CheckRanking(name string, tables []target.Table) error {
-	var possible []string
-	for _, m := range Of(tables) {
-		if m.Ranks {
-			possible = append(possible, m.Name)
-		}
-	}
-	if !slices.Contains(possible, name) {
-		return fmt.Errorf("with these targets and bins, rank_by must be one of %s", strings.Join(possible, ", "))
-	}
-	return nil
 }
 
 // Headline returns up to n metrics that say the most about a score with these tables, starting with the one that ranks.

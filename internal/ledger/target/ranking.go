@@ -1,0 +1,43 @@
+package target
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Rankings returns the names of the table's figures by which a board can be ranked.
+// Its other figures are won by a model that ignores the patient.
+func (t Table) Rankings() (names []string) {
+	if t.HasClasses() && !t.AgainstRest {
+		names = append(names, "accuracy", "balanced_accuracy", "macro_f1", "mcc", "kappa")
+		if t.Rows == 2 {
+			names = append(names, "f1")
+		}
+	}
+	switch t.Kind {
+	case Risk:
+		names = append(names, "auroc", "average_precision", "brier")
+	case Survival:
+		names = append(names, "c_index")
+	case Number:
+		names = append(names, t.Figure("mae"), t.Figure("rmse"), t.Figure("r2"))
+	}
+	return names
+}
+
+// CheckRanking says why a challenge with these tables cannot rank by the named figure, if it cannot.
+func CheckRanking(name string, tables []Table) error {
+	var possible []string
+	for _, t := range tables {
+		for _, name := range t.Rankings() {
+			if !slices.Contains(possible, name) {
+				possible = append(possible, name)
+			}
+		}
+	}
+	if !slices.Contains(possible, name) {
+		return fmt.Errorf("with these targets and bins, rank_by must be one of %s", strings.Join(possible, ", "))
+	}
+	return nil
+}

@@ -5,8 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
+	"github.com/tallyboard/tallyboard/internal/hospital/auditlog"
+	"github.com/tallyboard/tallyboard/internal/hospital/delivery"
+	"github.com/tallyboard/tallyboard/internal/hospital/history"
+	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
+	"github.com/tallyboard/tallyboard/internal/hospital/site"
+	"github.com/tallyboard/tallyboard/internal/hospital/worker"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -31,42 +39,42 @@ type Finding struct {
 // Audit shows that this hospital's part of a score was true. It fetches the sealed report and the
 // model, runs the model on the enrolled records, draws any noise and encrypts the counts again, and compares every
 // ciphertext. It can run beside [Run].
-func Audit(ctx context.Context, cfg *Config, submissionID []byte) (*Finding, error) {
-	s, err := openRecounter(cfg)
+func Audit(ctx context.Context, cfg *settings.Config, submissionID []byte) (*Finding, error) {
+	r, err := openRecounter(cfg)
 	if err != nil {
 		return nil, err
 	}
-	defer s.close()
-	form, err := s.readForm(ctx, submissionID)
+	defer r.close()
+	form, err := r.readForm(ctx, submissionID)
 	if err != nil {
 		return nil, err
 	}
 	t := form.Tally
 	place := slices.Index(t.GetSeal().GetCohort(), form.Enrolment.Seat)
 	if place < 0 {
-		return nil, fmt.Errorf("no sealed cohort of this submission has %s in it, so there is no report to audit", s.name)
+		return nil, fmt.Errorf("no sealed cohort of this submission has %s in it, so there is no report to audit", r.site.Name)
 	}
 	hash := t.Seal.Reports[place]
-	kept, err := findAuditRecord(cfg.Data, hash)
+	kept, err := auditlog.Find(cfg.Data, hash)
 	if err != nil {
 		return nil, err
 	}
-	asking, cancel := context.WithTimeout(ctx, askTimeout)
+	asking, cancel := context.WithTimeout(ctx, site.AskTimeout)
 	defer cancel()
-	blob, err := s.client.Evidence(asking, t.Id, hash)
+	blob, err := r.site.Client.Evidence(asking, t.Id, hash)
 	if err != nil {
 		return nil, fmt.Errorf("fetching the report: %w", err)
 	}
-	model, err := s.fetchModel(ctx, t)
+	model, err := r.supplier.FetchModel(ctx, t)
 	if err != nil {
 		return nil, err
 	}
-	counts, err := s.recount(ctx, form, model)
+	counts, err := r.recount(ctx, form, model)
 	if err != nil {
 		return nil, err
 	}
 	lanes := len(counts) - ledger.Layout(form.Spec).Decrypted()
-	counts = append(counts, form.Noise(s.key, counts)...)
+	counts = append(counts, form.Noise(r.site.Key, counts)...)
 	if err := checkReport(form, blob, kept, counts); err != nil {
 		return nil, err
 	}
@@ -77,8 +85,8 @@ func Audit(ctx context.Context, cfg *Config, submissionID []byte) (*Finding, err
 	}, nil
 }
 
-func (s *site) readForm(ctx context.Context, submissionID []byte) (*ledger.Form, error) {
-	view, err := s.read(ctx, &wire.Query{About: &wire.Query_Submission{Submission: submissionID}})
+func (r *recounter) readForm(ctx context.Context, submissionID []byte) (*ledger.Form, error) {
+	view, err := r.site.Read(ctx, &wire.Query{About: &wire.Query_Submission{Submission: submissionID}})
 	if err != nil {
 		return nil, err
 	}
@@ -86,40 +94,47 @@ func (s *site) readForm(ctx context.Context, submissionID []byte) (*ledger.Form,
 	if err != nil {
 		return nil, err
 	}
-	self, record, err := s.readSelf(ctx)
+	self, record, err := r.site.ReadSelf(ctx)
 	if err != nil {
 		return nil, err
 	}
 	if ledger.DutyOn(record, t.Panel) == nil {
-		return nil, fmt.Errorf("%s has not enrolled in %s, so there is no report to audit", s.name, t.Panel)
+		return nil, fmt.Errorf("%s has not enrolled in %s, so there is no report to audit", r.site.Name, t.Panel)
 	}
-	return self.Form(t, s.name)
+	return self.Form(t, r.site.Name)
 }
 
 // A recounter runs models afresh on the records that the ledger says were enrolled. It reads each file once.
 type recounter struct {
-	*site
-	cfg  *Config
-	pool *sandbox.Pool
-	sets map[string]*recordSet // by panel
+	site     *site.Site
+	loader   recordset.Loader
+	supplier *delivery.Supplier
+	cfg      *settings.Config
+	pool     *sandbox.Pool
+	sets     map[string]*recordset.Set // by panel
 }
 
-func openRecounter(cfg *Config) (*recounter, error) {
-	s, err := openSite(cfg)
+func openRecounter(cfg *settings.Config) (*recounter, error) {
+	s, err := site.Open(cfg)
 	if err != nil {
 		return nil, err
 	}
-	pool, err := newPool(cfg)
-	if err != nil {
-		s.close()
+	if _, err := history.Open(s, false); err != nil {
+		s.Close()
 		return nil, err
 	}
-	return &recounter{site: s, cfg: cfg, pool: pool, sets: map[string]*recordSet{}}, nil
+	pool, err := worker.NewPool(cfg)
+	if err != nil {
+		s.Close()
+		return nil, err
+	}
+	return &recounter{site: s, cfg: cfg, pool: pool, sets: map[string]*recordset.Set{},
+		loader: recordset.NewLoader(s.Key, s.Trust.ID, cfg.UsableCores(), s.Data, new(atomic.Int64)), supplier: delivery.NewSupplier(s, delivery.NewBroadcaster(s, nil))}, nil
 }
 
 func (r *recounter) close() {
 	r.pool.Close()
-	r.site.close()
+	r.site.Close()
 }
 
 func (r *recounter) recount(ctx context.Context, form *ledger.Form, file []byte) ([]uint64, error) {
@@ -127,33 +142,33 @@ func (r *recounter) recount(ctx context.Context, form *ledger.Form, file []byte)
 	if err != nil {
 		return nil, err
 	}
-	m, err := admit(form.Spec, form.Tally, file)
+	m, err := recordset.Admit(form.Spec, form.Tally, file)
 	if err != nil {
 		return nil, err
 	}
-	return set.count(ctx, r.pool, m, r.cfg.cores())
+	return set.Count(ctx, r.pool, m, r.cfg.UsableCores())
 }
 
-func (r *recounter) enrolledSet(ctx context.Context, form *ledger.Form) (*recordSet, error) {
+func (r *recounter) enrolledSet(ctx context.Context, form *ledger.Form) (*recordset.Set, error) {
 	panel := form.Tally.Panel
 	if set := r.sets[panel]; set != nil {
 		return set, nil
 	}
-	listed, err := listings(r.cfg.Challenges)
+	listed, err := settings.Listings(r.cfg.Challenges)
 	if err != nil {
 		return nil, err
 	}
-	i := slices.IndexFunc(listed, func(l listing) bool { return l.panel == panel })
+	i := slices.IndexFunc(listed, func(l settings.Listing) bool { return l.Panel == panel })
 	if i < 0 {
 		return nil, fmt.Errorf("the settings do not list %s; add it with the records that were enrolled", panel)
 	}
-	path := listed[i].path
-	set, err := r.loader(r.cfg.cores()).load(ctx, path, panel, form.Spec)
+	path := listed[i].Path
+	set, err := r.loader.Load(ctx, path, panel, form.Spec)
 	if err != nil {
 		return nil, err
 	}
 	// This also ties the feature commitments to the records behind the salted hash, which no proof on the ledger does.
-	if !set.matches(form.Enrolment) {
+	if !set.Matches(form.Enrolment) {
 		return nil, fmt.Errorf("%s is not the set that was enrolled; restore the enrolled records", path)
 	}
 	r.sets[panel] = set
@@ -162,7 +177,7 @@ func (r *recounter) enrolledSet(ctx context.Context, form *ledger.Form) (*record
 
 // checkReport returns nil only if blob encrypts exactly counts. A ciphertext has one plaintext,
 // so no audit record can make a false report pass. The audit record's own counts only explain a failure.
-func checkReport(form *ledger.Form, blob []byte, kept *auditRecord, counts []uint64) error {
+func checkReport(form *ledger.Form, blob []byte, kept *auditlog.Record, counts []uint64) error {
 	report, author, err := identity.Parse[wire.Report](form.Consortium, blob)
 	if err != nil {
 		return err
@@ -172,7 +187,7 @@ func checkReport(form *ledger.Form, blob []byte, kept *auditRecord, counts []uin
 		return err
 	}
 	encrypts := func(counts []uint64) bool {
-		return form.Key.Encrypts(sent.Statement, sent.Bytes, counts, [seedSize]byte(kept.Seed))
+		return form.Key.Encrypts(sent.Statement, sent.Bytes, counts, [auditlog.SeedSize]byte(kept.Seed))
 	}
 	if encrypts(counts) {
 		return nil

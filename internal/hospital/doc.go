@@ -10,17 +10,17 @@
 //
 // Each part owns its state, and hands the next an immutable value:
 //
-//	registrar    keeps the ledger's enrolments in step with the files     watch.go, registrar.go, enrol.go
-//	follower     keeps the newest proved statement of what is owed        follow.go, duties.go, window.go
-//	dispatcher   starts a task for each owed tally, and stops the others  dispatcher.go
-//	task         fetches, runs, proves, logs and delivers one report      task.go, recordset.go
-//	             or, for a round of training, checks, computes and proves round.go, policy.go
-//	             with a proof of inference, it commits and gets a coin    inference.go, coin.go
-//	scheduler    says which task gets memory and cores next               scheduler.go, semaphore.go, longproofs.go
-//	time slot    hides how long a model took, and lets a long run yield   slot.go, run.go, rehearse.go
-//	audit log    keeps on disk what an audit needs                        auditlog.go, audit.go
-//	broadcaster  takes reports to every member, as each has room          broadcaster.go, route.go
-//	presence     says "working" when the ledger has waited a while        presence.go, claims.go
+//	settings     what the operator lists and allows
+//	site         the identity key, and proved readings of the ledger
+//	history      what the data folder has seen of the ledger, and what a fork has retired
+//	recordset    one set of records, ready to be counted and proved
+//	enrolment    which sets are on the ledger, under what policy: the seats
+//	duties       the newest proved statement of what is owed
+//	coordinator  starts a task for each owed report; draws its noise, signs it, logs it and delivers it
+//	worker       runs and proves a task, with no key and no link
+//	schedule     which task gets memory and cores next, and the time slots that hide how long a model took
+//	delivery     takes reports to every member, and fetches models
+//	auditlog     keeps on disk what an audit needs
 //
 // This area is the only one that holds records. It may import areas host to client, and none of a member's code.
 package hospital

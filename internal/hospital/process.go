@@ -4,6 +4,7 @@ import (
 	"os"
 	"runtime"
 
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/host/heap"
 )
 
@@ -12,10 +13,10 @@ const ownHeapBytes = 96 << 20
 
 // FitProcess sets Go's runtime up for a process that is only this hospital. Call it before [Run].
 // Go's own variables in the environment take precedence.
-func FitProcess(cfg *Config) {
+func FitProcess(cfg *settings.Config) {
 	// Threads beyond the provers, and one for the network, would only spin and join in each collection.
-	if os.Getenv("GOMAXPROCS") == "" && cfg.cores() < runtime.GOMAXPROCS(0) {
-		runtime.GOMAXPROCS(cfg.cores() + 1)
+	if os.Getenv("GOMAXPROCS") == "" && cfg.UsableCores() < runtime.GOMAXPROCS(0) {
+		runtime.GOMAXPROCS(cfg.UsableCores() + 1)
 	}
-	heap.Pace(64<<20, 64<<20, 0.25, int64(cfg.heavyBytes())+ownHeapBytes)
+	heap.Pace(64<<20, 64<<20, 0.25, int64(cfg.HeavyBytes())+ownHeapBytes)
 }

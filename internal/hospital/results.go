@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
@@ -26,7 +27,7 @@ type OwnResult struct {
 
 // OwnResults runs the models of some submissions on the enrolled records. It sends nothing but
 // requests for the models, and can run beside [Run].
-func OwnResults(ctx context.Context, cfg *Config, submissionIDs [][]byte) ([]*OwnResult, error) {
+func OwnResults(ctx context.Context, cfg *settings.Config, submissionIDs [][]byte) ([]*OwnResult, error) {
 	r, err := openRecounter(cfg)
 	if err != nil {
 		return nil, err
@@ -56,7 +57,7 @@ func (r *recounter) ownResult(ctx context.Context, submissionID []byte) (*OwnRes
 	if err != nil {
 		return nil, err
 	}
-	file, err := r.fetchModel(ctx, t)
+	file, err := r.supplier.FetchModel(ctx, t)
 	if err != nil {
 		return nil, err
 	}
@@ -65,7 +66,7 @@ func (r *recounter) ownResult(ctx context.Context, submissionID []byte) (*OwnRes
 		return nil, err
 	}
 	exact := withoutNoise(form.Spec)
-	alone := &wire.Panel{Seats: []*wire.Seat{{Hospital: r.name, Records: form.Enrolment.Records}}}
+	alone := &wire.Panel{Seats: []*wire.Seat{{Hospital: r.site.Name, Records: form.Enrolment.Records}}}
 	own, err := score.Of(exact, alone, &wire.Row{Tally: t.Number, Cohort: []uint32{0}, Bins: submission.Bins, Counts: counts[:ledger.Layout(exact).Decrypted()]})
 	if err != nil {
 		return nil, err

@@ -1,0 +1,31 @@
+package hospital
+
+import (
+	"context"
+
+	"github.com/tallyboard/tallyboard/internal/hospital/enrolment"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
+)
+
+// Other areas use a hospital through this package alone.
+type (
+	Config    = settings.Config
+	Challenge = settings.Challenge
+	Training  = settings.Training
+	Enrolment = enrolment.Enrolment
+	Exposure  = enrolment.Exposure
+)
+
+// AnyTeam is [settings.AnyTeam].
+const AnyTeam = settings.AnyTeam
+
+// ReadConfig is [settings.ReadConfig].
+func ReadConfig(path string) (*Config, error) { return settings.ReadConfig(path) }
+
+// Enrol is [enrolment.Enrol].
+func Enrol(ctx context.Context, cfg *Config, tell func(*Exposure)) ([]Enrolment, error) {
+	return enrolment.Enrol(ctx, cfg, tell)
+}
+
+// Assess is [enrolment.Assess].
+func Assess(ctx context.Context, cfg *Config) ([]*Exposure, error) { return enrolment.Assess(ctx, cfg) }

@@ -1,0 +1,91 @@
+package coordinator
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
+	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
+	"github.com/tallyboard/tallyboard/internal/hospital/worker"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// An assignment is one owed report that the worker has been given. It is that task's [worker.Coordinator].
+// The dispatcher ends it when the ledger no longer asks.
+type assignment struct {
+	coordinator *coordinator
+	form        ledger.Form
+	set         *recordset.Set
+	turn        schedule.Turn // its first
+	cancel      context.CancelFunc
+	stage       atomic.Int32
+}
+
+func (a *assignment) reached() worker.Stage { return worker.Stage(a.stage.Load()) }
+func (a *assignment) Reach(s worker.Stage)  { a.stage.Store(int32(s)) }
+
+func (a *assignment) Model(ctx context.Context) ([]byte, error) {
+	return a.coordinator.supplier.FetchModel(ctx, a.form.Tally)
+}
+
+func (a *assignment) Terms(ctx context.Context) (*wire.ChallengeSpec, error) {
+	view, err := a.coordinator.Site.Read(ctx, &wire.Query{About: &wire.Query_Challenge{Challenge: a.form.Spec.Name}})
+	if err != nil {
+		return nil, err
+	}
+	amended, err := view.Challenge(a.form.Spec.Name)
+	return amended.GetSpec(), err
+}
+
+func (a *assignment) Duty() *wire.Duty {
+	asked, _ := a.coordinator.Duties.Get()
+	return ledger.DutyOn(asked.Record, a.form.Tally.Panel)
+}
+
+func (a *assignment) Claim(inSandbox bool) { a.coordinator.claims.add(claim{a.form.Tally, inSandbox}) }
+func (a *assignment) SuspectsTeam() bool   { return a.coordinator.claims.suspects(a.form.Tally.Team) }
+
+func (a *assignment) Noise(counts []uint64) []uint64 {
+	return a.form.Noise(a.coordinator.Site.Key, counts)
+}
+
+func (a *assignment) RoundSecret() [32]byte {
+	return a.coordinator.Site.Key.Derive("training secret", a.form.Consortium, a.form.Tally.Id)
+}
+
+// CheckRound holds a round against the operator's settings as they are now, which the ledger may
+// not have yet, and against what the ledger proves to have been spent.
+func (a *assignment) CheckRound() error {
+	round, job := a.form.Tally, a.form.Job
+	d, _ := a.coordinator.Duties.Get()
+	seats, _ := a.coordinator.Seats.Get()
+	seat := seats.Ready(round.Panel)
+	if seat == nil || !bytes.Equal(round.Id, ledger.RoundID(job.Id, round.Round, job.Weights)) {
+		return errors.New("the round is not for these records, or not for its job's weights")
+	}
+	if objection := ledger.Objects(seat.Policy, job, ledger.DutyOn(d.Record, round.Panel).GetSpent()); objection != "" {
+		return fmt.Errorf("staying out of the job %x: %s", job.Id, objection)
+	}
+	return nil
+}
+
+func (a *assignment) Deliver(ctx context.Context, report *worker.Report) error {
+	c, number := a.coordinator, a.form.Tally.Number
+	blob := a.form.Blob(c.Site.Key, report.Encrypted, report.Inference, report.Coin)
+	if report.Kept != nil {
+		if err := c.AuditLog.Keep(wire.Hash(blob), *report.Kept); err != nil {
+			// Trying again would hold every score up for the stall time, and trust a sync that follows a failed one.
+			c.Fail(fmt.Errorf("writing to the audit log; check that the disk is sound and has room, then restart: %w", err))
+			return err
+		}
+	}
+	a.Reach(worker.Delivering)
+	return c.Broadcaster.Deliver(ctx, number, blob, func() bool {
+		d, _ := c.Duties.Get()
+		return d.Owed[number] != nil
+	})
+}

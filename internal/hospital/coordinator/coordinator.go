@@ -1,0 +1,51 @@
+// Package coordinator gives a worker each report that the hospital owes, and does the parts of it that speak for the hospital:
+// it draws the noise, asks for the coin, signs, logs and delivers. It also tells the ledger that the hospital is at work.
+package coordinator
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/tallyboard/tallyboard/internal/hospital/auditlog"
+	"github.com/tallyboard/tallyboard/internal/hospital/delivery"
+	"github.com/tallyboard/tallyboard/internal/hospital/duties"
+	"github.com/tallyboard/tallyboard/internal/hospital/enrolment"
+	"github.com/tallyboard/tallyboard/internal/hospital/site"
+	"github.com/tallyboard/tallyboard/internal/hospital/worker"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
+)
+
+// Parts are what a coordinator works with. Each is safe for concurrent use.
+type Parts struct {
+	Site        *site.Site
+	Worker      *worker.Worker
+	Broadcaster *delivery.Broadcaster
+	AuditLog    *auditlog.Log
+	Duties      *wait.Latest[*duties.State]
+	Window      *duties.Window
+	Seats       *wait.Latest[enrolment.Seats]
+	Log         *slog.Logger
+	Fail        func(error) // stops the hospital
+}
+
+type coordinator struct {
+	Parts
+	supplier *delivery.Supplier
+	claims   claims
+	sharings sync.Map           // by epoch, each *tally.Key that has been read again since a seat was
+	reading  singleflight.Group // of those
+	exposed  sync.Map           // the keys of the members whose false coin shares have been sent to the ledger
+}
+
+// Run has every owed report made and delivered, and keeps the hospital present, until ctx ends.
+func Run(ctx context.Context, p Parts) {
+	c := &coordinator{Parts: p, supplier: delivery.NewSupplier(p.Site, p.Broadcaster)}
+	var loops sync.WaitGroup
+	loops.Go(func() { c.dispatch(ctx) })
+	loops.Go(func() { c.stayPresent(ctx) })
+	loops.Go(func() { c.stayReachable(ctx) })
+	loops.Wait()
+}

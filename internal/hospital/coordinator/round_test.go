@@ -1,0 +1,41 @@
+package coordinator
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/hospital/duties"
+	"github.com/tallyboard/tallyboard/internal/hospital/enrolment"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// The ledger would ask for none of these, unless the operator's newest settings have not reached it.
+func TestAHospitalChecksARoundForItself(t *testing.T) {
+	allowed := settings.Training{Teams: []string{"ada"}, Epsilon: 1, Delta: 1e-6}
+	budget := lt.Must(allowed.Policy()).Budget
+	for want, c := range map[string]struct {
+		settings    settings.Training
+		cost, spent uint64
+		weights     []int64
+	}{
+		"":                          {allowed, 1, budget, nil},
+		string(ledger.OverBudget):   {allowed, 1, budget + 1, nil},
+		string(ledger.NeedsNoise):   {allowed, 0, 0, nil},
+		string(ledger.NotListed):    {settings.Training{Teams: []string{"bob"}, AllowExactSums: true}, 0, 0, nil},
+		"not for its job's weights": {allowed, 1, 0, []int64{1}},
+	} {
+		const panel = "first/training"
+		j := &assignment{coordinator: &coordinator{Parts: Parts{Duties: new(wait.Latest[*duties.State]), Seats: new(wait.Latest[enrolment.Seats])}}}
+		j.coordinator.Duties.Set(&duties.State{Record: &wire.Hospital{Duties: []*wire.Duty{{Panel: panel, Spent: c.spent}}}})
+		j.coordinator.Seats.Set(enrolment.Seats{panel: {Frozen: true, Policy: lt.Must(c.settings.Policy())}})
+		j.form.Job = &wire.Job{Id: wire.Hash(nil), Team: "ada", Spec: &wire.JobSpec{RoundCost: c.cost}, Weights: c.weights}
+		j.form.Tally = &wire.Tally{Panel: panel, Id: ledger.RoundID(j.form.Job.Id, 0, nil)}
+		if err := j.CheckRound(); (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}

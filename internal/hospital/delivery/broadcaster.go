@@ -1,0 +1,263 @@
+// Package delivery carries a hospital's reports and other requests to every member, as each has room, and fetches models from them.
+// Nothing is sent until [Broadcaster.Run] is called.
+package delivery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/bits"
+	"sync"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/hospital/site"
+	"github.com/tallyboard/tallyboard/internal/host/monitor"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// reviewEvery is how long a report may stay owed before the hospital looks for members that lack it.
+const reviewEvery = 4 * time.Second
+
+// A Broadcaster takes requests to every member at once. It is safe for concurrent use.
+type Broadcaster struct {
+	routes []*route    // in the order of the site's members
+	change RequestSwap // nil but in tests
+}
+
+// A RequestSwap returns what to send to one member in place of a request, or the failure that the hospital
+// is to see instead. Members are numbered from 0. It may block, and must not change the request itself.
+type RequestSwap func(ctx context.Context, member int, request *wire.Request) (*wire.Request, error)
+
+// NewBroadcaster returns a broadcaster that opens no stream until it runs. Only tests give a change.
+func NewBroadcaster(s *site.Site, change RequestSwap) *Broadcaster {
+	b := &Broadcaster{change: change}
+	for _, m := range s.Members {
+		b.routes = append(b.routes, newRoute(func(ctx context.Context) (stream, error) {
+			opened, err := m.Link.Open(ctx, link.RequestsStream)
+			s.NoticeRefusal(err)
+			return opened, err
+		}))
+	}
+	return b
+}
+
+// HangUp ends every stream, as a member that has retired might never do itself.
+func (b *Broadcaster) HangUp() {
+	for _, r := range b.routes {
+		r.hangUp()
+	}
+}
+
+// Heartbeat is how often a hospital that owes a report makes sure that every member has heard from it.
+const Heartbeat = time.Second
+
+// Beat pings each member that has been sent nothing within the last [Heartbeat].
+func (b *Broadcaster) Beat() {
+	for _, r := range b.routes {
+		r.beat()
+	}
+}
+
+func (b *Broadcaster) Run(ctx context.Context) {
+	var routes sync.WaitGroup
+	for _, r := range b.routes {
+		routes.Go(func() { r.run(ctx) })
+	}
+	routes.Wait()
+}
+
+// An exchange is one request to all members. It is for one goroutine, which must not send
+// to a member that it has yet to hear from. So no send on its channels blocks.
+type exchange struct {
+	*Broadcaster
+	parcel   parcel
+	replies  chan memberReply
+	retries  chan int // members whose pause is over
+	failures []int
+	refusals *link.Poll[int, error] // members that blame the request itself; f+1 include an honest one
+}
+
+type memberReply struct {
+	member int
+	reply
+}
+
+// start sends a request about a tally to every member. The exchange is needed until ctx ends.
+func (b *Broadcaster) start(ctx context.Context, tally uint64, request *wire.Request) *exchange {
+	members := len(b.routes)
+	e := &exchange{
+		Broadcaster: b, parcel: parcel{request: request, tally: tally, needed: ctx},
+		replies: make(chan memberReply, members), retries: make(chan int, members), failures: make([]int, members),
+		refusals: link.NewPoll[int, error](identity.Faulty(members) + 1),
+	}
+	for member := range members {
+		e.send(member)
+	}
+	return e
+}
+
+func (e *exchange) send(member int) {
+	p := e.parcel
+	p.done = func(r reply) { e.replies <- memberReply{member, r} }
+	if e.change == nil {
+		e.routes[member].send(p)
+		return
+	}
+	go func() {
+		changed, err := e.change(p.needed, member, p.request)
+		if err != nil {
+			p.done(reply{err: err})
+			return
+		}
+		p.request = changed
+		e.routes[member].send(p)
+	}()
+}
+
+// retry puts a member on the channel of retries, after a pause that grows with its failures.
+func (e *exchange) retry(member int, err error) {
+	pause := max(wait.Backoff(e.failures[member], 100*time.Millisecond, 3*time.Second), link.RetryAfter(err))
+	e.failures[member]++
+	time.AfterFunc(pause, func() { e.retries <- member })
+}
+
+var (
+	ErrConflict  = errors.New("too many members have answered a rival request")
+	errBadReport = errors.New("members refused the report")
+)
+
+// Ask sends a request to every member, and hands each answer to take until that has enough.
+// A member that fails, or whose answer take refuses with an error, is asked again.
+// It returns ErrConflict if an honest member must be among those that refuse the request as that.
+func (b *Broadcaster) Ask(ctx context.Context, tally uint64, request *wire.Request, take func(member int, answer *wire.Answer) (enough bool, err error)) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for e := b.start(ctx, tally, request); ; {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case member := <-e.retries:
+			e.send(member)
+		case r := <-e.replies:
+			var enough bool
+			if r.err == nil {
+				enough, r.err = take(r.member, r.answer)
+			}
+			if enough {
+				return nil
+			}
+			if link.Refusal(r.err).GetReason() == wire.Reason_REASON_CONFLICT {
+				e.refusals.Add(r.member, ErrConflict)
+			}
+			if e.refusals.Agreed() {
+				return fmt.Errorf("%w: %w", ErrConflict, r.err)
+			}
+			if r.err != nil {
+				e.retry(r.member, r.err)
+			}
+		}
+	}
+}
+
+// A delivery is what each member has said about one report.
+type delivery struct {
+	*exchange
+	holders map[int]context.Context // the members that acknowledged it, and the life of the stream on which each did
+	resting []int                   // members that failed, and are not tried again before the next review
+	doubts  int                     // how many reviews there have been since a member blamed the report, counted from 1
+}
+
+// Deliver sends a report to every member. It returns nil once a quorum has acknowledged it and it is
+// no longer owed, and an error if an honest member must be among those that refuse it.
+//
+// A member that has acknowledged a report sees to it that its vouch is ordered, for as long as it runs.
+// So it is sent the report again only if its stream has ended since. A slow ledger therefore brings
+// no further traffic, which would only make it slower.
+//
+// The exception is a report that some member has blamed. A member that has no use for one acknowledges it
+// unchecked, so too few may refuse it at first. It is sent again, at ever longer intervals, to hear what they have found since.
+func (b *Broadcaster) Deliver(ctx context.Context, tally uint64, blob []byte, owed func() bool) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	acknowledged := sync.OnceFunc(steps.Time("deliver"))
+	request := &wire.Request{Is: &wire.Request_Report{Report: blob}}
+	d := &delivery{exchange: b.start(ctx, tally, request), holders: map[int]context.Context{}}
+	for reviews := time.Tick(reviewEvery); ; {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case r := <-d.replies:
+			if err := d.take(r); err != nil {
+				return err
+			}
+			if d.hasQuorum() {
+				acknowledged()
+			}
+		case member := <-d.retries:
+			if d.hasQuorum() {
+				d.resting = append(d.resting, member)
+			} else {
+				d.send(member)
+			}
+		case <-reviews:
+			if d.hasQuorum() && !owed() {
+				return nil
+			}
+			d.review()
+		}
+	}
+}
+
+func (d *delivery) hasQuorum() bool { return len(d.holders) >= identity.Quorum(len(d.routes)) }
+
+func (d *delivery) take(r memberReply) error {
+	if r.err == nil {
+		d.holders[r.member] = r.stream
+		return nil
+	}
+	if blamesReport(r.err) {
+		d.refusals.Add(r.member, errBadReport)
+		d.doubts = max(d.doubts, 1)
+	}
+	if d.refusals.Agreed() {
+		return fmt.Errorf("%d %w: %w", identity.Faulty(len(d.routes))+1, errBadReport, r.err)
+	}
+	d.retry(r.member, r.err)
+	return nil
+}
+
+// review is for a report that the ledger has not counted yet. Some acknowledgements may have
+// been lies, or from members that have restarted since.
+func (d *delivery) review() {
+	askAgain := bits.OnesCount(uint(d.doubts)) == 1
+	if d.doubts > 0 {
+		d.doubts++
+	}
+	for member, stream := range d.holders {
+		if stream.Err() == nil && !askAgain {
+			d.routes[member].probe()
+			continue
+		}
+		delete(d.holders, member)
+		d.send(member)
+	}
+	for _, member := range d.resting {
+		d.send(member)
+	}
+	d.resting = nil
+}
+
+// blamesReport tells a refusal of the report from one by a member that is only behind.
+func blamesReport(err error) bool {
+	switch link.Refusal(err).GetReason() {
+	case wire.Reason_REASON_MALFORMED, wire.Reason_REASON_BAD_SIGNATURE, wire.Reason_REASON_BAD_PROOF:
+		return true
+	default:
+		return false
+	}
+}
+
+var steps = monitor.NewSteps("hospital")

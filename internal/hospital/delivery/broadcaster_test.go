@@ -1,0 +1,253 @@
+package delivery
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// A call is how a member treats each request.
+type call = func(context.Context, *wire.Request) error
+
+func acknowledge(context.Context, *wire.Request) error { return nil }
+
+func hang(ctx context.Context, _ *wire.Request) error {
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func refuse(reason wire.Reason) call {
+	return func(context.Context, *wire.Request) error { return link.Send(wire.Refuse(reason, "no")) }
+}
+
+// once fails the first call, and acknowledges the others.
+func once(err error) call {
+	var called atomic.Bool
+	return func(context.Context, *wire.Request) error {
+		if called.Swap(true) {
+			return nil
+		}
+		return err
+	}
+}
+
+func counted(calls *atomic.Int64, next call) call {
+	return func(ctx context.Context, request *wire.Request) error {
+		calls.Add(1)
+		return next(ctx, request)
+	}
+}
+
+const testCredit = 32
+
+// pipe is a stream to a member that is only a call.
+type pipe struct {
+	call    call
+	life    context.Context
+	end     context.CancelFunc
+	answers chan *wire.Answers
+	sent    uint64
+}
+
+func (p *pipe) Send(message any) error {
+	number := p.sent
+	p.sent++
+	go func() {
+		answer := &wire.Answer{Request: number, Failure: link.FailureOf(p.call(p.life, message.(*wire.Request)))}
+		select {
+		case p.answers <- &wire.Answers{Credit: testCredit, Answers: []*wire.Answer{answer}}:
+		case <-p.life.Done():
+		}
+	}()
+	return nil
+}
+
+func (p *pipe) Receive(message any) error {
+	select {
+	case answers := <-p.answers:
+		proto.Merge(message.(*wire.Answers), answers)
+		return nil
+	case <-p.life.Done():
+		return io.EOF
+	}
+}
+
+func (p *pipe) Together(sends func() error) error { return sends() }
+func (p *pipe) Ping() error                       { return nil }
+func (p *pipe) RoundTrip() time.Duration          { return ms }
+func (p *pipe) Close() error                      { p.end(); return nil }
+
+func broadcasterTo(t *testing.T, members ...call) *Broadcaster {
+	b := new(Broadcaster)
+	for _, call := range members {
+		b.routes = append(b.routes, newRoute(func(ctx context.Context) (stream, error) {
+			p := &pipe{call: call, answers: make(chan *wire.Answers, 1)}
+			p.life, p.end = context.WithCancel(ctx)
+			p.answers <- &wire.Answers{Credit: testCredit}
+			return p, nil
+		}))
+	}
+	go b.Run(t.Context())
+	synctest.Wait()
+	return b
+}
+
+func owed() bool    { return true }
+func notOwed() bool { return false }
+
+func TestDeliver(t *testing.T) {
+	badProof, behind := refuse(wire.Reason_REASON_BAD_PROOF), refuse(wire.Reason_REASON_NOT_FOUND)
+	for name, c := range map[string]struct {
+		third, fourth call // two others acknowledge
+		want          string
+		least, most   time.Duration // of simulated time, until the third acknowledges or the delivery fails
+	}{
+		"one paused":       {acknowledge, hang, "", 0, 0},
+		"one liar":         {once(errors.New("reset")), badProof, "", 1, 100 * ms},
+		"one busy":         {once(link.Busy("full", 5*time.Second)), hang, "", 5 * time.Second, 5 * time.Second},
+		"no quorum":        {hang, hang, "deadline", time.Minute, time.Minute},
+		"one refuses only": {badProof, behind, "deadline", time.Minute, time.Minute},
+		"two refuse":       {badProof, badProof, "2 members refused", 0, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+				defer cancel()
+				start := time.Now()
+				took := sync.OnceValue(func() time.Duration { return time.Since(start) })
+				third := func(ctx context.Context, request *wire.Request) error {
+					err := c.third(ctx, request)
+					if err == nil {
+						took()
+					}
+					return err
+				}
+				ht.WantError(t, broadcasterTo(t, acknowledge, acknowledge, third, c.fourth).Deliver(ctx, 1, []byte("report"), notOwed), c.want)
+				if took() < c.least || took() > c.most {
+					t.Errorf("it took %v", took())
+				}
+				// A delivery that has its quorum ends at the next review, which finds the report no longer owed.
+				ends := took()
+				if c.want == "" {
+					ends = took().Truncate(reviewEvery) + reviewEvery
+				}
+				if time.Since(start) != ends {
+					t.Errorf("it returned after %v, want %v", time.Since(start), ends)
+				}
+			})
+		})
+	}
+}
+
+func TestSlowLedgerBringsNoCopyButARestartDoes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var steady, restarted, failed atomic.Int64
+		b := broadcasterTo(t, acknowledge, counted(&steady, acknowledge), counted(&restarted, acknowledge), counted(&failed, once(errors.New("behind"))))
+		want := func(calls ...int64) {
+			t.Helper()
+			if got := []int64{steady.Load(), restarted.Load(), failed.Load()}; !slices.Equal(got, calls) {
+				t.Errorf("the members were sent %v copies, want %v", got, calls)
+			}
+		}
+		go b.Deliver(t.Context(), 1, []byte("report"), owed)
+		time.Sleep(reviewEvery - ms)
+		want(1, 1, 1) // a quorum has it
+		time.Sleep(time.Hour)
+		want(1, 1, 2) // but one of those may have lied
+		b.routes[2].hangUp()
+		time.Sleep(time.Hour)
+		want(1, 2, 2)
+	})
+}
+
+func TestAReportThatWasAcknowledgedUncheckedIsRefusedInTheEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		badProof, start := refuse(wire.Reason_REASON_BAD_PROOF), time.Now()
+		lateChecker := func(ctx context.Context, request *wire.Request) error {
+			if time.Since(start) < 10*time.Second {
+				return nil
+			}
+			return badProof(ctx, request)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		ht.WantError(t, broadcasterTo(t, acknowledge, acknowledge, lateChecker, badProof).Deliver(ctx, 1, []byte("report"), owed), "2 members refused")
+
+		// A member that blames good reports brings few copies.
+		var copies atomic.Int64
+		go broadcasterTo(t, acknowledge, acknowledge, counted(&copies, acknowledge), badProof).Deliver(t.Context(), 1, []byte("report"), owed)
+		time.Sleep(time.Hour)
+		if copies.Load() > 11 {
+			t.Errorf("an honest member was sent %d copies in an hour", copies.Load())
+		}
+	})
+}
+
+// pausedMember takes nothing until resume is closed, and notes the size of each request.
+type pausedMember struct {
+	resume chan struct{}
+	mu     sync.Mutex
+	sizes  []int
+}
+
+func (m *pausedMember) call(_ context.Context, request *wire.Request) error {
+	m.mu.Lock()
+	m.sizes = append(m.sizes, len(request.GetReport()))
+	m.mu.Unlock()
+	if request.GetReport() != nil {
+		<-m.resume
+	}
+	return nil
+}
+
+func TestPausedMemberHoldsLittleAndGetsTheNewest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size = 20 << 10
+		m := &pausedMember{resume: make(chan struct{})}
+		b := broadcasterTo(t, acknowledge, acknowledge, acknowledge, m.call)
+		for tally := range 1000 {
+			ht.WantError(t, b.Deliver(t.Context(), uint64(tally), make([]byte, size+tally/999), notOwed), "")
+		}
+		synctest.Wait()
+		if len(m.sizes) != testCredit {
+			t.Errorf("%d requests are in flight", len(m.sizes))
+		}
+		close(m.resume)
+		synctest.Wait()
+		if want := testCredit + maxQueuedBytes/size; len(m.sizes) != want || !slices.Contains(m.sizes, size+1) {
+			t.Errorf("the member got %d reports on its return, want %d with the newest", len(m.sizes), want)
+		}
+	})
+}
+
+func TestBacklogLosesNoReportThatIsOwedAndDelaysNoOtherRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const reports, size = 100, 100 << 10 // over maxQueuedBytes
+		m := &pausedMember{resume: make(chan struct{})}
+		b := broadcasterTo(t, m.call)
+		for tally := range reports {
+			go b.Deliver(t.Context(), uint64(tally), make([]byte, size), owed)
+		}
+		synctest.Wait()
+		ht.WantError(t, b.Ask(t.Context(), reports, new(wire.Request), func(int, *wire.Answer) (bool, error) { return true, nil }), "")
+		close(m.resume)
+		synctest.Wait()
+		if len(m.sizes) != reports+1 {
+			t.Errorf("the member got %d requests, want %d", len(m.sizes), reports+1)
+		}
+	})
+}
+
+const ms = time.Millisecond

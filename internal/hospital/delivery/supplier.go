@@ -1,0 +1,117 @@
+package delivery
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/hospital/site"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/compress"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
+)
+
+const (
+	// hedgeDelay is how long one member has to send a model before the next is asked as well.
+	hedgeDelay   = time.Second
+	fetchTimeout = 2 * time.Minute
+	// passOverFor is how long a member that did not send a model in time is not asked first.
+	passOverFor = 30 * time.Second
+)
+
+// A Supplier fetches models, and chooses the member to ask first. It is safe for concurrent use.
+type Supplier struct {
+	site   *site.Site
+	routes []*route // in the order of its members
+
+	mu         sync.Mutex
+	passedOver map[*site.Member]time.Time
+}
+
+// NewSupplier returns a supplier that goes by the round trips which b measures while it runs.
+func NewSupplier(s *site.Site, b *Broadcaster) *Supplier { return &Supplier{site: s, routes: b.routes} }
+
+// choice returns any of the members that answer pings soonest. Were it always the very quickest,
+// all the hospitals of a region would fetch every model from one member.
+// A liar can be quick and then hold models back, so one that has just done that is passed over.
+func (s *Supplier) choice() *site.Member {
+	members := s.site.Members
+	const hardlyFurther = 20 * time.Millisecond
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	trips, shortest := map[*site.Member]time.Duration{}, time.Hour
+	for i, m := range members {
+		if trip := s.routes[i].roundTrip(); trip > 0 && time.Since(s.passedOver[m]) > passOverFor {
+			trips[m], shortest = trip, min(shortest, trip)
+		}
+	}
+	near := slices.DeleteFunc(slices.Clone(members), func(m *site.Member) bool { return trips[m] == 0 || trips[m] > shortest+hardlyFurther })
+	if len(near) == 0 {
+		return members[0]
+	}
+	return near[rand.N(len(near))]
+}
+
+// supplied records who sent a model, and who had been asked first.
+func (s *Supplier) supplied(asked, sender *site.Member) {
+	if asked == sender {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.passedOver == nil {
+		s.passedOver = map[*site.Member]time.Time{}
+	}
+	s.passedOver[asked] = time.Now()
+}
+
+// FetchModel returns a tally's model, from whichever member gives it first.
+func (s *Supplier) FetchModel(ctx context.Context, t *wire.Tally) ([]byte, error) {
+	submission, err := ledger.SubmissionOf(t)
+	if err != nil {
+		return nil, err
+	}
+	if submission.IsLarge() {
+		return s.pullModel(ctx, t.Number, submission)
+	}
+	first := s.choice()
+	file, err := link.Fetch(ctx, s.site.MembersFrom(slices.Index(s.site.Members, first)), hedgeDelay, fetchTimeout, func(ctx context.Context, m *site.Member) ([]byte, error) {
+		blob, err := m.Hospital.GetModel(ctx, &wire.Number{Tally: t.Number})
+		if blob.GetCompressed() {
+			blob.Data, err = compress.Expand(blob.Data)
+		}
+		if err == nil && !bytes.Equal(wire.Hash(blob.Data), submission.Model) {
+			err = errors.New("it sent other bytes than the ledger names")
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", m.Card().Name, err)
+		}
+		s.supplied(first, m)
+		return blob.Data, nil
+	})
+	if err != nil {
+		return nil, fmt.Errorf("fetching the model: %w", err)
+	}
+	return file, nil
+}
+
+// pullModel is FetchModel for a large one.
+func (s *Supplier) pullModel(ctx context.Context, tally uint64, submission *wire.Submission) ([]byte, error) {
+	var links []*link.Link
+	for _, m := range s.site.Members {
+		links = append(links, m.Link)
+	}
+	file := make(link.Buffer, min(submission.ModelBytes, ledger.MaxModelBytes))
+	pull := link.Pull{Procedure: wireconnect.HospitalServiceGetModelProcedure, Request: &wire.Number{Tally: tally}, Size: len(file), Hash: submission.Model}
+	if err := pull.From(ctx, links, file); err != nil {
+		return nil, fmt.Errorf("fetching the model: %w", err)
+	}
+	return file, nil
+}

@@ -1,0 +1,170 @@
+package duties
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/hospital/site"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+const (
+	// maxStreams caps the f+1 streams that would make sure of an honest one.
+	maxStreams = 4
+	// turnLimit is how long one stream stays with a member, if the streams are too few to make sure of an honest one.
+	turnLimit = 5 * time.Second
+	// A member sends something every five seconds.
+	quietLimit = 7 * time.Second
+	// lagLimit is how long a member may take to reach a height that another has shown.
+	lagLimit = 2 * time.Second
+)
+
+var (
+	errQuiet    = errors.New("it has gone quiet")
+	errLagging  = errors.New("it lags behind the others")
+	errTurnOver = errors.New("it is another's turn")
+	errHungUp   = errors.New("it ended the stream")
+)
+
+// A Follower listens to several members, and keeps the newest duties that any of them has proved.
+type Follower struct {
+	site       *site.Site
+	newMembers func() // is called when the members have changed
+	log        *slog.Logger
+	Duties     wait.Latest[*State]
+	Window     Window
+
+	accepting sync.Mutex // held from reading duties to replacing them
+	keptEpoch uint32     // under accepting
+}
+
+// NewFollower returns a follower that knows of no duty until it runs.
+func NewFollower(s *site.Site, log *slog.Logger, newMembers func()) *Follower {
+	f := &Follower{site: s, log: log, newMembers: newMembers, keptEpoch: s.Trust.Epoch()}
+	f.Duties.Set(new(State))
+	return f
+}
+
+func (f *Follower) Run(ctx context.Context) {
+	// A member that is given up goes to the back, so no two streams share one.
+	unused := make(chan *site.Member, len(f.site.Members))
+	// Those after the first streams' come in a random order, since liars may be neighbours.
+	members := slices.Clone(f.site.Members)
+	spare := members[min(maxStreams, len(members)):]
+	rand.Shuffle(len(spare), func(i, j int) { spare[i], spare[j] = spare[j], spare[i] })
+	for _, m := range members {
+		unused <- m
+	}
+	var streams sync.WaitGroup
+	for stream := range min(f.site.Faulty()+1, maxStreams) {
+		streams.Go(func() {
+			for failures := 0; ; failures++ {
+				m, start := <-unused, time.Now()
+				// Liars can hold every stream open and send no news, which looks like a ledger at rest. So one stream goes round.
+				err := f.listen(ctx, m, stream == 0 && f.site.Faulty() >= maxStreams)
+				f.site.NoticeRefusal(err)
+				unused <- m
+				if errors.Is(err, errTurnOver) {
+					failures = -1
+					continue
+				}
+				if time.Since(start) > 2*quietLimit {
+					failures = 0
+				}
+				if !wait.For(ctx, max(wait.Backoff(failures, 50*time.Millisecond, 2*time.Second), min(link.RetryAfter(err), lagLimit))) {
+					return
+				}
+				// One member's failure is routine. Say something once a stream has tried them all.
+				level := slog.LevelDebug
+				if failures+1 == len(f.site.Members) {
+					level = slog.LevelWarn
+				}
+				f.log.Log(ctx, level, "cannot follow a member; trying the next", "member", m.Card().Name, "reason", err)
+			}
+		})
+	}
+	streams.Wait()
+}
+
+// listen returns the reason for which it gave a member up.
+func (f *Follower) listen(ctx context.Context, m *site.Member, oneTurn bool) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	if oneTurn {
+		defer time.AfterFunc(turnLimit, func() { cancel(errTurnOver) }).Stop()
+	}
+	quiet := time.AfterFunc(quietLimit, func() { cancel(errQuiet) })
+	defer quiet.Stop()
+	defer cancel(nil)
+	stream, err := m.Hospital.Duties(ctx, new(wire.Empty))
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	defer cancel(nil) // before Close, which would wait for the member
+
+	defer f.Window.forget(m)
+
+	var target uint64 // the best height known, at the time below
+	var since time.Time
+	for stream.Receive() {
+		quiet.Reset(quietLimit)
+		f.Window.advise(m, stream.Msg().Window)
+		stateProof := stream.Msg().StateProof
+		height := stateProof.GetCertificate().GetCheckpoint().GetHeight()
+		best, err := f.accept(ctx, stateProof, height)
+		switch {
+		case err != nil:
+			return err
+		case height >= target:
+			target, since = best, time.Now()
+		case time.Since(since) > lagLimit:
+			return errLagging
+		}
+	}
+	if stream.Err() == nil {
+		return errHungUp
+	}
+	return errors.Join(context.Cause(ctx), stream.Err())
+}
+
+// accept takes in a state proof that claims a height, and returns the best height known.
+//
+// One that is not the newest is dropped unread. It has nothing to add: a tally that it
+// carries, and that is still owed, came with the newest too.
+func (f *Follower) accept(ctx context.Context, stateProof *wire.StateProof, height uint64) (uint64, error) {
+	f.accepting.Lock()
+	defer f.accepting.Unlock()
+	known, _ := f.Duties.Get()
+	if height <= known.Height {
+		return known.Height, nil
+	}
+	at, state, err := f.site.Verifier.Fresh(stateProof)
+	if err != nil {
+		return 0, err
+	}
+	next, err := known.next(ledger.NewView(at, state), f.site.Name)
+	if err != nil {
+		return 0, err
+	}
+	if err := f.site.Client.Follow(ctx, at); err != nil {
+		return 0, err
+	}
+	f.Duties.Set(next)
+	if trust := f.site.Verifier.Trust(); trust.Epoch() > f.keptEpoch {
+		f.keptEpoch = trust.Epoch()
+		f.log.Info("the members have changed", "roster", f.keptEpoch)
+		f.newMembers()
+		if err := trust.Write(f.site.KeptTrust); err != nil {
+			f.log.Warn("the next start will have to learn of that again", "error", err)
+		}
+	}
+	return next.Height, nil
+}

@@ -1,0 +1,38 @@
+package enrolment
+
+import (
+	"fmt"
+	"testing"
+
+	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
+	"github.com/tallyboard/tallyboard/internal/hospital/recordset/recordsettest"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// The rule against subtraction: "a hospital refuses to enrol the same records twice". Many exports number their rows afresh.
+// A warning in the log is not enough, since an enrolment cannot be taken back once the challenge is open.
+func TestTheSamePatientsUnderNewIDsAreRefused(t *testing.T) {
+	export := func(name string) *standing {
+		file := "id,x,y\n"
+		for i := range 1000 {
+			file += fmt.Sprintf("%s%d,%d,well\n", name, i, i)
+		}
+		path := ht.WriteFile(t, name+".csv", file)
+		set := lt.Must(recordsettest.Loader(ht.Key).Load(t.Context(), path, ledger.TestPanel(name), ht.Spec(name)))
+		return &standing{set: set, open: true, Listing: settings.Listing{Path: path}}
+	}
+	first, second := export("first"), export("second")
+	first.enrolment = &wire.Enrolment{Commitment: first.set.Commitment}
+	judge([]*standing{first, second})
+	if second.problem == errUnenrolled {
+		t.Error("a set whose 1,000 records are all in another, under other ids, is about to be enrolled")
+	}
+	second.problem, second.Limits.AllowLookAlikeRecords = nil, true
+	judge([]*standing{first, second})
+	if second.problem != errUnenrolled {
+		t.Errorf("the operator could not overrule that: %v", second.problem)
+	}
+}

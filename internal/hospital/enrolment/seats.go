@@ -1,0 +1,63 @@
+package enrolment
+
+import (
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// A Seat is an enrolment that the hospital has the records for. It is immutable.
+type Seat struct {
+	Set    *recordset.Set
+	Form   ledger.Form  // with no tally filled in
+	Policy *wire.Policy // the operator's, on a training panel
+	// Frozen means that the form was read after the challenge opened. One from before might since
+	// have been revised by another process, and a report on it would go on record as a lie.
+	Frozen bool
+	// vetted means that it was found under settings that require approval of teams, or after the hospital's first report in the challenge.
+	vetted bool
+}
+
+// Seats are kept by panel.
+type Seats map[string]*Seat
+
+// Ready returns the seat from which the hospital can report on a panel, or nil.
+func (s Seats) Ready(panel string) *Seat {
+	if found := s[panel]; found != nil && found.Frozen {
+		return found
+	}
+	return nil
+}
+
+// Stall returns the shortest time without a delivery that makes this hospital absent anywhere.
+func (s Seats) Stall() time.Duration {
+	shortest := time.Hour
+	for _, seat := range s {
+		shortest = min(shortest, time.Duration(seat.Form.Spec.StallMs)*time.Millisecond)
+	}
+	return shortest
+}
+
+// SignOfLife returns the shortest silence that calls for one, among the challenges that the hospital can
+// report on. It is 0 if there are none: to say "working" would then only keep everybody waiting.
+func (s Seats) SignOfLife() (shortest time.Duration) {
+	for _, seat := range s {
+		allowed := time.Duration(ledger.SignOfLifeMs(seat.Form.Spec)) * time.Millisecond
+		if seat.Frozen && (shortest == 0 || allowed < shortest) {
+			shortest = allowed
+		}
+	}
+	return shortest
+}
+
+// MayProve reports whether any report can need a proof of inference.
+func (s Seats) MayProve() bool {
+	for _, seat := range s {
+		if seat.Set.Integers != nil {
+			return true
+		}
+	}
+	return false
+}

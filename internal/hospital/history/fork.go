@@ -1,0 +1,41 @@
+package history
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/hospital/site"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// keepSeenEvery is the most that a hospital forgets of the ledger's history if it is killed.
+const keepSeenEvery = 5 * time.Second
+
+// Guard keeps the newest checkpoint on disk, and stops the hospital if the ledger forks, or
+// moves to rules that this program does not know.
+//
+// A forked ledger has forgotten some of the cohorts that were decrypted and some of the privacy budget
+// that was spent. Reporting to it could expose this hospital, so only its operator can decide to go on.
+func (m *Memory) Guard(ctx context.Context, log *slog.Logger, fail func(error)) {
+	for running := true; running; {
+		if m.site.WasRefused() {
+			_, err := m.site.Read(ctx, m.site.AboutSelf()) // which believes a refusal only from f+1 members
+			if wire.ReasonOf(err) == wire.Reason_REASON_FORK {
+				fail(fmt.Errorf("%w; this hospital will not report until its operator has done so", err))
+			}
+			if site.IsTooOld(err) {
+				fail(err)
+			}
+		}
+		running = wait.For(ctx, keepSeenEvery)
+		if !m.checked.Load() {
+			continue // the folder must not come to look as if it knew of what followed a restore
+		}
+		if err := m.keepSeen(); err != nil {
+			log.Warn("after a restart, a fork of the ledger could go unnoticed", "error", err)
+		}
+	}
+}

@@ -1,0 +1,194 @@
+// Package history is what a hospital's data folder remembers of the ledger, and what it does when the ledger has forgotten something.
+//
+// Call [Open] before the members are asked anything, and [Memory.Check] before anything is enrolled or reported on. A node also runs [Memory.Guard].
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/hospital/auditlog"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
+	"github.com/tallyboard/tallyboard/internal/hospital/site"
+	"github.com/tallyboard/tallyboard/internal/host/original"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// A hospital notices a fork by what its data folder has seen. One whose folder is empty, or a copy, may have reported on scores that
+// it knows nothing of. So it asks the members whether they have been restored since the folder last saw the ledger, and if so,
+// retires the challenges on which something may have been forgotten. While the members have not, it just starts again.
+
+// Memory is how far the data folder can be relied on to show a fork. All but checked is set before any goroutine starts.
+type Memory struct {
+	site     *site.Site
+	keptSeen string // the path of the newest checkpoint that it has seen
+
+	height     uint64 // that the folder had seen at this start
+	ownsFolder bool   // this is the node, and not a command beside it
+	checked    atomic.Bool
+}
+
+// Open reads the data folder, before the site has asked the members anything. Only the node owns the folder.
+func Open(s *site.Site, ownsFolder bool) (*Memory, error) {
+	m := &Memory{site: s, keptSeen: filepath.Join(s.Data, "seen"), ownsFolder: ownsFolder}
+	if err := m.retireAfterFork(); err != nil {
+		return nil, err
+	}
+	if err := s.Client.SyncSeen(m.keptSeen); err != nil {
+		return nil, err
+	}
+	m.recall()
+	return m, nil
+}
+
+// recall is for a client that has read the folder, and nothing else yet.
+func (m *Memory) recall() {
+	reliable := original.Is(m.site.Data) && exists(m.keptSeen)
+	if reliable && m.reportedSinceKept() { // a copy's times of change say nothing, and its last report may be of a history that it has left
+		var seen link.Seen
+		seen, reliable = auditlog.SeenAtLastReport(m.site.Data)
+		m.site.Client.Remember(seen)
+	}
+	m.height = m.site.Client.Height()
+	m.checked.Store(reliable)
+}
+
+// reportedSinceKept reports whether a report is newer than the file of what was seen, as it can be if the node was killed.
+func (m *Memory) reportedSinceKept() bool {
+	seen, noSeen := os.Stat(m.keptSeen)
+	reports, noReports := os.Stat(auditlog.Path(m.site.Data))
+	return noSeen == nil && noReports == nil && reports.ModTime().After(seen.ModTime())
+}
+
+// keepSeen brings that file up to date. If nothing new was seen, only its time changes, and a loss of power may undo that.
+func (m *Memory) keepSeen() error {
+	began := time.Now()
+	if err := m.site.Client.SyncSeen(m.keptSeen); err != nil || !m.reportedSinceKept() {
+		return err
+	}
+	return os.Chtimes(m.keptSeen, began, began)
+}
+
+// Check must succeed before anything is enrolled or reported on. The stamp goes last, so after a crash it is done again.
+func (m *Memory) Check(ctx context.Context, record *wire.Hospital, listed []settings.Listing) error {
+	if m.checked.Load() {
+		return nil
+	}
+	restore, err := m.lastRestore(ctx)
+	if err != nil {
+		return fmt.Errorf("asking whether the members have been restored from copies: %w", err)
+	}
+	if err := m.retireAfterRestore(restore, record, listed); err != nil {
+		return err
+	}
+	if m.ownsFolder && !original.Is(m.site.Data) {
+		if err := original.Stamp(m.site.Data); err != nil {
+			return err
+		}
+	}
+	m.checked.Store(true)
+	return nil
+}
+
+const (
+	// restoreGrace is how long the other members are waited for, once the answers show a restore.
+	restoreGrace = 2 * time.Second
+	restoreRetry = 500 * time.Millisecond
+)
+
+// lastRestore returns the last restore, which f liars can neither make up nor widen. It is empty if there has been none.
+// An honest member can have missed a restore, so only a quorum rules one out. A liar answers fast, so the slower members are waited for too.
+func (m *Memory) lastRestore(ctx context.Context) (*wire.Restore, error) {
+	ctx, cancel := context.WithTimeout(ctx, site.AskTimeout)
+	defer cancel()
+	type outcome struct {
+		restore *wire.Restore
+		err     error
+	}
+	outcomes := make(chan outcome, len(m.site.Members))
+	for _, member := range m.site.Members {
+		go func() {
+			restore, err := member.Hospital.GetRestore(ctx, new(wire.Empty))
+			for err != nil && wait.For(ctx, restoreRetry) { // it may be starting
+				restore, err = member.Hospital.GetRestore(ctx, new(wire.Empty))
+			}
+			outcomes <- outcome{restore, err}
+		}()
+	}
+	var (
+		answers []*wire.Restore
+		none    int
+		reason  error
+		faulty  = m.site.Faulty()
+	)
+	shown := func() bool { return len(answers)-none > faulty && m.rulesOutLaterRestore(answers) }
+	for range m.site.Members {
+		o := <-outcomes
+		if o.err != nil {
+			reason = o.err
+			continue
+		}
+		answers = append(answers, o.restore)
+		if o.restore.Height == 0 {
+			none++
+		}
+		if none == identity.Quorum(len(m.site.Members)) {
+			return new(wire.Restore), nil
+		}
+		if shown() {
+			defer time.AfterFunc(restoreGrace, cancel).Stop()
+		}
+	}
+	if !shown() {
+		return nil, fmt.Errorf("%d of %d members answered, of whom %d knew of a restore, and too few agree, so more must answer: %w", len(answers), len(m.site.Members), len(answers)-none, reason)
+	}
+	return link.AssuredRestore(answers, faulty), nil
+}
+
+// rulesOutLaterRestore reports whether 2f+1 answers would retire no more than the restore that f+1 show, or nobody is left to ask.
+// Fewer could be f liars and f members that have missed a second restore.
+func (m *Memory) rulesOutLaterRestore(answers []*wire.Restore) bool {
+	assured, covered := link.AssuredRestore(answers, m.site.Faulty()), 0
+	for _, answer := range answers {
+		if m.hasSeenBeyond(answer) || (!m.hasSeenBeyond(assured) && link.Covers(assured, answer)) {
+			covered++
+		}
+	}
+	return covered > 2*m.site.Faulty() || len(answers) == len(m.site.Members)
+}
+
+func (m *Memory) hasSeenBeyond(restore *wire.Restore) bool {
+	return restore.Height == 0 || restore.Height < m.height
+}
+
+// retireAfterRestore retires each challenge on which a restore may have forgotten something, unless the folder has seen beyond it. Those
+// are the restore's own, and any listed one that the hospital has not joined since, which may have been forgotten, or admitted again.
+// One with exact counts has no budget, but its cohorts are forgotten too.
+func (m *Memory) retireAfterRestore(restore *wire.Restore, record *wire.Hospital, listed []settings.Listing) (err error) {
+	if m.hasSeenBeyond(restore) {
+		return nil
+	}
+	doubted := restore.Challenges
+	for _, l := range listed {
+		if !slices.ContainsFunc(record.Duties, func(duty *wire.Duty) bool { return ledger.ChallengeOf(duty.Panel) == l.Challenge }) {
+			doubted = append(doubted, l.Challenge)
+		}
+	}
+	for _, name := range doubted {
+		err = errors.Join(err, m.note(nil, forkedFolder, name), m.note(nil, retiredFolder, name))
+	}
+	return err
+}
+
+// KeepOriginal renews the folder's stamp until ctx ends. Call it once the hospital has a seat, and so has checked its memory.
+func (m *Memory) KeepOriginal(ctx context.Context) { original.Keep(ctx, m.site.Data) }

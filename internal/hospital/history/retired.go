@@ -1,0 +1,146 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
+	"github.com/tallyboard/tallyboard/internal/host/durable"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// A ledger that has forked has forgotten some of what was spent on the records of its challenges, and perhaps whole challenges.
+// The operator says so with report = false. That must not lapse if the line is forgotten or lost, so the data folder remembers too.
+
+const (
+	servedFolder  = "served"  // has a file for each panel that the node has been ready to report on: its commitment, and then its terms
+	retiredFolder = "retired" // names each challenge that it reports on no more, unless the settings say report = true
+	forkedFolder  = "forked"  // names each that a fork retired, until the settings are seen without report = true, which may be from before
+)
+
+// leftBehind is in the note of a retired challenge if the operator chose a new history after it was served. Other notes are empty.
+const leftBehind = "left behind after a fork\n"
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// note makes a file in the data folder, unless it is there, and returns once it is synced.
+func (m *Memory) note(content []byte, names ...string) error {
+	if exists(filepath.Join(m.site.Data, filepath.Join(names...))) {
+		return nil
+	}
+	return m.write(content, names...)
+}
+
+// write replaces a file in the data folder. A crash leaves the old one or the new one.
+func (m *Memory) write(content []byte, names ...string) error {
+	path := filepath.Join(m.site.Data, filepath.Join(names...))
+	if err := durable.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	return durable.WriteFile(path, content, 0o600)
+}
+
+func (m *Memory) servedChallenges() ([]os.DirEntry, error) {
+	served, err := os.ReadDir(filepath.Join(m.site.Data, servedFolder))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return served, err
+}
+
+// ServedOn returns the commitment and the terms of the records that were served on a panel, or nils.
+func (m *Memory) ServedOn(panel string) (commitment []byte, _ *wire.ChallengeSpec, _ error) {
+	path := m.ServedPath(panel)
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil, nil
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	spec, err := wire.Decode[wire.ChallengeSpec](content[min(wire.HashSize, len(content)):])
+	if err != nil || ledger.CheckSpec(spec) != nil {
+		return nil, nil, fmt.Errorf("%s is damaged; restore it from a backup", path)
+	}
+	return content[:wire.HashSize], spec, nil
+}
+
+// retireAfterFork retires every challenge that was served, if the operator has since chosen a new history by deleting what the
+// hospital had seen. It need not have met the fork itself. After a crash, the next call finishes.
+func (m *Memory) retireAfterFork() error {
+	if exists(m.keptSeen) {
+		return nil
+	}
+	served, err := m.servedChallenges()
+	for _, challenge := range served {
+		err = errors.Join(err, m.note(nil, forkedFolder, challenge.Name()), m.write([]byte(leftBehind), retiredFolder, challenge.Name()))
+	}
+	if err != nil || len(served) == 0 {
+		return err
+	}
+	return durable.WriteFile(m.keptSeen, fmt.Appendln(nil, link.Seen{History: []byte{0}}), 0o600) // nothing yet, so that this is done once
+}
+
+func (m *Memory) WasLeftBehind(challenge string) bool {
+	note, _ := os.ReadFile(filepath.Join(m.site.Data, retiredFolder, challenge)) // without it, the operator is only told once more
+	return string(note) == leftBehind
+}
+
+// IsRetired also notes that the settings have been without report = true, so that the line counts if it is written now.
+func (m *Memory) IsRetired(l settings.Listing, all []settings.Listing) bool {
+	forked := filepath.Join(m.site.Data, forkedFolder, l.Challenge)
+	if !slices.ContainsFunc(all, func(other settings.Listing) bool { return other.Challenge == l.Challenge && other.Revived }) {
+		_ = os.Remove(forked) // if it stays, so does the challenge's retirement
+	}
+	return l.Retired || exists(forked) || (!l.Revived && exists(filepath.Join(m.site.Data, retiredFolder, l.Challenge)))
+}
+
+// Retire keeps a challenge retired at later starts, whatever the settings or the ledger then say.
+func (m *Memory) Retire(challenge string) error { return m.note(nil, retiredFolder, challenge) }
+
+// NoteServed must return before the first report on a panel.
+func (m *Memory) NoteServed(panel string, commitment []byte, spec *wire.ChallengeSpec) error {
+	if exists(m.ServedPath(panel)) {
+		return nil
+	}
+	// What it has seen goes first, or a restart would take the lack of it for the operator's choice.
+	if err := m.site.Client.SyncSeen(m.keptSeen); err != nil {
+		return err
+	}
+	return m.note(slices.Concat(commitment, wire.Encode(spec)), servedFolder, panel)
+}
+
+// ServedPath returns the file that says that a panel was served.
+func (m *Memory) ServedPath(panel string) string {
+	return filepath.Join(m.site.Data, servedFolder, panel)
+}
+
+// Served returns the commitment of every set that was ever served, by panel.
+func (m *Memory) Served() (map[string][]byte, error) {
+	challenges, err := m.servedChallenges()
+	if err != nil {
+		return nil, err
+	}
+	commitments := map[string][]byte{}
+	for _, challenge := range challenges {
+		for _, panel := range []string{ledger.TestPanel(challenge.Name()), ledger.FinalPanel(challenge.Name()), ledger.TrainingPanel(challenge.Name())} {
+			commitment, _, err := m.ServedOn(panel)
+			if err != nil {
+				return nil, err
+			}
+			if commitment != nil {
+				commitments[panel] = commitment
+			}
+		}
+	}
+	return commitments, nil
+}

@@ -1,0 +1,188 @@
+// Package schedule is the order of a hospital's work: which task gets memory and cores next, and the time slots that hide how long a model took.
+// All of it follows from public facts, and none from the records.
+package schedule
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+const (
+	// The model memory holds the models that are being fetched, waiting or running. It fits two of the
+	// largest that a challenge allows, up to a large one, or about thirty small ones.
+	modelMemoryUnits  = 192
+	largestModelUnits = modelMemoryUnits / 2
+	smallModelUnits   = 6
+
+	// outboxBytes bounds the reports that are being made, or that the ledger has yet to count.
+	outboxBytes = 12 << 20
+	// inferenceBytes is about what a proof of inference adds to one.
+	inferenceBytes = 64 << 10
+
+	// A run takes spare cores until it is as short as briefRun, and waits for
+	// as many as it needs to be no longer than longRun. One that all the cores cannot make so short is long.
+	briefRun = 50 * time.Millisecond
+	longRun  = 500 * time.Millisecond
+	// A proof of inference is long if it would take all the cores more than this. That is about how far
+	// each of a team's tasks sets the next one back, so a team's shorter proofs build up no queue for others.
+	longestOrdinaryProof = time.Second
+	// So is one that costs more than this for each record. Its circuit takes hundreds of megabytes
+	// however few the records are, and however many the cores.
+	LargeCircuit = 1300 * time.Microsecond
+	// maxRuns bounds the children, and the predictions in memory. With more cores, each run has more.
+	maxRuns = 8
+)
+
+// A Scheduler says which task goes next. Every semaphore serves the one that is due first.
+//
+// A score waits for its slowest hospital, so it pays for all hospitals to work in much the same
+// order. That is the ledger's order, with a task set back for its team's other tasks and for its weight.
+type Scheduler struct {
+	modelMemory, admission, outbox Semaphore
+	// A run spends part of its time waiting for a child, so proofs have turns of their own and fill those gaps.
+	Cores, provers Semaphore
+	// proofWork is the estimated work, in nanoseconds, of the ordinary proofs of inference that are under way,
+	// with those that wait for cores or a coin.
+	proofWork atomic.Int64
+	// A task in the long or the overrun tier holds the tier in place of model memory, so that however
+	// many of them wait, there is room for ordinary ones. Long proofs and long runs do not wait for each other.
+	longTier, largeTier, overrunTier Semaphore
+	longProofTier                    proofTier
+	Heavy                            HeavyMemory
+}
+
+func New(cores int) *Scheduler {
+	return &Scheduler{
+		modelMemory: Semaphore{Capacity: modelMemoryUnits}, admission: Semaphore{Capacity: largestModelUnits}, outbox: Semaphore{Capacity: outboxBytes},
+		Cores: Semaphore{Capacity: cores}, provers: Semaphore{Capacity: cores},
+		longTier: Semaphore{Capacity: 1}, longProofTier: proofTier{cores: cores}, largeTier: Semaphore{Capacity: 1}, overrunTier: Semaphore{Capacity: 1},
+		Heavy: HeavyMemory{Size: DefaultHeavyMiB << 20},
+	}
+}
+
+// A Turn is a task's place in the order.
+type Turn struct {
+	Due time.Time
+	// The ledger takes a delivery for no progress if it passes over work that is older by the
+	// stall time. No task is set back by more than a third of that.
+	latest time.Time
+}
+
+// These places are behind those of all ordinary tasks.
+var (
+	afterOrdinaryWork = time.Unix(1<<40, 0)
+	LastTurn          = Turn{Due: afterOrdinaryWork.Add(time.Second), latest: afterOrdinaryWork.Add(time.Second)}
+)
+
+// FirstTurn places a tally whose team has so many tasks here already.
+// It takes a whole day's quota of them to set it back all the way, where a round of training and a second score start.
+func FirstTurn(t *wire.Tally, spec *wire.ChallengeSpec, teamTasks int) Turn {
+	saved, allowance := time.UnixMilli(t.Saved.TimeMs), time.Duration(spec.StallMs)*time.Millisecond/3
+	if t.Job != nil || t.Rescores != 0 {
+		teamTasks = ledger.DailyQuota
+	}
+	// One that scores again may have waited out this hospital's absence. Its age must not put it before new submissions.
+	if t.Rescores != 0 {
+		saved = time.Now()
+	}
+	return Turn{Due: saved, latest: saved.Add(allowance)}.setBack(allowance / ledger.DailyQuota * time.Duration(teamTasks))
+}
+
+func (t Turn) setBack(d time.Duration) Turn {
+	t.Due = t.Due.Add(min(d, t.latest.Sub(t.Due)))
+	return t
+}
+
+// queueToFetch asks for room for a tally's model, or for the largest if its size is not given.
+func (s *Scheduler) queueToFetch(t Turn, form *ledger.Form) *Permit {
+	units := largestModelUnits
+	if submission, _ := ledger.SubmissionOf(form.Tally); submission.GetModelBytes() > 0 {
+		units = ModelUnits(int(submission.ModelBytes), form.Spec)
+	}
+	return s.modelMemory.Queue(t.Due, units, units)
+}
+
+// QueueForTier asks for room for a task's model in its tier. Of the tasks that have overrun, those
+// that have done so least often go first, so an endless one keeps no other from its turn.
+func (s *Scheduler) QueueForTier(l Tier, t Turn, form *ledger.Form, overruns int) Room {
+	switch l {
+	case Long:
+		return s.longTier.Queue(t.Due, 1, 1)
+	case Large:
+		return s.largeTier.Queue(t.Due, 1, 1)
+	case Overrun:
+		return s.overrunTier.Queue(t.Due.Add(time.Duration(overruns)), 1, 1)
+	}
+	return s.queueToFetch(t, form)
+}
+
+// QueueLongProof is that for a long proof, with so much work for one core. slack returns how long the hospital can still
+// go without a delivery. setBack is the same for all of a task's attempts, and only the scheduler may use it.
+func (s *Scheduler) QueueLongProof(t Turn, team string, work time.Duration, slack func() time.Duration, setBack *time.Duration) Room {
+	return s.longProofTier.queue(&longProof{team: team, due: t.Due, work: work, slack: slack, setBack: setBack})
+}
+
+// ModelUnits returns the room that a fetched model keeps on the model memory.
+func ModelUnits(size int, spec *wire.ChallengeSpec) int {
+	// An amendment can admit a model that is larger than this copy of the terms allows.
+	return min(max(smallModelUnits, CeilDiv(size*largestModelUnits, int(min(spec.MaxModelBytes, ledger.LargeRunBytes)))), largestModelUnits)
+}
+
+// QueueToAdmit asks for room to parse a model, which takes several times the size of its file.
+func (s *Scheduler) QueueToAdmit(t Turn, units int) *Permit {
+	return s.admission.Queue(t.Due, units, units)
+}
+
+// QueueToReport asks for room in the outbox, for a report with so many ciphertexts.
+func (s *Scheduler) QueueToReport(t Turn, ciphertexts int, inference bool) *Permit {
+	size := 8<<10 + 80*ciphertexts
+	if inference {
+		size += inferenceBytes
+	}
+	return s.outbox.Queue(t.Due, size, size)
+}
+
+// QueueToRun asks for cores for a run that would take one core so long.
+func (s *Scheduler) QueueToRun(t Turn, work time.Duration) *Permit {
+	cores, fewest := s.Cores.Capacity, CeilDiv(s.Cores.Capacity, maxRuns)
+	shortest := work / time.Duration(cores)
+	if shortest > longRun && cores > 1 {
+		cores -= fewest // it would not be interrupted, so it leaves room for light models
+	}
+	toFinishIn := func(d time.Duration) int { return max(fewest, min(cores, CeilDiv(int(work), int(d)))) }
+	return s.Cores.Queue(t.setBack(2*shortest).Due, toFinishIn(longRun), toFinishIn(briefRun))
+}
+
+func (s *Scheduler) IsLongRun(work time.Duration) bool {
+	return work > longRun*time.Duration(s.Cores.Capacity)
+}
+
+func (s *Scheduler) IsLongProof(work time.Duration) bool {
+	return work > longestOrdinaryProof*time.Duration(s.Cores.Capacity)
+}
+
+// BeginProof counts an ordinary proof of inference with so much work as under way, until end is called.
+func (s *Scheduler) BeginProof(work time.Duration) (end func()) {
+	s.proofWork.Add(int64(work))
+	return func() { s.proofWork.Add(-int64(work)) }
+}
+
+// QueueToProveInference asks for cores for one step of an ordinary proof, which has so much work in all.
+//
+// Part of a proof runs on one core while its others stand idle, so light proofs do best with one each in a rush. But a
+// forest takes five times as long as a linear model, and on one core it would be the rush's longest wait. So a proof
+// takes no more than its part of the work that is under way: all the cores when it is alone, and one in a long queue.
+func (s *Scheduler) QueueToProveInference(t Turn, whole, step time.Duration) *Permit {
+	fewest := CeilDiv(s.Cores.Capacity, maxRuns)
+	share := s.Cores.Capacity * int(whole) / max(int(s.proofWork.Load()), int(whole), 1)
+	toFinishIn := func(d time.Duration) int { return max(fewest, min(share, CeilDiv(int(step), int(d)))) }
+	return s.Cores.Queue(t.Due, toFinishIn(longRun), toFinishIn(briefRun))
+}
+
+// QueueToProve asks for a turn at making a proof.
+func (s *Scheduler) QueueToProve(t Turn) *Permit { return s.provers.Queue(t.Due, 1, 1) }
+
+func CeilDiv(a, b int) int { return (a + b - 1) / b }

@@ -1,0 +1,159 @@
+package schedule
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+const ms = time.Millisecond
+
+// A simulatedRun is a run in simulated time, counted from the start.
+type simulatedRun struct {
+	saved, work time.Duration
+	teamTasks   int
+
+	began, ended time.Duration
+	cores        int
+}
+
+func simulate(t *testing.T, cores int, tasks []*simulatedRun) {
+	synctest.Test(t, func(t *testing.T) {
+		s, start := New(cores), time.Now()
+		var runs sync.WaitGroup
+		for _, k := range tasks {
+			time.Sleep(time.Until(start.Add(k.saved)))
+			tally := &wire.Tally{Saved: &wire.Moment{TimeMs: time.Now().UnixMilli()}}
+			permit := s.QueueToRun(FirstTurn(tally, ht.Spec("first"), k.teamTasks), k.work)
+			runs.Go(func() {
+				defer permit.Release()
+				k.cores, k.began = lt.Must(permit.Wait(t.Context())), time.Since(start)
+				time.Sleep(k.work / time.Duration(k.cores))
+				k.ended = time.Since(start)
+			})
+		}
+		runs.Wait()
+	})
+}
+
+func TestLightModelPassesHeavyOnes(t *testing.T) {
+	light := &simulatedRun{saved: 10 * ms, work: 20 * ms}
+	simulate(t, 1, []*simulatedRun{{work: 500 * ms}, {work: 500 * ms}, {work: 500 * ms}, light})
+	if light.began != 500*ms {
+		t.Errorf("it began at %v, and not when the first run ended", light.began)
+	}
+}
+
+func TestLongRunIsSplitAndLeavesACore(t *testing.T) {
+	long, next, light := &simulatedRun{work: 28 * time.Second}, &simulatedRun{work: 28 * time.Second}, &simulatedRun{saved: time.Second, work: 20 * ms}
+	simulate(t, 8, []*simulatedRun{long, next, light})
+	if long.cores != 7 || next.cores != 7 || light.began != light.saved {
+		t.Errorf("the long runs had %d and %d cores, and the light one waited %v", long.cores, next.cores, light.began-light.saved)
+	}
+}
+
+func TestSpareCoresAreTakenOnlyWhenNobodyWaits(t *testing.T) {
+	tasks := []*simulatedRun{{work: 400 * ms}, {work: 400 * ms}, {work: 400 * ms}, {work: 400 * ms}}
+	simulate(t, 4, tasks)
+	for i, want := range []int{4, 1, 1, 2} {
+		if tasks[i].cores != want {
+			t.Errorf("run %d had %d cores, want %d", i, tasks[i].cores, want)
+		}
+	}
+}
+
+func TestBusyTeamBlocksNobody(t *testing.T) {
+	var tasks []*simulatedRun
+	for earlier := range 20 {
+		tasks = append(tasks, &simulatedRun{work: 300 * ms, teamTasks: earlier})
+	}
+	other := &simulatedRun{saved: 100 * ms, work: 300 * ms}
+	simulate(t, 1, append(tasks, other))
+	if other.began != 300*ms {
+		t.Errorf("the other team began at %v, and not after the busy team's first run", other.began)
+	}
+}
+
+func TestOverloadKeepsTheBudgetAndPassesNothingOver(t *testing.T) {
+	for seed, cores := range []int{1, 2, 3, 8, 30} {
+		random := rand.New(rand.NewPCG(uint64(seed), 0))
+		var tasks []*simulatedRun
+		for i := range 600 {
+			work := []time.Duration{10 * ms, 10 * ms, 300 * ms, 300 * ms, 300 * ms, 30 * time.Second}[random.IntN(6)]
+			tasks = append(tasks, &simulatedRun{saved: time.Duration(i) * 200 * ms, work: work, teamTasks: random.IntN(40)})
+		}
+		simulate(t, cores, tasks)
+		for _, a := range tasks {
+			busy, runs := 0, 0
+			for _, b := range tasks {
+				if b.began <= a.began && a.began < b.ended {
+					busy, runs = busy+b.cores, runs+1
+				}
+				if b.began < a.began && b.saved-a.saved > 20*time.Second {
+					t.Fatalf("%d cores: work saved at %v passed over work saved at %v", cores, b.saved, a.saved)
+				}
+			}
+			if busy > cores || runs > maxRuns {
+				t.Fatalf("%d runs had %d of %d cores at %v", runs, busy, cores, a.began)
+			}
+		}
+	}
+}
+
+func TestASemaphoreLosesNothing(t *testing.T) {
+	g, now := &Semaphore{Capacity: 4}, time.Now()
+	permits := []*Permit{g.Queue(now, 9, 9), g.Queue(now, 3, 3), g.Queue(now, 1, 1)}
+	want := func(held ...int) {
+		t.Helper()
+		if got := []int{permits[0].held, permits[1].held, permits[2].held}; !slices.Equal(got, held) || g.taken != held[0]+held[1]+held[2] {
+			t.Fatalf("the permits hold %v and the semaphore counts %d, want %v", got, g.taken, held)
+		}
+	}
+	want(4, 0, 0)
+	permits[0].Shrink(2)
+	want(2, 0, 0) // the last would fit, and waits its turn
+	permits[1].Release()
+	want(2, 0, 1)
+	permits[0].Release()
+	permits[0].Release()
+	want(0, 0, 1)
+}
+
+func TestProofsShareTheCoresByTheirWork(t *testing.T) {
+	const light, heavy = 250 * ms, 1000 * ms
+	s := New(8)
+	coresFor := func(work time.Duration) int {
+		permit := s.QueueToProveInference(Turn{}, work, work)
+		defer permit.Release()
+		return lt.Must(permit.Wait(t.Context()))
+	}
+	end := s.BeginProof(heavy)
+	if cores := coresFor(heavy); cores != 8 {
+		t.Errorf("a proof that is alone has %d cores", cores)
+	}
+	for range 4 {
+		s.BeginProof(light)
+	}
+	if forLight, forHeavy := coresFor(light), coresFor(heavy); forLight != 1 || forHeavy != 4 {
+		t.Errorf("four light proofs have %d cores each and a heavy one %d, want 1 and 4", forLight, forHeavy)
+	}
+	end()
+	if cores := coresFor(light); cores != 2 {
+		t.Errorf("four light proofs have %d cores each, want 2", cores)
+	}
+}
+
+func TestScoringGoesBeforeAnOlderRound(t *testing.T) {
+	spec := ht.Spec("first")
+	round := FirstTurn(&wire.Tally{Job: wire.Hash(nil), Saved: new(wire.Moment)}, spec, 0)
+	if score := FirstTurn(&wire.Tally{Saved: &wire.Moment{TimeMs: int64(spec.StallMs / 4)}}, spec, 0); !score.Due.Before(round.Due) {
+		t.Error("the round goes first")
+	}
+}

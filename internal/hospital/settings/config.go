@@ -1,0 +1,212 @@
+// Package settings is a hospital's TOML file: who it is, which records it lists, and the policy and limits for each.
+// It reads no record and asks no member.
+package settings
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"slices"
+
+	"github.com/BurntSushi/toml"
+
+	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
+	"github.com/tallyboard/tallyboard/internal/host/config"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+)
+
+// Config is a hospital's TOML file. In the file, a relative path starts from the file's folder.
+type Config struct {
+	// Name is the one on the card that the members admitted.
+	Name string `toml:"name"`
+	// Key is the identity key's file. It, the records and these settings are all that must be backed up.
+	Key string `toml:"key"`
+	// Trust is the consortium's trust file.
+	Trust string `toml:"trust"`
+	// Data is the folder for what an audit needs. That includes this hospital's own
+	// results in the clear, so guard it like the records.
+	Data string `toml:"data"`
+
+	// Cores is how many cores run models, and how many proofs are made at once beside them.
+	// The default is all of them.
+	Cores int `toml:"cores,omitzero"`
+	// HeavyModelsMiB is the memory for all the heavy models that are under way together. With
+	// the default of 640 the node stays under 1 GiB. With more, fewer of them wait for each other.
+	HeavyModelsMiB uint16 `toml:"heavy_models_mib,omitzero"`
+	// RunModelsWithoutASandbox lets the hospital start on a system that offers no sandbox. The gain was not measured. It is off because a flaw in ONNX
+	// Runtime would then give a team all the rights of this process: of 14 attempts from inside a child, all failed under seccomp and all succeeded
+	// unconfined. Set it only if the system cannot be changed, and the records need no protection. See journal/2027-01-04-sandbox.md.
+	RunModelsWithoutASandbox bool `toml:"run_models_without_a_sandbox,omitempty"`
+
+	Limits
+
+	// Monitor is an address at which to serve health, Prometheus metrics and Go profiles. The gain was not measured. It is off because it has no
+	// authentication. Set it, to a private address, where something watches the node. See journal/2027-01-04-operators.md.
+	Monitor string `toml:"monitor,omitempty"`
+
+	// Routes says how to reach members, where that differs from the trust file.
+	Routes link.Routes `toml:"routes,omitempty"`
+
+	// Challenges are those that the operator joins. A running hospital notices changes to
+	// this list, to the files that it names and to the limits. Any other change takes a restart.
+	Challenges []Challenge `toml:"challenge,omitempty"`
+
+	Path string `toml:"-"` // of the file, if it was read from one
+}
+
+// Challenge is a challenge that the operator joins.
+type Challenge struct {
+	Name string `toml:"name"`
+	// Records is the test set, a .csv, .parquet or .npz file, or a folder of images. Keep it listed and unchanged
+	// for as long as the hospital may join other challenges, which must not overlap it unless they are for the same records.
+	Records string `toml:"records,omitempty"`
+	// FinalRecords is the test set for the challenge's final, if it has one. It shares no record with the others.
+	FinalRecords string `toml:"final_records,omitempty"`
+	Limits
+	// With RequireApproval, a team can join the challenge only once it is among the ApprovedTeams. Both can be changed at any time. Leaving them out
+	// lifts nothing. That takes a file which says require_approval = false. It gives the hospital a say in who uses its records. The gain was not
+	// measured. It is off because one hospital then keeps out every new team that it has not approved. Set it if the hospital must vet each team. See
+	// journal/2027-01-04-amendments.md and journal/bugs/P6-approval-lapses.md.
+	RequireApproval bool     `toml:"require_approval,omitempty"`
+	ApprovedTeams   []string `toml:"approved_teams,omitempty"`
+	// Training is optional, and a hospital can have it without a test set. On the digits, without noise, a linear model that was trained jointly had an
+	// accuracy of 96.3%, and the median hospital's own 69.6% (docs/reference/training.md). It is off because jobs spend these records' privacy budget
+	// for good. Set it if the hospital has records to spare, and has agreed on a budget. See journal/2027-01-04-training.md.
+	Training Training `toml:"training,omitempty"`
+	// Report, if false, lists these records only so that others can be checked against them. The hospital
+	// neither enrols them nor reports on them, and uses none of them in another challenge. Only true undoes that.
+	Report *bool `toml:"report,omitempty"`
+
+	liftsApproval    bool   // the file says require_approval = false
+	ruledOut         Limits // has each allowance that the table says is false
+	retired, revived bool   // Report is false, or true; joined sets them
+}
+
+// ReadConfig reads and checks a hospital's file.
+func ReadConfig(path string) (*Config, error) {
+	// It is read only once, since a second reading could find it empty, in the middle of a save.
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	cfg := &Config{Path: path}
+	if err := config.Decode(path, string(text), cfg); err != nil {
+		return nil, err
+	}
+	if err := cfg.Check(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if err := cfg.readFalses(string(text)); err != nil {
+		return nil, err
+	}
+	config.Resolve(path, &cfg.Key, &cfg.Trust, &cfg.Data)
+	for i := range cfg.Challenges {
+		for _, records := range []*string{&cfg.Challenges[i].Records, &cfg.Challenges[i].FinalRecords, &cfg.Challenges[i].Training.Records} {
+			if *records != "" {
+				config.Resolve(path, records)
+			}
+		}
+	}
+	return cfg, nil
+}
+
+// readFalses tells a setting that is false in a challenge's table from one that is left out.
+func (c *Config) readFalses(text string) error {
+	var stated struct {
+		Challenges []struct {
+			Name                string `toml:"name"`
+			RequireApproval     *bool  `toml:"require_approval"`
+			ExactCounts         *bool  `toml:"allow_exact_counts"`
+			UnprovedModels      *bool  `toml:"allow_unproved_models"`
+			RecognisableRecords *bool  `toml:"allow_recognisable_records"`
+			LookAlikeRecords    *bool  `toml:"allow_look_alike_records"`
+			OtherSubgroups      *bool  `toml:"allow_other_subgroups"`
+		} `toml:"challenge"`
+	}
+	if _, err := toml.Decode(text, &stated); err != nil {
+		return err
+	}
+	isFalse := func(setting *bool) bool { return setting != nil && !*setting }
+	for _, s := range stated.Challenges {
+		if i := slices.IndexFunc(c.Challenges, func(c Challenge) bool { return c.Name == s.Name }); i >= 0 {
+			c.Challenges[i].liftsApproval = isFalse(s.RequireApproval)
+			c.Challenges[i].ruledOut = Limits{
+				AllowExactCounts:         isFalse(s.ExactCounts),
+				AllowUnprovedModels:      isFalse(s.UnprovedModels),
+				AllowRecognisableRecords: isFalse(s.RecognisableRecords),
+				AllowLookAlikeRecords:    isFalse(s.LookAlikeRecords),
+				AllowOtherSubgroups:      isFalse(s.OtherSubgroups),
+			}
+		}
+	}
+	return nil
+}
+
+// Write saves the settings, with their paths as they stand.
+func (c *Config) Write(path string) error {
+	if err := c.Check(); err != nil {
+		return err
+	}
+	return config.Write(path, c)
+}
+
+func (c *Config) HeavyBytes() int {
+	return int(cmp.Or(c.HeavyModelsMiB, schedule.DefaultHeavyMiB)) << 20
+}
+
+func (c *Config) Check() error {
+	if err := identity.CheckName(c.Name); err != nil {
+		return fmt.Errorf("give the name on the hospital's card: %w", err)
+	}
+	if c.Key == "" || c.Trust == "" || c.Data == "" {
+		return errors.New("give key, trust and data: the identity key, the trust file and a data folder")
+	}
+	if c.Cores < 0 {
+		return errors.New("cores must be at least 1; leave it out to use them all")
+	}
+	if err := c.Limits.check(); err != nil {
+		return err
+	}
+	listed := map[string]bool{}
+	for _, challenge := range c.Challenges {
+		if err := identity.CheckName(challenge.Name); err != nil {
+			return fmt.Errorf("a challenge: %w", err)
+		}
+		if challenge.Records+challenge.FinalRecords+challenge.Training.Records == "" || listed[challenge.Name] {
+			return fmt.Errorf("list the challenge %s once, with its records file", challenge.Name)
+		}
+		if err := challenge.Limits.check(); err != nil {
+			return fmt.Errorf("the challenge %s: %w", challenge.Name, err)
+		}
+		listed[challenge.Name] = true
+	}
+	_, err := Listings(c.Challenges)
+	return err
+}
+
+// Joined returns the challenges, each with the limits that hold for it.
+func (c *Config) Joined() []Challenge {
+	joined := slices.Clone(c.Challenges)
+	for i, own := range joined {
+		joined[i].retired, joined[i].revived, joined[i].Report = own.Report != nil && !*own.Report, own.Report != nil && *own.Report, nil
+		joined[i].Limits = Limits{
+			AllowExactCounts:         own.AllowExactCounts || (c.AllowExactCounts && !own.ruledOut.AllowExactCounts),
+			AllowUnprovedModels:      own.AllowUnprovedModels || (c.AllowUnprovedModels && !own.ruledOut.AllowUnprovedModels),
+			AllowRecognisableRecords: own.AllowRecognisableRecords || (c.AllowRecognisableRecords && !own.ruledOut.AllowRecognisableRecords),
+			AllowLookAlikeRecords:    own.AllowLookAlikeRecords || (c.AllowLookAlikeRecords && !own.ruledOut.AllowLookAlikeRecords),
+			AllowOtherSubgroups:      own.AllowOtherSubgroups || (c.AllowOtherSubgroups && !own.ruledOut.AllowOtherSubgroups),
+			MaxEpsilon:               cmp.Or(own.MaxEpsilon, c.MaxEpsilon),
+		}
+	}
+	return joined
+}
+
+func (c *Config) UsableCores() int {
+	if c.Cores == 0 {
+		return runtime.GOMAXPROCS(0)
+	}
+	return c.Cores
+}

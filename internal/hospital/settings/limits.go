@@ -1,0 +1,78 @@
+package settings
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tallyboard/tallyboard/internal/eval/challenge"
+	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// Limits say what scores may show of the hospital's test sets. They can stand at the top of the settings,
+// for every challenge, or in one challenge's table, where each replaces the one at the top.
+type Limits struct {
+	// AllowExactCounts also joins challenges without noise, whose scores are sharper: Off, in [challenge.Noise], has the figures. It is off because a
+	// team can read patients' outcomes, and whole records, from exact counts. On real nodes, one read 2,646 of 2,646 known patients' outcomes in 48 s.
+	// Set it only for records that are public or made up. See journal/2027-01-04-noise.md.
+	AllowExactCounts bool `toml:"allow_exact_counts,omitempty"`
+	// AllowUnprovedModels also joins challenges that do not require a proof of inference, as those on images do not by default. The gain was not
+	// measured. It is off because their models run in ONNX Runtime, and one that finds a flaw there or in the cost model can signal past the noise: see
+	// [UnprovedRisk]. Set it to join such a challenge, if the hospital accepts that risk. See journal/bugs/W6-unproved-scores-win.md.
+	AllowUnprovedModels bool `toml:"allow_unproved_models,omitempty"`
+	// AllowRecognisableRecords also enrols a test set whose features can be told from the public sample's, so an unusual hospital can take part. The
+	// gain was not measured. It is off because a model can then recognise the hospital's records, and read its overall result whatever the noise: among
+	// five hospitals, one score gave an accuracy of 0.600 as 0.596. Set it only if that result may be known. See journal/bugs/P9-recognised-hospital.md.
+	AllowRecognisableRecords bool `toml:"allow_recognisable_records,omitempty"`
+	// AllowLookAlikeRecords also enrols a set that seems to hold patients of another, under other ids, and so overrules a false alarm. The gain was not
+	// measured. It is off because many exports number their rows afresh, and the same patients would be enrolled twice, for good. Set it only if they
+	// really are other patients. See journal/bugs/P5-same-patients-new-ids.md.
+	AllowLookAlikeRecords bool `toml:"allow_look_alike_records,omitempty"`
+	// AllowOtherSubgroups also enrols patients in a challenge with other subgroups than those whose rounded sizes the hospital has stated for them. The
+	// gain was not measured. It is off because the two statements together can, rarely, show an exact size. Set it if the hospital accepts that, as when
+	// an organiser has withdrawn a challenge to correct its subgroups. See journal/bugs/P52-renamed-subgroups.md.
+	AllowOtherSubgroups bool `toml:"allow_other_subgroups,omitempty"`
+	// MaxEpsilon is the greatest privacy budget of a challenge that the hospital joins, at a δ of one in a million. It keeps the hospital out of those
+	// with too little noise. The gain was not measured. Left out, it is any, since the limit is each hospital's own choice. Set it once the hospital has
+	// made that choice. No journal entry covers the default; journal/2027-01-04-noise.md explains the budget.
+	MaxEpsilon float64 `toml:"max_epsilon,omitzero"`
+}
+
+func (l Limits) check() error {
+	if !(l.MaxEpsilon >= 0 && l.MaxEpsilon <= privacy.MaxEpsilon) {
+		return fmt.Errorf("max_epsilon must be above 0 and at most %d", privacy.MaxEpsilon)
+	}
+	return nil
+}
+
+// UnprovedRisk is what an operator must know before allowing unproved models.
+const UnprovedRisk = "such a model runs in ONNX Runtime, and one that finds a flaw there can signal past the noise, by its running time, by an overrun or " +
+	"by changing other records' results, whether this hospital holds a record with certain features, and so how models do here"
+
+// Allow says why the hospital stays out of a challenge's scores, if it does.
+func (l Limits) Allow(spec *wire.ChallengeSpec) error {
+	return errors.Join(l.allowNoise(spec), l.allowModels(spec))
+}
+
+func (l Limits) allowModels(spec *wire.ChallengeSpec) error {
+	if l.AllowUnprovedModels || spec.Inference == wire.Inference_INFERENCE_REQUIRED {
+		return nil
+	}
+	return fmt.Errorf("%s admits models with no proof of inference; %s; stay out, or to accept that, set allow_unproved_models = true", spec.Name, UnprovedRisk)
+}
+
+func (l Limits) allowNoise(spec *wire.ChallengeSpec) error {
+	if spec.Noise == nil {
+		if l.AllowExactCounts {
+			return nil
+		}
+		return fmt.Errorf("%s publishes exact counts, with no noise, so a team could read patients' outcomes and whole records from its scores; "+
+			"stay out, or if these records need no protection, set allow_exact_counts = true", spec.Name)
+	}
+	// The budget is compared, and not the ε that the organiser states, which a larger δ would make look small.
+	if most, err := privacy.Budget(l.MaxEpsilon, challenge.DefaultDelta); err == nil && spec.Noise.Budget > most {
+		return fmt.Errorf("the privacy budget of %s is an epsilon of %.3g at a delta of %g, and max_epsilon is %g; ask its organiser for more noise, or raise max_epsilon",
+			spec.Name, privacy.Epsilon(spec.Noise.Budget, challenge.DefaultDelta), challenge.DefaultDelta, l.MaxEpsilon)
+	}
+	return nil
+}

@@ -1,0 +1,150 @@
+// Package site is who a hospital is, and its ways to the members: the identity key, the trust file, and proved readings of the ledger.
+// After [Open], open the folder's history before reading anything.
+package site
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/client"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/version"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
+)
+
+const (
+	// AskTimeout bounds a question to the ledger, which the client would otherwise ask for ever.
+	AskTimeout = 20 * time.Second
+)
+
+// A Site is who this hospital is, and its ways to the members. It is safe for concurrent use.
+type Site struct {
+	Name      string
+	Data      string // the folder
+	Key       *identity.Key
+	Trust     *identity.Trust
+	KeptTrust string               // the path of a copy with the handovers that the hospital has seen
+	Verifier  *checkpoint.Verifier // the client's
+	Client    *client.Client
+	// Each hospital lists the members from a different one on, which spreads the load.
+	Members []*Member
+
+	refused atomic.Bool
+}
+
+// A Member is one place in the consortium, as the hospital reaches it.
+type Member struct {
+	Card     func() *wire.Card // of whoever holds this place now
+	Hospital wireconnect.HospitalServiceClient
+	Link     *link.Link
+}
+
+// Open reads the key and the trust file. It asks no member anything.
+func Open(cfg *settings.Config) (_ *Site, err error) {
+	if err := cfg.Check(); err != nil {
+		return nil, err
+	}
+	if err := version.CheckFolder(cfg.Data, version.HospitalData); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	s := &Site{Name: cfg.Name, Data: cfg.Data, KeptTrust: filepath.Join(cfg.Data, "trust.json")}
+	s.Key, err = identity.ReadKey(cfg.Key)
+	if err != nil {
+		return nil, err
+	}
+	s.Trust, err = identity.ReadTrust(cfg.Trust)
+	if err != nil {
+		return nil, err
+	}
+	s.Trust, err = s.Trust.Resume(s.KeptTrust)
+	if err != nil {
+		return nil, err
+	}
+	s.Client, err = client.New(s.Trust, s.Key, cfg.Routes)
+	if err != nil {
+		return nil, err
+	}
+	s.Verifier = s.Client.Verifier()
+
+	for place := range s.Trust.Cards() {
+		card := func() *wire.Card { return s.Client.Trust().Cards()[place] }
+		l := s.Client.Link(place)
+		s.Members = append(s.Members, &Member{
+			Card:     card,
+			Link:     l,
+			Hospital: wireconnect.NewHospitalServiceClient(s.Client.Charged(place), l.URL, link.Calling(link.MaxRequest)),
+		})
+	}
+	s.Members = s.MembersFrom(int(binary.BigEndian.Uint16(s.Key.Public())))
+	return s, nil
+}
+
+func (s *Site) Close() { s.Client.Close() }
+
+func (s *Site) Faulty() int { return identity.Faulty(len(s.Members)) }
+
+func (s *Site) Read(ctx context.Context, query *wire.Query) (*ledger.View, error) {
+	ctx, cancel := context.WithTimeout(ctx, AskTimeout)
+	defer cancel()
+	view, err := s.Client.Read(ctx, query)
+	s.NoticeRefusal(err)
+	return view, err
+}
+
+func (s *Site) AboutSelf() *wire.Query {
+	return &wire.Query{About: &wire.Query_Hospital{Hospital: s.Name}}
+}
+
+// ReadSelf returns this hospital's record, in a view that also has its enrolments.
+func (s *Site) ReadSelf(ctx context.Context) (*ledger.View, *wire.Hospital, error) {
+	view, err := s.Read(ctx, s.AboutSelf())
+	if err != nil {
+		return nil, nil, err
+	}
+	record, err := view.Hospital(s.Name)
+	if err != nil {
+		return nil, nil, err
+	}
+	if !bytes.Equal(record.Card.Key, s.Key.Public()) {
+		return nil, nil, fmt.Errorf("the members admitted %s with another key; check the name and the key in the settings", s.Name)
+	}
+	if record.Revoked {
+		return nil, nil, ledger.Revoked(&wire.Party{Name: s.Name})
+	}
+	return view, record, nil
+}
+
+// MembersFrom returns all the members, beginning at one place and going round.
+func (s *Site) MembersFrom(first int) []*Member {
+	first %= len(s.Members)
+	return slices.Concat(s.Members[first:], s.Members[:first])
+}
+
+// NoticeRefusal notes an error for [Site.WasRefused], if it says that the ledger has forked or has moved to newer rules.
+func (s *Site) NoticeRefusal(err error) {
+	if IsTooOld(err) || wire.ReasonOf(err) == wire.Reason_REASON_FORK || link.Refusal(err).GetReason() == wire.Reason_REASON_FORK {
+		s.refused.Store(true)
+	}
+}
+
+// IsTooOld reports whether err says that the ledger has rules which this program does not know.
+func IsTooOld(err error) bool {
+	_, tooOld := errors.AsType[*version.TooOld](err)
+	return tooOld
+}
+
+// WasRefused reports whether there has been such an error since the last call.
+func (s *Site) WasRefused() bool { return s.refused.Swap(false) }

@@ -1,0 +1,60 @@
+package worker
+
+import (
+	"cmp"
+	"context"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/host/cputime"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
+)
+
+// proofMarginPercent lengthens a proof's time slots, since a core is slower when its neighbours are busy.
+const proofMarginPercent = 120
+
+// A proverSpeed says how this machine differs from the estimates of a proof's work. Without AVX-512 IFMA it takes
+// over twice as long. It is learnt from proofs on made-up records, since the time of real ones is what slots hide.
+type proverSpeed struct {
+	// perSecond is the best time so far for an estimate of one second, in nanoseconds, or 0. One goroutine writes it.
+	perSecond atomic.Int64
+}
+
+// scale turns an estimate into the time that it is given here.
+func (s *proverSpeed) scale(estimate time.Duration) time.Duration {
+	perSecond := cmp.Or(time.Duration(s.perSecond.Load()), time.Second)
+	return time.Duration(estimate.Seconds() * float64(perSecond) * proofMarginPercent / 100)
+}
+
+// slotFor returns the length of a step's time slot on so many cores. A machine that is quick at proving need not be
+// so at running the integer model, whose time depends most on the records. So that part is never given less than its estimate.
+func (s *proverSpeed) slotFor(step proving.Step, cores int) time.Duration {
+	shortfall := step.Evaluation*proofMarginPercent/100 - s.scale(step.Evaluation)
+	return s.scale(step.On(cores)) + max(shortfall, 0)/time.Duration(cores)
+}
+
+func (s *proverSpeed) measure(ctx context.Context, rehearsal *proving.Rehearsal) error {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	began := cputime.Thread()
+	if err := rehearsal.Run(ctx); err != nil {
+		return err
+	}
+	took := int64(float64(cputime.Thread()-began) / rehearsal.Estimate.Seconds())
+	s.perSecond.Store(min(took, cmp.Or(s.perSecond.Load(), took)))
+	return nil
+}
+
+// Rehearse measures the prover's speed. Call it once the hospital has records on which it may need a proof. A machine is
+// often busy while its programs start, so it measures again after ever longer pauses, for about five minutes.
+func (w *Worker) Rehearse(ctx context.Context) {
+	rehearsal, err := proving.NewRehearsal(ctx)
+	for pause := 10 * time.Millisecond; pause < 2*time.Minute && err == nil && wait.For(ctx, pause); pause += pause / 2 {
+		err = w.proverSpeed.measure(ctx, rehearsal)
+	}
+	if err != nil && ctx.Err() == nil {
+		w.log.Warn("could not time a proof on made-up records, so time slots may fit this machine badly", "reason", err)
+	}
+}

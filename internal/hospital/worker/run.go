@@ -1,0 +1,371 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
+	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
+	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+)
+
+var (
+	// errModelFails ends an attempt that failed as those before it did, for no fault of the machine's that can be seen.
+	errModelFails = errors.New("the model keeps failing")
+	// errGivenUp ends the task. Its claim stays on the ledger, and its failure never becomes a count.
+	errGivenUp = errors.New("the model has overrun or failed at every attempt")
+)
+
+const (
+	// After so many overruns, or after failing for so long, a model is not tried again until the hospital restarts.
+	mostOverruns   = 6
+	longestFailing = 12 * time.Hour
+	shortestRest   = 10 * time.Second
+	// Until a model is blamed, the rests between attempts double from the first of these to the second.
+	firstRetry, longestRetry = 250 * time.Millisecond, 15 * time.Second
+)
+
+// mostOrdinaryBytes bounds the memory of each thread of an ordinary run, by admission's reckoning. It is twice that of the
+// usual batch. Several such runs go at once, so a model that needs more, as for constants that it computes, is long.
+const mostOrdinaryBytes = 64 << 20
+
+// These bound what a run takes on the machines that costs were fitted to.
+// journal/2027-01-04-running-time.md has the measurements.
+const (
+	// costMargin multiplies a model's cost.
+	costMargin = 1.5
+	// perPrediction is for turning a record's outputs into a prediction, and perCount for checking it and counting it in one table.
+	perPrediction = 50 * time.Nanosecond
+	perCount      = 30 * time.Nanosecond
+	// perRun is for mapping the records and touching fresh memory.
+	perRun = 5 * time.Millisecond
+	// perByte is for loading a model.
+	perByte = 300 * time.Nanosecond
+
+	// A run has overrun once it has taken twice its bound and this much more. Each
+	// further attempt may take overrunGrowth times as long as the one before.
+	overrunAllowance = time.Second
+	overrunGrowth    = 8
+)
+
+// A budget is what a model's run on a set of records may take. It follows from public facts and from the
+// speed of the machine, and never from what the records hold.
+type budget struct {
+	sandbox.Plan
+	records  int
+	slowness float64 // of this machine
+}
+
+func (b budget) scaled(d time.Duration) time.Duration { return time.Duration(float64(d) * b.slowness) }
+
+func (b budget) perRecord() time.Duration {
+	return time.Duration(float64(b.Cost)*costMargin) + perPrediction
+}
+
+// work bounds the run on one core.
+func (b budget) work() time.Duration { return b.scaled(b.perRecord() * time.Duration(b.onOneOf(1))) }
+
+// onOneOf returns how many records the busiest of so many cores runs. They take whole batches, and the last is filled up.
+func (b budget) onOneOf(cores int) int {
+	return schedule.CeilDiv(b.records, b.Batch*min(cores, b.MostCores)) * b.Batch
+}
+
+// slot bounds the run on so many cores, and its counting on one.
+func (b budget) slot(cores int) time.Duration {
+	return b.scaled(b.perRecord()*time.Duration(b.onOneOf(cores))) + b.counting()
+}
+
+// counting bounds all of a run but the model's own work.
+func (b budget) counting() time.Duration {
+	return b.scaled(perRun + perCount*time.Duration(b.records*len(b.Model.Outputs.Tables())))
+}
+
+// limits returns the processor time after which loading and predicting have overrun, if they have so often before.
+func (b budget) limits(overruns int) (load, predict time.Duration) {
+	load = b.scaled(overrunAllowance + perByte*time.Duration(len(b.Model.Runnable())))
+	predict = b.scaled(overrunAllowance) + 2*b.work()
+	for ; overruns > 0 && max(load, predict) < 24*time.Hour; overruns-- {
+		load, predict = load*overrunGrowth, predict*overrunGrowth
+	}
+	return load, predict
+}
+
+// moveTo reports whether a tier is later than the task's, and if so moves the task there.
+func (t *task) moveTo(l schedule.Tier) bool {
+	if l <= t.tier {
+		return false
+	}
+	t.tier = l
+	if l == schedule.Overrun {
+		t.turn, t.parts = schedule.LastTurn, nil // a run in parts begins again
+	}
+	return true
+}
+
+// tierFor returns the earliest tier that allows a run with so much work.
+func (t *task) tierFor(work time.Duration) schedule.Tier {
+	switch {
+	// The ledger remembers a claim through a restart.
+	case t.form.Tally.Proof == nil && t.isClaimed():
+		return schedule.Overrun
+	case t.worker.scheduler.IsLongRun(work) || t.coordinator.SuspectsTeam():
+		return schedule.Long
+	}
+	return schedule.Ordinary
+}
+
+// isLarge reports whether a task belongs in the large tier, which is known before its model is fetched.
+// It is [ledger.IsLargeRun], but for a copy of the terms that may be older than an amendment.
+func (t *task) isLarge() bool {
+	submission, _ := ledger.SubmissionOf(t.form.Tally)
+	return ledger.HasLargeRecords(t.form.Spec) || submission.GetModelBytes() > ledger.LargeRunBytes
+}
+
+// count runs a model in the sandbox, within a time slot, and returns the counts of its report.
+func (t *task) count(ctx context.Context, m recordset.Subject) (counts []uint64, err error) {
+	if change := t.worker.hooks.Cost; change != nil {
+		change(m.Sandboxed)
+	}
+	b := budget{Plan: t.worker.pool.Plan(m.Sandboxed), records: t.set.Records.Len(), slowness: t.worker.slowness}
+	if t.set.IsOnDisk() {
+		b.Cost += uint64(t.set.Records.Schema.Width()) // for reading them, as the plan allows for large images
+	}
+	if t.moveTo(t.tierFor(b.work())) || (m.Sandboxed.BatchMemory() > mostOrdinaryBytes && t.moveTo(schedule.Long)) {
+		return nil, schedule.ErrChangedTier
+	}
+	switch {
+	case t.tier == schedule.Ordinary:
+		counts, err = t.countAtOnce(ctx, m, b)
+	case t.tier == schedule.Large && t.restarts >= mostRestarts:
+		counts, err = t.countInParts(ctx, m, b)
+	default:
+		err = t.runYielding(ctx, b, nil, func(run *sandbox.Run, advance schedule.Clock) error {
+			return schedule.RunSlot(ctx, b.slot(t.worker.scheduler.Cores.Capacity), func() (err error) {
+				counts, err = t.predictAndCount(ctx, run, m, b)
+				return err
+			}, advance)
+		})
+	}
+	switch {
+	case err == nil || ctx.Err() != nil || errors.Is(err, schedule.ErrChangedTier) || errors.Is(err, sandbox.ErrStarved):
+		return counts, err
+	case errors.Is(err, sandbox.ErrOverrun):
+		t.worker.log.Warn("a model runs far longer than its cost says; it now comes after all other work", "tally", t.form.Tally.Number, "team", t.form.Tally.Team)
+		return nil, t.claimOverrun()
+	}
+	// Runs that the machine kills look just like a model's own failures, so the claim waits for as long as it safely can.
+	if !t.keepsFailing() {
+		return nil, err
+	}
+	if t.worker.pool.Check(ctx) != nil {
+		t.failures = failures{}
+		return nil, err
+	}
+	t.worker.log.Warn("a model keeps failing here while others run; it now comes after all other work", "tally", t.form.Tally.Number, "team", t.form.Tally.Team, "reason", err)
+	return nil, t.claimFailure(time.Now())
+}
+
+// claim tells the ledger not to hold this tally against the hospital.
+func (t *task) claim(inSandbox bool) {
+	t.goLast()
+	t.coordinator.Claim(inSandbox)
+}
+
+// goLast puts a task behind all other work. A proved model stays in its tier, since there is memory for only one large circuit.
+func (t *task) goLast() {
+	t.turn = schedule.LastTurn
+	if t.form.Tally.Proof == nil {
+		t.moveTo(schedule.Overrun)
+	}
+}
+
+// resumeClaim is goLast for a proved model on which the ledger remembers a claim from before a restart.
+func (t *task) resumeClaim() {
+	if t.form.Tally.Proof != nil && t.isClaimed() {
+		t.goLast()
+	}
+}
+
+func (t *task) isClaimed() bool {
+	return ledger.Overruns(t.coordinator.Duty(), t.form.Tally.Number)
+}
+
+// claimOverrun returns ErrChangedTier, or errGivenUp after the last attempt.
+func (t *task) claimOverrun() error {
+	t.claim(true)
+	t.overruns++
+	if t.overruns >= mostOverruns {
+		return errGivenUp
+	}
+	return schedule.ErrChangedTier
+}
+
+// failures are a task's attempts that have ended in an error which may be the model's.
+type failures struct {
+	count  int
+	last   time.Time
+	lasted time.Duration // for how long they are known to have gone on
+}
+
+// keepsFailing notes that an attempt has failed, and reports whether the model must be taken for the cause. That takes failures
+// for a quarter of the stall time. Between two attempts only the usual rest counts, since the machine may have been well
+// for the rest of a long wait. A hospital that is nearly stalled cannot wait that long, and tries twice more if those fit.
+func (t *task) keepsFailing() bool {
+	f := &t.failures
+	if f.count > 0 {
+		f.lasted += min(time.Since(f.last), firstRetry<<min(f.count-1, 16), longestRetry)
+	}
+	f.count, f.last = f.count+1, time.Now()
+	if f.count > 2 {
+		return f.lasted >= time.Duration(t.form.Spec.StallMs)*time.Millisecond/4 || t.nearlyStalled()
+	}
+	idle, allowed := t.stallTimer()
+	return t.nearlyStalled() && idle < allowed && 2*time.Since(t.attemptBegan) > allowed-idle
+}
+
+// failedHere is for an error that needs no sandbox: in admitting a model, in proving it, or in a report that the members refuse.
+func (t *task) failedHere(ctx context.Context, err error) error {
+	if err == nil || ctx.Err() != nil || errors.Is(err, schedule.ErrChangedTier) || !t.keepsFailing() {
+		return err
+	}
+	t.claim(false)
+	return fmt.Errorf("%w: %w", t.blame(time.Now()), err)
+}
+
+// claimFailure is blame with a claim, so that a model which fails in the sandbox cannot make the hospital absent.
+func (t *task) claimFailure(now time.Time) error {
+	t.claim(true)
+	return t.blame(now)
+}
+
+// blame returns errModelFails, or errGivenUp after the last attempt.
+func (t *task) blame(now time.Time) error {
+	if t.failingSince.IsZero() {
+		t.failingSince = now
+	}
+	if now.Sub(t.failingSince) >= longestFailing {
+		return errGivenUp
+	}
+	return errModelFails
+}
+
+// restAfter returns how long a model is left alone once it has been failing for so long. The cause may be trouble with
+// the machine, which cannot be told from the model's own. When that passes, the score waits only a tenth as long again.
+func restAfter(failing time.Duration) time.Duration { return max(shortestRest, failing/10) }
+
+func (t *task) countAtOnce(ctx context.Context, m recordset.Subject, b budget) (counts []uint64, err error) {
+	permit := t.worker.scheduler.QueueToRun(t.turn, b.work())
+	defer permit.Release()
+	queued := steps.Time("queue")
+	cores, err := permit.Wait(ctx)
+	queued()
+	if err != nil {
+		return nil, err
+	}
+	if t.moveTo(t.tierFor(b.work())) { // its team may have overrun, or been revoked, meanwhile
+		return nil, schedule.ErrChangedTier
+	}
+	defer steps.Time("run")()
+	run, err := t.worker.pool.Start(b.Plan, t.set.Features, cores)
+	if err != nil {
+		return nil, err
+	}
+	defer t.end(run)
+	if err := t.load(ctx, run, b); err != nil {
+		return nil, err
+	}
+	err = schedule.InSlot(ctx, b.slot(cores), func() (err error) {
+		counts, err = t.predictAndCount(ctx, run, m, b)
+		return err
+	})
+	return counts, err
+}
+
+// runYielding loads a model, and then calls rest with the clock for its slot. The run continues done, unless that is nil.
+func (t *task) runYielding(ctx context.Context, b budget, done *sandbox.Progress, rest func(*sandbox.Run, schedule.Clock) error) error {
+	run, err := t.worker.pool.Start(b.Plan, t.set.Features, t.worker.scheduler.Cores.Capacity)
+	if err != nil {
+		return err
+	}
+	defer t.end(run)
+	if done != nil {
+		run.Continue(done)
+	}
+	if t.tier >= schedule.Large { // which can be ended for their memory
+		run.Stay()
+	}
+	y := t.worker.scheduler.NewYielder(run, t.tier, t.turn, t.nearlyStalled)
+	defer y.Release()
+	leave := leaveInSlot(ctx, run, b.counting()+b.scaled(exitTime))
+	defer leave()
+	// Loading has nothing to hide. It is in a slot so that it yields too.
+	err = schedule.RunSlot(ctx, schedule.YieldEvery, func() error { return t.load(ctx, run, b) }, y.Advance)
+	if err != nil {
+		return err
+	}
+	return rest(run, y.Advance)
+}
+
+// leaveInSlot returns a function that ends a run which must give way, and returns so long after that was asked of it.
+// Counting cannot be interrupted, and a child at work ends later than an idle one, so the model that waits would otherwise show how far it had come.
+func leaveInSlot(ctx context.Context, run *sandbox.Run, length time.Duration) (leave func()) {
+	asked := make(chan time.Time, 1)
+	stop := context.AfterFunc(ctx, func() { asked <- time.Now() })
+	return func() {
+		if stop() || !errors.Is(context.Cause(ctx), schedule.ErrGaveWay) {
+			return
+		}
+		run.Close()
+		time.Sleep(length - time.Since(<-asked))
+	}
+}
+
+func (t *task) end(run *sandbox.Run) {
+	run.Close()
+	t.childEnded = run.Ended()
+}
+
+func (t *task) load(ctx context.Context, run *sandbox.Run, b budget) error {
+	defer steps.Time("load")()
+	t.coordinator.Reach(Running)
+	limit, _ := b.limits(t.overruns)
+	return run.Load(ctx, limit)
+}
+
+func (t *task) predict(ctx context.Context, run *sandbox.Run, b budget) (*sandbox.Predictions, error) {
+	defer steps.Time("predict")()
+	_, limit := b.limits(t.overruns)
+	if b.Uneven {
+		run.PadTo(b.work())
+	}
+	return run.Predict(ctx, limit)
+}
+
+func (t *task) predictAndCount(ctx context.Context, run *sandbox.Run, m recordset.Subject, b budget) ([]uint64, error) {
+	predictions, err := t.predict(ctx, run, b)
+	if err != nil {
+		return nil, err
+	}
+	return t.set.CountPredictions(m.Layout, predictions)
+}
+
+// nearlyStalled reports whether the ledger has seen no progress from this hospital for a quarter of the
+// time that it allows: the stall time, and the grace for any proof that is owed.
+func (t *task) nearlyStalled() bool {
+	idle, allowed := t.stallTimer()
+	return idle >= allowed/4
+}
+
+// slack returns how much is left of three quarters of that time. Any goroutine may call it.
+func (t *task) slack() time.Duration {
+	idle, allowed := t.stallTimer()
+	return allowed*3/4 - idle
+}
+
+func (t *task) stallTimer() (idle, allowed time.Duration) {
+	duty := t.coordinator.Duty()
+	return time.Duration(duty.GetIdleMs()) * time.Millisecond, time.Duration(t.form.Spec.StallMs+duty.GetGraceMs()) * time.Millisecond
+}

@@ -1,0 +1,63 @@
+package worker
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/coin"
+	"github.com/tallyboard/tallyboard/internal/hospital/auditlog"
+	"github.com/tallyboard/tallyboard/internal/host/monitor"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// A Coordinator is all that one task needs of the rest of the hospital, which keeps the identity key, the audit log and the links
+// to the members. Its methods are safe for concurrent use, and take and return only plain data.
+type Coordinator interface {
+	// Model returns the tally's model, checked against its hash on the ledger.
+	Model(ctx context.Context) ([]byte, error)
+	// Terms reads the challenge's terms again, which may have been amended.
+	Terms(ctx context.Context) (*wire.ChallengeSpec, error)
+	// Duty returns what the ledger last showed of the hospital on the tally's panel, or nil.
+	Duty() *wire.Duty
+
+	// Noise draws the noise for the true counts. It is empty if the tally has none.
+	Noise(counts []uint64) []uint64
+	// TossCoin returns the coin that picks the sample of some committed results, with its proof, or [ErrNoCoin].
+	TossCoin(ctx context.Context, digest []byte) (coin.Value, *wire.Coin, error)
+	// CheckRound says why the hospital stays out of a round of training, if it does.
+	CheckRound() error
+	// RoundSecret returns the secret from which this one round's noise follows.
+	RoundSecret() [32]byte
+	// Deliver signs a report, logs it and sends it. It returns once the ledger no longer asks for it, or the members refuse it.
+	Deliver(ctx context.Context, report *Report) error
+
+	// Reach is told how far the task has come.
+	Reach(Stage)
+	// Claim asks the ledger not to hold the tally against the hospital. The model is blamed only for what it did in the sandbox.
+	Claim(inSandbox bool)
+	// SuspectsTeam reports whether there has been a claim on any of the team's models since the hospital started.
+	SuspectsTeam() bool
+}
+
+// ErrNoCoin means that the members have answered for other results, so every record must be proved.
+var ErrNoCoin = errors.New("there is no coin for these results")
+
+// A Report is a task's result, before it is signed.
+type Report struct {
+	Encrypted []byte           // the ciphertexts and their row proof
+	Inference []byte           // the proof of inference, if one is due
+	Coin      *wire.Coin       // that picked its sample, if it has one
+	Kept      *auditlog.Record // nil for a round of training
+}
+
+// A Stage is how far a task has come.
+type Stage int32
+
+const (
+	Waiting Stage = iota
+	Running
+	Delivering
+	Finished
+)
+
+var steps = monitor.NewSteps("hospital")

@@ -1,0 +1,266 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
+	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
+	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// A task makes the report on one tally, and hands it to its coordinator.
+type task struct {
+	worker      *Worker
+	coordinator Coordinator
+	form        ledger.Form
+	set         *recordset.Set
+
+	// Once the task has started, only its own goroutine uses these.
+	turn         schedule.Turn
+	tier         schedule.Tier
+	overruns     int // how many attempts have overrun
+	attemptBegan time.Time
+	failures     failures
+	failingSince time.Time       // when the model was first blamed for those
+	needs        int             // of the heavy memory, once an attempt has found too little
+	toCompile    int             // the least that its circuit is known to need
+	restarts     int             // how many attempts have given their memory up
+	parts        *parts          // of a large run, once it goes in those
+	childEnded   <-chan struct{} // of its last run, or nil
+	proofWork    time.Duration   // estimated for one core here, once it is known
+
+	setBack time.Duration // in the tier of long proofs, whose lock guards it
+}
+
+func (t *task) run(ctx context.Context, modelMemory schedule.Room) {
+	attempt := t.score
+	if t.form.Job != nil {
+		attempt = t.train
+	}
+	t.persist(ctx, modelMemory, attempt)
+}
+
+// persist starts over after any trouble with the machine, so that such trouble never becomes a count.
+func (t *task) persist(ctx context.Context, modelMemory schedule.Room, attempt func(context.Context, schedule.Room) error) {
+	for failures := 0; ; {
+		t.attemptBegan = time.Now()
+		err := attempt(ctx, modelMemory)
+		if err == nil || ctx.Err() != nil {
+			t.coordinator.Reach(Finished)
+			return
+		}
+		if errors.Is(err, errGivenUp) {
+			t.worker.log.Error("giving up on a model; a restart tries it again", "tally", t.form.Tally.Number, "reason", err)
+			t.coordinator.Reach(Finished)
+			return
+		}
+		t.coordinator.Reach(Waiting)
+		if errors.Is(err, schedule.ErrChangedTier) || errors.Is(err, sandbox.ErrStarved) {
+			modelMemory = t.queue()
+			continue
+		}
+		t.worker.log.Warn("could not report; will try again", "tally", t.form.Tally.Number, "reason", err)
+		rest := wait.Backoff(failures, firstRetry, longestRetry)
+		if errors.Is(err, errModelFails) {
+			rest = restAfter(time.Since(t.failingSince))
+		}
+		if !wait.For(ctx, rest) {
+			return
+		}
+		failures++
+		modelMemory = t.queue()
+	}
+}
+
+// queue asks for room for the task's model in its tier.
+func (t *task) queue() schedule.Room {
+	if t.tier == schedule.Long && t.form.Tally.Proof != nil {
+		return t.worker.scheduler.QueueLongProof(t.turn, t.form.Tally.Team, t.proofWork, t.slack, &t.setBack)
+	}
+	return t.worker.scheduler.QueueForTier(t.tier, t.turn, &t.form, t.overruns)
+}
+
+// score makes one attempt at a report on a submission: it fetches the model, computes the report and hands it over.
+// Every task takes the semaphores in the same order, so no two can deadlock: model memory, heavy memory, admission, outbox, cores, provers.
+func (t *task) score(ctx context.Context, modelMemory schedule.Room) error {
+	defer modelMemory.Release()
+	var (
+		outbox *schedule.Permit
+		report *Report
+	)
+	err := schedule.InRoom(ctx, modelMemory, func(ctx context.Context) error {
+		return t.withHold(ctx, func(ctx context.Context, heavy *schedule.Hold) error {
+			m, err := t.fetch(ctx, modelMemory, heavy)
+			if err != nil {
+				return err
+			}
+			if err := t.need(heavy, t.toCompute(m)); err != nil {
+				return err
+			}
+			heavy.Shrink(t.toCompute(m))
+			_, outbox, err = t.enterOutbox(ctx)
+			if err != nil {
+				return err
+			}
+			report, err = t.compute(ctx, m)
+			return err
+		})
+	})
+	if outbox != nil {
+		defer outbox.Release()
+	}
+	if err != nil {
+		return err
+	}
+	modelMemory.Release()
+	return t.failedHere(ctx, t.coordinator.Deliver(ctx, report))
+}
+
+// enterOutbox waits for room in the outbox, which bounds the memory of reports that the ledger has yet to count.
+// It returns what the report must prove.
+func (t *task) enterOutbox(ctx context.Context) (*tally.Statement, *schedule.Permit, error) {
+	statement, err := t.form.Statement()
+	if err != nil {
+		return nil, nil, err
+	}
+	outbox := t.worker.scheduler.QueueToReport(t.turn, len(statement.Bounds), t.form.Tally.Proof != nil)
+	if _, err := outbox.Wait(ctx); err != nil {
+		outbox.Release()
+		return nil, nil, err
+	}
+	return statement, outbox, nil
+}
+
+func (t *task) fetch(ctx context.Context, modelMemory schedule.Room, heavy *schedule.Hold) (none recordset.Subject, _ error) {
+	defer steps.Time("fetch")()
+	t.resumeClaim()
+	if t.isLarge() && t.moveTo(schedule.Large) {
+		return none, schedule.ErrChangedTier
+	}
+	if _, err := modelMemory.Wait(ctx); err != nil {
+		return none, err
+	}
+	if t.tierFor(0) == schedule.Overrun && t.moveTo(schedule.Overrun) {
+		return none, schedule.ErrChangedTier
+	}
+	t.proofWork = t.worker.proverSpeed.scale(t.expectedProof()) + compiling
+	if t.moveTo(t.tierForProof(t.expectedProof())) {
+		return none, schedule.ErrChangedTier
+	}
+	if t.tier != schedule.Ordinary {
+		submission, _ := ledger.SubmissionOf(t.form.Tally)
+		if err := heavy.Wait(ctx, max(t.needs, leastToAdmit*int(submission.GetModelBytes()))); err != nil {
+			return none, err
+		}
+	}
+	file, err := t.coordinator.Model(ctx)
+	if err != nil {
+		return none, err
+	}
+	units := schedule.ModelUnits(len(file), t.form.Spec)
+	defer modelMemory.Shrink(units)
+	if !t.isLarge() { // for no ordinary model must wait for a large one's admission
+		admission := t.worker.scheduler.QueueToAdmit(t.turn, units)
+		defer admission.Release()
+		if _, err := admission.Wait(ctx); err != nil {
+			return none, err
+		}
+	}
+	if m, err := t.admit(t.form.Spec, file, heavy); err == nil || errors.Is(err, schedule.ErrChangedTier) {
+		return m, err
+	}
+	// The members may have raised the limits on a model since this hospital read the terms.
+	amended, err := t.coordinator.Terms(ctx)
+	if err != nil {
+		return none, err
+	}
+	m, err := t.admit(amended, file, heavy)
+	return m, t.failedHere(ctx, err)
+}
+
+// An admission takes at least leastToAdmit times the size of its file. Compiling a circuit takes up to so much more, by its limits.
+const (
+	leastToAdmit                                  = 3
+	toCompileSmall, toCompileMedium, toCompileAny = 20 << 20, 160 << 20, 640 << 20
+)
+
+// admit compiles only a small circuit in the ordinary tier. A file of 70 kB can multiply out to hundreds of megabytes,
+// whatever its proof costs, so any other moves to the long tier. There it is tried within wider limits, each with its memory.
+func (t *task) admit(spec *wire.ChallengeSpec, file []byte, heavy *schedule.Hold) (m recordset.Subject, err error) {
+	toParse := len(file) + model.AdmissionBytes(file)
+	for _, try := range []struct {
+		modelOf func(*wire.ChallengeSpec, *wire.Tally, []byte) (*proving.Model, error)
+		bytes   int
+	}{{proving.SmallModelOf, toCompileSmall}, {proving.MediumModelOf, toCompileMedium}, {proving.ModelOf, toCompileAny}} {
+		if try.bytes < t.toCompile {
+			continue
+		}
+		if err := t.need(heavy, toParse+try.bytes); err != nil {
+			return m, err
+		}
+		m, err = recordset.AdmitWith(try.modelOf, spec, t.form.Tally, file)
+		if !errors.Is(err, proving.ErrLarge) {
+			break
+		}
+		t.toCompile = try.bytes + 1
+		if t.moveTo(schedule.Long) {
+			return m, schedule.ErrChangedTier
+		}
+	}
+	return m, err
+}
+
+// toCompute estimates the memory of a model's run or proof. Ordinary runs share the cores, so each counts as having one.
+func (t *task) toCompute(m recordset.Subject) int {
+	if m.Proved != nil {
+		return m.Proved.ProverBytes() + t.set.PredictionsBytes()
+	}
+	threads := 1
+	if t.tier != schedule.Ordinary {
+		plan := t.worker.pool.Plan(m.Sandboxed)
+		threads = min(t.worker.scheduler.Cores.Capacity, plan.MostCores, schedule.CeilDiv(t.set.Records.Len(), plan.Batch))
+	}
+	return m.Sandboxed.Resident(threads) + t.set.PredictionsBytes()
+}
+
+func (t *task) compute(ctx context.Context, m recordset.Subject) (*Report, error) {
+	if m.Proved != nil {
+		report, err := t.computeProved(ctx, m.Proved)
+		return report, t.failedHere(ctx, err)
+	}
+	counts, err := t.count(ctx, m)
+	if err != nil {
+		return nil, err
+	}
+	return t.encrypt(ctx, counts)
+}
+
+// encrypt waits for a turn at encrypting the true counts and then their noise, and making their row proof.
+// That takes the same time whatever the counts are, so it needs no time slot.
+func (t *task) encrypt(ctx context.Context, counts []uint64) (*Report, error) {
+	defer steps.Time("prove")()
+	prover := t.worker.scheduler.QueueToProve(t.turn)
+	defer prover.Release()
+	if _, err := prover.Wait(ctx); err != nil {
+		return nil, err
+	}
+	noise := t.coordinator.Noise(counts)
+	t.alterNoise(noise)
+	encrypted, kept, err := t.set.Encrypt(&t.form, slices.Concat(counts, noise))
+	return &Report{Encrypted: encrypted, Kept: &kept}, err
+}
+
+func (t *task) alterNoise(noise []uint64) {
+	if change := t.worker.hooks.Noise; change != nil {
+		change(&t.form, noise)
+	}
+}

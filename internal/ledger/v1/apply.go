@@ -1,0 +1,277 @@
+package v1
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/dkg"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+const (
+	// MaxEntryBytes bounds one signed entry, unless it is a deal: see [MaxDealBytes].
+	MaxEntryBytes = 256 << 10
+	// maxBlockMs is the most that one block adds to any timer. An outage of the ledger then
+	// costs nobody more than one slow block does (the rule on absence).
+	maxBlockMs = 500
+	// stillBlockMs is what a block adds while the ledger's time stands still, which it does while over f clocks are behind it.
+	// Consensus makes no blocks that fast, so a timer still never runs out early.
+	stillBlockMs = 50
+)
+
+// Outcome is what a block led to.
+type Outcome struct {
+	Checkpoint *wire.Checkpoint
+	// Block is what members keep, and what the history covers: the block with only the entries that were accepted.
+	// It gives the same outcome, since a refused entry changes nothing.
+	Block    *wire.Block
+	Roster   *wire.Roster
+	Writes   []merkle.Write // for the store
+	Verdicts []error        // for each entry, nil or a wire.Refusal
+}
+
+// Genesis returns the state before the first block.
+func Genesis(trust *identity.Trust) (_ *Outcome, err error) {
+	defer catch(&err)
+	tree := merkle.New(new(merkle.Memory))
+	v := NewView(&wire.Checkpoint{Consortium: trust.ID, TimeMs: trust.Genesis.FoundedMs, Rules: 1}, tree)
+	roster := trust.Roster()
+	rosters.put(v, only, roster)
+	for _, member := range roster.Members {
+		parties.put(v, bytesID(member.Card.Key), memberParty(member))
+	}
+	if err := v.beginCeremony(roster, 1); err != nil {
+		return nil, err
+	}
+	return v.outcome(tree, nil)
+}
+
+// Apply runs a block on the store, whose state is that of the checkpoint prev.
+func Apply(store merkle.Reader, prev *wire.Checkpoint, block *wire.Block) (_ *Outcome, err error) {
+	defer catch(&err)
+	if block.Height != prev.Height+1 {
+		return nil, fmt.Errorf("block %d cannot follow block %d", block.Height, prev.Height)
+	}
+	tree := merkle.New(store)
+	s := newStep(NewView(&wire.Checkpoint{
+		Consortium: prev.Consortium,
+		Height:     block.Height,
+		TimeMs:     max(block.TimeMs, prev.TimeMs),
+		Rules:      prev.Rules,
+	}, tree))
+
+	// Each block adds some time. A state that changes is what makes consensus go on to the
+	// next block, so the ledger runs for exactly as long as some timer does.
+	s.elapsedMs, s.proposer = uint32(min(s.at.TimeMs-prev.TimeMs, maxBlockMs)), block.Proposer
+	if s.elapsedMs <= 1 {
+		s.elapsedMs = stillBlockMs
+	}
+	// Before the entries, so that a sign of life in this block has the last word.
+	s.timeHospitals()
+	s.settleChoices()
+	s.keepAppointments()
+
+	verdicts := make([]error, len(block.Entries))
+	kept := &wire.Block{Height: block.Height, TimeMs: block.TimeMs, Proposer: block.Proposer}
+	for i, entry := range block.Entries {
+		verdicts[i] = s.apply(entry)
+		if verdicts[i] == nil {
+			kept.Entries = append(kept.Entries, entry)
+		}
+	}
+	s.at.History = NextHistory(prev.History, wire.Encode(kept))
+
+	s.handOver()
+	s.settleOffers()
+	s.timeJobs()
+	s.countStalls()
+	s.searchInTurn()
+	s.sealReady()
+	s.beginRescoring()
+	outcome, err := s.outcome(tree, verdicts)
+	if err == nil {
+		outcome.Block = kept
+	}
+	return outcome, err
+}
+
+// Try returns the verdict that an entry would get in the block after at. It changes nothing.
+func Try(store merkle.Reader, at *wire.Checkpoint, entry []byte) (err error) {
+	defer catch(&err)
+	next := &wire.Checkpoint{Consortium: at.Consortium, Height: at.Height + 1, TimeMs: at.TimeMs, Rules: at.Rules}
+	return newStep(NewView(next, merkle.New(store))).apply(entry)
+}
+
+// EntryExpired is what such an entry is refused with.
+const EntryExpired = "this entry has expired; sign it again"
+
+// Expired reports whether what was signed with this expiry is void at a time. An expiry of 0 is none.
+func Expired(expiresMs, timeMs int64) bool { return expiresMs != 0 && timeMs > expiresMs }
+
+// NextHistory extends a checkpoint's hash chain by one encoded block.
+func NextHistory(history, block []byte) []byte { return wire.Digest("history", history, block) }
+
+func (v *View) outcome(tree *merkle.Tree, verdicts []error) (*Outcome, error) {
+	roster := rosters.must(v, only)
+	root, writes, err := tree.Update(v.changes())
+	if err != nil {
+		return nil, err
+	}
+	v.at.Root, v.at.Roster = root[:], roster.Epoch
+	return &Outcome{Checkpoint: v.at, Roster: roster, Writes: writes, Verdicts: verdicts}, nil
+}
+
+// step is one block being applied. There is no undoing, so each rule makes
+// all its checks before its first change.
+type step struct {
+	*View
+	roster *wire.Roster
+	agenda *wire.Agenda
+	faulty int // f
+	quorum int
+
+	elapsedMs uint32 // what this block adds to timers
+	proposer  uint32
+
+	// What may have become ready for a seal in this block.
+	stirredTallies map[uint64]bool
+	stirredPanels  map[string]bool
+
+	mostlyReported map[uint64]bool // what isMostlyReported has found
+	leftToFew      map[uint64]bool // and what wasLeftToFew has
+	justStalled    []*wire.Duty    // whose stall time ran out as this block began
+
+	parsedCeremonies map[uint32]*dkg.Ceremony // parsing checks every deal again
+}
+
+func newStep(v *View) *step {
+	roster := rosters.must(v, only)
+	return &step{
+		View:           v,
+		roster:         roster,
+		agenda:         agendas.edit(v, only),
+		faulty:         identity.Faulty(len(roster.Members)),
+		quorum:         identity.Quorum(len(roster.Members)),
+		stirredTallies: map[uint64]bool{},
+		stirredPanels:  map[string]bool{},
+		mostlyReported: map[uint64]bool{},
+		leftToFew:      map[uint64]bool{},
+
+		parsedCeremonies: map[uint32]*dkg.Ceremony{},
+	}
+}
+
+func (s *step) now() *wire.Moment { return &wire.Moment{Height: s.at.Height, TimeMs: s.at.TimeMs} }
+
+func (s *step) apply(data []byte) error {
+	if len(data) > MaxDealBytes(len(s.roster.Members)) {
+		return errTooLarge(data)
+	}
+	entry, author, err := identity.Parse[wire.Entry](s.at.Consortium, data)
+	if err != nil {
+		return err
+	}
+	if len(data) > MaxEntryBytes && entry.GetDealing() == nil {
+		return errTooLarge(data)
+	}
+	if err := s.checkFields(entry); err != nil {
+		return err
+	}
+	if Expired(entry.ExpiresMs, s.at.TimeMs) {
+		return wire.Refuse(wire.Reason_REASON_REPLAYED, EntryExpired)
+	}
+	return s.withinAllowance(author, entry, len(data), func() error { return s.take(author, entry) })
+}
+
+func (s *step) take(author []byte, entry *wire.Entry) error {
+	switch step := entry.Step.(type) {
+	case *wire.Entry_Approve:
+		return asMember(s, author, s.approve, step.Approve)
+	case *wire.Entry_Withdraw:
+		return asMember(s, author, s.withdraw, step.Withdraw)
+	case *wire.Entry_Dealing:
+		return s.dealing(author, step.Dealing)
+	case *wire.Entry_HandOver:
+		return asMember(s, author, s.endorseHandover, step.HandOver)
+	case *wire.Entry_Expose:
+		return asMember(s, author, s.expose, step.Expose)
+	case *wire.Entry_TwoCommitments:
+		return asMember(s, author, s.exposeCommitments, step.TwoCommitments)
+	case *wire.Entry_FalseCoinShare:
+		return asHospital(s, author, s.exposeCoinShare, step.FalseCoinShare)
+	case *wire.Entry_Renounce:
+		return s.renounce(author)
+	case *wire.Entry_Vouch:
+		return asMember(s, author, s.vouch, step.Vouch)
+	case *wire.Entry_Enrol:
+		return asHospital(s, author, s.enrol, step.Enrol)
+	case *wire.Entry_Working:
+		return asHospital(s, author, s.working, step.Working)
+	case *wire.Entry_Unreachable:
+		return asMember(s, author, s.unreachable, step.Unreachable)
+	case *wire.Entry_Consent:
+		return asHospital(s, author, s.consent, step.Consent)
+	case *wire.Entry_Train:
+		return s.train(author, step.Train)
+	case *wire.Entry_Stop:
+		return s.stop(author, step.Stop)
+	case *wire.Entry_Choose:
+		return s.choose(author, step.Choose)
+	case *wire.Entry_Tick:
+		return asMember(s, author, s.tick, step.Tick)
+	case *wire.Entry_NoteRestore:
+		return asMember(s, author, s.noteRestore, step.NoteRestore)
+	case *wire.Entry_SamplePart:
+		return s.addSamplePart(author, step.SamplePart)
+	case *wire.Entry_Invite:
+		return s.invite(author, step.Invite)
+	case *wire.Entry_Open:
+		return s.open(author, step.Open)
+	default:
+		return wire.Refuse(wire.Reason_REASON_MALFORMED, "this entry is empty")
+	}
+}
+
+func asMember[T any](s *step, author []byte, rule func(member uint32, arg T) error, arg T) error {
+	member := identity.MemberByKey(s.roster, author)
+	if member == nil {
+		return errNotAMember()
+	}
+	return rule(member.Id, arg)
+}
+
+func errTooLarge(entry []byte) error {
+	return wire.Refuse(wire.Reason_REASON_MALFORMED, "an entry may have %d bytes, and this one has %d", MaxEntryBytes, len(entry))
+}
+
+func errNotAMember() error {
+	return wire.Refuse(wire.Reason_REASON_NOT_ALLOWED, "only a member may send this; use a member's key")
+}
+
+func asHospital[T any](s *step, author []byte, rule func(*wire.Hospital, T) error, arg T) error {
+	party := parties.get(s.View, bytesID(author))
+	if party.GetRole() != wire.Role_ROLE_HOSPITAL {
+		return wire.Refuse(wire.Reason_REASON_NOT_ALLOWED, "this key is not an admitted hospital's; send its card to the members")
+	}
+	if party.Revoked {
+		return Revoked(party)
+	}
+	return rule(hospitals.must(s.View, party.Name), arg)
+}
+
+// add appends item to a small set, and reports whether it was new.
+func add[T comparable](set *[]T, item T) bool {
+	if slices.Contains(*set, item) {
+		return false
+	}
+	*set = append(*set, item)
+	return true
+}
+
+func remove[T comparable](set *[]T, item T) {
+	if i := slices.Index(*set, item); i >= 0 {
+		*set = slices.Delete(*set, i, i+1)
+	}
+}

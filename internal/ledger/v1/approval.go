@@ -1,0 +1,107 @@
+package v1
+
+import (
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// A hospital can require its approval before a team joins a challenge, which the team does with its first submission.
+// Approval is never asked again, and has no part in choosing a cohort. If a hospital could stay out of one team's
+// scores, the difference between two teams' scores would expose it.
+//
+// A hospital that is in no cell cannot keep a team out, since anybody can take such a seat. If a team joins without
+// its approval, it is the hospital that stays out, of every cell and of the final, until it approves that team.
+
+// noteApprover keeps a challenge's list of the hospitals whose policies require their approval.
+func (s *step) noteApprover(challenge string, hospital *wire.Hospital, policy *wire.Policy) {
+	approvers := &challenges.must(s.View, challenge).Approvers
+	if policy.GetRequiresApproval() {
+		add(approvers, hospital.Card.Name)
+	} else {
+		remove(approvers, hospital.Card.Name)
+	}
+	duty := DutyOn(hospital, TestPanel(challenge))
+	if len(duty.Unapproved) == 0 {
+		return
+	}
+	// A list that is longer than any policy is cut short, so only lifting the requirement empties it.
+	cut := len(duty.Unapproved) > maxPolicyNames
+	duty.Unapproved = slices.DeleteFunc(duty.Unapproved, func(team string) bool {
+		return !policy.GetRequiresApproval() || (!cut && slices.Contains(policy.Teams, team))
+	})
+	if len(duty.Unapproved) > 0 {
+		return
+	}
+	s.setObjects(challenge, hospital, false)
+	s.formCell(TestPanel(challenge))
+	if final := FinalPanel(challenge); DutyOn(hospital, final) != nil {
+		s.stirredPanels[final] = true
+		for _, t := range s.unsealed(s.finalOn(final)) {
+			s.ask(t)
+		}
+	}
+}
+
+// join lets a team into a challenge, and notes the hospitals that have not approved it.
+func (s *step) join(team *wire.Team, challenge string) {
+	if slices.Contains(team.Joined, challenge) {
+		return
+	}
+	add(&team.Joined, challenge)
+	for _, name := range challenges.must(s.View, challenge).Approvers {
+		hospital := hospitals.must(s.View, name)
+		if hospital.Revoked || s.approves(name, challenge, team) {
+			continue
+		}
+		if duty := DutyOn(hospital, TestPanel(challenge)); len(duty.Unapproved) <= maxPolicyNames {
+			add(&duty.Unapproved, team.Card.Name)
+		}
+		s.setObjects(challenge, hospital, true)
+	}
+}
+
+func (s *step) setObjects(challenge string, hospital *wire.Hospital, objects bool) {
+	for _, panel := range []string{TestPanel(challenge), FinalPanel(challenge)} {
+		if duty := DutyOn(hospital, panel); duty != nil {
+			panels.must(s.View, panel).Seats[duty.Seat].Objects = objects
+		}
+	}
+}
+
+// willing returns a panel's seats, but for those whose hospitals object to a team that has joined.
+func willing(panel *wire.Panel) []uint32 {
+	return slices.DeleteFunc(allSeats(panel), func(seat uint32) bool { return panel.Seats[seat].Objects })
+}
+
+// objectors returns the hospitals that stay out of a panel until they approve a team.
+func objectors(panel *wire.Panel) (names []string) {
+	for _, seat := range unrevoked(panel, allSeats(panel)) {
+		if panel.Seats[seat].Objects {
+			names = append(names, panel.Seats[seat].Hospital)
+		}
+	}
+	return names
+}
+
+func (v *View) approves(hospital, challenge string, team *wire.Team) bool {
+	return slices.Contains(consents.get(v, pairID(TestPanel(challenge), hospital)).GetPolicy().GetTeams(), team.Card.Name)
+}
+
+// checkApproved refuses a team's first submission to a challenge while some hospital's approval is missing.
+func (v *View) checkApproved(team *wire.Team, challenge *wire.Challenge) error {
+	name := challenge.Spec.Name
+	if slices.Contains(team.Joined, name) {
+		return nil
+	}
+	for _, hospital := range challenge.Approvers {
+		record, asked := hospitals.must(v, hospital), celled(panels.must(v, TestPanel(name)))
+		if record.Revoked || (len(asked) > 0 && !has(asked, DutyOn(record, TestPanel(name)).Seat)) {
+			continue
+		}
+		if !v.approves(hospital, name, team) {
+			return wire.Refuse(wire.Reason_REASON_NOT_ALLOWED, "%s needs the approval of the hospital %s before it joins %s; ask the organiser to put you in touch", team.Card.Name, hospital, name)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,58 @@
+package v1
+
+import "github.com/tallyboard/tallyboard/internal/protocol/wire"
+
+// A board is a list that only grows, under a hash chain whose end is in the state. A client that
+// reaches that end knows that no score was changed or left out, and needs only the new rows next time.
+
+// NextChain extends a board's hash chain by one encoded row. The chain starts empty.
+func NextChain(chain, row []byte) []byte { return wire.Digest("board", chain, row) }
+
+// BoardName returns the name of a challenge's board, or of its final's.
+func BoardName(challenge string, final bool) string {
+	if final {
+		return FinalPanel(challenge)
+	}
+	return challenge
+}
+
+// RowOf returns the row of a published tally.
+func RowOf(t *wire.Tally) (*wire.Row, error) {
+	submission, err := SubmissionOf(t)
+	if err != nil {
+		return nil, err
+	}
+	return &wire.Row{
+		Tally:       t.Number,
+		Id:          t.Id,
+		Entered:     t.Entered,
+		Rescores:    t.Rescores,
+		Team:        t.Team,
+		Title:       submission.Title,
+		Model:       submission.Model,
+		SavedMs:     t.GetSaved().GetTimeMs(),
+		PublishedMs: t.GetResult().GetAt().GetTimeMs(),
+		Cohort:      t.GetSeal().GetCohort(),
+		Counts:      t.GetResult().GetCounts(),
+		Bins:        submission.Bins,
+		Sampling:    SamplingOfScore(t),
+		Seats:       t.GetSeal().GetSeats(),
+		WithoutCoin: t.GetSeal().GetWithoutCoin(),
+
+		NoiseWidth: t.NoiseWidth,
+		Spent:      t.GetSeal().GetSpent(),
+		Coin:       t.GetResult().GetCoin(),
+	}, nil
+}
+
+func (s *step) addRow(t *wire.Tally) {
+	row, err := RowOf(t)
+	if err != nil {
+		panic(readFailure{err})
+	}
+	name := BoardName(panels.must(s.View, t.Panel).Challenge, t.Entered != 0)
+	board := boards.edit(s.View, name)
+	rows.put(s.View, pairID(name, numberID(board.Rows)), row)
+	board.Rows++
+	board.Chain = NextChain(board.Chain, wire.Encode(row))
+}

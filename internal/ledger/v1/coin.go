@@ -1,0 +1,136 @@
+package v1
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/coin"
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// A hospital's sample is drawn by a coin that members toss for it, once it has committed to every record's result.
+// The first commitment from each seat goes on the ledger, and members toss for no other. A member's own disk could not
+// keep that promise, since it may be lost. Otherwise the ledger hears of the exchange only if one side has signed a lie.
+
+// SampleToss returns the toss that draws the sample of one seat's commitment. Its proof needs a quorum's shares.
+func SampleToss(consortium []byte, key *tally.Key, t *wire.Tally, seat uint32, digest []byte) *coin.Toss {
+	toss := coin.New(key, "sample", consortium, t.Id, binary.LittleEndian.AppendUint64(nil, uint64(seat)), digest)
+	return toss.Needing(identity.Quorum(len(key.Members())))
+}
+
+// CheckCommitment refuses a request for a coin that is not this form's, once its signature has been checked.
+func (f *Form) CheckCommitment(c *wire.ResultCommitment, author []byte) error {
+	switch {
+	case c.Tally != f.Tally.Number || !bytes.Equal(c.TallyId, f.Tally.Id) || !bytes.Equal(author, f.Enrolment.Key):
+		return wire.Refuse(wire.Reason_REASON_MALFORMED, "this commitment is for another tally, or from another hospital")
+	case !IsSampled(f.Tally.Sampling) || len(c.Digest) != wire.HashSize:
+		return wire.Refuse(wire.Reason_REASON_MALFORMED, "a coin is for the digest of a hospital's results, on a tally whose proofs are on a sample")
+	}
+	return nil
+}
+
+func findFirst(firsts []*wire.FirstCommitment, seat uint32) (int, bool) {
+	return slices.BinarySearchFunc(firsts, seat, func(first *wire.FirstCommitment, seat uint32) int { return cmp.Compare(first.Seat, seat) })
+}
+
+// noteCommitment keeps a seat's first commitment on a tally that is collecting. The hospital has signed it, so one member's word is enough.
+func (s *step) noteCommitment(signed *wire.Signed) bool {
+	c, err := wire.Decode[wire.ResultCommitment](signed.GetPayload())
+	if err != nil {
+		return false
+	}
+	t, party := tallies.get(s.View, numberID(c.Tally)), parties.get(s.View, bytesID(signed.GetAuthor()))
+	if t == nil || t.Seal != nil || t.Dropped != nil || party.GetRole() != wire.Role_ROLE_HOSPITAL {
+		return false
+	}
+	form, err := s.Form(t, party.Name)
+	if rethrow(err) != nil || form.CheckCommitment(c, signed.Author) != nil {
+		return false
+	}
+	// The signature comes last, since several members bring the same commitment.
+	i, found := findFirst(commitments.get(s.View, numberID(t.Number)).GetFirsts(), form.Enrolment.Seat)
+	if found || identity.CheckSignature(s.at.Consortium, signed, c) != nil {
+		return false
+	}
+	record := commitments.edit(s.View, numberID(t.Number))
+	record.Firsts = slices.Insert(record.Firsts, i, &wire.FirstCommitment{Seat: form.Enrolment.Seat, Digest: c.Digest, Signature: signed.Signature})
+	return true
+}
+
+// exposeCommitments records that a hospital asked for two coins on one tally. The evidence proves itself, so it
+// takes one accuser. As after a false report, nobody waits for the hospital until it delivers a good one.
+func (s *step) exposeCommitments(_ uint32, two *wire.TwoCommitments) error {
+	statements := []*wire.Signed{two.First, two.Second}
+	var both []*wire.ResultCommitment
+	for _, signed := range statements {
+		c, err := identity.Verify[wire.ResultCommitment](s.at.Consortium, signed)
+		if err != nil {
+			return err
+		}
+		both = append(both, c)
+	}
+	t, party := tallies.get(s.View, numberID(both[0].Tally)), parties.get(s.View, bytesID(two.First.Author))
+	if t == nil || t.Result != nil || party.GetRole() != wire.Role_ROLE_HOSPITAL {
+		return wire.Refuse(wire.Reason_REASON_NOT_FOUND, "these commitments are not a hospital's, or not for a tally that is under way")
+	}
+	form, err := s.Form(t, party.Name)
+	if err != nil {
+		return rethrow(err)
+	}
+	for i, c := range both {
+		if err := form.CheckCommitment(c, statements[i].Author); err != nil {
+			return err
+		}
+	}
+	if bytes.Equal(both[0].Digest, both[1].Digest) {
+		return wire.Refuse(wire.Reason_REASON_BAD_PROOF, "these commitments are the same, as an honest hospital's are")
+	}
+	if !add(&progresses.edit(s.View, numberID(t.Number)).CommittedTwice, form.Enrolment.Seat) {
+		return wire.Refuse(wire.Reason_REASON_REPLAYED, "%s is on record for this already", party.Name)
+	}
+	s.recordLie(&wire.Lie{
+		Liar: &wire.Party{Role: wire.Role_ROLE_HOSPITAL, Name: party.Name}, Kind: wire.Misconduct_MISCONDUCT_TWO_COMMITMENTS, Tally: t.Number, Statements: statements,
+	})
+	hospital, duty := s.seated(t.Panel, form.Enrolment.Seat)
+	s.bar(hospital, duty, t)
+	return nil
+}
+
+// maxAnswerBytes bounds the payload of a CoinAnswer that goes on record. An honest one has under 200.
+const maxAnswerBytes = 256
+
+// exposeCoinShare records that a member signed a false share of a coin. Once for each member is enough:
+// a liar could otherwise fill the state with its own lies.
+func (s *step) exposeCoinShare(_ *wire.Hospital, signed *wire.Signed) error {
+	liar := identity.ByKey(identity.PastAndPresent(s.roster), signed.Author)
+	if liar == nil || len(signed.Payload) > maxAnswerBytes {
+		return wire.Refuse(wire.Reason_REASON_MALFORMED, "this is no member's answer to a request for a coin")
+	}
+	exposure := exposures.edit(s.View, numberID(liar.Id))
+	if exposure.CoinShares {
+		return wire.Refuse(wire.Reason_REASON_REPLAYED, "%s is on record for this already", liar.Card.Name)
+	}
+	answer, err := identity.Verify[wire.CoinAnswer](s.at.Consortium, signed)
+	if err != nil {
+		return err
+	}
+	t, err := s.Tally(answer.Tally)
+	if err != nil {
+		return rethrow(err)
+	}
+	key, err := s.KeyAsShared(s.keyEpochOf(t), answer.Sharing)
+	if err != nil {
+		return rethrow(err)
+	}
+	toss := SampleToss(s.at.Consortium, key, t, answer.Seat, answer.Digest)
+	if _, errs := toss.CheckShares([]tally.SentShare{{Member: liar.Id, Bytes: answer.Share}}); errs[0] == nil {
+		return wire.Refuse(wire.Reason_REASON_BAD_PROOF, "this share of %s is good", liar.Card.Name)
+	}
+	exposure.CoinShares = true
+	s.recordLie(&wire.Lie{Liar: memberParty(liar), Kind: wire.Misconduct_MISCONDUCT_FALSE_COIN_SHARE, Tally: t.Number, Statements: []*wire.Signed{signed}})
+	return nil
+}

@@ -1,0 +1,122 @@
+package v1
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/ledger/v1/privacy"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// A hospital's policy is on the ledger, so the rules know whom a job must wait for. So is what it
+// has spent, which therefore outlives its disk. A job takes its whole cost when it starts, so no
+// other job can starve it halfway, and gives back each round whose sum a hospital is not in.
+
+const maxPolicyNames = 512
+
+// CheckPolicy refuses a policy that the ledger would not take.
+func CheckPolicy(policy *wire.Policy) error {
+	if len(policy.GetTeams())+len(policy.GetJobs()) > maxPolicyNames || policy.GetBudget() > privacy.MaxCost {
+		return wire.Refuse(wire.Reason_REASON_MALFORMED, "a policy can name %d teams and jobs, and allow an epsilon of %d", maxPolicyNames, privacy.MaxEpsilon)
+	}
+	for _, team := range policy.GetTeams() {
+		if err := identity.CheckName(team); err != nil {
+			return err
+		}
+	}
+	if slices.ContainsFunc(policy.GetJobs(), func(id []byte) bool { return len(id) != wire.HashSize }) {
+		return wire.Refuse(wire.Reason_REASON_MALFORMED, "a policy names a job by its whole id")
+	}
+	return nil
+}
+
+// An Objection is why a hospital stays out of a job.
+type Objection string
+
+// The objections.
+const (
+	NotListed  Objection = "the policy lists neither this team nor this job"
+	NeedsNoise Objection = "the policy allows no job without noise"
+	OverBudget Objection = "too little of the privacy budget is left"
+)
+
+// Objects returns what a policy has against a job, or "". spent must include the job's own cost.
+func Objects(policy *wire.Policy, job *wire.Job, spent uint64) Objection {
+	named := slices.ContainsFunc(policy.GetJobs(), func(id []byte) bool { return bytes.Equal(id, job.Id) })
+	switch exact := job.Spec.RoundCost == 0; {
+	case !named && !policy.GetAnyTeam() && !slices.Contains(policy.GetTeams(), job.Team):
+		return NotListed
+	case exact && !policy.GetExactSums():
+		return NeedsNoise
+	case !exact && spent > policy.GetBudget():
+		return OverBudget
+	}
+	return ""
+}
+
+// consent replaces a hospital's policy, and takes it out of the jobs that it no longer allows.
+func (s *step) consent(hospital *wire.Hospital, consent *wire.Consent) error {
+	duty, name := DutyOn(hospital, consent.Panel), hospital.Card.Name
+	if duty == nil || consent.Panel == FinalPanel(ChallengeOf(consent.Panel)) {
+		return wire.Refuse(wire.Reason_REASON_NOT_FOUND, "%s has enrolled no test or training records in %.80q", name, consent.Panel)
+	}
+	id := pairID(consent.Panel, name)
+	if next := consents.get(s.View, id).GetRevision() + 1; consent.Revision != next {
+		return wire.Refuse(wire.Reason_REASON_REPLAYED, "the next policy of %s in %s must be revision %d", name, consent.Panel, next)
+	}
+	if err := CheckPolicy(consent.Policy); err != nil {
+		return err
+	}
+	consents.put(s.View, id, consent)
+	if challenge := ChallengeOf(consent.Panel); consent.Panel == TestPanel(challenge) {
+		s.noteApprover(challenge, hospital, consent.Policy)
+		return nil
+	}
+
+	// Newest first, so that a smaller budget goes to the jobs that have come furthest.
+	for _, id := range slices.Backward(slices.Clone(s.agenda.Jobs)) {
+		job := jobs.must(s.View, bytesID(id))
+		if panelOf(job) == duty.Panel && slices.Contains(job.Seats, duty.Seat) && job.Stopped == nil && Objects(consent.Policy, job, duty.Spent) != "" {
+			s.leave(job, hospital, duty)
+		}
+	}
+	return nil
+}
+
+func (s *step) leave(job *wire.Job, hospital *wire.Hospital, duty *wire.Duty) {
+	round := s.latestRound(job)
+	duty.Spent -= unsealedCost(job, round)
+	remove(&job.Seats, duty.Seat)
+	s.excuse(hospital, duty, round.Number)
+	if unsealedRounds(job, round) > 0 && !s.canSeal(job) {
+		s.stopJob(job, wire.Cause_CAUSE_WITHDRAWALS)
+	}
+}
+
+// unsealedRounds counts the rounds on records that are still to be sealed, given a job's latest.
+func unsealedRounds(job *wire.Job, latest *wire.Tally) uint32 {
+	if latest.Round > 0 && latest.Seal == nil {
+		return job.Spec.Rounds - latest.Round + 1
+	}
+	return job.Spec.Rounds - latest.Round
+}
+
+func unsealedCost(job *wire.Job, latest *wire.Tally) uint64 {
+	return uint64(unsealedRounds(job, latest)) * job.Spec.RoundCost
+}
+
+// refundLeftOut gives back the cost of a round that has just been sealed to those who are not in it.
+// Their reports are never decrypted.
+func (s *step) refundLeftOut(t *wire.Tally) {
+	if t.Round == 0 {
+		return
+	}
+	job := jobs.must(s.View, bytesID(t.Job))
+	for _, seat := range job.Seats {
+		if _, in := slices.BinarySearch(t.Seal.Cohort, seat); !in {
+			_, duty := s.seated(t.Panel, seat)
+			duty.Spent -= job.Spec.RoundCost
+		}
+	}
+}

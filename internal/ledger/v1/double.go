@@ -1,0 +1,107 @@
+package v1
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha512"
+	"encoding/hex"
+	"errors"
+	"slices"
+
+	"filippo.io/edwards25519"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// MaxStatementBytes bounds a vote or a checkpoint. An honest one has under 200.
+const MaxStatementBytes = 256
+
+// ChainID returns the name by which consensus knows a consortium, and which every vote holds.
+func ChainID(consortium []byte) string { return "tallyboard-" + hex.EncodeToString(consortium[:16]) }
+
+// expose records that a member signed twice. The evidence proves itself, so it takes one accuser.
+// Once of each kind is enough: a liar could otherwise fill the state with its own lies.
+func (s *step) expose(_ uint32, d *wire.DoubleSigning) error {
+	liar := identity.ByID(identity.PastAndPresent(s.roster), d.Member)
+	if liar == nil {
+		return wire.Refuse(wire.Reason_REASON_NOT_FOUND, "there is no member %d", d.Member)
+	}
+	exposure := exposures.edit(s.View, numberID(d.Member))
+	kind, exposed, check := wire.Misconduct_MISCONDUCT_TWO_CHECKPOINTS, &exposure.Checkpoints, s.checkTwoCheckpoints
+	if d.Votes {
+		kind, exposed, check = wire.Misconduct_MISCONDUCT_TWO_VOTES, &exposure.Votes, s.checkTwoVotes
+	}
+	if *exposed {
+		return wire.Refuse(wire.Reason_REASON_REPLAYED, "%s is on record for this already", liar.Card.Name)
+	}
+	if max(len(d.First.GetText()), len(d.Second.GetText())) > MaxStatementBytes {
+		return wire.Refuse(wire.Reason_REASON_MALFORMED, "a statement may have %d bytes", MaxStatementBytes)
+	}
+	height, err := check(liar, d.First, d.Second)
+	if err != nil {
+		return wire.Refuse(wire.Reason_REASON_BAD_PROOF, "this shows no double signing by %s: %v", liar.Card.Name, err)
+	}
+	*exposed = true
+	s.recordLie(&wire.Lie{Liar: memberParty(liar), Kind: kind, Height: height, DoubleSigning: d})
+	return nil
+}
+
+var (
+	errNotSigned  = errors.New("it did not sign both, for this consortium")
+	errNoConflict = errors.New("an honest member could sign both")
+)
+
+func (s *step) checkTwoCheckpoints(liar *wire.Member, first, second *wire.Statement) (height uint64, _ error) {
+	var heights [2]uint64
+	for i, statement := range []*wire.Statement{first, second} {
+		c, err := wire.Decode[wire.Checkpoint](statement.GetText())
+		if err != nil || !bytes.Equal(c.Consortium, s.at.Consortium) || !checkpoint.SignedBy(liar, c, statement.GetSignature()) {
+			return 0, errNotSigned
+		}
+		heights[i] = c.Height
+	}
+	if heights[0] != heights[1] || bytes.Equal(first.Text, second.Text) {
+		return 0, errNoConflict
+	}
+	return heights[0], nil
+}
+
+func (s *step) checkTwoVotes(liar *wire.Member, first, second *wire.Statement) (height uint64, _ error) {
+	var votes [2]wire.Vote
+	for i, statement := range []*wire.Statement{first, second} {
+		vote := &votes[i]
+		encoded, _ := protowire.ConsumeBytes(statement.GetText())
+		// A vote key also signs proposals, which have another step.
+		if !consensusCounts(liar.Card.VoteKey, statement.GetText(), statement.GetSignature()) || wire.Unmarshal(encoded, vote) != nil ||
+			string(vote.Chain) != ChainID(s.at.Consortium) || vote.Step != 1 && vote.Step != 2 {
+			return 0, errNotSigned
+		}
+	}
+	// Two that differ in their time alone are what a restart can give.
+	a, b := &votes[0], &votes[1]
+	if a.Step != b.Step || a.Height != b.Height || a.Round != b.Round || bytes.Equal(a.Block, b.Block) {
+		return 0, errNoConflict
+	}
+	return uint64(a.Height), nil
+}
+
+// consensusCounts checks an Ed25519 signature as consensus does, by ZIP-215: its equation has the cofactor, and R need not be
+// canonical. That passes all that Go's own check does. By Go's alone, a liar could sign votes that count and prove nothing.
+func consensusCounts(key, text, signature []byte) bool {
+	if len(signature) != ed25519.SignatureSize {
+		return false
+	}
+	a, keyErr := new(edwards25519.Point).SetBytes(key)
+	r, rErr := new(edwards25519.Point).SetBytes(signature[:32])
+	s, sErr := new(edwards25519.Scalar).SetCanonicalBytes(signature[32:])
+	hash := sha512.Sum512(slices.Concat(signature[:32], key, text))
+	k, kErr := new(edwards25519.Scalar).SetUniformBytes(hash[:])
+	if errors.Join(keyErr, rErr, sErr, kErr) != nil {
+		return false
+	}
+	rest := new(edwards25519.Point).VarTimeDoubleScalarBaseMult(k, a.Negate(a), s)
+	return rest.MultByCofactor(rest.Subtract(rest, r)).Equal(edwards25519.NewIdentityPoint()) == 1
+}

@@ -1,0 +1,146 @@
+package v1
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+const maxTeams = 10_000 // in one challenge
+
+// consider checks a motion, and returns what passing it does.
+func (s *step) consider(motion *wire.Motion) (enact func(), err error) {
+	switch to := motion.GetTo().(type) {
+	case *wire.Motion_AdmitHospital:
+		return s.considerHospital(to.AdmitHospital)
+	case *wire.Motion_AdmitChallenge:
+		return s.considerChallenge(to.AdmitChallenge)
+	case *wire.Motion_ChangeRoster:
+		return s.considerChange(to.ChangeRoster)
+	case *wire.Motion_AmendChallenge:
+		return s.considerAmendment(to.AmendChallenge)
+	case *wire.Motion_SwitchRules:
+		return s.considerSwitch(to.SwitchRules)
+	case *wire.Motion_Revoke:
+		return s.considerRevocation(to.Revoke)
+	case *wire.Motion_SetAside:
+		return s.considerSettingAside(to.SetAside)
+	default:
+		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "this motion is empty")
+	}
+}
+
+func (s *step) considerHospital(card *wire.Card) (func(), error) {
+	if err := s.checkNewCard(card); err != nil {
+		return nil, err
+	}
+	if hospitals.get(s.View, card.Name) != nil {
+		return nil, wire.Refuse(wire.Reason_REASON_CONFLICT, "another hospital is named %s; ask this one for a card with another name", card.Name)
+	}
+	return func() {
+		parties.put(s.View, bytesID(card.Key), &wire.Party{Role: wire.Role_ROLE_HOSPITAL, Name: card.Name})
+		hospitals.put(s.View, card.Name, &wire.Hospital{Card: card})
+		add(&directories.edit(s.View, only).Hospitals, card.Name)
+	}, nil
+}
+
+func (s *step) considerChallenge(spec *wire.ChallengeSpec) (func(), error) {
+	if err := CheckSpec(spec); err != nil {
+		return nil, err
+	}
+	if len(spec.EarlierClosesMs) > 0 {
+		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "a new challenge has had no earlier close")
+	}
+	if challenges.get(s.View, spec.Name) != nil {
+		return nil, wire.Refuse(wire.Reason_REASON_CONFLICT, "another challenge is named %s; choose another name", spec.Name)
+	}
+	if err := s.checkReuse(spec); err != nil {
+		return nil, err
+	}
+	dueMs := firstAppointment(spec)
+	if dueMs != 0 && dueMs <= s.at.TimeMs {
+		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "%s has passed; give %s later times, which leave hospitals room to enrol", moment(dueMs), spec.Name)
+	}
+	if s.roster.KeyEpoch == 0 {
+		return nil, wire.Refuse(wire.Reason_REASON_NOT_OPEN, "the members are still generating their key; wait until \"tallyboard consortium show\" lists it")
+	}
+	return func() {
+		challenges.put(s.View, spec.Name, &wire.Challenge{Spec: spec, KeyEpoch: s.roster.KeyEpoch})
+		panels.put(s.View, TestPanel(spec.Name), &wire.Panel{Challenge: spec.Name})
+		panels.put(s.View, TrainingPanel(spec.Name), &wire.Panel{Challenge: spec.Name})
+		if HasFinal(spec) {
+			panels.put(s.View, FinalPanel(spec.Name), &wire.Panel{Challenge: spec.Name})
+		}
+		if spec.SameRecordsAs != "" {
+			s.reuse(spec)
+		}
+		if dueMs != 0 {
+			s.agenda.Timetable = append(s.agenda.Timetable, &wire.Appointment{Challenge: spec.Name, DueMs: dueMs})
+		}
+		add(&directories.edit(s.View, only).Challenges, spec.Name)
+	}, nil
+}
+
+func (s *step) checkNewCard(card *wire.Card) error {
+	if err := identity.CheckCard(card); err != nil {
+		return err
+	}
+	return s.checkNewKey(card)
+}
+
+func (s *step) checkNewKey(card *wire.Card) error {
+	if owner := parties.get(s.View, bytesID(card.Key)); owner != nil {
+		return wire.Refuse(wire.Reason_REASON_CONFLICT, "the key on the card of %s already belongs to %s; each party needs its own", card.Name, owner.Name)
+	}
+	return nil
+}
+
+func (s *step) invite(author []byte, invite *wire.Invite) error {
+	challenge, err := s.organised(author, invite.Challenge)
+	if err != nil {
+		return err
+	}
+	if challenge.Teams >= maxTeams || HasFinal(challenge.Spec) && challenge.Teams >= maxFinalists {
+		return wire.Refuse(wire.Reason_REASON_QUOTA, "%s is full, with %d teams", invite.Challenge, challenge.Teams)
+	}
+	if err := identity.CheckTeamCard(invite.Team); err != nil {
+		return err
+	}
+	card := identity.Bare(invite.Team)
+	team := teams.get(s.View, card.Name)
+	if err := checkRoomForTeam(challenge); err != nil && !slices.Contains(team.GetChallenges(), invite.Challenge) {
+		return err
+	}
+	if team == nil {
+		if err := s.checkNewKey(card); err != nil {
+			return err
+		}
+		team = &wire.Team{Card: card}
+		teams.put(s.View, card.Name, team)
+		parties.put(s.View, bytesID(card.Key), &wire.Party{Role: wire.Role_ROLE_TEAM, Name: card.Name})
+	}
+	if !bytes.Equal(team.Card.Key, card.Key) {
+		return wire.Refuse(wire.Reason_REASON_CONFLICT, "another team is named %s; ask this one for a card with another name", card.Name)
+	}
+	if party := parties.must(s.View, bytesID(card.Key)); party.Revoked {
+		return Revoked(party)
+	}
+	if !add(&team.Challenges, invite.Challenge) {
+		return wire.Refuse(wire.Reason_REASON_REPLAYED, "%s is invited to %s already", card.Name, invite.Challenge)
+	}
+	challenge.Teams++
+	return nil
+}
+
+func (s *step) organised(author []byte, name string) (*wire.Challenge, error) {
+	challenge, err := s.Challenge(name)
+	if err != nil {
+		return nil, rethrow(err)
+	}
+	if !bytes.Equal(challenge.Spec.Organiser, author) {
+		return nil, wire.Refuse(wire.Reason_REASON_NOT_ALLOWED, "only the organiser of %s may do this; use the organiser's key", name)
+	}
+	return challenge, nil
+}

@@ -1,0 +1,239 @@
+package v1
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/ledger/v1/training"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// DailyJobs is how many training jobs a team can start in a UTC day. It runs one at a time.
+const DailyJobs = 5
+
+// jobWaitMs is how long a job waits for vouches, in which it holds its hospitals' budget and room in the members' memory.
+const jobWaitMs = 5 * 60_000
+
+// Until a round is published, a member holds 64 bytes of noise for each parameter and hospital, and a running total that
+// is as large as the noise of sumSeats hospitals. So maxJobsSize, in parameters times hospitals, is 128 MiB.
+const maxJobsSize, sumSeats = 1 << 21, 10
+
+// TrainingPanel returns the name of the panel that holds a challenge's training sets. It has its
+// own cells, so K and the rule against subtraction hold over all the rounds of all its jobs.
+func TrainingPanel(challenge string) string { return pairID(challenge, "training") }
+
+func panelOf(job *wire.Job) string { return TrainingPanel(job.Spec.Challenge) }
+
+// JobID names a job. A team that sends the same one again starts nothing new.
+func JobID(consortium, teamKey []byte, spec *wire.JobSpec) []byte {
+	return wire.Digest("job", consortium, teamKey, wire.Encode(spec))
+}
+
+// CheckJob returns the plan of a job that is fit to run on a challenge.
+func CheckJob(spec *wire.JobSpec, challenge *wire.ChallengeSpec) (*training.Plan, error) {
+	if err := CheckText("a job's title", spec.Title, maxTitleBytes); err != nil {
+		return nil, err
+	}
+	plan, err := training.NewPlan(spec, challenge)
+	if err != nil {
+		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "%v", err)
+	}
+	return plan, nil
+}
+
+// Job returns a training job.
+func (v *View) Job(id []byte) (*wire.Job, error) {
+	job, err := jobs.find(v, bytesID(id), "there is no training job %.32x; check the id", id)
+	if err == nil && (job.Spec == nil || job.Started == nil || len(job.Tallies) == 0 || uint64(job.Finished) > uint64(len(job.Tallies))) {
+		return nil, fmt.Errorf("the record of the job %.32x is incomplete", id)
+	}
+	return job, err
+}
+
+func (s *step) train(author []byte, spec *wire.JobSpec) error {
+	team, err := s.activeTeam(author)
+	if err != nil {
+		return rethrow(err)
+	}
+	challenge, err := s.Challenge(spec.Challenge)
+	if err != nil {
+		return rethrow(err)
+	}
+	job := &wire.Job{Id: JobID(s.at.Consortium, author, spec), Spec: spec, Team: team.Card.Name, Author: author, Started: s.now(), Waits: true}
+	if jobs.get(s.View, bytesID(job.Id)) != nil {
+		return wire.Refuse(wire.Reason_REASON_REPLAYED, "this job has been started already; to run it again, give it another title")
+	}
+	if err := mayEnter(team, challenge); err != nil {
+		return err
+	}
+	plan, err := CheckJob(spec, challenge.Spec)
+	if err != nil {
+		return err
+	}
+	if err := s.checkJobQuota(team); err != nil {
+		return err
+	}
+	if err := s.recruit(job, plan.Cost()); err != nil {
+		return err
+	}
+	if err := s.checkRoomFor(job); err != nil {
+		return err
+	}
+
+	if today := Day(s.at.TimeMs); team.JobsDay != today {
+		team.JobsDay, team.JobsUsed = today, 0
+	}
+	team.JobsUsed, team.LatestJob = team.JobsUsed+1, job.Id
+	for _, seat := range job.Seats {
+		_, duty := s.seated(panelOf(job), seat)
+		duty.Spent += plan.Cost()
+	}
+	jobs.put(s.View, bytesID(job.Id), job)
+	s.agenda.Jobs = append(s.agenda.Jobs, job.Id)
+	s.beginRound(job)
+	return nil
+}
+
+// vouchJob counts a member's word that it keeps room for a job. The rules know no member's disk, and nothing holds a round
+// back once a job runs. So it waits for a quorum, as a submission does, or one member could fill the disks of all.
+func (s *step) vouchJob(member uint32, id []byte) bool {
+	if len(id) != wire.HashSize {
+		return false
+	}
+	job := jobs.get(s.View, bytesID(id))
+	if !job.GetWaits() || job.Ended != nil || !add(&job.Vouchers, member) {
+		return false
+	}
+	if len(job.Vouchers) >= s.quorum {
+		job.Waits, job.Vouchers, job.WaitedMs, job.WaitedProposers = false, nil, 0, nil
+		round := s.latestRound(job)
+		progresses.edit(s.View, numberID(round.Number)).Held = false
+		s.stirredTallies[round.Number] = true
+		s.ask(round)
+	}
+	return true
+}
+
+// timeJobs stops each job that has waited too long for vouches. Its team need never do so, and it may keep all others out.
+func (s *step) timeJobs() {
+	for _, id := range slices.Clone(s.agenda.Jobs) {
+		job := jobs.must(s.View, bytesID(id))
+		if !job.Waits {
+			continue
+		}
+		s.runTimer(&job.WaitedMs, &job.WaitedProposers, jobWaitMs)
+		if len(job.WaitedProposers) > s.faulty {
+			s.stopJob(job, wire.Cause_CAUSE_NO_ROOM)
+		}
+	}
+}
+
+var errJobWaits = errors.New("it waits for a quorum of members to say that their disks have room for it, and stops if that takes five minutes")
+
+func (s *step) checkJobQuota(team *wire.Team) error {
+	if latest := jobs.get(s.View, bytesID(team.LatestJob)); latest != nil && latest.Ended == nil {
+		return wire.Refuse(wire.Reason_REASON_QUOTA, "%s runs one job at a time, and %x has not ended; wait for it, or run \"tallyboard train stop\"", team.Card.Name, latest.Id)
+	}
+	if today := Day(s.at.TimeMs); team.JobsDay == today && team.JobsUsed >= DailyJobs {
+		return wire.Refuse(wire.Reason_REASON_QUOTA, "%s has started its %d training jobs for today; the quota resets at %s",
+			team.Card.Name, DailyJobs, DayEnd(today).Format(quotaTimeFormat))
+	}
+	return nil
+}
+
+// checkRoomFor refuses a job that would make those which are running too large together. One alone can be of any size.
+func (s *step) checkRoomFor(job *wire.Job) error {
+	sizeOf := func(job *wire.Job) int { return s.planOf(job).Parameters * (len(job.Seats) + sumSeats) }
+	size := sizeOf(job)
+	for _, id := range s.agenda.Jobs {
+		size += sizeOf(jobs.must(s.View, bytesID(id)))
+	}
+	if size > maxJobsSize && len(s.agenda.Jobs) > 0 {
+		return wire.Refuse(wire.Reason_REASON_QUOTA, "the %d jobs that are running leave no room in the members' memory for this one; try again when some have ended, or train a smaller model", len(s.agenda.Jobs))
+	}
+	return nil
+}
+
+// recruit seats the hospitals whose policies allow a job, and refuses it if they make no safe cohort.
+func (s *step) recruit(job *wire.Job, cost uint64) error {
+	name := panelOf(job)
+	panel, objections := panels.must(s.View, name), map[Objection]int{}
+	for _, seat := range celled(panel) {
+		hospital, duty := s.seated(name, seat)
+		policy := consents.get(s.View, pairID(name, hospital.Card.Name)).GetPolicy()
+		if objection := Objects(policy, job, duty.Spent+cost); objection != "" {
+			objections[objection]++
+		} else {
+			job.Seats = append(job.Seats, seat)
+		}
+	}
+	if s.canSeal(job) {
+		return nil
+	}
+	k := int(s.specOf(name).MinHospitals)
+	if len(panel.Cells) == 0 {
+		if large, unbalanced := TooLarge(s.specOf(name), panel); unbalanced {
+			return wire.Refuse(wire.Reason_REASON_NOT_OPEN, "%s holds over 75%% of the training records in %s, so a sum would be its own; a job needs more hospitals to enrol", large[0], panel.Challenge)
+		}
+		return wire.Refuse(wire.Reason_REASON_NOT_OPEN, "%d hospitals have enrolled training records in %s, and a job takes %d; ask its organiser", len(panel.Seats)-len(panel.Revoked), panel.Challenge, k)
+	}
+	why := fmt.Sprintf("%d hospitals would join this job, and it takes %d", len(job.Seats), k)
+	if len(job.Seats) >= k {
+		why = fmt.Sprintf("%d hospitals would join this job, but leaving out the others would expose one", len(job.Seats))
+	}
+	for _, objection := range []Objection{NotListed, NeedsNoise, OverBudget} {
+		if n := objections[objection]; n > 0 {
+			why += fmt.Sprintf("; at %d, %s", n, objection)
+		}
+	}
+	return wire.Refuse(wire.Reason_REASON_NOT_ALLOWED, "%s. Lower its epsilon, or ask the hospitals to allow the job %x", why, job.Id)
+}
+
+// canSeal reports whether a job's hospitals would make a safe cohort if they all reported.
+func (s *step) canSeal(job *wire.Job) bool {
+	seats, _ := s.cohortsOn(panelOf(job)).widest(job.Seats)
+	return seats != nil
+}
+
+func (s *step) stop(author []byte, stop *wire.Stop) error {
+	team, err := s.activeTeam(author)
+	if err != nil {
+		return rethrow(err)
+	}
+	job, err := s.Job(stop.Job)
+	switch {
+	case err != nil:
+		return rethrow(err)
+	case job.Team != team.Card.Name:
+		return wire.Refuse(wire.Reason_REASON_NOT_ALLOWED, "only %s can stop this job", job.Team)
+	case job.Ended != nil || job.Stopped != nil:
+		return wire.Refuse(wire.Reason_REASON_REPLAYED, "this job has stopped already")
+	}
+	s.stopJob(job, wire.Cause_CAUSE_TEAM)
+	return nil
+}
+
+// stopJob starts no more rounds. One that is sealed is still decrypted, and counts.
+func (s *step) stopJob(job *wire.Job, cause wire.Cause) {
+	job.Stopped = &cause
+	round := s.latestRound(job)
+	for _, seat := range job.Seats {
+		hospital, duty := s.seated(round.Panel, seat)
+		duty.Spent -= unsealedCost(job, round)
+		s.excuse(hospital, duty, round.Number)
+	}
+	if round.Seal == nil {
+		round.Dropped = s.now()
+		progresses.remove(s.View, numberID(round.Number))
+		remove(&s.agenda.Collecting, round.Number)
+	}
+	if round.Seal == nil || round.Result != nil {
+		s.endJob(job)
+	}
+}
+
+func (s *step) endJob(job *wire.Job) {
+	job.Ended, job.Velocity = s.now(), nil
+	s.agenda.Jobs = slices.DeleteFunc(s.agenda.Jobs, func(id []byte) bool { return string(id) == string(job.Id) })
+}

@@ -1,0 +1,113 @@
+package v1
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// A final has one cohort, for good: the hospitals that reported on every finalist. So its scores can be
+// ranked together, and no difference of them covers fewer hospitals (the rule against subtraction).
+//
+// A finalist that hospitals cannot finish would shrink that cohort, or leave none. It is postponed, and not
+// thrown out, since they may be lying: it is sealed over the same cohort if that ever reports on it.
+
+// sealFinal seals what it can of the final on a panel.
+func (s *step) sealFinal(panel string, awaited map[uint64]bool) {
+	final := s.finalOn(panel)
+	if final.Sealed == nil && slices.ContainsFunc(final.Tallies, func(number uint64) bool { return awaited[number] }) {
+		return
+	}
+	finalists := s.unsealed(final)
+	if final.Sealed == nil {
+		seats, history := s.finalCohort(panel, s.finishers(panel, finalists))
+		if seats != nil && !s.affords(finalists[0], len(seats)) {
+			s.widenFinal(finalists, seats)
+			return
+		}
+		if seats != nil {
+			s.cohortsOn(panel).remember(history)
+			final.Sealed, final.Cohort = s.now(), seats
+		}
+	}
+	for _, t := range finalists {
+		progress := progresses.edit(s.View, numberID(t.Number))
+		missing := func(seat uint32) bool { return Counted(progress, seat) == nil }
+		progress.Held = final.Sealed == nil || slices.ContainsFunc(final.Cohort, missing)
+		if progress.Held {
+			s.releaseUnasked(t)
+			s.ask(t)
+		} else {
+			s.sealOver(t, final.Cohort)
+			remove(&s.agenda.Collecting, t.Number)
+		}
+	}
+}
+
+// finishers returns the seats from which to choose the final's cohort. Nobody is awaited.
+//
+// If the hospitals that finished are too few for a cohort, or are at most half of those at work, it tries
+// without the finalists that have the fewest reports, and gives up on that at half of them.
+func (s *step) finishers(panel string, finalists []*wire.Tally) []uint32 {
+	lacking := make([][]uint32, len(finalists)) // for each, the seats with no report on it
+	lacks := map[uint32]int{}                   // for each seat, how many of the finalists that are left
+	seats := s.finalSeats(panel)
+	for i, t := range finalists {
+		for _, seat := range seats {
+			if Counted(progresses.edit(s.View, numberID(t.Number)), seat) == nil {
+				lacking[i] = append(lacking[i], seat)
+				lacks[seat]++
+			}
+		}
+	}
+	// A hospital that has gone says nothing against a finalist. Nor does one that lacks over half of them, since no postponement wins it back.
+	gone := func(seat uint32) bool {
+		return 2*lacks[seat] > len(finalists) || (lacks[seat] > 0 && !s.stuck(panel, seat))
+	}
+	for i := range lacking {
+		lacking[i] = slices.DeleteFunc(lacking[i], gone)
+	}
+	atWork := slices.DeleteFunc(seats, gone)
+	slices.SortStableFunc(lacking, func(a, b []uint32) int { return cmp.Compare(len(b), len(a)) })
+
+	var fallback []uint32 // the first choice that only the budget stands against, or else those who finished every finalist
+	tooCostly := false
+	for postponed := 0; 2*postponed <= len(finalists); postponed++ {
+		finished := slices.DeleteFunc(slices.Clone(atWork), func(seat uint32) bool { return lacks[seat] > 0 })
+		chosen, _ := s.finalCohort(panel, finished)
+		enough := chosen != nil && 2*len(finished) > len(atWork)
+		// To postpone a finalist is better than to widen the noise of all, unless everyone at work has finished.
+		if enough && (len(finished) == len(atWork) || s.affords(finalists[0], len(chosen))) {
+			return finished
+		}
+		if postponed == 0 || (enough && !tooCostly) {
+			fallback, tooCostly = finished, enough
+		}
+		for _, seat := range lacking[postponed] {
+			lacks[seat]--
+		}
+		// But a few hospitals, which may be lying, must not cost a finalist its rank when wider noise would do.
+		if tooCostly && len(lacking[postponed]) < int(s.specOf(panel).MinHospitals) {
+			break
+		}
+	}
+	return fallback
+}
+
+// stuck reports whether a hospital still gives signs of life, and has run out of time on what it owes.
+func (s *step) stuck(panel string, seat uint32) bool {
+	hospital, duty := s.seated(panel, seat)
+	return len(duty.Owed) > 0 && !duty.Barred && hospital.SilentMs < s.specOf(panel).SilenceMs
+}
+
+// releaseUnasked frees from a tally the hospitals that can no longer be in its cohort, as when the final was sealed without them.
+func (s *step) releaseUnasked(t *wire.Tally) {
+	asked := s.asked(t)
+	for seat := range uint32(len(panels.must(s.View, t.Panel).Seats)) {
+		if !has(asked, seat) {
+			hospital, duty := s.seated(t.Panel, seat)
+			s.excuse(hospital, duty, t.Number)
+		}
+	}
+}

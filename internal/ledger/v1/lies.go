@@ -1,0 +1,62 @@
+package v1
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// OnRecord reports whether a party's lie over this tally is on record.
+func OnRecord(progress *wire.Progress, role wire.Role, accused uint32, faulty int) bool {
+	return slices.ContainsFunc(progress.Accusations, func(a *wire.Accusation) bool {
+		return a.Role == role && a.Accused == accused && len(a.Accusers) > faulty
+	})
+}
+
+// HasAccused reports whether it is no use for a member to bring new evidence against this party
+// over this tally: it has accused it already, or the lie is on record.
+func HasAccused(progress *wire.Progress, member uint32, role wire.Role, accused uint32, faulty int) bool {
+	return slices.ContainsFunc(progress.Accusations, func(a *wire.Accusation) bool {
+		return a.Role == role && a.Accused == accused && (len(a.Accusers) > faulty || slices.Contains(a.Accusers, member))
+	})
+}
+
+// accuse counts one member's accusation. With f+1 on the same evidence, an honest member has
+// checked it and keeps it, and the lie goes on record. A liar may give each member different
+// evidence, so one that has brought its own can still join another's accusation.
+func (s *step) accuse(member uint32, t *wire.Tally, accusation *wire.Accusation, name string, kind wire.Misconduct) (counted, proved bool) {
+	progress := progresses.edit(s.View, numberID(t.Number))
+	if OnRecord(progress, accusation.Role, accusation.Accused, s.faulty) {
+		return false, false
+	}
+	same := slices.IndexFunc(progress.Accusations, func(a *wire.Accusation) bool {
+		return a.Role == accusation.Role && a.Accused == accusation.Accused && bytes.Equal(a.Evidence, accusation.Evidence)
+	})
+	switch {
+	case same >= 0:
+		accusation = progress.Accusations[same]
+	case HasAccused(progress, member, accusation.Role, accusation.Accused, s.faulty):
+		return false, false
+	default:
+		progress.Accusations = append(progress.Accusations, accusation)
+	}
+	if !add(&accusation.Accusers, member) {
+		return false, false
+	}
+	// An accusation can outlast a handover, and the liars of two rosters must not add up.
+	accusation.Accusers = slices.DeleteFunc(accusation.Accusers, func(id uint32) bool { return identity.MemberByID(s.roster, id) == nil })
+	if len(accusation.Accusers) <= s.faulty {
+		return true, false
+	}
+	s.recordLie(&wire.Lie{Liar: &wire.Party{Role: accusation.Role, Name: name}, Kind: kind, Tally: t.Number, Evidence: accusation.Evidence})
+	return true, true
+}
+
+func (s *step) recordLie(lie *wire.Lie) {
+	directory := directories.edit(s.View, only)
+	directory.Lies++
+	lie.At = s.now()
+	lies.put(s.View, numberID(directory.Lies), lie)
+}

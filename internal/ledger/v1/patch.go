@@ -1,0 +1,94 @@
+package v1
+
+import (
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/ledger/v1/cohort"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// An absence gets a patch once it has lasted for two seals. A revoked hospital's is known to last, and its patch widens
+// the panel's cohort for good. So that search comes before the rules take any score for the widest that there can be.
+// Otherwise the first score after a revocation would stay ranked apart from all later ones.
+//
+// The search is put off until a score depends on it, so that hospitals which are revoked together can share a patch.
+
+const (
+	longestPauseMs = 3000
+	// searchWorkPerMs rations the searches for patches, on all panels together: each is followed
+	// by a pause without one, in proportion to its work. A block therefore has one at most.
+	searchWorkPerMs = cohort.MaxPatchWork / longestPauseMs
+)
+
+func (s *step) maySearch() bool { return s.at.TimeMs >= s.agenda.NextSearchMs }
+
+func (s *step) pauseSearches(work int) {
+	s.agenda.NextSearchMs = s.at.TimeMs + 1 + int64(work/searchWorkPerMs)
+}
+
+// noteSearchDue follows the revocation of the hospital in a seat.
+func (s *step) noteSearchDue(name string, revoked uint32) {
+	panel := panels.must(s.View, name)
+	if name == TestPanel(panel.Challenge) && has(celled(panel), revoked) && !s.cohortsOn(name).makesNoPatches {
+		panel.SearchDue = true
+	}
+}
+
+// settleWidest searches for the patch that is due on a panel, if any, and reports whether its widest cohort is now known.
+// During a pause, the panel joins those that wait for their turn.
+func (s *step) settleWidest(name string) (settled bool) {
+	switch {
+	case !panels.must(s.View, name).SearchDue:
+		return true
+	case !s.cohortsOn(name).keeper.HasSeal:
+		// Its cells may yet be formed anew, and a patch is safe only beside the cells that it was admitted on.
+		return false
+	case !s.maySearch():
+		if !slices.Contains(s.agenda.Searching, name) {
+			s.agenda.Searching = append(s.agenda.Searching, name)
+		}
+		return false
+	}
+	s.patchRevoked(name)
+	return true
+}
+
+// searchInTurn gives the first search after a pause to the panel that has waited longest.
+// Its timer keeps the ledger running until then, and ends the pause even if the ledger's time stands still.
+func (s *step) searchInTurn() {
+	if len(s.agenda.Searching) == 0 {
+		return
+	}
+	s.agenda.SearchWaitedMs += s.elapsedMs
+	if !s.maySearch() && s.agenda.SearchWaitedMs <= longestPauseMs {
+		return
+	}
+	name := s.agenda.Searching[0]
+	s.agenda.Searching, s.agenda.SearchWaitedMs = s.agenda.Searching[1:], 0
+	s.patchRevoked(name)
+	s.stirredPanels[name] = true
+}
+
+// patchRevoked makes the patch, if there is one, that two seals in a row would make if only the revoked hospitals were absent.
+func (s *step) patchRevoked(name string) {
+	c := s.cohortsOn(name)
+	c.panel.SearchDue = false
+	work, present := 0, unrevoked(c.panel, celled(c.panel))
+	if !c.makesNoPatches {
+		c.history, work = c.PatchAhead(c.history, c.among(func(seat uint32) bool { return has(present, seat) }))
+		c.remember(c.history)
+	}
+	s.pauseSearches(work)
+}
+
+// cannotImprove reports whether the widest cohort is a tally's own, or has fewer records. It is not sure of that while a search for a patch waits.
+func (s *step) cannotImprove(t *wire.Tally) (cannot, sure bool) {
+	if s.couldImprove(t) {
+		return false, true
+	}
+	if !panels.must(s.View, t.Panel).SearchDue {
+		return true, true
+	}
+	sure = s.settleWidest(t.Panel)
+	return sure && !s.couldImprove(t), sure
+}

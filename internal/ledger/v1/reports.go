@@ -1,0 +1,157 @@
+package v1
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// collect starts a tally.
+func (s *step) collect(t *wire.Tally) {
+	s.agenda.Collecting = append(s.agenda.Collecting, t.Number)
+	s.stirredTallies[t.Number] = true
+	s.ask(t)
+}
+
+// ask makes every hospital that can be in a tally's cohort owe a report, unless it has one counted.
+// A latecomer may have reported before it was in a cell.
+func (s *step) ask(t *wire.Tally) {
+	if s.jobOf(t).GetWaits() {
+		return
+	}
+	progress := progresses.edit(s.View, numberID(t.Number))
+	for _, seat := range s.asked(t) {
+		if Counted(progress, seat) == nil {
+			s.oblige(t.Panel, seat, t.Number)
+		}
+	}
+}
+
+// asked returns the seats that can be in a tally's cohort, rising. A job keeps to those that it started with.
+func (v *View) asked(t *wire.Tally) []uint32 {
+	if job := v.jobOf(t); job != nil {
+		return job.Seats
+	}
+	if t.Entered != 0 {
+		return v.finalSeats(t.Panel)
+	}
+	return celled(panels.must(v, t.Panel))
+}
+
+// celled returns the seats that are in a cell, rising.
+func celled(panel *wire.Panel) (seats []uint32) {
+	for _, cell := range panel.Cells {
+		seats = append(seats, cell.Seats...)
+	}
+	slices.Sort(seats)
+	return seats
+}
+
+// Candidates returns the reports from one seat that members have vouched for.
+func Candidates(progress *wire.Progress, seat uint32) []*wire.Candidate {
+	from, to := seatRange(progress, seat)
+	return progress.Candidates[from:to]
+}
+
+// Counted returns the report that counts for a seat, or nil.
+func Counted(progress *wire.Progress, seat uint32) *wire.Candidate {
+	for _, candidate := range Candidates(progress, seat) {
+		if candidate.Counted {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// seatRange finds a seat among the candidates, which are kept in order of seat.
+func seatRange(progress *wire.Progress, seat uint32) (from, to int) {
+	all := progress.Candidates
+	from = sort.Search(len(all), func(i int) bool { return all[i].Seat >= seat })
+	to = sort.Search(len(all), func(i int) bool { return all[i].Seat > seat })
+	return from, to
+}
+
+// locate returns what a reference is about, or nils if it is about nothing, as after its tally's noise has been widened.
+func (s *step) locate(ref *wire.ReportRef) (*wire.Tally, *wire.Hospital, *wire.Duty) {
+	t := tallies.get(s.View, numberID(ref.Tally))
+	if t == nil || t.Dropped != nil || len(ref.Hash) != wire.HashSize || ref.NoiseWidth != t.NoiseWidth {
+		return nil, nil, nil
+	}
+	hospital, duty := s.seated(t.Panel, ref.Seat)
+	if hospital == nil || hospital.Revoked {
+		return nil, nil, nil
+	}
+	return t, hospital, duty
+}
+
+// vouchReport counts a member's word that it has checked and synced a report. A restored hospital
+// may sign a second good one, which is no lie: the first to reach a quorum counts (the durability rule).
+func (s *step) vouchReport(member uint32, ref *wire.ReportRef) bool {
+	t, hospital, duty := s.locate(ref)
+	if t == nil {
+		return false
+	}
+	if t.Seal != nil {
+		return s.vouchLate(member, hospital, duty, t)
+	}
+	progress := progresses.edit(s.View, numberID(t.Number))
+	if Counted(progress, ref.Seat) != nil {
+		return false
+	}
+	candidate := findOrPropose(progress, member, ref)
+	if candidate == nil || !add(&candidate.Vouchers, member) {
+		return false
+	}
+	if ref.WithoutCoin {
+		candidate.SaidWithoutCoin++
+	}
+	if len(candidate.Vouchers) >= s.quorum {
+		candidate.Counted = true
+		s.stirredTallies[t.Number] = true
+		s.delivered(hospital, duty, t)
+	}
+	return true
+}
+
+// findOrPropose lets each member bring in one candidate for a seat, which bounds what liars can add.
+func findOrPropose(progress *wire.Progress, member uint32, ref *wire.ReportRef) *wire.Candidate {
+	from, to := seatRange(progress, ref.Seat)
+	proposed := false
+	for _, candidate := range progress.Candidates[from:to] {
+		if bytes.Equal(candidate.Hash, ref.Hash) {
+			return candidate
+		}
+		proposed = proposed || candidate.Vouchers[0] == member
+	}
+	if proposed {
+		return nil
+	}
+	candidate := &wire.Candidate{Seat: ref.Seat, Hash: ref.Hash}
+	progress.Candidates = slices.Insert(progress.Candidates, to, candidate)
+	return candidate
+}
+
+// WantsLate reports whether a report on a sealed tally would bring a stalled hospital back.
+// Nobody waits for such a hospital, so a slow one might never beat a seal.
+func WantsLate(duty *wire.Duty, spec *wire.ChallengeSpec, faulty int, number uint64) bool {
+	return Stalled(duty, spec, faulty) && number > duty.Delivered
+}
+
+func (s *step) vouchLate(member uint32, hospital *wire.Hospital, duty *wire.Duty, t *wire.Tally) bool {
+	if !WantsLate(duty, s.specOf(t.Panel), s.faulty, t.Number) || !add(&duty.LateVouchers, member) {
+		return false
+	}
+	if len(duty.LateVouchers) > s.faulty {
+		s.delivered(hospital, duty, t)
+	}
+	return true
+}
+
+// bar stops the waiting for a hospital that has lied over a tally, until it delivers a good report.
+func (s *step) bar(hospital *wire.Hospital, duty *wire.Duty, t *wire.Tally) {
+	duty.Barred, duty.LateVouchers = true, nil
+	s.release(hospital, duty, t.Number)
+	s.stirredPanels[t.Panel] = true
+}

@@ -1,0 +1,209 @@
+package v1
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tallyboard/tallyboard/internal/ledger/v1/cohort"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// sealReady seals each tally that waits for nobody and has a safe cohort, oldest first.
+// No entry asks for a seal, so no proposer has a say in the cohort (the rule on absence).
+func (s *step) sealReady() {
+	if len(s.stirredTallies) == 0 && len(s.stirredPanels) == 0 {
+		return
+	}
+	awaited := s.owedTallies(s.absent, s.waitsForClaim)
+	var (
+		split       []*wire.Job
+		hopeless    []*wire.Tally
+		finalPanels []string
+	)
+	s.agenda.Collecting = slices.DeleteFunc(s.agenda.Collecting, func(number uint64) (sealed bool) {
+		if len(s.stirredPanels) == 0 && (awaited[number] || !s.stirredTallies[number]) {
+			return false
+		}
+		t := tallies.must(s.View, numberID(number))
+		if t.Rescores != 0 && s.isHopeless(t) {
+			hopeless = append(hopeless, t)
+			return false
+		}
+		if awaited[number] {
+			return false
+		}
+		if t.Entered != 0 {
+			add(&finalPanels, t.Panel)
+			return false
+		}
+		sealed = s.seal(t)
+		// Cells never join again, so such a job would wait for ever, and keep the budget that it took.
+		if job := s.jobOf(t); !sealed && job != nil && !s.canSeal(job) {
+			split = append(split, job)
+		}
+		return sealed
+	})
+	for _, panel := range finalPanels {
+		s.sealFinal(panel, awaited)
+	}
+	for _, t := range hopeless {
+		s.setAside(t, wire.Grounds_GROUNDS_UNSPECIFIED)
+	}
+	for _, job := range split {
+		s.stopJob(job, wire.Cause_CAUSE_SPLIT)
+	}
+}
+
+// owedTallies returns those that a hospital which is not away has yet to report on.
+func (v *View) owedTallies(away func(*wire.Hospital, *wire.Duty) bool, withOverrun func(*wire.Duty, uint64) bool) map[uint64]bool {
+	owed := map[uint64]bool{}
+	for _, name := range agendas.edit(v, only).Owing {
+		hospital := hospitals.must(v, name)
+		for _, duty := range hospital.Duties {
+			if away(hospital, duty) {
+				continue
+			}
+			for _, number := range duty.Owed {
+				if !Overruns(duty, number) || withOverrun(duty, number) {
+					owed[number] = true
+				}
+			}
+		}
+	}
+	return owed
+}
+
+func (s *step) seal(t *wire.Tally) bool {
+	progress := progresses.edit(s.View, numberID(t.Number))
+	isWidest := s.hasEveryReport(t, progress)
+	if isWidest {
+		isWidest = s.settleWidest(t.Panel)
+		// A first score goes on, and is queued. A second one is the submission's last, so it waits for the search.
+		if !isWidest && t.Rescores != 0 {
+			return false
+		}
+	}
+	c := s.cohortsOn(t.Panel)
+	places, history, work, err := s.chooseCohort(c, t, progress, s.maySearch())
+	if work > 0 {
+		s.pauseSearches(work)
+	}
+	progress.Held = err != nil
+	if progress.Held {
+		// One whose report was false owes nothing now, and this tally cannot do without it.
+		s.ask(t)
+		return false
+	}
+	if !s.affords(t, len(places)) {
+		s.widen(t, len(places))
+		return false
+	}
+	c.remember(history)
+	c.keeper.HasSeal = true
+	if !isWidest {
+		s.queueRescore(t, progress)
+	}
+	s.sealOver(t, c.seatsOf(places))
+	return true
+}
+
+// sealOver fixes a tally's cohort, each of whose seats has a report that counts.
+func (s *step) sealOver(t *wire.Tally, seats []uint32) {
+	progress := progresses.edit(s.View, numberID(t.Number))
+	panel := panels.must(s.View, t.Panel)
+	t.Seal = &wire.Seal{
+		At: s.now(), Cohort: slices.Sorted(slices.Values(seats)),
+		Seats: uint32(len(panel.Seats)), Sampling: SamplingOfCohort(s.specOf(t.Panel), panel, t, seats),
+	}
+	for _, seat := range t.Seal.Cohort {
+		report := Counted(progress, seat)
+		t.Seal.Reports = append(t.Seal.Reports, report.Hash)
+		if int(report.SaidWithoutCoin) > s.faulty { // a quorum has more honest members than that, and no more liars
+			t.Seal.WithoutCoin++
+		}
+	}
+	for seat := range t.Seal.Seats {
+		if Counted(progress, seat) == nil {
+			hospital, duty := s.seated(t.Panel, seat)
+			s.release(hospital, duty, t.Number)
+		}
+	}
+	s.refundLeftOut(t)
+	s.charge(t)
+	progress.Candidates = nil
+	commitments.remove(s.View, numberID(t.Number))
+	s.agenda.Decrypting = append(s.agenda.Decrypting, t.Number)
+}
+
+// chooseCohort applies the rule against subtraction to the reports that count. Its error is for people, so it is
+// never stored: members that worded it differently would disagree on the state.
+func (v *View) chooseCohort(c *cohorts, t *wire.Tally, progress *wire.Progress, mayPatch bool) (places []int, history cohort.History, work int, err error) {
+	if len(c.panel.Cells) == 0 {
+		return nil, history, 0, v.errNoCell(t.Panel)
+	}
+	if v.jobOf(t).GetWaits() {
+		return nil, history, 0, errJobWaits
+	}
+	if t.Rescores != 0 && !v.hasEveryReport(t, progress) {
+		return nil, history, 0, errRescoreWaits
+	}
+	asked := v.asked(t)
+	reported := c.among(func(seat uint32) bool {
+		_, isAsked := slices.BinarySearch(asked, seat)
+		return isAsked && Counted(progress, seat) != nil
+	})
+	faulty := identity.Faulty(len(rosters.must(v, only).Members))
+	running, maySplit := v.stillRunning(t, progress, faulty)
+	if len(running) > 0 && t.Proof == nil {
+		places, history, err = c.ChooseWithoutCellsOf(c.placesOf(running), c.history, reported)
+		// A few claims, which may be lies, must not force wider noise on a score. They lapse soon, and those of K hospitals may never.
+		if err == nil && (v.affords(t, len(places)) || len(progress.Overran) >= c.K) {
+			return places, history, 0, nil
+		}
+		if !maySplit {
+			return nil, history, 0, errOverrun
+		}
+	}
+	if mayPatch && !c.makesNoPatches {
+		places, history, work, err = c.ChooseAndPatch(c.history, reported)
+	} else {
+		places, history, err = c.Choose(c.history, reported)
+	}
+	if err != nil && len(running) > 0 && t.Proof != nil {
+		err = errUnprovable
+	}
+	return places, history, work, err
+}
+
+// errNoCell says why a panel has no cell yet.
+func (v *View) errNoCell(name string) error {
+	panel, spec := panels.must(v, name), v.specOf(name)
+	enrolled := len(panel.Seats) - len(panel.Revoked)
+	if enrolled < int(spec.MinHospitals) {
+		return fmt.Errorf("%d of %d hospitals have enrolled", enrolled, spec.MinHospitals)
+	}
+	if names := objectors(panel); len(names) > 0 {
+		return fmt.Errorf("%d hospitals have enrolled, but some have yet to approve a team that has joined, and the others make no cohort; this waits for %s, or for more hospitals",
+			enrolled, strings.Join(names, ", "))
+	}
+	if _, unbalanced := TooLarge(spec, panel); unbalanced {
+		return errors.New(DescribeTooLarge(spec, panel))
+	}
+	if why := DescribeTooLarge(spec, panel); why != "" {
+		return fmt.Errorf("%s, and a sum over the rest could be subtracted from another challenge's on the same records; this waits for more hospitals", why)
+	}
+	return fmt.Errorf("%d hospitals have enrolled, but a sum over them could be subtracted from another challenge's on the same records; "+
+		"this waits for more of that challenge's hospitals", enrolled)
+}
+
+// errNoCohortLeft explains a panel that has cells, and no cohort without its revoked hospitals.
+func (v *View) errNoCohortLeft(panel string) error {
+	why := fmt.Sprintf("a sum without its revoked hospitals could be subtracted from earlier ones, so no score can come until %d new hospitals have enrolled", v.specOf(panel).MinHospitals)
+	if names := objectors(panels.must(v, panel)); len(names) > 0 {
+		why += fmt.Sprintf("; that does not count %s, whose approval of a team that has joined is missing", strings.Join(names, ", "))
+	}
+	return errors.New(why)
+}

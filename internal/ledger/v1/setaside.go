@@ -1,0 +1,61 @@
+package v1
+
+import "github.com/tallyboard/tallyboard/internal/protocol/wire"
+
+// The operators of f+1 members can set a submission aside before its seal. It stays saved, keeps the quota
+// that it took, and is never scored. That is the one exception to "scores publish", and no rule starts it.
+//
+// The grounds come from a fixed list. Free text could name the hospital at which a model was slow,
+// and so pass on what the model was built to find out.
+
+// DescribeGrounds says why a submission was set aside, or is "" for grounds that the rules do not know.
+func DescribeGrounds(grounds wire.Grounds) string {
+	switch grounds {
+	case wire.Grounds_GROUNDS_OVERRUN:
+		return "its model runs far longer than its cost says"
+	case wire.Grounds_GROUNDS_HOSTILE:
+		return "its model was built to harm hospitals or to probe their records"
+	case wire.Grounds_GROUNDS_REQUESTED:
+		return "its team asked for that"
+	}
+	return ""
+}
+
+// WasSetAside returns the refusal of anything that needs the score of a submission which was set aside,
+// or with no grounds of a second score which was given up.
+func WasSetAside(number uint64, grounds wire.Grounds) error {
+	if grounds == wire.Grounds_GROUNDS_UNSPECIFIED {
+		return wire.Refuse(wire.Reason_REASON_SET_ASIDE, "the second score %d was dropped, since %s", number, whyGivenUp)
+	}
+	return wire.Refuse(wire.Reason_REASON_SET_ASIDE,
+		"the members set submission %d aside, since %s; it will never be scored, so submit another model", number, DescribeGrounds(grounds))
+}
+
+func (s *step) considerSettingAside(motion *wire.SetAside) (func(), error) {
+	t, err := s.Submission(motion.Submission)
+	switch {
+	case err != nil:
+		return nil, rethrow(err)
+	case DescribeGrounds(motion.Grounds) == "":
+		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "give the grounds for setting submission %d aside", t.Number)
+	case t.Dropped != nil:
+		return nil, wire.Refuse(wire.Reason_REASON_REPLAYED, "submission %d has been set aside already", t.Number)
+	case t.Seal != nil:
+		return nil, wire.Refuse(wire.Reason_REASON_CONFLICT, "submission %d is sealed, so its score can no longer be stopped", t.Number)
+	}
+	return func() { s.setAside(t, motion.Grounds) }, nil
+}
+
+// setAside ends a tally that is collecting. No sum of its reports is ever decrypted.
+func (s *step) setAside(t *wire.Tally, grounds wire.Grounds) {
+	t.Dropped, t.Grounds = s.now(), grounds
+	s.releaseReservation(t)
+	for seat := range uint32(len(panels.must(s.View, t.Panel).Seats)) {
+		hospital, duty := s.seated(t.Panel, seat)
+		s.excuse(hospital, duty, t.Number)
+	}
+	progresses.remove(s.View, numberID(t.Number))
+	commitments.remove(s.View, numberID(t.Number))
+	remove(&s.agenda.Collecting, t.Number)
+	s.stirredPanels[t.Panel] = true // the rest of a final may have waited only for this one
+}

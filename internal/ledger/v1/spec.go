@@ -1,0 +1,221 @@
+package v1
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/tallyboard/tallyboard/internal/ledger/v1/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/v1/counts"
+	"github.com/tallyboard/tallyboard/internal/ledger/v1/target"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// Bounds on a challenge.
+const (
+	// MinHospitals is the least K that an organiser can choose.
+	MinHospitals = 5
+	// MaxModelBytes is the most that an organiser can allow a model.
+	MaxModelBytes = 128 << 20
+
+	// MaxFeatures bounds the columns of a table. An image or a signal with more values than that has no names for them.
+	MaxFeatures = 8192
+	maxValues   = 1 << 22
+	minTimerMs  = 2_000
+	maxTimerMs  = 3_600_000
+)
+
+// TestPanel returns the name of the panel that holds a challenge's test sets.
+func TestPanel(challenge string) string { return pairID(challenge, "test") }
+
+// ChallengeOf returns the name of a panel's challenge. That saves reading the panel, which lists every hospital.
+func ChallengeOf(panel string) string {
+	challenge, _, _ := strings.Cut(panel, "/")
+	return challenge
+}
+
+// Layout returns the shape of every report on this challenge. It takes [LayoutOf] to count or prove one.
+func Layout(spec *wire.ChallengeSpec) counts.Layout {
+	l := counts.Layout{Tables: target.Tables(spec.Targets), Lanes: int(spec.Lanes), PerRecord: spec.PerRecord, LeastInSubgroup: uint64(spec.MinSubgroupRecords)}
+	l.Noisy = spec.Noise != nil
+	for _, grouping := range spec.Groupings {
+		l.Groupings = append(l.Groupings, len(grouping.Values))
+	}
+	return l
+}
+
+// LayoutWith returns the layout of the reports on a submission that brings these bins.
+func LayoutWith(spec *wire.ChallengeSpec, bins *wire.Bins) (l counts.Layout, err error) {
+	l = Layout(spec)
+	l.Binning, err = binning.All(l.Tables, bins)
+	return l, err
+}
+
+// EnrolmentLayout is Layout for what is enrolled on a panel. A training set has no subgroups.
+func EnrolmentLayout(panel string, spec *wire.ChallengeSpec) counts.Layout {
+	if panel == TrainingPanel(spec.Name) {
+		return counts.Layout{Tables: target.Tables(spec.Targets)}
+	}
+	return Layout(spec)
+}
+
+// CheckSpec refuses a challenge that could not be run, or not safely.
+func CheckSpec(spec *wire.ChallengeSpec) error {
+	if err := identity.CheckName(spec.GetName()); err != nil {
+		return err
+	}
+	for _, check := range []func(*wire.ChallengeSpec) error{checkTexts, checkTargets, checkColumns, checkGroupings, checkSettings, checkTimes, checkSample, checkNoise, checkInference, checkDictionary} {
+		if err := check(spec); err != nil {
+			return wire.Refuse(wire.Reason_REASON_MALFORMED, "challenge %s: %v", spec.Name, err)
+		}
+	}
+	return nil
+}
+
+func checkTexts(spec *wire.ChallengeSpec) error {
+	if err := CheckText("the title", spec.Title, 120); err != nil {
+		return err
+	}
+	if spec.SameRecordsAs != "" && identity.CheckName(spec.SameRecordsAs) != nil {
+		return fmt.Errorf("same_records_as must be the name of a challenge")
+	}
+	if err := CheckText("the contact", spec.Contact, 200); err != nil {
+		return err
+	}
+	return CheckText("the description", strings.ReplaceAll(spec.Description, "\n", " "), 4000)
+}
+
+func checkTargets(spec *wire.ChallengeSpec) error {
+	if err := target.Check(spec.Targets); err != nil {
+		return err
+	}
+	for _, t := range spec.Targets {
+		if err := cmp.Or(checkDistinct("class", t.Classes), CheckText("a unit", t.Unit, 64)); err != nil {
+			return err
+		}
+	}
+	if _, err := LayoutWith(spec, binning.Waived()); err != nil {
+		return fmt.Errorf("a grid is too fine for its bins: %w", err)
+	}
+	return nil
+}
+
+func checkColumns(spec *wire.ChallengeSpec) error {
+	switch values := Pixels(spec.Shape); {
+	case values > maxValues:
+		return fmt.Errorf("an image or a signal may have %d values in all; scale the images down", maxValues)
+	case values > MaxFeatures && len(spec.Features) > 0:
+		return fmt.Errorf("a record of over %d values has only a shape; leave features out", MaxFeatures)
+	case values <= MaxFeatures && (len(spec.Features) < 1 || len(spec.Features) > MaxFeatures):
+		return fmt.Errorf("give 1 to %d features, not %d", MaxFeatures, len(spec.Features))
+	}
+	if err := checkDistinct("column", slices.Concat(spec.Features, target.Columns(spec.Targets))); err != nil {
+		return err
+	}
+	if len(spec.Shape) > 3 || (len(spec.Shape) > 0 && Pixels(spec.Shape) != RecordWidth(spec)) {
+		return fmt.Errorf("the shape must have at most 3 sides, whose product is the number of features, %d", RecordWidth(spec))
+	}
+	return Layout(spec).Validate()
+}
+
+// HasLargeRecords reports whether a challenge's records are images or signals with more values than a table can have
+// columns. Hospitals keep those on disk, and can neither prove inference nor train on them.
+func HasLargeRecords(spec *wire.ChallengeSpec) bool { return Pixels(spec.Shape) > MaxFeatures }
+
+// LargeRunBytes is the size above which a model's file makes its run large.
+const LargeRunBytes = 32 << 20
+
+// IsLargeRun reports whether a tally is on large records or has a very large model. Hospitals do those apart from
+// all other work, and can take many minutes over each.
+func IsLargeRun(spec *wire.ChallengeSpec, t *wire.Tally) bool {
+	if spec.MaxModelBytes <= LargeRunBytes {
+		return HasLargeRecords(spec)
+	}
+	submission, _ := SubmissionOf(t) // one that does not parse was never saved
+	return HasLargeRecords(spec) || submission.GetModelBytes() > LargeRunBytes
+}
+
+// RecordWidth returns how many values a model gets for each record.
+func RecordWidth(spec *wire.ChallengeSpec) int {
+	if HasLargeRecords(spec) {
+		return Pixels(spec.Shape)
+	}
+	return len(spec.Features)
+}
+
+// Pixels returns how many values a record of this shape has, or just too many for a challenge.
+func Pixels(shape []uint32) int {
+	size := uint64(1)
+	for _, side := range shape {
+		size = min(size*uint64(side), maxValues+1)
+	}
+	return int(size)
+}
+
+func checkGroupings(spec *wire.ChallengeSpec) error {
+	columns := target.Columns(spec.Targets)
+	for _, g := range spec.Groupings {
+		columns = append(columns, g.Column)
+		if err := checkDistinct("subgroup", g.Values); err != nil {
+			return err
+		}
+		rising, last := len(g.Cuts) == 0 || len(g.Cuts) == len(g.Values)-1, float32(-math.MaxFloat32)
+		for _, cut := range g.Cuts {
+			rising, last = rising && last < cut && cut <= math.MaxFloat32, cut
+		}
+		if !rising {
+			return fmt.Errorf("the cuts of %.64q must be rising numbers, one fewer than its values", g.Column)
+		}
+	}
+	return checkDistinct("column", columns)
+}
+
+func checkDistinct(what string, names []string) error {
+	seen := map[string]bool{}
+	for _, name := range names {
+		if name == "" || seen[name] {
+			return fmt.Errorf("each %s needs a name of its own, and %.60q is not one", what, name)
+		}
+		if err := CheckText("the name of a "+what, name, 64); err != nil {
+			return err
+		}
+		seen[name] = true
+	}
+	return nil
+}
+
+func checkSettings(spec *wire.ChallengeSpec) error {
+	switch {
+	case len(spec.Organiser) != ed25519.PublicKeySize:
+		return fmt.Errorf("give the organiser's card")
+	case spec.MinHospitals < MinHospitals || spec.MinHospitals > maxSeats:
+		return fmt.Errorf("min_hospitals must be from %d to %d, not %d", MinHospitals, maxSeats, spec.MinHospitals)
+	case AnchorBytes(TestPanel(spec.Name), spec, int(spec.MinHospitals)) > MaxPanelBytes:
+		return fmt.Errorf("with %d hospitals, its receipts would be too large; lower min_hospitals, or use fewer subgroups", spec.MinHospitals)
+	case spec.SilenceMs < minTimerMs || spec.StallMs < spec.SilenceMs || spec.StallMs > maxTimerMs:
+		return fmt.Errorf("silence must be at least %d s, and stall from that to %d s", minTimerMs/1000, maxTimerMs/1000)
+	case spec.MaxModelBytes < 1 || spec.MaxModelBytes > MaxModelBytes:
+		return fmt.Errorf("max_model_bytes must be from 1 to %d", MaxModelBytes)
+	case spec.MaxModelCost < 1:
+		return fmt.Errorf("give max_model_cost")
+	}
+	return checkRanking(spec.RankBy, target.Tables(spec.Targets))
+}
+
+// CheckText refuses text that is too long, or that could take over a terminal.
+// It goes by code point, not by Unicode's tables, which differ between versions of Go.
+func CheckText(what, text string, maxBytes int) error {
+	unsafe := func(r rune) bool {
+		return unicode.IsControl(r) || 0x2028 <= r && r <= 0x202e || 0x2066 <= r && r <= 0x2069
+	}
+	if len(text) > maxBytes || !utf8.ValidString(text) || strings.ContainsFunc(text, unsafe) {
+		return wire.Refuse(wire.Reason_REASON_MALFORMED, "%s must be plain text of at most %d bytes", what, maxBytes)
+	}
+	return nil
+}

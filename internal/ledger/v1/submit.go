@@ -1,0 +1,267 @@
+package v1
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+const (
+	// DailyQuota is how many submissions a team can have saved in a UTC day, over all challenges (the quota rule).
+	DailyQuota = 20
+
+	dayMs           = 24 * 60 * 60 * 1000
+	quotaTimeFormat = "2006-01-02 15:04 MST"
+	maxTitleBytes   = 80
+	offerLifeMs     = 20_000
+	// maxOffers bounds those of one team that one member has brought in. Were it a bound on the
+	// team alone, a liar could fill it with submissions whose models the others have refused.
+	maxOffers = 2 * DailyQuota
+	// staleMs is how far a block's time may lag the clocks of those who vouch in it.
+	staleMs = 2_000
+)
+
+// Day returns the UTC day of a time, counted from 1970.
+func Day(timeMs int64) uint32 { return uint32(timeMs / dayMs) }
+
+// DayEnd returns the moment at which a day's quota resets.
+func DayEnd(day uint32) time.Time { return time.UnixMilli((int64(day) + 1) * dayMs).UTC() }
+
+// QuotaLeft returns how many more submissions a team can have saved on a day.
+func QuotaLeft(team *wire.Team, day uint32) int {
+	if team.Day != day {
+		return DailyQuota
+	}
+	return DailyQuota - int(team.Used)
+}
+
+// SubmissionID names a submission. It leaves out the title and the day, so that a team which sends
+// the same model again, whenever and through whichever member, is counted once against its quota.
+// It covers the bins, since other bins tell more of the records, and every proof on a tally covers its id.
+func SubmissionID(consortium, teamKey []byte, submission *wire.Submission) []byte {
+	return wire.Digest("submission", consortium, teamKey, []byte(submission.Challenge), submission.Model, wire.Encode(submission.Bins))
+}
+
+// Request is a signed submission that the rules allow, as far as they can tell without its model.
+type Request struct {
+	ID         []byte
+	Submission *wire.Submission
+	Team       *wire.Team
+	Challenge  *wire.Challenge
+	Saved      bool // it is on the ledger already
+}
+
+// CheckSubmission refuses a submission that cannot be saved on the day that it names.
+func (v *View) CheckSubmission(signed *wire.Signed) (_ *Request, err error) {
+	defer catch(&err)
+	submission, err := identity.Verify[wire.Submission](v.at.Consortium, signed)
+	if err != nil {
+		return nil, err
+	}
+	if err := v.checkFields(submission); err != nil {
+		return nil, err
+	}
+	if len(submission.Model) != wire.HashSize {
+		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "a submission names its model by SHA-256")
+	}
+	if err := CheckTitle(submission.Title); err != nil {
+		return nil, err
+	}
+	r := &Request{ID: SubmissionID(v.at.Consortium, signed.Author, submission), Submission: submission}
+	r.Team, err = v.activeTeam(signed.Author)
+	if err != nil {
+		return nil, err
+	}
+	r.Challenge, err = v.Challenge(submission.Challenge)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := LayoutWith(r.Challenge.Spec, submission.Bins); err != nil {
+		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "%v", err)
+	}
+	r.Saved = submissions.get(v, bytesID(r.ID)) != nil
+	if err := v.checkFormerKeys(r); err != nil {
+		return nil, err
+	}
+	switch shutOut := mayEnter(r.Team, r.Challenge); {
+	case r.Saved:
+	case shutOut != nil:
+		return nil, shutOut
+	case submission.Day < Day(v.at.TimeMs):
+		return nil, WrongDay(Day(v.at.TimeMs))
+	case Expired(submission.ExpiresMs, v.at.TimeMs):
+		return nil, Outdated(Day(v.at.TimeMs))
+	case QuotaLeft(r.Team, submission.Day) == 0:
+		return nil, wire.Refuse(wire.Reason_REASON_QUOTA, "%s has used its %d submissions for today; the quota resets at %s",
+			r.Team.Card.Name, DailyQuota, DayEnd(submission.Day).Format(quotaTimeFormat))
+	default:
+		if err := v.checkScorable(submission.Challenge); err != nil {
+			return nil, err
+		}
+		if err := v.checkApproved(r.Team, r.Challenge); err != nil {
+			return nil, err
+		}
+		if err := v.checkBudget(r.Team, r.Challenge.Spec); err != nil {
+			return nil, err
+		}
+	}
+	return r, nil
+}
+
+// checkFormerKeys refuses what the team has saved under an earlier key, unless that was set aside. It has another id now, and would count twice.
+func (v *View) checkFormerKeys(r *Request) error {
+	if r.Saved {
+		return nil
+	}
+	for _, key := range r.Team.FormerKeys {
+		saved := submissions.get(v, bytesID(SubmissionID(v.at.Consortium, key, r.Submission)))
+		if saved != nil && tallies.must(v, numberID(saved.Tally)).Dropped == nil {
+			return wire.Refuse(wire.Reason_REASON_CONFLICT, "%s sent this model with these bins under an earlier key, as submission %d; this took no quota, so ask for the status of that one",
+				r.Team.Card.Name, saved.Tally)
+		}
+	}
+	return nil
+}
+
+// checkScorable refuses a submission that the rule against subtraction would never let the panel's hospitals score.
+// A panel that has no cell yet takes it, and it stays pending until enough hospitals have enrolled.
+func (v *View) checkScorable(challenge string) error {
+	if panel := TestPanel(challenge); len(panels.must(v, panel).Cells) > 0 && v.widestCohort(panel) == nil {
+		return wire.Refuse(wire.Reason_REASON_NOT_OPEN, "%s takes no submissions for now: %v; ask its organiser", challenge, v.errNoCohortLeft(panel))
+	}
+	return nil
+}
+
+func mayEnter(team *wire.Team, challenge *wire.Challenge) error {
+	if name := challenge.Spec.Name; !slices.Contains(team.Challenges, name) {
+		return wire.Refuse(wire.Reason_REASON_NOT_ALLOWED, "%s is not invited to %s; ask its organiser", team.Card.Name, name)
+	}
+	return mustBeOpen(challenge)
+}
+
+// CheckTitle refuses a submission's title that is too long or is not plain text.
+func CheckTitle(title string) error { return CheckText("a submission's title", title, maxTitleBytes) }
+
+// WrongDay returns the refusal of a submission that does not ask for today's quota.
+func WrongDay(today uint32) error {
+	return &wire.Refusal{Reason: wire.Reason_REASON_WRONG_DAY, Day: today, Message: "this submission is dated for another day; send it again"}
+}
+
+// Outdated returns the refusal of a submission that has expired. A client signs it again, as for a wrong day.
+func Outdated(today uint32) error {
+	return &wire.Refusal{Reason: wire.Reason_REASON_WRONG_DAY, Day: today, Message: "this submission has expired; check this machine's clock, and send it again"}
+}
+
+// FindOffer returns the offer that ref is about, or nil. Members who differ on the proof that
+// is due vouch for different offers, so what is saved is what a quorum said.
+func FindOffer(agenda *wire.Agenda, ref *wire.OfferRef) *wire.Offer {
+	signed := ref.GetSubmission()
+	for _, offer := range agenda.Offers {
+		if string(offer.Submission.Signature) == string(signed.GetSignature()) && proto.Equal(offer.Submission, signed) && proto.Equal(offer.Proof, ref.Proof) {
+			return offer
+		}
+	}
+	return nil
+}
+
+func (s *step) vouchOffer(member uint32, ref *wire.OfferRef, clockMs int64) bool {
+	offer := FindOffer(s.agenda, ref)
+	if offer == nil {
+		signed := ref.GetSubmission()
+		request, err := s.CheckSubmission(signed)
+		if rethrow(err) != nil || request.Saved || !s.allowsProof(request.Challenge.Spec, ref.Proof) ||
+			s.offersBy(member, signed.Author) >= maxOffers || !s.mayBringOffer(member, signed.Author) {
+			return false
+		}
+		offer = &wire.Offer{Submission: signed, Proof: ref.Proof}
+		s.agenda.Offers = append(s.agenda.Offers, offer)
+	}
+	if !add(&offer.Vouchers, member) {
+		return false
+	}
+	offer.ClocksMs = append(offer.ClocksMs, clockMs)
+	s.countLone(offer)
+	return true
+}
+
+func (s *step) offersBy(member uint32, teamKey []byte) (n int) {
+	for _, offer := range s.agenda.Offers {
+		if offer.Vouchers[0] == member && string(offer.Submission.Author) == string(teamKey) {
+			n++
+		}
+	}
+	return n
+}
+
+// settleOffers saves each offer that is ready, in the order that they came, and drops those that
+// are refused or too old. A team sends a dropped one again, and is then told why.
+func (s *step) settleOffers() {
+	s.agenda.Offers = slices.DeleteFunc(s.agenda.Offers, func(offer *wire.Offer) (done bool) {
+		offer.AgeMs += s.elapsedMs
+		if len(offer.Vouchers) >= s.quorum && s.clocksAgree(offer, s.at.TimeMs+staleMs) {
+			request, err := s.CheckSubmission(offer.Submission)
+			if rethrow(err) != nil || request.Saved {
+				return true
+			}
+			closesMs := request.Challenge.Spec.ClosesMs
+			if request.Submission.Day == Day(s.at.TimeMs) && (closesMs == 0 || s.clocksAgree(offer, closesMs-1)) {
+				s.save(offer, request)
+				return true
+			}
+		}
+		return offer.AgeMs > offerLifeMs
+	})
+}
+
+// clocksAgree reports whether some honest voucher's clock read latestMs or less. A block carries the
+// time at which the one before it was decided, so the first block after a quiet night says that
+// it is still yesterday, or that a challenge has not closed.
+func (s *step) clocksAgree(offer *wire.Offer, latestMs int64) bool {
+	agree := 0
+	for _, clockMs := range offer.ClocksMs {
+		if clockMs <= latestMs {
+			agree++
+		}
+	}
+	return agree > s.faulty
+}
+
+func (s *step) save(offer *wire.Offer, request *Request) {
+	team := request.Team
+	if team.Day != request.Submission.Day {
+		team.Day, team.Used = request.Submission.Day, 0
+	}
+	team.Used++
+
+	t := &wire.Tally{
+		Id:         request.ID,
+		Panel:      TestPanel(request.Submission.Challenge),
+		Team:       team.Card.Name,
+		Previous:   team.Latest,
+		Submission: offer.Submission,
+		Proof:      offer.Proof,
+	}
+	s.reserveScore(team, request.Challenge.Spec, t)
+	s.beginScore(t)
+	team.Latest = t.Number
+	s.join(team, request.Submission.Challenge)
+	s.noteEntrant(team, request.Challenge.Spec, t.Number)
+}
+
+// beginScore numbers, dates and starts the tally of a submission or a finalist, or one that scores a submission again.
+func (s *step) beginScore(t *wire.Tally) {
+	s.agenda.Tallies++
+	t.Number, t.Saved, t.Sampling = s.agenda.Tallies, s.now(), s.samplingOf(t)
+	tallies.put(s.View, numberID(t.Number), t)
+	submissions.put(s.View, bytesID(t.Id), &wire.Number{Tally: t.Number})
+	s.collect(t)
+}
+
+// SubmissionOf returns what the team signed for a tally. The rules checked that signature.
+func SubmissionOf(t *wire.Tally) (*wire.Submission, error) {
+	return wire.Decode[wire.Submission](t.GetSubmission().GetPayload())
+}

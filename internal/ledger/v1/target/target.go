@@ -1,0 +1,178 @@
+// Package target is as much of ledger/target as version 1 of the rules uses, frozen with them.
+package target
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// The limits on a challenge's targets.
+const (
+	MaxTables  = 32
+	MaxClasses = 100
+	MaxBins    = 64
+	MaxGrid    = 128
+	// MaxLoneBins takes the place of MaxBins for a challenge's only target, if that has two classes or is a number.
+	MaxLoneBins = 128
+)
+
+// Kind says what a table's rows and columns stand for.
+type Kind int
+
+const (
+	// Class is a confusion matrix: the true class against the predicted one.
+	Class Kind = iota
+	// Risk has a row for the records that are not of one class and a row for those that are,
+	// against bins of the predicted risk of that class.
+	Risk
+	// Survival has two rows for each interval of time: the records censored in it, and then those with
+	// the event in it. Its columns are bins of predicted risk, where higher means an earlier event.
+	Survival
+	// Number has a row for each value of the grid, against bins of the predicted number.
+	Number
+)
+
+// Table is one table of truth against prediction.
+type Table struct {
+	*wire.Target
+	// Of is the target's place among the challenge's.
+	Of   int
+	Kind Kind
+	// Positive is the class of row 1 in a table of [Risk]. AgainstRest means that row 0 holds several classes.
+	Positive    int
+	AgainstRest bool
+
+	Rows, Columns int
+}
+
+// Tables returns the tables of some targets, in order. A target has one table, except that with bins
+// and more than two classes, its confusion matrix is followed by a table of risk for each class.
+func Tables(targets []*wire.Target) []Table {
+	tables := make([]Table, 0, len(targets))
+	for of, t := range targets {
+		classes, bins := len(t.Classes), int(t.Bins)
+		switch {
+		case t.Event != "":
+			tables = append(tables, Table{Target: t, Of: of, Kind: Survival, Rows: 2 * (len(t.Grid) + 1), Columns: bins})
+		case len(t.Grid) > 0:
+			tables = append(tables, Table{Target: t, Of: of, Kind: Number, Rows: len(t.Grid), Columns: bins})
+		case classes == 2 && bins > 0:
+			tables = append(tables, Table{Target: t, Of: of, Kind: Risk, Positive: 1, Rows: 2, Columns: bins})
+		default:
+			tables = append(tables, Table{Target: t, Of: of, Kind: Class, Rows: classes, Columns: classes})
+			for class := 0; bins > 0 && class < classes; class++ {
+				tables = append(tables, Table{Target: t, Of: of, Kind: Risk, Positive: class, AgainstRest: true, Rows: 2, Columns: bins})
+			}
+		}
+	}
+	return tables
+}
+
+// OnlyClasses returns the classes of a challenge whose only target is a class, and otherwise nil.
+func OnlyClasses(targets []*wire.Target) []string {
+	if len(targets) != 1 {
+		return nil
+	}
+	return targets[0].Classes
+}
+
+// Columns returns the names of the columns that hold the targets' truths.
+func Columns(targets []*wire.Target) (names []string) {
+	for _, t := range targets {
+		names = append(names, t.Label)
+		if t.Event != "" {
+			names = append(names, t.Event)
+		}
+	}
+	return names
+}
+
+// Name returns the target's label, with the class if the table sets one against the rest.
+func (t Table) Name() string {
+	if t.AgainstRest {
+		return t.Label + "=" + t.Classes[t.Positive]
+	}
+	return t.Label
+}
+
+// HasBins reports whether the table's columns are bins, which each submission places.
+func (t Table) HasBins() bool { return t.Kind != Class }
+
+// HasClasses reports whether each of the table's columns predicts one of its rows, so that it has a confusion matrix.
+func (t Table) HasClasses() bool { return t.Kind == Class || t.Kind == Risk }
+
+// Check says what is wrong with a challenge's targets, other than with their names.
+func Check(targets []*wire.Target) error {
+	if len(targets) < 1 || len(targets) > MaxTables {
+		return fmt.Errorf("give 1 to %d targets, not %d", MaxTables, len(targets))
+	}
+	for _, t := range targets {
+		check := checkClass
+		if t.Event != "" || len(t.Grid) > 0 {
+			check = checkGrid
+		}
+		if err := check(t, len(targets) == 1); err != nil {
+			return fmt.Errorf("the target %.64q: %w", t.Label, err)
+		}
+	}
+	if tables := len(Tables(targets)); tables > MaxTables {
+		return fmt.Errorf("the targets make %d tables, and a challenge may have %d; with bins, each of more than two classes adds one", tables, MaxTables)
+	}
+	return nil
+}
+
+func checkClass(t *wire.Target, isAlone bool) error {
+	mostBins := uint32(MaxBins)
+	if isAlone && len(t.Classes) == 2 {
+		mostBins = MaxLoneBins
+	}
+	switch {
+	case len(t.Classes) < 2 || len(t.Classes) > MaxClasses:
+		return fmt.Errorf("give 2 to %d classes, not %d", MaxClasses, len(t.Classes))
+	case t.Bins > mostBins || t.Bins%2 != 0:
+		return fmt.Errorf("bins must be an even number from 0 to %d, not %d", mostBins, t.Bins)
+	case t.DefaultClass >= uint32(len(t.Classes)):
+		return errors.New("the default class must be one of the classes")
+	case t.Threshold != 0 && (t.Bins == 0 || len(t.Classes) != 2):
+		return errors.New("a threshold needs two classes and bins of risk")
+	case !(t.Threshold < 1) || math.Signbit(float64(t.Threshold)):
+		return fmt.Errorf("the threshold is a risk between 0 and 1, such as 0.05, not %v", t.Threshold)
+	case t.Unit != "" || t.Resolution != 0 || t.Clipped || t.Heaped:
+		return errors.New("a class has no unit or resolution, and is not clipped or heaped")
+	}
+	return nil
+}
+
+// maxGridValue leaves room for sums and squares of a grid's values in a float32.
+const maxGridValue = 1e15
+
+// checkGrid writes each comparison so that NaN fails it.
+func checkGrid(t *wire.Target, isAlone bool) error {
+	mostBins := uint32(MaxBins)
+	if isAlone && t.Event == "" {
+		mostBins = MaxLoneBins
+	}
+	switch {
+	case len(t.Classes) > 0 || t.DefaultClass != 0 || t.Threshold != 0:
+		return errors.New("classes, default_class and threshold are for a class, and not for a time or a number")
+	case t.Bins < 2 || t.Bins > mostBins:
+		return fmt.Errorf("bins must be from 2 to %d, not %d", mostBins, t.Bins)
+	case len(t.Grid) < 2 || len(t.Grid) > MaxGrid:
+		return fmt.Errorf("its grid must have 2 to %d values, not %d", MaxGrid, len(t.Grid))
+	case !(0 <= t.Resolution && t.Resolution <= maxGridValue):
+		return fmt.Errorf("its resolution is a step such as 1, or 0 for none, and not %v", t.Resolution)
+	case t.Event != "" && t.Clipped:
+		return errors.New("only a number is clipped, and not a time")
+	case t.Event != "" && t.Grid[0] < 0:
+		return errors.New("a time cannot be negative, so neither can the end of an interval")
+	}
+	for i, value := range t.Grid {
+		if !(-maxGridValue <= value && value <= maxGridValue) || (i > 0 && !(value > t.Grid[i-1])) {
+			return fmt.Errorf("its grid must rise, and stay within ±%g; value %d, which is %v, does not", maxGridValue, i+1, value)
+		}
+	}
+	return nil
+}

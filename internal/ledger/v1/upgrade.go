@@ -1,0 +1,53 @@
+package v1
+
+import (
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// considerSwitch accepts a version that this program does not know. It has to: old and new programs must
+// agree on every block before the switch. A later switch replaces one that has not taken effect.
+func (s *step) considerSwitch(next *wire.RulesSwitch) (func(), error) {
+	if next.GetVersion() < s.at.Rules || (next.GetVersion() == s.at.Rules && s.agenda.NextRules == nil) {
+		return nil, wire.Refuse(wire.Reason_REASON_CONFLICT, "the rules are at version %d already, and never go back", s.at.Rules)
+	}
+	return func() {
+		// Only the latest switch stays passed. A member who calls a second one off would otherwise be told of the first call.
+		if last := s.agenda.LastSwitch; last != nil {
+			s.overrule(&wire.Motion{To: &wire.Motion_SwitchRules{SwitchRules: last}})
+		}
+		s.agenda.NextRules, s.agenda.LastSwitch = next, next
+	}, nil
+}
+
+// fieldsPerVersion divides a field's number to give the version of the rules that brought the field.
+const fieldsPerVersion = 1000
+
+// checkFields refuses a signed message that has a field from rules which are not in force yet.
+// An older program refuses it too, because it does not know the field.
+func (v *View) checkFields(m proto.Message) error {
+	if newestField(m.ProtoReflect())/fieldsPerVersion > 1 {
+		return wire.Refuse(wire.Reason_REASON_MALFORMED, "this takes newer rules than the ledger's, which are at version %d; wait until the members have switched", v.at.Rules)
+	}
+	return nil
+}
+
+// newestField returns the greatest number of a field that is set, at any depth.
+func newestField(m protoreflect.Message) (newest uint32) {
+	m.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		newest = max(newest, uint32(field.Number()))
+		switch {
+		case field.Message() == nil:
+		case field.IsList():
+			for i := range value.List().Len() {
+				newest = max(newest, newestField(value.List().Get(i).Message()))
+			}
+		default:
+			newest = max(newest, newestField(value.Message()))
+		}
+		return true
+	})
+	return newest
+}

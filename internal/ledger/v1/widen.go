@@ -1,0 +1,41 @@
+package v1
+
+import (
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// A tally's noise is sized when it begins, for most of its panel. If the cohort turns out too small for the budget to pay,
+// the rules raise the width, forget the reports, and ask for them again. Only the last reports are ever summed.
+//
+// The tally keeps its id and its number. So a hospital makes the same commitment and gets the same coin, and gains no try.
+// Each report and each vouch names its width, and one with another width counts for nothing and accuses nobody.
+
+// widen begins a tally again, with noise that its own share pays for over most of a cohort of so many hospitals.
+func (s *step) widen(t *wire.Tally, hospitals int) {
+	t.NoiseWidth = max(uint32(sizeNoise(s.specOf(t.Panel), t.Reserved, hospitals*9/10).Width), t.NoiseWidth+1)
+	t.Widenings++
+	progress := progresses.edit(s.View, numberID(t.Number))
+	progress.Candidates, progress.Held = nil, false
+	// No member would judge their evidence now. Lies that are on record stay there.
+	progress.Accusations = slices.DeleteFunc(progress.Accusations, func(a *wire.Accusation) bool { return len(a.Accusers) <= s.faulty })
+	s.agenda.Disputes = slices.DeleteFunc(s.agenda.Disputes, func(d *wire.Dispute) bool { return d.Tally == t.Number })
+	s.ask(t)
+}
+
+// widenFinal widens all the finalists, which have one cohort. Those who had made that cohort get the whole
+// patience again, even if they ran out of it on a finalist that was about to be postponed.
+func (s *step) widenFinal(finalists []*wire.Tally, seats []uint32) {
+	for _, t := range finalists {
+		s.widen(t, len(seats))
+	}
+	for _, seat := range seats {
+		_, duty := s.seated(finalists[0].Panel, seat)
+		duty.IdleMs, duty.IdleProposers = 0, nil
+	}
+}
+
+func forgetWidth(duty *wire.Duty, number uint64) {
+	duty.Widened = slices.DeleteFunc(duty.Widened, func(w *wire.Widened) bool { return w.Tally == number })
+}

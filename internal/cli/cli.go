@@ -168,7 +168,7 @@ func describeBuild() string {
 		release = info.Main.Version // a tag, or a commit and its date
 	}
 	return fmt.Sprintf("%s, built with %s for %s/%s\nledger rules and receipts: 1 to %d\ninteger models: 1 to %d\nlinks: %d to %d\ndata folders: %d for a member, %d for a hospital",
-		release, runtime.Version(), runtime.GOOS, runtime.GOARCH, version.Rules, version.IntegerModel, version.OldestLink, version.Link, version.MemberData, version.HospitalData)
+		release, runtime.Version(), runtime.GOOS, runtime.GOARCH, version.Rules, version.IntegerModels.Newest(), version.OldestLink, version.Link, version.MemberData, version.HospitalData)
 }
 
 func (a *App) prepare(cmd *cobra.Command, args []string) error {

@@ -65,7 +65,7 @@ func Amended(old *wire.ChallengeSpec, a *wire.Amendment) (*wire.ChallengeSpec, e
 	if proto.Equal(spec, old) && !a.Withdraw {
 		return refuse("nothing would change")
 	}
-	return spec, CheckSpec(spec)
+	return spec, CheckAdmittedSpec(spec)
 }
 
 // SameButForAmendments reports whether two specs agree in all that no amendment can change.

@@ -46,6 +46,7 @@ func RowOf(t *wire.Tally) (*wire.Row, error) {
 		Cohort:      t.GetSeal().GetCohort(),
 		Counts:      t.GetResult().GetCounts(),
 		Bins:        submission.Bins,
+		Figures:     t.Figures,
 		Sampling:    SamplingOfScore(t),
 		Seats:       t.GetSeal().GetSeats(),
 		WithoutCoin: t.GetSeal().GetWithoutCoin(),

@@ -157,7 +157,7 @@ func convert(within limits, spec *wire.ChallengeSpec, maxCost uint32, layout cou
 	}
 	// With the file in it, the digest is no easier to guess from than the file's own hash.
 	m.Due = &wire.ProofDue{
-		Version: version.IntegerModel, IntegerModel: wire.Digest("integer model", file, m.program.Encoding),
+		Version: version.IntegerModels.Newest(), IntegerModel: wire.Digest("integer model", file, m.program.Encoding),
 		Cost: uint32(cost), MostRecords: uint32(most),
 	}
 	return m, nil
@@ -195,8 +195,8 @@ func MediumModelOf(spec *wire.ChallengeSpec, t *wire.Tally, file []byte) (*Model
 const costLeeway = 2
 
 func modelOf(within limits, spec *wire.ChallengeSpec, t *wire.Tally, file []byte) (*Model, error) {
-	if found := t.Proof.GetVersion(); found > version.IntegerModel {
-		return nil, &version.TooOld{What: "integer models", Found: found, Known: version.IntegerModel}
+	if err := version.IntegerModels.Check(t.Proof.GetVersion()); err != nil {
+		return nil, err
 	}
 	if err := CheckFile(t, file); err != nil {
 		return nil, err

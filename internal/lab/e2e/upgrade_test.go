@@ -77,7 +77,7 @@ func TestAConsortiumUpgradesOneNodeAtATimeAndThenSwitchesItsRules(t *testing.T) 
 	for _, n := range c.Members[:8] {
 		c.succeed("approvals", "member", "rules", newRules, "--config", n.Config())
 	}
-	c.succeed("version 1", "consortium", "show", "--trust", "trust.json")
+	c.succeed(fmt.Sprint("version ", version.Rules), "consortium", "show", "--trust", "trust.json")
 	c.run("member", "rules", newRules, "--config", c.Members[8].Config())
 	c.succeed("version "+newRules, "consortium", "show", "--trust", "trust.json")
 

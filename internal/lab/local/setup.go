@@ -57,7 +57,7 @@ func (c *Consortium) Up(ctx context.Context, progress func(step string)) error {
 // setUpFile is in a folder once [Consortium.UpOnce] has taken every step there.
 const setUpFile = "set-up"
 
-// UpOnce is [Consortium.Up] the first time that it gets to the end, and from then on only starts the nodes.
+// UpOnce is [Consortium.Up] the first time that it gets to the end, and from then on only starts the nodes, under the newest rules.
 // Keys may have been revoked since, and challenges withdrawn, so the steps could not be taken again.
 func (c *Consortium) UpOnce(ctx context.Context, progress func(step string)) error {
 	done := filepath.Join(c.Dir, setUpFile)
@@ -69,6 +69,9 @@ func (c *Consortium) UpOnce(ctx context.Context, progress func(step string)) err
 	}
 	progress(fmt.Sprintf("starting %d members and %d hospitals", len(c.Members), len(c.Hospitals)))
 	if err := c.StartMembers(ctx); err != nil {
+		return err
+	}
+	if err := c.switchRules(ctx, progress); err != nil {
 		return err
 	}
 	var starting errgroup.Group

@@ -12,15 +12,10 @@ const (
 	//
 	// It is also the version of receipts, since each carries a checkpoint that states the rules in force.
 	// So a quorum has signed it, and a receipt's format changes only when every reader has had time to upgrade.
-	Rules = 1
-
-	// IntegerModel is the version of the newest rule by which this program turns a model into an integer model.
-	// A new rule takes the version of the ledger's rules that bring it in. Each tally records the one that it had,
-	// since a receipt for it may be fetched after a switch.
-	IntegerModel = 1
+	Rules = 2
 
 	// OldestLink to Link are the versions of the calls between parties that this program speaks.
-	OldestLink, Link = 1, 1
+	OldestLink, Link = 2, 2
 
 	// MemberData and HospitalData are the layouts of the two kinds of data folder.
 	MemberData, HospitalData = 1, 1

@@ -27,7 +27,7 @@ func (v *Verifier) VerifyRound(data []byte, roster uint32, job *ledger.JobStatus
 		if t.Panel != ledger.TrainingPanel(c.spec.Name) || !ledger.SameButForAmendments(c.spec, job.Latest.Spec) || !proto.Equal(c.job.Spec, job.Job.Spec) {
 			return "", errors.New("the round ran on other terms than the job's")
 		}
-		return "", ledger.CheckSpec(c.spec)
+		return "", ledger.CheckAdmittedSpec(c.spec)
 	}
 	if _, err := c.take(c.steps(step{"place", place})); err != nil {
 		return nil, nil, err

@@ -1,0 +1,34 @@
+package ledger
+
+import (
+	"github.com/tallyboard/tallyboard/internal/ledger/v1"
+	"github.com/tallyboard/tallyboard/internal/protocol/version"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// Package v1 runs the blocks of version 1. The rules here take over its state as it is, at the switch.
+
+func fromVersion1(o *v1.Outcome, err error) (*Outcome, error) {
+	if err != nil {
+		return nil, err
+	}
+	return &Outcome{Checkpoint: o.Checkpoint, Block: o.Block, Roster: o.Roster, Writes: o.Writes, Verdicts: o.Verdicts}, nil
+}
+
+// checkSwitched refuses new work on a ledger whose rules this program keeps only to replay them.
+func (v *View) checkSwitched() error {
+	if v.at.Rules == 1 {
+		return wire.Refuse(wire.Reason_REASON_NOT_OPEN,
+			"this consortium is being upgraded, and takes no new work until a quorum of its members has run \"tallyboard member rules %d\"", version.Rules)
+	}
+	return nil
+}
+
+// CheckAdmittedSpec is [CheckSpec] for terms that are on the ledger already, which earlier rules may have admitted.
+// Stricter rules for new challenges must not void an old one, or its receipts.
+func CheckAdmittedSpec(spec *wire.ChallengeSpec) error {
+	if spec != nil && newestField(spec.ProtoReflect())/fieldsPerVersion <= 1 && v1.CheckSpec(spec) == nil {
+		return nil
+	}
+	return CheckSpec(spec)
+}

@@ -1,0 +1,37 @@
+package version
+
+import "slices"
+
+// A Format is a kind of evidence, of which each tally names the version that it has.
+// A receipt is judged by that version, whichever rules were in force when it was fetched.
+type Format struct {
+	what     string
+	versions []uint32 // rising; each takes the number of the ledger's rules that brought it in
+}
+
+var (
+	// Reports are hospitals' ciphertexts and proofs.
+	Reports = Format{"reports", []uint32{1}}
+	// IntegerModels are the ways from a submitted file to the integer model that is proved.
+	IntegerModels = Format{"integer models", []uint32{1}}
+	// Figures are the formulas that turn published counts into figures and ranks.
+	Figures = Format{"figures", []uint32{1, 2}}
+)
+
+// Under returns the version that a new tally gets under these rules. Until a switch, an upgraded program
+// must use this and not its newest, or it would disagree with the others.
+func (f Format) Under(rules uint32) uint32 {
+	later, _ := slices.BinarySearch(f.versions, max(rules, 1)+1)
+	return f.versions[later-1]
+}
+
+// Newest returns the last version that this program knows.
+func (f Format) Newest() uint32 { return f.versions[len(f.versions)-1] }
+
+// Check returns a [*TooOld] unless this program knows the version that a tally names. Naming none means 1.
+func (f Format) Check(named uint32) error {
+	if !slices.Contains(f.versions, max(named, 1)) {
+		return &TooOld{What: f.what, Found: named, Known: f.Newest()}
+	}
+	return nil
+}

@@ -59,7 +59,7 @@ func (c *Client) SampleRecords(ctx context.Context, spec *wire.ChallengeSpec) (*
 			return nil, err
 		}
 	}
-	return challenge.LoadSample(path, spec)
+	return challenge.LoadPublicSample(path, spec)
 }
 
 func aboutSamplePart(challenge string, index uint32) *wire.Query {

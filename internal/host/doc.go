@@ -9,5 +9,6 @@
 //	heap      paces the garbage collector for a node
 //	monitor   serves health, metrics and profiles
 //	original  tells the data folder that a node left from a copy of it
+//	textfile  reads text that may begin with a byte order mark
 //	wait      rests, backs off and wakes goroutines
 package host

@@ -97,7 +97,7 @@ func TestEveryBadCellIsListedAndNoneQuoted(t *testing.T) {
   rows 1-2, 4, column "ward": not one of the categories ["None" "medical" "surgical"]
   row 1 (line 2), column "y": the cell is empty; fill it in or remove the row
   row 3 (line 4), column "age": the challenge's scale runs from -8000 to 8000; check the value and its unit
-  row 3 (line 4), column "platelets": not a number`
+  row 3 (line 4), column "platelets": not a number; write plain digits, with any minus sign as a hyphen in front, and no thousands separator, unit or other text`
 	if fmt.Sprint(err) != want {
 		t.Errorf("got %v", err)
 	}

@@ -23,13 +23,31 @@ type SampleHashes struct {
 
 // LoadSample reads records to try a model on. They need no subgroups, and are unlabelled if they have no label column.
 func LoadSample(path string, spec *wire.ChallengeSpec) (*records.Set, error) {
-	schema := Schema(spec)
+	return loadSample(path, Schema(spec))
+}
+
+func loadSample(path string, schema records.Schema) (*records.Set, error) {
 	schema.Groupings = nil
 	set, err := records.Load(path, schema)
-	if _, badRow := errors.AsType[*records.RowError](err); err != nil && !badRow && !errors.Is(err, records.ErrTooSlow) {
+	if _, absent := errors.AsType[*records.NoColumn](err); absent {
 		return records.LoadUnlabelled(path, schema)
 	}
 	return set, err
+}
+
+// LoadPublicSample is [LoadSample] for the sample that an admitted challenge has, which nobody can mend. Version 1 overlooked labels and ids
+// under a header in another case, whatever they held. If it admitted a sample in that way, that sample is read without them.
+func LoadPublicSample(path string, spec *wire.ChallengeSpec) (*records.Set, error) {
+	set, err := LoadSample(path, spec)
+	if err == nil || errors.Is(err, records.ErrTooSlow) {
+		return set, err
+	}
+	schema := Schema(spec)
+	schema.Version1 = true
+	if set, err := loadSample(path, schema); err == nil {
+		return set, nil
+	}
+	return records.LoadUnlabelled(path, schema)
 }
 
 func (f *File) sample(spec *wire.ChallengeSpec) (*wire.Sample, error) {
@@ -55,7 +73,8 @@ func (f *File) sample(spec *wire.ChallengeSpec) (*wire.Sample, error) {
 			return nil, fmt.Errorf("%w, or give the column a wider one under [scales]", err)
 		}
 	}
-	return ledger.SampleOf("sample"+strings.ToLower(filepath.Ext(f.Sample)), file), nil
+	extension := strings.Replace(strings.ToLower(filepath.Ext(f.Sample)), ".tsv", ".csv", 1) // one reader takes both
+	return ledger.SampleOf("sample"+extension, file), nil
 }
 
 // sample leaves a hash that is not hex short, for the ledger's check to refuse.

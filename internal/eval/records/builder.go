@@ -16,7 +16,9 @@ import (
 
 var (
 	errEmpty     = errors.New("the cell is empty; fill it in or remove the row")
-	errNotNumber = errors.New("not a number")
+	errNotNumber = errors.New("not a number; write plain digits, with any minus sign as a hyphen in front, and no thousands separator, unit or other text")
+	errComma     = errors.New("not a number, because of its comma; write a decimal point, and no thousands separator")
+	errGapOrName = errors.New("this may be a gap or a category; leave the cell empty, or spell the category exactly as the challenge does")
 	errNotFinite = errors.New("not a finite number within the range of float32")
 	errDamaged   = errors.New("damaged Parquet file")
 	errTooLarge  = errors.New("the table takes too much memory for a file of its size; use fewer records, or save it as CSV or without compression")
@@ -78,51 +80,20 @@ func (b *builder) reject(cell *RowError) error {
 // rejectedBytes is the room that a bad cell is charged, which ends the reading of a small file that claims endless ones.
 const rejectedBytes = 32
 
-// spellings are the names of some classes, subgroups or categories, each with its index. An index is never taken
-// for a name, since each hospital numbers them in its own way: one's 0 may be another's 1.
-type spellings map[string]int
-
-func spellingsOf(names []string) spellings {
-	s := spellings{}
-	for i, name := range names {
-		s[name] = i
-	}
-	return s
-}
-
-// notOneOf returns the error for a cell that has none of some names.
-func notOneOf(kind string, names []string) error {
-	return fmt.Errorf("not one of the %s %q; write the name itself, and no code of your own", kind, names)
-}
-
-func (s spellings) find(text string) (index int, ok bool) {
-	index, ok = s[text]
-	if !ok {
-		// Data frames often hold whole numbers as floats.
-		index, ok = s[strings.TrimSuffix(text, ".0")]
-	}
-	if word := strings.ToLower(text); !ok && (word == "true" || word == "false") {
-		// Parquet, pandas and R each spell a truth value in their own way.
-		for _, name := range []string{word, strings.ToUpper(word[:1]) + word[1:], strings.ToUpper(word)} {
-			if index, ok := s[name]; ok {
-				return index, true
-			}
-		}
-	}
-	return index, ok
-}
-
 // A column is one that the builder wants from a file.
 type column struct {
 	name  string
 	index int // in the file's header
 	// addText takes the column's next cell if it is a target's, the id or a grouping's.
 	// It is nil for a feature.
-	addText func(string) error
+	addText  func(string) error
+	numeric  bool // its cells are numbers, and not names
+	verbatim bool // it takes any text, even none, and is left out if the file holds something else there
 
 	// These are a feature's.
 	missing    bool
-	categories spellings
+	gapsFirst  bool // see [Schema.Version1]
+	categories *spellings
 	unknown    error // for a cell that is none of the categories
 	scale      *wire.Scale
 }
@@ -131,7 +102,7 @@ type column struct {
 func (b *builder) featureColumn(i int) column {
 	schema := &b.set.Schema
 	about := schema.Columns[schema.Features[i]]
-	c := column{name: schema.Features[i], missing: about.Missing}
+	c := column{name: schema.Features[i], missing: about.Missing, numeric: len(about.Categories) == 0, gapsFirst: schema.Version1}
 	if schema.Scales != nil {
 		c.scale = schema.Scales[i]
 	}
@@ -144,14 +115,14 @@ func (b *builder) featureColumn(i int) column {
 	return c
 }
 
-// columns finds the wanted columns in a header. The caller adds each row's
+// columns finds the wanted columns in a header that has been through [respell]. The caller adds each row's
 // cells in the order returned.
 func (b *builder) columns(header []string) ([]column, error) {
 	var wanted []column
 	for i := range b.set.Schema.Features {
 		wanted = append(wanted, b.featureColumn(i))
 	}
-	return locate(append(wanted, b.textColumns(header)...), header)
+	return b.locate(append(wanted, b.textColumns(header)...), header)
 }
 
 // textColumns returns the wanted columns that are not features.
@@ -164,13 +135,16 @@ func (b *builder) textColumns(header []string) (wanted []column) {
 			wanted = append(wanted, b.subgroupColumn(g, i == 0))
 		}
 	}
-	if slices.Contains(header, IDColumn) {
-		wanted = append(wanted, column{name: IDColumn, addText: b.addID})
+	for i := range wanted {
+		wanted[i].numeric = b.set.Schema.holdsNumbers(wanted[i].name)
+	}
+	if s := b.set.Schema; s.IDColumn != "" || slices.Contains(header, IDColumn) {
+		wanted = append(wanted, column{name: s.idColumn(), addText: b.addID})
 	}
 	return wanted
 }
 
-func locate(wanted []column, header []string) ([]column, error) {
+func (b *builder) locate(wanted []column, header []string) ([]column, error) {
 	places := map[string][]int{} // the first two of each name
 	for _, c := range wanted {
 		places[c.name] = nil
@@ -182,15 +156,17 @@ func locate(wanted []column, header []string) ([]column, error) {
 	}
 	for i, c := range wanted {
 		found := places[c.name]
-		if len(found) == 0 {
-			return nil, fmt.Errorf("there is no column named %q; name the columns as \"tallyboard challenge show\" does", c.name)
-		}
-		if len(found) > 1 {
-			return nil, fmt.Errorf("two columns are named %q", c.name)
+		switch {
+		case len(found) == 0 && c.name == b.set.Schema.IDColumn:
+			return nil, fmt.Errorf("there is no column named %q, which was given as the column of patients' ids", c.name)
+		case len(found) == 0:
+			return nil, &NoColumn{c.name}
+		case len(found) > 1:
+			return nil, fmt.Errorf("two columns are named %q, apart from case and spaces; rename or remove one", c.name)
 		}
 		wanted[i].index = found[0]
 	}
-	return wanted, nil
+	return append(wanted, b.sourceColumns(header)...), nil
 }
 
 // reserve makes room for the expected rows, so that the features are not copied
@@ -199,13 +175,28 @@ func (b *builder) reserve(rows, fileBytes int64) { b.expect(rows, fileBytes) }
 
 // addCell takes the next cell of a column as text.
 func (b *builder) addCell(c *column, text string) error {
-	text = strings.TrimSpace(text)
+	err := b.addTrimmed(c, strings.TrimSpace(text))
+	if err != nil && !errors.Is(err, errTooLarge) && isGarbled(text) {
+		return errEncoding
+	}
+	return err
+}
+
+func (b *builder) addTrimmed(c *column, text string) error {
 	if c.categories != nil {
-		if index, ok := c.categories.find(text); ok {
+		if index, ok := c.categories.findExact(text); ok {
 			return b.addFeature(c, float64(index))
+		}
+		switch index, resembles := c.categories.findFolded(text); {
+		case resembles && !(c.missing && meansMissing(text)):
+			return b.addFeature(c, float64(index))
+		case resembles && !c.gapsFirst:
+			return errGapOrName
 		}
 	}
 	switch {
+	case c.verbatim:
+		return c.addText(text)
 	case c.missing && meansMissing(text):
 		return b.addFeature(c, math.NaN())
 	case text == "":
@@ -217,6 +208,17 @@ func (b *builder) addCell(c *column, text string) error {
 	}
 	if x, ok := numberIn(text); ok {
 		return b.addFeature(c, x)
+	}
+	return notNumber(text)
+}
+
+// notNumber returns the error for a cell that should have been a number.
+func notNumber(text string) error {
+	switch {
+	case meansMissing(text):
+		return errors.New("not a number but a gap, which this column may not have; fill it in or remove the row")
+	case strings.Contains(text, ","):
+		return errComma
 	}
 	return errNotNumber
 }
@@ -234,7 +236,7 @@ func numberIn(text string) (x float64, ok bool) {
 }
 
 func meansMissing(text string) bool {
-	return slices.ContainsFunc([]string{"", "nan", "na", "n/a", "null"}, func(word string) bool { return strings.EqualFold(text, word) })
+	return slices.ContainsFunc([]string{"", "nan", "na", "n/a", "#n/a", "<na>", "null"}, func(word string) bool { return strings.EqualFold(text, word) })
 }
 
 // addNumber takes the next cell of a feature from a file that stores numbers. Categories may be named by numbers.

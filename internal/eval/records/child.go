@@ -49,11 +49,13 @@ type reply struct {
 	Labels, Strata []int
 	Truths         []float32
 	IDs            []string
+	Source         []SourceColumn
 	Features       int
 	Relayed        bool // other replies follow, and the last has the rest
 	Claimed        int  // values, in the first that is relayed
 
 	Bad    BadCells
+	Absent *NoColumn
 	Error  string
 	Row    int // if the error is a RowError
 	Column string
@@ -113,6 +115,8 @@ func receive(from *bufio.Reader, b *builder) error {
 			return fmt.Errorf("damaged Parquet file, or %w", errTooLarge)
 		case r.Bad.Count > 0:
 			return &r.Bad
+		case r.Absent != nil:
+			return r.Absent
 		case r.Row > 0:
 			return &RowError{Row: r.Row, Column: r.Column, Err: errors.New(r.Error)}
 		case r.Error != "":
@@ -130,6 +134,7 @@ func receive(from *bufio.Reader, b *builder) error {
 		}
 		if !r.Relayed {
 			b.set.Labels, b.set.Strata, b.set.IDs, b.set.Truths = r.Labels, r.Strata, r.IDs, r.Truths
+			b.set.Source = r.Source
 			return nil
 		}
 	}
@@ -184,9 +189,10 @@ func serve(in *bufio.Reader, out *bufio.Writer) error {
 	}
 	if err != nil {
 		r.Error = err.Error()
+		r.Absent, _ = errors.AsType[*NoColumn](err)
 		parent.send(r, nil)
 	} else {
-		parent.send(reply{Labels: b.set.Labels, Strata: b.set.Strata, IDs: b.set.IDs, Truths: b.set.Truths}, b.set.Features)
+		parent.send(reply{Labels: b.set.Labels, Strata: b.set.Strata, IDs: b.set.IDs, Truths: b.set.Truths, Source: b.set.Source}, b.set.Features)
 	}
 	return errors.Join(parent.err, out.Flush())
 }

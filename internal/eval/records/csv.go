@@ -13,10 +13,7 @@ import (
 	"strings"
 )
 
-const (
-	csvBufferBytes = 64 << 10
-	byteOrderMark  = "\uFEFF" // spreadsheets start a file with it
-)
+const csvBufferBytes = 64 << 10
 
 func readCSV(file *io.SectionReader, b *builder) error {
 	var lines lineCounter
@@ -25,54 +22,57 @@ func readCSV(file *io.SectionReader, b *builder) error {
 	}
 	b.reserve(int64(lines), file.Size())
 
-	_, err := readRows(file, b, b.columns)
+	_, err := readRows(file, b, b.set.Schema.names(), b.columns)
 	return err
 }
 
-// openCSV returns a reader of the rows, and the columns' names.
-func openCSV(file io.Reader) (*csv.Reader, []string, error) {
-	buffered := bufio.NewReaderSize(file, csvBufferBytes)
-	if start, _ := buffered.Peek(len(byteOrderMark)); string(start) == byteOrderMark {
-		buffered.Discard(len(byteOrderMark))
-	}
-	r := csv.NewReader(buffered)
-	r.ReuseRecord = true
-	header, err := r.Read()
-	if err != nil {
-		return nil, nil, fmt.Errorf("the first line must name the columns: %w", err)
-	}
-	for i := range header {
-		header[i] = strings.TrimSpace(header[i])
-	}
-	return r, header, nil
-}
-
-// readRows adds the cells of the columns that find chooses, and returns the number of rows.
-func readRows(file io.Reader, b *builder, find func(header []string) ([]column, error)) (rows int, _ error) {
-	r, header, err := openCSV(file)
+// readRows adds the cells of the columns that find chooses among the names, and returns the number of rows.
+func readRows(file io.ReaderAt, b *builder, names []string, find func(header []string) ([]column, error)) (rows int, _ error) {
+	r, header, err := openCSV(file, names)
 	if err != nil {
 		return 0, err
 	}
 	columns, err := find(header)
 	if err != nil {
-		return 0, err
+		return 0, explainHeader(err, header, names)
 	}
-	for row := 1; ; row++ {
+	// A spreadsheet saves rows that were once used as bare separators. Only where every cell may be empty is that a record.
+	mayBeBlank := !slices.ContainsFunc(columns, func(c column) bool { return !c.missing && (!c.verbatim || b.isTruth(c.name)) })
+	var decimals decimalMark
+	for {
 		cells, err := r.Read()
 		if err == io.EOF {
-			return row - 1, nil
+			return rows, decimals.doubt()
 		}
+		ragged := errors.Is(err, csv.ErrFieldCount)
+		if (ragged || (err == nil && !mayBeBlank)) && isBlank(cells) {
+			continue
+		}
+		rows++
 		if malformed, ok := errors.AsType[*csv.ParseError](err); ok {
-			return 0, errors.Join(b.bad.Err(), &RowError{Row: row, Line: malformed.StartLine, Err: malformed.Err})
+			if ragged {
+				malformed.Err = fmt.Errorf("%w: it has %d, and the header has %d", malformed.Err, len(cells), len(header))
+			}
+			return 0, errors.Join(b.bad.Err(), &RowError{Row: rows, Line: malformed.StartLine, Err: malformed.Err})
 		}
 		if err != nil {
 			return 0, err
 		}
 		for i := range columns {
 			c := &columns[i]
-			if err := b.addCell(c, cells[c.index]); err != nil {
+			where := func(err error) *RowError {
 				line, _ := r.FieldPos(c.index)
-				if err := b.reject(&RowError{Row: row, Line: line, Column: c.name, Err: err}); err != nil {
+				return &RowError{Row: rows, Line: line, Column: c.name, Err: err}
+			}
+			cell, err := cells[c.index], error(nil)
+			if c.numeric && r.Comma != ',' {
+				cell, err = decimals.withPoint(cell, where)
+			}
+			if err == nil {
+				err = b.addCell(c, cell)
+			}
+			if err != nil {
+				if err := b.reject(where(err)); err != nil {
 					return 0, err
 				}
 			}
@@ -80,29 +80,46 @@ func readRows(file io.Reader, b *builder, find func(header []string) ([]column, 
 	}
 }
 
+func isBlank(cells []string) bool {
+	return !slices.ContainsFunc(cells, func(cell string) bool { return strings.TrimSpace(cell) != "" })
+}
+
 type lineCounter int64
 
 func (n *lineCounter) Write(p []byte) (int, error) {
-	*n += lineCounter(bytes.Count(p, []byte{'\n'}))
+	*n += lineCounter(max(bytes.Count(p, []byte{'\n'}), bytes.Count(p, []byte{'\r'})))
 	return len(p), nil
 }
 
 func writeCSV(file io.Writer, s *Set) error {
-	w := csv.NewWriter(bufio.NewWriterSize(file, csvBufferBytes))
-	cells, texts := slices.Clone(s.Schema.Features), s.textColumns()
-	for _, c := range texts {
-		cells = append(cells, c.name)
+	return writeColumns(file, append(s.featureCells(), s.textColumns()...), s.Len())
+}
+
+// featureCells returns the columns that read back as the features.
+func (s *Set) featureCells() (columns []textColumn) {
+	for place, name := range s.Schema.Features {
+		about := s.Schema.Columns[name]
+		columns = append(columns, textColumn{name, func(i int) string { return about.format(s.Row(i)[place]) }})
+	}
+	return columns
+}
+
+func writeColumns(file io.Writer, columns []textColumn, rows int) error {
+	out := bufio.NewWriterSize(file, csvBufferBytes)
+	w, cells := csv.NewWriter(out), make([]string, len(columns))
+	for j, c := range columns {
+		cells[j] = c.name
 	}
 	if err := w.Write(cells); err != nil {
 		return err
 	}
-	for i := range s.Len() {
-		cells = cells[:0]
-		for j, v := range s.Row(i) {
-			cells = append(cells, s.Schema.Columns[s.Schema.Features[j]].format(v))
+	for i := range rows {
+		for j, c := range columns {
+			cells[j] = c.cell(i)
 		}
-		for _, c := range texts {
-			cells = append(cells, c.cell(i))
+		if len(cells) == 1 && cells[0] == "" {
+			w.Flush()
+			out.WriteString(`""`) // readers skip an empty line; a failure shows at the next write
 		}
 		if err := w.Write(cells); err != nil {
 			return err

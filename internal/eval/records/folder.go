@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"crypto/sha256"
+	"encoding/csv"
 	"errors"
 	"fmt"
 	stdimage "image"
@@ -55,15 +56,27 @@ func Files(path string) []string {
 	}
 	defer table.Close()
 	paths := []string{table.Name(), filepath.Join(path, arrayFile)}
-	r, header, err := openCSV(table)
+	r, header, err := openCSV(table, []string{fileColumn})
 	for column := slices.Index(header, fileColumn); column >= 0 && err == nil; {
 		var cells []string
 		cells, err = r.Read()
-		if err == nil {
-			paths = append(paths, filepath.Join(path, strings.TrimSpace(cells[column])))
+		if errors.Is(err, csv.ErrFieldCount) {
+			err = nil
+		} else if err == nil && !isBlank(cells) {
+			paths = append(paths, filepath.Join(path, localName(path, strings.TrimSpace(cells[column]))))
 		}
 	}
 	return paths
+}
+
+// localName returns a file's path from the folder with slashes, where Windows has written backslashes that are no part of its name.
+func localName(folder, name string) string {
+	if strings.Contains(name, `\`) {
+		if _, err := os.Lstat(filepath.Join(folder, name)); err != nil {
+			return strings.ReplaceAll(name, `\`, "/")
+		}
+	}
+	return name
 }
 
 func readFolder(folder string, b *builder) error {
@@ -77,10 +90,11 @@ func readFolder(folder string, b *builder) error {
 	defer table.Close()
 	b.room = math.MaxInt64 // each record takes a row of the table, so nothing small can stand for many
 	var names []string
-	rows, err := readRows(table, b, func(header []string) ([]column, error) {
+	rows, err := readRows(table, b, append(b.set.Schema.names(), fileColumn), func(header []string) ([]column, error) {
 		wanted := b.textColumns(header)
 		if slices.Contains(header, fileColumn) {
 			wanted = append(wanted, column{name: fileColumn, addText: func(name string) error {
+				name = localName(folder, name)
 				if !filepath.IsLocal(name) {
 					return errOutside
 				}
@@ -88,7 +102,7 @@ func readFolder(folder string, b *builder) error {
 				return nil
 			}})
 		}
-		return locate(wanted, header)
+		return b.locate(wanted, header)
 	})
 	switch {
 	case err == nil && b.bad.Count == 0 && names == nil:

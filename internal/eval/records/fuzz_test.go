@@ -10,8 +10,9 @@ import (
 // A table that loads must have the schema's shape, and load the same once it is saved.
 func FuzzLoadCSV(f *testing.F) {
 	f.Add([]byte("bmi,age,outcome\n21.5,40,well\n7.038531e-26,-0,1\n"))
-	f.Add([]byte(byteOrderMark + "outcome, age,note,bmi," + IDColumn + "\r\nill,1e9,\"a,\nb\",0x1p-2,p-1\r\n"))
+	f.Add([]byte("\uFEFFoutcome, age,note,bmi," + IDColumn + "\r\nill,1e9,\"a,\nb\",0x1p-2,p-1\r\n"))
 	f.Add([]byte("bmi,age,outcome\nNaN,,2\n"))
+	f.Add([]byte("\"\";\"BMI\";Age;outcome\r1;21,5;40;Well\r;;;\r"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		set, err := Load(tempFile(t, "set.csv", data), schema)
 		if err != nil {

@@ -30,7 +30,7 @@ func (b *builder) subgroupColumn(g Grouping, first bool) column {
 	}}
 }
 
-func (g Grouping) subgroupOf(text string, spellings spellings) (int, error) {
+func (g Grouping) subgroupOf(text string, spellings *spellings) (int, error) {
 	if g.Cuts == nil {
 		if value, ok := spellings.find(text); ok {
 			return value, nil
@@ -39,7 +39,7 @@ func (g Grouping) subgroupOf(text string, spellings spellings) (int, error) {
 	}
 	x, err := strconv.ParseFloat(text, 64)
 	if err != nil || math.IsNaN(x) {
-		return 0, errNotNumber
+		return 0, notNumber(text)
 	}
 	value, atCut := slices.BinarySearch(g.Cuts, float32(x))
 	if atCut {
@@ -60,7 +60,7 @@ func (s *Set) textColumns() (columns []textColumn) {
 		columns = append(columns, s.truthCells(place)...)
 	}
 	if s.IDs != nil {
-		columns = append(columns, textColumn{IDColumn, func(i int) string { return s.IDs[i] }})
+		columns = append(columns, textColumn{s.Schema.idColumn(), func(i int) string { return s.IDs[i] }})
 	}
 	below := 1
 	for _, g := range slices.Backward(s.Schema.Groupings) {

@@ -21,26 +21,27 @@ var (
 	errDamagedArray = errors.New("the array is damaged")
 	errSubnormal    = errors.New("the number is too near to 0; write 0")
 
-	// npyHeader matches what NumPy writes for little-endian numbers or short text in C order.
-	npyHeader = regexp.MustCompile(`^\{'descr': '[<|](b1|[ui][1248]|f[48]|U[1-9]\d{0,2})', 'fortran_order': False, 'shape': \(([\d, ]+)\), \}`)
+	// npyHeader matches what NumPy writes for numbers or short text.
+	npyHeader = regexp.MustCompile(`^\{'descr': '([<>|])(b1|[ui][1248]|f[248]|[SU][1-9]\d{0,2})', 'fortran_order': (False|True), 'shape': \(([\d, ]+)\), \}`)
 )
 
 // An array reads the values of one .npy file in order, and holds only the next.
 type array struct {
-	r     *bufio.Reader
-	kind  byte // as NumPy has it: b, u, i, f or U
-	shape []int
-	value []byte
+	r         *bufio.Reader
+	kind      byte // as NumPy has it: b, u, i, f, S or U
+	bigEndian bool
+	shape     []int
+	value     []byte
 
 	// nextImage uses these again for each record.
 	record  []byte
 	numbers []float64
 }
 
-func openArray(archive *zip.Reader, name string) (*array, error) {
-	file, err := archive.Open(name + ".npy")
+func openArray(entry *zip.File, name string) (*array, error) {
+	file, err := entry.Open()
 	if err != nil {
-		return nil, fmt.Errorf("there is no array named %q", name)
+		return nil, errDamagedArray
 	}
 	return readHeader(bufio.NewReader(file), strconv.Quote(name))
 }
@@ -57,17 +58,22 @@ func readHeader(r *bufio.Reader, name string) (*array, error) {
 		return nil, errDamagedArray
 	}
 	match := npyHeader.FindStringSubmatch(string(header))
-	if match == nil {
-		return nil, fmt.Errorf("the array %s must hold plain numbers or text, in C order; convert it with astype and numpy.ascontiguousarray", name)
+	switch {
+	case strings.HasPrefix(string(header), "{'descr': '|O'"):
+		return nil, fmt.Errorf("the array %s holds pickled Python objects, as pandas gives for text; convert it with astype(str) or astype(float)", name)
+	case match == nil:
+		return nil, fmt.Errorf("the array %s must hold plain numbers or text, along at least one axis; convert it with astype", name)
+	case match[3] == "True":
+		return nil, fmt.Errorf("the array %s is in Fortran order, and must be in C order; convert it with numpy.ascontiguousarray", name)
 	}
-	size, _ := strconv.Atoi(match[1][1:])
-	a.kind = match[1][0]
+	size, _ := strconv.Atoi(match[2][1:])
+	a.kind, a.bigEndian = match[2][0], match[1] == ">"
 	if a.kind == 'U' {
 		size *= 4
 	}
 	a.value = make([]byte, size)
 	values := 1
-	for text := range strings.SplitSeq(strings.TrimSuffix(match[2], ","), ", ") {
+	for text := range strings.SplitSeq(strings.TrimSuffix(match[4], ","), ", ") {
 		side, err := strconv.Atoi(text)
 		if err != nil || side > maxValues/values {
 			return nil, fmt.Errorf("the array %s may hold %d values; use fewer records", name, maxValues)
@@ -89,6 +95,9 @@ func (a *array) bitsOf(value []byte) uint64 {
 	var wide [8]byte
 	spare := 64 - 8*copy(wide[:], value)
 	bits := binary.LittleEndian.Uint64(wide[:])
+	if a.bigEndian {
+		bits = binary.BigEndian.Uint64(wide[:]) >> spare
+	}
 	if a.kind == 'i' {
 		bits = uint64(int64(bits<<spare) >> spare)
 	}
@@ -99,6 +108,8 @@ func (a *array) numberOf(bits uint64) float64 {
 	switch {
 	case a.kind == 'i':
 		return float64(int64(bits))
+	case a.kind == 'f' && len(a.value) == 2:
+		return halfOf(bits)
 	case a.kind == 'f' && len(a.value) == 4:
 		return float64(math.Float32frombits(uint32(bits)))
 	case a.kind == 'f':
@@ -107,11 +118,25 @@ func (a *array) numberOf(bits uint64) float64 {
 	return float64(bits)
 }
 
+// halfOf returns the number that a float16's bits stand for.
+func halfOf(bits uint64) float64 {
+	sign, exponent, fraction := 1-2*float64(bits>>15), int(bits>>10&31), float64(bits&1023)
+	switch {
+	case exponent == 0:
+		return sign * math.Ldexp(fraction, -24)
+	case exponent < 31:
+		return sign * math.Ldexp(1024+fraction, exponent-25)
+	case fraction == 0:
+		return math.Inf(int(sign))
+	}
+	return math.NaN()
+}
+
 func (a *array) hasBytes() bool { return len(a.value) == 1 && a.kind != 'i' }
 
 // nextImage returns the next so many numbers. They are good until the next call.
 func (a *array) nextImage(width int) (image, error) {
-	if a.kind == 'U' {
+	if a.kind == 'U' || a.kind == 'S' {
 		return image{}, errNotNumber
 	}
 	size := len(a.value)
@@ -137,13 +162,15 @@ func (a *array) nextText() (string, error) {
 		if x != 0 && math.Abs(x) < 0x1p-1022 {
 			return "", errSubnormal // its text takes 60 times as long to parse as that of 1, and a small file can hold millions
 		}
-		return strconv.FormatFloat(x, 'f', -1, 8*len(a.value)), err
+		return strconv.FormatFloat(x, 'f', -1, max(32, 8*len(a.value))), err
 	case 'i':
 		return strconv.FormatInt(int64(bits), 10), err
+	case 'S':
+		return strings.TrimRight(string(a.value), "\x00"), err
 	case 'U':
 		var text []rune
 		for i := 0; i < len(a.value); i += 4 {
-			text = append(text, rune(binary.LittleEndian.Uint32(a.value[i:])))
+			text = append(text, rune(a.bitsOf(a.value[i:i+4])))
 		}
 		return strings.TrimRight(string(text), "\x00"), err
 	}

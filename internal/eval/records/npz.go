@@ -26,11 +26,20 @@ func readNPZ(file *io.SectionReader, b *builder) error {
 		}
 		left -= entry.CompressedSize64
 	}
-	images, err := openArray(archive, imagesArray)
+	var header []string
+	for _, file := range archive.File {
+		header = append(header, strings.TrimSuffix(file.Name, ".npy"))
+	}
+	header = respell(header, append(b.set.Schema.names(), imagesArray))
+	place := slices.Index(header, imagesArray)
+	if place < 0 || slices.Contains(header[place+1:], imagesArray) {
+		return fmt.Errorf("there must be one array named %q; name each array, as in numpy.savez(file, %[1]s=x, ...)", imagesArray)
+	}
+	images, err := openArray(archive.File[place], imagesArray)
 	if err != nil {
 		return err
 	}
-	others, err := b.otherArrays(archive, images.shape[0])
+	others, err := b.otherArrays(archive, header, images.shape[0])
 	if err != nil {
 		return cmp.Or(checkImages(images.shape[1:], b.set.Schema), err)
 	}
@@ -101,21 +110,18 @@ type arrayColumn struct {
 }
 
 // otherArrays opens the arrays for the wanted columns that are not features.
-func (b *builder) otherArrays(archive *zip.Reader, records int) (others []arrayColumn, _ error) {
-	var header []string
-	for _, file := range archive.File {
-		header = append(header, strings.TrimSuffix(file.Name, ".npy"))
-	}
-	columns, err := locate(b.textColumns(header), header)
+func (b *builder) otherArrays(archive *zip.Reader, header []string, records int) (others []arrayColumn, _ error) {
+	columns, err := b.locate(b.textColumns(header), header)
 	for _, c := range columns {
-		a, err := openArray(archive, c.name)
-		if err != nil {
+		a, err := openArray(archive.File[c.index], c.name)
+		if err == nil && (a.shape[0] != records || slices.ContainsFunc(a.shape[1:], func(side int) bool { return side != 1 })) {
+			err = fmt.Errorf("the array %q must hold one value for each of the %d %s", c.name, records, imagesArray)
+		}
+		if err == nil {
+			others = append(others, arrayColumn{c, a})
+		} else if !c.verbatim {
 			return nil, err
 		}
-		if a.shape[0] != records || slices.ContainsFunc(a.shape[1:], func(side int) bool { return side != 1 }) {
-			return nil, fmt.Errorf("the array %q must hold one value for each of the %d %s", c.name, records, imagesArray)
-		}
-		others = append(others, arrayColumn{c, a})
 	}
 	return others, err
 }

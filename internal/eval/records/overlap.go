@@ -188,7 +188,7 @@ func (s *Set) CheckIDs() error {
 			continue
 		}
 		if first, seen := rows[id]; seen {
-			return &RowError{Row: i + 1, Column: IDColumn, Err: fmt.Errorf("it repeats the id of row %d; keep one row for each patient", first)}
+			return &RowError{Row: i + 1, Column: s.Schema.idColumn(), Err: fmt.Errorf("it repeats the id of row %d; keep one row for each patient", first)}
 		}
 		rows[id] = i + 1
 	}

@@ -50,26 +50,13 @@ func readParquet(file *io.SectionReader, b *builder) (err error) {
 	for i, field := range fields {
 		header[i] = field.Name()
 	}
-	columns, err := b.columns(header)
+	columns, err := b.columns(respell(header, b.set.Schema.names()))
 	if err != nil {
 		return err
 	}
-	cursors, spans, intervals := make([]cursor, len(columns)), durations(table), sparkIntervals(table)
-	for i, c := range columns {
-		if slices.Contains(spans, c.name) {
-			return fmt.Errorf("column %q holds durations or periods; convert them to numbers in the challenge's unit", c.name)
-		}
-		if slices.Contains(intervals, c.name) {
-			return fmt.Errorf("column %q holds durations, by Spark's note in the file; convert them to numbers in the challenge's unit, "+
-				"and if that is done already, save the table without its metadata, or as CSV", c.name)
-		}
-		cursors[i], err = newCursor(c, fields[c.index])
-		if err != nil {
-			return err
-		}
-		if hasWideDeltas(table.Metadata(), cursors[i].leaf) {
-			return fmt.Errorf("column %q has 32-bit integers too far apart for DuckDB's encoding of them; cast it to BIGINT, or save it with PARQUET_VERSION v1", c.name)
-		}
+	cursors, err := newCursors(table, columns)
+	if err != nil {
+		return err
 	}
 	b.reserve(table.NumRows(), file.Size())
 	first := 1
@@ -86,6 +73,29 @@ func readParquet(file *io.SectionReader, b *builder) (err error) {
 		return fmt.Errorf("damaged Parquet file: it holds %d of its %d rows", rows, table.NumRows())
 	}
 	return nil
+}
+
+// newCursors refuses a column whose stored values are not what they stand for.
+func newCursors(table *parquet.File, columns []column) (cursors []cursor, _ error) {
+	fields, spans, intervals := table.Root().Columns(), durations(table), sparkIntervals(table)
+	for _, c := range columns {
+		next, err := newCursor(c, fields[c.index])
+		switch name := fields[c.index].Name(); {
+		case slices.Contains(spans, name):
+			err = fmt.Errorf("column %q holds durations or periods; convert them to numbers in the challenge's unit", c.name)
+		case slices.Contains(intervals, name):
+			err = fmt.Errorf("column %q holds durations, by Spark's note in the file; convert them to numbers in the challenge's unit, "+
+				"and if that is done already, save the table without its metadata, or as CSV", c.name)
+		case err == nil && hasWideDeltas(table.Metadata(), next.leaf):
+			err = fmt.Errorf("column %q has 32-bit integers too far apart for DuckDB's encoding of them; cast it to BIGINT, or save it with PARQUET_VERSION v1", c.name)
+		}
+		if err == nil {
+			cursors = append(cursors, next)
+		} else if !c.verbatim {
+			return nil, err
+		}
+	}
+	return cursors, nil
 }
 
 // footerIsTooLarge is false for a file that does not end as a Parquet file does, which the library then refuses.
@@ -254,7 +264,7 @@ func writeParquet(file io.Writer, s *Set) error {
 	texts := s.textColumns()
 	for _, c := range texts {
 		fields[c.name] = parquet.String()
-		if c.name != IDColumn {
+		if c.name != s.Schema.idColumn() {
 			fields[c.name] = parquet.Encoded(parquet.String(), &parquet.RLEDictionary)
 		}
 	}

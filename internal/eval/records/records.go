@@ -2,7 +2,7 @@
 //
 // A [Schema] names the columns. [Load] reads a labelled test set from CSV, Parquet
 // or NumPy's .npz, or from a folder of images, and [LoadUnlabelled] reads sample data. Columns are found by name,
-// in any order, and other columns are ignored. All formats give the same
+// in any order, and other columns are ignored. A name may differ in case, spaces or Unicode form. All formats give the same
 // [Set] for the same table, and so the same [Set.Commitment].
 //
 // Errors name a row and a column but never quote a cell, since a cell is a
@@ -10,6 +10,7 @@
 package records
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -40,11 +41,39 @@ type Schema struct {
 	Columns map[string]Column
 	// Scales, if set, has one for each feature, and a value that is off it is refused.
 	Scales []*wire.Scale
+
+	// IDColumn names a column of ids that the file must have. If it is empty, the column [IDColumn] is read where there is one.
+	IDColumn string
+	// Version1 is for a set that version 1 enrolled, and gives the values that it committed to. Only a column spelt exactly
+	// as [IDColumn] has ids, a word for a gap is one even if it resembles a category, and JPEG files that are not stored have Go's pixels.
+	Version1 bool
+	// KeepSource fills [Set.Source].
+	KeepSource bool
+}
+
+func (s Schema) idColumn() string { return cmp.Or(s.IDColumn, IDColumn) }
+
+// names returns those of all the columns that a file may spell in its own way.
+func (s Schema) names() []string {
+	names := slices.Concat(s.Features, target.Columns(s.Targets))
+	for _, g := range s.Groupings {
+		names = append(names, g.Column)
+	}
+	if !s.Version1 || s.IDColumn != "" {
+		names = append(names, s.idColumn())
+	}
+	return names
+}
+
+// holdsNumbers reports whether a column is a target's or a grouping's, and holds numbers and not names.
+func (s Schema) holdsNumbers(name string) bool {
+	return slices.ContainsFunc(s.Targets, func(t *wire.Target) bool { return t.Label == name && len(t.Classes) == 0 }) ||
+		slices.ContainsFunc(s.Groupings, func(g Grouping) bool { return g.Column == name && g.Cuts != nil })
 }
 
 // A Column says what a feature's cells may hold, other than numbers.
 type Column struct {
-	// Missing allows a cell to be empty, NaN, NA, N/A or null. The feature is then NaN.
+	// Missing allows a cell to be empty, NaN, NA, N/A, #N/A, <NA> or null. The feature is then NaN.
 	Missing bool
 	// Categories are the names that a cell may hold. The feature is the name's index.
 	Categories []string
@@ -78,7 +107,7 @@ func (s Schema) Validate() error {
 			return err
 		}
 	}
-	columns := append([]string{IDColumn}, target.Columns(s.Targets)...)
+	columns := append([]string{s.idColumn()}, target.Columns(s.Targets)...)
 	if err := distinct("column", slices.Concat(columns, s.Features)); err != nil {
 		return err
 	}
@@ -105,12 +134,13 @@ func distinct(kind string, names []string) error {
 // A Set is a table in memory, or the labels of records whose features are on disk.
 type Set struct {
 	Schema   Schema
-	Features []float32 // row-major: Schema.Width values for each record
-	Stored   *Stored   // in place of those, if the schema says so
-	Labels   []int     // each record's truth for each target, such as a class's index: see package target; nil if unlabelled
-	Truths   []float32 // for each target that is a time or a number, each record's truth before it was put on the grid: see [Set.TruthsOf]
-	Strata   []int     // each record's subgroups as one number, the first grouping highest; nil without groupings
-	IDs      []string  // nil if the table has no [IDColumn]
+	Features []float32      // row-major: Schema.Width values for each record
+	Stored   *Stored        // in place of those, if the schema says so
+	Labels   []int          // each record's truth for each target, such as a class's index: see package target; nil if unlabelled
+	Truths   []float32      // for each target that is a time or a number, each record's truth before it was put on the grid: see [Set.TruthsOf]
+	Strata   []int          // each record's subgroups as one number, the first grouping highest; nil without groupings
+	IDs      []string       // nil if no column of ids was read
+	Source   []SourceColumn // each of the file's columns, if the schema asks for them
 	// IDHashes may take the place of the IDs in a set that has its commitment, and is only compared from then on: see [Set.AppendIDHashes].
 	IDHashes [][sha256.Size]byte
 }
@@ -136,6 +166,13 @@ func (s *Set) ClassCounts() []int {
 		counts[label]++
 	}
 	return counts
+}
+
+// NoColumn is the error for a file that lacks a column.
+type NoColumn struct{ Name string }
+
+func (e *NoColumn) Error() string {
+	return fmt.Sprintf("there is no column named %q; name the columns as \"tallyboard challenge show\" does", e.Name)
 }
 
 // A RowError says where a table is wrong.

@@ -162,7 +162,7 @@ func TestBadTableIsRefused(t *testing.T) {
 	for want, path := range map[string]string{
 		"must name the columns":         csvFile(t, ""),
 		"has no records":                csvFile(t, "age\n"),
-		`no column named "age"`:         csvFile(t, "Age\n1\n"),
+		`no column named "age"`:         csvFile(t, "years\n1\n"),
 		"two columns are named":         csvFile(t, "age,age\n1,2\n"),
 		"not a Parquet file":            tempFile(t, "set.parquet", []byte("age\n1\n")),
 		"end in .csv, .parquet or .npz": tempFile(t, "set.xlsx", nil),

@@ -44,7 +44,7 @@ func TestColumnsAreFoundInOnePassOverTheHeader(t *testing.T) {
 		header[len(header)-1-i] = wanted[i].name
 	}
 	before := timeSpent()
-	found, err := locate(wanted, header)
+	found, err := newBuilder(Schema{}, false, 0).locate(wanted, header)
 	if err != nil || found[1].index != len(header)-2 {
 		t.Fatalf("the columns were not found (%v)", err)
 	}

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -15,6 +15,9 @@ var (
 	errNegativeTime = errors.New("a time cannot be negative; count it from the start of follow-up")
 	errEvent        = errors.New("not 1 or true, for an event, nor 0 or false, for a record that was censored")
 )
+
+// eventNames are in turn for a record that was censored, and for an event.
+var eventNames = []string{"0", "1", "false", "true"}
 
 // truthColumns returns the columns that add one target's truth to each record's labels.
 func (b *builder) truthColumns(t *wire.Target) []column {
@@ -50,7 +53,7 @@ func (b *builder) truthColumns(t *wire.Target) []column {
 // survivalColumns returns the time's column, and then the event's, which completes the record's truth.
 func (b *builder) survivalColumns(t *wire.Target) []column {
 	var time float32
-	events := spellings{"0": 0, "1": 1, "false": 0, "true": 1}
+	events := spellingsOf(eventNames)
 	addTime := func(text string) (err error) {
 		time, err = parseFinite(text)
 		if time < 0 {
@@ -59,11 +62,11 @@ func (b *builder) survivalColumns(t *wire.Target) []column {
 		return err
 	}
 	addEvent := func(text string) error {
-		event, ok := events.find(strings.ToLower(text))
+		event, ok := events.find(text)
 		if !ok {
 			return errEvent
 		}
-		b.set.Labels = append(b.set.Labels, target.Outcome(t.Grid, time, event == 1))
+		b.set.Labels = append(b.set.Labels, target.Outcome(t.Grid, time, event%2 == 1))
 		b.set.Truths = append(b.set.Truths, time)
 		return nil
 	}
@@ -74,7 +77,7 @@ func parseFinite(text string) (float32, error) {
 	x, err := strconv.ParseFloat(text, 64)
 	switch {
 	case err != nil && !errors.Is(err, strconv.ErrRange):
-		return 0, errNotNumber
+		return 0, notNumber(text)
 	case math.IsNaN(x) || math.IsInf(float64(float32(x)), 0):
 		return 0, errNotFinite
 	}
@@ -141,4 +144,9 @@ func (s *Set) TruthsOf(place int) (values []float32) {
 		values = append(values, s.Truths[i])
 	}
 	return values
+}
+
+// isTruth reports whether a column is one of a target's.
+func (b *builder) isTruth(name string) bool {
+	return slices.Contains(target.Columns(b.set.Schema.Targets), name)
 }

@@ -180,7 +180,7 @@ func (r *registrar) publicSample(ctx context.Context, spec *wire.ChallengeSpec) 
 	)
 	go func() {
 		defer close(loaded)
-		set, trouble = challenge.LoadSample(path, spec)
+		set, trouble = challenge.LoadPublicSample(path, spec)
 	}()
 	select {
 	case <-loaded:

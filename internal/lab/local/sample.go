@@ -9,7 +9,6 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -188,7 +187,7 @@ func LayOutOwn(dir, binary string, sizes Sizes, challengeFile, recordsFolder str
 	for _, entry := range entries {
 		extension := filepath.Ext(entry.Name())
 		isImages := entry.IsDir() && len(file.Shape) > 0 && entry.Name() != "final" && entry.Name() != "training"
-		if isImages || slices.Contains([]string{".csv", ".parquet", ".npz"}, extension) {
+		if isImages || records.IsTable(entry.Name()) {
 			plan.Hospitals = append(plan.Hospitals, strings.TrimSuffix(entry.Name(), extension))
 			paths = append(paths, filepath.Join(recordsFolder, entry.Name()))
 		}

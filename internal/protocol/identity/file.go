@@ -3,6 +3,8 @@ package identity
 import (
 	"io"
 	"os"
+
+	"github.com/tallyboard/tallyboard/internal/host/textfile"
 )
 
 // maxFileBytes is far more than any key, card or trust file has.
@@ -15,5 +17,5 @@ func readFile(path string) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	return io.ReadAll(io.LimitReader(file, maxFileBytes))
+	return io.ReadAll(textfile.NewReader(io.LimitReader(file, maxFileBytes)))
 }

@@ -1,5 +1,7 @@
 """Records to try a model on, as DataFrames with a column for each feature."""
 
+import io
+import unicodedata
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
@@ -10,36 +12,55 @@ import pandas as pd
 from tallyboard.errors import SetupError
 from tallyboard.results import Challenge
 
-_MISSING = ["", "NaN", "nan", "NAN", "NA", "na", "N/A", "n/a", "null", "NULL", "Null"]
+
+def from_program(table: str, path: Path, challenge: Challenge) -> pd.DataFrame:
+    """Returns the records that `challenge records` printed. Only the program reads tables, so the two cannot differ."""
+    gaps = {name: [""] for name in challenge.may_be_missing}  # a class or a category may be called None, or even NA
+    text = {column: str for column, names in _named(challenge).items() if as_read(names) == list(names)}
+    records = pd.DataFrame()
+    if table.strip():
+        records = pd.read_csv(io.StringIO(table), keep_default_na=False, na_values=gaps, dtype=text)
+    if challenge.features or path.is_dir():
+        return records
+    with np.load(path, allow_pickle=False) as arrays:  # a large image has no names for its values, so it is one cell
+        (name,) = matches(arrays, ["images"])
+        return pd.concat([pd.DataFrame({"images": list(arrays[name])}), records], axis=1)
 
 
-def read(path: Path, challenge: Challenge) -> pd.DataFrame:
-    try:
-        return _read(path, challenge)
-    except SetupError:
-        raise
-    except Exception as error:  # each library has errors of its own for a file that it cannot read
-        advice = "give the path of a .csv, .parquet or .npz file of records, or a DataFrame"
-        raise SetupError(f"cannot read the sample {path}: {error}; {advice}") from error
+def _fold(name: str) -> str:
+    """Drops case, spaces, invisible marks and Unicode form, as the program does."""
+    folded = unicodedata.normalize("NFKC", unicodedata.normalize("NFKC", name).casefold())
+    return "".join(c for c in folded if not c.isspace() and unicodedata.category(c) != "Cf")
 
 
-def _read(path: Path, challenge: Challenge) -> pd.DataFrame:
-    if path.suffix.lower() == ".csv":  # a class or a category may be called None, or even NA
-        categories = challenge.categories
-        gaps = {name: [w for w in _MISSING if w not in categories.get(name, ())] for name in challenge.may_be_missing}
-        text = {column: str for column, names in _named(challenge).items() if as_read(names) == list(names)}
-        return pd.read_csv(path, keep_default_na=False, na_values=gaps, skipinitialspace=True, dtype=text)
-    if path.suffix.lower() == ".npz":
-        with np.load(path, allow_pickle=False) as file:
-            arrays = dict(file)
-        images = arrays.pop("images")
-        if not challenge.features:  # a large image has no names for its values, so it is one cell
-            return pd.DataFrame({"images": list(images), **arrays})
-        return with_columns(pd.DataFrame(images.reshape(len(images), -1), columns=list(challenge.features)), arrays)
-    try:
-        return pd.read_parquet(path)
-    except ImportError:
-        raise SetupError("the sample is a Parquet file; run `pip install pyarrow` to read it") from None
+def resembled(texts: Iterable[Any], names: Iterable[str]) -> dict[str, str]:
+    """Returns, for each text that has one, the name that it is, or else the only name that it resembles."""
+    exact, folded = set(names), dict[str, list[str]]()
+    for name in exact:
+        folded.setdefault(_fold(name), []).append(name)
+    alike = {t: [t] if t in exact else folded.get(_fold(t), []) for t in texts if isinstance(t, str)}
+    return {text: found[0] for text, found in alike.items() if len(found) == 1}
+
+
+def matches(columns: Iterable[Any], names: Iterable[str]) -> dict[str, str]:
+    """Is like resembled, but a column that is spelt exactly as a name has that name to itself."""
+    found = resembled(columns, names)
+    return {column: name for column, name in found.items() if column == name or name not in found}
+
+
+def respelt(sample: pd.DataFrame, challenge: Challenge) -> pd.DataFrame:
+    """Returns records whose columns, classes and categories have the challenge's spelling, as a file's would."""
+    truths = [name for target in challenge.targets for name in (target.label, target.event) if name]
+    names = matches(sample.columns, [*challenge.features, *truths])
+    sample = sample.rename(columns=names)
+    if twice := [name for name in sample.columns[sample.columns.duplicated()] if name in names.values()]:
+        raise SetupError(f"two of the sample's columns are named {twice[0]}, apart from case and spaces; remove one")
+    changed = {}
+    for column, known in _named(challenge).items():
+        found = resembled(sample[column].unique(), known) if column in sample else {}
+        if any(text != name for text, name in found.items()):
+            changed[column] = sample[column].astype(object).replace(found)
+    return with_columns(sample, changed)
 
 
 def with_columns(records: pd.DataFrame, columns: Mapping[str, Any]) -> pd.DataFrame:

@@ -1,0 +1,40 @@
+package teamcmd
+
+import (
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyboard/tallyboard/internal/cli"
+	"github.com/tallyboard/tallyboard/internal/eval/challenge"
+	"github.com/tallyboard/tallyboard/internal/eval/records"
+)
+
+func (a *app) challengeRecords() *cobra.Command {
+	var nameOrFile string
+	cmd := &cobra.Command{
+		Use:   "records FILE --challenge NAME",
+		Short: "Show the values that are read from a file of records",
+		Long: `Read a file of records as a trial or a hospital does, and print it as plain CSV.
+Columns, classes and categories get the challenge's spelling, numbers a decimal point, and gaps an empty cell.
+The file does not leave this machine.`,
+		Args: cobra.ExactArgs(1),
+	}
+	r := new(cli.Remote)
+	cli.RequiredFlag(cmd, &nameOrFile, "challenge", "the challenge's `NAME`, or its .toml file to work offline")
+	cmd.Flags().StringVar(&r.TrustFile, "trust", "", cli.TrustUsage+", to find a challenge by name")
+	r.LinkFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		spec, _, err := a.findSpec(cmd, r, nameOrFile, args[0]) // which checks any labels
+		if err != nil {
+			return err
+		}
+		var table strings.Builder
+		if err := records.Tidy(&table, args[0], challenge.Schema(spec)); err != nil {
+			return err
+		}
+		return a.Print(map[string]string{"csv": table.String()}, func(w io.Writer) { io.WriteString(w, table.String()) })
+	}
+	return cmd
+}

@@ -1,0 +1,151 @@
+package records
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"regexp"
+	"strings"
+
+	"golang.org/x/text/runes"
+	"golang.org/x/text/transform"
+
+	"github.com/tallyboard/tallyboard/internal/host/textfile"
+)
+
+// separators are those that spreadsheets and R put between cells.
+const separators = ",;\t"
+
+// openCSV returns a reader of the rows, and the header, in which the known names have their own spelling.
+// The separator is the one at which the header has the most of those names.
+func openCSV(file io.ReaderAt, names []string) (best *csv.Reader, bestHeader []string, _ error) {
+	var failure error
+	known, most, returns := spellingsOf(names), -1, endsLinesWithReturns(file)
+	for _, separator := range separators {
+		r := csv.NewReader(textOf(file, returns))
+		r.Comma, r.TrimLeadingSpace, r.ReuseRecord = separator, separator != '\t', true
+		header, err := r.Read()
+		if err != nil {
+			failure = cmp.Or(failure, err)
+			continue
+		}
+		found := 0
+		for i := range header {
+			header[i] = strings.TrimSpace(header[i])
+			if _, ok := known.find(header[i]); ok {
+				found++
+			}
+		}
+		if found > most {
+			best, bestHeader, most = r, header, found
+		}
+	}
+	start, _ := textOf(file, returns).Peek(4)
+	switch {
+	case failure == io.EOF:
+		return nil, nil, errors.New("the file is empty; its first line must name the columns")
+	case string(start) == "PK\x03\x04" || string(start) == "\xd0\xcf\x11\xe0":
+		return nil, nil, errors.New(`this is a workbook or an archive, whatever its name says; save the sheet as "CSV UTF-8"`)
+	case most <= 0 && strings.Contains(string(start), "\x00"):
+		return nil, nil, errEncoding
+	case best == nil:
+		return nil, nil, fmt.Errorf("the first line must name the columns: %w", failure)
+	}
+	return best, respell(bestHeader, names), nil
+}
+
+// textOf reads a file from its start, and if asked, takes carriage returns for the ends of lines.
+func textOf(file io.ReaderAt, returns bool) *bufio.Reader {
+	text := textfile.NewReader(bufio.NewReaderSize(io.NewSectionReader(file, 0, math.MaxInt64), csvBufferBytes))
+	if returns {
+		text = transform.NewReader(text, runes.Map(func(r rune) rune {
+			if r == '\r' {
+				return '\n'
+			}
+			return r
+		}))
+	}
+	return bufio.NewReaderSize(text, csvBufferBytes)
+}
+
+// endsLinesWithReturns reports whether the first line ends in a carriage return alone, as in Excel's "CSV (Macintosh)".
+func endsLinesWithReturns(file io.ReaderAt) bool {
+	for text := textOf(file, false); ; {
+		c, err := text.ReadByte()
+		if err != nil || c == '\n' {
+			return false
+		}
+		if c == '\r' {
+			next, _ := text.ReadByte()
+			return next != '\n'
+		}
+	}
+}
+
+// explainHeader adds the likely cause to the error for a header that lacks a column.
+func explainHeader(err error, header, names []string) error {
+	if _, absent := errors.AsType[*NoColumn](err); !absent {
+		return err
+	}
+	if isGarbled(strings.Join(header, ",")) {
+		// This is no NoColumn, or a sample would be taken to have no labels.
+		return fmt.Errorf("%v. In the first line, %w", err, errEncoding)
+	}
+	known := spellingsOf(names)
+	for _, name := range header {
+		if _, ok := known.find(name); ok {
+			return err
+		}
+	}
+	return fmt.Errorf("%w. The header must be the first line, with no title or other row above it, and be separated by commas, semicolons or tabs", err)
+}
+
+var (
+	errTwoMarks = errors.New("the file has both points and commas in its numbers; use one decimal mark, and no thousands separator")
+	errGrouped  = errors.New("the mark in this number may be a decimal mark or a thousands separator, and no other number in the file tells which; " +
+		"save the file with commas between cells, decimal points, and no thousands separator")
+
+	// grouped matches a number whose only mark could separate thousands.
+	grouped = regexp.MustCompile(`^[-+]?[1-9]\d{0,2}\.\d{3}$`)
+)
+
+// A decimalMark is that of a file whose cells are not separated by commas, so that its numbers may hold them.
+// Where the comma is the decimal mark, the point separates thousands. So a file must keep to one, and show that it is decimal.
+type decimalMark struct {
+	mark    byte      // 0 until a number has one
+	first   *RowError // where that was
+	certain bool
+}
+
+// withPoint returns a cell's number with a decimal point. Any other text comes back as it is.
+func (d *decimalMark) withPoint(cell string, where func(error) *RowError) (string, error) {
+	at := strings.IndexAny(cell, ".,")
+	if at < 0 {
+		return cell, nil
+	}
+	number := strings.TrimSpace(strings.Replace(cell, ",", ".", 1))
+	if _, ok := numberIn(number); !ok {
+		return cell, nil
+	}
+	if d.mark == 0 {
+		d.mark, d.first = cell[at], where(errGrouped)
+	}
+	if cell[at] != d.mark {
+		d.certain = true // one error is enough
+		return "", errTwoMarks
+	}
+	d.certain = d.certain || !grouped.MatchString(number)
+	return number, nil
+}
+
+// doubt returns an error if the whole file has not shown what its mark means.
+func (d *decimalMark) doubt() error {
+	if d.mark == 0 || d.certain {
+		return nil
+	}
+	return d.first
+}

@@ -1,0 +1,100 @@
+package records
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"golang.org/x/text/cases"
+	"golang.org/x/text/unicode/norm"
+)
+
+var errEncoding = errors.New(`the text is not in the encoding UTF-8; save the file as "CSV UTF-8"`)
+
+// isGarbled reports whether text was saved in another encoding, such as Windows-1252, or UTF-16 with no byte order mark.
+func isGarbled(text string) bool {
+	return strings.ContainsRune(text, utf8.RuneError) || strings.Contains(strings.TrimRight(text, "\x00"), "\x00")
+}
+
+// fold returns what two spellings have in common if they differ only in case, spaces, invisible marks or Unicode form.
+// The Python package has its twin, for the names inside a fitted model.
+func fold(name string) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.IsSpace(r) || unicode.Is(unicode.Cf, r) {
+			return -1
+		}
+		return r
+	}, norm.NFKC.String(cases.Fold().String(norm.NFKC.String(name))))
+}
+
+// spellings are the names of some columns, classes, subgroups or categories, each with its index. An index is never taken
+// for a name, since each hospital numbers them in its own way: one's 0 may be another's 1.
+type spellings struct {
+	exact  map[string]int
+	folded map[string]int // ambiguous, where two names fold alike
+}
+
+const ambiguous = -1
+
+func spellingsOf(names []string) *spellings {
+	s := &spellings{map[string]int{}, map[string]int{}}
+	for i, name := range names {
+		if _, repeated := s.exact[name]; repeated {
+			continue
+		}
+		s.exact[name] = i
+		key := fold(name)
+		if _, taken := s.folded[key]; taken {
+			i = ambiguous
+		}
+		s.folded[key] = i
+	}
+	return s
+}
+
+// find returns the name that a cell holds, or else the only one that it resembles.
+func (s *spellings) find(text string) (index int, ok bool) {
+	if index, ok := s.findExact(text); ok {
+		return index, true
+	}
+	return s.findFolded(text)
+}
+
+func (s *spellings) findExact(text string) (index int, ok bool) {
+	index, ok = s.exact[text]
+	if !ok {
+		// Data frames often hold whole numbers as floats.
+		index, ok = s.exact[strings.TrimSuffix(text, ".0")]
+	}
+	return index, ok
+}
+
+func (s *spellings) findFolded(text string) (index int, ok bool) {
+	index, ok = s.folded[fold(text)]
+	return index, ok && index != ambiguous
+}
+
+// respell returns a header in which the columns that resemble one of the names have that name.
+// A column that is spelt exactly so has the name to itself.
+func respell(header, names []string) []string {
+	known, present, respelt := spellingsOf(names), map[string]bool{}, slices.Clone(header)
+	for _, name := range header {
+		if _, ok := known.exact[name]; ok {
+			present[name] = true
+		}
+	}
+	for i, name := range header {
+		if index, ok := known.findFolded(name); ok && !present[names[index]] {
+			respelt[i] = names[index]
+		}
+	}
+	return respelt
+}
+
+// notOneOf returns the error for a cell that has none of some names.
+func notOneOf(kind string, names []string) error {
+	return fmt.Errorf("not one of the %s %q; write the name itself, and no code of your own", kind, names)
+}

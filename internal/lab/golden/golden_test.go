@@ -2,20 +2,15 @@ package golden
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
-	"google.golang.org/protobuf/encoding/protodelim"
-
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/version"
-	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // released is the last version of the rules that users may have stored.
@@ -39,16 +34,7 @@ func (f Folder) read(name string) []byte { return lt.Must(os.ReadFile(f.path(nam
 
 func TestEveryOldLedgerReplaysToTheSameRoots(t *testing.T) {
 	eachVersion(t, func(t *testing.T, f Folder, trust *identity.Trust) {
-		var blocks []*wire.Block
-		for file := reader(f.read(blocksFile)); ; {
-			block := new(wire.Block)
-			err := protodelim.UnmarshalFrom(file, block)
-			if errors.Is(err, io.EOF) {
-				break
-			}
-			blocks = append(blocks, lt.Must(block, err))
-		}
-		roots, err := replay(trust, blocks)
+		roots, err := replay(trust, readBlocks(reader(f.read(blocksFile))))
 		got := strings.Split(string(roots), "\n")
 		for height, want := range strings.Split(string(f.read(rootsFile)), "\n") {
 			if height >= len(got) || got[height] != want {

@@ -12,10 +12,10 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 )
 
-// MarkFolder makes sure that a data folder has a layout that this program knows, and makes and marks a new one.
-// Call it before anything else touches the folder: one from a newer program is left exactly as it was.
+// MarkFolder makes sure that a data folder has a layout that this program knows, and marks it with the newest, so that
+// older programs keep out. Call it before anything else touches the folder: one from a newer program is left exactly as it was.
 func MarkFolder(dir string, known uint32) error {
-	if err := CheckFolder(dir, known); !errors.Is(err, fs.ErrNotExist) {
+	if found, err := readMark(dir, known); found == known || err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	if err := durable.MkdirAll(dir, 0o700); err != nil {
@@ -28,17 +28,22 @@ const markFile = "VERSION"
 
 // CheckFolder is [MarkFolder] for a command that makes no folder. Its error is [fs.ErrNotExist] if there is no mark.
 func CheckFolder(dir string, known uint32) error {
+	_, err := readMark(dir, known)
+	return err
+}
+
+func readMark(dir string, known uint32) (uint32, error) {
 	path := filepath.Join(dir, markFile)
 	text, err := os.ReadFile(path)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	found, err := strconv.ParseUint(strings.TrimSpace(string(text)), 10, 32)
 	if err != nil {
-		return fmt.Errorf("%s is damaged; check the disk, and put that file back from a backup, or if no newer program has used this folder, write %d in it", path, known)
+		return 0, fmt.Errorf("%s is damaged; check the disk, and put that file back from a backup, or if no newer program has used this folder, write %d in it", path, known)
 	}
 	if uint32(found) > known {
-		return fmt.Errorf("%s was left untouched, since %w", dir, &TooOld{What: "data folders", Found: uint32(found), Known: known})
+		return 0, fmt.Errorf("%s was left untouched, since %w", dir, &TooOld{What: "data folders", Found: uint32(found), Known: known})
 	}
-	return nil
+	return uint32(found), nil
 }

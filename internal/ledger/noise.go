@@ -29,7 +29,7 @@ func (f *Form) Noise(hospital *identity.Key, counts []uint64) []uint64 {
 		return nil
 	}
 	var noised []uint64
-	for _, place := range Layout(f.Spec).NoisedPlaces() {
+	for _, place := range Layout(InPhase(f.Spec, f.Tally.Entered != 0)).NoisedPlaces() {
 		noised = append(noised, counts[place])
 	}
 	return DrawNoise(hospital, f.Consortium, f.Tally.Id, privacy.Width(f.Tally.NoiseWidth), noised)

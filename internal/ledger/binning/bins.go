@@ -14,6 +14,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -27,8 +28,9 @@ type Bins struct {
 	Edges []float32 `json:"edges"`
 	// Risks has the risk that stands for each bin's records, in the Brier score and in calibration.
 	Risks []float32 `json:"risks"`
-	// Tied lists the bins whose records all have one risk, as in a leaf of a tree.
-	// Average precision interpolates within the others.
+	// Cuts has, for an integer model, the greatest integer score at or below each edge. They decide a record's bin.
+	Cuts []int64 `json:"cuts,omitempty"`
+	// Tied lists the bins that a team said, in version 1, to hold one risk.
 	Tied []uint32 `json:"tied,omitempty"`
 	// Threshold is the edge above which a record is predicted to be of class 1.
 	Threshold float32 `json:"threshold,omitempty"`
@@ -64,6 +66,8 @@ func All(tables []target.Table, given *wire.Bins) (all []*Bins, err error) {
 	switch {
 	case given == nil && risks > 0:
 		return nil, errors.New("the challenge counts predictions in bins, and the submission brings none; fit them to the model on some records, as \"tallyboard submit\" does")
+	case len(given.GetCuts()) != 0 && len(given.Cuts) != edges:
+		return nil, fmt.Errorf("an integer model needs a cut for each of the %d edges, not %d", edges, len(given.Cuts))
 	case isWaived(given):
 	case risks == 0:
 		return nil, errors.New("the challenge has no histogram of risk; send no bins")
@@ -91,10 +95,14 @@ func All(tables []target.Table, given *wire.Bins) (all []*Bins, err error) {
 
 // part returns so many of the given bins, from one edge and one risk on.
 func part(given *wire.Bins, edge, risk, count int) *wire.Bins {
-	if isWaived(given) {
-		return given
+	own := new(wire.Bins)
+	if len(given.GetCuts()) > 0 {
+		own.Cuts = given.Cuts[edge:][:count-1]
 	}
-	own := &wire.Bins{Edges: given.Edges[edge:][:count-1], Risks: given.Risks[risk:][:count]}
+	if isWaived(given) {
+		return own
+	}
+	own.Edges, own.Risks = given.Edges[edge:][:count-1], given.Risks[risk:][:count]
 	for _, bin := range given.Tied {
 		if place := int(bin) - risk; 0 <= place && place < count {
 			own.Tied = append(own.Tied, uint32(place))
@@ -121,6 +129,7 @@ func Join(tables []target.Table, each []*wire.Bins) *wire.Bins {
 			joined.Tied = append(joined.Tied, uint32(len(joined.Risks))+bin)
 		}
 		joined.Edges, joined.Risks = append(joined.Edges, own.Edges...), append(joined.Risks, own.Risks...)
+		joined.Cuts = append(joined.Cuts, own.Cuts...)
 	}
 	return joined
 }
@@ -138,13 +147,14 @@ func Joined(all []*Bins) *Bins {
 			joined.Tied = append(joined.Tied, uint32(len(joined.Risks))+bin)
 		}
 		joined.Edges, joined.Risks = append(joined.Edges, own.Edges...), append(joined.Risks, own.Risks...)
+		joined.Cuts = append(joined.Cuts, own.Cuts...)
 	}
 	return joined
 }
 
 // New is [All] for one table of a target that has bins. It takes nil for bins that were waived.
 func New(t *wire.Target, given *wire.Bins) (*Bins, error) {
-	count, waived := int(t.Bins), isWaived(given)
+	count, waived, cuts := int(t.Bins), isWaived(given), given.GetCuts()
 	switch {
 	case count == 0 && waived:
 		return nil, nil
@@ -156,7 +166,7 @@ func New(t *wire.Target, given *wire.Bins) (*Bins, error) {
 	if len(given.Edges) != count-1 || len(given.Risks) != count {
 		return nil, fmt.Errorf("there are %d bins, so give %d edges and %d risks, not %d and %d", count, count-1, count, len(given.Edges), len(given.Risks))
 	}
-	b := &Bins{Edges: given.Edges, Risks: given.Risks, Tied: given.Tied, Unfitted: waived, unbounded: len(t.Grid) > 0}
+	b := &Bins{Edges: given.Edges, Risks: given.Risks, Cuts: cuts, Tied: given.Tied, Unfitted: waived, unbounded: len(t.Grid) > 0}
 	b.Clinical = t.Threshold != 0 || len(t.Classes) > 2 || b.unbounded
 	if !b.unbounded {
 		b.Threshold = Threshold(t)
@@ -203,6 +213,9 @@ func (b *Bins) check() error {
 			return fmt.Errorf("the risk of bin %d is %v, which is outside that bin: it must be above %v and at most %v", bin, risk, low, high)
 		}
 	}
+	if n := len(b.Cuts); n > 0 && (n != len(b.Edges) || !slices.IsSorted(b.Cuts) || b.Cuts[0] < -intmodel.MaxValue || b.Cuts[n-1] > intmodel.MaxValue) {
+		return errors.New("there must be a cut for each edge, in order and below 2^53 in size")
+	}
 	if !rise(b.Tied, b.Len()) {
 		return fmt.Errorf("the tied bins must be rising numbers from 0 to %d", b.Len()-1)
 	}
@@ -248,6 +261,18 @@ func bounds(edges []float32, bin int) (low, high float32) {
 		high = edges[bin]
 	}
 	return low, high
+}
+
+// IsSingle reports whether a bin has room for at most one score: one integer, or without cuts one float32.
+// Such a bin hides no order. The two outer bins never count.
+func (b *Bins) IsSingle(bin int) bool {
+	switch {
+	case bin == 0 || bin == len(b.Edges):
+		return false
+	case len(b.Cuts) > 0:
+		return b.Cuts[bin]-b.Cuts[bin-1] <= 1
+	}
+	return b.keys[bin]-1 == b.keys[bin-1]
 }
 
 // IsTied reports whether a bin's records all have one risk, by the team's word.

@@ -2044,6 +2044,7 @@ type Target struct {
 	// Into how many bins predictions are counted. It may be 0 for a class. With more
 	// than two classes, each has so many for its risk against the rest.
 	Bins         uint32   `protobuf:"varint,2,opt,name=bins,proto3" json:"bins,omitempty"`
+	FinalBins    uint32   `protobuf:"varint,2202,opt,name=final_bins,json=finalBins,proto3" json:"final_bins,omitempty"` // how many in the final, which has other noise; 0 for the same
 	Classes      []string `protobuf:"bytes,3,rep,name=classes,proto3" json:"classes,omitempty"`
 	DefaultClass uint32   `protobuf:"varint,4,opt,name=default_class,json=defaultClass,proto3" json:"default_class,omitempty"` // for records on which a model fails
 	// The risk above which a record is predicted to be of class 1, whatever the model's label.
@@ -2104,6 +2105,13 @@ func (x *Target) GetLabel() string {
 func (x *Target) GetBins() uint32 {
 	if x != nil {
 		return x.Bins
+	}
+	return 0
+}
+
+func (x *Target) GetFinalBins() uint32 {
+	if x != nil {
+		return x.FinalBins
 	}
 	return 0
 }
@@ -3968,14 +3976,18 @@ func (x *Submission) GetBins() *Bins {
 	return nil
 }
 
-// Bins divide a model's predictions: risks from 0 to 1 for a class, and otherwise any numbers. Bin b holds those
-// above edges[b-1], up to and including edges[b]. If a challenge has several tables with bins, each list holds
-// those of one table after another, and tied numbers the bins through all of them.
+// Bins make a step model of a submitted one. They divide its predictions: risks from 0 to 1 for a class, and otherwise
+// any numbers. Bin b holds those above edges[b-1], up to and including edges[b]. If a challenge has several
+// tables with bins, each list holds those of one table after another.
 type Bins struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Edges         []float32              `protobuf:"fixed32,1,rep,packed,name=edges,proto3" json:"edges,omitempty"` // rising, with the challenge's threshold among them
-	Risks         []float32              `protobuf:"fixed32,2,rep,packed,name=risks,proto3" json:"risks,omitempty"` // one inside each bin, which stands for its records
-	Tied          []uint32               `protobuf:"varint,3,rep,packed,name=tied,proto3" json:"tied,omitempty"`    // rising: the bins whose records all have one risk
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Edges []float32              `protobuf:"fixed32,1,rep,packed,name=edges,proto3" json:"edges,omitempty"` // rising, with the challenge's threshold among them
+	Risks []float32              `protobuf:"fixed32,2,rep,packed,name=risks,proto3" json:"risks,omitempty"` // one inside each bin, which is the step model's output for its records
+	Tied  []uint32               `protobuf:"varint,3,rep,packed,name=tied,proto3" json:"tied,omitempty"`    // only in version 1: the bins, numbered through all tables, that the team said to hold one risk
+	// Exactly if an integer model is submitted: for each edge, the greatest integer score at or below it.
+	// None is less than the one before. These then decide a record's bin, and the edges only describe it.
+	Cuts          []int64 `protobuf:"zigzag64,2200,rep,packed,name=cuts,proto3" json:"cuts,omitempty"`
+	Final         *Bins   `protobuf:"bytes,2201,opt,name=final,proto3" json:"final,omitempty"` // for the challenge's final, exactly if a target has final_bins
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4027,6 +4039,20 @@ func (x *Bins) GetRisks() []float32 {
 func (x *Bins) GetTied() []uint32 {
 	if x != nil {
 		return x.Tied
+	}
+	return nil
+}
+
+func (x *Bins) GetCuts() []int64 {
+	if x != nil {
+		return x.Cuts
+	}
+	return nil
+}
+
+func (x *Bins) GetFinal() *Bins {
+	if x != nil {
+		return x.Final
 	}
 	return nil
 }
@@ -4742,10 +4768,12 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x14min_subgroup_records\x18\" \x01(\rR\x12minSubgroupRecords\x12*\n" +
 	"\x11final_patience_ms\x18# \x01(\rR\x0ffinalPatienceMs\x12*\n" +
 	"\x05noise\x18P \x01(\v2\x14.tallyboard.v1.NoiseR\x05noise\x12'\n" +
-	"\x0fsame_records_as\x18\xdc\x01 \x01(\tR\rsameRecordsAs\"\x9f\x02\n" +
+	"\x0fsame_records_as\x18\xdc\x01 \x01(\tR\rsameRecordsAs\"\xbf\x02\n" +
 	"\x06Target\x12\x14\n" +
 	"\x05label\x18\x01 \x01(\tR\x05label\x12\x12\n" +
-	"\x04bins\x18\x02 \x01(\rR\x04bins\x12\x18\n" +
+	"\x04bins\x18\x02 \x01(\rR\x04bins\x12\x1e\n" +
+	"\n" +
+	"final_bins\x18\x9a\x11 \x01(\rR\tfinalBins\x12\x18\n" +
 	"\aclasses\x18\x03 \x03(\tR\aclasses\x12#\n" +
 	"\rdefault_class\x18\x04 \x01(\rR\fdefaultClass\x12\x1c\n" +
 	"\tthreshold\x18\x05 \x01(\x02R\tthreshold\x12\x14\n" +
@@ -4902,11 +4930,13 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"modelBytes\x12\x1d\n" +
 	"\n" +
 	"expires_ms\x18\x06 \x01(\x03R\texpiresMs\x12'\n" +
-	"\x04bins\x18Z \x01(\v2\x13.tallyboard.v1.BinsR\x04bins\"F\n" +
+	"\x04bins\x18Z \x01(\v2\x13.tallyboard.v1.BinsR\x04bins\"\x87\x01\n" +
 	"\x04Bins\x12\x14\n" +
 	"\x05edges\x18\x01 \x03(\x02R\x05edges\x12\x14\n" +
 	"\x05risks\x18\x02 \x03(\x02R\x05risks\x12\x12\n" +
-	"\x04tied\x18\x03 \x03(\rR\x04tied\"j\n" +
+	"\x04tied\x18\x03 \x03(\rR\x04tied\x12\x13\n" +
+	"\x04cuts\x18\x98\x11 \x03(\x12R\x04cuts\x12*\n" +
+	"\x05final\x18\x99\x11 \x01(\v2\x13.tallyboard.v1.BinsR\x05final\"j\n" +
 	"\aConsent\x12\x14\n" +
 	"\x05panel\x18\x01 \x01(\tR\x05panel\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\rR\brevision\x12-\n" +
@@ -5101,15 +5131,16 @@ var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	3,  // 52: tallyboard.v1.TwoCommitments.second:type_name -> tallyboard.v1.Signed
 	4,  // 53: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
 	49, // 54: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
-	51, // 55: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
-	2,  // 56: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
-	38, // 57: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
-	3,  // 58: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	49, // 55: tallyboard.v1.Bins.final:type_name -> tallyboard.v1.Bins
+	51, // 56: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
+	2,  // 57: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
+	38, // 58: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
+	3,  // 59: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_entry_proto_init() }

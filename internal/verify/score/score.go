@@ -66,7 +66,7 @@ func Overall(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row) (*Score
 }
 
 func read(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row, groupings []*wire.Grouping) (*Score, error) {
-	layout, err := ledger.LayoutWith(spec, row.Bins)
+	layout, err := ledger.LayoutOfRow(spec, row)
 	if err != nil {
 		return nil, fmt.Errorf("tally %d: %w", row.Tally, err)
 	}

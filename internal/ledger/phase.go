@@ -1,0 +1,94 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// A challenge has two phases if it ends with a final. The final's few scores have less noise than
+// the leaderboard's, and so can have more bins. A submission then brings bins for each.
+
+// HasFinalBins reports whether a challenge's final has bins of its own.
+func HasFinalBins(spec *wire.ChallengeSpec) bool {
+	return slices.ContainsFunc(spec.Targets, func(t *wire.Target) bool { return t.FinalBins != 0 })
+}
+
+// InPhase returns a challenge's terms with the numbers of bins of its leaderboard, or of its final. The caller must not change them.
+func InPhase(spec *wire.ChallengeSpec, final bool) *wire.ChallengeSpec {
+	if !final || !HasFinalBins(spec) {
+		return spec
+	}
+	spec = proto.CloneOf(spec)
+	for _, t := range spec.Targets {
+		t.Bins, t.FinalBins = cmp.Or(t.FinalBins, t.Bins), 0
+	}
+	return spec
+}
+
+// LayoutIn returns the layout of the reports on a submission that brings these bins, in one phase.
+func LayoutIn(spec *wire.ChallengeSpec, bins *wire.Bins, final bool) (counts.Layout, error) {
+	if final && bins.GetFinal() != nil {
+		bins = bins.Final
+	}
+	return LayoutWith(InPhase(spec, final), bins)
+}
+
+// LayoutOf returns the layout of the reports on one submission's tally, with that submission's bins.
+func LayoutOf(spec *wire.ChallengeSpec, t *wire.Tally) (counts.Layout, error) {
+	submission, err := SubmissionOf(t)
+	if err != nil {
+		return counts.Layout{}, err
+	}
+	return LayoutIn(spec, submission.Bins, t.Entered != 0)
+}
+
+// LayoutOfRow is [LayoutOf] for a published score.
+func LayoutOfRow(spec *wire.ChallengeSpec, row *wire.Row) (counts.Layout, error) {
+	return LayoutIn(spec, row.Bins, row.Entered != 0)
+}
+
+// CheckBins refuses bins that a submission may not bring. Errors are for the team.
+func CheckBins(spec *wire.ChallengeSpec, bins *wire.Bins) error {
+	if _, err := LayoutWith(spec, bins); err != nil {
+		return err
+	}
+	final := bins.GetFinal()
+	switch {
+	case final == nil && (!HasFinalBins(spec) || proto.Equal(bins, binning.Waived())):
+		return nil
+	case final == nil || !HasFinalBins(spec) || final.Final != nil:
+		return errors.New("a submission brings bins for the final exactly if the final has another number of them")
+	case (len(final.Cuts) == 0) != (len(bins.Cuts) == 0):
+		return errors.New("an integer model needs cuts for the leaderboard and for the final")
+	}
+	if _, err := LayoutIn(spec, bins, true); err != nil {
+		return fmt.Errorf("in the final, %w", err)
+	}
+	return nil
+}
+
+// checkFinalBins holds the final's reports to the limits that the leaderboard's have.
+func checkFinalBins(spec *wire.ChallengeSpec) error {
+	if !HasFinalBins(spec) {
+		return nil
+	}
+	lacksBins := func(t *wire.Target) bool { return t.FinalBins != 0 && t.Bins == 0 }
+	if !HasFinal(spec) || spec.PerRecord || slices.ContainsFunc(spec.Targets, lacksBins) {
+		return errors.New("final_bins is for a target with bins, in a challenge that has a final and is not per_record")
+	}
+	final := InPhase(spec, true)
+	for _, check := range []func(*wire.ChallengeSpec) error{checkTargets, checkColumns, checkGroupings, checkNoise, checkInference} {
+		if err := check(final); err != nil {
+			return fmt.Errorf("in the final, %w", err)
+		}
+	}
+	return nil
+}

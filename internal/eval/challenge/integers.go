@@ -1,8 +1,11 @@
 package challenge
 
 import (
+	"slices"
+
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -31,4 +34,31 @@ func Values(spec *wire.ChallengeSpec, integers []int32) []float32 {
 		values[i] = float32(scale.Value(spec.Scales[i%len(spec.Scales)], n))
 	}
 	return values
+}
+
+// Committed returns a function that adds to each record's integers the truths whose errors are counted, which a hospital
+// commits to as its last features. It takes the integers of all the set's records in order, in one call or several.
+func Committed(spec *wire.ChallengeSpec, set *records.Set) func(integers []int32) []int32 {
+	scales := target.ErrorScales(spec.Targets)
+	if scales == nil {
+		return func(integers []int32) []int32 { return integers }
+	}
+	var truths [][]float32
+	for place, t := range spec.Targets {
+		if t.ErrorScale != nil {
+			truths = append(truths, set.TruthsOf(place))
+		}
+	}
+	record, width := 0, len(spec.Scales)
+	return func(integers []int32) []int32 {
+		committed := make([]int32, 0, len(integers)/width*(width+len(scales)))
+		for features := range slices.Chunk(integers, width) {
+			committed = append(committed, features...)
+			for i, s := range scales {
+				committed = append(committed, scale.Clip(s, truths[i][record]))
+			}
+			record++
+		}
+		return committed
+	}
 }

@@ -70,7 +70,7 @@ func requireCloseIn(t *testing.T, made *wire.Target, r *rand.Rand, draw func(*ra
 	times, died, risks := draw(r, 3000)
 	var right, compared float64
 	for i, time := range times {
-		c.Histogram[target.Outcome(made.Grid, time, died[i])][c.Bins.Of(risks[i], 0)]++
+		c.Histogram[target.Outcome(made, time, died[i])][c.Bins.Of(risks[i], 0)]++
 		for j := 0; died[i] && j < len(times); j++ {
 			if time < times[j] || (time == times[j] && !died[j]) {
 				compared++
@@ -308,7 +308,7 @@ func TestEventsAloneOnVisitsGetIntervalsOfTheirOwn(t *testing.T) {
 		resolution := binning.Resolution(times)
 		grid, step := binning.SetHeapsApart(binning.TimeGrid(ofEvents, 24, 0, resolution), 24, times, ofEvents, resolution, false)
 		for visit := 91.0; visit < 500; visit += 91 {
-			if target.Outcome(grid, float32(day*visit), false) == target.Outcome(grid, float32(day*(visit-1)), false) || step > day {
+			if target.Outcome(&wire.Target{Grid: grid}, float32(day*visit), false) == target.Outcome(&wire.Target{Grid: grid}, float32(day*(visit-1)), false) || step > day {
 				t.Errorf("day %v shares its interval in %v, with a step of %v", visit, grid, step)
 			}
 		}

@@ -98,7 +98,7 @@ func (o outcomeCase) countIn(like Counts) Counts {
 		truth := float32(o.Truths[i])
 		row, _ := target.Nearest(c.Grid, min(max(truth, c.Grid[0]), c.Grid[len(c.Grid)-1]))
 		if o.Events != nil {
-			row = target.Outcome(c.Grid, truth, o.Events[i] == 1)
+			row = target.Outcome(c.Target, truth, o.Events[i] == 1)
 		}
 		c.Histogram[row][c.Bins.Of(o.Predictions[i], 0)]++
 	}

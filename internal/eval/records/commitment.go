@@ -47,6 +47,14 @@ func (s *Set) Commitment(salt [32]byte) [32]byte {
 	for _, stratum := range s.Strata {
 		hash.Write(appendCount(buf[:0], stratum))
 	}
+	for place, t := range s.Schema.Targets {
+		if t.ErrorScale == nil { // then only the labels are counted
+			continue
+		}
+		for _, truth := range s.TruthsOf(place) {
+			hash.Write(appendFeature(buf[:0], truth))
+		}
+	}
 	return [32]byte(hash.Sum(nil))
 }
 

@@ -66,7 +66,7 @@ func (b *builder) survivalColumns(t *wire.Target) []column {
 		if !ok {
 			return errEvent
 		}
-		b.set.Labels = append(b.set.Labels, target.Outcome(t.Grid, time, event%2 == 1))
+		b.set.Labels = append(b.set.Labels, target.Outcome(t, time, event%2 == 1))
 		b.set.Truths = append(b.set.Truths, time)
 		return nil
 	}
@@ -102,8 +102,10 @@ func (s *Set) truthCells(place int) []textColumn {
 }
 
 // Kinds returns each record's kind in each of its targets' tables, which is stratum·rows + row. It is nil without labels.
-func (s *Set) Kinds() []int {
-	tables, targets := target.Tables(s.Schema.Targets), len(s.Schema.Targets)
+func (s *Set) Kinds() []int { return s.kindsIn(target.Counted(s.Schema.Targets)) }
+
+func (s *Set) kindsIn(tables []target.Table) []int {
+	targets := len(s.Schema.Targets)
 	if s.Labels == nil || (s.Strata == nil && len(tables) == targets) {
 		return s.Labels
 	}
@@ -125,11 +127,10 @@ func (s *Set) Rows() []int {
 	if s == nil {
 		return nil
 	}
-	return (&Set{Schema: s.Schema, Labels: s.Labels}).Kinds()
+	return (&Set{Schema: s.Schema, Labels: s.Labels}).kindsIn(target.Tables(s.Schema.Targets))
 }
 
 // TruthsOf returns each record's truth as it was read, for the target at this place, which must be a time or a number.
-// Only a team's trial uses these, to work out its exact figures. Hospitals count the labels.
 func (s *Set) TruthsOf(place int) (values []float32) {
 	first, width := 0, 0
 	for i, t := range s.Schema.Targets {

@@ -77,7 +77,7 @@ func wrongCIndexes(t *testing.T, sample, steps int, typicalDays, spread float64)
 			risk := spread * random.NormFloat64()
 			event, end := typicalDays*random.ExpFloat64()/math.Exp(risk), 900*random.Float64()
 			own.classes, own.risks, times = append(own.classes, 0), append(own.risks, float32(risk)), append(times, float32(min(event, end)))
-			rows = append(rows, target.Outcome(spec.Grid, float32(min(event, end)), event <= end))
+			rows = append(rows, target.Outcome(spec, float32(min(event, end)), event <= end))
 		}
 		return rows, times, own
 	}
@@ -136,7 +136,7 @@ func checkCIndexAfterShortStays(t *testing.T, shape float64, steps int, mustBeGi
 	spec := &wire.Target{Label: "days", Event: "died", Bins: 24, Grid: binning.TimeGridAmong(times[:sample], eventTimes, steps, 0, 0)}
 	rows, narrow := make([]int, records), make([]float32, records)
 	for i, time := range times {
-		rows[i], narrow[i] = target.Outcome(spec.Grid, float32(time), hadEvent[i]), float32(time)
+		rows[i], narrow[i] = target.Outcome(spec, float32(time), hadEvent[i]), float32(time)
 	}
 	_, figures, err := score(fittedTo(spec, all.risks[:sample]), rows, all)
 	if must(figures, err).CIndex == nil && (mustBeGiven || figures.LeftOut["c_index"] != metrics.FewEvents) {

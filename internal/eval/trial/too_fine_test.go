@@ -22,7 +22,7 @@ func judgeNearPerfect(t *testing.T, spec *wire.Target, miss float64, edit func(*
 		row, _ := target.Nearest(spec.Grid, truth)
 		prediction := truth + float32(miss*random.NormFloat64())
 		if spec.Event != "" {
-			row, prediction = target.Outcome(spec.Grid, truth, true), -prediction
+			row, prediction = target.Outcome(spec, truth, true), -prediction
 		}
 		own.classes, own.risks, rows, truths = append(own.classes, 0), append(own.risks, prediction), append(rows, row), append(truths, truth)
 	}

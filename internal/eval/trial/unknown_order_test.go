@@ -13,6 +13,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // Each target follows one feature, and both follow a third, so a small sample cannot tell their outputs apart.
@@ -29,7 +30,7 @@ func TestAFileOfSeveralTargetsIsStoppedUnlessItsOrderIsKnown(t *testing.T) {
 				truth, value := int(one(random.Float64() < chance)), float32(random.ExpFloat64()/math.Exp(y+z))
 				switch {
 				case second.Event != "":
-					truth = target.Outcome(second.Grid, value, true)
+					truth = target.Outcome(&wire.Target{Grid: second.Grid}, value, true)
 				case second.Grid != nil:
 					truth = min(int(4*chance+random.Float64()), 4)
 					value = second.Grid[truth]

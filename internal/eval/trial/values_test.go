@@ -49,7 +49,7 @@ func TestACIndexThatItsBinsPutFarOffIsStopped(t *testing.T) {
 	}
 	var rows []int
 	for _, time := range times {
-		rows = append(rows, target.Outcome(spec.Grid, time, true))
+		rows = append(rows, target.Outcome(spec, time, true))
 	}
 	for stopped, risks := range map[bool][]float32{false: own.risks, true: {2, 3}} {
 		layout := must(ledger.LayoutWith(&wire.ChallengeSpec{Targets: []*wire.Target{spec}}, binning.Choose(spec, false, risks)))
@@ -73,7 +73,7 @@ func TestACIndexInSixteenBinsIsCloseOrStopped(t *testing.T) {
 	}
 	var rows []int
 	for _, time := range times {
-		rows = append(rows, target.Outcome(spec.Grid, time, true))
+		rows = append(rows, target.Outcome(spec, time, true))
 	}
 	layout, r := must(ledger.LayoutWith(&wire.ChallengeSpec{Targets: []*wire.Target{spec}}, binning.Choose(spec, false, own.risks))), new(Result)
 	_, figures, err := score(layout, rows, own)
@@ -97,7 +97,7 @@ func TestASmallSampleStopsNoOrdinaryCIndexByChance(t *testing.T) {
 			risk := 0.8 * random.NormFloat64()
 			event, end := 300*random.ExpFloat64()/math.Exp(risk), 900*random.Float64()
 			own.classes, own.risks, times = append(own.classes, 0), append(own.risks, float32(risk)), append(times, float32(min(event, end)))
-			rows = append(rows, target.Outcome(spec.Grid, float32(min(event, end)), event <= end))
+			rows = append(rows, target.Outcome(spec, float32(min(event, end)), event <= end))
 		}
 		layout, r := must(ledger.LayoutWith(&wire.ChallengeSpec{Targets: []*wire.Target{spec}}, binning.Choose(spec, true, own.risks))), new(Result)
 		if err := r.judgeValues(layout, rows, times, own, own); err != nil {

@@ -229,11 +229,12 @@ func (s *Set) Count(ctx context.Context, pool *sandbox.Pool, m Subject, cores in
 // since a visible failure would be a message from the model.
 func (s *Set) CountPredictions(layout counts.Layout, predictions *sandbox.Predictions) ([]uint64, error) {
 	defer s.Read()()
-	return layout.CountFunc(s.kinds, func(i int) (int, float32) {
+	tables := layout.Predicted()
+	return layout.CountFunc(s.kinds, s.Records.TruthsOf, func(i int) (int, float32) {
 		if p := predictions.At(i); !p.Failed {
 			return p.Class, float32(p.Risk)
 		}
-		return layout.Tables[i%len(layout.Tables)].Fallback()
+		return tables[i%len(tables)].Fallback()
 	})
 }
 

@@ -119,11 +119,12 @@ func (s *Set) Read() (done func()) {
 	}
 }
 
-// rounded returns the features as integers on the challenge's scales, and the values that those stand for. Both are kept where the features are.
+// rounded returns the integers that the hospital commits to, and the values that those of the features stand for. Both are kept where the features are.
 func (s *Set) rounded() (integers []int32, values []float32, err error) {
+	committed := challenge.Committed(s.Spec, s.Records)
 	if s.tables == nil {
 		integers, err = challenge.Integers(s.Spec, s.Records)
-		return integers, challenge.Values(s.Spec, integers), err
+		return committed(integers), challenge.Values(s.Spec, integers), err
 	}
 	const rowsAtOnce = 256
 	ofIntegers, ofValues := &tableFile{folder: s.tables[0].folder}, &tableFile{folder: s.tables[0].folder}
@@ -132,7 +133,7 @@ func (s *Set) rounded() (integers []int32, values []float32, err error) {
 		if err != nil {
 			return nil, nil, err
 		}
-		addTo(ofIntegers, integers)
+		addTo(ofIntegers, committed(integers))
 		addTo(ofValues, challenge.Values(s.Spec, integers))
 	}
 	integers, err = mapTable[int32](ofIntegers)

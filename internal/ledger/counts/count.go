@@ -1,6 +1,12 @@
 package counts
 
-import "errors"
+import (
+	"errors"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
+	"github.com/tallyboard/tallyboard/internal/ledger/scale"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
+)
 
 // These name no record and no value, so that they are safe to log.
 var (
@@ -60,23 +66,39 @@ func (l Layout) Count(kinds, predicted []int, risks []float32) ([]uint64, error)
 	if len(predicted) != len(kinds) || len(risks) != len(kinds) {
 		return nil, errLengths
 	}
-	return l.CountFunc(kinds, func(i int) (class int, risk float32) { return predicted[i], risks[i] })
+	return l.CountFunc(kinds, func(int) []float32 { return nil }, func(i int) (class int, risk float32) { return predicted[i], risks[i] })
 }
 
-// CountFunc is [Layout.Count] for predictions that are kept in another form. It calls predict with each place in kinds.
-func (l Layout) CountFunc(kinds []int, predict func(i int) (class int, risk float32)) ([]uint64, error) {
-	if err := l.admitsReport(uint64(len(kinds) / max(len(l.Tables), 1))); err != nil {
+// CountFunc is [Layout.Count] for predictions that are kept in another form, and for a layout that may have tables of errors.
+// It calls predict with each place in a list that has one record after another, each with an entry for every table of [Layout.Predicted].
+// truthsOf gives each record's truth for the target at some place, and is called only for numbers whose errors are counted.
+func (l Layout) CountFunc(kinds []int, truthsOf func(target int) []float32, predict func(i int) (class int, risk float32)) ([]uint64, error) {
+	records, predicted := len(kinds)/max(len(l.Tables), 1), l.Predicted()
+	if err := l.admitsReport(uint64(records)); err != nil {
 		return nil, err
 	}
-	outcomes := make([]uint16, len(kinds))
-	for t, table := range l.Tables {
-		for i := t; i < len(kinds); i += len(l.Tables) {
-			class, risk := predict(i)
+	outcomes, ofErrors := make([]uint16, len(kinds)), len(predicted)
+	for t, table := range predicted {
+		for record := range records {
+			class, risk := predict(record*len(predicted) + t)
 			if class < 0 || class >= table.Rows {
 				return nil, errClass
 			}
-			outcomes[i] = uint16(l.Outcome(t, class, risk))
+			outcomes[record*len(l.Tables)+t] = uint16(l.Outcome(t, class, risk))
 		}
+		if table.ErrorScale == nil || ofErrors == len(l.Tables) {
+			continue
+		}
+		truths, cuts := truthsOf(table.Of), target.ErrorCuts(table.ErrorScale)
+		if len(truths) != records {
+			return nil, errLengths
+		}
+		for record, truth := range truths {
+			_, prediction := predict(record*len(predicted) + t)
+			miss := scale.Clip(table.ErrorScale, prediction) - scale.Clip(table.ErrorScale, truth)
+			outcomes[record*len(l.Tables)+ofErrors] = uint16(intmodel.Passed(int64(miss), cuts))
+		}
+		ofErrors++
 	}
 	return l.CountOutcomes(kinds, outcomes)
 }

@@ -4,7 +4,7 @@
 // A report's counts are, in order:
 //
 //   - for each of the challenge's tables (see package target), row by row: its confusion
-//     matrix if it has classes, and then its histogram if it has bins;
+//     matrix if it has classes, and then its histogram if it has bins or errors;
 //   - the same again for each subgroup, if the challenge has any;
 //   - the lanes. Record i is in lane i mod the number of lanes, and a lane counts
 //     how many of its records the model gave the right class in the first table;
@@ -80,6 +80,8 @@ func (l Layout) Validate() error {
 	switch err := l.validateGroupings(); {
 	case err != nil:
 		return err
+	case l.Noisy && len(l.Predicted()) < len(l.Tables):
+		return errors.New("a number's errors are counted only with exact counts, since noise in the columns of the largest would swamp the rest")
 	case l.Lanes < 0 || l.Lanes > l.maxLanes():
 		return fmt.Errorf("lanes must be from 0 to %d, not %d", l.maxLanes(), l.Lanes)
 	case l.PerRecord && l.Lanes != 0:
@@ -114,11 +116,19 @@ func (l Layout) admitsReport(records uint64) error {
 	return l.Admits(records)
 }
 
+// Predicted returns the tables for which a model gives a prediction. They come first, before those of errors.
+func (l Layout) Predicted() []target.Table {
+	if first := slices.IndexFunc(l.Tables, func(t target.Table) bool { return t.Kind == target.Error }); first >= 0 {
+		return l.Tables[:first:first]
+	}
+	return l.Tables
+}
+
 // Decrypted returns how many of a report's counts, from the first, are decrypted.
 func (l Layout) Decrypted() int { return l.part() * (1 + l.Subgroups()) }
 
 // Part is one table's decrypted counts of all the records, or of one subgroup's, by row and then by column.
-// The matrix is nil if the table has no classes, and the histogram if it has no bins.
+// The matrix is nil if the table has no classes, and the histogram if it has only classes.
 type Part struct{ Matrix, Histogram [][]uint64 }
 
 // Split divides decrypted counts into the parts for all the records, and then those for each subgroup.
@@ -171,7 +181,7 @@ func cellsOf(t target.Table) (matrix, histogram int) {
 	if t.HasClasses() {
 		matrix = t.Rows * t.Rows
 	}
-	if t.HasBins() {
+	if t.Kind != target.Class {
 		histogram = t.Rows * t.Columns
 	}
 	return matrix, histogram

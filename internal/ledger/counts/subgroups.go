@@ -68,7 +68,7 @@ func (l Layout) places(s *section, kind, outcome int) (places []int) {
 		if s.HasClasses() {
 			places = append(places, part*counts+s.cell(row, s.classOf(outcome)))
 		}
-		if s.HasBins() {
+		if s.Kind != target.Class {
 			places = append(places, part*counts+s.bin(row, outcome))
 		}
 	}

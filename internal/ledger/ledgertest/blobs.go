@@ -79,13 +79,12 @@ func (c *Consortium) Counts(number uint64, seat uint32) []uint64 {
 		return c.roundCounts(hospital, form)
 	}
 	layout := Must(form.Layout())
-	labels := kinds(form.Enrolment.Records, layout)
-	predicted, risks := make([]int, len(labels)), make([]float32, len(labels))
-	for i := range labels {
-		predicted[i] = (i + int(number) + int(seat)) / 3 % layout.Tables[i%len(layout.Tables)].Rows
-		risks[i] = 0.1 + 0.8*float32(min(predicted[i], 1))
-	}
-	return Must(layout.Count(labels, predicted, risks))
+	tables := layout.Predicted()
+	truths := func(int) []float32 { return make([]float32, form.Enrolment.Records) }
+	return Must(layout.CountFunc(kinds(form.Enrolment.Records, layout), truths, func(i int) (int, float32) {
+		class := (i + int(number) + int(seat)) / 3 % tables[i%len(tables)].Rows
+		return class, 0.1 + 0.8*float32(min(class, 1))
+	}))
 }
 
 // Report returns the blob of a good report. Each call gives a different one.

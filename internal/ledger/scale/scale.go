@@ -88,6 +88,14 @@ func Round(s *wire.Scale, value float32) (int32, bool) {
 	return int32(n), true
 }
 
+// Clip is [Round] for a prediction, which gets the nearer end of the scale if it lies outside. NaN counts as 0.
+func Clip(s *wire.Scale, value float32) int32 {
+	if value != value {
+		value = 0
+	}
+	return int32(min(max(steps(s, float64(value)), float64(s.Low)), float64(s.High)))
+}
+
 // Value returns the value that an integer stands for, which is NaN for a missing one.
 func Value(s *wire.Scale, n int32) float64 {
 	if s.Missing && n == Missing(s) {

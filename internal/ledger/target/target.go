@@ -65,6 +65,8 @@ const (
 	Survival
 	// Number has a row for each value of the grid, against bins of the predicted number.
 	Number
+	// Error has one row. Its columns are ranges of a number's prediction, clipped to its error scale, less its truth: see [ErrorCuts].
+	Error
 )
 
 // Table is one table of truth against prediction.
@@ -177,7 +179,7 @@ func (t Table) Figure(plain string) string {
 }
 
 // HasBins reports whether the table's columns are bins, which each submission places.
-func (t Table) HasBins() bool { return t.Kind != Class }
+func (t Table) HasBins() bool { return t.Kind != Class && t.Kind != Error }
 
 // HasClasses reports whether each of the table's columns predicts one of its rows, so that it has a confusion matrix.
 func (t Table) HasClasses() bool { return t.Kind == Class || t.Kind == Risk }
@@ -185,6 +187,8 @@ func (t Table) HasClasses() bool { return t.Kind == Class || t.Kind == Risk }
 // Row returns the row of a record with this truth, which is its class, or comes from [Nearest] or [Outcome].
 func (t Table) Row(truth int) int {
 	switch {
+	case t.Kind == Error:
+		return 0
 	case !t.AgainstRest:
 		return truth
 	case truth == t.Positive:
@@ -213,10 +217,13 @@ func Nearest(grid []float32, x float32) (truth int, inside bool) {
 }
 
 // Outcome returns the truth of a record that was followed until some time, and then had the event or was censored.
-func Outcome(grid []float32, time float32, event bool) (truth int) {
-	interval, _ := slices.BinarySearch(grid, time)
-	if event {
+func Outcome(t *wire.Target, time float32, event bool) (truth int) {
+	interval, isEnd := slices.BinarySearch(t.Grid, time)
+	switch {
+	case event:
 		return 2*interval + 1
+	case isEnd && t.ClosedGrid:
+		return 2 * (interval + 1)
 	}
 	return 2 * interval
 }
@@ -231,15 +238,21 @@ func Check(targets []*wire.Target) error {
 		if TypeOf(t) != Categorical {
 			check = checkGrid
 		}
-		if err := check(t, len(targets) == 1); err != nil {
+		err := check(t, len(targets) == 1)
+		if err == nil {
+			err = checkErrorScale(t)
+		}
+		if err != nil {
 			return fmt.Errorf("the target %.64q: %w", t.Label, err)
 		}
 	}
-	if tables := len(Tables(targets)); tables > MaxTables {
-		return fmt.Errorf("the targets make %d tables, and a challenge may have %d; with bins, each of more than two classes adds one", tables, MaxTables)
+	if tables := len(Counted(targets)); tables > MaxTables {
+		return fmt.Errorf("the targets make %d tables, and a challenge may have %d; with bins, each of more than two classes adds one, as does each number whose error is counted", tables, MaxTables)
 	}
 	return nil
 }
+
+var errClosedGrid = errors.New("only the time to an event has a closed grid")
 
 func checkClass(t *wire.Target, isAlone bool) error {
 	mostBins := uint32(MaxBins)
@@ -259,6 +272,8 @@ func checkClass(t *wire.Target, isAlone bool) error {
 		return fmt.Errorf("the threshold is a risk between 0 and 1, such as 0.05, not %v", t.Threshold)
 	case t.Unit != "" || t.Resolution != 0 || t.Clipped || t.Heaped:
 		return errors.New("a class has no unit or resolution, and is not clipped or heaped")
+	case t.ClosedGrid:
+		return errClosedGrid
 	}
 	return nil
 }
@@ -281,6 +296,8 @@ func checkGrid(t *wire.Target, isAlone bool) error {
 		return fmt.Errorf("its grid must have 2 to %d values, not %d", MaxGrid, len(t.Grid))
 	case !(0 <= t.Resolution && t.Resolution <= maxGridValue):
 		return fmt.Errorf("its resolution is a step such as 1, or 0 for none, and not %v", t.Resolution)
+	case TypeOf(t) != TimeToEvent && t.ClosedGrid:
+		return errClosedGrid
 	case TypeOf(t) == TimeToEvent && t.Clipped:
 		return errors.New("only a number is clipped, and not a time")
 	case TypeOf(t) == TimeToEvent && t.Grid[0] < 0:

@@ -52,7 +52,7 @@ func TestTruths(t *testing.T) {
 		}
 	}
 	for time, interval := range map[float32]int{0: 0, 0.1: 1, 1: 1, 3: 2, 1e9: 3} {
-		if censored, event := Outcome(grid, time, false), Outcome(grid, time, true); censored != 2*interval || event != censored+1 {
+		if censored, event := Outcome(&wire.Target{Grid: grid}, time, false), Outcome(&wire.Target{Grid: grid}, time, true); censored != 2*interval || event != censored+1 {
 			t.Errorf("time %v has the rows %d and %d", time, censored, event)
 		}
 	}

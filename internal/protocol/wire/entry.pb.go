@@ -2056,11 +2056,14 @@ type Target struct {
 	Grid       []float32 `protobuf:"fixed32,7,rep,packed,name=grid,proto3" json:"grid,omitempty"`
 	Unit       string    `protobuf:"bytes,8,opt,name=unit,proto3" json:"unit,omitempty"`
 	Resolution float32   `protobuf:"fixed32,9,opt,name=resolution,proto3" json:"resolution,omitempty"` // to which the truth is recorded, such as 1 for whole days; 0 if it is continuous
-	// A number's errors are given as those of the model with its predictions clipped to its bins, and are named so.
-	// That is for a table which cannot show a rare wild prediction: one with noise, or with few bins.
+	// A number's errors are named as clipped, since they are those of the values of its bins. That is for one with no error scale.
 	Clipped bool `protobuf:"varint,10,opt,name=clipped,proto3" json:"clipped,omitempty"`
-	// The truths are heaped, as times are on visits or pressures on round tens. A table then hides more, and its figures allow for that.
-	Heaped        bool `protobuf:"varint,11,opt,name=heaped,proto3" json:"heaped,omitempty"`
+	// The truths are heaped, as times are on visits or pressures on round tens. Only version 1 of the figures reads this.
+	Heaped bool `protobuf:"varint,11,opt,name=heaped,proto3" json:"heaped,omitempty"`
+	// With exact counts, a number's error is counted in a table of its own, in steps of this scale, which runs from one end of the grid to the other.
+	ErrorScale *Scale `protobuf:"bytes,2300,opt,name=error_scale,json=errorScale,proto3" json:"error_scale,omitempty"`
+	// A record that was censored at the very end of an interval counts in the next, since it outlived that one's events.
+	ClosedGrid    bool `protobuf:"varint,2301,opt,name=closed_grid,json=closedGrid,proto3" json:"closed_grid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2175,6 +2178,20 @@ func (x *Target) GetClipped() bool {
 func (x *Target) GetHeaped() bool {
 	if x != nil {
 		return x.Heaped
+	}
+	return false
+}
+
+func (x *Target) GetErrorScale() *Scale {
+	if x != nil {
+		return x.ErrorScale
+	}
+	return nil
+}
+
+func (x *Target) GetClosedGrid() bool {
+	if x != nil {
+		return x.ClosedGrid
 	}
 	return false
 }
@@ -4768,7 +4785,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x14min_subgroup_records\x18\" \x01(\rR\x12minSubgroupRecords\x12*\n" +
 	"\x11final_patience_ms\x18# \x01(\rR\x0ffinalPatienceMs\x12*\n" +
 	"\x05noise\x18P \x01(\v2\x14.tallyboard.v1.NoiseR\x05noise\x12'\n" +
-	"\x0fsame_records_as\x18\xdc\x01 \x01(\tR\rsameRecordsAs\"\xbf\x02\n" +
+	"\x0fsame_records_as\x18\xdc\x01 \x01(\tR\rsameRecordsAs\"\x99\x03\n" +
 	"\x06Target\x12\x14\n" +
 	"\x05label\x18\x01 \x01(\tR\x05label\x12\x12\n" +
 	"\x04bins\x18\x02 \x01(\rR\x04bins\x12\x1e\n" +
@@ -4785,7 +4802,11 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"resolution\x12\x18\n" +
 	"\aclipped\x18\n" +
 	" \x01(\bR\aclipped\x12\x16\n" +
-	"\x06heaped\x18\v \x01(\bR\x06heaped\"\x9a\x01\n" +
+	"\x06heaped\x18\v \x01(\bR\x06heaped\x126\n" +
+	"\verror_scale\x18\xfc\x11 \x01(\v2\x14.tallyboard.v1.ScaleR\n" +
+	"errorScale\x12 \n" +
+	"\vclosed_grid\x18\xfd\x11 \x01(\bR\n" +
+	"closedGrid\"\x9a\x01\n" +
 	"\x05Noise\x12\x16\n" +
 	"\x06budget\x18\x01 \x01(\x04R\x06budget\x12\x14\n" +
 	"\x05delta\x18\x02 \x01(\x01R\x05delta\x12\x14\n" +
@@ -5119,28 +5140,29 @@ var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	26, // 40: tallyboard.v1.ChallengeSpec.sample:type_name -> tallyboard.v1.Sample
 	25, // 41: tallyboard.v1.ChallengeSpec.groupings:type_name -> tallyboard.v1.Grouping
 	22, // 42: tallyboard.v1.ChallengeSpec.noise:type_name -> tallyboard.v1.Noise
-	33, // 43: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.OfferRef
-	40, // 44: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
-	40, // 45: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
-	42, // 46: tallyboard.v1.Vouch.decryptions:type_name -> tallyboard.v1.Decryption
-	41, // 47: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
-	3,  // 48: tallyboard.v1.Vouch.commitments:type_name -> tallyboard.v1.Signed
-	3,  // 49: tallyboard.v1.OfferRef.submission:type_name -> tallyboard.v1.Signed
-	34, // 50: tallyboard.v1.OfferRef.proof:type_name -> tallyboard.v1.ProofDue
-	3,  // 51: tallyboard.v1.TwoCommitments.first:type_name -> tallyboard.v1.Signed
-	3,  // 52: tallyboard.v1.TwoCommitments.second:type_name -> tallyboard.v1.Signed
-	4,  // 53: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
-	49, // 54: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
-	49, // 55: tallyboard.v1.Bins.final:type_name -> tallyboard.v1.Bins
-	51, // 56: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
-	2,  // 57: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
-	38, // 58: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
-	3,  // 59: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	23, // 43: tallyboard.v1.Target.error_scale:type_name -> tallyboard.v1.Scale
+	33, // 44: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.OfferRef
+	40, // 45: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
+	40, // 46: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
+	42, // 47: tallyboard.v1.Vouch.decryptions:type_name -> tallyboard.v1.Decryption
+	41, // 48: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
+	3,  // 49: tallyboard.v1.Vouch.commitments:type_name -> tallyboard.v1.Signed
+	3,  // 50: tallyboard.v1.OfferRef.submission:type_name -> tallyboard.v1.Signed
+	34, // 51: tallyboard.v1.OfferRef.proof:type_name -> tallyboard.v1.ProofDue
+	3,  // 52: tallyboard.v1.TwoCommitments.first:type_name -> tallyboard.v1.Signed
+	3,  // 53: tallyboard.v1.TwoCommitments.second:type_name -> tallyboard.v1.Signed
+	4,  // 54: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
+	49, // 55: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
+	49, // 56: tallyboard.v1.Bins.final:type_name -> tallyboard.v1.Bins
+	51, // 57: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
+	2,  // 58: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
+	38, // 59: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
+	3,  // 60: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_entry_proto_init() }

@@ -22,7 +22,7 @@ func scoreOfModel(t *testing.T, spec *wire.Target, tally uint64, miss float64, t
 		rows[i], _ = target.Nearest(spec.Grid, truth)
 		predictions[i] = truth + float32(miss*random.NormFloat64())
 		if spec.Event != "" {
-			rows[i], predictions[i] = target.Outcome(spec.Grid, truth, true), -predictions[i]
+			rows[i], predictions[i] = target.Outcome(spec, truth, true), -predictions[i]
 		}
 	}
 	given := binning.Choose(spec, false, predictions[:2000])

@@ -1,0 +1,69 @@
+package target
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/ledger/scale"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// Counted returns every table that a report counts: those of [Tables], which a model predicts, and
+// then a table of [Error] for each number that has an error scale.
+func Counted(targets []*wire.Target) []Table {
+	tables := Tables(targets)
+	for of, t := range targets {
+		if t.ErrorScale != nil {
+			tables = append(tables, Table{Target: t, Of: of, Kind: Error, Rows: 1, Columns: 2*len(errorSizes(t.ErrorScale)) + 1})
+		}
+	}
+	return tables
+}
+
+// ErrorScales returns the scales of the numbers whose errors are counted, in the order of their tables.
+func ErrorScales(targets []*wire.Target) (scales []*wire.Scale) {
+	for _, t := range targets {
+		if t.ErrorScale != nil {
+			scales = append(scales, t.ErrorScale)
+		}
+	}
+	return scales
+}
+
+// ErrorCuts returns the rising cuts of a table of [Error]. An error is a whole number of the scale's steps, and
+// its column is the number of cuts that it is strictly above. The error 0 has the middle column to itself.
+func ErrorCuts(s *wire.Scale) (cuts []int64) {
+	sizes := errorSizes(s)
+	for _, size := range slices.Backward(sizes) {
+		cuts = append(cuts, -size-1)
+	}
+	return append(cuts, sizes...)
+}
+
+// errorSizes returns the greatest error of each column from the middle one up, but for the last, which ends at the scale's span.
+// No column's greatest is over 4% above its least, so their harmonic mean is within 2% of every error in it.
+func errorSizes(s *wire.Scale) (sizes []int64) {
+	for size := int64(0); size < int64(s.High)-int64(s.Low); size = (size + 1) * 104 / 100 {
+		sizes = append(sizes, size)
+	}
+	return sizes
+}
+
+// checkErrorScale takes a target that is otherwise sound.
+func checkErrorScale(t *wire.Target) error {
+	switch {
+	case t.ErrorScale == nil:
+		return nil
+	case TypeOf(t) != Numeric || t.Clipped:
+		return errors.New("only a number that is not clipped has an error scale")
+	case scale.Check(t.ErrorScale) != nil:
+		return fmt.Errorf("its error scale: %w", scale.Check(t.ErrorScale))
+	}
+	low, hasLow := scale.Round(t.ErrorScale, t.Grid[0])
+	high, hasHigh := scale.Round(t.ErrorScale, t.Grid[len(t.Grid)-1])
+	if !hasLow || !hasHigh || low != t.ErrorScale.Low || high != t.ErrorScale.High || t.ErrorScale.Missing {
+		return errors.New("its error scale must run from the first value of its grid to the last, and allow no missing value")
+	}
+	return nil
+}

@@ -51,24 +51,55 @@ $(VENV)/installed: tools/requirements.txt
 
 # Chromium, for the tests of the web pages.
 .PHONY: browser
-browser:
+browser .cache/browser/chromium:
 	@tools/browser.sh .cache/browser
 
 # A test that is marked as expected to fail runs too, and leaves a line in this file. KNOWN_BUGS=fail ignores the marks.
 export KNOWN_BUGS_LOG := $(abspath .cache/known-bugs.txt)
-HEAVY := ^($(shell grep '^Test' tools/heavy-tests.txt | paste -sd '|'))$$
+# listed gives the tests that some files name, as alternatives.
+listed = $(shell grep -hE '^(Test|Fuzz)' $(1) | paste -sd '|')
+HEAVY := $(call listed,tools/heavy-tests.txt)
 
-# Python's tests keep few cores busy, so on a large machine they run beside the end-to-end ones.
-test: lint build venv browser
+# Every package but those that build the programs and run them. The slowest start first.
+UNITS = $$(go list ./internal/client ./internal/eval/sandbox ./internal/ledger/... ./internal/member/... ./internal/hospital/... ./... | grep -v -e /lab/e2e -e /lab/operator)
+# These start no goroutine, so the race detector would only slow their sweeps down. Every other package runs under it.
+SEQUENTIAL := /internal(/ledger(/.*)?|/eval/(challenge|metrics|quantize|trial)|/crypto/(dkg|intmodel))?$$
+
+# The quick loop: lint, the tests that take a few seconds at most, and the journeys on one consortium.
+.PHONY: check test-short test-journeys
+check: build venv .cache/browser/chromium
+	@tools/stages.sh .cache/check test-short lint test-journeys lint-python
+
+test-short: build venv
+	go test -short -timeout 20m -skip '^($(call listed,tools/heavy-tests.txt tools/slow-tests.txt))$$' $(UNITS)
+
+# Measures again which tests are too slow for make check. A busy machine needs a higher SLOW_SECONDS.
+SLOW_SECONDS ?= 3
+.PHONY: slow-tests
+slow-tests: build venv .cache/browser/chromium
+	go test -short -v -count=1 -timeout 45m -skip '^($(HEAVY))$$' $(UNITS) >.cache/timed.txt
+	sed -i '/^#/!d' tools/slow-tests.txt
+	awk -F '[ (]+' '/^--- PASS/ && $$4 + 0 > $(SLOW_SECONDS) { print $$3 }' .cache/timed.txt | LC_ALL=C sort -u >>tools/slow-tests.txt
+
+test-journeys: build
+	go test -count=1 -timeout 20m -run '^TestJourneys$$' ./internal/lab/e2e
+
+# The whole suite. Most stages wait more than they compute, so they run side by side, the longest first.
+# The race detector and the heavy tests each take tens of gigabytes, so they take turns.
+test: build venv browser package
 	@: >$(KNOWN_BUGS_LOG)
-	go test -race -timeout 45m -skip '$(HEAVY)' $$(go list ./... | grep -v -e /internal/lab/e2e -e /internal/lab/operator)
-	$(MAKE) --jobs $$(( $$(nproc) < 16 ? 1 : 2 )) --output-sync --old-file build test-e2e test-python example example-survival
-	$(MAKE) test-portable test-heavy
+	@tools/stages.sh .cache/test test-race,test-heavy test-e2e test-python test-sequential lint lint-python example example-survival test-portable
 	@echo "The tests of open bugs:" && sort $(KNOWN_BUGS_LOG)
 
-.PHONY: test-heavy
+.PHONY: test-race test-sequential test-heavy
+test-race: build venv browser
+	go test -race -timeout 45m -skip '^($(HEAVY))$$' $$(printf '%s\n' $(UNITS) | grep -vE '$(SEQUENTIAL)')
+
+test-sequential: build venv
+	go test -timeout 45m -skip '^($(HEAVY))$$' $$(printf '%s\n' $(UNITS) | grep -E '$(SEQUENTIAL)')
+
 test-heavy: build venv
-	go test -count=1 -timeout 90m -parallel $$(( ($$(nproc) + 3) / 4 )) -run '$(HEAVY)' $$(git grep -lE 'func ($(subst ^,,$(subst $$,,$(HEAVY))))\(' | xargs -r dirname | sort -u | sed 's|^|./|')
+	go test -count=1 -timeout 90m -parallel $$(( ($$(nproc) + 3) / 4 )) -run '^($(HEAVY))$$' $$(git grep -lE 'func ($(HEAVY))\(' | xargs -r dirname | sort -u | sed 's|^|./|')
 
 # Members on different processors must agree, so the vectors also run without our assembly, and with AVX2 alone.
 .PHONY: test-portable
@@ -83,7 +114,7 @@ test-portable:
 # and together they take over twenty minutes on two busy cores.
 .PHONY: test-e2e
 test-e2e: build venv browser
-	go test -count=1 -timeout 90m -skip '$(HEAVY)' ./internal/lab/e2e ./internal/lab/operator
+	go test -count=1 -timeout 90m -skip '^($(HEAVY))$$' ./internal/lab/e2e ./internal/lab/operator
 
 # The Python package is tested as users get it: installed by pip, with the program inside.
 PACKAGE := .cache/package
@@ -93,10 +124,13 @@ package: venv
 	rm -rf $(PACKAGE)
 	$(VENV)/bin/pip install --quiet --disable-pip-version-check --no-deps --no-build-isolation --target $(PACKAGE) ./python
 
-test-python: package
+.PHONY: lint-python
+lint-python: venv
 	$(VENV)/bin/ruff format --config python/pyproject.toml --quiet --check python examples
 	$(VENV)/bin/ruff check --config python/pyproject.toml --quiet python examples
 	cd python && $(abspath $(VENV))/bin/mypy
+
+test-python: package
 	$(WITH_PACKAGE) $(VENV)/bin/python -m pytest -q python
 
 # A challenge on real data, from enrolment to the final ranking, with every count checked. It takes over a minute.

@@ -42,6 +42,9 @@ func StillOpen(t *testing.T, bug string) bool {
 	if os.Getenv(modeVariable) == "fail" {
 		return false
 	}
+	if testing.Short() {
+		t.Skip("the test of an open bug may pass or fail, so a short run gains nothing by it")
+	}
 	t.Parallel()
 	output, err := runAlone(t)
 	var exit *exec.ExitError

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
@@ -16,8 +17,9 @@ import (
 )
 
 const (
-	features = 4
-	bins     = 64 // the default for two classes
+	features  = 4
+	bins      = 64 // the default for two classes
+	noisyBins = 32 // and with noise
 )
 
 // task is a challenge, with its hospitals' records in the clear.
@@ -49,9 +51,37 @@ func newTask(name string, hospitals int) *task {
 	return taskOf(name, sets)
 }
 
+// taskOf gives exact counts and no proofs of inference, which is the quickest. See withDefaults.
 func taskOf(name string, sets []*records.Set) *task {
 	schema := sets[0].Schema
 	return &task{&challenge.File{Name: name, Noise: challenge.NoNoise(), Features: schema.Features, Label: schema.Targets[0].Label, Classes: schema.Targets[0].Classes, Inference: challenge.InferenceOff}, sets}
+}
+
+// withDefaults gives a task what an organiser gets who sets only the noise, as the program suggests it.
+// So inference is proved, and the scales, the sample of each proof and the bins are all the defaults.
+func (k *task) withDefaults() *task {
+	k.file.Inference, k.file.Noise = "", &challenge.Noise{Epsilon: 8, Teams: 300, ScoresPerTeam: 600}
+	return k
+}
+
+// A taskMaker stands in for newTask.
+type taskMaker func(name string, hospitals int) *task
+
+// exactAndOnDefaults runs a test twice, side by side: with exact counts and no proofs, and on the shipped defaults.
+func exactAndOnDefaults(t *testing.T, test func(*testing.T, taskMaker)) {
+	t.Parallel()
+	t.Run("exact", func(t *testing.T) { test(t, newTask) })
+	t.Run("defaults", func(t *testing.T) {
+		test(t, func(name string, hospitals int) *task { return newTask(name, hospitals).withDefaults() })
+	})
+}
+
+// bins returns how many a score's histogram must have.
+func (k *task) bins() int {
+	if k.file.Bins == nil && !k.file.Noise.Off {
+		return noisyBins
+	}
+	return bins
 }
 
 func (k *task) plan() local.Challenge {
@@ -109,6 +139,7 @@ func (m *model) matrix(hospitals ...int) [][]uint64 {
 // histogram returns the counts of risk by true class, in the standard bins. A bin includes its
 // upper edge, and a record stays on its predicted class's side of one half.
 func (m *model) histogram(hospitals ...int) [][]uint64 {
+	bins := m.task.bins()
 	edges := clear.StandardEdges(bins)
 	half := slices.Index(edges, 0.5)
 	return m.count(hospitals, bins, func(class int, risk float64) int {

@@ -30,8 +30,8 @@ const (
 	watchFor = 3 * time.Second
 )
 
-// room limits how many consortia run at once.
-var room = make(chan struct{}, max(runtime.NumCPU()/4, 2))
+// room limits how many consortia run at once. One mostly waits, and keeps about one core busy.
+var room = make(chan struct{}, max(runtime.NumCPU()/2, 2))
 
 func takeRoom(t *testing.T) {
 	t.Parallel()
@@ -61,6 +61,8 @@ type cluster struct {
 	ctx context.Context
 	// program is what run uses, if not this build.
 	program string
+	// team, if set, makes every submission.
+	team *local.Team
 }
 
 // start returns a consortium whose challenges are open.

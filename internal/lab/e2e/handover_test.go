@@ -35,115 +35,121 @@ func (c *cluster) fail(words string, args ...string) {
 }
 
 func TestTheCommandsThatChangeARoster(t *testing.T) {
-	k := newTask("sepsis", 5)
-	c := start(t, setup{tasks: []*task{k}})
-	c.write("before", c.score(c.submit(k.linear(0))).Data)
-	ok(t, c.Trust.Write(filepath.Join(c.Dir, "first.json")))
-	ok(t, c.Trust.Write(filepath.Join(c.Dir, "updated.json")))
+	exactAndOnDefaults(t, func(t *testing.T, newTask taskMaker) {
+		k := newTask("sepsis", 5)
+		c := start(t, setup{tasks: []*task{k}})
+		c.write("before", c.score(c.submit(k.linear(0))).Data)
+		ok(t, c.Trust.Write(filepath.Join(c.Dir, "first.json")))
+		ok(t, c.Trust.Write(filepath.Join(c.Dir, "updated.json")))
 
-	for threshold, words := range map[string]string{"1": "must be 3", "2": "must be 3", "4": "must be 3", "two": "not a number"} {
-		c.fail(words, "member", "threshold", threshold, "--config", c.Members[0].Config())
-	}
-	for i, words := range []string{"1 of 3 approvals", "2 of 3 approvals", "passed"} {
-		c.succeed(words, "member", "threshold", "3", "--config", c.Members[i].Config())
-	}
-	if roster := c.awaitRoster(1); roster.Threshold != 3 {
-		t.Errorf("t is %d", roster.Threshold)
-	}
+		for threshold, words := range map[string]string{"1": "must be 3", "2": "must be 3", "4": "must be 3", "two": "not a number"} {
+			c.fail(words, "member", "threshold", threshold, "--config", c.Members[0].Config())
+		}
+		for i, words := range []string{"1 of 3 approvals", "2 of 3 approvals", "passed"} {
+			c.succeed(words, "member", "threshold", "3", "--config", c.Members[i].Config())
+		}
+		if roster := c.awaitRoster(1); roster.Threshold != 3 {
+			t.Errorf("t is %d", roster.Threshold)
+		}
 
-	// The newcomer's settings are those that the command writes.
-	newcomer, _, err := c.Newcomer("newcomer")
-	ok(t, err)
-	ok(t, os.Remove(newcomer.Config()))
-	card, leaver := identity.CardPath(newcomer.Folder, newcomer.Name), c.Members[3]
-	setUp := []string{"member", "init", "--key", newcomer.Key(), "--trust", "first.json", "--data", newcomer.Data(), "--config", newcomer.Config()}
-	c.fail("use --join", setUp...)
-	c.fail("is not the card of", append(setUp, "--join", identity.CardPath(leaver.Folder, leaver.Name))...)
-	c.succeed("newcomer", append(setUp, "--join", card)...)
-	c.restart(newcomer)
-	leaver.Dismiss()
-	for i, words := range []string{"1 of 3 approvals", "2 of 3 approvals", "passed"} {
-		c.succeed(words, "member", "replace", leaver.Name, card, "--config", c.Members[i].Config())
-	}
-	c.awaitRoster(2)
-	c.Members[0].Kill()
-	c.write("after", c.score(c.submit(k.linear(1))).Data)
+		// The newcomer's settings are those that the command writes.
+		newcomer, _, err := c.Newcomer("newcomer")
+		ok(t, err)
+		ok(t, os.Remove(newcomer.Config()))
+		card, leaver := identity.CardPath(newcomer.Folder, newcomer.Name), c.Members[3]
+		setUp := []string{"member", "init", "--key", newcomer.Key(), "--trust", "first.json", "--data", newcomer.Data(), "--config", newcomer.Config()}
+		c.fail("use --join", setUp...)
+		c.fail("is not the card of", append(setUp, "--join", identity.CardPath(leaver.Folder, leaver.Name))...)
+		c.succeed("newcomer", append(setUp, "--join", card)...)
+		c.restart(newcomer)
+		leaver.Dismiss()
+		for i, words := range []string{"1 of 3 approvals", "2 of 3 approvals", "passed"} {
+			c.succeed(words, "member", "replace", leaver.Name, card, "--config", c.Members[i].Config())
+		}
+		c.awaitRoster(2)
+		c.Members[0].Kill()
+		c.write("after", c.score(c.submit(k.linear(1))).Data)
 
-	c.succeed("newcomer", "consortium", "update", "--trust", "updated.json")
-	updated, err := identity.ReadTrust(filepath.Join(c.Dir, "updated.json"))
-	ok(t, err)
-	if updated.Epoch() != 2 || !slices.Equal(updated.ID, c.Trust.ID) || updated.Latest().Threshold != 3 {
-		t.Errorf("the updated trust file has roster %v", updated.Latest())
-	}
-	for _, trust := range []string{"first.json", "updated.json"} {
-		c.succeed("is valid", "verify", "before", "--trust", trust)
-		c.succeed("is valid", "verify", "after", "--trust", trust)
-	}
-	// The first trust file knows of no handover, but the commands above have seen them.
-	c.succeed("have since handed over", "verify", "before", "--trust", "first.json")
+		c.succeed("newcomer", "consortium", "update", "--trust", "updated.json")
+		updated, err := identity.ReadTrust(filepath.Join(c.Dir, "updated.json"))
+		ok(t, err)
+		if updated.Epoch() != 2 || !slices.Equal(updated.ID, c.Trust.ID) || updated.Latest().Threshold != 3 {
+			t.Errorf("the updated trust file has roster %v", updated.Latest())
+		}
+		for _, trust := range []string{"first.json", "updated.json"} {
+			c.succeed("is valid", "verify", "before", "--trust", trust)
+			c.succeed("is valid", "verify", "after", "--trust", trust)
+		}
+		// The first trust file knows of no handover, but the commands above have seen them.
+		c.succeed("have since handed over", "verify", "before", "--trust", "first.json")
+	})
 }
 
 // The newcomer does not vote yet, so its answer does not stand in for the leaver's. The fourth member is dead.
 func TestAMemberOnAnEmptyDiskHearsTheLeaverWhileThatStillVotes(t *testing.T) {
-	k := newTask("sepsis", 5)
-	c := start(t, setup{tasks: []*task{k}})
-	wiped, leaver := c.Members[0], c.Members[2]
-	newcomer, card, err := c.Newcomer("newcomer")
-	ok(t, err)
-	change := &wire.Change{Threshold: 3, Retire: leaver.Name, Admit: card}
-	ok(t, c.Pass(c.ctx, &wire.Motion{To: &wire.Motion_ChangeRoster{ChangeRoster: change}}))
+	exactAndOnDefaults(t, func(t *testing.T, newTask taskMaker) {
+		k := newTask("sepsis", 5)
+		c := start(t, setup{tasks: []*task{k}})
+		wiped, leaver := c.Members[0], c.Members[2]
+		newcomer, card, err := c.Newcomer("newcomer")
+		ok(t, err)
+		change := &wire.Change{Threshold: 3, Retire: leaver.Name, Admit: card}
+		ok(t, c.Pass(c.ctx, &wire.Motion{To: &wire.Motion_ChangeRoster{ChangeRoster: change}}))
 
-	each(to(wiped, leaver, c.Members[3]), (*local.Node).Kill)
-	handover := &wire.Handover{Change: change}
-	for id, n := range c.Members[:3] {
-		signature := ed25519.Sign(c.keyOf(n).Signer(), identity.HandoverDigest(c.Trust.ID, change))
-		handover.Endorsements = append(handover.Endorsements, &wire.Endorsement{Member: uint32(id), Signature: signature})
-	}
-	ahead, err := c.Trust.Extend([]*wire.Handover{handover})
-	ok(t, err)
-	ok(t, errors.Join(os.RemoveAll(wiped.Data()), os.Mkdir(wiped.Data(), 0o700), ahead.Write(filepath.Join(wiped.Data(), "trust.json"))))
-	c.restart(wiped, newcomer)
-	const waits, goesOn = "the members before the last replacement", "fetching the ledger"
-	c.await(func() error {
-		return atLeast(1, timesInLog(wiped, waits)+timesInLog(wiped, goesOn), "lines tell of its start")
+		each(to(wiped, leaver, c.Members[3]), (*local.Node).Kill)
+		handover := &wire.Handover{Change: change}
+		for id, n := range c.Members[:3] {
+			signature := ed25519.Sign(c.keyOf(n).Signer(), identity.HandoverDigest(c.Trust.ID, change))
+			handover.Endorsements = append(handover.Endorsements, &wire.Endorsement{Member: uint32(id), Signature: signature})
+		}
+		ahead, err := c.Trust.Extend([]*wire.Handover{handover})
+		ok(t, err)
+		ok(t, errors.Join(os.RemoveAll(wiped.Data()), os.Mkdir(wiped.Data(), 0o700), ahead.Write(filepath.Join(wiped.Data(), "trust.json"))))
+		c.restart(wiped, newcomer)
+		const waits, goesOn = "the members before the last replacement", "fetching the ledger"
+		c.await(func() error {
+			return atLeast(1, timesInLog(wiped, waits)+timesInLog(wiped, goesOn), "lines tell of its start")
+		})
+		if timesInLog(wiped, goesOn) > 0 {
+			t.Fatal("it went on, having heard only one of the members who vote")
+		}
+		c.restart(leaver)
+		leaver.Dismiss()
+		c.awaitRoster(1)
+		c.scoreOver(5, c.submit(k.linear(0)))
 	})
-	if timesInLog(wiped, goesOn) > 0 {
-		t.Fatal("it went on, having heard only one of the members who vote")
-	}
-	c.restart(leaver)
-	leaver.Dismiss()
-	c.awaitRoster(1)
-	c.scoreOver(5, c.submit(k.linear(0)))
 }
 
 // A member writes down a handover as soon as it hears of one, so a kill can leave that ahead of its ledger.
 func TestALeaverThatRestartsGivesItsLastVotes(t *testing.T) {
-	k := newTask("sepsis", 5)
-	c := start(t, setup{tasks: []*task{k}})
-	leaver := c.Members[2]
-	newcomer, card, err := c.Newcomer("newcomer")
-	ok(t, err)
-	change := &wire.Change{Threshold: 3, Retire: leaver.Name, Admit: card}
-	ok(t, c.Pass(c.ctx, &wire.Motion{To: &wire.Motion_ChangeRoster{ChangeRoster: change}}))
+	exactAndOnDefaults(t, func(t *testing.T, newTask taskMaker) {
+		k := newTask("sepsis", 5)
+		c := start(t, setup{tasks: []*task{k}})
+		leaver := c.Members[2]
+		newcomer, card, err := c.Newcomer("newcomer")
+		ok(t, err)
+		change := &wire.Change{Threshold: 3, Retire: leaver.Name, Admit: card}
+		ok(t, c.Pass(c.ctx, &wire.Motion{To: &wire.Motion_ChangeRoster{ChangeRoster: change}}))
 
-	// With the fourth gone, this is the only handover that there can be, and every block up to it needs the leaver.
-	each(c.Members[2:4], (*local.Node).Kill)
-	handover := &wire.Handover{Change: change}
-	for id, n := range c.Members[:3] {
-		signature := ed25519.Sign(c.keyOf(n).Signer(), identity.HandoverDigest(c.Trust.ID, change))
-		handover.Endorsements = append(handover.Endorsements, &wire.Endorsement{Member: uint32(id), Signature: signature})
-	}
-	ahead, err := c.Trust.Extend([]*wire.Handover{handover})
-	ok(t, err)
-	ok(t, ahead.Write(filepath.Join(leaver.Data(), "trust.json")))
-	c.restart(leaver, newcomer)
-	leaver.Dismiss()
-	c.await(func() error { return atLeast(0, -leaver.PID(), "is the retired member's process") })
-	if timesInLog(leaver, "has been replaced") != 1 {
-		t.Fatal("the leaver did not stop as one that has been replaced")
-	}
-	c.awaitRoster(1)
-	c.scoreOver(5, c.submit(k.linear(0)))
+		// With the fourth gone, this is the only handover that there can be, and every block up to it needs the leaver.
+		each(c.Members[2:4], (*local.Node).Kill)
+		handover := &wire.Handover{Change: change}
+		for id, n := range c.Members[:3] {
+			signature := ed25519.Sign(c.keyOf(n).Signer(), identity.HandoverDigest(c.Trust.ID, change))
+			handover.Endorsements = append(handover.Endorsements, &wire.Endorsement{Member: uint32(id), Signature: signature})
+		}
+		ahead, err := c.Trust.Extend([]*wire.Handover{handover})
+		ok(t, err)
+		ok(t, ahead.Write(filepath.Join(leaver.Data(), "trust.json")))
+		c.restart(leaver, newcomer)
+		leaver.Dismiss()
+		c.await(func() error { return atLeast(0, -leaver.PID(), "is the retired member's process") })
+		if timesInLog(leaver, "has been replaced") != 1 {
+			t.Fatal("the leaver did not stop as one that has been replaced")
+		}
+		c.awaitRoster(1)
+		c.scoreOver(5, c.submit(k.linear(0)))
+	})
 }
 
 func TestAJobGoesOnThroughAHandoverAndARevocation(t *testing.T) {
@@ -190,14 +196,16 @@ func TestAJobGoesOnThroughAHandoverAndARevocation(t *testing.T) {
 
 // Nobody holds a certificate then, and none can be made until the member on the empty disk is back.
 func TestASnapshotIsRestoredAfterAllHaveRestarted(t *testing.T) {
-	k := newTask("sepsis", 5)
-	c := start(t, setup{tasks: []*task{k}})
-	early := c.submit(k.linear(0))
-	c.scoreOver(5, early)
-	c.grow(140)
-	each(c.Members, (*local.Node).Kill)
-	ok(t, os.RemoveAll(c.Members[3].Data()))
-	c.restart(c.Members[1:]...)
-	c.scoreOver(5, early, c.submit(k.linear(1)))
-	c.expectInLog(c.Members[3], "the snapshot is restored")
+	exactAndOnDefaults(t, func(t *testing.T, newTask taskMaker) {
+		k := newTask("sepsis", 5)
+		c := start(t, setup{tasks: []*task{k}})
+		early := c.submit(k.linear(0))
+		c.scoreOver(5, early)
+		c.grow(140)
+		each(c.Members, (*local.Node).Kill)
+		ok(t, os.RemoveAll(c.Members[3].Data()))
+		c.restart(c.Members[1:]...)
+		c.scoreOver(5, early, c.submit(k.linear(1)))
+		c.expectInLog(c.Members[3], "the snapshot is restored")
+	})
 }

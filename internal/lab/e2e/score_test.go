@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"reflect"
 	"slices"
@@ -39,7 +40,7 @@ func (c *cluster) submitAll(models ...*model) []submission {
 	var work errgroup.Group
 	for i, m := range models {
 		work.Go(func() error {
-			status, err := c.Client.Submit(c.ctx, c.Teams[i%len(c.Teams)].Key, m.task.file.Name, m.file, "")
+			status, err := c.Client.Submit(c.ctx, cmp.Or(c.team, &c.Teams[i%len(c.Teams)]).Key, m.task.file.Name, m.file, "")
 			if err == nil {
 				saved[i] = submission{m, status.ID, status.Tally}
 			}
@@ -83,6 +84,9 @@ func (c *cluster) checkCounts(m *model, s *score.Score) {
 	cohort := c.cohort(s)
 	if len(cohort) < ledger.MinHospitals || s.Model != fmt.Sprintf("%x", wire.Hash(m.file)) {
 		c.t.Fatalf("tally %d is of model %s over hospitals %v", s.Tally, s.Model, cohort)
+	}
+	if m.task.file.Inference == "" && !s.InferenceProved {
+		c.t.Fatalf("tally %d is not proved, as it must be by default", s.Tally)
 	}
 	if noise := m.task.file.Noise; !noise.Off {
 		c.checkNoisyCounts(m, s)

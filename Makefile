@@ -15,7 +15,7 @@ build: runtime verifier
 demo: build
 	@bin/tallyboard demo
 
-# For another workload, name its file: make bench WORKLOAD=workloads/desk.json
+# For another workload, name its file: make bench WORKLOAD=workloads/desk-default.json
 WORKLOAD ?= workloads/smoke.json
 bench: build
 	@bin/tallyboard bench $(WORKLOAD)

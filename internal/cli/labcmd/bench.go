@@ -37,6 +37,7 @@ it on several machines. The nodes' folders are made in TMPDIR, which should be o
 	cmd.AddCommand(a.benchFaults(), a.benchLayOut(), a.benchPlay(), a.benchRogue())
 	load, options := workloadFlags(cmd), a.benchOptions()
 	cmd.Flags().StringVar(&options.Out, "out", "", outUsage)
+	profileFlag(cmd, options)
 	tapFlag(cmd, options)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		w, err := load(args[0])
@@ -51,6 +52,11 @@ it on several machines. The nodes' folders are made in TMPDIR, which should be o
 func (a *app) benchOptions() *bench.Options {
 	binary, _ := a.FrontProgram() // without it, the first node fails to start
 	return &bench.Options{Binary: binary, Progress: a.Stderr}
+}
+
+func profileFlag(cmd *cobra.Command, options *bench.Options) {
+	// See Profile in [bench.Options].
+	cmd.Flags().StringVar(&options.Profile, "profile", "", "a `folder` in which to keep each node's CPU profile, timings of steps, metrics and log")
 }
 
 func tapFlag(cmd *cobra.Command, options *bench.Options) {
@@ -138,7 +144,7 @@ func (a *app) benchLayOut() *cobra.Command {
 		Short: "Prepare a run on several machines",
 		Long: `Prepare a run on several machines: make every key, and say which nodes go where. Copy FOLDER to
 each machine, and run "tallyboard bench play" there. FOLDER holds secret keys, and serves for one run.`,
-		Example: "  tallyboard bench lay-out workloads/rush.json run --driver d --members m1,m2,m3,m4 --hospitals h1=8,h2=4",
+		Example: "  tallyboard bench lay-out workloads/rush-default.json run --driver d --members m1,m2,m3,m4 --hospitals h1=8,h2=4",
 		Args:    cobra.ExactArgs(2),
 	}
 	var hosts bench.Hosts
@@ -171,7 +177,9 @@ each machine, and run "tallyboard bench play" there. FOLDER holds secret keys, a
 		return a.Print(layout.Machines, func(w io.Writer) {
 			fmt.Fprintf(w, "HOST\tMEMBERS\tHOSPITALS\n%s\t(driver)\t\n", hosts.Driver)
 			for _, m := range layout.Machines {
-				fmt.Fprintf(w, "%s\t%s\t%s\n", m.Host, numbered(m.Members), numbered(m.Hospitals))
+				if m.Host != hosts.Driver {
+					fmt.Fprintf(w, "%s\t%s\t%s\n", m.Host, numbered(m.Members), numbered(m.Hospitals))
+				}
 			}
 		})
 	}
@@ -216,6 +224,9 @@ loses power, give the same command again and it carries on.`,
 	cli.RequiredFlag(cmd, &host, "host", "this machine's `NAME` in the layout")
 	data := cmd.Flags().String("data", "", "the `FOLDER` for records, models and nodes' data (default: the run's own)")
 	cmd.Flags().StringVar(&options.Out, "out", "", "for the driver: "+outUsage)
+	profileFlag(cmd, options)
+	cmd.Flags().BoolVar(&options.PlayerOnly, "player-only", false, "how the driver starts the player of its own machine")
+	cmd.Flag("player-only").Hidden = true
 	startAt := cmd.Flags().Int64("start-at", 0, "for the driver: start the clock no sooner than this Unix `time`")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		options.NotBefore = time.Unix(*startAt, 0)

@@ -46,10 +46,15 @@ type Options struct {
 	Binary string
 	// Out, unless it is empty, is a folder for the trust file, the receipts and scores.jsonl.
 	Out string
+	// Profile, unless it is empty, is a folder for the CPU profile and timings of each node on this machine, and of the clients.
+	// It is off because profiling costs CPU. Set it to find where time goes. See journal/2027-01-08-emulated-network.md.
+	Profile string
 	// Progress is told each step, and how far the load has come.
 	Progress io.Writer
 	// NotBefore is the earliest time at which the clock may start.
 	NotBefore time.Time
+	// PlayerOnly makes [Play] on the driver's machine the player there, and not the driver.
+	PlayerOnly bool
 	// Tap makes members record their traffic, for the checker to search for plaintext. It is off because every message is then written to disk, which
 	// would count in a benchmark's times. Set it after a change to what nodes send. The gain was not measured, and no journal entry covers it.
 	Tap bool
@@ -58,11 +63,11 @@ type Options struct {
 // run is what the steps of one run share.
 type run struct {
 	Options
-	plan     *workload.Plan
-	world    *synth.World
-	folder   string // of the models and the nodes
-	agents   *player.Agents
-	machines []player.Machine
+	plan   *workload.Plan
+	world  *synth.World
+	folder string // of the models and the nodes
+	agents *player.Agents
+	layout *player.Layout
 }
 
 // Run runs a workload. An error means that it could not be run to its end; what the system did
@@ -97,6 +102,11 @@ func newRun(w *workload.Workload, options Options) (*run, error) {
 	if err != nil {
 		return nil, err
 	}
+	if options.Profile != "" {
+		if err := os.MkdirAll(options.Profile, 0o755); err != nil {
+			return nil, err
+		}
+	}
 	return &run{Options: options, plan: plan, world: synth.New(plan)}, nil
 }
 
@@ -117,7 +127,7 @@ func (r *run) modelsFolder() string { return filepath.Join(r.folder, "models") }
 
 // conduct takes the players through a run, and gives up as soon as one of them fails.
 func (r *run) conduct(ctx context.Context, layout *player.Layout, c *local.Consortium, models []modelFile) (_ *Report, err error) {
-	r.machines = layout.Machines
+	r.layout = layout
 	r.agents, err = player.Gather(layout)
 	if err != nil {
 		return nil, err
@@ -162,12 +172,16 @@ func (r *run) play(ctx context.Context, c *local.Consortium, models []modelFile)
 		return nil, nil, err
 	}
 	defer watcher.Close()
-	cpuBefore := meter.OwnCPU()
-	h, err := d.drive(ctx, start)
+	endProfile, err := profileClients(r.Profile)
 	if err != nil {
 		return nil, nil, err
 	}
+	cpuBefore := meter.OwnCPU()
+	h, err := d.drive(ctx, start)
 	clientCPU := meter.OwnCPU() - cpuBefore
+	if err := errors.Join(err, endProfile()); err != nil {
+		return nil, nil, err
+	}
 	// The comparison in the clear can take many minutes, and nothing in it changes the waits.
 	if err := keepScores(r.Out, h); err != nil {
 		return nil, nil, err

@@ -20,17 +20,26 @@ func costOf(statuses []player.Status, clientCPU time.Duration) *cost {
 	for _, s := range statuses {
 		c.Members, c.Hospitals = append(c.Members, s.Cost.Members...), append(c.Hospitals, s.Cost.Hospitals...)
 		c.MemberDiskBytes += s.Cost.MemberDiskBytes
+		c.PlayerCPU += s.Cost.PlayerCPU
 		c.restarts += s.Restarts
 	}
 	return c
 }
 
-// combined returns the sum of the CPU times, and the greatest of each peak.
+// combined returns the sums of the CPU times and of the bytes sent, and the greatest of each peak.
 func combined(usages []meter.Usage) (all meter.Usage) {
 	for _, u := range usages {
 		all.CPU += u.CPU
+		all.SentBytes += u.SentBytes
 		all.PeakBytes = max(all.PeakBytes, u.PeakBytes)
 		all.ChildPeakBytes = max(all.ChildPeakBytes, u.ChildPeakBytes)
 	}
 	return all
+}
+
+func mostSent(usages []meter.Usage) (bytes int64) {
+	for _, u := range usages {
+		bytes = max(bytes, u.SentBytes)
+	}
+	return bytes
 }

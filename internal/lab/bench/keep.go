@@ -6,13 +6,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime/pprof"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 )
 
-// These write the folder of [Options.Out], and do nothing if there is none.
+// These write the folders of [Options.Out] and [Options.Profile], and do nothing if there is none.
 
 const receiptsFolder = "receipts"
 
@@ -69,4 +70,16 @@ func keepScores(out string, h *history) error {
 		}
 	}
 	return os.WriteFile(filepath.Join(out, "scores.jsonl"), lines.Bytes(), 0o644)
+}
+
+// profileClients profiles this process, which plays the teams and readers, until end is called.
+func profileClients(folder string) (end func() error, _ error) {
+	if folder == "" {
+		return func() error { return nil }, nil
+	}
+	var profile bytes.Buffer
+	return func() error {
+		pprof.StopCPUProfile()
+		return os.WriteFile(filepath.Join(folder, "clients.pprof"), profile.Bytes(), 0o644)
+	}, pprof.StartCPUProfile(&profile)
 }

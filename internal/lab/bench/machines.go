@@ -46,6 +46,9 @@ func LayOut(ctx context.Context, w *workload.Workload, dir string, hosts Hosts, 
 	if slices.ContainsFunc(layout.Machines, func(m player.Machine) bool { return m.Host == hosts.Driver }) {
 		return nil, fmt.Errorf("%s cannot both drive and run nodes; to share a machine, give the driver another name or address of it", hosts.Driver)
 	}
+	if r.isEmulated() {
+		layout.Machines = append(layout.Machines, player.Machine{Host: hosts.Driver, Cores: 1}) // for the gateway
+	}
 	models, err := r.makeModels(ctx, "")
 	if err != nil {
 		return nil, err
@@ -60,6 +63,8 @@ func LayOut(ctx context.Context, w *workload.Workload, dir string, hosts Hosts, 
 	}
 	return layout, err
 }
+
+func (r *run) isEmulated() bool { return r.plan.Network != workload.Network{} }
 
 // layOut completes a layout whose nodes have their places, and writes the run's folder.
 func (r *run) layOut(dir string, layout *player.Layout, driver string, models []modelFile, address func(*local.Consortium, string) (string, error)) (*local.Consortium, error) {
@@ -83,6 +88,9 @@ func (r *run) layOut(dir string, layout *player.Layout, driver string, models []
 	for i := 0; i < len(layout.Machines) && err == nil; i++ {
 		layout.Machines[i].Address, err = address(c, layout.Machines[i].Host)
 	}
+	if err == nil && r.isEmulated() {
+		layout.Gateway, err = address(c, loopback)
+	}
 	if err == nil {
 		err = layout.Write(dir)
 	}
@@ -105,8 +113,6 @@ func Play(ctx context.Context, dir, host, data string, options Options) (*Report
 	if err != nil {
 		return nil, err
 	}
-	driver, _, _ := net.SplitHostPort(layout.Driver)
-	drives := host == driver && !slices.ContainsFunc(layout.Machines, func(m player.Machine) bool { return m.Host == host })
 	r.folder = dir
 	if data != "" {
 		r.folder, err = workingCopy(dir, filepath.Join(data, layout.Run, host))
@@ -114,7 +120,7 @@ func Play(ctx context.Context, dir, host, data string, options Options) (*Report
 			return nil, err
 		}
 	}
-	if drives {
+	if host == layout.DriverHost() && !options.PlayerOnly {
 		return r.driveMachines(ctx, layout)
 	}
 	if _, err := ort.Find(); err != nil {
@@ -126,7 +132,7 @@ func Play(ctx context.Context, dir, host, data string, options Options) (*Report
 	}
 	return nil, player.Play(ctx, player.Config{
 		Dir: r.folder, Layout: layout, Host: host, Binary: r.Binary,
-		Plan: r.plan, World: r.world, WriteRecords: parties.WriteRecords, Say: r.say,
+		Plan: r.plan, World: r.world, WriteRecords: parties.WriteRecords, Profile: r.Profile, Say: r.say,
 	})
 }
 
@@ -157,6 +163,9 @@ func (r *run) driveMachines(ctx context.Context, layout *player.Layout) (*Report
 	if err != nil {
 		return nil, err
 	}
+	if r.isEmulated() {
+		return r.conductWithPlayer(ctx, layout, c, models)
+	}
 	return r.conduct(ctx, layout, c, models)
 }
 
@@ -174,22 +183,26 @@ func (r *run) driveHere(ctx context.Context) (*Report, error) {
 		return nil, err
 	}
 	defer c.Close()
+	return r.conductWithPlayer(ctx, layout, c, models)
+}
 
+// conductWithPlayer is conduct, beside a player for the driver's own machine.
+func (r *run) conductWithPlayer(ctx context.Context, layout *player.Layout, c *local.Consortium, models []modelFile) (*Report, error) {
 	ctx, end := context.WithCancelCause(ctx)
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
-		end(fmt.Errorf("the nodes' player has stopped: %v", r.runPlayer(ctx)))
+		end(fmt.Errorf("the nodes' player has stopped: %v", r.runPlayer(ctx, layout.DriverHost())))
 	}()
 	defer func() { end(nil); <-ended }()
 	return r.conduct(ctx, layout, c, models)
 }
 
-func (r *run) runPlayer(ctx context.Context) error {
+func (r *run) runPlayer(ctx context.Context, host string) error {
 	// Pdeathsig fires when the thread that started the child ends, so this one must outlive it.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	cmd := exec.CommandContext(ctx, r.Binary, "bench", "play", r.folder, "--host", loopback)
+	cmd := exec.CommandContext(ctx, r.Binary, "bench", "play", r.folder, "--host", host, "--player-only", "--profile", r.Profile)
 	cmd.Stderr, cmd.SysProcAttr = r.Progress, &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	return cmd.Run()

@@ -62,14 +62,14 @@ func (r *run) schedule(c *local.Consortium, start time.Time, statuses []player.S
 	r.say("the checker is told of %d faults from outside", len(outside))
 	for _, f := range outside {
 		for _, host := range f.Hosts {
-			at := slices.IndexFunc(r.machines, func(m player.Machine) bool { return m.Host == host })
+			at := slices.IndexFunc(r.layout.Machines, func(m player.Machine) bool { return m.Host == host })
 			if at < 0 {
 				return s, fmt.Errorf("%s names %s, which has no nodes in this run", outsideFaultsFile, host)
 			}
-			for _, i := range r.machines[at].Members {
+			for _, i := range r.layout.Machines[at].Members {
 				s.Faults = append(s.Faults, checker.Suspected(c.Members[i].Name, time.Unix(f.From, 0), time.Unix(f.To, 0)))
 			}
-			for _, i := range r.machines[at].Hospitals {
+			for _, i := range r.layout.Machines[at].Hospitals {
 				s.Faults = append(s.Faults, checker.Suspected(c.Hospitals[i].Name, time.Unix(f.From, 0), time.Unix(f.To, 0)))
 			}
 		}

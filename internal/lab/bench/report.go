@@ -32,6 +32,7 @@ type Report struct {
 	WaitP99Last   Figure  `json:"wait_p99_last_minute_s"`
 	Drained       Figure  `json:"drained_after_faults_s"`
 	SavedP99      Figure  `json:"saved_p99_s"`
+	PublishedP99  Figure  `json:"published_p99_s"`
 	Stages        []Stage `json:"wait_stages"`
 	Reads         int     `json:"reads"`
 	ReadP99MS     Figure  `json:"read_p99_ms"`
@@ -59,6 +60,10 @@ type Report struct {
 	SandboxRSSMax        Figure `json:"sandbox_rss_mib_max"`
 	ReceiptBytesMax      int    `json:"receipt_bytes_max"`
 	MemberDiskPerScore   Figure `json:"member_disk_bytes_per_score"`
+
+	HospitalSentPerScoreMax Figure `json:"hospital_sent_bytes_per_score_max"`
+	MemberSentPerScore      Figure `json:"member_sent_bytes_per_score"`
+	HarnessCPUPerScore      Figure `json:"harness_cpu_s_per_score"`
 
 	LiesRecorded   int      `json:"lies_recorded"`
 	PromisesBroken []string `json:"promises_broken"`
@@ -157,13 +162,14 @@ func (a *attempt) whyUnscored() string {
 }
 
 func (r *Report) measureWaits(plan *workload.Plan, h *history) {
-	var whole, last, reads waits
+	var whole, last, published, reads waits
 	var stages [len(stageNames)]waits
 	for _, a := range h.attempts {
 		if a.Expect != workload.Scored {
 			continue
 		}
 		whole.add(a.Due, a.checked)
+		published.add(a.Due, a.published)
 		if a.Due >= plan.PhasesEnd()-time.Minute {
 			last.add(a.Due, a.checked)
 		}
@@ -177,7 +183,7 @@ func (r *Report) measureWaits(plan *workload.Plan, h *history) {
 		}
 	}
 	r.WaitP50, r.WaitP99, r.WaitMax = whole.percentile(50), whole.percentile(99), whole.percentile(100)
-	r.WaitP99Last, r.SavedP99 = last.percentile(99), stages[0].percentile(99)
+	r.WaitP99Last, r.SavedP99, r.PublishedP99 = last.percentile(99), stages[0].percentile(99), published.percentile(99)
 	for i, name := range stageNames {
 		r.Stages = append(r.Stages, Stage{Until: name, P50: stages[i].percentile(50), P99: stages[i].percentile(99)})
 	}
@@ -219,8 +225,15 @@ func (r *Report) measureCost(c *cost, reports int) {
 	r.HospitalRSSMax = Figure(hospitals.PeakBytes) / mib
 	r.SandboxRSSMax = Figure(hospitals.ChildPeakBytes) / mib
 	r.MemberDiskPerScore = ratio(c.MemberDiskBytes, r.Scored*len(c.Members))
+	r.HospitalSentPerScoreMax = ratio(mostSent(c.Hospitals), r.Scored)
+	r.MemberSentPerScore = ratio(members.SentBytes, r.Scored*len(c.Members))
+	r.HarnessCPUPerScore = ratio(c.PlayerCPU.Seconds(), r.Scored)
+	unknown := Figure(math.NaN())
+	if c.restarts > 0 || members.SentBytes == 0 { // members never fall silent, so the kernel keeps no count
+		r.HospitalSentPerScoreMax, r.MemberSentPerScore = unknown, unknown
+	}
 	if c.restarts > 0 {
-		unknown := Figure(math.NaN())
+		r.HarnessCPUPerScore = unknown
 		r.TotalCPUPerScore, r.MemberCPUPerScore, r.HospitalCPUPerReport = unknown, unknown, unknown
 	}
 }

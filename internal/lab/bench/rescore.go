@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
 
@@ -21,7 +22,7 @@ func (d *driver) awaitRescoring(ctx context.Context) error {
 			return nil
 		}
 	}
-	c, err := d.newClient()
+	c, err := d.newClient(link.Routes{})
 	if err != nil {
 		return err
 	}

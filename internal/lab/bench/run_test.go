@@ -2,7 +2,9 @@ package bench_test
 
 import (
 	"bytes"
+	"compress/gzip"
 	"encoding/json"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -63,7 +65,7 @@ func TestOneFalseLabelMakesEveryScoreOfItsChallengeWrong(t *testing.T) {
 		t.Fatalf("the workload must have scores in both challenges and a refusal, and has %v", scores)
 	}
 
-	r, err := bench.Run(t.Context(), w, bench.Options{Binary: must(os.Executable()), Out: out, Progress: t.Output()})
+	r, err := bench.Run(t.Context(), w, bench.Options{Binary: must(os.Executable()), Out: out, Profile: out, Progress: t.Output()})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -81,6 +83,17 @@ func TestOneFalseLabelMakesEveryScoreOfItsChallengeWrong(t *testing.T) {
 		t.Errorf("a figure is missing: %s", line)
 	}
 
+	for _, name := range []string{"clients.pprof", "member-4.pprof", "hospital-5.pprof"} {
+		if profile := must(io.ReadAll(must(gzip.NewReader(bytes.NewReader(must(os.ReadFile(filepath.Join(out, name)))))))); !bytes.Contains(profile, []byte("nanoseconds")) {
+			t.Errorf("%s is no CPU profile", name)
+		}
+	}
+	for _, name := range []string{"member-1.steps", "hospital-1.steps"} {
+		if table := must(os.ReadFile(filepath.Join(out, name))); bytes.Count(table, []byte("\n")) < 3 {
+			t.Errorf("%s has too few steps: %s", name, table)
+		}
+	}
+
 	verifier, kept := receipt.NewVerifier(must(identity.ReadTrust(filepath.Join(out, "trust.json")))), 0
 	for line := range bytes.Lines(must(os.ReadFile(filepath.Join(out, "scores.jsonl")))) {
 		var s struct{ Submission string }
@@ -95,5 +108,37 @@ func TestOneFalseLabelMakesEveryScoreOfItsChallengeWrong(t *testing.T) {
 	}
 	if _, err := bench.Run(t.Context(), w, bench.Options{Out: out}); err == nil {
 		t.Error("a second run mixed its receipts with the first's")
+	}
+}
+
+func TestEachKeyOfANetworkIsFelt(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it starts four consortia")
+	}
+	t.Setenv("TMPDIR", t.TempDir())
+	// One model of 1 MiB takes a second on a line of 8 Mbit/s.
+	for name, c := range map[string]struct {
+		network workload.Network
+		stage   func(*bench.Report) bench.Figure
+	}{
+		"round_trip_ms": {workload.Network{RoundTripMS: 400}, func(r *bench.Report) bench.Figure { return r.PublishedP99 }},
+		"team_mbit":     {workload.Network{TeamMbit: 8}, func(r *bench.Report) bench.Figure { return r.SavedP99 }},
+		"member_mbit":   {workload.Network{MemberMbit: 8}, func(r *bench.Report) bench.Figure { return r.SavedP99 }},
+		"hospital_mbit": {workload.Network{HospitalMbit: 8}, func(r *bench.Report) bench.Figure { return r.PublishedP99 }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := must(workload.Parse([]byte(tiny)))
+			w.Network, w.Challenges, w.Phases[0].Submissions = c.network, w.Challenges[:1], 1
+			w.Models = []workload.Model{{Kind: workload.Linear, Share: 1, PaddingMiB: 1}}
+			r := must(bench.Run(t.Context(), w, bench.Options{Binary: must(os.Executable()), Progress: t.Output()}))
+			r.Summarise(t.Output())
+			if r.Err() != nil || r.Scored != 1 || c.stage(r) < 1 {
+				t.Errorf("the score should be right, and take over a second: %+v", r)
+			}
+			// The members send the model to five hospitals and at least two of each other. A hospital sends far less than it gets.
+			if !(r.MemberSentPerScore > 7<<20/4 && r.HospitalSentPerScoreMax > 14*64 && r.HospitalSentPerScoreMax < 1<<20) {
+				t.Errorf("a member sent %v bytes, and a hospital %v", r.MemberSentPerScore, r.HospitalSentPerScoreMax)
+			}
+		})
 	}
 }

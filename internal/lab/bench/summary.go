@@ -26,6 +26,7 @@ func (r *Report) Summarise(to io.Writer) {
 	for _, s := range r.Stages {
 		line("  until "+s.Until, "p50 %s\tp99 %s", seconds(s.P50), seconds(s.P99))
 	}
+	line("published", "p99 %s", seconds(r.PublishedP99))
 	line("last minute", "p99 %s", seconds(r.WaitP99Last))
 	if r.Drained > 0 || r.LiesRecorded > 0 {
 		line("faults", "nothing was waiting %s after the last; %d lies recorded", r.Drained.show(1, " s"), r.LiesRecorded)
@@ -38,8 +39,10 @@ func (r *Report) Summarise(to io.Writer) {
 	line("CPU for a score", "%s in all, against %s in the clear, and %s by the fastest evaluator",
 		seconds(r.TotalCPUPerScore), seconds(r.ClearCPUPerScore), seconds(r.FloorCPUPerScore))
 	line("", "%s a member, %s a hospital, %s the clients", seconds(r.MemberCPUPerScore), seconds(r.HospitalCPUPerReport), seconds(r.ClientCPUPerScore))
+	line("", "%s more for relaying and measuring, which is no party's", seconds(r.HarnessCPUPerScore))
 	line("peak memory", "%s a member, %s a hospital, %s a sandbox", r.MemberRSSMax.show(0, " MiB"), r.HospitalRSSMax.show(0, " MiB"), r.SandboxRSSMax.show(0, " MiB"))
 	line("bytes for a score", "%s of a member's disk, %d in the largest receipt", r.MemberDiskPerScore.show(0, ""), r.ReceiptBytesMax)
+	line("", "%s sent by a member, %s by the hospital that sent most", r.MemberSentPerScore.show(0, ""), r.HospitalSentPerScoreMax.show(0, ""))
 	w.Flush()
 
 	list(to, "Wrong", r.verdict.wrong)

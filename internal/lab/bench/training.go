@@ -15,7 +15,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
-	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/jobreceipt"
 )
@@ -102,7 +101,7 @@ func (d *driver) addTrainers(c *local.Consortium) error {
 		if err != nil {
 			return fmt.Errorf("training[%d]: %w", i, err)
 		}
-		t.client, err = client.New(d.trust, c.Teams[i%len(c.Teams)].Key, link.Routes{})
+		t.client, err = client.New(d.trust, c.Teams[i%len(c.Teams)].Key, d.routesOf(i%len(c.Teams)))
 		if err != nil {
 			return err
 		}

@@ -6,6 +6,7 @@
 //
 // CPU time is exact to the kernel's tick of 10 ms for each process, and includes its children, ended
 // or not. A process's own peak memory is exact. Its children's is sampled, so it is a lower bound.
+// Bytes sent are the kernel's count for each TCP connection, and lack what one that has closed sent after its last sample.
 package meter
 
 import (
@@ -30,6 +31,8 @@ type Usage struct {
 	PeakBytes uint64 `json:"peak_bytes"`
 	// ChildPeakBytes is the most resident memory of any one child or grandchild.
 	ChildPeakBytes uint64 `json:"child_peak_bytes"`
+	// SentBytes is what the process itself sent over TCP while it was watched, without the headers of TCP and IP.
+	SentBytes int64 `json:"sent_bytes"`
 }
 
 // A Meter watches some processes. It is safe for concurrent use.
@@ -38,7 +41,8 @@ type Meter struct {
 	stop chan struct{}
 
 	mu      sync.Mutex
-	parents map[int]int // of every process at the last sample
+	parents map[int]int       // of every process at the last sample
+	sockets map[uint32]socket // by inode
 	watched map[string]watch
 	usage   map[string]Usage
 }
@@ -54,13 +58,20 @@ func Start() (*Meter, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Meter{proc: proc, stop: make(chan struct{}), watched: map[string]watch{}, usage: map[string]Usage{}}
+	m := &Meter{proc: proc, stop: make(chan struct{}), sockets: map[uint32]socket{}, watched: map[string]watch{}, usage: map[string]Usage{}}
 	m.sample()
+	m.countSent()
 	go func() {
-		for {
+		for sockets := time.NewTimer(socketsEvery); ; {
 			select {
 			case <-time.After(sampleEvery):
 				m.sample()
+			case <-sockets.C:
+				m.mu.Lock()
+				began := time.Now()
+				m.countSent()
+				m.mu.Unlock()
+				sockets.Reset(max(socketsEvery, socketsRest*time.Since(began)))
 			case <-m.stop:
 				return
 			}
@@ -75,6 +86,9 @@ func (m *Meter) Watch(name string, pid int) {
 	defer m.mu.Unlock()
 	if pid != 0 {
 		m.watched[name] = watch{pid, m.cpu(pid)}
+		for _, inode := range m.socketsOf(pid) {
+			m.sockets[inode] = socket{name, m.sockets[inode].sent}
+		}
 	}
 }
 
@@ -83,6 +97,7 @@ func (m *Meter) Settle(name string) {
 	m.sample()
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.countSent()
 	m.settle(name)
 }
 
@@ -102,6 +117,7 @@ func (m *Meter) Stop() map[string]Usage {
 	m.sample()
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.countSent()
 	for name := range m.watched {
 		m.settle(name)
 	}

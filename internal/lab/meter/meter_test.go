@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"os/exec"
 	"runtime"
@@ -89,5 +90,43 @@ func TestChildrenAndEarlierLivesCount(t *testing.T) {
 	}
 	if u.ChildPeakBytes < childBytes || u.PeakBytes == 0 || u.PeakBytes >= childBytes {
 		t.Errorf("got peaks of %d for the node and %d for a child, which holds %d", u.PeakBytes, u.ChildPeakBytes, childBytes)
+	}
+}
+
+func TestOnlyBytesSentWhileWatchedCount(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	// This process holds both ends. The far one answers with one byte, which acknowledges the rest.
+	connect := func() (send func(int), hangUp func()) {
+		near, err := net.Dial("tcp", listener.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		far, _ := listener.Accept()
+		return func(bytes int) {
+			go far.Write(make([]byte, bytes))
+			io.ReadFull(near, make([]byte, bytes))
+			near.Write([]byte{0})
+			far.Read([]byte{0})
+		}, func() { near.Close(); far.Close() }
+	}
+	sendOnOld, closeOld := connect()
+	defer closeOld()
+	sendOnOld(1_000_000)
+	m, err := Start()
+	if err != nil {
+		t.Fatal(err)
+	}
+	m.Watch("node", os.Getpid())
+	sendOnOld(200_000)
+	sendOnNew, closeNew := connect()
+	sendOnNew(30_000)
+	m.Settle("another") // which takes a sample
+	closeNew()
+	if usage := m.Stop(); usage["node"].SentBytes/10 != 23_000 {
+		t.Errorf("got %+v, want 230,000 bytes and a few", usage)
 	}
 }

@@ -28,13 +28,15 @@ type Layout struct {
 	// Driver is the address of the driver's notices.
 	Driver   string    `json:"driver"`
 	Machines []Machine `json:"machines"`
+	// Gateway is where the driver's clients enter the workload's network, if it has one. The player on the driver's machine serves it.
+	Gateway string `json:"gateway,omitempty"`
 	// Listen is the interface on which everything listens.
 	Listen string `json:"listen"`
 	// Tap makes members record their traffic. For when to set it, see the Options of package bench.
 	Tap bool `json:"tap,omitempty"`
 }
 
-// A Machine is one that runs nodes.
+// A Machine is one that has a player. It runs nodes, or the gateway, or both.
 type Machine struct {
 	Host  string `json:"host"`
 	Cores int    `json:"cores"`
@@ -98,6 +100,12 @@ func ReadLayout(dir string) (*Layout, error) {
 
 // Write saves the layout in a run's folder.
 func (l *Layout) Write(dir string) error { return writeJSON(filepath.Join(dir, layoutFile), l) }
+
+// DriverHost returns the name of the driver's machine.
+func (l *Layout) DriverHost() string {
+	host, _, _ := net.SplitHostPort(l.Driver) // no machine has the empty name
+	return host
+}
 
 // listenFor returns where to listen, so as to be reached at an address.
 func (l *Layout) listenFor(address string) string {

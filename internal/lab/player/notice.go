@@ -54,4 +54,6 @@ type Cost struct {
 	Hospitals []meter.Usage `json:"hospitals,omitempty"`
 	// MemberDiskBytes is the growth of all the members' data, models aside.
 	MemberDiskBytes int64 `json:"member_disk_bytes"`
+	// PlayerCPU went on relaying and measuring, and is no node's.
+	PlayerCPU time.Duration `json:"player_cpu_ns"`
 }

@@ -5,13 +5,10 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"io"
-	"net/http"
 	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -55,10 +52,8 @@ func (p *player) stopAndSearch(ctx context.Context) ([]checker.Finding, error) {
 // searchMetrics finds nothing in a node that does not answer. If that has crashed, it is reported as a crash.
 func searchMetrics(secrets *checker.Secrets, n *node) []checker.Finding {
 	sieve := secrets.Sieve("the metrics of " + n.Name)
-	if response, err := (&http.Client{Timeout: 5 * time.Second}).Get("http://" + n.monitor + "/metrics"); err == nil {
-		defer response.Body.Close()
-		io.Copy(sieve, response.Body)
-	}
+	metrics, _ := n.metrics()
+	sieve.Write(metrics)
 	return sieve.Findings()
 }
 

@@ -9,8 +9,8 @@ import (
 	"time"
 )
 
-// dialEcho returns a connection through a relay to a server that sends back what it gets.
-func dialEcho(t *testing.T, way Way) net.Conn {
+// echo returns the address of a server that sends its one caller back what it gets.
+func echo(t *testing.T) string {
 	server, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -21,7 +21,12 @@ func dialEcho(t *testing.T, way Way) net.Conn {
 			io.Copy(conn, conn)
 		}
 	}()
-	way.Target = server.Addr().String()
+	return server.Addr().String()
+}
+
+// dialEcho returns a connection through a relay to such a server.
+func dialEcho(t *testing.T, way Way) net.Conn {
+	way.Target = echo(t)
 	address, err := Open(t.Context(), "127.0.0.1:0", way)
 	if err != nil {
 		t.Fatal(err)

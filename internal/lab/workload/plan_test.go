@@ -118,7 +118,7 @@ func checkArrivals(t *testing.T, arrivals []Arrival) {
 }
 
 func TestPlanFollowsTheShares(t *testing.T) {
-	plan := mustDraw(t, load(t, "rush.json"))
+	plan := mustDraw(t, load(t, "rush-default.json"))
 	shares := map[any]float64{}
 	for _, a := range plan.Arrivals {
 		for _, key := range []any{a.Model.Kind, a.Expect, a.Challenge} {

@@ -53,6 +53,7 @@ func (w *Workload) validate() error {
 	within(p, "reads_per_second", w.ReadsPerSecond, 0, maxRate)
 	within(p, "drain_seconds", w.Drain, 0, maxSeconds)
 	within(p, "outside_faults_until", w.OutsideFaultsUntil, 0, maxSeconds)
+	w.Network.validate(p)
 	w.validateChallenges(p)
 	w.validateModels(p)
 	w.validatePhases(p)

@@ -28,6 +28,7 @@ type Workload struct {
 	ReadsPerSecond float64     `json:"reads_per_second,omitempty"`
 	Training       []Training  `json:"training,omitempty"`
 	Faults         []Fault     `json:"faults,omitempty"`
+	Network        Network     `json:"network,omitempty"`
 	Drain          Seconds     `json:"drain_seconds"`
 	// OutsideFaultsUntil is when the last of the faults ends that someone else plays.
 	OutsideFaultsUntil Seconds `json:"outside_faults_until,omitempty"`
@@ -61,7 +62,7 @@ type Challenge struct {
 	// journal/2027-01-04-proved-by-default.md, and journal/2027-01-04-earlier-figures.md for the figures.
 	ProveInference bool `json:"prove_inference,omitempty"`
 	Sample         int  `json:"sample,omitempty"` // on about how many records of a score inference is proved; 0 for all
-	// Noise makes the run cover noise, and is off for the same reason. When it was built, it added about 0.02 s to the median wait of desk.json, on 32
+	// Noise makes the run cover noise, and is off for the same reason. When it was built, it added about 0.02 s to the median wait, on 32
 	// idle cores. Set it to measure a challenge on real patients. See journal/2027-01-04-noise.md.
 	Noise bool `json:"noise,omitempty"`
 	// ClassBins gives each of over two classes a table of its own, of its risk against the rest, with so many bins.

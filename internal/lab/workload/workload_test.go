@@ -16,7 +16,7 @@ const everyKey = `{
   "min_hospitals": 5, "prove_inference": true}],
 "models": [{"kind": "mlp", "share": 0.5, "hidden": [8, 4]}, {"kind": "trees", "share": 0.5, "trees": 3, "depth": 2}],
 "phases": [{"seconds": 1.5, "submissions": 40}],
-"reads_per_second": 5,
+"reads_per_second": 5, "network": {"round_trip_ms": 80, "member_mbit": 200, "hospital_mbit": 10, "team_mbit": 0.25},
 "training": [{"at": 0, "rounds": 30, "parameters": 330}],
 "faults": [{"at": 1, "for": 9, "who": "member", "count": 1, "do": "slow", "delay_ms": 20},
   {"at": 50, "who": "hospital", "count": 2, "do": "stall"}],
@@ -77,6 +77,9 @@ func TestParseRefuses(t *testing.T) {
 		{`"hospital"`, `"proposer"`, `faults[1].do: "stall" is only for hospitals`},
 		{`"count": 1,`, `"count": 5,`, "faults[0].count: must be from 1 to 4"},
 		{`, "delay_ms": 20`, ``, "faults[0].delay_ms: must be from 1"},
+		{`"team_mbit"`, `"teams_mbit"`, "network.teams_mbit: unknown key"},
+		{`"member_mbit": 200`, `"member_mbit": -1`, "network.member_mbit: must be from 0.01"},
+		{`"round_trip_ms": 80`, `"round_trip_ms": -1`, "network.round_trip_ms: must be from 0"},
 		{`"slow"`, `"kill"`, "faults[0].delay_ms: is only for"},
 	} {
 		_, err := Parse([]byte(strings.ReplaceAll(everyKey, c.old, c.new)))

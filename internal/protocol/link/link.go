@@ -57,6 +57,16 @@ type Routes struct {
 	API map[string]string `toml:"api,omitempty"`
 	// Ledger replaces members' ledger addresses, by name. Only members use it.
 	Ledger map[string]string `toml:"ledger,omitempty"`
+	// Dial, if set, makes each connection, with the dialer that the link would have used. The benchmark leads its clients into an emulated network so.
+	Dial func(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, error) `toml:"-" json:"-"`
+}
+
+func (r Routes) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	dialer := &net.Dialer{Timeout: dialTimeout, Control: limitRetransmission}
+	if r.Dial != nil {
+		return r.Dial(ctx, dialer, address)
+	}
+	return dialer.DialContext(ctx, network, address)
 }
 
 // Link is a lasting way to one member. It dials on first use, and again when it has to.
@@ -90,7 +100,7 @@ func dialPinging(self *identity.Key, member *wire.Card, routes Routes, quiet tim
 		config.Certificates = []tls.Certificate{certificate(self)}
 	}
 	transport := &http.Transport{
-		DialContext:            (&net.Dialer{Timeout: dialTimeout, Control: limitRetransmission}).DialContext,
+		DialContext:            routes.dial,
 		TLSClientConfig:        config,
 		TLSHandshakeTimeout:    dialTimeout,
 		DisableCompression:     true,

@@ -1,6 +1,8 @@
 package bench
 
 import (
+	"bytes"
+	"encoding/json"
 	"reflect"
 	"slices"
 	"sync"
@@ -79,7 +81,17 @@ func (s *sightings) add(seen *score.Score) {
 		s.versions = map[string][]*score.Score{}
 	}
 	known := s.versions[seen.Submission]
-	if !slices.ContainsFunc(known, func(other *score.Score) bool { return reflect.DeepEqual(other, seen) }) {
+	if !slices.ContainsFunc(known, func(other *score.Score) bool { return sameScore(other, seen) }) {
 		s.versions[seen.Submission] = append(known, seen)
 	}
+}
+
+// sameScore compares all that a client is shown. Equal scores can differ in the private state of the protobuf messages that they point to.
+func sameScore(a, b *score.Score) bool {
+	if reflect.DeepEqual(a, b) {
+		return true
+	}
+	first, err := json.Marshal(a)
+	second, _ := json.Marshal(b) // if it fails, they differ
+	return err == nil && bytes.Equal(first, second)
 }

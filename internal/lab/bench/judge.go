@@ -4,7 +4,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 	"time"
 
@@ -62,7 +61,7 @@ func (h *history) checkKept(a *attempt) error {
 		return nil
 	case a.final.Score == nil || h.board[a.submission] == nil:
 		return errors.New("its score was shown, and is gone")
-	case len(shown) > 1 || !reflect.DeepEqual(a.final.Score, shown[0]):
+	case len(shown) > 1 || !sameScore(a.final.Score, shown[0]):
 		return errors.New("its score has changed")
 	}
 	return nil

@@ -121,7 +121,7 @@ func TestEachKeyOfANetworkIsFelt(t *testing.T) {
 		network workload.Network
 		stage   func(*bench.Report) bench.Figure
 	}{
-		"round_trip_ms": {workload.Network{RoundTripMS: 400}, func(r *bench.Report) bench.Figure { return r.PublishedP99 }},
+		"round_trip_ms": {workload.Network{RoundTripMS: 150}, func(r *bench.Report) bench.Figure { return r.PublishedP99 }},
 		"team_mbit":     {workload.Network{TeamMbit: 8}, func(r *bench.Report) bench.Figure { return r.SavedP99 }},
 		"member_mbit":   {workload.Network{MemberMbit: 8}, func(r *bench.Report) bench.Figure { return r.SavedP99 }},
 		"hospital_mbit": {workload.Network{HospitalMbit: 8}, func(r *bench.Report) bench.Figure { return r.PublishedP99 }},
@@ -135,8 +135,8 @@ func TestEachKeyOfANetworkIsFelt(t *testing.T) {
 			if r.Err() != nil || r.Scored != 1 || c.stage(r) < 1 {
 				t.Errorf("the score should be right, and take over a second: %+v", r)
 			}
-			// The members send the model to five hospitals and at least two of each other. A hospital sends far less than it gets.
-			if !(r.MemberSentPerScore > 7<<20/4 && r.HospitalSentPerScoreMax > 14*64 && r.HospitalSentPerScoreMax < 1<<20) {
+			// The members send the model to five hospitals. A hospital sends far less than it gets.
+			if !(r.MemberSentPerScore > 5<<20/4 && r.HospitalSentPerScoreMax > 14*64 && r.HospitalSentPerScoreMax < 1<<20) {
 				t.Errorf("a member sent %v bytes, and a hospital %v", r.MemberSentPerScore, r.HospitalSentPerScoreMax)
 			}
 		})

@@ -13,7 +13,7 @@ import (
 
 // Parent and child exchange five messages over one socket:
 //
-//	child:  a frame that is empty if it is ready, or else says why it is not
+//	child:  an empty frame and the size of its writable memory, or else a frame that says why it is not ready
 //	parent: a frame with the request, and a frame with the model
 //	child:  an empty frame, once it has loaded the model
 //	parent: a byte that carries the features' descriptor, and the processor time to pad the run to
@@ -44,6 +44,12 @@ func readFrame(r io.Reader, limit uint32) ([]byte, error) {
 	content := make([]byte, size)
 	_, err := io.ReadFull(r, content)
 	return content, err
+}
+
+func sendReady(parent io.Writer, dataBytes uint64) error {
+	emptyFrame := make([]byte, 4)
+	_, err := parent.Write(binary.LittleEndian.AppendUint64(emptyFrame, dataBytes))
+	return err
 }
 
 func sendRequest(child *os.File, req *request) error {

@@ -13,13 +13,13 @@ including those for kinds that it does not support, such as 12-bit files.
 
 ## Fix
 The refusal says that the file is damaged or of a kind that cannot be read here, names such kinds, and says to save it as PNG. The hospital's guide names them too.
-These files are still refused: to read them would take a decoder of our own.
+Since then [a decoder of our own](../2027-01-08-jpeg.md) reads these files, and names each kind that it refuses.
 
 ## Tests
-`records.TestASoundJPEGThatCannotBeReadIsRefusedWithAWayOut`, on such a file from libjpeg, seen to fail without the fix.
+`records.TestImagesHavePillowsValues` has such files, and `jpeg.TestARefusalNamesItsCause` the other kinds.
 
 ## Cost
-None. Such files must be converted, as before.
+None.
 
 ## What was tried and failed
 Nothing.

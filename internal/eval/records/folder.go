@@ -3,15 +3,9 @@ package records
 import (
 	"bufio"
 	"bytes"
-	"crypto/sha256"
 	"encoding/csv"
 	"errors"
 	"fmt"
-	stdimage "image"
-	"image/color"
-	"image/draw"
-	"image/jpeg"
-	"image/png"
 	"io/fs"
 	"math"
 	"os"
@@ -34,15 +28,8 @@ const (
 )
 
 var (
-	errOutside     = errors.New("give the file's path from the folder, without .. or a leading /")
-	errNoFile      = errors.New("there is no such file in the folder, or it cannot be read")
-	errUnknownKind = errors.New("the file is not PNG, JPEG or .npy; convert it")
-	errBadImage    = errors.New("the image is damaged")
-	// The decoder's errors do not tell a damaged file from a sound one that it cannot read.
-	errBadJPEG = errors.New("the JPEG file is damaged, or of a kind that cannot be read here, such as progressive with restart markers, 12-bit or lossless; if other programs open it, save it as an 8-bit PNG")
-	errDeep    = errors.New("the image has 16 bits for each value, and other hospitals' may have 8; convert it to 8, or give it as .npy if the challenge asks for such values")
-	errColour  = errors.New("the image is in colour, and the challenge's are grey; convert it")
-	errClear   = errors.New("the image is partly transparent; give it a background")
+	errOutside = errors.New("give the file's path from the folder, without .. or a leading /")
+	errNoFile  = errors.New("there is no such file in the folder, or it cannot be read")
 )
 
 // troubleError is a failure of the machine while it read a file, and no fault of the file's.
@@ -212,55 +199,4 @@ func readBounded(path string, limit int64) (data []byte, _ error) {
 		return nil, troubleError{errors.Unwrap(err)}
 	}
 	return data, nil
-}
-
-// decode reads an image's size first, so that a small file which claims a huge one is never decoded.
-func decode(data []byte, schema Schema) (im image, _ error) {
-	config, pixels, unreadable := png.DecodeConfig, png.Decode, errBadImage
-	if bytes.HasPrefix(data, []byte("\xff\xd8")) {
-		config, pixels, unreadable, im.file = jpeg.DecodeConfig, jpeg.Decode, errBadJPEG, new(sha256.Sum256(data))
-	} else if !bytes.HasPrefix(data, []byte("\x89PNG")) {
-		return im, errUnknownKind
-	}
-	size, err := config(bytes.NewReader(data))
-	if err != nil {
-		return im, unreadable
-	}
-	shape := slices.Concat([]int{1, 1}, schema.Shape)
-	channels, height, width := shape[len(shape)-3], shape[len(shape)-2], shape[len(shape)-1]
-	switch {
-	case channels != 1 && channels != 3:
-		return im, fmt.Errorf("a record has the shape %v, which no PNG or JPEG file can hold; give it as .npy", schema.Shape)
-	case size.Width != width || size.Height != height:
-		return im, fmt.Errorf("the image is %d wide and %d high, and must be %d by %d; scale it as the challenge's page says", size.Width, size.Height, width, height)
-	case size.ColorModel == color.Gray16Model || size.ColorModel == color.RGBA64Model || size.ColorModel == color.NRGBA64Model:
-		return im, errDeep
-	}
-	decoded, err := pixels(bytes.NewReader(data))
-	if err != nil || decoded.Bounds() != stdimage.Rect(0, 0, width, height) {
-		return im, unreadable
-	}
-	im.pixels, err = planes(decoded, channels)
-	return im, err
-}
-
-// planes returns an image's red, green and blue values one after another, or its grey ones. Grey is repeated for colour.
-func planes(decoded stdimage.Image, channels int) ([]byte, error) {
-	rgba := stdimage.NewRGBA(decoded.Bounds())
-	draw.Draw(rgba, rgba.Rect, decoded, stdimage.Point{}, draw.Src)
-	count := len(rgba.Pix) / 4
-	values := make([]byte, channels*count)
-	for i := range count {
-		pixel := rgba.Pix[4*i : 4*i+4]
-		if pixel[3] != math.MaxUint8 {
-			return nil, errClear
-		}
-		if channels == 1 && (pixel[0] != pixel[1] || pixel[0] != pixel[2]) {
-			return nil, errColour
-		}
-		for channel := range channels {
-			values[channel*count+i] = pixel[channel]
-		}
-	}
-	return values, nil
 }

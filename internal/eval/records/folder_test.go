@@ -3,7 +3,6 @@ package records
 import (
 	"archive/zip"
 	"bytes"
-	"encoding/base64"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
@@ -183,26 +182,6 @@ func TestASmallArchiveCannotFillTheDisk(t *testing.T) {
 	const records = 1 << 24
 	bomb := npzOf(map[string][]byte{"images": npyOf("|u1", fmt.Sprint(records, ", 3, 4, 6"), []byte{0}), "y": npyOf("|u1", fmt.Sprint(records, ","), []byte{0})})
 	if _, err := Load(tempFile(t, "set.npz", bomb), pictureSchema(t)); !strings.Contains(fmt.Sprint(err), "too much memory for a file of its size") {
-		t.Errorf("got %v", err)
-	}
-}
-
-// progressiveJPEG is 16 by 16, as libjpeg writes it with subsampled colour and a restart marker after each block.
-const progressiveJPEG = `
-/9j/4AAQSkZJRgABAQAAAQABAAD/2wBDABsSFBcUERsXFhceHBsgKEIrKCUlKFE6PTBCYFVlZF9VXVtqeJmBanGQc1tdhbWGkJ6jq62rZ4C8ybqmx5moq6T/2wBDARweHigjKE4rK06k
-bl1upKSkpKSkpKSkpKSkpKSkpKSkpKSkpKSkpKSkpKSkpKSkpKSkpKSkpKSkpKSkpKSkpKT/wgARCAAQABADASIAAhEBAxEB/8QAFgABAQEAAAAAAAAAAAAAAAAAAgME/8QAFQEBAQAA
-AAAAAAAAAAAAAAAAAAP/3QAEAAH/2gAMAwEAAhADEAAAAcDdJv/EABUQAQEAAAAAAAAAAAAAAAAAAAAR/9oACAEBAAEFAo//0I//0Y//0o//xAAVEQEBAAAAAAAAAAAAAAAAAAACAP/a
-AAgBAwEBPwEq/8QAFREBAQAAAAAAAAAAAAAAAAAAABH/2gAIAQIBAT8Br//EABQQAQAAAAAAAAAAAAAAAAAAAAD/2gAIAQEABj8Cf//Qf//Rf//Sf//EABUQAQEAAAAAAAAAAAAAAAAA
-AAAB/9oACAEBAAE/IYf/0If/0Yf/0of/2gAMAwEAAgADAAAAEOf/xAAUEQEAAAAAAAAAAAAAAAAAAAAA/9oACAEDAQE/EH//xAAVEQEBAAAAAAAAAAAAAAAAAAAAAf/aAAgBAgEBPxCv
-/8QAFBABAAAAAAAAAAAAAAAAAAAAAP/aAAgBAQABPxB//9B//9F//9J//9k=`
-
-// W536: Go's decoder looks for this file's restart markers in the wrong places.
-func TestASoundJPEGThatCannotBeReadIsRefusedWithAWayOut(t *testing.T) {
-	file, _ := base64.StdEncoding.DecodeString(progressiveJPEG) // it is a constant
-	schema := pictureSchema(t)
-	schema.Shape = []int{3, 16, 16}
-	_, err := Load(folderOf(t, "file,y\na.jpg,ill\n", map[string][]byte{"a.jpg": file}), schema)
-	if text := fmt.Sprint(err); !strings.Contains(text, "progressive with restart markers") || !strings.Contains(text, "save it as an 8-bit PNG") {
 		t.Errorf("got %v", err)
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
 )
 
@@ -22,12 +21,14 @@ func isGarbled(text string) bool {
 // fold returns what two spellings have in common if they differ only in case, spaces, invisible marks or Unicode form.
 // The Python package has its twin, for the names inside a fitted model.
 func fold(name string) string {
-	return strings.Map(func(r rune) rune {
+	// Package x/text/cases would add 300 KB to a team's program, for the one letter that takes two in capitals.
+	lower := strings.Map(func(r rune) rune {
 		if unicode.IsSpace(r) || unicode.Is(unicode.Cf, r) {
 			return -1
 		}
-		return r
-	}, norm.NFKC.String(cases.Fold().String(norm.NFKC.String(name))))
+		return unicode.ToLower(unicode.ToUpper(r))
+	}, norm.NFKC.String(name))
+	return norm.NFKC.String(strings.ReplaceAll(lower, "ß", "ss"))
 }
 
 // spellings are the names of some columns, classes, subgroups or categories, each with its index. An index is never taken

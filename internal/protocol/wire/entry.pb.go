@@ -3604,6 +3604,7 @@ type Enrol struct {
 	ClassCounts        []byte                 `protobuf:"bytes,5,opt,name=class_counts,json=classCounts,proto3" json:"class_counts,omitempty"`                       // encrypted and proved
 	Subgroups          []uint64               `protobuf:"varint,6,rep,packed,name=subgroups,proto3" json:"subgroups,omitempty"`                                      // the size of each, rounded; class_counts proves that the true size is near
 	FeatureCommitments []byte                 `protobuf:"bytes,40,opt,name=feature_commitments,json=featureCommitments,proto3" json:"feature_commitments,omitempty"` // for a test set in a challenge that proves inference
+	Consent            *Consent               `protobuf:"bytes,2400,opt,name=consent,proto3" json:"consent,omitempty"`                                               // a new policy on the same panel; the ledger takes both or neither
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -3683,6 +3684,13 @@ func (x *Enrol) GetSubgroups() []uint64 {
 func (x *Enrol) GetFeatureCommitments() []byte {
 	if x != nil {
 		return x.FeatureCommitments
+	}
+	return nil
+}
+
+func (x *Enrol) GetConsent() *Consent {
+	if x != nil {
+		return x.Consent
 	}
 	return nil
 }
@@ -4916,7 +4924,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\x12\x1b\n" +
 	"\tshare_set\x18\x03 \x01(\fR\bshareSet\x12\x18\n" +
 	"\asharing\x18\x04 \x01(\rR\asharing\x12\x12\n" +
-	"\x04coin\x18P \x01(\fR\x04coin\"\xe5\x01\n" +
+	"\x04coin\x18P \x01(\fR\x04coin\"\x98\x02\n" +
 	"\x05Enrol\x12\x14\n" +
 	"\x05panel\x18\x01 \x01(\tR\x05panel\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\rR\brevision\x12\x1e\n" +
@@ -4926,7 +4934,8 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\arecords\x18\x04 \x01(\x04R\arecords\x12!\n" +
 	"\fclass_counts\x18\x05 \x01(\fR\vclassCounts\x12\x1c\n" +
 	"\tsubgroups\x18\x06 \x03(\x04R\tsubgroups\x12/\n" +
-	"\x13feature_commitments\x18( \x01(\fR\x12featureCommitments\"b\n" +
+	"\x13feature_commitments\x18( \x01(\fR\x12featureCommitments\x121\n" +
+	"\aconsent\x18\xe0\x12 \x01(\v2\x16.tallyboard.v1.ConsentR\aconsent\"b\n" +
 	"\aWorking\x12\x1f\n" +
 	"\vseen_height\x18\x01 \x01(\x04R\n" +
 	"seenHeight\x12\x1a\n" +
@@ -5151,18 +5160,19 @@ var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	34, // 51: tallyboard.v1.OfferRef.proof:type_name -> tallyboard.v1.ProofDue
 	3,  // 52: tallyboard.v1.TwoCommitments.first:type_name -> tallyboard.v1.Signed
 	3,  // 53: tallyboard.v1.TwoCommitments.second:type_name -> tallyboard.v1.Signed
-	4,  // 54: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
-	49, // 55: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
-	49, // 56: tallyboard.v1.Bins.final:type_name -> tallyboard.v1.Bins
-	51, // 57: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
-	2,  // 58: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
-	38, // 59: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
-	3,  // 60: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	50, // 54: tallyboard.v1.Enrol.consent:type_name -> tallyboard.v1.Consent
+	4,  // 55: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
+	49, // 56: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
+	49, // 57: tallyboard.v1.Bins.final:type_name -> tallyboard.v1.Bins
+	51, // 58: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
+	2,  // 59: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
+	38, // 60: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
+	3,  // 61: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_entry_proto_init() }

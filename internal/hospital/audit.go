@@ -154,7 +154,7 @@ func (r *recounter) enrolledSet(ctx context.Context, form *ledger.Form) (*record
 	if set := r.sets[panel]; set != nil {
 		return set, nil
 	}
-	listed, err := settings.Listings(r.cfg.Challenges)
+	listed, err := settings.Listings(r.cfg.Joined())
 	if err != nil {
 		return nil, err
 	}
@@ -163,7 +163,7 @@ func (r *recounter) enrolledSet(ctx context.Context, form *ledger.Form) (*record
 		return nil, fmt.Errorf("the settings do not list %s; add it with the records that were enrolled", panel)
 	}
 	path := listed[i].Path
-	set, err := r.loader.Load(ctx, path, panel, form.Spec)
+	set, err := r.loader.WithIDColumn(listed[i].Limits.IDColumn).LoadEnrolled(ctx, path, panel, form.Spec, form.Enrolment.Commitment)
 	if err != nil {
 		return nil, err
 	}

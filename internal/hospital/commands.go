@@ -19,6 +19,12 @@ type (
 // AnyTeam is [settings.AnyTeam].
 const AnyTeam = settings.AnyTeam
 
+// Ready is [enrolment.Ready].
+const Ready = enrolment.Ready
+
+// DefaultMaxEpsilon and DefaultMaxDelta are those of package settings.
+const DefaultMaxEpsilon, DefaultMaxDelta = settings.DefaultMaxEpsilon, settings.DefaultMaxDelta
+
 // ReadConfig is [settings.ReadConfig].
 func ReadConfig(path string) (*Config, error) { return settings.ReadConfig(path) }
 

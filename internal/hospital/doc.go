@@ -1,7 +1,7 @@
 // Package hospital is the program that a hospital runs beside its records.
 //
-// [Run] enrols the records that a [Config] lists, and reports on every model and round of training
-// that the ledger asks it to. [Enrol] does only the first of those. [Audit] shows, on the hospital's own
+// [Enrol] gives the ledger the records and policies that a [Config] lists, and [Run] reports on every model
+// and round of training that the ledger then asks it to. [Audit] shows, on the hospital's own
 // premises, that a past report was true, and [OwnResults] how a model did there.
 //
 // A hospital only dials out, and takes no member's word for anything. What it has enrolled and

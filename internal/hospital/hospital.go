@@ -25,7 +25,7 @@ import (
 // Run is the hospital, until ctx ends. It returns an error only if it cannot start, its disk fails, or the ledger forks or outgrows it:
 // other trouble is logged and waited out.
 //
-// If cfg came from [ReadConfig], its list of challenges follows that file.
+// It reports on what [Enrol] has enrolled. If cfg came from [ReadConfig], it sends no report that the file has come to rule out.
 func Run(ctx context.Context, cfg *settings.Config, log *slog.Logger, with ...Option) error {
 	var o options
 	for _, apply := range with {
@@ -77,24 +77,23 @@ func Run(ctx context.Context, cfg *settings.Config, log *slog.Logger, with ...Op
 
 	b := delivery.NewBroadcaster(s, o.request)
 	follower := duties.NewFollower(s, log, b.HangUp)
-	watcher := enrolment.NewWatcher(s, m, cfg, &follower.Duties, log, fail)
-	health.Ask(watcher.IsReady)
+	keeper := enrolment.NewKeeper(s, m, cfg, &follower.Duties, log, fail)
+	health.Ask(keeper.IsReady)
 	var parts sync.WaitGroup
-	parts.Go(func() { watcher.Run(ctx) })
-	parts.Go(func() { watcher.HeedSettings(ctx) })
-	parts.Go(func() { watcher.PostLists(ctx, cfg.Joined()) })
+	parts.Go(func() { keeper.Run(ctx) })
+	parts.Go(func() { keeper.ConfirmWhileOwing(ctx) })
 	parts.Go(func() { m.Guard(ctx, log, fail) })
 	parts.Go(func() { b.Run(ctx) })
 	parts.Go(func() {
 		coordinator.Run(ctx, coordinator.Parts{Site: s, Worker: w, Broadcaster: b, AuditLog: kept,
-			Duties: &follower.Duties, Window: &follower.Window, Seats: watcher.Seats, Log: log, Fail: fail})
+			Duties: &follower.Duties, Window: &follower.Window, Seats: keeper.Seats, ConfirmConsent: keeper.ConfirmConsent, Log: log, Fail: fail})
 	})
 	parts.Go(func() {
-		if watcher.Seats.Await(ctx, enrolment.Seats.MayProve) {
+		if keeper.Seats.Await(ctx, enrolment.Seats.MayProve) {
 			w.Rehearse(ctx)
 		}
 	})
-	if watcher.Seats.Await(ctx, func(found enrolment.Seats) bool { return len(found) > 0 }) {
+	if keeper.Seats.Await(ctx, func(found enrolment.Seats) bool { return len(found) > 0 }) {
 		parts.Go(func() { m.KeepOriginal(ctx) })
 		follower.Run(ctx)
 	}

@@ -1,6 +1,6 @@
 # S197: a team that joins between a hospital's enrolment and its list of teams is not refused
 
-**Status:** open. If a hospital's node dies between its enrolment and its list of approved teams, an unlisted team can join, and the hospital then reports for nobody until it approves that team.
+**Status:** fixed in version 2
 
 **Found by:** an independent test of the hospital's node, on real nodes.
 
@@ -13,10 +13,10 @@ With no fault, a team has only the moment that the two entries take.
 The ledger takes a hospital's policy only after its enrolment, as a second entry.
 
 ## Fix
-None. The enrolment would have to carry the policy, which changes a format and a rule of the ledger. The list now follows the enrolment at once.
+An enrolment carries its policy, and the ledger takes both or neither. See [enrolment by command](../2027-01-08-enrolment-by-command.md).
 
 ## Tests
-`e2e.TestATeamIsRefusedThoughAHospitalDiedBeforeItPostedItsList`, marked as expected to fail.
+`ledger.TestRecordsAndTheirPolicyAreTakenTogetherOrNotAtAll`; `e2e.TestOnlyTheCommandEnrolsAndItsListOfTeamsHoldsWhenItReturns`.
 
 ## Cost
 None.
@@ -25,4 +25,4 @@ None.
 Nothing was built. The ledger refuses a policy that comes before the enrolment.
 
 ## Attempts to break the fix
-There is no fix to break.
+A bad policy beside good records, and the reverse, each leave the ledger unchanged.

@@ -1,6 +1,6 @@
 # S198: a running node can enrol the first part of a file whose writer pauses
 
-**Status:** open. If a records file is written in place while the node runs, and its writer pauses for over 3 s or dies, its first part can be enrolled, and an open challenge freezes that.
+**Status:** fixed in version 2
 
 **Found by:** an independent test of the hospital's node, on real nodes.
 
@@ -12,10 +12,10 @@ The hospital then does not report until the file is cut back to those records.
 Nothing in a CSV file says that it is whole.
 
 ## Fix
-None. The node would have to enrol only on its operator's word, which changes how a hospital joins. The guide says to write under another name, and to rename, which avoids it.
+A node enrols nothing. Only `hospital enrol` does, and it refuses a file that changes while it runs. See [enrolment by command](../2027-01-08-enrolment-by-command.md).
 
 ## Tests
-`hospital.TestAFileWhoseWriterPausesIsNotEnrolled`, marked as expected to fail.
+`e2e.TestOnlyTheCommandEnrolsAndItsListOfTeamsHoldsWhenItReturns`.
 
 ## Cost
 None.
@@ -24,4 +24,4 @@ None.
 Nothing was built. Any wait is too short for some writer, and none helps if the writer has died.
 
 ## Attempts to break the fix
-There is no fix to break.
+An operator who runs the command on an unfinished file still enrols that. It prints the number of records.

@@ -1,6 +1,6 @@
 # S220: a team is not refused while a hospital's new list cannot reach the ledger
 
-**Status:** open. A new or shorter list of approved teams holds only once the hospital's node has reached the members, and a team that joins before then stays.
+**Status:** fixed in version 2
 
 **Found by:** an independent attempt to break the fix of P263, on real nodes.
 
@@ -12,11 +12,10 @@ If it has, or the operator only took the team off a list that the node had check
 The members refuse a team by the list that the ledger has.
 
 ## Fix
-None is possible while teams can join in a hospital's absence: the members cannot know of a line in a file that they have not been sent. Nor can a hospital that has reported stay out of one team's scores,
-since the difference between two teams' would expose it. `tallyboard hospital enrol` returns only once the ledger has the list.
+A list takes effect by `hospital enrol`, which needs no node, and succeeds only once the ledger has the list. Saving the file no longer stands for posting it. See [enrolment by command](../2027-01-08-enrolment-by-command.md).
 
 ## Tests
-`e2e.TestATeamIsRefusedThoughAHospitalCannotPostItsNewList`, marked as expected to fail.
+`e2e.TestOnlyTheCommandEnrolsAndItsListOfTeamsHoldsWhenItReturns`; `e2e.TestAWithdrawalHoldsWhileTheHospitalIsCutOff`.
 
 ## Cost
 None.
@@ -26,4 +25,4 @@ Nothing was built in vain. A node that has yet to report could stay out for any 
 The delay of a node that is only busy was removed: see [P272](P272-a-list-waits-for-a-large-file.md).
 
 ## Attempts to break the fix
-There is no fix to break.
+If the whole site is cut off, the command fails and says that nothing was posted. Until it succeeds, the members go by the list that they have.

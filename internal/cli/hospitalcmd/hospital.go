@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -22,9 +23,28 @@ func (a *app) hospital() *cobra.Command {
 	return cli.Group("hospital", "Score models on a hospital's own records", a.hospitalInit(), a.hospitalCheck(), a.hospitalRun(), a.hospitalEnrol(), a.hospitalResults(), a.hospitalAudit())
 }
 
-func configFlag(cmd *cobra.Command) *string { return cli.ConfigFlag(cmd, "hospital") }
+// configFlag adds --config, and --proxy, which replaces the proxy in that file.
+func configFlag(cmd *cobra.Command) *string {
+	cmd.Flags().String("proxy", "", cli.ProxyUsage)
+	return cli.ConfigFlag(cmd, "hospital")
+}
 
-// timeoutFlag adds --timeout, which is all that a hospital's commands take on how to reach members. The settings say the rest.
+func readConfig(cmd *cobra.Command, path string) (*hospital.Config, error) {
+	cfg, err := hospital.ReadConfig(path)
+	if err == nil {
+		cfg.Routes.Proxy = cmp.Or(cmd.Flag("proxy").Value.String(), cfg.Routes.Proxy)
+	}
+	return cfg, err
+}
+
+// patienceFlag adds --timeout to a command whose own work grows with the records. Only each wait for the members counts.
+func patienceFlag(cmd *cobra.Command) (patience func() time.Duration) {
+	const forEver = 365 * 24 * time.Hour
+	timeout := cmd.Flags().Duration("timeout", 20*time.Second, "how long to keep trying members with each question; 0 for no limit")
+	return func() time.Duration { return cmp.Or(max(*timeout, 0), forEver) }
+}
+
+// timeoutFlag adds --timeout. The settings say how to reach the members.
 func timeoutFlag(cmd *cobra.Command) *cli.Remote {
 	r := new(cli.Remote)
 	r.TimeoutFlag(cmd)
@@ -34,7 +54,7 @@ func timeoutFlag(cmd *cobra.Command) *cli.Remote {
 // withConfig returns a command's action, which reads the hospital's settings from path and then calls run.
 func withConfig(path *string, run func(*cobra.Command, []string, *hospital.Config) error) func(*cobra.Command, []string) error {
 	return func(cmd *cobra.Command, args []string) error {
-		cfg, err := hospital.ReadConfig(*path)
+		cfg, err := readConfig(cmd, *path)
 		if err != nil {
 			return err
 		}
@@ -54,7 +74,7 @@ func (a *app) hospitalInit() *cobra.Command {
 		Use:   "init NAME",
 		Short: "Write a hospital's settings",
 		Long: `Write the settings of the hospital that has NAME on its card. To join another challenge later,
-add a [[challenge]] table, with name and records, to that file. A running hospital notices it.`,
+add a [[challenge]] table, with name and records, to that file, and run "tallyboard hospital enrol".`,
 		Args: cobra.ExactArgs(1),
 	}
 	files := cli.NodeFlags(cmd, "hospital")
@@ -67,12 +87,15 @@ add a [[challenge]] table, with name and records, to that file. A running hospit
 	cmd.Flags().Float64Var(&policy.Epsilon, "epsilon", 0, "each training set's privacy budget, over all jobs")
 	cmd.Flags().Float64Var(&policy.Delta, "delta", 0, "the delta of that budget, such as 1e-6")
 	cmd.MarkFlagsRequiredTogether("train", "train-for", "epsilon", "delta")
-	// For what the next five gain, why they are off and when to set them, see their fields in [hospital.Limits].
+	// For what the next eight gain, why they are off and when to set them, see their fields in [settings.Limits].
 	cmd.Flags().BoolVar(&cfg.AllowExactCounts, "allow-exact-counts", false, "also join challenges without noise, from whose scores a team can read patients' records")
 	cmd.Flags().BoolVar(&cfg.AllowUnprovedModels, "allow-unproved-models", false, "also join challenges that admit models with no proof of inference, which could signal past the noise what records are here")
-	cmd.Flags().BoolVar(&cfg.AllowRecognisableRecords, "allow-recognisable-records", false, "also enrol records that can be told from the public sample, so that a model could read this hospital's overall result")
+	cmd.Flags().BoolVar(&cfg.AllowRecognisableRecords, "allow-recognisable-records", false, "also enrol records that can be told from the public sample, or cannot be compared with one, so that a model could read this hospital's overall result")
 	cmd.Flags().BoolVar(&cfg.AllowLookAlikeRecords, "allow-look-alike-records", false, "also enrol a set that seems to hold patients of another under other ids")
-	cmd.Flags().Float64Var(&cfg.MaxEpsilon, "max-epsilon", 0, "join no challenge whose scores have a larger privacy budget (default: any)")
+	cmd.Flags().Float64Var(&cfg.MaxEpsilon, "max-epsilon", 0, "enrol no test or training set with a larger privacy budget (default 8)")
+	cmd.Flags().Float64Var(&cfg.MaxDelta, "max-delta", 0, "nor with a larger delta (default 1e-6)")
+	cmd.Flags().StringVar(&cfg.IDColumn, "id-column", "", "the `NAME` of the column of patients' ids (default: id)")
+	cmd.Flags().BoolVar(&cfg.OneRowPerPatient, "one-row-per-patient", false, "also enrol sets with no ids: you state that every row, in all sets, is another patient")
 	cmd.Flags().IntVar(&cfg.Cores, "cores", 0, "how many cores to use (default: all)")
 	// For when to use a proxy, see Proxy in [link.Routes].
 	cmd.Flags().StringVar(&cfg.Routes.Proxy, "proxy", "", cli.ProxyUsage)
@@ -113,7 +136,7 @@ add a [[challenge]] table, with name and records, to that file. A running hospit
 }
 
 func (a *app) hospitalRun() *cobra.Command {
-	cmd := &cobra.Command{Use: "run", Short: "Enrol the listed records and report on models, until interrupted", Args: cobra.NoArgs}
+	cmd := &cobra.Command{Use: "run", Short: "Report on models with the enrolled records, until interrupted", Args: cobra.NoArgs}
 	config, log := configFlag(cmd), a.LogFlag(cmd)
 	cmd.RunE = withConfig(config, func(cmd *cobra.Command, _ []string, cfg *hospital.Config) error {
 		hospital.FitProcess(cfg)
@@ -128,14 +151,13 @@ func (a *app) hospitalCheck() *cobra.Command {
 		Short: "Say what scores could show of the listed test sets, and enrol nothing",
 		Long: `Say what scores could show of each listed test set: the challenge's privacy budget, whether the features can be
 told from the public sample's and by which columns, and how many other records hide them in the worst cohort.
-It enrols nothing, and nothing about the records leaves this machine. Run it before "tallyboard hospital run".`,
+It enrols nothing, and nothing about the records leaves this machine. Run it before "tallyboard hospital enrol".`,
 		Args: cobra.NoArgs,
 	}
-	config, r := configFlag(cmd), timeoutFlag(cmd)
+	config, patience := configFlag(cmd), patienceFlag(cmd)
 	cmd.RunE = withConfig(config, func(cmd *cobra.Command, _ []string, cfg *hospital.Config) error {
-		ctx, cancel := r.Limit(cmd.Context())
-		defer cancel()
-		exposures, err := hospital.Assess(ctx, cfg)
+		cfg.Patience = patience()
+		exposures, err := hospital.Assess(cmd.Context(), cfg)
 		if len(exposures) == 0 || (a.JSON && err != nil) { // stdout takes one JSON value, and a failure's is its error
 			return cmp.Or(err, fmt.Errorf("%s lists no test set; add a [[challenge]] table with name and records", *config))
 		}
@@ -157,19 +179,19 @@ It enrols nothing, and nothing about the records leaves this machine. Run it bef
 func (a *app) hospitalEnrol() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "enrol",
-		Short: "Check the listed records, and commit to them on the ledger",
-		Long: `Check the listed records, and commit to them on the ledger. "tallyboard hospital run" does this by
-itself. This command says at once what is wrong, and is safe to run again.`,
+		Short: "Put the listed records and their policies into effect, on the ledger",
+		Long: `Check the listed records, and commit to them on the ledger, each set together with its approved teams or its policy
+for training. Run it after every change to those, whether or not the node is running. It succeeds once the ledger
+has everything, and is safe to run again.`,
 		Args: cobra.NoArgs,
 	}
-	config, r := configFlag(cmd), timeoutFlag(cmd)
+	config, patience := configFlag(cmd), patienceFlag(cmd)
 	cmd.RunE = withConfig(config, func(cmd *cobra.Command, _ []string, cfg *hospital.Config) error {
 		if len(cfg.Challenges) == 0 {
 			return fmt.Errorf("%s lists no challenge; add a [[challenge]] table with name and records", *config)
 		}
-		ctx, cancel := r.Limit(cmd.Context())
-		defer cancel()
-		enrolments, err := hospital.Enrol(ctx, cfg, func(e *hospital.Exposure) {
+		cfg.Patience = patience()
+		enrolments, err := hospital.Enrol(cmd.Context(), cfg, func(e *hospital.Exposure) {
 			for _, note := range e.Notes {
 				a.Note("%s: %s.", e.Panel, note)
 			}

@@ -28,7 +28,7 @@ Keep these inside the hospital: nothing protects its patients in them. A final's
 		if (len(args) == 0) == (*board == "") {
 			return errors.New("name some submissions, or else a challenge with --board")
 		}
-		cfg, err := hospital.ReadConfig(*config)
+		cfg, err := readConfig(cmd, *config)
 		if err != nil {
 			return err
 		}

@@ -32,7 +32,8 @@ By default there are two challenges on synthetic records, with sample data and s
 For a challenge of your own, give its file and a folder with a .csv, .parquet or .npz file for each hospital,
 or a folder of images.
 Training sets go in its subfolder "training", and the test sets of a final in "final", under the same names.
-Hospitals here enrol any records, join any training job, and allow exact counts and unproved models where the challenge asks for them.`,
+Hospitals here enrol any records, even with no ids or no public sample, and join any training job. They allow any
+privacy budget, exact counts and unproved models where the challenge asks for them. Real ones refuse those by default.`,
 		Args: cobra.NoArgs,
 	}
 	var dir string

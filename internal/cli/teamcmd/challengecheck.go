@@ -98,6 +98,9 @@ func (c *checkedChallenge) write(w io.Writer) {
 		return
 	}
 	fmt.Fprintf(w, "Its %d teams share an epsilon of %g, with %d scores each.\n", c.Noise.Teams, c.Noise.Epsilon, c.Noise.ScoresPerTeam)
+	if c.Noise.Epsilon > challenge.UsualEpsilon || c.spec.Noise.Delta > challenge.DefaultDelta {
+		fmt.Fprintf(w, "Hospitals refuse more than an epsilon of %d or a delta of %g, unless they raise their limits.\n", challenge.UsualEpsilon, challenge.DefaultDelta)
+	}
 	fmt.Fprintln(w, "Errors are one standard deviation, for a model of middling quality.")
 	for _, f := range c.Forecasts {
 		fmt.Fprintf(w, "\nOn %d records in %d hospitals, ", f.Records, f.Hospitals)

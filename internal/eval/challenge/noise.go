@@ -173,3 +173,6 @@ func noiseOf(spec *wire.ChallengeSpec) *Noise {
 	}
 	return noise
 }
+
+// UsualEpsilon, at [DefaultDelta], is the most that a hospital accepts unless its operator says otherwise.
+const UsualEpsilon = 8

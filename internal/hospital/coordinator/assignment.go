@@ -73,8 +73,23 @@ func (a *assignment) CheckRound() error {
 	return nil
 }
 
+// confirmConsent refuses a report that the operator has withdrawn from, however lately.
+func (a *assignment) confirmConsent() error {
+	a.coordinator.ConfirmConsent()
+	if seats, _ := a.coordinator.Seats.Get(); seats.Ready(a.form.Tally.Panel) == nil {
+		return errors.New("the settings no longer allow reports on these records")
+	}
+	if a.form.Job != nil {
+		return a.CheckRound()
+	}
+	return nil
+}
+
 func (a *assignment) Deliver(ctx context.Context, report *worker.Report) error {
 	c, number := a.coordinator, a.form.Tally.Number
+	if err := a.confirmConsent(); err != nil {
+		return err
+	}
 	blob := a.form.Blob(c.Site.Key, report.Encrypted, report.Inference, report.Coin)
 	if report.Kept != nil {
 		if err := c.AuditLog.Keep(wire.Hash(blob), *report.Kept); err != nil {

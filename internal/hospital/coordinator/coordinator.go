@@ -29,6 +29,8 @@ type Parts struct {
 	Seats       *wait.Latest[enrolment.Seats]
 	Log         *slog.Logger
 	Fail        func(error) // stops the hospital
+	// ConfirmConsent brings the seats within what the operator allows at this moment.
+	ConfirmConsent func()
 }
 
 type coordinator struct {

@@ -39,3 +39,20 @@ func TestAHospitalChecksARoundForItself(t *testing.T) {
 		}
 	}
 }
+
+// The coordinator has no key and no link here, so it could not go on to send.
+func TestNoReportIsSignedAfterAWithdrawal(t *testing.T) {
+	const panel = "first/training"
+	for want, now := range map[string]enrolment.Seats{"no longer allow": nil, string(ledger.NotListed): {panel: {Frozen: true}}} {
+		c := &coordinator{Parts: Parts{Duties: new(wait.Latest[*duties.State]), Seats: new(wait.Latest[enrolment.Seats])}}
+		c.Duties.Set(&duties.State{Record: new(wire.Hospital)})
+		c.Seats.Set(enrolment.Seats{panel: {Frozen: true, Policy: &wire.Policy{AnyTeam: true, ExactSums: true}}})
+		c.ConfirmConsent = func() { c.Seats.Set(now) }
+		a := &assignment{coordinator: c}
+		a.form.Job = &wire.Job{Id: wire.Hash(nil), Spec: new(wire.JobSpec)}
+		a.form.Tally = &wire.Tally{Panel: panel, Id: ledger.RoundID(a.form.Job.Id, 0, nil)}
+		if err := a.Deliver(t.Context(), nil); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}

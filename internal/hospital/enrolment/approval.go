@@ -13,7 +13,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// The ledger holds a team against a hospital's list only as that team joins, and takes a list only after an enrolment.
+// The ledger holds a team against a hospital's list only as that team joins.
 // So until its first report in a challenge, the hospital itself looks for teams that joined before its list was there.
 // From then on it reports for every team, or the difference between two teams' scores would expose it.
 
@@ -22,7 +22,7 @@ const talliesAtOnce = 16
 
 var (
 	errApprovalNeedsTest = errors.New("require_approval = true needs a test set, since the ledger keeps the list of teams with that; add records, or take the line out")
-	errApprovalUnposted  = errors.New("the ledger does not have this hospital's list of approved teams yet, which follows the enrolment of its test set")
+	errApprovalUnposted  = errors.New(`the ledger does not have this hospital's list of approved teams yet; run "tallyboard hospital enrol"`)
 )
 
 // joinings are the teams that have joined challenges. The ledger keeps no such list, so it is made from the tallies.
@@ -43,8 +43,9 @@ func (r *registrar) checkApproval(ctx context.Context, st *standing, all []*stan
 	if !isPosted || test.LiftsApproval {
 		delete(r.approvalHolds, st.Challenge) // any team can join meanwhile
 	}
+	checked, holds := r.approvalHolds[st.Challenge]
 	switch {
-	case st.hasReported(all) || (!isPosted && !st.NeedsApproval) || (isPosted && r.approvalHolds[st.Challenge]):
+	case st.hasReported(all) || (!isPosted && !st.NeedsApproval) || (isPosted && holds && checked == test.consent.Revision):
 		return nil
 	case isPosted:
 	case test.Path == "":
@@ -72,7 +73,9 @@ func (r *registrar) checkApproval(ctx context.Context, st *standing, all []*stan
 		return fmt.Errorf("these teams have joined %s, and are not on this hospital's list: %s; their scores would cover its records, so stay out, "+
 			`or add them to approved_teams and run "tallyboard hospital enrol"`, st.Challenge, strings.Join(teams, ", "))
 	}
-	r.approvalHolds[st.Challenge] = isPosted && !test.LiftsApproval
+	if isPosted && !test.LiftsApproval {
+		r.approvalHolds[st.Challenge] = test.consent.Revision
+	}
 	return nil
 }
 

@@ -8,12 +8,10 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
-	"github.com/tallyboard/tallyboard/internal/hospital/site"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -21,6 +19,10 @@ import (
 
 // fewHiding is the number of other records below which a hospital is warned that a cohort hides it poorly.
 const fewHiding = 1000
+
+// fewestInSample is the smallest public sample whose likeness to a set counts. With fewer, luck alone
+// hides a classifier with an AUROC of 0.7, even at a hospital with 150 records.
+const fewestInSample = 50
 
 // Exposure is what a challenge's scores could show of one test set, though each patient is protected by noise.
 // It is worked out on the hospital's premises, and told to its operator before the set is enrolled.
@@ -77,6 +79,9 @@ func (r *registrar) exposure(ctx context.Context, st *standing, all []*standing)
 		done := st.set.Read()
 		e.FromSample = records.Distinguish(st.set.Records, sample)
 		done()
+		if d := e.FromSample; d != nil && !d.Telling && sample.Len() < fewestInSample {
+			e.FromSample = nil
+		}
 	}
 	e.describeFeatures(err)
 	e.refusal = allowFeatures(st.Limits, e.FromSample, err)
@@ -88,14 +93,17 @@ func (r *registrar) exposure(ctx context.Context, st *standing, all []*standing)
 	return e, nil
 }
 
-// allowFeatures refuses a set that stands out from the public sample, or that trouble kept from being compared with it.
+// allowFeatures refuses a set that stands out from the public sample, or that cannot be compared with one.
 func allowFeatures(l settings.Limits, d *records.Difference, trouble error) error {
 	switch {
 	case l.AllowRecognisableRecords:
 		return nil
 	case trouble != nil:
 		return fmt.Errorf("the features must first be compared with the public sample: %w", trouble)
-	case d != nil && d.Telling:
+	case d == nil:
+		return fmt.Errorf("cannot check whether a model could recognise this hospital's records and read its overall results, which takes a public sample of %d records, and 20 here; "+
+			"stay out, or to accept that risk, set allow_recognisable_records = true", fewestInSample)
+	case d.Telling:
 		return errors.New("the features can be told from the public sample's, so a model could recognise this hospital's records and read its overall results; " +
 			`put right the columns that "tallyboard hospital check" names, or to accept that, set allow_recognisable_records = true`)
 	}
@@ -108,7 +116,7 @@ func (e *Exposure) describeFeatures(trouble error) {
 	case trouble != nil:
 		e.say(true, "the features could not be compared with the public sample (%v); %s", trouble, risk)
 	case d == nil:
-		e.say(false, "there is no public sample, or too few records, to compare the features with; %s", risk)
+		e.say(true, "there is no public sample, or too few records, to compare the features with; %s", risk)
 	case !d.Telling:
 		e.say(false, "a simple classifier does not tell the features from the public sample's (AUROC %.2f)", d.AUROC)
 	default:
@@ -192,13 +200,13 @@ func (r *registrar) publicSample(ctx context.Context, spec *wire.ChallengeSpec) 
 	return set, trouble
 }
 
-// sampleFile fetches a sample once, since a hospital that refuses a set tries it again for as long as it is listed.
+// sampleFile fetches a sample once for a challenge's test set and its final's.
 // Each part is a question of its own to the ledger, and gets that time, or a hospital on a slow link could never enrol.
 func (r *registrar) sampleFile(ctx context.Context, spec *wire.ChallengeSpec) ([]byte, error) {
 	if file, found := r.samples.Load(string(spec.Sample.Hash)); found {
 		return file.([]byte), nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, site.AskTimeout*time.Duration(len(spec.Sample.Parts)))
+	ctx, cancel := r.site.Limit(ctx, len(spec.Sample.Parts))
 	defer cancel()
 	file, err := r.site.Client.Sample(ctx, spec)
 	if err == nil {

@@ -17,16 +17,12 @@ import (
 func TestOnlyAnOperatorsOwnWordLiftsAnApproval(t *testing.T) {
 	const lifted = "any team"
 	for name, c := range map[string]struct {
-		lines    string
-		mayBeOld bool
-		want     []string
+		lines string
+		want  []string
 	}{
-		"silence":                {"", false, []string{"owls"}},
-		"false":                  {"require_approval = false", false, []string{lifted}},
-		"false in an old copy":   {"require_approval = false", true, []string{"owls"}},
-		"a new team":             {"require_approval = true\napproved_teams = ['larks']", false, []string{"larks"}},
-		"a team in an old copy":  {"require_approval = true\napproved_teams = ['larks', 'owls']", true, []string{"owls"}},
-		"a team less at a start": {"require_approval = true", true, nil},
+		"silence":    {"", []string{"owls"}},
+		"false":      {"require_approval = false", []string{lifted}},
+		"a new team": {"require_approval = true\napproved_teams = ['larks']", []string{"larks"}},
 	} {
 		path := filepath.Join(t.TempDir(), "hospital.toml")
 		lt.Must(0, os.WriteFile(path, []byte("name = 'h0'\nkey = 'k'\ntrust = 't'\ndata = 'd'\n[[challenge]]\nname = 'sepsis'\nrecords = 'r'\n"+c.lines), 0o600))
@@ -34,7 +30,7 @@ func TestOnlyAnOperatorsOwnWordLiftsAnApproval(t *testing.T) {
 			Listing: lt.Must(settings.Listings(lt.Must(settings.ReadConfig(path)).Joined()))[0],
 			consent: &wire.Consent{Policy: &wire.Policy{RequiresApproval: true, Teams: []string{"owls"}}},
 		}
-		policy, _ := st.policyToPost(c.mayBeOld)
+		policy := st.policyToPost()
 		got := policy.GetTeams()
 		if !policy.GetRequiresApproval() {
 			got = []string{lifted}
@@ -55,39 +51,5 @@ func TestRecordsThatAreListedWithoutReportingServeNoOtherChallenge(t *testing.T)
 		next := &standing{Listing: settings.Listing{Path: "new.csv"}, set: set}
 		judge([]*standing{old, next})
 		ht.WantError(t, next.problem, want)
-	}
-}
-
-// The operator has since taken a team off the list, lowered the budget and turned exact sums off.
-func TestOldSettingsAllowNoMoreTrainingThanTheLedgerHas(t *testing.T) {
-	job, other := wire.Hash(nil), wire.Hash([]byte("other"))
-	now := &wire.Policy{Teams: []string{"owls"}, Jobs: [][]byte{job}, Budget: 5}
-	open := &wire.Policy{AnyTeam: true, Teams: []string{"owls"}, Budget: 9, ExactSums: true}
-	for name, c := range map[string]struct {
-		posted, settings, want *wire.Policy
-	}{
-		"the same":           {now, now, now},
-		"the same, for all":  {open, open, open},
-		"any team":           {now, open, now},
-		"more names":         {now, &wire.Policy{Teams: []string{"larks", "owls"}, Jobs: [][]byte{other, job}, Budget: 5}, now},
-		"less":               {open, now, now},
-		"no training":        {now, nil, nil},
-		"after a withdrawal": {nil, open, nil},
-	} {
-		st := &standing{
-			Listing: settings.Listing{Challenge: "sepsis", Panel: "sepsis/training", Policy: c.settings},
-			consent: &wire.Consent{Revision: 2, Policy: c.posted},
-		}
-		same := func(a, b *wire.Policy) bool { return slices.Equal(wire.Encode(a), wire.Encode(b)) }
-		if got, stricter := st.policyToPost(true); !same(got, c.want) || stricter == same(c.want, c.settings) {
-			t.Errorf("%s: at a start it posts %v, and stricter is %v", name, got, stricter)
-		}
-		if got, _ := st.policyToPost(false); !same(got, c.settings) {
-			t.Errorf("%s: on the operator's word it posts %v", name, got)
-		}
-		st.consent = new(wire.Consent)
-		if got, _ := st.policyToPost(true); !same(got, c.settings) {
-			t.Errorf("%s: its first policy is %v", name, got)
-		}
 	}
 }

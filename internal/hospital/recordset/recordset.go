@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"sync"
 	"sync/atomic"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
@@ -25,7 +26,7 @@ import (
 )
 
 // A Set is this hospital's records on one panel, with the secrets that tie its reports
-// to them. The secrets derive from the identity key. It is immutable.
+// to them. The secrets derive from the identity key. Its records are immutable, and it is safe for concurrent use.
 type Set struct {
 	panel string
 	Spec  *wire.ChallengeSpec
@@ -35,15 +36,18 @@ type Set struct {
 	tables   []*tableFile // if the set is a table that is kept on disk, and what is made of it
 	columns  []*tableFile // if it has many records: see mostColumnBytes
 	kinds    []int
-	// These two are set if the panel's reports can need a proof of inference.
-	Integers           *proving.TestSet
-	featureCommitments []byte
+	// These are set if the panel's reports can need a proof of inference.
+	Integers                         *proving.TestSet
+	featureCommitments, featuresHash []byte
 
 	Commitment  []byte
 	Subgroups   []uint64 // their sizes, rounded, which are public
 	classCounts []uint64
 	anchorSeed  [32]byte
 	statement   *tally.Statement // about the class counts
+
+	uncommittedIDs []string // from a column that version 1 passed over
+	compared       sync.Map // the outcome of each comparison with another set
 }
 
 // A Loader has what it takes to read a hospital's records.
@@ -53,34 +57,73 @@ type Loader struct {
 	cores      int
 	scratch    string        // the folder for decoded copies of large images and tables
 	inMemory   *atomic.Int64 // the bytes of the hospital's tables that are not there
+	idColumn   string
 }
 
 // NewLoader returns a loader that keeps large sets in the scratch folder. All of one hospital's loaders share inMemory.
 func NewLoader(key *identity.Key, consortium []byte, cores int, scratch string, inMemory *atomic.Int64) Loader {
-	return Loader{key, consortium, cores, scratch, inMemory}
+	return Loader{key: key, consortium: consortium, cores: cores, scratch: scratch, inMemory: inMemory}
 }
 
+// WithIDColumn returns a loader that takes the ids from a column which the files must have. An empty name means "id", if there is one.
+func (l Loader) WithIDColumn(name string) Loader {
+	l.idColumn = name
+	return l
+}
+
+// Load reads a set that is to be enrolled.
 func (l Loader) Load(ctx context.Context, path, panel string, spec *wire.ChallengeSpec) (*Set, error) {
-	key, consortium, schema := l.key, l.consortium, challenge.SchemaOn(panel, spec)
+	return l.LoadEnrolled(ctx, path, panel, spec, nil)
+}
+
+// LoadEnrolled reads a set that was enrolled with a commitment, unless that is nil. Version 1 read some files differently, and the ledger
+// does not say which version enrolled a set, so the commitment decides. If neither reading gives it, today's is returned.
+func (l Loader) LoadEnrolled(ctx context.Context, path, panel string, spec *wire.ChallengeSpec, commitment []byte) (*Set, error) {
+	today := challenge.SchemaOn(panel, spec)
+	earlier := today
+	today.IDColumn, earlier.Version1 = l.idColumn, true
+	s, err := l.read(path, panel, spec, today)
+	if commitment != nil && (err != nil || !bytes.Equal(s.Commitment, commitment)) {
+		if old, _ := l.read(path, panel, spec, earlier); old != nil && bytes.Equal(old.Commitment, commitment) {
+			if err == nil && s.Records.Len() == old.Records.Len() && !old.HasIDs() {
+				old.uncommittedIDs = s.Records.IDs
+			}
+			return l.prepare(ctx, path, old)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return l.prepare(ctx, path, s)
+}
+
+// read returns a set with only its records and their commitment.
+func (l Loader) read(path, panel string, spec *wire.ChallengeSpec, schema records.Schema) (*Set, error) {
 	if schema.IsStored() {
 		if err := durable.MkdirAll(l.scratch, 0o700); err != nil {
 			return nil, err
 		}
 	}
 	schema.Scratch = l.scratch
-	valueBytes := int64(4)
-	if ledger.HasFeatureCommitments(panel, spec) {
-		valueBytes *= 3 // as read, as integers, and as the values that those stand for
-	}
+	valueBytes := bytesPerValue(panel, spec)
 	table := &tableFile{folder: l.scratch, heapValues: int((mostTableBytes - l.inMemory.Load()) / valueBytes), valueBytes: int(valueBytes)}
 	loaded, err := records.LoadWith(path, schema, table)
 	if err != nil {
 		return nil, err
 	}
-	s := &Set{panel: panel, Spec: spec, Records: loaded, anchorSeed: key.Derive("anchor seed", consortium, []byte(panel))}
+	s := &Set{panel: panel, Spec: spec, Records: loaded, anchorSeed: l.key.Derive("anchor seed", l.consortium, []byte(panel))}
 	if table.file != nil {
 		s.tables = []*tableFile{table}
 	}
+	defer s.Read()()
+	commitment := loaded.Commitment(l.key.Derive("commitment salt", l.consortium, []byte(panel)))
+	s.Commitment = commitment[:]
+	return s, nil
+}
+
+// prepare checks a set that has been read, and makes all that its reports need.
+func (l Loader) prepare(ctx context.Context, path string, s *Set) (_ *Set, err error) {
+	key, consortium, panel, spec, loaded := l.key, l.consortium, s.panel, s.Spec, s.Records
 	defer s.Read()()
 	if err := loaded.CheckIDs(); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
@@ -89,8 +132,7 @@ func (l Loader) Load(ctx context.Context, path, panel string, spec *wire.Challen
 	if err := ledger.CheckSetSize(panel, spec, size); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	commitment := loaded.Commitment(key.Derive("commitment salt", consortium, []byte(panel)))
-	s.Commitment, s.kinds = commitment[:], loaded.Kinds()
+	s.kinds = loaded.Kinds()
 	if err := s.countClasses(key, consortium); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, explainThin(err, spec))
 	}
@@ -115,12 +157,19 @@ func (l Loader) Load(ctx context.Context, path, panel string, spec *wire.Challen
 		return nil, err
 	}
 	if s.tables == nil {
-		held := int64(len(loaded.Features)) * valueBytes
+		held := int64(len(loaded.Features)) * bytesPerValue(panel, spec)
 		l.inMemory.Add(held)
 		runtime.AddCleanup(s, func(inMemory *atomic.Int64) { inMemory.Add(-held) }, l.inMemory)
 	}
 	runtime.AddCleanup(s, func(features *sandbox.Features) { features.Close() }, s.Features)
 	return s, nil
+}
+
+func bytesPerValue(panel string, spec *wire.ChallengeSpec) int64 {
+	if ledger.HasFeatureCommitments(panel, spec) {
+		return 3 * 4 // as read, as integers, and as the values that those stand for
+	}
+	return 4
 }
 
 // share puts the values that models see where a sandbox can read them. If they are on disk, they are the last of the tables.
@@ -169,30 +218,7 @@ func explainThin(err error, spec *wire.ChallengeSpec) error {
 // Matches reports whether these are the records that were enrolled. Either may be nil.
 func (s *Set) Matches(e *wire.Enrolment) bool {
 	return s != nil && e != nil && bytes.Equal(s.Commitment, e.Commitment) &&
-		(s.Integers == nil || bytes.Equal(wire.Hash(s.featureCommitments), e.FeatureCommitments))
-}
-
-// Overlap returns how many of the records are also in other.
-func (s *Set) Overlap(other *Set) int {
-	defer s.Read()()
-	defer other.Read()()
-	return records.Overlap(other.Records, s.Records)
-}
-
-// LooksLike reports whether the two sets seem to share patients under different ids.
-func (s *Set) LooksLike(other *Set) bool { return s.LookAlikes(other) > 0 }
-
-func (s *Set) LookAlikes(other *Set) int {
-	defer s.Read()()
-	defer other.Read()()
-	return records.LookAlikes(other.Records, s.Records)
-}
-
-// HasPatientsOf reports whether the two sets hold the same patients, whatever their columns.
-func (s *Set) HasPatientsOf(other *Set) bool {
-	defer s.Read()()
-	defer other.Read()()
-	return records.SamePatients(other.Records, s.Records)
+		(s.Integers == nil || bytes.Equal(s.featuresHash, e.FeatureCommitments))
 }
 
 func (s *Set) Enrolment(key *tally.Key, revision uint32) (*wire.Enrol, error) {
@@ -265,5 +291,6 @@ func (s *Set) putOnScales(ctx context.Context, key *identity.Key, consortium []b
 		return nil, err
 	}
 	s.featureCommitments = s.Integers.FeatureCommitments()
+	s.featuresHash = wire.Hash(s.featureCommitments)
 	return values, nil
 }

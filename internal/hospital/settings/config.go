@@ -9,6 +9,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"time"
 
 	"github.com/BurntSushi/toml"
 
@@ -50,11 +51,13 @@ type Config struct {
 	// Routes says how to reach members, where that differs from the trust file.
 	Routes link.Routes `toml:"routes,omitempty"`
 
-	// Challenges are those that the operator joins. A running hospital notices changes to
-	// this list, to the files that it names and to the limits. Any other change takes a restart.
+	// Challenges are those that the operator joins. A change to this list, to the files that it names
+	// or to the limits takes "tallyboard hospital enrol". Any other change takes a restart.
 	Challenges []Challenge `toml:"challenge,omitempty"`
 
 	Path string `toml:"-"` // of the file, if it was read from one
+	// Patience is how long a command keeps trying the members with one question, if not the usual time.
+	Patience time.Duration `toml:"-"`
 }
 
 // Challenge is a challenge that the operator joins.
@@ -124,6 +127,7 @@ func (c *Config) readFalses(text string) error {
 			RecognisableRecords *bool  `toml:"allow_recognisable_records"`
 			LookAlikeRecords    *bool  `toml:"allow_look_alike_records"`
 			OtherSubgroups      *bool  `toml:"allow_other_subgroups"`
+			OneRowPerPatient    *bool  `toml:"one_row_per_patient"`
 		} `toml:"challenge"`
 	}
 	if _, err := toml.Decode(text, &stated); err != nil {
@@ -139,18 +143,11 @@ func (c *Config) readFalses(text string) error {
 				AllowRecognisableRecords: isFalse(s.RecognisableRecords),
 				AllowLookAlikeRecords:    isFalse(s.LookAlikeRecords),
 				AllowOtherSubgroups:      isFalse(s.OtherSubgroups),
+				OneRowPerPatient:         isFalse(s.OneRowPerPatient),
 			}
 		}
 	}
 	return nil
-}
-
-// Write saves the settings, with their paths as they stand.
-func (c *Config) Write(path string) error {
-	if err := c.Check(); err != nil {
-		return err
-	}
-	return config.Write(path, c)
 }
 
 func (c *Config) HeavyBytes() int {
@@ -199,6 +196,9 @@ func (c *Config) Joined() []Challenge {
 			AllowLookAlikeRecords:    own.AllowLookAlikeRecords || (c.AllowLookAlikeRecords && !own.ruledOut.AllowLookAlikeRecords),
 			AllowOtherSubgroups:      own.AllowOtherSubgroups || (c.AllowOtherSubgroups && !own.ruledOut.AllowOtherSubgroups),
 			MaxEpsilon:               cmp.Or(own.MaxEpsilon, c.MaxEpsilon),
+			MaxDelta:                 cmp.Or(own.MaxDelta, c.MaxDelta),
+			IDColumn:                 cmp.Or(own.IDColumn, c.IDColumn),
+			OneRowPerPatient:         own.OneRowPerPatient || (c.OneRowPerPatient && !own.ruledOut.OneRowPerPatient),
 		}
 	}
 	return joined

@@ -1,6 +1,7 @@
 package settings
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -20,8 +21,8 @@ type Limits struct {
 	// measured. It is off because their models run in ONNX Runtime, and one that finds a flaw there or in the cost model can signal past the noise: see
 	// [UnprovedRisk]. Set it to join such a challenge, if the hospital accepts that risk. See journal/bugs/W6-unproved-scores-win.md.
 	AllowUnprovedModels bool `toml:"allow_unproved_models,omitempty"`
-	// AllowRecognisableRecords also enrols a test set whose features can be told from the public sample's, so an unusual hospital can take part. The
-	// gain was not measured. It is off because a model can then recognise the hospital's records, and read its overall result whatever the noise: among
+	// AllowRecognisableRecords also enrols a test set whose features can be told from the public sample's, or cannot be compared with one, so an
+	// unusual hospital can take part. It is off because a model can then recognise the hospital's records, and read its overall result whatever the noise: among
 	// five hospitals, one score gave an accuracy of 0.600 as 0.596. Set it only if that result may be known. See journal/bugs/P9-recognised-hospital.md.
 	AllowRecognisableRecords bool `toml:"allow_recognisable_records,omitempty"`
 	// AllowLookAlikeRecords also enrols a set that seems to hold patients of another, under other ids, and so overrules a false alarm. The gain was not
@@ -32,15 +33,27 @@ type Limits struct {
 	// gain was not measured. It is off because the two statements together can, rarely, show an exact size. Set it if the hospital accepts that, as when
 	// an organiser has withdrawn a challenge to correct its subgroups. See journal/bugs/P52-renamed-subgroups.md.
 	AllowOtherSubgroups bool `toml:"allow_other_subgroups,omitempty"`
-	// MaxEpsilon is the greatest privacy budget of a challenge that the hospital joins, at a δ of one in a million. It keeps the hospital out of those
-	// with too little noise. The gain was not measured. Left out, it is any, since the limit is each hospital's own choice. Set it once the hospital has
-	// made that choice. No journal entry covers the default; journal/2027-01-04-noise.md explains the budget.
+	// MaxEpsilon and MaxDelta are the greatest privacy budget with which the hospital enrols a test set or a training set. Left out, they are 8 and
+	// one in a million. More gives sharper scores, but a team could guess 77% of outcomes at those, and 99.8% at 32 and 0.01. Raise them only if the
+	// hospital accepts that. One that is written also stops reports on a test set that is enrolled with more. See journal/2027-01-08-hospital-defaults.md.
 	MaxEpsilon float64 `toml:"max_epsilon,omitzero"`
+	MaxDelta   float64 `toml:"max_delta,omitzero"`
+	// IDColumn names the column that says which patient a row is about, if that is not "id".
+	IDColumn string `toml:"id_column,omitempty"`
+	// OneRowPerPatient also enrols a set with no such column. It is off because nothing then finds a patient who is there twice, and the privacy budget
+	// covers only one row. Set it if every row, in all the hospital's sets, is another patient. See journal/2027-01-08-hospital-defaults.md.
+	OneRowPerPatient bool `toml:"one_row_per_patient,omitempty"`
 }
+
+// DefaultMaxEpsilon and DefaultMaxDelta stand for limits that are left out.
+const DefaultMaxEpsilon, DefaultMaxDelta = challenge.UsualEpsilon, challenge.DefaultDelta
 
 func (l Limits) check() error {
 	if !(l.MaxEpsilon >= 0 && l.MaxEpsilon <= privacy.MaxEpsilon) {
 		return fmt.Errorf("max_epsilon must be above 0 and at most %d", privacy.MaxEpsilon)
+	}
+	if err := privacy.CheckDelta(cmp.Or(l.MaxDelta, DefaultMaxDelta)); err != nil {
+		return fmt.Errorf("max_delta: %w", err)
 	}
 	return nil
 }
@@ -49,7 +62,7 @@ func (l Limits) check() error {
 const UnprovedRisk = "such a model runs in ONNX Runtime, and one that finds a flaw there can signal past the noise, by its running time, by an overrun or " +
 	"by changing other records' results, whether this hospital holds a record with certain features, and so how models do here"
 
-// Allow says why the hospital stays out of a challenge's scores, if it does.
+// Allow says why the hospital stays out of a challenge's scores, even if it has enrolled. A new set needs [Limits.AllowBudget] too.
 func (l Limits) Allow(spec *wire.ChallengeSpec) error {
 	return errors.Join(l.allowNoise(spec), l.allowModels(spec))
 }
@@ -69,10 +82,29 @@ func (l Limits) allowNoise(spec *wire.ChallengeSpec) error {
 		return fmt.Errorf("%s publishes exact counts, with no noise, so a team could read patients' outcomes and whole records from its scores; "+
 			"stay out, or if these records need no protection, set allow_exact_counts = true", spec.Name)
 	}
-	// The budget is compared, and not the ε that the organiser states, which a larger δ would make look small.
-	if most, err := privacy.Budget(l.MaxEpsilon, challenge.DefaultDelta); err == nil && spec.Noise.Budget > most {
-		return fmt.Errorf("the privacy budget of %s is an epsilon of %.3g at a delta of %g, and max_epsilon is %g; ask its organiser for more noise, or raise max_epsilon",
-			spec.Name, privacy.Epsilon(spec.Noise.Budget, challenge.DefaultDelta), challenge.DefaultDelta, l.MaxEpsilon)
+	if l.MaxDelta != 0 && spec.Noise.Delta > l.MaxDelta {
+		return l.AllowBudget(spec.Name, spec.Noise.Budget, spec.Noise.Delta)
 	}
-	return nil
+	if l.MaxEpsilon == 0 {
+		return nil
+	}
+	return withinEpsilon(spec.Name, spec.Noise.Budget, l.MaxEpsilon, cmp.Or(l.MaxDelta, DefaultMaxDelta))
+}
+
+// AllowBudget refuses to commit records to a privacy budget, stated at some δ, that is beyond the limits or their defaults.
+func (l Limits) AllowBudget(of string, budget uint64, delta float64) error {
+	err := withinEpsilon(of, budget, cmp.Or(l.MaxEpsilon, DefaultMaxEpsilon), delta)
+	if most := cmp.Or(l.MaxDelta, DefaultMaxDelta); delta > most {
+		return errors.Join(err, fmt.Errorf("the privacy budget of %s has a delta of %g, and max_delta is %g; keep to that, or to accept weaker protection of patients, raise max_delta", of, delta, most))
+	}
+	return err
+}
+
+func withinEpsilon(of string, budget uint64, epsilon, delta float64) error {
+	most, err := privacy.Budget(epsilon, delta)
+	if err == nil && budget > most {
+		return fmt.Errorf("the privacy budget of %s is an epsilon of %.3g at a delta of %g, and max_epsilon is %g; keep to that, or to accept weaker protection of patients, raise max_epsilon",
+			of, privacy.Epsilon(budget, delta), delta, epsilon)
+	}
+	return err
 }

@@ -18,7 +18,7 @@ const AnyTeam = "*"
 // All but the records is posted on the ledger, and can be changed at any time.
 type Training struct {
 	// Records is a .csv or .parquet file that shares no record with any other set of the hospital's.
-	Records string `toml:"records"`
+	Records string `toml:"records,omitempty"`
 	// The hospital joins the jobs of these Teams, and these Jobs, by id.
 	Teams []string `toml:"teams,omitempty"`
 	Jobs  []string `toml:"jobs,omitempty"`
@@ -94,7 +94,7 @@ type Listing struct {
 	Challenge, Panel, Path string
 	Policy                 *wire.Policy // for a training set, or a test set whose teams need approval
 	Delta                  float64      // of its budget
-	Limits                 Limits       // of which only the one on look-alikes holds for a training set
+	Limits                 Limits       // of which those on the budget, on ids and on look-alikes hold for a training set too
 	NeedsApproval          bool         // it is a test set or a final's, and the settings say that teams need approval
 	LiftsApproval          bool         // it is a test set, and the settings say that no team needs approval
 	Retired                bool         // it is listed only for others to be checked against
@@ -128,11 +128,6 @@ func Listings(challenges []Challenge) (_ []Listing, err error) {
 		}
 	}
 	return append(tests, trainings...), nil
-}
-
-// ApprovalText changes whenever what a listing says of approval, or of the jobs that it joins, does.
-func (l Listing) ApprovalText() string {
-	return fmt.Sprint(l.LiftsApproval, l.Policy != nil, wire.Encode(l.Policy))
 }
 
 // IsScored reports whether these are records that models are scored on, and not a training set.

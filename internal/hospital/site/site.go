@@ -4,6 +4,7 @@ package site
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -42,7 +43,8 @@ type Site struct {
 	// Each hospital lists the members from a different one on, which spreads the load.
 	Members []*Member
 
-	refused atomic.Bool
+	patience time.Duration
+	refused  atomic.Bool
 }
 
 // A Member is one place in the consortium, as the hospital reaches it.
@@ -60,7 +62,7 @@ func Open(cfg *settings.Config) (_ *Site, err error) {
 	if err := version.CheckFolder(cfg.Data, version.HospitalData); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	s := &Site{Name: cfg.Name, Data: cfg.Data, KeptTrust: filepath.Join(cfg.Data, "trust.json")}
+	s := &Site{Name: cfg.Name, Data: cfg.Data, patience: cmp.Or(cfg.Patience, AskTimeout), KeptTrust: filepath.Join(cfg.Data, "trust.json")}
 	s.Key, err = identity.ReadKey(cfg.Key)
 	if err != nil {
 		return nil, err
@@ -96,8 +98,13 @@ func (s *Site) Close() { s.Client.Close() }
 
 func (s *Site) Faulty() int { return identity.Faulty(len(s.Members)) }
 
+// Limit returns a context that ends once the members have had time for so many questions.
+func (s *Site) Limit(ctx context.Context, questions int) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, s.patience*time.Duration(questions))
+}
+
 func (s *Site) Read(ctx context.Context, query *wire.Query) (*ledger.View, error) {
-	ctx, cancel := context.WithTimeout(ctx, AskTimeout)
+	ctx, cancel := s.Limit(ctx, 1)
 	defer cancel()
 	view, err := s.Client.Read(ctx, query)
 	s.NoticeRefusal(err)

@@ -73,6 +73,7 @@ func TestAHospitalApprovesTeamsAndSeesItsOwnResults(t *testing.T) {
 		ok(t, err)
 		cfg.Challenges[0].RequireApproval, cfg.Challenges[0].ApprovedTeams = true, teams
 		ok(t, cfg.Write(strict.Config()))
+		ok(t, c.Enrol(c.ctx, strict))
 		c.await(func() error {
 			view, err := c.Client.Read(c.ctx, &wire.Query{About: &wire.Query_Hospital{Hospital: strict.Name}})
 			ok(t, err)

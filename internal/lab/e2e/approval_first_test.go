@@ -2,10 +2,8 @@ package e2e
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -13,7 +11,6 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/hospital"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -31,18 +28,12 @@ func (c *cluster) approveOnly(n *local.Node, teams ...local.Team) {
 	ok(c.t, cfg.Write(n.Config()))
 }
 
-// dieBeforeTheList leaves what a node leaves that dies between its enrolment and its policy. Its settings approve only the second team.
-func dieBeforeTheList(t *testing.T) (*cluster, *task, *local.Node) {
+func TestAHospitalThatPostsItsListLateReportsForNoOtherTeam(t *testing.T) {
 	k := newTask("sepsis", 5)
 	c := start(t, setup{tasks: []*task{k}})
 	strict := c.Hospitals[4]
 	strict.Kill()
 	c.approveOnly(strict, c.Teams[1])
-	return c, k, strict
-}
-
-func TestAHospitalThatDiedBeforeItPostedItsListReportsForNoOtherTeam(t *testing.T) {
-	c, k, strict := dieBeforeTheList(t)
 	s := c.submitAs(0, k.linear(0))
 	c.restart(strict)
 	c.fail("not on this hospital's list: "+c.Teams[0].Name+";", "hospital", "enrol", "--config", strict.Config())
@@ -53,15 +44,8 @@ func TestAHospitalThatDiedBeforeItPostedItsListReportsForNoOtherTeam(t *testing.
 	c.held(s, "4 of 5 hospitals")
 
 	c.approveOnly(strict, c.Teams[:2]...)
+	ok(t, c.Enrol(c.ctx, strict))
 	c.scoreOver(5, s)
-}
-
-func TestATeamIsRefusedThoughAHospitalDiedBeforeItPostedItsList(t *testing.T) {
-	if bugtest.StillOpen(t, "S197") {
-		return
-	}
-	c, k, _ := dieBeforeTheList(t)
-	c.isRefused(0, k.linear(0))
 }
 
 func TestALatecomerDoesNotEnrolBesideATeamThatItHasNotListed(t *testing.T) {
@@ -149,72 +133,6 @@ func (c *cluster) isRefused(team int, m *model) {
 	}
 }
 
-// Two files are pipes. The first shows that the node has begun to read, and the second keeps it for as long as a large file would.
-func TestANewListOfTeamsDoesNotWaitForALargeFile(t *testing.T) {
-	k := newTask("sepsis", 5)
-	c := start(t, setup{tasks: []*task{k, newTask("stroke", 5)}})
-	strict := c.Hospitals[4]
-	c.scoreOver(5, c.submitAs(1, k.linear(0)))
-
-	cfg, err := hospital.ReadConfig(strict.Config())
-	ok(t, err)
-	pipeOf := func(name string) string { return filepath.Join(strict.Folder, name+"-pipe.csv") }
-	for _, name := range []string{"sepsis", "stroke"} {
-		ok(t, syscall.Mkfifo(pipeOf(name), 0o600))
-		cfg.AddTraining(name, hospital.Training{Records: pipeOf(name)})
-	}
-	cfg.Challenges[0].RequireApproval, cfg.Challenges[0].ApprovedTeams = true, []string{c.Teams[0].Name}
-	ok(t, cfg.Write(strict.Config()))
-	letPass := func(name string) {
-		c.await(func() error {
-			pipe, err := os.OpenFile(pipeOf(name), os.O_WRONLY|syscall.O_NONBLOCK, 0)
-			if err != nil {
-				return err
-			}
-			return errors.Join(os.Remove(pipeOf(name)), pipe.Close())
-		})
-	}
-	letPass("sepsis")
-
-	c.approveOnly(strict, c.Teams[2])
-	posted := func() *wire.Consent {
-		view, err := c.Client.Read(c.ctx, &wire.Query{About: &wire.Query_Hospital{Hospital: strict.Name}})
-		ok(t, err)
-		consent, err := view.Consent(ledger.TestPanel("sepsis"), strict.Name)
-		ok(t, err)
-		return consent
-	}
-	c.await(func() error {
-		if teams := posted().GetPolicy().GetTeams(); !slices.Equal(teams, []string{c.Teams[2].Name}) {
-			return fmt.Errorf("the ledger's list is %v", teams)
-		}
-		return nil
-	})
-	c.isRefused(0, k.linear(1))
-	c.scoreOver(5, c.submitAs(1, k.linear(2)))
-
-	// The reading ends, under the settings of its start. Those must not let the first team in.
-	revision := posted().Revision
-	letPass("stroke")
-	c.awaitLog(strict, "not reporting")
-	if now := posted(); now.Revision != revision {
-		t.Errorf("the ledger's list became %v", now)
-	}
-}
-
-func TestATeamIsRefusedThoughAHospitalCannotPostItsNewList(t *testing.T) {
-	if bugtest.StillOpen(t, "S220") {
-		return
-	}
-	k := newTask("sepsis", 5)
-	c := start(t, setup{tasks: []*task{k}})
-	strict := c.Hospitals[4]
-	strict.Pause()
-	defer strict.Resume()
-	c.approveOnly(strict, c.Teams[1])
-	c.isRefused(0, k.linear(0))
-}
-
 // S222: just before the enrolment, another file becomes a pipe, which keeps the next survey for as long as a large file would.
 func TestAFirstListOfTeamsDoesNotWaitForALargeFile(t *testing.T) {
 	c := layOut(t, setup{tasks: []*task{newTask("sepsis", 5)}})
@@ -242,38 +160,4 @@ func TestAFirstListOfTeamsDoesNotWaitForALargeFile(t *testing.T) {
 	if consent, err := view.Consent(ledger.TestPanel("sepsis"), strict.Name); !consent.GetPolicy().GetRequiresApproval() {
 		t.Errorf("during the survey the ledger had %v: %v", consent, err)
 	}
-}
-
-// P280: a pipe keeps the node's survey, and a command enrols the set meanwhile, under the settings from before the list.
-func TestAListThatIsSavedBeforeItsSetIsEnrolledDoesNotWaitForALargeFile(t *testing.T) {
-	c := layOut(t, setup{tasks: []*task{newTask("sepsis", 5)}})
-	ok(t, c.StartMembers(c.ctx))
-	ok(t, c.Admit(c.ctx))
-	strict := c.Hospitals[4]
-	earlier, errEarlier := hospital.ReadConfig(strict.Config())
-	cfg, err := hospital.ReadConfig(strict.Config())
-	path := filepath.Join(strict.Folder, "pipe.csv")
-	ok(t, errors.Join(errEarlier, err, syscall.Mkfifo(path, 0o600)))
-	cfg.AddTraining("sepsis", hospital.Training{Records: path})
-	ok(t, cfg.Write(strict.Config()))
-	ok(t, strict.Start())
-	c.awaitLog(strict, "hospital started")
-	defer func() {
-		if pipe, err := os.OpenFile(path, os.O_RDWR, 0); err == nil { // which lets the survey go on
-			ok(t, errors.Join(os.Remove(path), pipe.Close()))
-		}
-	}()
-
-	c.approveOnly(strict, c.Teams[1])
-	time.Sleep(5 * time.Second) // for the node to see the list first; if it is slower, this test only shows less
-	_, err = hospital.Enrol(c.ctx, earlier, func(*hospital.Exposure) {})
-	ok(t, err)
-	c.await(func() error {
-		view, err := c.Client.Read(c.ctx, &wire.Query{About: &wire.Query_Hospital{Hospital: strict.Name}})
-		ok(t, err)
-		if consent, _ := view.Consent(ledger.TestPanel("sepsis"), strict.Name); !consent.GetPolicy().GetRequiresApproval() {
-			return errors.New("the ledger has no list")
-		}
-		return nil
-	})
 }

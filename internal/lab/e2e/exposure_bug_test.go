@@ -123,6 +123,7 @@ func TestAHospitalThatIsAwayStillRequiresItsApproval(t *testing.T) {
 	ok(t, err)
 	cfg.Challenges[0].RequireApproval, cfg.Challenges[0].ApprovedTeams = true, []string{c.Teams[0].Name}
 	ok(t, cfg.Write(strict.Config()))
+	ok(t, c.Enrol(c.ctx, strict))
 	c.await(func() error {
 		view, err := c.Client.Read(c.ctx, &wire.Query{About: &wire.Query_Hospital{Hospital: strict.Name}})
 		ok(t, err)
@@ -133,6 +134,8 @@ func TestAHospitalThatIsAwayStillRequiresItsApproval(t *testing.T) {
 	unlisted := *cfg
 	unlisted.Challenges = nil
 	ok(t, unlisted.Write(strict.Config()))
+	strict.Stop()
+	c.restart(strict)
 	c.awaitLog(strict, "the settings do not list these records")
 	status, err := c.Client.Submit(c.ctx, c.Teams[1].Key, "sepsis", k.linear(0).file, "")
 	if wire.ReasonOf(err) == wire.Reason_REASON_NOT_ALLOWED {

@@ -72,7 +72,7 @@ func TestAChoiceForTheFinalThatIsConfirmedIsOnTheLedger(t *testing.T) {
 	c.giveFinalRecords(public, blind)
 	public.file.Closes, public.file.Final = &challenge.Time{Time: time.Now().Add(time.Hour)}, new(true)
 	c.admitFile(public.file)
-	c.restart(c.Hospitals...)
+	ok(t, c.Enrol(c.ctx, c.Hospitals...))
 	c.await(func() error {
 		final, err := c.Client.Final(c.ctx, "sepsis")
 		ok(t, err)

@@ -44,7 +44,7 @@ func TestAChallengeRunsFromItsSampleToItsFinal(t *testing.T) {
 	next.Opens = file.Closes
 	c.admitFile(next)
 
-	c.restart(c.Hospitals...)
+	ok(t, c.Enrol(c.ctx, c.Hospitals...))
 	c.awaitFinal(func(f *client.Final) bool { return len(f.Panel.Seats) == 6 })
 	for _, team := range c.Teams {
 		ok(t, c.Client.Invite(c.ctx, "sepsis", team.Key.TeamCard(team.Name)))
@@ -113,7 +113,7 @@ func TestAFinalCountsTheFinalistsThatWereSetAside(t *testing.T) {
 	file := public.file
 	file.Closes, file.Final, file.Silence, file.Stall = &challenge.Time{Time: time.Now().Add(time.Hour)}, new(true), "5m", "5m"
 	c.admitFile(file)
-	c.restart(c.Hospitals...)
+	ok(t, c.Enrol(c.ctx, c.Hospitals...))
 	c.awaitFinal(func(f *client.Final) bool { return len(f.Panel.Seats) == 5 })
 	for _, team := range c.Teams {
 		ok(t, c.Client.Invite(c.ctx, "sepsis", team.Key.TeamCard(team.Name)))

@@ -98,7 +98,7 @@ func (c *cluster) launchFinal(public, blind *task) (teams []*entrant) {
 	file.Silence, file.Stall, file.FinalPatience = "3s", "10s", finalPatience.String()
 	file.Subgroups = []challenge.Grouping{{Column: "b", Cuts: []float32{0}}}
 	c.admitFile(file)
-	c.restart(c.Hospitals...)
+	ok(c.t, c.Enrol(c.ctx, c.Hospitals...))
 	c.awaitFinal(func(f *client.Final) bool { return len(f.Panel.Seats) == len(c.Hospitals) })
 	for i := range entrants {
 		team := &entrant{Team: local.Team{Name: fmt.Sprint("entrant-", i), Key: identity.NewKey()}}

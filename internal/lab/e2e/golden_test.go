@@ -130,6 +130,7 @@ func (c goldenRun) playReuse(first *task) {
 		path := filepath.Join(n.Folder, "reuse.csv")
 		ok(c.t, set.Save(path))
 		cfg.Challenges = append(cfg.Challenges, hospital.Challenge{Name: "reuse", Records: path})
+		cfg.AllowRecognisableRecords = true // there is no sample
 		ok(c.t, cfg.Write(n.Config()))
 		c.succeed("reuse", "hospital", "enrol", "--config", n.Config())
 	}
@@ -173,7 +174,7 @@ func (c goldenRun) playFinalAndTraining() {
 			return path
 		}
 		cfg.Challenges = append(cfg.Challenges, hospital.Challenge{Name: "sepsis", Records: save(public), FinalRecords: save(blind)})
-		cfg.AllowExactCounts = true
+		cfg.AllowExactCounts, cfg.AllowRecognisableRecords = true, true
 		cfg.AddTraining("sepsis", hospital.Training{Records: save(training), Teams: []string{hospital.AnyTeam}, Epsilon: 8, Delta: 1e-6})
 		ok(c.t, cfg.Write(n.Config()))
 	}
@@ -182,7 +183,6 @@ func (c goldenRun) playFinalAndTraining() {
 	file.Inference, file.DefaultScale = challenge.InferenceRequired, &challenge.Scale{Min: -8, Max: 8, Decimals: new(0)}
 	file.Subgroups = []challenge.Grouping{{Column: "b", Cuts: []float32{0}}}
 	c.admitFile(file)
-	c.awaitFinal(func(f *client.Final) bool { return len(f.Panel.Seats) == 5 })
 	team := c.Teams[0]
 	ok(c.t, c.Client.Invite(c.ctx, "sepsis", team.Key.TeamCard(team.Name)))
 	for _, n := range c.Hospitals[:5] {

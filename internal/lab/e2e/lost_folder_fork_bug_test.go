@@ -138,6 +138,7 @@ func TestOnlyAHospitalThatCannotRuleOutAForkRetiresItsRecords(t *testing.T) {
 		ok(t, err)
 		cfg.Challenges[0].Report = new(true)
 		ok(t, cfg.Write(n.Config()))
+		ok(t, c.Enrol(c.ctx, n))
 	}
 	c.scoreOver(5, c.submitAs(0, k.linear(1)))
 	c.Hospitals[2].Stop()

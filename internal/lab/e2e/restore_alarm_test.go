@@ -51,6 +51,7 @@ func (c *cluster) list(h int, k *task) {
 	ok(c.t, err)
 	path := filepath.Join(n.Folder, k.file.Name+".csv")
 	cfg.AllowUnprovedModels, cfg.Challenges = true, append(cfg.Challenges, hospital.Challenge{Name: k.file.Name, Records: path})
+	cfg.AllowRecognisableRecords = true // there is no sample
 	ok(c.t, errors.Join(k.sets[h].Save(path), cfg.Write(n.Config())))
 }
 

@@ -31,11 +31,12 @@ func TestALaterChallengeUsesTheSameRecords(t *testing.T) {
 		n := c.Hospitals[h]
 		cfg, err := hospital.ReadConfig(n.Config())
 		ok(t, err)
-		cfg.Challenges = append(cfg.Challenges[:1], hospital.Challenge{Name: "stay", Records: filepath.Join(n.Folder, "stay.csv")})
+		cfg.Challenges = append(cfg.Challenges[:1], hospital.Challenge{Name: "stay", Records: filepath.Join(n.Folder, "stay.csv"), Limits: cfg.Challenges[0].Limits})
 		ok(t, set.Save(cfg.Challenges[1].Records))
 		ok(t, cfg.Write(n.Config()))
 	}
 	enrolled := func(want int) {
+		ok(t, c.Enrol(c.ctx, c.Hospitals[:want]...))
 		c.await(func() error {
 			_, panel, err := c.Client.Challenge(c.ctx, "stay")
 			ok(t, err)
@@ -48,7 +49,7 @@ func TestALaterChallengeUsesTheSameRecords(t *testing.T) {
 	some := *sets[10]
 	some.Features, some.Labels, some.IDs = some.Features[features:], some.Labels[1:], some.IDs[1:]
 	join(10, &some)
-	c.awaitLog(c.Hospitals[10], "must hold exactly the patients")
+	c.fail("must hold exactly the patients", "hospital", "enrol", "--config", c.Hospitals[10].Config())
 	enrolled(10)
 	c.expect("invited", "challenge", "invite", "stay", filepath.Join(c.Dir, "teams", c.Teams[0].Name+".card"), "--key", c.OrganiserKey())
 	c.expect("open", "challenge", "open", "stay", "--key", c.OrganiserKey())

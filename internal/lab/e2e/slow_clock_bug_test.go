@@ -87,7 +87,7 @@ func anHourBeforeAClose(t *testing.T) (*cluster, submission) {
 	file := public.file
 	file.Closes, file.Final = &challenge.Time{Time: time.Now().Add(time.Hour)}, new(true)
 	c.admitFile(file)
-	c.restart(c.Hospitals...)
+	ok(t, c.Enrol(c.ctx, c.Hospitals...))
 	c.awaitFinal(func(f *client.Final) bool { return len(f.Panel.Seats) == 5 })
 	ok(t, c.Client.Invite(c.ctx, "sepsis", c.Teams[0].Key.TeamCard(c.Teams[0].Name)))
 	ok(t, c.Client.Open(c.ctx, "sepsis"))

@@ -35,7 +35,7 @@ func TestNoSettingsLetAHospitalSpendItsRecordsAgainAfterAFork(t *testing.T) {
 	list := func(h int, challenges ...hospital.Challenge) *hospital.Config {
 		cfg, err := hospital.ReadConfig(c.Hospitals[h].Config())
 		ok(t, err)
-		cfg.Challenges, cfg.AllowExactCounts, cfg.AllowUnprovedModels = challenges, true, true
+		cfg.Challenges, cfg.AllowExactCounts, cfg.AllowUnprovedModels, cfg.AllowRecognisableRecords = challenges, true, true, true
 		ok(t, cfg.Write(c.Hospitals[h].Config()))
 		return cfg
 	}
@@ -43,6 +43,7 @@ func TestNoSettingsLetAHospitalSpendItsRecordsAgainAfterAFork(t *testing.T) {
 	for h := range c.Hospitals {
 		list(h, entry(h, "sepsis", old, nil), entry(h, "lost", lost, nil))
 	}
+	ok(t, c.Enrol(c.ctx, c.Hospitals...))
 	c.await(func() error {
 		_, panel, err := c.Client.Challenge(c.ctx, "lost")
 		ok(t, err)

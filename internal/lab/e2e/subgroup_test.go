@@ -54,6 +54,7 @@ func TestAnOrganiserLearnsBeforeTheOpeningThatALaterChallengeWouldWait(t *testin
 		cfg.Challenges = append(cfg.Challenges, hospital.Challenge{Name: "stay", Records: cfg.Challenges[0].Records, Limits: cfg.Challenges[0].Limits})
 		ok(t, cfg.Write(n.Config()))
 	}
+	ok(t, c.Enrol(c.ctx, c.Hospitals...))
 	c.await(func() error {
 		_, panel, err := c.Client.Challenge(c.ctx, "stay")
 		ok(t, err)

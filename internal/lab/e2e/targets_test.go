@@ -334,6 +334,7 @@ func TestAllKindsOfTargetTogetherUpToTheFinal(t *testing.T) {
 	for h, n := range c.Hospitals {
 		cfg, err := hospital.ReadConfig(n.Config())
 		ok(t, err)
+		cfg.AllowRecognisableRecords = true // there is no sample
 		cfg.Challenges = []hospital.Challenge{{Name: "sepsis", Records: c.write(n.Name+".csv", csvOf("open", h)), FinalRecords: c.write(n.Name+"-final.csv", csvOf("final", h))}}
 		ok(t, cfg.Write(n.Config()))
 	}
@@ -344,7 +345,7 @@ func TestAllKindsOfTargetTogetherUpToTheFinal(t *testing.T) {
 		`+targetsOfEveryKind)
 	file.Closes = &challenge.Time{Time: time.Now().Add(patience)}
 	c.admitFile(file)
-	c.restart(c.Hospitals...)
+	ok(t, c.Enrol(c.ctx, c.Hospitals...))
 	c.awaitFinal(func(f *client.Final) bool { return len(f.Panel.Seats) == hospitals })
 	c.await(func() error { // a hospital that is killed before its second enrolment comes back as a latecomer, and is missed by no score
 		_, panel, err := c.Client.Challenge(c.ctx, "sepsis")

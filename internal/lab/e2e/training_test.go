@@ -259,11 +259,12 @@ func TestABudgetOutlivesTheDiskAndBadJobsAreRefused(t *testing.T) {
 		t.Error(out)
 	}
 
-	// An operator withdraws by editing the settings of a running hospital.
+	// An operator withdraws a running hospital.
 	cfg, err := hospital.ReadConfig(c.Hospitals[0].Config())
 	ok(t, err)
 	cfg.Challenges[0].Training = hospital.Training{}
 	ok(t, cfg.Write(c.Hospitals[0].Config()))
+	ok(t, c.Enrol(c.ctx, c.Hospitals[0]))
 	c.await(func() error {
 		view, err := c.Client.Read(c.ctx, &wire.Query{About: &wire.Query_Hospital{Hospital: cfg.Name}})
 		ok(t, err)
@@ -311,6 +312,7 @@ func TestARestoreAllowsNoTrainingThatWasWithdrawn(t *testing.T) {
 		ok(t, cfg.Write(n.Config()))
 	}
 	set(hospital.Training{Records: old.Records, Teams: []string{"owls"}, Epsilon: 1, Delta: 1e-6})
+	ok(t, c.Enrol(c.ctx, n))
 	posted(2)
 
 	n.Kill()
@@ -323,14 +325,12 @@ func TestARestoreAllowsNoTrainingThatWasWithdrawn(t *testing.T) {
 	if consent := posted(2); consent.Revision != 2 {
 		t.Fatalf("the restored hospital has posted %v", consent.Policy)
 	}
-	c.expectInLog(n, "allow more training than the ledger has")
+	c.expectInLog(n, "the ledger has another policy than the settings")
 
-	// Taking the table out of a running node's settings and putting it back is the operator's own word.
-	set(hospital.Training{})
-	posted(3)
-	set(old)
-	if policy := posted(4).Policy; !policy.AnyTeam || !policy.ExactSums {
-		t.Errorf("the running hospital has posted %v", policy)
+	// Only the command is the operator's own word.
+	ok(t, c.Enrol(c.ctx, n))
+	if policy := posted(3).Policy; !policy.AnyTeam || !policy.ExactSums {
+		t.Errorf("the command has posted %v", policy)
 	}
 }
 

@@ -206,7 +206,7 @@ func LayOutOwn(dir, binary string, sizes Sizes, challengeFile, recordsFolder str
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", challengeFile, err)
 	}
-	// A bad row is better named here than in the hospital's log.
+	// A bad row is better named before anything is laid out.
 	checked := func(hospital int, subfolder, panel string) (string, error) {
 		path := filepath.Join(recordsFolder, subfolder, filepath.Base(paths[hospital]))
 		if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
@@ -214,8 +214,14 @@ func LayOutOwn(dir, binary string, sizes Sizes, challengeFile, recordsFolder str
 		}
 		schema := challenge.SchemaOn(panel, spec)
 		schema.Scratch = os.TempDir()
-		_, err := records.Load(path, schema)
-		return path, err
+		set, err := records.Load(path, schema)
+		if err != nil {
+			return "", err
+		}
+		if err := set.CheckIDs(); err != nil {
+			return "", fmt.Errorf("%s: %w", path, err)
+		}
+		return path, nil
 	}
 	own := Challenge{
 		File:    file,

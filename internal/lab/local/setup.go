@@ -12,9 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyboard/tallyboard/internal/client"
-	"github.com/tallyboard/tallyboard/internal/hospital"
 	"github.com/tallyboard/tallyboard/internal/host/durable"
-	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -96,6 +94,9 @@ func (c *Consortium) openLater(ctx context.Context) error {
 				continue
 			}
 			if err := c.approve(ctx, []*wire.Motion{{To: &wire.Motion_AdmitChallenge{AdmitChallenge: spec}}}); err != nil {
+				return err
+			}
+			if err := c.Enrol(ctx, c.Hospitals...); err != nil {
 				return err
 			}
 			if err := errors.Join(c.awaitEnrolment(ctx, spec.Name, slices.Clone(c.Hospitals)), c.invite(ctx, spec)); err != nil {
@@ -200,78 +201,22 @@ func (c *Consortium) motions(ctx context.Context, hospitals []*Node) (motions []
 	return motions, nil
 }
 
-// AwaitAdmission waits until another process has had these hospitals admitted, and every challenge.
+// AwaitAdmission waits until another process has had these hospitals admitted, and every challenge, with its sample.
 func (c *Consortium) AwaitAdmission(ctx context.Context, hospitals []*Node) error {
 	return poll(ctx, func() (string, error) {
 		motions, err := c.motions(ctx, hospitals)
 		if len(motions) > 0 {
 			return "admission", err
 		}
-		return "", err
-	})
-}
-
-// StartHospitals starts the hospitals, and waits until each has enrolled in every challenge that it joins.
-func (c *Consortium) StartHospitals(ctx context.Context) error {
-	joined, trains := map[string][]*Node{}, map[*Node][]string{}
-	for _, n := range c.Hospitals {
-		cfg, err := hospital.ReadConfig(n.Config())
-		if err != nil {
-			return err
-		}
-		for _, challenge := range cfg.Challenges {
-			if challenge.Records != "" {
-				joined[challenge.Name] = append(joined[challenge.Name], n)
-			}
-			if t := challenge.Training; t.Records != "" && len(t.Teams)+len(t.Jobs) > 0 {
-				trains[n] = append(trains[n], ledger.TrainingPanel(challenge.Name))
-			}
-		}
-	}
-	return c.step(ctx, func(ctx context.Context, work *errgroup.Group) error {
-		for _, n := range c.Hospitals {
-			work.Go(n.Start)
-		}
 		for _, spec := range c.firstChallenges() {
-			work.Go(func() error { return c.awaitEnrolment(ctx, spec.Name, joined[spec.Name]) })
-		}
-		for n, panels := range trains {
-			work.Go(func() error { return c.awaitPolicies(ctx, n, panels) })
-		}
-		return nil
-	})
-}
-
-// awaitPolicies waits until a hospital has enrolled its training sets, and posted its policies for them.
-func (c *Consortium) awaitPolicies(ctx context.Context, n *Node, panels []string) error {
-	return poll(ctx, func() (string, error) {
-		view, err := c.Client.Read(ctx, &wire.Query{About: &wire.Query_Hospital{Hospital: n.Name}})
-		if err != nil {
-			return "", err
-		}
-		for _, panel := range panels {
-			// Until the hospital has enrolled, the answer says nothing of its policy.
-			if consent, _ := view.Consent(panel, n.Name); consent.GetRevision() == 0 {
-				return fmt.Sprintf("%s to enrol in %s; see %s", n.Name, panel, n.Log()), nil
+			if spec.Sample == nil {
+				continue
+			}
+			if _, missing := c.Client.Sample(ctx, spec); missing != nil {
+				return "the sample of " + spec.Name, err
 			}
 		}
-		return "", nil
-	})
-}
-
-func (c *Consortium) awaitEnrolment(ctx context.Context, challenge string, awaited []*Node) error {
-	return poll(ctx, func() (string, error) {
-		_, panel, err := c.Client.Challenge(ctx, challenge)
-		if err != nil {
-			return "", err
-		}
-		awaited = slices.DeleteFunc(awaited, func(n *Node) bool {
-			return slices.ContainsFunc(panel.Seats, func(seat *wire.Seat) bool { return seat.Hospital == n.Name })
-		})
-		if len(awaited) == 0 {
-			return "", nil
-		}
-		return fmt.Sprintf("%d hospitals to enrol in %s; see %s", len(awaited), challenge, awaited[0].Log()), nil
+		return "", err
 	})
 }
 

@@ -1,9 +1,6 @@
 package enrolment
 
 import (
-	"context"
-	"log/slog"
-	"maps"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -11,7 +8,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/hospital/duties"
+	"github.com/tallyboard/tallyboard/internal/hospital/history"
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
@@ -19,8 +18,17 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
+
+// keeperOf returns a keeper on an empty data folder.
+func keeperOf(t *testing.T, cfg *settings.Config) *Keeper {
+	s := &site.Site{Data: t.TempDir(), Trust: lt.New(4).Trust}
+	s.Client = lt.Must(client.New(s.Trust, ht.Key, link.Routes{}))
+	t.Cleanup(s.Close)
+	return NewKeeper(s, lt.Must(history.Open(s, true)), cfg, new(wait.Latest[*duties.State]), nil, nil)
+}
 
 const (
 	northTop    = "name = 'north'\nkey = 'k'\ntrust = 't'\ndata = 'd'\nallow_unproved_models = true\nallow_exact_counts = true\n"
@@ -43,10 +51,10 @@ func TestAFirstReportWaitsForASurveyUnderANewRequirement(t *testing.T) {
 		"a longer list":              {before: "require_approval = true\n", scores: true},
 	} {
 		path := ht.WriteFile(t, "hospital.toml", northTop+sepsisTable+c.before)
-		w := watcherOf(t, lt.Must(settings.ReadConfig(path)))
+		w := keeperOf(t, lt.Must(settings.ReadConfig(path)))
 		w.duties.Set(&duties.State{Record: &wire.Hospital{Duties: []*wire.Duty{{Panel: c.since, Delivered: 1}}}})
 		var standings []*standing
-		for _, l := range lt.Must(settings.Listings(w.listed)) {
+		for _, l := range w.listed {
 			standings = append(standings, &standing{Listing: l, set: &recordset.Set{Spec: ht.Spec("sepsis")}})
 		}
 		standings[0].duty = &wire.Duty{Panel: c.surveyed, Delivered: 1}
@@ -66,7 +74,7 @@ func TestAFirstReportWaitsForASurveyUnderANewRequirement(t *testing.T) {
 }
 
 func TestATeamThatJoinedWhileApprovalWasLiftedIsNoticed(t *testing.T) {
-	r, panel := newRegistrar(new(site.Site), nil, new(settings.Config), nil), ledger.TestPanel("sepsis")
+	r, panel := newRegistrar(new(site.Site), nil, new(settings.Config)), ledger.TestPanel("sepsis")
 	check := func(required bool) error {
 		st := &standing{Listing: settings.Listing{Challenge: "sepsis", Panel: panel, Path: "r", NeedsApproval: required, LiftsApproval: !required}, enrolment: new(wire.Enrolment)}
 		st.consent = &wire.Consent{Policy: &wire.Policy{RequiresApproval: true}} // a lifting is posted after its survey
@@ -78,26 +86,48 @@ func TestATeamThatJoinedWhileApprovalWasLiftedIsNoticed(t *testing.T) {
 	ht.WantError(t, check(true), "not on this hospital's list: larks")
 }
 
-func TestAnEnrolmentIsGivenUpIfTheSettingsChange(t *testing.T) {
-	for text, want := range map[string]string{
-		northTop:                             "the settings have changed",
-		northTop + sepsisTable + onlyOwls:    "the settings have changed",
-		northTop + sepsisTable + "# a note.": "",
-		northTop + "[[chall":                 "",
+// No member is ever asked, and the registrar never runs: it may be waiting for them, or reading a large file.
+func TestAWithdrawalHoldsWithoutTheLedger(t *testing.T) {
+	const (
+		top      = "name = 'north'\nkey = 'k'\ntrust = 't'\ndata = 'd'\nallow_unproved_models = true\n"
+		table    = "[[challenge]]\nname = 'sepsis'\nrecords = 'r'\n"
+		exact    = "allow_exact_counts = true\n"
+		training = "[challenge.training]\nrecords = 't'\nallow_exact_sums = true\n"
+		anyTeam  = "teams = ['*']\n"
+	)
+	for name, c := range map[string]struct {
+		settings       string
+		scores, trains bool
+	}{
+		"another change":  {top + table + exact + "max_epsilon = 3\n" + training + anyTeam, true, true},
+		"a mistake":       {top + "[[chall", true, true},
+		"no exact counts": {top + table + training + anyTeam, false, true},
+		"no teams":        {top + table + exact + training, true, false},
+		"no training":     {top + table + exact, true, false},
+		"retired":         {top + table + exact + "report = false\n" + training + anyTeam, false, false},
+		"not listed":      {top, false, false},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			path := ht.WriteFile(t, "hospital.toml", northTop+sepsisTable)
-			w := watcherOf(t, lt.Must(settings.ReadConfig(path)))
-			st := &standing{Listing: settings.Listing{Panel: ledger.TestPanel("sepsis"), Path: ht.WriteFile(t, "records.csv", "x,y\n1,well\n")}}
-			w.registrar.files[st.Panel] = recordsFile{stamp: stampOf(st.Path)}
-			time.AfterFunc(time.Second, func() { ht.WantError(t, os.WriteFile(path, []byte(text), 0o600), "") })
-			ht.WantError(t, w.registrar.awaitStill(t.Context(), st, stillFor), want)
+			path := ht.WriteFile(t, "hospital.toml", top+table+exact+training+anyTeam)
+			cfg := lt.Must(settings.ReadConfig(path))
+			w := keeperOf(t, cfg)
+			w.found = Seats{}
+			for _, l := range lt.Must(settings.Listings(cfg.Joined())) {
+				w.found[l.Panel] = &Seat{Form: ledger.Form{Spec: ht.Spec("sepsis")}, Policy: l.Policy, Frozen: true}
+			}
+			w.Seats.Set(w.found)
+			w.duties.Set(&duties.State{Record: &wire.Hospital{Duties: []*wire.Duty{{Owed: []uint64{1}}}}})
+			go w.ConfirmWhileOwing(t.Context())
 
-			// The next try goes by the last good settings, even if the file has a mistake by then.
-			ht.WantError(t, os.WriteFile(path, []byte("[[chall"), 0o600), "")
-			w.log = slog.New(slog.DiscardHandler)
-			w.look()
-			ht.WantError(t, w.registrar.awaitStill(t.Context(), st, 0), "")
+			ht.WantError(t, os.WriteFile(path, []byte(c.settings), 0o600), "")
+			time.Sleep(lookEvery)
+			synctest.Wait()
+			now, _ := w.Seats.Get()
+			seat := now.Ready(ledger.TrainingPanel("sepsis"))
+			trains := seat != nil && ledger.Objects(seat.Policy, &wire.Job{Team: "owls", Spec: new(wire.JobSpec)}, 0) == ""
+			if scores := now.Ready(ledger.TestPanel("sepsis")) != nil; scores != c.scores || trains != c.trains {
+				t.Errorf("%s: it scores: %v; it trains: %v", name, scores, trains)
+			}
 		})
 	}
 }
@@ -116,40 +146,5 @@ func TestAFalseIsNotLostToASaveInPlace(t *testing.T) {
 	}()
 	if lt.Must(settings.ReadConfig(path)).Joined()[0].AllowExactCounts {
 		t.Error("exact counts are allowed")
-	}
-}
-
-// R280: each try at a list that the ledger refuses leads to a survey, which sets the seats.
-func TestAListThatIsRefusedIsNotTriedWithoutAPause(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w, tries := &Watcher{Seats: new(wait.Latest[Seats])}, 0
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		defer cancel()
-		w.atEachChange(ctx, func() bool {
-			tries++
-			time.Sleep(time.Millisecond)
-			w.Seats.Set(Seats{})
-			return false
-		})
-		if tries < 10 || tries > 60 {
-			t.Errorf("it tried %d times in a minute", tries)
-		}
-	})
-}
-
-// P280: an enrolment may post the list that came between.
-func TestAListThatIsPutBackAfterAFailedTryIsPostedToo(t *testing.T) {
-	path := ht.WriteFile(t, "hospital.toml", northTop+sepsisTable+onlyOwls)
-	cfg := lt.Must(settings.ReadConfig(path))
-	w := watcherOf(t, cfg)
-	ended, end := context.WithCancel(t.Context())
-	end() // so that each try fails
-	handled := maps.Clone(w.registrar.atStart)
-	for _, list := range []string{"require_approval = true\napproved_teams = ['larks', 'owls']\n", onlyOwls} {
-		ht.WantError(t, os.WriteFile(path, []byte(northTop+sepsisTable+list), 0o600), "")
-		lt.Must(w.readSettings())
-		if w.postNewLists(ended, handled) {
-			t.Errorf("it did not try to post %q", list)
-		}
 	}
 }

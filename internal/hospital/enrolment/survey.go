@@ -1,0 +1,214 @@
+package enrolment
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"runtime/debug"
+	"slices"
+	"syscall"
+
+	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// stand returns where the ledger says that the hospital stands, on each panel that it has enrolled in or lists. It reads no records.
+func (r *registrar) stand(ctx context.Context, listed []settings.Listing) ([]*standing, *ledger.View, error) {
+	self, record, err := r.site.ReadSelf(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := r.memory.Check(ctx, record, listed); err != nil {
+		return nil, nil, err
+	}
+	var standings []*standing
+	for _, duty := range record.Duties {
+		st := &standing{Listing: settings.Listing{Challenge: ledger.ChallengeOf(duty.Panel), Panel: duty.Panel}, duty: duty, problem: errNotListed}
+		st.enrolment, err = self.Enrolment(duty.Panel, r.site.Name)
+		if err != nil {
+			return nil, nil, err
+		}
+		st.consent, err = self.Consent(duty.Panel, r.site.Name)
+		if err != nil {
+			return nil, nil, err
+		}
+		challenge, err := self.Challenge(st.Challenge)
+		if err != nil {
+			return nil, nil, err
+		}
+		st.open, st.neverOpens, st.terms = challenge.Open, ledger.NeverOpens(challenge), challenge.Spec
+		standings = append(standings, st)
+	}
+	for _, l := range listed {
+		i := slices.IndexFunc(standings, func(st *standing) bool { return st.Panel == l.Panel })
+		if i < 0 {
+			i, standings = len(standings), append(standings, new(standing))
+		}
+		standings[i].toldToRetire, l.Retired = l.Retired, r.memory.IsRetired(l, listed)
+		standings[i].Listing = l
+	}
+	return standings, self, nil
+}
+
+// survey reads the ledger and the files, and judges them. It changes nothing on the ledger.
+// In a hurry, it leaves large images unread, and the ledger's tallies.
+func (r *registrar) survey(ctx context.Context, listed []settings.Listing, hurry bool) ([]*standing, error) {
+	standings, self, err := r.stand(ctx, listed)
+	if err != nil {
+		return nil, err
+	}
+	files := map[string]recordsFile{}
+	for _, st := range standings {
+		if st.Path == "" {
+			continue
+		}
+		view := self
+		if st.enrolment == nil {
+			view, err = r.readUnjoined(ctx, st.Challenge)
+			if err != nil {
+				return nil, err
+			}
+		}
+		files[st.Panel], st.problem = r.fill(ctx, st, view, hurry)
+	}
+	r.files = files
+	judge(standings)
+	for _, st := range standings {
+		if st.problem == errUnenrolled && !st.set.Matches(st.enrolment) {
+			st.problem = cmp.Or(r.checkNew(st, standings), errUnenrolled)
+		}
+		if r.onCommand && (st.problem == nil || st.problem == errUnenrolled) {
+			st.problem = cmp.Or(st.checkPolicy(), st.problem)
+		}
+		if st.IsScored() && (st.problem == nil || (st.problem == errUnenrolled && st.enrolment == nil)) {
+			st.problem = cmp.Or(r.checkApproval(ctx, st, standings, hurry), st.problem)
+		}
+	}
+	return standings, nil
+}
+
+// readUnjoined reads a challenge once for each settling, which surveys again after each enrolment.
+func (r *registrar) readUnjoined(ctx context.Context, challenge string) (_ *ledger.View, err error) {
+	if r.unjoined[challenge] == nil {
+		r.unjoined[challenge], err = r.site.Read(ctx, &wire.Query{About: &wire.Query_Challenge{Challenge: challenge}})
+	}
+	return r.unjoined[challenge], err
+}
+
+// fill completes a standing from the ledger and the records file.
+func (r *registrar) fill(ctx context.Context, st *standing, view *ledger.View, hurry bool) (file recordsFile, err error) {
+	spec, committed, err := r.termsOf(st, view)
+	if err != nil {
+		return file, err
+	}
+	if !r.onCommand && st.enrolment == nil && !st.Retired {
+		return file, errAwaitsCommand
+	}
+	file = r.files[st.Panel]
+	if file.isStale(st) {
+		if hurry && ledger.HasLargeRecords(spec) {
+			return recordsFile{}, errStillReading
+		}
+		if r.onCommand && !st.open && !st.neverOpens {
+			committed = nil // it can still be enrolled again, as it reads today
+		}
+		file = recordsFile{stamp: stampOf(st.Path), idColumn: st.Limits.IDColumn}
+		file.set, err = r.loader.WithIDColumn(st.Limits.IDColumn).LoadEnrolled(ctx, st.Path, st.Panel, spec, committed)
+		if _, inRow := errors.AsType[*records.RowError](err); inRow && ledger.HasLargeRecords(spec) {
+			file.fault = err
+		}
+		if !r.onCommand {
+			debug.FreeOSMemory() // reading leaves several times the set's size in garbage, which an idle process would keep
+		}
+	}
+	err = cmp.Or(err, file.fault)
+	st.set = file.set
+	if err == nil && st.Retired {
+		return file, errRetired
+	}
+	if err == nil && st.IsScored() {
+		err = cmp.Or(st.Limits.Allow(spec), st.set.CheckSize(r.heavyBytes))
+	}
+	return file, err
+}
+
+// A recordsFile is the outcome of reading a set.
+type recordsFile struct {
+	stamp, idColumn string
+	set             *recordset.Set
+	fault           error // a bad record among large ones, which take too long to read again in vain
+}
+
+// isStale reports whether a set must be read again. The enrolled records, once read, are kept whatever becomes of their files.
+func (f recordsFile) isStale(st *standing) bool {
+	if f.set.Matches(st.enrolment) {
+		return false
+	}
+	return (f.set == nil && f.fault == nil) || f.idColumn != st.Limits.IDColumn || f.stamp != stampOf(st.Path)
+}
+
+// checkNew makes the checks that hold only for records that the ledger does not have yet.
+func (r *registrar) checkNew(st *standing, all []*standing) error {
+	if !r.onCommand {
+		return errAwaitsCommand
+	}
+	return cmp.Or(r.checkServed(st, all), st.checkProtection())
+}
+
+// termsOf returns the terms by which a set is read and any commitment to it, and completes its standing from the ledger.
+// Those of a retired set come from the data folder, since the ledger may have forgotten its challenge.
+func (r *registrar) termsOf(st *standing, view *ledger.View) (_ *wire.ChallengeSpec, commitment []byte, _ error) {
+	if st.Retired {
+		if served, spec, err := r.memory.ServedOn(st.Panel); spec != nil || err != nil {
+			st.open = true
+			return spec, served, err
+		}
+	}
+	challenge, err := view.Challenge(st.Challenge)
+	if err != nil {
+		return nil, nil, err
+	}
+	if st.Panel == ledger.FinalPanel(st.Challenge) && !ledger.HasFinal(challenge.Spec) {
+		return nil, nil, fmt.Errorf("%s has no final; remove final_records from the settings", st.Challenge)
+	}
+	st.open, st.keyEpoch = challenge.Open, challenge.KeyEpoch
+	st.key, err = view.Key(challenge.KeyEpoch)
+	return challenge.Spec, st.enrolment.GetCommitment(), err
+}
+
+// stampOf returns text that changes when any file of a set does. A corrected file can have the old one's size, and
+// copying can keep its time of modification, so this also takes the time at which its inode changed.
+func stampOf(path string) string {
+	stamp := sha256.New()
+	for _, file := range records.Files(path) {
+		if info, err := os.Stat(file); err != nil {
+			fmt.Fprintln(stamp, err)
+		} else {
+			fmt.Fprintln(stamp, file, info.Size(), info.ModTime().UnixNano(), info.Sys().(*syscall.Stat_t).Ctim)
+		}
+	}
+	return string(stamp.Sum(nil))
+}
+
+// checkServed refuses a new set unless all those that were ever served are listed, to be checked against it.
+func (r *registrar) checkServed(st *standing, all []*standing) error {
+	served, err := r.memory.Served()
+	for _, panel := range slices.Sorted(maps.Keys(served)) {
+		isListed := func(other *standing) bool {
+			return other.Panel == panel && other.set != nil && bytes.Equal(other.set.Commitment, served[panel])
+		}
+		if !slices.ContainsFunc(all, isListed) {
+			return fmt.Errorf("cannot check that %s shares no record with those that served %s before the ledger forked; list exactly those, with report = false, "+
+				"or if they are gone for good and none is used again, delete %s", st.Path, panel, r.memory.ServedPath(panel))
+		}
+	}
+	return err
+}

@@ -1,0 +1,50 @@
+package recordset
+
+import (
+	"weak"
+
+	"github.com/tallyboard/tallyboard/internal/eval/records"
+)
+
+// HasIDs reports whether the commitment covers an id for each record.
+func (s *Set) HasIDs() bool { return s.Records.IDs != nil || s.Records.IDHashes != nil }
+
+// Overlap returns how many of the records are also in other.
+func (s *Set) Overlap(other *Set) int { return compare(s, other, "overlap", records.Overlap) }
+
+// LooksLike reports whether the two sets seem to share patients under different ids.
+func (s *Set) LooksLike(other *Set) bool { return s.LookAlikes(other) > 0 }
+
+// LookAlikes returns how many they seem to share.
+func (s *Set) LookAlikes(other *Set) int { return compare(s, other, "look-alikes", records.LookAlikes) }
+
+// HasPatientsOf reports whether the two sets hold the same patients, whatever their columns.
+func (s *Set) HasPatientsOf(other *Set) bool {
+	return compare(s, other, "same patients", records.SamePatients)
+}
+
+// SharesUncommittedIDs reports whether the set has an id that is in other's file, in a column that was passed over when that was enrolled.
+func (s *Set) SharesUncommittedIDs(other *Set) bool {
+	return s.HasIDs() && other.uncommittedIDs != nil && compare(s, other, "uncommitted ids", func(theirs, own *records.Set) bool {
+		identified := *theirs
+		identified.IDs = other.uncommittedIDs
+		return records.Overlap(&identified, own) > 0
+	})
+}
+
+// compare reads each pair of sets only once for each question. All pairs are judged again after each enrolment.
+func compare[T any](s, other *Set, question string, answer func(theirs, own *records.Set) T) T {
+	type comparison struct {
+		other    weak.Pointer[Set]
+		question string
+	}
+	key := comparison{weak.Make(other), question}
+	if known, found := s.compared.Load(key); found {
+		return known.(T)
+	}
+	defer s.Read()()
+	defer other.Read()()
+	outcome := answer(other.Records, s.Records)
+	s.compared.Store(key, outcome)
+	return outcome
+}

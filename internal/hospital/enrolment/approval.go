@@ -50,7 +50,7 @@ func (r *registrar) checkApproval(ctx context.Context, st *standing, all []*stan
 	case isPosted:
 	case test.Path == "":
 		return errApprovalNeedsTest
-	case st.enrolment != nil:
+	case st.enrolment != nil && !r.onCommand: // a command judges the list that it would post
 		return errApprovalUnposted
 	default:
 		policy = test.Policy

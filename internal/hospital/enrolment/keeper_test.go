@@ -74,7 +74,7 @@ func TestAFirstReportWaitsForASurveyUnderANewRequirement(t *testing.T) {
 }
 
 func TestATeamThatJoinedWhileApprovalWasLiftedIsNoticed(t *testing.T) {
-	r, panel := newRegistrar(new(site.Site), nil, new(settings.Config)), ledger.TestPanel("sepsis")
+	r, panel := keeperOf(t, new(settings.Config)).registrar, ledger.TestPanel("sepsis")
 	check := func(required bool) error {
 		st := &standing{Listing: settings.Listing{Challenge: "sepsis", Panel: panel, Path: "r", NeedsApproval: required, LiftsApproval: !required}, enrolment: new(wire.Enrolment)}
 		st.consent = &wire.Consent{Policy: &wire.Policy{RequiresApproval: true}} // a lifting is posted after its survey

@@ -92,6 +92,10 @@ func (m *Memory) Check(ctx context.Context, record *wire.Hospital, listed []sett
 		return err
 	}
 	if m.ownsFolder && !original.Is(m.site.Data) {
+		// Otherwise a command beside the node would doubt the folder again, and void a report = true.
+		if err := m.keepSeen(); err != nil {
+			return err
+		}
 		if err := original.Stamp(m.site.Data); err != nil {
 			return err
 		}

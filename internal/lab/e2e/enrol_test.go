@@ -131,7 +131,13 @@ func TestAHospitalEnrolsNothingThatItsDefaultsCannotProtect(t *testing.T) {
 		ok(t, (&records.Set{Schema: public.Schema, Features: public.Features[:size*features], Labels: public.Labels[:size]}).Save(k.file.Sample))
 	}
 	anonymous.sets[4].IDs = nil
-	c := startWith(t, setup{tasks: []*task{weak, unsampled, tiny, anonymous}}, 4)
+	c := layOut(t, setup{tasks: []*task{weak, unsampled, tiny, anonymous}})
+	for _, other := range c.Hospitals[:4] {
+		c.editSettings(other, func(cfg *hospital.Config) { cfg.AllowRecognisableRecords = true })
+	}
+	ok(t, errors.Join(c.StartMembers(c.ctx), c.Admit(c.ctx)))
+	c.enrolUpTo(4)
+	ok(t, errors.Join(c.Invite(c.ctx), c.Open(c.ctx)))
 	n := c.Hospitals[4]
 	overruling := c.editSettings(n, func(*hospital.Config) {})
 	defaults := c.editSettings(n, func(cfg *hospital.Config) {

@@ -18,7 +18,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/worker"
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/host/monitor"
-	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/version"
 )
 
@@ -34,7 +33,6 @@ func Run(ctx context.Context, cfg *settings.Config, log *slog.Logger, with ...Op
 	if err := version.MarkFolder(cfg.Data, version.HospitalData); err != nil {
 		return err
 	}
-	identity.WarnIfExposed(cfg.Key, log)
 	s, err := site.Open(cfg)
 	if err != nil {
 		return err

@@ -62,7 +62,6 @@ func Run(ctx context.Context, c *Config, log *slog.Logger, options ...Option) er
 	if err != nil {
 		return err
 	}
-	identity.WarnIfExposed(c.Key, log)
 	if err := version.MarkFolder(c.Data, version.MemberData); err != nil {
 		return err
 	}

@@ -45,8 +45,5 @@ func Key(path string) Finding {
 	if err != nil {
 		return found("key", Fail, "%v", err)
 	}
-	if identity.Exposed(path) {
-		return found("key", Fail, "other users may read or change %s; run chmod 600 on it", path)
-	}
 	return found("key", OK, "%s, with the fingerprint %s", path, identity.Fingerprint(key.Public()))
 }

@@ -15,7 +15,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"os"
 	"runtime"
 
@@ -44,7 +43,7 @@ func keyFromSeed(seed [32]byte) *Key {
 	return k
 }
 
-// ReadKey reads a file that Key.Write wrote.
+// ReadKey reads a file that Key.Write wrote. It refuses one that is not private, since a key yields a hospital's noise, or a member's share.
 func ReadKey(path string) (*Key, error) {
 	data, err := readFile(path)
 	if err != nil {
@@ -53,6 +52,9 @@ func ReadKey(path string) (*Key, error) {
 	block, _ := pem.Decode(data)
 	if block == nil || block.Type != pemType || len(block.Bytes) != 32 {
 		return nil, fmt.Errorf("%s is not an identity key; give the .key file that \"tallyboard keygen\" wrote", path)
+	}
+	if isExposed(path) {
+		return nil, fmt.Errorf("%s: %w; run chmod 600 on it, or move it to a disk that keeps permissions, and if anybody may have copied it, have it replaced", path, ErrExposed)
 	}
 	return keyFromSeed([32]byte(block.Bytes)), nil
 }
@@ -104,15 +106,11 @@ func (k *Key) String() string { return "identity key " + Fingerprint(k.Public())
 // Fingerprint shortens a public key or a consortium's id for people to compare.
 func Fingerprint(key []byte) string { return hex.EncodeToString(key[:min(len(key), 16)]) }
 
-// Exposed reports whether other users of this machine may read or change a key's file. Windows has no such bits to go by.
-func Exposed(path string) bool {
-	info, err := os.Stat(path)
-	return err == nil && info.Mode()&0o077 != 0 && runtime.GOOS != "windows"
-}
+// ErrExposed is wrapped by the error for a good key whose file is not private.
+var ErrExposed = errors.New("other users may read or change this key")
 
-// WarnIfExposed logs a warning if a node's key is [Exposed].
-func WarnIfExposed(path string, log *slog.Logger) {
-	if Exposed(path) {
-		log.Warn("other users may read or change this node's key; run chmod 600 on it", "key", path)
-	}
+// isExposed reports whether other users of this machine may read or change a key's file. Windows has no such bits to go by, and those of a pipe say nothing.
+func isExposed(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.Mode().IsRegular() && info.Mode()&0o077 != 0 && runtime.GOOS != "windows"
 }

@@ -20,7 +20,7 @@ The ledger still keeps no list of the teams that have joined, so a hospital that
 
 ## Eighty sets
 The command had one minute for everything, and then blamed the members. After each enrolment it also read every other challenge again, and compared every pair of sets again: for 80 sets, about 3,200 readings and 85,000 pairs.
-Each challenge is now read once, and each pair compared once. The timeout is for one question to the members. Eighty small sets took EIGHTY on four local members, on a busy machine.
+Each challenge is now read once, and each pair compared once. The timeout is for one question to the members. Eighty small sets took 14 s on four local members, on a busy machine.
 
 ## Tests
 | test | change, and why |

@@ -25,6 +25,8 @@ is read as version 1 read it. The first plan then attached the newly found ids t
 
 **`init` writes dotted keys** for routes and training, since any table takes in the lines that follow it. Ordering the tables would not do: a challenge's training must come after the challenge.
 
+**A key that others can read is refused where it is read,** so every command and the Go package do so. A warning at a node's start had missed `enrol` and every team's command.
+
 ## Tests
 The lab's hospitals overrule a default only where their plan needs it, apart from ids, which made-up patients may lack. Tests that list a challenge with no sample by hand now set `allow_recognisable_records`:
 those in `targets_test.go`, `golden_test.go`, `reuse_test.go`, `spent_records_test.go` and `restore_alarm_test.go`. `institutions.txtar` and the systemd check also state one row for each patient. No assertion changed.

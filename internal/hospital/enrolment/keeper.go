@@ -57,7 +57,7 @@ func NewKeeper(s *site.Site, m *history.Memory, cfg *settings.Config, owed *wait
 	listed, _ := settings.Listings(cfg.Joined())
 	return &Keeper{
 		Seats: new(wait.Latest[Seats]), log: log, fail: fail, duties: owed, configPath: cfg.Path,
-		registrar: newRegistrar(s, m, cfg), asked: map[string]bool{}, said: map[string]string{}, listed: listed,
+		registrar: newRegistrar(s, m, cfg), asked: map[string]bool{}, said: map[string]string{}, joined: cfg.Joined(), listed: listed,
 	}
 }
 

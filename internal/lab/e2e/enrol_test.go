@@ -123,15 +123,15 @@ func TestAWithdrawalHoldsWhileTheHospitalIsCutOff(t *testing.T) {
 }
 
 func TestAHospitalEnrolsNothingThatItsDefaultsCannotProtect(t *testing.T) {
-	weak, unsampled, tiny, anonymous := newTask("weak", 5).withNoise(3, 20), newTask("unsampled", 5), newTask("tiny", 5), newTask("anonymous", 5)
+	weak, unsampled, tiny, nameless := newTask("weak", 5).withNoise(3, 20), newTask("unsampled", 5), newTask("tiny", 5), newTask("nameless", 5)
 	weak.file.Noise.Epsilon, weak.file.Noise.Delta = 32, 0.01
-	for k, size := range map[*task]int{weak: 400, tiny: 30, anonymous: 400} {
+	for k, size := range map[*task]int{weak: 400, tiny: 30, nameless: 400} {
 		public := newTask("public", 30).sets[29]
 		k.file.Sample = filepath.Join(t.TempDir(), "sample.csv")
 		ok(t, (&records.Set{Schema: public.Schema, Features: public.Features[:size*features], Labels: public.Labels[:size]}).Save(k.file.Sample))
 	}
-	anonymous.sets[4].IDs = nil
-	c := layOut(t, setup{tasks: []*task{weak, unsampled, tiny, anonymous}})
+	nameless.sets[4].IDs = nil
+	c := layOut(t, setup{tasks: []*task{weak, unsampled, tiny, nameless}})
 	for _, other := range c.Hospitals[:4] {
 		c.editSettings(other, func(cfg *hospital.Config) { cfg.AllowRecognisableRecords = true })
 	}
@@ -146,7 +146,7 @@ func TestAHospitalEnrolsNothingThatItsDefaultsCannotProtect(t *testing.T) {
 	})
 	for _, command := range []string{"check", "enrol"} {
 		out, code := c.run("hospital", command, "--config", n.Config())
-		for _, want := range []string{"weak/test: .*max_epsilon is 8", "max_delta is 1e-06", "unsampled/test: [a-z: ]*cannot check", "tiny/test: [a-z: ]*cannot check", "anonymous/test: .*one_row_per_patient"} {
+		for _, want := range []string{"weak/test: .*max_epsilon is 8", "max_delta is 1e-06", "unsampled/test: [a-z: ]*cannot check", "tiny/test: [a-z: ]*cannot check", "nameless/test: .*one_row_per_patient"} {
 			if code != 1 || !regexp.MustCompile(want).MatchString(strings.Join(strings.Fields(out), " ")) {
 				t.Fatalf("hospital %s gave %d, and no %q:\n%s", command, code, want, out)
 			}
@@ -161,7 +161,7 @@ func TestAHospitalEnrolsNothingThatItsDefaultsCannotProtect(t *testing.T) {
 	ok(t, overruling.Write(n.Config()))
 	c.succeed("weak", "hospital", "enrol", "--config", n.Config())
 	ok(t, errors.Join(defaults.Write(n.Config()), c.Enrol(c.ctx, n)))
-	c.scoreOver(5, c.submitAll(weak.linear(0), unsampled.linear(0), tiny.linear(0), anonymous.linear(0))...)
+	c.scoreOver(5, c.submitAll(weak.linear(0), unsampled.linear(0), tiny.linear(0), nameless.linear(0))...)
 }
 
 func TestEightySetsAreEnrolledByOneCommand(t *testing.T) {

@@ -39,12 +39,13 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-// TestMain makes this binary serve as every node. One hospital gets one label wrong before it starts.
+// TestMain makes this binary serve as every node. One hospital gets one label wrong as the first member starts,
+// which is after its records are written, and before they are enrolled.
 func TestMain(m *testing.M) {
-	if folder := filepath.Dir(os.Args[len(os.Args)-1]); filepath.Base(folder) == "hospital-3" {
+	if folder := filepath.Dir(os.Args[len(os.Args)-1]); filepath.Base(folder) == "member-1" {
 		set := synth.New(must(workload.Draw(must(workload.Parse([]byte(tiny)))))).TestSet(1, 2)
 		set.Labels[0] = (set.Labels[0] + 1) % 3
-		must(0, set.Save(filepath.Join(folder, "spoilt.parquet")))
+		must(0, set.Save(filepath.Join(folder, "../../hospitals/hospital-3/spoilt.parquet")))
 	}
 	localtest.Main()
 	m.Run()

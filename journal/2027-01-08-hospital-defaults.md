@@ -17,6 +17,8 @@ The same limits hold for training.
 At 50, against 150 of the hospital's, it takes 0.7. A smaller hospital's check is still weaker than that: 0.75 with 40 records and a sample of 400.
 
 **Ids are stated, and not guessed.** A list of likely headers would miss the next one. So a set has `id`, or `id_column`, or `one_row_per_patient`.
+Tried as a new user would, that still enrolled an export whose `id` numbered the visits beside a `patient_id`, and two sets with `ab50` and `AB50`. So a rival column makes the hospital ask which is meant,
+and a new set's ids are also compared loosely. Folding all ids was rejected: it would stop an enrolled set whose pseudonyms differ only in case. Rows that are doubled under fresh ids in one file are not found.
 
 **Defaults judge only what is new:** a set that the ledger lacks, or a training budget that grows. Otherwise an upgrade would take hospitals out of open challenges, and their cells with them. A limit that is written out still stops reports.
 

@@ -100,6 +100,11 @@ add a [[challenge]] table, with name and records, to that file, and run "tallybo
 	// For when to use a proxy, see Proxy in [link.Routes].
 	cmd.Flags().StringVar(&cfg.Routes.Proxy, "proxy", "", cli.ProxyUsage)
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		for flag, limit := range map[string]float64{"max-epsilon": cfg.MaxEpsilon, "max-delta": cfg.MaxDelta} {
+			if cmd.Flags().Changed(flag) && limit == 0 {
+				return fmt.Errorf("--%s must be above 0; leave it out for the default", flag)
+			}
+		}
 		_, trust, err := files.Read()
 		if err != nil {
 			return err

@@ -140,6 +140,7 @@ func (b *builder) textColumns(header []string) (wanted []column) {
 	}
 	if s := b.set.Schema; s.IDColumn != "" || slices.Contains(header, IDColumn) {
 		wanted = append(wanted, column{name: s.idColumn(), addText: b.addID})
+		b.set.RivalIDs = s.rivalIDs(header)
 	}
 	return wanted
 }

@@ -96,17 +96,25 @@ func (st *standing) mayEnrol(all []*standing) error {
 				"with report = false if the hospital must not report on them, as after a fork of the ledger", st.Path, other.Panel)
 		}
 	}
-	return cmp.Or(st.fitsWith(all), st.keepsSubgroups(all), st.avoidsUncommittedIDs(all))
+	return cmp.Or(st.fitsWith(all), st.keepsSubgroups(all), st.avoidsLikeIDs(all))
 }
 
-// avoidsUncommittedIDs holds a new set against the ids that version 1 passed over. Sets that are enrolled already stay as they were judged.
-func (st *standing) avoidsUncommittedIDs(all []*standing) error {
+// avoidsLikeIDs holds a new set against ids in other spellings, and against those that version 1 passed over. Sets that are enrolled already stay as they were judged.
+func (st *standing) avoidsLikeIDs(all []*standing) error {
+	const overrule = "or if these really are other patients, set allow_look_alike_records = true"
+	if st.Limits.AllowLookAlikeRecords {
+		return nil
+	}
+	if n := st.set.RespeltIDs(); n > 0 {
+		return fmt.Errorf("%s has %d ids that repeat another row's, apart from case, spaces or a decimal comma; keep one row for each patient, %s", st.Path, n, overrule)
+	}
 	for _, other := range all {
 		if other == st || other.set == nil || other.neverOpens || ledger.MayShareRecords(st.Panel, st.set.Spec, other.Panel, other.set.Spec) {
 			continue
 		}
-		if st.set.SharesUncommittedIDs(other.set) {
-			return fmt.Errorf("%s shares records with %s, which is enrolled in %s, by their ids; use other records, and give each patient one id in every file", st.Path, other.Path, other.Panel)
+		if n := st.set.SharedIDs(other.set); n > 0 && (other.Retired || other.set.Matches(other.enrolment)) {
+			return fmt.Errorf("%s shares records with %s, which is enrolled in %s: %d ids are the same, apart from case, spaces or a decimal comma; use other records, %s",
+				st.Path, other.Path, other.Panel, n, overrule)
 		}
 	}
 	return nil
@@ -116,6 +124,10 @@ func (st *standing) avoidsUncommittedIDs(all []*standing) error {
 func (st *standing) checkProtection() (err error) {
 	if noise := st.set.Spec.Noise; noise != nil && st.IsScored() {
 		err = st.Limits.AllowBudget(st.Challenge, noise.Budget, noise.Delta)
+	}
+	if rival := st.set.Records.RivalIDs; rival != "" && st.Limits.IDColumn == "" && !st.Limits.OneRowPerPatient {
+		return errors.Join(err, fmt.Errorf(`%s has the columns "id" and %q, and one may only number the rows or the visits; `+
+			`say which has the patients' ids, as in id_column = %[2]q`, st.Path, rival))
 	}
 	if st.set.HasIDs() || st.Limits.OneRowPerPatient {
 		return err

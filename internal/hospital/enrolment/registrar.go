@@ -53,7 +53,7 @@ func openRegistrar(cfg *settings.Config, tell func(*Exposure)) (*registrar, erro
 		return nil, err
 	}
 	r := newRegistrar(s, m, cfg)
-	r.onCommand, r.tell = true, tell
+	r.onCommand, r.tell, r.loader = true, tell, r.loader.ForEnrolling()
 	return r, nil
 }
 

@@ -51,6 +51,8 @@ func TestANewSetNeedsIDsAndABudgetWithinTheLimits(t *testing.T) {
 		"no ids":                   {anonymous, 8, 1e-6, settings.Limits{}, "one_row_per_patient"},
 		"no ids, as stated":        {anonymous, 8, 1e-6, settings.Limits{OneRowPerPatient: true}, ""},
 		"ids under another name":   {named, 8, 1e-6, settings.Limits{}, "id_column"},
+		"visits beside patients":   {"id,patient_id,x,y\n1,a,1,ill\n", 8, 1e-6, settings.Limits{}, `id_column = "patient_id"`},
+		"which of them is stated":  {"id,patient_id,x,y\n1,a,1,ill\n", 8, 1e-6, settings.Limits{IDColumn: "id"}, ""},
 		"ids that are named":       {named, 8, 1e-6, settings.Limits{IDColumn: "Patient_ID"}, ""},
 	} {
 		for _, panel := range []string{ledger.TestPanel("sepsis"), ledger.FinalPanel("sepsis"), ledger.TrainingPanel("sepsis")} {
@@ -79,7 +81,7 @@ func TestASetWhoseIDsVersion1PassedOverStaysEnrolledAndGuardsNewSets(t *testing.
 		if enrolledAs != "" {
 			st.enrolment = &wire.Enrolment{Commitment: recordsettest.Of(t, challenge, enrolledAs).Commitment}
 		}
-		st.set = lt.Must(recordsettest.Loader(ht.Key).LoadEnrolled(t.Context(), st.Path, st.Panel, ht.Spec(challenge), st.enrolment.GetCommitment()))
+		st.set = lt.Must(recordsettest.Loader(ht.Key).ForEnrolling().LoadEnrolled(t.Context(), st.Path, st.Panel, ht.Spec(challenge), st.enrolment.GetCommitment()))
 		return st
 	}
 	all := []*standing{
@@ -89,9 +91,11 @@ func TestASetWhoseIDsVersion1PassedOverStaysEnrolledAndGuardsNewSets(t *testing.
 		on("blank", "ID,x,y\n4,7,well\n,8,ill\n", "7,well\n8,ill"),
 		on("apart", "ID,x,y\n9,9,well\n", ""),
 		on("sharing", "ID,x,y\n2,10,well\n", ""),
+		on("with-a-comma", "id;x;y\n2,0;11;well\n", ""),
+		on("twice", "id,x,y\nab50,12,well\nAB 50,13,ill\n", ""),
 	}
 	judge(all)
-	for i, want := range []string{"", "", "", "", errUnenrolled.Error(), "shares records with"} {
+	for i, want := range []string{"", "", "", "", errUnenrolled.Error(), "shares records with", "shares records with", "1 ids that repeat"} {
 		ht.WantError(t, all[i].problem, want)
 	}
 }

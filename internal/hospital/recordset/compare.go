@@ -23,13 +23,12 @@ func (s *Set) HasPatientsOf(other *Set) bool {
 	return compare(s, other, "same patients", records.SamePatients)
 }
 
-// SharesUncommittedIDs reports whether the set has an id that is in other's file, in a column that was passed over when that was enrolled.
-func (s *Set) SharesUncommittedIDs(other *Set) bool {
-	return s.HasIDs() && other.uncommittedIDs != nil && compare(s, other, "uncommitted ids", func(theirs, own *records.Set) bool {
-		identified := *theirs
-		identified.IDs = other.uncommittedIDs
-		return records.Overlap(&identified, own) > 0
-	})
+// RespeltIDs returns how many ids are another row's, apart from case, spaces and decimal commas. It needs [Loader.ForEnrolling].
+func (s *Set) RespeltIDs() int { return s.looseIDs.Repeats() }
+
+// SharedIDs returns how many ids are in other's file too, apart from the same, even in a column that was passed over when that was enrolled.
+func (s *Set) SharedIDs(other *Set) int {
+	return compare(s, other, "loose ids", func(_, _ *records.Set) int { return s.looseIDs.Shared(other.looseIDs) })
 }
 
 // compare reads each pair of sets only once for each question. All pairs are judged again after each enrolment.

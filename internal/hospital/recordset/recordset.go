@@ -46,8 +46,8 @@ type Set struct {
 	anchorSeed  [32]byte
 	statement   *tally.Statement // about the class counts
 
-	uncommittedIDs []string // from a column that version 1 passed over
-	compared       sync.Map // the outcome of each comparison with another set
+	looseIDs records.LooseIDs // if its loader is for enrolling; they may be from a column that version 1 passed over
+	compared sync.Map         // the outcome of each comparison with another set
 }
 
 // A Loader has what it takes to read a hospital's records.
@@ -58,6 +58,7 @@ type Loader struct {
 	scratch    string        // the folder for decoded copies of large images and tables
 	inMemory   *atomic.Int64 // the bytes of the hospital's tables that are not there
 	idColumn   string
+	enrolling  bool
 }
 
 // NewLoader returns a loader that keeps large sets in the scratch folder. All of one hospital's loaders share inMemory.
@@ -68,6 +69,12 @@ func NewLoader(key *identity.Key, consortium []byte, cores int, scratch string, 
 // WithIDColumn returns a loader that takes the ids from a column which the files must have. An empty name means "id", if there is one.
 func (l Loader) WithIDColumn(name string) Loader {
 	l.idColumn = name
+	return l
+}
+
+// ForEnrolling returns a loader whose sets also keep what only the checks of a new set need.
+func (l Loader) ForEnrolling() Loader {
+	l.enrolling = true
 	return l
 }
 
@@ -86,7 +93,7 @@ func (l Loader) LoadEnrolled(ctx context.Context, path, panel string, spec *wire
 	if commitment != nil && (err != nil || !bytes.Equal(s.Commitment, commitment)) {
 		if old, _ := l.read(path, panel, spec, earlier); old != nil && bytes.Equal(old.Commitment, commitment) {
 			if err == nil && s.Records.Len() == old.Records.Len() && !old.HasIDs() {
-				old.uncommittedIDs = s.Records.IDs
+				old.looseIDs = s.looseIDs
 			}
 			return l.prepare(ctx, path, old)
 		}
@@ -118,6 +125,9 @@ func (l Loader) read(path, panel string, spec *wire.ChallengeSpec, schema record
 	defer s.Read()()
 	commitment := loaded.Commitment(l.key.Derive("commitment salt", l.consortium, []byte(panel)))
 	s.Commitment = commitment[:]
+	if l.enrolling {
+		s.looseIDs = records.Loosen(loaded.IDs)
+	}
 	return s, nil
 }
 

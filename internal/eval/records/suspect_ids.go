@@ -1,0 +1,51 @@
+package records
+
+import (
+	"hash/maphash"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// These find signs that a set's ids do not stand for its patients. They only ever make a hospital ask its operator.
+
+// patientsID matches the folded names that databases give to a patient's number.
+var patientsID = regexp.MustCompile(`^(id|pid|mrn|patient|subject|(unique|u)?[_.-]?(patient|pat|pt|subject|subj|person|participant)[_.-]?(id|no|nr|num|nbr|number|key)|id[_.-]?patient)$`)
+
+// rivalIDs returns a column of the header that is named like the patients' ids, and is not the one that is read as those, or "".
+func (s Schema) rivalIDs(header []string) string {
+	for _, name := range header {
+		if name != s.idColumn() && patientsID.MatchString(fold(name)) && !slices.Contains(s.Features, name) {
+			return name
+		}
+	}
+	return ""
+}
+
+// LooseIDs are the sorted hashes of some ids, apart from case, spaces and decimal commas. They hold only within one process.
+type LooseIDs []uint64
+
+var looseSeed = maphash.MakeSeed()
+
+// Loosen returns the loose form of some ids.
+func Loosen(ids []string) LooseIDs {
+	hashes := make(LooseIDs, len(ids))
+	for i, id := range ids {
+		hashes[i] = maphash.String(looseSeed, plainID(strings.Replace(fold(id), ",", ".", 1)))
+	}
+	slices.Sort(hashes)
+	return hashes
+}
+
+// Repeats returns how many equal an earlier one.
+func (l LooseIDs) Repeats() int { return len(l) - len(slices.Compact(slices.Clone(l))) }
+
+// Shared returns how many are also among the others.
+func (l LooseIDs) Shared(others LooseIDs) (shared int) {
+	for _, hash := range l {
+		if _, found := slices.BinarySearch(others, hash); found {
+			shared++
+		}
+	}
+	return shared
+}

@@ -46,10 +46,11 @@ type Keeper struct {
 	asked     map[string]bool   // panels on which a report has been owed
 	said      map[string]string // the last news on each subject, so that none is repeated
 
-	mu     sync.Mutex           // guards these three, and is held while the seats are set from them
-	joined []settings.Challenge // in the last settings that could be read
-	listed []settings.Listing   // their sets
-	found  Seats                // by the last reading of the ledger, under the settings of that time
+	mu      sync.Mutex           // guards these four, and is held while the seats are set from them
+	joined  []settings.Challenge // in the last settings that could be read
+	listed  []settings.Listing   // their sets
+	mistake string               // why the latest settings cannot be read, or ""
+	found   Seats                // by the last reading of the ledger, under the settings of that time
 }
 
 // NewKeeper returns a keeper with no seats until it runs. The site has checked cfg.
@@ -99,7 +100,7 @@ func (k *Keeper) Run(ctx context.Context) {
 
 // ConfirmConsent takes away the seats that the settings now rule out, and must precede each report. It asks no member and reads no records:
 // what the operator withdraws cannot wait for either, since a sum that has been decrypted cannot be taken back.
-// If the settings have a mistake, the last good ones hold.
+// Settings that cannot be read may hold a withdrawal, so they rule out every seat until they are put right.
 func (k *Keeper) ConfirmConsent() { _, _ = k.readSettings() }
 
 // ConfirmWhileOwing repeats that for as long as any report is owed, since one can wait for the members for any time.
@@ -121,10 +122,15 @@ func (k *Keeper) readSettings() ([]settings.Listing, error) {
 	}
 	cfg, err := settings.ReadConfig(k.configPath)
 	if err != nil {
+		if k.mistake != err.Error() {
+			k.mistake = err.Error()
+			k.log.Error("not reporting until the settings can be read", "reason", err)
+			k.Seats.Set(k.allowedSeats())
+		}
 		return k.listed, err
 	}
-	if joined := cfg.Joined(); !reflect.DeepEqual(joined, k.joined) {
-		k.joined = joined
+	if joined := cfg.Joined(); k.mistake != "" || !reflect.DeepEqual(joined, k.joined) {
+		k.joined, k.mistake = joined, ""
 		k.listed, _ = settings.Listings(joined) // they were checked as they were read
 		k.Seats.Set(k.allowedSeats())
 	}
@@ -149,7 +155,7 @@ func (k *Keeper) allowedSeats() Seats {
 	allowed := Seats{}
 	for _, l := range k.listed {
 		found := k.found[l.Panel]
-		if found == nil || k.registrar.memory.IsRetired(l, k.listed) || (l.IsScored() && l.Limits.Allow(found.Form.Spec) != nil) {
+		if found == nil || k.mistake != "" || k.registrar.memory.IsRetired(l, k.listed) || (l.IsScored() && l.Limits.Allow(found.Form.Spec) != nil) {
 			continue
 		}
 		// A first report cannot be taken back, so it waits until a survey has looked for teams that are not on the list.
@@ -170,10 +176,7 @@ func (k *Keeper) hasReported(challenge string) bool {
 
 // settle reports whether the hospital is ready for every challenge that it lists.
 func (k *Keeper) settle(ctx context.Context) bool {
-	listed, err := k.readSettings()
-	if err != nil {
-		k.say(slog.LevelError, "settings", "keeping the earlier list of challenges", "reason", err)
-	}
+	listed, mistake := k.readSettings()
 	standings, err := k.registrar.settle(ctx, listed, k.publish)
 	if err != nil {
 		if ctx.Err() == nil {
@@ -182,7 +185,7 @@ func (k *Keeper) settle(ctx context.Context) bool {
 		return false
 	}
 	delete(k.said, "ledger")
-	settled := true
+	settled := mistake == nil
 	for _, st := range standings {
 		if st.enrolment != nil && st.Path != "" && !st.Retired && !bytes.Equal(wire.Encode(st.Policy), wire.Encode(st.consent.GetPolicy())) {
 			k.say(slog.LevelWarn, "policy in "+st.Panel, "the ledger has another policy than the settings, and allows no more than its own; "+
@@ -231,6 +234,9 @@ func (k *Keeper) say(level slog.Level, subject, message string, args ...any) {
 func (k *Keeper) IsReady(ctx context.Context) error {
 	if _, _, err := k.registrar.site.ReadSelf(ctx); err != nil {
 		return err
+	}
+	if _, err := k.readSettings(); err != nil {
+		return errors.New("the settings cannot be read; the log says why")
 	}
 	if seats, _ := k.Seats.Get(); !k.settled.Load() || len(seats) == 0 {
 		return errors.New(`not enrolled in every challenge that the settings list; the log, or "tallyboard hospital enrol", says why`)

@@ -1,8 +1,10 @@
 package enrolment
 
 import (
+	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -27,7 +29,7 @@ func keeperOf(t *testing.T, cfg *settings.Config) *Keeper {
 	s := &site.Site{Data: t.TempDir(), Trust: lt.New(4).Trust}
 	s.Client = lt.Must(client.New(s.Trust, ht.Key, link.Routes{}))
 	t.Cleanup(s.Close)
-	return NewKeeper(s, lt.Must(history.Open(s, true)), cfg, new(wait.Latest[*duties.State]), nil, nil)
+	return NewKeeper(s, lt.Must(history.Open(s, true)), cfg, new(wait.Latest[*duties.State]), slog.New(slog.DiscardHandler), nil)
 }
 
 const (
@@ -100,7 +102,9 @@ func TestAWithdrawalHoldsWithoutTheLedger(t *testing.T) {
 		scores, trains bool
 	}{
 		"another change":  {top + table + exact + "max_epsilon = 3\n" + training + anyTeam, true, true},
-		"a mistake":       {top + "[[chall", true, true},
+		"a mistake":       {top + "[[chall", false, false},
+		"misspelt":        {top + table + exact + "report = False\n" + training + anyTeam, false, false},
+		"in UTF-16":       {"\xff\xfe" + strings.Join(strings.Split(top+table+exact, ""), "\x00") + "\x00", true, false},
 		"no exact counts": {top + table + training + anyTeam, false, true},
 		"no teams":        {top + table + exact + training, true, false},
 		"no training":     {top + table + exact, true, false},
@@ -146,5 +150,18 @@ func TestAFalseIsNotLostToASaveInPlace(t *testing.T) {
 	}()
 	if lt.Must(settings.ReadConfig(path)).Joined()[0].AllowExactCounts {
 		t.Error("exact counts are allowed")
+	}
+}
+
+func TestReportsGoOnOnceTheSettingsArePutRight(t *testing.T) {
+	path := ht.WriteFile(t, "hospital.toml", northTop+sepsisTable)
+	k, panel := keeperOf(t, lt.Must(settings.ReadConfig(path))), ledger.TestPanel("sepsis")
+	k.found = Seats{panel: {Form: ledger.Form{Spec: ht.Spec("sepsis")}, Frozen: true}}
+	for _, mistake := range []string{"[[", ""} {
+		ht.WantError(t, os.WriteFile(path, []byte(northTop+sepsisTable+mistake), 0o600), "")
+		k.ConfirmConsent()
+		if seats, _ := k.Seats.Get(); (seats.Ready(panel) != nil) != (mistake == "") {
+			t.Errorf("with %q it has %d seats", mistake, len(seats))
+		}
 	}
 }

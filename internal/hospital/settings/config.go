@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"os"
 	"runtime"
 	"slices"
 	"time"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
 	"github.com/tallyboard/tallyboard/internal/host/config"
+	"github.com/tallyboard/tallyboard/internal/host/textfile"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 )
@@ -91,7 +91,7 @@ type Challenge struct {
 // ReadConfig reads and checks a hospital's file.
 func ReadConfig(path string) (*Config, error) {
 	// It is read only once, since a second reading could find it empty, in the middle of a save.
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}

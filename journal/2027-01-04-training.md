@@ -1,5 +1,7 @@
 # Joint training
 
+The step and its defaults are superseded by [calibrated-training](2027-01-08-calibrated-training.md).
+
 The aim was training with the same proofs and no second protocol. A round became a tally on a second panel, and members needed
 only a few lines: they do not know that a count is a gradient. The decisions were in the arithmetic, the first weights and the
 budget. Timings are from a shared 32-core machine that was busy. [docs/reference/training.md](../docs/reference/training.md) has the main tables.

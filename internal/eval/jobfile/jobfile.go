@@ -17,6 +17,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/config"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/ledger/training"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -27,10 +28,8 @@ import (
 var Template string
 
 const (
-	defaultRounds       = 40
-	defaultLearningRate = 2.0
-	defaultMomentum     = 0.8
-	defaultClip         = 2.0
+	defaultRounds   = 40
+	defaultMomentum = 0.8
 
 	// mostRounding is the share by which rounding to thousandths may change a setting.
 	mostRounding = 0.01
@@ -55,8 +54,8 @@ type File struct {
 
 	Epsilon float64 `toml:"epsilon,omitzero"`
 	Delta   float64 `toml:"delta,omitzero"`
-	// ExactSums trains without noise. A softmax on 1,131 digits then had an accuracy of 96.3%, against 83.4% at ε = 8; on 37,800 made-up records it
-	// gained nothing over that (docs/reference/training.md). It is off because exact sums can give away a record, so hospitals join only if they allow
+	// ExactSums trains without noise. A softmax on 1,131 digits then had an accuracy of 96.1%, against 89.9% at ε = 8; on 37,800 made-up records it
+	// gained 0.4 points over that (docs/reference/training.md). It is off because exact sums can give away a record, so hospitals join only if they allow
 	// them. Set it for small sets that are public or made up. See journal/2027-01-04-training.md.
 	ExactSums bool `toml:"exact_sums,omitempty"`
 
@@ -64,6 +63,8 @@ type File struct {
 	LearningRate float64  `toml:"learning_rate,omitzero"`
 	Momentum     *float64 `toml:"momentum"` // can be set to zero
 	Clip         float64  `toml:"clip,omitzero"`
+	Ridge        *float64 `toml:"ridge"` // can be set to zero
+	Method       string   `toml:"method,omitempty"`
 
 	ScaleLike string                `toml:"scale_like,omitempty"`
 	Scaling   map[string][2]float32 `toml:"scaling,omitempty"`
@@ -71,12 +72,18 @@ type File struct {
 
 // Read parses a job file. Of its settings it refuses only a 0 that [File.Plan] would take for the default.
 func Read(path string) (*File, error) {
-	f := &File{Rounds: defaultRounds, LearningRate: defaultLearningRate, Clip: defaultClip}
+	const unset = -math.MaxFloat64 // their defaults depend on other settings
+	f := &File{Rounds: defaultRounds, LearningRate: unset, Clip: unset}
 	if err := config.Read(path, f); err != nil {
 		return nil, fmt.Errorf("%w; \"tallyboard train template\" shows every setting", err)
 	}
 	if f.Rounds == 0 || f.LearningRate == 0 || f.Clip == 0 {
 		return nil, fmt.Errorf("%s: rounds, learning_rate and clip cannot be 0; leave one out for its default, and for the least clipping give clip = 64", path)
+	}
+	for _, setting := range []*float64{&f.LearningRate, &f.Clip} {
+		if *setting == unset {
+			*setting = 0
+		}
 	}
 	if f.ScaleLike != "" {
 		config.Resolve(path, &f.ScaleLike)
@@ -95,15 +102,16 @@ func (f *File) Plan(c *wire.ChallengeSpec) (_ *training.Plan, err error) {
 		}
 	}
 	spec := &wire.JobSpec{
-		Challenge:         c.Name,
-		Title:             f.Title,
-		Architecture:      architectures[f.Model],
-		Hidden:            f.Hidden,
-		Rounds:            cmp.Or(f.Rounds, defaultRounds),
-		LearningRateMilli: thousandths(cmp.Or(f.LearningRate, defaultLearningRate)),
-		MomentumMilli:     thousandths(*cmp.Or(f.Momentum, new(defaultMomentum))),
-		ClipMilli:         thousandths(cmp.Or(f.Clip, defaultClip)),
-		Delta:             f.Delta,
+		Challenge:     c.Name,
+		Title:         f.Title,
+		Architecture:  architectures[f.Model],
+		Hidden:        f.Hidden,
+		Rounds:        cmp.Or(f.Rounds, defaultRounds),
+		MomentumMilli: thousandths(*cmp.Or(f.Momentum, new(defaultMomentum))),
+		Delta:         f.Delta,
+	}
+	if err := f.setMethod(spec, len(target.OnlyClasses(c.Targets))); err != nil {
+		return nil, err
 	}
 	spec.RoundCost, err = f.roundCost(spec.Rounds)
 	if err != nil {
@@ -124,6 +132,29 @@ func (f *File) Plan(c *wire.ChallengeSpec) (_ *training.Plan, err error) {
 		spec.Centres, spec.Scales = append(spec.Centres, pair[0]), append(spec.Scales, pair[1])
 	}
 	return ledger.CheckJob(spec, c)
+}
+
+// setMethod fills in the settings whose defaults depend on the method. journal/2027-01-08-calibrated-training.md says how they were chosen.
+func (f *File) setMethod(spec *wire.JobSpec, classes int) error {
+	rate, clip, ridge := 2.0, 2.0, 0.0
+	switch f.Method {
+	case "plain":
+	case "", "calibrated":
+		spec.Calibrated, rate, ridge = true, 1, 0.5
+		if f.ExactSums {
+			clip = 16 // only noise gains from a low one
+		}
+		if f.Hidden > 0 && classes == 2 {
+			ridge = 4
+		} else if f.Hidden > 0 {
+			ridge = max(ridge, 4/float64(classes))
+		}
+	default:
+		return fmt.Errorf(`method must be "calibrated" or "plain", not %q`, f.Method)
+	}
+	spec.LearningRateMilli, spec.ClipMilli = thousandths(cmp.Or(f.LearningRate, rate)), thousandths(cmp.Or(f.Clip, clip))
+	spec.RidgeMilli = thousandths(*cmp.Or(f.Ridge, &ridge))
+	return nil
 }
 
 // thousandths gives a number that does not fit a value which no setting allows.

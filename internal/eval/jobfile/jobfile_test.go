@@ -57,10 +57,13 @@ func TestBadFilesAreRefused(t *testing.T) {
 		{"# clip = 2.0", "clip = nan", "clip must be"},
 		{"# clip = 2.0", "clip = 0", "cannot be 0"},
 		{"# rounds = 40", "rounds = 0", "cannot be 0"},
-		{"# learning_rate = 2.0", "learning_rate = 0.0", "cannot be 0"},
-		{"# learning_rate = 2.0", "learning_rate = 0.0025", "thousandths"},
-		{"# learning_rate = 2.0", "learning_rate = 0.0005", "thousandths"},
+		{"# learning_rate = 1.0", "learning_rate = 0.0", "cannot be 0"},
+		{"# learning_rate = 1.0", "learning_rate = 0.0025", "thousandths"},
+		{"# learning_rate = 1.0", "learning_rate = 0.0005", "thousandths"},
 		{"# clip = 2.0", "clip = 0.0125", "thousandths"},
+		{"# ridge = 0.5", "ridge = -1", "ridge must be"},
+		{"# ridge = 0.5", "ridge = 1\nmethod = 'plain'", "has no ridge"},
+		{"# ridge = 0.5", "method = 'adam'", "method must be"},
 		{"age =", "height =", `no feature "height"`},
 		{`"*" = [0, 1]`, "", `give the feature "prior"`},
 		{"[60, 20]", "[60, 0]", "scale above 0"},
@@ -79,6 +82,17 @@ func TestSettingsThatRoundingHardlyMovesAreTaken(t *testing.T) {
 		t.Fatal(err)
 	}
 	if s := plan.Spec; s.Rounds != 40 || s.LearningRateMilli != 333 || s.MomentumMilli != 0 || s.ClipMilli != 13 {
+		t.Errorf("the job is %v", s)
+	}
+}
+
+// A hospital may have allowed such a job by its id, which is a hash of these settings.
+func TestThePlainMethodGivesVersion1sJob(t *testing.T) {
+	plan, err := read(t, `# method = "calibrated"`, `method = "plain"`)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if s := plan.Spec; s.Calibrated || s.RidgeMilli != 0 || s.LearningRateMilli != 2000 || s.MomentumMilli != 800 || s.ClipMilli != 2000 {
 		t.Errorf("the job is %v", s)
 	}
 }

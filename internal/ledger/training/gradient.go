@@ -29,6 +29,9 @@ func (p *Plan) gradient(weights []int64, records Records) []int64 {
 		}
 		pass.forward(records.Features[i*width:][:width])
 		pass.backward(label)
+		if p.Spec.Calibrated {
+			pass.findLongest(label)
+		}
 		pass.clipErrors()
 		pass.addTo(sum)
 	}
@@ -55,6 +58,9 @@ func (p *Plan) Work(round uint32, records int) time.Duration {
 	each := perRecord + perFeature*time.Duration(p.Layers[0].Inputs) + perParameter*time.Duration(p.Parameters)
 	for _, l := range p.Layers {
 		each += perUnit * time.Duration(l.Outputs)
+	}
+	if p.Spec.Calibrated {
+		each += perFeature*time.Duration(p.Layers[0].Inputs) + time.Duration(p.Classes)*(perUnit+perParameter*time.Duration(p.Spec.Hidden))
 	}
 	return each*time.Duration(records) + perDraw*time.Duration(p.Parameters)
 }
@@ -87,6 +93,7 @@ type pass struct {
 	errors  [][]int64 // for each layer, the loss's derivative by each output
 	logits  []int64   // for each class; with one output, that of class 0 stays 0
 	odds    []int64
+	longest uint64 // see [pass.findLongest]
 }
 
 func (p *Plan) newPass(weights []int64) *pass {
@@ -131,7 +138,7 @@ func (s *pass) backward(label int) {
 	}
 	for unit := range s.errors[0] {
 		var sum int64
-		if activation := s.inputs[1][unit]; activation > 0 && activation < MaxActivation*One {
+		if isActive(s.inputs[1][unit]) {
 			for j, e := range out {
 				sum += e * s.Layers[1].Row(s.weights, j)[unit]
 			}
@@ -143,20 +150,63 @@ func (s *pass) backward(label int) {
 // clipErrors scales the gradient down to the clipping norm. The norm is rounded up and the errors
 // towards zero, so the bound holds exactly.
 func (s *pass) clipErrors() {
-	const dropped = 40 // of the squared norm's 64 fraction bits
 	var square uint64
 	for n := range s.Layers {
-		high, low := bits.Mul64(uint64(dot(s.errors[n], s.errors[n])), uint64(dot(s.inputs[n], s.inputs[n])))
-		square += high<<(64-dropped) + low>>dropped + 1
+		square += squaredNorm(dot(s.errors[n], s.errors[n]), dot(s.inputs[n], s.inputs[n]))
 	}
 	// A gradient that is short enough is scaled by 1. To pass over it would save time on each record that the model gets right.
-	norm := max(int64(ceilSqrt(square))<<(dropped/2-fractionBits), s.clip)
+	norm := max(int64(ceilSqrt(max(square, s.longest)))<<(droppedBits/2-fractionBits), s.clip)
 	for _, errors := range s.errors {
 		for j := range errors {
 			errors[j] = errors[j] * s.clip / norm
 		}
 	}
 }
+
+const droppedBits = 40 // of a squared norm's 64 fraction bits
+
+// squaredNorm returns that of a layer's gradient, rounded up, from those of its errors and its inputs.
+func squaredNorm(errors, inputs int64) uint64 {
+	high, low := bits.Mul64(uint64(errors), uint64(inputs))
+	return high<<(64-droppedBits) + low>>droppedBits + 1
+}
+
+// findLongest notes the longest gradient that the record would have with any label. Clipping by its own would give
+// least weight to the records that surprise the model, which would then grow too sure of itself.
+func (s *pass) findLongest(label int) {
+	last := len(s.Layers) - 1
+	out, unpaired := s.errors[last], s.Classes-len(s.errors[last])
+	// output returns a class's error, and its weights with a factor. With one output, both are 0 for class 0. It takes no branch on a label.
+	output := func(class int) (err, one int64, row []int64) {
+		paired := int64(min(class+1-unpaired, 1))
+		j := max(class-unpaired, 0)
+		return paired * out[j], paired, s.Layers[last].Row(s.weights, j)
+	}
+	// Another label takes One from another output's error, and so another row of weights from the hidden units' errors.
+	own, ownOne, ownRow := output(label)
+	unlabelled := dot(out, out) + (2*own+ownOne*One)*One
+	features, hidden := dot(s.inputs[0], s.inputs[0]), dot(s.inputs[last], s.inputs[last])
+	s.longest = 0
+	for class := range s.Classes {
+		risk, one, row := output(class)
+		risk += one * One * int64(1-min(class^label, 1))
+		square := squaredNorm(unlabelled-(2*risk-one*One)*One, hidden)
+		if last > 0 {
+			var errors int64
+			for unit, err := range s.errors[0] {
+				if isActive(s.inputs[1][unit]) {
+					err += ownOne*ownRow[unit] - one*row[unit]
+					errors += err * err
+				}
+			}
+			square += squaredNorm(errors, features)
+		}
+		s.longest = max(s.longest, square)
+	}
+}
+
+// isActive reports whether a hidden unit is between its limits, where it passes errors back.
+func isActive(activation int64) bool { return activation > 0 && activation < MaxActivation*One }
 
 // addTo adds the gradient, with 32 fraction bits.
 func (s *pass) addTo(sum []int64) {

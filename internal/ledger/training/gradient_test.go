@@ -38,6 +38,7 @@ func TestOneRecordMovesTheCountsNoFurtherThanTheSensitivity(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		shape := rapid.SampledFrom(shapes).Draw(t, "shape")
 		p := testPlan(shape[0], shape[1], shape[2], rapid.SampledFrom([]uint32{minClipMilli, 333, 2000, maxClipMilli}).Draw(t, "clip"), 0)
+		p.Spec.Calibrated = rapid.Bool().Draw(t, "calibrated")
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 		weightLimit := rapid.SampledFrom([]int64{10, One, MaxWeight * One}).Draw(t, "weights")
 		featureLimit := rapid.SampledFrom([]float32{0.001, 1, math.MaxFloat32}).Draw(t, "features")
@@ -75,6 +76,30 @@ func TestOneRecordMovesTheCountsNoFurtherThanTheSensitivity(t *testing.T) {
 			t.Fatalf("one record moved the counts by %.1f, above %d", math.Sqrt(float64(moved)), p.sensitivity())
 		}
 	})
+}
+
+func TestTheLongestGradientDoesNotDependOnTheLabel(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, shape := range slices.Repeat([][3]int{{5, 0, 2}, {5, 0, 4}, {5, 7, 2}, {5, 7, 4}}, 20) {
+		p := testPlan(shape[0], shape[1], shape[2], 1000, 0)
+		pass, record := p.newPass(make([]int64, p.Parameters)), make([]float32, shape[0])
+		for i := range pass.weights {
+			pass.weights[i], record[i%len(record)] = random.Int64N(2*One)-One, float32(random.NormFloat64())
+		}
+		pass.forward(record)
+		own, found := make([]uint64, p.Classes), make([]uint64, p.Classes)
+		for label := range p.Classes {
+			pass.backward(label)
+			pass.findLongest(label)
+			found[label] = pass.longest
+			for n := range p.Layers {
+				own[label] += squaredNorm(dot(pass.errors[n], pass.errors[n]), dot(pass.inputs[n], pass.inputs[n]))
+			}
+		}
+		if want := float64(slices.Max(own)); float64(slices.Min(found)) < 0.999*want || float64(slices.Max(found)) > 1.001*want {
+			t.Fatalf("%v: the labels' gradients have %v, and the longest was taken for %v", shape, own, found)
+		}
+	}
 }
 
 func TestAnyKHospitalsAddTheStatedNoise(t *testing.T) {
@@ -123,7 +148,7 @@ func TestTheLargestCountsCanBeProvedAndDecrypted(t *testing.T) {
 func TestALiarsPullIsBounded(t *testing.T) {
 	p := testPlan(199, 0, 10, 1000, 0)
 	p.Spec.LearningRateMilli = milli
-	zero := State{make([]int64, p.Parameters), make([]int64, p.Parameters)}
+	zero := State{Weights: make([]int64, p.Parameters), Velocity: make([]int64, p.Parameters)}
 	// The liar has a tenth of the records, and sends every count at its bound. The others' gradient is 0.
 	sum := p.Statement(nil, 1, 100).Bounds
 	for i := range sum {

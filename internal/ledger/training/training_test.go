@@ -29,20 +29,26 @@ func TestTrainingOnScikitLearnsData(t *testing.T) {
 				}
 
 				// Python is slow, so it gets three rounds at the smaller hospitals.
-				plan.Spec.Rounds = 3
+				// The steps are so long that the momentum restarts, and most records are clipped.
+				short := d.Job(model)
+				short.Rounds, short.LearningRate, short.Clip = 3, 20, 2
+				plan = planFor(t, d, short)
 				hospitals, widths := d.Training[4:], []int{plan.Layers[0].Inputs}
 				for _, layer := range plan.Layers {
 					widths = append(widths, layer.Outputs)
 				}
-				job, _ := json.Marshal(map[string]any{"Spec": plan.Spec, "Classes": plan.Classes, "Widths": widths, "Lots": lots, "Hospitals": hospitals})
-				path := filepath.Join(t.TempDir(), "job.json")
-				if err := os.WriteFile(path, job, 0o600); err != nil {
-					t.Fatal(err)
-				}
-				var want []int64
-				sklearntest.Python(t, twin, &want, path)
-				if got, _ := trainingtest.Clear(plan, lots, hospitals); !slices.Equal(got, want) {
-					t.Errorf("the weights are not those of the twin:\n%v\n%v", got, want)
+				for _, ridge := range []uint32{500, 0} {
+					plan.Spec.Calibrated, plan.Spec.RidgeMilli = ridge > 0, ridge
+					job, _ := json.Marshal(map[string]any{"Spec": plan.Spec, "Classes": plan.Classes, "Widths": widths, "Lots": lots, "Hospitals": hospitals})
+					path := filepath.Join(t.TempDir(), "job.json")
+					if err := os.WriteFile(path, job, 0o600); err != nil {
+						t.Fatal(err)
+					}
+					var want []int64
+					sklearntest.Python(t, twin, &want, path)
+					if got, _ := trainingtest.Clear(plan, lots, hospitals); !slices.Equal(got, want) {
+						t.Errorf("the weights are not those of the twin:\n%v\n%v", got, want)
+					}
 				}
 			})
 		}

@@ -4243,8 +4243,11 @@ type JobSpec struct {
 	Centres []float32 `protobuf:"fixed32,9,rep,packed,name=centres,proto3" json:"centres,omitempty"`
 	Scales  []float32 `protobuf:"fixed32,10,rep,packed,name=scales,proto3" json:"scales,omitempty"`
 	// The privacy cost of each round: the rho of zCDP, in billionths. 0 asks for exact sums.
-	RoundCost     uint64  `protobuf:"varint,11,opt,name=round_cost,json=roundCost,proto3" json:"round_cost,omitempty"`
-	Delta         float64 `protobuf:"fixed64,12,opt,name=delta,proto3" json:"delta,omitempty"` // at which the job's epsilon is stated
+	RoundCost uint64  `protobuf:"varint,11,opt,name=round_cost,json=roundCost,proto3" json:"round_cost,omitempty"`
+	Delta     float64 `protobuf:"fixed64,12,opt,name=delta,proto3" json:"delta,omitempty"` // at which the job's epsilon is stated
+	// These came with version 2. A job that is not calibrated takes plain steps, and has no ridge.
+	Calibrated    bool   `protobuf:"varint,2500,opt,name=calibrated,proto3" json:"calibrated,omitempty"`
+	RidgeMilli    uint32 `protobuf:"varint,2501,opt,name=ridge_milli,json=ridgeMilli,proto3" json:"ridge_milli,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4359,6 +4362,20 @@ func (x *JobSpec) GetRoundCost() uint64 {
 func (x *JobSpec) GetDelta() float64 {
 	if x != nil {
 		return x.Delta
+	}
+	return 0
+}
+
+func (x *JobSpec) GetCalibrated() bool {
+	if x != nil {
+		return x.Calibrated
+	}
+	return false
+}
+
+func (x *JobSpec) GetRidgeMilli() uint32 {
+	if x != nil {
+		return x.RidgeMilli
 	}
 	return 0
 }
@@ -4978,7 +4995,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x06budget\x18\x04 \x01(\x04R\x06budget\x12\x1d\n" +
 	"\n" +
 	"exact_sums\x18\x05 \x01(\bR\texactSums\x12+\n" +
-	"\x11requires_approval\x18x \x01(\bR\x10requiresApproval\"\x8b\x03\n" +
+	"\x11requires_approval\x18x \x01(\bR\x10requiresApproval\"\xce\x03\n" +
 	"\aJobSpec\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\tR\tchallenge\x12\x14\n" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x12?\n" +
@@ -4994,7 +5011,12 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	" \x03(\x02R\x06scales\x12\x1d\n" +
 	"\n" +
 	"round_cost\x18\v \x01(\x04R\troundCost\x12\x14\n" +
-	"\x05delta\x18\f \x01(\x01R\x05delta\"\x18\n" +
+	"\x05delta\x18\f \x01(\x01R\x05delta\x12\x1f\n" +
+	"\n" +
+	"calibrated\x18\xc4\x13 \x01(\bR\n" +
+	"calibrated\x12 \n" +
+	"\vridge_milli\x18\xc5\x13 \x01(\rR\n" +
+	"ridgeMilli\"\x18\n" +
 	"\x04Stop\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\fR\x03job\"\xb9\x01\n" +
 	"\x06Report\x12\x14\n" +

@@ -29,8 +29,9 @@ def from_program(table: str, path: Path, challenge: Challenge) -> pd.DataFrame:
 
 def _fold(name: str) -> str:
     """Drops case, spaces, invisible marks and Unicode form, as the program does."""
-    folded = unicodedata.normalize("NFKC", unicodedata.normalize("NFKC", name).casefold())
-    return "".join(c for c in folded if not c.isspace() and unicodedata.category(c) != "Cf")
+    visible = (c for c in unicodedata.normalize("NFKC", name) if not c.isspace() and unicodedata.category(c) != "Cf")
+    lower = "".join((c.upper() if len(c.upper()) == 1 else c).lower()[0] for c in visible)
+    return unicodedata.normalize("NFKC", lower.replace("ß", "ss"))
 
 
 def resembled(texts: Iterable[Any], names: Iterable[str]) -> dict[str, str]:

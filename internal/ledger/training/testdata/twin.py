@@ -75,7 +75,14 @@ def gradient(weights, x, label):
     if len(layers) == 2:
         back = [div(dot(e[0], [row[u] for row in rows[1]]), ONE) if 0 < h < 16 * ONE else 0 for u, h in enumerate(a[1][:-1])]
         e.insert(0, back)
-    norm = 16 * root(sum((dot(el, el) * dot(al, al) >> 40) + 1 for el, al in zip(e, a)))
+    others = [e]
+    for other in range(classes if spec.get("calibrated") else 0):
+        change = [(c == label) - (c == other) for c in range(classes)][-len(z) :]
+        others.append([[v + ONE * c for v, c in zip(e[-1], change)]])
+        if len(layers) == 2:
+            moved = [v + dot(change, [row[u] for row in rows[1]]) for u, v in enumerate(e[0])]
+            others[-1].insert(0, [v if 0 < h < 16 * ONE else 0 for v, h in zip(moved, a[1])])
+    norm = 16 * root(max(sum((dot(el, el) * dot(al, al) >> 40) + 1 for el, al in zip(errors, a)) for errors in others))
     if norm > C:
         e = [[sign(v) * (abs(v) * C // norm) for v in el] for el in e]
     return [v * x for el, al in zip(e, a) for v in el for x in al]
@@ -95,14 +102,20 @@ hospitals = [
     [(scaled(h["Features"][i * widths[0] :][: widths[0]]), label) for i, label in enumerate(h["Labels"])] for h in job["Hospitals"]
 ]
 n, velocity = sum(map(len, hospitals)), [0] * d
+is_slope = [k < i for i, o in layers for _ in range(o) for k in range(i + 1)]
+rate, r, restarts = spec["learning_rate_milli"], spec.get("ridge_milli", 0) * ONE // 1000, 0
 for _ in range(spec["rounds"]):
     total = [0] * d
     for records in hospitals:
         reach = len(records) * min(1024, 4096 // root(d))
         for i, column in enumerate(zip(*(gradient(weights, x, label) for x, label in records))):
             total[i] += clamp(div(sum(column), 64 * C), reach)
+    Q = sum(w * w for w, slope in zip(weights, is_slope) if slope) >> 16
+    penalty = r and min((r << 32) // (Q + r // 2) * widths[0] // n, (1000 << 32) // max(rate, 1000))
+    g = [div(clamp(t, 1024 * n) * C, 1024 * n) + slope * div(penalty * w, 1 << 32) for t, w, slope in zip(total, weights, is_slope)]
+    uphill = spec.get("calibrated", False) and dot(g, velocity) > 0
+    restarts += uphill
     for i in range(d):
-        mean = div(clamp(total[i], 1024 * n) * C, 1024 * n)
-        velocity[i] = div(spec["momentum_milli"] * velocity[i] - spec["learning_rate_milli"] * mean, 1000)
+        velocity[i] = div((not uphill) * spec["momentum_milli"] * velocity[i] - div(2 * rate * g[i], 2 + restarts), 1000)
         weights[i] += velocity[i]
 json.dump(weights, sys.stdout)

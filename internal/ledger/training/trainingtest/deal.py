@@ -26,6 +26,14 @@ if name == "synthetic":
     x, y = datasets.make_classification(
         60_000, 30, n_informative=15, n_classes=4, n_clusters_per_class=1, class_sep=1.5, random_state=seed
     )
+elif name in ("support2", "Framingham", "rott2"):
+    import pandas as pd
+    from SurvSet.data import SurvLoader
+
+    study = SurvLoader().load_dataset(ds_name=name)["df"]
+    numbers = study.filter(regex="^num_")
+    x = np.hstack([numbers.fillna(numbers.median()), pd.get_dummies(study.filter(regex="^fac_").astype(str))])
+    y = (study.time <= 180 if name == "support2" else study.event).to_numpy(int)
 else:
     x, y = {"cancer": datasets.load_breast_cancer, "digits": datasets.load_digits}[name](return_X_y=True)
 x = x.astype(np.float32)
@@ -69,7 +77,7 @@ json.dump(
         "TestFiles": [save(f"test-{h}.csv", test[h::HOSPITALS]) for h in range(HOSPITALS)],
         "PublicFile": save("public.csv", public),
         "PooledLinear": accuracy(linear(), train),
-        "PooledNetwork": accuracy(MLPClassifier([HIDDEN], max_iter=1000 if len(y) < 5000 else 50, random_state=seed), train),
+        "PooledNetwork": accuracy(MLPClassifier([HIDDEN], max_iter=1000 if len(y) < 2000 else 50, random_state=seed), train),
         "Alone": [accuracy(linear(), rows) for rows in parts],
     },
     sys.stdout,

@@ -34,7 +34,7 @@ type Data struct {
 	Alone                       []float64
 }
 
-// Deal returns "cancer", "digits", or "synthetic", which has 60,000 records.
+// Deal returns "cancer", "digits", "synthetic", which has 60,000 records, or SurvSet's "support2", "Framingham" or "rott2".
 func Deal(t testing.TB, name string, seed int) *Data {
 	t.Helper()
 	d := &Data{Name: name}

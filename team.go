@@ -1,17 +1,14 @@
 package tallyboard
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/client"
-	"github.com/tallyboard/tallyboard/internal/eval/challenge"
-	"github.com/tallyboard/tallyboard/internal/eval/model"
-	"github.com/tallyboard/tallyboard/internal/eval/proving"
-	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
@@ -48,6 +45,9 @@ type Submission struct {
 	ID string
 	// QuotaLeft is how many more the team may submit today.
 	QuotaLeft int
+	// Model is the file that was sent, and is scored. If inference is proved, that is the entry's integer model.
+	// Keep it with the receipt: [Trust.Verify] takes it, and "tallyboard model export" writes it as ONNX.
+	Model []byte
 }
 
 // Entry is what a team submits.
@@ -55,10 +55,10 @@ type Entry struct {
 	Challenge string
 	// Title is a few words for the leaderboard.
 	Title string
-	// Model is an ONNX file, as docs/reference/models.md describes.
+	// Model is an ONNX file, as docs/reference/models.md describes, or an earlier [Submission.Model].
 	Model []byte
 	// Risks are the model's risks on some records like the hospitals', such as a validation set. They stay on
-	// this machine. With two classes, scores are counted in bins of risk, and AUROC is right only if those suit the model.
+	// this machine. With two classes, scores are counted in bins of risk, and the model loses AUROC unless those suit it.
 	// Risks may be left out if the challenge has sample data and the model's inference can be proved.
 	Risks []float32
 	// Outputs are the labels that the model's outputs are for, in their order. A challenge with several targets
@@ -72,88 +72,57 @@ type Entry struct {
 // If the error is a [*Refusal], nothing was saved. After any other error it may have been: submit the
 // same entry again to find out, which is safe and takes no more quota.
 func (t *Team) Submit(ctx context.Context, e Entry) (*Submission, error) {
-	bins, err := t.chooseBins(ctx, e)
+	m, bins, err := t.prepare(ctx, e)
 	if err != nil {
 		return nil, exported(err)
 	}
-	status, err := t.client.SubmitWithBins(ctx, t.key, e.Challenge, e.Model, bins, e.Title)
+	status, err := t.client.Send(ctx, t.key, e.Challenge, m.File, bins, e.Title)
 	if err != nil {
 		return nil, exported(err)
 	}
-	return &Submission{ID: status.Submission, QuotaLeft: status.QuotaLeft}, nil
+	return &Submission{ID: status.Submission, QuotaLeft: status.QuotaLeft, Model: m.File}, nil
 }
 
-// chooseBins fits the bins to the entry's risks, or else to those that its integer model gives on the challenge's sample.
-func (t *Team) chooseBins(ctx context.Context, e Entry) (*wire.Bins, error) {
+// prepare converts the entry's model, and fits its bins to the entry's risks, or else to its integer model on the challenge's sample.
+func (t *Team) prepare(ctx context.Context, e Entry) (*prepare.Model, *wire.Bins, error) {
 	admitted, _, err := t.client.Challenge(ctx, e.Challenge)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	spec := admitted.Spec
-	if err := checkOrder(spec, e); err != nil {
-		return nil, err
+	m, err := prepare.Convert(spec, e.Model)
+	if err == nil {
+		err = cmp.Or(checkOrder(m, e.Outputs), m.CheckRisks(e.Risks))
 	}
-	if target.WithBins(target.Tables(spec.Targets)) == 0 || (len(e.Risks) > 0 && spec.Sample == nil) {
-		return binning.ChooseAll(spec, e.Risks), checkRisks(spec, e.Risks)
-	}
-	if len(e.Risks) > 0 {
-		sample, err := t.client.SampleRecords(ctx, spec) // whose labels show how common each outcome is
-		if err != nil {
-			return nil, err
-		}
-		return binning.ChooseAllOn(spec, e.Risks, sample.Rows()), checkRisks(spec, e.Risks)
-	}
-	admission, err := proving.Admit(spec, e.Model, nil)
-	if err != nil {
-		return nil, wire.Refuse(wire.Reason_REASON_BAD_MODEL, "%v", err)
-	}
-	if spec.Sample == nil || admission.Proved == nil {
-		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "the bins of risk cannot be fitted to this model here; give its Risks on some records")
+	switch {
+	case err != nil:
+		return nil, nil, wire.Refuse(wire.Reason_REASON_BAD_MODEL, "%v", err)
+	case target.WithBins(target.Tables(spec.Targets)) == 0 || len(e.Risks) > 0:
+		return m, m.Fit(m.SamplesOf(e.Risks), nil), nil
+	case spec.Sample == nil || m.Integer == nil:
+		return nil, nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "the bins of risk cannot be fitted to this model here; give its Risks on some records")
 	}
 	sample, err := t.client.SampleRecords(ctx, spec)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	integers, err := challenge.Integers(spec, challenge.ForBins(spec, sample))
-	if err != nil {
-		return nil, err
+	if err := m.CheckRisksOn(sample); err != nil {
+		return nil, nil, wire.Refuse(wire.Reason_REASON_BAD_MODEL, "%v", err)
 	}
-	return binning.ChooseAllOn(spec, admission.Proved.Risks(integers), sample.Rows()), checkRisks(spec, admission.Proved.Outputs(integers))
+	bins, err := m.FitOn(sample, nil, nil)
+	return m, bins, err
 }
 
 // checkOrder refuses a model of several targets unless it is known to have them in the challenge's order.
-func checkOrder(spec *wire.ChallengeSpec, e Entry) error {
-	if len(spec.Targets) == 1 {
+func checkOrder(m *prepare.Model, outputs []string) error {
+	if len(m.Spec.Targets) == 1 || m.Original == nil {
 		return nil
 	}
-	m, err := model.Admit(e.Model, model.TaskOf(spec))
-	if err != nil {
-		return wire.Refuse(wire.Reason_REASON_BAD_MODEL, "%v", err)
-	}
-	switch named, err := m.NamesItsTargets(e.Outputs); {
+	switch named, err := m.Original.NamesItsTargets(outputs); {
 	case err != nil:
-		return wire.Refuse(wire.Reason_REASON_BAD_MODEL, "the model was not sent, because %v", err)
+		return fmt.Errorf("the model was not sent, because %w", err)
 	case !named:
-		return wire.Refuse(wire.Reason_REASON_BAD_MODEL, "the model's outputs are not named after the targets; give Outputs, with the labels that they are for")
-	}
-	return nil
-}
-
-// mostHeld is the share of a model's risks that may lie outside 0 to 1. They are counted as 0 or 1, and so lose their order.
-const mostHeld = 0.05
-
-// checkRisks refuses a raw logit. It takes what [binning.ChooseAll] does.
-func checkRisks(spec *wire.ChallengeSpec, outputs []float32) error {
-	tables := slices.DeleteFunc(target.Tables(spec.Targets), func(t target.Table) bool { return !t.HasBins() })
-	held := make([]float64, len(tables))
-	for i := 0; i < len(outputs) && len(tables) > 0; i++ {
-		t := i % len(tables)
-		if tables[t].Kind == target.Risk && (outputs[i] < -1e-4 || outputs[i] > 1+1e-4) {
-			held[t]++
-		}
-		if held[t] > mostHeld*float64(len(outputs)/len(tables)) {
-			return wire.Refuse(wire.Reason_REASON_BAD_MODEL, "many of the model's risks are outside 0 to 1, so its AUROC would be far off; if it gives a logit, end it with a Sigmoid")
-		}
+		return errors.New("the model's outputs are not named after the targets; give Outputs, with the labels that they are for")
 	}
 	return nil
 }

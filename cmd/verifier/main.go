@@ -74,7 +74,7 @@ func check(trustFile, data, model []byte) verdict {
 func verify(trust *identity.Trust, data, model []byte) (any, error) {
 	file := bufio.NewReader(bytes.NewReader(data))
 	if !jobreceipt.Detect(file) {
-		return receipt.NewVerifier(trust).VerifyStream(bytes.NewReader(data), receipt.Options{FindModel: func([]byte) []byte { return model }, AllowShort: true})
+		return receipt.NewVerifier(trust).VerifyStream(bytes.NewReader(data), receipt.Options{FindModel: receipt.GivenModel(model), AllowShort: true})
 	}
 	trained, err := jobreceipt.Verify(trust, file)
 	if err == nil && model != nil {

@@ -1,25 +1,37 @@
 package client
 
 import (
+	"bytes"
 	"context"
+	"sync"
 
+	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // HoldModel lets the client check the proofs of inference in a model's receipts, which takes its weights.
-// [Client.Submit] does this for each model that is proved. The file is never sent anywhere for this.
+// [Client.Send] does this for each model that is proved. The file is never sent anywhere for this.
 func (c *Client) HoldModel(file []byte) { c.models.Store(string(wire.Hash(file)), file) }
 
-// HeldModel returns the file with this hash, or nil if the client does not hold it.
-func (c *Client) HeldModel(hash []byte) []byte {
-	held, _ := c.models.Load(string(hash))
-	file, _ := held.([]byte)
-	return file
+// HeldModel returns the file with this hash that was submitted to a challenge, or nil if the client
+// holds neither that nor an ONNX file that converts to it.
+func (c *Client) HeldModel(spec *wire.ChallengeSpec, hash []byte) []byte {
+	if file, held := c.models.Load(string(hash)); held {
+		return file.([]byte)
+	}
+	for source, file := range c.models.Range {
+		convert, _ := c.converted.LoadOrStore(source.(string)+spec.GetName(), sync.OnceValue(func() []byte { return prepare.IntegerFile(spec, file.([]byte)) }))
+		if integer := convert.(func() []byte)(); integer != nil && bytes.Equal(wire.Hash(integer), hash) {
+			return integer
+		}
+	}
+	return nil
 }
 
-// IntegerModel returns the integer model that was proved for a submission, given its file, and the challenge's terms.
+// IntegerModel returns the integer model that was proved for a submission, given that or its ONNX file, and the challenge's terms.
 // It refuses a file that does not give the digest on the ledger.
 func (c *Client) IntegerModel(ctx context.Context, number uint64, file []byte) (*wire.ChallengeSpec, *proving.Model, error) {
 	t, err := lookUp(ctx, c, aboutTally(number), func(v *ledger.View) (*wire.Tally, error) { return v.Tally(number) })
@@ -37,6 +49,18 @@ func (c *Client) IntegerModel(ctx context.Context, number uint64, file []byte) (
 	if err != nil {
 		return nil, nil, err
 	}
-	m, err := proving.ModelOf(challenge.Spec, t, file)
+	m, err := proving.ModelOf(challenge.Spec, t, prepare.Submitted(challenge.Spec, submission.Model, file))
 	return challenge.Spec, m, err
+}
+
+// Terms returns a challenge's terms for converting a model. No amendment changes a scale or a target, so one member's proof will do.
+func (c *Client) Terms(ctx context.Context, name string) (*wire.ChallengeSpec, error) {
+	if err := identity.CheckName(name); err != nil {
+		return nil, err
+	}
+	challenge, err := lookUpFact(ctx, c, aboutChallenge(name), func(v *ledger.View) (*wire.Challenge, error) { return v.Challenge(name) })
+	if err != nil && ctx.Err() == nil { // those members may be behind
+		challenge, _, err = c.Challenge(ctx, name)
+	}
+	return challenge.GetSpec(), err
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
@@ -69,9 +70,34 @@ func (c *Client) Submit(ctx context.Context, team *identity.Key, challenge strin
 // slowestBytesPerMs is the speed of an upload for which a submission's expiry still leaves time: 256 kbit/s.
 const slowestBytesPerMs = 32
 
-// SubmitWithBins signs a model and its bins of risk with a team's key, and returns once a state proof shows
-// that they are saved. Sending both to the same challenge again is harmless, and takes no more quota.
+// SubmitWithBins is [Client.Send] for an ONNX file. If that can be proved, it sends the integer model, with its cuts at these bins' edges.
 func (c *Client) SubmitWithBins(ctx context.Context, team *identity.Key, challenge string, model []byte, bins *wire.Bins, title string) (*Status, error) {
+	terms, err := c.Terms(ctx, challenge)
+	if err != nil {
+		return nil, err
+	}
+	if terms.Inference != wire.Inference_INFERENCE_OFF || ledger.HasFinalBins(terms) {
+		model, bins = converted(terms, model, bins)
+	}
+	return c.Send(ctx, team, challenge, model, bins, title)
+}
+
+// converted leaves as it is what the members would refuse, since theirs is the verdict that counts.
+func converted(spec *wire.ChallengeSpec, file []byte, bins *wire.Bins) ([]byte, *wire.Bins) {
+	m, err := prepare.Convert(spec, file)
+	if err != nil {
+		return file, bins
+	}
+	complete, err := m.Complete(bins)
+	if err != nil {
+		return file, bins
+	}
+	return m.File, complete
+}
+
+// Send signs a file and its bins, as package prepare gives them, with a team's key, and returns once a state proof shows
+// that they are saved. Sending both to the same challenge again is harmless, and takes no more quota.
+func (c *Client) Send(ctx context.Context, team *identity.Key, challenge string, model []byte, bins *wire.Bins, title string) (*Status, error) {
 	if err := errors.Join(identity.CheckName(challenge), ledger.CheckTitle(title)); err != nil {
 		return nil, err
 	}

@@ -5,8 +5,7 @@ import (
 	"io"
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
-	"github.com/tallyboard/tallyboard/internal/eval/proving"
-	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 )
 
 // inferenceReport says whether a model's scores will carry proofs of inference.
@@ -22,14 +21,11 @@ type inferenceReport struct {
 	BinAgreement *float64 `json:"bin_agreement,omitempty"`
 }
 
-func reportInference(spec *wire.ChallengeSpec, admission *proving.Admission) *inferenceReport {
-	switch {
-	case admission.Proved != nil:
-		return &inferenceReport{Proved: true, Cost: admission.Proved.Due.Cost, MaxCost: spec.MaxProofCost}
-	case admission.Why != nil:
-		return &inferenceReport{Reason: admission.Why.Error()}
+func reportInference(m *prepare.Model) *inferenceReport {
+	if m.Integer == nil {
+		return &inferenceReport{Reason: m.Why.Error()}
 	}
-	return &inferenceReport{Reason: "the challenge has that turned off"}
+	return &inferenceReport{Proved: true, Cost: m.ProofCost, MaxCost: m.Spec.MaxProofCost}
 }
 
 func (r *inferenceReport) write(w io.Writer) {

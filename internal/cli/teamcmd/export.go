@@ -9,6 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyboard/tallyboard/internal/cli"
+	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -28,7 +30,8 @@ func (a *app) modelExport() *cobra.Command {
 		Use:   "export MODEL.onnx --out FILE (--submission NUMBER | --challenge NAME)",
 		Short: "Save as ONNX the integer model that is scored and proved in place of yours",
 		Long: `A proved score is that of the model's integer form. This writes that form as a file for any ONNX runtime,
-which gives every record exactly the class and the bin of risk that hospitals count.
+which gives every record exactly the class and the bin of risk that hospitals count, and that bin's risk.
+It takes your ONNX file, or the integer model that "tallyboard submit" saved.
 With --submission, it is checked against the ledger, and has that submission's bins.`,
 		Args: cobra.ExactArgs(1),
 	}
@@ -59,7 +62,7 @@ With --submission, it is checked against the ledger, and has that submission's b
 		if err != nil {
 			return err
 		}
-		if err := durable.WriteFile(out, m.ONNX(), 0o644); err != nil {
+		if err := durable.WriteFile(out, m.ONNX(model.TaskOf(spec).Shape, spec.Scales), 0o644); err != nil {
 			return fmt.Errorf("saving the integer model: %w", err)
 		}
 		report := &exportReport{File: out, Challenge: spec.Name, IntegerModel: hex.EncodeToString(m.Due.IntegerModel)}
@@ -82,18 +85,22 @@ func (a *app) integerModel(cmd *cobra.Command, r *cli.Remote, nameOrFile string,
 	if err != nil {
 		return nil, nil, err
 	}
-	bins, err := options.given(spec, sample{})
+	given, err := options.given(spec)
 	if err != nil {
 		return nil, nil, err
 	}
-	admission, err := proving.Admit(spec, file, bins)
+	m, err := prepare.Convert(spec, file)
 	if err != nil {
 		return nil, nil, wire.Refuse(wire.Reason_REASON_BAD_MODEL, "the model would be refused: %v", err)
 	}
-	if admission.Proved == nil {
-		return nil, nil, wire.Refuse(wire.Reason_REASON_BAD_MODEL, "the model has no integer form, and would be scored as it is: %s", reportInference(spec, admission).Reason)
+	if m.Integer == nil {
+		return nil, nil, wire.Refuse(wire.Reason_REASON_BAD_MODEL, "the model has no integer form, and would be scored as it is: %v", m.Why)
 	}
-	return spec, admission.Proved, nil
+	entry, err := prepare.InBins(spec, m.File, given.Bins)
+	if err != nil {
+		return nil, nil, err
+	}
+	return spec, entry.Proved, nil
 }
 
 func (r *exportReport) write(w io.Writer) {

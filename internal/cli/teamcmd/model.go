@@ -17,7 +17,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/cli"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
-	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/eval/trial"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -46,7 +46,8 @@ func (a *app) modelCheck() *cobra.Command {
 		Short: "Run admission and a trial on this machine, at no cost in quota",
 		Long: `Check a model as the members will, then run it in the hospitals' sandbox on sample records.
 If its inference will be proved, also see how often the integer model that is scored agrees with it.
-The check fails if the score that would be published is far from the model's exact figure.
+On a labelled sample it shows the figures of your model, of the scored one without its bins, and of that in its bins.
+The check fails on a mistake such as a raw logit, or if the scored model is far from yours before any bins.
 The model does not leave this machine, and no quota is used.`,
 		Args: cobra.ExactArgs(1),
 	}
@@ -64,20 +65,23 @@ The model does not leave this machine, and no quota is used.`,
 		if err != nil {
 			return err
 		}
-		bins, err := options.given(spec, sample)
+		given, err := options.given(spec)
 		if err != nil {
 			return err
 		}
-		admission, err := proving.Admit(spec, file, bins)
+		m, err := prepare.Convert(spec, file)
 		if err != nil {
 			return wire.Refuse(wire.Reason_REASON_BAD_MODEL, "%s would be refused: %v", args[0], err)
 		}
 		report := &modelReport{
-			Challenge: spec.Name, Model: hex.EncodeToString(wire.Hash(file)),
-			Bytes: len(file), MaxBytes: spec.MaxModelBytes, Cost: admission.Admitted.Cost, MaxCost: spec.MaxModelCost,
-			Inference: reportInference(spec, admission),
+			Challenge: spec.Name, Model: hex.EncodeToString(wire.Hash(m.File)),
+			Bytes: len(file), MaxBytes: spec.MaxModelBytes, MaxCost: spec.MaxModelCost,
+			Inference: reportInference(m),
 		}
-		report.Trial, err = a.try(cmd.Context(), spec, file, sample, bins, options.outputs)
+		if m.Original != nil {
+			report.Cost = m.Original.Cost
+		}
+		report.Trial, err = a.try(cmd.Context(), m, sample, given)
 		if errors.Is(err, trial.ErrNoSample) {
 			err = fmt.Errorf("%w. Give --sample, with records like the hospitals'", err)
 		}

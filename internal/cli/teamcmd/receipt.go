@@ -2,6 +2,7 @@ package teamcmd
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/hex"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/cli"
 	"github.com/tallyboard/tallyboard/internal/client"
+	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/version"
@@ -41,7 +43,7 @@ func (a *app) receipt() *cobra.Command {
 		if status.Score == nil {
 			return wire.Refuse(wire.Reason_REASON_NOT_OPEN, "submission %d has no score yet (%s); wait for it with \"tallyboard status %[1]d --wait\"", status.Tally, stage(status))
 		}
-		if err := holdModel(c, *modelFile, status); err != nil {
+		if err := holdModel(ctx, c, *modelFile, status); err != nil {
 			return err
 		}
 		fetch := c.Receipt
@@ -67,7 +69,7 @@ func modelFlag(cmd *cobra.Command) *string {
 }
 
 // holdModel gives the client a submission's model, if there is a path.
-func holdModel(c *cli.Connection, path string, status *client.Status) error {
+func holdModel(ctx context.Context, c *cli.Connection, path string, status *client.Status) error {
 	if path == "" {
 		return nil
 	}
@@ -75,7 +77,18 @@ func holdModel(c *cli.Connection, path string, status *client.Status) error {
 	if err != nil {
 		return err
 	}
-	if hex.EncodeToString(wire.Hash(file)) != status.Model {
+	hash, err := hex.DecodeString(status.Model)
+	if err != nil {
+		return err
+	}
+	if status.InferenceDue && !bytes.Equal(wire.Hash(file), hash) {
+		terms, err := c.Terms(ctx, status.Challenge)
+		if err != nil {
+			return err
+		}
+		file = prepare.Submitted(terms, hash, file)
+	}
+	if !bytes.Equal(wire.Hash(file), hash) {
 		return fmt.Errorf("%s is not the model of submission %d, whose SHA-256 is %s", path, status.Tally, status.Model)
 	}
 	c.HoldModel(file)
@@ -144,7 +157,7 @@ func (a *app) verify() *cobra.Command {
 					return err
 				}
 			}
-			proved, err := receipt.NewVerifier(trust).VerifyStream(file, receipt.Options{FindModel: func([]byte) []byte { return model }, AllowShort: !full})
+			proved, err := receipt.NewVerifier(trust).VerifyStream(file, receipt.Options{FindModel: receipt.GivenModel(model), AllowShort: !full})
 			if err != nil {
 				return a.printRejection(err)
 			}

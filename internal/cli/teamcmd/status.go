@@ -36,7 +36,7 @@ With a team's key and no submission, show that team's quota and latest submissio
 		if err != nil {
 			return err
 		}
-		if err := holdModel(c, *modelFile, status); err != nil {
+		if err := holdModel(ctx, c, *modelFile, status); err != nil {
 			return err
 		}
 		if wait.on {

@@ -1,22 +1,26 @@
 package teamcmd
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tallyboard/tallyboard/internal/cli"
 	"github.com/tallyboard/tallyboard/internal/client"
+	"github.com/tallyboard/tallyboard/internal/eval/stepmodel"
+	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 func (a *app) submit() *cobra.Command {
-	var challenge, title string
+	var challenge, title, keep string
 	cmd := &cobra.Command{
 		Use:   "submit MODEL.onnx --challenge NAME",
 		Short: "Submit a model to a challenge",
@@ -25,16 +29,24 @@ or with --wait once it has a score. Sending the same model again, with the same 
 
 The model first runs here on sample records, to try it and to fit the bins that it brings.
 They are the challenge's own, or else those of --sample, and stay on this machine.
-A model whose published score would be far from its exact one is not sent, and nor is one that needs bins and has no records to fit them to.`,
+A model that the trial finds a mistake in is not sent, and nor is one that needs bins and has no records to fit them to.
+
+If its inference can be proved, the model is converted here, and its integer model is what is sent and scored.
+That is saved beside the receipt, as CHALLENGE-NUMBER.model. Keep the two together.`,
 		Args: cobra.ExactArgs(1),
 	}
 	cli.RequiredFlag(cmd, &challenge, "challenge", "the challenge's `NAME`")
 	cmd.Flags().StringVar(&title, "title", "", "a few words for the leaderboard")
+	cmd.Flags().StringVar(&keep, "keep", "", "the `FILE` for the integer model that is scored (default: the receipt's name, ending in .model)")
 	options := binFlags(cmd)
 	// This sends a model that the trial would stop. The gain was not measured. It is off because the score can then be far off or lack figures, and
 	// still takes quota: in bins that did not fit, an AUROC of 0.85 was once given as 0.5000. Give it if the trial is wrong, or those figures do not
 	// matter. See journal/bugs/W5-guessed-bins.md.
 	cmd.Flags().BoolVar(&options.force, "force", false, "send the model even if its score would be far off, or if it has no bins and so gets no figure that needs them")
+	// On hard cases this won back up to 0.012 of average precision. It is off because it needs a score, and takes quota like any submission. Give it
+	// if a score's figure lies low within its bounds without bins. See journal/2027-01-08-the-team-submits-the-step-model.md.
+	cmd.Flags().StringVar(&options.refit, "refit", "", "move the cuts between the bins to where the score of submission `NUMBER` shows that they are needed")
+	cmd.MarkFlagsMutuallyExclusive("refit", "bins")
 	wait := waitFlags(cmd)
 	var remote *cli.Remote
 	remote = a.Online(cmd, "team", func(ctx context.Context, c *cli.Connection, args []string) error {
@@ -49,11 +61,11 @@ A model whose published score would be far from its exact one is not sent, and n
 			ctx, cancel = remote.Limit(cmd.Context())
 			defer cancel()
 		}
-		bins, err := a.chooseBins(ctx, c, challenge, model, options)
+		model, bins, err := a.prepare(ctx, c, challenge, model, options)
 		if err != nil {
 			return err
 		}
-		status, err := c.SubmitWithBins(ctx, c.Key, challenge, model, bins, title)
+		status, err := c.Send(ctx, c.Key, challenge, model, bins, title)
 		if err != nil && ctx.Err() != nil {
 			return fmt.Errorf("%w\nThe submission may yet be saved. Send it again to find out; it counts only once", err)
 		}
@@ -61,6 +73,10 @@ A model whose published score would be far from its exact one is not sent, and n
 			return err
 		}
 		a.warnIfNotEntered(ctx, c, status)
+		if keep == "" && wait.receipt != "" {
+			keep = strings.TrimSuffix(wait.receipt, ".receipt") + ".model"
+		}
+		a.keepIntegerModel(model, cmp.Or(keep, fmt.Sprintf("%s-%d.model", status.Challenge, status.Tally)))
 		if wait.on {
 			a.Confirm("saved as submission %d; %s", status.Tally, allowance(status))
 			return a.await(cmd.Context(), c, status, wait)
@@ -69,6 +85,18 @@ A model whose published score would be far from its exact one is not sent, and n
 		return a.printStatus(status)
 	})
 	return cmd
+}
+
+// keepIntegerModel saves what was submitted, unless that is the team's own file. A later program may convert that file otherwise.
+func (a *app) keepIntegerModel(file []byte, path string) {
+	if !stepmodel.IsFile(file) {
+		return
+	}
+	if err := durable.WriteFile(path, file, 0o600); err != nil {
+		a.Note("warning: the integer model could not be saved: %v. Send it again with another --keep, which takes no quota.", err)
+		return
+	}
+	a.Note("The integer model that is scored is in %s.", path)
 }
 
 // warnIfNotEntered is for a model that was sent before. It stays the same submission, and so does not become the team's latest.

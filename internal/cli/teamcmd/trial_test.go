@@ -8,7 +8,9 @@ import (
 	"github.com/tallyboard/tallyboard/internal/cli"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/eval/trial"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 )
 
@@ -26,7 +28,7 @@ func TestATimeoutInTheTrialHasAReasonAndIsNotBlamedOnTheMachine(t *testing.T) {
 	defer cancel()
 	<-ctx.Done()
 	a := &app{&cli.App{Ran: true}}
-	_, err := a.try(ctx, spec, b.Model().Bytes(), sample{set: set}, nil, nil)
+	_, err := a.try(ctx, ledgertest.Must(prepare.Convert(spec, b.Model().Bytes())), sample{set: set}, trial.Options{})
 	if f := a.FailureOf(err); f == nil || f.Reason != "unreachable" || !strings.Contains(f.Error, "a longer --timeout") {
 		t.Errorf("got %+v", f)
 	}

@@ -24,7 +24,7 @@ func (r *Record) proofsDue(scores []*wire.Tally) Check {
 
 func (a *auditor) modelOf(t *wire.Tally) []byte {
 	submission, _ := ledger.SubmissionOf(t) // the replay has read it
-	return a.Client.HeldModel(submission.GetModel())
+	return a.Client.HeldModel(a.record.challenges[submission.GetChallenge()].GetSpec(), submission.GetModel())
 }
 
 // inferenceClaim says whose word the proofs of inference rest on, if there are any.

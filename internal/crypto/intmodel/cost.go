@@ -44,7 +44,7 @@ func (m *Model) cost(lean bool) int {
 			keys = min(keys, columns)
 		}
 		if l.Kind == Forest {
-			work += perKey * keys
+			work, lean = work+perKey*keys, true // only the first is charged for all
 		}
 		values += len(l.Units)
 		for j := range l.Units {

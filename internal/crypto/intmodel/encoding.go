@@ -13,6 +13,15 @@ var ErrEncoding = errors.New("not the canonical encoding of an integer model")
 // the shortest zigzag varint, and each list after its length.
 func (m *Model) Encode() []byte {
 	w := new(writer)
+	w.model(m, func(u *Unit) {
+		putList(w, u.Inputs)
+		putList(w, u.Weights)
+	})
+	return *w
+}
+
+// model leaves each unit's inputs and weights to putTerms.
+func (w *writer) model(m *Model, putTerms func(*Unit)) {
 	w.put(len(m.Features))
 	for _, r := range m.Features {
 		w.put(int(r.Min), int(r.Max))
@@ -20,9 +29,9 @@ func (m *Model) Encode() []byte {
 	w.put(len(m.Layers))
 	for _, l := range m.Layers {
 		w.put(int(l.Kind), len(l.Units))
-		for _, u := range l.Units {
-			putList(w, u.Inputs)
-			putList(w, u.Weights)
+		for j := range l.Units {
+			u := &l.Units[j]
+			putTerms(u)
 			*w = binary.AppendVarint(*w, u.Bias)
 			w.put(u.Shift)
 		}
@@ -45,17 +54,12 @@ func (m *Model) Encode() []byte {
 		putList(w, h.Cuts)
 		w.put(h.Negative)
 	}
-	return *w
 }
 
 // Decode reads what [Model.Encode] wrote, and validates the model.
 func Decode(b []byte) (*Model, error) {
-	r := new(reader(b))
-	m := &Model{
-		Features: list(r, func() Range { return Range{r.int32(), r.int32()} }),
-		Layers:   list(r, r.layer),
-		Heads:    list(r, r.head),
-	}
+	r := &reader{rest: b, room: 2 * MaxSize}
+	m := r.model(func() ([]int32, []int64) { return list(r, 1, r.int32), list(r, 1, r.int64) })
 	if !bytes.Equal(m.Encode(), b) {
 		return nil, ErrEncoding
 	}
@@ -81,34 +85,62 @@ func putList[T int32 | int64](w *writer, values []T) {
 	*w = b
 }
 
-// reader reads zeros from the first fault on. Decode notices, because it encodes again.
-type reader []byte
+// reader reads zeros from the first fault on. Its callers notice, because they encode again.
+type reader struct {
+	rest []byte
+	room int // for what is still to be read, in the units of [Model.Size]
+}
+
+// take uses up some room. If there is not enough, that is a fault.
+func (r *reader) take(size int) bool {
+	r.room -= size
+	if r.room < 0 {
+		r.rest = nil
+	}
+	return r.room >= 0
+}
 
 func (r *reader) int64() int64 {
-	v, size := binary.Varint(*r)
+	v, size := binary.Varint(r.rest)
 	if size <= 0 {
-		size = len(*r)
+		size = len(r.rest)
 	}
-	*r = (*r)[size:]
+	r.rest = r.rest[size:]
 	return v
 }
 
-func (r *reader) int32() int32 { return int32(r.int64()) }
-func (r *reader) int() int     { return int(r.int64()) }
+func (r *reader) int32() int32    { return int32(r.int64()) }
+func (r *reader) int() int        { return int(r.int64()) }
+func (r *reader) int64s() []int64 { return list(r, 1, r.int64) }
 
-func (r *reader) layer() Layer {
-	return Layer{Kind(r.int()), list(r, r.unit), Table{list(r, r.int64), list(r, r.int64), list(r, r.int64)}, list(r, r.tree)}
+// model leaves each unit's inputs and weights to terms.
+func (r *reader) model(terms func() ([]int32, []int64)) *Model {
+	unit := func() Unit {
+		inputs, weights := terms()
+		return Unit{inputs, weights, r.int64(), r.int()}
+	}
+	layer := func() Layer {
+		return Layer{Kind(r.int()), list(r, unitSize, unit), Table{r.int64s(), r.int64s(), r.int64s()}, list(r, treeSize, r.tree)}
+	}
+	return &Model{list(r, 1, func() Range { return Range{r.int32(), r.int32()} }), list(r, layerSize, layer), list(r, unitSize, r.head)}
 }
 
-func (r *reader) head() Head { return Head{r.int(), list(r, r.int64), r.int()} }
-func (r *reader) unit() Unit { return Unit{list(r, r.int32), list(r, r.int64), r.int64(), r.int()} }
-func (r *reader) tree() Tree { return Tree{list(r, r.node), r.int(), r.int(), list(r, r.int32)} }
+func (r *reader) head() Head { return Head{r.int(), r.int64s(), r.int()} }
 func (r *reader) node() Node { return Node{r.int32(), r.int32()} }
+func (r *reader) tree() Tree {
+	return Tree{list(r, nodeSize, r.node), r.int(), r.int(), list(r, 1, r.int32)}
+}
 
-// list grows only as bytes are read, whatever length they claim.
-func list[T any](r *reader, item func() T) (items []T) {
-	for n := r.int64(); n > 0 && len(*r) > 0; n-- {
-		items = append(items, item())
+// list reads items that each count so much in a model's size. Each takes a byte or more, whatever length the list claims.
+func list[T any](r *reader, size int, item func() T) []T {
+	claimed := r.int64()
+	n := min(claimed, int64(len(r.rest)))
+	if n <= 0 || !r.take(int(n)*size) {
+		return nil
+	}
+	items := make([]T, n)
+	for i := range items {
+		items[i] = item()
 	}
 	return items
 }

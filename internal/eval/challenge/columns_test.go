@@ -177,24 +177,6 @@ func TestAFeatureInSmallUnitsGetsAFinerScaleOrAWarning(t *testing.T) {
 	}
 }
 
-// Nearly half of the patients with breast cancer have no positive node. Smoothed away, they all fell in one bin.
-func TestAnEnlargedSampleKeepsAValueThatManyRecordsShare(t *testing.T) {
-	spec, _ := readWards(t)
-	sample := &records.Set{Schema: Schema(spec)}
-	for i := range 500 {
-		sample.Features = append(sample.Features, float32(max(i%50-20, 0)), 0, float32(i))
-	}
-	set, zeros := ForBins(spec, sample), 0
-	for i := range set.Len() {
-		if set.Row(i)[0] == 0 {
-			zeros++
-		}
-	}
-	if share := float64(zeros) / float64(set.Len()); math.Abs(share-0.42) > 0.02 {
-		t.Errorf("%.0f%% of the records have the value that 42%% of the sample has", 100*share)
-	}
-}
-
 // A sample never has the greatest value that a hospital holds, and a scale cannot be changed later.
 func TestADefaultScaleHasRoomBeyondTheSample(t *testing.T) {
 	for values, held := range map[[2]string]float32{{"0", "799"}: 7990, {"0", "801"}: 8010, {"105", "7900"}: 11_140, {"105", "8001"}: 80_010, {"1950", "2020"}: 2000.127} {

@@ -46,7 +46,7 @@ func TestTheFileIsAdmittedAndPredictsAsTheWeightsDo(t *testing.T) {
 		for i := range weights {
 			weights[i] = int64(training.One * random.NormFloat64())
 		}
-		written, _ := export.ONNX(plan, spec, weights)
+		written := export.ONNX(plan, spec, weights)
 		admitted := must(model.Admit(written, model.TaskOf(spec)))
 		want, seen := plan.Predict(weights, values), map[int]bool{}
 		predictions := must(pool.Run(t.Context(), admitted, features, 1))
@@ -68,7 +68,7 @@ func TestTheBytesNeverChange(t *testing.T) {
 	spec := &wire.ChallengeSpec{Features: []string{"a"}, Targets: []*wire.Target{{Classes: make([]string, 3)}}, MinHospitals: 5}
 	plan := must((&jobfile.File{Model: "network", Hidden: 1, ExactSums: true, Scaling: map[string][2]float32{"a": {1, 2}}}).Plan(spec))
 	const want = "fa9e8e4f18841a3d2306fba4613b66425c367dbb043d5bdde0264df94868eb9f"
-	file, _ := export.ONNX(plan, spec, []int64{1, -2, 3, -4, 5, -6, 7, -8})
+	file := export.ONNX(plan, spec, []int64{1, -2, 3, -4, 5, -6, 7, -8})
 	if got := fmt.Sprintf("%x", wire.Hash(file)); got != want {
 		t.Errorf("the file has the hash %s", got)
 	}

@@ -11,11 +11,9 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/export"
 	"github.com/tallyboard/tallyboard/internal/eval/jobfile"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
-	"github.com/tallyboard/tallyboard/internal/eval/onnx"
-	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/eval/quantize"
 	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/ledger/training"
@@ -34,7 +32,7 @@ func onDefaultScales(features, classes int) *wire.ChallengeSpec {
 }
 
 func convert(spec *wire.ChallengeSpec, file []byte) error {
-	_, err := quantize.Convert(must(model.Admit(file, model.TaskOf(spec))), spec.Scales, nil)
+	_, err := quantize.Convert(must(model.Admit(file, model.TaskOf(spec))), spec.Scales)
 	return err
 }
 
@@ -60,8 +58,8 @@ func (j noisyJob) end(spec *wire.ChallengeSpec) (*training.Plan, []int64) {
 func (j noisyJob) canBeProved(t *testing.T) float64 {
 	spec := onDefaultScales(j.features, j.classes)
 	plan, weights := j.end(spec)
-	file, divisor := export.ONNX(plan, spec, weights)
-	if err := convert(spec, file); err != nil {
+	file, divisor := export.OfVersion1(plan, spec, weights)
+	if err := errors.Join(convert(spec, file), convert(spec, export.ONNX(plan, spec, weights))); err != nil {
 		t.Errorf("%+v: %v", j, err)
 	}
 	return divisor
@@ -86,7 +84,7 @@ func TestDividedLogitsKeepEveryClassAndNoAmendmentChangesThem(t *testing.T) {
 	const records, features = 500, 64
 	spec, random := onDefaultScales(features, 10), rand.New(rand.NewPCG(3, 4))
 	plan, weights := noisyJob{"network", 16, features, 10, 23}.end(spec)
-	file, divisor := export.ONNX(plan, spec, weights)
+	file, divisor := export.OfVersion1(plan, spec, weights)
 	if divisor != 16 {
 		t.Errorf("its logits are divided by %v", divisor)
 	}
@@ -104,11 +102,11 @@ func TestDividedLogitsKeepEveryClassAndNoAmendmentChangesThem(t *testing.T) {
 		}
 	}
 	spec.MaxModelBytes, spec.MaxModelCost = 1, 1
-	if before, _ := export.ONNX(plan, spec, weights); !bytes.Equal(before, file) {
+	if before, _ := export.OfVersion1(plan, spec, weights); !bytes.Equal(before, file) {
 		t.Error("the file depends on limits that an amendment can raise")
 	}
 	spec.Scales = nil
-	if _, divisor := export.ONNX(plan, spec, weights); divisor != 1 {
+	if _, divisor := export.OfVersion1(plan, spec, weights); divisor != 1 {
 		t.Errorf("where nothing is proved, its logits are divided by %v", divisor)
 	}
 }
@@ -129,7 +127,7 @@ func TestDividedLogitsKeepEveryClassAtTheOrganisersThreshold(t *testing.T) {
 		table := must(sandbox.NewFeatures(values, features))
 		defer table.Close()
 		classes := func() (above []bool, divisor float64) {
-			file, divisor := export.ONNX(plan, spec, weights)
+			file, divisor := export.OfVersion1(plan, spec, weights)
 			predictions := must(pool.Run(t.Context(), must(model.Admit(file, model.TaskOf(spec))), table, 1))
 			for i := range records {
 				above = append(above, predictions.At(i).Risk > threshold)
@@ -151,8 +149,8 @@ func TestDividedLogitsKeepEveryClassAtTheOrganisersThreshold(t *testing.T) {
 	}
 }
 
-// Centres that are large beside their scales cause drift even with ordinary weights, and a divisor mends that.
-func TestAJobThatOnlyNeedsADivisorIsNotRefused(t *testing.T) {
+// Centres that are large beside their scales leave a float32 few digits.
+func TestAJobWithLargeCentresIsNotRefused(t *testing.T) {
 	spec := onTightScales(190, 10)
 	spec.Scales = onDefaultScales(190, 10).Scales
 	file := jobfile.File{Model: "softmax", ExactSums: true, Scaling: map[string][2]float32{"*": {7000, 0.5}}}
@@ -195,8 +193,8 @@ func TestOnlyAJobThatCannotGiveAnAdmittedModelIsRefused(t *testing.T) {
 func TestAModelThatHasLearntNothingCanBeProved(t *testing.T) {
 	spec := onTightScales(64, 10)
 	plan, weights := noisyJob{"network", 16, 64, 10, 0.01}.end(spec)
-	file, _ := export.ONNX(plan, spec, weights)
-	if _, err := proving.Admit(spec, file, nil); err != nil {
+	file := export.ONNX(plan, spec, weights)
+	if _, err := prepare.InBins(spec, file, nil); err != nil {
 		t.Error(err)
 	}
 }
@@ -214,12 +212,12 @@ func TestMultipliedLogitsKeepEveryClass(t *testing.T) {
 	for _, j := range []noisyJob{{"softmax", 0, features, 10, 0.0001}, {"network", 16, features, 10, 0.01}} {
 		spec := onTightScales(features, j.classes)
 		plan, weights := j.end(spec)
-		file, divisor := export.ONNX(plan, spec, weights)
+		file, divisor := export.OfVersion1(plan, spec, weights)
 		if divisor >= 1 {
 			t.Errorf("%+v: its logits are divided by %v", j, divisor)
 		}
 		spec.Scales = nil
-		learnt, _ := export.ONNX(plan, spec, weights)
+		learnt, _ := export.OfVersion1(plan, spec, weights)
 		got := must(pool.Run(t.Context(), must(model.Admit(file, model.TaskOf(spec))), table, 1))
 		want := must(pool.Run(t.Context(), must(model.Admit(learnt, model.TaskOf(spec))), table, 1))
 		for i := range records {
@@ -238,64 +236,21 @@ func TestMultipliedLogitsTakeNoRiskNearZeroOrOne(t *testing.T) {
 	for scale, weights := range map[float32][]int64{3e4: {579, -117, 321, -134303}, 1e5: {-37, 373, -67, 3211}} {
 		spec := onTightScales(3, 2)
 		plan := must((&jobfile.File{Model: "logistic", ExactSums: true, Scaling: map[string][2]float32{"*": {15, scale}}}).Plan(spec))
-		file, divisor := export.ONNX(plan, spec, weights)
+		file, divisor := export.OfVersion1(plan, spec, weights)
 		if risk := must(pool.Run(t.Context(), must(model.Admit(file, model.TaskOf(spec))), table, 1)).At(0).Risk; risk < 0.1 || risk > 0.9 {
 			t.Errorf("%v: with a factor of %v, the risk is %v", weights, 1/divisor, risk)
 		}
 	}
 }
 
-// The centres are far off the features' scales, so the job clips every value but the greatest. No factor mends that.
-func TestAJobWhoseInputsAreNearlyAllClippedIsRefusedOrCanBeProved(t *testing.T) {
-	if bugtest.StillOpen(t, "W222") {
-		return
-	}
+// The centres are far off the features' scales, so the job clips every value but the greatest.
+func TestAJobWhoseInputsAreNearlyAllClippedCanBeProved(t *testing.T) {
 	spec := onTightScales(64, 10)
 	job := jobfile.File{Model: "softmax", ExactSums: true, Scaling: map[string][2]float32{"*": {125, 6}}}
 	plan := must(job.Plan(spec))
-	if export.Check(plan, spec) != nil {
-		return
-	}
 	_, weights := noisyJob{"softmax", 0, 64, 10, 10}.end(spec)
-	file, _ := export.ONNX(plan, spec, weights)
-	if _, err := proving.Admit(spec, file, nil); err != nil {
+	file := export.ONNX(plan, spec, weights)
+	if _, err := prepare.InBins(spec, file, nil); err != nil {
 		t.Error(err)
-	}
-}
-
-// In each, rounding loses a small feature, either in the file or in its integer model.
-func TestSumsInFloat64AndClipsHideNoSecondFace(t *testing.T) {
-	cast := func(b *onnx.Builder, x string, to onnx.DataType) string {
-		return b.Op("Cast", []string{x}, onnx.Int("to", int64(to)))
-	}
-	line := func(b *onnx.Builder, x string, bias float64) string {
-		return b.Op("Gemm", []string{x, b.Constant(onnx.NewTensor([]float64{1}, 1, 1)), b.Constant(onnx.NewTensor([]float64{bias}, 1))})
-	}
-	scalar := func(b *onnx.Builder, x float32) string { return b.Constant(onnx.NewTensor([]float32{x})) }
-	for name, logit := range map[string]func(b *onnx.Builder, x string) string{
-		"a constant that cancels": func(b *onnx.Builder, x string) string {
-			return cast(b, line(b, line(b, cast(b, x, onnx.DataType_DOUBLE), 0x1p70), -0x1p70), onnx.DataType_FLOAT)
-		},
-		"a cast in between": func(b *onnx.Builder, x string) string {
-			large := cast(b, line(b, cast(b, x, onnx.DataType_DOUBLE), 0x1p26), onnx.DataType_FLOAT)
-			return cast(b, line(b, cast(b, large, onnx.DataType_DOUBLE), -0x1p26), onnx.DataType_FLOAT)
-		},
-		"float32 after float64": func(b *onnx.Builder, x string) string {
-			x = cast(b, line(b, cast(b, x, onnx.DataType_DOUBLE), 0), onnx.DataType_FLOAT)
-			return b.Op("Sub", []string{b.Op("Add", []string{x, scalar(b, 0x1p26)}), scalar(b, 0x1p26)})
-		},
-		"float32 after a clip": func(b *onnx.Builder, x string) string {
-			x = b.Op("Clip", []string{x, scalar(b, -1), scalar(b, 1)})
-			return b.Op("Sub", []string{b.Op("Add", []string{x, scalar(b, 0x1p26)}), scalar(b, 0x1p26)})
-		},
-		"a clip with far bounds": func(b *onnx.Builder, x string) string {
-			return b.Op("Clip", []string{x, scalar(b, -1e30), scalar(b, 1e30)})
-		},
-	} {
-		b := onnx.NewBuilder()
-		b.Output(b.Op("Sigmoid", []string{logit(b, b.Input("x", onnx.DataType_FLOAT, 1))}), onnx.DataType_FLOAT, 1)
-		if convert(onDefaultScales(1, 2), b.Model().Bytes()) == nil {
-			t.Errorf("%s is proved", name)
-		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
+	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/lab/synth"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
@@ -29,7 +30,7 @@ func TestAMemberThatIsBehindCallsNoGoodReportFalse(t *testing.T) {
 	file.OrganiserKey = strings.Repeat("00", 32)
 	spec := lt.Must(file.Spec())
 	spec.Organiser, spec.ProofSample = c.Key(lt.Organiser).Public(), 100
-	model := lt.Must(proving.Admit(spec, world.Model(0), nil)).Proved
+	model := lt.Must(prepare.InBins(spec, world.Model(0), nil)).Proved
 
 	// Seat 0 enrols real records.
 	c.Pass(lt.ChallengeMotion(spec), c.HospitalMotion("h0"))

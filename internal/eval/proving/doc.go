@@ -1,7 +1,7 @@
 // Package proving ties proofs of inference to a challenge. It builds every statement from the ledger,
 // so that a hospital, a member and a receipt's verifier all mean the same one.
 //
-// [Admit] says whether a submitted model's reports must be proved. If so, everyone gets its [Model] with [ModelOf].
+// [Admit] checks a submitted file. If it is an integer model, its reports must be proved, and everyone gets its [Model] with [ModelOf].
 //
 // A hospital makes its feature commitments with [NewTestSet], and enrols them on the ledger. For each model:
 //

@@ -57,7 +57,7 @@ func TestCurvedModelsGiveTheRuntimesRisks(t *testing.T) {
 	features := randomRecords(5000)
 	for name, build := range curved {
 		admitted := must(model.Admit(file(build), model.Task{Shape: []int{2}, Heads: model.Classifier(2)}))
-		m, err := Convert(admitted, scales, nil)
+		m, err := inBins(admitted, scales, nil)
 		if err != nil {
 			t.Fatalf("%s: %v", name, err)
 		}

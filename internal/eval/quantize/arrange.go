@@ -157,3 +157,11 @@ func storedConstant(s step) []float64 {
 		return append(onnx.NewTensor(a.Floats).Numbers(), onnx.NewTensor(a.Ints).Numbers()...)
 	}
 }
+
+func floats(integers []int) []float64 {
+	xs := make([]float64, len(integers))
+	for i, n := range integers {
+		xs[i] = float64(n)
+	}
+	return xs
+}

@@ -137,7 +137,6 @@ func (t *tracer) truth(e element) element {
 // exact tests of them. An activation or a tree gives one value for a whole region of records. If that value is on
 // the threshold, a rounding error decides for all of them at once, where the drift allows only for a threshold that moves a little.
 func (t *tracer) testable(sum form) form {
-	t.comparesSums = true
 	if slices.ContainsFunc(sum.terms, func(term term) bool { return term.unit >= t.features && !t.units[term.unit].whole }) {
 		t.fail(errors.New("it compares what an activation, a tree or a comparison of sums gave, which rounding could change for many records at once; test features, or sums of them"))
 	}

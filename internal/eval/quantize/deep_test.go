@@ -47,17 +47,14 @@ func batchNormalised(rng *rand.Rand, classes int) []byte {
 	})
 }
 
-// The weights are drawn as PyTorch first draws them. Of the first 30 seeds, five are refused, and this one by the most.
+// The weights are drawn as PyTorch first draws them. This is the worst of the first 30 seeds.
 func TestAWideNetworkOfSixteenNormalisedLayersIsProved(t *testing.T) {
-	if bugtest.StillOpen(t, "W97") {
-		return
-	}
 	admitted, err := model.Admit(batchNormalised(rand.New(rand.NewPCG(9, 6)), 10), model.Task{Shape: []int{2}, Heads: model.Classifier(10)})
 	if err != nil {
 		bugtest.SetUpFailed(t, err)
 	}
 	wide := &wire.Scale{Decimals: 3, Low: -8_000_000, High: 8_000_000}
-	if _, err := Convert(admitted, []*wire.Scale{wide, wide}, nil); err != nil {
+	if _, err := inBins(admitted, []*wire.Scale{wide, wide}, nil); err != nil {
 		t.Error(err)
 	}
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/compile"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/sklearntest"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
@@ -37,9 +36,6 @@ func TestUsualEntriesAreProvable(t *testing.T) {
 }
 
 func TestTheDeepestOfTheUsualEntriesIsProvable(t *testing.T) {
-	if bugtest.StillOpen(t, "W97") {
-		return
-	}
 	if entriesFile == "" {
 		t.Skip("it needs PyTorch: run make provable")
 	}
@@ -111,7 +107,7 @@ func checkEntry(t *testing.T, kind string, admitted *model.Model, scales []*wire
 		bins = binningtest.Equal(64)
 	}
 	start := time.Now()
-	m, err := Convert(admitted, scales, bins)
+	m, err := inBins(admitted, scales, bins)
 	if err != nil {
 		t.Errorf("%s scales: %v", kind, err)
 		return
@@ -126,8 +122,8 @@ func checkEntry(t *testing.T, kind string, admitted *model.Model, scales []*wire
 		}
 		return percent
 	}
-	t.Logf("%s | %s | same %.2f%% as the library, %.2f%% as the file | drift %.1e %.1e | bits %d | terms %d | ns %d | file %d kB cost %d | %v", t.Name(), kind, same(byLibrary), same(byFile),
-		m.Drift.Share, m.Drift.Origin, program.Bits, program.Terms(), m.Integer.Cost(), len(admitted.Runnable())>>10, admitted.Cost, converting.Round(time.Millisecond))
+	t.Logf("%s | %s | same %.2f%% as the library, %.2f%% as the file | bits %d | terms %d | ns %d | file %d kB cost %d | %v", t.Name(), kind, same(byLibrary), same(byFile),
+		program.Bits, program.Terms(), m.Integer.Cost(), len(admitted.Runnable())>>10, admitted.Cost, converting.Round(time.Millisecond))
 	if least := min(same(byLibrary), same(byFile)); least < 99.5 {
 		t.Errorf("%s scales: the same class for only %.2f%%", kind, least)
 	}
@@ -142,7 +138,7 @@ func checkAgainstRest(t *testing.T, kind string, file []byte, tb *table, scales 
 	if err != nil {
 		t.Fatal(err)
 	}
-	m, err := Convert(admitted, scales, layout.Binning...)
+	m, err := inBins(admitted, scales, layout.Binning...)
 	if err != nil {
 		t.Errorf("%s scales, against the rest: %v", kind, err)
 		return
@@ -160,7 +156,7 @@ func checkAgainstRest(t *testing.T, kind string, file []byte, tb *table, scales 
 			same += 100 / float64(len(predictions))
 		}
 	}
-	t.Logf("%s | %s | against the rest: same bin %.2f%% | drift %.1e %.1e", t.Name(), kind, same, m.Drift.Share, m.Drift.Origin)
+	t.Logf("%s | %s | against the rest: same bin %.2f%%", t.Name(), kind, same)
 	if same < 99 {
 		t.Errorf("%s scales: the same bin against the rest for only %.2f%%", kind, same)
 	}

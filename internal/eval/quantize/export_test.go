@@ -2,9 +2,12 @@ package quantize
 
 import (
 	"errors"
-	"math"
 	"slices"
 	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 
 	onnxruntime "github.com/yalue/onnxruntime_go"
 	"google.golang.org/protobuf/proto"
@@ -12,6 +15,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/ort"
+	"github.com/tallyboard/tallyboard/internal/eval/stepmodel"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -66,15 +70,15 @@ func integersOf(t *testing.T, scales []*wire.Scale, features []float32) []int32 
 	return integers
 }
 
-// checkExport requires the exported file to give every record the integer model's class, bin and risk.
+// checkExport requires the exported file to give every record the integer model's class and bin, and that bin's risk.
 func checkExport(t *testing.T, name string, m *Model, features []float32) {
 	integers, outputs := integersOf(t, m.scales, features), run(t, m.ONNX(), features, m.shape...)
-	outcomes, risks := make([]uint16, len(outputs[0])), m.Risks(integers)
+	outcomes := make([]uint16, len(outputs[0]))
 	m.Integer.Evaluator().Outcomes(integers, outcomes)
 	for i, outcome := range outcomes {
 		wrong := int(outputs[0][i]) != m.Integer.Heads[0].Class(int(outcome))
 		if len(m.Integer.Heads[0].Cuts) > 1 {
-			wrong = wrong || int(outputs[2][i]) != int(outcome) || math.Abs(outputs[1][2*i+1]-float64(risks[i])) > 1e-6
+			wrong = wrong || int(outputs[2][i]) != int(outcome) || outputs[1][2*i+1] != float64(m.bins[0].Risks[outcome])
 		}
 		if wrong {
 			t.Fatalf("%s: the exported file does not give record %d the outcome %d", name, i, outcome)
@@ -90,7 +94,49 @@ func TestTheExportedFileIsTheIntegerModel(t *testing.T) {
 	for _, builds := range []map[string]func(graph) string{provable, curved} {
 		for name, build := range builds {
 			admitted := must(model.Admit(file(build), model.Task{Shape: []int{2}, Heads: model.Classifier(2)}))
-			checkExport(t, name, must(Convert(admitted, scales, binningtest.Equal(16))), features)
+			checkExport(t, name, must(inBins(admitted, scales, binningtest.Equal(16))), features)
 		}
 	}
+}
+
+const double = onnx.DataType_DOUBLE
+
+// A Model is a converted one in its bins.
+type Model struct {
+	*stepmodel.Model
+	shape  []int
+	scales []*wire.Scale
+	bins   []*binning.Bins
+}
+
+// inBins converts a model, reads it back from its file, and cuts it at the edges of each table's bins.
+func inBins(admitted *model.Model, scales []*wire.Scale, bins ...*binning.Bins) (*Model, error) {
+	m, err := Convert(admitted, scales)
+	if err != nil {
+		return nil, err
+	}
+	m, bins = must(stepmodel.Parse(m.Bytes(), intmodel.MaxSize)), slices.Clone(bins)
+	for head, b := range bins {
+		if b == nil || m.Integer.Heads[head].Scores > 1 {
+			bins[head] = nil
+			continue
+		}
+		t := &wire.Target{Threshold: b.Threshold}
+		if !b.Clinical {
+			t = &wire.Target{Classes: make([]string, 2)}
+		}
+		bins[head] = new(*b)
+		bins[head].Cuts = m.Axis(head, target.Table{Target: t}).CutsOf(b)
+	}
+	return &Model{must(m.In(nil, bins)), admitted.Shape, scales, bins}, nil
+}
+
+func (m *Model) ONNX() []byte { return m.Model.ONNX(m.shape, m.scales) }
+
+// Risks returns those of the first head, before its bins.
+func (m *Model) Risks(features []int32) (risks []float32) {
+	for _, score := range m.Scores(features)[0] {
+		risks = append(risks, float32(m.Links[0].At(score)))
+	}
+	return risks
 }

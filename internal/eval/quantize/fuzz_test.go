@@ -98,7 +98,7 @@ func tryConverting(t *testing.T, file []byte) (isAdmitted bool) {
 		layout := must(ledger.LayoutWith(spec, new(wire.Bins)))
 		fits := func(h intmodel.Head, table target.Table) bool { return h.Outcomes() == table.Columns }
 		for _, scales := range [][]*wire.Scale{scales, gappedScales} {
-			if m, err := Convert(admitted, scales, layout.Binning...); err == nil && (m.Integer.Validate() != nil || !slices.EqualFunc(m.Integer.Heads, layout.Tables, fits)) {
+			if m, err := inBins(admitted, scales, layout.Binning...); err == nil && (m.Integer.Validate() != nil || !slices.EqualFunc(m.Integer.Heads, layout.Tables, fits)) {
 				t.Fatalf("%+v is no model of %v: %v", m.Integer, targets, m.Integer.Validate())
 			}
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/eval/stepmodel"
 )
 
 // A head is what decides a record's outcome in one table. It becomes an [intmodel.Head].
@@ -14,16 +15,9 @@ type head struct {
 	// One for each class. With two classes, only the margin by which class 1 leads, and for a number, only that.
 	scores []form
 	ranks  []int // of the classes in a tie, or nil if that goes to the first
-	risk   risk
-	// unit is how much of a score counts as much as 1 in a logit does, in the limits of drift.
-	unit float64
-	// hasRisks means that the next heads give the risk of each of its classes against the rest.
-	hasRisks bool
-	// isMargin means that its one score decides between two classes, at 0.
-	isMargin bool
+	link   stepmodel.Link
 
-	first int     // the unit of its first score, once those have been added
-	step  float64 // the real number that 1 stands for in a score, once those have been rounded
+	first int // the unit of its first score, once those have been added
 }
 
 // readOutputs sets the network's heads. It reads the outputs as [model.Outputs.Predict] does.
@@ -36,7 +30,7 @@ func (t *tracer) readOutputs() {
 			own, scores = scores[:h.Width()], scores[h.Width():]
 		}
 		if h.Classes == 0 {
-			t.heads = append(t.heads, t.numberHead(own[0], h))
+			t.heads = append(t.heads, t.numberHead(own[0]))
 			continue
 		}
 		t.heads = append(t.heads, t.classHead(label, own, h))
@@ -46,16 +40,41 @@ func (t *tracer) readOutputs() {
 	}
 }
 
-func (t *tracer) numberHead(e element, wanted model.Head) head {
-	if e.kind == sigmoid || e.kind == exponential {
-		return head{scores: []form{e.form}, risk: risk{slope: 1, logit: e.kind == sigmoid, log: e.kind == exponential}, unit: 1}
+func (t *tracer) numberHead(e element) head {
+	switch e.kind {
+	case sigmoid:
+		return headOf(e.form, stepmodel.Logistic)
+	case exponential:
+		return headOf(e.form, stepmodel.Exponential)
 	}
-	// Logits mostly lie within ±4.
-	return head{scores: []form{t.number(e)}, risk: risk{slope: 1, unbounded: true}, unit: max(float64(wanted.Range)/8, 1)}
+	return headOf(t.number(e), stepmodel.Identity)
+}
+
+func headOf(score form, curve stepmodel.Curve) head {
+	return head{scores: []form{score}, link: stepmodel.Link{Slope: 1, Curve: curve}}
+}
+
+// curveOfRisk takes whether a score is a risk's logit, or the risk itself.
+func curveOfRisk(logit bool) stepmodel.Curve {
+	if logit {
+		return stepmodel.Logistic
+	}
+	return stepmodel.Held
+}
+
+// integer gives a head with one score the cut at which the model's own label changes.
+func (h *head) integer() intmodel.Head {
+	switch {
+	case len(h.scores) > 1:
+		return intmodel.Head{Scores: len(h.scores)}
+	case h.ranks != nil: // a tie goes to class 1
+		return intmodel.Head{Scores: 1, Cuts: []int64{-1}, Negative: 1}
+	}
+	return intmodel.Head{Scores: 1, Cuts: []int64{0}, Negative: 1}
 }
 
 func (t *tracer) classHead(label, scores []element, wanted model.Head) head {
-	h := head{unit: 1, hasRisks: wanted.AgainstRest}
+	var h head
 	switch {
 	case label != nil && label[0].test != nil && (scores == nil || label[0].among == nil):
 		h.scores = []form{constantForm(0.5), t.number(label[0])}
@@ -70,7 +89,7 @@ func (t *tracer) classHead(label, scores []element, wanted model.Head) head {
 	case len(h.scores) != wanted.Classes:
 		t.fail(errors.New("its label is not the greatest of a score for each class"))
 	case len(h.scores) == 2:
-		h.scores, h.isMargin = []form{t.minus(h.scores[1], h.scores[0])}, true
+		h.scores = []form{t.minus(h.scores[1], h.scores[0])}
 		if scores != nil {
 			t.setRisk(&h, scores)
 		}
@@ -99,7 +118,7 @@ func (t *tracer) headsAgainstRest(scores []element) (heads []head) {
 		}
 	}
 	for _, f := range forms {
-		heads = append(heads, head{scores: []form{f}, risk: risk{slope: 1, logit: !probabilities}, unit: 1})
+		heads = append(heads, headOf(f, curveOfRisk(!probabilities)))
 	}
 	return heads
 }
@@ -122,6 +141,8 @@ func (t *tracer) areProbabilities(forms []form) bool {
 	}
 	return false
 }
+
+type extent struct{ least, most float64 }
 
 // overLeaves returns the bounds of a form of nothing but forests' sums, and their least leaf. For any other form, ok is false.
 func (n *network) overLeaves(total form) (bounds extent, leastLeaf float64, ok bool) {

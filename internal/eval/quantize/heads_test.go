@@ -88,7 +88,7 @@ func TestEveryTablesOutcomeIsTheFiles(t *testing.T) {
 	}
 	for name, c := range modelsOfTargets {
 		admitted, layout := c.admit()
-		m, err := Convert(admitted, scales, layout.Binning...)
+		m, err := inBins(admitted, scales, layout.Binning...)
 		if err != nil {
 			t.Errorf("%s: %v", name, err)
 			continue
@@ -133,18 +133,8 @@ func TestScoresThatCouldBeReadTwoWaysAreNotProved(t *testing.T) {
 		"Exp other than last": {[]*wire.Target{label}, func(g graph) []string { return []string{g.op("Exp", g.one(g.x))} }},
 	} {
 		admitted, layout := c.admit()
-		if _, err := Convert(admitted, scales, layout.Binning...); err == nil || !strings.Contains(err.Error(), says) {
+		if _, err := inBins(admitted, scales, layout.Binning...); err == nil || !strings.Contains(err.Error(), says) {
 			t.Errorf("want %q, got %v", says, err)
 		}
-	}
-}
-
-// The first head is sound. The second is x in the integer model, and 0 in the file.
-func TestDriftIsJudgedInEveryHead(t *testing.T) {
-	admitted, layout := modelOfTargets{[]*wire.Target{label, stay}, func(g graph) []string {
-		return []string{g.op("Sigmoid", g.one(g.x)), g.op("Sub", g.op("Add", g.one(g.x), g.list(1<<40)), g.list(1<<40))}
-	}}.admit()
-	if _, err := Convert(admitted, scales, layout.Binning...); err == nil || !strings.Contains(err.Error(), "rounding could") {
-		t.Errorf("got %v", err)
 	}
 }

@@ -7,22 +7,18 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 func checkIsProved(t *testing.T, g graph, scales []*wire.Scale) {
 	admitted := must(model.Admit(g.Model().Bytes(), model.Task{Shape: []int{len(scales)}, Heads: model.Classifier(2)}))
-	if _, err := Convert(admitted, scales, nil); err != nil {
+	if _, err := inBins(admitted, scales, nil); err != nil {
 		t.Error(err)
 	}
 }
 
 // It has the shape of scikit-learn's default network on a table of genes.
 func TestALayerOfTanhsOnThousandsOfFeaturesIsProved(t *testing.T) {
-	if bugtest.StillOpen(t, "W243") {
-		return
-	}
 	const features, width = 3000, 100
 	g, random := graph{Builder: onnx.NewBuilder()}, rand.New(rand.NewPCG(1, 2))
 	weights := func(inputs, outputs int) string {
@@ -80,9 +76,6 @@ func TestATreeOnASumWithAYearInItIsProved(t *testing.T) {
 
 // A soft vote of a logistic regression and one full-grown tree. Where both are sure, and they disagree, the risk is a hair from one half.
 func TestASoftVoteOfALogisticRegressionAndATreeIsProved(t *testing.T) {
-	if bugtest.StillOpen(t, "W291") {
-		return
-	}
 	g := graph{Builder: onnx.NewBuilder()}
 	x := g.Input("x", float, 2)
 	regression := g.op("Sigmoid", g.op("MatMul", x, g.matrix(2, 0.03, 0.05)))

@@ -42,7 +42,7 @@ func (g graph) stump(x, mode string, feature int64, threshold float32, nanIsTrue
 }
 
 func convertGapped(file []byte) (*Model, error) {
-	return Convert(must(model.Admit(file, model.Task{Shape: []int{2}, Heads: model.Classifier(2)})), gappedScales, binningtest.Equal(16))
+	return inBins(must(model.Admit(file, model.Task{Shape: []int{2}, Heads: model.Classifier(2)})), gappedScales, binningtest.Equal(16))
 }
 
 // checkEveryRecord holds the integer model against ONNX Runtime on every record that the scales allow.

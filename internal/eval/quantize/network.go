@@ -9,14 +9,14 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 )
 
-// MaxWork bounds tracing's time and memory. A multiplication counts 1, and things that are kept count about their bytes.
-const MaxWork = 1 << 27
+// maxWork bounds tracing's time and memory. A multiplication counts 1, and things that are kept count about their bytes.
+const maxWork = 1 << 27
 
 const termWork, elementWork = 16, 256
 
 var (
 	// ErrTooLarge means that tracing a model would take more work than was allowed.
-	ErrTooLarge  = errors.New("it is too large; use fewer or smaller layers or trees")
+	ErrTooLarge  = intmodel.ErrTooLarge
 	errNotFinite = errors.New("a number in it can be NaN or infinite, or too large for a float32")
 )
 
@@ -29,11 +29,9 @@ type network struct {
 	openShare float64
 	// roundoff is that of the node which is being traced, or 0 for that of a float32.
 	roundoff float64
-	// comparesSums is whether rounding might decide some comparison.
-	comparesSums bool
 
-	work, maxWork int
-	err           error
+	work int
+	err  error
 	// combine adds weights up here, by unit.
 	totals  []float64
 	touched []bool
@@ -73,7 +71,7 @@ func constantForm(x float64) form { return form{bias: x, size: everywhere(math.A
 // spend counts work, and reports whether to go on.
 func (n *network) spend(work int) bool {
 	n.work += work
-	if work < 0 || work > n.maxWork || n.work > n.maxWork {
+	if work < 0 || work > maxWork || n.work > maxWork {
 		n.fail(ErrTooLarge)
 	}
 	return n.err == nil

@@ -59,7 +59,7 @@ func convert(file []byte, bins int) (*intmodel.Model, error) {
 }
 
 func convertWith(file []byte, bins *binning.Bins) (*intmodel.Model, error) {
-	m, err := Convert(must(model.Admit(file, model.Task{Shape: []int{2}, Heads: model.Classifier(2), MaxCost: 1e7})), scales, bins)
+	m, err := inBins(must(model.Admit(file, model.Task{Shape: []int{2}, Heads: model.Classifier(2), MaxCost: 1e7})), scales, bins)
 	if err != nil {
 		return nil, err
 	}
@@ -284,7 +284,7 @@ func TestTiesGoToTheModelsOwnFirstClass(t *testing.T) {
 		points := g.op("MatMul", g.x, g.matrix(2, slices.Concat([]float32{1, 0, 2}[:len(order)], []float32{0, 1, -1}[:len(order)])...))
 		best := g.Op("ArgMax", []string{points}, onnx.Int("axis", 1), onnx.Int("keepdims", 0))
 		g.Output(g.op("Gather", g.Constant(onnx.NewTensor(order, len(order))), best), onnx.DataType_INT64)
-		m := must(Convert(must(model.Admit(g.Model().Bytes(), model.Task{Shape: []int{2}, Heads: model.Classifier(len(order))})), scales, nil))
+		m := must(inBins(must(model.Admit(g.Model().Bytes(), model.Task{Shape: []int{2}, Heads: model.Classifier(len(order))})), scales, nil))
 		records := []float32{0, 0, 1, 1, 1, 1.01, 1.1, 1, 3, 3, -1, 0, 0, 2, 2, 0}
 		for i, want := range run(t, g.Model().Bytes(), records, 2)[0] {
 			if got := outcomeOf(t, m.Integer.Evaluator(), scales, records[2*i:][:2]); got != int(want) {

@@ -57,7 +57,7 @@ func TestRandomGraphsAgreeWithTheirIntegerModels(t *testing.T) {
 	for seed := range *searchedGraphs {
 		content := randomChain(uint64(seed))
 		admitted := must(model.Admit(content, model.Task{Shape: []int{2}, Heads: model.Classifier(2)}))
-		m, err := Convert(admitted, scales, binningtest.Equal(16))
+		m, err := inBins(admitted, scales, binningtest.Equal(16))
 		if err != nil {
 			continue
 		}
@@ -111,7 +111,7 @@ func TestATreeMayTestAnotherOnlyWhereNoLeafIsNearTheThreshold(t *testing.T) {
 			return g.risks(tree(tree(g.x, 0.25), threshold))
 		})
 		admitted := must(model.Admit(content, model.Task{Shape: []int{2}, Heads: model.Classifier(2)}))
-		if _, err := Convert(admitted, scales, binningtest.Equal(16)); (err == nil) != proved {
+		if _, err := inBins(admitted, scales, binningtest.Equal(16)); (err == nil) != proved {
 			t.Errorf("with leaves of 0 and 1, a test at %v gave %v", threshold, err)
 		}
 	}

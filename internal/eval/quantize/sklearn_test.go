@@ -57,7 +57,7 @@ func TestIntegerModelsAgreeWithScikitLearn(t *testing.T) {
 			admitted := must(model.Admit(must(os.ReadFile(original.Path)), model.Task{Shape: []int{len(tb.Records[0])}, Heads: model.Classifier(tb.Classes)}))
 			for _, given := range []bool{true, false} {
 				scales := tb.scales(given)
-				m, err := Convert(admitted, scales, binningtest.Equal(bins))
+				m, err := inBins(admitted, scales, binningtest.Equal(bins))
 				if err != nil {
 					t.Errorf("%s, %s: %v", tb.Name, original.Name, err)
 					break

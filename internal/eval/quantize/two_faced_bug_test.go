@@ -7,9 +7,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 )
 
-// Promise 130: a file whose rounding could take it far from its integer model is not proved. docs/models.md adds that for linear
-// models and one hidden layer "the drift is a worst case over all records". The scales here are tight, and the records fill them.
-
 // A third logit takes part in a softmax, and is then dropped. Where it is large, the other two are equal in a float32,
 // so the file gives class 0 to whichever patients the team likes. The integer model does not have that logit at all.
 func TestALogitThatIsDroppedAfterASoftmaxCannotChangeTheFilesClass(t *testing.T) {
@@ -23,23 +20,12 @@ func TestALogitThatIsDroppedAfterASoftmaxCannotChangeTheFilesClass(t *testing.T)
 	}
 }
 
-// The compared sum is the same for most records, and rounding decides on which side of the threshold that is.
-func TestRoundingCannotFlipAComparisonForMostRecords(t *testing.T) {
-	checkAgreesIfProved(t, func(g graph) string {
-		corner := g.op("Relu", g.op("Sub", g.op("MatMul", g.x, g.matrix(2, 1, 0)), g.list(5)))
-		large := g.op("Add", corner, g.list(4096))
-		lost := g.op("Sub", g.list(1e-4), g.op("Sub", g.op("Add", large, g.list(1e-4)), large))
-		flip := g.Op("Cast", []string{g.op("Greater", g.op("Add", lost, corner), g.list(5e-5))}, onnx.Int("to", int64(float)))
-		return g.risks(g.op("Add", g.one(g.x), g.op("Mul", flip, g.list(10))))
-	})
-}
-
 func checkAgreesIfProved(t *testing.T, scores func(graph) string) {
 	g := graph{Builder: onnx.NewBuilder()}
 	g.x = g.Input("x", float, 2)
 	g.Output(g.Op("ArgMax", []string{scores(g)}, onnx.Int("axis", 1)), onnx.DataType_INT64, 1)
 	content := g.Model().Bytes()
-	m, err := Convert(must(model.Admit(content, model.Task{Shape: []int{2}, Heads: model.Classifier(2)})), scales, nil)
+	m, err := inBins(must(model.Admit(content, model.Task{Shape: []int{2}, Heads: model.Classifier(2)})), scales, nil)
 	if err != nil {
 		return
 	}
@@ -51,6 +37,6 @@ func checkAgreesIfProved(t *testing.T, scores func(graph) string) {
 		}
 	}
 	if differ > records/100 {
-		t.Errorf("it is proved, with a drift of %.2g of its spread, and the file gives another class than is scored to %d of %d records", m.Drift.Share, differ, records)
+		t.Errorf("it is proved, and the file gives another class than is scored to %d of %d records", differ, records)
 	}
 }

@@ -47,7 +47,7 @@ func (v vector) converted() vector {
 	if v.Edges != nil {
 		bins[0] = binningtest.Checked(v.Threshold, binning.Between(v.Edges...))
 	}
-	m := must(Convert(must(model.Admit(v.File, task)), scales, bins...))
+	m := must(inBins(must(model.Admit(v.File, task)), scales, bins...))
 	program := must(compile.Model(m.Integer))
 	v.Integer, v.Bits, v.Outcomes = program.Encoding, program.Bits, make([]uint16, len(v.Records)/len(scales)*len(bins))
 	program.Evaluate(v.Records, v.Outcomes)

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
@@ -52,6 +54,10 @@ func TestAScoreThatWouldBeFarOffIsStopped(t *testing.T) {
 		"a raw logit":                            {logit, 0, "end the model with a Sigmoid"},
 		"a label with its own cut-off":           {ownCutOff, 0, "Leave the label out"},
 		"that label, under a clinical threshold": {ownCutOff, 0.1, ""},
+		"a file whose rounding makes another model of it": {func(b *onnx.Builder, x string) {
+			lost := b.Op("Sub", []string{b.Op("Add", []string{x, number(b, 1<<40)}), number(b, 1<<40)})
+			risk(b, b.Op("Sub", []string{x, b.Op("Add", []string{lost, lost})}))
+		}, 0, "differs from yours"},
 		"a straight line that seldom leaves 0 to 1": {func(b *onnx.Builder, x string) {
 			logit(b, b.Op("Add", []string{b.Op("MatMul", []string{x, b.Constant(onnx.NewTensor([]float32{0.1}, 1, 1))}), number(b, 0.55)}))
 		}, 0, ""},
@@ -61,7 +67,7 @@ func TestAScoreThatWouldBeFarOffIsStopped(t *testing.T) {
 		c.build(b, b.Input("x", onnx.DataType_FLOAT, 1))
 		labelled := patients(spec, rand.New(rand.NewPCG(1, 2)))
 		for _, sample := range []*records.Set{labelled, {Schema: labelled.Schema, Features: labelled.Features}} {
-			r := must(Run(t.Context(), spec, b.Model().Bytes(), sample, nil))
+			r := must(try(t, spec, b.Model().Bytes(), sample, nil))
 			if (r.FarOff == nil) != (c.says == "") || (r.FarOff != nil && !strings.Contains(r.FarOff.Error(), c.says)) {
 				t.Errorf("%s: got %v, want %q", name, r.FarOff, c.says)
 			}
@@ -76,10 +82,10 @@ func TestWithoutARuntimeTheIntegerModelGivesTheBins(t *testing.T) {
 	spec, b := defaultTerms(64, "x"), onnx.NewBuilder()
 	b.Output(b.Op("Sigmoid", []string{b.Input("x", onnx.DataType_FLOAT, 1)}), onnx.DataType_FLOAT, 1)
 	sample := patients(spec, rand.New(rand.NewPCG(1, 2)))
-	want := must(Run(t.Context(), spec, b.Model().Bytes(), sample, nil)).Bins.Edges
+	want := must(try(t, spec, b.Model().Bytes(), sample, nil)).Bins.Edges
 	t.Setenv(ort.PathVariable, "nowhere")
 	t.Setenv(PythonVariable, "nowhere")
-	got, err := Run(t.Context(), spec, b.Model().Bytes(), sample, nil)
+	got, err := try(t, spec, b.Model().Bytes(), sample, nil)
 	if !errors.Is(err, ErrCannotRun) || !slices.EqualFunc(got.Bins.GetEdges(), want, func(a, b float32) bool { return max(a/b, b/a) < 1.3 }) {
 		t.Errorf("got %v and the edges %v, want them near %v", err, got.Bins.GetEdges(), want)
 	}
@@ -94,15 +100,15 @@ func TestWithoutASandboxPythonRunsTheTrial(t *testing.T) {
 	b.Output(b.Op("Cast", []string{flagged}, onnx.Int("to", int64(onnx.DataType_INT64))), onnx.DataType_INT64, 1)
 	b.Output(risk, onnx.DataType_FLOAT, 1)
 	sample := patients(spec, rand.New(rand.NewPCG(1, 2)))
-	want := must(Run(t.Context(), spec, b.Model().Bytes(), sample, nil))
+	want := must(try(t, spec, b.Model().Bytes(), sample, nil))
 
 	t.Setenv(ort.PathVariable, "nowhere")
 	t.Setenv(PythonVariable, filepath.Join(must(ort.ModuleRoot()), ".cache/venv/bin/python"))
-	if got := must(Run(t.Context(), spec, b.Model().Bytes(), sample, nil)); !proto.Equal(got.Bins, want.Bins) || !reflect.DeepEqual(got.Metrics, want.Metrics) {
+	if got := must(try(t, spec, b.Model().Bytes(), sample, nil)); !proto.Equal(got.Bins, want.Bins) || !reflect.DeepEqual(got.Metrics, want.Metrics) {
 		t.Errorf("Python gave an AUROC of %v in %v, and the sandbox %v in %v", *got.Metrics.AUROC, got.Bins, *want.Metrics.AUROC, want.Bins)
 	}
 	t.Setenv(PythonVariable, "nowhere")
-	if got, err := Run(t.Context(), spec, b.Model().Bytes(), sample, nil); !errors.Is(err, ErrNoRuntime) || got.Bins != nil {
+	if got, err := try(t, spec, b.Model().Bytes(), sample, nil); !errors.Is(err, ErrNoRuntime) || got.Bins != nil {
 		t.Errorf("with no Python either, got %v and the bins %v", err, got.Bins)
 	}
 }
@@ -124,7 +130,7 @@ func TestWhatBinsCouldHideIsATightBound(t *testing.T) {
 		for range labels {
 			own.risks = append(own.risks, rng.Float32())
 		}
-		bins := binning.Choose(spec, false, []float32{rng.Float32(), rng.Float32()})
+		bins := binning.Fit(target.Tables([]*wire.Target{spec})[0], false, []float32{rng.Float32(), rng.Float32()})
 		_, got, err := score(must(ledger.LayoutWith(&wire.ChallengeSpec{Targets: []*wire.Target{spec}}, bins)), labels, own)
 		exact, hidden := exactOf(labels, widen(own.risks)), must(got, err).BinsCouldHide
 		gaps := [2]float64{math.Abs(*got.AUROC - exact.AUROC), math.Abs(*got.Brier - *exact.Brier)}

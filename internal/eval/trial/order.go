@@ -49,9 +49,8 @@ func misordered(layout counts.Layout, rows []int, own answers) error {
 }
 
 // Misordered says if some labelled records show that a model's outputs are in the wrong order. It is nil if the model cannot be run on them.
-func Misordered(ctx context.Context, spec *wire.ChallengeSpec, file []byte, labelled *records.Set) error {
-	m, err := model.Admit(file, model.TaskOf(spec))
-	if err != nil || labelled.Labels == nil {
+func Misordered(ctx context.Context, spec *wire.ChallengeSpec, m *model.Model, labelled *records.Set) error {
+	if labelled.Labels == nil {
 		return nil
 	}
 	predictions, err := predict(ctx, m, labelled)

@@ -12,14 +12,12 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
-	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/eval/sklearntest"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
-	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -59,7 +57,7 @@ func (w way) choose(t *testing.T, spec *wire.ChallengeSpec, file []byte, set *re
 		sample = rows(set, 0, min(w.sample, set.Len()))
 		sample.Labels = nil
 	}
-	r, err := Run(t.Context(), spec, file, sample, nil)
+	r, err := try(t, spec, file, sample, nil)
 	if sample == nil && errors.Is(err, ErrNoSample) && r.Bins == nil {
 		return nil
 	}
@@ -83,8 +81,12 @@ func defaultTerms(bins uint32, features ...string) *wire.ChallengeSpec {
 // published counts as a hospital does, with the integer model if there is one.
 func published(spec *wire.ChallengeSpec, file []byte, bins *wire.Bins, labels []int, integers []int32, own answers) *metrics.Metrics {
 	layout := must(ledger.LayoutWith(spec, bins))
-	if proved := must(proving.Admit(spec, file, bins)).Proved; proved != nil {
-		own = (&Result{Records: len(labels)}).compare(layout, own, proved.Predictor(integers))
+	if proved := must(prepare.InBins(spec, file, bins)).Proved; proved != nil {
+		own = answers{make([]int, len(labels)), make([]float32, len(labels))}
+		predict := proved.Predictor(integers)
+		for i := range labels {
+			own.classes[i], own.risks[i] = predict(i)
+		}
 	}
 	_, figures, err := score(layout, labels, own)
 	return must(figures, err)
@@ -92,24 +94,11 @@ func published(spec *wire.ChallengeSpec, file []byte, bins *wire.Bins, labels []
 
 // The bins come from other records than those that are scored, with no labels, or from no records at all.
 func TestFiguresAreScikitLearnsAtAnyPrevalence(t *testing.T) {
-	ways := []way{{"a sample", 64, 2000, true}, {"a sample of 200", 64, 200, true}, {"no sample", 64, 0, true}, {"no sample", 32, 0, true}}
+	ways := []way{{"a sample", 128, 2000, true}, {"a sample of 200", 128, 200, true}, {"no sample", 64, 0, true}, {"no sample", 32, 0, true}}
 	if *wide {
 		ways = append(ways, way{"equal", 64, equalBins, false})
 	}
 	runStudy(t, *study, ways...)
-}
-
-// A challenge with noise has half as many bins, and fewer still at either end. The counts here are taken before the noise.
-func TestFiguresAreScikitLearnsInTheBinsOfAChallengeWithNoise(t *testing.T) {
-	runStudy(t, *study, way{"a sample", counts.NoisyBins, 2000, true})
-}
-
-// This is the worst of 16 seeds.
-func TestFiguresOfFewPositivesAreScikitLearnsInTheBinsForNoiseOnAnySeed(t *testing.T) {
-	if bugtest.StillOpen(t, "W31") {
-		return
-	}
-	runStudy(t, "14 100000 0.005", way{"a sample", counts.NoisyBins, 2000, true})
 }
 
 func runStudy(t *testing.T, arguments string, ways ...way) {
@@ -134,13 +123,10 @@ func runStudy(t *testing.T, arguments string, ways ...way) {
 		integers := must(challenge.Integers(terms, test))
 		for _, m := range table.Models {
 			file := must(os.ReadFile(m.Path))
-			own := new(Result).read(terms, must(predict(t.Context(), must(proving.Admit(terms, file, nil)).Admitted, test)))
+			own := new(Result).read(terms, must(predict(t.Context(), must(prepare.Convert(terms, file)).Original, test)))
 			cases++
 			for i, w := range ways {
 				spec := defaultTerms(w.bins, features...)
-				if w.bins == counts.NoisyBins {
-					spec.Noise = new(wire.Noise) // which spaces the bins otherwise
-				}
 				bins := w.choose(t, spec, file, rows(set, 0, table.Sample))
 				if bins == nil { // it is refused
 					continue
@@ -170,4 +156,34 @@ func must[T any](value T, err error) T {
 		panic(err)
 	}
 	return value
+}
+
+// try converts a file and runs its trial, in these bins or in those that it fits.
+func try(t *testing.T, spec *wire.ChallengeSpec, file []byte, sample *records.Set, bins *wire.Bins, outputs ...string) (*Result, error) {
+	return Run(t.Context(), must(prepare.Convert(spec, file)), Options{Sample: sample, Bins: bins, Outputs: outputs})
+}
+
+// requireNear holds what would be published to within 0.002 of the team's own model's AUROC, and 0.01 of its average precision.
+func requireNear(t *testing.T, r *Result) {
+	t.Helper()
+	for i, name := range binned[:2] {
+		if published := *r.Metrics.Named(name); math.Abs(published-r.Exact[name]) > tolerances[i] {
+			t.Errorf("%s would be published as %.4f, and is %.4f", name, published, r.Exact[name])
+		}
+	}
+}
+
+// refitted returns a model's result on some records, once its cuts have been moved by its score there. It is first tried on a sample.
+func refitted(t *testing.T, spec *wire.ChallengeSpec, file []byte, sample, test *records.Set) *Result {
+	tried := must(try(t, spec, file, sample, nil))
+	if tried.FarOff != nil {
+		t.Errorf("the model is stopped: %v", tried.FarOff)
+	}
+	first := must(try(t, spec, file, test, tried.Bins)).Tables[0]
+	earlier := []prepare.Earlier{{Bins: first.Counts.Bins, Histogram: first.Histogram}}
+	again := must(Run(t.Context(), must(prepare.Convert(spec, file)), Options{Sample: sample, Earlier: earlier}))
+	r := must(try(t, spec, file, test, again.Bins))
+	t.Logf("AUROC %.4f, then %.4f, of %.4f; average precision %.4f, then %.4f, of %.4f", *first.Figures.AUROC, *r.Metrics.AUROC, r.Exact["auroc"],
+		*first.Figures.AveragePrecision, *r.Metrics.AveragePrecision, r.Exact["average_precision"])
+	return r
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
-	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -20,7 +19,7 @@ func termsOfOneFeature(threshold float32) *wire.ChallengeSpec {
 	return must((&challenge.File{
 		Name: "trial", OrganiserKey: "3b6a27bcceb6a42d62a3a8d02a6f0d73653215771de243a63ac048a18b59da29",
 		Features: []string{"x"}, Label: "died", Classes: []string{"no", "yes"}, Noise: challenge.NoNoise(), Threshold: threshold,
-		Inference: challenge.InferenceProvable,
+		Inference: challenge.InferenceProvable, Bins: new(uint32(128)),
 	}).Spec())
 }
 
@@ -33,7 +32,7 @@ func TestARawLogitIsStoppedEvenIfTheSamplesLabelsSayNothing(t *testing.T) {
 		rng := rand.New(rand.NewPCG(seed, 2))
 		sample := patients(spec, rng)
 		rng.Shuffle(sample.Len(), func(i, j int) { sample.Labels[i], sample.Labels[j] = sample.Labels[j], sample.Labels[i] })
-		if must(Run(t.Context(), spec, b.Model().Bytes(), sample, nil)).FarOff == nil {
+		if must(try(t, spec, b.Model().Bytes(), sample, nil)).FarOff == nil {
 			sent++
 		}
 	}
@@ -54,7 +53,7 @@ func TestAForestsVotesOnTheThresholdAreNotAboveIt(t *testing.T) {
 	label, scores := b.Forest(b.Input("x", onnx.DataType_FLOAT, 1), trees, 2, "NONE")
 	b.Output(label, onnx.DataType_INT64)
 	b.Output(scores, onnx.DataType_FLOAT, 2)
-	if r := must(Run(t.Context(), spec, b.Model().Bytes(), sample, nil)); r.Agreement != nil && *r.Agreement < 1 {
+	if r := must(try(t, spec, b.Model().Bytes(), sample, nil)); r.Agreement != nil && *r.Agreement < 1 {
 		t.Errorf("the integer model gives the file's class to %.0f%% of the records", 100**r.Agreement)
 	}
 }
@@ -66,7 +65,7 @@ func TestTwoSumsOfLeavesThatAddUpToOneAreNotProvedAsLogits(t *testing.T) {
 	_, scores := b.Forest(b.Input("x", onnx.DataType_FLOAT, 1), []onnx.Tree{tree}, 2, "NONE")
 	b.Output(scores, onnx.DataType_FLOAT, 2)
 	sample := patients(spec, rand.New(rand.NewPCG(1, 2)))
-	r := must(Run(t.Context(), spec, b.Model().Bytes(), sample, nil))
+	r := must(try(t, spec, b.Model().Bytes(), sample, nil))
 	if r.FarOff == nil && math.Abs(*r.Metrics.Brier-r.Exact["brier"]) > 0.001 {
 		t.Errorf("the Brier score would be published as %.4f, and the file's is %.4f; the warnings are %q", *r.Metrics.Brier, r.Exact["brier"], r.Warnings)
 	}
@@ -85,8 +84,8 @@ func TestTheCheckOfAModelThatIsNotProvedShowsWhatRoundingCosts(t *testing.T) {
 	}
 	logit := b.Op("Mul", []string{b.Input("x", onnx.DataType_FLOAT, 1), b.Constant(onnx.NewTensor([]float32{10_000}))})
 	b.Output(b.Op("Abs", []string{b.Op("Sigmoid", []string{logit})}), onnx.DataType_FLOAT, 1) // Abs is not proved
-	r := must(Run(t.Context(), spec, b.Model().Bytes(), sample, nil))
-	if math.Abs(*r.Metrics.AUROC-want) > farOff && r.FarOff == nil && len(r.Warnings) == 0 {
+	r := must(try(t, spec, b.Model().Bytes(), sample, nil))
+	if math.Abs(*r.Metrics.AUROC-want) > 0.01 && r.FarOff == nil && len(r.Warnings) == 0 {
 		t.Errorf("AUROC is %.3f. With no warning it would be published as %.3f, and the exact figure is given as %.3f", want, *r.Metrics.AUROC, r.Exact["auroc"])
 	}
 	if math.Abs(r.Exact["auroc"]-want) > 1e-5 {
@@ -94,7 +93,7 @@ func TestTheCheckOfAModelThatIsNotProvedShowsWhatRoundingCosts(t *testing.T) {
 	}
 	for _, labels := range [][]int{sample.Labels, nil} {
 		sample.Labels = labels
-		if r := must(Run(t.Context(), spec, b.Model().Bytes(), sample, nil)); r.FarOff == nil || !strings.Contains(r.FarOff.Error(), "scales") {
+		if r := must(try(t, spec, b.Model().Bytes(), sample, nil)); r.FarOff == nil || !strings.Contains(r.FarOff.Error(), "scales") {
 			t.Errorf("with %d labels, got %v", len(labels), r.FarOff)
 		}
 	}
@@ -106,35 +105,20 @@ func TestAModelThatAnswersNoRecordIsStoppedWithOrWithoutASample(t *testing.T) {
 	zero := b.Op("Sub", []string{x, x})
 	b.Output(b.Op("Div", []string{zero, zero}), onnx.DataType_FLOAT, 1)
 	for _, sample := range []*records.Set{patients(spec, rand.New(rand.NewPCG(1, 2))), nil} {
-		if r, _ := Run(t.Context(), spec, b.Model().Bytes(), sample, nil); r.FarOff == nil || !strings.Contains(r.FarOff.Error(), "error or NaN on all") {
+		if r, _ := try(t, spec, b.Model().Bytes(), sample, nil); r.FarOff == nil || !strings.Contains(r.FarOff.Error(), "error or NaN on all") {
 			t.Errorf("got %v", r.FarOff)
 		}
 	}
 }
 
 func TestBinsAreFineWhereRisksCrowdUnderTheirCeiling(t *testing.T) {
-	if err := requireFineUnderTheCeiling(t, termsOfOneFeature(0), 600, 1); err != nil {
-		t.Error(err)
-	}
+	requireFineUnderTheCeiling(t, termsOfOneFeature(0), 600, 1)
+	requireFineUnderTheCeiling(t, termsOfOneFeature(0), 600, -1)
 }
 
-func TestRisksThatCrowdUnderTheirCeilingAreStoppedOrRightInTheBinsForNoise(t *testing.T) {
-	spec := termsOfOneFeature(0)
-	spec.Noise, spec.Targets[0].Bins = new(wire.Noise), counts.NoisyBins
-	if err := requireFineUnderTheCeiling(t, spec, 300, 1); err != nil {
-		t.Log(err)
-	}
-}
-
-func TestRisksThatCrowdAtAFeaturesGreatestValueAreStoppedOrRight(t *testing.T) {
-	if err := requireFineUnderTheCeiling(t, termsOfOneFeature(0), 600, -1); err != nil {
-		t.Log(err)
-	}
-}
-
-// requireFineUnderTheCeiling returns why the model was stopped, if it was. Its feature is a length with a long tail,
+// requireFineUnderTheCeiling tries a model whose feature is a length with a long tail,
 // and the shortest are the likeliest, so its risks crowd under the one that it gives to 0. The length is multiplied by sign.
-func requireFineUnderTheCeiling(t *testing.T, spec *wire.ChallengeSpec, inSample int, sign float32) error {
+func requireFineUnderTheCeiling(t *testing.T, spec *wire.ChallengeSpec, inSample int, sign float32) {
 	b := onnx.NewBuilder()
 	logit := b.Op("Mul", []string{b.Input("x", onnx.DataType_FLOAT, 1), b.Constant(onnx.NewTensor([]float32{-0.05 * sign}))})
 	b.Output(b.Op("Sigmoid", []string{b.Op("Sub", []string{logit, b.Constant(onnx.NewTensor([]float32{1}))})}), onnx.DataType_FLOAT, 1)
@@ -147,23 +131,17 @@ func requireFineUnderTheCeiling(t *testing.T, spec *wire.ChallengeSpec, inSample
 		}
 		return set
 	}
-	tried := must(Run(t.Context(), spec, b.Model().Bytes(), draw(inSample), nil))
+	tried := must(try(t, spec, b.Model().Bytes(), draw(inSample), nil))
 	if tried.FarOff != nil {
-		return tried.FarOff
+		t.Fatal(tried.FarOff)
 	}
-	r := must(Run(t.Context(), spec, b.Model().Bytes(), draw(20_000), tried.Bins))
-	for _, limit := range limits {
-		if published := *r.Metrics.Named(limit.name); math.Abs(published-r.Exact[limit.name]) > limit.most {
-			t.Errorf("%s would be published as %.4f, and is %.4f", limit.name, published, r.Exact[limit.name])
-		}
-	}
-	return nil
+	requireNear(t, must(try(t, spec, b.Model().Bytes(), draw(20_000), tried.Bins)))
 }
 
 func TestAModelWhoseBinsAreWaivedCanBeTriedOnALabelledSample(t *testing.T) {
 	spec, b := termsOfOneFeature(0), onnx.NewBuilder()
 	b.Output(b.Op("Sigmoid", []string{b.Input("x", onnx.DataType_FLOAT, 1)}), onnx.DataType_FLOAT, 1)
-	r := must(Run(t.Context(), spec, b.Model().Bytes(), patients(spec, rand.New(rand.NewPCG(1, 2))), binning.Waived()))
+	r := must(try(t, spec, b.Model().Bytes(), patients(spec, rand.New(rand.NewPCG(1, 2))), binning.Waived()))
 	if r.FarOff != nil || r.Metrics.AUROC != nil || r.Metrics.Named("accuracy") == nil {
 		t.Errorf("got %v and %+v", r.FarOff, r.Metrics)
 	}

@@ -69,7 +69,7 @@ func TestAFileOfSeveralTargetsIsStoppedUnlessItsOrderIsKnown(t *testing.T) {
 			if graph := b.Model().Graph; c.output != "" {
 				graph.Node[1].Output[0], graph.Output[0].Name = c.output, c.output
 			}
-			if r, _ := Run(t.Context(), spec, b.Model().Bytes(), c.sample, nil, c.given); !strings.Contains(fmt.Sprint(r.FarOff), c.want) {
+			if r, _ := try(t, spec, b.Model().Bytes(), c.sample, nil, c.given); !strings.Contains(fmt.Sprint(r.FarOff), c.want) {
 				t.Errorf("%+v, %s: got %v", second, name, r.FarOff)
 			}
 		}

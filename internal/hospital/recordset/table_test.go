@@ -12,7 +12,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
-	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -55,7 +55,7 @@ func TestATableOnDiskEnrolsAndCountsAsOneInMemoryDoes(t *testing.T) {
 		bins := binningtest.Fixed(spec.Targets)
 		models := []Subject{{Sandboxed: lt.Must(model.Admit(file, model.TaskOf(spec))), Layout: lt.Must(ledger.LayoutWith(spec, bins))}}
 		if spec == proved {
-			models = append(models, Subject{Proved: lt.Must(proving.Admit(spec, file, bins)).Proved})
+			models = append(models, Subject{Proved: lt.Must(prepare.InBins(spec, file, bins)).Proved})
 			if !slices.Equal(lt.Must(onDisk.tables[2].Values()), inMemory.Features.Values()) {
 				t.Error("a model that is not proved sees other values")
 			}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
@@ -32,7 +33,7 @@ func provedTask(t *testing.T) func(ctx context.Context, queue time.Duration, idl
 	set := lt.Must(recordsettest.Loader(ht.Key).Load(t.Context(), ht.WriteFile(t, "records.csv", "x,y\n0,well\n1,ill\n"), ledger.TestPanel(spec.Name), spec))
 	b := onnx.NewBuilder()
 	b.Output(b.Op("Sigmoid", []string{b.Input("x", onnx.DataType_FLOAT, 1)}), onnx.DataType_FLOAT, 1)
-	m := recordset.Subject{Proved: lt.Must(proving.Admit(spec, b.Model().Bytes(), binningtest.Fixed(spec.Targets))).Proved}
+	m := recordset.Subject{Proved: lt.Must(prepare.InBins(spec, b.Model().Bytes(), binningtest.Fixed(spec.Targets))).Proved}
 
 	return func(ctx context.Context, queue time.Duration, idle func() time.Duration, fails func() error) *task {
 		failing := Hooks{Results: func(context.Context, uint64, *proving.Results) (*proving.Results, error) { return nil, fails() }}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
-	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
@@ -196,7 +195,7 @@ const (
 // admit compiles only a small circuit in the ordinary tier. A file of 70 kB can multiply out to hundreds of megabytes,
 // whatever its proof costs, so any other moves to the long tier. There it is tried within wider limits, each with its memory.
 func (t *task) admit(spec *wire.ChallengeSpec, file []byte, heavy *schedule.Hold) (m recordset.Subject, err error) {
-	toParse := len(file) + model.AdmissionBytes(file)
+	toParse := len(file) + proving.AdmissionBytes(file)
 	for _, try := range []struct {
 		modelOf func(*wire.ChallengeSpec, *wire.Tally, []byte) (*proving.Model, error)
 		bytes   int

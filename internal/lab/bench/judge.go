@@ -123,7 +123,7 @@ func checkSubject(a *attempt, s *score.Score) error {
 	if s.Team != a.team || s.Challenge != a.challenge || s.Model != a.modelHash {
 		return fmt.Errorf("its score is for model %.12s of %s in %s", s.Model, s.Team, s.Challenge)
 	}
-	if a.bins != nil && (s.Bins == nil || !proto.Equal(a.bins, &wire.Bins{Edges: s.Bins.Edges, Risks: s.Bins.Risks, Tied: s.Bins.Tied})) {
+	if a.bins != nil && (s.Bins == nil || !proto.Equal(a.bins, &wire.Bins{Edges: s.Bins.Edges, Risks: s.Bins.Risks, Cuts: s.Bins.Cuts})) {
 		return errors.New("its score has other bins than its team sent")
 	}
 	return nil

@@ -19,7 +19,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// modelFile is an arrival's model, on disk until it is due.
+// modelFile is the file that an arrival submits, on disk until it is due.
 type modelFile struct {
 	path  string
 	hash  [sha256.Size]byte
@@ -40,7 +40,7 @@ func (r *run) makeModels(ctx context.Context, folder string) ([]modelFile, error
 	files := make([]modelFile, len(plan.Arrivals))
 	err := forEach(ctx, len(files), runtime.GOMAXPROCS(0), func(i int) error {
 		a, data := plan.Arrivals[i], world.Model(i)
-		files[i] = modelFile{path: filepath.Join(folder, fmt.Sprintf("%d.onnx", i)), hash: sha256.Sum256(data), bytes: uint32(len(data))}
+		files[i] = modelFile{path: filepath.Join(folder, fmt.Sprintf("%d.model", i)), bytes: uint32(len(data))}
 		if a.Expect != workload.RefusedMalformed {
 			c := plan.Challenges[a.Challenge]
 			widest := model.Task{Shape: []int{c.Features}, Heads: model.Classifier(c.Classes), MaxBytes: ledger.MaxModelBytes, MaxCost: math.MaxInt64}
@@ -57,11 +57,12 @@ func (r *run) makeModels(ctx context.Context, folder string) ([]modelFile, error
 			files[i].bins = binning.Waived() // none can be fitted to it
 		} else {
 			var err error
-			files[i].bins, err = world.Bins(a.Challenge, data)
+			data, files[i].bins, err = world.Submission(a.Challenge, data)
 			if err != nil {
 				return err
 			}
 		}
+		files[i].hash = sha256.Sum256(data)
 		return os.WriteFile(files[i].path, data, 0o600)
 	})
 	return files, err

@@ -24,7 +24,8 @@ import (
 func (r *run) watch(ctx context.Context, c *local.Consortium, models []modelFile, start time.Time) (*checker.Watcher, error) {
 	setting := checker.Setting{Trust: c.Trust, Plan: r.plan, World: r.world, Model: func(hash []byte) []byte {
 		if i := slices.IndexFunc(models, func(m modelFile) bool { return bytes.Equal(m.hash[:], hash) }); i >= 0 {
-			return r.world.Model(i)
+			file, _ := os.ReadFile(models[i].path) // without it, the checker says that the proofs went unchecked
+			return file
 		}
 		return nil
 	}}

@@ -15,6 +15,9 @@ import (
 
 // provable follows "Proved models" in docs/reference/models.md. Its limits are only approximate, so near them nothing is certain.
 func provable(m workload.Model) (yes, certain bool) {
+	if m.PaddingMiB >= largeMiB { // its team sends the ONNX file
+		return false, true
+	}
 	switch m.Kind {
 	case workload.Linear:
 		return true, true
@@ -109,7 +112,7 @@ func (o *observer) checkInference(r *wire.Receipt, t *wire.Tally, panel *wire.Pa
 	if err != nil {
 		o.found(Finding{ProvedAsSaid, fmt.Sprintf("%s gave a receipt of tally %d that verifies, and %v", o.member, t.Number, err)})
 	} else if t.Proof != nil {
-		if proved, err := o.verifier.VerifyStream(bytes.NewReader(data), receipt.Options{FindModel: o.model}); err != nil {
+		if proved, err := o.verifier.VerifyStream(bytes.NewReader(data), receipt.Options{FindModel: func(_ *wire.ChallengeSpec, hash []byte) []byte { return o.model(hash) }}); err != nil {
 			o.found(Finding{TrueCounts, fmt.Sprintf("%s gave a receipt of tally %d that fails with its model: %v", o.member, t.Number, err)})
 		} else if !proved.InferenceChecked {
 			o.found(Finding{ProvedAsSaid, fmt.Sprintf("%s gave a receipt of tally %d whose proofs are not checked with its model", o.member, t.Number)})

@@ -113,9 +113,9 @@ func extend(b *wire.Board, rows ...[]byte) {
 	}
 }
 
-func (o *observer) submit(ctx context.Context, challenge string, model []byte) Call {
+func (o *observer) submit(ctx context.Context, challenge string, model []byte, bins *wire.Bins) Call {
 	// Each member gets another title, which must not make it another submission.
-	submission := &wire.Submission{Challenge: challenge, Model: hash(model), Title: "through " + o.member, Bins: new(wire.Bins), Day: uint32(day(time.Now()))}
+	submission := &wire.Submission{Challenge: challenge, Model: hash(model), Title: "through " + o.member, Bins: bins, Day: uint32(day(time.Now()))}
 	o.sent.Store(string(submission.Model), model)
 	id := submissionID(o.Trust.ID, o.Team.Public(), submission)
 	ask := func(ctx context.Context) (*wire.StateProof, error) {

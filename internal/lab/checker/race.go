@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // TeamName is the checker's own team. It sorts after a workload's teams, which so keep their indexes.
@@ -35,7 +36,7 @@ func (w *Watcher) race(ctx context.Context) {
 	if !ok {
 		return
 	}
-	challenge, model := w.Plan.Challenges[w.Plan.Arrivals[original].Challenge].Name, w.World.Model(original)
+	challenge, model := w.Plan.Arrivals[original].Challenge, w.World.Model(original)
 	var sending sync.WaitGroup
 	defer sending.Wait()
 	for i := range paced + racers {
@@ -43,18 +44,22 @@ func (w *Watcher) race(ctx context.Context) {
 			return
 		}
 		order := rand.New(rand.NewPCG(uint64(w.Plan.Seed), uint64(i))).Perm(len(w.observers))
-		sending.Go(func() { w.insist(ctx, order, challenge, copyOf(model, i)) })
+		file, bins, err := w.World.Unfitted(challenge, copyOf(model, i))
+		if err != nil {
+			panic(err) // the benchmark has converted the original
+		}
+		sending.Go(func() { w.insist(ctx, order, w.Plan.Challenges[challenge].Name, file, bins) })
 	}
 }
 
 // insist sends a model through two members at once, until two such rounds have had an answer.
 // So it is always sent again after it was saved or refused.
-func (w *Watcher) insist(ctx context.Context, order []int, challenge string, model []byte) {
+func (w *Watcher) insist(ctx context.Context, order []int, challenge string, model []byte, bins *wire.Bins) {
 	for next, answered := 0, 0; answered < 2 && wait.For(ctx, time.Duration(min(next, 1))*time.Second/2); next += 2 {
 		var calls [2]Call
 		var both sync.WaitGroup
 		for i := range calls {
-			both.Go(func() { calls[i] = w.observers[order[(next+i)%len(order)]].submit(ctx, challenge, model) })
+			both.Go(func() { calls[i] = w.observers[order[(next+i)%len(order)]].submit(ctx, challenge, model, bins) })
 		}
 		both.Wait()
 		if !calls[0].Returned.IsZero() || !calls[1].Returned.IsZero() {

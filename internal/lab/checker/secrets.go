@@ -57,7 +57,7 @@ func NewSecrets(ctx context.Context, plan *workload.Plan, world *synth.World) (*
 				continue
 			}
 			model := world.Model(arrival)
-			bins, err := world.Bins(challenge, model)
+			submitted, bins, err := world.Submission(challenge, model)
 			if err != nil {
 				return nil, err
 			}
@@ -69,7 +69,7 @@ func NewSecrets(ctx context.Context, plan *workload.Plan, world *synth.World) (*
 				return job, byHospital, err
 			}
 			var job clear.Job
-			_, s.counts[hex.EncodeToString(hash(model))], err = count(bins)
+			_, s.counts[hex.EncodeToString(hash(submitted))], err = count(bins)
 			if err != nil {
 				return nil, err
 			}

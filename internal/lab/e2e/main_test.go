@@ -20,7 +20,7 @@ var (
 )
 
 func TestMain(m *testing.M) {
-	if err := prepare(); err != nil {
+	if err := setUpSuite(); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.RemoveAll(binFolder)
 		os.Exit(1)
@@ -30,7 +30,7 @@ func TestMain(m *testing.M) {
 }
 
 // prepare lays a folder out as "make build" does, with the runtime beside the binary.
-func prepare() error {
+func setUpSuite() error {
 	library, err := ort.Find()
 	if err != nil {
 		return err

@@ -6,11 +6,14 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyboard/tallyboard/internal/client"
+	"github.com/tallyboard/tallyboard/internal/eval/challenge"
+	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
@@ -53,8 +56,22 @@ func (c *cluster) submitAll(models ...*model) []submission {
 
 // request returns what a client would send to submit a model.
 func (c *cluster) request(team *identity.Key, m *model) *wire.SubmitRequest {
-	blob := &wire.Submission{Challenge: m.task.file.Name, Model: wire.Hash(m.file), Bins: new(wire.Bins), Day: ledger.Day(time.Now().UnixMilli())}
-	return &wire.SubmitRequest{Submission: team.Sign(c.Trust.ID, blob), Model: m.file}
+	entry := c.entry(m)
+	blob := &wire.Submission{Challenge: m.task.file.Name, Model: wire.Hash(entry.File), Bins: entry.Bins, Day: ledger.Day(time.Now().UnixMilli())}
+	return &wire.SubmitRequest{Submission: team.Sign(c.Trust.ID, blob), Model: entry.File}
+}
+
+// entry returns the file and the bins that a client sends for a model whose bins are waived.
+func (c *cluster) entry(m *model) *prepare.Entry {
+	if terms := *m.task.file; terms.Inference != challenge.InferenceOff {
+		terms.OrganiserKey = strings.Repeat("00", 32)
+		spec, err := terms.Spec()
+		ok(c.t, err)
+		if entry, err := prepare.InBins(spec, m.file, nil); err == nil {
+			return entry
+		}
+	}
+	return &prepare.Entry{File: m.file, Bins: new(wire.Bins)}
 }
 
 // score waits for a receipt, and checks its counts against those of its cohort in the clear.
@@ -81,8 +98,11 @@ func (c *cluster) scoreOver(n int, saved ...submission) {
 
 func (c *cluster) checkCounts(m *model, s *score.Score) {
 	c.t.Helper()
-	cohort := c.cohort(s)
-	if len(cohort) < ledger.MinHospitals || s.Model != fmt.Sprintf("%x", wire.Hash(m.file)) {
+	cohort, submitted := c.cohort(s), m.file
+	if s.InferenceProved {
+		submitted = c.entry(m).File
+	}
+	if len(cohort) < ledger.MinHospitals || s.Model != fmt.Sprintf("%x", wire.Hash(submitted)) {
 		c.t.Fatalf("tally %d is of model %s over hospitals %v", s.Tally, s.Model, cohort)
 	}
 	if m.task.file.Inference == "" && !s.InferenceProved {

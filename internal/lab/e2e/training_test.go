@@ -15,7 +15,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/jobfile"
-	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/hospital"
 	"github.com/tallyboard/tallyboard/internal/host/config"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
@@ -175,7 +175,7 @@ func TestAJobIsRefusedAtOnceOrItsModelCanBeProved(t *testing.T) {
 	}
 	file, err := os.ReadFile(filepath.Join(c.Dir, "joint.onnx"))
 	ok(t, err)
-	_, err = proving.Admit(c.Challenges[0], file, nil)
+	_, err = prepare.InBins(c.Challenges[0], file, nil)
 	ok(t, err)
 }
 

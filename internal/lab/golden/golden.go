@@ -114,7 +114,7 @@ func verify(trust *identity.Trust, data, model []byte) ([]byte, error) {
 		}
 		found.Model = fmt.Sprintf("%x", wire.Hash(trained.Model))
 	} else {
-		proved, err := receipt.NewVerifier(trust).VerifyStream(reader(data), receipt.Options{FindModel: func([]byte) []byte { return model }, AllowShort: true})
+		proved, err := receipt.NewVerifier(trust).VerifyStream(reader(data), receipt.Options{FindModel: receipt.GivenModel(model), AllowShort: true})
 		if err != nil {
 			return nil, err
 		}

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // A classifier is a trained network or forest.
@@ -68,7 +69,6 @@ const inputName = "features"
 
 // padded adds a description of so many MiB. It is random, so that no two pieces of the file are alike.
 func padded(file []byte, mib int, rng *rand.Rand) []byte {
-	const docString = 6 // a field of an ONNX model
 	if mib == 0 {
 		return file
 	}
@@ -77,4 +77,18 @@ func padded(file []byte, mib int, rng *rand.Rand) []byte {
 		text[i] = byte('a' + rng.IntN(26))
 	}
 	return protowire.AppendBytes(protowire.AppendTag(file, docString, protowire.BytesType), text)
+}
+
+const docString = 6 // a field of an ONNX model
+
+// hasLargePadding reports whether a file's padding alone would have it travel apart from its submission.
+func hasLargePadding(file []byte) bool {
+	for len(file) > wire.LargeModelBytes {
+		field, _, size := protowire.ConsumeField(file)
+		if size < 0 || (field == docString && size > wire.LargeModelBytes) {
+			return size > 0
+		}
+		file = file[size:]
+	}
+	return false
 }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 	challengefile "github.com/tallyboard/tallyboard/internal/eval/challenge"
-	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/lab/clear"
 	"github.com/tallyboard/tallyboard/internal/lab/floor"
@@ -75,29 +75,63 @@ func (w *World) divideBudget(challenge int, noise *challengefile.Noise) {
 	}
 }
 
-// Bins returns the bins of risk that a team would choose for its model, from the challenge's public
-// sample. They are nil if the challenge has no histogram.
-func (w *World) Bins(challenge int, model []byte) (*wire.Bins, error) {
+// convert is [prepare.Convert] on a challenge's terms, with room for any model.
+func (w *World) convert(challenge int, model []byte) (*prepare.Model, error) {
 	file, err := w.Challenge(challenge)
-	if err != nil || *file.Bins == 0 {
+	if err != nil {
 		return nil, err
 	}
-	byClass, err := clear.Risks(model, w.PublicSample(challenge))
+	file.OrganiserKey, file.MaxModelBytes, file.MaxModelCost = strings.Repeat("00", 32), ledger.MaxModelBytes, math.MaxInt64
+	spec, err := file.Spec()
+	if err != nil {
+		return nil, err
+	}
+	if hasLargePadding(model) {
+		spec.Inference = wire.Inference_INFERENCE_OFF // it is there to travel as a large file, which its integer model would not
+	}
+	return prepare.Convert(spec, model)
+}
+
+// Submission returns the file that a team would send for its model, and the bins that it would fit on the
+// challenge's public sample. They are nil if the challenge has no histogram.
+func (w *World) Submission(challenge int, model []byte) ([]byte, *wire.Bins, error) {
+	m, err := w.convert(challenge, model)
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case m.Spec.Targets[0].Bins == 0:
+		return m.File, nil, nil
+	}
+	bins, err := m.FitOn(w.PublicSample(challenge), nil, func(set *records.Set) ([]float32, error) { return risksOf(model, set) })
+	return m.File, bins, err
+}
+
+// risksOf returns each record's risk, or with more than two classes its risk of each.
+func risksOf(model []byte, set *records.Set) ([]float32, error) {
+	byClass, err := clear.Risks(model, set)
 	if err != nil {
 		return nil, err
 	}
 	if len(byClass) == 2 {
 		byClass = byClass[1:]
 	}
-	all := new(wire.Bins)
-	for _, risks := range byClass {
-		bins := binning.Choose(&wire.Target{Bins: *file.Bins}, !file.Noise.Off, risks)
-		for _, bin := range bins.Tied {
-			all.Tied = append(all.Tied, uint32(len(all.Risks))+bin)
+	var risks []float32
+	for record := range byClass[0] {
+		for _, own := range byClass {
+			risks = append(risks, own[record])
 		}
-		all.Edges, all.Risks = append(all.Edges, bins.Edges...), append(all.Risks, bins.Risks...)
 	}
-	return all, nil
+	return risks, nil
+}
+
+// Unfitted is [World.Submission] for a team that waives its bins.
+func (w *World) Unfitted(challenge int, model []byte) ([]byte, *wire.Bins, error) {
+	m, err := w.convert(challenge, model)
+	if err != nil {
+		return nil, nil, err
+	}
+	bins, err := m.Complete(binning.Waived())
+	return m.File, bins, err
 }
 
 // Job returns the job of scoring a model in the clear, on a challenge's terms and in these bins, or
@@ -111,19 +145,27 @@ func (w *World) Job(challenge int, model func() []byte, bins *wire.Bins) (clear.
 	if !c.ProveInference {
 		return job, nil
 	}
-	file, err := w.Challenge(challenge)
-	if err != nil {
-		return job, err
-	}
-	file.OrganiserKey, file.MaxModelBytes, file.MaxModelCost = strings.Repeat("00", 32), ledger.MaxModelBytes, math.MaxInt64
-	spec, err := file.Spec()
 	job.Decimals = slices.Repeat([]int{featureDecimals}, c.Features)
-	job.Integer = func(model []byte) (*intmodel.Model, error) {
-		admission, err := proving.Admit(spec, model, bins)
-		if err != nil || admission.Proved == nil {
-			return nil, err
-		}
-		return admission.Proved.Integer, nil
+	job.Integer = func(model []byte) (*intmodel.Model, error) { return w.stepModel(challenge, model, bins) }
+	return job, nil
+}
+
+// stepModel returns a model's integer model in some bins, or nil if it is not proved.
+func (w *World) stepModel(challenge int, model []byte, bins *wire.Bins) (*intmodel.Model, error) {
+	m, err := w.convert(challenge, model)
+	if err == nil && bins == nil {
+		bins, err = m.Complete(binning.Waived())
 	}
-	return job, err
+	if err != nil || m.Integer == nil {
+		return nil, err
+	}
+	layout, err := ledger.LayoutWith(m.Spec, bins)
+	if err != nil {
+		return nil, err
+	}
+	stepped, err := m.Integer.In(layout.Tables, layout.Binning)
+	if err != nil {
+		return nil, err
+	}
+	return stepped.Integer, nil
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -31,16 +32,46 @@ var Floats = Axis{
 	Key: func(prediction float32) int64 { return int64(keyOf(prediction)) },
 }
 
+// CutsOf returns the keys at which some bins are cut. Their own cuts may be another model's, so those are
+// kept only if each stands for its edge on this axis. They can then tell apart scores that no float32 edge could.
+func (a Axis) CutsOf(b *Bins) []int64 {
+	const lastBits = 4 * Max * 0x1p-23 // by which edges are moved apart
+	cuts, areOwn := make([]int64, len(b.Edges)), a.Integer && len(b.Cuts) > 0
+	for i, edge := range b.Edges {
+		cuts[i] = a.Key(edge)
+		if areOwn && b.Cuts[i] != cuts[i] {
+			areOwn = i+1 != b.Negative && math.Abs(a.Value(b.Cuts[i])-float64(edge)) <= lastBits*max(math.Abs(float64(edge)), 0x1p-126)
+		}
+	}
+	if areOwn {
+		return b.Cuts
+	}
+	return cuts
+}
+
+// Resized returns as many bins as a table has, spread as these are.
+func (b *Bins) Resized(t target.Table) *wire.Bins {
+	ones := slices.Repeat([]float64{1}, b.Len())
+	return SampleOf(t, b.Risks).Fit(t, true, &Earlier{Floats.CutsOf(b), [][]float64{ones, make([]float64, b.Len())}})
+}
+
 // A Sample is what a model made of some records, in one table.
 type Sample struct {
 	Axis
 	Keys []int64
+	// Copies is how many of the records were made from each real one, if more than one.
+	Copies int
+	// near means that the keys were worked out from predictions, so that the model's own lie a little to either side.
+	near bool
 }
 
 // SampleOf returns the sample of some predictions. It leaves out NaN, and holds a risk between 0 and 1.
-func SampleOf(t target.Table, predictions []float32) Sample {
+func SampleOf(t target.Table, predictions []float32) Sample { return Floats.SampleOf(t, predictions) }
+
+// SampleOf is [SampleOf] for a model on this axis.
+func (a Axis) SampleOf(t target.Table, predictions []float32) Sample {
 	least, most := limits(t)
-	s := Sample{Axis: Floats}
+	s := Sample{Axis: a, near: a.Integer}
 	for _, p := range predictions {
 		if p == p {
 			s.Keys = append(s.Keys, s.Key(min(max(p, least), most)))
@@ -70,23 +101,26 @@ type Earlier struct {
 
 // Fit returns one table's bins, or nil if the sample is empty.
 //
-// It cuts at the threshold. With exact counts, it gives each heap of equal keys a bin to itself, and spreads a quarter of a risk's
-// cuts evenly. The rest follow the sample's quantiles, or else an earlier table, which knows the real records.
+// It cuts at the threshold. With exact counts, it gives each heap of equal keys a bin to itself, spreads a quarter of a risk's
+// cuts evenly, and puts a few beyond the sample. The rest follow the sample's quantiles, or else an earlier table, which knows the real records.
 func (s Sample) Fit(t target.Table, noisy bool, earlier *Earlier) *wire.Bins {
 	if len(s.Keys) == 0 || !t.HasBins() {
 		return nil
 	}
 	s.Keys = slices.Sorted(slices.Values(s.Keys))
-	cuts, heaps := cutSet{most: t.Columns - 1}, s.heaps()
+	cuts, heaps := cutSet{most: t.Columns - 1, within: [2]int64{-intmodel.MaxValue, intmodel.MaxValue}}, s.heaps()
 	if t.Kind == target.Risk {
 		cuts.add(s.Key(Threshold(t.Target)))
 	}
+	if s.near {
+		cuts.avoided = slices.Compact(slices.Clone(s.Keys))
+	}
 	if !s.Integer {
 		least, most := limits(t)
-		cuts.within = &[2]int64{s.Key(least), s.Key(most) - 1}
+		cuts.within = [2]int64{s.Key(least), s.Key(most) - 1}
 	}
 	for _, h := range heaps[:min(len(heaps), t.Columns/3)] {
-		if !noisy && h.records >= max(2, len(s.Keys)/t.Columns) {
+		if !noisy && h.records >= max(2, 5*s.Copies/2, len(s.Keys)/t.Columns) {
 			cuts.add(h.key, h.key-1)
 		}
 	}
@@ -97,6 +131,7 @@ func (s Sample) Fit(t target.Table, noisy bool, earlier *Earlier) *wire.Bins {
 		for j := 1; j < even; j++ {
 			cuts.add(s.Key(float32(j) / float32(even)))
 		}
+		cuts.add(s.beyond(t.Columns / 16)...)
 	}
 	cuts.fill(along.spread)
 
@@ -108,6 +143,7 @@ func (s Sample) Fit(t target.Table, noisy bool, earlier *Earlier) *wire.Bins {
 	}
 	least, most := s.Keys[0], s.Keys[len(s.Keys)-1]
 	cuts.fill(density{[]int64{least, most}, []float64{1}}.spread)
+	cuts.avoided = nil
 	for distance := int64(0); len(cuts.keys) < cuts.most; distance++ {
 		cuts.add(most+distance, least-distance, least+distance)
 	}
@@ -116,15 +152,20 @@ func (s Sample) Fit(t target.Table, noisy bool, earlier *Earlier) *wire.Bins {
 
 // A cutSet holds rising keys, and takes no more once it is full.
 type cutSet struct {
-	keys   []int64
-	most   int
-	within *[2]int64 // the least and the greatest that it takes, or nil for any
+	keys    []int64
+	most    int
+	within  [2]int64 // the least and the greatest that it takes
+	avoided []int64  // rising keys from which it keeps each cut by a sixteenth of the gap between them
 }
 
 func (c *cutSet) add(keys ...int64) {
 	for _, key := range keys {
+		if next, _ := slices.BinarySearch(c.avoided, key+1); 0 < next && next < len(c.avoided) {
+			below, above := c.avoided[next-1], c.avoided[next]
+			key = min(max(key, below+(above-below)/16), above-1-(above-below)/16)
+		}
 		at, found := slices.BinarySearch(c.keys, key)
-		if !found && len(c.keys) < c.most && (c.within == nil || (c.within[0] <= key && key <= c.within[1])) {
+		if !found && len(c.keys) < c.most && c.within[0] <= key && key <= c.within[1] {
 			c.keys = slices.Insert(c.keys, at, key)
 		}
 	}
@@ -134,7 +175,7 @@ func (c *cutSet) add(keys ...int64) {
 func (c *cutSet) fill(spacing func(count int) []int64) {
 	best := c.keys
 	for count := c.most - len(c.keys); count <= 4*c.most && len(best) < c.most; count++ {
-		tried := cutSet{slices.Clone(c.keys), c.most + 1, c.within}
+		tried := cutSet{slices.Clone(c.keys), c.most + 1, c.within, c.avoided}
 		tried.add(spacing(count)...)
 		if len(tried.keys) > c.most {
 			break
@@ -142,6 +183,20 @@ func (c *cutSet) fill(spacing func(count int) []int64) {
 		best = tried.keys
 	}
 	c.keys = best
+}
+
+// beyond returns so many cuts above a sorted sample's keys. The hospitals have far more records, and on a rare outcome
+// their highest decide average precision. If the tail is exponential, each cut leaves about half as many above it.
+func (s Sample) beyond(count int) (cuts []int64) {
+	top := s.Keys[len(s.Keys)-1-len(s.Keys)/10:]
+	var excess float64
+	for _, key := range top {
+		excess += float64(key-top[0]) / float64(len(top))
+	}
+	for j := 1; j <= count; j++ {
+		cuts = append(cuts, top[len(top)-1]+int64(float64(j)*excess/2))
+	}
+	return cuts
 }
 
 type heap struct {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -44,8 +45,8 @@ func TestAMemberThatIsOneBlockBehindAccusesNoHonestHospital(t *testing.T) {
 	}
 	c.Accept(append(entries, c.Invite(spec.Name, "ada"), c.Open(spec.Name))...)
 
-	file := membertest.Model(0.01)
-	admission := lt.Must(proving.Admit(spec, file, nil))
+	admission := lt.Must(prepare.InBins(spec, membertest.Model(0.01), nil))
+	file := admission.File
 	submission := c.Key("ada").Sign(c.Trust.ID, &wire.Submission{Challenge: spec.Name, Model: wire.Hash(file), Bins: new(wire.Bins), Day: ledger.Day(c.At.TimeMs)})
 	c.Accept(c.Vouches(c.Quorum(), &wire.Vouch{Offers: []*wire.OfferRef{{Submission: submission, Proof: admission.Due()}}, ClockMs: c.At.TimeMs})...)
 	const number = 1

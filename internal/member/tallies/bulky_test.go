@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -31,7 +32,7 @@ func deepForest(size int) *proving.Admission {
 	spec := lt.New(4).Spec("sepsis")
 	spec.Features, spec.Scales = make([]string, features), slices.Repeat([]*wire.Scale{{High: 1000}}, features)
 	spec.Inference, spec.MaxProofCost, spec.MaxModelBytes = wire.Inference_INFERENCE_REQUIRED, 25_000_000, 16<<20
-	return lt.Must(proving.Admit(spec, b.Model().Bytes(), nil))
+	return lt.Must(prepare.InBins(spec, b.Model().Bytes(), nil)).Admission
 }
 
 // The forest's file has 7 MiB, and its proof costs less than a large one's. Reports on twenty such would hold nearly 2 GiB that nothing counts.

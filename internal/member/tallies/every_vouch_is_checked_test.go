@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/member/membertest"
@@ -22,9 +22,10 @@ func TestABusyMemberTakesNoFalseProofOfInference(t *testing.T) {
 	r := rigOn(t, c)
 	r.MakeBusy()
 	for number := uint64(1); number <= 4; number++ { // once for each place in a rotation
-		request := r.Request("ada", "sepsis", membertest.Model(float32(number)))
+		entry := lt.Must(prepare.InBins(spec, membertest.Model(float32(number)), nil))
+		request := r.Request("ada", "sepsis", entry.File)
 		r.Hold(request.Model)
-		offer := &wire.OfferRef{Submission: request.Submission, Proof: lt.Must(proving.Admit(spec, request.Model, nil)).Due()}
+		offer := &wire.OfferRef{Submission: request.Submission, Proof: entry.Due()}
 		c.Accept(c.Vouches([]uint32{1, 2, 3}, &wire.Vouch{Offers: []*wire.OfferRef{offer}, ClockMs: c.At.TimeMs})...)
 		r.CatchUp()
 

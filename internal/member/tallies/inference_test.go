@@ -9,6 +9,7 @@ import (
 	"weak"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/coin"
+	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -53,8 +54,8 @@ func newProvingRig(t *testing.T) provingRig {
 	c.Accept(c.Invite(spec.Name, "ada"), c.Open(spec.Name))
 
 	r.rig, r.number = stoppedRig(t, c), 1
-	request := r.Request("ada", spec.Name, membertest.Model(1))
-	admitted := lt.Must(proving.Admit(spec, request.Model, nil))
+	admitted := lt.Must(prepare.InBins(spec, membertest.Model(1), nil))
+	request := r.Request("ada", spec.Name, admitted.File)
 	r.model = admitted.Proved
 	r.Hold(request.Model)
 	c.Accept(c.Vouches([]uint32{1, 2, 3}, &wire.Vouch{Offers: []*wire.OfferRef{{Submission: request.Submission, Proof: admitted.Due()}}, ClockMs: c.At.TimeMs})...)

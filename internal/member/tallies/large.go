@@ -125,7 +125,7 @@ func (w *Worker) admitScratch(ctx context.Context, request *ledger.Request, mode
 		return heap.Within(admissionBytes, func() error {
 			file, err := model.Read()
 			if err == nil {
-				proof, err = w.admit(proving.Judge, request, file)
+				proof, err = w.admit(proving.Admit, request, file)
 			}
 			return err
 		})

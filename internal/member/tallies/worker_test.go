@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/eval/model/modeltest"
+	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -152,17 +153,14 @@ func TestALargeCircuitIsNotBuiltInAnOrdinaryTurn(t *testing.T) {
 	spec := c.Spec("sepsis")
 	spec.Inference, spec.Scales, spec.MaxProofCost, spec.MaxModelCost = wire.Inference_INFERENCE_PROVABLE, []*wire.Scale{{High: 100}}, 25e6, 150_000
 	c.Launch(spec, slices.Repeat([]uint64{10}, hospitals), "ada")
-	file := modeltest.ManyUnits(1, 120, 1)
+	entry := lt.Must(prepare.InBins(spec, modeltest.ManyUnits(1, 120, 1), nil))
 	before := allocated()
-	whole := lt.Must(proving.Admit(spec, file, nil))
-	if whole.Why != nil {
-		t.Fatal(whole.Why)
-	}
+	whole := lt.Must(proving.Admit(spec, entry.File, entry.Bins))
 	inFull := allocated() - before
 
 	r := startRig(t, c)
 	before = allocated()
-	offer := lt.Must(r.Admit(r.Request("ada", "sepsis", file), false))
+	offer := lt.Must(r.Admit(r.Request("ada", "sepsis", entry.File), false))
 	if used := allocated() - before; used > inFull/2 {
 		t.Errorf("it allocated %d bytes, and a whole admission takes %d", used, inFull)
 	}

@@ -13,7 +13,8 @@ var (
 	// Reports are hospitals' ciphertexts and proofs.
 	Reports = Format{"reports", []uint32{1}}
 	// IntegerModels are the ways from a submitted file to the integer model that is proved.
-	IntegerModels = Format{"integer models", []uint32{1}}
+	// In 1, everyone converts an ONNX file. In 2, the file is the integer model, and the submission has its cuts.
+	IntegerModels = Format{"integer models", []uint32{1, 2}}
 	// Figures are the formulas that turn published counts into figures and ranks.
 	Figures = Format{"figures", []uint32{1, 2}}
 )

@@ -161,7 +161,10 @@ func (r *Replay) Finish() (*Trained, error) {
 	if _, more := r.Next(); more || !slices.Equal(r.state.Weights, job.Weights) {
 		return nil, r.fail("weights", errors.New("the rounds do not lead to the weights on the ledger"))
 	}
-	model, divisor := export.ONNX(r.Plan, r.Latest.Spec, r.state.Weights)
+	model, divisor := export.ONNX(r.Plan, r.Latest.Spec, r.state.Weights), 1.0
+	if job.IntegerModels <= 1 {
+		model, divisor = export.OfVersion1(r.Plan, r.Latest.Spec, r.state.Weights)
+	}
 	t := &Trained{
 		Job: hex.EncodeToString(job.Id), Challenge: job.Spec.Challenge, Team: job.Team, Title: job.Spec.Title,
 		Rounds: job.Finished - 1, Planned: job.Spec.Rounds, Stopped: ledger.WhyStopped(job), Parameters: r.Plan.Parameters,

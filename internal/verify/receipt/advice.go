@@ -14,7 +14,7 @@ func (f *Failure) Advice() string {
 	case errors.Is(f, checkpoint.ErrOtherConsortium):
 		return "Use the trust file of the consortium that gave this receipt. If this is that file, do not rely on the receipt."
 	case errors.Is(f, proving.ErrOtherModel):
-		return "Give the very file that was submitted, or leave the model out. Do not rely on the receipt for this file."
+		return "Give the very file that was submitted, or the integer model that was saved with the receipt, or leave the model out. Do not rely on the receipt for this file."
 	case f.Step == "ledger":
 		return "See that this is the file that was saved as the receipt, and that it is complete. If it is, do not rely on it."
 	}

@@ -93,6 +93,8 @@ func (c *check) inference() (string, error) {
 		return quorumsWord + "A short receipt does not hold those proofs", nil
 	case c.inferences.model == nil:
 		return quorumsWord + "The receipt holds them, but the proofs were not checked here: that takes the model's file, which is the team's to share", nil
+	case c.Tally.Proof.Version > 1:
+		return fmt.Sprintf("this is the integer model that was submitted, and each of the %d hospitals proved %s. An ONNX file from which it was made may behave otherwise", len(c.Forms), claim), nil
 	}
 	return fmt.Sprintf("the model's file gives the integer model that a quorum named, and each of the %d hospitals proved %s. The file itself is not proved, and may behave otherwise", len(c.Forms), claim), nil
 }

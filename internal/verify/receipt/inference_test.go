@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -25,8 +26,9 @@ func TestARememberedSumExcusesNoProofOfInference(t *testing.T) {
 	spec := c.Spec("sepsis")
 	spec.Inference, spec.Scales, spec.MaxProofCost = wire.Inference_INFERENCE_REQUIRED, []*wire.Scale{{High: 100}}, 1_000_000
 	c.Launch(spec, []uint64{10, 20, 30, 40, 50}, "ada")
-	submission := &wire.Submission{Challenge: spec.Name, Model: wire.Hash(file), Bins: new(wire.Bins), Day: ledger.Day(c.At.TimeMs)}
-	offer := &wire.OfferRef{Submission: c.Key("ada").Sign(c.Trust.ID, submission), Proof: lt.Must(proving.Admit(spec, file, nil)).Due()}
+	entry := lt.Must(prepare.InBins(spec, file, nil))
+	submission := &wire.Submission{Challenge: spec.Name, Model: wire.Hash(entry.File), Bins: entry.Bins, Day: ledger.Day(c.At.TimeMs)}
+	offer := &wire.OfferRef{Submission: c.Key("ada").Sign(c.Trust.ID, submission), Proof: entry.Due()}
 	c.Accept(c.Vouches(c.Quorum(), &wire.Vouch{Offers: []*wire.OfferRef{offer}, ClockMs: c.At.TimeMs})...)
 	vouch := new(wire.Vouch)
 	for seat := range uint32(5) {

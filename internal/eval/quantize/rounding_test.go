@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -106,40 +107,20 @@ func randomRecords(count int) (features []float32) {
 	return features
 }
 
-func TestModelsWhoseFilesWouldScoreOtherwiseAreNotProved(t *testing.T) {
-	wide := &wire.Scale{Decimals: 3, Low: -8_000_000, High: 8_000_000}
+// Rounding takes each of these files far from its integer model. What is exported must still be what is scored.
+func TestAFileWithTwoFacesIsExportedWithOne(t *testing.T) {
+	wide, converted := &wire.Scale{Decimals: 3, Low: -8_000_000, High: 8_000_000}, 0
 	for name, build := range twoFaced {
 		admitted := must(model.Admit(file(build), model.Task{Shape: []int{2}, Heads: model.Classifier(2)}))
 		for _, scales := range [][]*wire.Scale{scales, {wide, wide}} {
-			if _, err := Convert(admitted, scales, nil); err == nil || !strings.Contains(err.Error(), "rounding could") && !strings.Contains(err.Error(), "too large for a float32") {
-				t.Errorf("%s, on %v: got %v", name, scales[0], err)
+			if m, err := inBins(admitted, scales, binningtest.Equal(16)); err == nil {
+				converted++
+				checkExport(t, name, m, randomRecords(500))
 			}
 		}
 	}
-}
-
-// Whatever the size of the constant, a model that is proved is close to its file, and no further than its drift says.
-func TestTheDriftBoundsTheRealDifference(t *testing.T) {
-	features, proved := randomRecords(2000), 0
-	for size := range 40 {
-		content := file(func(g graph) string { return g.withGap(g.lost(g.list(float32(int64(1) << size)))) })
-		m, err := Convert(must(model.Admit(content, model.Task{Shape: []int{2}, Heads: model.Classifier(2)})), scales, nil)
-		if err != nil {
-			continue
-		}
-		proved++
-		logits, least, most, worst := run(t, content, features, 2)[0], 0.0, 0.0, 0.0
-		m.Integer.Evaluator().Values(integersOf(t, scales, features), func(i int, values []int64) {
-			margin := float64(values[len(values)-1]) * m.heads[0].step
-			difference := logits[2*i+1] - logits[2*i] - margin
-			least, most, worst = min(least, margin), max(most, margin), max(worst, difference, -difference)
-		})
-		if share := worst / (most - least); share > m.Drift.Share || share > 1e-3 {
-			t.Errorf("with 2^%d, the file is off by %.2g of its spread, and the drift is %.2g", size, share, m.Drift.Share)
-		}
-	}
-	if proved < 8 {
-		t.Errorf("only %d were proved", proved)
+	if converted < len(twoFaced) {
+		t.Errorf("only %d were converted", converted)
 	}
 }
 
@@ -163,14 +144,14 @@ func TestSixteenNormalisedLayersAreProved(t *testing.T) {
 		return layer(g, g.op("Relu", x), width, 2, mean, deviation)
 	})
 	wide := &wire.Scale{Decimals: 3, Low: -8_000_000, High: 8_000_000}
-	m, err := Convert(must(model.Admit(content, model.Task{Shape: []int{2}, Heads: model.Classifier(2)})), []*wire.Scale{wide, wide}, nil)
+	m, err := inBins(must(model.Admit(content, model.Task{Shape: []int{2}, Heads: model.Classifier(2)})), []*wire.Scale{wide, wide}, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
 	features := randomRecords(1000)
 	logits := run(t, content, features, 2)[0]
 	m.Integer.Evaluator().Values(integersOf(t, []*wire.Scale{wide, wide}, features), func(i int, values []int64) {
-		if got, want := float64(values[len(values)-1])*m.heads[0].step, logits[2*i+1]-logits[2*i]; math.Abs(got-want) > 0.05 {
+		if got, want := float64(values[len(values)-1])*m.Links[0].Step/m.Links[0].Per, logits[2*i+1]-logits[2*i]; math.Abs(got-want) > 0.05 {
 			t.Fatalf("record %d has the margin %v, and %v in the file", i, got, want)
 		}
 	})
@@ -195,7 +176,7 @@ func TestATreeWithinASmallPartOfItsScaleIsProved(t *testing.T) {
 		return scores
 	})
 	wide := &wire.Scale{Decimals: 3, Low: -8_000_000, High: 8_000_000}
-	if _, err := Convert(must(model.Admit(content, model.Task{Shape: []int{2}, Heads: model.Classifier(2)})), []*wire.Scale{wide, wide}, nil); err != nil {
+	if _, err := inBins(must(model.Admit(content, model.Task{Shape: []int{2}, Heads: model.Classifier(2)})), []*wire.Scale{wide, wide}, nil); err != nil {
 		t.Error(err)
 	}
 }
@@ -208,7 +189,7 @@ func TestScoresThatAreNearlyProbabilitiesAreNotProvedAsLogits(t *testing.T) {
 	}), model.Task{Shape: []int{2}, Heads: model.Classifier(2)}))
 	wide := &wire.Scale{Decimals: 3, Low: -8_000_000, High: 8_000_000}
 	for _, scales := range [][]*wire.Scale{scales, {wide, wide}} {
-		if _, err := Convert(admitted, scales, nil); err == nil || !strings.Contains(err.Error(), "nearly add up to 1") {
+		if _, err := inBins(admitted, scales, nil); err == nil || !strings.Contains(err.Error(), "nearly add up to 1") {
 			t.Errorf("on %v: got %v", scales[0], err)
 		}
 	}

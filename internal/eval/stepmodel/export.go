@@ -1,4 +1,4 @@
-package quantize
+package stepmodel
 
 import (
 	"math"
@@ -19,12 +19,13 @@ type exporter struct {
 }
 
 // ONNX returns the integer model as a file for any ONNX runtime. It takes the same float32 records as the
-// submitted file, and rounds them to their scales itself. Its outputs are "label"; "probabilities", or with
+// team's own file, and rounds them to their scales itself. Its outputs are "label"; "probabilities", or with
 // more than two classes "scores"; and with a histogram, "bin". The label and the bin are exactly those that are counted.
-// For any other targets than one class, they are "predictions", as the submitted file gives them, and each table's "outcomes".
-func (m *Model) ONNX() []byte {
-	e := &exporter{Builder: onnx.NewBuilder(), count: len(m.scales)}
-	e.values = m.roundFeatures(e, e.Input("features", onnx.DataType_FLOAT, m.shape...))
+// For any other targets than one class, they are "predictions", as the team's file gives them, and each table's "outcomes".
+// With fitted bins, a risk or a number is that of the record's bin, so the file has exactly the published figures.
+func (m *Model) ONNX(shape []int, scales []*wire.Scale) []byte {
+	e := &exporter{Builder: onnx.NewBuilder(), count: len(scales)}
+	e.values = m.roundFeatures(e, scales, e.Input("features", onnx.DataType_FLOAT, shape...))
 	var made string
 	for i := range m.Integer.Layers {
 		l := &m.Integer.Layers[i]
@@ -34,17 +35,16 @@ func (m *Model) ONNX() []byte {
 		}
 	}
 	h := m.Integer.Heads[0]
-	scores := e.op("Mul", made, e.scalar(m.heads[0].step))
 	switch cuts := h.Cuts; {
-	case len(m.heads) > 1 || (cuts != nil && h.Negative == 0):
+	case len(m.Links) > 1 || (cuts != nil && h.Negative == 0):
 		m.exportTables(e, made)
 	case cuts == nil:
 		e.output("label", e.Op("ArgMax", []string{made}, onnx.Int("axis", 1), onnx.Int("keepdims", 0)), onnx.DataType_INT64)
-		e.output("scores", scores, onnx.DataType_FLOAT, h.Scores)
+		e.output("scores", m.exportHead(e, 0, made), onnx.DataType_FLOAT, h.Scores)
 	default:
 		margin := e.op("Squeeze", made, e.integers([]int64{1}, 1))
 		e.output("label", e.op("Greater", margin, e.scalar(float64(cuts[h.Negative-1]))), onnx.DataType_INT64)
-		risk := m.heads[0].risk.export(e, scores)
+		risk := m.exportHead(e, 0, made)
 		e.output("probabilities", e.Op("Concat", []string{e.op("Sub", e.scalar(1), risk), risk}, onnx.Int("axis", 1)), onnx.DataType_FLOAT, 2)
 		if len(cuts) > 1 {
 			e.output("bin", e.passed(margin, cuts), onnx.DataType_INT64)
@@ -58,14 +58,13 @@ func (m *Model) exportTables(e *exporter, all string) {
 	first, width := int64(0), 0
 	for i, h := range m.Integer.Heads {
 		own := e.op("Slice", all, e.integers([]int64{first}, 1), e.integers([]int64{first + int64(h.Scores)}, 1), e.integers([]int64{1}, 1))
-		scores := e.op("Mul", own, e.scalar(m.heads[i].step))
 		if h.Scores == 1 {
-			outcomes, scores = append(outcomes, e.passed(own, h.Cuts)), m.heads[i].risk.export(e, scores)
+			outcomes = append(outcomes, e.passed(own, h.Cuts))
 		} else {
 			outcomes = append(outcomes, e.Op("ArgMax", []string{own}, onnx.Int("axis", 1)))
 		}
-		if !m.heads[i].hasRisks {
-			predictions, width = append(predictions, scores), width+h.Scores
+		if h.Scores == 1 || i+1 >= len(m.tables) || !m.tables[i+1].AgainstRest {
+			predictions, width = append(predictions, m.exportHead(e, i, own)), width+h.Scores
 		}
 		first += int64(h.Scores)
 	}
@@ -74,15 +73,15 @@ func (m *Model) exportTables(e *exporter, all string) {
 }
 
 // roundFeatures follows [scale.Round], and holds a value that is off its scale at the scale's end.
-func (m *Model) roundFeatures(e *exporter, input string) string {
+func (m *Model) roundFeatures(e *exporter, scales []*wire.Scale, input string) string {
 	var factors, divisors, lows, highs, missing []float64
-	for _, s := range m.scales {
+	for _, s := range scales {
 		factors, divisors = append(factors, math.Pow10(int(max(s.Decimals, 0)))), append(divisors, math.Pow10(int(max(-s.Decimals, 0))))
 		lows, highs = append(lows, float64(s.Low)), append(highs, float64(s.High))
 	}
 	steps := e.op("Div", e.op("Mul", e.cast(e.op("Flatten", input), double), e.list(factors)), e.list(divisors))
 	integers := e.op("Min", e.op("Max", e.op("Round", steps), e.list(lows)), e.list(highs))
-	if !slices.ContainsFunc(m.scales, (*wire.Scale).GetMissing) {
+	if !slices.ContainsFunc(scales, (*wire.Scale).GetMissing) {
 		return integers
 	}
 	for _, r := range m.Integer.Features {
@@ -91,15 +90,28 @@ func (m *Model) roundFeatures(e *exporter, input string) string {
 	return e.op("Where", e.op("IsNaN", steps), e.list(missing), integers)
 }
 
-func (r risk) export(e *exporter, margin string) string {
-	risk := e.op("Add", e.op("Mul", margin, e.scalar(r.slope)), e.scalar(r.offset))
+// exportHead returns what a head's integer scores stand for.
+func (m *Model) exportHead(e *exporter, head int, scores string) string {
+	h, link := m.Integer.Heads[head], m.Links[head]
+	if head < len(m.steps) && m.steps[head] != nil {
+		return e.cast(e.op("Gather", e.Constant(onnx.NewTensor(m.steps[head], len(m.steps[head]))), e.passed(scores, h.Cuts)), double)
+	}
+	scores = e.op("Mul", scores, e.scalar(link.Step/link.Per))
+	if h.Scores > 1 {
+		return scores
+	}
+	return link.export(e, scores)
+}
+
+func (l Link) export(e *exporter, margin string) string {
+	risk := e.op("Add", e.op("Mul", margin, e.scalar(l.Slope)), e.scalar(l.Offset))
 	switch {
-	case r.slope == 0:
+	case l.Slope == 0:
 		risk = e.cast(e.op("Greater", margin, e.scalar(0)), double)
-	case r.unbounded:
-	case r.log:
+	case l.Curve == Identity:
+	case l.Curve == Exponential:
 		risk = e.op("Exp", risk)
-	case r.logit: // a runtime's own Sigmoid may be coarse for small risks
+	case l.Curve == Logistic: // a runtime's own Sigmoid may be coarse for small risks
 		risk = e.op("Reciprocal", e.op("Add", e.op("Exp", e.op("Neg", risk)), e.scalar(1)))
 	default:
 		risk = e.op("Min", e.op("Max", risk, e.scalar(0)), e.scalar(1))

@@ -1,4 +1,4 @@
-package quantize
+package v1
 
 import (
 	"cmp"

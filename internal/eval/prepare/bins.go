@@ -1,0 +1,182 @@
+package prepare
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/eval/challenge"
+	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// mixedRecords is how many records [mixed] makes, unless the sample has more.
+const mixedRecords = 4096
+
+// mixed returns the records to fit a model's bins to. Of images, that is the sample itself. Of a table, they are its records with a quarter
+// of their values taken from others, since a forest that was fitted on the sample knows it by heart. No value is made up.
+func mixed(spec *wire.ChallengeSpec, sample *records.Set) *records.Set {
+	width, size := len(spec.Features), sample.Len()
+	if len(spec.Shape) > 0 || size == 0 {
+		return sample
+	}
+	rng, set := rand.New(rand.NewPCG(0, 0)), &records.Set{Schema: sample.Schema}
+	set.Features = slices.Repeat(sample.Features, (mixedRecords+size-1)/size)
+	for i := range set.Features {
+		if rng.IntN(4) == 0 {
+			set.Features[i] = sample.Features[rng.IntN(size)*width+i%width]
+		}
+	}
+	return set
+}
+
+// Samples are what a model made of some records, in each table. That of a table without bins is empty.
+type Samples []binning.Sample
+
+// FitOn is [Model.Fit] on what the model makes of records like a sample's. An integer model is run here.
+// Any other needs predict, which returns what [Model.SamplesOf] takes.
+func (m *Model) FitOn(sample *records.Set, earlier []Earlier, predict func(*records.Set) ([]float32, error)) (*wire.Bins, error) {
+	set := mixed(m.Spec, sample)
+	samples, err := m.samplesOn(set, predict)
+	if err != nil {
+		return nil, err
+	}
+	for i := range samples {
+		samples[i].Copies = set.Len() / max(sample.Len(), 1)
+	}
+	return m.Fit(samples, earlier), nil
+}
+
+func (m *Model) samplesOn(set *records.Set, predict func(*records.Set) ([]float32, error)) (Samples, error) {
+	if m.Integer == nil {
+		predictions, err := predict(set)
+		return m.SamplesOf(predictions), err
+	}
+	features, err := challenge.Integers(m.Spec, set)
+	if err != nil {
+		return nil, err
+	}
+	tables, scores := target.Tables(m.Spec.Targets), m.Integer.Scores(features)
+	samples := make(Samples, len(tables))
+	for head, t := range tables {
+		switch {
+		case !t.HasBins():
+		case m.ranks(head):
+			samples[head] = binning.Sample{Axis: m.Integer.Axis(head, t), Keys: scores[head]}
+		default:
+			samples[head] = binning.SampleOf(t, []float32{0, 1})
+		}
+	}
+	return samples, nil
+}
+
+// ranks reports whether a head has integer scores that stand for more than a class.
+func (m *Model) ranks(head int) bool { return m.Integer != nil && m.Integer.Links[head].Slope != 0 }
+
+// SamplesOf takes the model's predictions, one record after another, each with one for every table that has bins.
+func (m *Model) SamplesOf(predictions []float32) Samples {
+	tables := target.Tables(m.Spec.Targets)
+	samples, first := make(Samples, len(tables)), 0
+	for head, t := range tables {
+		if !t.HasBins() {
+			continue
+		}
+		var own []float32
+		for i := first; i < len(predictions); i += target.WithBins(tables) {
+			own = append(own, predictions[i])
+		}
+		axis := binning.Floats
+		if m.ranks(head) {
+			axis = m.Integer.Axis(head, t)
+		}
+		samples[head], first = axis.SampleOf(t, own), first+1
+	}
+	return samples
+}
+
+// An Earlier is one table of a published score.
+type Earlier struct {
+	Bins      *binning.Bins // nil if the table has none
+	Histogram [][]uint64
+}
+
+// Fit returns the bins to submit, or nil if the challenge has none or the samples are empty.
+// Unless earlier is nil, it has each table of a score, and the cuts go where those show that they are needed.
+func (m *Model) Fit(samples Samples, earlier []Earlier) *wire.Bins {
+	return inEachPhase(m.Spec, func(_ bool, head int, t target.Table) *wire.Bins {
+		var table *binning.Earlier
+		if earlier != nil {
+			table = &binning.Earlier{Cuts: samples[head].CutsOf(earlier[head].Bins)}
+			for _, row := range earlier[head].Histogram {
+				table.Counts = append(table.Counts, make([]float64, len(row)))
+				for bin, count := range row {
+					table.Counts[len(table.Counts)-1][bin] = float64(count)
+				}
+			}
+		}
+		return m.withCuts(head, t, samples[head].Fit(t, m.Spec.Noise != nil, table))
+	})
+}
+
+// Complete returns bins that a team gave, such as those of a score, in the form that this model must bring them.
+// Its errors are for the team.
+func (m *Model) Complete(given *wire.Bins) (*wire.Bins, error) {
+	board, err := ledger.LayoutWith(m.Spec, given)
+	if err != nil {
+		return nil, err
+	}
+	final := board
+	if given.GetFinal() != nil {
+		final, err = ledger.LayoutIn(m.Spec, given, true)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return inEachPhase(m.Spec, func(isFinal bool, head int, t target.Table) *wire.Bins {
+		own := board.Binning[head]
+		if isFinal {
+			own = final.Binning[head]
+		}
+		switch {
+		case own.Unfitted:
+			return m.withCuts(head, t, binning.Waived())
+		case own.Len() != t.Columns:
+			return m.withCuts(head, t, own.Resized(t))
+		}
+		return m.withCuts(head, t, &wire.Bins{Edges: own.Edges, Risks: own.Risks, Cuts: own.Cuts})
+	}), nil
+}
+
+// withCuts gives one table's bins the cuts of this model, or none if it is not proved. It returns nil for nil.
+func (m *Model) withCuts(head int, t target.Table, bins *wire.Bins) *wire.Bins {
+	checked, err := binning.New(t.Target, bins)
+	if bins == nil || err != nil {
+		return bins
+	}
+	bins.Cuts = nil
+	if m.Integer != nil {
+		bins.Cuts = m.Integer.Axis(head, t).CutsOf(checked)
+	}
+	return bins
+}
+
+// inEachPhase joins the bins that binsOf gives for each table that has some, on the leaderboard and in the final.
+func inEachPhase(spec *wire.ChallengeSpec, binsOf func(final bool, head int, t target.Table) *wire.Bins) *wire.Bins {
+	join := func(final bool) *wire.Bins {
+		tables := target.Tables(ledger.InPhase(spec, final).Targets)
+		each := make([]*wire.Bins, len(tables))
+		for head, t := range tables {
+			if t.HasBins() {
+				each[head] = binsOf(final, head, t)
+			}
+		}
+		return binning.Join(tables, each)
+	}
+	bins := join(false)
+	if bins != nil && ledger.HasFinalBins(spec) {
+		bins.Final = join(true)
+	}
+	return bins
+}

@@ -1,0 +1,144 @@
+// Package prepare makes a submission of a team's model, on the team's machine.
+//
+// [Convert] finds the file to submit: the integer model, or the ONNX file if that cannot be proved. [Model.Fit] then
+// gives it bins, or [Model.Complete] adds cuts to bins that the team already has. Nobody else relies on any of this.
+package prepare
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
+	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/eval/quantize"
+	"github.com/tallyboard/tallyboard/internal/eval/stepmodel"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// A Model is a team's model, as one challenge would take it.
+type Model struct {
+	Spec *wire.ChallengeSpec
+	// File is what to submit.
+	File []byte
+	// Original is nil if the team gave an integer model.
+	Original *model.Model
+	// Integer is nil if inference will not be proved, and Why then gives the reason.
+	Integer *stepmodel.Model
+	Why     error
+	// ProofCost is the most that one record's proof can cost, in any bins.
+	ProofCost uint32
+}
+
+// Convert takes an ONNX file, or an integer model that was kept from an earlier submission.
+// It refuses what the members would, in words for the team.
+func Convert(spec *wire.ChallengeSpec, file []byte) (_ *Model, err error) {
+	m := &Model{Spec: spec, File: file}
+	if stepmodel.IsFile(file) {
+		integer, err := stepmodel.Parse(file, intmodel.MaxSize)
+		if err != nil {
+			return nil, err
+		}
+		return m, m.adopt(integer)
+	}
+	m.Original, err = model.Admit(file, model.TaskOf(spec))
+	if err != nil {
+		return nil, err
+	}
+	integer, err := integerOf(spec, m.Original, file)
+	if err == nil {
+		err = m.adopt(integer)
+	}
+	if err != nil && spec.Inference == wire.Inference_INFERENCE_REQUIRED {
+		return nil, proving.Unprovable(spec, err)
+	}
+	m.Why = err
+	return m, nil
+}
+
+func integerOf(spec *wire.ChallengeSpec, admitted *model.Model, file []byte) (*stepmodel.Model, error) {
+	if spec.Inference == wire.Inference_INFERENCE_OFF {
+		return nil, errors.New("the challenge has that turned off")
+	}
+	integer, err := quantize.Convert(admitted, spec.Scales)
+	if err != nil {
+		return nil, err
+	}
+	// The integer model is then no easier to guess than the file, and the same file is always the same submission.
+	copy(integer.Salt[:], wire.Digest("salt of an integer model", file))
+	return integer, nil
+}
+
+// adopt makes an integer model the one to submit, if the members would admit it in any bins.
+func (m *Model) adopt(integer *stepmodel.Model) error {
+	if err := integer.Fits(m.Spec.Scales, target.Tables(m.Spec.Targets)); err != nil {
+		return err
+	}
+	// A proof pays for each bin that a score can reach, and for the bits of the widest.
+	costliest := inEachPhase(m.Spec, func(_ bool, head int, t target.Table) *wire.Bins {
+		bins := binning.Waived()
+		for bin := range t.Columns - 1 {
+			bins.Cuts = append(bins.Cuts, min(integer.Reach(head).Min+int64(bin), intmodel.MaxValue))
+		}
+		return bins
+	})
+	file := integer.Bytes()
+	admission, err := proving.Admit(m.Spec, file, costliest)
+	if err != nil {
+		return err
+	}
+	m.File, m.Integer, m.ProofCost = file, integer, admission.Due().Cost
+	return nil
+}
+
+// An Entry is a submission's file and bins, with the members' verdict on them.
+type Entry struct {
+	File []byte
+	Bins *wire.Bins
+	*proving.Admission
+}
+
+// InBins is [Convert], [Model.Complete] and then [proving.Admit]. Nil bins are taken to be waived.
+func InBins(spec *wire.ChallengeSpec, file []byte, bins *wire.Bins) (*Entry, error) {
+	m, err := Convert(spec, file)
+	if err != nil {
+		return nil, err
+	}
+	bins, err = m.Complete(cmp.Or(bins, binning.Waived()))
+	if err != nil {
+		return nil, err
+	}
+	admission, err := proving.Admit(spec, m.File, bins)
+	if err != nil {
+		return nil, err
+	}
+	return &Entry{m.File, bins, admission}, nil
+}
+
+// Submitted returns the integer model of an ONNX file, if that has this hash. Otherwise it returns the file as it is.
+// So wherever a submitted file is asked for, the one from which it was made will do.
+func Submitted(spec *wire.ChallengeSpec, hash, file []byte) []byte {
+	if file == nil || bytes.Equal(wire.Hash(file), hash) {
+		return file
+	}
+	if integer := IntegerFile(spec, file); bytes.Equal(wire.Hash(integer), hash) {
+		return integer
+	}
+	return file
+}
+
+// IntegerFile returns the file of an ONNX file's integer model, or nil if it has none.
+func IntegerFile(spec *wire.ChallengeSpec, file []byte) []byte {
+	admitted, err := model.Admit(file, model.TaskOf(spec))
+	if err != nil {
+		return nil
+	}
+	integer, err := integerOf(spec, admitted, file)
+	if err != nil {
+		return nil
+	}
+	return integer.Bytes()
+}

@@ -1,0 +1,37 @@
+package proving
+
+import (
+	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/eval/stepmodel"
+	v1 "github.com/tallyboard/tallyboard/internal/eval/v1"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/v1/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/v1/target"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// ofVersion1 converts and compiles an ONNX file that was submitted under version 1.
+func ofVersion1(within limits, spec *wire.ChallengeSpec, file []byte, given *wire.Bins) (*Model, error) {
+	layout, err := ledger.LayoutWith(spec, given)
+	if err != nil {
+		return nil, err
+	}
+	bins, err := binning.All(target.Tables(spec.Targets), given)
+	if err != nil {
+		return nil, err
+	}
+	admitted, err := model.Admit(file, model.TaskOf(spec))
+	if err != nil {
+		return nil, err
+	}
+	converted, err := v1.ConvertWithin(within.of(v1.MaxWork), admitted, spec.Scales, bins...)
+	if err != nil {
+		return nil, err
+	}
+	m, err := compiled(within, spec, layout, stepmodel.OfVersion1(converted.Integer, converted.Links, layout.Tables))
+	if err != nil {
+		return nil, err
+	}
+	m.Due.Version, m.Due.IntegerModel = 1, wire.Digest("integer model", file, m.program.Encoding)
+	return m, nil
+}

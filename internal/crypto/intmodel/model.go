@@ -26,8 +26,9 @@ const (
 	MaxFeatures = 4096
 	MaxValues   = 1 << 16 // on the list, with the features
 	MaxHeads    = 32
-	MaxOutcomes = 128 // of one head
-	MaxPieces   = 256 // of a table
+	MaxOutcomes = 128  // of a head with several scores
+	MaxBins     = 1024 // of a head with one
+	MaxPieces   = 256  // of a table
 
 	// MaxTreeValue bounds the size of what a tree tests, and of the sums of a forest's leaves.
 	MaxTreeValue  = 1<<30 - 1

@@ -63,8 +63,8 @@ func (m *Model) checkScores() error {
 	scores := 0
 	for _, h := range m.Heads {
 		switch {
-		case h.Scores < 1 || h.Outcomes() < 2 || h.Outcomes() > MaxOutcomes:
-			return fmt.Errorf("a head has at least one score, and 2 to %d outcomes", MaxOutcomes)
+		case h.Scores < 1 || h.Outcomes() < 2 || h.Scores > MaxOutcomes || h.Outcomes() > MaxBins:
+			return fmt.Errorf("a head has 1 to %d scores, and 2 to %d outcomes", MaxOutcomes, MaxBins)
 		case h.Scores > 1 && (len(h.Cuts) > 0 || h.Negative != 0):
 			return errors.New("only a head with one score has cuts")
 		case h.Negative < 0 || h.Negative > len(h.Cuts):

@@ -63,7 +63,11 @@ func integerOf(spec *wire.ChallengeSpec, admitted *model.Model, file []byte) (*s
 	if spec.Inference == wire.Inference_INFERENCE_OFF {
 		return nil, errors.New("the challenge has that turned off")
 	}
-	integer, err := quantize.Convert(admitted, spec.Scales)
+	var errorScales []*wire.Scale
+	for _, t := range spec.Targets {
+		errorScales = append(errorScales, t.ErrorScale)
+	}
+	integer, err := quantize.Convert(admitted, spec.Scales, errorScales...)
 	if err != nil {
 		return nil, err
 	}

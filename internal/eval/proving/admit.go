@@ -159,7 +159,7 @@ func (m *Model) checkCost(spec *wire.ChallengeSpec, times uint64) error {
 	if limit := times * uint64(spec.MaxProofCost); uint64(m.Due.Cost) > limit {
 		return fmt.Errorf("its proof would cost %d for each record, and the limit is %d", m.Due.Cost, limit)
 	}
-	if cost, limit := uint64(m.Integer.Cost())/slowerInIntegers, cmp.Or(spec.MaxModelCost, model.DefaultMaxCost); cost/times > limit {
+	if cost, limit := uint64(m.counted.Cost())/slowerInIntegers, cmp.Or(spec.MaxModelCost, model.DefaultMaxCost); cost/times > limit {
 		return fmt.Errorf("its integer model would cost %d to run on each record, and the limit is %d", cost, limit)
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/inference"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/circuit"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/compile"
+	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 	"github.com/tallyboard/tallyboard/internal/eval/stepmodel"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
@@ -22,6 +23,7 @@ type Model struct {
 	// Due is what members vouch for.
 	Due *wire.ProofDue
 
+	counted *intmodel.Model // what hospitals run
 	layout  counts.Layout
 	program *circuit.Program
 	circuit *inference.Model
@@ -94,9 +96,9 @@ func modelOf(within limits, spec *wire.ChallengeSpec, t *wire.Tally, file []byte
 
 // compiled returns a step model with its circuit. Its Due lacks the version and the digest.
 func compiled(within limits, spec *wire.ChallengeSpec, layout counts.Layout, stepped *stepmodel.Model) (_ *Model, err error) {
-	m, counts := &Model{Model: stepped, layout: layout}, countsOf(layout)
+	m, counts := &Model{Model: stepped, counted: stepped.Counted(), layout: layout}, countsOf(layout)
 	m.counts = len(counts)
-	m.program, err = compile.ModelWithin(within.of(circuit.MaxBits), m.Integer)
+	m.program, err = compile.ModelWithin(within.of(circuit.MaxBits), m.counted)
 	if err != nil {
 		return nil, err
 	}
@@ -115,8 +117,6 @@ func compiled(within limits, spec *wire.ChallengeSpec, layout counts.Layout, ste
 // Predictor returns what m makes of some records in each table, one record after another: a class, and the risk or
 // number that stands for its bin. The features must be on their scales.
 func (m *Model) Predictor(features []int32) func(i int) (class int, risk float32) {
-	tables := len(m.layout.Tables)
-	outcomes := make([]uint16, len(features)/len(m.Integer.Features)*tables)
-	m.program.Evaluate(features, outcomes)
+	tables, outcomes := len(m.Integer.Heads), m.Outcomes(features)
 	return func(i int) (int, float32) { return m.layout.Prediction(i%tables, int(outcomes[i])) }
 }

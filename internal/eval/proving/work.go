@@ -48,8 +48,8 @@ func (m *Model) work(records int, sampling *wire.Sampling, accelerated bool) (Wo
 		size.Prove -= size.LargeTables // such a machine's slots are over ten times the estimate, so this alone could stall it
 	}
 	n := time.Duration(records)
-	loading := time.Duration(max(len(m.Integer.Features)-fittedFeatures, 0)) * perTenFeatures / 10
-	evaluation := n * (time.Duration(m.Integer.Cost()) + loading)
+	loading := time.Duration(max(len(m.counted.Features)-fittedFeatures, 0)) * perTenFeatures / 10
+	evaluation := n * (time.Duration(m.counted.Cost()) + loading)
 	return Work{
 		Commit: Step{Serial: n*time.Duration(len(m.layout.Tables))*perCount + size.Commit/2, Parallel: size.Commit/2 + evaluation, Evaluation: evaluation},
 		Prove:  Step{Serial: size.Serial, Parallel: size.Prove - size.Serial},

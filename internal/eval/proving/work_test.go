@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
-	"github.com/tallyboard/tallyboard/internal/eval/stepmodel"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
@@ -20,7 +19,7 @@ func TestWorkAllowsForWideRecordsAndLargeTables(t *testing.T) {
 		Inference: wire.Inference_INFERENCE_REQUIRED, Features: make([]string, features), Targets: []*wire.Target{target.Numbered(classes, 0)},
 		Scales: slices.Repeat([]*wire.Scale{{Low: -scale.MaxInteger, High: scale.MaxInteger}}, features),
 	}, 100)
-	m.Model = &stepmodel.Model{Integer: &intmodel.Model{Features: make([]intmodel.Range, features)}}
+	m.counted = &intmodel.Model{Features: make([]intmodel.Range, features)}
 	work := must(m.work(records, &wire.Sampling{Stride: records, RareStride: records}, true))
 	if least := records * features * 18 / 10 * time.Nanosecond; work.Commit.Evaluation < least {
 		t.Errorf("it allows %v for records that take over %v to load", work.Commit.Evaluation, least)
@@ -38,7 +37,7 @@ func TestALargeTableStallsNoHospitalWithoutAnAccelerator(t *testing.T) {
 		Scales: []*wire.Scale{{Low: -scale.MaxInteger, High: scale.MaxInteger}},
 	}
 	m := modelOfSize(t, spec, 100)
-	m.Model = &stepmodel.Model{Integer: &intmodel.Model{Features: make([]intmodel.Range, 1)}}
+	m.counted = &intmodel.Model{Features: make([]intmodel.Range, 1)}
 	work := must(m.work(ledger.MaxProvedRecords, ledger.SamplingFor(spec, ledger.MaxProvedRecords, 1000), false))
 	if slots := slowness * work.Total(); slots > stall {
 		t.Errorf("its slots take one core %v", slots)

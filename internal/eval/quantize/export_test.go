@@ -128,7 +128,7 @@ func inBins(admitted *model.Model, scales []*wire.Scale, bins ...*binning.Bins) 
 		bins[head] = new(*b)
 		bins[head].Cuts = m.Axis(head, target.Table{Target: t}).CutsOf(b)
 	}
-	return &Model{must(m.In(nil, bins)), admitted.Shape, scales, bins}, nil
+	return &Model{must(m.In(make([]target.Table, len(bins)), bins)), admitted.Shape, scales, bins}, nil
 }
 
 func (m *Model) ONNX() []byte { return m.Model.ONNX(m.shape, m.scales) }

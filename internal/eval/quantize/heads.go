@@ -8,6 +8,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/stepmodel"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // A head is what decides a record's outcome in one table. It becomes an [intmodel.Head].
@@ -21,13 +22,17 @@ type head struct {
 }
 
 // readOutputs sets the network's heads. It reads the outputs as [model.Outputs.Predict] does.
-func (t *tracer) readOutputs() {
+func (t *tracer) readOutputs(errorScales []*wire.Scale) {
 	outputs := t.model.Outputs
 	label, scores := t.tensors[outputs.Label].elements, t.tensors[outputs.Scores].elements
-	for _, h := range outputs.Heads {
+	for i, h := range outputs.Heads {
 		own := scores
 		if len(outputs.Heads) > 1 {
 			own, scores = scores[:h.Width()], scores[h.Width():]
+		}
+		if i < len(errorScales) && errorScales[i] != nil {
+			t.heads = append(t.heads, t.headOnScale(own[0], errorScales[i]))
+			continue
 		}
 		if h.Classes == 0 {
 			t.heads = append(t.heads, t.numberHead(own[0]))

@@ -23,32 +23,34 @@ import (
 // there, and behind batch normalisation only half are. So from this depth it gets the lesser room, if it stays clear of the caps.
 const deepNetwork = 8
 
-// Convert returns the integer model of m, without bins, for features with these scales.
+// Convert returns the integer model of m, without bins, for features with these scales. If any target has an error scale, it takes that of each.
 // An error says what about the model is in the way, in words that follow "because".
-func Convert(m *model.Model, scales []*wire.Scale) (*stepmodel.Model, error) {
+func Convert(m *model.Model, scales []*wire.Scale, errorScales ...*wire.Scale) (*stepmodel.Model, error) {
 	if count(m.TensorShape(m.InputName)) != len(scales) {
 		return nil, errors.New("its input does not have a scale for each value")
 	}
-	r, err := convertAssuming(1, m, scales)
+	r, err := convertAssuming(1, m, scales, errorScales)
 	if err != nil {
 		return nil, err
 	}
 	if r.depth() >= deepNetwork {
-		if finer, err := convertAssuming(0.5, m, scales); err == nil && finer.clearsCaps() {
+		if finer, err := convertAssuming(0.5, m, scales, errorScales); err == nil && finer.clearsCaps() {
 			r = finer
 		}
 	}
 	var links []stepmodel.Link
 	for _, h := range r.heads {
-		h.link.Step, h.link.Per = r.placed[h.first].sumStep, r.multiplier
+		if h.link.Step == 0 {
+			h.link.Step, h.link.Per = r.placed[h.first].sumStep, r.multiplier
+		}
 		r.integer.Heads, links = append(r.integer.Heads, h.integer()), append(links, h.link)
 	}
 	return stepmodel.New(r.integer, links)
 }
 
 // convertAssuming takes a share of each deep layer's units to be open.
-func convertAssuming(openShare float64, m *model.Model, scales []*wire.Scale) (*rounder, error) {
-	n, err := trace(m, scales, openShare)
+func convertAssuming(openShare float64, m *model.Model, scales, errorScales []*wire.Scale) (*rounder, error) {
+	n, err := trace(m, scales, errorScales, openShare)
 	if err != nil {
 		return nil, err
 	}

@@ -32,7 +32,7 @@ type Model struct {
 
 	reach  []intmodel.Interval // of each head's first score
 	tables []target.Table      // once it is in bins
-	steps  [][]float32         // by head, the value of each bin, if the team fitted those
+	steps  [][]float32         // by head, the value of each bin, if the figures are of those
 }
 
 // New checks a model that is not in bins.
@@ -115,6 +115,9 @@ func (m *Model) Fits(scales []*wire.Scale, tables []target.Table) error {
 		if m.Integer.Heads[i].Scores != scores {
 			return fmt.Errorf("it has %d scores for %s, which needs %d", m.Integer.Heads[i].Scores, t.Name(), scores)
 		}
+		if err := m.checkOnErrorScale(i, t); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -132,7 +135,7 @@ func (m *Model) In(tables []target.Table, bins []*binning.Bins) (*Model, error) 
 			return nil, errors.New("its bins have no cuts")
 		}
 		integer.Heads[i].Cuts, integer.Heads[i].Negative = b.Cuts, b.Negative
-		if !b.Unfitted {
+		if !b.Unfitted && tables[i].GetErrorScale() == nil {
 			stepped.steps[i] = b.Risks
 		}
 	}

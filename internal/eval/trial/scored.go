@@ -43,8 +43,8 @@ func integerAnswers(m *prepare.Model, features []int32) (a answers) {
 	return a
 }
 
-// inBins returns the step model's answers, which have the value of each record's bin.
-func inBins(m *prepare.Model, layout counts.Layout, set *records.Set) (a answers, _ error) {
+// inBins returns the step model's answers, which have the value of each record's bin, but for a number whose error is counted.
+func inBins(m *prepare.Model, layout counts.Layout, set *records.Set, unbinned answers) (a answers, _ error) {
 	features, err := challenge.Integers(m.Spec, set)
 	if err != nil {
 		return a, err
@@ -55,6 +55,9 @@ func inBins(m *prepare.Model, layout counts.Layout, set *records.Set) (a answers
 	}
 	for i, outcome := range stepped.Outcomes(features) {
 		class, risk := layout.Prediction(i%len(layout.Tables), int(outcome))
+		if layout.Tables[i%len(layout.Tables)].ErrorScale != nil {
+			risk = unbinned.risks[i]
+		}
 		a.classes, a.risks = append(a.classes, class), append(a.risks, risk)
 	}
 	return a, nil

@@ -126,7 +126,7 @@ func TestALargeModelReachesEveryMemberAndOnlyItsTeamCanSubmitIt(t *testing.T) {
 	k.file.MaxModelBytes, k.file.Inference = 40<<20, challenge.InferenceProvable
 	c := start(t, setup{tasks: []*task{k}})
 	c.Members[3].Kill()
-	large, proved := padded(k.linear(1), 34<<20), padded(k.linear(2), 9<<20)
+	large, proved := padded(unprovable(t, k.linear(1)), 34<<20), padded(k.linear(2), 9<<20)
 	saved := c.submitAll(large, proved)
 	c.scoreOver(5, saved...)
 	c.wipe(c.Members[3])

@@ -78,7 +78,7 @@ func TestInferenceIsProved(t *testing.T) {
 	path, modelPath := c.write("first.receipt", first.Data), c.write("first.onnx", k.linear(1).file)
 	expect(0, "but the proofs were not", "verify", path)
 	expect(0, "exactly the integer model's results on every record", "verify", path, "--model", modelPath)
-	expect(0, "The file itself is not proved", "verify", path, "--model", modelPath)
+	expect(0, "An ONNX file from which it was made may behave otherwise", "verify", path, "--model", modelPath)
 	sample := filepath.Join(c.Dir, "sample.csv")
 	ok(t, k.sets[0].Save(sample))
 	expect(0, "the same class for 100.00%", "model", "check", modelPath, "--challenge", "sepsis", "--sample", sample)

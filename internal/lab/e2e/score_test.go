@@ -6,13 +6,11 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyboard/tallyboard/internal/client"
-	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -63,10 +61,13 @@ func (c *cluster) request(team *identity.Key, m *model) *wire.SubmitRequest {
 
 // entry returns the file and the bins that a client sends for a model whose bins are waived.
 func (c *cluster) entry(m *model) *prepare.Entry {
-	if terms := *m.task.file; terms.Inference != challenge.InferenceOff {
-		terms.OrganiserKey = strings.Repeat("00", 32)
-		spec, err := terms.Spec()
-		ok(c.t, err)
+	var spec *wire.ChallengeSpec
+	if i := slices.IndexFunc(c.Challenges, func(s *wire.ChallengeSpec) bool { return s.Name == m.task.file.Name }); i >= 0 {
+		spec = c.Challenges[i]
+	} else {
+		spec, _ = c.Client.Terms(c.ctx, m.task.file.Name) // a test may name a challenge that does not exist
+	}
+	if spec.GetInference() != wire.Inference_INFERENCE_OFF {
 		if entry, err := prepare.InBins(spec, m.file, nil); err == nil {
 			return entry
 		}

@@ -76,23 +76,21 @@ func (c *Client) SubmitWithBins(ctx context.Context, team *identity.Key, challen
 	if err != nil {
 		return nil, err
 	}
-	if terms.Inference != wire.Inference_INFERENCE_OFF || ledger.HasFinalBins(terms) {
-		model, bins = converted(terms, model, bins)
+	if terms.Inference == wire.Inference_INFERENCE_OFF && !ledger.HasFinalBins(terms) {
+		return c.Send(ctx, team, challenge, model, bins, title)
 	}
-	return c.Send(ctx, team, challenge, model, bins, title)
-}
-
-// converted leaves as it is what the members would refuse, since theirs is the verdict that counts.
-func converted(spec *wire.ChallengeSpec, file []byte, bins *wire.Bins) ([]byte, *wire.Bins) {
-	m, err := prepare.Convert(spec, file)
-	if err != nil {
-		return file, bins
+	// What the members would refuse is sent as it is, since theirs is the verdict that counts.
+	m, flaw := prepare.Convert(terms, model)
+	if flaw == nil {
+		if complete, err := m.Complete(bins); err == nil {
+			model, bins = m.File, complete
+		}
 	}
-	complete, err := m.Complete(bins)
-	if err != nil {
-		return file, bins
+	status, err := c.Send(ctx, team, challenge, model, bins, title)
+	if flaw != nil && wire.ReasonOf(err) == wire.Reason_REASON_BAD_MODEL {
+		return nil, wire.Refuse(wire.Reason_REASON_BAD_MODEL, "%v", flaw) // they cannot say why it has no integer model
 	}
-	return m.File, complete
+	return status, err
 }
 
 // Send signs a file and its bins, as package prepare gives them, with a team's key, and returns once a state proof shows

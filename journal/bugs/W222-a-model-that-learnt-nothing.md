@@ -1,6 +1,6 @@
 # W222: a trained model that gives all records nearly the same scores can be refused a proof
 
-**Status:** open. Fixed in part in pass 3. A trained model whose centres and scales are far from the features' own, or a network whose scores all but never vary, can still be refused by a challenge that requires proofs.
+**Status:** fixed. No model is refused a proof for its rounding.
 
 **Found by:** the author of the fix of W181.
 
@@ -46,3 +46,7 @@ A hostile reading found that a factor could take every risk to 0 or 1 ([W341](W3
 By reading, `train` and `verify` write the file with the same code. The tests that changed are as strict: the first has the same model and no mark, and the others differ only in a type.
 
 A second reading held the files' risks against the documents, and found nothing ([W341](W341-multiplied-logits-tie-every-risk.md)).
+
+## How it was closed
+What was left after the above: Fixed in part in pass 3. A trained model whose centres and scales are far from the features' own, or a network whose scores all but never vary, can still be refused by a challenge that requires proofs.
+It was closed by [scoring the step model that the team submits](../2027-01-08-the-team-submits-the-step-model.md).

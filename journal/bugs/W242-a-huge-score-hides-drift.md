@@ -1,6 +1,6 @@
 # W242: a huge score for a few records hides a file's drift on the others
 
-**Status:** open. A file can be proved, and differ from its integer model on any number of records for which that model's scores tie, or with a hidden layer on one in 16 of the others.
+**Status:** fixed. The ledger knows only the integer model, and its export breaks every tie as the score does.
 
 **Found by:** an attempt to break the fixes of W191 and W220.
 
@@ -93,3 +93,7 @@ A later hostile reading found a way past each class's bound ([W290](W290-unused-
 Compiled for arm64, the new code has no fused multiplication, and it calls no function that processors round differently, sorts nothing and walks no map.
 On files with 4,096 features, 20,000 trees, trees 250 deep or 50,000 ReLUs, the check of drift took at most 0.4 s of processor time and allocated at most 91 MB in all, and nothing panicked.
 For wide files that is more than it is charged, but the limit on features bounds it.
+
+## How it was closed
+What was left after the above: A file can be proved, and differ from its integer model on any number of records for which that model's scores tie, or with a hidden layer on one in 16 of the others.
+It was closed by [scoring the step model that the team submits](../2027-01-08-the-team-submits-the-step-model.md).

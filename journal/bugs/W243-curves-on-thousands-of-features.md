@@ -1,6 +1,6 @@
 # W243: an honest layer of curves on thousands of features can be refused a proof
 
-**Status:** open. Fixed in part in pass 3. An honest network with one hidden layer on some 1,000 features or more is often refused a proof if the team exports it by hand, and now and then from Python.
+**Status:** fixed. No model is refused a proof for its rounding.
 
 **Found by:** an attempt to break the fix of W191.
 
@@ -45,3 +45,7 @@ Through a real client on 520 features, a forest behind a PCA, a regression behin
 A hostile reading sent 19 pipelines on 784 pixels through a real client, with and without `float64`. It found one that had become too large ([W342](W342-too-large-once-widened.md)), and two more that are proved.
 AUROC was within 0.0007 of the library's and the Brier score within 0.0008. Two were published with proofs, and the exports of two others gave the library's class to every record.
 By reading, no sum has more than the 52 bits that it could have before, and bounds and drift are worked out from the integers as they are. The new vector also passes when compiled to WebAssembly.
+
+## How it was closed
+What was left after the above: Fixed in part in pass 3. An honest network with one hidden layer on some 1,000 features or more is often refused a proof if the team exports it by hand, and now and then from Python.
+It was closed by [scoring the step model that the team submits](../2027-01-08-the-team-submits-the-step-model.md).

@@ -1,6 +1,6 @@
 # W291: an equal soft vote of a logistic regression and one tree is refused a proof
 
-**Status:** open. An honest soft vote of two members with equal weights, such as a logistic regression and one tree, is often refused a proof, and must be given unequal weights.
+**Status:** fixed. No model is refused a proof for its rounding.
 
 **Found by:** a hostile reading of the fix of W242.
 
@@ -50,3 +50,7 @@ A second hostile reading sent soft votes on seven real tables through a real cli
 Seven votes that had been scored within their limits were now stopped: five by W343's check, and two for their Brier score ([W400](W400-a-moved-heap-had-another-risk.md)).
 One that had been refused a proof, a tree beside XGBoost with a learning rate of 1 on SUPPORT, was now accepted, with its AUROC 0.0033 too low.
 A refused proof is the lesser bug, so the package again leaves every vote's weights as they are. Equal votes of a tree and a regression, which the fix had let be proved, are refused as before.
+
+## How it was closed
+What was left after the above: An honest soft vote of two members with equal weights, such as a logistic regression and one tree, is often refused a proof, and must be given unequal weights.
+It was closed by [scoring the step model that the team submits](../2027-01-08-the-team-submits-the-step-model.md).

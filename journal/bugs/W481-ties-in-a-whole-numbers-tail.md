@@ -1,6 +1,6 @@
 # W481: ties in the tail of a whole number are not marked
 
-**Status:** open. If a model rests on one feature that comes in uneven steps, such as the logarithm of a count, and its highest risks lie in that feature's tail, average precision can be too high with no refusal. For even steps it was fixed in pass 4, but a sample in coarser steps than hospitals have can now put a figure off.
+**Status:** fixed. The figure is exactly that of the model in its bins, and one `--refit` brings it within 0.002 of the unbinned AUROC and 0.01 of its average precision.
 
 **Found by:** an attempt to break the fix of W460.
 
@@ -80,3 +80,7 @@ Among the 375 models with two classes in W480's independent attempt, no whole ta
 In the bins for noise, four figures of whole tables newly missed, and three no longer did.
 
 These searches were made beside W480's rule for crowded bins, which was later undone. They were not made again without it.
+
+## How it was closed
+What was left after the above: If a model rests on one feature that comes in uneven steps, such as the logarithm of a count, and its highest risks lie in that feature's tail, average precision can be too high with no refusal. For even steps it was fixed in pass 4, but a sample in coarser steps than hospitals have can now put a figure off.
+It was closed by [scoring the step model that the team submits](../2027-01-08-the-team-submits-the-step-model.md).

@@ -1,6 +1,6 @@
 # W97: an honest network of 16 layers can be refused a proof
 
-**Status:** open. An honest network of 16 layers with batch normalisation is now and then refused a proof, and must be made shallower.
+**Status:** fixed. No model is refused a proof for its rounding.
 
 **Found by:** a run of `make provable`.
 
@@ -41,3 +41,7 @@ In pass 3, two changes to the integer model were tried on 30 untrained networks 
 
 The first refuses some that are proved now, and lower caps can cut off real records, which was not measured. As a third try, either would only add proofs, but it would give a two-faced file one more go at the estimate,
 and a hostile one half as much work again. Neither touches the file's own rounding, which refuses the trained network, so neither was kept. Halving the charge for a deep sum took the wide network only from 0.098 to 0.097.
+
+## How it was closed
+What was left after the above: An honest network of 16 layers with batch normalisation is now and then refused a proof, and must be made shallower.
+It was closed by [scoring the step model that the team submits](../2027-01-08-the-team-submits-the-step-model.md).

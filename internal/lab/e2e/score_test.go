@@ -54,18 +54,18 @@ func (c *cluster) submitAll(models ...*model) []submission {
 
 // request returns what a client would send to submit a model.
 func (c *cluster) request(team *identity.Key, m *model) *wire.SubmitRequest {
-	entry := c.entry(m)
+	entry := c.entry(m.task.file.Name, m)
 	blob := &wire.Submission{Challenge: m.task.file.Name, Model: wire.Hash(entry.File), Bins: entry.Bins, Day: ledger.Day(time.Now().UnixMilli())}
 	return &wire.SubmitRequest{Submission: team.Sign(c.Trust.ID, blob), Model: entry.File}
 }
 
 // entry returns the file and the bins that a client sends for a model whose bins are waived.
-func (c *cluster) entry(m *model) *prepare.Entry {
+func (c *cluster) entry(challenge string, m *model) *prepare.Entry {
 	var spec *wire.ChallengeSpec
-	if i := slices.IndexFunc(c.Challenges, func(s *wire.ChallengeSpec) bool { return s.Name == m.task.file.Name }); i >= 0 {
+	if i := slices.IndexFunc(c.Challenges, func(s *wire.ChallengeSpec) bool { return s.Name == challenge }); i >= 0 {
 		spec = c.Challenges[i]
 	} else {
-		spec, _ = c.Client.Terms(c.ctx, m.task.file.Name) // a test may name a challenge that does not exist
+		spec, _ = c.Client.Terms(c.ctx, challenge) // a test may name a challenge that does not exist
 	}
 	if spec.GetInference() != wire.Inference_INFERENCE_OFF {
 		if entry, err := prepare.InBins(spec, m.file, nil); err == nil {
@@ -101,7 +101,7 @@ func (c *cluster) checkCounts(m *model, s *score.Score) {
 	c.t.Helper()
 	cohort, submitted := c.cohort(s), m.file
 	if s.InferenceProved {
-		submitted = c.entry(m).File
+		submitted = c.entry(s.Challenge, m).File
 	}
 	if len(cohort) < ledger.MinHospitals || s.Model != fmt.Sprintf("%x", wire.Hash(submitted)) {
 		c.t.Fatalf("tally %d is of model %s over hospitals %v", s.Tally, s.Model, cohort)

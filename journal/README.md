@@ -97,6 +97,7 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [attack-as-a-team](2027-01-05-attack-as-a-team.md) | reading patients and hospitals after the first pass: a forest's timing, the size of a batch, and what gave nothing |
 | [floods-again](2027-01-05-floods-again.md) | a third attack on the list of bounds, and what holds a member's memory under honest load |
 | [restores](2027-01-05-restores.md) | recording on the ledger that it may have forked, in the place of what members told each other |
+| [explicit-recovery](2027-01-08-explicit-recovery.md) | joining by a nonce, stopping when too many disks are lost, and generations that operators sign |
 | [rules-again](2027-01-05-rules-again.md) | a second reading of the ledger's rules, and the fresh seeds that they were run on |
 | [end-to-end-tests](2027-01-04-end-to-end-tests.md) | tests on real processes, and whether they can fail |
 | [ledger-review](2027-01-04-ledger-review.md) | a second reading of the ledger's rules, and the bugs that it found |

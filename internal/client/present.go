@@ -1,72 +1,108 @@
 package client
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 const (
-	// noRestoreWithin is less than it takes to stop a quorum, restore it from backups, and pass the height
-	// that was lost. So two checkpoints that are closer in time than this are in one history.
+	// noRestoreWithin is less than it takes to stop a quorum, roll its disks back, and pass the height
+	// that was lost. So two checkpoints of a generation that are closer in time than this are in one history.
 	noRestoreWithin = 10 * time.Second
 	// witnessTimeout is how long a call that needs only one member waits for f+1: see [Client.witness].
 	witnessTimeout = 2 * time.Second
 )
 
+// unknownGeneration is that of a checkpoint from an earlier run. It is no generation's id.
+const unknownGeneration = "?"
+
 // A mark is the newest checkpoint that a client has seen.
 type mark struct {
 	link.Seen
-	timeMs int64 // the ledger's, or 0 if it is not known
-	madeMs int64 // this machine's, when it was seen
+	generation string // its id, or unknownGeneration
+	timeMs     int64  // the ledger's, or 0 if it is not known
+	madeMs     int64  // this machine's, when it was seen
 }
 
 // CatchUp learns from f+1 members how far the ledger has come, and that they hold what the client has seen.
 // One of them is honest, and answers only when it is current. So no answer after that is older than this call,
 // though a liar can prove any state of the past. Every call that reads the present state begins with this.
 func (c *Client) CatchUp(ctx context.Context) error {
-	for {
+	faulty := identity.Faulty(len(c.members))
+	for enough := faulty + 1; ; {
 		// No lie has the number 0, so the answer is hardly more than a checkpoint.
-		began, request, newest := time.Now(), c.request(&wire.Query{About: &wire.Query_Lie{}}), new(wire.Checkpoint)
-		_, err := askSeveral(ctx, c, &c.reads, identity.Faulty(len(c.members))+1,
+		began, request := time.Now(), c.request(&wire.Query{About: &wire.Query_Lie{}})
+		var agreed []*wire.Certificate // more than f answers of one generation
+		answers := map[string][]*wire.Certificate{}
+		_, err := askSeveral(ctx, c, &c.reads, enough,
 			func(ctx context.Context, m *member) (*wire.StateProof, error) { return m.api.Read(ctx, request) },
 			func(w *wire.StateProof) (*ledger.View, error) {
 				view, err := c.check(w, request.Query, request.MinHeight)
-				if err == nil && view.At().Height > newest.Height {
-					newest = view.At()
+				if err != nil {
+					return nil, err
 				}
-				return view, err
+				generation := string(view.At().Generation)
+				answers[generation] = append(answers[generation], w.Certificate)
+				if len(answers[generation]) > faulty {
+					agreed = answers[generation]
+				}
+				return view, nil
 			})
 		if err != nil {
 			return err
 		}
+		// A liar can also prove a history that a recovery gave up. Among 2f+1 answers, the honest ones are enough.
+		if agreed == nil {
+			enough = min(enough+1, 2*faulty+1)
+			continue
+		}
+		newest := slices.MaxFunc(agreed, func(a, b *wire.Certificate) int { return cmp.Compare(a.Checkpoint.Height, b.Checkpoint.Height) })
 		// After a handover, those who answered may have been a retired liar and f of the present ones.
 		if c.Trust().Epoch() == request.Roster {
-			c.advance(markOf(newest))
+			c.generation.Store(checkpoint.Generation(newest.Recoveries))
+			c.advance(markOf(newest.Checkpoint))
 			c.caughtUp.Store(&began)
-			c.ledgerMs.Store(newest.TimeMs)
+			c.ledgerMs.Store(newest.Checkpoint.TimeMs)
 			return nil
 		}
 	}
 }
 
+// Generation returns the one that the ledger was in at the last [Client.CatchUp].
+func (c *Client) Generation() checkpoint.Generation {
+	generation, _ := c.generation.Load().(checkpoint.Generation)
+	return generation
+}
+
+var errGivenUp = errors.New("it is of a history that a recovery has given up")
+
 func markOf(at *wire.Checkpoint) mark {
-	return mark{link.Seen{Height: at.Height, History: at.History}, at.TimeMs, time.Now().UnixMilli()}
+	return mark{link.Seen{Height: at.Height, History: at.History}, string(at.Generation), at.TimeMs, time.Now().UnixMilli()}
 }
 
 func (c *Client) advance(next mark) {
-	for known := c.seen.Load(); known.Height < next.Height; known = c.seen.Load() {
+	isBetter := func(known *mark) bool {
+		return known.Height < next.Height || (bytes.Equal(known.History, next.History) && known.generation == unknownGeneration && next.generation != unknownGeneration)
+	}
+	for known := c.seen.Load(); isBetter(known); known = c.seen.Load() {
 		c.seen.CompareAndSwap(known, &next)
 	}
 }
 
 // note moves what the client has seen on to a proved checkpoint, and reports whether it could.
 //
-// It cannot if a restore would fit between the two. One liar could otherwise pass on a checkpoint
+// It cannot if they are of different generations, or if a rollback of whole disks would fit between the two.
+// One liar could otherwise pass on a checkpoint
 // of a forked history, and the honest members would then have no cause to refuse this client.
 func (c *Client) note(next mark) bool {
 	known, caughtUp := c.seen.Load(), c.caughtUp.Load()
@@ -74,7 +110,7 @@ func (c *Client) note(next mark) bool {
 	lately := caughtUp != nil && max(time.Since(*caughtUp), time.Since(caughtUp.Round(0))) < noRestoreWithin
 	// A ledger's time that is ahead of the clocks stands still, and then says nothing of how much has passed.
 	near := known.timeMs != 0 && next.timeMs != 0 && next.timeMs-min(known.timeMs, known.madeMs) < noRestoreWithin.Milliseconds()
-	if known.Height == 0 || lately || near {
+	if known.Height == 0 || (known.generation == next.generation && (lately || near)) {
 		c.advance(next)
 	}
 	return c.Height() >= next.Height
@@ -92,6 +128,9 @@ func (c *Client) follow(ctx context.Context, next mark) error {
 	}
 	if err := c.CatchUp(ctx); err != nil {
 		return err
+	}
+	if next.generation != string(c.Generation().ID()) {
+		return errGivenUp
 	}
 	c.advance(next)
 	return nil

@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"slices"
+	"strings"
 
 	"filippo.io/edwards25519"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -19,8 +20,21 @@ import (
 // MaxStatementBytes bounds a vote or a checkpoint. An honest one has under 200.
 const MaxStatementBytes = 256
 
-// ChainID returns the name by which consensus knows a consortium, and which every vote holds.
-func ChainID(consortium []byte) string { return "tallyboard-" + hex.EncodeToString(consortium[:16]) }
+// ChainID returns the name by which consensus knows a generation of a consortium, and which every vote holds. It may have 50 bytes.
+func ChainID(consortium, generation []byte) string {
+	if len(generation) == 0 {
+		return "tallyboard-" + hex.EncodeToString(consortium[:16])
+	}
+	return recoveredChains(consortium) + hex.EncodeToString(generation[:16])
+}
+
+func recoveredChains(consortium []byte) string {
+	return "tb-" + hex.EncodeToString(consortium[:7]) + "-"
+}
+
+func isChainOf(consortium []byte, chain string) bool {
+	return chain == ChainID(consortium, nil) || strings.HasPrefix(chain, recoveredChains(consortium))
+}
 
 // expose records that a member signed twice. The evidence proves itself, so it takes one accuser.
 // Once of each kind is enough: a liar could otherwise fill the state with its own lies.
@@ -55,18 +69,18 @@ var (
 )
 
 func (s *step) checkTwoCheckpoints(liar *wire.Member, first, second *wire.Statement) (height uint64, _ error) {
-	var heights [2]uint64
+	var signed [2]*wire.Checkpoint
 	for i, statement := range []*wire.Statement{first, second} {
 		c, err := wire.Decode[wire.Checkpoint](statement.GetText())
 		if err != nil || !bytes.Equal(c.Consortium, s.at.Consortium) || !checkpoint.SignedBy(liar, c, statement.GetSignature()) {
 			return 0, errNotSigned
 		}
-		heights[i] = c.Height
+		signed[i] = c
 	}
-	if heights[0] != heights[1] || bytes.Equal(first.Text, second.Text) {
+	if signed[0].Height != signed[1].Height || !bytes.Equal(signed[0].Generation, signed[1].Generation) || bytes.Equal(first.Text, second.Text) {
 		return 0, errNoConflict
 	}
-	return heights[0], nil
+	return signed[0].Height, nil
 }
 
 func (s *step) checkTwoVotes(liar *wire.Member, first, second *wire.Statement) (height uint64, _ error) {
@@ -76,13 +90,13 @@ func (s *step) checkTwoVotes(liar *wire.Member, first, second *wire.Statement) (
 		encoded, _ := protowire.ConsumeBytes(statement.GetText())
 		// A vote key also signs proposals, which have another step.
 		if !consensusCounts(liar.Card.VoteKey, statement.GetText(), statement.GetSignature()) || wire.Unmarshal(encoded, vote) != nil ||
-			string(vote.Chain) != ChainID(s.at.Consortium) || vote.Step != 1 && vote.Step != 2 {
+			!isChainOf(s.at.Consortium, string(vote.Chain)) || vote.Step != 1 && vote.Step != 2 {
 			return 0, errNotSigned
 		}
 	}
 	// Two that differ in their time alone are what a restart can give.
 	a, b := &votes[0], &votes[1]
-	if a.Step != b.Step || a.Height != b.Height || a.Round != b.Round || bytes.Equal(a.Block, b.Block) {
+	if !bytes.Equal(a.Chain, b.Chain) || a.Step != b.Step || a.Height != b.Height || a.Round != b.Round || bytes.Equal(a.Block, b.Block) {
 		return 0, errNoConflict
 	}
 	return uint64(a.Height), nil

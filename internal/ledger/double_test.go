@@ -16,7 +16,7 @@ import (
 
 func TestOnlyRealDoubleSigningGoesOnRecord(t *testing.T) {
 	c := lt.New(4)
-	chain := ledger.ChainID(c.Trust.ID)
+	chain := ledger.ChainID(c.Trust.ID, nil)
 	block := func(name string) cmtproto.BlockID {
 		return cmtproto.BlockID{Hash: wire.Hash([]byte(name)), PartSetHeader: cmtproto.PartSetHeader{Total: 1, Hash: wire.Hash(nil)}}
 	}
@@ -37,6 +37,7 @@ func TestOnlyRealDoubleSigningGoesOnRecord(t *testing.T) {
 		at := &wire.Checkpoint{Consortium: consortium, Height: height, Root: wire.Hash([]byte(root))}
 		return &wire.Statement{Text: wire.Encode(at), Signature: checkpoint.Sign(c.Member(member), at)}
 	}
+	recovered := &wire.Checkpoint{Consortium: c.Trust.ID, Height: 7, Root: wire.Hash([]byte("b")), Generation: c.Recover(nil).ID()}
 	firstVote, firstHeader := vote(3, chain, func(*cmtproto.Vote) {}), header(3, c.Trust.ID, 7, "a")
 
 	const recorded, bad, again = wire.Reason_REASON_UNSPECIFIED, wire.Reason_REASON_BAD_PROOF, wire.Reason_REASON_REPLAYED
@@ -53,6 +54,7 @@ func TestOnlyRealDoubleSigningGoesOnRecord(t *testing.T) {
 		{"another round", true, firstVote, vote(3, chain, func(v *cmtproto.Vote) { other(v); v.Round++ }), bad},
 		{"another step", true, firstVote, vote(3, chain, func(v *cmtproto.Vote) { other(v); v.Type = cmtproto.PrevoteType }), bad},
 		{"another ledger", true, firstVote, vote(3, "elsewhere", other), bad},
+		{"another generation", true, firstVote, vote(3, ledger.ChainID(c.Trust.ID, recovered.Generation), other), bad},
 		{"another member's vote", true, firstVote, vote(2, chain, other), bad},
 		{"proposals", true, proposal("a"), proposal("b"), bad},
 		{"a long statement", true, firstVote, signed(3, make([]byte, 1000)), wire.Reason_REASON_MALFORMED},
@@ -62,6 +64,7 @@ func TestOnlyRealDoubleSigningGoesOnRecord(t *testing.T) {
 		{"one checkpoint twice", false, firstHeader, firstHeader, bad},
 		{"a later checkpoint", false, firstHeader, header(3, c.Trust.ID, 8, "b"), bad},
 		{"another consortium's", false, firstHeader, header(3, wire.Hash(nil), 7, "b"), bad},
+		{"another generation's", false, firstHeader, &wire.Statement{Text: wire.Encode(recovered), Signature: checkpoint.Sign(c.Member(3), recovered)}, bad},
 		{"another member's checkpoint", false, firstHeader, header(2, c.Trust.ID, 7, "b"), bad},
 		{"two states at one height", false, firstHeader, header(3, c.Trust.ID, 7, "b"), recorded},
 		{"a third", false, firstHeader, header(3, c.Trust.ID, 7, "c"), again},

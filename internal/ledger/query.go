@@ -34,6 +34,7 @@ func (v *View) answer(query *wire.Query) (err error) {
 		directories.get(v, only)
 		agendas.get(v, only)
 		reconfigurations.get(v, only)
+		restores.get(v, only)
 		keys.get(v, numberID(rosters.must(v, only).KeyEpoch))
 	case *wire.Query_Challenge:
 		err = v.readChallenge(about.Challenge)

@@ -44,7 +44,7 @@ func errPadded(what string) error {
 func (s *step) withinAllowance(author []byte, entry *wire.Entry, size int, rule func() error) error {
 	most := dailyBytes
 	switch entry.Step.(type) {
-	case *wire.Entry_Approve, *wire.Entry_Withdraw, *wire.Entry_NoteRestore, *wire.Entry_Enrol, *wire.Entry_Consent:
+	case *wire.Entry_Approve, *wire.Entry_Withdraw, *wire.Entry_Enrol, *wire.Entry_Consent:
 	case *wire.Entry_Choose:
 		most = dailyTeamBytes
 	default:

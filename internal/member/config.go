@@ -3,12 +3,16 @@ package member
 import (
 	"errors"
 	"fmt"
+	"io"
 	"path/filepath"
 
 	"github.com/tallyboard/tallyboard/internal/host/config"
+	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/member/blobs"
 	"github.com/tallyboard/tallyboard/internal/member/web"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/version"
 )
 
 // Config is a member's settings file. Paths in it are relative to the file.
@@ -87,3 +91,20 @@ func (c *Config) MarkArchive(key []byte, plain bool) error {
 
 // Write saves the settings.
 func (c *Config) Write(path string) error { return config.Write(path, c) }
+
+func (c *Config) readIdentity() (*identity.Key, *identity.Trust, error) {
+	key, err := identity.ReadKey(c.Key)
+	if err != nil {
+		return nil, nil, err
+	}
+	trust, err := identity.ReadTrust(c.Trust)
+	return key, trust, err
+}
+
+// lockFolder makes the data folder if there is none, and keeps other processes out of it.
+func (c *Config) lockFolder() (io.Closer, error) {
+	if err := version.MarkFolder(c.Data, version.MemberData); err != nil {
+		return nil, err
+	}
+	return durable.Lock(c.Data)
+}

@@ -33,7 +33,6 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/host/monitor"
 	"github.com/tallyboard/tallyboard/internal/member/api"
 	"github.com/tallyboard/tallyboard/internal/member/blobs"
@@ -48,24 +47,16 @@ import (
 	"github.com/tallyboard/tallyboard/internal/member/tallies"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
-	"github.com/tallyboard/tallyboard/internal/protocol/version"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // Run runs a member until ctx ends or it is replaced, which are no errors, or until it cannot go on safely.
 func Run(ctx context.Context, c *Config, log *slog.Logger, options ...Option) error {
-	key, err := identity.ReadKey(c.Key)
+	key, trust, err := c.readIdentity()
 	if err != nil {
 		return err
 	}
-	trust, err := identity.ReadTrust(c.Trust)
-	if err != nil {
-		return err
-	}
-	if err := version.MarkFolder(c.Data, version.MemberData); err != nil {
-		return err
-	}
-	lock, err := durable.Lock(c.Data)
+	lock, err := c.lockFolder()
 	if err != nil {
 		return err
 	}
@@ -76,8 +67,9 @@ func Run(ctx context.Context, c *Config, log *slog.Logger, options ...Option) er
 		return err
 	}
 	defer stopMonitor()
+	ticket := new(recovery.Ticket)
 	for {
-		m := &member{config: c, key: key, log: log, calls: joined(options), ownClock: ownClock(options), tamper: tampering(options), health: health, replication: newReplication(log)}
+		m := &member{ticket: ticket, config: c, key: key, log: log, calls: joined(options), ownClock: ownClock(options), tamper: tampering(options), health: health, replication: newReplication(log)}
 		m.life, m.fail = context.WithCancelCause(ctx)
 		health.Ask(func(context.Context) error { return recovery.ErrStarting })
 		health.AskWhole(m.replication.check)
@@ -113,6 +105,7 @@ type member struct {
 	tamper      consensus.Tamper
 	health      *monitor.Health
 	replication *replication
+	ticket      *recovery.Ticket
 
 	// life ends when the member stops, and fail ends it with a cause.
 	life context.Context
@@ -198,11 +191,14 @@ func (m *member) connectParts() (err error) {
 	if err != nil {
 		return err
 	}
-	m.recovery = recovery.New(recovery.Config{
+	m.recovery, err = recovery.New(recovery.Config{
 		Dir: m.config.Data, Replica: m.replica, Signer: m.signer, Peers: m.mesh, Membership: m.membership, Blobs: m.blobs,
 		Log: m.log, Fail: m.fail, Replicated: m.replication.setBlocks,
-		Post: func(ctx context.Context, entry *wire.Entry) error { return m.submitter.Post(entry).Wait(ctx) },
+		OrderNonce: m.submitter.OrderNonce, Ticket: m.ticket,
 	})
+	if err != nil {
+		return err
+	}
 	m.tallies, err = tallies.New(m.life, tallies.Config{
 		Replica: m.replica, Peers: m.mesh, Submitter: m.submitter, Blobs: m.blobs, Log: m.log, Fail: m.fail, Cores: cores,
 		EaseBlocks: func(own, most time.Duration) { m.recovery.Node().Ease(own, most) },
@@ -239,7 +235,7 @@ func (m *member) serve(start func(...func(context.Context))) error {
 	}
 	defer stopPages()
 
-	start(m.membership.AwaitRelease, m.recovery.Introduce)
+	start(m.membership.AwaitRelease, m.recovery.Introduce, m.recovery.Watch)
 	if err := m.recovery.FetchLastVotes(m.life); err != nil {
 		m.fail(err)
 		return err
@@ -255,8 +251,11 @@ func (m *member) serve(start func(...func(context.Context))) error {
 	m.clock.Reached(m.replica.Head().TimeMs)
 	start(func(ctx context.Context) { m.clock.Run(ctx, m.mesh.Broadcast, m.log) })
 	start(m.mesh.Run, m.replica.Run, m.submitter.Run, m.recovery.KeepUp, m.recovery.WatchLag, m.recovery.FollowProofs, m.membership.Follow, m.tallies.RunVerifiers)
-	start(m.recovery.WatchLock)
 
+	if err := m.recovery.Join(m.life); err != nil {
+		m.fail(err)
+		return err
+	}
 	if err := m.recovery.Rebuild(m.life); err != nil {
 		m.fail(err)
 		return err
@@ -264,7 +263,7 @@ func (m *member) serve(start func(...func(context.Context))) error {
 	start(m.membership.HandOver)
 	if m.recovery.CatchUp(m.life) {
 		m.log.Info("member is up", "name", card.Name, "api", listener.Addr(), "height", m.replica.Head().Height)
-		start(m.tallies.Run, m.api.WatchHospitals, m.recovery.KeepBlocks, m.recovery.KeepOriginal, m.recovery.SettleRestore, m.blobs.KeepArchive, m.join,
+		start(m.tallies.Run, m.api.WatchHospitals, m.recovery.KeepBlocks, m.recovery.KeepOriginal, m.blobs.KeepArchive, m.join,
 			func(ctx context.Context) { m.blobs.Repair(ctx, m.tallies.InProgress) },
 			func(ctx context.Context) { m.membership.Expose(ctx, &m.doubleSigns) })
 	}

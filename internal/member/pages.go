@@ -37,3 +37,5 @@ func (p pages) Receipt(ctx context.Context, tally uint64, short bool) (web.Downl
 func (p pages) Heard(member uint32) (time.Time, uint64) { return p.replica.Heard(member) }
 
 func (p pages) Now() time.Time { return p.replica.Now() }
+
+func (p pages) Problem() string { return p.api.Recovery.Problem() }

@@ -1,8 +1,12 @@
 # L102: liars, an absent witness and a lost disk together can fork the ledger
 
-**Status:** open. If f of 3f+1 members lie, another loses its disk in the middle of a block, and every honest member that saw that block's votes is out of reach until the block is decided again, the ledger can fork.
+**Status:** fixed in version 2
 
 **Found by:** an attempt to break the fix of L62.
+
+## How it was closed
+By [explicit recovery](../2027-01-08-explicit-recovery.md). No witness is needed. The member votes only above the block that holds its nonce, where it cannot have voted before.
+Tests: `consensus.TestALiarAndALostDiskDoNotForkTheLedger`, `recovery.TestNoWaitLetsAMemberVoteOnAnEmptyOrCopiedFolder`. The sections below are about version 1.
 
 ## How it showed
 On real nodes. Of four members, a liar, a slow member and a third precommit a block. The third loses its disk, and starts on the answers of the liar and of the fourth, which has seen nothing.

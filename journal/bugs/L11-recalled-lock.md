@@ -1,8 +1,12 @@
 # L11: a recalled lock stopped a ledger that needed that member
 
-**Status:** open. Among 3f+1 members, if one loses its disk in the middle of a round, a liar that passes on its lock without the proof can stop the ledger while f members stay silent.
+**Status:** fixed in version 2
 
 **Found by:** the review of commit ba3a578 that began the correctness passes.
+
+## How it was closed
+By [explicit recovery](../2027-01-08-explicit-recovery.md). No lock is recalled. f silent members and a lost disk are more than f faults: the ledger waits, says for whom, and operators can recover it without them.
+Tests: `e2e.TestALockThatALiarPassesOnWithoutItsProofDoesNotStopTheLedger`. The sections below are about version 1.
 
 ## How it showed
 

@@ -1,8 +1,12 @@
 # L133: a lock on a lost block stays while any voter is away
 
-**Status:** open. If every honest member that held a block loses its disk in the middle of its round, and a survivor has heard the votes, the ledger waits until all members are up and none lies about that block.
+**Status:** fixed in version 2
 
 **Found by:** the work on the fix of L130.
+
+## How it was closed
+By [explicit recovery](../2027-01-08-explicit-recovery.md). It takes more than f lost disks, so the ledger stops and says so. Operators recover it without the absent voter, and a new generation has no locks.
+Tests: `e2e.TestARestoreGoesOnThoughTheSurvivorHeardVotesForABlockThatIsLost`, `e2e.TestARecalledLockDoesNotStopALedgerThatNeedsTheMember`. The sections below are about version 1.
 
 ## How it showed
 It is what the fix of [L130](L130-a-lock-on-a-lost-block.md) leaves. Of four real members, a survivor and two on empty disks are up, and decide nothing. It takes more than f lost disks at one moment, and nothing is lost by it.

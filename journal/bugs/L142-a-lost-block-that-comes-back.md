@@ -1,8 +1,12 @@
 # L142: a block that every voter had said was lost can come back, and fork the ledger
 
-**Status:** open. If every honest member that held a block loses its disk in the middle of its round, a liar that keeps the block back until the locks on it have ended can have a survivor decide it, while the rest decide another.
+**Status:** fixed in version 2
 
 **Found by:** an independent attempt to break the fix of L130.
+
+## How it was closed
+By [explicit recovery](../2027-01-08-explicit-recovery.md). A member that has lost its disk never votes at that height again in that generation, and no lock is given up. After a recovery the liar's block counts nowhere.
+Tests: `consensus.TestAGenerationBeginsAfterItsBaseAndCountsNoEarlierVote`, `recovery.TestTheModelKeepsItsPromisesInEveryOrder`. The sections below are about version 1.
 
 ## How it showed
 In an attack on the fix of [L130](L130-a-lock-on-a-lost-block.md), on real nodes of four. A liar and two members precommit a block, and those two lose their disks. The survivor has heard the prevotes, and shows them.

@@ -1,8 +1,12 @@
 # L201: after a fork, honest members can go on record as having signed twice
 
-**Status:** open. They did sign twice, once in each history, and no rule can tell that from a liar's two signatures.
+**Status:** fixed in version 2
 
 **Found by:** an attempt to break the fix of L200.
+
+## How it was closed
+By [explicit recovery](../2027-01-08-explicit-recovery.md). Every vote and checkpoint names its generation, and two of different generations are no evidence. Version 1 of the rules cannot tell such checkpoints apart, so a consortium must have switched to version 2.
+Tests: `ledger.TestOnlyRealDoubleSigningGoesOnRecord`. The sections below are about version 1.
 
 ## How it showed
 On real nodes, with no liar. Three of four members went back to backups and decided new blocks while the fourth was down, which the guide warns against. The fourth then started on the lost history.

@@ -1,8 +1,12 @@
 # L210: members that have forked by one block wait for good for the history that they left
 
-**Status:** open. The ledger stops until its operators go back to the newer folder, which loses nothing of that folder's history.
+**Status:** fixed in version 2
 
 **Found by:** an attempt to break the fix of L202.
+
+## How it was closed
+By [explicit recovery](../2027-01-08-explicit-recovery.md). Restored members decide no block before a recovery, and after one a block of the old generation proves nothing. The halt is left only to more than f snapshots that pass for originals ([P80](P80-snapshots.md)).
+Tests: `consensus.TestAGenerationBeginsAfterItsBaseAndCountsNoEarlierVote`, `e2e.TestARecoveryFromNothingStopsTheSurvivorAndRetiresTheRecords`. The sections below are about version 1.
 
 ## How it showed
 On real nodes of four, with no liar, in two runs of three. Three members were killed just after a score, and their folders copied. After another score they went back to those copies while the fourth was down,

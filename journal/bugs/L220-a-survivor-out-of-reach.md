@@ -1,8 +1,12 @@
 # L220: a quorum that is restored while every survivor is out of reach forks the ledger
 
-**Status:** open. What was saved since the backups is then gone, unless the operators go back to a survivor's folder, which loses what the fork has saved. It takes a quorum of lost or old disks.
+**Status:** fixed in version 2
 
 **Found by:** a reading of what the files of fixed bugs admit.
+
+## How it was closed
+By [explicit recovery](../2027-01-08-explicit-recovery.md). A member on an empty or copied folder casts no vote until a block holds its nonce, so such a quorum stops. A plan that leaves the survivor out must name it.
+Tests: `e2e.TestTheLedgerStopsUntilOperatorsHaveHeardTheSurvivor`, `recovery.TestNoWaitLetsAMemberVoteOnAnEmptyOrCopiedFolder`. The sections below are about version 1.
 
 ## How it showed
 [L5](L5-restore-forks.md) and [L202](L202-a-fork-while-catching-up.md) had each noted it, and neither had counted it as open. It was then run once on real nodes of four, with no liar, and in the guide's order.

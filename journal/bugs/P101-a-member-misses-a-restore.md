@@ -1,8 +1,12 @@
 # P101: a member that loses its disk beside a liar and an absent peer can miss a restore, or note one that never was
 
-**Status:** open. A restore that is on [the ledger](../2027-01-05-restores.md) can no longer be missed, since pass 3. A false one is still possible with more than f faults at once, and no rule can prevent that.
+**Status:** fixed in version 2
 
 **Found by:** the work on the fix of P60.
+
+## How it was closed
+By [explicit recovery](../2027-01-08-explicit-recovery.md). Only a quorum of operators can record a recovery. Members' notes are refused.
+Tests: `ledger.TestOnlyAPlanMakesARestore`, `checkpoint.TestACertificateNeedsTheRecoveriesOfItsGeneration`. The sections below are about version 1.
 
 ## How it showed
 [P60](P60-lost-folder-in-a-fork.md) noted it by reading, and a test bore both halves out. Among four members it takes three faults, where one is allowed. Member 0 has lost its disk, and member 1 lies.

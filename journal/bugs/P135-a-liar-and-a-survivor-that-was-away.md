@@ -1,8 +1,12 @@
 # P135: a liar and a survivor that was away can hide a restore from every member
 
-**Status:** open. No rule mends the first case below without letting one liar make a restore up. The second was fixed in pass 3.
+**Status:** fixed in version 2
 
 **Found by:** an attempt to break the fix of P123.
+
+## How it was closed
+By [explicit recovery](../2027-01-08-explicit-recovery.md). The ledger goes on only by a plan that a quorum has signed, and every later certificate carries that plan, so no member can hide it.
+Tests: `checkpoint.TestACertificateNeedsTheRecoveriesOfItsGeneration`, `e2e.TestASecondRestoreOfTheSameChallengesIsNotHidden`. The sections below are about version 1.
 
 ## How it showed
 An attack on [P123](P123-a-slow-member-notes-later-challenges.md) found it, with stand-ins for the peers. It takes three faults among four. Members 0 and 2 go back to backups, and member 1 lies that it has no later block. Member 3 is on its own folder, but was away for those blocks.

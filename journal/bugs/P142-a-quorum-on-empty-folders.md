@@ -1,8 +1,12 @@
 # P142: a quorum that starts on empty folders takes that for a founding, and notes no restore
 
-**Status:** open. With no older folder left, no program can tell it from a founding. If one comes later, its block could show the restore, and that is not built.
+**Status:** fixed in version 2
 
 **Found by:** an attempt to break the fix of P132.
+
+## How it was closed
+By [explicit recovery](../2027-01-08-explicit-recovery.md). Founding is the command `member found`. Empty folders only wait, and a recovery from nothing counts as one for hospitals.
+Tests: `e2e.TestARecoveryFromNothingStopsTheSurvivorAndRetiresTheRecords`. The sections below are about version 1.
 
 ## How it showed
 An attack on [P132](P132-a-kill-after-the-founding.md) found it, with stand-ins for the peers, and no liar. It has been so since [P60](P60-lost-folder-in-a-fork.md).

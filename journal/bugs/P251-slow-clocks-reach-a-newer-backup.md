@@ -1,8 +1,12 @@
 # P251: slow clocks that have reached a newer backup leave the restore noted too low
 
-**Status:** open. If a quorum is restored with clocks that are behind its backups, and a newer backup starts only once those clocks are near its last block or past it, the restore is noted too low.
+**Status:** fixed in version 2
 
 **Found by:** a reading of what the files of fixed bugs admit.
+
+## How it was closed
+By [explicit recovery](../2027-01-08-explicit-recovery.md). The plan states the height, and no clock is read. There is no plan while a member in reach holds a newer block.
+Tests: `e2e.TestARestoreReachesANewerBackupThatStartsLate`, `recovery.TestNoPlanIsSignedThatIsNeedlessOrGivesUpAnyoneUnnamed`. The sections below are about version 1.
 
 ## How it showed
 [P211](P211-a-newer-backup-and-slow-clocks.md) noted a part of it by reading. With stand-ins for the peers, the clocks were a minute behind the older backups at the start, and the newer one came a minute or an hour later.

@@ -12,9 +12,12 @@ bash -e block1.sh
 tallyboard keygen member m --dir member --api localhost:7400 --ledger localhost:7401
 tallyboard consortium create valley member/m.card
 (cd member && cp ../trust.json . && tallyboard member init --key m.key --trust trust.json --monitor 127.0.0.1:7402 && node=member bash -e ../block2.sh)
+as_member() { sudo -u tallyboard-member tallyboard "$@" --config /var/lib/tallyboard-member/member.toml; }
+systemctl stop tallyboard-member
+as_member member found
+systemctl start tallyboard-member
 ready 7402
 tallyboard consortium show --wait
-as_member() { sudo -u tallyboard-member tallyboard "$@" --config /var/lib/tallyboard-member/member.toml; }
 
 tallyboard keygen organiser organiser
 tallyboard keygen team owls

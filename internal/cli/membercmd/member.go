@@ -24,7 +24,7 @@ import (
 
 func (a *app) member() *cobra.Command {
 	admit := cli.Group("admit", "Approve a hospital or a challenge; it takes f+1 members", a.admitHospitals(), a.admitChallenge())
-	return cli.Group("member", "Run one of the consortium's members", a.memberInit(), a.memberRun(), a.memberMarkArchive(), admit, a.memberReplace(), a.memberThreshold(), a.memberRules(), a.memberAmend(), a.memberRevoke(), a.memberSetAside())
+	return cli.Group("member", "Run one of the consortium's members", a.memberInit(), a.memberFound(), a.memberRun(), a.memberRecover(), a.memberMarkArchive(), admit, a.memberReplace(), a.memberThreshold(), a.memberRules(), a.memberAmend(), a.memberRevoke(), a.memberSetAside())
 }
 
 func (a *app) memberInit() *cobra.Command {
@@ -289,7 +289,7 @@ func (a *app) doctorMember() *cobra.Command {
 		}
 		return a.PrintFindings([]doctor.Finding{
 			doctor.Key(cfg.Key), doctor.Disk(cfg.Data, doctor.MemberDisk), doctor.Clock(replies, self),
-			doctor.Reachability(replies), doctor.LedgerPorts(cmd.Context(), replies, cfg.Routes),
+			doctor.Reachability(replies), doctor.Recovery(replies), doctor.LedgerPorts(cmd.Context(), replies, cfg.Routes),
 		})
 	}
 	return cmd

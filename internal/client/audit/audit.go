@@ -126,6 +126,7 @@ func (a *auditor) replay(ctx context.Context, signed *wire.Checkpoint) (Check, e
 	})
 	check := Check{Name: "replay", Claim: fmt.Sprintf(
 		"%d blocks with %d entries, run again from the trust file, give exactly the history and the state that a quorum signed", signed.Height, entries)}
+	a.at.Generation = signed.Generation // which the certificate's recoveries prove, and no block holds
 	if !proto.Equal(a.at, signed) {
 		check.find("the blocks lead to the state %x, and a quorum signed %x: it broke the rules, or runs other rules than this version", a.at.Root, signed.Root)
 	}

@@ -4,6 +4,7 @@
 package history
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -17,16 +18,14 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/hospital/site"
 	"github.com/tallyboard/tallyboard/internal/host/original"
-	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // A hospital notices a fork by what its data folder has seen. One whose folder is empty, or a copy, may have reported on scores that
-// it knows nothing of. So it asks the members whether they have been restored since the folder last saw the ledger, and if so,
-// retires the challenges on which something may have been forgotten. While the members have not, it just starts again.
+// it knows nothing of. So it looks whether the ledger has been recovered since the folder last saw it, and if so,
+// retires the challenges on which something may have been forgotten. Otherwise it just starts again.
 
 // Memory is how far the data folder can be relied on to show a fork. All but checked is set before any goroutine starts.
 type Memory struct {
@@ -86,7 +85,7 @@ func (m *Memory) Check(ctx context.Context, record *wire.Hospital, listed []sett
 	}
 	restore, err := m.lastRestore(ctx)
 	if err != nil {
-		return fmt.Errorf("asking whether the members have been restored from copies: %w", err)
+		return fmt.Errorf("asking whether the ledger has been recovered: %w", err)
 	}
 	if err := m.retireAfterRestore(restore, record, listed); err != nil {
 		return err
@@ -104,75 +103,23 @@ func (m *Memory) Check(ctx context.Context, record *wire.Hospital, listed []sett
 	return nil
 }
 
-const (
-	// restoreGrace is how long the other members are waited for, once the answers show a restore.
-	restoreGrace = 2 * time.Second
-	restoreRetry = 500 * time.Millisecond
-)
-
-// lastRestore returns the last restore, which f liars can neither make up nor widen. It is empty if there has been none.
-// An honest member can have missed a restore, so only a quorum rules one out. A liar answers fast, so the slower members are waited for too.
+// lastRestore returns the last recovery, as a quorum has signed it, or a restore that version 1 put on the ledger. It is nil if there is neither.
 func (m *Memory) lastRestore(ctx context.Context) (*wire.Restore, error) {
 	ctx, cancel := context.WithTimeout(ctx, site.AskTimeout)
 	defer cancel()
-	type outcome struct {
-		restore *wire.Restore
-		err     error
+	view, err := m.site.Client.Consortium(ctx)
+	if err != nil {
+		return nil, err
 	}
-	outcomes := make(chan outcome, len(m.site.Members))
-	for _, member := range m.site.Members {
-		go func() {
-			restore, err := member.Hospital.GetRestore(ctx, new(wire.Empty))
-			for err != nil && wait.For(ctx, restoreRetry) { // it may be starting
-				restore, err = member.Hospital.GetRestore(ctx, new(wire.Empty))
-			}
-			outcomes <- outcome{restore, err}
-		}()
+	generation := m.site.Client.Generation()
+	if !bytes.Equal(generation.ID(), view.At().Generation) {
+		return nil, errors.New("the ledger has just been recovered")
 	}
-	var (
-		answers []*wire.Restore
-		none    int
-		reason  error
-		faulty  = m.site.Faulty()
-	)
-	shown := func() bool { return len(answers)-none > faulty && m.rulesOutLaterRestore(answers) }
-	for range m.site.Members {
-		o := <-outcomes
-		if o.err != nil {
-			reason = o.err
-			continue
-		}
-		answers = append(answers, o.restore)
-		if o.restore.Height == 0 {
-			none++
-		}
-		if none == identity.Quorum(len(m.site.Members)) {
-			return new(wire.Restore), nil
-		}
-		if shown() {
-			defer time.AfterFunc(restoreGrace, cancel).Stop()
-		}
-	}
-	if !shown() {
-		return nil, fmt.Errorf("%d of %d members answered, of whom %d knew of a restore, and too few agree, so more must answer: %w", len(answers), len(m.site.Members), len(answers)-none, reason)
-	}
-	return link.AssuredRestore(answers, faulty), nil
-}
-
-// rulesOutLaterRestore reports whether 2f+1 answers would retire no more than the restore that f+1 show, or nobody is left to ask.
-// Fewer could be f liars and f members that have missed a second restore.
-func (m *Memory) rulesOutLaterRestore(answers []*wire.Restore) bool {
-	assured, covered := link.AssuredRestore(answers, m.site.Faulty()), 0
-	for _, answer := range answers {
-		if m.hasSeenBeyond(answer) || (!m.hasSeenBeyond(assured) && link.Covers(assured, answer)) {
-			covered++
-		}
-	}
-	return covered > 2*m.site.Faulty() || len(answers) == len(m.site.Members)
+	return view.Restore(generation.Plan())
 }
 
 func (m *Memory) hasSeenBeyond(restore *wire.Restore) bool {
-	return restore.Height == 0 || restore.Height < m.height
+	return restore == nil || restore.Height < m.height
 }
 
 // retireAfterRestore retires each challenge on which a restore may have forgotten something, unless the folder has seen beyond it. Those

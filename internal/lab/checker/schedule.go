@@ -40,10 +40,46 @@ func Suspected(node string, from, to time.Time) Fault {
 
 // harm returns the faults, with every member taken to be down until any unknown harm has ended.
 func (h *History) harm() []Fault {
-	faults := slices.Clone(h.Schedule.Faults)
+	faults := h.untilJoined()
 	if !h.Schedule.complete() {
 		for _, m := range h.Genesis.Members {
 			faults = append(faults, Suspected(m.Name, h.Start, h.Schedule.Outside))
+		}
+	}
+	return faults
+}
+
+// untilJoined returns the faults, with each loss of a member's disk lasting until that member could join again.
+// That takes a quorum of others that may vote, or else a recovery, for which every member must be up.
+func (h *History) untilJoined() []Fault {
+	faults := slices.Clone(h.Schedule.Faults)
+	var (
+		edges  = []time.Time{h.End}
+		losses []*Fault
+	)
+	for i, f := range faults {
+		if h.membersUp([]Fault{f}, false) == len(h.Genesis.Members) {
+			continue
+		}
+		edges = append(edges, f.From, f.To)
+		if f.Do == workload.Wipe || f.Do == workload.Rollback {
+			losses = append(losses, &faults[i])
+		}
+	}
+	slices.SortFunc(edges, time.Time.Compare)
+	for i, to := range edges[1:] {
+		from := edges[i]
+		inForce := slices.DeleteFunc(slices.Clone(h.Schedule.Faults), func(f Fault) bool { return !f.overlaps(from, to) })
+		allUp := h.membersUp(inForce, true) == len(h.Genesis.Members)
+		waiting := slices.DeleteFunc(slices.Clone(losses), func(f *Fault) bool { return !f.To.Equal(from) })
+		for _, f := range waiting {
+			inForce = append(inForce, *f)
+		}
+		if to.Sub(from) > faultSlack && (allUp || h.membersUp(inForce, false) >= quorum(h.Genesis)) {
+			continue
+		}
+		for _, f := range waiting {
+			f.To = to
 		}
 	}
 	return faults

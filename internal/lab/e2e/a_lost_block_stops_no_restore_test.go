@@ -27,16 +27,16 @@ func TestARestoreGoesOnThoughTheSurvivorHeardVotesForABlockThatIsLost(t *testing
 	for _, s := range voters {
 		s.send(to(survivor), s.vote(0, prevote, block))
 	}
-	c.await(func() error {
-		answer, _ := c.recoveryOf(0).GetLastVotes(c.ctx, new(wire.Empty))
-		return atLeast(3, len(answer.GetLockProof()), "prevotes have reached the survivor")
-	})
+	for _, n := range lost {
+		c.awaitVoteOf(n, survivor, height)
+	}
 	for _, s := range voters {
 		s.leave()
 	}
 	for _, n := range lost {
 		ok(t, n.Start())
 	}
+	c.recover()
 	ok(t, c.inviteWithin(goesOnWithin))
 	c.audit()
 }

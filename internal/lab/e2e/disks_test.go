@@ -104,6 +104,9 @@ func (c *cluster) smallDisk(n *local.Node) (spare string) {
 	}
 	ok(c.t, os.RemoveAll(n.Data()))
 	ok(c.t, os.Symlink(fmt.Sprintf("/proc/%d/root%s", holder.Process.Pid, mount), n.Data()))
+	if slices.Contains(c.Members, n) {
+		ok(c.t, n.Found())
+	}
 	return filepath.Join(n.Data(), "ballast")
 }
 

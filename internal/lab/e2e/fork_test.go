@@ -40,6 +40,7 @@ func TestAForkIsRefusedInPlainWords(t *testing.T) {
 		ok(t, os.Rename(backupOf(n), n.Data()))
 	}
 	c.restart(c.Members...)
+	c.recover()
 
 	wantRefusals := func(when string) {
 		_, readErr := team.Status(c.ctx, lost.id)

@@ -79,7 +79,6 @@ func TestMakeGolden(t *testing.T) {
 	c.playAbsenceAndLie(plain)
 	c.playFinalAndTraining()
 	c.moveAllMembers()
-	c.awaitSettled(c.Members[0])
 	c.playReplacement(plain)
 
 	c.audit()

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -106,14 +107,12 @@ func TestAMemberOnAnEmptyDiskHearsTheLeaverWhileThatStillVotes(t *testing.T) {
 		ok(t, err)
 		ok(t, errors.Join(os.RemoveAll(wiped.Data()), os.Mkdir(wiped.Data(), 0o700), ahead.Write(filepath.Join(wiped.Data(), "trust.json"))))
 		c.restart(wiped, newcomer)
-		const waits, goesOn = "the members before the last replacement", "fetching the ledger"
-		c.await(func() error {
-			return atLeast(1, timesInLog(wiped, waits)+timesInLog(wiped, goesOn), "lines tell of its start")
-		})
-		if timesInLog(wiped, goesOn) > 0 {
+		c.awaitLog(wiped, "casts no vote")
+		time.Sleep(watchFor)
+		if timesInLog(wiped, "has joined") > 0 {
 			t.Fatal("it went on, having heard only one of the members who vote")
 		}
-		c.restart(leaver)
+		c.restart(leaver, c.Members[3])
 		leaver.Dismiss()
 		c.awaitRoster(1)
 		c.scoreOver(5, c.submit(k.linear(0)))
@@ -205,6 +204,7 @@ func TestASnapshotIsRestoredAfterAllHaveRestarted(t *testing.T) {
 		each(c.Members, (*local.Node).Kill)
 		ok(t, os.RemoveAll(c.Members[3].Data()))
 		c.restart(c.Members[1:]...)
+		c.helpToJoin(c.Members[3], c.Members[0])
 		c.scoreOver(5, early, c.submit(k.linear(1)))
 		c.expectInLog(c.Members[3], "the snapshot is restored")
 	})

@@ -17,16 +17,16 @@ func TestAMemberLearnsOfARestoreFromAPeerThatComesLate(t *testing.T) {
 	wiped, denier, late := c.Members[0], c.Members[1], c.Members[3]
 	each([]*local.Node{wiped, denier, late}, (*local.Node).Stop)
 	ok(t, os.RemoveAll(wiped.Data()))
-	c.hideRestore(1, nil)
+	c.hideRestore(1, 0)
 	c.restart(wiped)
-	c.awaitReady(wiped)
+	c.awaitStopped(wiped)
 	wiped.Stop()
 	c.restart(wiped)
-	c.scoreOver(5, c.submitAs(0, k.linear(1))) // which needs both
 
 	c.restart(late)
-	c.awaitSettled(wiped)
+	c.awaitReady(wiped)
 	late.Stop()
+	c.scoreOver(5, c.submitAs(0, k.linear(1))) // which needs both
 	c.Hospitals[0].Stop()
 	ok(t, os.RemoveAll(c.Hospitals[0].Data()))
 	if sets, err := c.readyFor(c.Hospitals[0]); sets != "" || err == nil || !strings.Contains(err.Error(), "were retired") {

@@ -59,6 +59,7 @@ func spendBudgetAndGoBack(t *testing.T, restored func(member *local.Node)) {
 		ok(t, os.RemoveAll(n.Data()))
 	}
 	c.restart(c.Members...)
+	c.recover()
 	c.restart(c.Hospitals...)
 
 	team := c.newClient()
@@ -109,6 +110,7 @@ func TestOnlyAHospitalThatCannotRuleOutAForkRetiresItsRecords(t *testing.T) {
 	each(c.Members, (*local.Node).Stop)
 	each(c.Members, replaceByCopy)
 	c.restart(c.Members...)
+	c.recover()
 	expect("with no folder, after a restore", 0, false)
 	expect("on a copy from before the restore", 1, false)
 	expect("on its own folder", 2, true)

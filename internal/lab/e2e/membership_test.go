@@ -109,6 +109,7 @@ func TestAMemberIsReplacedWhileScoringGoesOn(t *testing.T) {
 		c.Members[2].Kill()
 		ok(t, os.RemoveAll(c.Members[2].Data()))
 		c.restart(c.Members[2])
+		c.helpToJoin(c.Members[2], c.Members[1])
 		c.scoreOver(5, c.submit(k.linear(2+len(load))))
 
 		c.write("again", c.score(first).Data)

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"os"
-	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -15,24 +13,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-func restoreOf(n *local.Node) string { return filepath.Join(n.Data(), "restore") }
-
-// awaitSettled waits until a member tells of a restore from its ledger and not from a note of its own.
-func (c *cluster) awaitSettled(n *local.Node) (restore *wire.Restore) {
-	c.t.Helper()
-	door := c.doors(c.keyOf(c.Hospitals[0]))[slices.Index(c.Members, n)]
-	c.await(func() (err error) {
-		restore, err = door.hospital.GetRestore(c.ctx, new(wire.Empty))
-		if _, noNote := os.Stat(restoreOf(n)); err == nil && (noNote == nil || restore.Height == 0) {
-			return errors.New("it has no settled restore yet")
-		}
-		return err
-	})
-	return restore
-}
-
-// hideRestore has a member say that it is on its own folder, and tell hospitals of an earlier restore, or of none.
-func (c *cluster) hideRestore(member int, earlier *wire.Restore) {
+// hideRestore has a member tell its peers of only the first so many recoveries.
+func (c *cluster) hideRestore(member int, admitted int) {
 	c.runAs(member, connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
 		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 			response, err := next(ctx, request)
@@ -41,9 +23,9 @@ func (c *cluster) hideRestore(member int, earlier *wire.Restore) {
 			}
 			switch answer := response.Any().(type) {
 			case *wire.LastVotes:
-				answer.Copied = false
-			case *wire.Restore:
-				answer.Height, answer.Challenges = earlier.GetHeight(), earlier.GetChallenges()
+				answer.Recoveries = answer.Recoveries[:min(admitted, len(answer.Recoveries))]
+			case *wire.Standing:
+				answer.Recoveries = answer.Recoveries[:min(admitted, len(answer.Recoveries))]
 			}
 			return response, nil
 		}
@@ -77,26 +59,26 @@ func TestAMemberThatRunsOnLearnsOfAFork(t *testing.T) {
 		ok(t, errors.Join(os.RemoveAll(n.Data()), os.Rename(n.Data()+"-backup", n.Data())))
 	}
 	c.restart(others...)
+	c.recover(away)
 	each(others, c.awaitReady)
 	away.Resume()
-	c.awaitSettled(away)
+	c.awaitReady(away)
 
 	wiped.Stop()
 	ok(t, errors.Join(os.RemoveAll(wiped.Data()), os.RemoveAll(c.Hospitals[0].Data())))
-	c.hideRestore(1, nil)
+	c.hideRestore(1, 0)
 	c.restart(wiped)
 	each(c.Members, c.awaitReady)
 	c.requireRetired(c.Hospitals[0])
 }
 
 // A second restore names no new challenge. While member 3 is away, member 1 tells only of the first,
-// and the other two lose their disks one after the other. The hospital is on a copy from between the two restores.
+// and member 0 loses its disk. Later member 2 does. The hospital is on a copy from between the two restores.
 func TestASecondRestoreOfTheSameChallengesIsNotHidden(t *testing.T) {
 	k := newTask("sepsis", 5)
 	c := start(t, setup{tasks: []*task{k}})
 	denier, away, n := c.Members[1], c.Members[3], c.Hospitals[0]
 	c.moveAllMembers()
-	first := c.awaitSettled(denier)
 	c.scoreOver(5, c.submitAs(0, k.linear(0)))
 	each(c.Hospitals, (*local.Node).Stop)
 	c.replaceByCopy(n)
@@ -104,14 +86,14 @@ func TestASecondRestoreOfTheSameChallengesIsNotHidden(t *testing.T) {
 
 	each([]*local.Node{c.Members[0], denier, away}, (*local.Node).Stop)
 	ok(t, os.RemoveAll(c.Members[0].Data()))
-	c.hideRestore(1, first)
+	c.hideRestore(1, 1)
 	c.restart(c.Members[0])
-	each(c.Members[:3], c.awaitReady)
+	c.awaitStopped(c.Members[0])
+	c.restart(away)
+	each(c.Members, c.awaitReady)
 	c.Members[2].Stop()
 	ok(t, os.RemoveAll(c.Members[2].Data()))
 	c.restart(c.Members[2])
 	c.awaitReady(c.Members[2])
-	c.restart(away)
-	c.awaitReady(away)
 	c.requireRetired(n)
 }

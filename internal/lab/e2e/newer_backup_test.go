@@ -9,8 +9,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 )
 
-// awaitRest waits until the ledger has made no block for a while. A quorum on backups from the middle of a round
-// ends that round at once, and so forks the ledger before any newer folder can come.
+// awaitRest waits until the ledger has made no block for a while.
 func (c *cluster) awaitRest() {
 	for height := uint64(0); ; time.Sleep(watchFor) {
 		view, err := c.Client.Consortium(c.ctx)
@@ -48,11 +47,9 @@ func TestARestoreReachesANewerBackupThatStartsLate(t *testing.T) {
 		ok(t, errors.Join(os.RemoveAll(n.Data()), os.Rename(n.Data()+"-backup", n.Data())))
 	}
 	c.restart(older...)
-	each(older, c.awaitReady)
+	each(older, c.awaitStopped)
 	c.restart(newer)
-	for _, n := range older {
-		c.awaitSettled(n)
-	}
+	c.recover()
 	if sets, _ := c.readyFor(hospital); sets != "" {
 		t.Errorf("the hospital is ready for %s", sets)
 	}

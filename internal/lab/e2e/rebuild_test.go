@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -28,7 +29,9 @@ func TestAWipedMemberNeitherVotesNorAnswersUntilItHasTheBlobs(t *testing.T) {
 		c.loseEvidence(n)
 	}
 	victim.Kill()
-	ok(t, os.RemoveAll(victim.Data()))
+	// This is its folder once it has joined, which it cannot do while the keeper is paused.
+	ok(t, errors.Join(os.RemoveAll(filepath.Join(victim.Data(), "evidence")), os.RemoveAll(filepath.Join(victim.Data(), "models")),
+		os.WriteFile(filepath.Join(victim.Data(), "rebuilding"), nil, 0o600)))
 	invited := make(chan error, 1)
 	go func() { invited <- c.Client.Invite(c.ctx, k.file.Name, identity.NewKey().TeamCard("guest")) }()
 	ok(t, victim.Start())

@@ -71,6 +71,7 @@ func TestAMemberOnAnOldOrEmptyDiskComesBackWhenTheLedgerNeedsIt(t *testing.T) {
 		ok(t, os.RemoveAll(victim.Data()))
 		ok(t, os.CopyFS(victim.Data(), os.DirFS(disk)))
 		c.restart(victim)
+		c.helpToJoin(victim, c.Members[0])
 
 		// Its very first answer already has the score.
 		var stateProof *wire.StateProof
@@ -190,6 +191,10 @@ func TestAMemberThatLostItsDiskInMidRoundEndsTheRound(t *testing.T) {
 	slow.Resume()
 	awaitStep(slow, cmtproto.PrecommitType)
 	c.restart(victim)
+	c.awaitStopped(victim)
+	c.restart(proposer)
 	ok(t, <-invited)
+	c.awaitReady(victim)
+	proposer.Kill()
 	c.scoreOver(5, c.submit(k.linear(0)))
 }

@@ -50,6 +50,8 @@ func TestAMemberThatLostItsDiskSignsNothingTwiceWhenAllRestart(t *testing.T) {
 	ok(t, os.RemoveAll(wiped.Data()))
 
 	c.restart(wiped, holder, proposer)
+	c.awaitStopped(wiped)
+	c.restart(away)
 	ok(t, <-invited)
 	c.grow(4)
 	time.Sleep(watchFor)
@@ -71,14 +73,8 @@ func TestAMemberThatLostItsDiskSignsNothingTwiceWhileItsOnlyWitnessIsAway(t *tes
 	wiped.Kill()
 	ok(t, os.RemoveAll(wiped.Data()))
 
-	// The proposer takes no entry before its start has ended, which takes a quorum.
-	ups := func() int { return timesInLog(wiped, "member is up") + timesInLog(proposer, "member is up") }
-	before := ups()
 	c.restart(wiped, away, proposer)
-	c.await(func() error { return atLeast(before+2, ups(), "starts have ended") })
-	away.Kill() // so that the round cannot end before the witness has heard the second vote
-	c.offerAt(proposer)
-	c.awaitVoteOf(wiped, proposer, height)
+	c.awaitStopped(wiped)
 	holder.Resume()
 	ok(t, c.inviteWithin(2*goesOnWithin))
 	c.grow(4)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -16,8 +15,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
-	"github.com/tallyboard/tallyboard/internal/protocol/wire"
-	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
 )
 
 func (c *cluster) replaceByCopy(n *local.Node) {
@@ -30,6 +27,7 @@ func (c *cluster) moveAllMembers() {
 	each(c.Members, (*local.Node).Stop)
 	each(c.Members, c.replaceByCopy)
 	c.restart(c.Members...)
+	c.recover()
 	each(c.Members, c.awaitReady)
 }
 
@@ -95,23 +93,6 @@ func TestWhatAHospitalRetiresAfterARestoreThatLostNothing(t *testing.T) {
 	}
 	lose(2)
 	expect("with no folder, in a challenge that may have been forgotten and admitted again", 2, "")
-
-	// One member says that the restore has only just been.
-	liar := http.NewServeMux()
-	liar.Handle(wireconnect.NewHospitalServiceHandler(widerRestore{}))
-	c.serveAs(3, liar)
-	for range 4 { // since the first answers used to decide
-		lose(1)
-		expect("with no folder, and one liar", 1, "later/test")
-	}
-}
-
-type widerRestore struct {
-	wireconnect.UnimplementedHospitalServiceHandler
-}
-
-func (widerRestore) GetRestore(context.Context, *wire.Empty) (*wire.Restore, error) {
-	return &wire.Restore{Height: 1 << 60, Challenges: []string{"later", "sepsis"}}, nil
 }
 
 // The challenge has exact counts, but its training sets have budgets, which a restore may have forgotten.
@@ -161,6 +142,7 @@ func TestHospitalsThatLoseTheirFoldersInAForkAllowNoSubtractionOfExactCounts(t *
 		ok(t, os.RemoveAll(n.Data()))
 	}
 	c.restart(c.Members...)
+	c.recover()
 	c.restart(c.Hospitals[:5]...)
 	key, err := identity.ReadKey(c.OrganiserKey())
 	ok(t, err)

@@ -71,14 +71,14 @@ func (f *falseSource) GetSnapshot(ctx context.Context, _ *wire.Empty, to *connec
 }
 
 // lieAsFirst puts a false source in the first member's place.
-func (c *cluster) lieAsFirst(liar *falseSource) {
+func (c *cluster) lieAsFirst(liar *falseSource) (stop func()) {
 	honest, err := link.Dial(c.keyOf(c.Members[0]), c.Trust.Genesis.Members[1], link.Routes{})
 	ok(c.t, err)
 	c.t.Cleanup(honest.CloseIdleConnections)
 	liar.honest = wireconnect.NewRecoveryServiceClient(honest, honest.URL)
 	mux := http.NewServeMux()
 	mux.Handle(wireconnect.NewRecoveryServiceHandler(liar))
-	c.serveAs(0, mux)
+	return c.serveAs(0, mux)
 }
 
 // The ledger needs the wiped member, since the liar casts no votes.
@@ -86,11 +86,13 @@ func TestALyingSourceOfBlocksIsPassedOver(t *testing.T) {
 	k := newTask("sepsis", 5)
 	c := start(t, setup{tasks: []*task{k}})
 	c.grow(20)
-	c.lieAsFirst(new(falseSource))
+	stopLying := c.lieAsFirst(new(falseSource))
 	// Sources are tried in a random order.
-	for victim := c.Members[3]; timesInLog(victim, "a block that is not the ledger's") == 0; c.grow(1) {
+	for victim := c.Members[3]; timesInLog(victim, "a block that is not the ledger's") == 0; c.awaitPlan(victim) {
 		c.wipe(victim)
 	}
+	stopLying()
+	c.helpToJoin(c.Members[3], c.Members[0])
 	c.scoreOver(5, c.submit(k.linear(0)))
 }
 
@@ -107,14 +109,17 @@ func passOver(t *testing.T, liar *falseSource) {
 	c.scoreOver(5, early)
 	c.grow(140)
 
-	c.lieAsFirst(liar)
+	stopLying := c.lieAsFirst(liar)
 
 	// Sources are tried in a random order.
 	victim, d := c.Members[3], c.doors(nil)[3]
 	for liar.snapshots.Load() == 0 {
 		c.wipe(victim)
-		c.receiptFrom(d, early)
+		c.awaitPlan(victim)
 	}
+	stopLying()
+	c.helpToJoin(c.Members[3], c.Members[0])
+	c.receiptFrom(d, early)
 	c.expectInLog(victim, "gave no snapshot")
 	c.scoreOver(5, c.submit(k.linear(1)))
 }
@@ -140,14 +145,16 @@ func timesInLog(n *local.Node, words string) int {
 }
 
 // serveAs kills a member, and answers at its address with its key.
-func (c *cluster) serveAs(member int, handler http.Handler) {
+func (c *cluster) serveAs(member int, handler http.Handler) (stop func()) {
 	c.t.Helper()
 	c.Members[member].Kill()
 	socket, err := net.Listen("tcp", c.Trust.Genesis.Members[member].ApiAddress)
 	ok(c.t, err)
 	server := link.NewServer(c.keyOf(c.Members[member]), handler, slog.New(slog.DiscardHandler))
 	go server.ServeTLS(socket, "", "")
-	c.t.Cleanup(func() { server.Close() })
+	stop = func() { server.Close() }
+	c.t.Cleanup(stop)
+	return stop
 }
 
 // As after an upgrade, one member at a time, of a ledger too long to fetch in between.

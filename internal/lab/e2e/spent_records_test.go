@@ -61,6 +61,7 @@ func TestNoSettingsLetAHospitalSpendItsRecordsAgainAfterAFork(t *testing.T) {
 	}
 	ok(t, os.RemoveAll(filepath.Join(c.Dir, "home")))
 	c.restart(c.Members...)
+	c.recover()
 	c.admitFile(next.file)
 
 	yes, no := new(true), new(false)

@@ -19,7 +19,12 @@ import (
 
 // TestAStoredConsortiumCarriesOn starts today's programs on the stopped consortium of each released version,
 // by the command line alone. The README beside each says what it holds.
-func TestAStoredConsortiumCarriesOn(t *testing.T) {
+func TestAStoredConsortiumCarriesOn(t *testing.T) { carryOn(t, (*storedConsortium).asOriginals) }
+
+// Every data folder is a copy, so "tallyboard up" has to recover the ledger first.
+func TestACopyOfAStoredConsortiumCarriesOn(t *testing.T) { carryOn(t, func(*storedConsortium) {}) }
+
+func carryOn(t *testing.T, prepare func(*storedConsortium)) {
 	if testing.Short() {
 		t.Skip("it runs a whole consortium")
 	}
@@ -32,7 +37,7 @@ func TestAStoredConsortiumCarriesOn(t *testing.T) {
 		t.Run(filepath.Base(folder), func(t *testing.T) {
 			takeRoom(t)
 			s := unpackConsortium(t, folder)
-			s.asOriginals()
+			prepare(s)
 			s.holdTo(s.Offline)
 			s.up()
 			for _, pin := range s.Pending {

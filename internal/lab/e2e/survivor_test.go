@@ -36,6 +36,7 @@ func TestOneSurvivorBringsBackMembersOnEmptyDisks(t *testing.T) {
 	ok(t, c.Members[0].Start())
 	c.await(func() error { _, err := c.recoveryOf(0).GetLastVotes(c.ctx, new(wire.Empty)); return err })
 	c.restart(c.Members[1:]...)
+	c.recover()
 	for i, n := range c.Members[1:] {
 		c.receiptFrom(c.doors(nil)[i+1], early)
 		c.expectInLog(n, "the snapshot is restored")
@@ -74,6 +75,7 @@ func TestASurvivorThatCameFromASnapshotBringsBackRecentBackups(t *testing.T) {
 	ok(t, survivor.Start())
 	c.await(func() error { _, err := c.recoveryOf(0).GetLastVotes(c.ctx, new(wire.Empty)); return err })
 	c.restart(c.Members[1:]...)
+	c.recover()
 	c.receiptFrom(c.doors(nil)[1], late)
 	c.scoreOver(5, c.submit(k.linear(1)))
 	c.audit()
@@ -89,7 +91,7 @@ func (c *cluster) recoveryOf(member int) wireconnect.RecoveryServiceClient {
 
 // checkAlone makes the checks of a member that takes the state of consensus from one peer.
 func (c *cluster) checkAlone(trust *identity.Trust, given *wire.BootstrapState) error {
-	return errors.Join(consensus.CheckBootstrapState(trust, given.Checkpoint, given), consensus.CheckTurns(c.roster(), given))
+	return errors.Join(consensus.CheckBootstrapState(trust, nil, given.Checkpoint, given), consensus.CheckTurns(c.roster(), given))
 }
 
 func TestOneMemberCannotGiveAFalseStateOfConsensus(t *testing.T) {

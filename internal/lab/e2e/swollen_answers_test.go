@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"os"
 	"slices"
@@ -20,21 +19,18 @@ import (
 // mostParts is nearly as many messages and strings as an answer may hold.
 const mostParts = 1<<20 - 64
 
-// A starting member asks its peers for its last votes, and a hospital without its folder asks them about restores. Both keep every answer
+// A starting member asks its peers for its last votes, and how they stand. It keeps every answer
 // until enough have come. Three honest members answer slowly, so that the liars' answers are among those.
 func TestThreeLiarsAnswersAtAStartExhaustNobodysMemory(t *testing.T) {
 	k := newTask("sepsis", 5)
 	c := start(t, setup{members: 10, tasks: []*task{k}})
-	restore := &wire.Restore{Height: 1 << 40}
-	for i := range mostParts {
-		restore.Challenges = append(restore.Challenges, fmt.Sprintf("%028x", uint32(i)*2654435761))
-	}
 	handover := &wire.Handover{Change: &wire.Change{Admit: new(wire.Card)}}
 	votes := &wire.LastVotes{Handovers: slices.Repeat([]*wire.Handover{handover}, mostParts/3), Votes: [][]byte{make([]byte, 30<<20)}}
+	standing := &wire.Standing{Head: new(wire.Checkpoint), Ticket: make([]byte, 16), Recoveries: slices.Repeat([]*wire.Recovery{{Plan: new(wire.RecoveryPlan)}}, mostParts/2), Signature: votes.Votes[0]}
 	var sent atomic.Int64
 	liar := http.NewServeMux()
 	answers := map[string][]byte{
-		wireconnect.RecoveryServiceGetLastVotesProcedure: wire.Encode(votes), wireconnect.HospitalServiceGetRestoreProcedure: wire.Encode(restore),
+		wireconnect.RecoveryServiceGetLastVotesProcedure: wire.Encode(votes), wireconnect.RecoveryServiceGetStandingProcedure: wire.Encode(standing),
 	}
 	for procedure, answer := range answers {
 		liar.HandleFunc(procedure, func(w http.ResponseWriter, _ *http.Request) {

@@ -30,11 +30,12 @@ type Consortium struct {
 	// Client has the organiser's key, and serves for any team's calls too.
 	Client *client.Client
 
-	binary    string
-	lock      io.Closer // nil after Join
-	elsewhere bool
-	ports     ports
-	crashes   chan error
+	binary      string
+	lock        io.Closer // nil after Join
+	elsewhere   bool
+	mustRecover bool // at the next start of its members
+	ports       ports
+	crashes     chan error
 }
 
 // Team is a team that is invited to every challenge.
@@ -45,8 +46,18 @@ type Team struct {
 }
 
 // Load reads a folder that [LayOut] wrote. A member whose port has been taken since gets another.
+// If the folder is a copy, [Consortium.StartMembers] then recovers its ledger.
 func Load(dir, binary string) (*Consortium, error) {
-	return open(dir, binary, (*Consortium).reclaim)
+	c, err := open(dir, binary, (*Consortium).reclaim)
+	if err != nil {
+		return nil, err
+	}
+	c.mustRecover = c.needsRecovery()
+	if err := c.adoptHospitals(); err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
 }
 
 // Join reads a folder that was laid out with [Plan.Elsewhere], or a copy of it. Any number of

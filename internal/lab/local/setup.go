@@ -112,10 +112,21 @@ func (c *Consortium) openLater(ctx context.Context) error {
 
 // StartMembers starts the members, and waits until they have generated their key.
 func (c *Consortium) StartMembers(ctx context.Context) error {
-	return c.step(ctx, func(ctx context.Context, work *errgroup.Group) error {
-		for _, n := range c.Members {
-			work.Go(n.Start)
+	var starting errgroup.Group
+	for _, n := range c.Members {
+		starting.Go(n.Start)
+	}
+	if err := starting.Wait(); err != nil {
+		return err
+	}
+	if c.mustRecover {
+		// A retired member's folder counts as lost, though the ledger may not need it.
+		if err := c.Recover(ctx); err != nil && wire.ReasonOf(err) != wire.Reason_REASON_REPLAYED {
+			return fmt.Errorf("recovering the ledger, since the members' data folders are copies: %w", err)
 		}
+		c.mustRecover = false
+	}
+	return c.step(ctx, func(ctx context.Context, _ *errgroup.Group) error {
 		return poll(ctx, func() (string, error) {
 			view, err := c.Client.Consortium(ctx)
 			if err != nil {

@@ -37,7 +37,7 @@ type derailer struct {
 }
 
 func newDerailer(l *liar) *derailer {
-	return &derailer{liar: l, voteKey: ed25519.PrivKey(l.key.VoteKey()), chain: ledger.ChainID(l.trust.ID)}
+	return &derailer{liar: l, voteKey: ed25519.PrivKey(l.key.VoteKey()), chain: ledger.ChainID(l.trust.ID, nil)}
 }
 
 // change returns what to send in place of a message, which it leaves as it is, since other links share it.

@@ -1,6 +1,9 @@
 package ledgertest
 
 import (
+	"crypto/ed25519"
+	"slices"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
@@ -67,4 +70,15 @@ func (c *Consortium) ForgeBytes(key string, change func([]byte) []byte) {
 	c.Store.Apply(Must(writes, err))
 	c.At = proto.CloneOf(c.At)
 	c.At.Root = root[:]
+}
+
+// Recover returns the generation after another, which a quorum starts from the present checkpoint.
+func (c *Consortium) Recover(before checkpoint.Generation, attendees ...*wire.Attendee) checkpoint.Generation {
+	recovery := &wire.Recovery{Plan: &wire.RecoveryPlan{Previous: before.ID(), Base: proto.CloneOf(c.At), Attendees: attendees}}
+	recovery.Plan.Base.Generation = before.At(c.At.Height).ID()
+	for _, member := range c.Quorum() {
+		signature := ed25519.Sign(c.Member(member).Signer(), checkpoint.PlanID(recovery.Plan))
+		recovery.Endorsements = append(recovery.Endorsements, &wire.Endorsement{Member: member, Signature: signature})
+	}
+	return append(slices.Clone(before), recovery)
 }

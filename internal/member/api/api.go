@@ -72,7 +72,7 @@ func (s *Server) AwaitReadIndex(ctx context.Context) error {
 	if err := s.Recovery.CaughtUp(ctx); err != nil {
 		return err
 	}
-	return s.Replica.AwaitReadIndex(ctx)
+	return s.Recovery.Explain(s.Replica.AwaitReadIndex(ctx))
 }
 
 // Receipt returns the file that the public API would give for a tally.
@@ -99,6 +99,7 @@ func (s *Server) Handler() http.Handler {
 	path, handler := gathering(wireconnect.NewRecoveryServiceHandler(recoveryAPI{s}, options))
 	mux.Handle(path, only(handler, isMember))
 	mux.Handle(wireconnect.RecoveryServiceGetLastVotesProcedure, handler)
+	mux.Handle(wireconnect.RecoveryServiceGetStandingProcedure, handler)
 	mux.Handle(wireconnect.RecoveryServiceIntroduceProcedure, only(handler, s.Recovery.Waiting))
 	path, handler = gathering(wireconnect.NewPeerServiceHandler(peerAPI{s}, options))
 	mux.Handle(path, only(handler, isMember, s.Recovery.Following))

@@ -113,7 +113,7 @@ func budgetOf(procedure string) budget {
 		return budget{request: link.UploadPartBytes + 1<<10, answer: uploadBuffers}
 	case wireconnect.PublicServicePostProcedure:
 		return budget{request: ledger.MaxEntryBytes}
-	case wireconnect.RecoveryServiceIntroduceProcedure:
+	case wireconnect.RecoveryServiceIntroduceProcedure, wireconnect.RecoveryServiceRecoverProcedure:
 		return budget{request: recovery.MaxIntroductionBytes}
 	case link.RequestsStream:
 		return budget{message: wire.MaxReportBytes} // the intake bounds how many are held

@@ -17,6 +17,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tallyboard/tallyboard/internal/host/fair"
+	"github.com/tallyboard/tallyboard/internal/host/original"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -59,7 +60,8 @@ func rigOn(t testing.TB, c *lt.Consortium) rig {
 		Replica: m.Replica, Peers: m, Submitter: m.Submitter, Blobs: config.Blobs, Log: log, Cores: 1, Fail: fail, EaseBlocks: func(_, _ time.Duration) {},
 	}))
 	config.Membership = lt.Must(membership.Open(membership.Config{Dir: dir, Key: c.Member(0), Replica: m.Replica, Peers: mesh.New(c.Member(0), link.Routes{}, nil)}))
-	config.Recovery = recovery.New(recovery.Config{Replica: m.Replica})
+	lt.Must(0, original.Stamp(dir))
+	config.Recovery = lt.Must(recovery.New(recovery.Config{Dir: dir, Replica: m.Replica, Ticket: new(recovery.Ticket)}))
 	config.Recovery.CatchUp(t.Context())
 	m.Go(config.Tallies.RunVerifiers, config.Tallies.Run)
 

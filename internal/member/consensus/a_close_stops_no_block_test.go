@@ -24,6 +24,18 @@ func (s *stage) proposeChoice(to ...*networkNode) types.BlockID {
 
 // Just before the close, a liar shows its block to two members, lets one of them lock on it, and falls silent.
 func TestABlockThatWasLockedBeforeACloseIsDecidedAfterIt(t *testing.T) {
+	decideAfterAClose(t, func(*networkNode) {})
+}
+
+// The other member that has prevoted for the block restarts, and replays its log after the close.
+func TestARestartAfterACloseKeepsTheBlockThatALockNeeds(t *testing.T) {
+	decideAfterAClose(t, func(witness *networkNode) {
+		witness.Stop()
+		witness.open(witness.db)
+	})
+}
+
+func decideAfterAClose(t *testing.T, disturb func(witness *networkNode)) {
 	onStage(t, func(s *stage) bool {
 		locked, witness := s.start(uint32(s.order[1]), nil), s.start(uint32(s.order[2]), nil)
 		block := s.proposeChoice(locked, witness)
@@ -32,60 +44,12 @@ func TestABlockThatWasLockedBeforeACloseIsDecidedAfterIt(t *testing.T) {
 			return false
 		}
 		s.closed.Store(true)
+		disturb(witness)
 		unaware := s.start(uint32(s.order[3]), nil)
 		witness.give(locked.own(0, prevote), unaware.own(0, prevote))
 		unaware.give(locked.own(0, prevote), witness.own(0, prevote))
 		witness.own(0, precommit)
 		unaware.own(0, precommit)
-		s.run(func() bool { return s.leastHeight() > 0 })
-		return true
-	})
-}
-
-// The member that had locked loses its disk. The only other one that holds the block restarts, and replays its log after the close.
-func TestARestartAfterACloseKeepsTheBlockThatALockNeeds(t *testing.T) {
-	onStage(t, func(s *stage) bool {
-		wiped, witness, unaware := s.order[1], s.start(uint32(s.order[2]), nil), s.start(uint32(s.order[3]), nil)
-		block := s.proposeChoice(witness)
-		if !witness.own(0, prevote).BlockID.Equals(block) {
-			return false
-		}
-		s.closed.Store(true)
-		witness.Stop()
-		witness.open(witness.db)
-		for _, n := range s.nodes {
-			n.give(witness.own(0, prevote), unaware.own(0, prevote), s.vote(wiped, 0, prevote, block), s.vote(wiped, 0, precommit, block))
-			n.await(func() bool { return len(n.app.signer.LastVotes(s.Trust.Genesis.Members[wiped])) == 2 })
-			n.own(0, precommit)
-		}
-		s.startEmpty(wiped, witness, unaware)
-		s.run(func() bool { return s.leastHeight() > 0 })
-		return true
-	})
-}
-
-// As above, but the member that holds the block has left its round with no precommit.
-func TestARestartAfterACloseKeepsTheBlockOfASkippedRound(t *testing.T) {
-	onStage(t, func(s *stage) bool {
-		liar, wiped, witness, unaware := s.order[0], s.order[1], s.start(uint32(s.order[2]), nil), s.start(uint32(s.order[3]), nil)
-		block := s.proposeChoice(witness)
-		if !witness.own(0, prevote).BlockID.Equals(block) {
-			return false
-		}
-		for _, n := range s.nodes {
-			n.give(s.vote(wiped, 0, precommit, block))
-			for _, id := range []int{liar, wiped, s.order[3]} {
-				n.give(s.vote(id, 6, precommit, types.BlockID{}))
-			}
-			n.await(func() bool { return n.state().GetRoundState().Round > 6 })
-			n.await(func() bool { return len(n.app.signer.LastVotes(s.Trust.Genesis.Members[wiped])) == 2 })
-		}
-		s.closed.Store(true)
-		witness.Stop()
-		witness.open(witness.db)
-		if !s.startEmpty(wiped, witness, unaware).app.signer.lockedOn(1, block.Hash) {
-			t.Error("no peer recalled the lock, so nothing was tested")
-		}
 		s.run(func() bool { return s.leastHeight() > 0 })
 		return true
 	})

@@ -20,14 +20,14 @@ import (
 //  3. It syncs its stores only to order their writes, so one ordered log with no syncs will do (stores.go).
 //     TestAllLosePowerAndForgetNothingThatTheyHaveSaid
 //  4. A lock on a block ends only with a quorum's prevotes in a later round, for another block or for none.
-//     Until then it prevotes for that block (signer.go, lock.go, lockproof.go).
-//     TestARecalledLockGivesWayOnlyToALaterQuorumOfPrevotes, TestALiarAndALostDiskDoNotForkTheLedger
+//     Until then it prevotes for that block. The lock is three fields, which may be cleared while it asks for a vote (prevote.go).
+//     TestALockEndsOnAProofWhoseRoundIsSkipped, TestALiarAndALostDiskDoNotForkTheLedger
 //  5. It asks for each vote once, and takes a late one through AddVote (withhold.go).
 //     TestWithheldVotesAreCastLaterIfTheyMayBe
 //  6. With its experimental adaptive sync, consensus starts at once and takes decided blocks from us, so
 //     every reactor but the one named CONSENSUS can be removed (settings.go, decided.go).
 //     TestADecidedBlockIsTakenHoweverItsProposerEncodedIt
-//  7. It holds its state's lock while it asks for a vote, and lets the signer set that vote's time (stamp.go, restored.go).
+//  7. It holds its state's lock while it asks for a vote, and lets the signer set that vote's time (stamp.go).
 //     TestWildClocksNeitherStopTheLedgerNorMoveItsTime
 //  8. A proposal and a decided block with one hash have the same time, proposer and transactions (ahead.go).
 //     TestAnEarlyRunServesOnlyTheBlockThatItRan
@@ -55,12 +55,12 @@ import (
 //     TestGossipRepairsWhatNoPushDelivered
 //  18. It reports double votes to the private field "evpool", and to nothing else (conflicts.go).
 //     TestRandomLinksWithstandLiarsInConsensus
-//  19. It proposes its ValidBlock whenever it has one, and holds its state's lock while it asks about a proposal (again.go).
-//     TestARecalledLockDoesNotStopALedgerThatNeedsTheMember
+//  19. It holds its state's lock while it asks about a proposal (prevote.go).
+//     TestABlockThatWasLockedBeforeACloseIsDecidedAfterIt
 //  20. A quorum's precommits take it to any later round. It opens such a round for a new sender before it checks the vote (skip.go).
 //     TestARestartKeepsALockThatWasTakenAfterManySkips
-//  21. A link delivers the votes that are sent on it in order, and no vote is sent while it holds its state's lock (lockproof.go).
-//     TestALockIsRecalledWithThePrevotesThatEndAnEarlierOne
+//  21. A chain may begin at any height, if the application says that it has no block. Only gossip can bring its first (app.go, decided.go).
+//     TestAGenerationBeginsAfterItsBaseAndCountsNoEarlierVote
 //  22. Once a node is made, it uses the time in its genesis only to sleep until then (consensus.go).
 //     TestAMemberWhoseClockIsBeforeTheFoundingStartsAndVotes
 //  23. It asks about each connection's address before the handshake, and about its peer afterwards, even once it has stopped.

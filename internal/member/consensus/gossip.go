@@ -35,7 +35,6 @@ const (
 // reactor takes the place of CometBFT's consensus reactor, which it wraps.
 type reactor struct {
 	p2p.Reactor
-	consensus *cmtconsensus.State
 	allLinked func() bool  // whether every member dials every other
 	conflicts *conflicts   // is given each precommit
 	tamper    Tamper       // or nil
@@ -48,14 +47,14 @@ type reactor struct {
 }
 
 // wrapReactor is for a node that has not started.
-func (n *Node) wrapReactor(consensus *cmtconsensus.State, tamper Tamper) error {
+func (n *Node) wrapReactor(tamper Tamper) error {
 	const name = "CONSENSUS"
 	inner, ok := n.node.Switch().Reactor(name)
 	if !ok {
 		return errors.New("this version of CometBFT has no reactor named " + name)
 	}
 	r := newReactor(inner, int64(n.app.machine.Head().Height), func() bool { return len(n.app.links()) <= mostPeers })
-	r.consensus, r.voters, r.conflicts, r.tamper = consensus, len(n.app.machine.Roster().Members), &n.conflicts, tamper
+	r.voters, r.conflicts, r.tamper = len(n.app.machine.Roster().Members), &n.conflicts, tamper
 	n.node.Switch().RemoveReactor(name, inner)
 	n.node.Switch().AddReactor(name, r)
 	n.app.committed = r.committed
@@ -150,7 +149,6 @@ func heightOf(e p2p.Envelope) (height int64, round int32, ok bool) {
 type heldPeer struct {
 	p2p.Peer
 	reactor *reactor
-	proved  atomic.Pointer[position] // the last round whose proof of lock has been sent
 
 	mu     sync.Mutex
 	height int64     // the greatest of which gossip has had something to send
@@ -167,7 +165,7 @@ func (p *heldPeer) Send(e p2p.Envelope) bool {
 			return false
 		}
 	}
-	return p.sendProofFirst(e, p.Peer.Send) && p.Peer.Send(e)
+	return p.Peer.Send(e)
 }
 
 func (p *heldPeer) holdFor(height int64) time.Duration {
@@ -184,5 +182,5 @@ func (p *heldPeer) TrySend(e p2p.Envelope) bool {
 	if _, isNews := e.Message.(*cmtproto.HasVote); isNews && p.reactor.allLinked() {
 		return true
 	}
-	return p.sendProofFirst(e, p.Peer.TrySend) && p.Peer.TrySend(e)
+	return p.Peer.TrySend(e)
 }

@@ -147,9 +147,10 @@ type network struct {
 	*ledgertest.Consortium
 	t       *testing.T
 	nodes   []*networkNode
-	exposed atomic.Bool   // an honest node has seen conflicting votes
-	recall  func(*Signer) // or nil; is given the signer of each node before that starts
-	closed  atomic.Bool   // [lateEntry] may be late by now
+	exposed atomic.Bool       // an honest node has seen conflicting votes
+	restore func(*statedb.DB) // or nil; fills each node's disk
+	prepare func(*Signer)     // or nil; is given the signer of each node before that starts
+	closed  atomic.Bool       // [lateEntry] may be late by now
 
 	histories sync.Map // by height
 }
@@ -178,6 +179,9 @@ func freeAddress() string {
 
 func (w *network) start(id uint32, wrap func(p2p.Peer) p2p.Peer) *networkNode {
 	key, db := w.Member(id), ledgertest.Must(statedb.OpenOn(vfs.NewMem(), ""))
+	if w.restore != nil {
+		w.restore(db)
+	}
 	n := &networkNode{network: w, member: proto.CloneOf(w.Trust.Latest().Members[id])}
 	n.member.Card.LedgerAddress = freeAddress()
 	n.replica = ledgertest.Must(replica.Open(replica.Config{DB: db, Key: key, Trust: w.Trust, Peers: n, Committed: func(*wire.Block, []error) {}}))
@@ -193,8 +197,8 @@ func (w *network) start(id uint32, wrap func(p2p.Peer) p2p.Peer) *networkNode {
 func (n *networkNode) open(db *statedb.DB) {
 	key := n.Member(n.member.Id)
 	signer := ledgertest.Must(OpenSigner(db, key, n.Trust))
-	if n.recall != nil {
-		n.recall(signer)
+	if n.prepare != nil {
+		n.prepare(signer)
 	}
 	n.Node = ledgertest.Must(Start(Config{
 		DB: db, Dir: n.t.TempDir(), Listen: n.member.Card.LedgerAddress, Key: key, Signer: signer, Trust: n.Trust, InTime: n.inTime,

@@ -1,20 +1,19 @@
 package consensus
 
 import (
-	"sync/atomic"
+	"bytes"
 	"testing"
 	"time"
 
 	cmtconsensus "github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/crypto/ed25519"
-	"github.com/cometbft/cometbft/p2p"
-	cmtwire "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/member/replica"
+	"github.com/tallyboard/tallyboard/internal/member/statedb"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -55,7 +54,7 @@ func (s *stage) vote(id int, round int32, kind cmtproto.SignedMsgType, block typ
 		v.Timestamp = time.Unix(0, 0).UTC()
 	}
 	v.ValidatorIndex, _ = votersOf(s.Trust.Latest().Members).GetByAddress(v.ValidatorAddress)
-	v.Signature = lt.Must(s.keyOf(id).Sign(types.VoteSignBytes(ledger.ChainID(s.Trust.ID), v.ToProto())))
+	v.Signature = lt.Must(s.keyOf(id).Sign(types.VoteSignBytes(ledger.ChainID(s.Trust.ID, nil), v.ToProto())))
 	return v
 }
 
@@ -93,44 +92,20 @@ func (n *networkNode) own(round int32, kind cmtproto.SignedMsgType) (vote *types
 	n.await(func() bool {
 		votes := n.state().GetRoundState().Votes
 		set := map[cmtproto.SignedMsgType]*types.VoteSet{prevote: votes.Prevotes(round), precommit: votes.Precommits(round)}[kind]
-		vote = set.GetByAddress(n.app.signer.key.PubKey().Address())
+		vote = set.GetByAddress(n.signer.key.PubKey().Address())
 		return vote != nil
 	})
 	return vote
-}
-
-// startEmpty starts a member on an empty disk, with what some peers answer.
-func (s *stage) startEmpty(id int, peers ...*networkNode) *networkNode {
-	members := s.Trust.Latest().Members
-	s.recall = func(signer *Signer) {
-		var votes, heard [][]byte
-		for _, peer := range peers {
-			votes, heard = append(votes, peer.app.signer.LastVotes(members[id].Card)...), append(heard, peer.app.signer.Heard(members)...)
-			signer.Show(peer.app.signer.LockProof())
-		}
-		signer.RestoreVotes(votes, 0)
-		signer.Doubt(0, members, heard)
-	}
-	return s.start(uint32(id), nil)
 }
 
 // A liar holds the precommits of a quorum for the block of round 0: its own, one of a member that is locked, and one of a member
 // that then loses its disk. It can show them to anyone later, so no other block may be decided. It votes as the fourth member does,
 // which has seen nothing of round 0.
 func TestALiarAndALostDiskDoNotForkTheLedger(t *testing.T) {
-	t.Run("a peer recalls the lock", func(t *testing.T) { onStage(t, func(s *stage) bool { return s.tryToFork(true, true) }) })
-	t.Run("only the liar heard the lock", func(t *testing.T) { onStage(t, func(s *stage) bool { return s.tryToFork(false, true) }) })
+	onStage(t, (*stage).tryToFork)
 }
 
-// The member that is locked is slow, and the member on the empty disk goes on with the answers of the other two.
-func TestALiarAnAbsentWitnessAndALostDiskDoNotForkTheLedger(t *testing.T) {
-	if bugtest.StillOpen(t, "L102") {
-		return
-	}
-	onStage(t, func(s *stage) bool { return s.tryToFork(true, false) })
-}
-
-func (s *stage) tryToFork(witnessed, witnessAnswers bool) (inTime bool) {
+func (s *stage) tryToFork() (inTime bool) {
 	wiped, liar := s.order[0], s.order[3]
 	locked := s.start(uint32(s.order[1]), nil)
 	block := s.propose(0, locked)
@@ -138,19 +113,9 @@ func (s *stage) tryToFork(witnessed, witnessAnswers bool) (inTime bool) {
 	if !locked.own(0, prevote).BlockID.Equals(block) || !locked.own(0, precommit).BlockID.Equals(block) {
 		return false
 	}
-	if witnessed {
-		locked.give(s.vote(wiped, 0, precommit, block))
-		locked.await(func() bool { return len(locked.app.signer.LastVotes(s.Trust.Genesis.Members[wiped])) == 2 })
-	}
-	locked.await(func() bool { return len(locked.app.signer.LastVotes(locked.member.Card)) == 2 })
 	unaware := s.start(uint32(s.order[2]), nil)
-	if witnessAnswers {
-		s.startEmpty(wiped, locked, unaware)
-	} else {
-		s.startEmpty(wiped, unaware)
-		s.nodes = s.nodes[1:]
-		defer (&network{nodes: []*networkNode{locked}}).stop()
-	}
+	s.prepare = (*Signer).Withhold // as on any empty disk, whatever its peers have heard
+	s.start(uint32(wiped), nil)
 	for _, n := range s.nodes {
 		for _, id := range []int{wiped, liar, s.order[2]} {
 			n.give(s.vote(id, 6, precommit, types.BlockID{}))
@@ -178,118 +143,6 @@ func (s *stage) tryToFork(witnessed, witnessAnswers bool) (inTime bool) {
 	return true
 }
 
-// tamperWith is for a node that has no peers yet.
-func (n *networkNode) tamperWith(tamper Tamper) {
-	own, _ := n.node.Switch().Reactor("CONSENSUS")
-	own.(*reactor).tamper = tamper
-}
-
-// Nobody lies. One member locks on a block in round 0, and another on a second block in round 1, with the prevote of a member that
-// then stays away. The second loses its disk. Its witness gets the votes that it had sent up to its precommit, once round 1 is over.
-func TestALockIsRecalledWithThePrevotesThatEndAnEarlierOne(t *testing.T) {
-	onStage(t, func(s *stage) bool {
-		var (
-			none   types.BlockID
-			away   = s.order[0]
-			sent   = make(chan *types.Vote, 1000)
-			mended atomic.Bool
-		)
-		witness, wiped, early := s.start(uint32(s.order[1]), nil), s.start(uint32(s.order[2]), nil), s.start(uint32(s.order[3]), nil)
-		first := s.propose(0, early, wiped)
-		if !early.own(0, prevote).BlockID.Equals(first) || !wiped.own(0, prevote).BlockID.Equals(first) {
-			return false
-		}
-		witness.tamperWith(func(e p2p.Envelope) []p2p.Envelope { return map[bool][]p2p.Envelope{true: {e}}[mended.Load()] })
-		wiped.tamperWith(func(e p2p.Envelope) []p2p.Envelope {
-			if m, ok := e.Message.(*cmtwire.Vote); ok && len(sent) < cap(sent)/2 {
-				sent <- lt.Must(types.VoteFromProto(m.Vote))
-			}
-			return nil
-		})
-		early.give(wiped.own(0, prevote), s.vote(away, 0, prevote, first))
-		wiped.give(early.own(0, prevote), witness.own(0, prevote))
-		endOfRound := []*types.Vote{early.own(0, precommit), wiped.own(0, precommit), s.vote(away, 0, precommit, none)}
-		witness.give(endOfRound...)
-		second := witness.own(1, prevote).BlockID
-		witness.Meet([]*wire.Member{wiped.member})
-		wiped.Meet([]*wire.Member{witness.member})
-		wiped.await(func() bool { return wiped.node.Switch().(*p2p.Switch).Peers().Size() > 0 })
-		early.give(endOfRound...)
-		wiped.give(endOfRound...)
-		wiped.await(func() bool { return wiped.state().GetRoundState().Round == 1 })
-		if proposed := witness.state().GetRoundState(); !second.IsZero() {
-			lt.Must(0, wiped.state().SetProposalAndBlock(proposed.Proposal, proposed.ProposalBlock, proposed.ProposalBlockParts, "peer"))
-		}
-		if second.IsZero() || !wiped.own(1, prevote).BlockID.Equals(second) {
-			return false
-		}
-		wiped.give(witness.own(1, prevote), s.vote(away, 1, prevote, second))
-		wiped.own(1, precommit)
-
-		witness.give(early.own(1, prevote), wiped.own(1, prevote))
-		early.give(witness.own(1, prevote), wiped.own(1, prevote))
-		for _, n := range []*networkNode{witness, early} {
-			n.give(witness.own(1, precommit), early.own(1, precommit), s.vote(away, 1, precommit, none))
-			n.await(func() bool { return n.state().GetRoundState().Round == 2 })
-		}
-		(&network{nodes: []*networkNode{wiped}}).stop()
-		s.nodes = []*networkNode{witness, early}
-		for locked := false; !locked; {
-			if len(sent) == 0 {
-				return false // the link broke
-			}
-			vote := <-sent
-			witness.give(vote)
-			locked = isLock(vote)
-		}
-		witness.await(func() bool {
-			return witness.state().GetRoundState().Votes.Precommits(1).HasAll() && len(witness.app.signer.LastVotes(wiped.member.Card)) == 2
-		})
-		mended.Store(true)
-		s.startEmpty(s.order[2], witness, early)
-		s.run(func() bool {
-			commit := early.node.BlockStore().LoadSeenCommit(1)
-			if commit != nil && !commit.BlockID.Equals(second) {
-				t.Errorf("the recalled lock was not kept, in round %d", commit.Round)
-			}
-			return commit != nil
-		})
-		return true
-	})
-}
-
-func TestOnlyATrueProofLocksAMemberThatStarts(t *testing.T) {
-	block := randomBlock()
-	for name, spoil := range map[string]func(*stage, lockProof) lockProof{
-		"a true proof":       func(_ *stage, p lockProof) lockProof { return p },
-		"too few votes":      func(_ *stage, p lockProof) lockProof { return p[:2] },
-		"one voter twice":    func(_ *stage, p lockProof) lockProof { return append(p[:2], p[1]) },
-		"a false signature":  func(_ *stage, p lockProof) lockProof { p[2].Signature[0]++; return p },
-		"a voter of no list": func(_ *stage, p lockProof) lockProof { p[2].ValidatorIndex = 9; return p },
-		"two blocks": func(s *stage, p lockProof) lockProof {
-			return append(p[:2], s.vote(s.order[2], 1, prevote, randomBlock()))
-		},
-		"two rounds":  func(s *stage, p lockProof) lockProof { return append(p[:2], s.vote(s.order[2], 2, prevote, block)) },
-		"a precommit": func(s *stage, p lockProof) lockProof { return append(p[:2], s.vote(s.order[2], 1, precommit, block)) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			onStage(t, func(s *stage) bool {
-				var proof lockProof
-				for _, id := range s.order[:3] {
-					proof = append(proof, s.vote(id, 1, prevote, block))
-				}
-				s.recall = func(signer *Signer) { signer.Show(encodeVotes(spoil(s, proof)...)) }
-				n := s.start(uint32(s.order[3]), nil)
-				defer s.stop()
-				if locked := n.own(0, prevote).BlockID.Equals(block); locked != (name == "a true proof") {
-					t.Errorf("it is locked: %t", locked)
-				}
-				return true
-			})
-		})
-	}
-}
-
 // CometBFT looks for the end of its lock only as a prevote arrives for a round that it has reached, and as it precommits in that round.
 func TestALockEndsOnAProofWhoseRoundIsSkipped(t *testing.T) {
 	onStage(t, func(s *stage) bool {
@@ -313,37 +166,67 @@ func TestALockEndsOnAProofWhoseRoundIsSkipped(t *testing.T) {
 	})
 }
 
-// A liar alone holds a proof for the block of round 1, which nobody has precommitted. It shows that to a member which starts, and falls silent.
-func TestAProofThatOnlyALiarShowedDoesNotStopTheLedger(t *testing.T) {
+// Every member has precommitted a block that the recovery gave up, and a liar has kept those votes.
+func TestAGenerationBeginsAfterItsBaseAndCountsNoEarlierVote(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 4)
+	for id := range uint32(3) {
+		w.start(id, nil)
+	}
+	var givenUp *wire.Decision
+	w.run(func() bool {
+		givenUp = lt.Must(DecisionAt(w.nodes[0].db, 3))
+		return givenUp != nil
+	})
+
+	w = &network{Consortium: w.Consortium, t: t}
+	w.Block()
+	w.Block()
+	generation := w.Recover(nil)
+	w.restore = func(db *statedb.DB) {
+		r := lt.Must(replica.Open(replica.Config{DB: db, Key: w.Member(0), Trust: w.Trust, Peers: new(alone), Committed: func(*wire.Block, []error) {}}))
+		defer r.Close()
+		for _, block := range w.Blocks {
+			lt.Must(r.Execute(block))
+			lt.Must(0, r.Commit())
+		}
+		lt.Must(0, BeginGeneration(db, generation))
+	}
+	late := w.start(3, nil)
+	defer (&network{nodes: []*networkNode{late}}).stop()
+	if _, err := Prove(w.Trust, generation, givenUp, 0); err == nil || late.Adopt(t.Context(), []*wire.Decision{givenUp}) == nil {
+		t.Error("a block of the generation before was taken")
+	}
+	w.nodes = nil
+	for id := range uint32(3) {
+		w.start(id, nil)
+	}
+	var first *wire.Decision
+	w.run(func() bool {
+		first = lt.Must(DecisionAt(w.nodes[0].db, 3))
+		return first != nil
+	})
+	lt.Must(0, late.Adopt(t.Context(), []*wire.Decision{first}))
+	late.await(func() bool { return late.replica.Head().Height == 3 })
+	if !bytes.Equal(late.replica.Head().Generation, generation.ID()) {
+		t.Error("its checkpoint does not name the generation")
+	}
+}
+
+// The prevotes come once their round has been skipped, so CometBFT would pass on none of them.
+func TestAProofOfLockReachesAPeerInALaterRound(t *testing.T) {
 	onStage(t, func(s *stage) bool {
-		var none types.BlockID
-		liar, starter := s.order[0], s.order[2]
-		proposer, early := s.start(uint32(s.order[1]), nil), s.start(uint32(s.order[3]), nil)
-		first := s.propose(0, early)
-		early.give(s.vote(liar, 0, prevote, first), s.vote(starter, 0, prevote, first))
-		if !early.own(0, prevote).BlockID.Equals(first) {
-			return false
-		}
+		holder, peer, block := s.start(uint32(s.order[1]), nil), s.start(uint32(s.order[2]), nil), randomBlock()
 		for _, n := range s.nodes {
-			n.give(early.own(0, precommit), s.vote(liar, 0, precommit, none), s.vote(starter, 0, precommit, none))
+			for _, id := range s.order {
+				if id != int(n.member.Id) {
+					n.give(s.vote(id, 6, precommit, types.BlockID{}))
+				}
+			}
+			n.await(func() bool { return n.state().GetRoundState().Round == 7 })
 		}
-		second := proposer.own(1, prevote).BlockID
-		if second.IsZero() {
-			return false
-		}
-		proof := lockProof{proposer.own(1, prevote), s.vote(starter, 1, prevote, second), s.vote(liar, 1, prevote, second)}
-		ends := []*types.Vote{s.vote(liar, 1, prevote, none), proof[1], s.vote(liar, 1, precommit, none), s.vote(starter, 1, precommit, none)}
-		for _, n := range s.nodes {
-			n.give(ends...)
-			n.give(proof[0])
-			n.await(func() bool { return n.state().GetRoundState().Round == 2 })
-		}
-		s.recall = func(signer *Signer) {
-			signer.Show(encodeVotes(proof...))
-			signer.Doubt(0, nil, nil)
-		}
-		s.start(uint32(starter), nil)
-		s.run(func() bool { return s.leastHeight() > 0 })
+		holder.give(s.vote(s.order[0], 3, prevote, block), s.vote(s.order[1], 3, prevote, block), s.vote(s.order[3], 3, prevote, block))
+		s.run(func() bool { return proofIn(peer.state().GetRoundState().Votes, 3) != nil })
 		return true
 	})
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/member/statedb"
+	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -35,8 +36,8 @@ func DecisionAt(db *statedb.DB, height uint64) (*wire.Decision, error) {
 	return loadDecision(blocksIn(db), int64(height))
 }
 
-// Prove checks that a quorum of the newest roster has decided a block above a height.
-func Prove(trust *identity.Trust, decision *wire.Decision, above uint64) (*Proof, error) {
+// Prove checks that a quorum of the newest roster has decided a block of a generation, above a height.
+func Prove(trust *identity.Trust, generation checkpoint.Generation, decision *wire.Decision, above uint64) (*Proof, error) {
 	commit, err := decodeCommit(decision.GetCommit())
 	if err != nil {
 		return nil, err
@@ -47,7 +48,7 @@ func Prove(trust *identity.Trust, decision *wire.Decision, above uint64) (*Proof
 	var (
 		p      = &Proof{Decision: decision, Height: uint64(commit.Height), id: commit.BlockID}
 		roster = trust.Latest()
-		chain  = ledger.ChainID(trust.ID)
+		chain  = ledger.ChainID(trust.ID, generation.ID())
 	)
 	checkBy := func(members []*wire.Member) (err error) {
 		voters := votersOf(members)
@@ -72,11 +73,6 @@ func Prove(trust *identity.Trust, decision *wire.Decision, above uint64) (*Proof
 	return p, nil
 }
 
-// LeadsTo reports whether the members of a roster vote for the next block.
-func (p *Proof) LeadsTo(roster *wire.Roster) bool {
-	return bytes.Equal(p.block.NextValidatorsHash, votersOf(roster.Members).Hash())
-}
-
 func votersOf(members []*wire.Member) *types.ValidatorSet {
 	var voters []*types.Validator
 	for _, member := range members {
@@ -87,12 +83,12 @@ func votersOf(members []*wire.Member) *types.ValidatorSet {
 
 // CheckBootstrapState stands in for the agreement of f+1 members that [Plant] needs, given a checkpoint that is known
 // to be true. No block records whose turn it is to propose, so the caller must also call [CheckTurns] once it has the state.
-func CheckBootstrapState(trust *identity.Trust, at *wire.Checkpoint, bootstrapState *wire.BootstrapState) error {
+func CheckBootstrapState(trust *identity.Trust, generation checkpoint.Generation, at *wire.Checkpoint, bootstrapState *wire.BootstrapState) error {
 	given, _, err := decodeBootstrapState(bootstrapState)
 	if err != nil {
 		return err
 	}
-	last, err := Prove(trust, bootstrapState.Last, 0)
+	last, err := Prove(trust, generation, bootstrapState.Last, 0)
 	if err != nil {
 		return err
 	}
@@ -100,7 +96,7 @@ func CheckBootstrapState(trust *identity.Trust, at *wire.Checkpoint, bootstrapSt
 	if last.Height != at.Height || roster == nil {
 		return errors.New("the block is not the one at the snapshot's height")
 	}
-	doc, err := Genesis(trust)
+	doc, err := Genesis(trust, generation)
 	if err != nil {
 		return err
 	}
@@ -117,34 +113,4 @@ func CheckBootstrapState(trust *identity.Trust, at *wire.Checkpoint, bootstrapSt
 		return errors.New("the state of consensus is not the one after the snapshot's block")
 	}
 	return nil
-}
-
-// Spend makes the signer sign nothing more at or below a height that has been proved decided.
-func (s *Signer) Spend(decided uint64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if after(decided).after(s.spent) {
-		s.spent = after(decided)
-	}
-}
-
-// OwnLatest returns those of some votes that [Signer.RestoreVotes] would go by.
-func (s *Signer) OwnLatest(votes [][]byte) (kept [][]byte) {
-	var (
-		latest, lock []byte
-		at, locked   position
-	)
-	for _, data := range votes {
-		vote, err := decodeVote(data)
-		if err != nil || vote.Verify(s.chain, s.key.PubKey()) != nil {
-			continue
-		}
-		if positionOf(vote).after(at) {
-			latest, at = data, positionOf(vote)
-		}
-		if isLock(vote) && positionOf(vote).after(locked) {
-			lock, locked = data, positionOf(vote)
-		}
-	}
-	return slices.DeleteFunc([][]byte{latest, lock}, func(data []byte) bool { return data == nil })
 }

@@ -41,7 +41,7 @@ func CheckTurns(roster *wire.Roster, bootstrapState *wire.BootstrapState) error 
 	}
 	s := *given
 	for i, set := range []**types.ValidatorSet{&s.LastValidators, &s.Validators, &s.NextValidators} {
-		*set, err = votersAt(roster, uint64(s.LastBlockHeight)+uint64(i))
+		*set, err = votersAt(roster, uint64(s.InitialHeight), uint64(s.LastBlockHeight)+uint64(i))
 		if err != nil {
 			return err
 		}
@@ -52,15 +52,18 @@ func CheckTurns(roster *wire.Roster, bootstrapState *wire.BootstrapState) error 
 	return nil
 }
 
-// votersAt returns the voters at a height with their turns, as CometBFT works them out block by block.
-func votersAt(roster *wire.Roster, height uint64) (*types.ValidatorSet, error) {
+// votersAt returns the voters at a height with their turns, as CometBFT works them out block by block from its generation's first.
+func votersAt(roster *wire.Roster, first, height uint64) (*types.ValidatorSet, error) {
 	if len(roster.RetiredHeights) != len(roster.Retired) {
 		return nil, errors.New("the roster does not say when each member left")
 	}
 	everyone, size := identity.PastAndPresent(roster), len(roster.Members)
 	slices.SortFunc(everyone, func(a, b *wire.Member) int { return int(a.Id) - int(b.Id) })
-	voters, at := votersOf(everyone[:size]), uint64(1)
-	for i, handover := range roster.RetiredHeights {
+	before, _ := slices.BinarySearch(roster.RetiredHeights, first) // the replacements of earlier generations
+	hasLeft := func(m *wire.Member) bool { return slices.Contains(roster.Retired[:before], m) }
+	voters, at := votersOf(slices.DeleteFunc(slices.Clone(everyone[:size+before]), hasLeft)), first
+	for i := before; i < len(roster.Retired); i++ {
+		handover := roster.RetiredHeights[i]
 		if handover+Lag > height {
 			break
 		}

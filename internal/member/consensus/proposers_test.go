@@ -40,10 +40,10 @@ func TestTheTurnsFollowFromTheHeightsOfTheReplacements(t *testing.T) {
 			if !reflect.DeepEqual(lt.Must(stepped.ToProto()), lt.Must(next.CopyIncrementProposerPriority(9).ToProto())) {
 				t.Fatalf("after block %d, nine steps at once give other turns than one at a time", height)
 			}
-			if got := lt.Must(votersAt(roster, height+Lag)); !reflect.DeepEqual(lt.Must(got.ToProto()), lt.Must(next.ToProto())) {
+			if got := lt.Must(votersAt(roster, 1, height+Lag)); !reflect.DeepEqual(lt.Must(got.ToProto()), lt.Must(next.ToProto())) {
 				t.Fatalf("after block %d, with replacements at %v, it has %v and not %v", height, roster.RetiredHeights, got, next)
 			}
 		}
-		lt.Must(votersAt(roster, 1<<60)) // which must not take a step for each height
+		lt.Must(votersAt(roster, 1, 1<<60)) // which must not take a step for each height
 	}
 }

@@ -47,10 +47,9 @@ func startAlone(t *testing.T) *alone {
 	return a
 }
 
-func (a *alone) start(recalled ...[]byte) {
+func (a *alone) start() {
 	key := a.Member(a.self)
 	signer := ledgertest.Must(OpenSigner(a.disk, key, a.Trust))
-	signer.RestoreVotes(recalled, 0)
 	a.Node = ledgertest.Must(Start(Config{
 		DB: a.disk, Dir: a.t.TempDir(), Listen: "127.0.0.1:0", Key: key, Signer: signer, Trust: a.Trust,
 		Log: slog.New(slog.DiscardHandler), Now: time.Now, Fail: func(err error) { a.t.Error(err) },
@@ -140,21 +139,6 @@ func TestARestartKeepsALockThatRestsOnADoubleVote(t *testing.T) {
 			t.Error("it has forgotten its lock")
 		}
 		return
-	}
-}
-
-// No signature covers a vote's index or its extension, so the peer that recalls a lock can choose those.
-func TestARecalledLockIsCastAgainWithNothingThatAPeerAdded(t *testing.T) {
-	a := startAlone(t)
-	lock := a.prevote(int(a.self), randomBlock()).ToProto()
-	lock.Type, lock.ValidatorIndex = cmtproto.PrecommitType, lock.ValidatorIndex+1
-	lock.Signature = ledgertest.Must(a.keyOf(int(a.self)).Sign(types.VoteSignBytes(a.chain, lock)))
-	lock.Extension, lock.ExtensionSignature = make([]byte, 2<<20), []byte{1}
-	a.Node.Stop()
-	a.start(ledgertest.Must(lock.Marshal()))
-	a.app.signer.announceLock()
-	if cast := a.ownVote(cmtproto.PrecommitType); !bytes.Equal(cast.Signature, lock.Signature) {
-		t.Errorf("it has cast %v", cast)
 	}
 }
 

@@ -54,54 +54,20 @@ func vote(s *Signer, height int64, round int32, kind cmtproto.SignedMsgType, blo
 	return data
 }
 
-func TestASignerOnAnEmptyDiskKeepsItsWord(t *testing.T) {
-	key := identity.NewKey()
-	lost := openSigner(t, newDisk(t), key)
-	heard := [][]byte{vote(lost, 10, 1, precommit, 'A'), vote(lost, 10, 2, prevote, 'A')}
-
-	for _, c := range []struct {
-		what    string
-		height  int64
-		round   int32
-		kind    cmtproto.SignedMsgType
-		block   byte
-		allowed bool
-	}{
-		{"an earlier height", 9, 5, prevote, 'B', false},
-		{"an earlier round", 10, 1, precommit, 'B', false},
-		{"the same step", 10, 2, prevote, 0, false},
-		{"another block than the one it is locked on", 10, 3, prevote, 'B', false},
-		{"the next step, which the ledger may be waiting for", 10, 2, precommit, 'A', true},
-		{"no block, in a later round", 10, 3, prevote, 0, true},
-		{"the next height", 11, 0, prevote, 'B', true},
-	} {
-		s := openSigner(t, newDisk(t), key)
-		if !s.RestoreVotes(heard, 0) {
-			t.Fatal("it did not notice the forgotten votes")
-		}
-		if signed := vote(s, c.height, c.round, c.kind, c.block) != nil; signed != c.allowed {
-			t.Errorf("%s: signed is %v", c.what, signed)
-		}
-	}
-}
-
 func TestASignerAbstainsOnlyWhereItHasNotPrecommitted(t *testing.T) {
 	key := identity.NewKey()
 	for last, want := range map[cmtproto.SignedMsgType]int{prevote: 1, precommit: 0} {
 		kept := newDisk(t)
-		heard := [][]byte{vote(openSigner(t, kept, key), 10, 2, last, 'A')}
-		for _, disk := range []*statedb.DB{newDisk(t), kept} {
-			var cast []*types.Vote
-			s := openSigner(t, disk, key)
-			s.RestoreVotes(heard, 0)
-			s.cast = func(v *types.Vote) { cast = append(cast, v) }
-			if vote(s, 10, 1, prevote, 0) != nil || vote(s, 10, 2, prevote, 0) != nil || len(cast) != want {
-				t.Fatalf("after a %v, it cast %v", last, cast)
-			}
-			for _, v := range cast {
-				if v.Verify(s.chain, s.key.PubKey()) != nil || v.Round != 2 || v.Type != precommit || isLock(v) || vote(s, 10, 2, precommit, 'A') != nil {
-					t.Errorf("it cast %v, or another precommit after that", v)
-				}
+		vote(openSigner(t, kept, key), 10, 2, last, 'A')
+		var cast []*types.Vote
+		s := openSigner(t, kept, key)
+		s.cast = func(v *types.Vote) { cast = append(cast, v) }
+		if vote(s, 10, 1, prevote, 0) != nil || vote(s, 10, 2, prevote, 0) != nil || len(cast) != want {
+			t.Fatalf("after a %v, it cast %v", last, cast)
+		}
+		for _, v := range cast {
+			if v.Verify(s.chain, s.key.PubKey()) != nil || v.Round != 2 || v.Type != precommit || isLock(v) || vote(s, 10, 2, precommit, 'A') != nil {
+				t.Errorf("it cast %v, or another precommit after that", v)
 			}
 		}
 	}
@@ -113,7 +79,7 @@ func TestPeersCannotSilenceASigner(t *testing.T) {
 	forged := vote(openSigner(t, newDisk(t), identity.NewKey()), 1000, 0, prevote, 'A')
 
 	s := openSigner(t, kept, key)
-	if s.RestoreVotes([][]byte{own, forged, []byte("junk"), nil}, 9) {
+	if slices.ContainsFunc([][]byte{own, forged, []byte("junk"), nil}, s.HasForgotten) {
 		t.Error("it took an intact disk for an old one")
 	}
 	if vote(s, 10, 0, precommit, 'B') != nil {
@@ -126,7 +92,7 @@ func TestPeersCannotSilenceASigner(t *testing.T) {
 
 func TestASignerSkipsDecidedHeights(t *testing.T) {
 	s := openSigner(t, newDisk(t), identity.NewKey())
-	s.RestoreVotes(nil, 10)
+	s.Spend(10)
 	if vote(s, 10, 7, prevote, 'A') != nil || s.SignProposal(s.chain, &cmtproto.Proposal{Height: 10}) == nil {
 		t.Error("it signed at a height that is decided")
 	}
@@ -137,11 +103,10 @@ func TestASignerSkipsDecidedHeights(t *testing.T) {
 
 func TestWithheldVotesAreCastLaterIfTheyMayBe(t *testing.T) {
 	key := identity.NewKey()
-	heard := [][]byte{vote(openSigner(t, newDisk(t), key), 10, 0, prevote, 'A')}
 	for round, want := range map[int32][]cmtproto.SignedMsgType{0: {precommit}, 1: {prevote, precommit}} {
 		var cast []cmtproto.SignedMsgType
 		s := openSigner(t, newDisk(t), key)
-		s.RestoreVotes(heard, 0)
+		vote(s, 10, 0, prevote, 'A')
 		s.cast = func(v *types.Vote) { cast = append(cast, v.Type) }
 		s.Withhold()
 		if vote(s, 10, round, prevote, 'B') != nil || vote(s, 10, round, precommit, 'B') != nil ||
@@ -152,5 +117,18 @@ func TestWithheldVotesAreCastLaterIfTheyMayBe(t *testing.T) {
 		if !slices.Equal(cast, want) || vote(s, 11, 0, prevote, 'A') == nil {
 			t.Errorf("in round %d it cast %v, or nothing after", round, cast)
 		}
+	}
+}
+
+func isLock(vote *types.Vote) bool { return vote.Type == precommit && !vote.BlockID.IsZero() }
+
+func TestARestartKeepsTheHeightAtWhichAMemberJoined(t *testing.T) {
+	key, disk := identity.NewKey(), newDisk(t)
+	if err := openSigner(t, disk, key).VoteAbove(10); err != nil {
+		t.Fatal(err)
+	}
+	s := openSigner(t, disk, key)
+	if vote(s, 10, 7, prevote, 'A') != nil || vote(s, 11, 0, prevote, 'A') == nil {
+		t.Error("it must sign nothing up to that height, and go on after it")
 	}
 }

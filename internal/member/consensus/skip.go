@@ -8,26 +8,21 @@ import (
 
 	cmtconsensus "github.com/cometbft/cometbft/consensus"
 	cstypes "github.com/cometbft/cometbft/consensus/types"
-	"github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/p2p"
 	cmtwire "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
-	"github.com/tallyboard/tallyboard/internal/protocol/identity"
-	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// A member that starts may have forgotten a vote that only an absent peer heard, or that a liar holds back. So it signs nothing
-// in the rounds that it can have reached: see [Signer.Doubt]. But no round ends without a quorum, and the others may need it for that.
+// A liar can give one member a quorum's precommits for a block that the member lacks. The block's holders may never have had all of
+// those precommits, and so go on to another round, where they no longer pass it on. That member then casts no more votes,
+// and leaves its round only for a later one that a quorum has reached. But the others may need it to end theirs.
 //
-// So every few rounds there is a skip round, in which nobody ever signs anything but one fixed precommit for no block. That cannot
-// conflict with a forgotten vote, and binds nobody, so a member may cast it from an earlier round, and go on voting there.
-// A quorum of those takes consensus to the round after, with every lock intact. A member casts it if a round begins in which it may not sign,
-// or if another member has cast it and its own round is stuck. It also casts it if it has waited in vain for a block that a quorum has precommitted.
-// Every disk may have lost that block, or its holders may never have had all of those precommits, and so no longer pass it on.
-// Consensus then leaves its round only for a later one that a quorum has reached.
+// So every few rounds there is a skip round, in which nobody ever signs anything but one fixed precommit for no block. That binds
+// nobody, so a member may cast it from an earlier round, and go on voting there. A quorum of those takes consensus to the round after, with
+// every lock intact. A member casts it if it has waited in vain for such a block, or if another member has cast it and its own round is stuck.
 
 const (
 	// skipPatience is how long a round must have been stuck. It grows with each skip that passed over a round which was
@@ -40,7 +35,7 @@ const (
 )
 
 // skipEvery is the number of rounds from one skip round to the next. It has no factor in common with
-// twice the number of voters, so no proposer loses all its turns, nor all of those that the [reproposer] uses.
+// the number of voters, so no proposer loses all its turns.
 func skipEvery(voters int) int32 {
 	for _, rounds := range []int{7, 11} {
 		if voters%rounds != 0 {
@@ -61,7 +56,7 @@ func (s *Signer) isSkip(round int32) bool {
 }
 
 // roundsTried counts the rounds before this one, less those that were skipped with no quorum's prevotes, early or late.
-// Those say nothing of how slow the members are. If timeouts grew with them, each restart at a height would lengthen the next wait.
+// Those say nothing of how slow the members are. If timeouts grew with them, each skip at a height would lengthen the next wait.
 func roundsTried(votes *cstypes.HeightVoteSet, voters int, round int32) (tried int32) {
 	for r := range round {
 		if votes.Prevotes(r).HasTwoThirdsAny() || !votes.Precommits(skipRound(voters, r)).HasTwoThirdsAny() {
@@ -75,54 +70,6 @@ func roundsTried(votes *cstypes.HeightVoteSet, voters int, round int32) (tried i
 func patienceIn(now *cstypes.RoundState, voters int) time.Duration {
 	skips := min(now.Round/skipEvery(voters), roundsTried(now.Votes, voters, now.Round))
 	return (skipPatience + 32*Crowding(voters)) * time.Duration(1+skips)
-}
-
-// A doubt is the rounds in which a member may have signed something that it has forgotten.
-type doubt struct {
-	height    int64
-	lastRound int32
-	nextToo   bool // and the first round of the next height
-}
-
-func (d doubt) covers(at position) bool {
-	return (at.Height == d.height && at.Round <= d.lastRound) || (d.nextToo && at.Height == d.height+1 && at.Round == 0)
-}
-
-func (s *Signer) inDoubt(at position) bool {
-	return s.doubt.covers(at) || (at.Height == s.begun && at.Round <= skipRound(s.voters, 0))
-}
-
-// Doubt makes the signer sign nothing in any round that it can have reached before this start. It takes the greatest height that is known to be
-// decided, and what enough peers to make a quorum with this member gave as [Signer.Heard]. Call it before Start.
-//
-// A member reaches a round, or a height, only on a quorum's votes in the one before, and one of those peers is in every quorum.
-// A liar can sign a vote for any round. But an honest member passes a skip round only once it has heard a quorum get that far, and then says so.
-func (s *Signer) Doubt(decided uint64, members []*wire.Member, heard [][]byte) {
-	s.doubt = doubt{height: int64(decided) + 1}
-	keys, furthest := map[string]ed25519.PubKey{}, map[string]int64{}
-	for _, member := range members {
-		key := ed25519.PubKey(member.Card.VoteKey)
-		keys[string(key.Address())] = key
-	}
-	for _, data := range heard {
-		vote, err := decodeVote(data)
-		if err != nil || vote.Height != s.doubt.height {
-			continue
-		}
-		voter, reached := string(vote.ValidatorAddress), int64(vote.Round)+1
-		isNews := reached > furthest[voter] || (isLock(vote) && !s.doubt.nextToo)
-		if isNews && keys[voter] != nil && vote.Verify(s.chain, keys[voter]) == nil {
-			furthest[voter], s.doubt.nextToo = max(furthest[voter], reached), s.doubt.nextToo || isLock(vote)
-		}
-	}
-	faulty := identity.Faulty(s.voters)
-	rounds := make([]int64, faulty+1) // for members of whom nothing was heard
-	for _, reached := range furthest {
-		rounds = append(rounds, reached)
-	}
-	slices.Sort(rounds)
-	slices.Reverse(rounds)
-	s.doubt.lastRound = skipRound(s.voters, int32(min(rounds[0], rounds[faulty]+int64(skipEvery(s.voters)), 1<<30)))
 }
 
 // signSkip signs the one vote of a skip round, which has the same bytes each time. It needs mu.
@@ -146,14 +93,6 @@ func (s *Signer) castSkip(height int64, round int32) {
 	if !s.withholding && s.signSkip(s.chain, vote) == nil {
 		s.castSigned(vote)
 	}
-}
-
-// isSilent reports whether the signer may have signed in a round, and so waits for a skip round.
-func (s *Signer) isSilent(height int64, round int32) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	at := position{height, round, 1}
-	return s.inDoubt(at) || (height == s.spent.Height && s.isSkip(s.spent.Round) && s.spent.after(at))
 }
 
 // nextSkip returns the skip round that takes consensus further. One that has had its quorum does not, once consensus waits for a block.
@@ -195,10 +134,8 @@ func (n *Node) skipWhenStuck(ctx context.Context, signer *Signer, consensus *cmt
 			at, since = step, time.Now()
 		}
 		stuck := time.Since(since) >= patienceIn(now, signer.voters)
-		// An idle ledger is left alone. Once it has work, this member need not wait, since its vote alone skips nothing.
-		silent := now.Step >= cstypes.RoundStepPropose && signer.isSilent(now.Height, now.Round)
-		if (stuck || silent) && time.Since(sent) >= skipRepeat+8*crowding {
-			n.skip(signer, now, silent || lacksBlock)
+		if stuck && time.Since(sent) >= skipRepeat+8*crowding {
+			n.skip(signer, now, lacksBlock)
 			sent = time.Now()
 		}
 	}

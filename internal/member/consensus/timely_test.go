@@ -9,7 +9,7 @@ import (
 
 func TestAProposalThatMayBeLateGetsAVoteOnlyIfItHadOne(t *testing.T) {
 	late := false
-	a := &app{signer: new(Signer), inTime: func(entries [][]byte, _ time.Duration) [][]byte {
+	a := &app{inTime: func(entries [][]byte, _ time.Duration) [][]byte {
 		if late {
 			return entries[1:]
 		}
@@ -31,7 +31,7 @@ func TestAProposalThatMayBeLateGetsAVoteOnlyIfItHadOne(t *testing.T) {
 // Every entry has expired by the time that it is proposed, and by more when it is voted on.
 func TestAnEntryThatExpiresOnItsWaySpoilsNoProposal(t *testing.T) {
 	var overdue time.Duration
-	a := &app{packer: newPacker(4), signer: new(Signer), dropWaiting: func() { t.Error("it emptied the mempool") }}
+	a := &app{packer: newPacker(4), dropWaiting: func() { t.Error("it emptied the mempool") }}
 	a.inTime = func(entries [][]byte, grace time.Duration) [][]byte {
 		if overdue > grace {
 			return nil

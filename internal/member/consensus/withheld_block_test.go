@@ -99,27 +99,3 @@ func TestAMemberThatWaitsInASkipRoundFollowsThoseWhoHavePassedTheNext(t *testing
 		return true
 	})
 }
-
-// That member has started among too few original folders, so the holders get no precommit from it, and cannot end their round by it.
-func TestARestoredMembersSilenceAfterADecisionStopsNobody(t *testing.T) {
-	for name, twice := range map[string]bool{"the liar falls silent": false, "it gives one holder another precommit": true} {
-		t.Run(name, func(t *testing.T) {
-			onStage(t, func(s *stage) bool {
-				w := s.withholdBlock()
-				if w == nil {
-					return false
-				}
-				w.waiting.app.signer.Restored()
-				w.waiting.give(w.precommits...)
-				for _, n := range w.holders {
-					n.give(w.precommits[:2]...)
-				}
-				if twice {
-					w.holders[0].give(s.vote(s.order[0], 0, precommit, types.BlockID{}))
-				}
-				w.run(func() bool { return w.leastHeight() > 1 })
-				return true
-			})
-		})
-	}
-}

@@ -17,6 +17,9 @@ type Peers struct {
 	mu      sync.Mutex
 	met     []*wire.Member
 	answers map[uint32]*wire.LastVotes
+
+	// Standing, if set, gives each peer's, or nil for one that cannot be reached.
+	Standing func(peer uint32) *wire.Standing
 }
 
 // Answer sets what a peer says from now on. One that has no answer cannot be reached.
@@ -58,7 +61,7 @@ func (p *Peers) Sources(roster *wire.Roster) (sources []mesh.Source) {
 }
 
 type peer struct {
-	wireconnect.RecoveryServiceClient // nil: only the method below may be called
+	wireconnect.RecoveryServiceClient // nil: only the methods below may be called
 	peers                             *Peers
 	id                                uint32
 }
@@ -68,6 +71,15 @@ func (p peer) GetLastVotes(context.Context, *wire.Empty) (*wire.LastVotes, error
 	defer p.peers.mu.Unlock()
 	if answer := p.peers.answers[p.id]; answer != nil {
 		return answer, nil
+	}
+	return nil, errors.New("this peer cannot be reached")
+}
+
+func (p peer) GetStanding(context.Context, *wire.Empty) (*wire.Standing, error) {
+	if p.peers.Standing != nil {
+		if standing := p.peers.Standing(p.id); standing != nil {
+			return standing, nil
+		}
 	}
 	return nil, errors.New("this peer cannot be reached")
 }

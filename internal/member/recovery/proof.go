@@ -2,36 +2,25 @@ package recovery
 
 import (
 	"context"
-	"errors"
-	"io/fs"
-	"os"
 	"sync"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/member/consensus"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// A height that is only claimed needs f+1 members. But after a disaster fewer may hold the newest blocks, and the
-// others could then decide those heights again. So one member that shows a decided block is believed. Whoever has
-// been shown it signs nothing up to its height, keeps it on disk, and shows it to others in turn.
+// A height that is only claimed needs f+1 members. But after a disaster fewer may hold the newest blocks.
+// So one member that shows a decided block is believed, and the others fetch the ledger up to it.
 
-const (
-	// shownFile holds the newest block and votes that peers have shown this member. They may be away at its next start.
-	shownFile = "shown"
-	// askLiarAgain is the pause after a peer has failed to prove what it claims.
-	askLiarAgain = 5 * time.Second
-)
+// askLiarAgain is the pause after a peer has failed to prove what it claims.
+const askLiarAgain = 5 * time.Second
 
-// shown is what shownFile holds, and the last block that this member has stored.
+// shown is the newest block that peers have shown this member, and the last that it has stored.
 type shown struct {
 	mu        sync.Mutex
 	proof     *consensus.Proof // or nil
-	votes     [][]byte         // this member's own, which its disk had forgotten
-	forked    bool             // another history has been logged
 	own       *wire.Decision
 	ownHeight uint64
 }
@@ -64,26 +53,6 @@ func (r *Recovery) NewestDecision() (*wire.Decision, error) {
 	return s.own, nil
 }
 
-// recallShown takes up what an earlier start was shown, and returns the votes in it.
-func (r *Recovery) recallShown() ([][]byte, error) {
-	data, err := os.ReadFile(r.path(shownFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	kept, err := wire.Decode[wire.LastVotes](data)
-	if err != nil {
-		r.Log.Warn("passing over a damaged file", "file", r.path(shownFile), "error", err)
-		return nil, nil
-	}
-	r.shown.mu.Lock()
-	defer r.shown.mu.Unlock()
-	r.shown.votes = kept.Votes
-	r.takeProof(r.Membership.Trust(), kept.Last)
-	return kept.Votes, nil
-}
-
 // believe keeps a peer's block if it proves a height that is new to this member. A false one is that peer's lie, and no error.
 func (r *Recovery) believe(answer *wire.LastVotes) error {
 	trust, err := r.Membership.Trust().Extend(r.Replica.Membership().Handovers)
@@ -96,51 +65,26 @@ func (r *Recovery) believe(answer *wire.LastVotes) error {
 	}
 	r.shown.mu.Lock()
 	defer r.shown.mu.Unlock()
-	if !r.takeProof(trust, answer.Last) {
-		return nil
-	}
-	return r.saveShown()
+	r.takeProof(trust, answer.Last)
+	return nil
 }
 
 // takeProof needs shown.mu.
-func (r *Recovery) takeProof(trust *identity.Trust, decision *wire.Decision) (taken bool) {
+func (r *Recovery) takeProof(trust *identity.Trust, decision *wire.Decision) {
 	s, head, roster, above := &r.shown, r.Replica.Head(), r.Replica.Roster(), r.Height()
 	if s.proof != nil {
 		above = max(above, s.proof.Height)
 	}
-	proof, err := consensus.Prove(trust, decision, above)
+	proof, err := consensus.Prove(trust, r.Replica.Generation(), decision, above)
 	switch {
 	case err != nil:
-		return false
 	case proof.ByFormer && roster.Epoch == trust.Epoch() && proof.Height >= roster.SinceHeight+consensus.Lag:
-		return false // the member that left votes no longer, and its key may have leaked
+		// The member that left votes no longer, and its key may have leaked.
 	case head.Height > 0 && proof.TimeMs < head.TimeMs:
 		// Time rises with height in any one history. To go over to the other would lose what was saved in this one.
-		if !s.forked {
-			r.Log.Error("the ledger has forked: a member holds a longer history, which this one has left; read \"After a disaster\" in the operations guide", "height", proof.Height)
-		}
-		s.forked = true
-		return false
+	default:
+		s.proof = proof
 	}
-	s.proof = proof
-	return true
-}
-
-// keepVotes stores votes that this member's disk had forgotten.
-func (r *Recovery) keepVotes(votes [][]byte) error {
-	r.shown.mu.Lock()
-	defer r.shown.mu.Unlock()
-	r.shown.votes = r.Signer.OwnLatest(votes)
-	return r.saveShown()
-}
-
-// saveShown needs shown.mu. A crash leaves the old file or the new one, and nothing has been signed since the old.
-func (r *Recovery) saveShown() error {
-	kept := &wire.LastVotes{Votes: r.shown.votes}
-	if r.shown.proof != nil {
-		kept.Last = r.shown.proof.Decision
-	}
-	return durable.WriteFile(r.path(shownFile), wire.Encode(kept), 0o600)
 }
 
 // FollowProofs runs the block that this member was shown once its turn has come, since no honest member may hold it.

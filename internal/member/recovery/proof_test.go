@@ -11,7 +11,6 @@ import (
 	"github.com/cometbft/cometbft/types"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/member/consensus"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -26,18 +25,16 @@ func survivor(t *testing.T, c *lt.Consortium, more int) *wire.LastVotes {
 	return &wire.LastVotes{Height: later.At.Height, Last: lt.Must(consensus.DecisionAt(decided(t, later).Replica.DB, later.At.Height))}
 }
 
-func TestOnePeerThatProvesAHeightIsBelievedAndRemembered(t *testing.T) {
+func TestOnePeerThatProvesAHeightIsBelievedAndPassedOn(t *testing.T) {
 	c := lt.New(4)
 	m, dir, old, newest := decided(t, c), t.TempDir(), &wire.LastVotes{Height: c.At.Height}, survivor(t, c, 2)
-	for _, answers := range [][]*wire.LastVotes{{newest, old}, {old, old}} { // at the second start the survivor is away
-		s := newStart(t, m, dir)
-		lt.Must(0, s.hearFrom(answers...))
-		if s.prevote(newest.Height) != nil || s.prevote(newest.Height+1) == nil {
-			t.Error("it must sign nothing up to the proved height, and go on after it")
-		}
-		if !proto.Equal(lt.Must(s.NewestDecision()), newest.Last) {
-			t.Error("it does not pass the proof on")
-		}
+	s := newStart(t, m, dir)
+	lt.Must(0, s.hearFrom(newest, old))
+	if s.prevote(newest.Height) != nil || s.prevote(newest.Height+1) == nil {
+		t.Error("it must sign nothing up to the proved height, and go on after it")
+	}
+	if !proto.Equal(lt.Must(s.NewestDecision()), newest.Last) {
+		t.Error("it does not pass the proof on")
 	}
 }
 
@@ -132,20 +129,5 @@ func TestASnapshotFromOneMemberNeedsTheSignaturesOfMoreThanF(t *testing.T) {
 		if s.isCertified(first) {
 			t.Errorf("it took %s", name)
 		}
-	}
-}
-
-// The backups were taken as a block was due, so the members decided that one anew. Its time is that of the votes in the backups.
-func TestAForkOfOneBlockIsNotStoppedByTheHistoryThatItLeft(t *testing.T) {
-	if bugtest.StillOpen(t, "L210") {
-		return
-	}
-	c := lt.New(4)
-	lost := survivor(t, c, 10)
-	c.BlockAt(c.At.TimeMs+1, 0)
-	s := newStart(t, decided(t, c), t.TempDir())
-	lt.Must(0, s.hearFrom(lost, &wire.LastVotes{Height: c.At.Height}))
-	if s.prevote(c.At.Height+1) == nil {
-		t.Error("it waits for a history that it can never run")
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/host/durable"
-	"github.com/tallyboard/tallyboard/internal/host/wait"
 )
 
 const (
@@ -73,43 +72,10 @@ func (r *Recovery) Rebuild(ctx context.Context) error {
 		r.Log.Warn("no member gave some recent blobs; going on without them, and asking again in the background", "tallies", missing)
 	}
 	r.Log.Info("the recent blobs are back", "tallies", held, "took", time.Since(began).Round(time.Millisecond))
-	if err := r.suspectAgain(ctx); err != nil {
-		return err
-	}
 	// If a crash brings the file back, the next start only reads the blobs again.
 	if err := os.Remove(r.path(rebuildFile)); err != nil {
 		return err
 	}
 	r.Signer.Resume()
 	return nil
-}
-
-// awaitHeight waits for as long as blocks come, until this member has caught up. For a height that it has been
-// shown it waits in any case, since it can sign nothing before then.
-func (r *Recovery) awaitHeight(ctx context.Context, decided uint64) error {
-	for {
-		advanced := r.Replica.Advanced()
-		if r.Replica.Head().Height >= decided && r.Replica.Behind() <= fetchLag {
-			return nil
-		}
-		select {
-		case <-advanced:
-		case <-time.After(rebuildPatience):
-			if _, err := r.askPeers(ctx); err != nil {
-				return nil
-			}
-			if wait.Closed(advanced) || r.fetchBlocks(ctx) {
-				continue
-			}
-			if r.Replica.Head().Height >= r.proved() {
-				return nil
-			}
-			// The one member that is ahead may itself have come from a snapshot, and lack the votes for the blocks before that.
-			if err := r.restore(ctx, 0); err != nil {
-				return err
-			}
-		case <-ctx.Done():
-			return nil
-		}
-	}
 }

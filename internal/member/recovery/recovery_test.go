@@ -34,15 +34,20 @@ type testStart struct {
 
 // newStart begins a start in a data folder. No block of consensus is on its disk, as if that were empty.
 func newStart(t *testing.T, m *membertest.Member, dir string) *testStart {
+	lt.Must(0, original.Stamp(dir))
+	return startIn(t, m, dir)
+}
+
+// startIn takes the folder as it is, so a new one is not intact.
+func startIn(t *testing.T, m *membertest.Member, dir string) *testStart {
 	life, fail := context.WithCancelCause(t.Context())
 	s := &testStart{member: m, peers: new(membertest.Peers), life: life}
 	log := slog.New(slog.DiscardHandler)
-	lt.Must(0, original.Stamp(dir)) // on a copy, a start would wait a while for the last peer
-	s.Recovery = New(Config{
-		Dir: dir, Replica: m.Replica, Peers: s.peers, Log: log, Fail: fail,
+	s.Recovery = lt.Must(New(Config{
+		Dir: dir, Ticket: new(Ticket), Replica: m.Replica, Peers: s.peers, Log: log, Fail: fail,
 		Signer:     lt.Must(consensus.OpenSigner(m.Replica.DB, m.Member(0), m.Trust)),
 		Membership: lt.Must(membership.Open(membership.Config{Dir: dir, Key: m.Member(0), Replica: m.Replica, Peers: s.peers, Log: log, Fail: fail})),
-	})
+	}))
 	return s
 }
 
@@ -64,7 +69,7 @@ func (s *testStart) prevoteIn(height uint64, round int32) []byte {
 func (s *testStart) voteIn(height uint64, round int32, kind cmtproto.SignedMsgType) []byte {
 	address := lt.Must(s.Signer.GetPubKey()).Address()
 	vote := &cmtproto.Vote{Type: kind, Height: int64(height), Round: round, Timestamp: time.Now(), ValidatorAddress: address}
-	if s.Signer.SignVote(ledger.ChainID(s.member.Trust.ID), vote) != nil {
+	if s.Signer.SignVote(ledger.ChainID(s.member.Trust.ID, nil), vote) != nil {
 		return nil
 	}
 	return lt.Must(vote.Marshal())
@@ -123,44 +128,10 @@ func TestOnePeerThatHoldsAForgottenVoteShowsThatTheDiskIsOld(t *testing.T) {
 	}
 
 	// The peer has restarted too, so nobody can tell any longer. The mark in the folder must.
-	s = newStart(t, m, dir)
+	s = startIn(t, m, dir)
 	lt.Must(0, s.hearFrom(current, current))
 	if s.prevote(next+1) != nil {
 		t.Error("a second start voted before it had rebuilt")
-	}
-}
-
-// The disk may be a copy from this very height, and a peer that is away, or lies, may hold a later vote.
-func TestAStartIsSilentInTheFirstRoundsWhateverItsPeersRecall(t *testing.T) {
-	m := decided(t, lt.New(4))
-	next, current := m.At.Height+1, &wire.LastVotes{Height: m.At.Height}
-	for _, answers := range [][]*wire.LastVotes{{current, current}, {current, current, current}} {
-		s := newStart(t, m, t.TempDir())
-		lt.Must(0, s.hearFrom(answers...))
-		if s.prevoteIn(next, 0) != nil || s.prevote(next) == nil || s.prevoteIn(next+1, 0) == nil {
-			t.Errorf("with %d answers, it is not silent in just the rounds that it can have reached", len(answers))
-		}
-	}
-}
-
-func TestADiskThatIsBehindCountsAsOldUnlessEnoughPeersRecallItsVotes(t *testing.T) {
-	m := decided(t, lt.New(4))
-	vote := [][]byte{[]byte("one that the disk has not forgotten")}
-	for name, c := range map[string]struct {
-		behind uint64
-		votes  [2][][]byte
-		old    bool
-	}{
-		"all lost power together":        {fetchLag, [2][][]byte{}, false},
-		"the others have restarted":      {fetchLag + 1, [2][][]byte{}, true},
-		"only a possible liar recalls":   {fetchLag + 1, [2][][]byte{vote, nil}, true},
-		"the others have run throughout": {fetchLag + 1, [2][][]byte{vote, vote}, false},
-	} {
-		s, height := newStart(t, m, t.TempDir()), m.At.Height+c.behind
-		lt.Must(0, s.hearFrom(&wire.LastVotes{Height: height, Votes: c.votes[0]}, &wire.LastVotes{Height: height, Votes: c.votes[1]}))
-		if s.mustRebuild() != c.old {
-			t.Errorf("%s, and the disk counts as old: %t", name, !c.old)
-		}
 	}
 }
 
@@ -170,7 +141,7 @@ func TestAMemberOnAnEmptyDiskVotesOnlyOnceItHasThePendingModels(t *testing.T) {
 	c.Save("ada", "sepsis", "a model")
 	m, dir := membertest.New(t, c), t.TempDir()
 	model := m.Hold([]byte("a model"))
-	s, current := newStart(t, m, dir), &wire.LastVotes{Height: c.At.Height}
+	s, current := startIn(t, m, dir), &wire.LastVotes{Height: c.At.Height}
 	s.Blobs = lt.Must(blobs.Open(t.Context(), blobs.Config{Dir: dir, Replica: m.Replica, Peers: m, Log: s.Log, Replicated: func(error) {}}))
 	defer s.Blobs.Close()
 
@@ -178,6 +149,13 @@ func TestAMemberOnAnEmptyDiskVotesOnlyOnceItHasThePendingModels(t *testing.T) {
 	if s.prevote(c.At.Height) != nil {
 		t.Error("it voted on an empty disk")
 	}
+	s.OrderNonce = func(context.Context) (uint64, bool) { return c.At.Height, true }
+	lt.Must(0, s.Join(s.life))
+	if s.prevote(c.At.Height+1) != nil {
+		t.Error("it voted without the model")
+	}
+	s.Signer = lt.Must(consensus.OpenSigner(m.Replica.DB, m.Member(0), m.Trust)) // with no vote to cast later
+	s.Signer.Withhold()
 	lt.Must(0, s.Rebuild(s.life))
 	if _, err := s.Blobs.Held(blobs.Model(model)); err != nil || s.mustRebuild() || s.prevote(c.At.Height+1) == nil {
 		t.Errorf("after the rebuild it must hold the model and vote; the model: %v", err)
@@ -195,28 +173,5 @@ func TestItStartsAgainWhenAPeerKnowsOfNewerMembers(t *testing.T) {
 	err := s.hearFrom(&wire.LastVotes{Handovers: later.Certify(later.At).Handovers})
 	if !errors.Is(err, ErrStartAgain) {
 		t.Errorf("it gave %v", err)
-	}
-}
-
-// The member decided a block on a liar's precommit, which nobody else got, and only the liar kept its first vote at the next height.
-// If it now signed nothing at the height before, the others could never decide that one without the liar.
-func TestAVoteAtTheNextHeightDoesNotSilenceAMemberWhereOthersNeedIt(t *testing.T) {
-	c := lt.New(4)
-	next, current := c.At.Height+1, &wire.LastVotes{Height: c.At.Height}
-	for name, sign := range map[string]func(*testStart) []byte{
-		"a prevote":      func(s *testStart) []byte { return s.prevoteIn(next+1, 0) },
-		"a vote to skip": func(s *testStart) []byte { return s.voteIn(next+1, 6, cmtproto.PrecommitType) },
-	} {
-		m := decided(t, c)
-		forgotten := sign(newStart(t, m, t.TempDir()))
-		s := newStart(t, m, t.TempDir())
-		lt.Must(0, s.hearFrom(&wire.LastVotes{Height: c.At.Height, Votes: [][]byte{forgotten}}, current, current))
-		s.Signer.Resume()
-		if s.prevoteIn(next, 0) != nil || s.voteIn(next, 6, cmtproto.PrecommitType) == nil || s.prevote(next) == nil {
-			t.Errorf("after %s, it does not go on at the height that the others have not decided", name)
-		}
-		if s.prevoteIn(next+1, 0) != nil || s.prevote(next+1) == nil || s.Signer.Decided() != next {
-			t.Errorf("it does not keep to %s", name)
-		}
 	}
 }

@@ -50,6 +50,8 @@ const (
 	restorePatience = 30 * time.Second
 )
 
+var errRestored = fmt.Errorf("the snapshot is restored; %w", ErrStartAgain)
+
 // OpenLedger opens the database in a data folder, which is that of a snapshot if the last start restored one.
 func OpenLedger(dir string) (*statedb.DB, error) {
 	if err := adoptRestored(dir); err != nil {
@@ -62,7 +64,14 @@ func OpenLedger(dir string) (*statedb.DB, error) {
 			return nil, err
 		}
 	}
-	return statedb.Open(state)
+	db, err := statedb.Open(state)
+	if err != nil {
+		return nil, err
+	}
+	if err := enterNextGeneration(db); err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	return db, nil
 }
 
 // ConsensusDir returns where in a data folder CometBFT keeps its own files.
@@ -95,6 +104,7 @@ func adoptRestored(dir string) error {
 // A restoration is the search for a snapshot. It is for one goroutine.
 type restoration struct {
 	*Recovery
+	generation checkpoint.Generation // this member's, or a newer one that it can follow
 	// A liar could send a part now and then for hours. So each source has a time for the whole,
 	// which doubles once an honest one may have needed more.
 	allowed time.Duration
@@ -110,9 +120,14 @@ type snapshotKind struct {
 
 // restore fetches a snapshot near the decided height, or at least near the one that f+1 members claim.
 // It returns nil if no peer can give one: the member then fetches blocks instead.
-func (r *Recovery) restore(ctx context.Context, assured uint64) error {
-	s := &restoration{Recovery: r, allowed: partTimeout}
-	agreed := snapshotKind{r.decided, mesh.Source.GetSnapshot, r.agreedBootstrapStates}
+func (r *Recovery) restore(ctx context.Context, generation checkpoint.Generation, decided, assured uint64) error {
+	r.restoring.Lock()
+	defer r.restoring.Unlock()
+	if _, err := os.Stat(r.path(restoredDir)); err == nil {
+		return errRestored
+	}
+	s := &restoration{Recovery: r, generation: generation, allowed: partTimeout}
+	agreed := snapshotKind{decided, mesh.Source.GetSnapshot, r.agreedBootstrapStates}
 	if assured > r.startHeight+snapshotLag {
 		agreed.near = assured
 	}
@@ -124,7 +139,7 @@ func (r *Recovery) restore(ctx context.Context, assured uint64) error {
 		// One member's state is taken only if no f+1 have one, since its certified state may be older.
 		if agreed.near > assured || time.Since(began) > restorePatience/2 {
 			slow := s.slow
-			if err := s.fromAny(ctx, snapshotKind{agreed.near, mesh.Source.GetCertifiedSnapshot, r.certifiedBootstrapState}); err != nil {
+			if err := s.fromAny(ctx, snapshotKind{agreed.near, mesh.Source.GetCertifiedSnapshot, s.certifiedBootstrapState}); err != nil {
 				return err
 			}
 			if s.slow > slow {
@@ -162,7 +177,7 @@ func (s *restoration) fromAny(ctx context.Context, kind snapshotKind) error {
 		if err := durable.SyncDir(s.Dir); err != nil {
 			return err
 		}
-		return fmt.Errorf("the snapshot is restored; %w", ErrStartAgain)
+		return errRestored
 	}
 	return nil
 }
@@ -192,7 +207,7 @@ func (s *restoration) from(ctx context.Context, source mesh.Source, kind snapsho
 	if at.GetHeight()+snapshotLag/2 < kind.near || at.GetHeight() <= s.Height() {
 		return fmt.Errorf("its snapshot is old, from height %d", at.GetHeight())
 	}
-	checked, err := kind.check(ctx, source, first)
+	checked, err := s.check(ctx, source, kind, first)
 	if err != nil {
 		return err
 	}
@@ -209,17 +224,7 @@ func (s *restoration) from(ctx context.Context, source mesh.Source, kind snapsho
 		return err
 	}
 	stall.Reset(s.allowed)
-	// The state of consensus is true, but the last block that came with it may be a liar's. Plant checks that.
-	for _, bootstrapState := range checked {
-		err = consensus.Plant(db, at, bootstrapState)
-		if err == nil {
-			err = replica.Restore(db, at, next)
-			if err == nil {
-				err = checkTurns(db, at, bootstrapState)
-			}
-			break
-		}
-	}
+	err = s.fill(db, at, checked, next)
 	if !stall.Stop() {
 		s.slow++
 	}
@@ -227,6 +232,48 @@ func (s *restoration) from(ctx context.Context, source mesh.Source, kind snapsho
 		err = replica.KeepCertificate(db, &wire.Certificate{Checkpoint: at, Endorsements: first.Endorsements})
 	}
 	return errors.Join(err, db.Close())
+}
+
+// check returns what consensus needs to start at a snapshot's checkpoint, if that is true.
+// A generation's base needs nothing: a quorum of operators has signed it, and consensus begins there.
+func (s *restoration) check(ctx context.Context, source mesh.Source, kind snapshotKind, first *wire.SnapshotPart) ([]*wire.BootstrapState, error) {
+	switch {
+	case proto.Equal(first.Checkpoint, s.generation.Plan().GetBase()):
+		return nil, nil
+	case !bytes.Equal(first.Checkpoint.Generation, s.generation.ID()):
+		return nil, errors.New("its snapshot is of another generation")
+	}
+	return kind.check(ctx, source, first)
+}
+
+// fill stores a snapshot in an empty database.
+func (s *restoration) fill(db *statedb.DB, at *wire.Checkpoint, checked []*wire.BootstrapState, next func() (*wire.SnapshotPart, error)) error {
+	// The folder stays as intact as it was, since its votes are all at heights that the snapshot has decided.
+	intactIn, err := s.Replica.DB.Value(intactKey)
+	if err == nil {
+		err = db.Put(intactKey, intactIn)
+	}
+	if err == nil && len(s.generation) > 0 {
+		err = consensus.BeginGeneration(db, s.generation)
+	}
+	if err != nil {
+		return err
+	}
+	if len(checked) == 0 {
+		return replica.Restore(db, at, next)
+	}
+	// The state of consensus is true, but the last block that came with it may be a liar's. Plant checks that.
+	for _, bootstrapState := range checked {
+		err = consensus.Plant(db, at, bootstrapState)
+		if err != nil {
+			continue
+		}
+		if err := replica.Restore(db, at, next); err != nil {
+			return err
+		}
+		return checkTurns(db, at, bootstrapState)
+	}
+	return err
 }
 
 // checkTurns needs the restored state, which alone says when each member was replaced.
@@ -255,8 +302,8 @@ func (r *Recovery) isCertified(first *wire.SnapshotPart) bool {
 }
 
 // certifiedBootstrapState returns what consensus needs to start at a certified checkpoint, from the one member that gave that.
-func (r *Recovery) certifiedBootstrapState(ctx context.Context, source mesh.Source, first *wire.SnapshotPart) ([]*wire.BootstrapState, error) {
-	if !r.isCertified(first) {
+func (s *restoration) certifiedBootstrapState(ctx context.Context, source mesh.Source, first *wire.SnapshotPart) ([]*wire.BootstrapState, error) {
+	if !s.isCertified(first) {
 		return nil, errors.New("too few present members have signed its checkpoint")
 	}
 	ctx, cancel := context.WithTimeout(ctx, partTimeout/2)
@@ -265,7 +312,7 @@ func (r *Recovery) certifiedBootstrapState(ctx context.Context, source mesh.Sour
 	if err != nil {
 		return nil, err
 	}
-	return []*wire.BootstrapState{answer}, consensus.CheckBootstrapState(r.Membership.Trust(), first.Checkpoint, answer)
+	return []*wire.BootstrapState{answer}, consensus.CheckBootstrapState(s.Membership.Trust(), s.generation, first.Checkpoint, answer)
 }
 
 // agreedBootstrapStates returns what consensus needs to start at a checkpoint, once f+1 present members give that

@@ -31,7 +31,7 @@ func (e *endorsement) statement() *wire.Statement {
 	return &wire.Statement{Text: wire.Encode(e.Checkpoint), Signature: e.Signature}
 }
 
-// advance makes the database's present content the latest state, and signs it.
+// advance makes the database's present content the latest state, and announces it.
 func (r *Replica) advance(at *wire.Checkpoint, writes []merkle.Write) error {
 	snapshot, err := r.DB.Snapshot()
 	if err != nil {
@@ -54,12 +54,23 @@ func (r *Replica) advance(at *wire.Checkpoint, writes []merkle.Write) error {
 		r.recent = slices.Delete(r.recent, 0, 1)
 	}
 	r.own = own
-	r.endorse(membership.self, &endorsement{SignedCheckpoint: own, checked: true, good: true})
+	announcement := r.announce()
 	r.mu.Unlock()
 
-	r.Peers.Broadcast(&wire.GossipMessage{Is: &wire.GossipMessage_Endorsement{Endorsement: own}})
+	r.Peers.Broadcast(announcement)
 	r.advanced.fire()
 	return nil
+}
+
+// announce counts this member's latest signature, and returns it for the peers. One that abstains gives them the checkpoint alone. It needs mu.
+func (r *Replica) announce() *wire.GossipMessage {
+	own := r.own
+	if r.abstaining {
+		own = &wire.SignedCheckpoint{Checkpoint: own.Checkpoint}
+	} else {
+		r.endorse(r.latest().membership.self, &endorsement{SignedCheckpoint: own, checked: true, good: true})
+	}
+	return &wire.GossipMessage{Is: &wire.GossipMessage_Endorsement{Endorsement: own}}
 }
 
 // Run repeats this member's latest signature until ctx ends, for peers that have restarted or missed it.
@@ -71,26 +82,38 @@ func (r *Replica) Run(ctx context.Context) {
 			return
 		}
 		r.mu.Lock()
-		latest := r.own
+		announcement := r.announce()
 		r.mu.Unlock()
-		r.Peers.Broadcast(&wire.GossipMessage{Is: &wire.GossipMessage_Endorsement{Endorsement: latest}})
+		r.Peers.Broadcast(announcement)
 	}
 }
 
-// Endorsed takes a peer's signature on its checkpoint.
+// Endorsed takes a peer's checkpoint, which has its signature unless it abstains.
 func (r *Replica) Endorsed(from uint32, signed *wire.SignedCheckpoint) {
-	if len(signed.GetSignature()) != ed25519.SignatureSize || signed.Checkpoint == nil || proto.Size(signed.Checkpoint) > ledger.MaxStatementBytes {
+	if signed.GetCheckpoint() == nil || proto.Size(signed.Checkpoint) > ledger.MaxStatementBytes {
 		return
+	}
+	differs := r.isOfOtherHistory(signed.Checkpoint)
+	if differs {
+		r.showDifference(from, signed.Checkpoint)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.heard[from] = sighting{time.Now(), signed.Checkpoint.Height}
-	r.endorse(from, &endorsement{SignedCheckpoint: signed})
+	heard := sighting{time.Now(), signed.Checkpoint.Height, r.heard[from].differed}
+	if differs {
+		heard.differed = heard.at
+	}
+	r.heard[from] = heard
+	// One of another generation is neither a sign that this member is behind, nor half of a double signing.
+	if len(signed.Signature) == ed25519.SignatureSize && bytes.Equal(signed.Checkpoint.Generation, r.generation.At(signed.Checkpoint.Height).ID()) {
+		r.endorse(from, &endorsement{SignedCheckpoint: signed})
+	}
 }
 
 type sighting struct {
-	at     time.Time
-	height uint64
+	at       time.Time
+	height   uint64
+	differed time.Time // see isOfOtherHistory
 }
 
 // Heard returns when a peer last sent its signature, and the height that it claimed. Both are zero if it never has.
@@ -186,7 +209,7 @@ func (r *Replica) endorsementAt(member uint32, height uint64) *endorsement {
 // certify returns a certificate for a state, or nil if too few members have signed it.
 func (r *Replica) certify(s *state) *wire.Certificate {
 	at, members := s.at, s.membership.Roster.Members
-	certificate := &wire.Certificate{Checkpoint: at, Handovers: s.membership.Handovers}
+	certificate := &wire.Certificate{Checkpoint: at, Handovers: s.membership.Handovers, Recoveries: r.generation.At(at.Height)}
 	for _, member := range members {
 		e := r.endorsementAt(member.Id, at.Height)
 		if e == nil {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -103,7 +104,7 @@ func (r *Replica) answered(p *poll) bool {
 
 func (r *Replica) ping(p *poll) {
 	p.pinged = time.Now()
-	if !r.handingOver() {
+	if !r.abstaining && !r.handingOver() {
 		p.record(r.latest().membership.self, r.claimedHeight())
 	}
 	r.Peers.Broadcast(&wire.GossipMessage{Is: &wire.GossipMessage_Ping{Ping: &wire.ReadIndex{Nonce: p.nonce}}})
@@ -116,9 +117,21 @@ func (p *poll) record(member uint32, height uint64) {
 	}
 }
 
-// Expect tells the replica of a height that it may have signed on a disk that it has lost. It answers polls with
-// that height until it gets there again. Otherwise it could help a peer to confirm a read that is older than a
-// certificate which this member signed itself.
+// Abstain sets whether the replica gives no signature, and answers no poll, not even its own. That is for a member on an empty or copied folder.
+// It could otherwise help to certify a block of a generation that it has left, or to confirm a read that is older than a certificate
+// which it has signed, and forgotten.
+func (r *Replica) Abstain(abstaining bool) {
+	r.mu.Lock()
+	r.abstaining = abstaining
+	if abstaining {
+		delete(r.endorsements, r.latest().membership.self)
+	}
+	announcement := r.announce()
+	r.mu.Unlock()
+	r.Peers.Broadcast(announcement)
+}
+
+// Expect tells the replica of a height that is known to be decided. It answers polls with that height until it gets there.
 func (r *Replica) Expect(height uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -138,14 +151,19 @@ func (r *Replica) handingOver() bool {
 func (r *Replica) Pinged(from uint32, ping *wire.ReadIndex) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.handingOver() {
+	if r.abstaining || r.handingOver() {
 		return
 	}
-	r.Peers.Send(from, &wire.GossipMessage{Is: &wire.GossipMessage_Pong{Pong: &wire.ReadIndex{Nonce: ping.GetNonce(), Height: r.claimedHeight()}}})
+	at := r.latest().at
+	head := &wire.Checkpoint{Height: at.Height, History: at.History, Generation: at.Generation}
+	r.Peers.Send(from, &wire.GossipMessage{Is: &wire.GossipMessage_Pong{Pong: &wire.ReadIndex{Nonce: ping.GetNonce(), Height: r.claimedHeight(), Head: head, Generation: r.generation.ID()}}})
 }
 
 // Ponged takes a peer's answer to a poll.
 func (r *Replica) Ponged(from uint32, pong *wire.ReadIndex) {
+	if !bytes.Equal(pong.GetGeneration(), r.generation.ID()) || r.isOfOtherHistory(pong.GetHead()) {
+		return
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if p := r.polls.running; p != nil && p.nonce == pong.GetNonce() {

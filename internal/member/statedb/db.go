@@ -122,6 +122,18 @@ func (db *DB) PutAllUnsynced(values Values) error { return db.write(pebble.NoSyn
 // Put is [DB.PutAll] for one.
 func (db *DB) Put(name string, value []byte) error { return db.PutAll(Values{name: value}) }
 
+// ClearAndPut is [DB.PutAll] after deleting every value whose name has a prefix, which must end in a slash. It is all one write.
+func (db *DB) ClearAndPut(prefix string, values Values) error {
+	return db.write(pebble.Sync, func(batch *pebble.Batch) error {
+		start, end := []byte(localArea+prefix), []byte(localArea+prefix)
+		end[len(end)-1]++
+		if err := batch.DeleteRange(start, end, nil); err != nil {
+			return err
+		}
+		return values.fill(batch)
+	})
+}
+
 func (values Values) fill(batch *pebble.Batch) error {
 	for name, value := range values {
 		if err := set(batch, []byte(localArea+name), value); err != nil {

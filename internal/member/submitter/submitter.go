@@ -65,6 +65,16 @@ func (s *Submitter) Post(entry *wire.Entry) *Pending {
 	return s.Send(wire.Encode(s.key.SignEntry(s.consortium, entry)))
 }
 
+// OrderNonce sends an entry with nothing but a fresh nonce, and returns the height of the block that holds it.
+// The rules refuse such an entry, so it leaves nothing in the state.
+func (s *Submitter) OrderNonce(ctx context.Context) (height uint64, ordered bool) {
+	p := s.Post(new(wire.Entry))
+	if errors.Is(p.Wait(ctx), errNotOrdered) {
+		return 0, false
+	}
+	return p.At.Height, true
+}
+
 // Insist is [Submitter.Post] for an entry that nothing else would bring up again. It goes on until a block holds it, or ctx ends.
 func (s *Submitter) Insist(ctx context.Context, entry *wire.Entry) {
 	p := s.Post(entry)

@@ -145,3 +145,5 @@ func (m *member) publish(hospitals uint32, counts func(number uint64) []uint64, 
 	}
 	m.Accept(m.Vouches(m.Quorum(), decryptions)...)
 }
+
+func (m *member) Problem() string { return "" }

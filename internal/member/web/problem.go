@@ -43,6 +43,11 @@ func orNotFound(err error, advice string, args ...any) error {
 }
 
 func (s *Site) problemOf(r *http.Request, err error) *problem {
+	if errors.Is(err, errBehind) {
+		if reason := s.member.Problem(); reason != "" {
+			return &problem{http.StatusServiceUnavailable, "The ledger needs its operators", "This member finds that " + reason + "."}
+		}
+	}
 	if p, ok := errors.AsType[*problem](err); ok {
 		return p
 	}

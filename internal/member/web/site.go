@@ -31,6 +31,8 @@ type Member interface {
 	Receipt(ctx context.Context, tally uint64, short bool) (Download, error)
 	// Heard returns when another member last spoke, and the height that it claimed. Both are zero if it never has.
 	Heard(member uint32) (time.Time, uint64)
+	// Problem says why the ledger needs its operators, and what they should run. It is usually empty.
+	Problem() string
 	// Now returns the time as the members agree on it, which this machine's clock may not show.
 	Now() time.Time
 }

@@ -10,7 +10,7 @@ const seenHeader = "Tallyboard-Seen"
 
 // Seen is the newest checkpoint that a party has seen proved: its height, and the hash chain over the
 // blocks up to there. A member answers only callers whose Seen is in its own history. That is how a
-// party notices that the ledger has forked, as it does when a quorum is restored from backups.
+// party notices that the ledger has forked, as it does when a recovery gives blocks up.
 type Seen struct {
 	Height  uint64
 	History []byte

@@ -18,7 +18,7 @@ import (
 
 // Decide makes a database look as if the founding members, whose keys these are, had just decided the block at a checkpoint.
 func Decide(db *statedb.DB, trust *identity.Trust, keys []*identity.Key, at *wire.Checkpoint) error {
-	doc, err := consensus.Genesis(trust)
+	doc, err := consensus.Genesis(trust, nil)
 	if err != nil {
 		return err
 	}

@@ -70,9 +70,6 @@ const (
 	// HospitalServiceGetModelProcedure is the fully-qualified name of the HospitalService's GetModel
 	// RPC.
 	HospitalServiceGetModelProcedure = "/tallyboard.v1.HospitalService/GetModel"
-	// HospitalServiceGetRestoreProcedure is the fully-qualified name of the HospitalService's
-	// GetRestore RPC.
-	HospitalServiceGetRestoreProcedure = "/tallyboard.v1.HospitalService/GetRestore"
 	// PeerServiceRelayProcedure is the fully-qualified name of the PeerService's Relay RPC.
 	PeerServiceRelayProcedure = "/tallyboard.v1.PeerService/Relay"
 	// PeerServiceCopyModelProcedure is the fully-qualified name of the PeerService's CopyModel RPC.
@@ -80,6 +77,11 @@ const (
 	// RecoveryServiceGetLastVotesProcedure is the fully-qualified name of the RecoveryService's
 	// GetLastVotes RPC.
 	RecoveryServiceGetLastVotesProcedure = "/tallyboard.v1.RecoveryService/GetLastVotes"
+	// RecoveryServiceGetStandingProcedure is the fully-qualified name of the RecoveryService's
+	// GetStanding RPC.
+	RecoveryServiceGetStandingProcedure = "/tallyboard.v1.RecoveryService/GetStanding"
+	// RecoveryServiceRecoverProcedure is the fully-qualified name of the RecoveryService's Recover RPC.
+	RecoveryServiceRecoverProcedure = "/tallyboard.v1.RecoveryService/Recover"
 	// RecoveryServiceIntroduceProcedure is the fully-qualified name of the RecoveryService's Introduce
 	// RPC.
 	RecoveryServiceIntroduceProcedure = "/tallyboard.v1.RecoveryService/Introduce"
@@ -476,8 +478,6 @@ type HospitalServiceClient interface {
 	Duties(context.Context, *wire.Empty) (*connect.ServerStreamForClient[wire.Assignment], error)
 	// GetModel returns the model of a tally on whose panel the caller sits.
 	GetModel(context.Context, *wire.Number) (*wire.Blob, error)
-	// GetRestore returns the last restore on the ledger, or the member's own note if that is later and not settled. It is empty if there is neither.
-	GetRestore(context.Context, *wire.Empty) (*wire.Restore, error)
 }
 
 // NewHospitalServiceClient constructs a client for the tallyboard.v1.HospitalService service. By
@@ -503,20 +503,13 @@ func NewHospitalServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(hospitalServiceMethods.ByName("GetModel")),
 			connect.WithClientOptions(opts...),
 		),
-		getRestore: connect.NewClient[wire.Empty, wire.Restore](
-			httpClient,
-			baseURL+HospitalServiceGetRestoreProcedure,
-			connect.WithSchema(hospitalServiceMethods.ByName("GetRestore")),
-			connect.WithClientOptions(opts...),
-		),
 	}
 }
 
 // hospitalServiceClient implements HospitalServiceClient.
 type hospitalServiceClient struct {
-	duties     *connect.Client[wire.Empty, wire.Assignment]
-	getModel   *connect.Client[wire.Number, wire.Blob]
-	getRestore *connect.Client[wire.Empty, wire.Restore]
+	duties   *connect.Client[wire.Empty, wire.Assignment]
+	getModel *connect.Client[wire.Number, wire.Blob]
 }
 
 // Duties calls tallyboard.v1.HospitalService.Duties.
@@ -533,15 +526,6 @@ func (c *hospitalServiceClient) GetModel(ctx context.Context, req *wire.Number) 
 	return nil, err
 }
 
-// GetRestore calls tallyboard.v1.HospitalService.GetRestore.
-func (c *hospitalServiceClient) GetRestore(ctx context.Context, req *wire.Empty) (*wire.Restore, error) {
-	response, err := c.getRestore.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
 // HospitalServiceHandler is an implementation of the tallyboard.v1.HospitalService service.
 type HospitalServiceHandler interface {
 	// Duties sends the caller's record at once when it has new work, at most twice a second
@@ -551,8 +535,6 @@ type HospitalServiceHandler interface {
 	Duties(context.Context, *wire.Empty, *connect.ServerStream[wire.Assignment]) error
 	// GetModel returns the model of a tally on whose panel the caller sits.
 	GetModel(context.Context, *wire.Number) (*wire.Blob, error)
-	// GetRestore returns the last restore on the ledger, or the member's own note if that is later and not settled. It is empty if there is neither.
-	GetRestore(context.Context, *wire.Empty) (*wire.Restore, error)
 }
 
 // NewHospitalServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -574,20 +556,12 @@ func NewHospitalServiceHandler(svc HospitalServiceHandler, opts ...connect.Handl
 		connect.WithSchema(hospitalServiceMethods.ByName("GetModel")),
 		connect.WithHandlerOptions(opts...),
 	)
-	hospitalServiceGetRestoreHandler := connect.NewUnaryHandlerSimple(
-		HospitalServiceGetRestoreProcedure,
-		svc.GetRestore,
-		connect.WithSchema(hospitalServiceMethods.ByName("GetRestore")),
-		connect.WithHandlerOptions(opts...),
-	)
 	return "/tallyboard.v1.HospitalService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case HospitalServiceDutiesProcedure:
 			hospitalServiceDutiesHandler.ServeHTTP(w, r)
 		case HospitalServiceGetModelProcedure:
 			hospitalServiceGetModelHandler.ServeHTTP(w, r)
-		case HospitalServiceGetRestoreProcedure:
-			hospitalServiceGetRestoreHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -603,10 +577,6 @@ func (UnimplementedHospitalServiceHandler) Duties(context.Context, *wire.Empty, 
 
 func (UnimplementedHospitalServiceHandler) GetModel(context.Context, *wire.Number) (*wire.Blob, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.HospitalService.GetModel is not implemented"))
-}
-
-func (UnimplementedHospitalServiceHandler) GetRestore(context.Context, *wire.Empty) (*wire.Restore, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.HospitalService.GetRestore is not implemented"))
 }
 
 // PeerServiceClient is a client for the tallyboard.v1.PeerService service.
@@ -722,6 +692,10 @@ type RecoveryServiceClient interface {
 	// GetLastVotes tells the caller how far the ledger has come, and what the caller last signed.
 	// A stranger, which may be a member that this one has not heard of, gets the handovers alone.
 	GetLastVotes(context.Context, *wire.Empty) (*wire.LastVotes, error)
+	// GetStanding tells a peer which ledger this member holds, and whether it may vote. A stranger gets the problem alone.
+	GetStanding(context.Context, *wire.Empty) (*wire.Standing, error)
+	// Recover is for this member's own operator. It returns the plan for a recovery, and signs it if asked to.
+	Recover(context.Context, *wire.RecoverRequest) (*wire.RecoveryStatus, error)
 	// Introduce tells a member that is starting of handovers that it may have lost. Anyone may call it, since they prove themselves.
 	Introduce(context.Context, *wire.Handovers) (*wire.Empty, error)
 	// GetSnapshot sends the latest state, in order of key.
@@ -753,6 +727,18 @@ func NewRecoveryServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			httpClient,
 			baseURL+RecoveryServiceGetLastVotesProcedure,
 			connect.WithSchema(recoveryServiceMethods.ByName("GetLastVotes")),
+			connect.WithClientOptions(opts...),
+		),
+		getStanding: connect.NewClient[wire.Empty, wire.Standing](
+			httpClient,
+			baseURL+RecoveryServiceGetStandingProcedure,
+			connect.WithSchema(recoveryServiceMethods.ByName("GetStanding")),
+			connect.WithClientOptions(opts...),
+		),
+		recover: connect.NewClient[wire.RecoverRequest, wire.RecoveryStatus](
+			httpClient,
+			baseURL+RecoveryServiceRecoverProcedure,
+			connect.WithSchema(recoveryServiceMethods.ByName("Recover")),
 			connect.WithClientOptions(opts...),
 		),
 		introduce: connect.NewClient[wire.Handovers, wire.Empty](
@@ -803,6 +789,8 @@ func NewRecoveryServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 // recoveryServiceClient implements RecoveryServiceClient.
 type recoveryServiceClient struct {
 	getLastVotes         *connect.Client[wire.Empty, wire.LastVotes]
+	getStanding          *connect.Client[wire.Empty, wire.Standing]
+	recover              *connect.Client[wire.RecoverRequest, wire.RecoveryStatus]
 	introduce            *connect.Client[wire.Handovers, wire.Empty]
 	getSnapshot          *connect.Client[wire.Empty, wire.SnapshotPart]
 	getCertifiedSnapshot *connect.Client[wire.Empty, wire.SnapshotPart]
@@ -815,6 +803,24 @@ type recoveryServiceClient struct {
 // GetLastVotes calls tallyboard.v1.RecoveryService.GetLastVotes.
 func (c *recoveryServiceClient) GetLastVotes(ctx context.Context, req *wire.Empty) (*wire.LastVotes, error) {
 	response, err := c.getLastVotes.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetStanding calls tallyboard.v1.RecoveryService.GetStanding.
+func (c *recoveryServiceClient) GetStanding(ctx context.Context, req *wire.Empty) (*wire.Standing, error) {
+	response, err := c.getStanding.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Recover calls tallyboard.v1.RecoveryService.Recover.
+func (c *recoveryServiceClient) Recover(ctx context.Context, req *wire.RecoverRequest) (*wire.RecoveryStatus, error) {
+	response, err := c.recover.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -881,6 +887,10 @@ type RecoveryServiceHandler interface {
 	// GetLastVotes tells the caller how far the ledger has come, and what the caller last signed.
 	// A stranger, which may be a member that this one has not heard of, gets the handovers alone.
 	GetLastVotes(context.Context, *wire.Empty) (*wire.LastVotes, error)
+	// GetStanding tells a peer which ledger this member holds, and whether it may vote. A stranger gets the problem alone.
+	GetStanding(context.Context, *wire.Empty) (*wire.Standing, error)
+	// Recover is for this member's own operator. It returns the plan for a recovery, and signs it if asked to.
+	Recover(context.Context, *wire.RecoverRequest) (*wire.RecoveryStatus, error)
 	// Introduce tells a member that is starting of handovers that it may have lost. Anyone may call it, since they prove themselves.
 	Introduce(context.Context, *wire.Handovers) (*wire.Empty, error)
 	// GetSnapshot sends the latest state, in order of key.
@@ -908,6 +918,18 @@ func NewRecoveryServiceHandler(svc RecoveryServiceHandler, opts ...connect.Handl
 		RecoveryServiceGetLastVotesProcedure,
 		svc.GetLastVotes,
 		connect.WithSchema(recoveryServiceMethods.ByName("GetLastVotes")),
+		connect.WithHandlerOptions(opts...),
+	)
+	recoveryServiceGetStandingHandler := connect.NewUnaryHandlerSimple(
+		RecoveryServiceGetStandingProcedure,
+		svc.GetStanding,
+		connect.WithSchema(recoveryServiceMethods.ByName("GetStanding")),
+		connect.WithHandlerOptions(opts...),
+	)
+	recoveryServiceRecoverHandler := connect.NewUnaryHandlerSimple(
+		RecoveryServiceRecoverProcedure,
+		svc.Recover,
+		connect.WithSchema(recoveryServiceMethods.ByName("Recover")),
 		connect.WithHandlerOptions(opts...),
 	)
 	recoveryServiceIntroduceHandler := connect.NewUnaryHandlerSimple(
@@ -956,6 +978,10 @@ func NewRecoveryServiceHandler(svc RecoveryServiceHandler, opts ...connect.Handl
 		switch r.URL.Path {
 		case RecoveryServiceGetLastVotesProcedure:
 			recoveryServiceGetLastVotesHandler.ServeHTTP(w, r)
+		case RecoveryServiceGetStandingProcedure:
+			recoveryServiceGetStandingHandler.ServeHTTP(w, r)
+		case RecoveryServiceRecoverProcedure:
+			recoveryServiceRecoverHandler.ServeHTTP(w, r)
 		case RecoveryServiceIntroduceProcedure:
 			recoveryServiceIntroduceHandler.ServeHTTP(w, r)
 		case RecoveryServiceGetSnapshotProcedure:
@@ -981,6 +1007,14 @@ type UnimplementedRecoveryServiceHandler struct{}
 
 func (UnimplementedRecoveryServiceHandler) GetLastVotes(context.Context, *wire.Empty) (*wire.LastVotes, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.RecoveryService.GetLastVotes is not implemented"))
+}
+
+func (UnimplementedRecoveryServiceHandler) GetStanding(context.Context, *wire.Empty) (*wire.Standing, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.RecoveryService.GetStanding is not implemented"))
+}
+
+func (UnimplementedRecoveryServiceHandler) Recover(context.Context, *wire.RecoverRequest) (*wire.RecoveryStatus, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.RecoveryService.Recover is not implemented"))
 }
 
 func (UnimplementedRecoveryServiceHandler) Introduce(context.Context, *wire.Handovers) (*wire.Empty, error) {

@@ -1,0 +1,104 @@
+package local
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyboard/tallyboard/internal/host/durable"
+	"github.com/tallyboard/tallyboard/internal/host/original"
+	"github.com/tallyboard/tallyboard/internal/member"
+	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// founderFile is in the folder of a member that runs elsewhere until its first start, since no copy of a data folder is a founder's.
+const founderFile = "founder"
+
+// Found makes the data folder of a member that has never run.
+func (n *Node) Found() error {
+	cfg, err := member.ReadConfig(n.Config())
+	if err != nil {
+		return err
+	}
+	cfg.Key = n.Key() // so that a wrong setting shows in the node's own log
+	return member.Found(cfg)
+}
+
+func (n *Node) foundIfDue() error {
+	due := filepath.Join(n.Folder, founderFile)
+	if _, err := os.Stat(due); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err := n.Found(); err != nil {
+		return err
+	}
+	return errors.Join(os.Remove(due), durable.SyncDir(n.Folder))
+}
+
+// Recover does what the members' operators do after a disaster. It waits until all but the named members hold the same ledger,
+// and has a quorum of them sign that plan. Those members must be running.
+func (c *Consortium) Recover(ctx context.Context, without ...string) error {
+	attending := slices.DeleteFunc(slices.Clone(c.Members), func(n *Node) bool { return slices.Contains(without, n.Name) })
+	return c.step(ctx, func(ctx context.Context, _ *errgroup.Group) error {
+		return poll(ctx, func() (string, error) {
+			awaited := "a quorum of operators"
+			for _, n := range attending {
+				status, err := n.SignRecovery(ctx, without)
+				switch {
+				case wire.ReasonOf(err) == wire.Reason_REASON_REPLAYED: // there is nothing to recover
+					return "", err
+				case err != nil:
+					awaited = "the plan of " + n.Name + ": " + err.Error()
+				case len(status.Signers) >= identity.Quorum(len(status.Roster.Members)):
+					return "", nil
+				}
+			}
+			return awaited, nil
+		})
+	})
+}
+
+// SignRecovery signs whatever plan a running member has that leaves out just the named members.
+func (n *Node) SignRecovery(ctx context.Context, without []string) (*wire.RecoveryStatus, error) {
+	cfg, err := member.ReadConfig(n.Config())
+	if err != nil {
+		return nil, err
+	}
+	status, err := member.Recover(ctx, cfg, &wire.RecoverRequest{Without: without})
+	if err != nil {
+		return nil, err
+	}
+	return member.Recover(ctx, cfg, &wire.RecoverRequest{Without: without, Sign: identity.Fingerprint(checkpoint.PlanID(status.Plan))})
+}
+
+// needsRecovery reports whether so many members' data folders are copies, or gone, that the ledger would stop.
+func (c *Consortium) needsRecovery() bool {
+	lost := 0
+	for _, n := range c.Members[:len(c.Trust.Genesis.Members)] {
+		if !original.Is(n.Data()) {
+			lost++
+		}
+	}
+	return lost > identity.Faulty(len(c.Trust.Genesis.Members))
+}
+
+// adoptHospitals says for each hospital's operator that its data folder was moved, and has forgotten nothing. That is so
+// in a copy of a whole consortium, whose hospitals and members are of one moment. They would otherwise retire their challenges.
+func (c *Consortium) adoptHospitals() error {
+	if slices.ContainsFunc(slices.Concat(c.Members, c.Hospitals), func(n *Node) bool { return original.Is(n.Data()) }) {
+		return nil
+	}
+	for _, n := range c.Hospitals {
+		if err := original.Stamp(n.Data()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}

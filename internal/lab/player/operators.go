@@ -1,0 +1,58 @@
+package player
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+)
+
+// operatorPatience is how long an operator waits for a member, which may be paused.
+const operatorPatience = 15 * time.Second
+
+// playOperators stands in for the operators of this machine's members until ctx ends, if the workload has more than f of their disks lost.
+// They sign only a plan that leaves nobody out, and there is none unless so many were lost that the ledger has stopped.
+func (p *player) playOperators(ctx context.Context) {
+	lost := 0
+	for _, f := range p.Plan.Faults {
+		if losesDisk(f) && !f.Who.IsHospital() {
+			lost += f.Count
+		}
+	}
+	if lost <= identity.Faulty(len(p.members)) {
+		return
+	}
+	for _, i := range p.machine.Members {
+		go func() {
+			for wait.For(ctx, time.Second) {
+				p.attend(ctx, p.members[i])
+			}
+		}()
+	}
+}
+
+func (p *player) attend(ctx context.Context, n *node) {
+	ctx, cancel := context.WithTimeout(ctx, operatorPatience)
+	defer cancel()
+	if !n.saysUnready(ctx) {
+		return
+	}
+	if status, err := n.SignRecovery(ctx, nil); err == nil {
+		p.Say("the operator of %s signs a recovery at height %d", n.Name, status.Plan.Base.Height)
+	}
+}
+
+func (n *node) saysUnready(ctx context.Context) bool {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.monitor+"/health/ready", nil)
+	if err != nil {
+		return false
+	}
+	answer, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return false
+	}
+	defer answer.Body.Close()
+	return answer.StatusCode == http.StatusServiceUnavailable
+}

@@ -1,0 +1,56 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/host/original"
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// Every peer answers, and none recalls a vote. They may all have lost their disks too, or lie.
+func TestNoWaitLetsAMemberVoteOnAnEmptyOrCopiedFolder(t *testing.T) {
+	m := decided(t, lt.New(4))
+	dir, current, joinedAt := t.TempDir(), &wire.LastVotes{Height: m.At.Height}, m.At.Height+2
+	synctest.Test(t, func(t *testing.T) {
+		s := startIn(t, m, dir)
+		s.OrderNonce = func(context.Context) (uint64, bool) {
+			time.Sleep(time.Minute)
+			return 0, false
+		}
+		lt.Must(0, s.hearFrom(current, current, current))
+		month, cancel := context.WithTimeout(s.life, 30*24*time.Hour)
+		defer cancel()
+		if s.Join(month) == nil || s.prevote(m.At.Height+1) != nil {
+			t.Error("it votes, though no block holds its nonce")
+		}
+	})
+	s := startIn(t, m, dir)
+	if s.Intact() {
+		t.Error("a restart ended the wait")
+	}
+	s.OrderNonce = func(context.Context) (uint64, bool) { return joinedAt, true }
+	lt.Must(0, s.Join(s.life))
+	s = startIn(t, m, dir)
+	if !s.Intact() || s.prevote(joinedAt) != nil || s.prevote(joinedAt+1) == nil {
+		t.Error("after a restart it must vote above the block of its nonce, and only there")
+	}
+}
+
+func TestOnlyAFolderWithNoBlocksIsFounded(t *testing.T) {
+	dir := t.TempDir()
+	lt.Must(0, Found(dir))
+	if !original.Is(dir) {
+		t.Error("a founder's folder is not its own")
+	}
+	db := lt.Must(OpenLedger(dir))
+	lt.Must(0, errors.Join(db.Commit(1, []byte("a checkpoint"), nil, nil), db.Close(), original.Unstamp(dir)))
+	db.Wait()
+	if Found(dir) == nil || original.Is(dir) {
+		t.Error("a backup was made a founder's folder")
+	}
+}

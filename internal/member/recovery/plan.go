@@ -1,0 +1,122 @@
+package recovery
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// Members that may not vote still fetch every decided block that any one of them has. So they come to hold the same ledger
+// by themselves, and a plan only names that ledger and who holds it. Each works it out alone, and trusts no other operator.
+
+// Recover returns the plan that this member's operator may sign, and signs it if the request names it.
+func (r *Recovery) Recover(ctx context.Context, request *wire.RecoverRequest) (*wire.RecoveryStatus, error) {
+	s := r.survey(ctx, r.Replica.Roster())
+	for _, name := range request.Without {
+		i := slices.IndexFunc(s.roster.Members, func(m *wire.Member) bool { return m.Card.Name == name })
+		if i < 0 {
+			return nil, wire.Refuse(wire.Reason_REASON_NOT_FOUND, "no member is named %.60q", name)
+		}
+		delete(s.standings, s.roster.Members[i].Id)
+	}
+	if s.standings[r.Replica.Self()] == nil {
+		return nil, wire.Refuse(wire.Reason_REASON_NOT_ALLOWED, "this member has no part in that plan; run this at one that is in office, and is not left out")
+	}
+	if voters := s.names(s.canVote); len(voters) >= s.quorum() {
+		return nil, wire.Refuse(wire.Reason_REASON_REPLAYED, "there is nothing to recover: %s can vote, and are a quorum", list(voters))
+	}
+	plan, err := r.plan(s)
+	if err != nil {
+		return nil, wire.Refuse(wire.Reason_REASON_CONFLICT, "%v", err)
+	}
+	if request.Sign != "" {
+		if err := r.sign(s, plan, request); err != nil {
+			return nil, err
+		}
+	}
+	status := &wire.RecoveryStatus{Plan: plan, Roster: s.roster, Generation: uint32(len(s.own.Recoveries)) + 1, Decided: max(r.proved(), plan.Base.Height)}
+	for _, e := range s.endorsements(plan) {
+		status.Signers = append(status.Signers, e.Member)
+	}
+	return status, nil
+}
+
+func (r *Recovery) plan(s *survey) (*wire.RecoveryPlan, error) {
+	if heard := s.names(func(other *wire.Standing) bool { return other != nil }); len(heard) < s.quorum() {
+		return nil, fmt.Errorf("only %s can take part, and it takes a quorum of %d; start the others, on empty folders if they have no other", list(heard), s.quorum())
+	}
+	if known := r.Membership.Trust().Epoch(); known > s.roster.Epoch {
+		return nil, fmt.Errorf("this member does not hold the same ledger yet as its trust file: it has come to roster %d, and knows of roster %d. "+
+			"Run this again in a while. If no member has that change, every party must first forget it; %s", s.roster.Epoch, known, seeTheGuide)
+	}
+	generation := checkpoint.Generation(s.own.Recoveries)
+	plan := &wire.RecoveryPlan{Previous: generation.ID()}
+	err := r.Replica.Read(func(v *ledger.View) error {
+		directory, err := v.Directory()
+		plan.Base, plan.Challenges = v.At(), uint32(len(directory.GetChallenges()))
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, member := range s.roster.Members {
+		other := s.standings[member.Id]
+		if other == nil {
+			continue
+		}
+		if !proto.Equal(other.Head, plan.Base) || !generation.Is(other.Recoveries) {
+			return nil, fmt.Errorf("%s does not hold the same ledger yet: it is at height %d in generation %d, and this member at %d in %d. "+
+				"Run this again in a while. If that stays so, --without %[1]s gives up whatever only it holds",
+				member.Card.Name, other.Head.Height, len(other.Recoveries), plan.Base.Height, len(generation))
+		}
+		plan.Attendees = append(plan.Attendees, &wire.Attendee{Member: member.Id, Ticket: other.Ticket, Intact: other.Intact})
+	}
+	return plan, nil
+}
+
+func (r *Recovery) sign(s *survey, plan *wire.RecoveryPlan, request *wire.RecoverRequest) error {
+	id, absent := checkpoint.PlanID(plan), s.names(func(other *wire.Standing) bool { return other == nil })
+	if slices.ContainsFunc(absent, func(name string) bool { return !slices.Contains(request.Without, name) }) {
+		return wire.Refuse(wire.Reason_REASON_CONFLICT, "not every member was heard; start the rest, or give up whatever only they hold with --without %s", strings.Join(absent, ","))
+	}
+	if !strings.EqualFold(request.Sign, identity.Fingerprint(id)) {
+		return wire.Refuse(wire.Reason_REASON_CONFLICT, "that is not the plan as this member sees it now; run this without --sign, and compare what it shows with the other operators")
+	}
+	s.own.Plan, s.own.Signature = plan, ed25519.Sign(r.Replica.Key.Signer(), id)
+	r.Log.Warn("the operator has signed a plan to recover the ledger", "plan", identity.Fingerprint(id), "height", plan.Base.Height, "without", absent)
+	r.Ticket.keep(plan, s.own.Signature)
+	return nil
+}
+
+// endorsements returns the signatures on a plan, by rising id.
+func (s *survey) endorsements(plan *wire.RecoveryPlan) (signed []*wire.Endorsement) {
+	id := checkpoint.PlanID(plan)
+	for _, member := range s.roster.Members {
+		if other := s.standings[member.Id]; proto.Equal(other.GetPlan(), plan) && ed25519.Verify(member.Card.Key, id, other.Signature) {
+			signed = append(signed, &wire.Endorsement{Member: member.Id, Signature: other.Signature})
+		}
+	}
+	return signed
+}
+
+// signedRecovery returns the plan that this member's operator has signed, once a quorum has. The rest learn of it from those.
+func (r *Recovery) signedRecovery(s *survey) *wire.Recovery {
+	plan := s.own.Plan
+	if plan == nil || !bytes.Equal(plan.Previous, r.Replica.Generation().ID()) || plan.Base.Roster != s.roster.Epoch {
+		return nil
+	}
+	if signed := s.endorsements(plan); len(signed) >= s.quorum() {
+		return &wire.Recovery{Plan: plan, Endorsements: signed[:s.quorum()]}
+	}
+	return nil
+}

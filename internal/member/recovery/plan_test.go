@@ -1,0 +1,194 @@
+package recovery
+
+import (
+	"errors"
+	"log/slog"
+	"strings"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/host/original"
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/member/membership"
+	"github.com/tallyboard/tallyboard/internal/member/membertest"
+	"github.com/tallyboard/tallyboard/internal/member/replica"
+	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// A disaster has four members at one height, who hear each other's standings. A nil one is out of reach.
+type disaster struct {
+	*lt.Consortium
+	t       *testing.T
+	members []*Recovery
+}
+
+// newDisaster takes a letter for each member: i for an intact folder, c for a copy, and - for one that is away.
+func newDisaster(t *testing.T, folders string) *disaster {
+	d := &disaster{Consortium: lt.New(4), t: t, members: make([]*Recovery, 4)}
+	for id, folder := range folders {
+		if folder == '-' {
+			continue
+		}
+		dir := t.TempDir()
+		if folder == 'i' {
+			lt.Must(0, original.Stamp(dir))
+		}
+		r, _ := membertest.Replica(t, d.Consortium, uint32(id))
+		d.members[id] = d.start(dir, r, new(Ticket))
+	}
+	return d
+}
+
+func (d *disaster) start(dir string, r *replica.Replica, ticket *Ticket) *Recovery {
+	log := slog.New(slog.DiscardHandler)
+	peers := &membertest.Peers{Standing: func(id uint32) *wire.Standing {
+		if d.members[id] == nil {
+			return nil
+		}
+		return d.members[id].Standing()
+	}}
+	tracker := lt.Must(membership.Open(membership.Config{Dir: dir, Key: r.Key, Replica: r, Peers: peers, Log: log}))
+	return lt.Must(New(Config{Dir: dir, Replica: r, Peers: peers, Membership: tracker, Log: log, Ticket: ticket}))
+}
+
+// startAgain keeps a member's database, beside the other files of a folder.
+func (d *disaster) startAgain(id int, dir string) *Recovery {
+	config := d.members[id].Replica.Config
+	lt.Must(0, enterNextGeneration(config.DB))
+	r := lt.Must(replica.Open(config))
+	d.t.Cleanup(r.Close)
+	d.members[id] = d.start(dir, r, d.members[id].Ticket)
+	return d.members[id]
+}
+
+func (d *disaster) sign(id int, without ...string) error {
+	status, err := d.members[id].Recover(d.t.Context(), &wire.RecoverRequest{Without: without})
+	if err == nil {
+		_, err = d.members[id].Recover(d.t.Context(), &wire.RecoverRequest{Without: without, Sign: identity.Fingerprint(checkpoint.PlanID(status.Plan))})
+	}
+	return err
+}
+
+func (d *disaster) review(id int) error {
+	r := d.members[id]
+	return r.review(d.t.Context(), r.survey(d.t.Context(), r.roster()))
+}
+
+// runBlock gives one member a block that the others lack.
+func (d *disaster) runBlock(id int) {
+	r := d.members[id].Replica
+	lt.Must(r.Execute(d.Clone().Block().Block))
+	lt.Must(0, r.Commit())
+}
+
+// recoverWithoutTheLast takes the first three members into a new generation.
+func (d *disaster) recoverWithoutTheLast() {
+	for id := range 3 {
+		if err := d.review(0); err != nil {
+			d.t.Fatalf("with %d signatures: %v", id, err)
+		}
+		lt.Must(0, d.sign(id, "m3"))
+	}
+	for id := range 3 {
+		if err := d.review(id); !errors.Is(err, ErrStartAgain) {
+			d.t.Fatalf("with a quorum's signatures, member %d gives %v", id, err)
+		}
+	}
+	for id := range 3 {
+		if r := d.startAgain(id, d.members[id].Dir); !r.Intact() || len(r.Replica.Generation()) != 1 {
+			d.t.Fatalf("member %d cannot vote in the new generation", id)
+		}
+	}
+}
+
+func TestMembersSayWhenTheLedgerNeedsItsOperators(t *testing.T) {
+	for folders, want := range map[string]string{"iiic": "", "ii--": "", "iicc": "has stopped", "ccc-": "has stopped", "iic-": "Start m3"} {
+		d := newDisaster(t, folders)
+		lt.Must(0, d.review(0))
+		if got := d.members[0].Problem(); !strings.Contains(got, want) || (want != "") != strings.Contains(got, "tallyboard member recover") {
+			t.Errorf("with the folders %s, it says %q", folders, got)
+		}
+	}
+}
+
+func TestNoPlanIsSignedThatIsNeedlessOrGivesUpAnyoneUnnamed(t *testing.T) {
+	for folders, want := range map[string]string{"iiic": "nothing to recover", "cc--": "takes a quorum", "icc-": "--without m3"} {
+		if err := newDisaster(t, folders).sign(0); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("with the folders %s, signing gives %v", folders, err)
+		}
+	}
+	d := newDisaster(t, "cccc")
+	if _, err := d.members[0].Recover(t.Context(), &wire.RecoverRequest{Sign: "another"}); err == nil {
+		t.Error("it signed a plan that the operator did not name")
+	}
+	d.runBlock(3)
+	if err := d.sign(0); err == nil || !strings.Contains(err.Error(), "m3 does not hold the same ledger") {
+		t.Errorf("with a newer backup in reach, signing gives %v", err)
+	}
+}
+
+func TestASignatureLapsesWithANewerBlock(t *testing.T) {
+	d := newDisaster(t, "ccc-")
+	for id := range 3 {
+		lt.Must(0, d.sign(id, "m3"))
+	}
+	d.runBlock(2)
+	if err := errors.Join(d.review(0), d.review(2)); err != nil {
+		t.Errorf("a block that a signer holds was given up: %v", err)
+	}
+}
+
+func TestATicketServesOnce(t *testing.T) {
+	d := newDisaster(t, "ccc-")
+	d.recoverWithoutTheLast()
+	dir := d.members[1].Dir
+	lt.Must(0, original.Unstamp(dir))
+	if d.startAgain(1, dir).Intact() {
+		t.Error("a ticket served twice")
+	}
+}
+
+func TestASurvivorStopsOnceAGenerationThatGaveUpItsBlocksRuns(t *testing.T) {
+	d := newDisaster(t, "ccci")
+	d.runBlock(3)
+	d.recoverWithoutTheLast()
+	d.runBlock(0)
+	if err := d.review(3); err != nil {
+		t.Errorf("one member's word stops it: %v", err)
+	}
+	d.runBlock(1)
+	if err := d.review(3); err == nil || errors.Is(err, ErrStartAgain) {
+		t.Errorf("it gives %v", err)
+	}
+	if r := d.startAgain(3, d.members[3].Dir).Replica; r.Head().Height != d.At.Height+1 || len(r.Generation()) > 0 {
+		t.Error("it has not kept its ledger")
+	}
+}
+
+// The absent members came back in time, and the ledger went on. A liar has kept the operators' signatures.
+func TestAPlanThatCameToNothingDrawsNoEmptyFolderAway(t *testing.T) {
+	c := lt.New(4)
+	s, current := startIn(t, decided(t, c), t.TempDir()), survivor(t, c, 1)
+	if err := s.hearFrom(&wire.LastVotes{Height: current.Height, Last: current.Last, Recoveries: c.Recover(nil)}, current); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAMemberThatIsAloneInANewGenerationStopsOnceTheOldOneHasGoneOn(t *testing.T) {
+	d := newDisaster(t, "ciii")
+	for id := range 3 {
+		lt.Must(0, d.sign(id, "m3"))
+	}
+	if err := d.review(0); !errors.Is(err, ErrStartAgain) {
+		t.Fatal(err)
+	}
+	d.startAgain(0, d.members[0].Dir)
+	for id := 1; id < 4; id++ {
+		lt.Must(0, d.review(0))
+		d.runBlock(id)
+	}
+	if err := d.review(0); err == nil || !strings.Contains(err.Error(), "move that aside") {
+		t.Errorf("it gives %v", err)
+	}
+}

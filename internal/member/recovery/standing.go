@@ -1,0 +1,220 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/member/consensus"
+	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+const (
+	// A member asks its peers how they stand every surveyEvery, but only while no quorum confirms its reads. It tries a read every confirmEvery.
+	surveyEvery  = 500 * time.Millisecond
+	confirmEvery = 5 * time.Second
+	// surveyTimeout is how long a peer has to answer. It decides only what operators are told, and never who may vote.
+	surveyTimeout = 3 * time.Second
+
+	seeTheGuide = `see "After a disaster" in the operations guide`
+)
+
+// Standing returns what this member tells its peers of itself.
+func (r *Recovery) Standing() *wire.Standing {
+	s := &wire.Standing{
+		Head: r.Replica.Head(), Recoveries: r.Replica.Generation(),
+		Intact: r.Intact(), Ticket: r.Ticket.number(), Problem: r.Problem(),
+	}
+	// A signature lapses once this member has a newer block, which that plan would give up.
+	if plan, signature := r.Ticket.signed(); proto.Equal(plan.GetBase(), s.Head) {
+		s.Plan, s.Signature = plan, signature
+	}
+	return s
+}
+
+// A survey is how the members stand, by their own word.
+type survey struct {
+	roster    *wire.Roster
+	own       *wire.Standing
+	standings map[uint32]*wire.Standing // of those who answered, and of this member if it is on the roster
+}
+
+func (r *Recovery) survey(ctx context.Context, roster *wire.Roster) *survey {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	var (
+		s      = &survey{roster: roster, standings: map[uint32]*wire.Standing{}}
+		mu     sync.Mutex
+		asking sync.WaitGroup
+	)
+	for _, source := range r.Peers.Sources(roster) {
+		asking.Go(func() {
+			standing, err := source.GetStanding(ctx, new(wire.Empty))
+			if err == nil && standing.Head != nil && len(standing.Ticket) == ticketBytes {
+				mu.Lock()
+				defer mu.Unlock()
+				s.standings[source.ID] = standing
+			}
+		})
+	}
+	asking.Wait()
+	s.own = r.Standing()
+	if self := identity.MemberByKey(roster, r.Replica.Key.Public()); self != nil {
+		s.standings[self.Id] = s.own
+	}
+	return s
+}
+
+// names lists the members whose standing passes a test. That of one who did not answer is nil.
+func (s *survey) names(test func(*wire.Standing) bool) (names []string) {
+	for _, member := range s.roster.Members {
+		if test(s.standings[member.Id]) {
+			names = append(names, member.Card.Name)
+		}
+	}
+	return names
+}
+
+func (s *survey) quorum() int { return identity.Quorum(len(s.roster.Members)) }
+
+// canVote reports whether a member may vote in this member's generation.
+func (s *survey) canVote(other *wire.Standing) bool {
+	return other.GetIntact() && checkpoint.Generation(other.Recoveries).Is(s.own.Recoveries)
+}
+
+// problem says why the ledger needs its operators, or is empty. Members that are merely down are not its business.
+func (s *survey) problem() string {
+	var (
+		voters  = s.names(s.canVote)
+		waiting = s.names(func(other *wire.Standing) bool { return other != nil && !s.canVote(other) })
+		away    = s.names(func(other *wire.Standing) bool { return other == nil })
+		begun   = s.names(func(other *wire.Standing) bool {
+			return other.GetHead().GetHeight() > 0 || len(other.GetRecoveries()) > 0
+		})
+	)
+	switch {
+	case len(voters) >= s.quorum() || len(waiting) == 0:
+		return ""
+	case len(begun) == 0:
+		return fmt.Sprintf(`no member in reach holds a ledger. If the consortium has not been founded, stop %s and run "tallyboard member found" at each. `+
+			`If it has, the ledger has stopped: start a member that has a copy, and run "tallyboard member recover"; %s`, list(waiting), seeTheGuide)
+	case len(voters)+len(away) < s.quorum():
+		return fmt.Sprintf(`the ledger has stopped: %s may not vote after starting on empty or copied data folders, which leaves fewer than the %d that it takes. `+
+			`Start every member, and run "tallyboard member recover"; %s`, list(waiting), s.quorum(), seeTheGuide)
+	default:
+		return fmt.Sprintf(`the ledger waits: %s may not vote after starting on an empty or copied data folder, until %d others do. `+
+			`Start %s, or if that cannot be done, run "tallyboard member recover"; %s`, list(waiting), s.quorum(), list(away), seeTheGuide)
+	}
+}
+
+func list(names []string) string { return strings.Join(names, ", ") }
+
+// Problem says why the ledger needs its operators, and what they should run. It is empty if this member knows of no reason.
+func (r *Recovery) Problem() string {
+	if problem, _ := r.problem.Load().(string); problem != "" {
+		return problem
+	}
+	if differing := r.differing(); len(differing) > r.Replica.Faulty() {
+		return differentHistories(differing)
+	}
+	return ""
+}
+
+// Explain puts the [Recovery.Problem], if there is one, in the place of the error of a member that cannot answer.
+func (r *Recovery) Explain(err error) error {
+	if err == nil {
+		return nil
+	}
+	if problem := r.Problem(); problem != "" {
+		return errors.New(problem)
+	}
+	return err
+}
+
+func (r *Recovery) differing() (names []string) {
+	for _, member := range r.Replica.Differing() {
+		names = append(names, member.Card.Name)
+	}
+	return names
+}
+
+func differentHistories(others []string) string {
+	return fmt.Sprintf("the members hold different histories: this one's is not that of %s. Keep every data folder; %s", list(others), seeTheGuide)
+}
+
+// Watch finds out why the ledger stands still whenever it does, and goes over to a new generation once operators have signed one.
+func (r *Recovery) Watch(ctx context.Context) {
+	var (
+		confirmed time.Time
+		differed  []string
+	)
+	for wait.For(ctx, surveyEvery+50*consensus.Crowding(len(r.roster().Members))) {
+		differing := r.differing()
+		if len(differing) > 0 && !slices.Equal(differing, differed) {
+			r.Log.Error(differentHistories(differing))
+			confirmed = time.Time{}
+		}
+		differed = differing
+		if time.Since(confirmed) < confirmEvery {
+			continue
+		}
+		if r.Intact() && r.Replica.AwaitReadIndex(ctx) == nil {
+			confirmed = time.Now()
+			r.problem.Store("")
+			continue
+		}
+		if err := r.review(ctx, r.survey(ctx, r.roster())); err != nil && ctx.Err() == nil {
+			r.Fail(err)
+		}
+	}
+}
+
+// review acts on a survey.
+func (r *Recovery) review(ctx context.Context, s *survey) error {
+	if recovery := r.signedRecovery(s); recovery != nil {
+		return r.beginGeneration(append(slices.Clone(r.Replica.Generation()), recovery))
+	}
+	if gone := s.names(r.isLeftBehindBy); len(gone) > r.Replica.Faulty() {
+		return fmt.Errorf("the members hold different histories: %s are in a newer generation, whose operators gave up blocks that this member holds. "+
+			"Its data folder, at height %d, is kept as it is: move that aside, and start this member on an empty one; %s", list(gone), s.own.Head.Height, seeTheGuide)
+	}
+	// The members that its plan left out came back in time, and the generation before has gone on.
+	stayed := s.names(func(other *wire.Standing) bool {
+		own := r.Replica.Generation()
+		return len(own) > 0 && other.GetIntact() && other.Head.Height > own.BaseHeight() && own[:len(own)-1].Is(other.Recoveries)
+	})
+	if len(stayed) >= s.quorum() && s.own.Head.Height == r.Replica.Generation().BaseHeight() {
+		return fmt.Errorf("the recovery came to nothing, since %s have gone on without it. This member's data folder holds no block that they lack: "+
+			"move that aside, and start this member on an empty one; %s", list(stayed), seeTheGuide)
+	}
+	problem := s.problem()
+	if before := r.problem.Swap(problem); problem != "" && before != problem && ctx.Err() == nil {
+		r.Log.Error(problem)
+	}
+	return r.followNewer(ctx, r.askThoseAhead(ctx, s))
+}
+
+// askThoseAhead returns the answers of the peers that say that they are in a generation which this member can follow.
+func (r *Recovery) askThoseAhead(ctx context.Context, s *survey) (answers []*wire.LastVotes) {
+	for _, source := range r.Peers.Sources(s.roster) {
+		if !r.canFollow(s.standings[source.ID].GetRecoveries()) {
+			continue
+		}
+		asking, cancel := context.WithTimeout(ctx, surveyTimeout)
+		answer, err := source.GetLastVotes(asking, new(wire.Empty))
+		cancel()
+		if err == nil {
+			answers = append(answers, answer)
+		}
+	}
+	return answers
+}

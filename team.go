@@ -43,7 +43,9 @@ func (t *Team) Close() { t.client.Close() }
 type Submission struct {
 	// ID is what [Team.Wait] and the command "tallyboard status" take.
 	ID string
-	// QuotaLeft is how many more the team may submit today.
+	// Left is how many more the team may submit to this challenge today, within its quota and any privacy budget.
+	Left int
+	// QuotaLeft is what remains of the day's quota, which all challenges share.
 	QuotaLeft int
 	// Model is the file that was sent, and is scored. If inference is proved, that is the entry's integer model.
 	// Keep it with the receipt: [Trust.Verify] takes it, and "tallyboard model export" writes it as ONNX.
@@ -80,7 +82,7 @@ func (t *Team) Submit(ctx context.Context, e Entry) (*Submission, error) {
 	if err != nil {
 		return nil, exported(err)
 	}
-	return &Submission{ID: status.Submission, QuotaLeft: status.QuotaLeft, Model: m.File}, nil
+	return &Submission{ID: status.Submission, Left: status.Left, QuotaLeft: status.QuotaLeft, Model: m.File}, nil
 }
 
 // prepare converts the entry's model, and fits its bins to the entry's risks, or else to its integer model on the challenge's sample.

@@ -133,3 +133,4 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [enrolment-by-command](2027-01-08-enrolment-by-command.md) | records and policy in one entry, on the operator's word, and how a withdrawal still holds at once |
 | [hospital-defaults](2027-01-08-hospital-defaults.md) | limits on ε and δ, checks that cannot be made, and patients' ids |
 | [the-team-submits-the-step-model](2027-01-08-the-team-submits-the-step-model.md) | why the team converts its own model, the file that it sends, and what its bins cost it |
+| [what-the-board-says](2027-01-08-what-the-board-says.md) | one allowance for pages and commands, silent hospitals, and short receipts |

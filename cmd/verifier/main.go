@@ -29,6 +29,8 @@ type verdict struct {
 	Passed []receipt.Step `json:"passed,omitempty"`
 	Failed string         `json:"failed,omitempty"`
 	Advice string         `json:"advice,omitempty"`
+	// OtherModel means that the failure is of the model's file.
+	OtherModel bool `json:"other_model,omitempty"`
 }
 
 func main() {
@@ -63,6 +65,7 @@ func check(trustFile, data, model []byte) verdict {
 		v.Error = tooOld.Error()
 	} else if failure, ok := errors.AsType[*receipt.Failure](err); ok {
 		v.Error, v.Passed, v.Failed, v.Advice = failure.Err.Error(), failure.Passed, failure.Step, failure.Advice()
+		v.OtherModel = failure.IsOtherModel()
 	} else if err != nil {
 		v.Error = err.Error()
 	} else {

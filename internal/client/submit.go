@@ -47,10 +47,8 @@ type Status struct {
 	// Score is set once it is published. It rests on the word of a quorum; its receipt shows more.
 	Score *score.Score `json:"score,omitempty"`
 
-	QuotaLeft   int       `json:"quota_left"`
-	QuotaResets time.Time `json:"quota_resets"`
-	// ScoresLeft is set in a challenge with noise: how many more scores its privacy budget gives the team. They do not reset.
-	ScoresLeft *int `json:"scores_left,omitempty"`
+	// Allowance does not show a later revocation, as [Client.Allowance] does.
+	ledger.Allowance
 
 	// Previous is the team's tally before this one, or 0.
 	Previous uint64 `json:"-"`
@@ -228,8 +226,6 @@ func statusOf(v *ledger.View, t *wire.Tally) (*Status, error) {
 	if err != nil {
 		return nil, err
 	}
-	// A quiet ledger makes no blocks, so its time can be days old.
-	today := max(ledger.Day(v.At().TimeMs), ledger.Day(time.Now().UnixMilli()))
 	status := &Status{
 		ID:           t.Id,
 		Submission:   hex.EncodeToString(t.Id),
@@ -244,8 +240,7 @@ func statusOf(v *ledger.View, t *wire.Tally) (*Status, error) {
 		Stage:        s.Stage,
 		WaitsFor:     s.WaitsFor,
 		Held:         s.Held,
-		QuotaLeft:    ledger.QuotaLeft(s.Team, today),
-		QuotaResets:  ledger.DayEnd(today),
+		Allowance:    s.Allowance(today(v)),
 		Entered:      t.Entered,
 		Rescores:     t.Rescores,
 		RescoredAs:   s.RescoredAs,
@@ -255,9 +250,6 @@ func statusOf(v *ledger.View, t *wire.Tally) (*Status, error) {
 		at:           markOf(v.At()),
 		grounds:      t.Grounds,
 		sealed:       t.Seal.GetReports(),
-	}
-	if noise := s.Spec.Noise; noise != nil {
-		status.ScoresLeft = new(int(noise.ScoresPerTeam) - int(ledger.ScoresUsed(s.Team, s.Spec.Name)))
 	}
 	if entrant := ledger.EntrantOf(s.Team, s.Spec.Name); entrant.GetChosen() == 0 {
 		status.Entrant = ledger.Entered(entrant)

@@ -6,11 +6,12 @@ import "github.com/tallyboard/tallyboard/internal/protocol/wire"
 // proves what it read; the client can then call, on the state proof, the methods named here:
 //
 //	consortium  Roster, Reconfiguration, Directory, Agenda, and Key for the roster's epoch
-//	challenge   Challenge, Key, Board, and Panel and Account for its test panel; if it has a final, also Final, with its Panel, Account and Board
+//	challenge   Challenge, Suspension, Key, Board, and Panel and Account for its test panel; if it has a final, also Final, with its Panel, Account and Board
 //	sample_part SamplePart
 //	hospital    Hospital, and for each duty Enrolment, Consent, Challenge and Key
 //	team        Team, Party
 //	team_name   TeamNamed
+//	allowance   Allowance
 //	submission  Submission, Status
 //	tally       Tally, Status
 //	job         Job, JobStatus
@@ -50,6 +51,8 @@ func (v *View) answer(query *wire.Query) (err error) {
 		_, err = v.Team(about.Team)
 	case *wire.Query_TeamName:
 		teams.get(v, about.TeamName)
+	case *wire.Query_Allowance:
+		err = v.readAllowance(about.Allowance.GetTeam(), about.Allowance.GetChallenge())
 	case *wire.Query_Submission:
 		t, err = v.Submission(about.Submission)
 	case *wire.Query_Tally:
@@ -78,6 +81,9 @@ func (v *View) readChallenge(name string) error {
 	v.readPanel(TestPanel(name))
 	boards.get(v, name)
 	accounts.get(v, TestPanel(name))
+	if PhaseOf(challenge) == Open && panels.must(v, TestPanel(name)).SharedHistory != "" { // for [View.Suspension]
+		v.cohortsOn(TestPanel(name))
+	}
 	if HasFinal(challenge.Spec) {
 		v.readPanel(FinalPanel(name))
 		boards.get(v, FinalPanel(name))
@@ -91,6 +97,12 @@ func (v *View) readChallenge(name string) error {
 		}
 	}
 	return nil
+}
+
+// readAllowance takes a day on which the team has used no quota, since that reads the most.
+func (v *View) readAllowance(team, challenge string) error {
+	_, err := v.Allowance(team, challenge, 0)
+	return err
 }
 
 func (v *View) readPanel(name string) {

@@ -18,7 +18,7 @@ func (m *member) servePages(name string) (stop func(), err error) {
 	return web.Serve(m.config.Web, web.New(name, m.membership.Trust(), pages{m.api, m.replica}, m.log))
 }
 
-// pages is what the web pages may see of a member: no more than a stranger can ask of its API.
+// pages is what the web pages may see of a member: what a stranger can ask of its API, and whom it hears.
 type pages struct {
 	api     *api.Server
 	replica *replica.Replica
@@ -35,6 +35,10 @@ func (p pages) Receipt(ctx context.Context, tally uint64, short bool) (web.Downl
 }
 
 func (p pages) Heard(member uint32) (time.Time, uint64) { return p.replica.Heard(member) }
+
+func (p pages) HearsHospital(name string, members int) bool {
+	return p.api.HearsHospital(name, members)
+}
 
 func (p pages) Now() time.Time { return p.replica.Now() }
 

@@ -43,6 +43,13 @@ def test_a_file_is_scored_once_and_its_receipt_is_checked(two: Consortium, monke
     assert team.check(tree(0), sample=two.sample, bins=score.bins).metrics == score.metrics
     again = team.submit(tree(0), wait=False)
     assert (again.number, again.quota_left) == (score.number, 19)
+    assert again.submissions_left == 19
+
+    short = score.receipt.with_suffix(".short")
+    _program.run(team._online("receipt --short", score.number, out=short))
+    with pytest.raises(tallyboard.BadReceipt, match="short receipt"):
+        team.verify(short)
+    assert team.verify(short, allow_short=True).metrics == score.metrics
 
     assert team.verify(score.receipt).raw == score.raw
     forged = bytearray(score.receipt.read_bytes())

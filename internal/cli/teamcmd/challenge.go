@@ -32,6 +32,9 @@ type challengeInfo struct {
 	Hospitals []string      `json:"hospitals"`
 	Records   uint64        `json:"records"`
 	Outlook   score.Outlook `json:"proof"`
+	// Suspended says why an open challenge can give no score for now. Revoked names those of its hospitals that report no more.
+	Suspended string   `json:"suspended,omitempty"`
+	Revoked   []string `json:"revoked,omitempty"`
 	// Amended has the time of each amendment, and Approvers the hospitals without whose approval no team joins.
 	Amended   []time.Time `json:"amended"`
 	Approvers []string    `json:"approvers"`
@@ -67,7 +70,11 @@ func readChallenge(ctx context.Context, c *cli.Connection, name string) (*challe
 	for _, at := range admitted.Amended {
 		info.Amended = append(info.Amended, time.UnixMilli(at.TimeMs).UTC())
 	}
-	info.Open = info.Phase == ledger.Open
+	suspension, err := c.Suspension(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	info.Open, info.Suspended, info.Revoked = info.Phase == ledger.Open && !suspension.Refuses, suspension.Why, ledger.RevokedHospitals(panel)
 	info.TooLarge, info.Unbalanced = ledger.TooLarge(admitted.Spec, panel)
 	info.whyTooLarge = ledger.DescribeTooLarge(admitted.Spec, panel)
 	if len(panel.Seats) >= int(info.MinHospitals) && !info.Unbalanced {
@@ -104,6 +111,9 @@ func foresee(ctx context.Context, c *cli.Connection, admitted *wire.Challenge, p
 func (c *challengeInfo) state() string {
 	if c.Phase == ledger.Upcoming {
 		return "not yet open"
+	}
+	if c.Suspended != "" {
+		return "suspended"
 	}
 	return string(c.Phase)
 }
@@ -144,8 +154,14 @@ func (c *challengeInfo) writeNoise(w io.Writer) {
 
 func (c *challengeInfo) write(w io.Writer) {
 	fmt.Fprintf(w, "challenge\t%s\ntitle\t%s\nstate\t%s\n", c.Name, c.Title, c.state())
+	if c.Suspended != "" {
+		fmt.Fprintf(w, "\t%s\n", c.Suspended)
+	}
 	c.writeTimes(w)
 	fmt.Fprintf(w, "hospitals\t%d with %d records: %s\n", len(c.Hospitals), c.Records, cli.Few(c.Hospitals))
+	if len(c.Revoked) > 0 {
+		fmt.Fprintf(w, "\trevoked, and in no further score: %s\n", cli.Few(c.Revoked))
+	}
 	if len(c.TooLarge) > 0 {
 		fmt.Fprintf(w, "\t%s\n", c.whyTooLarge)
 	}

@@ -127,7 +127,7 @@ func (s *savedReceipt) write(w io.Writer) {
 func (a *app) verify() *cobra.Command {
 	var (
 		trustFile, modelFile string
-		full                 bool
+		allowShort           bool
 	)
 	cmd := &cobra.Command{
 		Use:   "verify RECEIPT --trust FILE",
@@ -157,7 +157,7 @@ func (a *app) verify() *cobra.Command {
 					return err
 				}
 			}
-			proved, err := receipt.NewVerifier(trust).VerifyStream(file, receipt.Options{FindModel: receipt.GivenModel(model), AllowShort: !full})
+			proved, err := receipt.NewVerifier(trust).VerifyStream(file, receipt.Options{FindModel: receipt.GivenModel(model), AllowShort: allowShort})
 			if err != nil {
 				return a.printRejection(err)
 			}
@@ -176,10 +176,11 @@ func (a *app) verify() *cobra.Command {
 		},
 	}
 	cli.RequiredFlag(cmd, &trustFile, "trust", cli.TrustUsage)
-	// With this, no hospital's report is taken on the members' word. The gain was not measured. It is off because a short receipt still proves the
-	// decryption, and the output says what was not checked. Give it in a script that reads only the exit status. No journal entry covers the flag;
-	// journal/2027-01-04-width.md explains short receipts.
-	cmd.Flags().BoolVar(&full, "full", false, "refuse a short receipt")
+	// A short receipt is small enough to send with a paper. This is off because no hospital's proof is then checked, and a script reads only the exit
+	// status. Give it if the members' word for those proofs is enough. See journal/2027-01-08-what-the-board-says.md.
+	cmd.Flags().BoolVar(&allowShort, "allow-short", false, "also accept a short receipt, in which no hospital's proof can be checked")
+	cmd.Flags().Bool("full", false, "refuse a short receipt, which is the default")
+	cmd.MarkFlagsMutuallyExclusive("full", "allow-short")
 	// With the model, the proofs of inference are checked too, and that step no longer rests on the quorum. It is off because a receipt is public, and
 	// so does not hold the model. Give it whenever you have the file. Over 988 hospitals, a linear model's receipt took 2.0 s on four cores with it, and
 	// 1.3 s without. See journal/2027-01-04-proved-scores.md, and journal/2027-01-04-earlier-figures.md for the figures.

@@ -12,6 +12,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/cli"
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/receipt"
 )
 
@@ -42,6 +43,12 @@ With a team's key and no submission, show that team's quota and latest submissio
 		if wait.on {
 			return a.await(cmd.Context(), c, status, wait)
 		}
+		if status.Challenge != "" { // a round of training has none
+			status.Allowance, err = c.Allowance(ctx, status.Team, status.Challenge)
+			if err != nil {
+				return err
+			}
+		}
 		return a.printStatus(status)
 	})
 	cmd.Flags().StringVar(&r.KeyFile, "key", "", "the team's key `FILE`")
@@ -57,7 +64,7 @@ func (a *app) printStatus(s *client.Status) error {
 		result.NotProved = receipt.NotProved
 	}
 	return a.Print(result, func(w io.Writer) {
-		fmt.Fprintf(w, "stage\t%s\nsaved\t%s\nquota\t%s\n", stage(s), s.Saved.Format(cli.TimeFormat), allowance(s))
+		fmt.Fprintf(w, "stage\t%s\nsaved\t%s\nquota\t%s\n", stage(s), s.Saved.Format(cli.TimeFormat), s.Allowance.Words)
 		if s.Score == nil {
 			writeSubmission(w, s.Tally, s.Submission, s.Challenge, s.Team, s.Title)
 			return
@@ -74,7 +81,7 @@ func stage(s *client.Status) string {
 		text += ": " + s.WaitsFor
 	}
 	if s.Held != "" {
-		text += "; " + s.Held
+		text += "; " + ledger.HeldBeside(s.Held)
 	}
 	if s.RescoreDue {
 		text += "; it left hospitals out, and will be scored again when all are back, if any privacy budget has a score to spare"
@@ -85,42 +92,70 @@ func stage(s *client.Status) string {
 	return text
 }
 
-// allowance is the day's quota and, in a challenge with noise, the scores that the team has left there, which can run out first.
-func allowance(s *client.Status) string {
-	text := quota(s.QuotaLeft, s.QuotaResets)
-	if s.ScoresLeft != nil {
-		text += fmt.Sprintf("; the privacy budget allows %d more in all", *s.ScoresLeft)
-	}
-	return text
+// teamInfo is what a team's key may submit, and what the team has.
+type teamInfo struct {
+	Team        string                      `json:"team"`
+	Revoked     bool                        `json:"revoked"`
+	Challenges  []string                    `json:"challenges"`
+	Allowances  map[string]ledger.Allowance `json:"allowances"` // by challenge
+	QuotaLeft   int                         `json:"quota_left"`
+	QuotaResets time.Time                   `json:"quota_resets"`
+	Submissions []*client.Status            `json:"submissions"`
+	NotProved   []string                    `json:"not_proved"`
 }
 
-func quota(left int, resets time.Time) string {
-	return fmt.Sprintf("%d of %d submissions left until %s", left, ledger.DailyQuota, resets.Format("2006-01-02 15:04 MST"))
+func readTeam(ctx context.Context, c *cli.Connection, latest int) (*teamInfo, error) {
+	view, err := c.Read(ctx, &wire.Query{About: &wire.Query_Team{Team: c.Key.Public()}})
+	if err != nil {
+		return nil, err
+	}
+	team, err := view.Team(c.Key.Public())
+	if err != nil {
+		return nil, err
+	}
+	party, err := view.Party(c.Key.Public())
+	if err != nil {
+		return nil, err
+	}
+	today := max(team.Day, ledger.Day(time.Now().UnixMilli()))
+	info := &teamInfo{
+		Team: team.Card.Name, Revoked: party.Revoked, Challenges: team.Challenges, Allowances: map[string]ledger.Allowance{},
+		QuotaResets: ledger.DayEnd(today), Submissions: []*client.Status{}, NotProved: receipt.NotProved,
+	}
+	for _, challenge := range team.Challenges {
+		allowance := ledger.RevokedAllowance(party, today) // even if the team has a new key
+		if !party.Revoked {
+			allowance, err = c.Allowance(ctx, info.Team, challenge)
+			if err != nil {
+				return nil, err
+			}
+		}
+		info.Allowances[challenge], info.QuotaLeft = allowance, allowance.QuotaLeft
+	}
+	for number := team.Latest; number != 0 && len(info.Submissions) < latest; {
+		status, err := c.TallyStatus(ctx, number)
+		if err != nil {
+			return nil, err
+		}
+		status.Allowance = info.Allowances[status.Challenge]
+		info.Submissions, number = append(info.Submissions, status), status.Previous
+	}
+	return info, nil
 }
 
 func (a *app) teamStatus(ctx context.Context, c *cli.Connection, latest int) error {
-	team, err := c.Team(ctx, c.Key.Public())
+	result, err := readTeam(ctx, c, latest)
 	if err != nil {
 		return err
 	}
-	today := max(team.Day, ledger.Day(time.Now().UnixMilli()))
-	result := struct {
-		Team        string           `json:"team"`
-		Challenges  []string         `json:"challenges"`
-		QuotaLeft   int              `json:"quota_left"`
-		QuotaResets time.Time        `json:"quota_resets"`
-		Submissions []*client.Status `json:"submissions"`
-		NotProved   []string         `json:"not_proved"`
-	}{team.Card.Name, team.Challenges, ledger.QuotaLeft(team, today), ledger.DayEnd(today), []*client.Status{}, receipt.NotProved}
-	for number := team.Latest; number != 0 && len(result.Submissions) < latest; {
-		status, err := c.TallyStatus(ctx, number)
-		if err != nil {
-			return err
-		}
-		result.Submissions, number = append(result.Submissions, status), status.Previous
-	}
 	return a.Print(result, func(w io.Writer) {
-		fmt.Fprintf(w, "team\t%s\ninvited to\t%s\nquota\t%s\n", result.Team, cli.Few(result.Challenges), quota(result.QuotaLeft, result.QuotaResets))
+		fmt.Fprintf(w, "team\t%s\ninvited to\t%s\nquota", result.Team, cli.Few(result.Challenges))
+		for _, challenge := range result.Challenges {
+			fmt.Fprintf(w, "\t%s: %s\n", challenge, result.Allowances[challenge].Words)
+		}
+		if len(result.Challenges) > 1 && !result.Revoked {
+			fmt.Fprintln(w, "\tall challenges share the day's quota")
+		}
 		if len(result.Submissions) > 0 {
 			fmt.Fprintln(w, "\nSUBMISSION\tCHALLENGE\tSAVED\tSTAGE\tTITLE")
 		}

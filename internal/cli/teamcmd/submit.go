@@ -78,7 +78,7 @@ That is saved beside the receipt, as CHALLENGE-NUMBER.model. Keep the two togeth
 		}
 		a.keepIntegerModel(model, cmp.Or(keep, fmt.Sprintf("%s-%d.model", status.Challenge, status.Tally)))
 		if wait.on {
-			a.Confirm("saved as submission %d; %s", status.Tally, allowance(status))
+			a.Confirm("saved as submission %d; %s", status.Tally, status.Allowance.Words)
 			return a.await(cmd.Context(), c, status, wait)
 		}
 		defer a.Note("Follow it with \"tallyboard status %d --wait\".", status.Tally)

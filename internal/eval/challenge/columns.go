@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -67,7 +68,7 @@ func Dictionary(spec *wire.ChallengeSpec) (entries []Entry) {
 	}
 	for i, c := range ledger.Dictionary(spec) {
 		values := "a number"
-		if len(spec.Scales) > 0 {
+		if len(spec.Scales) > 0 && !isDefault(spec.Scales[i]) {
 			s := spec.Scales[i]
 			plain := func(n int32) string { return strconv.FormatFloat(scale.Value(s, n), 'f', -1, 64) }
 			values = plain(s.Low) + " to " + plain(s.High)
@@ -88,4 +89,10 @@ func Dictionary(spec *wire.ChallengeSpec) (entries []Entry) {
 		entries = append(entries, Entry{c.Name, values, c.Description})
 	}
 	return entries
+}
+
+// isDefault reports whether a scale is the default one, or that times a power of ten. Its ends then say nothing of the feature.
+func isDefault(s *wire.Scale) bool {
+	power := math.Log10(scale.Value(s, s.High) / defaultScale.Max)
+	return s.Low == -s.High && math.Abs(power-math.Round(power)) < 1e-9
 }

@@ -45,6 +45,7 @@ func TestThePagesInABrowser(t *testing.T) {
 	v.catchALyingMember(first)
 	v.checkWithNoMember(first)
 	v.useAPhone()
+	v.loseAHospital()
 	v.loseTheQuorum()
 }
 
@@ -91,6 +92,7 @@ func (v *visitor) watchAScoreCome(m *model) submission {
 	v.want(`document.querySelector("[data-step=inference]").dataset.state === "unchecked"`)
 	v.Choose("model", v.write("another.onnx", m.task.linear(3).file))
 	v.check("fails at the step “inference”")
+	v.Await(".verdict strong", "That file is not the model of this receipt")
 	v.Choose("model", v.write("first.onnx", m.file))
 	v.check("The receipt is valid")
 	// The page explains each step that the verifier has, and no other.
@@ -170,6 +172,14 @@ func (v *visitor) checkWithNoMember(s submission) {
 	v.Await(".proved", hostileTitle)
 	v.Await(".proved", "proved on a sample, not exactly")
 
+	short, _ := v.get("/submissions/1/receipt?short")
+	v.Choose("receipt", v.write("short.receipt", short))
+	v.check("no hospital’s proof was checked")
+	v.want(`document.querySelector(".verifier").dataset.state !== "passed"`)
+	v.fail("--allow-short", "verify", "short.receipt", "--trust", v.TrustFile())
+	v.succeed("taken on the members' word", "verify", "short.receipt", "--trust", v.TrustFile(), "--allow-short")
+	v.Choose("receipt", v.write("good.receipt", good))
+
 	v.Choose("trust", v.write("strangers.json", strangers))
 	v.want(`document.querySelector(".verdict").innerText + document.querySelector(".proved").innerText === ""`)
 	v.check("fails at the step “ledger”")
@@ -192,6 +202,17 @@ func (v *visitor) useAPhone() {
 		v.open(path)
 		v.want(fmt.Sprintf(`location.pathname === %q && !document.querySelector(".problem") && document.documentElement.scrollWidth <= 320`, path))
 	}
+}
+
+// Nothing is owed, so the ledger never learns of it.
+func (v *visitor) loseAHospital() {
+	v.open("/consortium")
+	v.Await(".tiles", "5 of 5")
+	v.Hospitals[0].Kill()
+	v.Await("#hospitals li", "Silent")
+	v.Await(".tiles", "4 of 5")
+	v.restart(v.Hospitals[0])
+	v.Await(".tiles", "5 of 5")
 }
 
 func (v *visitor) loseTheQuorum() {

@@ -33,7 +33,7 @@ func (w *World) Challenge(challenge int) (*challengefile.File, error) {
 	}
 	file := &challengefile.File{
 		Name:          c.Name,
-		Title:         "Synthetic records",
+		Title:         "Synthetic " + c.Name,
 		Features:      schema.Features,
 		Label:         schema.Targets[0].Label,
 		Classes:       schema.Targets[0].Classes,

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -80,4 +81,10 @@ func (s *Server) WatchHospitals(ctx context.Context) {
 			go posted.Wait(ctx) // the state shows what counted
 		}
 	}
+}
+
+// HearsHospital reports whether a hospital is running, even one that owes nothing, in a consortium of so many members.
+// One that was killed has no stream. One that is paused or cut off misses its next ping.
+func (s *Server) HearsHospital(name string, members int) bool {
+	return time.Since(s.intake.heard(name)) < link.IdlePing(members)+lostAfter
 }

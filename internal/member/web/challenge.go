@@ -17,6 +17,7 @@ import (
 type summary struct {
 	*wire.ChallengeSpec
 	Phase         ledger.Phase
+	Suspension    ledger.Suspension
 	Opens, Closes string // or ""
 	Ranking       *metrics.Metric
 	Teams         uint32
@@ -58,6 +59,10 @@ func summarise(v *ledger.View, name string, final bool) (*summary, error) {
 		if !c.HasFinal {
 			return nil, notFound("This challenge has no final. Its leaderboard is its result.")
 		}
+	}
+	c.Suspension, err = v.Suspension(name)
+	if err != nil {
+		return nil, err
 	}
 	c.panel, err = v.Panel(panel)
 	if err != nil {
@@ -118,6 +123,12 @@ func (c *summary) titled(list []metrics.Metric) []metrics.Metric {
 
 // Outlook says what the challenge's proofs of inference show.
 func (c *summary) Outlook() score.Outlook { return score.OutlookOf(c.ChallengeSpec, c.Records, nil) }
+
+// IsOver reports whether the challenge will never take another submission.
+func (c *summary) IsOver() bool { return c.Phase == ledger.Closed || c.Phase == ledger.Withdrawn }
+
+// Revoked names the hospitals that report no more.
+func (c *summary) Revoked() []string { return ledger.RevokedHospitals(c.panel) }
 
 // NeedsEveryone reports whether every score waits for every hospital.
 func (c *summary) NeedsEveryone() bool {

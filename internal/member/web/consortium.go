@@ -54,7 +54,7 @@ func (s *Site) consortium(v *visit) (*response, error) {
 		h.Members = append(h.Members, party{member.Card.Name, state, identity.Fingerprint(member.Card.Key)})
 	}
 	if !v.behind {
-		if err := h.read(v, identity.Faulty(len(roster.Members))); err != nil {
+		if err := h.read(v, s.member, len(roster.Members)); err != nil {
 			return nil, err
 		}
 	}
@@ -77,7 +77,7 @@ func (s *Site) stateOf(member *wire.Member, height uint64) string {
 	return "up"
 }
 
-func (h *health) read(v *visit, faulty int) error {
+func (h *health) read(v *visit, member Member, members int) error {
 	agenda, err := v.view.Agenda()
 	if err != nil {
 		return err
@@ -88,9 +88,12 @@ func (h *health) read(v *visit, faulty int) error {
 		return err
 	}
 	for _, name := range slices.Sorted(slices.Values(directory.Hospitals)) {
-		state, err := presenceOf(v.view, name, faulty)
+		state, err := presenceOf(v.view, name, identity.Faulty(members))
 		if err != nil {
 			return err
+		}
+		if state == "present" && !member.HearsHospital(name, members) {
+			state = "silent"
 		}
 		if state == "present" {
 			h.Present++

@@ -1,9 +1,11 @@
 package web
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
@@ -21,6 +23,7 @@ type leaderboard struct {
 	Rows      []row
 	Pager     pager
 	All       bool // every score, and not each team's best
+	Moved     bool // the cohort that was asked for has no score left
 	Search    string
 	NotProved []string
 	Entrants  uint64 // how many scores a final is to have
@@ -96,8 +99,12 @@ func (s *Site) leaderboard(v *visit, c *summary) (*response, error) {
 		}
 		c.Tab, l.Entrants = "final", uint64(len(final.Teams))
 	}
+	asked := l.Param("cohort")
+	if b.hasReplaced(asked) {
+		asked, l.Moved = "", true
+	}
 	for _, group := range b.cohorts {
-		if asked := l.Param("cohort"); l.Cohort == nil && (asked == "" || asked == group.ID) {
+		if l.Cohort == nil && (asked == "" || asked == group.ID) {
 			l.Cohort = group
 		} else {
 			l.Others = append(l.Others, otherCohort{group, len(l.matching(group.Scores))})
@@ -113,7 +120,7 @@ func (s *Site) leaderboard(v *visit, c *summary) (*response, error) {
 
 func (l *leaderboard) fill() {
 	scores := l.Cohort.best
-	if l.All {
+	if l.All || l.Search != "" {
 		scores = l.Cohort.Scores
 	}
 	scores, l.Pager = paginate(l.request, l.matching(scores))
@@ -123,6 +130,9 @@ func (l *leaderboard) fill() {
 	}
 	for i, whisker := range whiskers(ranking) {
 		r := row{Ranked: scores[i], Ranking: ranking[i], Whisker: whisker}
+		if !l.All {
+			r.Rank = r.TeamRank
+		}
 		for j := range l.Columns {
 			r.Others = append(r.Others, estimateOf(&r.Metrics, &l.Columns[j]))
 		}
@@ -130,17 +140,24 @@ func (l *leaderboard) fill() {
 	}
 }
 
-// matching returns the scores that the search finds. They keep their ranks.
+// matching returns the scores that the search finds. They keep their ranks. A model is found even if it is not its team's best.
 func (l *leaderboard) matching(scores []board.Ranked) []board.Ranked {
 	if l.Search == "" {
 		return scores
 	}
 	words := strings.ToLower(l.Search)
-	return slices.DeleteFunc(slices.Clone(scores), func(s board.Ranked) bool { return !mentions(s.Score, words) })
+	return slices.DeleteFunc(slices.Clone(scores), func(s board.Ranked) bool {
+		byTeam := (l.All || s.IsTeamsBest) && strings.Contains(s.Team, words)
+		return !byTeam && !namesModel(s.Score, words)
+	})
 }
 
-func mentions(s *score.Score, words string) bool {
-	return strings.Contains(s.Team, words) || strings.Contains(strings.ToLower(s.Title), words)
+// namesModel looks in a score's title, and in the number that the page shows for one with none.
+func namesModel(s *score.Score, words string) bool {
+	if number, err := strconv.ParseUint(strings.TrimLeft(strings.TrimPrefix(words, "submission"), " #"), 10, 64); err == nil && number > 0 && (number == s.Tally || number == s.Rescores) {
+		return true
+	}
+	return strings.Contains(strings.ToLower(cmp.Or(s.Title, "submission")), words)
 }
 
 // Baseline is the ranking figure of a model that ignores the patient, or "" if there is none.

@@ -27,6 +27,7 @@ type member struct {
 	t      *testing.T
 	site   *Site
 	behind atomic.Bool
+	dead   string    // a hospital
 	agreed time.Time // if it is zero, the machine's
 }
 
@@ -70,6 +71,8 @@ func (m *member) Heard(id uint32) (time.Time, uint64) {
 	}
 	return time.Now(), m.At.Height
 }
+
+func (m *member) HearsHospital(name string, _ int) bool { return name != m.dead }
 
 // answer is a response, as a browser would parse it.
 type answer struct {

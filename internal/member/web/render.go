@@ -46,17 +46,19 @@ func (s *Site) render(v *visit, p page) (*response, error) {
 
 func functions() template.FuncMap {
 	return template.FuncMap{
-		"asset":   assetURL,
-		"capital": capital,
-		"count":   count,
-		"figure":  figure,
-		"hex":     hex.EncodeToString,
-		"join":    strings.Join,
-		"percent": percent,
-		"plural":  plural,
-		"size":    size,
-		"when":    when,
-		"width":   ledger.RecordWidth,
+		"asset":      assetURL,
+		"capital":    capital,
+		"count":      count,
+		"figure":     figure,
+		"heldBeside": ledger.HeldBeside,
+		"blocks":     blocks,
+		"hex":        hex.EncodeToString,
+		"join":       strings.Join,
+		"percent":    percent,
+		"plural":     plural,
+		"size":       size,
+		"when":       when,
+		"width":      ledger.RecordWidth,
 	}
 }
 

@@ -13,6 +13,9 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"net/url"
+	"path"
+	"strings"
 	"sync"
 	"time"
 
@@ -33,6 +36,8 @@ type Member interface {
 	Heard(member uint32) (time.Time, uint64)
 	// Problem says why the ledger needs its operators, and what they should run. It is usually empty.
 	Problem() string
+	// HearsHospital reports whether a hospital has a link to this member, and has lately sent anything on it.
+	HearsHospital(name string, members int) bool
 	// Now returns the time as the members agree on it, which this machine's clock may not show.
 	Now() time.Time
 }
@@ -101,6 +106,10 @@ func (s *Site) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set("Referrer-Policy", "no-referrer")
 	header.Set("Cross-Origin-Opener-Policy", "same-origin")
+	if plain := path.Clean(r.URL.Path); plain != "/" && strings.HasSuffix(r.URL.Path, "/") {
+		http.Redirect(w, r, (&url.URL{Path: plain, RawQuery: r.URL.RawQuery}).String(), http.StatusPermanentRedirect)
+		return
+	}
 	s.mux.ServeHTTP(w, r)
 }
 

@@ -88,6 +88,12 @@ func appendScores(scores []*score.Score, v *ledger.View, c *summary, key standin
 	return scores, nil
 }
 
+// hasReplaced reports whether a cohort had scores, and second scores have replaced them all.
+func (b *standings) hasReplaced(id string) bool {
+	return id != "" && !slices.ContainsFunc(b.cohorts, func(c *cohort) bool { return c.ID == id }) &&
+		slices.ContainsFunc(b.Replaced, func(s board.Replaced) bool { return groupID(s.Hospitals, s.InferenceProved) == id })
+}
+
 func cohortOf(group board.Group, enrolled []string) *cohort {
 	return &cohort{Group: group, ID: groupID(group.Hospitals, group.Proved), Without: without(enrolled, group.Hospitals), best: bestOfEachTeam(group.Scores)}
 }
@@ -107,19 +113,6 @@ func without(all, some []string) []string {
 	return slices.DeleteFunc(slices.Clone(all), func(name string) bool { return slices.Contains(some, name) })
 }
 
-// bestOfEachTeam ranks teams, so that one which sends many models takes one place.
-func bestOfEachTeam(scores []board.Ranked) (best []board.Ranked) {
-	seen, amongAll, place := map[string]bool{}, 0, 0
-	for _, s := range scores {
-		if seen[s.Team] {
-			continue
-		}
-		seen[s.Team] = true
-		if s.Rank != amongAll {
-			amongAll, place = s.Rank, len(best)+1
-		}
-		s.Rank = min(place, s.Rank) // which keeps 0 for one that is not ranked
-		best = append(best, s)
-	}
-	return best
+func bestOfEachTeam(scores []board.Ranked) []board.Ranked {
+	return slices.DeleteFunc(slices.Clone(scores), func(s board.Ranked) bool { return !s.IsTeamsBest })
 }

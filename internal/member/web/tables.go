@@ -3,6 +3,8 @@ package web
 import (
 	"fmt"
 	"math"
+	"slices"
+	"strings"
 
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
@@ -126,4 +128,12 @@ func heatMaps(tables metrics.Tables) (maps []heatMap) {
 		maps = append(maps, m)
 	}
 	return maps
+}
+
+// HasWideMatrix reports whether a confusion matrix needs the whole width of the page.
+func (p *scorePage) HasWideMatrix() bool {
+	const lettersBesideMetrics = 16
+	return slices.ContainsFunc(p.Heat, func(h heatMap) bool {
+		return len(h.Classes) > 2 || len(strings.Join(h.Classes, "")) > lettersBesideMetrics
+	})
 }

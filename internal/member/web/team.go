@@ -88,11 +88,28 @@ func teamNamed(v *ledger.View, name string) (*wire.Team, error) {
 
 type teamPage struct {
 	*wire.Team
-	Quota, QuotaLeft int
-	QuotaResets      time.Time
-	Submissions      []*submission
-	Finals           []entry
-	Newest, Older    string // addresses, or ""
+	Allowances    map[string]ledger.Allowance // by challenge
+	Submissions   []teamRow
+	Finals        []entry
+	Newest, Older string // addresses, or ""
+}
+
+// A teamRow is a submission, and the score that the board ranks for it, which is its second once that is published.
+type teamRow struct {
+	*submission
+	Current *submission
+}
+
+func teamRowOf(v *ledger.View, number uint64) (teamRow, error) {
+	first, err := submissionOf(v, number)
+	if err != nil || first.RescoredAs == 0 {
+		return teamRow{first, first}, err
+	}
+	second, err := submissionOf(v, first.RescoredAs)
+	if err != nil || second.Score == nil {
+		return teamRow{first, first}, err
+	}
+	return teamRow{first, second}, nil
 }
 
 // entry is a team's place in a final.
@@ -139,7 +156,13 @@ func (s *Site) team(v *visit) (*response, error) {
 	}
 	// A quiet ledger makes no blocks, so its time can be days old.
 	today := ledger.Day(max(v.view.At().TimeMs, s.member.Now().UnixMilli()))
-	p := &teamPage{Team: team, Quota: ledger.DailyQuota, QuotaLeft: ledger.QuotaLeft(team, today), QuotaResets: ledger.DayEnd(today)}
+	p := &teamPage{Team: team, Allowances: map[string]ledger.Allowance{}}
+	for _, challenge := range team.Challenges {
+		p.Allowances[challenge], err = v.view.Allowance(team.Card.Name, challenge, today)
+		if err != nil {
+			return nil, err
+		}
+	}
 	p.Finals, err = entriesOf(v.view, team)
 	if err != nil {
 		return nil, err
@@ -149,7 +172,7 @@ func (s *Site) team(v *visit) (*response, error) {
 		number, p.Newest = from, with(v.Request, "from", "")
 	}
 	for number != 0 && len(p.Submissions) < pageSize {
-		found, err := submissionOf(v.view, number)
+		found, err := teamRowOf(v.view, number)
 		if err != nil {
 			return nil, err
 		}

@@ -12,13 +12,16 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
+// IdlePing is the longest that a link to one of so many places stays quiet.
+func IdlePing(places int) time.Duration { return max(seldom, time.Duration(places)*time.Second) }
+
 // DialPlace is [Dial] for a place among the members. Each call goes to whoever holder says has
 // that place now, so a caller follows a replacement without knowing of it.
 //
 // Hospitals keep a link to each of so many places, and a ping wakes both ends. So these links are pinged
 // seldom, and rely on the kernel to give up on bytes that are not acknowledged. A proxy would hide that.
 func DialPlace(self *identity.Key, holder func() *wire.Card, places int, routes Routes) (*Link, error) {
-	p := &place{self: self, holder: holder, routes: routes, pingAfter: max(seldom, time.Duration(places)*time.Second)}
+	p := &place{self: self, holder: holder, routes: routes, pingAfter: IdlePing(places)}
 	if routes.Proxy != "" {
 		p.pingAfter = pingAfter
 	}

@@ -13,7 +13,6 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
-	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
 
 // WriteJSON writes the board with every count and figure.
@@ -27,11 +26,11 @@ func (b *Board) WriteCSV(w io.Writer) error {
 	out.Write(b.header(shown))
 	for i, group := range b.Groups {
 		for _, s := range group.Scores {
-			out.Write(append([]string{strconv.Itoa(i + 1), strings.Trim(s.Place(), "-")}, b.cells(shown, s.Score, 0, s.NotRanked)...))
+			out.Write(slices.Concat([]string{strconv.Itoa(i + 1), unlessZero(s.Rank)}, b.cells(shown, s, 0)))
 		}
 	}
 	for _, s := range b.Replaced {
-		out.Write(append([]string{"", ""}, b.cells(shown, s.Score, s.RescoredAs, "")...))
+		out.Write(slices.Concat([]string{"", ""}, b.cells(shown, Ranked{Score: s.Score}, s.RescoredAs)))
 	}
 	out.Flush()
 	return out.Error()
@@ -42,7 +41,7 @@ func (b *Board) header(shown []metrics.Metric) []string {
 	for _, m := range shown {
 		header = append(header, m.Name, m.Name+"_low", m.Name+"_high")
 	}
-	header = append(header, "records", "coverage", "tally", "submission", "model_sha256", "saved", "published", "hospitals",
+	header = append(header, "team_rank", "records", "coverage", "tally", "submission", "model_sha256", "saved", "published", "hospitals",
 		"inference_proved", "proof", "misreported_at_most", "privacy", "sigma", "epsilon_spent", "not_ranked", "rescores", "rescored_as")
 	for _, name := range hidden(shown) {
 		header = append(header, "bins_could_hide_"+name)
@@ -60,15 +59,15 @@ func (b *Board) header(shown []metrics.Metric) []string {
 }
 
 // cells returns a score's line, from the team on.
-func (b *Board) cells(shown []metrics.Metric, s *score.Score, rescoredAs uint64, notRanked string) []string {
+func (b *Board) cells(shown []metrics.Metric, s Ranked, rescoredAs uint64) []string {
 	cells := []string{text(s.Team), text(s.Title)}
 	for _, m := range shown {
 		cells = append(cells, figureCells(&s.Metrics, m.Name)...)
 	}
-	cells = append(cells, strconv.FormatUint(s.Records, 10), number(s.Coverage), strconv.FormatUint(s.Tally, 10),
+	cells = append(cells, unlessZero(s.TeamRank), strconv.FormatUint(s.Records, 10), number(s.Coverage), strconv.FormatUint(s.Tally, 10),
 		s.Submission, s.Model, s.Saved.Format(time.RFC3339), s.Published.Format(time.RFC3339), text(strings.Join(s.Hospitals, " ")),
 		strconv.FormatBool(s.InferenceProved), string(s.Proof.Extent), strconv.FormatUint(s.Proof.Misreported, 10),
-		s.Privacy.Kind, number(s.Privacy.Sigma), number(s.Privacy.EpsilonSpent), notRanked, tallyCell(s.Rescores), tallyCell(rescoredAs))
+		s.Privacy.Kind, number(s.Privacy.Sigma), number(s.Privacy.EpsilonSpent), s.NotRanked, unlessZero(s.Rescores), unlessZero(rescoredAs))
 	for _, name := range hidden(shown) {
 		cell := ""
 		if most, found := s.Metrics.BinsCouldHide[name]; found {
@@ -85,11 +84,11 @@ func (b *Board) cells(shown []metrics.Metric, s *score.Score, rescoredAs uint64,
 	return cells
 }
 
-func tallyCell(number uint64) string {
+func unlessZero[N int | uint64](number N) string {
 	if number == 0 {
 		return ""
 	}
-	return strconv.FormatUint(number, 10)
+	return strconv.FormatUint(uint64(number), 10)
 }
 
 func figureCells(m *metrics.Metrics, name string) []string {

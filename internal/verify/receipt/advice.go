@@ -7,12 +7,20 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
 )
 
+// ErrShort is the cause of a [Failure] for a short receipt that was not asked for.
+var ErrShort = errors.New("this is a short receipt, without the hospitals' proofs")
+
+// IsOtherModel reports whether the model's file that was given is not the one that the receipt is about.
+func (f *Failure) IsOtherModel() bool { return errors.Is(f, proving.ErrOtherModel) || f.Step == "file" }
+
 // Advice says what to do next. Most failures are a wrong file, but a forger can choose
 // which failure to cause, so no advice says that the receipt is good.
 func (f *Failure) Advice() string {
 	switch {
 	case errors.Is(f, checkpoint.ErrOtherConsortium):
 		return "Use the trust file of the consortium that gave this receipt. If this is that file, do not rely on the receipt."
+	case errors.Is(f, ErrShort):
+		return `Fetch the full one with "tallyboard receipt", or to take the members' word for those proofs, give --allow-short.`
 	case errors.Is(f, proving.ErrOtherModel):
 		return "Give the very file that was submitted, or the integer model that was saved with the receipt, or leave the model out. Do not rely on the receipt for this file."
 	case f.Step == "ledger":

@@ -51,6 +51,12 @@ class Challenge:
     raw: Json = field(repr=False)
 
     @property
+    def suspended(self) -> str | None:
+        """Why it can give no score until more hospitals enrol, though its phase is open."""
+        why: str | None = self.raw.get("suspended")
+        return why
+
+    @property
     def is_one_label(self) -> bool:
         """Whether its only target is a class."""
         return len(self.targets) == 1 and bool(self.classes)
@@ -126,6 +132,11 @@ class Submission:
     model: bytes = field(repr=False)
     """The ONNX file that was sent. Keep it: proofs of inference can be checked only with it."""
     raw: Json = field(repr=False)
+
+    @property
+    def submissions_left(self) -> int:
+        """How many more the team may submit to this challenge today, within its quota and any privacy budget."""
+        return int(self.raw["submissions_left"])
 
     @property
     def scores_left(self) -> int | None:

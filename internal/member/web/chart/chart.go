@@ -74,11 +74,16 @@ func (c *Chart) y(value float64) float64 {
 
 func round(pixels float64) float64 { return math.Round(10*pixels) / 10 }
 
-// line adds a curve. The template clips whatever falls outside the plot.
+// line adds a curve. The template hides whatever falls below the plot. That part is cut short, since a browser drops the dashes of a very long line.
 func (c *Chart) line(style, label string, points ...point) {
 	var pairs []string
-	for _, p := range points {
-		pairs = append(pairs, fmt.Sprintf("%g,%g", c.x(p.x), c.y(p.y)))
+	floor := c.low - (c.high-c.low)/10
+	add := func(x, y float64) { pairs = append(pairs, fmt.Sprintf("%g,%g", c.x(x), c.y(max(y, floor)))) }
+	for i, p := range points {
+		if last := points[max(i-1, 0)]; (last.y < floor) != (p.y < floor) {
+			add(last.x+(p.x-last.x)*(floor-last.y)/(p.y-last.y), floor)
+		}
+		add(p.x, p.y)
 	}
 	c.Lines = append(c.Lines, Line{style, label, strings.Join(pairs, " ")})
 }

@@ -54,3 +54,11 @@ func TestAnyHistogramGivesNumbersOrNoCurves(t *testing.T) {
 		}
 	})
 }
+
+func TestALineThatPlungesIsCutWhereItLeavesThePlot(t *testing.T) {
+	c := newSquare("", "", 1)
+	c.line("reference", "", point{0, 0.9}, point{0.5, -1.1}, point{1, -1e8})
+	if got, want := c.Lines[0].Points, "48,32.8 113,280.8 178,280.8 308,280.8"; got != want {
+		t.Errorf("its points are %s, and not %s", got, want)
+	}
+}

@@ -71,15 +71,16 @@ function show(form, verdict, seconds) {
   const against = `${whose}, for the consortium “${verdict.consortium}” with fingerprint ${verdict.fingerprint}`;
   if (failed) {
     mark(form, failed, "failed", error);
-    return say(form, "failed", "This receipt is not valid.", `It fails at the step “${failed}”, against ${against}. ${verdict.advice}`);
+    const headline = verdict.other_model ? "That file is not the model of this receipt." : "This receipt is not valid.";
+    return say(form, "failed", headline, `It fails at the step “${failed}”, against ${against}. ${verdict.advice}`);
   }
   if (form.dataset.shown && !agrees(JSON.parse(form.dataset.shown), proved.score)) {
     return say(form, "failed", "The receipt is for another score than this page shows.", "Do not rely on this page. Tell the other members.");
   }
   for (const unused of form.querySelectorAll(".steps li:not([data-state])")) unused.hidden = true;
   const gaps = steps.filter((step) => step.unchecked).map((step) => ` The step “${step.name}” was not checked: see below.`);
-  const headline = proved.short ? "This short receipt is valid. It takes the hospitals’ proofs on the members’ word." : "The receipt is valid.";
-  say(form, "passed", headline, `Checked in ${seconds.toFixed(1)} s against ${against}.${gaps.join("")}`);
+  const headline = proved.short ? "Only partly checked: this is a short receipt, so no hospital’s proof was checked." : "The receipt is valid.";
+  say(form, proved.short ? "unknown" : "passed", headline, `Checked in ${seconds.toFixed(1)} s against ${against}.${gaps.join("")}`);
   describe(form, proved);
 }
 

@@ -1,0 +1,105 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// Pages and commands take what a team may submit from here. It asks the checks that [View.CheckSubmission] makes, so the two cannot disagree.
+
+// An Allowance is what a team may still submit to one challenge.
+type Allowance struct {
+	// Left is how many submissions the ledger would save today.
+	Left int `json:"submissions_left"`
+	// Words gives that number, and what limits it.
+	Words string `json:"allowance"`
+	// QuotaLeft is what remains of the day's quota, which all challenges share.
+	QuotaLeft   int       `json:"quota_left"`
+	QuotaResets time.Time `json:"quota_resets"`
+	// ScoresLeft is set in a challenge with noise: how many more scores its privacy budget gives the team. They do not reset.
+	ScoresLeft *int `json:"scores_left,omitempty"`
+}
+
+// Allowance returns that of the team with a name, on a day.
+func (v *View) Allowance(name, challenge string, day uint32) (a Allowance, err error) {
+	defer catch(&err)
+	team, err := v.TeamNamed(name)
+	if err != nil {
+		return a, err
+	}
+	admitted, err := v.Challenge(challenge)
+	if err != nil {
+		return a, err
+	}
+	if party := parties.must(v, bytesID(team.Card.Key)); party.Revoked {
+		return RevokedAllowance(party, day), nil
+	}
+	refusal := cmp.Or(mayEnter(team, admitted), v.checkScorable(challenge), v.checkApproved(team, admitted))
+	if a = allowanceOf(team, admitted.Spec, day, refusal); a.Left == 0 {
+		return a, nil
+	}
+	return allowanceOf(team, admitted.Spec, day, v.checkBudget(team, admitted.Spec)), nil
+}
+
+// RevokedAllowance is that of a revoked key, in any challenge.
+func RevokedAllowance(party *wire.Party, day uint32) Allowance {
+	return Allowance{Words: noneLeft(Revoked(party)), QuotaResets: DayEnd(day)}
+}
+
+// Allowance is [View.Allowance] as far as a tally's own records show it, which is all of it when the submission has just been saved.
+// Reading more would lengthen the state proofs of every team that waits for a score.
+func (s *Status) Allowance(day uint32) Allowance {
+	return allowanceOf(s.Team, s.Spec, day, mustBeOpen(s.challenge))
+}
+
+func allowanceOf(team *wire.Team, spec *wire.ChallengeSpec, day uint32, refusal error) Allowance {
+	a := Allowance{QuotaLeft: QuotaLeft(team, day), QuotaResets: DayEnd(day)}
+	a.Left, a.Words = a.QuotaLeft, fmt.Sprintf("%d of %d submissions left until %s", a.QuotaLeft, DailyQuota, a.QuotaResets.Format("2006-01-02 15:04 MST"))
+	if noise := spec.Noise; noise != nil {
+		scores := max(int(noise.ScoresPerTeam)-int(ScoresUsed(team, spec.Name)), 0)
+		if scores <= a.Left {
+			a.Left, a.Words = scores, fmt.Sprintf("%d of %d submissions left, with no reset", scores, noise.ScoresPerTeam)
+		}
+		a.ScoresLeft, a.Words = &scores, fmt.Sprintf("%s; the privacy budget allows %d more in all", a.Words, scores)
+	}
+	if refusal != nil {
+		a.Left, a.Words = 0, noneLeft(refusal)
+	}
+	return a
+}
+
+func noneLeft(refusal error) string { return fmt.Sprintf("no submissions: %v", refusal) }
+
+// A Suspension is why an open challenge can give no score until more hospitals enrol. It is zero for any other.
+type Suspension struct {
+	Why string
+	// Refuses means that submissions are refused meanwhile. Otherwise they are saved, and wait.
+	Refuses bool
+}
+
+// Suspension says whether revocations have ended the scoring of a challenge.
+func (v *View) Suspension(name string) (_ Suspension, err error) {
+	defer catch(&err)
+	challenge, err := v.Challenge(name)
+	if err != nil || PhaseOf(challenge) != Open {
+		return Suspension{}, err
+	}
+	if v.checkScorable(name) != nil {
+		return Suspension{v.errNoCohortLeft(TestPanel(name)).Error(), true}, nil
+	}
+	if panel := panels.must(v, TestPanel(name)); len(panel.Revoked) > 0 && len(panel.Cells) == 0 {
+		return Suspension{Why: "without its revoked hospitals it has too few for a score, so submissions wait until more have enrolled"}, nil
+	}
+	return Suspension{}, nil
+}
+
+// RevokedHospitals returns the names of those on a panel that report no more.
+func RevokedHospitals(panel *wire.Panel) (names []string) {
+	for _, seat := range panel.Revoked {
+		names = append(names, panel.Seats[seat].Hospital)
+	}
+	return names
+}

@@ -1,0 +1,23 @@
+package tallyboard
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/verify/receipt"
+)
+
+func TestAShortReceiptMustBeAskedFor(t *testing.T) {
+	c := ledgertest.New(4)
+	c.Launch(c.Spec("flu"), slices.Repeat([]uint64{10}, 5), "ada")
+	trust, short := &Trust{c.Trust, receipt.NewVerifier(c.Trust)}, wire.Encode(c.ShortReceipt(c.Score("ada", "flu", "model")))
+	if _, err := trust.Verify(short, nil); !errors.Is(err, ErrBadReceipt) {
+		t.Errorf("it gave %v", err)
+	}
+	if score := must(trust.VerifyShort(short, nil)); score.Records != 50 || score.NotProved[0] != receipt.ShortNotProved {
+		t.Errorf("the score is %+v", score)
+	}
+}

@@ -103,7 +103,11 @@ func (a *App) PrintInit(f *NodeFiles, name string, trust *identity.Trust) error 
 		Consortium  string `json:"consortium"`
 		Fingerprint string `json:"fingerprint"`
 	}{*f.Config, name, trust.Genesis.Name, identity.Fingerprint(trust.ID)}
-	defer a.Note("Check it with \"tallyboard doctor %s --config %s\", and start it with \"tallyboard %[1]s run --config %[2]s\".", f.party, made.Config)
+	enrol := ""
+	if f.party == "hospital" {
+		enrol = fmt.Sprintf("enrol its records with \"tallyboard hospital enrol --config %s\", ", made.Config)
+	}
+	defer a.Note("Check it with \"tallyboard doctor %s --config %s\", %sand start it with \"tallyboard %[1]s run --config %[2]s\".", f.party, made.Config, enrol)
 	return a.Print(made, func(w io.Writer) {
 		fmt.Fprintf(w, "settings\t%s\n%s\t%s\nconsortium\t%s\nfingerprint\t%s\n", made.Config, f.party, made.Name, made.Consortium, made.Fingerprint)
 	})

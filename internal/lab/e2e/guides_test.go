@@ -56,13 +56,15 @@ func TestGuides(t *testing.T) {
 		}
 	}
 	for _, h := range hospitals {
-		g.run("hospital#Enrol your records", h.saying("--join", "--allow-exact-counts --allow-recognisable-records --join"))
+		g.run("hospital#Enrol your records", h.saying("--join", "--one-row-per-patient --allow-exact-counts --allow-recognisable-records --join"))
 	}
 	g.run("hospital#Start", hospitals...)
 	riverside.awaitHealth("ready", http.StatusOK)
 
 	// A hospital is not ready while its records are wrong, and does not say how they are.
+	riverside.stop()
 	riverside.write("test.csv", []byte("age,secret\n"))
+	g.run("hospital#Start", riverside)
 	if why := riverside.awaitHealth("ready", http.StatusServiceUnavailable); strings.Contains(why, "test.csv") {
 		t.Errorf("the probe was told %q", why)
 	}

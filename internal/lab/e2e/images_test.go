@@ -112,6 +112,8 @@ func TestLargeImagesAndSignalsAreScoredFromDisk(t *testing.T) {
 	// A hospital that finds one picture changed stops reporting, and one that is put back starts again.
 	path := filepath.Join(c.Hospitals[0].Folder, "pictures", "7.png")
 	ok(t, os.WriteFile(path, pictureOf(pictures.sets[0].Row(8), nil), 0o600))
+	c.Hospitals[0].Stop()
+	c.restart(c.Hospitals[0])
 	c.awaitLog(c.Hospitals[0], "is not the set that was enrolled")
 	ok(t, os.WriteFile(path, []byte("\x89PNG, but no more"), 0o600))
 	c.awaitLog(c.Hospitals[0], "row 8")

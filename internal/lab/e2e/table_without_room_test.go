@@ -28,6 +28,8 @@ func TestATableThatTheDiskHasNoRoomForStopsNoOtherChallenge(t *testing.T) {
 	larger := filepath.Join(t.TempDir(), "genes.csv")
 	ok(t, set.Save(larger))
 	ok(t, os.Rename(larger, filepath.Join(hospital.Folder, "genes.csv")))
+	hospital.Stop()
+	c.restart(hospital)
 	c.awaitLog(hospital, "make room on that disk")
 	for i := range 16 {
 		c.scoreOver(5, c.submit(k.linear(i)))

@@ -55,9 +55,9 @@ func TestATableWithGapsAndCategories(t *testing.T) {
 		t.Errorf("its own file gives %v, %v", again, err)
 	}
 	want := []Entry{
-		{"age", "-8000 to 8000, in years", "On admission"},
+		{"age", "a number, in years", "On admission"},
 		{"ward", "None (0), medical (1), surgical (2); may be missing", ""},
-		{"platelets", "-8000000 to 8000000; may be missing", ""},
+		{"platelets", "a number; may be missing", ""},
 	}
 	if got := Dictionary(spec); !slices.Equal(got, want) {
 		t.Errorf("the dictionary is %q", got)

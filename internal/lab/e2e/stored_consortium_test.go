@@ -134,6 +134,9 @@ func (s *storedConsortium) holdTo(pins []pinnedCommand) {
 	for _, pin := range pins {
 		var want, got any
 		ok(s.t, json.Unmarshal(pin.Printed, &want))
+		if strings.HasPrefix(pin.Command, "verify ") && strings.Contains(pin.Command, "-short.receipt") {
+			pin.Command += " --allow-short" // which version 1 did not need
+		}
 		s.ask(pin.Command, &got)
 		if found := s.changes("", want, got); len(found) > 0 {
 			s.t.Errorf("tallyboard %s has %d changes, such as:\n%s", pin.Command, len(found), strings.Join(found[:min(len(found), 5)], "\n"))

@@ -15,12 +15,14 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// buildNextVersion builds the programs as they would be with one more version of the rules, under
-// which a submission takes two units of quota. So old and new would part at the first score after the switch.
+// buildNextVersion builds the programs as they would be with one more version of the rules, under which a submission
+// takes two units of quota, and a tally names a new version of each format. So old and new would part at the first score
+// after the switch, or before it if an upgraded program used its newest format.
 func buildNextVersion(t *testing.T) string {
 	replaced := map[string]string{}
 	for path, edit := range map[string][2]string{
 		"../../protocol/version/version.go": {fmt.Sprintf("Rules = %d\n", version.Rules), fmt.Sprintf("Rules = %d\n", version.Rules+1)},
+		"../../protocol/version/format.go":  {"// Under returns", "func init() { for _, f := range []*Format{&Reports, &IntegerModels, &Figures} { f.versions = append(f.versions, Rules) } }\n// Under returns"},
 		"../../ledger/submit.go":            {"team.Used++\n", fmt.Sprintf("team.Used++\nif s.at.Rules > %d { team.Used++ }\n", version.Rules)},
 	} {
 		source, err := os.ReadFile(path)
@@ -41,7 +43,7 @@ func buildNextVersion(t *testing.T) string {
 }
 
 func TestAConsortiumUpgradesOneNodeAtATimeAndThenSwitchesItsRules(t *testing.T) {
-	k := newTask("sepsis", 6)
+	k := newTask("sepsis", 6).withDefaults()
 	c := start(t, setup{members: 12, tasks: []*task{k}, mayStop: true, patience: 4 * patience})
 	next := buildNextVersion(t)
 	c.write("old.receipt", c.score(c.submit(k.linear(0))).Data)

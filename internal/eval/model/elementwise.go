@@ -26,6 +26,12 @@ func isNaN(n *node) (value, error) {
 	return value{elem: boolean, shape: n.in[0].shape}, nil
 }
 
+func isInf(n *node) (value, error) {
+	n.flag("detect_negative", 10, 1)
+	n.flag("detect_positive", 10, 1)
+	return isNaN(n)
+}
+
 func clip(n *node) (value, error) {
 	if len(n.in) > 1 {
 		n.since(11, "giving bounds as inputs")
@@ -52,7 +58,10 @@ func cast(n *node) (value, error) {
 	}
 	in := n.in[0]
 	out := value{elem: onnx.DataType(to), shape: in.shape}
-	if out.elem == i64 || out.elem == i32 && in.span.within(math.MinInt32, math.MaxInt32) {
+	// TensorFlow keeps sizes in INT32, which holds that of any batch.
+	fits := in.span.within(math.MinInt32, math.MaxInt32) ||
+		(in.known != nil && !slices.ContainsFunc(in.known, func(i integer) bool { return i.n != int64(int32(i.n)) }))
+	if out.elem == i64 || (out.elem == i32 && fits) {
 		out.known, out.span = in.known, in.span
 	}
 	return out, nil
@@ -92,7 +101,18 @@ func equal(n *node) (value, error) {
 	if reals.has(n.in[0].elem) {
 		n.since(11, "testing floating-point numbers for equality")
 	}
-	return compare(n)
+	out, err := compare(n)
+	// PyTorch looks for -1 among the sizes that it expands to. No batch has such a size, so the answer says nothing of the batch.
+	sizes, wanted := n.in[0], n.in[1]
+	if err != nil || sizes.known == nil || wanted.known == nil || !wanted.span.within(-1, -1) {
+		return out, err
+	}
+	return folded(boolean, out.shape, func(i int) integer {
+		if sizes.knownAt(i) == (integer{n: -1}) {
+			return integer{n: 1}
+		}
+		return integer{}
+	}), nil
 }
 
 func where(n *node) (value, error) {
@@ -100,7 +120,16 @@ func where(n *node) (value, error) {
 	if !numbers.has(n.in[1].elem) {
 		return value{}, fmt.Errorf("it chooses between values of type %v; cast them to one of %v", n.in[1].elem, numbers)
 	}
-	return broadcastInputs(n, n.in[1].elem)
+	out, err := broadcastInputs(n, n.in[1].elem)
+	if err != nil || slices.ContainsFunc(n.in, func(in value) bool { return in.known == nil }) {
+		return out, err
+	}
+	return folded(out.elem, out.shape, func(i int) integer {
+		if n.in[0].knownAt(i).n != 0 {
+			return n.in[1].knownAt(i)
+		}
+		return n.in[2].knownAt(i)
+	}), nil
 }
 
 func pRelu(n *node) (value, error) {
@@ -131,7 +160,7 @@ func foldable(apply func(a, b int64) int64) func(*node) (value, error) {
 			return out, err
 		}
 		return folded(i64, out.shape, func(i int) integer {
-			return integer{n: apply(a.known[i%len(a.known)].n, b.known[i%len(b.known)].n)}
+			return integer{n: apply(a.knownAt(i).n, b.knownAt(i).n)}
 		}), nil
 	}
 }

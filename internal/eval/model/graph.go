@@ -135,7 +135,8 @@ func (g *graph) addInput(declared []*onnx.Value, want shape) error {
 	// Old files list their initialisers among the inputs.
 	declared = slices.DeleteFunc(declared, func(v *onnx.Value) bool { return g.defined(v.Name) })
 	if len(declared) != 1 {
-		return fmt.Errorf("the model has %d inputs; it must have one, of shape %v, that holds all the features", len(declared), want)
+		return fmt.Errorf("the model has %d inputs; it must have one, of shape %v, that holds all the features. "+
+			"Keras on TensorFlow turns a Normalization layer's numbers into inputs: export such a model from the PyTorch backend", len(declared), want)
 	}
 	name, tensor := declared[0].Name, declared[0].GetType().GetTensorType()
 	if !reals.has(tensor.GetElemType()) {

@@ -59,6 +59,7 @@ var operators = map[string]map[string]operator{
 		"Tanh":        {rule: unary(), inputs: one, types: reals, rate: smooth},
 		"Gelu":        {rule: gelu, inputs: one, types: singles, rate: smooth, since: 20},
 		"IsNaN":       {rule: isNaN, inputs: one, types: reals, rate: simple},
+		"IsInf":       {rule: isInf, inputs: one, types: reals, rate: branching, since: 10},
 		"Clip":        {rule: clip, inputs: arity{1, 3}, types: singles, rate: simple},
 		"Cast":        {rule: cast, inputs: one, types: anyType, rate: simple},
 
@@ -114,6 +115,9 @@ var operators = map[string]map[string]operator{
 		"Transpose":       {rule: transpose, inputs: one, types: anyType, rate: scattering},
 		"Concat":          {rule: concat, inputs: variadic, types: anyType, rate: pairing},
 		"Gather":          {rule: gather, inputs: two, types: anyType, rate: scattering},
+		"Expand":          {rule: expand, inputs: two, types: anyType, rate: repeating, takesShape: true},
+		"Tile":            {rule: tile, inputs: two, types: anyType, rate: repeating},
+		"Pad":             {rule: pad, inputs: arity{2, 4}, types: reals, rate: padding, since: 11},
 		"Slice":           {rule: slice, inputs: arity{1, 5}, types: anyType, rate: scanning},
 	},
 	onnx.DomainML: {
@@ -154,6 +158,8 @@ func forbidden(name string) error {
 		return errors.New("control flow is not allowed; unroll loops, and use Where for choices")
 	case name == "NonZero" || name == "Unique" || name == "Compress" || name == "NonMaxSuppression":
 		return errors.New("the operator is not allowed: no shape may depend on data; use a mask instead")
+	case name == "Erfc":
+		return errors.New("it is TensorFlow's, and no ONNX runtime has it; use keras.activations.gelu with approximate=True, or export from the PyTorch backend")
 	case strings.HasPrefix(name, "Random") || name == "Bernoulli" || name == "Multinomial" || name == "Dropout":
 		return errors.New("random operators are not allowed; export the model in evaluation mode")
 	}

@@ -19,10 +19,11 @@ func transpose(n *node) (value, error) {
 	if err != nil || len(axes) != len(in.shape) || slices.Min(order) < 0 {
 		return value{}, fmt.Errorf("its perm is not an order of the axes of %v", in.shape)
 	}
+	var strides []int64
 	for i, axis := range axes {
-		out[i] = in.shape[axis]
+		out[i], strides = in.shape[axis], append(strides, in.shape.strides()[axis])
 	}
-	return in.part(out), nil
+	return in.strided(out, 0, strides), nil
 }
 
 func concat(n *node) (value, error) {
@@ -92,29 +93,42 @@ func slice(n *node) (value, error) {
 	if err != nil {
 		return value{}, err
 	}
-	out := slices.Clone(in.shape)
+	out, first, strides := slices.Clone(in.shape), int64(0), in.shape.strides()
 	for i, axis := range axes {
-		if steps[i] < 1 || steps[i] > maxElements {
-			return value{}, fmt.Errorf("its step is %d; use a small positive one", steps[i])
+		size, step := in.shape[axis], steps[i]
+		if step == 0 || step > maxElements || step < -maxElements {
+			return value{}, fmt.Errorf("its step is %d; use a small one that is not 0", step)
 		}
-		size := in.shape[axis]
 		if size == batch {
-			if whole := starts[i] == 0 && ends[i] == toTheEnd && steps[i] == 1; !whole {
+			if whole := starts[i] == 0 && ends[i] >= toTheEnd && step == 1; !whole {
 				return value{}, errMixes
 			}
 			continue
 		}
-		out[axis] = ceilDiv(max(clamp(ends[i], size)-clamp(starts[i], size), 0), steps[i])
+		start, end := clamp(starts[i], size), clamp(ends[i], size)
+		length := end - start
+		if step < 0 {
+			start = min(start, size-1)
+			length = start - end
+			if ends[i] < -size {
+				length++ // it ends before the first element
+			}
+		}
+		out[axis] = ceilDiv(max(length, 0), max(step, -step))
+		first, strides[axis] = first+start*strides[axis], step*strides[axis]
 	}
-	if in.known == nil {
-		return in.part(out), nil
-	}
-	first := clamp(starts[0], in.shape[0])
-	return folded(in.elem, out, func(i int) integer { return in.known[first+int64(i)*steps[0]] }), nil
+	return in.strided(out, first, strides), nil
 }
 
-// toTheEnd is how exporters write the end of x[:].
-const toTheEnd = math.MaxInt64
+// toTheEnd is the least that exporters write for the end of x[:].
+const toTheEnd = math.MaxInt32
+
+func firstAxes(count int) (axes []int64) {
+	for axis := range int64(count) {
+		axes = append(axes, axis)
+	}
+	return axes
+}
 
 // sliceArguments reads attributes before opset 10, and inputs from then on.
 func sliceArguments(n *node) (starts, ends, axes, steps []int64) {
@@ -130,9 +144,7 @@ func sliceArguments(n *node) (starts, ends, axes, steps []int64) {
 	if n.has(3) {
 		axes = n.fixedList(3)
 	} else if axes == nil {
-		for axis := range starts {
-			axes = append(axes, int64(axis))
-		}
+		axes = firstAxes(len(starts))
 	}
 	if n.has(4) {
 		return starts, ends, axes, n.fixedList(4)

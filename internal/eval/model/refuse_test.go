@@ -130,7 +130,20 @@ var nodeFlaws = []flaw{
 	{"zero stride", "out of range", beside(func(s sketch) {
 		s.Op("MaxPool", in(s.asImage()), onnx.Ints("kernel_shape", 1, 1), onnx.Ints("strides", 0, 1))
 	})},
-	{"reversed slice", "step", beside(func(s sketch) { s.op("Slice", s.x, s.list(3), s.list(0), s.list(1), s.list(-1)) })},
+	{"slice that stands still", "step", beside(func(s sketch) { s.op("Slice", s.x, s.list(3), s.list(0), s.list(1), s.list(0)) })},
+	{"records reversed", mixes, beside(func(s sketch) { s.op("Slice", s.x, s.list(-1), s.list(math.MinInt64), s.list(0), s.list(-1)) })},
+	{"records padded", mixes, beside(func(s sketch) { s.op("Pad", s.x, s.list(1, 0, -1, 0)) })},
+	{"records repeated", mixes, beside(func(s sketch) { s.op("Tile", s.x, s.list(2, 1)) })},
+	{"each record for each record", mixes, beside(func(s sketch) { s.op("Expand", s.x, s.join(0, s.size(s.x, 0), s.list(1, 1))) })},
+	{"padded by the batch's size", mixes, beside(func(s sketch) { s.op("Pad", s.x, s.join(0, s.list(0, 0, 0), s.size(s.x, 0))) })},
+	{"the batch's size tested", mixes, beside(func(s sketch) { s.op("Equal", s.size(s.x, 0), s.list(1)) })},
+	{"the batch's size in INT32, added", mixes, beside(func(s sketch) {
+		size := s.Op("Cast", in(s.size(s.x, 0)), onnx.Int("to", int64(i32)))
+		s.op("Add", size, size)
+	})},
+	{"padded with a record", "one number", beside(func(s sketch) { s.op("Pad", s.x, s.list(0, 1, 0, 0), s.op("MatMul", s.x, s.zeros(4))) })},
+	{"reflected too far", "reflects more", beside(func(s sketch) { s.Op("Pad", in(s.x, s.list(0, 4, 0, 0)), onnx.String("mode", "reflect")) })},
+	{"cropped by Pad", "Slice to crop", beside(func(s sketch) { s.op("Pad", s.x, s.list(0, -1, 0, 0)) })},
 	{"repeated axis", "perm", applied("Transpose", onnx.Ints("perm", 0, 0))},
 }
 

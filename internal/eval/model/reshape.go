@@ -41,15 +41,12 @@ func constantOfShape(n *node) (value, error) {
 		}
 		out = fill.part(nil)
 	}
-	for _, size := range n.knownList(0) {
-		if size.batchSize {
-			size.n = batch
-		} else if size.n < 1 {
-			return value{}, fmt.Errorf("it asks for an axis of size %d", size.n)
-		}
-		out.shape = append(out.shape, size.n)
+	var err error
+	out.shape, err = n.askedShape(0)
+	if out.span != nil && len(out.shape) == 1 && !out.shape.batched() && out.shape[0] <= maxKnown {
+		return folded(out.elem, out.shape, func(int) integer { return integer{n: out.span.low} }), nil
 	}
-	return out, nil
+	return out, err
 }
 
 func shapeOf(n *node) (value, error) {

@@ -40,6 +40,14 @@ func (s shape) elements() int64 {
 	return count
 }
 
+// strides returns the distance between neighbours along each axis, in one record.
+func (s shape) strides() (strides []int64) {
+	for axis := range s {
+		strides = append(strides, s[axis+1:].elements())
+	}
+	return strides
+}
+
 func (s shape) check() error {
 	if len(s) > maxRank {
 		return fmt.Errorf("a tensor has %d axes and the limit is %d", len(s), maxRank)

@@ -45,6 +45,8 @@ type value struct {
 	// known holds the elements of a small integer scalar or vector that does
 	// not depend on what the records hold. Otherwise it is nil.
 	known []integer
+	// matrix holds them, row by row, while such a vector of fixed numbers has two axes. PyTorch reorders its pads in that form.
+	matrix []integer
 	// span bounds the elements of an integer tensor, or is nil.
 	span *span
 }
@@ -67,17 +69,39 @@ func (v value) holdsBatchSize() bool {
 	return slices.ContainsFunc(v.known, func(i integer) bool { return i.batchSize })
 }
 
+// knownAt returns a known element, of a vector that may be broadcast.
+func (v value) knownAt(i int) integer { return v.known[i%len(v.known)] }
+
 // reshaped returns the same elements, in the same order, in another shape.
 func (v value) reshaped(s shape) value {
-	v.shape = s
-	if len(s) > 1 {
-		v.known = nil
+	known := slices.Concat(v.known, v.matrix)
+	isFixed := !v.holdsBatchSize()
+	v.shape, v.known, v.matrix = s, nil, nil
+	if len(s) <= 1 {
+		v.known = known
+	} else if len(s) == 2 && isFixed {
+		v.matrix = known
 	}
 	return v
 }
 
 // part returns a tensor made of some of v's elements, in any order.
 func (v value) part(s shape) value { return value{elem: v.elem, shape: s, span: v.span} }
+
+// strided returns the part of v that begins at the element first, and goes along each axis by these strides.
+// Admission follows no tensor of more than two axes, and for those the places do not matter.
+func (v value) strided(s shape, first int64, strides []int64) value {
+	out := v.part(s)
+	switch {
+	case v.known != nil && len(s) == 1:
+		return folded(v.elem, s, func(i int) integer { return v.known[first+int64(i)*strides[0]] })
+	case v.matrix != nil:
+		for i := range s.elements() {
+			out.matrix = append(out.matrix, v.matrix[first+i/s[1]*strides[0]+i%s[1]*strides[1]])
+		}
+	}
+	return out
+}
 
 // folded returns an integer tensor whose elements admission has worked out.
 func folded(elem onnx.DataType, s shape, at func(i int) integer) value {

@@ -89,8 +89,21 @@ func (s step) activate(f func(form) form) []element {
 func relu(s step) []element { return s.activate(s.relu) }
 
 func leakyRelu(s step) []element {
-	factors := []float64{1, -s.float("alpha", 0.01)}
-	return s.activate(func(f form) form { return s.combine([]form{s.relu(f), s.relu(s.times(f, -1))}, factors) })
+	slope := s.float("alpha", 0.01)
+	return s.activate(func(f form) form { return s.leaky(f, slope) })
+}
+
+func pRelu(s step, x, slope element) element {
+	if slope.kind != constant {
+		s.fail(errNotLinear)
+	}
+	return element{form: s.leaky(s.number(x), slope.form.bias)}
+}
+
+func absolute(s step) []element { return s.activate(func(f form) form { return s.leaky(f, -1) }) }
+
+func (s step) leaky(f form, slope float64) form {
+	return s.combine([]form{s.relu(f), s.relu(s.times(f, -1))}, []float64{1, -slope})
 }
 
 func tanh(s step) []element { return s.activate(func(f form) form { return s.curved(tanhCurve, f) }) }

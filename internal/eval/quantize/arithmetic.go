@@ -26,6 +26,8 @@ func cast(s step) []element {
 	return s.each(func(_ int, e element) element {
 		switch {
 		case e.kind == class && (s.elem != onnx.DataType_BOOL || len(e.among) <= 2):
+		case e.kind == constant && s.elem == onnx.DataType_BOOL:
+			e = truthElement(e.form.bias != 0)
 		case isReal(s.elem) && s.elem == s.model.TensorType(s.Input[0]):
 		case isReal(s.elem):
 			e.source = s.then(e.source, func(x float64) float64 { return x })

@@ -82,7 +82,7 @@ func sliced(s step) []int {
 		if start < 0 {
 			start = max(start+shape[axis], 0)
 		}
-		first += start * strides[axis]
+		first += min(start, shape[axis]-1) * strides[axis]
 		if steps != nil {
 			strides[axis] *= steps[i]
 		}

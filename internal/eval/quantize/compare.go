@@ -145,6 +145,9 @@ func (t *tracer) testable(sum form) form {
 
 func compare(mode ensemble.Mode) func(s step, a, b element) element {
 	return func(s step, a, b element) element {
+		if mode == ensemble.Equal && a.source != nil && a.source == b.source {
+			return isPresent(a.source)
+		}
 		mode, result := mode, element{kind: class}
 		if a.kind == constant || (b.kind != constant && mode == ensemble.Below) {
 			a, b, mode = b, a, mirrored[mode]
@@ -190,8 +193,10 @@ func where(s step) []element {
 			out[i] = yes[i]
 		case condition.kind == constant:
 			out[i] = no[i]
-		case yes[i].kind == constant && condition.test != nil && condition.test.mode == never && condition.test.source == no[i].source:
+		case yes[i].kind == constant && condition.test.isForGap() && condition.test.sharesGaps(no[i]):
 			out[i] = s.impute(no[i], yes[i].form.bias)
+		case no[i].kind == constant && condition.test.isForPresence() && condition.test.sharesGaps(yes[i]):
+			out[i] = s.impute(yes[i], no[i].form.bias)
 		case yes[i].kind == constant && no[i].kind == constant && isReal(s.elem):
 			out[i] = element{form: s.line(s.number(condition), yes[i].form.bias-no[i].form.bias, no[i].form.bias)}
 		default:

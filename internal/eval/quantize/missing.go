@@ -22,7 +22,7 @@ var errMissing = errors.New("it computes with a feature that may be missing; put
 // takesMissing has the operators whose rules follow a NaN. What others make of one may depend on the runtime.
 var takesMissing = []string{
 	"Identity", "Flatten", "Reshape", "Squeeze", "Unsqueeze", "Transpose", "Slice", "Gather", "ArrayFeatureExtractor", "Concat", "Cast",
-	"Add", "Sub", "Mul", "Div", "Neg", "Scaler", "Imputer", "LabelEncoder", "IsNaN", "Where",
+	"Add", "Sub", "Mul", "Div", "Neg", "Scaler", "Imputer", "LabelEncoder", "IsNaN", "IsInf", "Where", "Expand", "Tile", "Pad",
 	"Greater", "GreaterOrEqual", "Less", "LessOrEqual", "Equal", ensemble.ClassifierOp, ensemble.RegressorOp,
 }
 
@@ -121,8 +121,12 @@ func isNaN(s step) []element {
 		if e.kind != optional {
 			return constantElement(0)
 		}
-		return element{kind: class, test: &test{source: e.source, mode: never, ifNaN: true}}
+		return isGap(e.source)
 	})
+}
+
+func isGap(from *source) element {
+	return element{kind: class, test: &test{source: from, mode: never, ifNaN: true}}
 }
 
 // labelEncoder looks a feature's value up in a table, as to code its categories in a model's own way.

@@ -2,8 +2,10 @@ package quantize
 
 import (
 	"math"
+	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/eval/ensemble"
+	"github.com/tallyboard/tallyboard/internal/eval/model"
 )
 
 // An operator says what a node makes of a record's elements, and of constants if it may be given only those.
@@ -13,7 +15,14 @@ type operator struct {
 	constant func(step) []float64
 }
 
-func (op operator) read(inputs []string) []string { return inputs[:min(op.inputs, len(inputs))] }
+// inputsRead returns the inputs of a node whose numbers its rule needs.
+func inputsRead(n model.Node) []string {
+	inputs := n.Input[:min(operators[n.OpType].inputs, len(n.Input))]
+	if n.OpType == "Pad" { // its sizes come before its filling
+		return slices.Concat(inputs[:1], inputs[2:])
+	}
+	return inputs
+}
 
 const all = math.MaxInt
 
@@ -30,6 +39,10 @@ var operators = map[string]operator{
 	"Gather":                picking(func(s step) int { return s.axis(0) }),
 	"ArrayFeatureExtractor": picking(func(s step) int { return len(s.in[0].shape) - 1 }),
 	"Concat":                {all, concat, nil},
+	"ConstantOfShape":       {0, filled, filledConstant},
+	"Expand":                {1, expanded, expandedConstant},
+	"Tile":                  moving(1, tiled),
+	"Pad":                   {3, padded, nil},
 	"Cast":                  {1, cast, castConstant},
 
 	"Add":                {2, pairwise(add), nil},
@@ -57,6 +70,8 @@ var operators = map[string]operator{
 
 	"Relu":      {1, relu, nil},
 	"LeakyRelu": {1, leakyRelu, nil},
+	"PRelu":     {2, pairwise(pRelu), nil},
+	"Abs":       {1, absolute, nil},
 	"Clip":      {3, clip, nil},
 	"Sigmoid":   {1, logistic, nil},
 	"Tanh":      {1, tanh, nil},
@@ -70,6 +85,10 @@ var operators = map[string]operator{
 	"LessOrEqual":    {2, pairwise(compare(ensemble.AtMost)), nil},
 	"Equal":          {2, pairwise(compare(ensemble.Equal)), nil},
 	"IsNaN":          {1, isNaN, nil},
+	"IsInf":          {1, isInf, nil},
+	"Not":            {1, not, nil},
+	"Or":             {2, pairwise(atLeast(1)), nil},
+	"And":            {2, pairwise(atLeast(2)), nil},
 	"Where":          {3, where, nil},
 	"OneHotEncoder":  {1, oneHot, nil},
 

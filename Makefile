@@ -171,6 +171,12 @@ provable: runtime
 wheel:
 	$(PYTHON) -m pip wheel --quiet --disable-pip-version-check --no-deps --wheel-dir dist ./python
 
+# The wheel, and an install from a git URL, each in an empty environment. The latter has only what is committed.
+# Building the wheel writes bin/ again, so this cannot run beside the other tests.
+.PHONY: test-install
+test-install: venv
+	$(VENV)/bin/python -m pytest -q -o pythonpath=src python/tests/test_install.py -m install
+
 # Each party's archive and the wheel, with checksums. test-release builds them again, from a fresh clone with an empty cache, and compares.
 .PHONY: release test-release
 release: build venv

@@ -128,6 +128,7 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [closing-check](2027-01-04-closing-check.md) | the history check after tables, shared records, checkers and standby: a dropped report, a check gone blind, and the closing runs |
 | [large-inputs](2027-01-04-large-inputs.md) | images on disk, models of 128 MiB in pieces, and keeping both out of a light challenge's way |
 | [jpeg](2027-01-08-jpeg.md) | why JPEG files have a decoder of our own, which gives Pillow's pixels exactly |
+| [ordinary-inputs](2027-01-08-ordinary-inputs.md) | tables as spreadsheets and R save them, and networks as PyTorch and Keras export them |
 | [second-attack](2027-01-04-second-attack.md) | an attack on what was new: unread requests, small files with large programs, the time of reading outputs, and a near member that dawdles |
 | [one-machine-figures](2027-01-04-one-machine-figures.md) | older runs of the desk and the burst, which the page on performance no longer shows |
 | [hospital-split](2027-01-08-hospital-split.md) | the hospital's packages, and the seam between its coordinator and a worker |

@@ -73,7 +73,7 @@ func (f *File) sample(spec *wire.ChallengeSpec) (*wire.Sample, error) {
 			return nil, fmt.Errorf("%w, or give the column a wider one under [scales]", err)
 		}
 	}
-	extension := strings.Replace(strings.ToLower(filepath.Ext(f.Sample)), ".tsv", ".csv", 1) // one reader takes both
+	extension := strings.NewReplacer(".tsv", ".csv", ".txt", ".csv").Replace(strings.ToLower(filepath.Ext(f.Sample))) // one reader takes all
 	return ledger.SampleOf("sample"+extension, file), nil
 }
 

@@ -161,7 +161,7 @@ func (b *builder) locate(wanted []column, header []string) ([]column, error) {
 		case len(found) == 0 && c.name == b.set.Schema.IDColumn:
 			return nil, fmt.Errorf("there is no column named %q, which was given as the column of patients' ids", c.name)
 		case len(found) == 0:
-			return nil, &NoColumn{c.name}
+			return nil, absent(c.name, header, b.set.Schema.names())
 		case len(found) > 1:
 			return nil, fmt.Errorf("two columns are named %q, apart from case and spaces; rename or remove one", c.name)
 		}
@@ -237,7 +237,7 @@ func numberIn(text string) (x float64, ok bool) {
 }
 
 func meansMissing(text string) bool {
-	return slices.ContainsFunc([]string{"", "nan", "na", "n/a", "#n/a", "<na>", "null"}, func(word string) bool { return strings.EqualFold(text, word) })
+	return slices.ContainsFunc([]string{"", "nan", "na", "n/a", "#n/a", "<na>", "null", "."}, func(word string) bool { return strings.EqualFold(text, word) })
 }
 
 // addNumber takes the next cell of a feature from a file that stores numbers. Categories may be named by numbers.

@@ -53,10 +53,17 @@ func readRows(file io.ReaderAt, b *builder, names []string, find func(header []s
 			if ragged {
 				malformed.Err = fmt.Errorf("%w: it has %d, and the header has %d", malformed.Err, len(cells), len(header))
 			}
+			if ragged && rows == 1 && len(cells) == len(header)+1 {
+				malformed.Err = fmt.Errorf("%w; if the first is a row's name, as R's write.table gives, save it with row.names = FALSE", malformed.Err)
+			}
 			return 0, errors.Join(b.bad.Err(), &RowError{Row: rows, Line: malformed.StartLine, Err: malformed.Err})
 		}
 		if err != nil {
 			return 0, err
+		}
+		if !b.set.Schema.Version1 && swallowsRows(cells, r.Comma) {
+			line, _ := r.FieldPos(0)
+			return 0, &RowError{Row: rows, Line: line, Err: errSwallowed}
 		}
 		for i := range columns {
 			c := &columns[i]

@@ -9,6 +9,7 @@ import (
 	"io"
 	"math"
 	"regexp"
+	"slices"
 	"strings"
 
 	"golang.org/x/text/runes"
@@ -28,10 +29,13 @@ func openCSV(file io.ReaderAt, names []string) (best *csv.Reader, bestHeader []s
 	for _, separator := range separators {
 		r := csv.NewReader(textOf(file, returns))
 		r.Comma, r.TrimLeadingSpace, r.ReuseRecord = separator, separator != '\t', true
-		header, err := r.Read()
+		header, err := readHeaderLine(r)
 		if err != nil {
 			failure = cmp.Or(failure, err)
 			continue
+		}
+		if _, ok := known.find(header[0]); !ok {
+			header[0] = strings.TrimPrefix(header[0], "# ") // as NumPy's savetxt puts it
 		}
 		found := 0
 		for i := range header {
@@ -50,12 +54,44 @@ func openCSV(file io.ReaderAt, names []string) (best *csv.Reader, bestHeader []s
 		return nil, nil, errors.New("the file is empty; its first line must name the columns")
 	case string(start) == "PK\x03\x04" || string(start) == "\xd0\xcf\x11\xe0":
 		return nil, nil, errors.New(`this is a workbook or an archive, whatever its name says; save the sheet as "CSV UTF-8"`)
+	case strings.HasPrefix(string(start), "\x1f\x8b"):
+		return nil, nil, errors.New("this is compressed with gzip, whatever its name says; unpack it")
+	case most <= 0 && string(start) == "PAR1":
+		return nil, nil, errors.New("this is a Parquet file; end its name in .parquet")
 	case most <= 0 && strings.Contains(string(start), "\x00"):
 		return nil, nil, errEncoding
 	case best == nil:
 		return nil, nil, fmt.Errorf("the first line must name the columns: %w", failure)
 	}
 	return best, respell(bestHeader, names), nil
+}
+
+// readHeaderLine passes over rows of empty cells, and the line "sep=;" by which a file tells Excel its separator.
+func readHeaderLine(r *csv.Reader) ([]string, error) {
+	for {
+		r.FieldsPerRecord = 0 // the header sets it
+		cells, err := r.Read()
+		if err != nil || !(isBlank(cells) || slices.Equal(cells, []string{"sep=", ""})) {
+			return cells, err
+		}
+	}
+}
+
+var errSwallowed = errors.New(`a cell begins with a quotation mark, and takes in whole rows up to the next one; remove those marks, or save the file with its cells quoted`)
+
+// swallowsRows reports whether a cell is really some rows between two stray quotation marks in one column, such as ditto marks.
+func swallowsRows(cells []string, separator rune) bool {
+	for place, cell := range cells {
+		if len(cells) < 2 || !strings.Contains(cell, "\n") {
+			continue
+		}
+		mark := string(separator)
+		rows := strings.Split(strings.Repeat(mark, place)+cell+strings.Repeat(mark, len(cells)-1-place), "\n")
+		if !slices.ContainsFunc(rows, func(row string) bool { return row != "" && strings.Count(row, mark) != len(cells)-1 }) && strings.Contains(cell, mark) {
+			return true
+		}
+	}
+	return false
 }
 
 // textOf reads a file from its start, and if asked, takes carriage returns for the ends of lines.

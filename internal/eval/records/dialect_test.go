@@ -45,6 +45,9 @@ func TestAFileAsItIsSavedGivesTheCleanFilesSet(t *testing.T) {
 		"separate accents":     norm.NFD.String(wardTable),
 		"capitals":             strings.ToUpper(wardTable),
 		"other spaces":         replaced("heart rate", "Heart\u00a0 Rate ", "yes", "\u200byes", "medical", ` "medical"`),
+		"a line for Excel":     "sep=;\n" + replaced(",", ";"),
+		"an unused first row":  ",,,\n" + wardTable,
+		"NumPy's header":       "# " + wardTable,
 		"unused rows":          replaced("yes\n", "yes\n,,,\n  \n") + ",,,\n",
 	} {
 		path := csvFile(t, text)
@@ -68,6 +71,11 @@ func TestAnAmbiguousFileIsRefusedWithItsCause(t *testing.T) {
 		windows:                  `row 1 (line 2), column "ward": the text is not in the encoding UTF-8`,
 		replaced("died", "\xe9"): "UTF-8",
 		utf16(unicode.LittleEndian, unicode.IgnoreBOM, wardTable): "UTF-8",
+		"\x1f\x8b\x08\x00":                   "gzip",
+		"PAR1\x15\x00":                       "Parquet",
+		replaced("\n1", "\n1,1"):             "row.names = FALSE",
+		replaced("heart rate", "heart.rate"): `if that is the column "heart.rate", rename it`,
+		replaced("died", "died,note", "yes", `yes,"`, "no", `no,"`): "row 1 (line 2): a cell begins with a quotation mark",
 		"PK\x03\x04":                                            "workbook",
 		"Export of May\n\n" + wardTable:                         "no title",
 		replaced(",", "|"):                                      "separated by",
@@ -81,6 +89,27 @@ func TestAnAmbiguousFileIsRefusedWithItsCause(t *testing.T) {
 	} {
 		if _, err := Load(csvFile(t, text), wardSchema); !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("%q: got %v, want %s", text, err, want)
+		}
+	}
+}
+
+func TestANoteMayHaveLinesAndSeparators(t *testing.T) {
+	text := replaced("died", "died,note", "yes", "yes,\"pale, weak\nfebrile, thin\"", "no", "no,\"\n\"")
+	if set := mustLoad(t, tempFile(t, "unicode.txt", []byte(text)), wardSchema); !slices.Equal(set.Labels, []int{1, 0}) {
+		t.Errorf("got %+v", set)
+	}
+}
+
+func TestAWholeNumberIsTheSameClassWithAnyDecimals(t *testing.T) {
+	numbered := Schema{Features: []string{"x"}, Targets: target.Classification("y", "10", "0"), Columns: map[string]Column{"x": {Missing: true}}}
+	set := mustLoad(t, csvFile(t, "# x;y\n1;1.000000000000000000e+01\n2;0,00\n.;10.00\n"), numbered)
+	if !slices.Equal(set.Labels, []int{0, 1, 0}) || !math.IsNaN(float64(set.Features[2])) {
+		t.Errorf("got %+v", set)
+	}
+	for cell, classes := range map[string][]string{"250.00": {"250", "250.1"}, "1.000": {"1", "1000"}, "1.00": {"01", "1"}, "0.5": {"0", "1"}} {
+		numbered.Targets = target.Classification("y", classes...)
+		if _, err := Load(csvFile(t, "x;y\n1;"+cell), numbered); !strings.Contains(fmt.Sprint(err), "not one of the classes") {
+			t.Errorf("%s among %q gave %v", cell, classes, err)
 		}
 	}
 }

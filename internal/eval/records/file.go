@@ -98,20 +98,20 @@ type codec struct {
 	write func(io.Writer, *Set) error
 }
 
-// IsTable reports whether a file's name is of a kind that [Load] reads.
+// IsTable reports whether a file's name is of a kind that [Load] reads, other than .txt, which may as well hold notes.
 func IsTable(path string) bool {
 	_, err := codecFor(path)
-	return err == nil
+	return err == nil && !strings.EqualFold(filepath.Ext(path), ".txt")
 }
 
 func codecFor(path string) (codec, error) {
 	switch strings.ToLower(filepath.Ext(path)) {
-	case ".csv", ".tsv":
+	case ".csv", ".tsv", ".txt":
 		return codec{readCSV, writeCSV}, nil
 	case ".parquet":
 		return codec{readParquetInChild, writeParquet}, nil
 	case ".npz":
 		return codec{readNPZ, nil}, nil
 	}
-	return codec{}, fmt.Errorf("%s: the name of a table must end in .csv, .parquet or .npz; save a spreadsheet as \"CSV UTF-8\"", path)
+	return codec{}, fmt.Errorf("%s: the name of a table must end in .csv, .parquet or .npz, or for text in .tsv or .txt; save a spreadsheet as \"CSV UTF-8\"", path)
 }

@@ -73,7 +73,7 @@ func (s Schema) holdsNumbers(name string) bool {
 
 // A Column says what a feature's cells may hold, other than numbers.
 type Column struct {
-	// Missing allows a cell to be empty, NaN, NA, N/A, #N/A, <NA> or null. The feature is then NaN.
+	// Missing allows a cell to be empty, NaN, NA, N/A, #N/A, <NA>, null or a lone point. The feature is then NaN.
 	Missing bool
 	// Categories are the names that a cell may hold. The feature is the name's index.
 	Categories []string

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -36,13 +37,16 @@ func fold(name string) string {
 type spellings struct {
 	exact  map[string]int
 	folded map[string]int // ambiguous, where two names fold alike
+	whole  bool           // each name is a whole number or a truth value, so that no decimal of a cell can be part of a code
 }
 
 const ambiguous = -1
 
 func spellingsOf(names []string) *spellings {
-	s := &spellings{map[string]int{}, map[string]int{}}
+	s := &spellings{map[string]int{}, map[string]int{}, true}
 	for i, name := range names {
+		_, isNumber := numberIn(name)
+		s.whole = s.whole && isNumber && !strings.Contains(name, ".") && (name == "0" || !strings.HasPrefix(name, "0"))
 		if _, repeated := s.exact[name]; repeated {
 			continue
 		}
@@ -75,6 +79,12 @@ func (s *spellings) findExact(text string) (index int, ok bool) {
 
 func (s *spellings) findFolded(text string) (index int, ok bool) {
 	index, ok = s.folded[fold(text)]
+	if number := strings.Replace(text, ",", ".", 1); !ok && s.whole && strings.Contains(number, ".") && !grouped.MatchString(number) {
+		// NumPy saves 1 as 1.000000000000000000e+00, and a spreadsheet may as 1,00.
+		if x, isNumber := numberIn(number); isNumber {
+			index, ok = s.exact[strconv.FormatFloat(x, 'f', -1, 64)]
+		}
+	}
 	return index, ok && index != ambiguous
 }
 
@@ -93,6 +103,18 @@ func respell(header, names []string) []string {
 		}
 	}
 	return respelt
+}
+
+// absent returns the error for a header that lacks a name. One that differs only in punctuation, as after R's read.csv,
+// may be another column, so it is not matched. But that is no [NoColumn], or a sample would lose its labels without a word.
+func absent(name string, header, names []string) error {
+	letters := func(text string) string { return strings.Join(strings.FieldsFunc(fold(text), unicode.IsPunct), "") }
+	for _, other := range header {
+		if letters(other) == letters(name) && !slices.Contains(names, other) {
+			return fmt.Errorf("there is no column named %q; if that is the column %q, rename it", name, other)
+		}
+	}
+	return &NoColumn{name}
 }
 
 // notOneOf returns the error for a cell that has none of some names.

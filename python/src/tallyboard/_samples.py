@@ -19,7 +19,8 @@ def from_program(table: str, path: Path, challenge: Challenge) -> pd.DataFrame:
     text = {column: str for column, names in _named(challenge).items() if as_read(names) == list(names)}
     records = pd.DataFrame()
     if table.strip():
-        records = pd.read_csv(io.StringIO(table), keep_default_na=False, na_values=gaps, dtype=text)
+        source = io.StringIO(table)
+        records = pd.read_csv(source, keep_default_na=False, na_values=gaps, dtype=text, float_precision="round_trip")
     if challenge.features or path.is_dir():
         return records
     with np.load(path, allow_pickle=False) as arrays:  # a large image has no names for its values, so it is one cell

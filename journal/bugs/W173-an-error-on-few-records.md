@@ -1,8 +1,12 @@
 # W173: on few records, chance can take an MAE or an RMSE past its limit
 
-**Status:** open. On only 100 records or so, chance puts about one in 3,000 of the MAEs and RMSEs that are given from 2% to 3% off; that is a small part of their intervals.
+**Status:** fixed. Hospitals count each record's error in columns that are 4% wide, so MAE and RMSE are within 2% on any records.
 
 **Found by:** an attempt to break the fix of W105.
+
+## How it was closed
+By [figures that are true by construction](../2027-01-08-figures-of-the-step-model.md), which changed the promise. `metrics.TestACountedErrorIsWithinTwoPercentOnAnyRecords` holds it.
+Scores of version 1 keep their figures. The fixes and tests below are those of version 1, and left this: On only 100 records or so, chance puts about one in 3,000 of the MAEs and RMSEs that are given from 2% to 3% off; that is a small part of their intervals.
 
 ## How it showed
 Of 590 errors of models on real columns, three RMSEs were from 2.1% to 2.3% off, on 600 to 1,500 records. Of 2,088 made-up ones near the point of being left out, 52 were over 2% off, and none over 2.8%.

@@ -1,8 +1,12 @@
 # W252: if only some times are those of visits, a C-index can pass its limit
 
-**Status:** open. Pass 4 narrowed it twice, but if only the healthiest few are on visits, a C-index can still be 0.01 off, mostly in a small table whose sample is not marked as heaped. What chance alone does is [W134](W134-a-c-index-on-few-events.md).
+**Status:** fixed. The C-index is exactly Harrell's for the step model, with times on the challenge's grid, however they are heaped.
 
 **Found by:** the work on the fix of W251.
+
+## How it was closed
+By [figures that are true by construction](../2027-01-08-figures-of-the-step-model.md), which changed the promise. `challenge.TestHoweverTimesAreHeapedTheCIndexIsHarrellsOnTheGrid` holds it.
+Scores of version 1 keep their figures. The fixes and tests below are those of version 1, and left this: Pass 4 narrowed it twice, but if only the healthiest few are on visits, a C-index can still be 0.01 off, mostly in a small table whose sample is not marked as heaped. What chance alone does is [W134](W134-a-c-index-on-few-events.md).
 
 ## How it showed
 In the measurements for [W251](W251-times-of-visits.md), 10 of 892 such figures were wrong, where 80 of 728 had been. Most had visits every 91 days, or a very strong model, and a sample of 500 records or fewer.

@@ -1,8 +1,12 @@
 # W31: the 32 bins of a challenge with noise can miss the limits on a rare outcome
 
-**Status:** open. With noise and only a few hundred positive records, bins alone can, for about one model in 40, move AUROC by 0.0025 or average precision by 0.012, and AUROC by 0.005 on the smallest real tables; the noise is then larger still.
+**Status:** fixed. A score's figures are those of the step model, so bins move none of them, and the model without bins gets an enclosure. With noise, a challenge has as few bins as suit it.
 
 **Found by:** a search for wrong figures.
+
+## How it was closed
+By [figures that are true by construction](../2027-01-08-figures-of-the-step-model.md), which changed the promise. `metrics.TestWithNoiseIntervalsAndEnclosuresHoldInFewBins` holds it.
+Scores of version 1 keep their figures. The fixes and tests below are those of version 1, and left this: With noise and only a few hundred positive records, bins alone can, for about one model in 40, move AUROC by 0.0025 or average precision by 0.012, and AUROC by 0.005 on the smallest real tables; the noise is then larger still.
 
 ## How it showed
 The study of bins, once it was held to its limits at 32 bins, missed on 5 of 40 models. All were at a prevalence of 0.5%, with 500 positive records.

@@ -1,8 +1,12 @@
 # W43: on a few hundred test records, bins can move an AUROC by more than 0.002
 
-**Status:** open. If all the hospitals together have only a few hundred records, or a few dozen of one class, a published AUROC or average precision can miss its limit with no refusal, by the chance order of records within bins.
+**Status:** fixed. A score's figures are exactly those of the step model, on any number of records, and the model without bins gets an enclosure.
 
 **Found by:** the work on the fix of W2.
+
+## How it was closed
+By [figures that are true by construction](../2027-01-08-figures-of-the-step-model.md), which changed the promise. `metrics.TestInAnyBinsFiguresAreTheStepModelsAndEncloseTheUnbinned` holds it.
+Scores of version 1 keep their figures. The fixes and tests below are those of version 1, and left this: If all the hospitals together have only a few hundred records, or a few dozen of one class, a published AUROC or average precision can miss its limit with no refusal, by the chance order of records within bins.
 
 ## How it showed
 In the survey for W2, 3 of 37 models on scikit-learn's diabetes table, with 221 test records, were off by 0.0021 to 0.0027. None was on the six other tables.

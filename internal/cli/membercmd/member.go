@@ -150,7 +150,7 @@ that this holds no patient's record: it becomes public, and can never be taken b
 		}
 		spec, err := file.Spec()
 		if err == nil {
-			err = file.CheckAdmissible(spec)
+			err = challenge.CheckAdmissible(spec)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", paths[0], err)

@@ -47,7 +47,7 @@ Run it before you send the file, since its noise and its proofs cannot be change
 		}
 		spec, err := file.Spec()
 		if err == nil {
-			err = file.CheckAdmissible(spec)
+			err = challenge.CheckAdmissible(spec)
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", args[0], err)

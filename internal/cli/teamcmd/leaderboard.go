@@ -12,6 +12,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/cli"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/verify/board"
+	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
 
 func (a *app) leaderboard() *cobra.Command {
@@ -80,6 +81,12 @@ func writeLeaderboard(w io.Writer, b *board.Board) {
 		others = briefNames(b.Tables())
 	}
 	others = slices.DeleteFunc(others, func(name string) bool { return name == b.RankBy })
+	hasBounds := slices.ContainsFunc(b.Scores, func(s *score.Score) bool { return s.RankBound != nil })
+	columns := append(slices.Clone(others), "inference")
+	if hasBounds {
+		columns = slices.Insert(columns, 0, "ranked as")
+		fmt.Fprintln(w, "Each is ranked as its figure made worse by what noise is likely to have added.")
+	}
 	for i, group := range b.Groups {
 		fmt.Fprintf(w, "\nOver %s", coverage(group.Hospitals, group.Records, group.Coverage))
 		if group.Proved != b.Groups[0].Proved {
@@ -87,9 +94,12 @@ func writeLeaderboard(w io.Writer, b *board.Board) {
 		} else if i > 0 {
 			fmt.Fprint(w, " (other patients, so not comparable with the scores above)")
 		}
-		fmt.Fprintf(w, ":\nRANK\tTEAM\t%s\t95%% INTERVAL\t%s\tSUBMISSION\tTITLE\n", strings.ToUpper(b.RankBy), strings.ToUpper(strings.Join(append(others, "inference"), "\t")))
+		fmt.Fprintf(w, ":\nRANK\tTEAM\t%s\t95%% INTERVAL\t%s\tSUBMISSION\tTITLE\n", strings.ToUpper(b.RankBy), strings.ToUpper(strings.Join(columns, "\t")))
 		for _, s := range group.Scores {
 			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t", s.Place(), s.Team, figure(s.Metric(b.RankBy)), interval(&s.Metrics, b.RankBy))
+			if hasBounds {
+				fmt.Fprintf(w, "%s\t", figure(s.RankBound))
+			}
 			for _, name := range others {
 				fmt.Fprintf(w, "%s\t", figure(s.Metric(name)))
 			}

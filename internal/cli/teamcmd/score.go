@@ -28,6 +28,9 @@ func writeScore(w io.Writer, s *score.Score) {
 	fmt.Fprintf(w, "covers\t%s\n", coverage(s.Hospitals, s.Records, s.Coverage))
 	fmt.Fprintf(w, "inference\t%s\n", s.Proof.Label())
 	fmt.Fprintf(w, "privacy\t%s\n", s.Privacy)
+	if s.RankBound != nil {
+		fmt.Fprintf(w, "ranked as\t%s, which allows for luck in the noise\n", figure(s.RankBound))
+	}
 	for _, t := range s.Scored() {
 		if t.Threshold != 0 {
 			fmt.Fprintf(w, "threshold\t%s is predicted above a risk of %v\n", positiveName(t.Table, len(s.Scored())), t.Threshold)
@@ -77,6 +80,9 @@ func writeMetrics(w io.Writer, tables []target.Table, m *metrics.Metrics, couldM
 	if couldMove != nil {
 		fmt.Fprint(w, "\tIF MISREPORTED")
 	}
+	if len(m.Enclosures) > 0 {
+		fmt.Fprint(w, "\tWITHOUT BINS")
+	}
 	fmt.Fprintln(w)
 	for _, metric := range metrics.All {
 		value := m.Named(metric.Name)
@@ -87,21 +93,26 @@ func writeMetrics(w io.Writer, tables []target.Table, m *metrics.Metrics, couldM
 		if couldMove != nil {
 			fmt.Fprintf(w, "\t±%.4f", couldMove[metric.Name])
 		}
+		if len(m.Enclosures) > 0 {
+			fmt.Fprint(w, "\t", span(m.Enclosures, metric.Name))
+		}
 		fmt.Fprintln(w)
 	}
 	if m.CalibrationFloor != nil {
 		fmt.Fprintf(w, "  from noise alone\t%s\t-\n", figure(m.CalibrationFloor))
 	}
 	if m.ClippedMAE != nil || m.ClippedRMSE != nil {
-		fmt.Fprint(w, "\nA clipped error holds each prediction between the values of the lowest and the highest bin. A rare wild one does not show in it.\n")
+		fmt.Fprint(w, "\nA clipped error takes each prediction as the value of its bin, so a rare wild one does not show in it.\n")
 	}
-	if hidden := m.BinsCouldHide; hidden != nil {
+	if hidden := m.BinsCouldHide; hidden != nil && m.Enclosures == nil {
 		fmt.Fprintf(w, "\nThe bins could hide at most %s.\n", hidden)
 	}
 }
 
-func interval(m *metrics.Metrics, name string) string {
-	if ends, ok := m.Intervals[name]; ok {
+func interval(m *metrics.Metrics, name string) string { return span(m.Intervals, name) }
+
+func span(intervals map[string]metrics.Interval, name string) string {
+	if ends, ok := intervals[name]; ok {
 		return fmt.Sprintf("%.4f to %.4f", ends[0], ends[1])
 	}
 	return "-"

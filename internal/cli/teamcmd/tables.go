@@ -64,9 +64,9 @@ func writeTables(w io.Writer, tables metrics.Tables) {
 	for _, t := range tables {
 		switch {
 		case t.Kind == target.Survival:
-			writeSurvival(w, t.Table, t.Survival())
+			writeSurvival(w, t.Table, t.Survival)
 		case t.Kind == target.Number:
-			writeObserved(w, t.Table, t.Observed())
+			writeObserved(w, t.Table, t.Observed)
 		case len(tables) == 1 || (t.Kind == target.Class && target.IsOneLabel(tables.Kinds())):
 			writeMatrix(w, "", t.Classes, t.Matrix)
 		case t.Kind == target.Class:

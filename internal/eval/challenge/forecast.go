@@ -130,7 +130,7 @@ func remedies(spec *wire.ChallengeSpec, p Population, present *float64) []Remedy
 	try(noise.Teams >= 4, fmt.Sprint("teams = ", noise.Teams/4), func(s *wire.ChallengeSpec, _ *Population) { s.Noise.Teams /= 4 })
 	try(true, fmt.Sprint(2*p.Records, " records"), func(_ *wire.ChallengeSpec, p *Population) { p.Records *= 2 })
 	try(len(spec.Groupings) > 0, "no subgroups", func(s *wire.ChallengeSpec, _ *Population) { s.Groupings = nil })
-	try(len(spec.Targets) == 1 && spec.Targets[0].Bins >= 16, fmt.Sprint("bins = ", spec.Targets[0].Bins/4*2, ", which blurs the figures a little"), func(s *wire.ChallengeSpec, _ *Population) { s.Targets[0].Bins = s.Targets[0].Bins / 4 * 2 })
+	try(len(spec.Targets) == 1 && spec.Targets[0].Bins >= 16, fmt.Sprint("bins = ", spec.Targets[0].Bins/4*2, ", which lowers every figure a little"), func(s *wire.ChallengeSpec, _ *Population) { s.Targets[0].Bins = s.Targets[0].Bins / 4 * 2 })
 	try(len(spec.Targets) > 1 && target.CheckRanking(spec.RankBy, target.Tables(spec.Targets[:1])) == nil, "only the first target", func(s *wire.ChallengeSpec, _ *Population) { s.Targets = s.Targets[:1] })
 	budget, err := privacy.Budget(2*epsilon, noise.Delta)
 	try(err == nil, fmt.Sprint("epsilon = ", 2*epsilon, ", which protects patients less"), func(s *wire.ChallengeSpec, _ *Population) { s.Noise.Budget = budget })
@@ -148,7 +148,7 @@ func Caution(spec *wire.ChallengeSpec) string {
 func noiseCaution(spec *wire.ChallengeSpec) string {
 	if spec.Noise == nil {
 		return fmt.Sprintf("warning: %s publishes exact counts, from which a team can read patients' outcomes and whole records. "+
-			"Only hospitals that set allow_exact_counts will join.", spec.Name) + tableCaution(spec)
+			"Only hospitals that set allow_exact_counts will join.", spec.Name)
 	}
 	caution := fmt.Sprintf("%s has noise, with an epsilon of %g for %d scores.", spec.Name, noiseOf(spec).Epsilon, ledger.PromisedScores(spec.Noise))
 	const records, prevalence = 100_000, 0.1
@@ -156,30 +156,6 @@ func noiseCaution(spec *wire.ChallengeSpec) string {
 		caution += fmt.Sprintf(" On %d records with a prevalence of %g, that is an error of about %.2g in %s.", records, prevalence, *f.Errors[0].Noise, spec.RankBy)
 	}
 	return caution + ` It cannot be changed later: "tallyboard challenge check" gives the error for the records that you expect.`
-}
-
-// tableCaution says which tables with exact counts are so small that models will lack their figures. With noise, a [Forecast] says how many records it takes.
-func tableCaution(spec *wire.ChallengeSpec) (caution string) {
-	for _, t := range target.Tables(spec.Targets) {
-		isTime := t.Event != "" && t.Bins >= metrics.FewestForConcordance
-		switch {
-		case isTime && metrics.IsTooHeaped(t.Target):
-			caution += fmt.Sprintf(" No model will have a C-index for %q, or a rank by it, since its times are heaped. "+
-				"That takes 24 bins, and with this resolution it can take over 16 intervals. If there are subgroups or other targets, fewer may leave room for those.", t.Label)
-			continue
-		case (isTime && (t.Bins < 24 || len(t.Grid) <= 16)) || (t.Kind == target.Number && !t.Clipped && t.Bins < target.MaxBins):
-			caution += fmt.Sprintf(" The table for %q is small, so on under a few thousand records many models may have no figure for it, and no rank by one. "+
-				"If there are subgroups or other targets, fewer may leave room for a larger one.", t.Label)
-		}
-		if isTime && t.Heaped {
-			caution += fmt.Sprintf(" The times of %q are heaped, so it may have no C-index, on any number of records, if over a tenth are censored at the start", t.Label)
-			if len(t.Grid) <= 32 {
-				caution += fmt.Sprintf(", or if its %d intervals leave the order of over 2%% of the pairs unknown", len(t.Grid))
-			}
-			caution += "."
-		}
-	}
-	return caution
 }
 
 // UsualHospitals is assumed where an organiser does not say how many there will be. It matters little from 20 up.

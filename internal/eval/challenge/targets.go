@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tallyboard/tallyboard/internal/eval/grid"
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -32,15 +33,15 @@ type Target struct {
 	Unit  string `toml:"unit,omitempty" json:"unit,omitempty"`
 	// Resolution can be set to zero. By default it is found in the sample.
 	Resolution *float32 `toml:"resolution" json:"resolution,omitempty"`
-	// Heaped makes figures allow for truths that are heaped on round values or on visits. It is also set if counts are exact, and the sample shows that.
-	// The gain of this setting alone was not measured. It is otherwise off because more figures are then left out. Set it if the truths are heaped, and
-	// no sample shows it. See journal/bugs/W173-an-error-on-few-records.md and journal/bugs/W252-only-some-times-are-of-visits.md.
-	Heaped bool `toml:"heaped,omitempty" json:"heaped,omitempty"`
 	// Grid is by default chosen to suit the sample, with up to so many Steps from Min to Max.
 	Grid  []float32 `toml:"grid,omitempty" json:"grid,omitempty"`
 	Min   *float64  `toml:"min" json:"-"`
 	Max   *float64  `toml:"max" json:"-"`
 	Steps int       `toml:"steps,omitzero" json:"-"`
+
+	// These let the terms of a challenge from version 1 be written out and read again. Only its figures read Heaped.
+	Heaped     bool  `toml:"heaped,omitempty" json:"heaped,omitempty"`
+	ClosedGrid *bool `toml:"closed_grid" json:"closed_grid,omitempty"`
 }
 
 // A tableSize is the default number of steps in a grid, and of bins. Noise is added to every cell, so it calls
@@ -54,7 +55,6 @@ type defaultSizes struct {
 }
 
 // sizesToTry are by whether there is noise. A challenge gets the first that leave a score few enough counts.
-// No time or number has smaller ones than the last, since the figures of a smaller table are given however coarse they are.
 var sizesToTry = map[bool][]defaultSizes{
 	false: {
 		{tableSize{48, 24}, tableSize{64, 64}, 1}, {tableSize{24, 24}, tableSize{64, 64}, 1}, {tableSize{24, 24}, tableSize{48, 48}, 1},
@@ -97,11 +97,6 @@ func (f *File) setTargets(spec *wire.ChallengeSpec) error {
 	if err != nil {
 		return err
 	}
-	for _, t := range targets {
-		if err := t.checkChoice(f.Sample, spec.Noise != nil); err != nil {
-			return fmt.Errorf("the target %q: %w", t.Label, err)
-		}
-	}
 	toTry := sizesToTry[spec.Noise != nil]
 	if len(targets) == 1 && spec.Noise == nil && len(f.Subgroups) == 0 {
 		toTry = append([]defaultSizes{loneSizes}, toTry...)
@@ -120,11 +115,6 @@ func (f *File) setTargets(spec *wire.ChallengeSpec) error {
 		}
 		if ledger.Layout(spec).Validate() == nil {
 			break
-		}
-	}
-	for i, t := range targets {
-		if err := t.checkHeaps(spec.Targets[i], f.Sample, spec.Noise != nil); err != nil {
-			return fmt.Errorf("the target %q: %w", t.Label, err)
 		}
 	}
 	if targets[0].Bins == nil && f.showsRareOutcome(spec) {
@@ -205,20 +195,16 @@ func (t Target) spec(sample string, noisy bool, sizes defaultSizes) (*wire.Targe
 	if t.Classes != nil {
 		return made, nil
 	}
-	err := t.setGrid(made, sample, cmp.Or(t.Steps, size.steps), noisy)
-	if noisy { // no limit is promised then, and the table is always small
-		made.Heaped = t.Heaped
-	}
-	return made, err
+	return made, t.setGrid(made, sample, cmp.Or(t.Steps, size.steps))
 }
 
-func (t Target) setGrid(made *wire.Target, sample string, steps int, noisy bool) error {
+func (t Target) setGrid(made *wire.Target, sample string, steps int) error {
 	values, ofEvents := t.valuesIn(sample)
-	resolution := binning.Resolution(values)
+	resolution := grid.Resolution(values)
 	if t.Resolution != nil {
 		resolution = float64(*t.Resolution)
 	}
-	made.Resolution = float32(resolution)
+	made.Resolution, made.ClosedGrid = float32(resolution), *cmp.Or(t.ClosedGrid, new(t.Event != ""))
 	most := *cmp.Or(t.Max, new(math.NaN()))
 	switch {
 	case t.Grid != nil:
@@ -227,100 +213,26 @@ func (t Target) setGrid(made *wire.Target, sample string, steps int, noisy bool)
 	case t.Event == "" && (t.Min == nil || !(*t.Min < most)):
 		return errors.New("give min and a greater max: bounds that no real value will pass, since a hospital cannot enrol one that does")
 	case t.Event == "":
-		made.Grid = binning.ValueGrid(values, steps, *t.Min, most, resolution)
+		made.Grid = grid.OfValues(values, steps, *t.Min, most, resolution)
 	case t.Min != nil:
 		return errors.New("a time starts at 0, so leave out min")
 	case len(ofEvents) < fewestEvents:
 		return fmt.Errorf("give a sample with at least %d events, from which the intervals of time are chosen; or give grid, the ends of 8 or more "+
 			"intervals in which you expect about equal shares of the events. The longest time alone does not say where those are", fewestEvents)
-	case t.Steps == 0 && made.Bins >= metrics.FewestForConcordance:
-		made.Grid = binning.TimeGridAmong(values, ofEvents, steps, most, resolution)
 	default:
-		made.Grid = binning.TimeGridOf(values, ofEvents, steps, most, resolution)
+		made.Grid = grid.OfTimes(ofEvents, steps)
 	}
-	if t.Event == "" {
-		made.Heaped = t.Heaped || binning.IsHeaped(made.Grid, values, resolution)
-		return nil
-	}
-	if err := checkIntervals(made, values, ofEvents); err != nil {
-		return err
-	}
-	made.Heaped = t.Heaped || binning.IsHeaped(made.Grid, ofEvents, resolution) || binning.HasLargeHeap(ofEvents) || binning.HasCensoredHeap(values, ofEvents, resolution)
-	switch {
-	case t.Resolution != nil:
-	case t.Grid != nil:
-		resolution = binning.TimeResolution(made.Grid, values, ofEvents, resolution)
-	default:
-		plain := made.Grid
-		made.Grid, resolution = binning.SetHeapsApart(plain, steps, values, ofEvents, resolution, noisy)
-		if !noisy {
-			made.Grid = binning.SetStartApart(made.Grid, steps, values, resolution)
-		}
-		made.Heaped = made.Heaped || !slices.Equal(made.Grid, plain)
-	}
-	made.Resolution = float32(resolution)
 	return nil
 }
 
 // fewestEvents is how many a sample needs to say anything of where the events fall.
 const fewestEvents = 20
 
-// checkIntervals refuses those that a sample shows could leave every model without a C-index, and says how many would do.
-func checkIntervals(made *wire.Target, times, ofEvents []float64) error {
-	if made.Bins < metrics.FewestForConcordance || len(ofEvents) < fewestEvents || binning.GridFits(made.Grid, times, ofEvents) {
-		return nil
-	}
-	advice := "give a larger sample or more steps, or with noise, a grid with more intervals where the events and the ends of follow-up are densest"
-	if grid := binning.TimeGridAmong(times, ofEvents, 8, 0, float64(made.Resolution)); binning.GridFits(grid, times, ofEvents) {
-		advice = fmt.Sprintf("leave out steps and grid, and %d or more that fit will be chosen", len(grid))
-	}
-	return fmt.Errorf("in %d intervals of time, so many of the sample's records share one that models would get no C-index; %s", len(made.Grid), advice)
-}
-
-// A C-index is held to its limit only in intervals that were chosen on fewestForTimes records, or on fewestWithHeaps if the times are heaped.
-// journal/bugs/W252-only-some-times-are-of-visits.md has the measurements.
-const fewestForTimes, fewestWithHeaps = 200, 500
-
-// isHeldToLimit reports whether a target has a C-index that must be within its limit, if the challenge has a labelled sample.
-func (t Target) isHeldToLimit(noisy bool) bool {
-	return !noisy && t.Event != "" && (t.Bins == nil || *t.Bins >= metrics.FewestForConcordance)
-}
-
-// checkChoice refuses a time whose intervals a labelled sample is too small to choose, or is not left to choose.
-// Terms that were written out have only the hashes of their sample, and so can always be read again.
-func (t Target) checkChoice(sample string, noisy bool) error {
-	if !t.isHeldToLimit(noisy) {
-		return nil
-	}
-	switch times, ofEvents := t.valuesIn(sample); {
-	case len(times) == 0:
-	case t.Grid != nil || t.Resolution != nil:
-		return errors.New("with exact counts, a C-index is within its limit only in intervals that are chosen from the sample; leave out grid and resolution")
-	case len(times) < fewestForTimes || len(ofEvents) < fewestEvents:
-		return fmt.Errorf("%d records with %d events are too few to choose the intervals of time, so a C-index could be far off; "+
-			"give a sample of %d or more with at least %d events, or of %d if its times are heaped, as on visits", len(times), len(ofEvents), fewestForTimes, fewestEvents, fewestWithHeaps)
-	}
-	return nil
-}
-
-// checkHeaps refuses a time that was found to be heaped, if its sample is too small to show what lies between the heaps.
-func (t Target) checkHeaps(made *wire.Target, sample string, noisy bool) error {
-	if !t.isHeldToLimit(noisy) || !made.Heaped {
-		return nil
-	}
-	if times, _ := t.valuesIn(sample); len(times) > 0 && len(times) < fewestWithHeaps {
-		return fmt.Errorf("its times are heaped, as on visits, and %d records are too few to show what lies between the heaps, so a C-index could be far off; "+
-			"give a sample of %d or more", len(times), fewestWithHeaps)
-	}
-	return nil
-}
-
-// CheckAdmissible refuses terms that were written out, if they have a time with exact counts. Its grid may have been changed by hand, and only the sample can show that.
-func (f *File) CheckAdmissible(spec *wire.ChallengeSpec) error {
-	for _, t := range f.Targets {
-		if f.SampleHashes != nil && t.isHeldToLimit(spec.Noise != nil) {
-			return fmt.Errorf("the target %q: with exact counts, its intervals of time must be chosen from the sample itself; "+
-				"give sample in place of sample_hashes, and leave out grid and resolution", t.Label)
+// CheckAdmissible refuses, in a new challenge, terms that only one from version 1 should have.
+func CheckAdmissible(spec *wire.ChallengeSpec) error {
+	for _, t := range spec.Targets {
+		if target.TypeOf(t) == target.TimeToEvent && !t.ClosedGrid {
+			return fmt.Errorf("the target %q: closed_grid = false is only for a challenge from version 1; leave it out", t.Label)
 		}
 	}
 	return nil
@@ -352,6 +264,9 @@ func (f *File) putTargets(targets []*wire.Target) {
 			written.DefaultClass = t.Classes[t.DefaultClass]
 		} else {
 			written.Resolution = new(t.Resolution)
+		}
+		if target.TypeOf(t) == target.TimeToEvent && !t.ClosedGrid {
+			written.ClosedGrid = new(false)
 		}
 		f.Targets = append(f.Targets, written)
 	}

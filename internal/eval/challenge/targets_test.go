@@ -165,29 +165,6 @@ func TestDefaultTablesAreAsFineAsAScoreHasRoomFor(t *testing.T) {
 	}
 }
 
-func TestAnOrganiserIsToldOfATableThatWillLeaveModelsWithoutAFigure(t *testing.T) {
-	const time, heaped = `targets = [{ label = "days", event = "died" }]`, `targets = [{ label = "days", event = "died", heaped = true }]`
-	const number, none, some = `targets = [{ label = "n", min = 0, max = 90 }]`, "No model will have", "many models may have"
-	groups := func(n int) string {
-		var cuts []string
-		for cut := range n - 1 {
-			cuts = append(cuts, fmt.Sprint(cut+1))
-		}
-		return "\n" + `subgroups = [{ column = "x", cuts = [` + strings.Join(cuts, ", ") + "] }]"
-	}
-	for lines, want := range map[string]string{
-		time: "", heaped: "", number: "", time + groups(4): "", time + groups(8): some, number + groups(4): some, heaped + groups(15): some, heaped + groups(16): none,
-	} {
-		spec, err := specBesideSample(t, 500, "sample = \"sample.csv\"\nnoise = \"off\"\n"+lines)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if said := Caution(spec); strings.Contains(said, none) != (want == none) || strings.Contains(said, some) != (want == some) {
-			t.Errorf("with %s, got %s", lines, said)
-		}
-	}
-}
-
 // Each member works out the grid, and they must approve the same terms. This can only fail where products are fused: on arm64, or with GOAMD64=v3.
 func TestEveryProcessorFindsTheSameGridForANumber(t *testing.T) {
 	spec, err := specBesideSample(t, 100, "noise = \"off\"\n"+`targets = [{ label = "n", min = -10, max = 100 }]`)

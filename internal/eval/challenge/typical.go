@@ -79,7 +79,7 @@ func typicalRisks(t target.Table, prevalence float64, records uint64) (histogram
 			risks = append(risks, float32(1/(1+math.Exp(-logOdds))))
 		}
 	}
-	bins, err := binning.New(t.Target, binning.Choose(t.Target, true, risks))
+	bins, err := binning.New(t.Target, binning.Fit(t, true, risks))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -112,7 +112,7 @@ func typicalValues(t target.Table, p Population) (histogram [][]int64, _ *binnin
 			predictions[i] = t.Grid[rowAt(normalBelow(known))]
 		}
 	}
-	bins, err := binning.New(t.Target, binning.Choose(t.Target, true, predictions))
+	bins, err := binning.New(t.Target, binning.Fit(t, true, predictions))
 	if err != nil {
 		return nil, nil, err
 	}

@@ -23,6 +23,8 @@ type Metric struct {
 	rooted  bool    // its formula gives its square
 	source  source
 	formula formula
+	enclose enclosure                    // nil if bins hide nothing of it, or nothing bounds that
+	pair    func(*table) (pairing, bool) // if it is a concordance
 	field   func(*Metrics) **float64
 }
 
@@ -133,56 +135,56 @@ var All = []Metric{
 	}, {
 		Name: "auroc", Title: "AUROC", Ranks: true, source: riskHistogram,
 		Meaning: "The chance that a patient with the condition gets a higher risk than one without: 0.5 is chance.",
-		formula: auroc, field: func(m *Metrics) **float64 { return &m.AUROC },
+		formula: auroc, pair: byLabel, enclose: encloseConcordance(byLabel), field: func(m *Metrics) **float64 { return &m.AUROC },
 	}, {
 		Name: "average_precision", Title: "average precision", Ranks: true, source: riskHistogram,
 		Meaning: "The area under the precision-recall curve: chance is the share of patients with the condition.",
-		formula: averagePrecision, field: func(m *Metrics) **float64 { return &m.AveragePrecision },
+		formula: averagePrecision, enclose: enclosePrecision, field: func(m *Metrics) **float64 { return &m.AveragePrecision },
 	}, {
 		Name: "brier", Title: "Brier score", Ranks: true, LowerIsBetter: true, source: riskHistogram,
 		Meaning: "The mean squared gap between the predicted risk and the outcome. Lower is better.",
-		formula: brier, field: func(m *Metrics) **float64 { return &m.Brier },
+		formula: meanLoss(square), enclose: encloseLoss(square), field: func(m *Metrics) **float64 { return &m.Brier },
 	}, {
 		Name: "calibration_error", Title: "calibration error", LowerIsBetter: true, source: riskHistogram,
 		Meaning: "The mean gap between the predicted risk and the observed rate. Lower is better, and few records inflate it.",
 		formula: calibrationError, field: func(m *Metrics) **float64 { return &m.CalibrationError },
 	}, {
 		Name: "c_index", Title: "C-index", Ranks: true, source: survivalTable,
-		Meaning: "Harrell's concordance: of two patients, the chance that the one who has the event first gets the higher risk. 0.5 is chance.",
-		formula: cIndex, field: func(m *Metrics) **float64 { return &m.CIndex },
+		Meaning: "Harrell's concordance, on the challenge's grid of times: of two patients, the chance that the one who has the event first gets the higher risk. 0.5 is chance.",
+		formula: cIndex, pair: byTime, enclose: encloseConcordance(byTime), field: func(m *Metrics) **float64 { return &m.CIndex },
 	}, {
 		Name: "mae", Title: "MAE", Ranks: true, LowerIsBetter: true, HasUnit: true, source: numberTable,
 		Meaning: "Mean absolute error: how far the prediction is from the truth, on average. Lower is better.",
-		formula: meanLoss(math.Abs), field: func(m *Metrics) **float64 { return &m.MAE },
+		formula: meanLoss(math.Abs), enclose: encloseLoss(math.Abs), field: func(m *Metrics) **float64 { return &m.MAE },
 	}, {
 		Name: "rmse", Title: "RMSE", Ranks: true, LowerIsBetter: true, HasUnit: true, rooted: true, source: numberTable,
 		Meaning: "Root mean squared error, in which the largest misses count the most. Lower is better.",
-		formula: meanLoss(square), field: func(m *Metrics) **float64 { return &m.RMSE },
+		formula: meanLoss(square), enclose: encloseLoss(square), field: func(m *Metrics) **float64 { return &m.RMSE },
 	}, {
 		Name: "r2", Title: "R²", Ranks: true, least: -math.MaxFloat32, source: numberTable,
 		Meaning: "The share of the truth's variance that the model explains: 0 is no better than the mean, and 1 is perfect.",
-		formula: rSquared, field: func(m *Metrics) **float64 { return &m.R2 },
+		formula: rSquared, enclose: encloseR2, field: func(m *Metrics) **float64 { return &m.R2 },
 	}, {
 		Name: "mean_error", Title: "mean error", HasUnit: true, least: -math.MaxFloat32, source: numberTable,
 		Meaning: "The prediction less the truth, on average. Above 0, the model predicts too much.",
-		formula: meanLoss(signed), field: func(m *Metrics) **float64 { return &m.MeanError },
+		formula: meanLoss(signed), enclose: encloseLoss(signed), field: func(m *Metrics) **float64 { return &m.MeanError },
 	}, {
 		Name: "clipped_mae", Title: "clipped MAE", Ranks: true, LowerIsBetter: true, HasUnit: true, source: clippedTable,
 		Meaning: "Mean absolute error" + onceClipped + " Lower is better.",
-		formula: meanLoss(math.Abs), field: func(m *Metrics) **float64 { return &m.ClippedMAE },
+		formula: meanLoss(math.Abs), enclose: encloseLoss(math.Abs), field: func(m *Metrics) **float64 { return &m.ClippedMAE },
 	}, {
 		Name: "clipped_rmse", Title: "clipped RMSE", Ranks: true, LowerIsBetter: true, HasUnit: true, rooted: true, source: clippedTable,
 		Meaning: "Root mean squared error" + onceClipped + " Lower is better.",
-		formula: meanLoss(square), field: func(m *Metrics) **float64 { return &m.ClippedRMSE },
+		formula: meanLoss(square), enclose: encloseLoss(square), field: func(m *Metrics) **float64 { return &m.ClippedRMSE },
 	}, {
 		Name: "clipped_r2", Title: "clipped R²", Ranks: true, least: -math.MaxFloat32, source: clippedTable,
 		Meaning: "The share of the truth's variance that the model explains" + onceClipped,
-		formula: rSquared, field: func(m *Metrics) **float64 { return &m.ClippedR2 },
+		formula: rSquared, enclose: encloseR2, field: func(m *Metrics) **float64 { return &m.ClippedR2 },
 	}, {
 		Name: "clipped_mean_error", Title: "clipped mean error", HasUnit: true, least: -math.MaxFloat32, source: clippedTable,
 		Meaning: "The prediction less the truth, on average" + onceClipped,
-		formula: meanLoss(signed), field: func(m *Metrics) **float64 { return &m.ClippedMeanError },
+		formula: meanLoss(signed), enclose: encloseLoss(signed), field: func(m *Metrics) **float64 { return &m.ClippedMeanError },
 	},
 }
 
-const onceClipped = ", once each prediction is held between the values of the lowest and the highest bin. A rare wild prediction does not show in it."
+const onceClipped = ", once each prediction is the value of its bin, and each truth is on the challenge's grid."

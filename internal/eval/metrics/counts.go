@@ -18,18 +18,24 @@ type Counts struct {
 	Bins *binning.Bins
 	// A class has a matrix, a risk has both, and a time or a number has only a histogram.
 	Matrix, Histogram [][]uint64
+	// Errors is the one row of a number's table of errors, if it has one.
+	Errors []uint64
 	// Signed is set if the counts have noise. Every figure then comes from it.
 	Signed *Noisy
 }
 
 // Split divides a score's decrypted counts into its tables: first for all the records, and then for each subgroup.
-// The layout must have the submission's bins.
+// The layout must have the submission's bins. A table of errors goes with that of its number.
 func Split(l counts.Layout, decrypted []uint64) (all [][]Counts, _ error) {
 	parts, err := l.Split(decrypted)
 	for _, tables := range parts {
 		var own []Counts
 		for t, part := range tables {
-			own = append(own, Counts{Table: l.Tables[t], Bins: l.Binning[t], Matrix: part.Matrix, Histogram: part.Histogram})
+			if table := l.Tables[t]; table.Kind == target.Error {
+				own[slices.IndexFunc(own, func(c Counts) bool { return c.Of == table.Of })].Errors = part.Histogram[0]
+			} else {
+				own = append(own, Counts{Table: table, Bins: l.Binning[t], Matrix: part.Matrix, Histogram: part.Histogram})
+			}
 		}
 		all = append(all, own)
 	}
@@ -89,6 +95,8 @@ func (c Counts) check() error {
 		return checkShapes(c.Signed.Matrix, c.Signed.Histogram, c.Bins)
 	case c.HasClasses():
 		return checkShapes(c.Matrix, c.Histogram, c.Bins)
+	case c.Errors != nil && (c.ErrorScale == nil || len(c.Errors) != len(target.ErrorCuts(c.ErrorScale))+1):
+		return fmt.Errorf("the errors of %s do not fit its scale", c.Name())
 	case c.Bins.Len() == c.Columns && c.Signed != nil && hasShape(c.Signed.Histogram, c.Rows, c.Columns):
 		return nil
 	case c.Bins.Len() == c.Columns && c.Signed == nil && hasShape(c.Histogram, c.Rows, c.Columns):
@@ -100,21 +108,18 @@ func (c Counts) check() error {
 // samples returns the counts from which the table's figures are computed.
 func (c Counts) samples() map[source]samples {
 	if !c.HasClasses() {
-		seen := c.values()
-		s := samples{seen, seen}
-		from, pad := survivalTable, padSurvival
-		if c.Kind == target.Number {
-			from, pad = numberTable, padNumber
-		}
-		if c.Signed == nil {
-			s.padded = c.values()
-			pad(s.padded)
-		}
+		from, of, pad := numberTable, c.values, padNumber
 		switch {
+		case c.Kind == target.Survival:
+			from, pad = survivalTable, padSurvival
 		case c.Clipped:
-			return map[source]samples{clippedTable: s}
-		case from == numberTable && seen.spares() == 0 && seen.mayHoldWild(): // bins that the team supplied still give what they can
-			return map[source]samples{numberTable: s, clippedTable: s}
+			from = clippedTable
+		case c.Errors != nil:
+			of = c.errorTable
+		}
+		s := samples{of(), of()}
+		if c.Signed == nil {
+			pad(s.padded)
 		}
 		return map[source]samples{from: s}
 	}
@@ -152,8 +157,8 @@ func (c Counts) Curves() *Curves {
 	return CurvesOf(c.Histogram, c.Bins)
 }
 
-// Survival returns the Kaplan-Meier curves of a time to an event, from the lowest predicted risk to the highest, and otherwise nil.
-func (c Counts) Survival() (curves []SurvivalCurve) {
+// survivalCurves returns the Kaplan-Meier curves of a time to an event, from the lowest predicted risk to the highest, and otherwise nil.
+func (c Counts) survivalCurves() (curves []SurvivalCurve) {
 	if c.Kind != target.Survival || c.Bins.Unfitted {
 		return nil
 	}
@@ -168,8 +173,8 @@ func (c Counts) Survival() (curves []SurvivalCurve) {
 	return curves
 }
 
-// Observed returns what was observed of a number, by rising prediction, and otherwise nil.
-func (c Counts) Observed() (points []ObservedPoint) {
+// observedPoints returns what was observed of a number, by rising prediction, and otherwise nil.
+func (c Counts) observedPoints() (points []ObservedPoint) {
 	if c.Kind != target.Number || c.Bins.Unfitted {
 		return nil
 	}

@@ -66,7 +66,7 @@ func CurvesOf(histogram [][]uint64, bins *binning.Bins) *Curves {
 func curvesOf(t *table) *Curves {
 	negatives, positives := t.inRow(0), t.inRow(1)
 	area, slope := auroc(t)
-	if t.noise.variance > 0 && (t.misfit() != "" || math.IsNaN(area) || t.noiseVariance(slope) > square(MostNoise)) {
+	if t.noise.variance > 0 && (math.IsNaN(area) || t.noiseVariance(slope) > square(MostNoise)) {
 		negatives, positives = math.NaN(), math.NaN()
 	}
 	c := &Curves{ROC: []ROCPoint{}, PrecisionRecall: []PrecisionPoint{}, Reach: reach(t), NetBenefit: []BenefitPoint{}}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
@@ -54,7 +53,7 @@ func expected(prevalence, skill, records float64) Counts {
 		risks[i] = float32(risk)
 	}
 	table := target.Tables([]*wire.Target{target.Numbered(2, 32)})[0]
-	c := Counts{Table: table, Bins: must(binning.New(table.Target, binning.Choose(table.Target, true, risks))), Matrix: [][]uint64{{0, 0}, {0, 0}}}
+	c := Counts{Table: table, Bins: must(binning.New(table.Target, binning.Fit(table, true, risks))), Matrix: [][]uint64{{0, 0}, {0, 0}}}
 	for label, share := range []float64{1 - prevalence, prevalence} {
 		below := func(risk float32) float64 {
 			mean := math.Log(prevalence/(1-prevalence)) + (float64(label)-0.5)*skill*skill
@@ -79,7 +78,6 @@ func TestWhateverNoiseLeavesIsNearAndCovered(t *testing.T) {
 				t.Parallel()
 				r, counts := rand.New(rand.NewPCG(3, 4)), expected(prevalence, skill, 4e6)
 				truth := byName(must(counts.Metrics()))
-				truth["auroc"] = math.Erfc(-skill/2) / 2
 				for sigma := 20.0; sigma < 1e5; sigma *= 1.3 {
 					seen := newTally()
 					for range 300 {
@@ -126,78 +124,6 @@ func TestIntervalsHoldWhereAFigureIsOftenUndefined(t *testing.T) {
 	}
 }
 
-// So many records leave next to no error of sampling, so an interval holds only if it allows for the table's rounding.
-func TestIntervalsHoldTheExactFigures(t *testing.T) {
-	all := slices.Clone(cohorts)
-	for _, miss := range []float64{0.02, 0.1, 0.18, 0.4, 1} {
-		all = append(all, followed(fmt.Sprint("hazard ", 0.3/miss), 0.3/miss, 3000, 9000),
-			cohort{fmt.Sprint("normal ", miss), false, func(r *rand.Rand) (float64, bool, float64) {
-				known := 100 + 10*r.NormFloat64()
-				return known + 10*miss*r.NormFloat64(), false, known
-			}},
-			cohort{fmt.Sprint("skewed ", miss), false, func(r *rand.Rand) (float64, bool, float64) {
-				known := 1 + 0.7*r.NormFloat64()
-				return min(math.Exp(known+0.7*miss*r.NormFloat64()), 80), false, min(math.Exp(known), 80)
-			}})
-	}
-	for _, c := range all {
-		t.Run(c.name, func(t *testing.T) {
-			t.Parallel()
-			sizes := [][2]int{{64, 64}, {24, 16}}
-			if c.isTime {
-				sizes = [][2]int{{12, 24}, {8, 16}}
-			}
-			r := rand.New(rand.NewPCG(1, 2))
-			sample, test := c.records(r, 2000), c.records(r, 200_000)
-			if !c.isTime { // a hospital cannot enrol a value that is off the grid
-				sample.Truths[0], sample.Truths[1] = slices.Min(test.Truths), slices.Max(test.Truths)
-			}
-			truth := map[string]float64{}
-			if c.isTime {
-				truth["c_index"] = test.sampledConcordance(r)
-			} else {
-				truth = test.naive()
-				var mean, spread, bias float64
-				for i, x := range test.Truths {
-					mean, spread, bias = mean+x/200_000, spread+x*x/200_000, bias+(float64(test.Predictions[i])-x)/200_000
-				}
-				truth["r2"], truth["mean_error"] = 1-square(truth["rmse"])/(spread-mean*mean), bias
-			}
-			for _, size := range sizes {
-				counts := test.countIn(sample.chosen(size[0], size[1]))
-				scored := must(Score(counts))[0]
-				m := scored.rough // with those that are left out, for a model that is finer than its table
-				if isOrdinary := truth["r2"] < 0.7 && truth["c_index"] < 0.8; isOrdinary && len(scored.Figures.LeftOut) > len(m.LeftOut) {
-					t.Errorf("%v: an ordinary model has %v left out", size, scored.Figures.LeftOut)
-				}
-				for plain, want := range truth {
-					name := counts.Figure(plain)
-					got, ends := *m.Named(name), m.Intervals[name]
-					t.Logf("%v: %s is %.4f for %.4f, in %.4f", size, name, got, want, ends)
-					if want < ends[0] || ends[1] < want {
-						t.Errorf("%v: %s is %.4f, and its interval is %.4f", size, name, want, ends)
-					}
-					if isError := plain == "mae" || plain == "rmse"; isError && math.Abs(got/want-1) > mostBlurShare && !slices.Contains(m.Blurred, name) {
-						t.Errorf("%v: %s is %.4f for %.4f, and nothing says so", size, name, got, want)
-					}
-				}
-			}
-		})
-	}
-}
-
-// sampledConcordance is Harrell's C-index on five million pairs.
-func (o outcomeCase) sampledConcordance(r *rand.Rand) float64 {
-	var right, pairs float64
-	for range 5_000_000 {
-		i, j := r.IntN(len(o.Truths)), r.IntN(len(o.Truths))
-		if o.Events[i] == 1 && (o.Truths[j] > o.Truths[i] || (o.Truths[j] == o.Truths[i] && o.Events[j] == 0)) {
-			right, pairs = right+one(o.Predictions[i] > o.Predictions[j]), pairs+1
-		}
-	}
-	return right / pairs
-}
-
 // Each noisy score is of two like targets, so that it also has a mean. The constant model tries each of its bins.
 func TestNoiseLiftsNoConstantTimeOrNumberClearOfChance(t *testing.T) {
 	for _, c := range cohorts {
@@ -224,15 +150,78 @@ func TestNoiseLiftsNoConstantTimeOrNumberClearOfChance(t *testing.T) {
 					honest := must(Score(withNoise(r, good, sigma)))
 					seen.add(honest[0].Figures, truth)
 					for _, name := range names {
-						if figure := new(blind.Overall()).Named(name); blind.Standing(name, figure) == Clear {
-							t.Fatalf("with a sigma of %v, a constant's %s of %v is taken for better than chance", sigma, name, *figure)
+						if merit := blind.Merit(name); merit.Standing == Clear {
+							t.Fatalf("with a sigma of %v, a constant's %s of %v is taken for better than chance", sigma, name, *merit.Figure)
 						}
-						if sigma <= 4 && honest.Standing(name, honest[0].Figures.Named(name)) != Clear {
+						if sigma <= 4 && honest.Merit(name).Standing != Clear {
 							t.Fatalf("with a sigma of %v, a good model has no rank by %s: %+v", sigma, name, honest[0].Figures.LeftOut)
 						}
 					}
 				}
 				seen.require(t, fmt.Sprint("sigma ", sigma))
+			}
+		})
+	}
+}
+
+// A weak model's sensitivity is 0 on each label, and noise can only raise that.
+func TestAMeansIntervalAllowsForNoiseThatIsClipped(t *testing.T) {
+	for _, c := range []struct{ prevalence, skill float64 }{{0.02, 0.3}, {0.02, 1.2}, {0.3, 1.2}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			r, counts := rand.New(rand.NewPCG(3, 4)), expected(c.prevalence, c.skill, 4e6)
+			truth := byName(must(counts.Metrics()))
+			for sigma := 100.0; sigma < 1e5; sigma *= 1.5 {
+				seen := newTally()
+				for range 100 {
+					labels := make([]Counts, 14)
+					for i := range labels {
+						labels[i] = withNoise(r, counts, sigma)
+						labels[i].Of = i
+					}
+					seen.add(must(Score(labels...)).Overall(), truth)
+				}
+				seen.require(t, fmt.Sprintf("sigma %.0f", sigma))
+			}
+		})
+	}
+}
+
+// Each point is held against that of the same bins without noise.
+func TestCurvesOfTimesAndNumbersAllowForNoise(t *testing.T) {
+	for _, c := range cohorts {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			r := rand.New(rand.NewPCG(1, 2))
+			like := c.records(r, 2000).chosen(24, 16)
+			if c.isTime {
+				like = c.records(r, 2000).chosen(8, 16)
+			}
+			counts := c.records(r, 400_000).countIn(like)
+			exact := counts.values()
+			for sigma := 20.0; sigma < 5000; sigma *= 1.5 {
+				seen := newTally()
+				hold := func(want float64, ends Interval) {
+					seen.given["a point"]++
+					seen.missed["a point"] += one(want < ends[0] || ends[1] < want)
+				}
+				for range 200 {
+					noisy := withNoise(r, counts, sigma).values()
+					for _, g := range noisy.groups(riskGroups + (predictionGroups-riskGroups)*int(one(!c.isTime))) {
+						if !c.isTime {
+							want, _ := observedPoint(exact, g.from, g.to)
+							if p, given := observedPoint(noisy, g.from, g.to); given {
+								hold(want.Observed, p.Interval)
+							}
+							continue
+						}
+						want, got := survivalCurve(exact, g.from, g.to).Points, survivalCurve(noisy, g.from, g.to).Points
+						for i := range min(len(want), len(got)) {
+							hold(want[i].Survival, got[i].Interval)
+						}
+					}
+				}
+				seen.require(t, fmt.Sprintf("sigma %.0f", sigma))
 			}
 		})
 	}

@@ -1,31 +1,14 @@
 package metrics
 
 import (
-	"fmt"
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 )
 
 // The formulas on a histogram, whose rows are the negative and the positive records, and whose
 // columns are bins of rising risk.
-
-// auroc is the chance that a positive record is in a higher bin than a negative one, with ties
-// counting half. Its slopes give DeLong's variance.
-func auroc(t *table) (float64, slope) {
-	// For each cell, how many records of the other class one of its own is rightly ordered against.
-	ordered := [2][]float64{make([]float64, len(t.columns)), make([]float64, len(t.columns))}
-	negativesBelow, positivesAbove := 0.0, t.rows[1]
-	for bin := range t.columns {
-		n, p := t.cells[0][bin], t.cells[1][bin]
-		ordered[0][bin], ordered[1][bin] = positivesAbove-p/2, negativesBelow+n/2
-		negativesBelow, positivesAbove = negativesBelow+n, positivesAbove-p
-	}
-	value := dot(t.cells[1], ordered[1]) / (t.inRow(0) * t.inRow(1))
-	return value, func(label, bin int) float64 { return (ordered[label][bin]/t.rows[1-label] - value) / t.rows[label] }
-}
 
 // averagePrecision is the mean, over positive records, of the precision among those at their risk or higher.
 func averagePrecision(t *table) (float64, slope) {
@@ -37,11 +20,7 @@ func averagePrecision(t *table) (float64, slope) {
 		if bin == top {
 			positives, records = total(t.cells[1][top:]), total(t.columns[top:])
 		}
-		if t.bins.IsTied(bin) {
-			sums[bin] = tiedPrecisions(found, flagged, positives, records)
-		} else {
-			sums[bin] = interpolatedPrecisions(found, flagged, positives, records)
-		}
+		sums[bin] = tiedPrecisions(found, flagged, positives, records)
 		value, found, flagged = value+sums[bin].value, found+positives, flagged+records
 	}
 	value /= t.inRow(1)
@@ -93,49 +72,38 @@ func tiedPrecisions(found, flagged, positives, records float64) precisionSum {
 	return precisionSum{value, positives / all, -value / all, (found + float64(2*positives)) / all, -value / all}
 }
 
-// interpolatedPrecisions spreads a bin's positive records evenly through it, as Davis and Goadrich do, and
-// integrates the precision. Half a record is added to both of its terms, because each positive record
-// counts itself in full. Without that, a test set with few of them would score too low.
-func interpolatedPrecisions(found, flagged, positives, records float64) precisionSum {
-	found, flagged = found+0.5, flagged+0.5
-	if flagged <= 0 || flagged+records <= 0 {
-		return precisionSum{}
+// enclosePrecision puts a bin's positive records last and apart, and then first and tied. With noise, a bound that holds is too wide to be of use.
+func enclosePrecision(t *table) (Interval, bool) {
+	if t.noise.variance > 0 {
+		return Interval{}, false
 	}
-	// The integral is positives·(found·g + positives·h)/flagged, where g = ln(1 + u)/u and h = (1 − g)/u.
-	u := records / flagged
-	var g, h, gSlope, hSlope float64
-	if math.Abs(u) < 1e-3 { // where those quotients lose their digits
-		h, hSlope = 0.5-u/3+u*u/4, u/2-1.0/3
-		g, gSlope = 1-float64(u*h), -h-float64(u*hSlope)
-	} else {
-		g = binning.Log(1+u) / u
-		h, gSlope = (1-g)/u, (1/(1+u)-g)/u
-		hSlope = -(gSlope + h) / u
+	var worst, best, found, flagged float64
+	for bin, records := range slices.Backward(t.columns) {
+		positives := t.cells[1][bin]
+		if t.isSingle(bin) {
+			step := tiedPrecisions(found, flagged, positives, records).value
+			worst, best = worst+step, best+step
+		} else {
+			// The k-th positive record has a precision of (found + k)/(ahead + k), which is 1 − (ahead − found)/(ahead + k).
+			ahead := flagged + records - positives
+			worst += positives - float64((ahead-found)*harmonic(ahead, ahead+positives))
+			best += tiedPrecisions(found, flagged, positives, positives).value
+		}
+		found, flagged = found+positives, flagged+records
 	}
-	value := positives * (float64(found*g) + float64(positives*h)) / flagged
-	byU := positives * (float64(found*gSlope) + float64(positives*hSlope)) / flagged
-	return precisionSum{
-		value:       value,
-		byFound:     positives * g / flagged,
-		byFlagged:   -(value + float64(byU*u)) / flagged,
-		byPositives: (float64(found*g) + float64(2*positives*h)) / flagged,
-		byRecords:   byU / flagged,
-	}
+	return Interval{worst / found, best / found}, true
 }
 
-func brier(t *table) (float64, slope) {
-	loss := func(label, bin int) float64 {
-		gap := float64(label) - t.risk(bin)
-		return gap * gap
+// harmonic returns the sum of 1/k over the whole numbers k above from and up to to. Past 64 it uses DeTemple's series, whose next term is under 10^-13.
+func harmonic(from, to float64) (sum float64) {
+	for ; from < min(to, 64); from++ {
+		sum += 1 / (from + 1)
 	}
-	var sum float64
-	for label, row := range t.cells {
-		for bin, count := range row {
-			sum += float64(count * loss(label, bin))
-		}
+	if from >= to {
+		return sum
 	}
-	value := sum / t.inAll()
-	return value, func(label, bin int) float64 { return (loss(label, bin) - value) / t.total }
+	rest := func(x float64) float64 { return 1/(24*x*x) - 7/(960*x*x*x*x) }
+	return sum + binning.Log((to+0.5)/(from+0.5)) + rest(to+0.5) - rest(from+0.5)
 }
 
 // calibrationError has no slope, and so no interval: near 0 it is all bias.
@@ -168,48 +136,4 @@ func (t *table) bands(top float64) (bands [10]band) {
 		b.gapDraws += float64(t.risk(bin)*t.risk(bin)) + float64((1-t.risk(bin))*(1-t.risk(bin)))
 	}
 	return bands
-}
-
-// Hidden has, by name, the most by which a figure on the exact truths and predictions can differ from the one on their table.
-// It follows from the counts and the edges alone, so it holds whatever the team claimed of its bins.
-// It takes the worst order and the worst values within every cell, so the true gap is usually far smaller.
-type Hidden map[string]float64
-
-// Hideable lists the names that a [Hidden] can have.
-var Hideable = []string{"auroc", "brier", "c_index", "mae", "rmse", "clipped_mae", "clipped_rmse"}
-
-// String lists the bounds for a sentence, as in "0.0123 of AUROC, and 0.0042 of the Brier score".
-func (h Hidden) String() string {
-	var parts []string
-	for _, name := range Hideable {
-		if most, found := h[name]; found {
-			article := map[string]string{"brier": "the ", "c_index": "the "}[name]
-			parts = append(parts, fmt.Sprintf("%.4f of %s%s", most, article, Find(name).Title))
-		}
-	}
-	if len(parts) > 1 {
-		parts[len(parts)-1] = "and " + parts[len(parts)-1]
-	}
-	return strings.Join(parts, ", ")
-}
-
-// hiddenBy returns nil if the histogram lacks either class.
-func hiddenBy(t *table) Hidden {
-	if t.rows[0] <= 0 || t.rows[1] <= 0 {
-		return nil
-	}
-	// A pair within one bin counts as half right, and could be right or wrong. A record's loss is
-	// greatest at the edge of its bin that is further from its outcome, and least at the other.
-	// A count that noise has made negative would lower the bounds.
-	var under, over, tied float64
-	for bin := range t.columns {
-		low, high := t.bins.Range(bin)
-		tied += float64(max(t.cells[0][bin], 0) * max(t.cells[1][bin], 0))
-		for label, edges := range [2][2]float32{{low, high}, {high, low}} {
-			loss := func(risk float64) float64 { return float64((risk - float64(label)) * (risk - float64(label))) }
-			over += float64(max(t.cells[label][bin], 0) * (loss(t.risk(bin)) - loss(float64(edges[0]))))
-			under += float64(max(t.cells[label][bin], 0) * (loss(float64(edges[1])) - loss(t.risk(bin))))
-		}
-	}
-	return Hidden{"auroc": tied / (2 * t.rows[0] * t.rows[1]), "brier": max(under, over, 0) / t.total}
 }

@@ -19,6 +19,11 @@ type Interval [2]float64
 // Deviation returns the standard deviation that an interval of this width stands for.
 func (i Interval) Deviation() float64 { return (i[1] - i[0]) / (2 * z) }
 
+// holding returns the least interval that holds both.
+func (i Interval) holding(other Interval) Interval {
+	return Interval{min(i[0], other[0]), max(i[1], other[1])}
+}
+
 // samples are the counts as seen, and padded with four made-up records of which half are right.
 type samples struct{ seen, padded *table }
 
@@ -31,7 +36,14 @@ func samplesOf(counts [][]uint64, bins *binning.Bins, pad func(*table)) samples 
 // interval is the delta method on the padded counts: Agresti and Coull's adjustment, carried over from a
 // proportion to any smooth figure. Without padding, a perfect score on ten records would claim certainty.
 // It needs no resampling, so it is the same wherever it is computed. journal/2027-01-04-metrics.md has its coverage.
+// A concordance with noise has Fieller's interval, since its denominator has noise too.
 func (m Metric) interval(value float64, s samples) Interval {
+	if m.pair != nil && s.seen.noise.variance > 0 {
+		p, _ := m.pair(s.seen)
+		r := p.concordance(s.seen, halfRight)
+		r.value = value // noise can take it out of its range, and its interval would then shrink to the range's end
+		return r.fieller(s.seen, s.seen.samplingVariance(r.slope))
+	}
 	centre, reach, lean := m.spread(s.padded)
 	low, high := centre-reach, centre+reach
 	if s.seen.noise.variance > 0 && !m.HasUnit {
@@ -60,21 +72,27 @@ func secondLargest(sums []float64) float64 { return slices.Sorted(slices.Values(
 // spread returns what the formula gives on a table, half the width of its normal interval, and the shift that allows for its skew.
 func (m Metric) spread(t *table) (centre, reach, lean float64) {
 	centre, slope := m.formula(t)
-	// No figure changes when every count is doubled, so the slopes have mean 0.
-	var variance, skew float64
-	for i, row := range t.cells {
-		for j, count := range row {
-			if count > 0 {
-				s := slope(i, j)
-				variance, skew = variance+count*s*s, skew+count*s*s*s
-			}
-		}
-	}
-	variance += t.noiseVariance(slope)
+	variance := t.samplingVariance(slope) + t.noiseVariance(slope)
 	if variance > 0 {
+		skew := t.overRecords(slope, func(s float64) float64 { return s * s * s })
 		lean = skew / variance * (2*z*z + 1) / 6
 	}
 	return centre, z * math.Sqrt(variance), lean
+}
+
+// samplingVariance is that of a figure with these slopes. No figure changes when every count is doubled, so they have mean 0.
+func (t *table) samplingVariance(slope slope) float64 { return t.overRecords(slope, square) }
+
+// overRecords adds up a function of each record's slope.
+func (t *table) overRecords(slope slope, of func(float64) float64) (sum float64) {
+	for i, row := range t.cells {
+		for j, count := range row {
+			if count > 0 {
+				sum += float64(count * of(slope(i, j)))
+			}
+		}
+	}
+	return sum
 }
 
 // padMatrix deals the records evenly over the classes that occur, and over two at least.

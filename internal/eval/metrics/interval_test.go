@@ -74,7 +74,7 @@ func TestCoverage(t *testing.T) {
 			held, tried := map[string]float64{}, map[string]float64{}
 			for range trials {
 				matrix, histogram := p.sample(r, size.records)
-				for name, interval := range unblurred(Counts{Matrix: matrix, Histogram: histogram, Bins: binningtest.Equal(p.bins)}).Figures.Intervals {
+				for name, interval := range must(p.compute(matrix, histogram)).Intervals {
 					tried[name]++
 					held[name] += one(interval[0] <= *truth.Named(name) && *truth.Named(name) <= interval[1])
 				}

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/ledger/scale"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 )
 
@@ -78,7 +79,7 @@ func (t *Scored) Leeway(most []uint64) map[string]float64 {
 	if t.HasClasses() {
 		return t.rough.Leeway(t.Matrix, most)
 	}
-	bounds, leeway := numberLeeway, map[string]float64{}
+	bounds, leeway := t.numberLeeway, map[string]float64{}
 	if t.Kind == target.Survival {
 		bounds = survivalLeeway
 	}
@@ -92,33 +93,43 @@ func (t *Scored) Leeway(most []uint64) map[string]float64 {
 	return leeway
 }
 
+// Leeway returns [Scored.Leeway] for each table, and for the whole.
+func (tables Tables) Leeway(most []uint64) (each []map[string]float64, overall map[string]float64) {
+	byTable := map[*Scored]map[string]float64{}
+	for i := range tables {
+		each = append(each, tables[i].Leeway(most))
+		byTable[&tables[i]] = each[i]
+	}
+	return each, tables.Means(func(t *Scored) map[string]float64 { return byTable[t] })
+}
+
 // survivalLeeway lets each misreported record be the one that is in the most pairs, and turn every one of them.
 // Which pairs can be compared follows from the truth alone.
 func survivalLeeway(t *table, moved float64) map[string]float64 {
-	turned := func(t *table) float64 {
-		comparable, most := pairsOf(t).comparable, 0.0
-		for _, row := range comparable {
-			most = max(most, row[0])
-		}
-		return moved * most / (t.sum(comparable) / 2)
+	p, _ := byTime(t)
+	r, most := p.concordance(t, halfRight), 0.0
+	for row := range t.rows {
+		most = max(most, r.belowSlope(row, 0))
 	}
-	bound := turned(t)
-	if joined, weight := t.joinedIntervals(); weight > 0 {
-		bound += float64(weight * (bound + turned(joined)))
-	}
-	return map[string]float64{"c_index": clip(bound, 0)}
+	return map[string]float64{"c_index": clip(moved*most, 0)}
 }
 
-// numberLeeway moves each misreported record between the bins that are best and worst for its truth.
+// numberLeeway moves each misreported record between the predictions that are best and worst for its truth.
 // For the squared error, that is worth most in the outer rows, so it takes the records of those first.
-func numberLeeway(t *table, moved float64) map[string]float64 {
+func (c Counts) numberLeeway(t *table, moved float64) map[string]float64 {
 	lowest, highest, share := t.risk(0), t.risk(len(t.columns)-1), min(moved/t.inAll(), 1)
+	misses := t
+	if c.Errors != nil {
+		lowest, highest, misses = scale.Value(c.ErrorScale, c.ErrorScale.Low), scale.Value(c.ErrorScale, c.ErrorScale.High), c.errorTable()
+	}
 	type row struct{ records, change float64 }
-	rows, slack := make([]row, len(t.rows)), swampedWithin*math.Sqrt(t.noise.variance*t.drawsInRow())
+	rows, slack := make([]row, len(t.rows)), swampedWithin*math.Sqrt(t.noise.variance*t.drawsInRow(0))
 	for i, records := range t.rows {
-		truth := t.truth(i)
-		nearest := min(max(truth, lowest), highest)
-		rows[i] = row{max(records+slack, 0), square(max(truth-lowest, highest-truth)) - square(truth-nearest)}
+		low, high := t.truth(i), t.truth(i)
+		if c.Errors != nil {
+			low, high = t.truthRange(i)
+		}
+		rows[i] = row{max(records+slack, 0), square(max(high-lowest, highest-low)) - square(max(lowest-high, low-highest, 0))}
 	}
 	slices.SortStableFunc(rows, func(a, b row) int { return cmp.Compare(b.change, a.change) })
 	var squares float64 // the most by which the mean squared error can change
@@ -126,7 +137,7 @@ func numberLeeway(t *table, moved float64) map[string]float64 {
 		taken := min(r.records, moved)
 		squares, moved = squares+taken*r.change/t.total, moved-taken
 	}
-	seen, _ := meanLoss(square)(t)
+	seen, _ := meanLoss(square)(misses)
 	spread, _ := variance(t)
 	return map[string]float64{
 		"mae": share * (highest - lowest), "mean_error": share * (highest - lowest), "r2": squares / spread,

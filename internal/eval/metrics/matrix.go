@@ -93,23 +93,6 @@ func kappa(t *table) (float64, slope) {
 	}
 }
 
-func classOf(t *table, c int) Class {
-	hits := t.cells[c][c]
-	cleared := t.total - t.rows[c] - t.columns[c] + hits
-	inRow, inColumn, all := t.drawsInRow(), t.drawsInColumn(c), t.draws()
-	inCell := inColumn / float64(len(t.rows))
-	inOthers := all - inRow - inColumn + inCell
-	class := Class{
-		Sensitivity: defined(t.shareOf(hits, t.rows[c], inCell, inRow)),
-		Specificity: defined(t.shareOf(cleared, t.total-t.rows[c], inOthers, all-inRow)),
-		PPV:         defined(t.shareOf(hits, t.columns[c], inCell, inColumn)),
-		NPV:         defined(t.shareOf(cleared, t.total-t.columns[c], inOthers, all-inColumn)),
-	}
-	// The hits count twice in both terms of F1, and so their noise has four times its variance.
-	class.F1 = defined(t.shareOf(2*hits, t.rows[c]+t.columns[c], 4*inCell, inRow+inColumn+2*inCell))
-	return class
-}
-
 func (t *table) right() (sum float64) {
 	for c, row := range t.cells {
 		sum += row[c]

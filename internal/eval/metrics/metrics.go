@@ -2,13 +2,16 @@
 //
 // A score has a table of [Counts] for each of its targets. [Score] gives each table every figure in [All] that
 // applies to it, with its 95% interval, and [Tables.Overall] takes their means. For counts with noise, see [Noisy].
-// The definitions are scikit-learn's and scikit-survival's, except that a figure with nothing to divide by is nil, and
-// null in JSON, where scikit-learn would warn and give 0 or NaN. So is one that noise or bins could put far off,
-// and [Metrics.LeftOut] then says why. Whatever needs a record's risk
-// takes the one that its submission gave for its bin. The ledger holds only counts: anyone can derive these again.
+// The figures are those of the step model, which gives each record the value of its bin: the formulas of scikit-learn and
+// scikit-survival, applied to the table. Nothing is estimated of the same model without bins, which gets [Metrics.Enclosures].
+//
+// A figure with nothing to divide by is nil, and null in JSON, where scikit-learn would warn and give 0 or NaN. So is one that
+// noise could put far off, and [Metrics.LeftOut] then says so. The ledger holds only counts: anyone can derive these again.
+// A change to any figure takes a new version of them, with the old formulas frozen, as in package verify/v1/figures.
 package metrics
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -32,8 +35,7 @@ type Metrics struct {
 	NPV         *float64 `json:"npv"`
 	F1          *float64 `json:"f1"`
 
-	// These need a histogram. They are close to the figures for the exact
-	// risks if the bins suit the model, and BinsCouldHide says how close at worst.
+	// These need a histogram.
 	AUROC            *float64 `json:"auroc"`
 	AveragePrecision *float64 `json:"average_precision"`
 	Brier            *float64 `json:"brier"`
@@ -50,7 +52,7 @@ type Metrics struct {
 	MeanError *float64 `json:"mean_error,omitempty"`
 
 	// These take the place of the last four where the target is clipped. They are the errors of
-	// the model with each prediction held between the values that stand for its outer bins.
+	// the bins' values, against truths on the grid.
 	ClippedMAE       *float64 `json:"clipped_mae,omitempty"`
 	ClippedRMSE      *float64 `json:"clipped_rmse,omitempty"`
 	ClippedR2        *float64 `json:"clipped_r2,omitempty"`
@@ -61,25 +63,22 @@ type Metrics struct {
 	Classes   []Class             `json:"classes"`
 	// LeftOut says, by name, why a figure that could be far off is not given, in words that follow "because".
 	LeftOut map[string]string `json:"left_out,omitempty"`
-	// Unranked says in the same way why a figure that is given, with its bound, cannot rank the score.
-	Unranked map[string]string `json:"unranked,omitempty"`
-	// Blurred names the figures for which the table is so coarse that only their intervals should be relied on.
-	Blurred []string `json:"blurred,omitempty"`
+	// Enclosures have, by name, the least and the greatest figure that the same model could have without its bins.
+	// With exact counts they always hold, and with noise at least 95% of the time.
+	Enclosures map[string]Interval `json:"enclosures,omitempty"`
 
-	// tooFine has a reason for each figure in which the model is finer than its table, and understated those figures once they are left out.
-	tooFine     map[string]string
-	understated map[string]float64
+	// Only version 1 of the figures has these. The first says why a figure that is given cannot rank the
+	// score, and the second names those of which only the interval should be relied on.
+	Unranked map[string]string `json:"unranked,omitempty"`
+	Blurred  []string          `json:"blurred,omitempty"`
 }
 
-// Class holds the figures of one class against all the others.
-type Class struct {
-	Sensitivity *float64 `json:"sensitivity"`
-	Specificity *float64 `json:"specificity"`
-	PPV         *float64 `json:"ppv"`
-	NPV         *float64 `json:"npv"`
-	F1          *float64 `json:"f1"`
-	// AUROC is set if there are more than two classes, and each has a table of risk.
-	AUROC *float64 `json:"auroc,omitempty"`
+// WhyMissing says why the named figure is not given, in words that follow "because". It is empty if the figure is given.
+func (m *Metrics) WhyMissing(name string) string {
+	if m.Named(name) != nil {
+		return ""
+	}
+	return cmp.Or(m.LeftOut[name], noDivisor)
 }
 
 func exactSamples(matrix, histogram [][]uint64, bins *binning.Bins) map[source]samples {
@@ -111,23 +110,15 @@ func compute(from map[source]samples) (m Metrics, doubts map[string]doubt) {
 		if !ok {
 			continue
 		}
-		if reason := s.seen.misfit(); reason != "" && metric.source >= riskHistogram {
-			m.leaveOut(metric, reason)
-			continue
-		}
-		if reason := metric.strays(s.seen); reason != "" {
-			m.leaveOut(metric, reason)
-			continue
-		}
-		if metric.Name == "auroc" && hasMisplacedBins(s.seen) {
-			m.leaveOut(metric, misplaced)
+		if s.seen.bins != nil && s.seen.bins.Unfitted {
+			m.leaveOut(metric, noBins)
 			continue
 		}
 		value, slope := metric.formula(s.seen)
 		isNoisy := s.seen.noise.variance > 0
 		if defined(value) == nil {
 			if isNoisy {
-				m.leaveOut(metric, tooNoisy)
+				m.leaveOut(metric, TooNoisy)
 			}
 			continue
 		}
@@ -139,83 +130,65 @@ func compute(from map[source]samples) (m Metrics, doubts map[string]doubt) {
 		}
 		value = metric.finish(value)
 		*metric.field(&m) = &value
-		if slope != nil {
-			m.addInterval(metric, value, s)
+		switch {
+		case metric.Name == "r2" && s.seen.errors != nil:
+			m.Intervals[metric.Name] = countedR2Interval(value, m.Intervals["rmse"], s.seen)
+		case slope != nil:
+			m.Intervals[metric.Name] = metric.interval(value, s)
 		}
-		if reason := metric.couldFlatter(s.seen); reason != "" {
-			m.giveUnranked(metric, s.seen, reason)
-		} else {
-			m.markTooFine(metric.Name, metric.outdoes(s.seen))
+		if metric.enclose != nil {
+			m.addEnclosure(metric, s.seen)
 		}
 	}
 	m.addDetails(from)
 	return m, doubts
 }
 
-// addInterval allows for sampling, for noise and for the table's blur.
-func (m *Metrics) addInterval(metric *Metric, value float64, s samples) {
-	ends := metric.interval(value, s)
-	below, above := metric.blur(s.seen, value)
-	slack := (ends[1] - ends[0]) / 10 // so small a shift costs an interval next to nothing, and the blur is overstated
-	m.Intervals[metric.Name] = Interval{metric.clip(ends[0] - max(below-slack, 0)), metric.clip(ends[1] + max(above-slack, 0))}
-	most := mostBlur
-	if metric.HasUnit {
-		most = mostBlurShare * value
+// addEnclosure takes a metric whose figure and interval are set.
+func (m *Metrics) addEnclosure(metric *Metric, t *table) {
+	ends, ok := metric.enclose(t)
+	if !ok {
+		return
 	}
-	if max(below, above) > max(most, slack) && metric.Ranks {
-		m.Blurred = append(m.Blurred, metric.Name)
+	if m.Enclosures == nil {
+		m.Enclosures = map[string]Interval{}
+	}
+	value := **metric.field(m)
+	ends = Interval{metric.finish(ends[0]), metric.finish(ends[1])}.holding(Interval{value, value})
+	m.Enclosures[metric.Name] = ends
+	if t.errors != nil && metric.Name != "r2" { // the figure itself is known no more closely, however many records there are
+		m.Intervals[metric.Name] = m.Intervals[metric.Name].holding(ends)
 	}
 }
 
-// withheld returns a copy without the figures that are in too much doubt, or in which the model is finer than its table.
+// withheld returns a copy without the figures that are in too much doubt.
 func (m Metrics) withheld(doubts map[string]doubt) Metrics {
-	if doubts == nil && m.tooFine == nil {
-		return m
+	if doubts != nil {
+		m.Intervals, m.Enclosures, m.LeftOut = maps.Clone(m.Intervals), maps.Clone(m.Enclosures), maps.Clone(m.LeftOut)
 	}
-	m.Unranked = maps.Clone(m.Unranked)
-	m.Intervals, m.BinsCouldHide, m.LeftOut, m.Blurred = maps.Clone(m.Intervals), maps.Clone(m.BinsCouldHide), maps.Clone(m.LeftOut), slices.Clone(m.Blurred)
-	for i := range All {
-		if d, found := doubts[All[i].Name]; found {
-			m.withhold(&All[i], d)
-		}
-		if reason, value := m.tooFine[All[i].Name], *All[i].field(&m); reason != "" && value != nil {
-			if m.understated == nil {
-				m.understated = map[string]float64{}
-			}
-			if m.Merit(All[i].Name) != nil { // another table of a mean may have wide bins
-				m.understated[All[i].Name] = *value
-			}
-			m.leaveOut(&All[i], reason)
-		}
+	for name, d := range doubts {
+		m.withhold(Find(name), d)
 	}
-	if len(m.BinsCouldHide) == 0 {
-		m.BinsCouldHide = nil
-	}
+	m.BinsCouldHide = m.hidden()
 	return m
 }
 
-// addDetails adds the figures of each class, and what goes with the figures that are given.
+// addDetails adds the figures of each class, and what noise does to those of a histogram.
 func (m *Metrics) addDetails(from map[source]samples) {
-	for source, s := range from { // each fills in fields of its own
-		switch source {
-		case anyMatrix:
-			for c := range s.seen.rows {
-				m.Classes = append(m.Classes, classOf(s.seen, c))
-			}
-		case riskHistogram:
-			m.BinsCouldHide = hiddenBy(s.seen)
-			if s.seen.noise.draws != nil && m.CalibrationError != nil {
-				m.CalibrationFloor = defined(calibrationFloor(s.seen))
-			}
-		case survivalTable:
-			m.BinsCouldHide = hiddenByIntervals(s.seen)
-		case numberTable, clippedTable:
-			m.BinsCouldHide = hiddenByRounding(s.seen)
+	if s, ok := from[anyMatrix]; ok {
+		for c := range s.seen.rows {
+			m.Classes = append(m.Classes, classOf(s.seen, c))
 		}
 	}
-	maps.DeleteFunc(m.BinsCouldHide, func(name string, _ float64) bool { return m.Named(name) == nil })
-	if len(m.BinsCouldHide) == 0 {
-		m.BinsCouldHide = nil
+	s, ok := from[riskHistogram]
+	if !ok || s.seen.noise.draws == nil {
+		return
+	}
+	if m.CalibrationError != nil {
+		m.CalibrationFloor = defined(calibrationFloor(s.seen))
+	}
+	if ends, found := m.Intervals["average_precision"]; found {
+		m.Intervals["average_precision"] = Interval{ends[0], clip(ends[1]+hiddenByPooling(s.seen, 1), 0)}
 	}
 }
 

@@ -63,14 +63,15 @@ func TestAgainstScikitLearn(t *testing.T) {
 		var bins *binning.Bins
 		if c.Histogram != nil { // every record's risk is the middle of its bin
 			bins = binningtest.Equal(len(c.Histogram[0]))
-			for bin := range uint32(bins.Len()) {
-				bins.Tied = append(bins.Tied, bin)
-			}
 		}
 		m, err := Counts{Matrix: c.Matrix, Histogram: c.Histogram, Bins: bins}.Metrics()
 		got := throughJSON(t, m).(map[string]any)
 		delete(got, "intervals")
 		delete(got, "bins_could_hide")
+		delete(got, "enclosures")
+		for _, class := range got["classes"].([]any) {
+			delete(class.(map[string]any), "intervals")
+		}
 		if err != nil || !reflect.DeepEqual(got, rounded(c.Want)) {
 			t.Errorf("%s: %v\n got %v\nwant %v", c.Name, err, got, c.Want)
 		}
@@ -127,7 +128,7 @@ func TestRankings(t *testing.T) {
 // The third class has ten records, all missed. Noise hides it, and the mean of the other two is 0.9 for a true 0.6.
 func TestAClassThatNoiseSwampsLeavesTheMeanOut(t *testing.T) {
 	m, err := Counts{Signed: &Noisy{Matrix: [][]int64{{9000, 1000, 0}, {1000, 9000, 0}, {10, 0, 0}}, Sigma: 20, Records: 20_010}}.Metrics()
-	if err != nil || m.BalancedAccuracy != nil || m.LeftOut["balanced_accuracy"] != tooNoisy {
+	if err != nil || m.BalancedAccuracy != nil || m.LeftOut["balanced_accuracy"] != TooNoisy {
 		t.Errorf("got %+v, %v", m, err)
 	}
 }

@@ -1,20 +1,33 @@
 package metrics
 
 import (
+	"cmp"
 	"math"
-
-	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 )
 
 // The formulas on a table of a number, whose rows are the values of its grid and whose columns are bins of the prediction.
-// Each figure is that of the records with their truth rounded to the grid, and their prediction replaced by its bin's.
+// If its errors are counted, the figures come from their table. Otherwise they are those of the bins' values, against truths on the grid.
+// A histogram of risk is such a table too, whose truths are 0 and 1.
 
-func (t *table) truth(row int) float64 { return float64(t.target.Grid[row]) }
+func (t *table) truth(row int) float64 {
+	if t.target == nil {
+		return float64(row)
+	}
+	return float64(t.target.Grid[row])
+}
+
+// miss returns the prediction less the truth for the records of a cell.
+func (t *table) miss(row, column int) float64 {
+	if t.errors != nil {
+		return t.errors[column].value
+	}
+	return t.risk(column) - t.truth(row)
+}
 
 // meanLoss is the mean over the records of some function of the prediction less the truth.
 func meanLoss(loss func(float64) float64) formula {
 	return func(t *table) (float64, slope) {
-		return t.mean(func(row, bin int) float64 { return loss(t.risk(bin) - t.truth(row)) })
+		return t.mean(func(row, bin int) float64 { return loss(t.miss(row, bin)) })
 	}
 }
 
@@ -39,9 +52,10 @@ func variance(t *table) (float64, slope) {
 }
 
 // rSquared is undefined if the truth does not vary, or varies by less than noise could make it seem to.
+// Its slope means nothing in a table of errors: see [countedR2Interval].
 func rSquared(t *table) (float64, slope) {
 	missed, missedSlope := meanLoss(square)(t)
-	spread, spreadSlope := variance(t)
+	spread, spreadSlope := variance(cmp.Or(t.truths, t))
 	share := missed / spread
 	if !(spread > swampedWithin*math.Sqrt(t.noiseVariance(spreadSlope))) {
 		share = math.NaN()
@@ -56,7 +70,7 @@ func padNumber(t *table) {
 	row, bin, largest := 0, 0, 0.0
 	for i, counts := range t.cells {
 		for j, count := range counts {
-			if miss := math.Abs(t.risk(j) - t.truth(i)); count > 0 && miss >= largest {
+			if miss := math.Abs(t.miss(i, j)); count > 0 && miss >= largest {
 				row, bin, largest = i, j, miss
 			}
 		}
@@ -66,148 +80,53 @@ func padNumber(t *table) {
 
 // truthRange returns the least and the greatest truth that are rounded to a row.
 func (t *table) truthRange(row int) (low, high float64) {
-	low = (t.truth(max(row-1, 0)) + t.truth(row)) / 2
-	high = (t.truth(min(row+1, len(t.rows)-1)) + t.truth(row)) / 2
-	if resolution := float64(t.target.Resolution); resolution > 0 {
-		const slack = 1e-3 // for a grid's 32 bits
-		low, high = math.Ceil(low/resolution-slack)*resolution, math.Floor(high/resolution+slack)*resolution
+	if t.target == nil {
+		return t.truth(row), t.truth(row)
 	}
-	return min(low, t.truth(row)), max(high, t.truth(row))
+	return (t.truth(max(row-1, 0)) + t.truth(row)) / 2, (t.truth(min(row+1, len(t.rows)-1)) + t.truth(row)) / 2
 }
 
-// predictionRange returns a bin's edges. The outer bins have none on one side, and are taken to end where the grid does.
-func (t *table) predictionRange(bin int) (low, high float64) {
-	low, high = min(t.truth(0), t.risk(bin)), max(t.truth(len(t.rows)-1), t.risk(bin))
-	if bin > 0 {
-		low = float64(t.bins.Edges[bin-1])
+// missRange returns the least and the greatest miss in a cell, for truths off the grid. It allows for the
+// bin's value, and for any prediction in the bin once that is clipped to the range of the truths.
+func (t *table) missRange(row, column int) (least, most float64) {
+	if t.errors != nil {
+		return t.errors[column].least, t.errors[column].most
 	}
-	if bin < len(t.bins.Edges) {
-		high = float64(t.bins.Edges[bin])
+	clipped := func(edge float32) float64 { return min(max(float64(edge), t.truth(0)), t.truth(len(t.rows)-1)) }
+	from, to := t.bins.Range(column)
+	truthLow, truthHigh := t.truthRange(row)
+	return min(clipped(from), t.risk(column)) - truthHigh, max(clipped(to), t.risk(column)) - truthLow
+}
+
+// encloseLoss gives every record the best miss that its cell allows, and then the worst. With noise, each end is that of a 95% interval.
+func encloseLoss(loss func(float64) float64) enclosure {
+	return func(t *table) (Interval, bool) {
+		best, bestSlope := t.mean(func(row, column int) float64 {
+			least, most := t.missRange(row, column)
+			return min(loss(least), loss(min(max(0, least), most)))
+		})
+		worst, worstSlope := t.mean(func(row, column int) float64 {
+			least, most := t.missRange(row, column)
+			return max(loss(least), loss(most))
+		})
+		return Interval{best - float64(z*root(t.noiseVariance(bestSlope))), worst + float64(z*root(t.noiseVariance(worstSlope)))}, true
 	}
-	return low, high
 }
 
-// spares returns how many bins at either end are [binning.Spares], which shows in where the outer ones begin.
-func (t *table) spares() int {
-	low, high := binning.WildBeyond(t.target.Grid)
-	if edges := t.bins.Edges; t.noise.variance > 0 || len(t.columns) < binning.FewestWithSpares || edges[0] > low || edges[len(edges)-1] < high {
-		return 0
+// encloseR2 rests on this: rounding the truths changes their standard deviation by no more than the root mean square of the roundings.
+func encloseR2(t *table) (Interval, bool) {
+	squares, _ := encloseLoss(square)(t)
+	truths, step := t, 0.0
+	if t.errors != nil { // whose truths are rounded to their scale
+		truths, step = t.truths, t.errors[len(t.errors)/2+1].least
 	}
-	return binning.Spares
-}
-
-// mayHoldWild reports whether a record may lie in an outer bin. Those have no end, so nothing bounds its miss. Noise is there to hide one record.
-func (t *table) mayHoldWild() bool {
-	return t.noise.variance > 0 || t.columns[0] > 0 || t.columns[len(t.columns)-1] > 0
-}
-
-// mayHoldInHugeBin reports whether a record may lie in an inner bin, other than a spare one, that reaches further from its value than the
-// grid is long. Such a bin hides a wild prediction as an outer one does, and clipping to the outer ones does not tame that.
-func (t *table) mayHoldInHugeBin() bool {
-	span := t.truth(len(t.rows)-1) - t.truth(0)
-	for bin := max(t.spares(), 1); bin < len(t.columns)-max(t.spares(), 1); bin++ {
-		low, high := t.predictionRange(bin)
-		if max(t.risk(bin)-low, high-t.risk(bin)) > span && (t.noise.variance > 0 || t.columns[bin] > 0) {
-			return true
-		}
-	}
-	return false
-}
-
-// hasWideBins reports whether a record may lie in a huge bin, or the bins reach so much further than the grid's steps that they could hide
-// a share of even a blind model's error. Those that package binning chose for 640 models on real and made-up columns stayed under half of that share.
-// The outermost bins have no end, and a record there leaves only the clipped errors, so that side of them is not counted.
-func (t *table) hasWideBins() bool {
-	beyond, slope := t.mean(func(row, bin int) float64 { return math.Max(t.overreach(row, bin)) })
-	seen, _ := meanLoss(math.Abs)(t)
-	most := float64(mostBlurShare*max(seen, t.baselines()["mae"])) + float64(swampedWithin*math.Sqrt(t.noiseVariance(slope)))
-	return t.mayHoldInHugeBin() || (len(t.columns) >= FewestForErrors && beyond > most)
-}
-
-// isDecidedByLongBins reports whether a few records in a long bin could put a squared error far off, though the bins are not wide.
-// The tail of an honest model can do that too, so as with the spare bins, it costs no other figure.
-func (m Metric) isDecidedByLongBins(t *table) bool {
-	if (m.plain() != "rmse" && m.plain() != "r2") || len(t.columns) < FewestForErrors || t.hasWideBins() {
-		return false
-	}
-	squares, _ := meanLoss(square)(t)
-	return t.overreachInSquares() > 2*mostBlurShare*max(squares, square(t.baselines()["rmse"])/4)
-}
-
-// overreachInSquares returns the most that [table.overreach] could add to the mean squared error, as far as that is beyond noise.
-func (t *table) overreachInSquares() float64 {
-	added, slope := t.mean(func(row, bin int) float64 {
-		miss := t.risk(bin) - t.truth(row)
-		down, up := t.overreach(row, bin)
-		return max(square(miss-down), square(miss+up)) - square(miss)
+	spread, _ := variance(truths)
+	rounding, _ := truths.mean(func(row, _ int) float64 {
+		low, high := truths.truthRange(row)
+		return square(max(truths.truth(row)-low, high-truths.truth(row)) + step/2)
 	})
-	return added - float64(swampedWithin*math.Sqrt(t.noiseVariance(slope)))
-}
-
-// overreach returns how far a bin reaches from its value on either side, past three steps of the grid at a row. It is 0 for a spare bin.
-func (t *table) overreach(row, bin int) (down, up float64) {
-	if bin < t.spares() || bin >= len(t.columns)-t.spares() {
-		return 0, 0
-	}
-	low, high := t.predictionRange(bin)
-	step := (t.truth(min(row+1, len(t.rows)-1)) - t.truth(max(row-1, 0))) / 2
-	allowed := float64(3 * max(float64(len(t.rows))/float64(len(t.columns)), 1) * step)
-	return one(bin > 0) * max(t.risk(bin)-low-allowed, 0), one(bin < len(t.columns)-1) * max(high-t.risk(bin)-allowed, 0)
-}
-
-// strays says why a few wild predictions could put an error far off, or is empty.
-func (m Metric) strays(t *table) string {
-	switch {
-	case m.source >= numberTable && t.noise.variance > 0 && t.hasWideBins():
-		return wideBins
-	case m.source >= numberTable && (t.noise.variance > 0 || t.spares() > 0) && m.isDecidedByLongBins(t):
-		return wideBins
-	case m.source != numberTable:
-	case t.spares() > 0 && (t.mayHoldWild() || m.isDecidedBySpares(t)):
-		return strayed
-	case t.mayHoldWild():
-		return unbounded
-	}
-	return ""
-}
-
-// isDecidedBySpares reports whether the records in the spare bins could put a figure far off.
-func (m Metric) isDecidedBySpares(t *table) bool {
-	spares, last := t.spares(), len(t.columns)-1
-	loss, finish, baseline := math.Abs, signed, t.baselines()["mae"]
-	if m.Name == "rmse" || m.Name == "r2" {
-		loss, finish, baseline = square, root, t.baselines()["rmse"]
-	}
-	seen, _ := meanLoss(loss)(t)
-	worst, _ := t.mean(func(row, bin int) float64 {
-		if spares <= bin && bin <= last-spares {
-			return loss(t.risk(bin) - t.truth(row))
-		}
-		low, high := t.predictionRange(bin)
-		return max(loss(low-t.truth(row)), loss(high-t.truth(row)))
-	})
-	// Any doubt is a large share of a near-perfect model's error, and its interval already has the worst case of every cell.
-	return finish(worst)-finish(seen) > mostBlurShare*max(finish(seen), baseline/2)
-}
-
-// hiddenByRounding puts every record in the best corner of its cell, and then in the worst.
-func hiddenByRounding(t *table) Hidden {
-	gaps := func(row, bin int) (least, most float64) {
-		truthLow, truthHigh := t.truthRange(row)
-		low, high := t.predictionRange(bin)
-		return max(low-truthHigh, truthLow-high, 0), max(high-truthLow, truthHigh-low)
-	}
-	hide := func(loss, finish func(float64) float64) float64 {
-		seen, _ := meanLoss(loss)(t)
-		best, _ := t.mean(func(row, bin int) float64 { least, _ := gaps(row, bin); return loss(least) })
-		worst, _ := t.mean(func(row, bin int) float64 { _, most := gaps(row, bin); return loss(most) })
-		return max(finish(worst)-finish(seen), finish(seen)-finish(best), 0)
-	}
-	if math.IsNaN(t.inAll()) {
-		return nil
-	}
-	mae, rmse := hide(math.Abs, signed), hide(square, root)
-	return Hidden{"mae": mae, "rmse": rmse, "clipped_mae": mae, "clipped_rmse": rmse}
+	least, most := root(spread)-root(rounding), root(spread)+root(rounding)
+	return Interval{1 - squares[1]/square(least), 1 - squares[0]/square(most)}, least > 0 && t.noise.variance == 0
 }
 
 // root is the square root of a mean square, which only noise can make negative.

@@ -9,11 +9,14 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
-	"strings"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyboard/tallyboard/internal/eval/grid"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
+	"github.com/tallyboard/tallyboard/internal/ledger/scale"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -70,14 +73,14 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-// chosen returns a table whose grid and bins are chosen on the case's sample, or on all its records if it has none.
+// chosen returns a table whose grid and bins are chosen on the case's sample, or on all its records if it has none. A number's is clipped.
 func (o outcomeCase) chosen(steps, bins int) Counts {
 	n := cmp.Or(o.Sample, len(o.Truths))
-	t, resolution := &wire.Target{Bins: uint32(bins)}, binning.Resolution(o.Truths[:n])
+	t, resolution := &wire.Target{Bins: uint32(bins)}, grid.Resolution(o.Truths[:n])
 	t.Resolution = float32(resolution)
 	if o.Events == nil { // an organiser's bounds leave some room
-		t.Clipped = bins < binning.FewestWithSpares
-		t.Grid = binning.ValueGrid(o.Truths[:n], steps, math.Floor(slices.Min(o.Truths)), math.Ceil(1.1*slices.Max(o.Truths)), resolution)
+		t.Clipped = true
+		t.Grid = grid.OfValues(o.Truths[:n], steps, math.Floor(slices.Min(o.Truths)), math.Ceil(1.1*slices.Max(o.Truths)), resolution)
 	} else {
 		var times []float64
 		for i, event := range o.Events[:n] {
@@ -85,17 +88,34 @@ func (o outcomeCase) chosen(steps, bins int) Counts {
 				times = append(times, o.Truths[i])
 			}
 		}
-		t.Event, t.Grid = "event", binning.TimeGrid(times, steps, 0, resolution)
+		t.Event, t.Grid, t.ClosedGrid = "event", grid.OfTimes(times, steps), true
 	}
-	return emptyCounts(target.Tables([]*wire.Target{t})[0], binning.Choose(t, false, o.Predictions[:n]))
+	table := target.Tables([]*wire.Target{t})[0]
+	return emptyCounts(table, binning.Fit(table, false, o.Predictions[:n]))
+}
+
+// withErrors returns a number's table as a challenge with exact counts has it.
+func (c Counts) withErrors() Counts {
+	c.Target = proto.CloneOf(c.Target)
+	c.Clipped, c.ErrorScale = false, grid.ErrorScale(c.Grid, 1_000_000)
+	return c
 }
 
 // countIn counts the records after the sample in an empty copy of a table.
 func (o outcomeCase) countIn(like Counts) Counts {
 	c := like
 	c.Histogram = slices.Collect(slices.Chunk(make([]uint64, c.Rows*c.Columns), c.Columns))
+	var cuts []int64
+	if c.ErrorScale != nil {
+		cuts = target.ErrorCuts(c.ErrorScale)
+		c.Errors = make([]uint64, len(cuts)+1)
+	}
 	for i := o.Sample; i < len(o.Truths); i++ {
 		truth := float32(o.Truths[i])
+		if cuts != nil {
+			column, _ := slices.BinarySearch(cuts, int64(scale.Clip(c.ErrorScale, o.Predictions[i])-scale.Clip(c.ErrorScale, truth)))
+			c.Errors[column]++
+		}
 		row, _ := target.Nearest(c.Grid, min(max(truth, c.Grid[0]), c.Grid[len(c.Grid)-1]))
 		if o.Events != nil {
 			row = target.Outcome(c.Target, truth, o.Events[i] == 1)
@@ -105,19 +125,27 @@ func (o outcomeCase) countIn(like Counts) Counts {
 	return c
 }
 
+// wholeBins returns bins whose values are 1 apart.
+func wholeBins(count int, first float32) *wire.Bins {
+	bins := &wire.Bins{Risks: []float32{first}}
+	for i := range count - 1 {
+		bins.Edges, bins.Risks = append(bins.Edges, first+float32(i)+0.5), append(bins.Risks, first+float32(i)+1)
+	}
+	return bins
+}
+
 // lossless returns the tables of a made-up case, in which each truth has a row and each prediction a bin.
 func (o outcomeCase) lossless() (all []Counts) {
 	if o.Events != nil {
-		t := &wire.Target{Event: "event", Bins: 8, Resolution: 1, Grid: []float32{1, 2, 3, 4, 5, 6, 7, 8, 9}}
-		return []Counts{o.countIn(emptyCounts(target.Tables([]*wire.Target{t})[0], binning.ChooseValues(8, []float32{0, 1, 2, 3, 4, 5}, nil)))}
+		t := &wire.Target{Event: "event", Bins: 8, Resolution: 1, ClosedGrid: true, Grid: []float32{1, 2, 3, 4, 5, 6, 7, 8, 9}}
+		return []Counts{o.countIn(emptyCounts(target.Tables([]*wire.Target{t})[0], wholeBins(8, 0)))}
 	}
 	if o.Labels+o.Classes == 0 {
-		t := &wire.Target{Bins: 32, Resolution: 1, Grid: binning.ValueGrid(nil, 12, -3, 8, 1)}
-		return []Counts{o.countIn(emptyCounts(target.Tables([]*wire.Target{t})[0], binning.Choose(t, false, slices.Repeat(o.Predictions, 2))))}
+		t := &wire.Target{Bins: 32, Resolution: 1, Grid: grid.OfValues(nil, 12, -3, 8, 1)}
+		return []Counts{o.countIn(emptyCounts(target.Tables([]*wire.Target{t})[0], wholeBins(32, -2.5)))}
 	}
 	targets := slices.Repeat([]*wire.Target{target.Numbered(cmp.Or(o.Classes, 2), 8)}, cmp.Or(o.Labels, 1))
 	bins := binning.Between(binningtest.Equal(8).Edges...)
-	bins.Tied = []uint32{0, 1, 2, 3, 4, 5, 6, 7}
 	for _, t := range target.Tables(targets) {
 		c, record := emptyCounts(t, bins), 0
 		for risks := range slices.Chunk(o.Predictions, 3) {
@@ -140,63 +168,49 @@ func TestEachKindOfTargetAgreesWithItsReferenceLibrary(t *testing.T) {
 	for _, o := range readOutcomeCases(t, "testdata/outcome_cases.jsonl") {
 		tables := must(Score(o.lossless()...))
 		overall := tables.Overall()
-		requireSame := func(m Metrics) {
-			for name, want := range o.Figures {
-				if got := m.Named(name); got == nil || math.Abs(*got-want) > 1e-9 {
-					t.Errorf("%s: %s is %v, not %v", o.Name, name, *cmp.Or(got, new(math.NaN())), want)
-				}
+		for name, want := range o.Figures {
+			if got := overall.Named(name); got == nil || math.Abs(*got-want) > 1e-9 {
+				t.Errorf("%s: %s is %v, not %v", o.Name, name, *cmp.Or(got, new(math.NaN())), want)
 			}
 		}
-		// A table cannot tell that predictions are their bins' own values, and leaves out errors on so few records. Each record many times over has the same errors.
-		if tables[0].Kind == target.Number {
-			requireSame(tables[0].rough)
-			if len(o.Truths) == 5 { // whose few bins are too long for an RMSE
-				o.Figures = map[string]float64{"mae": o.Figures["mae"], "mean_error": o.Figures["mean_error"]}
-			}
-			o.Truths, o.Predictions = slices.Repeat(o.Truths, 20), slices.Repeat(o.Predictions, 20)
-			overall = must(Score(o.countIn(tables[0].Counts))).Overall()
-		}
-		requireSame(overall)
 		for i, want := range o.Curve {
-			if got := tables[0].Survival()[0].Points[i].Survival; math.Abs(got-want) > 1e-9 {
+			if got := tables[0].Survival[0].Points[i].Survival; math.Abs(got-want) > 1e-9 {
 				t.Errorf("%s: the Kaplan-Meier estimate at time %d is %v, not %v", o.Name, i+1, got, want)
 			}
 		}
 	}
 }
 
-// requireNear holds a case, in tables of the default size, to the documented gaps and to what its table says that it could hide.
-func requireNear(t *testing.T, o outcomeCase) {
+// requireAsPromised holds a number's errors within 2% and within their enclosures. It holds a C-index to
+// Harrell's on the grid, and logs how far that is from the case's own, which has exact times and no bins.
+func requireAsPromised(t *testing.T, o outcomeCase) {
 	if o.Events == nil {
-		requireNearIn(t, o, must(o.countIn(o.chosen(100, 100)).Metrics()))
-		beside := must(Score(o.countIn(o.chosen(64, 64)))) // other targets
-		requireNearIn(t, o, beside[0].rough)
-		if strings.HasPrefix(o.Name, "flchain kappa") { // whose long tail leaves the RMSE to chance in this table
-			o.Figures = map[string]float64{"mae": o.Figures["mae"]}
+		m := must(o.countIn(o.chosen(64, 16).withErrors()).Metrics())
+		for name, want := range o.Figures {
+			t.Logf("%s: %s %.4f, gap %+.2f%%", o.Name, name, want, 100*(*m.Named(name)/want-1))
+			if math.Abs(*m.Named(name)-want) > 0.02*want {
+				t.Errorf("%s: %s is %v for %v", o.Name, name, *m.Named(name), want)
+			}
 		}
-		requireNearIn(t, o, beside.Overall())
+		requireEnclosed(t, o.Name, m, o.Figures)
 		return
 	}
-	requireNearIn(t, o, must(o.countIn(o.chosen(48, 24)).Metrics()))
-	for _, steps := range []int{24, 12} { // a smaller table may have too few events to give its figure, which must be near all the same
-		requireNearIn(t, o, must(Score(o.countIn(o.chosen(steps, 24))))[0].rough)
+	c := o.countIn(o.chosen(48, 24))
+	m := must(c.Metrics())
+	t.Logf("%s: c_index %.4f, gap %+.4f", o.Name, o.Figures["c_index"], *m.CIndex-o.Figures["c_index"])
+	o.Truths, o.Predictions = slices.Clone(o.Truths), slices.Clone(o.Predictions)
+	for i, time := range o.Truths {
+		o.Truths[i] = float64(o.Events[i]) // its place on the grid: the next for an event, and the last one passed for censoring
+		for _, end := range c.Grid {
+			o.Truths[i] += one(end < float32(time) || (end == float32(time) && o.Events[i] == 0))
+		}
 	}
-}
-
-func requireNearIn(t *testing.T, o outcomeCase, m Metrics) {
-	for name, want := range o.Figures {
-		if m.Named(name) == nil {
-			t.Errorf("%s: %s is left out, because %s", o.Name, name, m.LeftOut[name])
-			continue
-		}
-		gap, tolerated := *m.Named(name)-want, 0.02*want
-		if o.Events != nil {
-			tolerated = 0.005
-		}
-		t.Logf("%s: %s %.4f, gap %+.4f (%+.2f%%), could hide %.4f", o.Name, name, want, gap, 100*gap/want, m.BinsCouldHide[name])
-		if math.Abs(gap) > min(tolerated, m.BinsCouldHide[name]) {
-			t.Errorf("%s: %s is too far off", o.Name, name)
-		}
+	requireEnclosed(t, o.Name, m, o.naive())
+	for i, risk := range o.Predictions {
+		o.Predictions[i] = c.Bins.Risks[c.Bins.Of(risk, 0)]
+	}
+	if want := o.naive()["c_index"]; math.Abs(*m.CIndex-want) > 1e-9 {
+		t.Errorf("%s: the C-index is %v for %v", o.Name, *m.CIndex, want)
 	}
 }
 
@@ -205,7 +219,7 @@ func TestRealTablesAreNearTheirReferenceLibrary(t *testing.T) {
 		t.Skip("make test-outcomes runs this")
 	}
 	for _, o := range readOutcomeCases(t, *realCases) {
-		requireNear(t, o)
+		requireAsPromised(t, o)
 	}
 }
 
@@ -272,7 +286,7 @@ func TestChosenTablesLoseLittle(t *testing.T) {
 		o := c.records(rand.New(rand.NewPCG(3, 4)), 5000)
 		o.Sample = 1000
 		o.Figures = o.naive()
-		requireNear(t, o)
+		requireAsPromised(t, o)
 	}
 }
 
@@ -342,18 +356,6 @@ func (c coverage) require(t *testing.T, of string, least, most float64, name str
 	}
 }
 
-// unblurred has the intervals of the table's own figures, which allow for sampling and noise alone.
-// TestIntervalsHoldTheExactFigures is about those that are shown.
-func unblurred(c Counts) Scored {
-	s, from := must(Score(c))[0], c.samples()
-	for name := range s.rough.Intervals {
-		m := Find(name)
-		s.rough.Intervals[name] = m.interval(*s.rough.Named(name), from[m.source])
-	}
-	s.Figures = s.rough
-	return s
-}
-
 // As in TestCoverage, an interval may be cautious on few records but not on many.
 func TestCoverageOfTimesAndNumbers(t *testing.T) {
 	for _, c := range cohorts {
@@ -371,7 +373,7 @@ func TestCoverageOfTimesAndNumbers(t *testing.T) {
 			}{{300, 0, 0.91, 1}, {3000, 0, 0.925, 0.98}, {5000, 4, 0.925, 0.98}} {
 				seen := coverage{}
 				for range 1000 {
-					seen.add(unblurred(withNoise(r, c.records(r, size.records).countIn(like), size.sigma)).Figures, truth)
+					seen.add(must(Score(withNoise(r, c.records(r, size.records).countIn(like), size.sigma)))[0].rough, truth)
 				}
 				for _, name := range names {
 					most := size.most
@@ -408,11 +410,7 @@ func TestCoverageOfAMeanOverLabels(t *testing.T) {
 				}
 				all = append(all, withNoise(r, counts, c.sigma))
 			}
-			var scored Tables
-			for _, counts := range all {
-				scored = append(scored, unblurred(counts))
-			}
-			seen.add(scored.Overall(), truth)
+			seen.add(must(Score(all...)).Overall(), truth)
 		}
 		seen.require(t, c.name, 0.925, c.most, "auroc")
 	}
@@ -422,7 +420,7 @@ func TestAMeanLeavesOutOnlyWhatTheRecordsLeaveUndefined(t *testing.T) {
 	tables := target.Tables(slices.Repeat([]*wire.Target{target.Numbered(2, 2)}, 2))
 	overall := func(second [][]uint64) Metrics {
 		first := [][]uint64{{8, 2}, {2, 8}}
-		return must(Score(Counts{tables[0], binningtest.Equal(2), first, first, nil}, Counts{tables[1], binningtest.Equal(2), second, second, nil})).Overall()
+		return must(Score(Counts{Table: tables[0], Bins: binningtest.Equal(2), Matrix: first, Histogram: first}, Counts{Table: tables[1], Bins: binningtest.Equal(2), Matrix: second, Histogram: second})).Overall()
 	}
 	if m := overall([][]uint64{{15, 5}, {0, 0}}); m.AUROC == nil || *m.AUROC != 0.8 {
 		t.Errorf("a label that no record has must be left out, and the mean AUROC is %v", m.AUROC)
@@ -440,7 +438,7 @@ func TestNoiseNeverBreaksATable(t *testing.T) {
 		for i := range 3000 {
 			counts := withNoise(r, c.records(r, i%30).countIn(like), float64(i%4*i%11))
 			tables := must(Score(counts, counts))
-			if _, err := json.Marshal([]any{tables[0].Figures, tables.Overall(), counts.Survival(), counts.Observed(), tables[0].Leeway([]uint64{3})}); err != nil {
+			if _, err := json.Marshal([]any{tables[0].Figures, tables.Overall(), tables[0].Survival, tables[0].Observed, tables[0].Leeway([]uint64{3})}); err != nil {
 				t.Fatalf("%s, %v, %+v: %v", c.name, counts.Histogram, counts.Signed, err)
 			}
 		}

@@ -11,6 +11,9 @@ import (
 type Scored struct {
 	Counts
 	Figures Metrics
+	// Survival has a time's Kaplan-Meier curves, by rising risk, and Observed what was observed of a number, by rising prediction.
+	Survival []SurvivalCurve
+	Observed []ObservedPoint
 
 	// rough also has the figures that are in too much doubt to be shown. Their noise may average out in a mean.
 	rough  Metrics
@@ -33,12 +36,24 @@ func Score(counts ...Counts) (Tables, error) {
 			return nil, err
 		}
 		rough, doubts := compute(c.samples())
-		tables[i] = Scored{c, rough.withheld(doubts), rough, doubts}
+		tables[i] = Scored{c, rough.withheld(doubts), c.survivalCurves(), c.observedPoints(), rough, doubts}
 	}
 	return tables, nil
 }
 
-// IsBelow reports whether all of a figure's interval is below some value, even if the table is too coarse for the figure to be given.
+// Curves is [Counts.Curves], without those whose figures are left out.
+func (t *Scored) Curves() *Curves {
+	curves := t.Counts.Curves()
+	if curves != nil && t.Figures.LeftOut["auroc"] != "" {
+		curves.ROC = []ROCPoint{}
+	}
+	if curves != nil && t.Figures.LeftOut["average_precision"] != "" {
+		curves.PrecisionRecall = []PrecisionPoint{}
+	}
+	return curves
+}
+
+// IsBelow reports whether all of a figure's interval is below some value.
 func (t *Scored) IsBelow(name string, value float64) bool {
 	ends, found := t.rough.Intervals[name]
 	return found && ends[1] < value
@@ -130,12 +145,8 @@ func (tables Tables) Overall() Metrics {
 			}
 			continue
 		}
-		if slices.ContainsFunc(tables, func(t Scored) bool { return slices.Contains(t.rough.Blurred, m.Name) }) {
-			all.Blurred = append(all.Blurred, m.Name)
-		}
-		for _, s := range tables.shares(m) {
-			all.markTooFine(m.Name, s.rough.tooFine[m.Name])
-			all.markUnranked(m.Name, s.rough.Unranked[m.Name])
+		if ends, ok := enclosureOfMean(m.Name, tables.shares(m)); ok {
+			all.Enclosures = with(all.Enclosures, m.Name, ends)
 		}
 		doubts[m.Name] = doubtOfMean(m.Name, tables.shares(m))
 		*m.field(&all) = value
@@ -143,15 +154,25 @@ func (tables Tables) Overall() Metrics {
 			all.Intervals[m.Name] = interval
 		}
 	}
-	all.BinsCouldHide = tables.Means(func(t *Scored) map[string]float64 { return t.rough.BinsCouldHide })
 	all.CalibrationFloor = tables.mean("calibration_error", func(t *Scored) *float64 { return t.rough.CalibrationFloor })
 	if target.IsOneLabel(tables.Kinds()) {
 		all.Classes = append(all.Classes, tables[0].Figures.Classes...)
 		for _, t := range tables[1:] {
-			all.Classes[t.Positive].AUROC = t.Figures.AUROC
+			all.Classes[t.Positive] = all.Classes[t.Positive].withAUROC(&t.Figures)
 		}
 	}
 	return all.withheld(doubts)
+}
+
+func enclosureOfMean(name string, shares []share) (mean Interval, _ bool) {
+	for _, s := range shares {
+		ends, found := s.rough.Enclosures[name]
+		if !found {
+			return Interval{}, false
+		}
+		mean = Interval{mean[0] + float64(s.weight*ends[0]), mean[1] + float64(s.weight*ends[1])}
+	}
+	return mean, true
 }
 
 func doubtOfMean(name string, shares []share) (mean doubt) {

@@ -2,6 +2,7 @@ package metrics
 
 import (
 	"math"
+	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -16,6 +17,9 @@ type table struct {
 	bins          *binning.Bins // a histogram's
 	target        *wire.Target  // of a time or a number
 	noise         noise
+	// A number's table of errors has these in place of bins and a target.
+	errors []errorColumn
+	truths *table
 }
 
 // A formula returns a figure, which is NaN if undefined, and its slope. Wherever a figure adds a
@@ -25,19 +29,30 @@ type formula func(*table) (float64, slope)
 // A slope is a figure's derivative by the count in one cell.
 type slope func(row, column int) float64
 
+// An enclosure returns the least and the greatest figure of any model whose predictions fall in a table's bins as they do, or false if there is no useful bound.
+type enclosure func(*table) (Interval, bool)
+
 // A count is signed if it has noise.
 type count interface{ uint64 | int64 }
 
+func newTable(rows, columns int) *table {
+	cells := slices.Collect(slices.Chunk(make([]float64, rows*columns), columns))
+	return &table{cells: cells, rows: make([]float64, rows), columns: make([]float64, columns)}
+}
+
 func tableOf[C count](counts [][]C, bins *binning.Bins) *table {
-	t := &table{bins: bins, rows: make([]float64, len(counts)), columns: make([]float64, len(counts[0]))}
+	t := newTable(len(counts), len(counts[0]))
+	t.bins = bins
 	for i, row := range counts {
-		t.cells = append(t.cells, make([]float64, len(row)))
 		for j, count := range row {
 			t.add(i, j, float64(count))
 		}
 	}
 	return t
 }
+
+// isSingle reports whether a bin has room for only one prediction, and so hides nothing.
+func (t *table) isSingle(bin int) bool { return t.bins.IsSingle(bin) }
 
 func (t *table) add(row, column int, count float64) {
 	t.cells[row][column] += count

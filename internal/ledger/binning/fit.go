@@ -124,7 +124,7 @@ func (s Sample) Fit(t target.Table, noisy bool, earlier *Earlier) *wire.Bins {
 			cuts.add(h.key, h.key-1)
 		}
 	}
-	along := s.quantiles(t)
+	along := s.quantiles(t, noisy)
 	if earlier != nil {
 		along = earlier.needs(t, s)
 	} else if even := t.Columns / 4; !noisy && t.Kind == target.Risk {
@@ -247,7 +247,7 @@ func sum(xs []float64) (total float64) {
 
 // quantiles returns the density of cuts over a sorted sample. A risk's lie at the quantiles 1 − (j/k)², since average precision
 // is decided at the top. A number's lie half by quantile and half by value, since an error grows with its bin's width.
-func (s Sample) quantiles(t target.Table) density {
+func (s Sample) quantiles(t target.Table, noisy bool) density {
 	gaps := float64(len(s.Keys) - 1)
 	d := density{s.Keys, make([]float64, len(s.Keys)-1)}
 	onGrid := func(i int) float64 {
@@ -258,6 +258,9 @@ func (s Sample) quantiles(t target.Table) density {
 		switch t.Kind {
 		case target.Risk:
 			d.weights[i] = math.Sqrt(1-float64(i)/gaps) - math.Sqrt(1-float64(i+1)/gaps)
+			if noisy && t.Columns >= 32 { // so many hide little, and the lowest bring most of the noise in an AUROC
+				d.weights[i] *= math.Cbrt(float64(i+1) / gaps)
+			}
 		case target.Number:
 			d.weights[i] += (onGrid(i+1) - onGrid(i)) / cmp.Or(onGrid(len(s.Keys)-1)-onGrid(0), 1)
 		}

@@ -49,15 +49,21 @@ type estimate struct {
 	Defined  bool
 	Value    float64
 	Interval *metrics.Interval
+	// Unbinned holds the figure of the same model without its bins.
+	Unbinned   *metrics.Interval
+	WhyMissing string
 }
 
 func estimateOf(m *metrics.Metrics, metric *metrics.Metric) estimate {
-	e := estimate{Metric: metric}
+	e := estimate{Metric: metric, WhyMissing: m.WhyMissing(metric.Name)}
 	if value := m.Named(metric.Name); value != nil {
 		e.Defined, e.Value = true, *value
 	}
 	if interval, ok := m.Intervals[metric.Name]; ok {
 		e.Interval = &interval
+	}
+	if ends, ok := m.Enclosures[metric.Name]; ok {
+		e.Unbinned = &ends
 	}
 	return e
 }

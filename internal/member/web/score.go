@@ -89,7 +89,7 @@ func shownSigned(signed *metrics.Noisy) any {
 
 func shownTables(tables []score.Table) (shown []any) {
 	for _, t := range tables {
-		shown = append(shown, map[string]any{"name": t.Name, "kind": t.Kind, "classes": t.Classes, "grid": t.Grid, "matrix": t.Matrix, "histogram": t.Histogram, "signed": shownSigned(t.Signed)})
+		shown = append(shown, map[string]any{"name": t.Name, "kind": t.Kind, "classes": t.Classes, "grid": t.Grid, "matrix": t.Matrix, "histogram": t.Histogram, "errors": t.Errors, "signed": shownSigned(t.Signed)})
 	}
 	return shown
 }
@@ -167,7 +167,7 @@ func divisions(s *score.Score, headline []estimate) (all []division) {
 type classRow struct {
 	Name    string
 	Records uint64
-	Figures []*float64
+	Figures []estimate
 }
 
 // byClass is for more than two classes. For two, the metrics say it all.
@@ -176,7 +176,15 @@ func byClass(s *score.Score) (rows []classRow) {
 		return nil
 	}
 	for i, c := range s.Metrics.Classes {
-		rows = append(rows, classRow{s.Classes[i], sum(s.Matrix[i]), []*float64{c.Sensitivity, c.Specificity, c.PPV, c.F1}})
+		row := classRow{Name: s.Classes[i], Records: sum(s.Matrix[i])}
+		for _, name := range []string{"sensitivity", "specificity", "ppv", "f1"} {
+			e := estimateOf(c.Figures(), metrics.Find(name))
+			if s.Privacy.HasNoise() { // version 1 keeps no reason for a class
+				e.WhyMissing = metrics.TooNoisy
+			}
+			row.Figures = append(row.Figures, e)
+		}
+		rows = append(rows, row)
 	}
 	return rows
 }

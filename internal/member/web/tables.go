@@ -24,12 +24,15 @@ func plotsOf(tables metrics.Tables) (first, further []plot) {
 		switch curves := chart.CurvesOf(t.Curves(), t.Bins); {
 		case t.Bins != nil && t.Bins.Unfitted:
 		case t.Kind == target.Survival:
-			first = append(first, plot{"Survival by predicted risk", chart.Survival(t.Survival(), capital(t.Heading())), fmt.Sprintf(
+			first = append(first, plot{"Survival by predicted risk", chart.Survival(t.Survival, capital(t.Heading())), fmt.Sprintf(
 				"Kaplan-Meier curves of the event “%s”, with 95%% intervals, in groups of about equal size. The further apart, the better the model tells patients apart.", t.Event)})
 		case t.Kind == target.Number:
-			first = append(first, plot{"Observed against predicted", chart.Observed(t.Observed(), t.Heading()),
+			first = append(first, plot{"Observed against predicted", chart.Observed(t.Observed, t.Heading()),
 				"Each dot is about a tenth of the records, and its bar spans the middle half of their true values. Below the diagonal, the model predicts too much."})
 		case curves != nil && len(tables) == 1:
+			if t.Figures.Sensitivity == nil || t.Figures.Specificity == nil {
+				curves.ROC.Dots = nil
+			}
 			first = append(first, riskPlots(curves)...)
 		case curves != nil && t.Figures.AUROC != nil:
 			first = append(first, plot{"ROC curve: " + t.Name(), curves.ROC, "AUROC " + figure(*t.Figures.AUROC)})
@@ -97,6 +100,8 @@ type heatMap struct {
 type heatRow struct {
 	Class string
 	Cells []heatCell
+	// HasShares is false if the class's sensitivity is not given, since that is one of them.
+	HasShares bool
 }
 
 type heatCell struct {
@@ -118,9 +123,12 @@ func heatMaps(tables metrics.Tables) (maps []heatMap) {
 			m.Label = t.Label
 		}
 		for i, counts := range t.Matrix {
-			row := heatRow{Class: t.Classes[i]}
+			row := heatRow{Class: t.Classes[i], HasShares: t.Figures.Classes[i].Sensitivity != nil}
 			for j, n := range counts {
-				share := float64(n) / float64(max(sum(counts), 1))
+				var share float64
+				if row.HasShares {
+					share = float64(n) / float64(max(sum(counts), 1))
+				}
 				row.Cells = append(row.Cells, heatCell{n, 100 * share, int(math.Round(10 * share)), i == j})
 			}
 			m.Rows = append(m.Rows, row)

@@ -20,7 +20,7 @@ func (b *Board) WriteJSON(w io.Writer) error { return json.NewEncoder(w).Encode(
 
 // WriteCSV writes a line for each score. The first column numbers the board's groups, and a rank holds
 // only among the lines of one group. Scores that have been replaced come last, with neither. An undefined figure or rank
-// is an empty cell. The last columns are any several tables and the subgroups, each with the figure that the board ranks by.
+// is an empty cell. Any several tables and the subgroups each have the figure that the board ranks by.
 func (b *Board) WriteCSV(w io.Writer) error {
 	out, shown := csv.NewWriter(w), b.Metrics()
 	out.Write(b.header(shown))
@@ -55,7 +55,7 @@ func (b *Board) header(shown []metrics.Metric) []string {
 			header = append(header, figureHeader(b.RankBy+" where "+g.Column+" is "+value)...)
 		}
 	}
-	return header
+	return append(header, "figures_version", "rank_bound", "unbinned_"+b.RankBy+"_low", "unbinned_"+b.RankBy+"_high")
 }
 
 // cells returns a score's line, from the team on.
@@ -81,7 +81,8 @@ func (b *Board) cells(shown []metrics.Metric, s Ranked, rescoredAs uint64) []str
 	for _, g := range s.Subgroups {
 		cells = append(cells, figureCells(&g.Metrics, b.RankBy)...)
 	}
-	return cells
+	cells = append(cells, strconv.Itoa(int(s.FiguresVersion)), optional(s.RankBound))
+	return append(cells, endCells(s.Metrics.Enclosures, b.RankBy)...)
 }
 
 func unlessZero[N int | uint64](number N) string {
@@ -92,14 +93,21 @@ func unlessZero[N int | uint64](number N) string {
 }
 
 func figureCells(m *metrics.Metrics, name string) []string {
-	cells := make([]string, 3)
-	if value := m.Named(name); value != nil {
-		cells[0] = number(*value)
+	return append([]string{optional(m.Named(name))}, endCells(m.Intervals, name)...)
+}
+
+func endCells(intervals map[string]metrics.Interval, name string) []string {
+	if ends, found := intervals[name]; found {
+		return []string{number(ends[0]), number(ends[1])}
 	}
-	if interval, ok := m.Intervals[name]; ok {
-		cells[1], cells[2] = number(interval[0]), number(interval[1])
+	return []string{"", ""}
+}
+
+func optional(value *float64) string {
+	if value == nil {
+		return ""
 	}
-	return cells
+	return number(*value)
 }
 
 func figureHeader(name string) []string {

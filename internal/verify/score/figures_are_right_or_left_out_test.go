@@ -32,12 +32,12 @@ func TestAModelThatFlagsNobodyDoesNotWinWhereNoiseSwampsAClass(t *testing.T) {
 	spec := &wire.ChallengeSpec{Targets: []*wire.Target{{Classes: []string{"no", "yes"}, Bins: counts.NoisyBins}}, MinHospitals: 5, RankBy: "balanced_accuracy", Noise: templateNoise()}
 	panel, everyone := fortyHospitals(records)
 	width := ledger.SizeNoise(spec, 40).Width
-	bins := binning.ChooseAll(spec, []float32{0.001, 0.002, 0.003})
+	bins := binning.Fit(ledger.Layout(spec).Tables[0], true, []float32{0.001, 0.002, 0.003})
 
 	const tries = 100
 	above, silent, example := 0, 0, (*Score)(nil)
 	for try := range tries {
-		row := &wire.Row{Cohort: everyone, Bins: bins, NoiseWidth: uint32(width), Counts: make([]uint64, 2*counts.NoisyBins)}
+		row := &wire.Row{Figures: 2, Cohort: everyone, Bins: bins, NoiseWidth: uint32(width), Counts: make([]uint64, 2*counts.NoisyBins)}
 		row.Counts[0], row.Counts[counts.NoisyBins] = records-positives, positives // all in the lowest bin
 		for seat := range 40 {
 			for i, noise := range width.Draw([32]byte{byte(try), byte(seat)}, len(row.Counts)) {
@@ -85,7 +85,7 @@ func TestASubmissionWithoutBinsIsRefusedOrGetsItsAUROC(t *testing.T) {
 		t.Fatal(err)
 	}
 	panel, everyone := fortyHospitals(2 * each)
-	s, err := Of(spec, panel, &wire.Row{Cohort: everyone, Counts: counted[:layout.Decrypted()]})
+	s, err := Of(spec, panel, &wire.Row{Figures: 2, Cohort: everyone, Counts: counted[:layout.Decrypted()]})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -99,7 +99,7 @@ func TestTheBoundOfASampleAllowsForEveryTryOnTheBoard(t *testing.T) {
 	spec := &wire.ChallengeSpec{Targets: []*wire.Target{{Classes: []string{"no", "yes"}}}, RankBy: "accuracy", Noise: templateNoise()}
 	panel, everyone := fortyHospitals(2_000_000)
 	s, err := Of(spec, panel, &wire.Row{
-		Cohort: everyone, Counts: []uint64{1_900_000, 80_000, 50_000, 50_000}, NoiseWidth: 63, Sampling: &wire.Sampling{Stride: 250, RareStride: 250},
+		Figures: 2, Cohort: everyone, Counts: []uint64{1_900_000, 80_000, 50_000, 50_000}, NoiseWidth: 63, Sampling: &wire.Sampling{Stride: 250, RareStride: 250},
 	})
 	if err != nil {
 		t.Fatal(err)

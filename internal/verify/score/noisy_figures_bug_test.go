@@ -23,7 +23,7 @@ const scoresOfOneTeam = 600
 // noisyScore adds every hospital's honest noise to true counts, as the ledger sizes it.
 func noisyScore(t *testing.T, s *study, team string, bins *wire.Bins, counts []uint64) *score.Score {
 	width := ledger.SizeNoise(s.spec, hospitals).Width
-	row := &wire.Row{Team: team, NoiseWidth: uint32(width), Bins: bins, Counts: slices.Clone(counts)}
+	row := &wire.Row{Figures: 2, Team: team, NoiseWidth: uint32(width), Bins: bins, Counts: slices.Clone(counts)}
 	for seat := range uint32(hospitals) {
 		var seed [32]byte
 		for i := range seed {

@@ -51,7 +51,7 @@ func newStudy(t *testing.T, records uint64, prevalence, separation float64, ownB
 			}
 			risks[i] = float32(1 / (1 + math.Exp(-mean(class)-separation*s.random.NormFloat64())))
 		}
-		s.given = binning.ChooseAll(s.spec, risks)
+		s.given = binning.Fit(ledger.Layout(s.spec).Tables[0], true, risks)
 	} else { // the team supplies bins that are equal in log odds
 		placeholders, _ := binning.New(s.spec.Targets[0], nil)
 		s.given = binning.Between(placeholders.Edges...)
@@ -96,7 +96,7 @@ func (s *study) population() metrics.Metrics {
 // draw returns a score with noise, and the exact counts of its patients. Their numbers in each cell are binomial, by the normal approximation.
 func (s *study) draw(t *testing.T) (*score.Score, []uint64) {
 	width := ledger.SizeNoise(s.spec, hospitals).Width
-	row := &wire.Row{NoiseWidth: uint32(width), Bins: s.given}
+	row := &wire.Row{Figures: 2, NoiseWidth: uint32(width), Bins: s.given}
 	left, shareLeft := float64(hospitals*s.panel.Seats[0].Records), 1.0
 	for _, share := range s.shares {
 		p := min(share/shareLeft, 1)
@@ -142,12 +142,12 @@ func TestErrorAndCoverageAtFullSize(t *testing.T) {
 				for name, interval := range noisy.Metrics.Intervals {
 					squares[name] += math.Pow(*noisy.Metric(name)-*exact.Named(name), 2) / trials
 					value := *truth.Named(name)
-					if name == "auroc" { // that of the exact risks
-						value = math.Erfc(-separation/2) / 2
-					}
 					if interval[0] <= value && value <= interval[1] {
 						covered[name] += 1.0 / trials
 					}
+				}
+				if ends, unbinned := noisy.Metrics.Enclosures["auroc"], math.Erfc(-separation/2)/2; unbinned < ends[0] || ends[1] < unbinned {
+					t.Fatalf("without bins the AUROC is %v, and its enclosure is %v", unbinned, ends)
 				}
 				sigma = noisy.Privacy.Sigma
 			}

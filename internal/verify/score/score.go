@@ -51,8 +51,15 @@ type Score struct {
 	Result
 	Subgroups []Subgroup `json:"subgroups,omitempty"`
 
-	rankBy   string
-	standing metrics.Standing // by that figure, which a board would otherwise work out again for each new score
+	// FiguresVersion is that of the formulas behind every figure: see docs/reference/metrics.md.
+	FiguresVersion uint32 `json:"figures_version"`
+	// RankBound is what ranks a score with noise: the challenge's figure, made worse by the most that luck is likely to have added.
+	// Version 1 has none, and is ranked by the figure itself.
+	RankBound *float64 `json:"rank_bound,omitempty"`
+
+	rankBy string
+	merit  metrics.Merit // by that figure, which a board would otherwise work out again for each new score
+	margin float64
 }
 
 // Of returns the score in a row of a board, given the panel that it was scored on.
@@ -79,14 +86,14 @@ func read(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row, groupings 
 	if err != nil {
 		return nil, err
 	}
-	s.Result, err = resultOf(parts[0])
+	s.Result, err = resultOf(spec, row, parts[0])
 	if err != nil {
 		return nil, err
 	}
 	for _, grouping := range groupings {
 		for _, value := range grouping.Values {
 			part := parts[1+len(s.Subgroups)]
-			result, err := resultOf(part)
+			result, err := resultOf(spec, row, part)
 			if err != nil {
 				return nil, err
 			}
@@ -94,7 +101,7 @@ func read(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row, groupings 
 		}
 	}
 	s.Warning = s.NoiseWarning()
-	s.rankBy, s.standing = spec.RankBy, s.Standing(spec.RankBy)
+	s.addMerit(spec)
 	s.addProof(spec, panel, row)
 	return s, nil
 }
@@ -115,6 +122,8 @@ func describe(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row) (*Scor
 		Rescores:   row.Rescores,
 		Classes:    target.OnlyClasses(spec.Targets),
 		Privacy:    PrivacyOf(spec, row),
+
+		FiguresVersion: max(row.Figures, 1),
 	}
 	for _, seat := range row.Cohort {
 		if uint64(seat) >= uint64(len(panel.Seats)) {
@@ -134,15 +143,29 @@ func describe(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row) (*Scor
 // Metric returns the figure with this name, or nil if it is undefined or there is none.
 func (s *Score) Metric(name string) *float64 { return s.Metrics.Named(name) }
 
-// Standing says whether noise could account for the named figure's lead over a model that ignores the patient.
-func (s *Score) Standing(name string) metrics.Standing {
-	switch {
-	case s.Metrics.Merit(name) == nil:
-		return metrics.Unclear
-	case name == s.rankBy || s.scored == nil:
-		return s.standing
+// addMerit completes a score whose results are filled in.
+func (s *Score) addMerit(spec *wire.ChallengeSpec) {
+	tries := spec.Noise.GetScoresPerTeam()
+	if s.Final {
+		tries = 1
 	}
-	return s.scored.Standing(name, s.Metrics.Merit(name))
+	s.rankBy, s.merit, s.margin = spec.RankBy, s.formulas.Merit(spec.RankBy), metrics.Margin(tries)
+	if s.Privacy.HasNoise() && s.FiguresVersion > 1 && s.merit.Figure != nil {
+		s.RankBound = new(s.merit.Bound(metrics.Find(s.rankBy), s.margin))
+	}
+}
+
+// Merit returns what a board needs to know of the named figure, and how many standard deviations of noise it takes off.
+func (s *Score) Merit(name string) (_ metrics.Merit, margin float64) {
+	switch {
+	case name == s.rankBy:
+		return s.merit, s.margin
+	case s.formulas != nil:
+		return s.formulas.Merit(name), s.margin
+	case s.Metric(name) == nil:
+		return metrics.Merit{Standing: metrics.Unclear}, 0
+	}
+	return metrics.Merit{Figure: s.Metric(name)}, 0
 }
 
 // seatsAtSeal returns how many hospitals had enrolled when a row was sealed. Later ones change nothing that it says.

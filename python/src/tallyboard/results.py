@@ -188,9 +188,13 @@ class Figures:
     intervals: Mapping[str, tuple[float, float]]
     """The 95% interval of each metric that has one."""
     bins_could_hide: Mapping[str, float]
-    """The most by which some metrics, on the exact truths and predictions, can differ from these."""
+    """The most by which some metrics of the same model without its bins can differ from these."""
     could_move: Mapping[str, float]
     """If inference is proved on a sample, how far misreported records could move each metric."""
+    enclosures: Mapping[str, tuple[float, float]]
+    """The least and the greatest of some metrics that the same model could get without its bins."""
+    left_out: Mapping[str, str]
+    """Why each metric that could be far off is not given."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -264,6 +268,8 @@ class Score(Result):
     subgroups: Mapping[tuple[str, str], Result]
     """By column and value, if the challenge declares any."""
     privacy: Privacy
+    rank_bound: float | None
+    """With noise, what ranks it: the challenge's metric, made worse by what luck is likely to have added."""
     inference_proved: bool
     """Whether hospitals proved that they ran the model. The score is then that of its integer form."""
     proof: Proof
@@ -291,6 +297,7 @@ class Score(Result):
             bins=raw.get("bins"),
             subgroups={(g["column"], g["value"]): _result(g, raw) for g in raw.get("subgroups", [])},
             privacy=Privacy.from_json(raw["privacy"]),
+            rank_bound=raw.get("rank_bound"),
             inference_proved=raw["inference_proved"],
             proof=Proof.from_json(raw["proof"]),
             inference_checked=checked["inference_checked"],
@@ -307,11 +314,13 @@ class Score(Result):
         for name, value in self.metrics.items():
             interval = "  ({:.4f} to {:.4f})".format(*self.intervals[name]) if name in self.intervals else ""
             leeway = f"  ±{self.could_move[name]:.4f} if misreported" if name in self.could_move else ""
-            lines.append(f"  {name:<18} {value:7.4f}{interval}{leeway}")
+            unbinned = "  {:.4f} to {:.4f} without bins".format(*ends) if (ends := self.enclosures.get(name)) else ""
+            lines.append(f"  {name:<18} {value:7.4f}{interval}{leeway}{unbinned}")
+        lines += [f"  {name:<18} left out, because {reason}" for name, reason in self.left_out.items()]
         for name, table in self.tables.items() if len(self.tables) > 1 else ():
             shown = [f"{m} {table.metrics[m]:.4f}" for m in _BRIEF if m in table.metrics]
             lines.append(f"  {name + ':':<18} {', '.join(shown[:2])}")
-        if self.bins_could_hide:
+        if self.bins_could_hide and not self.enclosures:
             hidden = " and ".join(f"{most:.4f} of {name}" for name, most in self.bins_could_hide.items())
             lines.append(f"The bins could hide at most {hidden}.")
         if self.rescored_as:
@@ -329,10 +338,20 @@ def _figures(metrics: Json) -> dict[str, float]:
     return {name: float(value) for name, value in metrics.items() if isinstance(value, int | float)}
 
 
+def _ends(intervals: Json | None) -> dict[str, tuple[float, float]]:
+    return {name: (low, high) for name, (low, high) in (intervals or {}).items()}
+
+
 def _figures_of(raw: Json) -> Figures:
-    intervals = {name: (low, high) for name, (low, high) in (raw["metrics"].get("intervals") or {}).items()}
-    hidden = raw["metrics"].get("bins_could_hide", {})
-    return Figures(_figures(raw["metrics"]), intervals, hidden, raw.get("could_move", {}))
+    metrics = raw["metrics"]
+    return Figures(
+        metrics=_figures(metrics),
+        intervals=_ends(metrics.get("intervals")),
+        bins_could_hide=metrics.get("bins_could_hide", {}),
+        could_move=raw.get("could_move", {}),
+        enclosures=_ends(metrics.get("enclosures")),
+        left_out=metrics.get("left_out", {}),
+    )
 
 
 def _result(raw: Json, score: Json) -> Result:

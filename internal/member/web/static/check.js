@@ -157,11 +157,16 @@ function describe(form, proved) {
 }
 
 function figuresOf({ metrics, could_move: couldMove }) {
-  return Object.entries(metrics).filter(([, value]) => typeof value === "number").map(([name, value]) => {
-    const interval = metrics.intervals?.[name] ? ` (${metrics.intervals[name].map((end) => end.toFixed(4)).join(" to ")})` : "";
+  const span = (ends) => ends.map((end) => end.toFixed(4)).join(" to ");
+  const titleOf = (name) => name.replace("c_index", "C-index").replaceAll("_", " ").replace("r2", "R²")
+    .replace(/\b(auroc|ppv|npv|mcc|f1|mae|rmse)\b/, (initials) => initials.toUpperCase());
+  const given = Object.entries(metrics).filter(([, value]) => typeof value === "number").map(([name, value]) => {
+    const interval = metrics.intervals?.[name] ? ` (${span(metrics.intervals[name])})` : "";
     const leeway = couldMove?.[name] === undefined ? "" : ` ± ${couldMove[name].toFixed(4)} if misreported`;
-    return [name.replaceAll("_", " "), value.toFixed(4) + interval + leeway];
+    const unbinned = metrics.enclosures?.[name] ? `; ${span(metrics.enclosures[name])} without bins` : "";
+    return [titleOf(name), value.toFixed(4) + interval + leeway + unbinned];
   });
+  return [...given, ...Object.entries(metrics.left_out ?? {}).map(([name, reason]) => [titleOf(name), `left out, because ${reason}`])];
 }
 
 function add(parent, tag, text = "") {

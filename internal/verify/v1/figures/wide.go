@@ -1,9 +1,7 @@
-package metrics
+package figures
 
 import (
 	"math"
-
-	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 )
 
 // A challenge with noise has so few bins that they must be spaced for how common the outcome is. A team's sample need not show that,
@@ -15,7 +13,7 @@ const mostLostAUROC, lostPerNoise = 0.0018, swampedWithin * 0.01
 
 // hasMisplacedBins reports whether a histogram with noise loses too much of AUROC. With fewer bins than the default, the organiser chose coarse figures.
 func hasMisplacedBins(t *table) bool {
-	if t.noise.variance == 0 || len(t.columns) < counts.NoisyBins {
+	if t.noise.variance == 0 || len(t.columns) < noisyBins {
 		return false
 	}
 	value, slope := auroc(t)

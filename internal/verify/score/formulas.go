@@ -1,0 +1,37 @@
+package score
+
+import (
+	"github.com/tallyboard/tallyboard/internal/eval/metrics"
+	"github.com/tallyboard/tallyboard/internal/protocol/version"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	v1 "github.com/tallyboard/tallyboard/internal/verify/v1/figures"
+)
+
+// formulas are one version of the figures, applied to the tables of a score or of a subgroup. [metrics.Tables] describes each method.
+type formulas interface {
+	Overall() metrics.Metrics
+	Baseline(name string) *float64
+	Leeway(most []uint64) (each []map[string]float64, overall map[string]float64)
+	Merit(name string) metrics.Merit
+}
+
+// applyFormulas scores some of a row's counts by the version of the figures that the row names.
+func applyFormulas(spec *wire.ChallengeSpec, row *wire.Row, counts []metrics.Counts) (metrics.Tables, formulas, error) {
+	if err := version.Figures.Check(row.Figures); err != nil {
+		return nil, nil, err
+	}
+	if row.Figures > 1 {
+		tables, err := metrics.Score(counts...)
+		return tables, tables, err
+	}
+	frozen, err := v1.Of(spec.Targets, row.Bins, counts)
+	if err != nil {
+		return nil, nil, err
+	}
+	tables := make(metrics.Tables, len(counts))
+	for i := range tables {
+		tables[i] = frozen.Table(i)
+		tables[i].Counts = counts[i]
+	}
+	return tables, frozen, nil
+}

@@ -1,0 +1,125 @@
+package figures
+
+import "math"
+
+// The formulas on a confusion matrix, whose row i is the true class and column j the predicted one.
+
+func accuracy(t *table) (float64, slope) {
+	value := t.right() / t.inAll()
+	return value, func(i, j int) float64 { return (one(i == j) - value) / t.total }
+}
+
+func recall(c int) formula {
+	return func(t *table) (float64, slope) {
+		value := t.cells[c][c] / t.inRow(c)
+		return value, func(i, j int) float64 { return one(i == c) * (one(j == c) - value) / t.rows[c] }
+	}
+}
+
+func precision(c int) formula {
+	return func(t *table) (float64, slope) {
+		value := t.cells[c][c] / t.inColumn(c)
+		return value, func(i, j int) float64 { return one(j == c) * (one(i == c) - value) / t.columns[c] }
+	}
+}
+
+func f1(c int) formula {
+	return func(t *table) (float64, slope) {
+		both := t.inRowAndColumn(c)
+		value := 2 * t.cells[c][c] / both
+		return value, func(i, j int) float64 { return (2*one(i == c && j == c) - value*(one(i == c)+one(j == c))) / both }
+	}
+}
+
+func balancedAccuracy(t *table) (float64, slope) { return meanOverClasses(t, recall) }
+func macroF1(t *table) (float64, slope)          { return meanOverClasses(t, f1) }
+
+// meanOverClasses passes over the classes whose figure is undefined. If noise may be the cause, there is no mean:
+// on a rare outcome, balanced accuracy would be the specificity.
+// A class's figure must depend on its own row and column alone.
+func meanOverClasses(t *table, of func(class int) formula) (float64, slope) {
+	var sum, n float64
+	slopes := make([]slope, len(t.rows))
+	for c := range slopes {
+		if value, s := of(c)(t); !math.IsNaN(value) {
+			sum, n, slopes[c] = sum+value, n+1, s
+		}
+	}
+	if int(n) < len(slopes) && t.noise.variance > 0 {
+		sum = math.NaN()
+	}
+	return sum / n, func(i, j int) (total float64) {
+		if slopes[i] != nil {
+			total += slopes[i](i, j)
+		}
+		if slopes[j] != nil && j != i {
+			total += slopes[j](i, j)
+		}
+		return total / n
+	}
+}
+
+// agreement is the numerator of both MCC and kappa: the records that are right beyond chance, times the total.
+// It is undefined unless two classes stand out from any noise.
+func agreement(t *table) (float64, slope) {
+	right := t.right()
+	if len(t.rows)-t.swamped(recall) < 2 {
+		right = math.NaN()
+	}
+	return float64(right*t.total) - dot(t.rows, t.columns),
+		func(i, j int) float64 { return one(i == j)*t.total + right - t.columns[i] - t.rows[j] }
+}
+
+func mcc(t *table) (float64, slope) {
+	above, aboveSlope := agreement(t)
+	square := float64(t.total * t.total)
+	actual, predicted := square-dot(t.rows, t.rows), square-dot(t.columns, t.columns)
+	below := math.Sqrt(actual * predicted)
+	value := above / below
+	if t.noise.variance > 0 && secondClearest(t.columns, t.noiseInColumn) <= swampedWithin {
+		value = math.NaN()
+	}
+	return value, func(i, j int) float64 {
+		return aboveSlope(i, j)/below - value*((t.total-t.rows[i])/actual+(t.total-t.columns[j])/predicted)
+	}
+}
+
+func kappa(t *table) (float64, slope) {
+	above, aboveSlope := agreement(t)
+	below := float64(t.total*t.total) - dot(t.rows, t.columns)
+	value := above / below
+	return value, func(i, j int) float64 {
+		return (aboveSlope(i, j) - value*(2*t.total-t.columns[i]-t.rows[j])) / below
+	}
+}
+
+func classOf(t *table, c int) Class {
+	hits := t.cells[c][c]
+	cleared := t.total - t.rows[c] - t.columns[c] + hits
+	inRow, inColumn, all := t.drawsInRow(), t.drawsInColumn(c), t.draws()
+	inCell := inColumn / float64(len(t.rows))
+	inOthers := all - inRow - inColumn + inCell
+	class := Class{
+		Sensitivity: defined(t.shareOf(hits, t.rows[c], inCell, inRow)),
+		Specificity: defined(t.shareOf(cleared, t.total-t.rows[c], inOthers, all-inRow)),
+		PPV:         defined(t.shareOf(hits, t.columns[c], inCell, inColumn)),
+		NPV:         defined(t.shareOf(cleared, t.total-t.columns[c], inOthers, all-inColumn)),
+	}
+	// The hits count twice in both terms of F1, and so their noise has four times its variance.
+	class.F1 = defined(t.shareOf(2*hits, t.rows[c]+t.columns[c], 4*inCell, inRow+inColumn+2*inCell))
+	return class
+}
+
+func (t *table) right() (sum float64) {
+	for c, row := range t.cells {
+		sum += row[c]
+	}
+	return sum
+}
+
+func dot(a, b []float64) (sum float64) {
+	for i := range a {
+		sum += float64(a[i] * b[i])
+	}
+	return sum
+}

@@ -1,0 +1,158 @@
+package figures
+
+import (
+	"math"
+
+	"github.com/tallyboard/tallyboard/internal/eval/metrics"
+)
+
+// swampedWithin is how many standard deviations of noise a number of records must exceed to be divided by.
+// Among a team's 600 tries, noise alone often reaches 3.
+const swampedWithin = 5
+
+// Noisy is the counts of a score with noise, indexed first by true class. They may be negative.
+//
+// Figures are computed from them as they are, and only the results are clipped to their ranges:
+// clipping the counts at 0 would add records to every empty cell, and so bias every figure.
+type Noisy metrics.Noisy
+
+// noise describes that in a table's cells. The zero value is for exact counts.
+type noise struct {
+	variance float64   // of one draw
+	draws    []float64 // by column, how many independent draws a cell holds
+	centred  bool      // the draws' mean has been taken off each, so they add up to 0
+}
+
+// samples have no padding, since noise is wider than what that would add to an interval.
+func (n Noisy) samples(bins *Bins) map[source]samples {
+	matrix, histogram := n.tables(bins)
+	return classSamples(samples{matrix, matrix}, samples{histogram, histogram})
+}
+
+// table returns the best linear estimate of the true counts, given those that the noise was added to. Where the number
+// of records is public, the amount by which the counts miss it is noise, and an equal part of it comes off each.
+func (n Noisy) table(noised [][]int64, bins *Bins) *table {
+	t := tableOf(noised, bins)
+	t.noise = noise{variance: n.Sigma * n.Sigma, draws: make([]float64, len(t.columns)), centred: n.Records > 0}
+	excess := (t.total - float64(n.Records)) / float64(len(t.rows)*len(t.columns))
+	for j := range t.columns {
+		t.noise.draws[j] = 1
+		for i := 0; t.noise.centred && i < len(t.rows); i++ {
+			t.add(i, j, -excess)
+		}
+	}
+	return t
+}
+
+// tables is for a class. Its histogram is nil if it has no bins.
+func (n Noisy) tables(bins *Bins) (matrix, histogram *table) {
+	if len(n.Histogram) == 0 {
+		return n.table(n.Matrix, bins), nil
+	}
+	t := n.table(n.Histogram, bins)
+	matrix = tableOf([][]int64{{0, 0}, {0, 0}}, nil)
+	matrix.noise = noise{t.noise.variance, make([]float64, 2), t.noise.centred}
+	for bin := range t.columns {
+		matrix.noise.draws[bins.Class(bin)]++
+		for label := range 2 {
+			matrix.add(label, bins.Class(bin), t.cells[label][bin])
+		}
+	}
+	return matrix, t
+}
+
+// noiseVariance returns what noise adds to the variance of a figure with these slopes.
+func (t *table) noiseVariance(slope slope) float64 {
+	var draws, sum, squares float64
+	for j, n := range t.noise.draws {
+		for i := range t.rows {
+			s := slope(i, j)
+			draws, sum, squares = draws+n, sum+float64(n*s), squares+float64(n*s*s)
+		}
+	}
+	if t.noise.centred {
+		squares -= sum * sum / draws
+	}
+	return float64(t.noise.variance * max(squares, 0))
+}
+
+// divisor returns a number of records that is the sum of so many draws of noise, or NaN if it
+// cannot be told from 0. A figure that divides by it is then undefined, as it is with no records.
+func (t *table) divisor(records, draws float64) float64 {
+	if records <= swampedWithin*math.Sqrt(t.noise.variance*draws) {
+		return math.NaN()
+	}
+	return records
+}
+
+// swamped returns the number of classes for which noise leaves a figure undefined.
+func (t *table) swamped(figure func(class int) formula) (classes int) {
+	for c := 0; c < len(t.rows) && t.noise.variance > 0; c++ {
+		if value, _ := figure(c)(t); math.IsNaN(value) {
+			classes++
+		}
+	}
+	return classes
+}
+
+// These are the divisors for all the records, for a true class, for a predicted one, and for the last two together.
+func (t *table) inAll() float64 {
+	if t.noise.centred {
+		return t.total
+	}
+	return t.divisor(t.total, t.draws())
+}
+func (t *table) inRow(i int) float64    { return t.divisor(t.rows[i], t.drawsInRow()) }
+func (t *table) inColumn(j int) float64 { return t.divisor(t.columns[j], t.drawsInColumn(j)) }
+
+func (t *table) inRowAndColumn(c int) float64 {
+	return t.divisor(t.rows[c]+t.columns[c], t.drawsInRow()+t.drawsInColumn(c))
+}
+
+func (t *table) draws() float64 { return t.drawsInRow() * float64(len(t.rows)) }
+
+func (t *table) drawsInRow() (draws float64) {
+	for _, n := range t.noise.draws {
+		draws += n
+	}
+	return draws
+}
+
+func (t *table) drawsInColumn(j int) float64 {
+	if t.noise.draws == nil {
+		return 0
+	}
+	return t.noise.draws[j] * float64(len(t.rows))
+}
+
+func (t *table) noiseInColumn(j int) float64 { return math.Sqrt(t.noise.variance * t.drawsInColumn(j)) }
+
+// shareOf returns part/whole, where the part holds some of the whole's draws of noise, or NaN if noise could put that far off.
+func (t *table) shareOf(part, whole, partDraws, wholeDraws float64) float64 {
+	share := clip(part/t.divisor(whole, wholeDraws), 0)
+	if t.noise.variance*(partDraws*square(1-share)+(wholeDraws-partDraws)*square(share)) > square(MostNoise*whole) {
+		return math.NaN()
+	}
+	return share
+}
+
+// calibrationFloor is the calibration error that noise alone gives a perfectly calibrated model, on average.
+func calibrationFloor(t *table) float64 {
+	var sum float64
+	for _, band := range t.bands(1) {
+		sum += math.Sqrt(2 / math.Pi * t.noise.variance * band.gapDraws)
+	}
+	return sum / t.total
+}
+
+// deviation returns the standard deviation that noise alone gives a figure, given what the formula returned.
+func (m Metric) deviation(t *table, value float64, slope slope) float64 {
+	deviation := math.Sqrt(t.noiseVariance(slope))
+	if m.rooted { // noise can take a square below 0
+		low := max(value-deviation, 0)
+		return (root(low+2*deviation) - root(low)) / 2
+	}
+	return deviation
+}
+
+func clip(value, least float64) float64 { return min(max(value, least), 1) }

@@ -85,7 +85,7 @@ func checkFinalBins(spec *wire.ChallengeSpec) error {
 		return errors.New("final_bins is for a target with bins, in a challenge that has a final and is not per_record")
 	}
 	final := InPhase(spec, true)
-	for _, check := range []func(*wire.ChallengeSpec) error{checkTargets, checkColumns, checkGroupings, checkNoise, checkInference} {
+	for _, check := range []func(*wire.ChallengeSpec) error{checkTargets, checkColumns, checkGroupings, CheckNoise, checkInference} {
 		if err := check(final); err != nil {
 			return fmt.Errorf("in the final, %w", err)
 		}

@@ -71,6 +71,9 @@ Run it before you send the file, since its noise and its proofs cannot be change
 		sizes := []uint64{2_000_000, 100_000, 5_000}
 		if cmd.Flags().Changed("records") {
 			sizes = []uint64{p.Records}
+			a.noteOtherBins(*file, spec, p.Records)
+		} else if file.ExpectedRecords != 0 {
+			sizes = []uint64{file.ExpectedRecords}
 		}
 		c := &checkedChallenge{
 			Name: spec.Name, Proof: outlook, Noise: challenge.FileOf(spec).Noise, Final: ledger.HasFinal(spec),
@@ -87,6 +90,15 @@ Run it before you send the file, since its noise and its proofs cannot be change
 		return a.Print(c, c.write)
 	}
 	return cmd
+}
+
+// noteOtherBins says if a file would give its targets other bins, were it to expect so many records.
+func (a *app) noteOtherBins(file challenge.File, spec *wire.ChallengeSpec, records uint64) {
+	file.ExpectedRecords = records
+	hasSameBins := func(a, b *wire.Target) bool { return a.Bins == b.Bins && a.FinalBins == b.FinalBins }
+	if suited, err := file.Spec(); err == nil && !slices.EqualFunc(suited.Targets, spec.Targets, hasSameBins) {
+		a.Note("warning: another number of bins would suit the noise on so many records. Put expected_records = %d in the file.", records)
+	}
 }
 
 func (c *checkedChallenge) write(w io.Writer) {

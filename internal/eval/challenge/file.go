@@ -51,6 +51,7 @@ type File struct {
 	DefaultClass string   `toml:"default_class,omitempty" json:"default_class,omitempty"`
 	Threshold    float32  `toml:"threshold,omitzero" json:"threshold,omitempty"`
 	Bins         *uint32  `toml:"bins" json:"bins,omitempty"`
+	FinalBins    uint32   `toml:"final_bins,omitzero" json:"final_bins,omitempty"`
 	Targets      []Target `toml:"targets,omitempty" json:"targets,omitempty"`
 
 	// Columns are the data dictionary, by feature. Missing is the default for each feature that gives no subgroups.
@@ -62,6 +63,8 @@ type File struct {
 
 	// Noise has no default.
 	Noise *Noise `toml:"noise" json:"noise"`
+	// ExpectedRecords, over all hospitals, decides how many bins suit the noise. By default it is [UsualRecords].
+	ExpectedRecords uint64 `toml:"expected_records,omitzero" json:"-"`
 	// SameRecordsAs names the first challenge on these records, if this is a later one. Without it, hospitals refuse to enrol the same patients again.
 	// The gain was not measured. It is off because both must share one budget and one history of cohorts. Set it to study them for another target, if
 	// the first has exact counts or left a share of its budget. See journal/2027-01-04-same-records.md.

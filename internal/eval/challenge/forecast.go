@@ -151,7 +151,7 @@ func noiseCaution(spec *wire.ChallengeSpec) string {
 			"Only hospitals that set allow_exact_counts will join.", spec.Name)
 	}
 	caution := fmt.Sprintf("%s has noise, with an epsilon of %g for %d scores.", spec.Name, noiseOf(spec).Epsilon, ledger.PromisedScores(spec.Noise))
-	const records, prevalence = 100_000, 0.1
+	const records, prevalence = UsualRecords, assumedPrevalence
 	if f, err := NewForecast(spec, Population{records, max(UsualHospitals, int(spec.MinHospitals)), prevalence}); err == nil && f.Errors[0].Noise != nil {
 		caution += fmt.Sprintf(" On %d records with a prevalence of %g, that is an error of about %.2g in %s.", records, prevalence, *f.Errors[0].Noise, spec.RankBy)
 	}

@@ -75,7 +75,7 @@ func TestAChallengeThatClosesHasAFinalAndAScoreForEveryUnitOfQuota(t *testing.T)
 
 // Package score's tests measure these errors by drawing noise.
 func TestTheForecastMatchesWhatWasMeasured(t *testing.T) {
-	spec, err := read(t, Template)
+	spec, err := read(t, "bins = 32\n"+Template)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -105,21 +105,13 @@ const assumedPrevalence = 0.1
 // Prevalence returns the share of the sample that is positive, or of the rarest class, or that had the event. With several targets it is
 // the geometric mean, since noise weighs most on the rarest. A target is left out if it is a number, or if the sample lacks one of its classes.
 func (f *File) Prevalence(spec *wire.ChallengeSpec) float64 {
-	var labels []int
-	if f.Sample != "" {
-		if set, err := LoadSample(f.Sample, spec); err == nil {
-			labels = set.Labels
-		}
-	}
+	labels := f.sampleLabels(spec)
 	product, known := 1.0, 0.0
 	for place, t := range spec.Targets {
 		if target.TypeOf(t) == target.Numeric {
 			continue
 		}
-		sizes := make([]float64, max(len(t.Classes), 2))
-		for i := place; i < len(labels); i += len(spec.Targets) {
-			sizes[labels[i]%len(sizes)]++ // the label of a time is odd if the event happened
-		}
+		sizes := classSizes(spec, place, labels)
 		size := slices.Min(sizes)
 		if size == 0 {
 			continue
@@ -133,4 +125,25 @@ func (f *File) Prevalence(spec *wire.ChallengeSpec) float64 {
 		return min(assumedPrevalence, 1/float64(max(len(spec.Targets[0].Classes), 1)))
 	}
 	return math.Pow(product, 1/known)
+}
+
+// sampleLabels is nil if there is no labelled sample. A bad one is reported when it is hashed.
+func (f *File) sampleLabels(spec *wire.ChallengeSpec) []int {
+	if f.Sample == "" {
+		return nil
+	}
+	set, err := LoadSample(f.Sample, spec)
+	if err != nil {
+		return nil
+	}
+	return set.Labels
+}
+
+// classSizes returns how many records have each class of one target. For a time, those are the censored, and those with the event.
+func classSizes(spec *wire.ChallengeSpec, place int, labels []int) []float64 {
+	sizes := make([]float64, max(len(spec.Targets[place].Classes), 2))
+	for i := place; i < len(labels); i += len(spec.Targets) {
+		sizes[labels[i]%len(sizes)]++ // the label of a time is odd if the event happened
+	}
+	return sizes
 }

@@ -12,8 +12,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/ledger/scale"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -24,6 +24,8 @@ type Target struct {
 	Label string `toml:"label" json:"label"`
 	// Bins can be set to zero for a class.
 	Bins *uint32 `toml:"bins" json:"bins"`
+	// FinalBins take their place in the final, which has less noise.
+	FinalBins uint32 `toml:"final_bins,omitzero" json:"final_bins,omitempty"`
 
 	Classes      []string `toml:"classes,omitempty" json:"classes,omitempty"`
 	DefaultClass string   `toml:"default_class,omitempty" json:"default_class,omitempty"`
@@ -38,44 +40,21 @@ type Target struct {
 	Min   *float64  `toml:"min" json:"-"`
 	Max   *float64  `toml:"max" json:"-"`
 	Steps int       `toml:"steps,omitzero" json:"-"`
+	// A number's errors are counted in steps of so many ErrorDecimals, by default as many as fit. Where they cannot be counted, it is Clipped.
+	ErrorDecimals *int  `toml:"error_decimals" json:"error_decimals,omitempty"`
+	Clipped       *bool `toml:"clipped" json:"clipped,omitempty"`
 
 	// These let the terms of a challenge from version 1 be written out and read again. Only its figures read Heaped.
 	Heaped     bool  `toml:"heaped,omitempty" json:"heaped,omitempty"`
 	ClosedGrid *bool `toml:"closed_grid" json:"closed_grid,omitempty"`
 }
 
-// A tableSize is the default number of steps in a grid, and of bins. Noise is added to every cell, so it calls
-// for fewer. journal/2027-01-04-outcomes.md has the measurements.
-type tableSize struct{ steps, bins int }
-
-// defaultSizes are those of a time and of a number, and what the default bins of a class are divided by.
-type defaultSizes struct {
-	survival, number tableSize
-	divisor          int
-}
-
-// sizesToTry are by whether there is noise. A challenge gets the first that leave a score few enough counts.
-var sizesToTry = map[bool][]defaultSizes{
-	false: {
-		{tableSize{48, 24}, tableSize{64, 64}, 1}, {tableSize{24, 24}, tableSize{64, 64}, 1}, {tableSize{24, 24}, tableSize{48, 48}, 1},
-		{tableSize{16, 24}, tableSize{32, 32}, 2}, {tableSize{12, 24}, tableSize{32, 32}, 2},
-		{tableSize{12, 16}, tableSize{32, 32}, 2}, {tableSize{8, 16}, tableSize{16, 16}, 4}, {tableSize{8, 16}, tableSize{16, 16}, 8},
-	},
-	true: {
-		{tableSize{8, 24}, tableSize{24, 16}, 1},
-		{tableSize{8, 16}, tableSize{16, 16}, 2}, {tableSize{8, 16}, tableSize{16, 16}, 4}, {tableSize{8, 16}, tableSize{16, 16}, 8},
-	},
-}
-
-// loneSizes come first for one target with exact counts and no subgroups. A number then has all the counts that a score may.
-var loneSizes = defaultSizes{tableSize{48, 24}, tableSize{100, 100}, 1}
-
 // targets returns the file's targets, however it gives them.
 func (f *File) targets() ([]Target, error) {
-	top := Target{Label: f.Label, Bins: f.Bins, Classes: f.Classes, DefaultClass: f.DefaultClass, Threshold: f.Threshold}
+	top := Target{Label: f.Label, Bins: f.Bins, FinalBins: f.FinalBins, Classes: f.Classes, DefaultClass: f.DefaultClass, Threshold: f.Threshold}
 	switch {
 	case len(f.Targets) > 0:
-		if f.Label != "" || f.Labels != nil || f.Bins != nil || f.Classes != nil || f.DefaultClass != "" || f.Threshold != 0 {
+		if f.Label != "" || f.Labels != nil || f.Bins != nil || f.FinalBins != 0 || f.Classes != nil || f.DefaultClass != "" || f.Threshold != 0 {
 			return nil, errors.New("with [[targets]], each of them has its own label, classes, default_class, threshold and bins; leave those out above")
 		}
 		return f.Targets, nil
@@ -97,62 +76,24 @@ func (f *File) setTargets(spec *wire.ChallengeSpec) error {
 	if err != nil {
 		return err
 	}
-	toTry := sizesToTry[spec.Noise != nil]
-	if len(targets) == 1 && spec.Noise == nil && len(f.Subgroups) == 0 {
-		toTry = append([]defaultSizes{loneSizes}, toTry...)
-	}
-	for _, sizes := range toTry {
+	for _, sizes := range sizesToTry[spec.Noise != nil] {
 		spec.Targets = nil
 		for _, t := range targets {
-			made, err := t.spec(f.Sample, spec.Noise != nil, sizes)
+			made, err := t.spec(f.Sample, spec.Noise != nil, len(targets) == 1, sizes)
 			if err != nil {
 				return fmt.Errorf("the target %q: %w", t.Label, err)
 			}
 			spec.Targets = append(spec.Targets, made)
 		}
-		if err := target.Check(spec.Targets); err != nil {
-			return err
-		}
-		if ledger.Layout(spec).Validate() == nil {
+		err = target.Check(spec.Targets)
+		if err == nil && ledger.Layout(spec).Validate() == nil {
 			break
 		}
 	}
-	if targets[0].Bins == nil && f.showsRareOutcome(spec) {
-		spec.Targets[0].Bins = target.MaxLoneBins
+	if err == nil && spec.Noise != nil && ledger.CheckNoise(spec) == nil {
+		f.fitBinsToNoise(spec, targets)
 	}
-	clipNumbers(spec)
-	return nil
-}
-
-// A class is rare if it has under rareShare of a sample, and any is if the sample has under smallSample records.
-// A panel may then have so few of it that their order within bins moves AUROC.
-const rareShare, smallSample = 0.1, 300
-
-// showsRareOutcome reports whether a challenge has one table of two classes, with exact counts and no subgroups, and one of them is rare in its sample.
-func (f *File) showsRareOutcome(spec *wire.ChallengeSpec) bool {
-	if f.Sample == "" || spec.Noise != nil || len(f.Subgroups) > 0 || len(target.OnlyClasses(spec.Targets)) != 2 {
-		return false
-	}
-	set, err := LoadSample(f.Sample, spec)
-	if err != nil { // which is reported when the sample itself is read
-		return false
-	}
-	var positives int
-	for _, label := range set.Labels {
-		positives += label
-	}
-	rarer := min(positives, len(set.Labels)-positives) // a column of one class only holds the place of labels
-	return rarer > 0 && (float64(rarer) < rareShare*float64(len(set.Labels)) || len(set.Labels) < smallSample)
-}
-
-// clipNumbers marks every number as clipped if the table of any has no spare bins, and so cannot show a rare wild prediction.
-// They are marked alike, so that a mean over them has one name.
-func clipNumbers(spec *wire.ChallengeSpec) {
-	numbers := slices.DeleteFunc(target.Tables(spec.Targets), func(t target.Table) bool { return t.Kind != target.Number })
-	hasFewBins := slices.ContainsFunc(numbers, func(t target.Table) bool { return t.Bins < binning.FewestWithSpares })
-	for _, t := range numbers {
-		t.Clipped = spec.Noise != nil || hasFewBins
-	}
+	return err
 }
 
 // ranking returns the name under which a challenge with these targets has the figure that its file ranks by, which may be empty.
@@ -165,8 +106,8 @@ func ranking(targets []*wire.Target, rankBy string) string {
 }
 
 // spec fills in the defaults. sample is a path, or empty.
-func (t Target) spec(sample string, noisy bool, sizes defaultSizes) (*wire.Target, error) {
-	made := &wire.Target{Label: t.Label, Classes: t.Classes, Threshold: t.Threshold, Event: t.Event, Unit: t.Unit, Grid: t.Grid, Heaped: t.Heaped}
+func (t Target) spec(sample string, noisy, isAlone bool, sizes defaultSizes) (*wire.Target, error) {
+	made := &wire.Target{Label: t.Label, Classes: t.Classes, Threshold: t.Threshold, Event: t.Event, Unit: t.Unit, Grid: t.Grid, Heaped: t.Heaped, FinalBins: t.FinalBins}
 	if t.DefaultClass != "" {
 		class := slices.Index(t.Classes, t.DefaultClass)
 		if class < 0 {
@@ -178,10 +119,14 @@ func (t Target) spec(sample string, noisy bool, sizes defaultSizes) (*wire.Targe
 	switch ranged := t.Min != nil || t.Max != nil || t.Steps != 0; {
 	case t.Classes != nil && (ranged || t.Resolution != nil):
 		return nil, errors.New("min, max, steps and resolution are for a time or a number, which has no classes")
+	case (t.Classes != nil || t.Event != "") && (t.ErrorDecimals != nil || t.Clipped != nil):
+		return nil, errors.New("error_decimals and clipped are for a number, which has no classes or event")
 	case t.Grid != nil && ranged:
 		return nil, errors.New("give a grid, or else min, max and steps")
 	case len(t.Classes) == 2 && noisy:
 		size.bins = counts.NoisyBins / sizes.divisor
+	case len(t.Classes) == 2 && isAlone:
+		size.bins = target.MaxLoneBins / sizes.divisor
 	case len(t.Classes) == 2:
 		size.bins = target.MaxBins / sizes.divisor
 	case t.Event != "":
@@ -195,7 +140,25 @@ func (t Target) spec(sample string, noisy bool, sizes defaultSizes) (*wire.Targe
 	if t.Classes != nil {
 		return made, nil
 	}
-	return made, t.setGrid(made, sample, cmp.Or(t.Steps, size.steps))
+	if err := t.setGrid(made, sample, cmp.Or(t.Steps, size.steps)); err != nil || target.TypeOf(made) != target.Numeric {
+		return made, err
+	}
+	return made, t.setErrorScale(made, sizes.errorSteps)
+}
+
+// setErrorScale takes a number that has its grid. One whose errors are not counted is clipped.
+func (t Target) setErrorScale(made *wire.Target, mostSteps int) (err error) {
+	switch {
+	case t.ErrorDecimals != nil:
+		made.ErrorScale, err = scale.New(float64(made.Grid[0]), float64(made.Grid[len(made.Grid)-1]), *t.ErrorDecimals)
+		if err != nil {
+			return fmt.Errorf("error_decimals: %w", err)
+		}
+	case t.Clipped == nil:
+		made.ErrorScale = grid.ErrorScale(made.Grid, mostSteps)
+	}
+	made.Clipped = *cmp.Or(t.Clipped, new(made.ErrorScale == nil))
+	return nil
 }
 
 func (t Target) setGrid(made *wire.Target, sample string, steps int) error {
@@ -234,6 +197,9 @@ func CheckAdmissible(spec *wire.ChallengeSpec) error {
 		if target.TypeOf(t) == target.TimeToEvent && !t.ClosedGrid {
 			return fmt.Errorf("the target %q: closed_grid = false is only for a challenge from version 1; leave it out", t.Label)
 		}
+		if target.TypeOf(t) == target.Numeric && !t.Clipped && t.ErrorScale == nil {
+			return fmt.Errorf("the target %q: clipped = false is only for a challenge from version 1; leave it out", t.Label)
+		}
 	}
 	return nil
 }
@@ -259,7 +225,7 @@ func (t Target) valuesIn(sample string) (values, ofEvents []float64) {
 // putTargets writes a single class at the top of the file, and anything else as a list.
 func (f *File) putTargets(targets []*wire.Target) {
 	for _, t := range targets {
-		written := Target{Label: t.Label, Bins: new(t.Bins), Classes: t.Classes, Threshold: t.Threshold, Event: t.Event, Unit: t.Unit, Grid: t.Grid, Heaped: t.Heaped}
+		written := Target{Label: t.Label, Bins: new(t.Bins), Classes: t.Classes, Threshold: t.Threshold, Event: t.Event, Unit: t.Unit, Grid: t.Grid, Heaped: t.Heaped, FinalBins: t.FinalBins}
 		if len(t.Classes) > 0 {
 			written.DefaultClass = t.Classes[t.DefaultClass]
 		} else {
@@ -268,10 +234,16 @@ func (f *File) putTargets(targets []*wire.Target) {
 		if target.TypeOf(t) == target.TimeToEvent && !t.ClosedGrid {
 			written.ClosedGrid = new(false)
 		}
+		if t.ErrorScale != nil {
+			written.ErrorDecimals = new(int(t.ErrorScale.Decimals))
+		} else if target.TypeOf(t) == target.Numeric {
+			written.Clipped = new(t.Clipped)
+		}
 		f.Targets = append(f.Targets, written)
 	}
 	if t := f.Targets[0]; target.OnlyClasses(targets) != nil {
 		f.Label, f.Bins, f.Classes, f.DefaultClass, f.Threshold, f.Targets = t.Label, t.Bins, t.Classes, t.DefaultClass, t.Threshold, nil
+		f.FinalBins = t.FinalBins
 	}
 }
 

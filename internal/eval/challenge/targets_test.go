@@ -105,14 +105,14 @@ func TestTargetsThatCannotWorkAreRefusedInPlainWords(t *testing.T) {
 	}
 }
 
-// Only exact counts with spare bins can show a rare wild prediction, so any other table has its errors, and its rank, under other names.
+// Only counted errors can show a rare wild prediction, so any other table has its errors, and its rank, under other names.
 func TestErrorsThatCannotShowAWildPredictionAreNamedClipped(t *testing.T) {
 	for _, c := range []struct {
 		noisy        bool
 		bins         uint32
 		rankBy, want string
 	}{
-		{false, 64, "", "mae"}, {false, 32, "r2", "r2"}, {false, 16, "", "clipped_mae"}, {true, 16, "", "clipped_mae"},
+		{false, 64, "", "mae"}, {false, 32, "r2", "r2"}, {false, 16, "", "mae"}, {true, 16, "", "clipped_mae"},
 		{true, 64, "rmse", "clipped_rmse"}, {true, 16, "clipped_r2", "clipped_r2"},
 	} {
 		f := File{Name: "c", OrganiserKey: strings.Repeat("00", 32), Features: []string{"x"}, RankBy: c.rankBy, Noise: NoNoise(), Targets: []Target{
@@ -125,7 +125,7 @@ func TestErrorsThatCannotShowAWildPredictionAreNamedClipped(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		for _, m := range metrics.Of(ledger.Layout(spec).Tables) {
+		for _, m := range metrics.Of(ledger.Layout(spec).Predicted()) {
 			if spec.RankBy != c.want || strings.HasPrefix(m.Name, "clipped_") != strings.HasPrefix(c.want, "clipped_") {
 				t.Errorf("%+v ranks by %s, and has %s", c, spec.RankBy, m.Name)
 			}
@@ -150,11 +150,10 @@ func TestNoDefaultTableIsTooSmallToBeHeldToItsLimits(t *testing.T) {
 	}
 }
 
-// Subgroups leave no room for the largest table of a number, but a few leave room for more than half of it.
 func TestDefaultTablesAreAsFineAsAScoreHasRoomFor(t *testing.T) {
 	const time, number = `targets = [{ label = "days", event = "died" }]`, `targets = [{ label = "n", min = 0, max = 90 }]`
 	const two, four = "\n" + `subgroups = [{ column = "x", cuts = [50] }]`, "\n" + `subgroups = [{ column = "x", cuts = [25, 50, 75] }]`
-	for lines, want := range map[string][2]int{time: {48, 24}, time + four: {24, 24}, number: {100, 100}, number + two: {48, 48}} {
+	for lines, want := range map[string][2]int{time: {48, 24}, time + four: {24, 24}, number: {64, 16}, number + two: {64, 16}} {
 		spec, err := specBesideSample(t, 500, "sample = \"sample.csv\"\nnoise = \"off\"\n"+lines)
 		if err != nil {
 			t.Fatal(err)
@@ -167,11 +166,39 @@ func TestDefaultTablesAreAsFineAsAScoreHasRoomFor(t *testing.T) {
 
 // Each member works out the grid, and they must approve the same terms. This can only fail where products are fused: on arm64, or with GOAMD64=v3.
 func TestEveryProcessorFindsTheSameGridForANumber(t *testing.T) {
-	spec, err := specBesideSample(t, 100, "noise = \"off\"\n"+`targets = [{ label = "n", min = -10, max = 100 }]`)
+	spec, err := specBesideSample(t, 100, "noise = \"off\"\n"+`targets = [{ label = "n", min = -10, max = 100, steps = 100 }]`)
 	if err != nil {
 		t.Fatal(err)
 	}
 	if point := spec.Targets[0].Grid[9]; point != 0 {
 		t.Errorf("the tenth point is %v", point)
+	}
+}
+
+func TestANumbersErrorsAreCountedWhereverAScoreHasRoom(t *testing.T) {
+	for subgroups, wantSteps := range map[int]int32{0: 900_000, 8: 900_000, 15: 90_000, 22: 9000, 30: 0} {
+		f := File{Name: "c", OrganiserKey: strings.Repeat("00", 32), Features: []string{"x"}, Noise: NoNoise(), Targets: []Target{{Label: "n", Min: new(0.0), Max: new(90.0)}}}
+		for cut := 1; cut < subgroups; cut++ {
+			if cut == 1 {
+				f.Subgroups = []Grouping{{Column: "x"}}
+			}
+			f.Subgroups[0].Cuts = append(f.Subgroups[0].Cuts, float32(cut))
+		}
+		spec, err := f.Spec()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if made := spec.Targets[0]; made.ErrorScale.GetHigh() != wantSteps || made.Clipped != (wantSteps == 0) || CheckAdmissible(spec) != nil {
+			t.Errorf("with %d subgroups, got %v", subgroups, made)
+		}
+		for _, fromVersion1 := range []bool{false, true} {
+			if fromVersion1 {
+				spec.Targets[0].ErrorScale, spec.Targets[0].Clipped, spec.RankBy = nil, false, "mae"
+			}
+			again, err := Read(writeIn(t, t.TempDir(), "c.toml", string(FileOf(spec).Encode())))
+			if err != nil || !proto.Equal(again, spec) || (CheckAdmissible(again) != nil) != fromVersion1 {
+				t.Errorf("%v came back as %v: %v", spec, again, err)
+			}
+		}
 	}
 }

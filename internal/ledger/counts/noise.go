@@ -13,7 +13,7 @@ import (
 // The noised counts are the histograms, and the matrices of tables without bins. Only they are decrypted, and
 // only with their noise. A matrix follows from its histogram, so decrypting both would cost twice as much privacy.
 
-// NoisyBins is how many bins a challenge with noise has by default. Each further bin adds noise to every figure.
+// NoisyBins is the most bins that a challenge with noise has by default. Each further bin adds noise to every figure.
 const NoisyBins = 32
 
 // CountsPerRecord returns in how many of the noised counts each record is: one in each table,

@@ -1,0 +1,72 @@
+package challenge
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// A tableSize is the default number of steps in a grid, and of bins. Noise is added to every cell, so it calls
+// for fewer. journal/2027-01-04-outcomes.md has the measurements.
+type tableSize struct{ steps, bins int }
+
+type defaultSizes struct {
+	survival, number tableSize
+	errorSteps       int // the most in a number's error scale, or 0 if its errors are not counted
+	divisor          int // of the default bins of a class
+}
+
+// sizesToTry are by whether there is noise. A challenge gets the first that leave a score few enough counts.
+var sizesToTry = map[bool][]defaultSizes{
+	false: {
+		{tableSize{48, 24}, tableSize{64, 16}, 1e6, 1}, {tableSize{24, 24}, tableSize{64, 16}, 1e6, 1}, {tableSize{24, 24}, tableSize{48, 8}, 1e6, 1},
+		{tableSize{16, 24}, tableSize{32, 8}, 1e5, 2}, {tableSize{12, 24}, tableSize{32, 4}, 1e5, 2}, {tableSize{12, 16}, tableSize{32, 4}, 1e5, 2},
+		{tableSize{8, 16}, tableSize{16, 4}, 1e4, 4}, {tableSize{8, 16}, tableSize{16, 4}, 1e4, 8}, {tableSize{8, 16}, tableSize{16, 16}, 0, 8},
+	},
+	true: {
+		{tableSize{8, 24}, tableSize{24, 16}, 0, 1},
+		{tableSize{8, 16}, tableSize{16, 16}, 0, 2}, {tableSize{8, 16}, tableSize{16, 16}, 0, 4}, {tableSize{8, 16}, tableSize{16, 16}, 0, 8},
+	},
+}
+
+// UsualRecords is assumed where an organiser does not say how many test records there will be.
+const UsualRecords = 100_000
+
+// binsFor weighs the noise that each bin adds against the order that it keeps, for a rarer class of so many records and noise of this
+// standard deviation in each count. journal/2027-01-08-figures-of-the-step-model.md has the measurements.
+func binsFor(rarer, sigma float64) uint32 {
+	switch {
+	case rarer < 200*sigma:
+		return 8
+	case rarer < 700*sigma:
+		return 16
+	}
+	return counts.NoisyBins
+}
+
+// fitBinsToNoise lowers the bins of each class and time for which the file gives none, in the leaderboard and in the final.
+func (f *File) fitBinsToNoise(spec *wire.ChallengeSpec, given []Target) {
+	hospitals := max(UsualHospitals, int(spec.MinHospitals))
+	sigma := ledger.SizeNoise(spec, hospitals).Width.Sigma(hospitals)
+	finalSigma := ledger.SizeFinalNoise(spec, hospitals, int(spec.Noise.Teams)).Width.Sigma(hospitals)
+	labels := f.sampleLabels(spec)
+	for i, t := range spec.Targets {
+		if given[i].Bins != nil || t.Bins == 0 || target.TypeOf(t) == target.Numeric {
+			continue
+		}
+		sizes := classSizes(spec, i, labels)
+		share := slices.Min(sizes) / max(sizes[0]+sizes[1], 1)
+		if target.TypeOf(t) == target.TimeToEvent {
+			share = sizes[1] / max(sizes[0]+sizes[1], 1)
+		}
+		rarer, most := cmp.Or(share, assumedPrevalence)*float64(cmp.Or(f.ExpectedRecords, UsualRecords)), t.Bins
+		t.Bins = min(binsFor(rarer, sigma), most)
+		if final := min(binsFor(rarer, finalSigma), most); final != t.Bins && ledger.HasFinal(spec) && !spec.PerRecord {
+			t.FinalBins = cmp.Or(t.FinalBins, final)
+		}
+	}
+}

@@ -57,12 +57,16 @@ def train(public: pd.DataFrame) -> dict[str, Any]:
 
 def check(score: tallyboard.Score, model: Any, test: pd.DataFrame) -> None:
     """These records are public, so they can be pooled and scored again in the clear."""
-    test = test.assign(risk=model.predict(test[FEATURES]))
+    grid = np.array(score.raw["tables"][0]["grid"])
+    rounded_up, rounded_down = grid.searchsorted(test.follow_up) + 1, grid.searchsorted(test.follow_up, "right")
+    test = test.assign(risk=model.predict(test[FEATURES]), on_grid=np.where(test.died, rounded_up, rounded_down))
     results = {"all": (score, test)} | {sex: (r, test[test.sex == sex]) for (_, sex), r in score.subgroups.items()}
     for name, (result, records) in results.items():
         exact = concordance_index_censored(records.died, records.follow_up, records.risk)[0]
         print(f"{score.title:16} {name:7} published {result.metrics['c_index']:.4f}, scikit-survival {exact:.4f}")
         assert abs(result.metrics["c_index"] - exact) <= MOST_GAP
+        low, high = result.enclosures["c_index"]
+        assert low <= concordance_index_censored(records.died, records.on_grid, records.risk)[0] <= high
     assert score.inference_checked
 
     # Each group of the curves is the next so many records by rising risk.

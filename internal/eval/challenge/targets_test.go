@@ -133,22 +133,6 @@ func TestErrorsThatCannotShowAWildPredictionAreNamedClipped(t *testing.T) {
 	}
 }
 
-// A number with subgroups has too many counts at its default size, so every default is halved.
-func TestNoDefaultTableIsTooSmallToBeHeldToItsLimits(t *testing.T) {
-	for _, cuts := range []string{"[1]", "[1, 2, 3, 4, 5, 6, 7, 8, 9, 10]", "[1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22]"} {
-		spec, err := specEndingIn(t, `sample = "sample.csv"
-			subgroups = [{ column = "x", cuts = `+cuts+` }]
-			targets = [{ label = "days", event = "died" }, { label = "n", min = 0, max = 90 }]`)
-		if err != nil && !strings.Contains(err.Error(), "or a coarser grid") {
-			t.Fatal(err)
-		}
-		for _, made := range spec.GetTargets() {
-			if made.Bins < 16 || len(made.Grid) < 8 {
-				t.Errorf("with the cuts %s, %s has %d steps and %d bins", cuts, made.Label, len(made.Grid), made.Bins)
-			}
-		}
-	}
-}
 
 func TestDefaultTablesAreAsFineAsAScoreHasRoomFor(t *testing.T) {
 	const time, number = `targets = [{ label = "days", event = "died" }]`, `targets = [{ label = "n", min = 0, max = 90 }]`

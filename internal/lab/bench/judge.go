@@ -96,7 +96,7 @@ func (v *verdict) compare(h *history, count counter) error {
 		v.clearCPU += result.CPU
 		v.floorCPU += result.Floor
 		v.clearScores++
-		if err := errors.Join(checkCounts(scores[i], result), checkInference(scores[i], result)); err != nil {
+		if err := errors.Join(checkCounts(scores[i], result), checkFigures(scores[i]), checkInference(scores[i], result)); err != nil {
 			v.wrong = append(v.wrong, fmt.Sprintf("%v: %v", owners[i], err))
 		}
 	}

@@ -133,7 +133,7 @@ func cellOf(p patient, table *score.Table) (row, column int) {
 		return p.grade, slices.Index(outputs, slices.Max(outputs))
 	case label == "days":
 		for _, end := range table.Grid {
-			row += 2 * count(p.days > float64(end))
+			row += 2 * count(p.days > float64(end) || (p.days == float64(end) && p.died == 0))
 		}
 		row += p.died
 	case label == "stay":

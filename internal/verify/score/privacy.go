@@ -152,17 +152,19 @@ func (s *Score) largeNoise() string {
 		"A challenge that allows fewer scores, or has more records, would be sharper."
 }
 
-// swampedClass names the first class which has too few records for its noise, in a sentence, or is empty.
+// swampedClass names the classes which have too few records for their noise, in a sentence, or is empty.
 func (s *Score) swampedClass() string {
-	for i := range s.scored {
-		t := &s.scored[i]
+	var swamped []string
+	for _, t := range s.scored {
 		for class, figures := range t.Figures.Classes {
-			if figures.Sensitivity != nil || t.AgainstRest || !s.Privacy.HasNoise() {
-				continue
+			if figures.Sensitivity == nil && s.Privacy.HasNoise() {
+				swamped = append(swamped, fmt.Sprintf("%s is %q", t.Label, t.Classes[class]))
 			}
-			return fmt.Sprintf("The noise swamps the records whose %s is %q, so some of that class's own figures are left out. ", t.Label, t.Classes[class]) +
-				"A challenge that allows fewer scores, or has more such records, would be sharper."
 		}
 	}
-	return ""
+	if swamped == nil {
+		return ""
+	}
+	return fmt.Sprintf("The noise swamps the records whose %s, so some of that class's own figures are left out. ", strings.Join(swamped, ", or whose ")) +
+		"A challenge that allows fewer scores, or has more such records, would be sharper."
 }

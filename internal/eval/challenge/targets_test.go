@@ -133,7 +133,6 @@ func TestErrorsThatCannotShowAWildPredictionAreNamedClipped(t *testing.T) {
 	}
 }
 
-
 func TestDefaultTablesAreAsFineAsAScoreHasRoomFor(t *testing.T) {
 	const time, number = `targets = [{ label = "days", event = "died" }]`, `targets = [{ label = "n", min = 0, max = 90 }]`
 	const two, four = "\n" + `subgroups = [{ column = "x", cuts = [50] }]`, "\n" + `subgroups = [{ column = "x", cuts = [25, 50, 75] }]`

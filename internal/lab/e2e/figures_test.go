@@ -66,8 +66,10 @@ func TestWithExactCountsEachFigureIsTheOneInTheClear(t *testing.T) {
 			}
 			for name, want := range map[string][2]float64{
 				"mae": {absolute, 0.02 * absolute}, "rmse": {math.Sqrt(squared), 0.02 * math.Sqrt(squared)},
-				"c_index": {concordanceIn(&result.Tables[1], patients, func(p, other patient) bool { return p.died == 1 && other.days-float64(other.died) >= 100*math.Ceil(p.days/100) }), 1e-9},
-				"auroc":   {concordanceIn(&result.Tables[2], patients, func(p, other patient) bool { return p.edema > other.edema }), 1e-9},
+				"c_index": {concordanceIn(&result.Tables[1], patients, func(p, other patient) bool {
+					return p.died == 1 && other.days-float64(other.died) >= 100*math.Ceil(p.days/100)
+				}), 1e-9},
+				"auroc": {concordanceIn(&result.Tables[2], patients, func(p, other patient) bool { return p.edema > other.edema }), 1e-9},
 			} {
 				if got := *cmp.Or(result.Metrics.Named(name), new(math.NaN())); !(math.Abs(got-want[0]) <= want[1]) {
 					t.Errorf("proved %t, part %d: %s is %v for %v", proved, part, name, got, want[0])

@@ -20,7 +20,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/lab/rogue"
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
@@ -234,20 +233,6 @@ func (c *cluster) scoreOf(name string, file []byte) ([]byte, *client.Receipt) {
 	return c.scoreIn(name, file, c.fixedBins(name))
 }
 
-// fittedBins suit the model of some labels, each of two classes. With noise, it has no AUROC in bins that lose too much of that.
-func (c *cluster) fittedBins(name string, labels []string) *wire.Bins {
-	c.t.Helper()
-	admitted, _, err := c.Client.Challenge(c.ctx, name)
-	ok(c.t, err)
-	var risks []float32
-	for _, p := range patientsOf("sample", 20) {
-		for _, label := range labels {
-			risks = append(risks, float32(outputsFor[label][0].of(p)))
-		}
-	}
-	return binning.ChooseAll(admitted.Spec, risks)
-}
-
 func (c *cluster) scoreIn(name string, file []byte, bins *wire.Bins) ([]byte, *client.Receipt) {
 	c.t.Helper()
 	status, err := c.Client.SubmitWithBins(c.ctx, c.Teams[0].Key, name, file, bins, "")
@@ -280,11 +265,7 @@ func TestEveryKindOfTargetIsScoredWithProofsAndNoise(t *testing.T) {
 	c := start(t, setup{challenges: challenges, hospitals: ledger.MinHospitals})
 	for _, kind := range kinds {
 		file := modelFor(kind.labels, 0).Model().Bytes()
-		bins := c.fixedBins(kind.name)
-		if kind.name == "labels" {
-			bins = c.fittedBins(kind.name, kind.labels)
-		}
-		id, r := c.scoreIn(kind.name, file, bins)
+		id, r := c.scoreOf(kind.name, file)
 		s := r.Score
 		if figure := s.Metric(kind.metric); s.Proof.Extent != score.Sampled || !r.InferenceChecked || len(s.Tables) != kind.tables || figure == nil || *figure < kind.least || *figure > kind.most {
 			t.Errorf("%s has %d tables, and %+v. %s", kind.name, len(s.Tables), s.Metrics, s.Proof.Words)

@@ -1,7 +1,7 @@
 // Package binning says into which bins a submission's predictions are counted: its risks of a class, or its numbers.
 //
 // No one set of bins suits every model: on a rare outcome, most risks can lie under 0.01. So each
-// submission brings its own. A team makes them with [Choose] and signs them. Everyone else reads
+// submission brings its own. A team makes them with [Fit] and signs them. Everyone else reads
 // them with [All], which refuses bins that could misstate a score, and a submission that brings
 // none. A team that cannot fit any says so with [Waived], and gets no figure that needs them.
 // docs/reference/metrics.md says how much bins can hide.
@@ -273,12 +273,6 @@ func (b *Bins) IsSingle(bin int) bool {
 		return b.Cuts[bin]-b.Cuts[bin-1] <= 1
 	}
 	return b.keys[bin]-1 == b.keys[bin-1]
-}
-
-// IsTied reports whether a bin's records all have one risk, by the team's word.
-func (b *Bins) IsTied(bin int) bool {
-	_, found := slices.BinarySearch(b.Tied, uint32(bin))
-	return found
 }
 
 // Class returns the class that a bin's records are predicted to have.

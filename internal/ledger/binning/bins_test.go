@@ -8,6 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -108,7 +109,7 @@ func TestChosenBinsAreNeverRefused(t *testing.T) {
 			Threshold: rapid.SampledFrom([]float32{0, 1e-45, 0.1, 0.99999994}).Draw(t, "threshold"),
 		}
 		risks := rapid.SliceOfN(rapid.OneOf(awkward, rapid.Float32Range(0, 1)), 1, 100).Draw(t, "risks")
-		chosen := Choose(spec, false, append(risks, nan))
+		chosen := Fit(target.Tables([]*wire.Target{spec})[0], false, append(risks, nan))
 		if _, err := New(spec, chosen); err != nil || chosen == nil {
 			t.Fatalf("%v: %v", chosen, err)
 		}

@@ -1,7 +1,6 @@
 package binning
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"strings"
@@ -18,19 +17,16 @@ var severalTargets = []*wire.Target{
 	{Label: "stay", Grid: []float32{-4, 0, 10}, Bins: 5}, target.Numbered(3, 4), {Label: "days", Event: "died", Grid: []float32{1, 2}, Bins: 8},
 }
 
-func isHuge(x float32) bool { return !(math.Abs(float64(x)) < math.MaxFloat32/8) }
-
 func TestAnyPredictionsGiveBinsThatHoldThem(t *testing.T) {
 	tables := target.Tables(severalTargets)
 	rapid.Check(t, func(t *rapid.T) {
 		number := rapid.OneOf(rapid.Float32(), rapid.Float32Range(-3, 3), rapid.SampledFrom([]float32{0, float32(math.Copysign(0, -1)), 1}))
-		predictions := rapid.SliceOfN(number, 0, 60).Draw(t, "predictions")
-		chosen := ChooseAll(&wire.ChallengeSpec{Targets: severalTargets}, predictions)
-		if chosen == nil && len(slices.DeleteFunc(slices.Clone(predictions), isHuge)) < len(tables) {
-			return // some table has no prediction to go by
+		predictions := rapid.SliceOfN(number, 1, 60).Draw(t, "predictions")
+		var each []*wire.Bins
+		for _, table := range tables {
+			each = append(each, Fit(table, false, predictions))
 		}
-		chosen = cmp.Or(chosen, ChooseAll(&wire.ChallengeSpec{Targets: severalTargets}, slices.DeleteFunc(slices.Clone(predictions), isHuge)))
-		all, err := All(tables, chosen)
+		all, err := All(tables, Join(tables, each))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -54,7 +50,7 @@ func TestFalseBinsOfALaterTableAreRefused(t *testing.T) {
 	}
 	good := Join(tables, each)
 	good.Tied = []uint32{1, 24}
-	if all := must(All(tables, good)); !slices.Equal(all[0].Edges, []float32{-3, -1, 2.5, 7.5}) || all[1] != nil || !all[5].IsTied(7) || all[5].IsTied(1) {
+	if all := must(All(tables, good)); !slices.Equal(all[0].Edges, []float32{-3, -1, 2.5, 7.5}) || all[1] != nil || !slices.Equal(all[5].Tied, []uint32{7}) {
 		t.Errorf("got %+v and %+v", all[0], all[5])
 	}
 	for says, spoil := range map[string]func(b *wire.Bins){

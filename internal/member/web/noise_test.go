@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -32,8 +33,14 @@ func TestPagesWithNoiseShowNoImpossibleNumberOfPatients(t *testing.T) {
 	impossible := regexp.MustCompile(`(^|\s)[-−][0-9,]+(\s|$)|NaN|Inf\b|([0-9]{3},){3}`)
 	for i := range 12 {
 		address := fmt.Sprint("/submissions/", c.Score("ada", "flu", fmt.Sprint(i)))
-		m.says(address, http.StatusOK, "With noise, σ", "of the privacy budget spent", "The intervals include the noise", "The noise is large for so few records")
+		m.says(address, http.StatusOK, "With noise, σ", "of the privacy budget spent", "The intervals include the noise", "The noise is large for so few records", "curves are left out")
 		for n := range m.get(address, http.StatusOK).root.Descendants() {
+			if attribute(n, "class") == "heat" && strings.Contains(textOf(n), "%") {
+				t.Errorf("%s gives no sensitivity, and its matrix does: %s", address, textOf(n))
+			}
+			if reason := attribute(n, "title"); n.Data == "span" && textOf(n) == "–" && strings.Contains(reason, "divide") {
+				t.Errorf("%s says of a figure that noise swamps: %s", address, reason)
+			}
 			if class := attribute(n, "class"); n.Data == "table" || class == "words" {
 				if found := impossible.FindString(textOf(n)); found != "" {
 					t.Errorf("%s shows %q in %q", address, found, textOf(n))

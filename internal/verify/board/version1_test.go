@@ -136,13 +136,19 @@ func TestVersion1KeepsEveryFigureAndRank(t *testing.T) {
 			scores = append(scores, lt.Must(score.Of(spec, &wire.Panel{Seats: []*wire.Seat{{Records: uint64(records)}}}, row)))
 		}
 		for _, s := range Rank(scores, spec.RankBy)[0].Scores {
-			shown := lt.Must(json.Marshal([]any{s.Tally, s.Rank, s.NotRanked, s.Result, s.Baseline(spec.RankBy)}))
+			pinned := []any{s.Tally, s.Rank, s.NotRanked, s.Result, s.Baseline(spec.RankBy)}
+			for _, table := range s.Scored() {
+				if curves := table.Curves(); curves != nil && table.Figures.AUROC != nil {
+					pinned = append(pinned, curves.ROC, curves.Calibration, curves.NetBenefit)
+				}
+			}
+			shown := lt.Must(json.Marshal(pinned))
 			digest.Write(decimals.ReplaceAllFunc(shown, func(number []byte) []byte { // processors can differ in the last bits
 				return strconv.AppendFloat(nil, lt.Must(strconv.ParseFloat(string(number), 64)), 'f', 7, 64)
 			}))
 		}
 	}
-	if got, want := fmt.Sprintf("%x", digest.Sum(nil)), "fdfa4653339d85b9422f2bbd4ff684634981d136f96d325da9bff9feafdcae37"; got != want {
+	if got, want := fmt.Sprintf("%x", digest.Sum(nil)), "d6743e83efc9727142e547191fe80c66b751521914e4bf50e5483ade8fb36a73"; got != want {
 		t.Errorf("the boards' digest is %s, not %s", got, want)
 	}
 }

@@ -34,6 +34,8 @@ def survival(name, time, event, risk, sample=0, **more):
 
 def number(name, truth, predicted, sample=0):
     y, p = truth[sample:], predicted[sample:]
+    if sample:  # to the range that the test gives the target
+        p = p.clip(np.floor(truth.min()), np.ceil(1.1 * truth.max()))
     figures = {"mae": metrics.mean_absolute_error(y, p), "rmse": metrics.root_mean_squared_error(y, p)}
     if not sample:
         figures |= {"r2": metrics.r2_score(y, p), "mean_error": np.mean(p - y)}

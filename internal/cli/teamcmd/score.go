@@ -80,9 +80,6 @@ func writeMetrics(w io.Writer, tables []target.Table, m *metrics.Metrics, couldM
 	if couldMove != nil {
 		fmt.Fprint(w, "\tIF MISREPORTED")
 	}
-	if len(m.Enclosures) > 0 {
-		fmt.Fprint(w, "\tWITHOUT BINS")
-	}
 	fmt.Fprintln(w)
 	for _, metric := range metrics.All {
 		value := m.Named(metric.Name)
@@ -93,9 +90,6 @@ func writeMetrics(w io.Writer, tables []target.Table, m *metrics.Metrics, couldM
 		if couldMove != nil {
 			fmt.Fprintf(w, "\t±%.4f", couldMove[metric.Name])
 		}
-		if len(m.Enclosures) > 0 {
-			fmt.Fprint(w, "\t", span(m.Enclosures, metric.Name))
-		}
 		fmt.Fprintln(w)
 	}
 	if m.CalibrationFloor != nil {
@@ -104,15 +98,24 @@ func writeMetrics(w io.Writer, tables []target.Table, m *metrics.Metrics, couldM
 	if m.ClippedMAE != nil || m.ClippedRMSE != nil {
 		fmt.Fprint(w, "\nA clipped error takes each prediction as the value of its bin, so a rare wild one does not show in it.\n")
 	}
-	if hidden := m.BinsCouldHide; hidden != nil && m.Enclosures == nil {
+	if len(m.Enclosures) > 0 {
+		writeEnclosures(w, tables, m.Enclosures)
+	} else if hidden := m.BinsCouldHide; hidden != nil {
 		fmt.Fprintf(w, "\nThe bins could hide at most %s.\n", hidden)
 	}
 }
 
-func interval(m *metrics.Metrics, name string) string { return span(m.Intervals, name) }
+func writeEnclosures(w io.Writer, tables []target.Table, enclosures map[string]metrics.Interval) {
+	fmt.Fprintln(w, "\nWITHOUT BINS\tAT LEAST\tAT MOST")
+	for _, metric := range metrics.All {
+		if ends, found := enclosures[metric.Name]; found {
+			fmt.Fprintf(w, "  %s\t%.4f\t%.4f\n", metric.TitleIn(tables), ends[0], ends[1])
+		}
+	}
+}
 
-func span(intervals map[string]metrics.Interval, name string) string {
-	if ends, ok := intervals[name]; ok {
+func interval(m *metrics.Metrics, name string) string {
+	if ends, ok := m.Intervals[name]; ok {
 		return fmt.Sprintf("%.4f to %.4f", ends[0], ends[1])
 	}
 	return "-"

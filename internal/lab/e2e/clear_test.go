@@ -17,9 +17,10 @@ import (
 )
 
 const (
-	features  = 4
-	bins      = 64 // the default for two classes
-	noisyBins = 32 // and with noise
+	features = 4
+	bins     = 128 // the default for two classes
+	// With noise, it is the first on very many records, and the second on the shipped defaults.
+	noisyBins, fewBins = 32, 8
 )
 
 // task is a challenge, with its hospitals' records in the clear.
@@ -54,13 +55,14 @@ func newTask(name string, hospitals int) *task {
 // taskOf gives exact counts and no proofs of inference, which is the quickest. See withDefaults.
 func taskOf(name string, sets []*records.Set) *task {
 	schema := sets[0].Schema
-	return &task{&challenge.File{Name: name, Noise: challenge.NoNoise(), Features: schema.Features, Label: schema.Targets[0].Label, Classes: schema.Targets[0].Classes, Inference: challenge.InferenceOff}, sets}
+	return &task{&challenge.File{Name: name, Noise: challenge.NoNoise(), ExpectedRecords: 1 << 30, Features: schema.Features, Label: schema.Targets[0].Label, Classes: schema.Targets[0].Classes, Inference: challenge.InferenceOff}, sets}
 }
 
 // withDefaults gives a task what an organiser gets who sets only the noise, as the program suggests it.
 // So inference is proved, and the scales, the sample of each proof and the bins are all the defaults.
 func (k *task) withDefaults() *task {
 	k.file.Inference, k.file.Noise = "", &challenge.Noise{Epsilon: 8, Teams: 300, ScoresPerTeam: 600}
+	k.file.ExpectedRecords = 0
 	return k
 }
 
@@ -78,10 +80,15 @@ func exactAndOnDefaults(t *testing.T, test func(*testing.T, taskMaker)) {
 
 // bins returns how many a score's histogram must have.
 func (k *task) bins() int {
-	if k.file.Bins == nil && !k.file.Noise.Off {
-		return noisyBins
+	switch {
+	case k.file.Bins != nil:
+		return int(*k.file.Bins)
+	case k.file.Noise.Off:
+		return bins
+	case k.file.ExpectedRecords == 0:
+		return fewBins
 	}
-	return bins
+	return noisyBins
 }
 
 func (k *task) plan() local.Challenge {

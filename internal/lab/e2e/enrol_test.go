@@ -127,7 +127,7 @@ func TestAHospitalEnrolsNothingThatItsDefaultsCannotProtect(t *testing.T) {
 	weak.file.Noise.Epsilon, weak.file.Noise.Delta = 32, 0.01
 	for k, size := range map[*task]int{weak: 400, tiny: 30, nameless: 400} {
 		public := newTask("public", 30).sets[29]
-		k.file.Sample, k.file.Bins = filepath.Join(t.TempDir(), "sample.csv"), new(uint32(bins))
+		k.file.Sample, k.file.Bins = filepath.Join(t.TempDir(), "sample.csv"), new(uint32(64))
 		ok(t, (&records.Set{Schema: public.Schema, Features: public.Features[:size*features], Labels: public.Labels[:size]}).Save(k.file.Sample))
 	}
 	nameless.sets[4].IDs = nil

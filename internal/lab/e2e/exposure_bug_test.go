@@ -75,7 +75,7 @@ func readAccuracyOn(t *testing.T, k *task, limit float32, configure func(*hospit
 	r, err := c.Client.Wait(c.ctx, status.ID, nil)
 	ok(t, err)
 	h := r.Score.Signed.Histogram
-	right, wrong := float64(h[0][0]+h[1][bins-1]), float64(h[1][0]+h[0][bins-1])
+	right, wrong := float64(h[0][0]+h[1][len(h[0])-1]), float64(h[1][0]+h[0][len(h[0])-1])
 	return right / (right + wrong)
 }
 

@@ -87,7 +87,7 @@ func (j journey) submitByCommand() {
 	// The command has fitted bins to the sample.
 	s := published.Score
 	want := j.withTheirNoise(s, func(hospital int) []uint64 {
-		return slices.Concat(m.count([]int{hospital}, noisyBins, func(_ int, risk float64) int {
+		return slices.Concat(m.count([]int{hospital}, fewBins, func(_ int, risk float64) int {
 			bin, _ := slices.BinarySearch(s.Bins.Edges, float32(risk))
 			return bin
 		})...)

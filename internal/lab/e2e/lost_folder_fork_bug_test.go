@@ -32,7 +32,7 @@ func TestHospitalsThatLoseTheirFoldersSpendNoBudgetAgainAfterSnapshotsAreRestore
 func spendBudgetAndGoBack(t *testing.T, restored func(member *local.Node)) {
 	const scores = 16
 	k := newTask("sepsis", 5)
-	k.file.Noise, k.file.Bins = &challenge.Noise{Epsilon: 8, Teams: 1, ScoresPerTeam: scores}, new(uint32(bins))
+	k.file.Noise, k.file.Bins = &challenge.Noise{Epsilon: 8, Teams: 1, ScoresPerTeam: scores}, new(uint32(64))
 	c := layOut(t, setup{tasks: []*task{k}})
 	c.Teams = c.Teams[:1]
 	ok(t, c.Up(c.ctx, nil))
@@ -77,7 +77,7 @@ func spendBudgetAndGoBack(t *testing.T, restored func(member *local.Node)) {
 
 func TestOnlyAHospitalThatCannotRuleOutAForkRetiresItsRecords(t *testing.T) {
 	k := newTask("sepsis", 5)
-	k.file.Noise, k.file.Bins = &challenge.Noise{Epsilon: 8, Teams: 1, ScoresPerTeam: 16}, new(uint32(bins))
+	k.file.Noise, k.file.Bins = &challenge.Noise{Epsilon: 8, Teams: 1, ScoresPerTeam: 16}, new(uint32(64))
 	c := layOut(t, setup{tasks: []*task{k}})
 	c.Teams = c.Teams[:1]
 	ok(t, c.Up(c.ctx, nil))

@@ -31,7 +31,7 @@ import (
 
 // withNoise gives a task noise, on as many bins as it has without.
 func (k *task) withNoise(teams, scoresPerTeam uint32) *task {
-	k.file.Noise, k.file.Bins = &challenge.Noise{Epsilon: 8, Teams: teams, ScoresPerTeam: scoresPerTeam}, new(uint32(bins))
+	k.file.Noise, k.file.Bins = &challenge.Noise{Epsilon: 8, Teams: teams, ScoresPerTeam: scoresPerTeam}, new(uint32(64))
 	return k
 }
 

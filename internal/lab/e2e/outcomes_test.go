@@ -65,5 +65,5 @@ func TestEveryKindOfTargetIsShown(t *testing.T) {
 	v.open("/verify")
 	v.Choose("receipt", receipt)
 	v.check("The receipt is valid")
-	v.Await(".proved", "c index "+cIndex)
+	v.Await(".proved", "C-index "+cIndex)
 }

@@ -26,7 +26,7 @@ func TestNoModelPicksOutAHospitalByItsNumberOfRecords(t *testing.T) {
 	ok(t, err)
 
 	h := r.Score.Histogram
-	right, wrong := h[0][0]+h[1][bins-1], h[1][0]+h[0][bins-1]
+	right, wrong := h[0][0]+h[1][len(h[0])-1], h[1][0]+h[0][len(h[0])-1]
 	// A runtime that rounds in another way may pick out every record, which shows nothing.
 	if picked := right + wrong; picked == small {
 		t.Errorf("one score gave the smallest hospital's accuracy as %.2f, and it is %.2f; the others' is 0.9", float64(right)/float64(picked), truth)

@@ -105,6 +105,7 @@ func TestChosenBinsAreNeverRefused(t *testing.T) {
 	awkward := rapid.SampledFrom([]float32{0, 1e-45, 1e-30, 0.1, 0.49999997, 0.5, 0.50000006, 0.9999999, 0.99999994, 1, -1, 7, inf})
 	rapid.Check(t, func(t *rapid.T) {
 		spec := &wire.Target{
+			Classes:   []string{"no", "yes"},
 			Bins:      2 * rapid.Uint32Range(1, Max/2).Draw(t, "half"),
 			Threshold: rapid.SampledFrom([]float32{0, 1e-45, 0.1, 0.99999994}).Draw(t, "threshold"),
 		}

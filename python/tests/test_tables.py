@@ -305,7 +305,6 @@ def test_an_ordinary_pipeline_is_not_refused(arteries: Consortium, name: str) ->
     require_proved_as_it_predicts(arteries, model, model.predict_proba(features)[:, 1])
 
 
-@pytest.mark.xfail(reason="W291", raises=tallyboard.BadModel)
 @pytest.mark.parametrize("members", [["a", "b"], ["b", "dropped", "a"], ["a", "b", "c"]], ids=" ".join)
 def test_a_soft_vote_with_equal_weights_is_proved(arteries: Consortium, members: list[str]) -> None:
     features, labels = arteries.records.drop(columns="label"), arteries.records.label
@@ -398,7 +397,6 @@ def test_a_flat_vote_that_ties_just_under_the_limit_is_stopped_or_right(tmp_path
         require_published_as_it_predicts(tmp_path, model, "required", "nwtco")
 
 
-@pytest.mark.xfail(reason="W402", raises=AssertionError)
 @pytest.mark.filterwarnings("ignore:The counts are too coarse")
 def test_a_flat_vote_with_three_trees_is_stopped_or_right(tmp_path: Path) -> None:
     members = [("a", RandomForestClassifier(3, max_depth=8, random_state=0)), ("b", LogisticRegression(C=1e-7))]
@@ -455,13 +453,11 @@ def test_boosting_whose_sample_hides_its_last_bits_is_stopped_or_right(tmp_path:
     require_hidden_last_bits_stopped_or_right(tmp_path, as_file=False)
 
 
-@pytest.mark.xfail(reason="W461", raises=AssertionError)
 @pytest.mark.filterwarnings("ignore:The counts are too coarse")
 def test_a_file_of_boosting_that_ranks_by_its_last_bits_is_stopped_or_right(tmp_path: Path) -> None:
     require_hidden_last_bits_stopped_or_right(tmp_path, as_file=True)
 
 
-@pytest.mark.xfail(reason="W481", raises=AssertionError)
 @pytest.mark.filterwarnings("ignore:The counts are too coarse")
 def test_a_sample_with_ages_in_bands_is_stopped_or_right(tmp_path: Path) -> None:
     table = SurvLoader().load_dataset("acath")["df"].sample(frac=1, random_state=0)
@@ -492,7 +488,6 @@ def test_a_forest_whose_sample_rounding_moves_a_little_is_stopped_or_right(tmp_p
     require_stopped_or_right(tmp_path, RandomForestClassifier(50, random_state=0), *finer_than_its_scale(199), 1000)
 
 
-@pytest.mark.xfail(reason="W462", raises=AssertionError)
 @pytest.mark.filterwarnings("ignore:The counts are too coarse")
 def test_a_forest_whose_sample_rounding_hardly_moves_is_stopped_or_right(tmp_path: Path) -> None:
     require_stopped_or_right(tmp_path, RandomForestClassifier(50, random_state=0), *finer_than_its_scale(105), 1000)

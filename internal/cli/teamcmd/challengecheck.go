@@ -59,6 +59,10 @@ Run it before you send the file, since its noise and its proofs cannot be change
 		if coarse := file.CoarseScales(spec); coarse != nil {
 			a.Note("warning: the scales of %q are coarse for the sample, so models that rely on those features will be stopped. Give each a narrower range under scales.", coarse)
 		}
+		if rounded := file.RoundedFeatures(spec); rounded != nil {
+			a.Note("warning: the scales of %q drop digits that the sample has. Models are scored on rounded values, so trees that split finer will score otherwise "+
+				"than in their library. Give each more decimals under scales, or round the sample.", rounded)
+		}
 		if spec.Sample == nil && spec.Targets[0].Bins > 0 {
 			a.Note("warning: with no sample, each team must fit its model's bins to records of its own, and cannot submit without them. Even 200 public records prevent that.")
 		}

@@ -192,3 +192,20 @@ func TestADefaultScaleHasRoomBeyondTheSample(t *testing.T) {
 		}
 	}
 }
+
+// W462.
+func TestAScaleThatDropsOneOfTheSamplesDigitsIsNamed(t *testing.T) {
+	for platelets, want := range map[string][]string{"49000.25": {"platelets"}, "49000": nil} {
+		folder := t.TempDir()
+		writeIn(t, folder, "sample.csv", "age,ward,platelets,y\n61.5,None,3,no\n70,None,"+platelets+",yes\n")
+		path := writeIn(t, folder, "challenge.toml", wards)
+		file, err := ReadFile(path)
+		spec, other := Read(path)
+		if err != nil || other != nil {
+			t.Fatal(err, other)
+		}
+		if got := file.RoundedFeatures(spec); !slices.Equal(got, want) || file.CoarseScales(spec) != nil {
+			t.Errorf("with %s, got %q", platelets, got)
+		}
+	}
+}

@@ -139,20 +139,33 @@ const fineSteps, fewSteps = 300, 30
 // isCoarse reports whether a scale changes some values, and their standard deviation is under so many of its steps.
 func isCoarse(s *wire.Scale, values []float32, steps float64) bool {
 	var sum, squares float64
-	changed := false
 	for _, value := range values {
-		n, _ := scale.Round(s, value)
-		changed = changed || float32(scale.Value(s, n)) != value
 		sum, squares = sum+float64(value), squares+float64(value)*float64(value)
 	}
 	count := float64(len(values))
-	return changed && math.Sqrt(max(squares/count-sum*sum/count/count, 0)) < steps*scale.Value(s, 1)
+	return dropsDigits(s, values) && math.Sqrt(max(squares/count-sum*sum/count/count, 0)) < steps*scale.Value(s, 1)
+}
+
+func dropsDigits(s *wire.Scale, values []float32) bool {
+	return slices.ContainsFunc(values, func(value float32) bool {
+		n, _ := scale.Round(s, value)
+		return float32(scale.Value(s, n)) != value
+	})
+}
+
+// RoundedFeatures returns those whose scales change any of the sample's values.
+func (f *File) RoundedFeatures(spec *wire.ChallengeSpec) []string {
+	return f.featuresWhere(spec, dropsDigits)
 }
 
 // CoarseScales returns the features whose scales round away much of what sets the sample's records apart.
-func (f *File) CoarseScales(spec *wire.ChallengeSpec) (features []string) {
+func (f *File) CoarseScales(spec *wire.ChallengeSpec) []string {
+	return f.featuresWhere(spec, func(s *wire.Scale, values []float32) bool { return isCoarse(s, values, fewSteps) })
+}
+
+func (f *File) featuresWhere(spec *wire.ChallengeSpec, holds func(*wire.Scale, []float32) bool) (features []string) {
 	for i, values := range f.sampleColumns(spec) {
-		if i < len(spec.Scales) && isCoarse(spec.Scales[i], values, fewSteps) {
+		if i < len(spec.Scales) && holds(spec.Scales[i], values) {
 			features = append(features, spec.Features[i])
 		}
 	}

@@ -119,6 +119,11 @@ class Check:
             raw["bytes"], raw["cost"], figures, exact, bins, inference["proved"], inference.get("agreement"), raw
         )
 
+    @property
+    def unbinned(self) -> Mapping[str, float]:
+        """The figures of exact, for the model that is scored, before its bins."""
+        return _figures((self.raw["trial"] or {}).get("unbinned", {}))
+
 
 @dataclass(frozen=True)
 class Submission:
@@ -130,7 +135,7 @@ class Submission:
     quota_left: int
     quota_resets: datetime
     model: bytes = field(repr=False)
-    """The ONNX file that was sent. Keep it: proofs of inference can be checked only with it."""
+    """The model as ONNX. Proofs of inference are checked with it, or with the integer model beside the receipt."""
     raw: Json = field(repr=False)
 
     @property

@@ -12,10 +12,10 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// mixedRecords is how many records [mixed] makes, unless the sample has more.
-const mixedRecords = 4096
+// mixedRecords is how many records [mixed] adds at least.
+const mixedRecords = 4000
 
-// mixed returns the records to fit a model's bins to. Of images, that is the sample itself. Of a table, they are its records with a quarter
+// mixed returns the records to fit a model's bins to. Of images, that is the sample itself. Of a table, it adds copies of those with a quarter
 // of their values taken from others, since a forest that was fitted on the sample knows it by heart. No value is made up.
 func mixed(spec *wire.ChallengeSpec, sample *records.Set) *records.Set {
 	width, size := len(spec.Features), sample.Len()
@@ -23,9 +23,9 @@ func mixed(spec *wire.ChallengeSpec, sample *records.Set) *records.Set {
 		return sample
 	}
 	rng, set := rand.New(rand.NewPCG(0, 0)), &records.Set{Schema: sample.Schema}
-	set.Features = slices.Repeat(sample.Features, (mixedRecords+size-1)/size)
+	set.Features = slices.Repeat(sample.Features, 1+(mixedRecords+size-1)/size)
 	for i := range set.Features {
-		if rng.IntN(4) == 0 {
+		if rng.IntN(4) == 0 && i >= len(sample.Features) {
 			set.Features[i] = sample.Features[rng.IntN(size)*width+i%width]
 		}
 	}
@@ -45,6 +45,9 @@ func (m *Model) FitOn(sample *records.Set, earlier []Earlier, predict func(*reco
 	}
 	for i := range samples {
 		samples[i].Copies = set.Len() / max(sample.Len(), 1)
+	}
+	for i, row := range sample.Rows() { // only a risk reads this, and its rows are 0 and 1
+		samples[i%len(samples)].Positive += float64(row) / float64(sample.Len())
 	}
 	return m.Fit(samples, earlier), nil
 }

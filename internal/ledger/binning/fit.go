@@ -61,6 +61,8 @@ type Sample struct {
 	Keys []int64
 	// Copies is how many of the records were made from each real one, if more than one.
 	Copies int
+	// Positive is the share of the records that have the outcome, or 0 if no labels show that.
+	Positive float64
 	// near means that the keys were worked out from predictions, so that the model's own lie a little to either side.
 	near bool
 }
@@ -101,7 +103,7 @@ type Earlier struct {
 
 // Fit returns one table's bins, or nil if the sample is empty.
 //
-// It cuts at the threshold. With exact counts, it gives each heap of equal keys a bin to itself, spreads a quarter of a risk's
+// It cuts at the threshold. With exact counts, it gives the largest heaps of equal keys a bin each, spreads an eighth of a risk's
 // cuts evenly, and puts a few beyond the sample. The rest follow the sample's quantiles, or else an earlier table, which knows the real records.
 func (s Sample) Fit(t target.Table, noisy bool, earlier *Earlier) *wire.Bins {
 	if len(s.Keys) == 0 || !t.HasBins() {
@@ -119,19 +121,23 @@ func (s Sample) Fit(t target.Table, noisy bool, earlier *Earlier) *wire.Bins {
 		least, most := limits(t)
 		cuts.within = [2]int64{s.Key(least), s.Key(most) - 1}
 	}
-	for _, h := range heaps[:min(len(heaps), t.Columns/3)] {
-		if !noisy && h.records >= max(2, 5*s.Copies/2, len(s.Keys)/t.Columns) {
+	for _, h := range heaps[:min(len(heaps), t.Columns/16)] {
+		if !noisy && h.records >= max(2, 5*s.Copies/2, 4*len(s.Keys)/t.Columns) {
 			cuts.add(h.key, h.key-1)
 		}
 	}
 	along := s.quantiles(t, noisy)
 	if earlier != nil {
 		along = earlier.needs(t, s)
-	} else if even := t.Columns / 4; !noisy && t.Kind == target.Risk {
+		if !noisy {
+			cuts.add(earlier.aroundHeaps()...)
+		}
+	} else if even := t.Columns / 8; !noisy && t.Kind == target.Risk {
 		for j := 1; j < even; j++ {
 			cuts.add(s.Key(float32(j) / float32(even)))
 		}
-		cuts.add(s.beyond(t.Columns / 16)...)
+		cuts.add(s.beyond(3 * t.Columns / 32)...)
+		along = s.byRecall()
 	}
 	cuts.fill(along.spread)
 
@@ -186,7 +192,7 @@ func (c *cutSet) fill(spacing func(count int) []int64) {
 }
 
 // beyond returns so many cuts above a sorted sample's keys. The hospitals have far more records, and on a rare outcome
-// their highest decide average precision. If the tail is exponential, each cut leaves about half as many above it.
+// their highest decide average precision. If the tail is exponential, the last cut leaves a twentieth as many above it.
 func (s Sample) beyond(count int) (cuts []int64) {
 	top := s.Keys[len(s.Keys)-1-len(s.Keys)/10:]
 	var excess float64
@@ -194,7 +200,7 @@ func (s Sample) beyond(count int) (cuts []int64) {
 		excess += float64(key-top[0]) / float64(len(top))
 	}
 	for j := 1; j <= count; j++ {
-		cuts = append(cuts, top[len(top)-1]+int64(float64(j)*excess/2))
+		cuts = append(cuts, top[len(top)-1]+int64(float64(j)*excess*3/float64(count)))
 	}
 	return cuts
 }
@@ -268,6 +274,26 @@ func (s Sample) quantiles(t target.Table, noisy bool) density {
 	return d
 }
 
+// byRecall returns the density of a risk's cuts over a sorted sample, for exact counts. A bin costs average precision about its share of the
+// positive records, times the precision that it spans. So half of the cuts go where the positives should be, among about
+// as many of the highest records as there are of those. The rest lie at the quantiles 1 − (j/k)⁴, in case that is wrong.
+func (s Sample) byRecall() density {
+	var meanRisk float64
+	for _, key := range s.Keys {
+		meanRisk += s.Value(key) / float64(len(s.Keys))
+	}
+	positive := max(cmp.Or(s.Positive, meanRisk), 0.001)
+	d := density{s.Keys, make([]float64, len(s.Keys)-1)}
+	cutsAbove := func(gap int) float64 {
+		share := float64(len(d.weights)-gap) / float64(len(d.weights))
+		return math.Pow(share, 0.25) + math.Pow(share*(1+positive)/(share+positive), 0.6)
+	}
+	for i := range d.weights {
+		d.weights[i] = cutsAbove(i) - cutsAbove(i+1)
+	}
+	return d
+}
+
 // needs returns the density of cuts that an earlier table calls for. Half follow the root of what each of
 // its bins could hide, and half are shared among the bins that held any record.
 func (e *Earlier) needs(t target.Table, s Sample) density {
@@ -289,6 +315,16 @@ func (e *Earlier) needs(t target.Table, s Sample) density {
 		d.weights = append(d.weights, hidden[bin]/allHidden+used[bin]/allUsed)
 	}
 	return d
+}
+
+// aroundHeaps returns the cuts of each bin that held records, and has room for only one key. The highest come first.
+func (e *Earlier) aroundHeaps() (cuts []int64) {
+	for bin := len(e.Cuts) - 1; bin > 0; bin-- {
+		if e.Cuts[bin]-e.Cuts[bin-1] == 1 && e.records(bin) > 0 {
+			cuts = append(cuts, e.Cuts[bin], e.Cuts[bin-1])
+		}
+	}
+	return cuts
 }
 
 func (e *Earlier) records(bin int) (records float64) {

@@ -1,6 +1,6 @@
 # W402: the integer model tied records that the file ranks, and an AUROC was 0.011 off
 
-**Status:** open. Fixed in part in passes 3 and 4. If a soft vote's small forest was fitted on the sample, and its other member ranks records only by differences that are too fine for the integer model or the bins, AUROC can miss its limit with no refusal.
+**Status:** fixed. The figure is exactly that of the model that was submitted and is exported. It can still differ from the library's by as much as before.
 
 **Found by:** an attempt to break the fixes of W340 to W344.
 
@@ -68,3 +68,7 @@ The limit of 1.5% was kept then. Among the 604 ordinary models in [W430](W430-bi
 
 The limit of 1% newly stopped none of the 419 files in [W480](W480-a-feature-in-two-clusters.md)'s independent attempt, in either kind of bins, and none of the 120 fitted models in [W461](W461-an-order-in-the-last-bit.md)'s.
 Those had 12 calibrated forests and 24 soft votes. Two votes of a forest and a regression were stopped, but they tie 3.1% and 12.6%, which is over the old limit too. No flat votes were tried.
+
+## How it was closed
+What was left after the above: Fixed in part in passes 3 and 4. If a soft vote's small forest was fitted on the sample, and its other member ranks records only by differences that are too fine for the integer model or the bins, AUROC can miss its limit with no refusal.
+It was closed by [scoring the step model that the team submits](../2027-01-08-the-team-submits-the-step-model.md).

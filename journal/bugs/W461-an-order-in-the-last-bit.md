@@ -1,6 +1,6 @@
 # W461: a library ranked a heap by the last bit of its risk, and an AUROC differed by 0.08
 
-**Status:** open. Boosting that was fitted on few records can rank heaps of records by the last bit of a 64-bit risk. Since pass 4 Python refuses such a fitted model, by limits that are measured, but a file has no such check.
+**Status:** fixed. The figure is exactly that of the model that was submitted and is exported. It can still differ from the library's by as much as before; Python warns of that for a fitted model.
 
 **Found by:** an attempt to break the fixes of W430, W431 and W402.
 
@@ -50,3 +50,7 @@ The second check was tried by its author, on that boosting. Five more models pas
 **An independent attempt** checked ten kinds of fitted model on 12 samples, of 60 to 1,000 records, with real nodes. The second check refused 2 of the 120, both needlessly.
 Each was a soft vote of a forest and extra trees, with 30 trees each, whose equal sums of votes differ in their last bit. They tie about 1% of the pairs, and without the check were published within 0.0003 of the library's AUROC.
 The other ten such votes passed. The check was kept, since it stops misses of up to 0.042, and its refusal names `force=True`.
+
+## How it was closed
+What was left after the above: Boosting that was fitted on few records can rank heaps of records by the last bit of a 64-bit risk. Since pass 4 Python refuses such a fitted model, by limits that are measured, but a file has no such check.
+It was closed by [scoring the step model that the team submits](../2027-01-08-the-team-submits-the-step-model.md).

@@ -1,6 +1,6 @@
 # W462: trees split a feature more finely than its scale, and an AUROC was 0.003 off
 
-**Status:** open. If trees split a feature more finely than its scale, and were fitted on the sample, rounding can move AUROC past its limit. Since pass 4 Python refuses that, but only if the sample's risks move far.
+**Status:** fixed. The figure is exactly that of the exported model, which rounds its features. It can still differ from the library's on unrounded ones, and `challenge check` names each scale that drops the sample's digits.
 
 **Found by:** an attempt to break the fixes of W430, W431 and W402.
 
@@ -48,3 +48,7 @@ A logistic regression, a forest and XGBoost passed on all 32 small samples. Noth
 The test that lost its mark kept its data, its model and its assertion, and passes by this refusal. With `force=True` its model is sent with a warning, and gives 0.7024 for 0.6986.
 
 The limit of 2% refused none of the 120 fitted models in [W461](W461-an-order-in-the-last-bit.md)'s independent attempt. Their tables had at most four decimals, and none was made to show this fault.
+
+## How it was closed
+What was left after the above: If trees split a feature more finely than its scale, and were fitted on the sample, rounding can move AUROC past its limit. Since pass 4 Python refuses that, but only if the sample's risks move far.
+It was closed by [scoring the step model that the team submits](../2027-01-08-the-team-submits-the-step-model.md).

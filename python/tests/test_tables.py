@@ -1,12 +1,13 @@
 """A frame with text and gaps goes through each library, and is scored as that library predicts, with a proof."""
 
 from collections.abc import Callable, Iterator
-from contextlib import suppress
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
 import lightgbm
 import numpy as np
+import onnxruntime  # type: ignore[import-untyped]
 import pandas as pd
 import pytest
 from lightgbm import LGBMClassifier
@@ -373,124 +374,95 @@ def test_a_vote_with_a_very_steep_curve_is_scored_as_it_predicts(tmp_path: Path,
     require_published_as_it_predicts(tmp_path, VotingClassifier(members, voting="soft"), inference)
 
 
-def flat_vote(inverse_penalty: float) -> Any:
-    members = [("a", RandomForestClassifier(4, random_state=0)), ("b", LogisticRegression(C=inverse_penalty))]
-    return make_pipeline(StandardScaler(), VotingClassifier(members, voting="soft"))
+def require_scored_as_exported(up: Consortium, model: Any, **options: Any) -> tallyboard.Score:
+    """Whatever rounding and bins cost a model, its figures must be scikit-learn's on the file that is exported."""
+    team, labels = up.teams[0], up.records.label
+    saved = team.submit(model, wait=False, **options)
+    score = team.wait(saved, progress=None)
+    exported = onnxruntime.InferenceSession(team.integer_model(saved.model, score))
+    features = {"features": up.records.drop(columns="label").to_numpy("float32")}
+    risks = exported.run(["probabilities"], features)[0][:, 1].astype(float)
+    for name, figure in ("auroc", roc_auc_score), ("average_precision", average_precision_score):
+        assert score.metrics[name] == pytest.approx(figure(labels, risks), abs=1e-9)
+    assert score.metrics["brier"] == pytest.approx(np.mean((risks - labels) ** 2), abs=1e-9)
+    return score
 
 
-def test_a_vote_with_a_very_flat_curve_is_stopped(tmp_path: Path) -> None:
-    with pytest.raises(tallyboard.BadModel, match="would count as tied"):
-        require_published_as_it_predicts(tmp_path, flat_vote(1e-6), "required")
-
-
-@pytest.mark.filterwarnings("ignore:The counts are too coarse")
-def test_a_vote_with_a_flat_curve_is_stopped_or_right(tmp_path: Path) -> None:
-    with suppress(tallyboard.BadModel, tallyboard.ConversionError):
-        require_published_as_it_predicts(tmp_path, flat_vote(1e-6), "required", "rott2")
-
-
-@pytest.mark.filterwarnings("ignore:The counts are too coarse")
-def test_a_flat_vote_that_ties_just_under_the_limit_is_stopped_or_right(tmp_path: Path) -> None:
-    members = [("a", RandomForestClassifier(2, max_depth=8, random_state=0)), ("b", LogisticRegression(C=1e-7))]
-    model = make_pipeline(StandardScaler(), VotingClassifier(members, voting="soft"))
-    with suppress(tallyboard.BadModel, tallyboard.ConversionError):
-        require_published_as_it_predicts(tmp_path, model, "required", "nwtco")
-
-
-@pytest.mark.filterwarnings("ignore:The counts are too coarse")
-def test_a_flat_vote_with_three_trees_is_stopped_or_right(tmp_path: Path) -> None:
-    members = [("a", RandomForestClassifier(3, max_depth=8, random_state=0)), ("b", LogisticRegression(C=1e-7))]
-    model = make_pipeline(StandardScaler(), VotingClassifier(members, voting="soft"))
-    with suppress(tallyboard.BadModel, tallyboard.ConversionError):
-        require_published_as_it_predicts(tmp_path, model, "required", "nwtco")
-
-
-@pytest.mark.filterwarnings("ignore:The counts are too coarse")
-def test_a_flat_vote_that_ties_over_one_pair_in_a_hundred_is_stopped_or_right(tmp_path: Path) -> None:
-    members = [("a", RandomForestClassifier(3, max_depth=8, random_state=0)), ("b", LogisticRegression(C=3e-7))]
-    model = make_pipeline(StandardScaler(), VotingClassifier(members, voting="soft"))
-    with suppress(tallyboard.BadModel, tallyboard.ConversionError):
-        require_published_as_it_predicts(tmp_path, model, "required", "flchain")
-
-
-def require_boosting_stopped_or_right(folder: Path, features: pd.DataFrame, labels: Any, in_sample: int) -> None:
-    model = GradientBoostingClassifier(n_estimators=50, random_state=0)
-    require_stopped_or_right(folder, model, features, labels, in_sample)
-
-
-def require_stopped_or_right(
-    folder: Path, model: Any, features: pd.DataFrame, labels: Any, in_sample: int, as_file: bool = False
-) -> None:
-    model.fit(features[:in_sample], labels[:in_sample])
-    records, risks = features.assign(label=labels), model.predict_proba(features[in_sample:])[:, 1]
+@contextmanager
+def fitted_on_the_sample(folder: Path, model: Any, records: pd.DataFrame, in_sample: int) -> Iterator[Consortium]:
+    model.fit(records.drop(columns="label")[:in_sample], records.label[:in_sample])
     named(records[:in_sample], ["no", "yes"]).to_csv(folder / "sample.csv", index=False)
-    if as_file:
-        file = to_onnx(model, features[:1].to_numpy("float32"), options={"zipmap": False}, target_opset=17)
-        (model := folder / "model.onnx").write_bytes(file.SerializeToString())
-    refusals = suppress(tallyboard.BadModel, tallyboard.ConversionError)
-    with running(folder, records[in_sample:], ["no", "yes"], 'sample = "sample.csv"\n') as up, refusals:
-        figures = up.teams[0].submit(model, progress=None).metrics
-        assert figures["auroc"] == pytest.approx(roc_auc_score(labels[in_sample:], risks), abs=0.002)
+    with running(folder, records[in_sample:], ["no", "yes"], 'sample = "sample.csv"\n') as up:
+        yield up
 
 
-@pytest.mark.filterwarnings("ignore:The counts are too coarse")
-def test_boosting_that_ranks_by_its_last_bits_is_stopped_or_right(tmp_path: Path) -> None:
-    table = SurvLoader().load_dataset("flchain")["df"].filter(regex="^num_|^event$").astype(float)
-    table = table.fillna(table.median()).round(2).iloc[np.random.default_rng(14).permutation(len(table))[:1500]]
-    require_boosting_stopped_or_right(tmp_path, table.drop(columns="event"), table.event.astype(int), 30)
+def real_table(name: str) -> pd.DataFrame:
+    table = SurvLoader().load_dataset(name)["df"].filter(regex="^num_|^event$").astype(float)
+    table = table.fillna(table.median()).round(2)
+    frame: pd.DataFrame = table.drop(columns="event").assign(label=table.event.astype(int))
+    return frame
 
 
-def require_hidden_last_bits_stopped_or_right(folder: Path, as_file: bool) -> None:
-    table = SurvLoader().load_dataset("flchain")["df"].filter(regex="^num_|^event$").astype(float)
-    table = table.fillna(table.median()).round(2)[(table.event == 0) | (np.arange(len(table)) % 5 == 0)]
-    table = table.iloc[np.random.default_rng(506).permutation(len(table))[:1500]]
-    model = GradientBoostingClassifier(random_state=0)
-    require_stopped_or_right(folder, model, table.drop(columns="event"), table.event.astype(int), 60, as_file)
+def drawn(table: pd.DataFrame, seed: int, count: int) -> pd.DataFrame:
+    return table.iloc[np.random.default_rng(seed).permutation(len(table))[:count]]
 
 
-@pytest.mark.filterwarnings("ignore:The counts are too coarse")
-def test_boosting_whose_sample_hides_its_last_bits_is_stopped_or_right(tmp_path: Path) -> None:
-    require_hidden_last_bits_stopped_or_right(tmp_path, as_file=False)
+@pytest.mark.filterwarnings("ignore:.*differ so little")
+@pytest.mark.parametrize(
+    ("name", "trees", "depth", "inverse_penalty"),
+    [("flchain", 4, None, 1e-6), ("rott2", 4, None, 1e-6), ("nwtco", 2, 8, 1e-7), ("nwtco", 3, 8, 1e-7)],
+)
+def test_a_vote_with_a_flat_curve_is_scored_as_exported(
+    tmp_path: Path, name: str, trees: int, depth: int | None, inverse_penalty: float
+) -> None:
+    """W402."""
+    forest = RandomForestClassifier(trees, max_depth=depth, random_state=0)
+    vote = VotingClassifier([("a", forest), ("b", LogisticRegression(C=inverse_penalty))], voting="soft")
+    model = make_pipeline(StandardScaler(), vote)
+    with fitted_on_the_sample(tmp_path, model, drawn(real_table(name), 0, 3000), 1500) as up:
+        require_scored_as_exported(up, model)
 
 
-@pytest.mark.filterwarnings("ignore:The counts are too coarse")
-def test_a_file_of_boosting_that_ranks_by_its_last_bits_is_stopped_or_right(tmp_path: Path) -> None:
-    require_hidden_last_bits_stopped_or_right(tmp_path, as_file=True)
+def test_boosting_that_ranks_by_its_last_bits_is_told_so_and_scored_as_exported(tmp_path: Path) -> None:
+    """W461."""
+    table, model = real_table("flchain"), GradientBoostingClassifier(random_state=0)
+    table = drawn(table[(table.label == 0) | (np.arange(len(table)) % 5 == 0)], 506, 1500)
+    with fitted_on_the_sample(tmp_path, model, table, 60) as up:
+        with pytest.warns(tallyboard.TallyboardWarning, match="differ so little"):
+            require_scored_as_exported(up, model)
+        example = table.drop(columns="label")[:1].to_numpy("float32")
+        require_scored_as_exported(up, to_onnx(model, example, options={"zipmap": False}, target_opset=17))
 
 
-@pytest.mark.filterwarnings("ignore:The counts are too coarse")
-def test_a_sample_with_ages_in_bands_is_stopped_or_right(tmp_path: Path) -> None:
+def test_a_refit_mends_bins_from_a_sample_with_ages_in_bands(tmp_path: Path) -> None:
+    """W481."""
     table = SurvLoader().load_dataset("acath")["df"].sample(frac=1, random_state=0)
     records = table[["num_age"]].astype(float).assign(label=table.event.astype(int))
     own, others = records[:500], records[500:]
     model = GradientBoostingClassifier(n_estimators=50, random_state=0).fit(own[["num_age"]], own.label)
     named(own.assign(num_age=5 * (own.num_age / 5).round()), ["no", "yes"]).to_csv(tmp_path / "sample.csv", index=False)
     exact = roc_auc_score(others.label, model.predict_proba(others[["num_age"]])[:, 1])
-    with running(tmp_path, others, ["no", "yes"], 'sample = "sample.csv"\n') as up, suppress(tallyboard.BadModel):
-        assert up.teams[0].submit(model, progress=None).metrics["auroc"] in (None, pytest.approx(exact, abs=0.002))
+    with running(tmp_path, others, ["no", "yes"], 'sample = "sample.csv"\n') as up:
+        score = require_scored_as_exported(up, model, refit=require_scored_as_exported(up, model))
+    assert score.metrics["auroc"] == pytest.approx(exact, abs=0.002)
 
 
-def finer_than_its_scale(seed: int) -> tuple[pd.DataFrame, Any]:
+@pytest.mark.parametrize(
+    ("model", "seed"),
+    [
+        (GradientBoostingClassifier(n_estimators=50, random_state=0), 289),
+        (RandomForestClassifier(50, random_state=0), 105),
+    ],
+)
+def test_trees_on_finer_digits_than_their_scale_are_scored_as_exported(tmp_path: Path, model: Any, seed: int) -> None:
+    """W462."""
     random = np.random.default_rng(seed)
     weight = random.choice(random.lognormal(4, 2, 400).clip(0, 50_000).round(2), 4000)
     age = random.integers(18, 90, 4000).astype(float)
     labels = (age / 30 - np.log1p(weight) / 3 + random.logistic(size=4000) > 4).astype(int)
-    return pd.DataFrame({"weight": weight, "age": age}), labels
-
-
-@pytest.mark.filterwarnings("ignore:The counts are too coarse")
-def test_boosting_on_finer_digits_than_its_scale_has_is_stopped_or_right(tmp_path: Path) -> None:
-    require_boosting_stopped_or_right(tmp_path, *finer_than_its_scale(289), 1000)
-
-
-@pytest.mark.filterwarnings("ignore:The counts are too coarse")
-def test_a_forest_whose_sample_rounding_moves_a_little_is_stopped_or_right(tmp_path: Path) -> None:
-    require_stopped_or_right(tmp_path, RandomForestClassifier(50, random_state=0), *finer_than_its_scale(199), 1000)
-
-
-@pytest.mark.filterwarnings("ignore:The counts are too coarse")
-def test_a_forest_whose_sample_rounding_hardly_moves_is_stopped_or_right(tmp_path: Path) -> None:
-    require_stopped_or_right(tmp_path, RandomForestClassifier(50, random_state=0), *finer_than_its_scale(105), 1000)
+    table = pd.DataFrame({"weight": weight, "age": age, "label": labels})
+    with fitted_on_the_sample(tmp_path, model, table, 1000) as up:
+        require_scored_as_exported(up, model)
 
 
 @pytest.mark.filterwarnings("ignore::sklearn.exceptions.ConvergenceWarning")

@@ -138,12 +138,13 @@ func TestTablesOfLongNamesCanBeRead(t *testing.T) {
 		spec := m.Spec("flu")
 		spec.Targets[0].Classes = names[:classes]
 		m.Launch(spec, slices.Repeat([]uint64{30}, 5), "ada")
-		m.Score("ada", "flu", "model")
+		m.Score("ada", "flu", "regression")
 		server := httptest.NewServer(m.site)
 		t.Cleanup(server.Close)
 		browser.Resize(width, 800)
-		browser.Open(server.URL + "/submissions/1")
-		faults := webtest.Eval[[]string](browser, `[
+		for _, page := range []string{"/submissions/1", "/teams/ada", "/challenges/flu"} {
+			browser.Open(server.URL + page)
+			faults := webtest.Eval[[]string](browser, `[
 			...[...document.querySelectorAll("th bdi")].flatMap(({ firstChild: text }) => [...text.data.matchAll(/\w+/g)].filter((word) => {
 				const range = new Range();
 				range.setStart(text, word.index);
@@ -152,8 +153,9 @@ func TestTablesOfLongNamesCanBeRead(t *testing.T) {
 			}).map(([word]) => word + " is broken")),
 			...[...document.querySelectorAll(innerWidth > 1000 ? ".scroll" : "html")].filter((box) => box.scrollWidth > box.clientWidth).map((box) => box.ariaLabel + " is out of view"),
 		]`)
-		if len(faults) > 0 {
-			t.Errorf("at %d px: %q", width, faults)
+			if len(faults) > 0 {
+				t.Errorf("%s at %d px: %q", page, width, faults)
+			}
 		}
 	}
 }

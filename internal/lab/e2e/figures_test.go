@@ -2,15 +2,23 @@ package e2e
 
 import (
 	"cmp"
+	"context"
+	"errors"
+	"fmt"
 	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
+	"github.com/tallyboard/tallyboard/internal/lab/rogue"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/verify/board"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
 
@@ -77,6 +85,45 @@ func TestWithExactCountsEachFigureIsTheOneInTheClear(t *testing.T) {
 			}
 		}
 		c.expect("WITHOUT BINS", "status", r.Score.Submission)
+	}
+	c.expect("is in order", "audit")
+}
+
+func TestAFinalWithLessNoiseIsScoredInMoreBins(t *testing.T) {
+	public, blind := newTask("sepsis", 5).withDefaults(), newTask("sepsis-final", 5)
+	c := layOut(t, setup{hospitals: 5})
+	each(c.Members, func(n *local.Node) { n.Wrapper = rogue.Command })
+	ok(t, c.StartMembers(c.ctx))
+	ok(t, c.Admit(c.ctx))
+	c.giveFinalRecords(public, blind)
+	public.file.Closes = &challenge.Time{Time: time.Now().Add(patience)}
+	c.admitFile(public.file)
+	ok(t, c.Enrol(c.ctx, c.Hospitals...))
+	c.awaitFinal(func(f *client.Final) bool { return len(f.Panel.Seats) == 5 })
+	ok(t, c.Client.Invite(c.ctx, "sepsis", c.Teams[0].Key.TeamCard(c.Teams[0].Name)))
+	ok(t, c.Client.Open(c.ctx, "sepsis"))
+
+	m, sample := public.linears(1, 1)[0], filepath.Join(t.TempDir(), "sample.csv")
+	ok(t, public.sets[0].Save(sample))
+	file := c.write("model.onnx", m.file)
+	c.expect("checked in full", "submit", file, "--wait", "--challenge", "sepsis", "--sample", sample, "--key", identity.KeyPath(filepath.Join(c.Dir, "teams"), c.Teams[0].Name))
+	c.skipToward(public.file.Closes.Time)
+	for bins, read := range map[int]func(context.Context, string) (*board.Board, error){8: c.Client.Leaderboard, 16: c.Client.FinalBoard} {
+		var s *score.Score
+		c.await(func() error {
+			b, err := read(c.ctx, "sepsis")
+			if err != nil || len(b.Scores) == 0 {
+				return errors.Join(errors.New("there is no score yet"), err)
+			}
+			s = b.Scores[0]
+			return nil
+		})
+		if s.Bins.Len() != bins || !s.InferenceProved {
+			t.Fatalf("there are %d bins for %d. %s", s.Bins.Len(), bins, s.Proof.Words)
+		}
+		receipt := filepath.Join(t.TempDir(), "receipt")
+		c.expect("receipt", "receipt", fmt.Sprint(s.Tally), "--out", receipt)
+		c.expect("ok inference", "verify", receipt, "--model", file)
 	}
 	c.expect("is in order", "audit")
 }

@@ -38,7 +38,8 @@ func (v *View) Allowance(name, challenge string, day uint32) (a Allowance, err e
 		return RevokedAllowance(party, day), nil
 	}
 	refusal := cmp.Or(mayEnter(team, admitted), v.checkScorable(challenge), v.checkApproved(team, admitted))
-	if a = allowanceOf(team, admitted.Spec, day, refusal); a.Left == 0 {
+	a = allowanceOf(team, admitted.Spec, day, refusal)
+	if a.Left == 0 {
 		return a, nil
 	}
 	return allowanceOf(team, admitted.Spec, day, v.checkBudget(team, admitted.Spec)), nil

@@ -1,5 +1,7 @@
 # Scoring a submission again once the hospitals are back
 
+Superseded in part by [a board that stays whole](2027-01-08-a-board-that-stays-whole.md).
+
 **The problem.** A score that left hospitals out took quota, was ranked apart for good, and came back unchanged if the model was sent again.
 An outage at a centre with two patients could take a team's best model off the main board.
 

@@ -15,6 +15,15 @@ func fromVersion1(o *v1.Outcome, err error) (*Outcome, error) {
 	return &Outcome{Checkpoint: o.Checkpoint, Block: o.Block, Roster: o.Roster, Writes: o.Writes, Verdicts: o.Verdicts}, nil
 }
 
+// takeOver runs in the first block after version 1, which kept no count of second scores, and gave each submission at most one.
+func (s *step) takeOver() {
+	for _, name := range directories.get(s.View, only).GetChallenges() {
+		if account := accounts.get(s.View, TestPanel(name)); account != nil {
+			account.Rescores = account.Submissions
+		}
+	}
+}
+
 // checkSwitched refuses new work on a ledger whose rules this program keeps only to replay them.
 func (v *View) checkSwitched() error {
 	if v.at.Rules == 1 {

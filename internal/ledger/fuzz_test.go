@@ -164,6 +164,10 @@ func checkComesToRest(t *testing.T, c *ledgertest.Consortium) {
 		if !bytes.Equal(root, c.At.Root) {
 			continue
 		}
+		if calls := ledgertest.Must(c.View().Agenda()).RollCalls; len(calls) > 0 { // an idle ledger still makes a block every few minutes
+			c.BlockAt(calls[0].DueMs, c.NextProposer())
+			continue
+		}
 		for range c.Everyone() {
 			c.BlockAt(c.At.TimeMs+3_600_000, c.NextProposer())
 			if !bytes.Equal(root, c.At.Root) {

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -34,9 +33,6 @@ func TestOpenClaimsCostABlockNoMoreThanThePanelIsWide(t *testing.T) {
 
 // Every hospital is honest. Each of 550 teams sends one model that fails at one of them, while that is away.
 func TestOver500TeamsWithFailingModelsHoldUpNoOthersSecondScore(t *testing.T) {
-	if bugtest.StillOpen(t, "S131") {
-		return
-	}
 	s := newStage(10, shortTimers)
 	for batch := range 11 {
 		var invitations [][]byte

@@ -48,7 +48,7 @@ func (s *step) vouchDecryption(member uint32, decryption *wire.Decryption) bool 
 		progress.Claims = append(progress.Claims, &wire.Claim{Counts: decryption.Counts, Coin: decryption.Coin})
 	}
 	claim := progress.Claims[i]
-	claim.Members = append(claim.Members, member)
+	claim.Members, claim.Merits = append(claim.Members, member), append(claim.Merits, decryption.Merit)
 	if !slices.ContainsFunc(claim.ShareSets, func(hash []byte) bool { return string(hash) == string(decryption.ShareSet) }) {
 		claim.ShareSets = append(claim.ShareSets, decryption.ShareSet)
 	}
@@ -60,6 +60,9 @@ func (s *step) vouchDecryption(member uint32, decryption *wire.Decryption) bool 
 			s.finishRound(job, t)
 		} else {
 			s.addRow(t)
+		}
+		if IsFirstScore(t) {
+			s.noteMerit(t, slices.Sorted(slices.Values(claim.Merits))[len(claim.Merits)/2])
 		}
 	}
 	return true

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -174,9 +173,6 @@ func TestALaterPatchOfTheSameSizeChangesNoCohort(t *testing.T) {
 
 // S211, against promise 114. The revoked hospital's own patch would win back too little to be made.
 func TestALaterOutageLeavesNoScoreSinceARevocationRankedApart(t *testing.T) {
-	if bugtest.StillOpen(t, "S211") {
-		return
-	}
 	newSplitStageWith([]uint64{100, 100, 100, 100, 200, 200, 200, 200}, "sepsis").wantNoScoreApartAfterAnOutage(t)
 }
 

@@ -38,6 +38,8 @@ var (
 	progresses       = newTable[wire.Progress]("progress/")       // by the tally's number
 	commitments      = newTable[wire.Commitments]("commitments/") // by the tally's number
 	queued           = newTable[wire.Queued]("queued/")           // by the tally's number
+	queuedBest       = newTable[wire.Queued]("queued-best/")      // likewise
+	standings        = newTable[wire.StandingCohort]("standing/") // by panel
 	jobs             = newTable[wire.Job]("job/")                 // by id
 	consents         = newTable[wire.Consent]("consent/")         // by panel and hospital
 	accounts         = newTable[wire.Account]("account/")         // by panel

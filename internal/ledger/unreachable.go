@@ -53,4 +53,9 @@ func (s *step) unreachable(member uint32, word *wire.Unreachable) error {
 func (s *step) heardFrom(hospital *wire.Hospital) {
 	hospital.SilentMs, hospital.SilentProposers = 0, nil
 	hospital.AliveHeight, hospital.LostBy, hospital.Unreachable = s.at.Height, nil, false
+	for _, duty := range hospital.Duties {
+		if duty.AwaySinceMs != 0 {
+			add(&s.rollsDue, duty.Panel)
+		}
+	}
 }

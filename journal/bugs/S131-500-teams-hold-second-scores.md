@@ -1,6 +1,6 @@
 # S131: some 500 teams' failing models hold up every other team's second scores
 
-**Status:** open. If some 500 teams of one challenge each have an unproved model that fails at a hospital, no other score there is scored again until the members set some of those second scores aside.
+**Status:** fixed in version 2
 
 **Found by:** the work on the fix of S121.
 
@@ -12,13 +12,14 @@ On the rules alone, with every hospital honest and back, 550 teams sent one such
 A second score that waits for a claim keeps collecting, since the claim may be a lie. On a panel with 500, none gives its place up any more.
 
 ## Fix
-None.
+Beyond 500, the oldest that has given its place up is dropped. Second scores have [a chain of ids](../2027-01-08-a-board-that-stays-whole.md), so that is not for good:
+it is begun again when the standing cohort next changes, as it does if a hospital that lied is revoked.
 
 ## Tests
-`ledger.TestOver500TeamsWithFailingModelsHoldUpNoOthersSecondScore`, marked as expected to fail. With exactly 500 teams it passed, since the last eight begin together.
+`ledger.TestOver500TeamsWithFailingModelsHoldUpNoOthersSecondScore` has lost its mark, and is otherwise unchanged.
 
 ## Cost
-None.
+A hospital that would have finished such a model after all cannot, until then.
 
 ## What was tried and failed
 In pass 3 the limit of 500 was taken out, on the rules alone. This bug's test then passed. But with 10,000 teams and ten hospitals, one hospital that claimed every second score made each block slower:
@@ -36,4 +37,4 @@ The rest was on paper.
 - To drop the oldest would let a liar end any second score for good. To drop it and begin it again later would need a second id for it in receipts, the audit and the clients.
 
 ## Attempts to break the fix
-There is no fix.
+None yet.

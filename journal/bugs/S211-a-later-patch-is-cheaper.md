@@ -1,6 +1,6 @@
 # S211: a later outage can leave the scores since a revocation ranked apart
 
-**Status:** open. After a hospital's revocation, another's outage can give all later scores a wider cohort, and those in between are then ranked apart and not scored again.
+**Status:** fixed in version 2
 
 **Found by:** the work on the fix of S210.
 
@@ -19,13 +19,14 @@ No patch is made for the revoked hospital if it would win back under 3% of the r
 hospital too, and can be cheaper to leave out than what was left out before. Nothing looks back at scores that were the widest when they were sealed.
 
 ## Fix
-None. A team can have a changed copy of its model scored, which takes quota. A final has one cohort, and is not touched.
+Whenever a panel's standing cohort changes, a sweep queues every score that the new one would widen, and a submission can be scored once over each cohort
+([the entry](../2027-01-08-a-board-that-stays-whole.md)).
 
 ## Tests
-`ledger.TestALaterOutageLeavesNoScoreSinceARevocationRankedApart`, marked as expected to fail.
+`ledger.TestALaterOutageLeavesNoScoreSinceARevocationRankedApart` has lost its mark, and is otherwise unchanged.
 
 ## Cost
-None.
+A second score for each submission since the revocation, from spare budget. Promise 110 allows one for each cohort.
 
 ## What was tried and failed
 Where the two cohorts have the same number of records, the older now stays ([S212](S212-a-tie-between-patches.md)). The rest was on paper, and each way changes the design.
@@ -35,5 +36,4 @@ Where the two cohorts have the same number of records, the older now stays ([S21
 - To queue only those that have had no second score, and only if the cohort grows by 3% or more, would narrow it. The rules keep no list of such scores, and that was not built.
 
 ## Attempts to break the fix
-There is no fix.
-An independent attempt repeated the case of 14 equal hospitals in both of two runs on real nodes. Without the outage, all six scores after the second revocation were ranked together.
+The fix was run on the rules alone. Before it, an independent attempt repeated the case of 14 equal hospitals in both of two runs on real nodes. Without the outage, all six scores after the second revocation were ranked together.

@@ -22,7 +22,7 @@ func writeScore(w io.Writer, s *score.Score) {
 		fmt.Fprintf(w, "final\tthis is submission %d, on the test sets of the final\n", s.Entered)
 	}
 	if s.Rescores != 0 {
-		fmt.Fprintf(w, "scored again\tthis is submission %d, whose first score left hospitals out\n", s.Rescores)
+		fmt.Fprintf(w, "scored again\tthis is submission %d, whose first score covered other hospitals\n", s.Rescores)
 	}
 	fmt.Fprintf(w, "published\t%s\n", s.Published.Format(cli.TimeFormat))
 	fmt.Fprintf(w, "covers\t%s\n", coverage(s.Hospitals, s.Records, s.Coverage))

@@ -87,7 +87,7 @@ func stage(s *client.Status) string {
 		text += "; it left hospitals out, and will be scored again when all are back, if any privacy budget has a score to spare"
 	}
 	if s.RescoredAs != 0 {
-		text += fmt.Sprintf("; it left hospitals out, so it is scored again as %d, which takes its place in the ranking", s.RescoredAs)
+		text += fmt.Sprintf("; it is scored again as %d, to be ranked on the same patients as the others", s.RescoredAs)
 	}
 	return text
 }

@@ -12,10 +12,10 @@ import (
 func isRescore(t *wire.Tally) bool { return t.Rescores != 0 }
 
 // checkRescoring holds each second tally of a submission against the first. It takes no quota, so
-// it must be nothing but that submission again, and only once.
+// it must be nothing but that submission again, and only once over each cohort.
 func (r *Record) checkRescoring(scores []*wire.Tally) Check {
 	c := Check{Name: "rescoring"}
-	rescored, sealed := map[uint64]bool{}, 0
+	earlier, onPanel, sealed := map[uint64][]*wire.Tally{}, map[string]uint64{}, 0
 	for _, t := range scores {
 		if !isRescore(t) {
 			continue
@@ -24,21 +24,47 @@ func (r *Record) checkRescoring(scores []*wire.Tally) Check {
 		switch {
 		case first == nil || !isSubmission(first) || !proto.Equal(first.Submission, t.Submission) || first.Team != t.Team || first.Panel != t.Panel:
 			c.find("tally %d is not the submission of tally %d again", t.Number, t.Rescores)
-		case rescored[first.Number]:
-			c.find("tally %d scores submission %d for a third time", t.Number, first.Number)
-		case first.Result == nil || first.Result.At.GetHeight() > t.Saved.GetHeight() || len(first.Seal.GetCohort()) >= len(r.panels[t.Panel].GetSeats()):
+		case int(t.EarlierRescores) != len(earlier[first.Number]) || slices.ContainsFunc(earlier[first.Number], func(e *wire.Tally) bool { return repeats(t, e) }):
+			c.find("tally %d scores submission %d for a third time, and not over a new cohort", t.Number, first.Number)
+		case first.Result == nil || first.Result.At.GetHeight() > t.Saved.GetHeight() ||
+			(len(first.Seal.GetCohort()) >= len(r.panels[t.Panel].GetSeats()) && !r.followsBoard(first)):
 			c.find("tally %d began when submission %d had no score that left a hospital out", t.Number, first.Number)
-		case t.Seal != nil && (r.recordsIn(t) < r.recordsIn(first) || slices.Equal(t.Seal.Cohort, first.Seal.Cohort) ||
-			(r.hasEveryone(t.Panel) && !isWider(t.Seal.Cohort, first.Seal.Cohort))):
+		case t.Seal != nil && (repeats(t, first) || !(r.widens(t, first) || (r.followsBoard(first) && r.hasStood(t.Panel, t.Seal.Cohort)))):
 			c.find("tally %d is over no wider a cohort than submission %d, whose place it takes", t.Number, first.Number)
 		}
-		rescored[t.Rescores] = true
+		earlier[t.Rescores] = append(earlier[t.Rescores], t)
+		onPanel[t.Panel]++
+		if noise := r.challenges[r.panels[t.Panel].GetChallenge()].GetSpec().GetNoise(); noise != nil && onPanel[t.Panel] > uint64(noise.Teams)*uint64(noise.ScoresPerTeam) {
+			c.find("tally %d is one more second score than the bounds of sampled proofs allow for", t.Number)
+		}
 		if t.Seal != nil {
 			sealed++
 		}
 	}
-	c.Claim = fmt.Sprintf("%d submissions whose score left hospitals out were scored again, each once, unchanged and over another cohort with no fewer records", sealed)
+	c.Claim = fmt.Sprintf("%d scores are of a submission again, unchanged and over a new cohort: one with no fewer records, or for a team's best, the one that its board had moved to", sealed)
 	return c
+}
+
+// repeats reports whether a tally has the cohort of an earlier one of its submission, or collects beside it.
+func repeats(t, earlier *wire.Tally) bool {
+	if earlier.Seal == nil {
+		return earlier.Dropped == nil
+	}
+	return slices.Equal(t.Seal.GetCohort(), earlier.Seal.Cohort)
+}
+
+func (r *Record) widens(t, first *wire.Tally) bool {
+	mayDiffer := !r.hasEveryone(t.Panel) || r.hasStood(t.Panel, t.Seal.Cohort)
+	return r.recordsIn(t) >= r.recordsIn(first) && (mayDiffer || isWider(t.Seal.Cohort, first.Seal.Cohort))
+}
+
+// followsBoard reports whether a submission has been its team's best, on a panel whose standing cohort has changed.
+func (r *Record) followsBoard(first *wire.Tally) bool {
+	return r.bests[first.Number] && slices.ContainsFunc(r.standings[first.Panel], func(cohort []uint32) bool { return !slices.Equal(cohort, first.Seal.GetCohort()) })
+}
+
+func (r *Record) hasStood(panel string, cohort []uint32) bool {
+	return slices.ContainsFunc(r.standings[panel], func(stood []uint32) bool { return slices.Equal(stood, cohort) })
 }
 
 // recordsIn returns how many records a sealed tally covers.

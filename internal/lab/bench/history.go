@@ -33,8 +33,7 @@ type history struct {
 type attempt struct {
 	workload.Arrival
 	submission, team, challenge, modelHash string
-	rescore                                string // the id that its second tally would have
-	noisy                                  bool   // its challenge has noise
+	noisy                                  bool // its challenge has noise
 	bins                                   *wire.Bins
 
 	sent      time.Duration

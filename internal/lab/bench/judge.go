@@ -73,7 +73,7 @@ func (v *verdict) compare(h *history, count counter) error {
 	var owners []*attempt
 	var scores []*score.Score
 	for i, a := range h.attempts {
-		for _, s := range slices.Concat(h.shown.versions[a.submission], h.shown.versions[a.rescore]) {
+		for _, s := range h.shownOf(a) {
 			cohort, err := h.cohortOf(s)
 			err = errors.Join(err, checkSubject(a, s), checkKind(a, s))
 			if err != nil {

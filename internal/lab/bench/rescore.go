@@ -1,11 +1,15 @@
 package bench
 
 import (
+	"cmp"
 	"context"
+	"encoding/hex"
+	"slices"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
@@ -51,15 +55,28 @@ func (d *driver) awaitRescoring(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// rankedApart returns how many scores leave some of so many hospitals out, and have not been replaced.
+// rankedApart returns how many submissions have no score over all of so many hospitals.
 func rankedApart(scores []*score.Score, hospitals int) (apart int) {
+	isWhole := map[uint64]bool{}
 	for _, s := range scores {
-		if len(s.Hospitals) < hospitals {
+		first := cmp.Or(s.Rescores, s.Tally)
+		isWhole[first] = isWhole[first] || len(s.Hospitals) == hospitals
+	}
+	for _, whole := range isWhole {
+		if !whole {
 			apart++
-		}
-		if s.Rescores != 0 {
-			apart--
 		}
 	}
 	return apart
+}
+
+// shownOf returns every version that was shown of each of a submission's scores.
+func (h *history) shownOf(a *attempt) []*score.Score {
+	shown := slices.Clone(h.shown.versions[a.submission])
+	id, _ := hex.DecodeString(a.submission) // the driver encoded it
+	for range ledger.MaxRescores {
+		id = ledger.RescoreID(id)
+		shown = append(shown, h.shown.versions[hex.EncodeToString(id)]...)
+	}
+	return shown
 }

@@ -18,9 +18,10 @@ func wasGivenUp(t *wire.Tally) bool {
 	return isRescore(t) && t.Dropped != nil && t.Grounds == wire.Grounds_GROUNDS_UNSPECIFIED
 }
 
-// checkRescoring wants each second tally to be an earlier submission whose score left someone out, now over
-// everyone. No two can be of one submission, since they would have one id. No hospital is revoked in a run.
+// checkRescoring wants each second tally to be an earlier submission whose score left someone out, now over everyone, and
+// so its last. Only after a lasting fault may one be over another cohort, which must be new to it. No hospital is revoked in a run.
 func (q *inquiry) checkRescoring() {
+	again := map[uint64][]*wire.Tally{} // by the first
 	for _, t := range q.Ledger.Tallies {
 		if !isRescore(t) {
 			continue
@@ -30,10 +31,15 @@ func (q *inquiry) checkRescoring() {
 			continue
 		}
 		first, everyone := q.Ledger.Tallies[t.Rescores-1], q.Ledger.Panels[t.Panel].everyone()
+		earlier, mayHaveMoved := append([]*wire.Tally{first}, again[first.Number]...), q.mayBeGone(t)
+		again[first.Number] = append(again[first.Number], t)
 		switch {
-		case isRescore(first) || !bytes.Equal(t.Id, digest("rescore", first.Id)) || t.Team != first.Team || t.Panel != first.Panel ||
+		case isRescore(first) || !bytes.Equal(t.Id, digest("rescore", earlier[len(earlier)-1].Id)) || t.Team != first.Team || t.Panel != first.Panel ||
 			!proto.Equal(t.Submission, first.Submission) || !proto.Equal(t.Proof, first.Proof):
 			q.broken(RescoredOnce, "tally %d is not submission %d again", t.Number, first.Number)
+		case t.Seal != nil && slices.ContainsFunc(earlier, func(e *wire.Tally) bool { return slices.Equal(e.Seal.GetCohort(), t.Seal.Cohort) }):
+			q.broken(RescoredOnce, "tally %d scores submission %d again, over a cohort that it has had", t.Number, first.Number)
+		case first.Result != nil && mayHaveMoved:
 		case first.Result == nil || len(first.Seal.GetCohort()) == len(everyone):
 			q.broken(RescoredOnce, "tally %d scores submission %d again, which had no score that left a hospital out", t.Number, first.Number)
 		case t.Seal != nil && !slices.Equal(t.Seal.Cohort, everyone):
@@ -44,6 +50,21 @@ func (q *inquiry) checkRescoring() {
 			q.broken(RescoredSoon, "tally %d was given up, and no hospital had used up its coin there", t.Number)
 		}
 	}
+}
+
+// mayBeGone reports whether, while a tally was collecting, a hospital of its panel had been faulty for five stall times.
+func (q *inquiry) mayBeGone(t *wire.Tally) bool {
+	p, ended := q.Ledger.Panels[t.Panel], q.reached(cmp.Or(t.Dropped, t.Seal.GetAt())).Add(clockSlack)
+	return slices.ContainsFunc(q.Schedule.Faults, func(f Fault) bool {
+		for _, before := range slices.Backward(q.Schedule.Faults) { // one that follows another closely may be the same absence
+			if before.Node == f.Node && before.From.Before(f.From) && before.To.Add(returnTime).After(f.From) {
+				f.From = before.From
+			}
+		}
+		f.From, f.To = f.From.Add(5*p.stall()), f.To.Add(returnTime)
+		isSeated := slices.ContainsFunc(p.Seats, func(s *wire.Seat) bool { return s.Hospital == f.Node })
+		return isSeated && f.From.Before(f.To) && f.overlaps(timeOf(t.Saved), ended)
+	})
 }
 
 // checkRescoringEnds wants the scores that left hospitals out to be scored again without a standstill,
@@ -66,22 +87,23 @@ func (q *inquiry) checkRescoringEnds() {
 	q.findStandstill(RescoredSoon, "scores were ranked apart, and none was scored again", waits, []span{{idle, q.End}}, standstill)
 }
 
-// hasBudgetToSpare reports whether a panel could still pay for one more second score, and for all that teams may ask for.
+// hasBudgetToSpare reports whether a panel could still pay for one more second score of each team that has a score, and for all that teams may ask for.
 func (q *inquiry) hasBudgetToSpare(p *Panel) bool {
 	noise := p.Spec.GetNoise()
 	if noise == nil {
 		return true
 	}
 	share, _ := p.noiseSize()
-	needed := share * (uint64(noise.Teams)*uint64(noise.ScoresPerTeam) + 1)
+	needed, teams := share*uint64(noise.Teams)*uint64(noise.ScoresPerTeam), map[string]bool{}
 	for _, t := range q.Ledger.scores() {
 		if t.Panel != p.Name {
 			continue
 		}
+		teams[t.Team] = true
 		needed += max(t.Seal.GetCost(), share) // the most that it has ever held
 		if !isRescore(t) {
 			needed -= share
 		}
 	}
-	return needed <= p.ownBudget()
+	return needed+share*uint64(len(teams)) <= p.ownBudget()
 }

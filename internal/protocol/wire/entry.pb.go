@@ -3525,6 +3525,7 @@ type Decryption struct {
 	ShareSet      []byte                 `protobuf:"bytes,3,opt,name=share_set,json=shareSet,proto3" json:"share_set,omitempty"` // the hash of those shares' blob
 	Sharing       uint32                 `protobuf:"varint,4,opt,name=sharing,proto3" json:"sharing,omitempty"`                  // theirs
 	Coin          []byte                 `protobuf:"bytes,80,opt,name=coin,proto3" json:"coin,omitempty"`                        // that decided how the noise was added, if the tally has any
+	Merit         int64                  `protobuf:"zigzag64,2800,opt,name=merit,proto3" json:"merit,omitempty"`                 // of a submission's first score: greater for one that a board puts higher
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3592,6 +3593,13 @@ func (x *Decryption) GetCoin() []byte {
 		return x.Coin
 	}
 	return nil
+}
+
+func (x *Decryption) GetMerit() int64 {
+	if x != nil {
+		return x.Merit
+	}
+	return 0
 }
 
 // Enrol commits a hospital to a set of records.
@@ -4934,14 +4942,15 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\bShareRef\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12\x12\n" +
-	"\x04hash\x18\x03 \x01(\fR\x04hash\"\x85\x01\n" +
+	"\x04hash\x18\x03 \x01(\fR\x04hash\"\x9c\x01\n" +
 	"\n" +
 	"Decryption\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\x12\x1b\n" +
 	"\tshare_set\x18\x03 \x01(\fR\bshareSet\x12\x18\n" +
 	"\asharing\x18\x04 \x01(\rR\asharing\x12\x12\n" +
-	"\x04coin\x18P \x01(\fR\x04coin\"\x98\x02\n" +
+	"\x04coin\x18P \x01(\fR\x04coin\x12\x15\n" +
+	"\x05merit\x18\xf0\x15 \x01(\x12R\x05merit\"\x98\x02\n" +
 	"\x05Enrol\x12\x14\n" +
 	"\x05panel\x18\x01 \x01(\tR\x05panel\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\rR\brevision\x12\x1e\n" +

@@ -261,7 +261,7 @@ class Score(Result):
     title: str
     final: bool
     rescores: int | None
-    """If this is a submission's second score, the number of its first, which left hospitals out."""
+    """If this is a submission's second score, the number of its first, which covered other hospitals."""
     rescored_as: int | None
     """If this is such a first score, the number of the second, once that has begun. Only wait() knows of it."""
     hospitals: tuple[str, ...]
@@ -329,7 +329,7 @@ class Score(Result):
             hidden = " and ".join(f"{most:.4f} of {name}" for name, most in self.bins_could_hide.items())
             lines.append(f"The bins could hide at most {hidden}.")
         if self.rescored_as:
-            lines.append(f"It left hospitals out, so number {self.rescored_as} takes its place in the ranking.")
+            lines.append(f"It is scored again as number {self.rescored_as}, to be ranked with the others.")
         unchecked = self.inference_proved and not self.inference_checked
         extent = "but for its proofs of inference, which need the model" if unchecked else "in full"
         lines.append(str(self.privacy))

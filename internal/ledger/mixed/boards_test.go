@@ -1,0 +1,91 @@
+package mixed
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+func TestAHospitalThatStaysAway(t *testing.T) {
+	playAll(t, kind{lasting: true}, 8, nil, "best scores that followed their board to fewer records")
+}
+
+// meritOf gives no two of a world's tallies the same.
+func meritOf(number uint64) int64 { return int64(number * 7919 % 10007) }
+
+// scoresOn returns the tallies of a test panel.
+func (w *world) scoresOn(panel string) (scores []*wire.Tally) {
+	for number := range w.agenda.Tallies {
+		if t := w.tally(number + 1); t.Panel == panel {
+			scores = append(scores, t)
+		}
+	}
+	return scores
+}
+
+// bests returns each team's best published submission on a panel.
+func (w *world) bests(panel string) map[string]*wire.Tally {
+	bests := map[string]*wire.Tally{}
+	for _, t := range w.scoresOn(panel) {
+		best := bests[t.Team]
+		isBetter := best == nil || (t.Proof != nil && best.Proof == nil) || ((t.Proof == nil) == (best.Proof == nil) && meritOf(t.Number) > meritOf(best.Number))
+		if t.Rescores == 0 && t.Result != nil && isBetter {
+			bests[t.Team] = t
+		}
+	}
+	return bests
+}
+
+// isBest takes any submission for the best when decryptions are real, since those carry no merit.
+func (w *world) isBest(first *wire.Tally) bool {
+	return *realFlag || w.bests(first.Panel)[first.Team].GetNumber() == first.Number
+}
+
+// checkSecondScore wants a new cohort, and one with fewer records only for a team's best, where a hospital is gone or revoked.
+func (w *world) checkSecondScore(t *wire.Tally) {
+	panel := lt.Must(w.view.Panel(t.Panel))
+	for _, earlier := range w.scoresOn(t.Panel) {
+		if earlier.Number >= t.Number || earlier.Seal == nil || (earlier.Number != t.Rescores && earlier.Rescores != t.Rescores) {
+			continue
+		}
+		isNarrower := recordsOf(panel, t.Seal.Cohort) < recordsOf(panel, earlier.Seal.Cohort)
+		switch {
+		case isNarrower && w.isBest(w.tally(t.Rescores)) && len(panel.Gone)+len(panel.Revoked) > 0:
+			w.events["best scores that followed their board to fewer records"]++
+		case isNarrower || slices.Equal(t.Seal.Cohort, earlier.Seal.Cohort):
+			w.fail("a second score has an earlier one's cohort, or fewer records", "tally %d on %v, after %v", t.Number, t.Seal.Cohort, earlier.Seal.Cohort)
+		}
+	}
+}
+
+// checkBoards wants one cohort to have every team's best, on each panel that has nothing left to do.
+func (w *world) checkBoards() {
+	for _, spec := range w.specs {
+		name := ledger.TestPanel(spec.Name)
+		scores, bests := w.scoresOn(name), w.bests(name)
+		isPending := func(t *wire.Tally) bool { return t.Result == nil && t.Dropped == nil }
+		losesCoins := func(h *hospital) bool { return h.conduct == doubleCommitting && spec.ProofSample > 0 }
+		// A budget here has at most eight scores to spare.
+		if *realFlag || spec.Noise != nil || len(bests) == 0 || slices.ContainsFunc(scores, isPending) || slices.ContainsFunc(w.hospitals, losesCoins) {
+			continue
+		}
+		hasEveryTeam := func(of *wire.Tally) bool {
+			for _, best := range bests {
+				isRevoked := lt.Must(w.view.Party(lt.Must(w.view.TeamNamed(best.Team)).Card.Key)).Revoked
+				if !isRevoked && !slices.ContainsFunc(scores, func(t *wire.Tally) bool {
+					return (t == best || t.Rescores == best.Number) && t.Seal != nil && slices.Equal(t.Seal.Cohort, of.Seal.GetCohort())
+				}) {
+					return false
+				}
+			}
+			return true
+		}
+		w.events["boards"]++
+		if !slices.ContainsFunc(scores, hasEveryTeam) {
+			w.fail("no cohort has every team's best", "%s", name)
+		}
+	}
+}

@@ -1,0 +1,122 @@
+package board
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/eval/metrics"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/verify/score"
+)
+
+// When a hospital stays away or returns, the ledger scores each team's best again over the new cohort.
+// The board's first group stays whole meanwhile, and the new one takes over once it has nearly every team.
+
+// enoughTeamsPercent is what a cohort must have of the teams to go first, if any has that many.
+const enoughTeamsPercent = 95
+
+// arrange ranks scores in their groups, without those that are replaced.
+func arrange(spec *wire.ChallengeSpec, scores []*score.Score) ([]Group, []Replaced) {
+	var lead *score.Score
+	// A board that has only version 1's scores keeps its order, widest first.
+	if slices.ContainsFunc(scores, func(s *score.Score) bool { return s.FiguresVersion > 1 }) {
+		lead = leadOf(scores, time.Duration(ledger.LastingMs(spec))*time.Millisecond)
+	}
+	ranked, replaced := withoutReplaced(scores, lead)
+	groups := Rank(ranked, spec.RankBy)
+	if i := slices.IndexFunc(groups, func(g Group) bool { return isRankedWith(g.Scores[0].Score, lead) }); i > 0 {
+		groups = slices.Concat(groups[i:i+1], groups[:i], groups[i+1:])
+	}
+	return groups, replaced
+}
+
+func isRankedWith(s, other *score.Score) bool {
+	return other != nil && s.Records == other.Records && s.InferenceProved == other.InferenceProved && slices.Equal(s.Hospitals, other.Hospitals)
+}
+
+// A contender is the scores over one cohort, in the order of their publication.
+type contender struct {
+	scores []*score.Score
+	teams  map[string]bool
+}
+
+// leadOf returns a score of the group that goes first: the widest that has enough teams, unless the board has moved on to another that has.
+func leadOf(scores []*score.Score, lasting time.Duration) *score.Score {
+	var contenders []contender
+	proved := slices.ContainsFunc(scores, func(s *score.Score) bool { return s.InferenceProved })
+	teams, most := map[string]bool{}, 0
+	for _, s := range scores {
+		if s.InferenceProved != proved {
+			continue
+		}
+		i := slices.IndexFunc(contenders, func(c contender) bool { return isRankedWith(s, c.scores[0]) })
+		if i < 0 {
+			i, contenders = len(contenders), append(contenders, contender{teams: map[string]bool{}})
+		}
+		c := &contenders[i]
+		c.scores, c.teams[s.Team], teams[s.Team] = append(c.scores, s), true, true
+		most = max(most, len(c.teams))
+	}
+	contenders = slices.DeleteFunc(contenders, func(c contender) bool {
+		return len(c.teams) < most && 100*len(c.teams) < enoughTeamsPercent*len(teams)
+	})
+	slices.SortStableFunc(contenders, func(a, b contender) int { return cmp.Compare(b.scores[0].Records, a.scores[0].Records) })
+	lead := contenders[0]
+	for _, c := range contenders[1:] {
+		if c.succeeds(lead, lasting) {
+			lead = c
+		}
+	}
+	return lead.scores[0]
+}
+
+// succeeds reports whether, since another cohort's last score, the ledger has scored again over this one, or scores over it have kept coming.
+func (c contender) succeeds(other contender, lasting time.Duration) bool {
+	end := other.scores[len(other.scores)-1].Published
+	i := slices.IndexFunc(c.scores, func(s *score.Score) bool { return s.Published.After(end) })
+	return i >= 0 && slices.ContainsFunc(c.scores[i:], func(s *score.Score) bool {
+		return s.Rescores != 0 || s.Published.Sub(c.scores[i].Published) >= lasting
+	})
+}
+
+// withoutReplaced goes by the cohort alone, so a later score with no fewer records takes an earlier one's place even if it is worse.
+// It takes none out of the group that goes first.
+func withoutReplaced(scores []*score.Score, lead *score.Score) (ranked []*score.Score, replaced []Replaced) {
+	again := map[uint64][]*score.Score{} // by the first
+	for _, s := range scores {
+		if s.Rescores != 0 {
+			again[s.Rescores] = append(again[s.Rescores], s)
+		}
+	}
+	replaced = []Replaced{}
+	for _, s := range scores {
+		var by uint64
+		for _, other := range again[cmp.Or(s.Rescores, s.Tally)] {
+			if other.Tally > s.Tally && other.Records >= s.Records {
+				by = other.Tally
+			}
+		}
+		if by != 0 && !isRankedWith(s, lead) {
+			replaced = append(replaced, Replaced{by, s})
+		} else {
+			ranked = append(ranked, s)
+		}
+	}
+	return ranked, replaced
+}
+
+// Merit returns an integer that is greater for a score that a board puts higher, to about fifteen digits.
+func Merit(s *score.Score, by string) int64 {
+	r := unplaced(s, metrics.Find(by), by)
+	merit := int64(math.Float64bits(math.Abs(r.merit)) >> 3) // the bits of a positive number rise with it
+	if r.merit < 0 {
+		merit = -merit
+	}
+	if r.tier() > metrics.Unclear {
+		merit += 1 << 62
+	}
+	return merit
+}

@@ -12,6 +12,7 @@ import (
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/board"
+	"github.com/tallyboard/tallyboard/internal/verify/receipt"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
 
@@ -188,5 +189,57 @@ func TestAHospitalThatWasStalledForLongReturnsToAQuietBoard(t *testing.T) {
 	s.serve(nil, firstSeats(10)...)
 	if again := s.status(number).RescoredAs; again == 0 || len(s.Tally(again).GetSeal().GetCohort()) != 10 {
 		t.Error("the submission has no score over everyone")
+	}
+}
+
+func TestEachScoreOfASubmissionHasAReceipt(t *testing.T) {
+	s := newStage(10, nil)
+	scoreWithout := func(number uint64, away ...uint32) {
+		vouch := new(wire.Vouch)
+		for _, seat := range firstSeats(10, away...) {
+			vouch.Reports = append(vouch.Reports, s.Keep(number, seat, s.Report(number, seat)))
+		}
+		s.Accept(s.Vouches(s.Quorum(), vouch)...)
+		s.wait(time.Minute, s.sealed(number))
+		s.Publish(number)
+		if _, err := receipt.NewVerifier(s.Trust).Verify(wire.Encode(s.Receipt(number))); err != nil {
+			t.Errorf("tally %d: %v", number, err)
+		}
+	}
+	first := s.save("ada")
+	scoreWithout(first, 9)
+	s.Accept(s.Working("h9"))
+	scoreWithout(s.status(first).RescoredAs)
+	s.revoke(0)
+	scoreWithout(s.save("bob"), 0)
+	third := s.Tally(s.status(first).RescoredAs)
+	if third.EarlierRescores != 1 {
+		t.Fatalf("the latest is tally %d", third.Number)
+	}
+	scoreWithout(third.Number, 0)
+}
+
+func TestABoardThatVersion1LeftSplitIsMended(t *testing.T) {
+	s := &stage{Consortium: lt.NewUnder(1, 4)}
+	s.Launch(s.NoisySpec("sepsis", 2, 200), equalSets(10, 100), "ada", "bob")
+	before := s.Pretend("ada", "sepsis", "with everyone")
+	during := s.save("bob")
+	s.report(during, firstSeats(9)...)
+	s.wait(time.Minute, s.sealed(during))
+	s.PretendToPublish(during)
+	s.Accept(lt.Each(s.Quorum(), func(member uint32) []byte {
+		return s.Approve(member, &wire.Motion{To: &wire.Motion_SwitchRules{SwitchRules: &wire.RulesSwitch{Version: 2, Height: s.At.Height + 2}}})
+	})...)
+	s.Block()
+
+	s.BlockAt(s.At.TimeMs+time.Hour.Milliseconds(), s.NextProposer())
+	s.serve(nil, firstSeats(9)...)
+	if again := s.status(before).RescoredAs; again == 0 || !slices.Equal(s.Tally(again).GetSeal().GetCohort(), s.Tally(during).Seal.Cohort) || !s.status(during).RescoreDue {
+		t.Fatal("the two teams are ranked apart, or the narrow score is not due to be made again")
+	}
+	s.Accept(s.Working("h9"))
+	s.serve(nil, firstSeats(10)...)
+	if again := s.status(during).RescoredAs; again == 0 || len(s.Tally(again).GetSeal().GetCohort()) != 10 {
+		t.Error("the hospital is back, and a submission has no score over everyone")
 	}
 }

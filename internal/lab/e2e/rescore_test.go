@@ -1,9 +1,11 @@
 package e2e
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -51,4 +53,49 @@ func TestAScoreThatLeftHospitalsOutIsScoredAgain(t *testing.T) {
 	c.expect("scored again as 3", "status", fmt.Sprint(narrow.tally))
 	c.expect("3 (2 again)", "leaderboard", "--challenge", "sepsis")
 	c.checkAgreement(k, 2)
+}
+
+func TestABoardFollowsAHospitalThatStaysAwayAndReturns(t *testing.T) {
+	const hospitals, away, lasting = 10, 9, 50 * time.Second
+	k := newTask("sepsis", hospitals)
+	k.file.Stall, k.file.RankBy = "10s", "accuracy"
+	c := start(t, setup{tasks: []*task{k}, patience: 6 * time.Minute})
+	for _, seed := range []int{2, 3, 1, 4, 5} {
+		c.score(c.submit(k.linear(seed)))
+	}
+	// awaitBoard waits for a first group over so many hospitals that has these submissions, and returns its best.
+	awaitBoard := func(hospitals int, submissions ...uint64) (best uint64) {
+		c.await(func() error {
+			board, err := c.Client.Leaderboard(c.ctx, k.file.Name)
+			ok(t, err)
+			var ranked []uint64
+			for _, s := range board.Groups[0].Scores {
+				ranked = append(ranked, cmp.Or(s.Rescores, s.Tally))
+			}
+			if len(board.Groups[0].Hospitals) != hospitals || slices.ContainsFunc(submissions, func(n uint64) bool { return !slices.Contains(ranked, n) }) {
+				return fmt.Errorf("the board ranks %v over %v", ranked, board.Groups[0].Hospitals)
+			}
+			best = ranked[0]
+			return nil
+		})
+		return best
+	}
+	best := awaitBoard(hospitals)
+
+	c.Hospitals[away].Kill()
+	early := c.submit(k.linear(6))
+	c.score(early)
+	time.Sleep(lasting)
+	late := c.submit(k.linear(7))
+	c.score(late)
+	accuracy := func(tally uint64) float64 {
+		status, err := c.Client.TallyStatus(c.ctx, tally)
+		ok(t, err)
+		return *status.Score.Metric(k.file.RankBy)
+	}
+	best = slices.MaxFunc([]uint64{best, early.tally, late.tally}, func(a, b uint64) int { return cmp.Compare(accuracy(a), accuracy(b)) })
+	awaitBoard(hospitals/2, best, early.tally, late.tally)
+
+	c.restart(c.Hospitals[away])
+	awaitBoard(hospitals, best, early.tally, late.tally)
 }

@@ -14,7 +14,23 @@ import (
 
 // widen begins a tally again, with noise that its own share pays for over most of a cohort of so many hospitals.
 func (s *step) widen(t *wire.Tally, hospitals int) {
-	t.NoiseWidth = max(uint32(sizeNoise(s.specOf(t.Panel), t.Reserved, hospitals*9/10).Width), t.NoiseWidth+1)
+	s.widenTo(t, max(uint32(sizeNoise(s.specOf(t.Panel), t.Reserved, hospitals*9/10).Width), t.NoiseWidth+1))
+}
+
+// askAgainAfterRecovery forgets the reports on each unsealed score with noise. Blocks that were given up may have had their sum decrypted,
+// and a second sum, over another cohort or under another coin, would give away more than was paid for. A hospital that
+// has seen such a block, or cannot tell, does not report again.
+func (s *step) askAgainAfterRecovery() {
+	for _, number := range s.agenda.Collecting {
+		if drawsOnPanel(tallies.must(s.View, numberID(number))) {
+			t := tallies.edit(s.View, numberID(number))
+			s.widenTo(t, t.NoiseWidth+1)
+		}
+	}
+}
+
+func (s *step) widenTo(t *wire.Tally, width uint32) {
+	t.NoiseWidth = width
 	t.Widenings++
 	progress := progresses.edit(s.View, numberID(t.Number))
 	progress.Candidates, progress.Held = nil, false

@@ -188,3 +188,43 @@ func (c *cluster) awaitPlan(n *local.Node) {
 		return err
 	})
 }
+
+// The backups have five of six reports, and the history that is lost had a score over all six. A score over those five would give the sixth away.
+func TestARecoverySumsNoReportFromBeforeIt(t *testing.T) {
+	for name, forks := range map[string]bool{"blocks are given up": true, "nothing is lost": false} {
+		t.Run(name, func(t *testing.T) {
+			k := newTask("sepsis", 6).withNoise(20, 2)
+			c := start(t, setup{tasks: []*task{k}, mayStop: true})
+			c.Hospitals[5].Pause()
+			pending := c.submitAs(0, k.linear(0))
+			c.awaitReports(c.Members, pending, 5)
+			c.grow(3) // for those to count
+			each(c.Members, (*local.Node).Stop)
+			for _, n := range c.Members {
+				ok(t, os.CopyFS(n.Data()+"-backup", os.DirFS(n.Data())))
+			}
+			c.Hospitals[5].Resume()
+			if forks {
+				c.restart(c.Members...)
+				c.scoreOver(6, pending)
+				each(c.nodes(), (*local.Node).Stop)
+			}
+			for _, n := range c.Members {
+				ok(t, errors.Join(os.RemoveAll(n.Data()), os.Rename(n.Data()+"-backup", n.Data())))
+			}
+			c.restart(c.Members...)
+			c.recover()
+			c.forgetHistory()
+			if !forks {
+				c.scoreOver(6, pending)
+				c.audit()
+				return
+			}
+			c.grow(3)
+			view := ledgertest.Must(c.Client.Read(c.ctx, about(pending)))
+			if progress := ledgertest.Must(view.Progress(pending.tally)); len(progress.Candidates) > 0 {
+				t.Errorf("%d reports from before the recovery still count", len(progress.Candidates))
+			}
+		})
+	}
+}

@@ -57,8 +57,8 @@ No state breaks a promise. Each of six rules was then taken out, and the model f
   A liar could then draw every later empty folder into the dead one. A member that has been shown a block after the base now also wants a block of the new generation.
   Stopping each signer's votes was the other cure, but one hasty operator would then have taken a good member out.
 - **Hospitals that stop at a fork protect their budgets.** Reports that had counted at the base need no hospital, and would be decrypted a second time, over another cohort.
-  Dropping every unsealed tally would lose saved submissions even in a move that loses no block. So a generation's first block asks for the reports again, by the rule that
-  widens noise, and each hospital decides. [P300](bugs/P300-a-second-seal-after-a-recovery.md) is what that leaves.
+  Dropping every unsealed tally would lose saved submissions even in a move that loses no block. So a generation's first block asks for the reports again, and each hospital
+  decides. At first that raised the width of the noise by 1, which left out exact counts and training; a counter in the report covers all three. [P300](bugs/P300-a-second-seal-after-a-recovery.md) is what that leaves.
 - **Height 0 means no restore.** That left [P142](bugs/P142-a-quorum-on-empty-folders.md) open after a recovery from empty folders.
 
 ## What stays

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -29,15 +28,13 @@ func TestOnlyAPlanMakesARestore(t *testing.T) {
 }
 
 func TestARecoverySumsNoExactCountsFromBeforeIt(t *testing.T) {
-	if bugtest.StillOpen(t, "P300") {
-		return
-	}
 	c := lt.New(4)
 	c.Launch(c.Spec("sepsis"), slices.Repeat([]uint64{10}, 6), "ada")
 	c.Save("ada", "sepsis", "a model")
-	c.Accept(c.Vouches(c.Quorum(), &wire.Vouch{Reports: []*wire.ReportRef{{Tally: 1, Hash: wire.Hash(nil)}}})...)
+	vouches := c.Vouches(c.Quorum(), &wire.Vouch{Reports: []*wire.ReportRef{{Tally: 1, Hash: wire.Hash(nil)}}})
+	c.Accept(vouches...)
 	c.RecoveredAt = c.At.Height + 1
-	c.Block()
+	c.Block(vouches...)
 	if len(lt.Must(c.View().Progress(1)).Candidates) > 0 {
 		t.Error("a report from before the recovery still counts")
 	}

@@ -14,24 +14,35 @@ import (
 
 // widen begins a tally again, with noise that its own share pays for over most of a cohort of so many hospitals.
 func (s *step) widen(t *wire.Tally, hospitals int) {
-	s.widenTo(t, max(uint32(sizeNoise(s.specOf(t.Panel), t.Reserved, hospitals*9/10).Width), t.NoiseWidth+1))
+	t.NoiseWidth = max(uint32(sizeNoise(s.specOf(t.Panel), t.Reserved, hospitals*9/10).Width), t.NoiseWidth+1)
+	t.Widenings++
+	s.forgetReports(t)
 }
 
-// askAgainAfterRecovery forgets the reports on each unsealed score with noise. Blocks that were given up may have had their sum decrypted,
+// askAgainAfterRecovery begins every unsealed tally again. Blocks that were given up may have had its sum decrypted,
 // and a second sum, over another cohort or under another coin, would give away more than was paid for. A hospital that
 // has seen such a block, or cannot tell, does not report again.
 func (s *step) askAgainAfterRecovery() {
 	for _, number := range s.agenda.Collecting {
-		if drawsOnPanel(tallies.must(s.View, numberID(number))) {
-			t := tallies.edit(s.View, numberID(number))
-			s.widenTo(t, t.NoiseWidth+1)
-		}
+		t := tallies.edit(s.View, numberID(number))
+		t.AskedAgain++
+		s.forgetReports(t)
 	}
 }
 
-func (s *step) widenTo(t *wire.Tally, width uint32) {
-	t.NoiseWidth = width
-	t.Widenings++
+// An Attempt tells apart the times that a tally has asked for reports. It rises with each widening and each recovery.
+type Attempt uint64
+
+// AttemptOf returns the attempt that a tally is at, or that a report, a reference to one, or a duty names.
+func AttemptOf(of interface {
+	GetNoiseWidth() uint32
+	GetAskedAgain() uint32
+}) Attempt {
+	return Attempt(of.GetAskedAgain())<<32 | Attempt(of.GetNoiseWidth())
+}
+
+// forgetReports has every hospital owe a tally again.
+func (s *step) forgetReports(t *wire.Tally) {
 	progress := progresses.edit(s.View, numberID(t.Number))
 	progress.Candidates, progress.Held = nil, false
 	// No member would judge their evidence now. Lies that are on record stay there.

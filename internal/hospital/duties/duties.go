@@ -38,9 +38,10 @@ func (d *State) next(view *ledger.View, name string) (*State, error) {
 			}
 		}
 		for _, widened := range duty.Widened {
-			if kept := next.Owed[widened.Tally]; kept != nil && kept.NoiseWidth != widened.NoiseWidth {
+			if kept := next.Owed[widened.Tally]; kept != nil && ledger.AttemptOf(kept) != ledger.AttemptOf(widened) {
 				next.Owed[widened.Tally] = proto.CloneOf(kept)
 				next.Owed[widened.Tally].NoiseWidth = widened.NoiseWidth
+				next.Owed[widened.Tally].AskedAgain = widened.AskedAgain
 			}
 		}
 	}

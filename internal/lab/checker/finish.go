@@ -184,6 +184,9 @@ func isSameTally(seen, final *wire.Tally, seenEarlier bool) bool {
 	if earlier != nil && earlier.Seal == nil && earlier.Widenings < later.GetWidenings() && earlier.NoiseWidth < later.NoiseWidth {
 		earlier.NoiseWidth, earlier.Widenings = later.NoiseWidth, later.Widenings
 	}
+	if earlier != nil && earlier.Seal == nil {
+		earlier.AskedAgain = max(earlier.AskedAgain, later.GetAskedAgain())
+	}
 	return proto.Equal(seen, final)
 }
 

@@ -50,11 +50,7 @@ func (p *Panel) widthFor(share uint64, hospitals int) (width uint32) {
 }
 
 // mayBeWidened reports whether a tally's noise is wider than its terms call for, by what some smaller cohort would need.
-// On a ledger that has been recovered, it may instead be wider by 1 for each time that it was asked for again.
-func (p *Panel) mayBeWidened(t *wire.Tally, width uint32, recovered bool) bool {
-	if recovered && t.NoiseWidth == width+t.Widenings {
-		return true
-	}
+func (p *Panel) mayBeWidened(t *wire.Tally, width uint32) bool {
 	for hospitals := p.k(); hospitals < len(p.Seats) && t.NoiseWidth > width; hospitals++ {
 		if p.widthFor(t.Reserved, hospitals) == t.NoiseWidth {
 			return true
@@ -70,7 +66,7 @@ func (q *inquiry) checkNoise(p *Panel) {
 	for _, t := range q.Ledger.scores() {
 		switch {
 		case t.Panel != p.Name:
-		case t.Reserved != share || (t.Widenings == 0 && t.NoiseWidth != width) || (t.Widenings > 0 && !p.mayBeWidened(t, width, len(q.Ledger.Top.GetGeneration()) > 0)):
+		case t.Reserved != share || (t.Widenings == 0 && t.NoiseWidth != width) || (t.Widenings > 0 && !p.mayBeWidened(t, width)):
 			q.broken(NoiseAsSaid, "tally %d has noise of width %d for a share of %d, and its challenge calls for %d and %d", t.Number, t.NoiseWidth, t.Reserved, width, share)
 		case width > 0 && t.Seal != nil:
 			sealed = append(sealed, t)

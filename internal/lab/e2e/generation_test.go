@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/client"
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/host/original"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -189,42 +190,62 @@ func (c *cluster) awaitPlan(n *local.Node) {
 	})
 }
 
-// The backups have five of six reports, and the history that is lost had a score over all six. A score over those five would give the sixth away.
-func TestARecoverySumsNoReportFromBeforeIt(t *testing.T) {
-	for name, forks := range map[string]bool{"blocks are given up": true, "nothing is lost": false} {
-		t.Run(name, func(t *testing.T) {
-			k := newTask("sepsis", 6).withNoise(20, 2)
-			c := start(t, setup{tasks: []*task{k}, mayStop: true})
-			c.Hospitals[5].Pause()
-			pending := c.submitAs(0, k.linear(0))
-			c.awaitReports(c.Members, pending, 5)
-			c.grow(3) // for those to count
-			each(c.Members, (*local.Node).Stop)
-			for _, n := range c.Members {
-				ok(t, os.CopyFS(n.Data()+"-backup", os.DirFS(n.Data())))
-			}
-			c.Hospitals[5].Resume()
-			if forks {
-				c.restart(c.Members...)
-				c.scoreOver(6, pending)
-				each(c.nodes(), (*local.Node).Stop)
-			}
-			for _, n := range c.Members {
-				ok(t, errors.Join(os.RemoveAll(n.Data()), os.Rename(n.Data()+"-backup", n.Data())))
-			}
-			c.restart(c.Members...)
-			c.recover()
-			c.forgetHistory()
-			if !forks {
-				c.scoreOver(6, pending)
-				c.audit()
-				return
-			}
-			c.grow(3)
-			view := ledgertest.Must(c.Client.Read(c.ctx, about(pending)))
-			if progress := ledgertest.Must(view.Progress(pending.tally)); len(progress.Candidates) > 0 {
-				t.Errorf("%d reports from before the recovery still count", len(progress.Candidates))
-			}
-		})
+// backUpWhileCollecting stops the members, and backs them up with five of six reports on a score. The sixth hospital is about to report.
+func backUpWhileCollecting(t *testing.T) (*cluster, submission) {
+	k := newTask("sepsis", 6).withNoise(20, 2)
+	c := start(t, setup{tasks: []*task{k}})
+	c.Hospitals[5].Pause()
+	pending := c.submitAs(0, k.linear(0))
+	c.awaitReports(c.Members, pending, 5)
+	c.grow(3) // for those to count
+	each(c.Members, (*local.Node).Stop)
+	for _, n := range c.Members {
+		ok(t, os.CopyFS(n.Data()+"-backup", os.DirFS(n.Data())))
 	}
+	c.Hospitals[5].Resume()
+	return c, pending
+}
+
+func (c *cluster) recoverFromBackups() {
+	for _, n := range c.Members {
+		ok(c.t, errors.Join(os.RemoveAll(n.Data()), os.Rename(n.Data()+"-backup", n.Data())))
+	}
+	c.restart(c.Members...)
+	c.recover()
+	c.forgetHistory()
+}
+
+// loseScore has a score published over six hospitals, and then given up. Another over five would give the sixth away.
+func (c *cluster) loseScore(s submission) {
+	c.restart(c.Members...)
+	c.scoreOver(6, s)
+	each(c.nodes(), (*local.Node).Stop)
+	c.recoverFromBackups()
+}
+
+func TestWhatWasCollectingIsScoredAfterARecoveryThatLostNothing(t *testing.T) {
+	c, pending := backUpWhileCollecting(t)
+	c.recoverFromBackups()
+	c.scoreOver(6, pending)
+	c.audit()
+}
+
+func TestARecoverySumsNoReportFromBeforeIt(t *testing.T) {
+	c, pending := backUpWhileCollecting(t)
+	c.loseScore(pending)
+	c.grow(3)
+	view := ledgertest.Must(c.Client.Read(c.ctx, about(pending)))
+	if progress := ledgertest.Must(view.Progress(pending.tally)); len(progress.Candidates) > 0 {
+		t.Errorf("%d reports from before the recovery still count", len(progress.Candidates))
+	}
+}
+
+func TestAHospitalThatSawNoLostBlockDoesNotReportAgainOnWhatTheyDecrypted(t *testing.T) {
+	if bugtest.StillOpen(t, "P300") {
+		return
+	}
+	c, pending := backUpWhileCollecting(t)
+	c.Hospitals[0].Stop()
+	c.loseScore(pending)
+	c.requireRetired(c.Hospitals[0])
 }

@@ -46,9 +46,9 @@ func (f *feeds) close(hospital string) {
 // dutyFeed is what one stream has told a hospital.
 type dutyFeed struct {
 	hospital string
-	roster   uint32            // the stream has carried the handovers up to this epoch
-	record   *wire.Hospital    // as gist gives it
-	owed     map[uint64]uint32 // for each tally, the width to which its noise has been raised, or 0
+	roster   uint32                    // the stream has carried the handovers up to this epoch
+	record   *wire.Hospital            // as gist gives it
+	owed     map[uint64]ledger.Attempt // for each tally, the width to which its noise has been raised, or 0
 	window   uint64
 	sent     time.Time
 	next     time.Time // when to look again, even if the record stays as it is
@@ -67,16 +67,16 @@ func (f *dutyFeed) read(v *ledger.View, window uint64) (due bool, err error) {
 	if record.Revoked {
 		return false, ledger.Revoked(&wire.Party{Name: f.hospital})
 	}
-	owed, heldBack := map[uint64]uint32{}, false
+	owed, heldBack := map[uint64]ledger.Attempt{}, false
 	for _, duty := range record.Duties {
-		widths := map[uint64]uint32{}
+		attempts := map[uint64]ledger.Attempt{}
 		for _, widened := range duty.Widened {
-			widths[widened.Tally] = widened.NoiseWidth
+			attempts[widened.Tally] = ledger.AttemptOf(widened)
 		}
 		for _, number := range duty.Owed {
 			heldBack = heldBack || number > f.window
-			owed[number] = widths[number]
-			if width, sent := f.owed[number]; sent && width == owed[number] {
+			owed[number] = attempts[number]
+			if attempt, sent := f.owed[number]; sent && attempt == owed[number] {
 				continue
 			}
 			if _, _, err := v.Work(number); err != nil {

@@ -186,7 +186,7 @@ func (r *reviewer) reviewReports(v *ledger.View, number uint64, wanted map[strin
 			continue
 		}
 		if !slices.Contains(candidateFor(progress, held.seat, hash).GetVouchers(), r.Replica.Self()) {
-			ref := &wire.ReportRef{Tally: number, Seat: held.seat, Hash: slices.Clone(hash[:]), NoiseWidth: held.width, WithoutCoin: held.withoutCoin}
+			ref := &wire.ReportRef{Tally: number, Seat: held.seat, Hash: slices.Clone(hash[:]), NoiseWidth: held.width, AskedAgain: held.askedAgain, WithoutCoin: held.withoutCoin}
 			held.batchHandle = r.vouches.add(&wire.Vouch{Reports: []*wire.ReportRef{ref}})
 		}
 	}

@@ -90,7 +90,7 @@ func (d *tallyState) sealedSum(sumContext []byte) (*tally.Sum, error) {
 // when t was published. Any noise has yet to be added to it.
 func (w *Worker) sumAgain(ctx context.Context, t *wire.Tally) (_ *tally.Sum, err error) {
 	d := w.tallyStates.find(t.Number)
-	if d == nil || d.width != t.NoiseWidth {
+	if d == nil || d.attempt != ledger.AttemptOf(t) {
 		if err := w.totals.again.Acquire(ctx, 1); err != nil {
 			return nil, err
 		}

@@ -21,10 +21,11 @@ type tallyState struct {
 	tallyRef
 	owner   fair.Owner // of its memory and its turns
 	key     *tally.Key
-	width   uint32       // of the noise in every report that it holds
-	counts  int          // how many the tally decrypts
-	centred bool         // they are likely to be near half their bounds
-	panel   []*wire.Seat // as it was when this state began; only its hospitals' names are read
+	attempt ledger.Attempt // of every report that it holds
+	width   uint32         // of the noise in every report that it holds
+	counts  int            // how many the tally decrypts
+	centred bool           // they are likely to be near half their bounds
+	panel   []*wire.Seat   // as it was when this state began; only its hospitals' names are read
 
 	// life ends a little after the tally is published.
 	life context.Context
@@ -64,10 +65,10 @@ type tallyRef struct {
 
 // heldReport is a report that is being checked, or has been checked and stored.
 type heldReport struct {
-	seat, width uint32
-	withoutCoin bool
-	done        chan struct{}
-	err         error // set before done is closed
+	seat, width, askedAgain uint32
+	withoutCoin             bool
+	done                    chan struct{}
+	err                     error // set before done is closed
 
 	batchHandle *batchHandle // under the tally state's lock
 }
@@ -93,10 +94,10 @@ func (ds *tallyStates) find(number uint64) *tallyState {
 
 var errWidened = errors.New("the tally's noise has been widened meanwhile")
 
-// tallyStateFor returns the state of a tally, and starts one if there is none. If the tally's noise has been widened,
-// it ends the old state with its running sum and its checks, so that no sum ever holds reports of two widths.
+// tallyStateFor returns the state of a tally, and starts one if there is none. If the tally has asked for its reports again,
+// it ends the old state with its running sum and its checks, so that no sum ever holds reports of two attempts.
 func (w *Worker) tallyStateFor(v *ledger.View, t *wire.Tally) (*tallyState, error) {
-	if d := w.tallyStates.find(t.Number); d != nil && d.width == t.NoiseWidth {
+	if d := w.tallyStates.find(t.Number); d != nil && d.attempt == ledger.AttemptOf(t) {
 		return d, nil
 	}
 	d, err := newTallyState(v, t)
@@ -107,9 +108,9 @@ func (w *Worker) tallyStateFor(v *ledger.View, t *wire.Tally) (*tallyState, erro
 	defer w.tallyStates.mu.Unlock()
 	switch first := w.tallyStates.all[t.Number]; {
 	case first == nil:
-	case first.width == d.width:
+	case first.attempt == d.attempt:
 		return first, nil
-	case first.width > d.width:
+	case first.attempt > d.attempt:
 		return nil, errWidened
 	default:
 		first.end()
@@ -148,6 +149,7 @@ func newTallyState(v *ledger.View, t *wire.Tally) (*tallyState, error) {
 
 		tallyRef:    tallyRef{t.Number, t.Id},
 		owner:       fair.Owner{ledger.ChallengeOf(t.Panel), t.Team},
+		attempt:     ledger.AttemptOf(t),
 		width:       t.NoiseWidth,
 		key:         terms.Key,
 		counts:      terms.Decrypted,

@@ -3387,6 +3387,7 @@ type ReportRef struct {
 	Seat          uint32                 `protobuf:"varint,2,opt,name=seat,proto3" json:"seat,omitempty"`
 	Hash          []byte                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
 	NoiseWidth    uint32                 `protobuf:"varint,80,opt,name=noise_width,json=noiseWidth,proto3" json:"noise_width,omitempty"`    // that the report names
+	AskedAgain    uint32                 `protobuf:"varint,2100,opt,name=asked_again,json=askedAgain,proto3" json:"asked_again,omitempty"`  // likewise
 	WithoutCoin   bool                   `protobuf:"varint,78,opt,name=without_coin,json=withoutCoin,proto3" json:"without_coin,omitempty"` // the tally is sampled, and this report proves every record instead
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3446,6 +3447,13 @@ func (x *ReportRef) GetHash() []byte {
 func (x *ReportRef) GetNoiseWidth() uint32 {
 	if x != nil {
 		return x.NoiseWidth
+	}
+	return 0
+}
+
+func (x *ReportRef) GetAskedAgain() uint32 {
+	if x != nil {
+		return x.AskedAgain
 	}
 	return 0
 }
@@ -4437,10 +4445,11 @@ type Report struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tally         uint64                 `protobuf:"varint,1,opt,name=tally,proto3" json:"tally,omitempty"`
 	TallyId       []byte                 `protobuf:"bytes,2,opt,name=tally_id,json=tallyId,proto3" json:"tally_id,omitempty"`
-	Proved        []byte                 `protobuf:"bytes,3,opt,name=proved,proto3" json:"proved,omitempty"`                             // ciphertexts and their proof
-	Inference     []byte                 `protobuf:"bytes,40,opt,name=inference,proto3" json:"inference,omitempty"`                      // the proof of inference, exactly if one is due
-	Coin          *Coin                  `protobuf:"bytes,70,opt,name=coin,proto3" json:"coin,omitempty"`                                // exactly if that proof is on a sample
-	NoiseWidth    uint32                 `protobuf:"varint,80,opt,name=noise_width,json=noiseWidth,proto3" json:"noise_width,omitempty"` // the tally's, when the report was made
+	Proved        []byte                 `protobuf:"bytes,3,opt,name=proved,proto3" json:"proved,omitempty"`                               // ciphertexts and their proof
+	Inference     []byte                 `protobuf:"bytes,40,opt,name=inference,proto3" json:"inference,omitempty"`                        // the proof of inference, exactly if one is due
+	Coin          *Coin                  `protobuf:"bytes,70,opt,name=coin,proto3" json:"coin,omitempty"`                                  // exactly if that proof is on a sample
+	NoiseWidth    uint32                 `protobuf:"varint,80,opt,name=noise_width,json=noiseWidth,proto3" json:"noise_width,omitempty"`   // the tally's, when the report was made
+	AskedAgain    uint32                 `protobuf:"varint,2100,opt,name=asked_again,json=askedAgain,proto3" json:"asked_again,omitempty"` // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4513,6 +4522,13 @@ func (x *Report) GetCoin() *Coin {
 func (x *Report) GetNoiseWidth() uint32 {
 	if x != nil {
 		return x.NoiseWidth
+	}
+	return 0
+}
+
+func (x *Report) GetAskedAgain() uint32 {
+	if x != nil {
+		return x.AskedAgain
 	}
 	return 0
 }
@@ -4931,13 +4947,15 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\"l\n" +
 	"\x0eTwoCommitments\x12+\n" +
 	"\x05first\x18\x01 \x01(\v2\x15.tallyboard.v1.SignedR\x05first\x12-\n" +
-	"\x06second\x18\x02 \x01(\v2\x15.tallyboard.v1.SignedR\x06second\"\x8d\x01\n" +
+	"\x06second\x18\x02 \x01(\v2\x15.tallyboard.v1.SignedR\x06second\"\xaf\x01\n" +
 	"\tReportRef\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x12\n" +
 	"\x04seat\x18\x02 \x01(\rR\x04seat\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x1f\n" +
 	"\vnoise_width\x18P \x01(\rR\n" +
-	"noiseWidth\x12!\n" +
+	"noiseWidth\x12 \n" +
+	"\vasked_again\x18\xb4\x10 \x01(\rR\n" +
+	"askedAgain\x12!\n" +
 	"\fwithout_coin\x18N \x01(\bR\vwithoutCoin\"L\n" +
 	"\bShareRef\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x16\n" +
@@ -5027,7 +5045,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\vridge_milli\x18\xc5\x13 \x01(\rR\n" +
 	"ridgeMilli\"\x18\n" +
 	"\x04Stop\x12\x10\n" +
-	"\x03job\x18\x01 \x01(\fR\x03job\"\xb9\x01\n" +
+	"\x03job\x18\x01 \x01(\fR\x03job\"\xdb\x01\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x19\n" +
 	"\btally_id\x18\x02 \x01(\fR\atallyId\x12\x16\n" +
@@ -5035,7 +5053,9 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\tinference\x18( \x01(\fR\tinference\x12'\n" +
 	"\x04coin\x18F \x01(\v2\x13.tallyboard.v1.CoinR\x04coin\x12\x1f\n" +
 	"\vnoise_width\x18P \x01(\rR\n" +
-	"noiseWidth\"\x90\x01\n" +
+	"noiseWidth\x12 \n" +
+	"\vasked_again\x18\xb4\x10 \x01(\rR\n" +
+	"askedAgain\"\x90\x01\n" +
 	"\x05Share\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x19\n" +
 	"\btally_id\x18\x02 \x01(\fR\atallyId\x12\x16\n" +

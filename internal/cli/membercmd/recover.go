@@ -148,7 +148,7 @@ func (p *recoveryPlan) write(w io.Writer) {
 	}
 	switch {
 	case p.Signatures >= p.Needed:
-		fmt.Fprintln(w, "\nA quorum has signed. The members now start the new generation by themselves.")
+		fmt.Fprintln(w, "\nA quorum has signed. The members now start the new generation by themselves; restart none until they are ready.")
 	case p.Signed:
 		fmt.Fprintf(w, "\nSigned. Other operators must run this too:\n  %s\n", command)
 	default:

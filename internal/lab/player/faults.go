@@ -117,6 +117,9 @@ func (p *player) inflict(f workload.Fault, n *node) (undo func() error, err erro
 		p.meter.Settle(n.Name)
 		n.Kill()
 		return func() error {
+			if losesDisk(f) {
+				n.lostDisk.Store(true)
+			}
 			err := n.Start()
 			p.meter.Watch(n.Name, n.PID())
 			return err

@@ -3,6 +3,7 @@ package player
 import (
 	"context"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
@@ -36,7 +37,13 @@ func (p *player) playOperators(ctx context.Context) {
 func (p *player) attend(ctx context.Context, n *node) {
 	ctx, cancel := context.WithTimeout(ctx, operatorPatience)
 	defer cancel()
-	if !n.saysUnready(ctx) {
+	health := n.health(ctx)
+	if health == http.StatusOK {
+		n.lostDisk.Store(false)
+	}
+	// Up to f lost disks must heal without operators. Those on other machines are not known here.
+	lost := slices.DeleteFunc(slices.Clone(p.members), func(m *node) bool { return m.own && !m.lostDisk.Load() })
+	if health != http.StatusServiceUnavailable || len(lost) <= identity.Faulty(len(p.members)) {
 		return
 	}
 	if status, err := n.SignRecovery(ctx, nil); err == nil {
@@ -44,15 +51,16 @@ func (p *player) attend(ctx context.Context, n *node) {
 	}
 }
 
-func (n *node) saysUnready(ctx context.Context) bool {
+// health returns the status of /health/ready, or 0.
+func (n *node) health(ctx context.Context) int {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.monitor+"/health/ready", nil)
 	if err != nil {
-		return false
+		return 0
 	}
 	answer, err := http.DefaultClient.Do(request)
 	if err != nil {
-		return false
+		return 0
 	}
 	defer answer.Body.Close()
-	return answer.StatusCode == http.StatusServiceUnavailable
+	return answer.StatusCode
 }

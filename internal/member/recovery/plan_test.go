@@ -192,3 +192,12 @@ func TestAMemberThatIsAloneInANewGenerationStopsOnceTheOldOneHasGoneOn(t *testin
 		t.Errorf("it gives %v", err)
 	}
 }
+
+func TestAMemberThatItsPeersDoNotKnowPassesOnThatTheyHaveStopped(t *testing.T) {
+	s := startIn(t, decided(t, lt.New(4)), t.TempDir())
+	s.peers.Standing = func(uint32) *wire.Standing { return &wire.Standing{Problem: "the ledger has stopped"} }
+	lt.Must(0, s.review(s.life, s.survey(s.life, s.roster())))
+	if !strings.Contains(s.Problem(), "do not know this one") {
+		t.Errorf("it says %q", s.Problem())
+	}
+}

@@ -46,6 +46,7 @@ type survey struct {
 	roster    *wire.Roster
 	own       *wire.Standing
 	standings map[uint32]*wire.Standing // of those who answered, and of this member if it is on the roster
+	strangers int                       // how many do not know this member, and say that the ledger needs its operators
 }
 
 func (r *Recovery) survey(ctx context.Context, roster *wire.Roster) *survey {
@@ -59,10 +60,14 @@ func (r *Recovery) survey(ctx context.Context, roster *wire.Roster) *survey {
 	for _, source := range r.Peers.Sources(roster) {
 		asking.Go(func() {
 			standing, err := source.GetStanding(ctx, new(wire.Empty))
-			if err == nil && standing.Head != nil && len(standing.Ticket) == ticketBytes {
-				mu.Lock()
-				defer mu.Unlock()
+			mu.Lock()
+			defer mu.Unlock()
+			switch {
+			case err != nil:
+			case standing.Head != nil && len(standing.Ticket) == ticketBytes:
 				s.standings[source.ID] = standing
+			case standing.Problem != "":
+				s.strangers++
 			}
 		})
 	}
@@ -102,6 +107,9 @@ func (s *survey) problem() string {
 		})
 	)
 	switch {
+	case s.strangers > identity.Faulty(len(s.roster.Members)):
+		return `the ledger needs its operators, and the members in reach do not know this one, so their data folders may be from before it came. ` +
+			`Start the member with the newest folder; "tallyboard doctor" says what the others wait for, and whether to run "tallyboard member recover"; ` + seeTheGuide
 	case len(voters) >= s.quorum() || len(waiting) == 0:
 		return ""
 	case len(begun) == 0:

@@ -25,6 +25,14 @@ type source func(flag string) (value, origin string)
 
 // fillFlags sets each flag that was not typed, from the first source that has a value for it.
 func fillFlags(cmd *cobra.Command) error {
+	// Any user of a machine can read a command's arguments, so a password is better passed in the environment.
+	if proxy := cmd.Flags().Lookup("proxy"); proxy != nil && proxy.Value.String() == "env" {
+		value := os.Getenv(VariableFor("proxy"))
+		if value == "" {
+			return fmt.Errorf("--proxy env takes the proxy from %s, which is not set", VariableFor("proxy"))
+		}
+		_ = proxy.Value.Set(value) // it takes any text
+	}
 	open := slices.DeleteFunc(slices.Clone(FromEnvironment), func(name string) bool {
 		flag := cmd.Flags().Lookup(name)
 		return flag == nil || flag.Changed

@@ -47,7 +47,7 @@ func Run(ctx context.Context, cfg *settings.Config, log *slog.Logger, with ...Op
 		return err
 	}
 	defer lock.Close()
-	health := new(monitor.Health)
+	health := &monitor.Health{Folder: cfg.Data}
 	stopMonitor, err := monitor.Serve(cfg.Monitor, health, log)
 	if err != nil {
 		return err

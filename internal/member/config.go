@@ -89,8 +89,13 @@ func (c *Config) MarkArchive(key []byte, plain bool) error {
 	return err
 }
 
-// Write saves the settings.
-func (c *Config) Write(path string) error { return config.Write(path, c) }
+// Write saves the settings, for their owner alone if they name a proxy: its URL may hold a password.
+func (c *Config) Write(path string) error {
+	if c.Routes.Proxy != "" {
+		return config.WritePrivate(path, c)
+	}
+	return config.Write(path, c)
+}
 
 func (c *Config) readIdentity() (*identity.Key, *identity.Trust, error) {
 	key, err := identity.ReadKey(c.Key)

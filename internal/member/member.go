@@ -61,7 +61,7 @@ func Run(ctx context.Context, c *Config, log *slog.Logger, options ...Option) er
 		return err
 	}
 	defer lock.Close()
-	health := new(monitor.Health)
+	health := &monitor.Health{Folder: c.Data}
 	stopMonitor, err := monitor.Serve(c.Monitor, health, log)
 	if err != nil {
 		return err

@@ -1,6 +1,8 @@
 package doctor
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -172,8 +174,14 @@ func TestReachability(t *testing.T) {
 	for _, words := range []string{"0 of 4", "connection refused", "the server is not m1", "m2: the checkpoint is not from"} {
 		expect(t, Reachability(replies), Fail, words)
 	}
+	probe := func(_ context.Context, card *wire.Card, routes link.Routes) error {
+		if routes.Ledger[card.Name] == "" {
+			return errors.New("no answer")
+		}
+		return nil
+	}
 	for i, verdict := range []Verdict{Fail, Fail, Warn, OK} {
 		routes.Ledger[cards[i].Name] = cards[i].ApiAddress
-		expect(t, LedgerPorts(t.Context(), replies, routes), verdict, "ledger port")
+		expect(t, LedgerPorts(t.Context(), replies, routes, probe), verdict, "ledger port")
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/member"
+	"github.com/tallyboard/tallyboard/internal/member/consensus"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
@@ -289,7 +290,7 @@ func (a *app) doctorMember() *cobra.Command {
 		}
 		return a.PrintFindings([]doctor.Finding{
 			doctor.Key(cfg.Key), doctor.Disk(cfg.Data, doctor.MemberDisk), doctor.Clock(replies, self),
-			doctor.Reachability(replies), doctor.Recovery(replies), doctor.LedgerPorts(cmd.Context(), replies, cfg.Routes),
+			doctor.Reachability(replies), doctor.Recovery(replies), doctor.LedgerPorts(cmd.Context(), replies, cfg.Routes, consensus.Probe),
 		})
 	}
 	return cmd

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"net/url"
 	"path/filepath"
 	"time"
 
@@ -129,9 +128,7 @@ func (a *app) onProfiles(cmd *cobra.Command, act func(file *profile.File, args [
 			return err
 		}
 		for _, p := range file.Profiles {
-			if proxy, err := url.Parse(p.Proxy); err == nil {
-				p.Proxy = proxy.Redacted()
-			}
+			p.Proxy = link.RedactProxy(p.Proxy)
 		}
 		return a.Print(file, func(w io.Writer) { writeProfiles(w, file) })
 	}

@@ -3,9 +3,11 @@ package config
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"strings"
 
 	"github.com/BurntSushi/toml"
 
@@ -25,6 +27,10 @@ func Read(path string, settings any) error {
 // Decode is [Read] for text that has been read from the file already.
 func Decode(path, text string, settings any) error {
 	meta, err := toml.Decode(text, settings)
+	// The parser's message can quote the value, which here may hold a password.
+	if mistake, ok := errors.AsType[toml.ParseError](err); ok && strings.HasSuffix(mistake.LastKey, "proxy") {
+		return fmt.Errorf("%s: line %d: write the proxy once, as a URL between single quotes", path, mistake.Position.Line)
+	}
 	if err != nil {
 		return fmt.Errorf("%s: %w; mend that line", path, err)
 	}

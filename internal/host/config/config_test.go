@@ -3,6 +3,7 @@ package config
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 )
 
@@ -16,5 +17,12 @@ func TestSettingsAreReadAsWindowsSavesThem(t *testing.T) {
 		if err := Read(path, &settings); err != nil || settings.A != "é" {
 			t.Errorf("%q: got %q, %v", content, settings.A, err)
 		}
+	}
+}
+
+func TestAMistakeInAProxyDoesNotShowItsPassword(t *testing.T) {
+	err := Decode("node.toml", "[routes]\n"+`proxy = "http://svc:Winter\user@proxy"`, new(struct{ Routes struct{ Proxy string } }))
+	if err == nil || strings.Contains(err.Error(), "Winter") || !strings.Contains(err.Error(), "line 2") {
+		t.Errorf("got %v", err)
 	}
 }

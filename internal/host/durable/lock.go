@@ -14,6 +14,8 @@ import (
 	"github.com/gofrs/flock"
 )
 
+const lockFile = "lock"
+
 // Lock claims the data folder dir, making it if need be, until the result is
 // closed or the process ends, however it ends. It waits a few seconds for another holder,
 // since a process that was killed keeps its locks until its last write returns.
@@ -23,7 +25,7 @@ func Lock(dir string) (io.Closer, error) {
 		return nil, err
 	}
 	// The file is never removed: two processes could then lock different files of one name.
-	lock := flock.New(filepath.Join(dir, "lock"))
+	lock := flock.New(filepath.Join(dir, lockFile))
 	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
 	defer cancel()
 	_, err := lock.TryLockContext(ctx, 20*time.Millisecond)
@@ -34,6 +36,16 @@ func Lock(dir string) (io.Closer, error) {
 		return nil, fmt.Errorf("locking %s: %w", dir, err)
 	}
 	return lock, nil
+}
+
+// Probe writes and syncs one byte in a folder that this process has locked. On a disk that hangs, so does the call.
+func Probe(dir string) error {
+	file, err := os.OpenFile(filepath.Join(dir, lockFile), os.O_WRONLY, 0) // whose content nothing reads
+	if err != nil {
+		return err
+	}
+	_, err = file.Write([]byte{'\n'})
+	return errors.Join(err, file.Sync(), file.Close())
 }
 
 // TakeTurn waits until nobody else has the turn in a folder, and keeps it until done is called or the process ends. It is for

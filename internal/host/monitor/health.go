@@ -7,6 +7,11 @@ import (
 	"net/http"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/tallyboard/tallyboard/internal/host/durable"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 )
 
 // readyTimeout is within what load balancers and alerting usually allow a probe.
@@ -17,8 +22,12 @@ var errStarting = errors.New("starting")
 // Health answers three questions. A node is live while its process serves at all: restart one that
 // is not. It is ready while it can do its work, which also takes a quorum of members, so a restart
 // is no cure for that. A member is fully replicated, which /health/whole reports, while it holds the entire public record.
-// The zero value is only live.
+// No node is ready or whole while its disk hangs. The zero value is only live.
 type Health struct {
+	// Folder is the node's data folder, which it must have locked.
+	Folder string
+
+	probing      singleflight.Group // so that a hung disk holds one thread, however many probes come
 	ready, whole atomic.Pointer[func(context.Context) error]
 }
 
@@ -31,17 +40,20 @@ func (h *Health) AskWhole(whole func(context.Context) error) { h.whole.Store(&wh
 func (h *Health) serveLive(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "live") }
 
 func (h *Health) serveReady(w http.ResponseWriter, r *http.Request) {
-	probe(w, r, "ready", h.ready.Load())
+	h.probe(w, r, "ready", h.ready.Load())
 }
 func (h *Health) serveWhole(w http.ResponseWriter, r *http.Request) {
-	probe(w, r, "whole", h.whole.Load())
+	h.probe(w, r, "whole", h.whole.Load())
 }
 
-func probe(w http.ResponseWriter, r *http.Request, state string, judge *func(context.Context) error) {
+func (h *Health) probe(w http.ResponseWriter, r *http.Request, state string, judge *func(context.Context) error) {
 	ctx, cancel := context.WithTimeout(r.Context(), readyTimeout)
 	defer cancel()
 	err := errStarting
 	if judge != nil {
+		err = h.checkDisk(ctx)
+	}
+	if err == nil {
 		err = (*judge)(ctx)
 	}
 	if err != nil {
@@ -49,4 +61,17 @@ func probe(w http.ResponseWriter, r *http.Request, state string, judge *func(con
 		return
 	}
 	fmt.Fprintln(w, state)
+}
+
+// checkDisk writes, since a node that is idle or reads from memory would not notice that it cannot.
+func (h *Health) checkDisk(ctx context.Context) error {
+	_, err := wait.Shared(ctx, &h.probing, "", func() (struct{}, error) { return struct{}{}, durable.Probe(h.Folder) })
+	switch {
+	case err == nil:
+		return nil
+	case ctx.Err() != nil:
+		return fmt.Errorf("its disk hangs: a write under %s has taken over %v", h.Folder, readyTimeout)
+	default:
+		return fmt.Errorf("its disk fails: %w", err)
+	}
 }

@@ -13,11 +13,12 @@ package blobs
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -30,6 +31,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/member/blobs/packs"
 	"github.com/tallyboard/tallyboard/internal/member/mesh"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -113,8 +115,8 @@ type Keeper struct {
 	evidence *packs.Store   // a pack for each tally
 	archive  *packs.Archive // nil if there is none
 
-	received atomic.Int64 // bytes of blobs that peers have sent
-	watch    archiveWatch
+	window *link.Window // of the fetches that nobody is waiting for
+	watch  archiveWatch
 
 	dating        sync.RWMutex // read-locked to store a blob with a day, and locked to discard one
 	fetching      singleflight.Group
@@ -126,7 +128,7 @@ type Keeper struct {
 
 // Open opens the stores in a data folder. Fetches that outlast their callers end with ctx.
 func Open(ctx context.Context, c Config) (*Keeper, error) {
-	k := &Keeper{Config: c, life: ctx, pulls: fair.NewTurns(pullsAtOnce), modelRoom: semaphore.NewWeighted(fetchedModelBytes)}
+	k := &Keeper{Config: c, life: ctx, window: link.NewWindow(), pulls: fair.NewTurns(pullsAtOnce), modelRoom: semaphore.NewWeighted(fetchedModelBytes)}
 	if c.Archive != "" {
 		k.archive = packs.NewArchive(c.Archive)
 		k.archive.Mounted, k.archive.Stopped = k.takeInventory, ctx.Done()
@@ -212,16 +214,28 @@ func (k *Keeper) Find(ctx context.Context, ref Ref, holders ...uint32) ([]byte, 
 			return nil, ErrOtherModel
 		}
 	}
-	ctx = link.WithProgress(ctx, &k.received)
 	blob, err := k.Held(ref)
 	switch {
 	case !errors.Is(err, ErrMissing):
 		return blob, err
 	case ref.model:
-		return k.Peers.FetchModel(ctx, ref.hash[:], holders)
+		blob, err = k.Peers.FetchModel(ctx, ref.hash[:], holders)
 	default:
-		return k.Peers.FetchEvidence(ctx, ref.pack[:], ref.hash[:], holders)
+		blob, err = k.Peers.FetchEvidence(ctx, ref.pack[:], ref.hash[:], holders)
 	}
+	return blob, k.judgeFetch(err)
+}
+
+// errUnanswered marks a fetch whose failure does not show that the blob is lost.
+var errUnanswered = errors.New("too few members have said that they lack it")
+
+// judgeFetch adds [errUnanswered] to the error of a fetch, unless those who lack the blob make a quorum with this member.
+// The rest cannot be waited for, since they may all be faulty.
+func (k *Keeper) judgeFetch(err error) error {
+	if err == nil || 1+link.Denials(err) >= identity.Quorum(len(k.Replica.Roster().Members)) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", errUnanswered, err)
 }
 
 // Check is [Keeper.Held] for a blob that need not fit in memory. It returns only its size.
@@ -301,24 +315,34 @@ func (k *Keeper) keep(ctx context.Context, refs ...Ref) error {
 		}
 		return full
 	}
+	fetch := func(ref Ref) error {
+		if ref.IsLarge() {
+			return k.keepLarge(ctx, ref, nil)
+		}
+		blob, err := k.Find(ctx, ref)
+		if err != nil {
+			return err
+		}
+		pack := Ref{model: ref.model, pack: ref.pack}
+		if full := gather(pack, blob); full != nil {
+			return k.put(k.storeOf(pack), pack.pack[:], full...)
+		}
+		return nil
+	}
 	fetches.SetLimit(parallelFetches)
-	for _, ref := range k.lacking(refs) {
+	lacked := k.lacking(refs)
+	errs := make([]error, len(lacked))
+	for i, ref := range lacked {
 		fetches.Go(func() error {
-			if ref.IsLarge() {
-				return k.keepLarge(ctx, ref, nil)
-			}
-			blob, err := k.Find(ctx, ref)
-			if err != nil {
-				return err
-			}
-			pack := Ref{model: ref.model, pack: ref.pack}
-			if full := gather(pack, blob); full != nil {
-				return k.put(k.storeOf(pack), pack.pack[:], full...)
-			}
-			return nil
+			errs[i] = fetch(ref)
+			return errs[i]
 		})
 	}
 	err := fetches.Wait()
+	// One blob that is lost must not hide another that may yet come.
+	if i := slices.IndexFunc(errs, func(err error) bool { return errors.Is(err, errUnanswered) }); i >= 0 {
+		err = errs[i]
+	}
 	for pack, blobs := range found {
 		err = errors.Join(k.put(k.storeOf(pack), pack.pack[:], blobs...), err)
 	}

@@ -125,7 +125,11 @@ func (k *testKeeper) GetShares(_ context.Context, n *wire.Number) (*wire.ShareSe
 		sum := k.c.Sum(n.Tally)
 		return &wire.ShareSet{Sum: sum.Bytes(), Shares: []*wire.Signed{k.c.Share(n.Tally, 0, sum), k.c.FalseShare(n.Tally, 1, sum), k.c.Share(n.Tally, 2, sum)}}, nil
 	}
-	return k.HeldShares(k.c.Tally(n.Tally))
+	set, err := k.HeldShares(k.c.Tally(n.Tally))
+	if errors.Is(err, ErrMissing) {
+		return nil, denial
+	}
+	return set, err
 }
 
 func (k *testKeeper) RemakeShare(ctx context.Context, n *wire.Number) (*wire.RemadeShare, error) {
@@ -310,7 +314,7 @@ func TestARebuildFetchesWhatThisMemberVouchedFor(t *testing.T) {
 
 	rebuild := k.NewRebuild()
 	for _, want := range []string{"2 held, 1 missing", "3 held, 0 missing"} {
-		held, missing, err := rebuild.Pass(t.Context(), time.Minute)
+		held, missing, err := rebuild.Pass(t.Context())
 		c.awaitCalls()
 		if got := fmt.Sprintf("%d held, %d missing", held, missing); err != nil || got != want {
 			t.Fatalf("%s, and not %s: %v", got, want, err)

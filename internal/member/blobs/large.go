@@ -11,7 +11,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/host/fair"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
-	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -86,7 +85,11 @@ func (k *Keeper) FindLarge(ctx context.Context, ref Ref, owner fair.Owner, holde
 			if size, err := k.Check(ref); err == nil && size == ref.largeBytes {
 				return k.Copy(file, ref)
 			}
-			return k.Peers.PullModel(link.WithProgress(ctx, &k.received), ref.hash[:], ref.largeBytes, holders, file)
+			err := k.Peers.PullModel(ctx, ref.hash[:], ref.largeBytes, holders, file)
+			if len(holders) > 0 {
+				return err // nobody else was asked, so no quorum could deny it
+			}
+			return k.judgeFetch(err)
 		}, use)
 	})
 }

@@ -5,10 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
-	"time"
 
-	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -21,8 +18,6 @@ const (
 	// A rebuild fetches several tallies at once: up to so many, with about so many reports in all.
 	rebuildTallies = 32
 	rebuildReports = 2048
-	// rebuildBytes is how much must come in a span of patience for a pass to wait on a large blob.
-	rebuildBytes = 1 << 20
 )
 
 // A Rebuild fetches the blobs that a member on an old or empty disk must hold before it votes or answers:
@@ -30,42 +25,27 @@ const (
 type Rebuild struct {
 	keeper *Keeper
 
-	mu      sync.Mutex      // for the fetches of one pass
-	held    map[uint64]bool // tallies whose blobs were all fetched; true if no more can come
-	missing int
+	mu         sync.Mutex      // for the fetches of one pass
+	held       map[uint64]bool // tallies whose blobs were all fetched; true if no more can come
+	missing    int
+	unanswered bool
 }
 
 // NewRebuild returns a rebuild that has fetched nothing yet.
 func (k *Keeper) NewRebuild() *Rebuild { return &Rebuild{keeper: k, held: map[uint64]bool{}} }
 
-// Pass tries once for everything that the ledger now names, and gives up when no tally has been completed,
-// and few bytes have come, in a span of patience. It returns how many tallies are complete after all passes so far, and how many are not.
-func (r *Rebuild) Pass(ctx context.Context, patience time.Duration) (held, missing int, _ error) {
+// Pass tries once for everything that the ledger now names. It returns how many tallies are complete after all passes so far, and how many are not.
+func (r *Rebuild) Pass(ctx context.Context) (held, missing int, _ error) {
 	wants, atOnce, err := r.wants()
 	if err != nil {
 		return 0, 0, err
 	}
-	pass, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var completed atomic.Int64
-	go func() {
-		defer cancel()
-		for tallies, bytes := int64(0), r.keeper.received.Load(); wait.For(pass, patience); {
-			earlierTallies, earlierBytes := tallies, bytes
-			tallies, bytes = completed.Load(), r.keeper.received.Load()
-			if tallies == earlierTallies && bytes < earlierBytes+rebuildBytes {
-				return
-			}
-		}
-	}()
-	r.keeper.satisfyAll(pass, wants, atOnce, func(w want, final bool, err error) {
-		if err != nil {
-			return
-		}
-		completed.Add(1)
+	r.unanswered = false
+	r.keeper.satisfyAll(ctx, wants, atOnce, func(w want, final bool, err error) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		if w.tally != 0 {
+		r.unanswered = r.unanswered || errors.Is(err, errUnanswered)
+		if err == nil && w.tally != 0 {
 			r.held[w.tally] = final
 			r.missing--
 			uncheckedGauge.Set(float64(r.missing))
@@ -73,6 +53,9 @@ func (r *Rebuild) Pass(ctx context.Context, patience time.Duration) (held, missi
 	})
 	return len(r.held), r.missing, ctx.Err()
 }
+
+// Unanswered reports whether the last pass missed a blob that peers may well hold: too few of them have said that they lack it.
+func (r *Rebuild) Unanswered() bool { return r.unanswered }
 
 func (r *Rebuild) wants() (wants []want, atOnce int, err error) {
 	err = r.keeper.Replica.Read(func(v *ledger.View) error {

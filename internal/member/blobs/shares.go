@@ -30,12 +30,17 @@ const (
 
 // Shares returns a set of shares that decrypts a published tally, and leaves it on this member's disk.
 func (k *Keeper) Shares(ctx context.Context, t *wire.Tally) (*wire.ShareSet, error) {
+	return k.shares(ctx, k.life, t)
+}
+
+// shares waits until ctx ends. A fetch that it starts runs in fetching, since other callers may come to share it.
+func (k *Keeper) shares(ctx, fetching context.Context, t *wire.Tally) (*wire.ShareSet, error) {
 	set, err := k.HeldShares(t)
 	if !errors.Is(err, ErrMissing) {
 		return set, err
 	}
 	return wait.Shared(ctx, &k.fetching, "shares "+string(t.Id), func() (*wire.ShareSet, error) {
-		if err := k.fetchShares(k.life, t); err != nil {
+		if err := k.fetchShares(fetching, t); err != nil {
 			k.noteMissing(want{tally: t.Number})
 			return nil, err
 		}
@@ -79,10 +84,8 @@ func sharingOf(set *wire.ShareSet) uint32 {
 
 // fetchShares stores a good set of shares: one that a peer holds, or else one that t members make again.
 func (k *Keeper) fetchShares(ctx context.Context, t *wire.Tally) error {
-	asking, cancel := context.WithTimeout(ctx, sharesTimeout)
-	defer cancel()
 	// The ledger names the sets of the first quorum to decrypt, but a member may hold any other.
-	set, err := link.Hedge(asking, k.Peers.Sources(k.Replica.Roster()), sharesHedge, func(ctx context.Context, source mesh.Source) (*wire.ShareSet, error) {
+	set, err := link.Fetch(ctx, k.Peers.Sources(k.Replica.Roster()), sharesHedge, sharesTimeout, func(ctx context.Context, source mesh.Source) (*wire.ShareSet, error) {
 		set, err := source.GetShares(ctx, &wire.Number{Tally: t.Number})
 		if err != nil {
 			return nil, err
@@ -90,10 +93,17 @@ func (k *Keeper) fetchShares(ctx context.Context, t *wire.Tally) error {
 		if named := t.Result.ShareSets; len(named) == 1 && bytes.Equal(named[0], wire.Hash(wire.Encode(set))) {
 			return set, nil // the whole quorum has checked this very set
 		}
-		return set, k.checkShares(t, set)
+		if err := k.checkShares(t, set); err != nil {
+			return nil, fmt.Errorf("%w: %v", link.ErrOtherBytes, err)
+		}
+		return set, nil
 	})
-	if err != nil {
+	ungiven := k.judgeFetch(err)
+	if ungiven != nil {
 		set, err = k.remakeShares(ctx, t)
+	}
+	if err != nil && errors.Is(ungiven, errUnanswered) {
+		return fmt.Errorf("no member gave the shares of tally %d: %w", t.Number, errUnanswered)
 	}
 	if err != nil {
 		return fmt.Errorf("no member gave the shares of tally %d, and too few could make theirs again: %v", t.Number, err)

@@ -12,6 +12,9 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
+// usualBlobBytes stands for the size of a report or a set of shares, which the ledger does not give.
+const usualBlobBytes = 32 << 10
+
 // A want is something that the ledger names, and that this member should therefore hold.
 // Exactly one field is set.
 type want struct {
@@ -24,6 +27,7 @@ type want struct {
 // satisfyAll fetches what each want lacks, several at a time, and reports each outcome to done.
 // A want is final once the ledger can name no more blobs for it.
 func (k *Keeper) satisfyAll(ctx context.Context, wants []want, atOnce int, done func(w want, final bool, err error)) {
+	ctx = k.window.For(ctx, usualBlobBytes)
 	var fetches errgroup.Group
 	fetches.SetLimit(atOnce)
 	for _, w := range wants {
@@ -62,7 +66,7 @@ func (k *Keeper) keepTally(ctx context.Context, number uint64) (final bool, err 
 	}
 	err = errors.Join(k.keepModel(ctx, t, model), k.keep(ctx, reports...))
 	if t.Result != nil {
-		_, sharesErr := k.Shares(ctx, t)
+		_, sharesErr := k.shares(ctx, k.window.For(k.life, usualBlobBytes), t)
 		err = errors.Join(err, sharesErr)
 	}
 	return t.Result != nil || t.Dropped != nil, err
@@ -79,6 +83,7 @@ func (k *Keeper) keepModel(ctx context.Context, t *wire.Tally, model []Ref) erro
 			return err
 		}
 		defer k.modelRoom.Release(size)
+		ctx = k.window.For(ctx, max(int(submission.ModelBytes), usualBlobBytes))
 	}
 	return k.keep(ctx, model...)
 }

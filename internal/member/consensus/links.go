@@ -72,11 +72,7 @@ func (n *Node) keepLinks(ctx context.Context) {
 			dialling.Add(1)
 			go func() {
 				defer dialling.Add(-1)
-				if peer, err := p2p.NewNetAddressString(p2p.IDAddressString(id, peers[id])); err == nil {
-					n.app.arrivals.dialled.Store(peer.DialString(), true)
-					defer n.app.arrivals.dialled.Delete(peer.DialString())
-					_ = network.DialPeerWithAddress(peer) // the next pass tries again
-				}
+				_ = n.dial(ctx, network, id, peers[id]) // the next pass tries again
 			}()
 		}
 		time.Sleep(lookAtLinksEvery)
@@ -107,7 +103,7 @@ func draw(peers []p2p.ID, count int, isHeard func(p2p.ID) bool) []p2p.ID {
 func (n *Node) Meet(members []*wire.Member) {
 	peers := map[p2p.ID]string{}
 	for _, member := range members {
-		peers[linkID(member.Card)] = cmp.Or(n.routes.Ledger[member.Card.Name], member.Card.LedgerAddress)
+		peers[linkID(member.Card)] = ledgerAddress(member.Card, n.routes)
 	}
 	n.app.mu.Lock()
 	defer n.app.mu.Unlock()

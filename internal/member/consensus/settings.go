@@ -2,6 +2,8 @@ package consensus
 
 import (
 	"cmp"
+	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"time"
@@ -50,7 +52,15 @@ func newSettings(c Config) (*config.Config, error) {
 	s.Storage.DiscardABCIResponses = true
 	s.BlockSync.AdaptiveSync = true // so that consensus starts at once; see decided.go
 
-	s.P2P.ListenAddress = "tcp://" + c.Listen
+	// Of a name's addresses this picks the one on which the API listens too. CometBFT would pick the first.
+	listen, err := net.ResolveTCPAddr("tcp", c.Listen)
+	if err != nil {
+		return nil, fmt.Errorf("finding the ledger's own address (ledger_listen sets another): %w", err)
+	}
+	if listen.IP == nil {
+		listen.IP = net.IPv4zero
+	}
+	s.P2P.ListenAddress = "tcp://" + listen.String()
 	s.P2P.PexReactor = false
 	s.P2P.AddrBookStrict = false
 	s.P2P.AllowDuplicateIP = true

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/host/durable"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 )
 
 const (
@@ -16,7 +17,7 @@ const (
 	// longAbsence makes a disk count as old whatever votes its peers recall.
 	longAbsence = 10 * time.Minute
 
-	// rebuildPatience is how long a member waits for a block or a tally's blobs, while none comes.
+	// rebuildPatience is how long a member waits for a block, while none comes.
 	rebuildPatience = 10 * time.Second
 	// rebuildPasses bounds the chase after tallies that were saved during the pass before.
 	rebuildPasses = 4
@@ -37,7 +38,7 @@ func (r *Recovery) mustRebuild() bool {
 
 // Rebuild does nothing unless the disk has proved old or empty. Then it fetches the ledger up to a decided
 // height, and the blobs of its pending and recent tallies, and lets the signer vote again. The ledger may be
-// waiting for that vote, so nothing here needs a new block, and it goes on without the blobs that no member gives.
+// waiting for that vote, so nothing here needs a new block, and it goes on without the blobs that a quorum lacks and no member gives.
 func (r *Recovery) Rebuild(ctx context.Context) error {
 	if !r.mustRebuild() {
 		return nil
@@ -47,26 +48,9 @@ func (r *Recovery) Rebuild(ctx context.Context) error {
 	if err := r.awaitHeight(ctx, r.decided); err != nil {
 		return err
 	}
-	var (
-		rebuild       = r.Blobs.NewRebuild()
-		held, missing int
-		err           error
-	)
-	for pass := range rebuildPasses {
-		passBegan, had := time.Now(), held
-		held, missing, err = rebuild.Pass(ctx, rebuildPatience)
-		if err != nil {
-			return err
-		}
-		if (missing == 0 && time.Since(passBegan) < time.Second) || (pass > 0 && held == had) {
-			break
-		}
-		// A member that was cut off must not take that for a sign that nobody has a blob.
-		if missing > 0 {
-			if _, err := r.askPeers(ctx); err != nil {
-				return err
-			}
-		}
+	held, missing, err := r.fetchRecentBlobs(ctx)
+	if err != nil {
+		return err
 	}
 	if missing > 0 {
 		r.Log.Warn("no member gave some recent blobs; going on without them, and asking again in the background", "tallies", missing)
@@ -78,4 +62,25 @@ func (r *Recovery) Rebuild(ctx context.Context) error {
 	}
 	r.Signer.Resume()
 	return nil
+}
+
+// fetchRecentBlobs returns how many tallies are complete, and how many lack a blob that is lost. No timeout ends it: a member that
+// is cut off, or on a narrow line, must not take that for a sign that nobody has a blob.
+func (r *Recovery) fetchRecentBlobs(ctx context.Context) (held, missing int, err error) {
+	rebuild := r.Blobs.NewRebuild()
+	for pass := 1; ; pass++ {
+		began, had, lacked := time.Now(), held, missing
+		held, missing, err = rebuild.Pass(ctx)
+		switch {
+		case err != nil:
+			return 0, 0, err
+		case rebuild.Unanswered():
+			r.Log.Info("some recent blobs have not come, though peers may hold them; asking again", "tallies", missing)
+			wait.For(ctx, min(time.Duration(pass)*time.Second, rebuildPatience))
+		case missing > 0 && pass > 1 && missing >= lacked:
+			return held, missing, nil
+		case missing == 0 && (time.Since(began) < time.Second || held == had || pass >= rebuildPasses):
+			return held, 0, nil
+		}
+	}
 }

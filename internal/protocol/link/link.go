@@ -18,9 +18,7 @@ import (
 	"crypto/x509/pkix"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
-	"net/url"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -47,28 +45,6 @@ const (
 	maxCertificateBytes = 1 << 10
 )
 
-// Routes says how to reach members, where that differs from their cards.
-type Routes struct {
-	// Proxy is the URL of an HTTP or SOCKS5 proxy. The link stays encrypted from end to end. The gain was not measured. It is off because a proxy hides
-	// a cut link from the kernel, so links must be pinged more often. Set it at sites that allow no direct connections. See journal/2027-01-04-width.md,
-	// on pings.
-	Proxy string `toml:"proxy,omitempty"`
-	// API replaces members' API addresses, by name.
-	API map[string]string `toml:"api,omitempty"`
-	// Ledger replaces members' ledger addresses, by name. Only members use it.
-	Ledger map[string]string `toml:"ledger,omitempty"`
-	// Dial, if set, makes each connection, with the dialer that the link would have used. The benchmark leads its clients into an emulated network so.
-	Dial func(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, error) `toml:"-" json:"-"`
-}
-
-func (r Routes) dial(ctx context.Context, network, address string) (net.Conn, error) {
-	dialer := &net.Dialer{Timeout: dialTimeout, Control: limitRetransmission}
-	if r.Dial != nil {
-		return r.Dial(ctx, dialer, address)
-	}
-	return dialer.DialContext(ctx, network, address)
-}
-
 // Link is a lasting way to one member. It dials on first use, and again when it has to.
 type Link struct {
 	*http.Client
@@ -90,7 +66,10 @@ func dialPinging(self *identity.Key, member *wire.Card, routes Routes, quiet tim
 		// The check below, against a pinned key, takes the place of the usual one.
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if key := peerKey(&state); key == nil || !bytes.Equal(key, member.Key) {
+			switch key := peerKey(&state); {
+			case key == nil:
+				return fmt.Errorf("the server is not %s, nor any member; if a proxy or firewall inspects TLS, have it exempt the members, and otherwise check the address in the trust file", member.Name)
+			case !bytes.Equal(key, member.Key):
 				return fmt.Errorf("the server is not %s; check its address in the trust file", member.Name)
 			}
 			return checkVersions(member.Name, state.PeerCertificates[0])
@@ -100,7 +79,6 @@ func dialPinging(self *identity.Key, member *wire.Card, routes Routes, quiet tim
 		config.Certificates = []tls.Certificate{certificate(self)}
 	}
 	transport := &http.Transport{
-		DialContext:            routes.dial,
 		TLSClientConfig:        config,
 		TLSHandshakeTimeout:    dialTimeout,
 		DisableCompression:     true,
@@ -118,12 +96,8 @@ func dialPinging(self *identity.Key, member *wire.Card, routes Routes, quiet tim
 		// An open link is pinged, and a crowd of waiting teams would keep one to every member.
 		transport.IdleConnTimeout = visitorsIdle
 	}
-	if routes.Proxy != "" {
-		proxy, err := ParseProxy(routes.Proxy)
-		if err != nil {
-			return nil, err
-		}
-		transport.Proxy = http.ProxyURL(proxy)
+	if err := routes.lead(transport); err != nil {
+		return nil, err
 	}
 	address := member.ApiAddress
 	if moved, ok := routes.API[member.Name]; ok {
@@ -134,15 +108,6 @@ func dialPinging(self *identity.Key, member *wire.Card, routes Routes, quiet tim
 	l := &Link{Client: &http.Client{Transport: transport, CheckRedirect: noRedirects}, URL: "https://" + address}
 	l.open = upgrader{dial: transport.DialContext, proxy: transport.Proxy, tls: config.Clone(), url: l.URL, quiet: quiet}.open
 	return l, nil
-}
-
-// ParseProxy checks a value of [Routes.Proxy].
-func ParseProxy(text string) (*url.URL, error) {
-	proxy, err := url.Parse(text)
-	if err != nil || proxy.Host == "" {
-		return nil, fmt.Errorf("the proxy %q is not a URL such as http://proxy.example:3128", text)
-	}
-	return proxy, nil
 }
 
 // ReceiveWindow is how much a link takes in before anything reads it. It is large enough

@@ -49,7 +49,16 @@ func (b *countedBody) Read(p []byte) (int, error) {
 
 // Fetch is [Hedge] for an answer that may take a while to cross the link. More downloads would only share that link, so it asks
 // the next member only if too few bytes have come during a delay. It gives up after patience, and later the more bytes have come.
-func Fetch[C, T any](ctx context.Context, candidates []C, delay, patience time.Duration, try func(context.Context, C) (T, error)) (T, error) {
+// Many fetches at once need a [Window].
+func Fetch[C comparable, T any](ctx context.Context, candidates []C, delay, patience time.Duration, try func(context.Context, C) (T, error)) (T, error) {
+	if share, windowed := ctx.Value(windowKey{}).(windowShare); windowed {
+		return fetchInWindow(ctx, share, candidates, delay, patience, try)
+	}
+	return fetch(ctx, candidates, delay, patience, hedgeRate, func() bool { return false }, try)
+}
+
+// fetch asks nobody else while bytes come at rate, a second, or while queued says that they will.
+func fetch[C, T any](ctx context.Context, candidates []C, delay, patience time.Duration, rate float64, queued func() bool, try func(context.Context, C) (T, error)) (T, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var (
@@ -57,7 +66,6 @@ func Fetch[C, T any](ctx context.Context, candidates []C, delay, patience time.D
 		order       = make([]int, len(candidates))
 		began       = time.Now()
 		last        int64 // all that had come at the last look
-		rate        = float64(hedgeRate)
 		alone       = aloneDelays * delay
 		asked, came = began, began
 	)
@@ -77,10 +85,10 @@ func Fetch[C, T any](ctx context.Context, candidates []C, delay, patience time.D
 			cancel(errors.Join(errTooSlow, context.DeadlineExceeded))
 		}
 		switch {
-		case float64(news) >= rate*delay.Seconds() && time.Since(asked) < alone:
+		case (float64(news) >= rate*delay.Seconds() || queued()) && time.Since(asked) < alone:
 			return false
 		case news > 0:
-			rate, alone = max(rate/2, leastHedgeRate), min(2*alone, time.Hour)
+			rate, alone = max(rate/2, min(rate, leastHedgeRate)), min(2*alone, time.Hour)
 		}
 		asked = time.Now()
 		return true

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
@@ -80,7 +81,12 @@ func (p Pull) try(ctx context.Context, member *Link, to io.Writer, rate int) (er
 	defer response.Body.Close()
 	body, digest := bufio.NewReaderSize(response.Body, 64<<10), sha256.New()
 	head := protowire.AppendVarint(protowire.AppendTag(nil, 1, protowire.BytesType), uint64(p.Size)) // of Blob.data
-	if got, _ := body.Peek(len(head)); response.StatusCode != http.StatusOK || !bytes.Equal(got, head) {
+	switch got, err := body.Peek(len(head)); {
+	case response.StatusCode == http.StatusNotFound:
+		return connect.NewError(connect.CodeNotFound, errors.New("it does not hold the blob"))
+	case response.StatusCode == http.StatusOK && err == nil && !bytes.Equal(got, head):
+		return ErrOtherBytes
+	case response.StatusCode != http.StatusOK || err != nil:
 		return fmt.Errorf("it answered with status %d, and not with a blob of the right size", response.StatusCode)
 	}
 	_, _ = body.Discard(len(head)) // those bytes are in the buffer
@@ -93,7 +99,7 @@ func (p Pull) try(ctx context.Context, member *Link, to io.Writer, rate int) (er
 		stall.Reset(time.Until(began.Add(pullStart + time.Duration(received)*time.Second/time.Duration(rate))))
 	}
 	if !bytes.Equal(digest.Sum(nil), p.Hash) {
-		return errors.New("it sent other bytes than were asked for")
+		return ErrOtherBytes
 	}
 	return nil
 }

@@ -148,8 +148,11 @@ func Accept(w http.ResponseWriter, r *http.Request, limit int, refusal error) (*
 }
 
 func beneathTLS(conn net.Conn) net.Conn {
-	if secure, ok := conn.(*tls.Conn); ok {
-		return beneathTLS(secure.NetConn())
+	switch outer := conn.(type) {
+	case *tls.Conn:
+		return beneathTLS(outer.NetConn())
+	case *corked:
+		return beneathTLS(outer.Conn) // there is more TLS on the way to an https proxy
 	}
 	return conn
 }
@@ -190,7 +193,11 @@ func (c *corked) release() error {
 	}()
 	for c.held.Len() > 0 {
 		_ = c.SetWriteDeadline(time.Now().Add(pingAfter + pingTimeout)) // it fails only if the write will
-		n, err := c.Conn.Write(c.held.Bytes())
+		piece := c.held.Bytes()
+		if _, proxied := c.Conn.(*tls.Conn); proxied {
+			piece = piece[:min(len(piece), 16<<10)] // TLS cannot go on after a deadline, however much it had written
+		}
+		n, err := c.Conn.Write(piece)
 		c.held.Next(n)
 		if err != nil && (n == 0 || !errors.Is(err, os.ErrDeadlineExceeded)) {
 			c.Close()

@@ -64,6 +64,7 @@ def output(
     with tempfile.TemporaryFile() as stdout:
         command = [find(), "--json", *arguments]
         env = {"TALLYBOARD_PYTHON": sys.executable, **os.environ}  # which runs a trial where there is no sandbox
+        _hide_proxy(command, env)
         process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=stdout, stderr=subprocess.PIPE, env=env)
         timer = threading.Timer(timeout or 0, process.kill)
         with process:
@@ -82,6 +83,15 @@ def output(
     if timeout is not None and process.returncode == -9:
         raise TimeoutError
     raise _error(result, complaint or f"the tallyboard program ended with status {process.returncode}; try again")
+
+
+def _hide_proxy(command: list[str], env: dict[str, str]) -> None:
+    """Moves a proxy with a password from the arguments, which any user of the machine can read, to the environment."""
+    for i, word in enumerate(command):
+        if word == "--":
+            return
+        if word.startswith("--proxy=") and "@" in word:
+            command[i], env["TALLYBOARD_PROXY"] = "--proxy=env", word.removeprefix("--proxy=")
 
 
 def _relay(process: subprocess.Popen[bytes], progress: Callable[[str], None] | None) -> str:

@@ -51,47 +51,49 @@ func (c *cluster) awaitProblem(n *local.Node, words string) {
 
 // One member falls behind, two lose their disks, and the only one with every score is out of reach.
 func TestTheLedgerStopsUntilOperatorsHaveHeardTheSurvivor(t *testing.T) {
-	k := newTask("sepsis", 5)
-	var first member.Config
-	c := start(t, setup{tasks: []*task{k}, configure: func(c *local.Consortium, index int, cfg *member.Config) (err error) {
-		if index == 0 {
-			cfg.Monitor, cfg.Web.Listen = ledgertest.Must(c.ClaimAddress()), ledgertest.Must(c.ClaimAddress())
-			first = *cfg
+	exactAndOnDefaults(t, func(t *testing.T, newTask taskMaker) {
+		k := newTask("sepsis", 5)
+		var first member.Config
+		c := start(t, setup{tasks: []*task{k}, configure: func(c *local.Consortium, index int, cfg *member.Config) (err error) {
+			if index == 0 {
+				cfg.Monitor, cfg.Web.Listen = ledgertest.Must(c.ClaimAddress()), ledgertest.Must(c.ClaimAddress())
+				first = *cfg
+			}
+			return nil
+		}})
+		survivor := c.Members[3]
+		c.Members[0].Kill()
+		saved := c.submit(k.linear(0))
+		c.scoreOver(5, saved)
+		survivor.Pause()
+		each(c.Members[1:3], (*local.Node).Kill)
+		each(c.Members[1:3], c.wipe)
+		c.restart(c.Members[0])
+		each(c.Members[:3], c.awaitStopped)
+		if c.inviteWithin(watchFor) == nil {
+			t.Fatal("the ledger went on")
 		}
-		return nil
-	}})
-	survivor := c.Members[3]
-	c.Members[0].Kill()
-	saved := c.submit(k.linear(0))
-	c.scoreOver(5, saved)
-	survivor.Pause()
-	each(c.Members[1:3], (*local.Node).Kill)
-	each(c.Members[1:3], c.wipe)
-	c.restart(c.Members[0])
-	each(c.Members[:3], c.awaitStopped)
-	if c.inviteWithin(watchFor) == nil {
-		t.Fatal("the ledger went on")
-	}
-	doctor, _ := c.run("doctor", "--trust", "trust.json")
-	for where, said := range map[string]string{"doctor": doctor, "the health check": c.bodyOf(first.Monitor + "/health/ready"), "the board": c.bodyOf(first.Web.Listen)} {
-		if !strings.Contains(strings.Join(strings.Fields(said), " "), "tallyboard member recover") {
-			t.Errorf("%s says:\n%s", where, said)
+		doctor, _ := c.run("doctor", "--trust", "trust.json")
+		for where, said := range map[string]string{"doctor": doctor, "the health check": c.bodyOf(first.Monitor + "/health/ready"), "the board": c.bodyOf(first.Web.Listen)} {
+			if !strings.Contains(strings.Join(strings.Fields(said), " "), "tallyboard member recover") {
+				t.Errorf("%s says:\n%s", where, said)
+			}
 		}
-	}
-	c.await(func() error {
-		if plan, _ := c.run("member", "recover", "--config", c.Members[0].Config()); !strings.Contains(plan, survivor.Name+" may still hold") {
-			return errors.New(plan)
-		}
-		return nil
-	})
+		c.await(func() error {
+			if plan, _ := c.run("member", "recover", "--config", c.Members[0].Config()); !strings.Contains(plan, survivor.Name+" may still hold") {
+				return errors.New(plan)
+			}
+			return nil
+		})
 
-	survivor.Resume()
-	c.recover()
-	c.scoreOver(5, saved, c.submit(k.linear(1)))
-	if len(c.Client.Generation()) != 1 {
-		t.Error("the client knows of no recovery")
-	}
-	c.audit()
+		survivor.Resume()
+		c.recover()
+		c.scoreOver(5, saved, c.submit(k.linear(1)))
+		if len(c.Client.Generation()) != 1 {
+			t.Error("the client knows of no recovery")
+		}
+		c.audit()
+	})
 }
 
 func (c *cluster) bodyOf(address string) string {
@@ -105,33 +107,35 @@ func (c *cluster) bodyOf(address string) string {
 
 // The operators give up the only member that has a ledger, and begin again from empty folders.
 func TestARecoveryFromNothingStopsTheSurvivorAndRetiresTheRecords(t *testing.T) {
-	k := newTask("sepsis", 5)
-	c := start(t, setup{tasks: []*task{k}, mayStop: true})
-	c.scoreOver(5, c.submit(k.linear(0)))
-	each(c.nodes(), (*local.Node).Kill)
-	survivor := c.Members[3]
-	each(c.Members[:3], c.wipe)
-	c.awaitProblem(c.Members[0], "no member in reach holds a ledger")
-	c.recover(survivor)
-	each(c.Members[:3], c.awaitReady)
+	exactAndOnDefaults(t, func(t *testing.T, newTask taskMaker) {
+		k := newTask("sepsis", 5)
+		c := start(t, setup{tasks: []*task{k}, mayStop: true})
+		c.scoreOver(5, c.submit(k.linear(0)))
+		each(c.nodes(), (*local.Node).Kill)
+		survivor := c.Members[3]
+		each(c.Members[:3], c.wipe)
+		c.awaitProblem(c.Members[0], "no member in reach holds a ledger")
+		c.recover(survivor)
+		each(c.Members[:3], c.awaitReady)
 
-	for range 2 { // the second time shows that it has kept its ledger
-		c.restart(survivor)
-		select {
-		case stop := <-c.Crashes():
-			if !strings.Contains(stop.Error(), "different histories") {
-				t.Fatal(stop)
+		for range 2 { // the second time shows that it has kept its ledger
+			c.restart(survivor)
+			select {
+			case stop := <-c.Crashes():
+				if !strings.Contains(stop.Error(), "different histories") {
+					t.Fatal(stop)
+				}
+			case <-c.ctx.Done():
+				t.Fatal("the survivor runs on")
 			}
-		case <-c.ctx.Done():
-			t.Fatal("the survivor runs on")
 		}
-	}
-	c.wipe(survivor)
-	c.awaitReady(survivor)
+		c.wipe(survivor)
+		c.awaitReady(survivor)
 
-	c.forgetHistory()
-	ok(t, errors.Join(c.StartMembers(c.ctx), c.Admit(c.ctx), os.RemoveAll(c.Hospitals[0].Data())))
-	c.requireRetired(c.Hospitals[0])
+		c.forgetHistory()
+		ok(t, errors.Join(c.StartMembers(c.ctx), c.Admit(c.ctx), os.RemoveAll(c.Hospitals[0].Data())))
+		c.requireRetired(c.Hospitals[0])
+	})
 }
 
 // Three snapshots that pass for the originals are more than f faults, so they fork the ledger. The fourth member must not go along.

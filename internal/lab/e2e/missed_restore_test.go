@@ -42,34 +42,36 @@ func (c *cluster) requireRetired(n *local.Node) {
 // Member 3 is cut off while the others give a score and go back to their backups, and it never starts again.
 // Later member 0 loses its disk, and member 1 denies the restore.
 func TestAMemberThatRunsOnLearnsOfAFork(t *testing.T) {
-	k := newTask("sepsis", 5)
-	c := start(t, setup{tasks: []*task{k}})
-	wiped, others, away := c.Members[0], c.Members[:3], c.Members[3]
-	each(c.Members, c.awaitReady)
-	away.Pause()
-	each(others, (*local.Node).Stop)
-	for _, n := range others {
-		ok(t, os.CopyFS(n.Data()+"-backup", os.DirFS(n.Data())))
-	}
-	c.restart(others...)
-	c.scoreOver(5, c.submitAs(0, k.linear(0)))
-	each(c.Hospitals, (*local.Node).Stop)
-	each(others, (*local.Node).Kill)
-	for _, n := range others {
-		ok(t, errors.Join(os.RemoveAll(n.Data()), os.Rename(n.Data()+"-backup", n.Data())))
-	}
-	c.restart(others...)
-	c.recover(away)
-	each(others, c.awaitReady)
-	away.Resume()
-	c.awaitReady(away)
+	exactAndOnDefaults(t, func(t *testing.T, newTask taskMaker) {
+		k := newTask("sepsis", 5)
+		c := start(t, setup{tasks: []*task{k}})
+		wiped, others, away := c.Members[0], c.Members[:3], c.Members[3]
+		each(c.Members, c.awaitReady)
+		away.Pause()
+		each(others, (*local.Node).Stop)
+		for _, n := range others {
+			ok(t, os.CopyFS(n.Data()+"-backup", os.DirFS(n.Data())))
+		}
+		c.restart(others...)
+		c.scoreOver(5, c.submitAs(0, k.linear(0)))
+		each(c.Hospitals, (*local.Node).Stop)
+		each(others, (*local.Node).Kill)
+		for _, n := range others {
+			ok(t, errors.Join(os.RemoveAll(n.Data()), os.Rename(n.Data()+"-backup", n.Data())))
+		}
+		c.restart(others...)
+		c.recover(away)
+		each(others, c.awaitReady)
+		away.Resume()
+		c.awaitReady(away)
 
-	wiped.Stop()
-	ok(t, errors.Join(os.RemoveAll(wiped.Data()), os.RemoveAll(c.Hospitals[0].Data())))
-	c.hideRestore(1, 0)
-	c.restart(wiped)
-	each(c.Members, c.awaitReady)
-	c.requireRetired(c.Hospitals[0])
+		wiped.Stop()
+		ok(t, errors.Join(os.RemoveAll(wiped.Data()), os.RemoveAll(c.Hospitals[0].Data())))
+		c.hideRestore(1, 0)
+		c.restart(wiped)
+		each(c.Members, c.awaitReady)
+		c.requireRetired(c.Hospitals[0])
+	})
 }
 
 // A second restore names no new challenge. While member 3 is away, member 1 tells only of the first,

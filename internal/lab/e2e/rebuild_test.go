@@ -13,57 +13,59 @@ import (
 )
 
 func TestAWipedMemberNeitherVotesNorAnswersUntilItHasTheBlobs(t *testing.T) {
-	k := newTask("sepsis", 5)
-	c := start(t, setup{tasks: []*task{k}})
-	scored := c.submitAll(k.linears(0, 3)...)
-	c.scoreOver(5, scored...)
-	c.Hospitals[4].Kill()
-	open := c.submit(k.linear(3))
-	c.awaitReports(c.Members, open, 4)
-	time.Sleep(watchFor) // for those to count
+	exactAndOnDefaults(t, func(t *testing.T, newTask taskMaker) {
+		k := newTask("sepsis", 5)
+		c := start(t, setup{tasks: []*task{k}})
+		scored := c.submitAll(k.linears(0, 3)...)
+		c.scoreOver(5, scored...)
+		c.Hospitals[4].Kill()
+		open := c.submit(k.linear(3))
+		c.awaitReports(c.Members, open, 4)
+		time.Sleep(watchFor) // for those to count
 
-	// The ledger needs the victim, and the only member that still has the evidence is paused.
-	victim, keeper, d := c.Members[3], c.Members[0], c.doors(nil)[3]
-	keeper.Pause()
-	for _, n := range c.Members[1:3] {
-		c.loseEvidence(n)
-	}
-	victim.Kill()
-	// This is its folder once it has joined, which it cannot do while the keeper is paused.
-	ok(t, errors.Join(os.RemoveAll(filepath.Join(victim.Data(), "evidence")), os.RemoveAll(filepath.Join(victim.Data(), "models")),
-		os.WriteFile(filepath.Join(victim.Data(), "rebuilding"), nil, 0o600)))
-	invited := make(chan error, 1)
-	go func() { invited <- c.Client.Invite(c.ctx, k.file.Name, identity.NewKey().TeamCard("guest")) }()
-	ok(t, victim.Start())
-	c.awaitLog(victim, "neither votes nor answers")
-
-	// A restart must not take the half-filled disk for an intact one.
-	time.Sleep(watchFor)
-	victim.Kill()
-	ok(t, victim.Start())
-	c.await(func() error {
-		return atLeast(2, timesInLog(victim, "neither votes nor answers"), "rebuilds have begun")
-	})
-	time.Sleep(2 * watchFor)
-	if _, err := d.Read(c.ctx, &wire.ReadRequest{Query: about(open)}); err == nil || len(invited) > 0 {
-		t.Fatalf("it answered or voted without the blobs: %v", err)
-	}
-
-	keeper.Resume()
-	c.await(func() error {
-		_, err := d.Read(c.ctx, &wire.ReadRequest{Query: about(open)})
-		return err
-	})
-	victim.Pause()
-	for _, s := range append(scored, open) {
-		if reports, shareSets := c.onDisk(victim, s); s.tally == open.tally && reports != 4 || s.tally != open.tally && reports+shareSets != 6 {
-			t.Errorf("at its first answer it had %d reports and %d sets of shares of tally %d", reports, shareSets, s.tally)
+		// The ledger needs the victim, and the only member that still has the evidence is paused.
+		victim, keeper, d := c.Members[3], c.Members[0], c.doors(nil)[3]
+		keeper.Pause()
+		for _, n := range c.Members[1:3] {
+			c.loseEvidence(n)
 		}
-	}
-	victim.Resume()
-	ok(t, <-invited)
-	c.await(func() error {
-		return atLeast(2, timesInLog(victim, "member is fully replicated"), "starts have found it whole")
+		victim.Kill()
+		// This is its folder once it has joined, which it cannot do while the keeper is paused.
+		ok(t, errors.Join(os.RemoveAll(filepath.Join(victim.Data(), "evidence")), os.RemoveAll(filepath.Join(victim.Data(), "models")),
+			os.WriteFile(filepath.Join(victim.Data(), "rebuilding"), nil, 0o600)))
+		invited := make(chan error, 1)
+		go func() { invited <- c.Client.Invite(c.ctx, k.file.Name, identity.NewKey().TeamCard("guest")) }()
+		ok(t, victim.Start())
+		c.awaitLog(victim, "neither votes nor answers")
+
+		// A restart must not take the half-filled disk for an intact one.
+		time.Sleep(watchFor)
+		victim.Kill()
+		ok(t, victim.Start())
+		c.await(func() error {
+			return atLeast(2, timesInLog(victim, "neither votes nor answers"), "rebuilds have begun")
+		})
+		time.Sleep(2 * watchFor)
+		if _, err := d.Read(c.ctx, &wire.ReadRequest{Query: about(open)}); err == nil || len(invited) > 0 {
+			t.Fatalf("it answered or voted without the blobs: %v", err)
+		}
+
+		keeper.Resume()
+		c.await(func() error {
+			_, err := d.Read(c.ctx, &wire.ReadRequest{Query: about(open)})
+			return err
+		})
+		victim.Pause()
+		for _, s := range append(scored, open) {
+			if reports, shareSets := c.onDisk(victim, s); s.tally == open.tally && reports != 4 || s.tally != open.tally && reports+shareSets != 6 {
+				t.Errorf("at its first answer it had %d reports and %d sets of shares of tally %d", reports, shareSets, s.tally)
+			}
+		}
+		victim.Resume()
+		ok(t, <-invited)
+		c.await(func() error {
+			return atLeast(2, timesInLog(victim, "member is fully replicated"), "starts have found it whole")
+		})
 	})
 }
 

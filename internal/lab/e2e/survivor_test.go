@@ -19,66 +19,70 @@ import (
 )
 
 func TestOneSurvivorBringsBackMembersOnEmptyDisks(t *testing.T) {
-	k := newTask("sepsis", 5)
-	c := start(t, setup{tasks: []*task{k}})
-	early := c.submit(k.linear(0))
-	c.scoreOver(5, early)
-	c.grow(140)
-	c.receiptFrom(c.doors(nil)[0], early)
-	// From here on every certificate needs the survivor, so its disk holds all that anyone has been told.
-	c.Members[3].Kill()
-	c.grow(1)
+	exactAndOnDefaults(t, func(t *testing.T, newTask taskMaker) {
+		k := newTask("sepsis", 5)
+		c := start(t, setup{tasks: []*task{k}})
+		early := c.submit(k.linear(0))
+		c.scoreOver(5, early)
+		c.grow(140)
+		c.receiptFrom(c.doors(nil)[0], early)
+		// From here on every certificate needs the survivor, so its disk holds all that anyone has been told.
+		c.Members[3].Kill()
+		c.grow(1)
 
-	each(c.Members[:3], (*local.Node).Kill)
-	for _, n := range c.Members[1:] {
-		ok(t, os.RemoveAll(n.Data()))
-	}
-	ok(t, c.Members[0].Start())
-	c.await(func() error { _, err := c.recoveryOf(0).GetLastVotes(c.ctx, new(wire.Empty)); return err })
-	c.restart(c.Members[1:]...)
-	c.recover()
-	for i, n := range c.Members[1:] {
-		c.receiptFrom(c.doors(nil)[i+1], early)
-		c.expectInLog(n, "the snapshot is restored")
-	}
-	c.scoreOver(5, c.submit(k.linear(1)))
-	c.audit()
+		each(c.Members[:3], (*local.Node).Kill)
+		for _, n := range c.Members[1:] {
+			ok(t, os.RemoveAll(n.Data()))
+		}
+		ok(t, c.Members[0].Start())
+		c.await(func() error { _, err := c.recoveryOf(0).GetLastVotes(c.ctx, new(wire.Empty)); return err })
+		c.restart(c.Members[1:]...)
+		c.recover()
+		for i, n := range c.Members[1:] {
+			c.receiptFrom(c.doors(nil)[i+1], early)
+			c.expectInLog(n, "the snapshot is restored")
+		}
+		c.scoreOver(5, c.submit(k.linear(1)))
+		c.audit()
+	})
 }
 
 // The backups are too near for a snapshot to be worth while, but the survivor has no votes for the blocks that follow them.
 func TestASurvivorThatCameFromASnapshotBringsBackRecentBackups(t *testing.T) {
-	k := newTask("sepsis", 5)
-	c := start(t, setup{tasks: []*task{k}})
-	c.grow(140)
-	backups, survivor := t.TempDir(), c.Members[0]
-	each(c.Members[1:], (*local.Node).Kill)
-	for _, n := range c.Members[1:] {
-		ok(t, os.CopyFS(filepath.Join(backups, n.Name), os.DirFS(n.Data())))
-	}
-	c.restart(c.Members[1:]...)
-	late := c.submit(k.linear(0))
-	c.scoreOver(5, late)
-	whole := timesInLog(survivor, "fully replicated")
-	c.wipe(survivor)
-	c.receiptFrom(c.doors(nil)[0], late)
-	c.await(func() error {
-		return atLeast(whole+1, timesInLog(survivor, "fully replicated"), "starts have become whole")
-	})
-	c.Members[3].Kill()
-	c.grow(2)
+	exactAndOnDefaults(t, func(t *testing.T, newTask taskMaker) {
+		k := newTask("sepsis", 5)
+		c := start(t, setup{tasks: []*task{k}})
+		c.grow(140)
+		backups, survivor := t.TempDir(), c.Members[0]
+		each(c.Members[1:], (*local.Node).Kill)
+		for _, n := range c.Members[1:] {
+			ok(t, os.CopyFS(filepath.Join(backups, n.Name), os.DirFS(n.Data())))
+		}
+		c.restart(c.Members[1:]...)
+		late := c.submit(k.linear(0))
+		c.scoreOver(5, late)
+		whole := timesInLog(survivor, "fully replicated")
+		c.wipe(survivor)
+		c.receiptFrom(c.doors(nil)[0], late)
+		c.await(func() error {
+			return atLeast(whole+1, timesInLog(survivor, "fully replicated"), "starts have become whole")
+		})
+		c.Members[3].Kill()
+		c.grow(2)
 
-	each(c.Members[:3], (*local.Node).Kill)
-	for _, n := range c.Members[1:] {
-		ok(t, os.RemoveAll(n.Data()))
-		ok(t, os.CopyFS(n.Data(), os.DirFS(filepath.Join(backups, n.Name))))
-	}
-	ok(t, survivor.Start())
-	c.await(func() error { _, err := c.recoveryOf(0).GetLastVotes(c.ctx, new(wire.Empty)); return err })
-	c.restart(c.Members[1:]...)
-	c.recover()
-	c.receiptFrom(c.doors(nil)[1], late)
-	c.scoreOver(5, c.submit(k.linear(1)))
-	c.audit()
+		each(c.Members[:3], (*local.Node).Kill)
+		for _, n := range c.Members[1:] {
+			ok(t, os.RemoveAll(n.Data()))
+			ok(t, os.CopyFS(n.Data(), os.DirFS(filepath.Join(backups, n.Name))))
+		}
+		ok(t, survivor.Start())
+		c.await(func() error { _, err := c.recoveryOf(0).GetLastVotes(c.ctx, new(wire.Empty)); return err })
+		c.restart(c.Members[1:]...)
+		c.recover()
+		c.receiptFrom(c.doors(nil)[1], late)
+		c.scoreOver(5, c.submit(k.linear(1)))
+		c.audit()
+	})
 }
 
 // recoveryOf calls a member as itself.

@@ -6,10 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
+	"path/filepath"
+	"strings"
 
+	"github.com/tallyboard/tallyboard/internal/host/durable"
+	"github.com/tallyboard/tallyboard/internal/member/backup"
+	"github.com/tallyboard/tallyboard/internal/member/blobs"
 	"github.com/tallyboard/tallyboard/internal/member/recovery"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/version"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
 )
@@ -37,14 +44,7 @@ func Recover(ctx context.Context, c *Config, request *wire.RecoverRequest) (*wir
 	if err != nil {
 		return nil, err
 	}
-	address := c.APIListen
-	if self := identity.MemberByKey(trust.Latest(), key.Public()); self != nil {
-		address = cmp.Or(address, trust.Card(self).ApiAddress)
-	}
-	if host, port, err := net.SplitHostPort(address); err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
-		address = net.JoinHostPort("localhost", port)
-	}
-	l, err := link.Dial(key, key.MemberCard("this-member", address, ""), link.Routes{})
+	l, err := c.dialSelf(key, trust)
 	if err != nil {
 		return nil, err
 	}
@@ -54,7 +54,52 @@ func Recover(ctx context.Context, c *Config, request *wire.RecoverRequest) (*wir
 		return nil, refusal
 	}
 	if err != nil {
-		return nil, fmt.Errorf(`this member does not answer at %s; start it with "tallyboard member run", and leave it running: %w`, address, err)
+		return nil, fmt.Errorf(`this member does not answer at %s; start it with "tallyboard member run", and leave it running: %w`, strings.TrimPrefix(l.URL, "https://"), err)
 	}
 	return status, nil
+}
+
+func (c *Config) dialSelf(key *identity.Key, trust *identity.Trust) (*link.Link, error) {
+	address := c.APIListen
+	if self := identity.MemberByKey(trust.Latest(), key.Public()); self != nil {
+		address = cmp.Or(address, trust.Card(self).ApiAddress)
+	}
+	if host, port, err := net.SplitHostPort(address); err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
+		address = net.JoinHostPort("localhost", port)
+	}
+	return link.Dial(key, key.MemberCard("this-member", address, ""), link.Routes{})
+}
+
+// Backup copies the data of the member that has these settings to a new folder, whether it runs or not.
+func Backup(ctx context.Context, c *Config, to string) (*backup.Manifest, error) {
+	key, trust, err := c.readIdentity()
+	if err != nil {
+		return nil, err
+	}
+	source := backup.Source{Key: key, Trust: trust, Data: c.Data, Archive: c.archiveOf(key.Public()), Database: recovery.StateDir(c.Data)}
+	if _, err := os.Stat(source.Database); err != nil {
+		return nil, fmt.Errorf("finding the ledger; run this on the member's machine, as its user: %w", err)
+	}
+	if err := version.CheckFolder(c.Data, version.MemberData); err != nil {
+		return nil, err
+	}
+	l, err := c.dialSelf(key, trust)
+	if err != nil {
+		return nil, err
+	}
+	defer l.CloseIdleConnections()
+	// Two backups would share the one prepared copy. The member itself takes no turn in this folder.
+	defer durable.TakeTurn(filepath.Join(c.Data, blobs.Folders[0]))()
+	_, unprepared := wireconnect.NewRecoveryServiceClient(l, l.URL, link.Calling(link.MaxRequest)).PrepareBackup(ctx, new(wire.Empty))
+	if unprepared == nil {
+		source.Database = recovery.PreparedDir(c.Data)
+		defer os.RemoveAll(source.Database)
+		return backup.Take(ctx, source, to)
+	}
+	lock, err := durable.Lock(c.Data)
+	if err != nil {
+		return nil, fmt.Errorf("the member seems to be running, but has not prepared a backup; try again, or stop it first: %w", errors.Join(unprepared, err))
+	}
+	defer lock.Close()
+	return backup.Take(ctx, source, to)
 }

@@ -25,7 +25,7 @@ import (
 
 func (a *app) member() *cobra.Command {
 	admit := cli.Group("admit", "Approve a hospital or a challenge; it takes f+1 members", a.admitHospitals(), a.admitChallenge())
-	return cli.Group("member", "Run one of the consortium's members", a.memberInit(), a.memberFound(), a.memberRun(), a.memberRecover(), a.memberMarkArchive(), admit, a.memberReplace(), a.memberThreshold(), a.memberRules(), a.memberAmend(), a.memberRevoke(), a.memberSetAside())
+	return cli.Group("member", "Run one of the consortium's members", a.memberInit(), a.memberFound(), a.memberRun(), a.memberRecover(), a.memberBackup(), a.memberCheckBackup(), a.memberMarkArchive(), admit, a.memberReplace(), a.memberThreshold(), a.memberRules(), a.memberAmend(), a.memberRevoke(), a.memberSetAside())
 }
 
 func (a *app) memberInit() *cobra.Command {

@@ -58,6 +58,9 @@ func TestAClosedChallengeIsServedFromTheArchive(t *testing.T) {
 	volumes := archiveAll()
 	serveAll(doors...)
 	c.audit()
+	if summary := c.backUp(c.Members[0], "backup"); summary.Tallies != 4 || summary.Archived != 3 {
+		t.Errorf("a backup has %+v", summary)
+	}
 
 	// One archive is gone, one is cut short, and one has rotted. The fourth is then the only whole copy.
 	each(c.Members, (*local.Node).Kill)

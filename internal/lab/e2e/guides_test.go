@@ -79,6 +79,7 @@ func TestGuides(t *testing.T) {
 	g.expect("team#Submit a file 2", team, `19 of 20`, `The receipt is valid`)
 	g.expect("hospital#Show that a report was true", riverside, `was true`)
 
+	g.expect("member#Back up the data", first, `tallies +1`, `The backup is sound`)
 	riverside.stop()
 	g.run("hospital#Backup and recovery", riverside)
 	first.stop()

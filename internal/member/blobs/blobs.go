@@ -48,6 +48,9 @@ const gatheredBytes = 4 << 20
 // openModels is more than the longest queue holds, so that a model is still open when its turn comes.
 const openModels = 4096
 
+// Folders are where in a data folder the models and the evidence are.
+var Folders = []string{"models", "evidence"}
+
 var steps = monitor.NewSteps("member")
 
 // Hash is the SHA-256 of a blob.
@@ -135,9 +138,9 @@ func Open(ctx context.Context, c Config) (*Keeper, error) {
 	}
 	k.loadInventory()
 	var opening errgroup.Group // all at once, since each waits for the disk
-	for name, store := range map[string]**packs.Store{"models": &k.models, "evidence": &k.evidence} {
+	for i, store := range []**packs.Store{&k.models, &k.evidence} {
 		opening.Go(func() (err error) {
-			*store, err = packs.Open(filepath.Join(c.Dir, name))
+			*store, err = packs.Open(filepath.Join(c.Dir, Folders[i]))
 			return err
 		})
 	}

@@ -54,11 +54,11 @@ var errRestored = fmt.Errorf("the snapshot is restored; %w", ErrStartAgain)
 
 // OpenLedger opens the database in a data folder, which is that of a snapshot if the last start restored one.
 func OpenLedger(dir string) (*statedb.DB, error) {
-	if err := adoptRestored(dir); err != nil {
+	if err := errors.Join(adoptRestored(dir), os.RemoveAll(PreparedDir(dir))); err != nil {
 		return nil, err
 	}
 	// Deleting the ledger alone is the cure for damage. It takes this member's memory of its votes, so the stamp must go too, and first.
-	state := filepath.Join(dir, ledgerDir, stateDir)
+	state := StateDir(dir)
 	if files, err := os.ReadDir(state); len(files) == 0 && (err == nil || errors.Is(err, fs.ErrNotExist)) && original.Is(dir) {
 		if err := original.Unstamp(dir); err != nil {
 			return nil, err

@@ -44,6 +44,18 @@ func (r *Replica) Scrub(ctx context.Context) error {
 	return err
 }
 
+// Check is [Replica.Scrub] for a copy that nobody else is using, so it does not rest. If blocks are yet to be fetched, it checks only the state.
+func (r *Replica) Check(ctx context.Context) (allBlocks bool, _ error) {
+	gaps, err := gapsIn(r.DB)
+	if err == nil && len(gaps) == 0 {
+		err = r.checkBlocks(ctx.Err)
+	}
+	if errors.Is(err, errFalseBlocks) {
+		err = errors.New("its blocks do not lead to its checkpoint")
+	}
+	return len(gaps) == 0, errors.Join(err, r.checkState(ctx.Err))
+}
+
 func (r *Replica) checkBlocks(rest func() error) error {
 	read := func(from, to uint64) ([][]byte, error) {
 		blocks, err := page(r.DB, from, to)

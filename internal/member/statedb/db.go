@@ -146,6 +146,15 @@ func (values Values) fill(batch *pebble.Batch) error {
 // Value returns a value, or nil if there is none.
 func (db *DB) Value(name string) ([]byte, error) { return db.get([]byte(localArea + name)) }
 
+// CopyTo leaves the database, as it is now, in a new folder. On the same disk that is quick, since the two share the files that never change.
+func (db *DB) CopyTo(dir string) error {
+	if !db.refs.retain() {
+		return ErrClosed
+	}
+	defer db.refs.release()
+	return db.pebble.Checkpoint(dir, pebble.WithFlushedWAL())
+}
+
 // Close gives the database up. Its files are synced and closed once the last
 // snapshot is released and the last call has returned.
 func (db *DB) Close() error {

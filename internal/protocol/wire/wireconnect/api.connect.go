@@ -82,6 +82,9 @@ const (
 	RecoveryServiceGetStandingProcedure = "/tallyboard.v1.RecoveryService/GetStanding"
 	// RecoveryServiceRecoverProcedure is the fully-qualified name of the RecoveryService's Recover RPC.
 	RecoveryServiceRecoverProcedure = "/tallyboard.v1.RecoveryService/Recover"
+	// RecoveryServicePrepareBackupProcedure is the fully-qualified name of the RecoveryService's
+	// PrepareBackup RPC.
+	RecoveryServicePrepareBackupProcedure = "/tallyboard.v1.RecoveryService/PrepareBackup"
 	// RecoveryServiceIntroduceProcedure is the fully-qualified name of the RecoveryService's Introduce
 	// RPC.
 	RecoveryServiceIntroduceProcedure = "/tallyboard.v1.RecoveryService/Introduce"
@@ -696,6 +699,8 @@ type RecoveryServiceClient interface {
 	GetStanding(context.Context, *wire.Empty) (*wire.Standing, error)
 	// Recover is for this member's own operator. It returns the plan for a recovery, and signs it if asked to.
 	Recover(context.Context, *wire.RecoverRequest) (*wire.RecoveryStatus, error)
+	// PrepareBackup is for this member's own operator. It leaves a consistent copy of the database in the data folder.
+	PrepareBackup(context.Context, *wire.Empty) (*wire.Empty, error)
 	// Introduce tells a member that is starting of handovers that it may have lost. Anyone may call it, since they prove themselves.
 	Introduce(context.Context, *wire.Handovers) (*wire.Empty, error)
 	// GetSnapshot sends the latest state, in order of key.
@@ -739,6 +744,12 @@ func NewRecoveryServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			httpClient,
 			baseURL+RecoveryServiceRecoverProcedure,
 			connect.WithSchema(recoveryServiceMethods.ByName("Recover")),
+			connect.WithClientOptions(opts...),
+		),
+		prepareBackup: connect.NewClient[wire.Empty, wire.Empty](
+			httpClient,
+			baseURL+RecoveryServicePrepareBackupProcedure,
+			connect.WithSchema(recoveryServiceMethods.ByName("PrepareBackup")),
 			connect.WithClientOptions(opts...),
 		),
 		introduce: connect.NewClient[wire.Handovers, wire.Empty](
@@ -791,6 +802,7 @@ type recoveryServiceClient struct {
 	getLastVotes         *connect.Client[wire.Empty, wire.LastVotes]
 	getStanding          *connect.Client[wire.Empty, wire.Standing]
 	recover              *connect.Client[wire.RecoverRequest, wire.RecoveryStatus]
+	prepareBackup        *connect.Client[wire.Empty, wire.Empty]
 	introduce            *connect.Client[wire.Handovers, wire.Empty]
 	getSnapshot          *connect.Client[wire.Empty, wire.SnapshotPart]
 	getCertifiedSnapshot *connect.Client[wire.Empty, wire.SnapshotPart]
@@ -821,6 +833,15 @@ func (c *recoveryServiceClient) GetStanding(ctx context.Context, req *wire.Empty
 // Recover calls tallyboard.v1.RecoveryService.Recover.
 func (c *recoveryServiceClient) Recover(ctx context.Context, req *wire.RecoverRequest) (*wire.RecoveryStatus, error) {
 	response, err := c.recover.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// PrepareBackup calls tallyboard.v1.RecoveryService.PrepareBackup.
+func (c *recoveryServiceClient) PrepareBackup(ctx context.Context, req *wire.Empty) (*wire.Empty, error) {
+	response, err := c.prepareBackup.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -891,6 +912,8 @@ type RecoveryServiceHandler interface {
 	GetStanding(context.Context, *wire.Empty) (*wire.Standing, error)
 	// Recover is for this member's own operator. It returns the plan for a recovery, and signs it if asked to.
 	Recover(context.Context, *wire.RecoverRequest) (*wire.RecoveryStatus, error)
+	// PrepareBackup is for this member's own operator. It leaves a consistent copy of the database in the data folder.
+	PrepareBackup(context.Context, *wire.Empty) (*wire.Empty, error)
 	// Introduce tells a member that is starting of handovers that it may have lost. Anyone may call it, since they prove themselves.
 	Introduce(context.Context, *wire.Handovers) (*wire.Empty, error)
 	// GetSnapshot sends the latest state, in order of key.
@@ -930,6 +953,12 @@ func NewRecoveryServiceHandler(svc RecoveryServiceHandler, opts ...connect.Handl
 		RecoveryServiceRecoverProcedure,
 		svc.Recover,
 		connect.WithSchema(recoveryServiceMethods.ByName("Recover")),
+		connect.WithHandlerOptions(opts...),
+	)
+	recoveryServicePrepareBackupHandler := connect.NewUnaryHandlerSimple(
+		RecoveryServicePrepareBackupProcedure,
+		svc.PrepareBackup,
+		connect.WithSchema(recoveryServiceMethods.ByName("PrepareBackup")),
 		connect.WithHandlerOptions(opts...),
 	)
 	recoveryServiceIntroduceHandler := connect.NewUnaryHandlerSimple(
@@ -982,6 +1011,8 @@ func NewRecoveryServiceHandler(svc RecoveryServiceHandler, opts ...connect.Handl
 			recoveryServiceGetStandingHandler.ServeHTTP(w, r)
 		case RecoveryServiceRecoverProcedure:
 			recoveryServiceRecoverHandler.ServeHTTP(w, r)
+		case RecoveryServicePrepareBackupProcedure:
+			recoveryServicePrepareBackupHandler.ServeHTTP(w, r)
 		case RecoveryServiceIntroduceProcedure:
 			recoveryServiceIntroduceHandler.ServeHTTP(w, r)
 		case RecoveryServiceGetSnapshotProcedure:
@@ -1015,6 +1046,10 @@ func (UnimplementedRecoveryServiceHandler) GetStanding(context.Context, *wire.Em
 
 func (UnimplementedRecoveryServiceHandler) Recover(context.Context, *wire.RecoverRequest) (*wire.RecoveryStatus, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.RecoveryService.Recover is not implemented"))
+}
+
+func (UnimplementedRecoveryServiceHandler) PrepareBackup(context.Context, *wire.Empty) (*wire.Empty, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.RecoveryService.PrepareBackup is not implemented"))
 }
 
 func (UnimplementedRecoveryServiceHandler) Introduce(context.Context, *wire.Handovers) (*wire.Empty, error) {

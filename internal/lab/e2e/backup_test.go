@@ -1,0 +1,107 @@
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/lab/local"
+	"github.com/tallyboard/tallyboard/internal/member/backup"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
+)
+
+func (c *cluster) backUp(n *local.Node, name string) (summary backup.Summary) {
+	out, code := c.run("member", "backup", name, "--config", n.Config(), "--json")
+	if err := json.Unmarshal([]byte(out), &summary); err != nil || code != 0 {
+		c.t.Errorf("a backup gave status %d and:\n%s", code, out)
+	}
+	return summary
+}
+
+func TestOneBackupOfARunningMemberBringsEveryScoreBack(t *testing.T) {
+	k := newTask("sepsis", 5).withDefaults()
+	c := start(t, setup{tasks: []*task{k}})
+	first := c.Members[0]
+	var load sync.WaitGroup
+	for i := range 2 { // which must take turns
+		load.Go(func() {
+			for j := range 3 {
+				c.backUp(first, fmt.Sprint("busy-", i, j))
+			}
+		})
+	}
+	saved := c.submitAll(k.linears(0, 9)...)
+	c.scoreOver(5, saved...)
+	load.Wait()
+
+	c.Hospitals[4].Kill()
+	pending := c.submit(k.linear(9))
+	c.awaitReports(c.Members, pending, 4)
+	if summary := c.backUp(first, "last"); summary.Tallies != 10 {
+		t.Fatalf("the backup has %+v", summary)
+	}
+	each(c.Members, (*local.Node).Kill)
+	for _, n := range c.Members {
+		ok(t, os.RemoveAll(n.Data()))
+	}
+	c.succeed("is sound", "member", "check-backup", "last")
+	ok(t, os.Rename(filepath.Join(c.Dir, "last"), first.Data()))
+	c.restart(c.Members...)
+	c.awaitProblem(first, strings.Join(local.Names("member", 4), ", ")+" may not vote")
+	c.recover()
+	c.restart(c.Hospitals[4])
+	c.scoreOver(5, append(saved, pending)...)
+	c.audit()
+}
+
+func TestABackupSaysWhatIsWrongWithIt(t *testing.T) {
+	k := newTask("sepsis", 5)
+	c := start(t, setup{tasks: []*task{k}})
+	c.scoreOver(5, c.submit(k.linear(0)))
+	n := c.Members[0]
+	c.awaitReady(n)
+	c.backUp(n, "running")
+	l := c.doors(c.keyOf(c.Members[1]))[0].link
+	_, err := wireconnect.NewRecoveryServiceClient(l, l.URL).PrepareBackup(c.ctx, new(wire.Empty))
+	if link.Refusal(err).GetReason() != wire.Reason_REASON_NOT_ALLOWED {
+		t.Errorf("another member's call gave %v", err)
+	}
+	each(c.Members, (*local.Node).Kill)
+	c.backUp(n, "stopped")
+	c.fail("replaces nothing", "member", "backup", "stopped", "--config", n.Config())
+	c.fail("has no backup.json", "member", "check-backup", n.Data())
+
+	packs, _ := filepath.Glob(filepath.Join(n.Data(), "evidence", strings.Repeat("?", 64)))
+	pack := filepath.Join("evidence", filepath.Base(packs[0]))
+	flip := func(path string) error {
+		data, err := os.ReadFile(path)
+		ok(t, err)
+		data[len(data)/4] ^= 1
+		return os.WriteFile(path, data, 0o600)
+	}
+	for words, spoil := range map[string]func(folder string) error{
+		"has changed": func(folder string) error { return flip(filepath.Join(folder, pack)) },
+		"is missing":  func(folder string) error { return os.RemoveAll(filepath.Join(folder, "ledger")) },
+		"does not belong": func(folder string) error {
+			return os.WriteFile(filepath.Join(folder, "ledger/state/999999.log"), nil, 0o600)
+		},
+		"is damaged": func(folder string) error { return os.Truncate(filepath.Join(folder, "backup.json"), 50) },
+	} {
+		folder := t.TempDir()
+		ok(t, os.CopyFS(folder, os.DirFS(filepath.Join(c.Dir, "stopped"))))
+		c.succeed("is sound", "member", "check-backup", folder)
+		ok(t, spoil(folder))
+		c.fail(words, "member", "check-backup", folder)
+	}
+
+	// Damage that the member has not noticed must not pass into a backup in silence.
+	ok(t, flip(packs[0]))
+	c.fail("lacks some blobs of 1 of its 1 tallies", "member", "backup", "lacking", "--config", n.Config())
+	c.fail("lacks some blobs", "member", "check-backup", "lacking")
+}

@@ -1,0 +1,152 @@
+// Package backup copies a member's data folder as it was at one block, and checks such a copy.
+//
+// The database is copied first, and the blobs after it. Packs of blobs only grow, so the copy has every blob that
+// the member held at that block. [Take] then reads all of it as a member would, and writes a manifest with each
+// file's hash. [Check] needs only that manifest, so it runs anywhere, without a key, and changes nothing.
+//
+// A backup is a data folder that is not the original, so a member that starts on it only joins: see package recovery.
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyboard/tallyboard/internal/host/durable"
+	"github.com/tallyboard/tallyboard/internal/host/original"
+	"github.com/tallyboard/tallyboard/internal/member/blobs"
+	"github.com/tallyboard/tallyboard/internal/member/recovery"
+	"github.com/tallyboard/tallyboard/internal/member/replica"
+	"github.com/tallyboard/tallyboard/internal/member/statedb"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// filesAtOnce is how many files are copied or hashed side by side, so that they share their waits for the disk.
+const filesAtOnce = 8
+
+// A Source is the member to back up.
+type Source struct {
+	Key   *identity.Key
+	Trust *identity.Trust
+	// Archive is its own subfolder, or empty. It is read, and not copied.
+	Data, Archive string
+	// Database is a folder with its database, to which nothing writes.
+	Database string
+}
+
+// Take makes a backup in a new folder. That is there whole, or not at all.
+func Take(ctx context.Context, from Source, to string) (*Manifest, error) {
+	to = filepath.Clean(to)
+	if _, err := os.Lstat(to); err == nil {
+		return nil, fmt.Errorf("%s exists, and a backup replaces nothing; name a new folder", to)
+	}
+	if err := durable.MkdirAll(filepath.Dir(to), 0o700); err != nil {
+		return nil, err
+	}
+	draft, err := os.MkdirTemp(filepath.Dir(to), filepath.Base(to)+".partial-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(draft)
+	if err := from.copyTo(ctx, draft); err != nil {
+		return nil, err
+	}
+	m, err := from.inspect(ctx, draft)
+	if err != nil {
+		return nil, fmt.Errorf("reading the copy back: %w", err)
+	}
+	if err := m.write(ctx, draft); err != nil {
+		return nil, err
+	}
+	if err := os.Rename(draft, to); err != nil {
+		return nil, err
+	}
+	return m, durable.SyncDir(filepath.Dir(to))
+}
+
+func (s Source) copyTo(ctx context.Context, draft string) error {
+	if err := copyFiles(ctx, s.Database, recovery.StateDir(draft), false); err != nil {
+		return err
+	}
+	for _, name := range append(slices.Clone(blobs.Folders), ".") {
+		if err := copyFiles(ctx, filepath.Join(s.Data, name), filepath.Join(draft, name), true); err != nil {
+			return err
+		}
+	}
+	return original.Unstamp(draft)
+}
+
+// copyFiles leaves out subfolders and temporary files. From a folder that is in use, the member may remove any meanwhile.
+func copyFiles(ctx context.Context, from, to string, inUse bool) error {
+	entries, err := os.ReadDir(from)
+	if err != nil {
+		return err
+	}
+	if err := durable.MkdirAll(to, 0o700); err != nil {
+		return err
+	}
+	work, working := errgroup.WithContext(ctx)
+	work.SetLimit(filesAtOnce)
+	for _, entry := range entries {
+		if !entry.Type().IsRegular() || strings.HasPrefix(entry.Name(), ".") || working.Err() != nil {
+			continue
+		}
+		work.Go(func() error {
+			file, err := os.Open(filepath.Join(from, entry.Name()))
+			if inUse && errors.Is(err, fs.ErrNotExist) {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			defer file.Close()
+			return durable.Write(filepath.Join(to, entry.Name()), 0o600, func(w io.Writer) error {
+				_, err := io.Copy(w, file)
+				return err
+			})
+		})
+	}
+	return errors.Join(work.Wait(), ctx.Err())
+}
+
+// inspect hashes a copy's blocks and state, and reads every blob that its ledger names.
+func (s Source) inspect(ctx context.Context, draft string) (*Manifest, error) {
+	db, err := statedb.Open(recovery.StateDir(draft))
+	if err != nil {
+		return nil, err
+	}
+	defer db.Wait()
+	defer db.Close()
+	r, err := replica.Open(replica.Config{DB: db, Key: s.Key, Trust: s.Trust, Peers: nobody{}})
+	if err != nil {
+		return nil, err
+	}
+	defer r.Close()
+	m := &Manifest{Summary: Summary{Consortium: s.Trust.Genesis.Name, Height: r.Head().Height, Time: time.UnixMilli(r.Head().TimeMs).UTC()}}
+	m.AllBlocks, err = r.Check(ctx)
+	if err != nil {
+		return nil, err
+	}
+	keeper, err := blobs.Open(ctx, blobs.Config{Dir: draft, Archive: s.Archive, Replica: r, Log: slog.New(slog.DiscardHandler), Replicated: func(error) {}})
+	if err != nil {
+		return nil, err
+	}
+	defer keeper.Close()
+	m.Census, err = keeper.Count(ctx)
+	return m, err
+}
+
+type nobody struct{}
+
+func (nobody) Broadcast(*wire.GossipMessage)    {}
+func (nobody) Send(uint32, *wire.GossipMessage) {}

@@ -1,0 +1,131 @@
+package backup
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyboard/tallyboard/internal/host/durable"
+	"github.com/tallyboard/tallyboard/internal/member/blobs"
+)
+
+const manifestFile = "backup.json"
+
+// A Summary says what a backup holds.
+type Summary struct {
+	Consortium string    `json:"consortium"`
+	Height     uint64    `json:"height"`
+	Time       time.Time `json:"time"` // of the last block
+	AllBlocks  bool      `json:"all_blocks"`
+	blobs.Census
+}
+
+// Incomplete returns an error if the member lacked a part of the record. Such a backup still serves for the rest.
+func (s Summary) Incomplete() error {
+	var lacks []string
+	if !s.AllBlocks {
+		lacks = append(lacks, "some early blocks")
+	}
+	if s.Lacking > 0 {
+		lacks = append(lacks, fmt.Sprintf("some blobs of %d of its %d tallies", s.Lacking, s.Tallies))
+	}
+	if lacks == nil {
+		return nil
+	}
+	return fmt.Errorf("the backup can be used, but lacks %s, as the member did; take another once the member's /health/whole answers 200", strings.Join(lacks, " and "))
+}
+
+// A Manifest is kept in the backup that it describes. It shows damage, and not tampering.
+type Manifest struct {
+	Summary
+	SHA256 map[string]string `json:"sha256"` // of each other file, by its path
+}
+
+func (m *Manifest) write(ctx context.Context, folder string) (err error) {
+	m.SHA256, err = hashFiles(ctx, folder)
+	if err != nil {
+		return err
+	}
+	text, err := json.MarshalIndent(m, "", "\t")
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(filepath.Join(folder, manifestFile), text, 0o600)
+}
+
+// Check returns a backup's manifest, if it has exactly the files that were read back when it was taken.
+func Check(ctx context.Context, folder string) (*Manifest, error) {
+	m := new(Manifest)
+	text, err := os.ReadFile(filepath.Join(folder, manifestFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf(`%s has no %s; name a folder that "tallyboard member backup" made`, folder, manifestFile)
+	} else if err != nil {
+		return nil, err
+	}
+	if err := json.Unmarshal(text, m); err != nil || len(m.SHA256) == 0 {
+		return nil, fmt.Errorf("the %s in %s is damaged; use another backup", manifestFile, folder)
+	}
+	found, err := hashFiles(ctx, folder)
+	if err != nil {
+		return nil, err
+	}
+	var flaws []string
+	for path, hash := range m.SHA256 {
+		if found[path] == "" {
+			flaws = append(flaws, path+" is missing")
+		} else if found[path] != hash {
+			flaws = append(flaws, path+" has changed")
+		}
+		delete(found, path)
+	}
+	for path := range found {
+		flaws = append(flaws, path+" does not belong in it")
+	}
+	if len(flaws) > 0 {
+		return nil, fmt.Errorf("%s is not as it was taken, in %d of its files: %s; use another backup", folder, len(flaws), slices.Min(flaws))
+	}
+	return m, nil
+}
+
+func hashFiles(ctx context.Context, folder string) (map[string]string, error) {
+	var (
+		files  = os.DirFS(folder)
+		mu     sync.Mutex
+		hashes = map[string]string{}
+	)
+	work, working := errgroup.WithContext(ctx)
+	work.SetLimit(filesAtOnce)
+	err := fs.WalkDir(files, ".", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() || path == manifestFile || working.Err() != nil {
+			return err
+		}
+		work.Go(func() error {
+			file, err := files.Open(path)
+			if err != nil {
+				return err
+			}
+			defer file.Close()
+			digest := sha256.New()
+			_, err = io.Copy(digest, file)
+			mu.Lock()
+			defer mu.Unlock()
+			hashes[path] = hex.EncodeToString(digest.Sum(nil))
+			return err
+		})
+		return nil
+	})
+	return hashes, errors.Join(err, work.Wait(), ctx.Err())
+}

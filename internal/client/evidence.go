@@ -80,7 +80,7 @@ func (c *Client) receipt(ctx context.Context, id []byte, reports func(*wire.Tall
 			return &Receipt{Proved: proved, Data: blob.Data, CheckTime: time.Since(began)}, nil
 		})
 	if err == nil {
-		err = c.witness(ctx, mark{Seen: link.Seen{Height: fetched.Height, History: fetched.History}})
+		err = c.witness(ctx, mark{Seen: link.Seen{Height: fetched.Height, History: fetched.History}, generation: string(fetched.Generation)})
 	}
 	if err != nil {
 		return nil, err

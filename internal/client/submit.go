@@ -137,6 +137,9 @@ func (c *Client) Send(ctx context.Context, team *identity.Key, challenge string,
 			// A state proof of any age proves that it is saved, but not how far it has come.
 			return c.Status(ctx, id)
 		}
+		if status.at.generation != string(c.Generation().ID()) {
+			return c.Status(ctx, id) // one of the two is from before a recovery
+		}
 		c.advance(status.at)
 		return status, nil
 	}

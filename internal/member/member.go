@@ -298,6 +298,7 @@ func (m *member) startConsensus(listen string) (*consensus.Node, error) {
 		Fail:   m.fail,
 		Now:    m.clock.Agreed,
 		InTime: m.replica.InTime,
+		Own:    m.tallies.BringCommitments,
 		Tamper: m.tamper,
 
 		BringerOf: m.submitter.BringerOf,

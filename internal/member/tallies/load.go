@@ -281,6 +281,5 @@ func (w *Worker) ease() {
 	w.EaseBlocks(own, most)
 	crowding := consensus.Crowding(len(w.trust.Genesis.Members))
 	w.vouches.gap.Store(int64(max(own/2, 8*crowding)))
-	w.commitments.vouches.gap.Store(w.vouches.gap.Load())
 	w.Peers.Ease(max(own/8, crowding))
 }

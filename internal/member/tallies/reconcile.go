@@ -28,6 +28,7 @@ type reviewer struct {
 	ticks           int          // since the reports were reviewed
 	candidates      int          // how many there were
 	jobs            *batchHandle // of its last vouch for any
+	overdue         *batchHandle // of its last vouch for commitments
 }
 
 // reconcile does whatever the ledger's agenda needs from this member and has not had.
@@ -87,7 +88,7 @@ func (r *reviewer) review(v *ledger.View, agenda *wire.Agenda) error {
 	}
 	r.ease()
 	r.reviewUrgent(v, agenda)
-	if err := r.reviewJobs(v); err != nil {
+	if err := errors.Join(r.reviewJobs(v), r.reviewCommitments(v)); err != nil {
 		return err
 	}
 	return r.reviewQueue(v, agenda)

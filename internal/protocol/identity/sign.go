@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"math/rand/v2"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -37,11 +38,36 @@ func Verify[T any, P wire.Pointer[T]](consortium []byte, s *wire.Signed) (P, err
 // CheckSignature is [Verify] for a caller that has parsed the payload already. It uses only the type of kind.
 func CheckSignature(consortium []byte, s *wire.Signed, kind proto.Message) error {
 	digest := signedDigest(consortium, kind, s.GetPayload())
-	if len(s.GetAuthor()) != ed25519.PublicKeySize || !ed25519.Verify(s.GetAuthor(), digest, s.GetSignature()) {
+	if !isSigned(s.GetAuthor(), digest, s.GetSignature()) {
 		return wire.Refuse(wire.Reason_REASON_BAD_SIGNATURE,
 			"the signature on this %s is wrong; check that the trust file is this consortium's", typeName(kind))
 	}
 	return nil
+}
+
+// goodSignatures holds the latest that passed, each as its key, its digest and itself. A member meets a commitment or an entry when
+// it arrives and again in its block, and a submission in every member's vouch. The size is a few seconds' worth at the peak of a rush.
+var goodSignatures, _ = lru.New[signature, struct{}](8192) // it refuses only a size below 1
+
+type signature struct {
+	key    [ed25519.PublicKeySize]byte
+	digest [wire.HashSize]byte
+	bytes  [ed25519.SignatureSize]byte
+}
+
+func isSigned(key, digest, bytes []byte) bool {
+	if len(key) != ed25519.PublicKeySize || len(bytes) != ed25519.SignatureSize {
+		return false
+	}
+	s := signature{[ed25519.PublicKeySize]byte(key), [wire.HashSize]byte(digest), [ed25519.SignatureSize]byte(bytes)}
+	if goodSignatures.Contains(s) {
+		return true
+	}
+	if !ed25519.Verify(key, digest, bytes) {
+		return false
+	}
+	goodSignatures.Add(s, struct{}{})
+	return true
 }
 
 // Parse is Verify for a Signed that is still encoded. It also returns the author.

@@ -60,7 +60,7 @@ import (
 //  20. A quorum's precommits take it to any later round. It opens such a round for a new sender before it checks the vote (skip.go).
 //     TestARestartKeepsALockThatWasTakenAfterManySkips
 //  21. A chain may begin at any height, if the application says that it has no block. Only gossip can bring its first (app.go, decided.go).
-//     TestAGenerationBeginsAfterItsBaseAndCountsNoEarlierVote
+//     TestAGenerationBeginsAfterItsBaseAndCountsNoEarlierVote, TestAMemberThatIsKilledInAGenerationsFirstBlockStartsAgain
 //  22. Once a node is made, it uses the time in its genesis only to sleep until then (consensus.go).
 //     TestAMemberWhoseClockIsBeforeTheFoundingStartsAndVotes
 //  23. It asks about each connection's address before the handshake, and about its peer afterwards, even once it has stopped.

@@ -14,6 +14,7 @@ import (
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
 	"github.com/tallyboard/tallyboard/internal/member/statedb"
+	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -180,18 +181,7 @@ func TestAGenerationBeginsAfterItsBaseAndCountsNoEarlierVote(t *testing.T) {
 	})
 
 	w = &network{Consortium: w.Consortium, t: t}
-	w.Block()
-	w.Block()
-	generation := w.Recover(nil)
-	w.restore = func(db *statedb.DB) {
-		r := lt.Must(replica.Open(replica.Config{DB: db, Key: w.Member(0), Trust: w.Trust, Peers: new(alone), Committed: func(*wire.Block, []error) {}}))
-		defer r.Close()
-		for _, block := range w.Blocks {
-			lt.Must(r.Execute(block))
-			lt.Must(0, r.Commit())
-		}
-		lt.Must(0, BeginGeneration(db, generation))
-	}
+	generation := w.recoverAfterTwoBlocks()
 	late := w.start(3, nil)
 	defer (&network{nodes: []*networkNode{late}}).stop()
 	if _, err := Prove(w.Trust, generation, givenUp, 0); err == nil || late.Adopt(t.Context(), []*wire.Decision{givenUp}) == nil {
@@ -229,4 +219,57 @@ func TestAProofOfLockReachesAPeerInALaterRound(t *testing.T) {
 		s.run(func() bool { return proofIn(peer.state().GetRoundState().Votes, 3) != nil })
 		return true
 	})
+}
+
+func TestAMemberThatIsKilledInAGenerationsFirstBlockStartsAgain(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 4)
+	w.recoverAfterTwoBlocks()
+	w.start(0, nil)
+	genesis := lt.Must(statesIn(w.nodes[0].db).Load())
+	w.start(1, nil)
+	w.start(2, nil)
+	var first *wire.Decision
+	w.run(func() bool {
+		first = lt.Must(DecisionAt(w.nodes[0].db, 3))
+		return first != nil
+	})
+	commit := lt.Must(decodeCommit(first.Commit))
+	block, parts, err := decodeBlock(first.Block, commit.BlockID.PartSetHeader)
+	lt.Must(0, err)
+	for _, hasRunIt := range []bool{false, true} {
+		w.nodes = nil
+		n := w.start(3, nil)
+		if hasRunIt {
+			lt.Must(0, n.Adopt(t.Context(), []*wire.Decision{first}))
+			n.await(func() bool { return n.state().GetRoundState().Height == 4 })
+		}
+		n.Stop()
+		if !hasRunIt {
+			blocksIn(n.db).SaveBlock(block, parts, commit)
+		}
+		lt.Must(0, statesIn(n.db).Save(genesis))
+		n.open(n.db)
+		if n.replica.Head().Height != 3 || n.state().GetRoundState().Height != 4 {
+			t.Errorf("it had run the block: %t, and is at height %d", hasRunIt, n.replica.Head().Height)
+		}
+		w.stop()
+	}
+}
+
+// recoverAfterTwoBlocks has each later node start in a new generation.
+func (w *network) recoverAfterTwoBlocks() checkpoint.Generation {
+	w.Block()
+	w.Block()
+	generation := w.Recover(nil)
+	w.restore = func(db *statedb.DB) {
+		r := lt.Must(replica.Open(replica.Config{DB: db, Key: w.Member(0), Trust: w.Trust, Peers: new(alone), Committed: func(*wire.Block, []error) {}}))
+		defer r.Close()
+		for _, block := range w.Blocks {
+			lt.Must(r.Execute(block))
+			lt.Must(0, r.Commit())
+		}
+		lt.Must(0, BeginGeneration(db, generation))
+	}
+	return generation
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/host/original"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/member/membership"
 	"github.com/tallyboard/tallyboard/internal/member/membertest"
@@ -199,5 +200,25 @@ func TestAMemberThatItsPeersDoNotKnowPassesOnThatTheyHaveStopped(t *testing.T) {
 	lt.Must(0, s.review(s.life, s.survey(s.life, s.roster())))
 	if !strings.Contains(s.Problem(), "do not know this one") {
 		t.Errorf("it says %q", s.Problem())
+	}
+}
+
+// A proof of the base names no recovery, so a hospital with no memory would take it for a sign that there has been none.
+func TestANewGenerationProvesNothingBeforeItsFirstBlock(t *testing.T) {
+	d := newDisaster(t, "ccc-")
+	d.recoverWithoutTheLast()
+	r := d.members[0].Replica
+	prove := func() (*wire.StateProof, error) {
+		for _, id := range d.Everyone() {
+			r.Endorsed(id, &wire.SignedCheckpoint{Checkpoint: r.Head(), Signature: checkpoint.Sign(d.Member(id), r.Head())})
+		}
+		return r.Prove(func(*ledger.View) error { return nil })
+	}
+	if _, err := prove(); err == nil {
+		t.Error("it proves the base")
+	}
+	d.runBlock(0)
+	if proof, err := prove(); len(proof.GetCertificate().GetRecoveries()) != 1 {
+		t.Errorf("the first block's proof has no recovery: %v", err)
 	}
 }

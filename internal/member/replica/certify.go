@@ -209,6 +209,10 @@ func (r *Replica) endorsementAt(member uint32, height uint64) *endorsement {
 // certify returns a certificate for a state, or nil if too few members have signed it.
 func (r *Replica) certify(s *state) *wire.Certificate {
 	at, members := s.at, s.membership.Roster.Members
+	// A proof of the base names no recovery, so a hospital that has lost its memory would go on as if there had been none.
+	if len(r.generation) > 0 && at.Height <= r.generation.BaseHeight() {
+		return nil
+	}
 	certificate := &wire.Certificate{Checkpoint: at, Handovers: s.membership.Handovers, Recoveries: r.generation.At(at.Height)}
 	for _, member := range members {
 		e := r.endorsementAt(member.Id, at.Height)

@@ -21,9 +21,15 @@ var ErrTooLarge = errors.New("it is too large; use fewer or smaller layers or tr
 // Size is in proportion to the most time and memory that it takes to validate and compile a model, and to make
 // its evaluator. The model need not be valid.
 func (m *Model) Size() int {
-	size := len(m.Features)
+	size, scores := len(m.Features), []Unit(nil)
+	if len(m.Layers) > 0 {
+		scores = m.Scores()
+	}
 	for _, h := range m.Heads {
 		size += unitSize + pieceSize*len(h.Cuts)
+		if own := min(h.Scores, len(scores)); own > 0 { // each is set against the first
+			size, scores = size+(own-1)*(own+len(scores[0].Inputs)), scores[own:]
+		}
 	}
 	for i := range m.Layers {
 		l := &m.Layers[i]

@@ -40,7 +40,7 @@ func (a Axis) CutsOf(b *Bins) []int64 {
 	for i, edge := range b.Edges {
 		cuts[i] = a.Key(edge)
 		if areOwn && b.Cuts[i] != cuts[i] {
-			areOwn = i+1 != b.Negative && math.Abs(a.Value(b.Cuts[i])-float64(edge)) <= lastBits*max(math.Abs(float64(edge)), 0x1p-126)
+			areOwn = i+1 != b.Negative && math.Abs(a.Value(b.Cuts[i])-float64(edge)) <= lastBits*math.Abs(float64(edge))+leastEdge
 		}
 	}
 	if areOwn {
@@ -384,6 +384,9 @@ func (s Sample) binsAt(t target.Table, cuts []int64) *wire.Bins {
 	return bins
 }
 
+// leastEdge keeps the risks of an integer model's bins above the denormal numbers, which a processor may read as 0.
+const leastEdge = 0x1p-120
+
 // edgesAt returns the predictions at some cuts. An integer model can rank records whose predictions are
 // one float32, as risks near 1 are, so edges are moved apart by their last bits until they rise.
 func (s Sample) edgesAt(t target.Table, cuts []int64) []float32 {
@@ -399,6 +402,9 @@ func (s Sample) edgesAt(t target.Table, cuts []int64) []float32 {
 	threshold := Threshold(t.Target)
 	at := slices.Index(cuts, s.Key(threshold))
 	edges[at] = threshold
+	if s.Integer && threshold > 2*leastEdge {
+		least = leastEdge
+	}
 	makeRise(edges[:at], least, threshold)
 	makeRise(edges[at+1:], math.Nextafter32(threshold, most), most)
 	return edges

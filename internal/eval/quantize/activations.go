@@ -138,12 +138,12 @@ func (s step) geluOfErf(e element, other form) element {
 		ratio = other.bias / y.bias
 	}
 	rest := s.combine([]form{other, y}, []float64{1, -ratio})
-	if e.gain != e.lift || !(rest.size.box <= other.size.box/1024) {
+	if e.gain != e.lift || !(rest.size <= other.size/1024) {
 		s.fail(notNumbers[erf])
 	}
 	x := s.times(y, math.Sqrt2)
 	product := s.times(s.gelu(geluCurve, x), float64(e.gain*ratio)*math.Sqrt2)
-	return element{form: product.withNoise(bound{}.plus(2*e.gain, rest.size))}
+	return element{form: product}
 }
 
 func logistic(s step) []element {
@@ -152,12 +152,12 @@ func logistic(s step) []element {
 
 func exponentials(s step) []element {
 	return s.each(func(_ int, e element) element {
-		return element{kind: exponential, form: s.number(e).withNoise(probabilityNoise)}
+		return element{kind: exponential, form: s.number(e)}
 	})
 }
 
 func sigmoidOf(logit form) element {
-	return element{kind: sigmoid, form: logit.withNoise(probabilityNoise), tanh: new(form)}
+	return element{kind: sigmoid, form: logit, tanh: new(form)}
 }
 
 // complement returns 1 less a sigmoid.
@@ -193,13 +193,8 @@ func clip(s step) []element {
 		f := s.number(e)
 		switch hasLow, hasHigh := low > -math.MaxFloat32, high < math.MaxFloat32; {
 		case hasLow && hasHigh:
-			// Only tracing computes here: the file just compares. But bounds on one side of 0 can be as close as x's own
-			// rounding at that place, and only the charge for x − low shows that at the origin.
-			if low <= 0 && high >= 0 {
-				s.roundoff = wideRoundoff
-			}
 			f = s.line(s.curved(rampCurve, s.times(s.line(f, 1, -low), 1/(high-low))), high-low, low)
-			f.size, s.roundoff = everywhere(max(-low, high)), 0
+			f.size = max(-low, high)
 		case hasLow:
 			f = s.line(s.relu(s.line(f, 1, -low)), 1, low)
 		case hasHigh:

@@ -138,7 +138,7 @@ func mean(n *network, forms []form) form { return n.times(total(n, forms), 1/flo
 func maximum(n *network, forms []form) form {
 	sums := make([]form, len(forms))
 	for i, f := range forms {
-		if len(f.terms) != 1 || f.terms[0].weight != 1 || f.bias != 0 || f.noise != (bound{}) || n.units[f.terms[0].unit].kind != intmodel.ReLU {
+		if len(f.terms) != 1 || f.terms[0].weight != 1 || f.bias != 0 || n.units[f.terms[0].unit].kind != intmodel.ReLU {
 			return greatest(n, forms)
 		}
 		sums[i] = n.units[f.terms[0].unit].sum

@@ -27,8 +27,6 @@ type network struct {
 
 	// openShare is the share of a deep layer's units that are taken to be above 0 at once.
 	openShare float64
-	// roundoff is that of the node which is being traced, or 0 for that of a float32.
-	roundoff float64
 
 	work int
 	err  error
@@ -48,17 +46,15 @@ type unit struct {
 	// A whole unit's sum has integer weights, which apply to its inputs' integers. Its value is an integer too.
 	whole bool
 
-	size  bound // of its value
-	depth int   // the most ReLUs and curves on the way from a feature, with its own
+	size  float64 // that its value usually stays within
+	depth int     // the most ReLUs and curves on the way from a feature, with its own
 }
 
 // A form is a weighted sum of units, plus a bias. It is never changed once made.
 type form struct {
 	terms []term // in order of unit, and none with a weight of 0
 	bias  float64
-	// The file reaches this number through float32 operations that each round. If they were given
-	// the units' exact values, size would bound their result, and noise its distance from the form's.
-	size, noise bound
+	size  float64 // that it usually stays within
 }
 
 type term struct {
@@ -66,7 +62,7 @@ type term struct {
 	weight float64
 }
 
-func constantForm(x float64) form { return form{bias: x, size: everywhere(math.Abs(x))} }
+func constantForm(x float64) form { return form{bias: x, size: math.Abs(x)} }
 
 // spend counts work, and reports whether to go on.
 func (n *network) spend(work int) bool {
@@ -104,8 +100,24 @@ func (n *network) relu(f form) form {
 	return n.hidden(unit{kind: intmodel.ReLU, sum: f, size: n.usualSize(f)})
 }
 
+// usualSize returns the size of a ReLU of f. In the first hidden layer that is the worst case. Beyond it, worst cases
+// would multiply from layer to layer, so it is the bias plus the root of the sum of the terms' squares, as if they
+// were independent, and a share of them were not 0.
+func (n *network) usualSize(f form) float64 {
+	var reach, squares float64
+	depth := 0
+	for _, t := range f.terms {
+		size := float64(math.Abs(t.weight) * n.units[t.unit].size)
+		reach, squares, depth = reach+size, squares+float64(size*size), max(depth, n.units[t.unit].depth)
+	}
+	if depth > 0 {
+		reach = math.Sqrt(n.openShare * squares)
+	}
+	return math.Abs(f.bias) + reach
+}
+
 func (n *network) curved(c *curve, f form) form {
-	return n.hidden(unit{kind: intmodel.Lookup, sum: f, curve: c, size: everywhere(c.size)})
+	return n.hidden(unit{kind: intmodel.Lookup, sum: f, curve: c, size: c.size})
 }
 
 // greater returns the greater of a and b, as b + ReLU(a − b).
@@ -115,17 +127,16 @@ func (n *network) greater(a, b form) form {
 
 // combine returns the sum of factors[i]·forms[i]. Each weight, and the bias, is added up from 0 in that order.
 func (n *network) combine(forms []form, factors []float64) (sum form) {
-	var operands, products int
-	var magnitude bound
+	products, magnitude := 0, 0.0
 	for i := range forms {
 		if factors[i] != 0 {
-			operands, products = operands+1, products+len(forms[i].terms)
+			products += len(forms[i].terms)
 		}
 	}
 	if !n.spend(4*len(forms) + products) {
 		return form{}
 	}
-	terms, depth := n.terms[:0], 0
+	terms := n.terms[:0]
 	for i := range forms {
 		f, factor := &forms[i], factors[i]
 		if factor == 0 {
@@ -133,22 +144,16 @@ func (n *network) combine(forms []form, factors []float64) (sum form) {
 		}
 		for _, t := range f.terms {
 			if !n.touched[t.unit] {
-				n.touched[t.unit], terms, depth = true, append(terms, term{unit: t.unit}), max(depth, n.units[t.unit].depth)
+				n.touched[t.unit], terms = true, append(terms, term{unit: t.unit})
 			}
 			n.totals[t.unit] += float64(factor * t.weight)
 		}
 		sum.bias += float64(factor * f.bias)
-		magnitude, sum.noise = magnitude.plus(factor, f.size), sum.noise.plus(factor, f.noise)
-		if math.Abs(factor) < leastNormal { // a processor may read it as 0
-			sum.noise = sum.noise.plus(factor, f.size)
-		}
+		magnitude += float64(math.Abs(factor) * f.size)
 	}
-	if depth > 1 { // in a deep network, errors are taken to be independent
-		operands = int(math.Sqrt(float64(operands))) + 1
-	}
-	sum.noise, n.terms = sum.noise.plus(1, roundingErrorAt(cmp.Or(n.roundoff, roundoff), magnitude, operands)), terms
+	n.terms = terms
 	n.collect(&sum, terms)
-	if !(magnitude.box < math.MaxFloat32/2) {
+	if !(magnitude < math.MaxFloat32/2) {
 		n.fail(errNotFinite)
 	}
 	return sum
@@ -158,12 +163,12 @@ func (n *network) combine(forms []form, factors []float64) (sum form) {
 func (n *network) collect(sum *form, terms []term) {
 	n.spend(termWork * len(terms))
 	slices.SortFunc(terms, func(a, b term) int { return a.unit - b.unit })
-	sum.terms, sum.size = make([]term, 0, len(terms)), sum.noise.plus(1, everywhere(math.Abs(sum.bias)))
+	sum.terms, sum.size = make([]term, 0, len(terms)), math.Abs(sum.bias)
 	for _, t := range terms {
 		weight := n.totals[t.unit]
 		n.totals[t.unit], n.touched[t.unit] = 0, false
 		if weight != 0 {
-			sum.terms, sum.size = append(sum.terms, term{t.unit, weight}), sum.size.plus(weight, n.units[t.unit].size)
+			sum.terms, sum.size = append(sum.terms, term{t.unit, weight}), sum.size+float64(math.Abs(weight)*n.units[t.unit].size)
 		}
 	}
 }
@@ -184,9 +189,3 @@ func (f form) isMultiple(g form, factor float64) bool {
 }
 
 func (f form) isOpposite(g form) bool { return f.bias == -g.bias && f.isMultiple(g, -1) }
-
-// withNoise returns f with more noise.
-func (f form) withNoise(more bound) form {
-	f.noise = f.noise.plus(1, more)
-	return f
-}

@@ -12,7 +12,10 @@
 //	onnx       the file format
 //	ensemble   reads the trees in a file, for all who need them
 //	model      admission, which bounds a model from its graph so that all members agree
-//	quantize   turns an admitted model into the integer model that is proved
+//	quantize   turns an admitted model into an integer model, on its team's machine
+//	prepare    makes a submission of that, with its bins
+//	stepmodel  the integer model's file, which is what is submitted, proved and exported
+//	v1         version 1's converter, frozen for its submissions
 //	proving    ties the proof of inference to a tally, for hospitals and for verifiers
 //	sandbox    runs a model that has no proof, with ort in a confined child process
 //	trial      runs a model on a team's own machine, as the hospitals will, before it is submitted

@@ -1,5 +1,6 @@
 """A frame with text and gaps goes through each library, and is scored as that library predicts, with a proof."""
 
+import hashlib
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -445,6 +446,15 @@ def test_a_refit_mends_bins_from_a_sample_with_ages_in_bands(tmp_path: Path) -> 
     with running(tmp_path, others, ["no", "yes"], 'sample = "sample.csv"\n') as up:
         score = require_scored_as_exported(up, model, refit=require_scored_as_exported(up, model))
     assert score.metrics["auroc"] == pytest.approx(exact, abs=0.002)
+
+
+def test_the_scored_model_is_kept_beside_its_receipt_and_is_the_same_submission(tmp_path: Path) -> None:
+    model, kept = make_pipeline(StandardScaler(), LogisticRegression()), tmp_path / "first.model"
+    with fitted_on_the_sample(tmp_path, model, drawn(real_table("nwtco"), 0, 1000), 500) as up:
+        score = up.teams[0].submit(model, receipt=tmp_path / "first.receipt", progress=None)
+        assert hashlib.sha256(kept.read_bytes()).hexdigest() == score.raw["model_sha256"]
+        assert up.teams[0].verify(tmp_path / "first.receipt", kept).inference_checked
+        assert up.teams[0].submit(kept, wait=False).number == score.number
 
 
 @pytest.mark.parametrize(

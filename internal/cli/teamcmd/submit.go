@@ -43,7 +43,7 @@ That is saved beside the receipt, as CHALLENGE-NUMBER.model. Keep the two togeth
 	// still takes quota: in bins that did not fit, an AUROC of 0.85 was once given as 0.5000. Give it if the trial is wrong, or those figures do not
 	// matter. See journal/bugs/W5-guessed-bins.md.
 	cmd.Flags().BoolVar(&options.force, "force", false, "send the model even if its score would be far off, or if it has no bins and so gets no figure that needs them")
-	// On hard cases this won back up to 0.012 of average precision. It is off because it needs a score, and takes quota like any submission. Give it
+	// On hard cases this won back up to 0.04 of average precision. It is off because it needs a score, and takes quota like any submission. Give it
 	// if a score's figure lies low within its bounds without bins. See journal/2027-01-08-the-team-submits-the-step-model.md.
 	cmd.Flags().StringVar(&options.refit, "refit", "", "move the cuts between the bins to where the score of submission `NUMBER` shows that they are needed")
 	cmd.MarkFlagsMutuallyExclusive("refit", "bins")

@@ -349,7 +349,7 @@ func (s *scene) testLeaderboard(t *testing.T) {
 func (s *scene) testSubmit(t *testing.T) {
 	model := 3
 	submit := func(name string, cl *client.Client) {
-		status, err := cl.Submit(s.ctx, s.team, challenge, s.model(model), "")
+		status, err := cl.Send(s.ctx, s.team, challenge, s.model(model), new(wire.Bins), "")
 		model++
 		if err != nil || status.QuotaLeft != ledger.DailyQuota-model && status.QuotaResets.Equal(s.first.QuotaResets) {
 			t.Fatalf("%s: got %+v, %v", name, status, err)

@@ -98,7 +98,7 @@ def test_a_raw_logit_is_stopped_and_its_risk_is_scored_as_scikit_learn_would(two
         <float[4, 1] w = {{{weights}}}, float[1] b = {{{fitted.intercept_[0] - 2:f}}}>
         {{ y = Gemm(x, w, b) }}""")
     for call in team.check, team.submit:
-        with pytest.raises(tallyboard.BadModel, match=r"would be published as 0\.\d+, and is really.*Sigmoid"):
+        with pytest.raises(tallyboard.BadModel, match=r"would count as tied.*Sigmoid"):
             call(raw, sample=two.sample)
     assert team.submit(raw, sample=two.sample, force=True, wait=False).number
 

@@ -18,7 +18,7 @@ type curve struct {
 }
 
 var (
-	tanhCurve = interpolate(math.Tanh, knots(), 14, 14, 1, 1)
+	tanhCurve = saturated(interpolate(math.Tanh, knots(), 14, 14, 1, 1))
 	// A GELU is a ReLU plus a small dip, which is all that needs a table.
 	geluCurve     = interpolate(func(x float64) float64 { return exactGELU(x) - max(x, 0) }, knots(), 10, 12, 0.171, 0.5)
 	tanhGELUCurve = interpolate(func(x float64) float64 { return tanhGELU(x) - max(x, 0) }, knots(), 10, 12, 0.171, 0.5)
@@ -29,6 +29,15 @@ var (
 )
 
 const rampBits = 22
+
+// saturated makes a tanh exactly ±1 from where a float64's sigmoid is 1, and no sooner. A soft vote of a very
+// steep curve and a tree then ties where its library does, and nowhere else.
+func saturated(c *curve) *curve {
+	t, end, one := &c.table, nearest(53*math.Ln2/2, c.inBits), int64(1)<<c.outBits
+	t.Cuts, t.Slopes = slices.Concat([]int64{-end}, t.Cuts, []int64{end}), slices.Concat([]int64{0}, t.Slopes, []int64{0})
+	t.Intercepts = slices.Concat([]int64{-one}, t.Intercepts, []int64{one})
+	return c
+}
 
 func exactGELU(x float64) float64 { return x / 2 * (1 + math.Erf(x/math.Sqrt2)) }
 

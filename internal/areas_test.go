@@ -108,3 +108,11 @@ func TestATeamsProgramIsSmallAndBuildsForEverySystem(t *testing.T) {
 		}
 	}
 }
+
+// The readers of records and of challenge files would add half again to what a browser must fetch.
+func TestTheBrowsersVerifierReadsNoRecords(t *testing.T) {
+	linked := strings.Fields(goTool(t, []string{"GOOS=js", "GOARCH=wasm"}, "list", "-deps", module+"cmd/verifier"))
+	if slices.Contains(linked, module+"internal/eval/records") {
+		t.Error("cmd/verifier links eval/records")
+	}
+}

@@ -60,6 +60,10 @@ The first refit made discrete features worse, from 0.589 to 0.575: a bin with ro
 | W490, a hard end | 0.014 to 0.045 | 0.004 to 0.007 |
 | W481, uneven steps | at most 0.0003 | 0 |
 
+Integer cuts can also be too fine. A soft vote of two trees and a very steep curve had the risks 0.3333333 and 0.3333334 for its library's one third, and that false order cost 0.01 of AUROC.
+So no cut parts sums of votes that are within a leaf's rounding. Another such vote changed its accuracy from 0.59 to 0.83, because a hidden sigmoid ended at 0.99994 and broke every tie. The drift had refused it.
+The table is exactly 0 and 1 from where a float64's sigmoid is.
+
 ## What remains
 In W402, W461 and W462 the order is lost before any bin, so the score is true of the export and still differs from the library's. Python used to refuse some of those models, and lets them through.
 The one check in the client is for a gap far larger than theirs.

@@ -5,8 +5,8 @@ import (
 	"context"
 	"sync"
 
-	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/eval/quantize"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -23,7 +23,7 @@ func (c *Client) HeldModel(spec *wire.ChallengeSpec, hash []byte) []byte {
 		return file.([]byte)
 	}
 	for source, file := range c.models.Range {
-		convert, _ := c.converted.LoadOrStore(source.(string)+spec.GetName(), sync.OnceValue(func() []byte { return prepare.IntegerFile(spec, file.([]byte)) }))
+		convert, _ := c.converted.LoadOrStore(source.(string)+spec.GetName(), sync.OnceValue(func() []byte { return quantize.IntegerFile(spec, file.([]byte)) }))
 		if integer := convert.(func() []byte)(); integer != nil && bytes.Equal(wire.Hash(integer), hash) {
 			return integer
 		}
@@ -49,7 +49,7 @@ func (c *Client) IntegerModel(ctx context.Context, number uint64, file []byte) (
 	if err != nil {
 		return nil, nil, err
 	}
-	m, err := proving.ModelOf(challenge.Spec, t, prepare.Submitted(challenge.Spec, submission.Model, file))
+	m, err := proving.ModelOf(challenge.Spec, t, quantize.Submitted(challenge.Spec, submission.Model, file))
 	return challenge.Spec, m, err
 }
 

@@ -15,7 +15,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/cli"
 	"github.com/tallyboard/tallyboard/internal/client"
-	"github.com/tallyboard/tallyboard/internal/eval/prepare"
+	"github.com/tallyboard/tallyboard/internal/eval/quantize"
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/version"
@@ -86,7 +86,7 @@ func holdModel(ctx context.Context, c *cli.Connection, path string, status *clie
 		if err != nil {
 			return err
 		}
-		file = prepare.Submitted(terms, hash, file)
+		file = quantize.Submitted(terms, hash, file)
 	}
 	if !bytes.Equal(wire.Hash(file), hash) {
 		return fmt.Errorf("%s is not the model of submission %d, whose SHA-256 is %s", path, status.Tally, status.Model)

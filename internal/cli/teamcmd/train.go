@@ -12,8 +12,8 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/cli"
 	"github.com/tallyboard/tallyboard/internal/client"
-	"github.com/tallyboard/tallyboard/internal/eval/export"
 	"github.com/tallyboard/tallyboard/internal/eval/jobfile"
+	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/training"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -68,7 +68,7 @@ func readJob(ctx context.Context, c *cli.Connection, path string) (*training.Pla
 	}
 	plan, err := file.Plan(challenge.Spec)
 	if err == nil {
-		err = export.Check(plan, challenge.Spec)
+		err = prepare.CheckJob(plan, challenge.Spec)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)

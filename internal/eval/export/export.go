@@ -6,12 +6,10 @@
 package export
 
 import (
-	"fmt"
 	"math"
 	"math/rand/v2"
 
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
-	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/training"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -23,8 +21,8 @@ func ONNX(plan *training.Plan, challenge *wire.ChallengeSpec, weights []int64) [
 	return write(plan, challenge, weights, 1)
 }
 
-// Check refuses a job whose model the challenge would not take with ordinary weights, before the job spends the hospitals' budgets.
-func Check(plan *training.Plan, challenge *wire.ChallengeSpec) error {
+// Ordinary returns the file that a job would give if it ended with ordinary weights.
+func Ordinary(plan *training.Plan, challenge *wire.ChallengeSpec) []byte {
 	weights, random := make([]int64, plan.Parameters), rand.NewPCG(1, 2)
 	for _, layer := range plan.Layers {
 		most := uint64(training.One / math.Sqrt(float64(layer.Inputs)))
@@ -32,10 +30,7 @@ func Check(plan *training.Plan, challenge *wire.ChallengeSpec) error {
 			weights[layer.First+i] = int64(random.Uint64()%(2*most+1)) - int64(most)
 		}
 	}
-	if _, err := prepare.Convert(challenge, ONNX(plan, challenge, weights)); err != nil {
-		return fmt.Errorf("this job's model could not be submitted; take a smaller one, or centres and scales that fit the features: %w", err)
-	}
-	return nil
+	return ONNX(plan, challenge, weights)
 }
 
 func write(plan *training.Plan, challenge *wire.ChallengeSpec, weights []int64, divisor float64) []byte {

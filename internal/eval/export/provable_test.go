@@ -154,7 +154,7 @@ func TestAJobWithLargeCentresIsNotRefused(t *testing.T) {
 	spec := onTightScales(190, 10)
 	spec.Scales = onDefaultScales(190, 10).Scales
 	file := jobfile.File{Model: "softmax", ExactSums: true, Scaling: map[string][2]float32{"*": {7000, 0.5}}}
-	if err := export.Check(must(file.Plan(spec)), spec); err != nil {
+	if err := prepare.CheckJob(must(file.Plan(spec)), spec); err != nil {
 		t.Error(err)
 	}
 }
@@ -170,7 +170,7 @@ func onTightScales(features, classes int) *wire.ChallengeSpec {
 func TestOnlyAJobThatCannotGiveAnAdmittedModelIsRefused(t *testing.T) {
 	check := func(spec *wire.ChallengeSpec, hidden uint32, scale float32) error {
 		file := jobfile.File{Model: "network", Hidden: hidden, ExactSums: true, Scaling: map[string][2]float32{"*": {5, scale}}}
-		return export.Check(must(file.Plan(spec)), spec)
+		return prepare.CheckJob(must(file.Plan(spec)), spec)
 	}
 	for features := 1; features <= 64; features *= 2 {
 		for _, hidden := range []uint32{1, 2, 16} {

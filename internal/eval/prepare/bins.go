@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/eval/stepmodel"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
@@ -68,6 +69,9 @@ func (m *Model) samplesOn(set *records.Set, predict func(*records.Set) ([]float3
 		case !t.HasBins():
 		case m.ranks(head):
 			samples[head] = binning.Sample{Axis: m.Integer.Axis(head, t), Keys: scores[head]}
+			if t.Kind == target.Risk && m.Integer.Links[head].Curve == stepmodel.Held {
+				samples[head] = samples[head].WithTiesRejoined()
+			}
 		default:
 			samples[head] = binning.SampleOf(t, []float32{0, 1})
 		}

@@ -5,9 +5,7 @@
 package prepare
 
 import (
-	"bytes"
 	"cmp"
-	"errors"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
@@ -48,7 +46,7 @@ func Convert(spec *wire.ChallengeSpec, file []byte) (_ *Model, err error) {
 	if err != nil {
 		return nil, err
 	}
-	integer, err := integerOf(spec, m.Original, file)
+	integer, err := quantize.For(spec, m.Original, file)
 	if err == nil {
 		err = m.adopt(integer)
 	}
@@ -57,23 +55,6 @@ func Convert(spec *wire.ChallengeSpec, file []byte) (_ *Model, err error) {
 	}
 	m.Why = err
 	return m, nil
-}
-
-func integerOf(spec *wire.ChallengeSpec, admitted *model.Model, file []byte) (*stepmodel.Model, error) {
-	if spec.Inference == wire.Inference_INFERENCE_OFF {
-		return nil, errors.New("the challenge has that turned off")
-	}
-	var errorScales []*wire.Scale
-	for _, t := range spec.Targets {
-		errorScales = append(errorScales, t.ErrorScale)
-	}
-	integer, err := quantize.Convert(admitted, spec.Scales, errorScales...)
-	if err != nil {
-		return nil, err
-	}
-	// The integer model is then no easier to guess than the file, and the same file is always the same submission.
-	copy(integer.Salt[:], wire.Digest("salt of an integer model", file))
-	return integer, nil
 }
 
 // adopt makes an integer model the one to submit, if the members would admit it in any bins.
@@ -120,29 +101,4 @@ func InBins(spec *wire.ChallengeSpec, file []byte, bins *wire.Bins) (*Entry, err
 		return nil, err
 	}
 	return &Entry{m.File, bins, admission}, nil
-}
-
-// Submitted returns the integer model of an ONNX file, if that has this hash. Otherwise it returns the file as it is.
-// So wherever a submitted file is asked for, the one from which it was made will do.
-func Submitted(spec *wire.ChallengeSpec, hash, file []byte) []byte {
-	if file == nil || bytes.Equal(wire.Hash(file), hash) {
-		return file
-	}
-	if integer := IntegerFile(spec, file); bytes.Equal(wire.Hash(integer), hash) {
-		return integer
-	}
-	return file
-}
-
-// IntegerFile returns the file of an ONNX file's integer model, or nil if it has none.
-func IntegerFile(spec *wire.ChallengeSpec, file []byte) []byte {
-	admitted, err := model.Admit(file, model.TaskOf(spec))
-	if err != nil {
-		return nil
-	}
-	integer, err := integerOf(spec, admitted, file)
-	if err != nil {
-		return nil
-	}
-	return integer.Bytes()
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
+	"github.com/tallyboard/tallyboard/internal/eval/quantize"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
@@ -87,7 +88,7 @@ func TestOnlyItsOwnFileStandsForASubmittedModel(t *testing.T) {
 	spec, _ := terms()
 	entry := lt.Must(prepare.InBins(spec, regression(1), binning.Waived()))
 	for i, file := range [][]byte{regression(1), entry.File, regression(2), []byte("no model"), nil} {
-		if got := prepare.Submitted(spec, wire.Hash(entry.File), file); bytes.Equal(got, entry.File) != (i < 2) {
+		if got := quantize.Submitted(spec, wire.Hash(entry.File), file); bytes.Equal(got, entry.File) != (i < 2) {
 			t.Errorf("file %d gives %d bytes", i, len(got))
 		}
 	}

@@ -82,6 +82,22 @@ func (a Axis) SampleOf(t target.Table, predictions []float32) Sample {
 	return s
 }
 
+// WithTiesRejoined is for a risk that is a sum of votes. Rounding can give equal sums of different members' votes slightly different
+// keys, and an order that the team's model lacks. If that holds for over 1% of the records, no cut is put between such keys.
+func (s Sample) WithTiesRejoined() Sample {
+	const rounding = 0x1p-20 // of a leaf
+	keys, moved := slices.Sorted(slices.Values(s.Keys)), 0
+	for i := 1; i < len(keys); i++ {
+		if below := s.Value(keys[i-1]); keys[i] != keys[i-1] && s.Value(keys[i])-below < rounding*below {
+			keys[i], moved = keys[i-1], moved+1
+		}
+	}
+	if 100*moved > len(keys) {
+		s.Keys, s.near = keys, true
+	}
+	return s
+}
+
 // limits returns the least and the greatest value that a fitted bin may have.
 func limits(t target.Table) (least, most float32) {
 	if t.Kind == target.Risk {

@@ -1,0 +1,53 @@
+package quantize
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/eval/stepmodel"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// For is [Convert] on a challenge's terms, for a model that was admitted from this file.
+func For(spec *wire.ChallengeSpec, admitted *model.Model, file []byte) (*stepmodel.Model, error) {
+	if spec.Inference == wire.Inference_INFERENCE_OFF {
+		return nil, errors.New("the challenge has that turned off")
+	}
+	var errorScales []*wire.Scale
+	for _, t := range spec.Targets {
+		errorScales = append(errorScales, t.ErrorScale)
+	}
+	integer, err := Convert(admitted, spec.Scales, errorScales...)
+	if err != nil {
+		return nil, err
+	}
+	// The integer model is then no easier to guess than the file, and the same file is always the same submission.
+	copy(integer.Salt[:], wire.Digest("salt of an integer model", file))
+	return integer, nil
+}
+
+// Submitted returns the integer model of an ONNX file, if that has this hash. Otherwise it returns the file as it is.
+// So wherever a submitted file is asked for, the one from which it was made will do.
+func Submitted(spec *wire.ChallengeSpec, hash, file []byte) []byte {
+	if file == nil || bytes.Equal(wire.Hash(file), hash) {
+		return file
+	}
+	if integer := IntegerFile(spec, file); bytes.Equal(wire.Hash(integer), hash) {
+		return integer
+	}
+	return file
+}
+
+// IntegerFile returns the file of an ONNX file's integer model, or nil if it has none.
+func IntegerFile(spec *wire.ChallengeSpec, file []byte) []byte {
+	admitted, err := model.Admit(file, model.TaskOf(spec))
+	if err != nil {
+		return nil
+	}
+	integer, err := For(spec, admitted, file)
+	if err != nil {
+		return nil
+	}
+	return integer.Bytes()
+}

@@ -50,7 +50,8 @@ three seeds of 40 models, each with samples of 2,000 and of 200 records. Nearly 
 | that, all swapped, with half of the cuts by expected recall (strong only) | 5 | 0.019 |
 | **the fourth power, half by recall, and the sample once beside 4,000 swapped records** | **4** | 0.019 |
 
-The last row was chosen among six near it, which had 4 to 8 misses, on these same models. So its count is a little too kind. A labelled sample also gives the share of positives, which was not measured apart.
+The last row was chosen among six near it, which had 4 to 8 misses, on these same models. So its count is a little too kind. On six real tables that had no part in that choice, none of 60 models missed with either sample, and the worst gaps were 0.0011 and 0.0071.
+A labelled sample also gives the share of positives, which was not measured apart.
 
 The first refit made discrete features worse, from 0.589 to 0.575: a bin with room for one integer hides nothing, so it got no weight and was merged. It keeps those bins.
 

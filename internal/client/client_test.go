@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -106,7 +105,7 @@ func (s *scene) testStatus(t *testing.T) {
 	} {
 		cl := hearingFirst(t, s.Consortium, liar)
 		status, err := cl.Status(s.ctx, s.second.ID)
-		if err != nil || !reflect.DeepEqual(status.Score, s.second.Score) || cl.Height() >= 1000 {
+		if err != nil || !sameScore(status.Score, s.second.Score) || cl.Height() >= 1000 {
 			t.Errorf("a member that %s: got %+v, %v", name, status, err)
 		}
 	}
@@ -127,7 +126,7 @@ func (s *scene) testReceipt(t *testing.T) {
 		"changes a share":         editing(func(b *wire.Blob) { b.Data[len(b.Data)-1] ^= 1 }),
 	} {
 		r, err := hearingFirst(t, s.Consortium, liar).Receipt(s.ctx, s.second.ID)
-		if err != nil || !reflect.DeepEqual(r.Score, s.second.Score) {
+		if err != nil || !sameScore(r.Score, s.second.Score) {
 			t.Errorf("a member that %s: got %+v, %v", name, r, err)
 		}
 	}
@@ -145,7 +144,7 @@ func (s *scene) testReceipt(t *testing.T) {
 		if err == nil {
 			_, err = receipt.NewVerifier(s.Trust).Verify(r.Data)
 		}
-		if err != nil || !reflect.DeepEqual(r.Score, s.second.Score) {
+		if err != nil || !sameScore(r.Score, s.second.Score) {
 			t.Errorf("a member that %s: got %+v, %v", name, r, err)
 		}
 	}

@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"context"
-	"reflect"
 	"sync/atomic"
 	"testing"
 
@@ -17,7 +16,7 @@ func TestLongAnswers(t *testing.T) {
 		cl := through(t, s.Consortium)
 		cl.TakeAsWide(100)
 		for range 3 * len(s.Members) {
-			if r, err := cl.Receipt(s.ctx, s.second.ID); err != nil || !reflect.DeepEqual(r.Score, s.second.Score) {
+			if r, err := cl.Receipt(s.ctx, s.second.ID); err != nil || !sameScore(r.Score, s.second.Score) {
 				t.Fatalf("got %+v, %v", r, err)
 			}
 		}

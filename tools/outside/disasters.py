@@ -1,0 +1,207 @@
+"""Scenarios in which more than f members lose their disks, and those that hold the newest history are out of reach. losses.py judges them."""
+import contextlib
+import glob
+import os
+import shutil
+import time
+from time import sleep
+
+import operators
+from consortium import WEB_PORT, each, read, shell, until, write
+from scenarios import BRIEF_FAULTS, SHARP_NOISE, SHIPPED_NOISE, churn, expect, scenario
+
+LOSSES = ["emptied", "rolled_back"]
+LIES = ["derail", "mislead", "cheat", "censor", "bluff"]
+
+
+def note_standing(c, clients, why, members):
+    """Records what each of these members says of itself."""
+    def standing(member):
+        for challenge in c.challenges:
+            clients.read_from(member, challenge)
+        status, says = c.get(member, "/health/ready")
+        runs = member in c.processes
+        return dict(runs=runs, ready=status == 200, says=says[:2000] if runs else read(f"{member}/log")[-2000:])
+    c.history.write("standing", why=why, members=dict(zip(members, each(standing, members, at_once=12))))
+
+
+def note_folders(c, why, members):
+    for member in members:
+        sizes = {}
+        for path in glob.glob("**", root_dir=c.data(member), recursive=True):
+            with contextlib.suppress(FileNotFoundError):
+                if not os.path.isdir(full := f"{c.data(member)}/{path}"):
+                    sizes[path] = os.path.getsize(full)
+        c.history.write("folder", why=why, node=member, sizes=sizes)
+
+
+def strike(c, clients, losses, stale, away, challenge, seconds):
+    """Every team is scored while the stale members are down. Then members lose their disks, each as `losses` says, and start again with
+    the stale ones. That makes a quorum, none of which has those scores. The survivors are out of reach, in the way that `away` names.
+
+    Returns the survivors, a function that brings them back, and one that tells the judge that the ledger is due again."""
+    survivors = [m for m in c.members if m not in [*losses, *stale]]
+    c.back_up(losses)
+    end_absence = c.begin("killed", stale)
+    each(lambda team: clients.wait(clients.submit(team, challenge, clients.new_model(challenge, "linear"), wait=False)), c.teams)
+    sleep(3)
+    end_disaster = c.begin("unreliable", c.members)
+    ends = [c.begin("restored", [member], how) for member, how in losses.items()]
+    bring_back = c.begin(away, survivors)
+    note_folders(c, "before", survivors)
+    began = time.time()
+    end_absence()
+    for end in ends:  # one at a time, as the guide has it
+        end()
+        sleep(5)
+    in_reach = [*losses, *stale]
+    until(lambda: all(map(c.healthy, in_reach)), seconds, step=1)
+    clients.submit("t1", "exact", clients.new_model("exact", "linear"), wait=False, party="a new machine", tries=1, timeout=20)
+    note_standing(c, clients, "stopped", in_reach)
+    c.history.write("advice", node=in_reach[0], doctor=operators.doctor(c, in_reach[0]), board=c.get(in_reach[0], "/", WEB_PORT, timeout=30)[1])
+    c.history.write("disks lost", began=began, lost=list(losses), intact_in_reach=list(stale))
+    return survivors, bring_back, end_disaster
+
+
+def recover_with_everyone(c, clients, bring_back, end_disaster, liars=()):
+    """The operators wait for the survivors, so they sign nothing away."""
+    bring_back()
+    sleep(20)
+    note_standing(c, clients, "reunited", c.members)
+    operators.recover(c, clients, pause=5)
+    c.await_wholeness([m for m in c.members if m not in liars])
+    end_disaster()
+
+
+def survivors_out_of_reach(c, clients, members, how, away):
+    c.serves_pages = True
+    c.found(members, hospitals=6, teams=4)
+    for name, noise in [("shipped", SHIPPED_NOISE), ("exact", None)]:
+        c.admit(name, noise=noise, proof_sample=14000, settings='inference = "required"')
+    c.open()
+    clients.start_reading()
+    each(lambda team: clients.submit(team, "shipped", clients.new_model("shipped", "linear")), c.teams)
+    sleep(3)
+    lost = c.quorum - (c.f if how == "emptied" else 0)
+    _, *ends = strike(c, clients, dict.fromkeys(c.members[:lost], how), c.members[lost:c.quorum], away, "shipped", 60)
+    recover_with_everyone(c, clients, *ends)
+    clients.submit("t0", "shipped", clients.new_model("shipped", "linear"), wait=False, deadline=("B8", 60))
+
+
+@scenario
+def l220(c, clients, rng):
+    """Three of four members go back to backups that lack some scores, while the survivor is paused."""
+    survivors_out_of_reach(c, clients, 4, "rolled_back", "paused")
+
+
+@scenario
+def l220_of_12(c, clients, rng):
+    """Likewise nine of twelve."""
+    survivors_out_of_reach(c, clients, 12, "rolled_back", "paused")
+
+
+@scenario
+def l220_no_backups(c, clients, rng):
+    """One member of four is down for some scores. Two then start on empty folders, while the fourth is cut off."""
+    survivors_out_of_reach(c, clients, 4, "emptied", "cut_off")
+
+
+@scenario
+def l220_no_backups_of_12(c, clients, rng):
+    """Likewise with three down, six on empty folders, and three cut off."""
+    survivors_out_of_reach(c, clients, 12, "emptied", "cut_off")
+
+
+def start_with_a_tight_budget(c, clients, members, teams):
+    c.serves_pages = True
+    c.found(members, hospitals=6, teams=teams)
+    c.admit("noisy", noise=SHARP_NOISE)
+    c.admit("exact")
+    c.admit("tight", noise={"epsilon": 8, "teams": teams, "scores_per_team": 1})
+    c.open()
+    clients.start_reading()
+
+
+def draw_strike(c, clients, rng, challenge, liars=()):
+    """The liars keep their disks and are in reach, and begin to lie as the others start."""
+    honest = rng.sample([m for m in c.members if m not in liars], len(c.members) - len(liars))
+    stale = [*liars, *honest[:rng.randint(0, c.f - len(liars))]]
+    losses = {member: rng.choice(LOSSES) for member in honest[len(stale) - c.quorum:]}
+    with c.fault("lying", liars, rng.choice(LIES)):
+        return strike(c, clients, losses, stale, rng.choice(["killed", "paused", "cut_off"]), challenge, rng.uniform(15, 40))
+
+
+def sign_away(c, clients, rng, liars=()):
+    """A whole budget is spent in a history that the operators then give up. The teams try to spend it again."""
+    c.back_up(c.hospitals)
+    survivors, bring_back, end_disaster = draw_strike(c, clients, rng, "tight", liars)
+    c.may_exit |= {*survivors, *c.hospitals}
+    end_doubt = c.begin("unreliable", c.hospitals)
+    with c.fault(rng.choice(["killed", *LOSSES]), c.hospitals):
+        operators.recover(c, clients, without=survivors, pause=5)  # nobody lies now, since the plan needs everyone who is left
+        c.await_wholeness([m for m in c.members if m not in survivors])
+    for party in [*c.teams, *c.members, "reader", "setup"]:  # they are told, and forget what they saw
+        shutil.rmtree(f"state/{party}", ignore_errors=True)
+    refusals = expect("D143", None, "budget", "closed", "not_open", "not_allowed")
+    again = each(lambda team: clients.submit(team, "tight", clients.new_model("tight", "linear"), wait=False, **refusals), c.teams)
+    bring_back()
+    sleep(30)
+    note_standing(c, clients, "reunited", c.members)
+    c.kill(survivors)
+    note_folders(c, "after", survivors)
+    for member in survivors:
+        os.rename(c.data(member), f"{member}/kept")
+    c.may_exit -= set(survivors)
+    c.recover(survivors)
+    for saved in again:  # hospitals rightly leave these pending for good
+        if "error" not in saved and clients.call("status", "status", saved["submission"]).get("stage") == "collecting":
+            clients.approve(c.members[:c.f + 1], "set-aside", saved["tally"], "--reason", "requested", tally=saved["tally"])
+    c.kill(c.hospitals)
+    for hospital in c.hospitals:  # its operator follows the new history, as operations.md says
+        write(f"{hospital}/hospital.toml", read(f"{hospital}/hospital.toml").replace("\n[[challenge]]\n", "\n[[challenge]]\nreport = false\n"))
+        shell("rm", "-f", f"{c.data(hospital)}/seen")
+    c.admit("later", noise=SHARP_NOISE)
+    c.open("later")
+    c.may_exit -= set(c.hospitals)
+    end_doubt()
+    end_disaster()
+    clients.submit("t0", "later", deadline=("B8", 60))
+
+
+@scenario
+def signed_loss(c, clients, rng):
+    """Operators restart the ledger without its survivor, and so give up scores that spent a whole budget. The survivor then returns."""
+    start_with_a_tight_budget(c, clients, 4, teams=4)
+    each(lambda team: clients.submit(team, "noisy"), c.teams)
+    sign_away(c, clients, rng)
+
+
+@scenario
+def drawn_disasters(c, clients, rng):
+    """Among four or seven members under load, the seed draws liars, lost disks, old copies and cuts: within f, and then beyond it.
+    The operators wait for the survivors of the first disaster, and sign those of the second away."""
+    members = rng.choice([4, 7])
+    liars = rng.sample([f"m{i}" for i in range(members)], rng.randint(1, (members - 1) // 3))
+    c.rogues |= set(liars)
+    start_with_a_tight_budget(c, clients, members, teams=12)
+    honest = [m for m in c.members if m not in liars]
+    clients.load(0.4, ["noisy", "exact"], at_most=15 * len(c.teams))
+    c.back_up(c.members)
+    def within_f():
+        lost = rng.sample(honest, rng.randint(1, c.f))
+        with c.fault("lying", liars[:c.f - len(lost)], rng.choice(LIES)):
+            sleep(rng.uniform(2, 8))
+            with c.fault(rng.choice(LOSSES), lost), c.fault(rng.choice(BRIEF_FAULTS), rng.sample([m for m in c.members if m not in lost], rng.randint(0, c.f))):
+                each(c.start, lost)
+                sleep(rng.uniform(1, 12))
+        churn(c, rng, 8, members=[1, c.f + 1, members], longest=4)
+    for _ in range(2):
+        within_f()
+    _, *ends = draw_strike(c, clients, rng, "noisy", liars)
+    with c.fault("lying", liars, rng.choice(LIES)):
+        recover_with_everyone(c, clients, *ends, liars)
+    c.await_wholeness(liars)
+    within_f()  # an old copy is now of the generation before
+    clients.load_over.set()
+    clients.drain()
+    sign_away(c, clients, rng, liars[:rng.randint(0, len(liars))])

@@ -1,0 +1,147 @@
+"""The judge's checks of what is promised when more than f disks are lost, and doctored histories that each must catch."""
+import itertools
+import re
+
+from promises import describe, exposures, first_sent, part_of_the_budget, promise, share_spent, within
+from selftest import caught_by
+
+CURE = "member recover"
+
+
+def kept_its_disk(h, member, since, until):
+    return not any(f["node"] == member and f["how"] in ("emptied", "rolled_back", "restored", "forked") and since <= f["ended"] and f["began"] <= until for f in h.faults)
+
+
+@promise("D139", "Nothing is lost but what a quorum of operators signed away, in a plan that names every member not heard.")
+def only_what_was_signed_away(h):
+    liars = {e["node"] for e in h.of["lie"]}
+    for plan in h.of["plan"]:
+        name = f"the plan of {h.when(plan['at'])}, for height {plan['height']},"
+        heard = set(h.members) - set(plan["unheard"]) - liars
+        yield set(plan["without"]) <= set(plan["unheard"]), f"{name} names {plan['unheard']} as not heard, and {plan['without']} were out of reach"
+        yield set(plan["unheard"]) <= {*plan["without"], *liars}, f"{name} has not heard {plan['unheard']}, though only {plan['without']} were out of reach"
+        yield not plan["ready_too_soon"], f"{name} lacked a quorum's signatures, and {plan['ready_too_soon']} were ready"
+        for read in h.reads + h.signed_away["read"]:
+            if read["member"] in heard and read["at"] < plan["began"] and kept_its_disk(h, read["member"], read["sent"], plan["began"]):
+                yield read["height"] <= plan["height"], f"{name} heard {read['member']}, which had shown height {read['height']}"
+        for c in (c for c in h.signed_away["call"] if c["command"] == "submit" and c["at"] < plan["at"] and plan["without"]):
+            intact = sorted(m for m in heard if kept_its_disk(h, m, c["sent"], plan["began"]))
+            yield len(intact) <= len(h.members) - h.setup["quorum"], f"{name} gives up {describe(h, c)}, which one of {intact} must hold"
+    for c in h.confirmed if h.of["disks lost"] else []:
+        yield c["answer"]["submission"] in h.last_statuses, f"{describe(h, c)}; in the end nobody shows it, and no plan gave it up"
+
+
+@promise("D140", "While the folders in reach could all lack something saved, members sign nothing, and say what to run.")
+def nothing_is_signed(h):
+    sent = first_sent(h)
+    for e in h.of["disks lost"]:
+        period, meanwhile = (e["began"], e["at"]), f"with the disks of {e['lost']} lost, and of the rest only {e['intact_in_reach']} in reach"
+        yield len(e["intact_in_reach"]) <= len(h.members) - h.setup["quorum"], f"{meanwhile}, nothing can be missing, so the scenario shows nothing"
+        answered = [f"{r['member']} at {h.when(r['sent'])}" for r in h.reads + h.signed_away["read"] if within(period, r)]
+        yield not answered, f"{meanwhile}, answers came from {answered[:3]}"
+        saved = [describe(h, c) for c in h.confirmed + h.signed_away["call"]
+                 if c["command"] == "submit" and e["began"] <= sent.get((c["team"], c["challenge"], c["model"]), c["sent"]) and c["at"] <= e["at"]]
+        yield not saved, f"{meanwhile}: {saved[:3]}"
+    for e in (e for e in h.of["standing"] if e["why"] == "stopped"):
+        for member, its in e["members"].items():
+            yield not its["ready"], f"{member} is ready at {h.when(e['at'])}, with too many disks lost"
+            yield its["ready"] or CURE in its["says"], f"the health of {member} names no cure: {its['says'][-300:]!r}"
+    for e in h.of["no plan"]:
+        yield False, f"by {h.when(e['at'])} the operators could sign no plan: {e['error']}"
+    for e, source in itertools.product(h.of["advice"], ("doctor", "board")):
+        yield CURE in e[source], f"the {source} of {e['node']} names no cure: {e[source][-300:]!r}"
+
+
+@promise("D141", "A survivor that meets a newer generation stops, and keeps its folder.")
+def survivors_stop(h):
+    for plan in (plan for plan in h.of["plan"] if plan["without"]):
+        standing = next(e for e in h.of["standing"] if e["at"] > plan["at"])
+        for member in plan["without"]:
+            its = standing["members"][member]
+            answered = any(r["member"] == member and within((plan["at"], standing["at"]), r) for r in h.reads)
+            yield not its["ready"] and not answered and "generation" in its["says"], f"{member} was signed away, and {'answers' if answered else 'gives no answer'}: {its}"
+            before = [e["sizes"] for e in h.of["folder"] if e["node"] == member and e["at"] < plan["at"]][-1]
+            after = next(e["sizes"] for e in h.of["folder"] if e["node"] == member and e["at"] > plan["at"])
+            gone = [path for path, size in before.items() if path.startswith(("evidence/", "models/")) and after.get(path, -1) < size]
+            yield not gone, f"{member} no longer has {len(gone)} files, such as {gone[:2]}"
+            # A database rewrites its files, so only their size can be compared.
+            had, has = (sum(size for path, size in sizes.items() if path.startswith("ledger/")) for sizes in (before, after))
+            yield has >= had / 2 > 0, f"the ledger of {member} went from {had} bytes to {has}"
+
+
+def conflict(a, b):
+    """Whether two reads of one board cannot be of one history."""
+    a, b = sorted((a, b), key=lambda read: read["height"])
+    return b["rows"][:len(a["rows"])] != a["rows"] or (a["height"] == b["height"] and a["state"] != b["state"])
+
+
+@promise("D142", "Of two members that hold different histories and reach each other, one says so, and is not ready.")
+def different_histories(h):
+    reads = sorted(h.reads + h.signed_away["read"], key=lambda read: read["at"])
+    for e in (e for e in h.of["standing"] if e["why"] == "reunited"):
+        last = {(r["member"], r["challenge"]): r for r in reads if r["at"] <= e["at"]}
+        held = [r for r in last.values() if kept_its_disk(h, r["member"], r["sent"], e["at"])]
+        yield True, "the members' histories were compared"
+        for a, b in itertools.combinations(held, 2):
+            if a["challenge"] == b["challenge"] and conflict(a, b):
+                both = {r["member"]: e["members"][r["member"]] for r in (a, b)}
+                yield any(not its["ready"] and re.search("histor|generation|fork", its["says"]) for its in both.values()), \
+                    f"at {h.when(e['at'])} two members hold different histories, and say {both}"
+
+
+@promise("D143", "No restore lets a privacy budget be spent twice, or the sums of two histories expose a hospital.")
+def no_budget_is_spent_twice(h):
+    ever = [e["score"] for e in h.of["score"] + h.signed_away["score"] if not e["score"]["final"]]
+    for name, terms in h.challenges.items() if h.of["disks lost"] else []:
+        scores = [s for s in ever if s["challenge"] == name]
+        if scores:
+            yield from exposures(h, {(name, False): {frozenset(s["hospitals"]) for s in scores}})
+        if scores and terms["noise"]:
+            cost = share_spent(terms, {s["privacy"]["coin"]: s for s in scores}.values())
+            stated = max(s["privacy"]["budget_spent"] for s in scores)
+            yield cost <= min(part_of_the_budget(terms["noise"]), stated * 1.001), f"in all histories the scores of {name} cost {cost:.4f} of its budget, and state {stated:.4f}"
+
+
+@promise("D144", "A rebuilding member never gives up on evidence that its peers hold, even on a narrow line.")
+def narrow_rebuild(h):
+    for e in h.of["narrow rebuild"]:
+        needed = e["due"] * 8 / e["mbit"] / 1e6
+        yield e["whole"] and e["took"] <= 60 + 3 * needed, f"{e['node']} was {'' if e['whole'] else 'not '}whole after {e['took']:.0f} s, and its line needs {needed:.0f} s: {e['says']}"
+        yield e["holds"] >= 0.95 * e["due"] > 0, f"{e['node']} took in {e['received']} bytes, and holds {e['holds']} of the {e['due']} that a peer had"
+
+
+@caught_by("D139", "signed-loss")
+def plan_names_nobody(h):
+    h.of["plan"][0]["unheard"] = []
+
+
+@caught_by("D139", "l220")
+def plan_is_older_than_a_survivor(h):
+    h.of["plan"][0]["height"] = 1
+
+
+@caught_by("D140", "l220")
+def restored_member_answers(h):
+    e = h.of["disks lost"][0]
+    return [{**h.reads[0], "sent": e["began"] + 1, "at": e["began"] + 2}]
+
+
+@caught_by("D141", "signed-loss")
+def survivor_is_wiped(h):
+    h.of["folder"][-1]["sizes"] = {}
+
+
+@caught_by("D142", "signed-loss")
+def survivor_says_nothing(h):
+    for its in h.of["standing"][-1]["members"].values():
+        its.update(ready=True, says="ok")
+
+
+@caught_by("D143", "signed-loss")
+def lost_scores_are_paid_for_again(h):
+    return [{**e, "ref": f"again-{e['ref']}", "score": {**e["score"], "privacy": {**e["score"]["privacy"], "coin": e["ref"]}}} for e in h.signed_away["score"]]
+
+
+@caught_by("D144", "narrow-rebuild")
+def member_gives_up(h):
+    return [{**h.of["narrow rebuild"][0], "holds": 0}]

@@ -43,7 +43,9 @@ def strike(c, clients, losses, stale, away, challenge, seconds):
     survivors = [m for m in c.members if m not in [*losses, *stale]]
     c.back_up(losses)
     end_absence = c.begin("killed", stale)
-    each(lambda team: clients.wait(clients.submit(team, challenge, clients.new_model(challenge, "linear"), wait=False)), c.teams)
+    late = each(lambda team: clients.submit(team, challenge, clients.new_model(challenge, "linear"), wait=False), c.teams)
+    waits = [clients.in_background(clients.wait, saved) for saved in late if "error" not in saved]
+    until(lambda: not any(thread.is_alive() for thread in waits), 120)
     sleep(3)
     end_disaster = c.begin("unreliable", c.members)
     ends = [c.begin("restored", [member], how) for member, how in losses.items()]
@@ -143,18 +145,24 @@ def sign_away(c, clients, rng, liars=()):
     for party in [*c.teams, *c.members, "reader", "setup"]:  # they are told, and forget what they saw
         shutil.rmtree(f"state/{party}", ignore_errors=True)
     refusals = expect("D143", None, "budget", "closed", "not_open", "not_allowed")
-    again = each(lambda team: clients.submit(team, "tight", clients.new_model("tight", "linear"), wait=False, **refusals), c.teams)
+    each(lambda team: clients.submit(team, "tight", clients.new_model("tight", "linear"), wait=False, **refusals), c.teams)
     bring_back()
     sleep(30)
     note_standing(c, clients, "reunited", c.members)
+    c.kill(survivors)
+    for member in survivors:  # only one that still holds the lost blocks has a reason to stop again
+        os.rename(f"{member}/log", f"{member}/log-of-the-lost-history")
+        c.start(member)
+    until(lambda: not c.processes.keys() & survivors, 30)
+    note_standing(c, clients, "restarted", survivors)
     c.kill(survivors)
     note_folders(c, "after", survivors)
     for member in survivors:
         os.rename(c.data(member), f"{member}/kept")
     c.may_exit -= set(survivors)
     c.recover(survivors)
-    for saved in again:  # hospitals rightly leave these pending for good
-        if "error" not in saved and clients.call("status", "status", saved["submission"]).get("stage") == "collecting":
+    for saved in (s for team in c.teams for s in clients.call("team status", "status", "--key", f"teams/{team}.key", team=team).get("submissions") or []):
+        if saved["stage"] == "collecting":  # hospitals rightly leave these pending for good
             clients.approve(c.members[:c.f + 1], "set-aside", saved["tally"], "--reason", "requested", tally=saved["tally"])
     c.kill(c.hospitals)
     for hospital in c.hospitals:  # its operator follows the new history, as operations.md says

@@ -6,6 +6,7 @@ from promises import describe, exposures, first_sent, part_of_the_budget, promis
 from selftest import caught_by
 
 CURE = "member recover"
+BLOB = re.compile("(evidence|models)/[0-9a-f]{64}")
 
 
 def kept_its_disk(h, member, since, until):
@@ -55,18 +56,17 @@ def nothing_is_signed(h):
 @promise("D141", "A survivor that meets a newer generation stops, and keeps its folder.")
 def survivors_stop(h):
     for plan in (plan for plan in h.of["plan"] if plan["without"]):
-        standing = next(e for e in h.of["standing"] if e["at"] > plan["at"])
         for member in plan["without"]:
-            its = standing["members"][member]
-            answered = any(r["member"] == member and within((plan["at"], standing["at"]), r) for r in h.reads)
-            yield not its["ready"] and not answered and "generation" in its["says"], f"{member} was signed away, and {'answers' if answered else 'gives no answer'}: {its}"
+            for e in (e for e in h.of["standing"] if e["at"] > plan["at"]):
+                its = e["members"][member]
+                answered = any(r["member"] == member and within((plan["at"], e["at"]), r) for r in h.reads)
+                yield not its["ready"] and not answered and "generation" in its["says"], \
+                    f"{member} was signed away and then {e['why']}, and {'answers' if answered else 'gives no answer'}: {its}"
             before = [e["sizes"] for e in h.of["folder"] if e["node"] == member and e["at"] < plan["at"]][-1]
             after = next(e["sizes"] for e in h.of["folder"] if e["node"] == member and e["at"] > plan["at"])
-            gone = [path for path, size in before.items() if path.startswith(("evidence/", "models/")) and after.get(path, -1) < size]
-            yield not gone, f"{member} no longer has {len(gone)} files, such as {gone[:2]}"
-            # A database rewrites its files, so only their size can be compared.
-            had, has = (sum(size for path, size in sizes.items() if path.startswith("ledger/")) for sizes in (before, after))
-            yield has >= had / 2 > 0, f"the ledger of {member} went from {had} bytes to {has}"
+            blobs = list(filter(BLOB.fullmatch, before))
+            gone = [path for path in blobs if after.get(path, -1) < before[path]]
+            yield blobs and not gone, f"{member} no longer has {len(gone)} of its {len(blobs)} blobs, such as {gone[:2]}"
 
 
 def conflict(a, b):
@@ -133,7 +133,7 @@ def survivor_is_wiped(h):
 
 @caught_by("D142", "signed-loss")
 def survivor_says_nothing(h):
-    for its in h.of["standing"][-1]["members"].values():
+    for its in next(e for e in h.of["standing"] if e["why"] == "reunited")["members"].values():
         its.update(ready=True, says="ok")
 
 

@@ -287,13 +287,22 @@ def never_guessed(h):
         yield not guessed, f"tallies {guessed} were scored while no quorum was up"
 
 
+def only_adds(old, new):
+    if isinstance(old, dict) and isinstance(new, dict):
+        return all(key in new and only_adds(value, new[key]) for key, value in old.items())
+    if isinstance(old, list) and isinstance(new, list):
+        return len(old) == len(new) and all(map(only_adds, old, new))
+    return old == new
+
+
 @promise("B10", "A score, once shown, never changes or disappears.")
 def never_changes(h):
     read_at_last = {(c["challenge"], c["final"]) for c in h.last_boards}
-    for score in h.scores.values():
+    by_an_older_program = {e["ref"] for e in h.of["score"] for upgrade in h.of["upgrade"] if e["at"] < upgrade["at"]}  # a newer one may show more of a score
+    for ref, score in h.scores.items():
         last = h.last_scores.get(score["tally"])
         if (score["challenge"], score["final"]) in read_at_last:
-            yield last == score, f"tally {score['tally']} " + (f"changed in {[k for k in score if score[k] != last.get(k)]}" if last else "is not on the last board")
+            yield last == score or (ref in by_an_older_program and only_adds(score, last)), f"tally {score['tally']} " + (f"changed in {[k for k in score if score[k] != last.get(k)]}" if last else "is not on the last board")
     for board in (c for c in h.calls if c["command"] == "leaderboard" and "answer" in c):
         shown = {s["tally"] for c, s in h.sightings if c["at"] < board["sent"] and (s["challenge"], s["final"]) == (board["challenge"], board["final"])}
         missing = shown - {h.scores[ref]["tally"] for ref in references(board["answer"])}

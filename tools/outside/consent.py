@@ -1,0 +1,114 @@
+"""Scenarios in which hospitals' operators enrol, change their minds and make mistakes, and the judge's check of what they withdraw."""
+from time import sleep
+
+from consortium import each, read, until, write
+from history import seconds
+from promises import first_sent, promise, whose
+from scenarios import SHARP_NOISE, churn, expect, scenario
+from selftest import caught_by
+
+
+def enrol(clients, hospital, **notes):
+    return clients.call("enrol", "hospital", "enrol", folder=hospital, party=hospital, at_node=hospital, timeout=10, **notes)
+
+
+@scenario
+def enrolment(c, clients, rng):
+    """Running hospitals hold half of an export while a challenge opens. They enrol the whole later, each with a list of teams, through cuts and outages."""
+    c.found(hospitals=10, teams=3)
+    c.admit("noisy", noise=SHARP_NOISE)
+    c.open()
+    clients.start_reading()
+    clients.load(0.3, ["noisy"], teams=["t2"])
+    late = c.hospitals[5:]
+    with c.fault("paused", late):
+        c.admit("exact")
+        whole = {h: read(f"{h}/exact-test.csv") for h in late}
+        for hospital, text in whole.items():
+            write(f"{hospital}/exact-test.csv", "".join(text.splitlines(True)[:100]))
+            write(f"{hospital}/hospital.toml", 'require_approval = true\napproved_teams = ["t0"]\n', "a")
+    with c.fault("killed", late[:1]), c.fault("emptied", late[1:2]):
+        sleep(1)
+    sleep(10)
+    c.history.write("enrolled", asked=[], shown=c.run("challenge", "show", "exact")["hospitals"] or [])
+    c.open("exact", late=late)
+    clients.submit("t0", "exact", deadline=("D145", 40))
+    for hospital, text in whole.items():
+        write(f"{hospital}/exact-test.csv", text)
+    with c.fault("cut_off", late[:1]):
+        enrol(clients, late[0], must_fail="D145")
+    c.history.write("enrolled", asked=c.hospitals[:5], shown=c.run("challenge", "show", "exact")["hospitals"])
+    enrolling = clients.in_background(each, lambda h: until(lambda: "error" not in enrol(clients, h), 120), late, at_once=1)
+    while enrolling.is_alive():
+        churn(c, rng, 1, members=[1, 2, 4], longest=3)
+    with c.fault("cut_off", late):  # so only what the commands posted can keep the team out
+        c.history.write("enrolled", asked=c.hospitals, shown=c.run("challenge", "show", "exact")["hospitals"])
+    until(lambda: all(map(c.healthy, late)), 60)
+    score = clients.wait(clients.submit("t0", "exact", wait=False, deadline=("D145", 60)))["score"]
+    c.history.write("enrolled", asked=c.hospitals, shown=score["hospitals"])
+    clients.submit("t1", "exact", must_be=("D145", "not_allowed"), **expect("D62", "not_allowed"))
+
+
+@scenario
+def withdrawals(c, clients, rng):
+    """A hospital owes reports while it is cut off, and withdraws in one way after another. It then restarts, loses its disk, or has a mistake in its settings."""
+    c.found(hospitals=10, teams=4)
+    exact, unproved = "allow_exact_counts = true", "allow_unproved_models = true"
+    ways = {"retired": (None, exact, f"{exact}\nreport = false"), "exact": (None, exact, ""), "unproved": (SHARP_NOISE, unproved, ""),
+            "epsilon": (SHARP_NOISE, unproved, f"{unproved}\nmax_epsilon = 1"), "removed": (None, None, None)}
+    for name, (noise, _, _) in ways.items():
+        c.admit(name, noise=noise)
+    c.open()
+    clients.start_reading()
+    each(lambda name: clients.submit("t0", name, clients.new_model(name, "linear")), ways)
+    def withdraw(name, hospital, sequel):
+        path, (_, old, new) = f"{hospital}/hospital.toml", ways[name]
+        top, *tables = read(path).split("[[challenge]]")
+        tables = [t if f'name = "{name}"' not in t else old and t.replace(old, new) for t in tables]
+        write(path, "[[challenge]]".join([top, *filter(None, tables)]))
+        if sequel == "mistake":
+            sleep(6)
+            write(path, "report = flase\n", "a")
+        elif sequel:
+            c.begin(sequel, [hospital])()
+    hospital = rng.choice(c.hospitals)
+    settings = read(f"{hospital}/hospital.toml")
+    with c.fault("unreliable", [hospital]):
+        for name, sequel in zip(rng.sample(list(ways), len(ways)), [None, "killed", "emptied", None, "mistake"]):
+            with c.fault("cut_off", [hospital]):
+                c.history.write("withdrawal", node=hospital, challenge=name, sequel=sequel)
+                owed = clients.submit("t1", name, clients.new_model(name, "linear"), wait=False)
+                withdraw(name, hospital, sequel)
+            clients.submit("t2", name, clients.new_model(name, "linear"), deadline=("D8", 100))
+            clients.wait(owed)
+        sleep(10)
+        c.history.write("consent given again")
+        write(f"{hospital}/hospital.toml", settings.replace("[[challenge]]\n", "[[challenge]]\nreport = true\n"))
+        enrol(clients, hospital, must_work="D146")
+
+
+@promise("D145", "Only its operator's command enrols a hospital's records, and one that succeeds has put them on the ledger with their policy.")
+def enrolled_by_command(h):
+    for e in h.of["enrolled"]:
+        yield set(e["shown"]) == set(e["asked"]), f"at {h.when(e['at'])} the operators of {e['asked']} had enrolled, and the ledger shows {e['shown']}"
+
+
+@promise("D146", "Consent that is withdrawn in the settings holds at once, even at a hospital that is cut off.")
+def withdrawn_at_once(h):
+    sent = first_sent(h)
+    for e in h.of["withdrawal"]:
+        until_then = h.of["consent given again"][0]["at"]
+        for score in h.scores.values():
+            if score["challenge"] == e["challenge"] and sent[whose(score)] > e["at"] and seconds(score["published"]) < until_then - 1:
+                yield e["node"] not in score["hospitals"], f"tally {score['tally']} names {e['node']}, which had withdrawn from {e['challenge']} (and then: {e['sequel']})"
+
+
+@caught_by("D145", "enrolment")
+def node_enrols_unasked(h):
+    h.of["enrolled"][0]["shown"] = ["h0"]
+
+
+@caught_by("D146", "withdrawals")
+def report_after_a_withdrawal(h):
+    for score in h.scores.values():
+        score["hospitals"] = h.setup["hospitals"]

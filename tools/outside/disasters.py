@@ -8,7 +8,7 @@ from time import sleep
 
 import operators
 from consortium import WEB_PORT, each, read, shell, until, write
-from scenarios import BRIEF_FAULTS, SHARP_NOISE, SHIPPED_NOISE, churn, expect, scenario
+from scenarios import BRIEF_FAULTS, SHARP_NOISE, SHIPPED_NOISE, churn, expect, hand_over, scenario, usual_start
 
 LOSSES = ["emptied", "rolled_back"]
 LIES = ["derail", "mislead", "cheat", "censor", "bluff"]
@@ -213,3 +213,110 @@ def drawn_disasters(c, clients, rng):
     clients.load_over.set()
     clients.drain()
     sign_away(c, clients, rng, liars[:rng.randint(0, len(liars))])
+
+
+def start_small(c, clients, members=4):
+    c.serves_pages = True
+    usual_start(c, clients, members=members, hospitals=5, teams=4)
+    each(lambda team: clients.submit(team, "noisy"), c.teams)
+
+
+@scenario
+def overtaken_recovery(c, clients, rng):
+    """One disk is lost while another member is cut off, and a quorum signs a plan without that one. The first to learn of that drops out at once, and the
+    absent one returns, so the rest may go on as if there had been no plan. Another disk is then lost, and operators do whatever their members say."""
+    start_small(c, clients)
+    lost, away, *intact = rng.sample(c.members, 4)
+    c.may_exit |= set(c.members)
+    with c.fault("unreliable", c.members):
+        with c.fault("cut_off", [away]):
+            c.begin("restored", [lost], "emptied")()
+            plans = []
+            until(lambda: plans.append(operators.ask(clients, lost, [away])) or "plan" in plans[-1], 90, step=1)
+            signers = [*intact, lost]
+            for member in signers:
+                operators.ask(clients, member, [away], "--sign", plans[-1]["plan"], must_work="RUN")
+            def has_heard(member):
+                return "as generation 1" in read(f"{member}/log")
+            until(lambda: any(map(has_heard, signers)), 20, step=0.005)
+            *intact, first = sorted(signers, key=has_heard)
+            end_outage = c.begin("killed", intact)
+            end_absence = c.begin("killed", [first])
+        end_outage()
+        until(lambda: all(map(c.healthy, intact)), 20)
+        each(lambda team: clients.submit(team, "noisy", wait=False, tries=1, timeout=15), c.teams)
+        sleep(8)
+        end_absence()
+        sleep(15)
+        c.begin("restored", intact[:1], "emptied")()
+        sleep(30)
+        note_standing(c, clients, "reunited", c.members)
+        operators.follow_advice(c, clients)
+    clients.submit("t0", "exact", tries=1, wait=False, deadline=("B8", 60))
+
+
+@scenario
+def disaster_after_a_handover(c, clients, rng):
+    """A member is replaced. The newcomer then loses its disk, and two others go back to backups from before it came, while the fourth is away."""
+    start_small(c, clients)
+    clients.load(0.2, at_most=40)
+    leaver, survivor, *restored = rng.sample(c.members, 4)
+    c.back_up(restored)
+    newcomer = hand_over(c, clients, rng, leaver)
+    c.kill([leaver])
+    with c.fault("unreliable", c.members):
+        ends = [c.begin("restored", restored[:1], "rolled_back")]
+        each(lambda team: clients.submit(team, "noisy"), c.teams)  # every quorum now needs the survivor
+        ends += [c.begin("restored", restored[1:], "rolled_back"), c.begin("restored", [newcomer], "emptied")]
+        bring_back = c.begin(rng.choice(["killed", "paused", "cut_off"]), [survivor])
+        for end in ends:
+            end()
+        sleep(20)
+        note_standing(c, clients, "stopped", [*restored, newcomer])
+        recover_with_everyone(c, clients, bring_back, lambda: None)
+    with c.fault("killed", [survivor]):
+        clients.in_background(clients.submit, "t0", "exact", deadline=("B8", 60)).join(65)
+    hand_over(c, clients, rng, survivor)
+    clients.submit("t0", "noisy", wait=False, deadline=("B8", 60))
+
+
+def repeated_disasters(c, clients, rng, members):
+    c.serves_pages = True
+    usual_start(c, clients, members=members, hospitals=5, training=5)
+    clients.load(2 / members, at_most=12 * len(c.teams))
+    clients.in_background(clients.train, "t0", "noisy", rounds=60, exact=True)
+    c.back_up(c.members)
+    for _ in range(4):
+        sleep(rng.uniform(0, 8))
+        nodes = rng.sample(c.members, members)
+        lost = nodes[:rng.randint(c.f + 1, members - 1)]
+        with c.fault("unreliable", c.members):
+            ends = [c.begin("restored", [member], rng.choice(LOSSES)) for member in lost[:c.f]]
+            sleep(4)  # the ledger now needs every survivor, so they hold all that anyone is told
+            ends += [c.begin("restored", [member], rng.choice(LOSSES)) for member in lost[c.f:]]
+            for end in ends:
+                end()
+            end_twin = c.twin(lost[0], nodes[-1:], same_disk=rng.random() < 0.5) if rng.random() < 0.4 else None
+            recovering = clients.in_background(operators.recover, c, clients)
+            churn(c, rng, 10, members=[1, 1, 2, members], longest=2)
+            if end_twin:
+                end_twin()
+            recovering.join()
+            sleep(rng.uniform(0, 1))
+            with c.fault("killed", rng.sample(c.members, rng.randint(1, members))):  # as they enter the new generation
+                sleep(rng.uniform(0, 3))
+            c.await_wholeness(c.members)
+        clients.in_background(clients.submit, rng.choice(c.teams), "noisy", deadline=("B8", 60)).join(65)
+        c.back_up(rng.sample(c.members, members // 2))
+
+
+@scenario
+def repeated_disasters_of_4(c, clients, rng):
+    """Four times under load, over f members lose their disks or go back to backups of any generation. Members fail and twins run while operators sign."""
+    repeated_disasters(c, clients, rng, 4)
+
+
+@scenario
+def repeated_disasters_of_7(c, clients, rng):
+    """Likewise among seven members."""
+    repeated_disasters(c, clients, rng, 7)

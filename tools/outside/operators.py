@@ -20,6 +20,11 @@ def found(c, member):
         c.run("member", "found", folder=member)
 
 
+def ask(clients, member, without, *flags, **notes):
+    words = ["member", "recover", *["--without", ",".join(without)] * bool(without), *flags]
+    return clients.call("recover", *words, folder=member, at_node=member, member=member, timeout=None, **notes)
+
+
 def recover(c, clients, without=(), pause=0):
     """A quorum of operators signs one plan. They go on without those members, and without a liar that is in their way, but wait for all others.
     The last of them hesitates for `pause` seconds, in which the ledger must stay stopped."""
@@ -27,22 +32,31 @@ def recover(c, clients, without=(), pause=0):
         return
     liars = [m for m in c.members if os.path.exists(f"{m}/lie")]
     *others, last = [m for m in c.members if m not in [*without, *liars]][:c.quorum]
-    def ask(member, *flags):
-        return clients.call("recover", "member", "recover", *["--without", ",".join(absent)] * bool(absent), *flags, folder=member, member=member, timeout=None)
     began = time.time()
     while time.time() < began + PATIENCE:
         absent = [*without, *liars * (time.time() > began + PATIENCE / 6)]
-        plan = answer = ask(last)
+        plan = answer = ask(clients, last, absent)
         if "nothing to recover" in plan.get("error", ""):
             return
-        if "error" not in plan and all("error" not in (answer := ask(m, "--sign", plan["plan"])) for m in others):
+        if "error" not in plan and all("error" not in (answer := ask(clients, m, absent, "--sign", plan["plan"])) for m in others):
             time.sleep(pause)
             ready = [m for m in [*others, last] if c.healthy(m)]
-            if "error" not in (answer := ask(last, "--sign", plan["plan"])) or ready:
+            if "error" not in (answer := ask(clients, last, absent, "--sign", plan["plan"])) or ready:
                 c.history.write("plan", began=began, plan=plan["plan"], height=plan["height"], without=list(without), unheard=plan["not_heard"] or [], ready_too_soon=ready)
                 return
         time.sleep(1)
     c.history.write("no plan", error=answer["error"])
+
+
+def follow_advice(c, clients):
+    """Each operator whose member says so moves its folder aside. Then they recover the ledger with everyone, if it needs that."""
+    def says(member):
+        return c.get(member, "/health/ready")[1] if member in c.processes else c.last_words(member)
+    told = [m for m in c.members if re.search(r"move \S+ aside", says(m))]
+    with c.fault("restored", told, "moved_aside"):
+        pass
+    recover(c, clients)
+    c.await_wholeness(c.members)
 
 
 def doctor(c, member):

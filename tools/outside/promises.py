@@ -196,6 +196,8 @@ def saved_by_a_quorum(h):
         yield not early, f"with no quorum up: {[describe(h, c) for c in early]}"
     for read in h.reads:
         yield read["signers"] >= h.setup["quorum"], f"{read['member']} gave a state with {read['signers']} signers"
+    for e in h.of["receipt"]:
+        yield is_a_quorum(h, e["certifiers"]), f"the receipt of tally {e['tally']} has the signatures of {e['certifiers']}"
 
 
 @promise("B2", "A saved submission is never lost.")
@@ -329,8 +331,19 @@ def quota(h):
 
 @promise("B12", "No record and no hospital's result is found in plaintext outside it.")
 def no_plaintext(h):
-    for search in h.of["search"]:
+    return nothing_is_found(h, "members", "teams", "hospitals")
+
+
+def nothing_is_found(h, *among):
+    for search in (e for e in h.of["search"] if e["among"] in among):
         yield not search["found"], f"found {search['found'][:5]}"
+
+
+@promise("B13", "No hospital's folder holds another's records or results. D77 shows that it is told only its own.")
+def nothing_of_another_hospital(h):
+    yield from nothing_is_found(h, "hospitals")
+    for search in (e for e in h.of["search"] if e["among"] == "hospitals"):
+        yield search["at_home"], "the search does not even find hospitals' own records, so it shows nothing"
 
 
 @promise("B14", "A slow or paused member freezes nothing.")
@@ -371,6 +384,16 @@ def training_cohorts(h):
     return panels
 
 
+def is_a_quorum(h, names):
+    return set(names) <= set(h.members) and len(set(names)) >= h.setup["quorum"]
+
+
+@promise("B16", "Each score is decrypted with the signed shares of t members, and any t will do.")
+def t_shares(h):
+    for e in h.of["receipt"]:
+        yield is_a_quorum(h, e["sharers"]), f"tally {e['tally']} was decrypted by {e['sharers']}"
+
+
 @promise("B18", "A training job ends through faults, with the model that the records give.")
 def training(h):
     for job in h.of["job"]:
@@ -386,6 +409,22 @@ def training(h):
             yield gap < 0.002, f"the trained model's risks are up to {gap:.4f} from those of one trained in the clear"
         elif job["risks"]:
             yield 0 < job["epsilon"] <= 2, f"a job of epsilon 2 states {job['epsilon']}"
+
+
+@promise("B19", "Nothing that teams are given, or can ask the ledger for, holds a test record.")
+def teams_see_no_record(h):
+    return nothing_is_found(h, "teams")
+
+
+@promise("B20", "Each hospital in a score has committed to its whole set, once and for all, and has signed a report with a proof.")
+def commitments(h):
+    first = {}
+    for e in (e for e in h.of["receipt"] if e["tally"] in h.last_scores):
+        score = h.last_scores[e["tally"]]
+        yield collections.Counter(e["reporters"]) == collections.Counter(score["hospitals"]), f"tally {e['tally']} names {score['hospitals']}, and has reports of {e['reporters']}"
+        for name, its in e["enrolled"].items():
+            yield (len(its["commitment"]) >= 64 and its["records"] == len(h.panel(score)[name]["y"])
+                   and first.setdefault((score["challenge"], score["final"], name), its) == its), f"in tally {e['tally']}, {name} has enrolled {its}"
 
 
 # The documents

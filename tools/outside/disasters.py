@@ -35,7 +35,7 @@ def note_folders(c, why, members):
         c.history.write("folder", why=why, node=member, sizes=sizes)
 
 
-def strike(c, clients, losses, stale, away, challenge, seconds):
+def strike(c, clients, losses, stale, away, challenge, seconds, just_before=lambda: None):
     """Every team is scored while the stale members are down. Then members lose their disks, each as `losses` says, and start again with
     the stale ones. That makes a quorum, none of which has those scores. The survivors are out of reach, in the way that `away` names.
 
@@ -47,6 +47,7 @@ def strike(c, clients, losses, stale, away, challenge, seconds):
     waits = [clients.in_background(clients.wait, saved) for saved in late if "error" not in saved]
     until(lambda: not any(thread.is_alive() for thread in waits), 120)
     sleep(3)
+    just_before()
     end_disaster = c.begin("unreliable", c.members)
     ends = [c.begin("restored", [member], how) for member, how in losses.items()]
     bring_back = c.begin(away, survivors)
@@ -124,22 +125,22 @@ def start_with_a_tight_budget(c, clients, members, teams):
     clients.start_reading()
 
 
-def draw_strike(c, clients, rng, challenge, liars=()):
+def draw_strike(c, clients, rng, challenge, liars=(), **options):
     """The liars keep their disks and are in reach, and begin to lie as the others start."""
     honest = rng.sample([m for m in c.members if m not in liars], len(c.members) - len(liars))
     stale = [*liars, *honest[:rng.randint(0, c.f - len(liars))]]
     losses = {member: rng.choice(LOSSES) for member in honest[len(stale) - c.quorum:]}
     with c.fault("lying", liars, rng.choice(LIES)):
-        return strike(c, clients, losses, stale, rng.choice(["killed", "paused", "cut_off"]), challenge, rng.uniform(15, 40))
+        return strike(c, clients, losses, stale, rng.choice(["killed", "paused", "cut_off"]), challenge, rng.uniform(15, 40), **options)
 
 
-def sign_away(c, clients, rng, liars=()):
+def sign_away(c, clients, rng, liars=(), hospitals_are=("killed", *LOSSES), **options):
     """A whole budget is spent in a history that the operators then give up. The teams try to spend it again."""
     c.back_up(c.hospitals)
-    survivors, bring_back, end_disaster = draw_strike(c, clients, rng, "tight", liars)
+    survivors, bring_back, end_disaster = draw_strike(c, clients, rng, "tight", liars, **options)
     c.may_exit |= {*survivors, *c.hospitals}
     end_doubt = c.begin("unreliable", c.hospitals)
-    with c.fault(rng.choice(["killed", *LOSSES]), c.hospitals):
+    with c.fault(rng.choice(hospitals_are), c.hospitals):
         operators.recover(c, clients, without=survivors, pause=5)  # nobody lies now, since the plan needs everyone who is left
         c.await_wholeness([m for m in c.members if m not in survivors])
     for party in [*c.teams, *c.members, "reader", "setup"]:  # they are told, and forget what they saw
@@ -182,6 +183,20 @@ def signed_loss(c, clients, rng):
     start_with_a_tight_budget(c, clients, 4, teams=4)
     each(lambda team: clients.submit(team, "noisy"), c.teams)
     sign_away(c, clients, rng)
+
+
+@scenario
+def signed_loss_after_a_false_start(c, clients, rng):
+    """Likewise, but first the hospitals go back to copies from before those scores, and are killed as soon as they are ready."""
+    def false_start(hospital):
+        with c.fault("unreliable", [hospital]):
+            c.begin("rolled_back", [hospital])()
+            until(lambda: c.healthy(hospital), 60, step=0.05)
+            c.kill([hospital])
+    start_with_a_tight_budget(c, clients, 4, teams=4)
+    each(lambda team: clients.submit(team, "noisy"), c.teams)
+    sleep(6)
+    sign_away(c, clients, rng, hospitals_are=["killed"], just_before=lambda: each(false_start, c.hospitals))
 
 
 @scenario

@@ -5,7 +5,7 @@ import subprocess
 from time import sleep
 
 import operators
-from consortium import each, until
+from consortium import each, read, until, write
 from history import references
 from promises import describe, promise
 from scenarios import SHARP_NOISE, churn, expect, scenario, usual_start
@@ -25,7 +25,7 @@ def provide(checkout, built, work):
     os.symlink(checkout / "bin/lib", folder / "bin/lib")
 
 
-def upgrade_with_work_pending(c, clients, rng, members, start_members):
+def upgrade_with_work_pending(c, clients, rng, members, start_members, recovered=False):
     new, c.program = c.program, os.path.abspath("../version-1/bin/tallyboard")
     usual_start(c, clients, members=members, hospitals=10, teams=6)
     def everyone_submits(**options):
@@ -57,8 +57,12 @@ def upgrade_with_work_pending(c, clients, rng, members, start_members):
     boards("after")
     each(lambda path: clients.call("verify", "verify", path, timeout=None, without_model=True, must_work="D147"), receipts)
     clients.load(0.5, at_most=30)
-    with c.fault("emptied", rng.sample(c.members, c.f) + rng.sample(c.hospitals, 1)):
+    *lost, hospital = rng.sample(c.members, c.f) + rng.sample(c.hospitals, 1)
+    with c.fault("emptied", [*lost, hospital]):
         sleep(1)
+    if recovered:  # which lost nothing, so its operator lets it run once and then brings the challenges back, as operations.md says
+        until(lambda: "retired" in read(f"{hospital}/log"), 20)
+        write(f"{hospital}/hospital.toml", read(f"{hospital}/hospital.toml").replace("[[challenge]]\n", "[[challenge]]\nreport = true\n"))
     c.admit("later", noise=SHARP_NOISE)
     c.open("later")
     clients.submit("t0", "later", deadline=("D147", 60))
@@ -91,7 +95,7 @@ def upgrade_on_copies(c, clients, rng):
             end()
         operators.recover(c, clients)
         c.await_wholeness(c.members)
-    upgrade_with_work_pending(c, clients, rng, 7, start_members)
+    upgrade_with_work_pending(c, clients, rng, 7, start_members, recovered=True)
 
 
 @promise("D147", "An upgrade from version 1 keeps every score's figures, rank and receipt, and scores what was pending. B2, B8 and B10 show the most of that.")

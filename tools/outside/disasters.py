@@ -125,19 +125,20 @@ def start_with_a_tight_budget(c, clients, members, teams):
     clients.start_reading()
 
 
-def draw_strike(c, clients, rng, challenge, liars=(), **options):
+def draw_strike(c, clients, rng, challenge, liars=(), lies=LIES, **options):
     """The liars keep their disks and are in reach, and begin to lie as the others start."""
     honest = rng.sample([m for m in c.members if m not in liars], len(c.members) - len(liars))
     stale = [*liars, *honest[:rng.randint(0, c.f - len(liars))]]
     losses = {member: rng.choice(LOSSES) for member in honest[len(stale) - c.quorum:]}
-    with c.fault("lying", liars, rng.choice(LIES)):
+    with c.fault("lying", liars, rng.choice(lies)):
         return strike(c, clients, losses, stale, rng.choice(["killed", "paused", "cut_off"]), challenge, rng.uniform(15, 40), **options)
 
 
 def sign_away(c, clients, rng, liars=(), hospitals_are=("killed", *LOSSES), **options):
     """A whole budget is spent in a history that the operators then give up. The teams try to spend it again."""
     c.back_up(c.hospitals)
-    survivors, bring_back, end_disaster = draw_strike(c, clients, rng, "tight", liars, **options)
+    lies = [how for how in LIES if how != "cheat"]  # which must stay on record, and this record is given up
+    survivors, bring_back, end_disaster = draw_strike(c, clients, rng, "tight", liars, lies, **options)
     c.may_exit |= {*survivors, *c.hospitals}
     end_doubt = c.begin("unreliable", c.hospitals)
     with c.fault(rng.choice(hospitals_are), c.hospitals):
@@ -223,7 +224,8 @@ def drawn_disasters(c, clients, rng):
     _, *ends = draw_strike(c, clients, rng, "noisy", liars)
     with c.fault("lying", liars, rng.choice(LIES)):
         recover_with_everyone(c, clients, *ends, liars)
-    c.await_wholeness(liars)
+        c.await_wholeness(liars)
+        each(lambda team: clients.submit(team, "noisy"), c.teams[:4])  # so that there is something to lie about
     within_f()  # an old copy is now of the generation before
     clients.load_over.set()
     clients.drain()

@@ -23,7 +23,7 @@ def secrets(clients, scores):
     for score in [s for s in scores if s.get("bins") and not consortium.challenges[s["challenge"]]["predicts"] and not s["final"]][:5]:
         for hospital in score["hospitals"][:4]:
             table = consortium.tables[score["challenge"], "test", hospital]
-            counts = models.histograms(clients.files[score["model_sha256"]], table["x"], table["y"], score["bins"]["edges"])[0][1]
+            counts = models.histograms(clients.files[clients.original(score)], table["x"], table["y"], score["bins"]["edges"])[0][1]
             middle = counts[len(counts) // 2 - 8:len(counts) // 2 + 8].tolist()
             if sum(c > 1 for c in middle) >= 10 and max(middle) < 128:
                 for needle in [bytes(middle), np.array(middle, "<u8").tobytes(), *printed(middle)]:

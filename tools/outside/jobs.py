@@ -5,7 +5,10 @@ import math
 
 import numpy as np
 
+from models import FEATURES
+
 UNITS = 1024  # of the clipping norm
+RIDGE = 0.5  # the template's
 
 
 def shown_records(proof):
@@ -43,21 +46,34 @@ def cost(summed, k):
     return (2 * UNITS + math.ceil(math.sqrt(len(summed["counts"])))) ** 2 / (2 * (k - 1) * summed["sigma"] ** 2) if summed["sigma"] else math.inf
 
 
+def shrinkage(terms, weights, summed, records):
+    """What the ridge adds to a calibrated job's gradient."""
+    slopes, noise = np.append(weights[:-1], 0), min(summed["sigma"] * terms["clip"] / UNITS / records, 1)
+    for_the_sample = RIDGE / (slopes @ slopes + RIDGE / 2) * len(FEATURES) / records
+    for_the_noise = min(4 * noise ** 2 * len(summed["hospitals"]) * len(FEATURES) / terms["rounds"], 1 / 16)
+    return min(for_the_sample + for_the_noise, 1 / max(terms["learning_rate"], 1)) * slopes
+
+
 def replay(job, tables, skewing=()):
     """The last weights, and every draw of noise in standard deviations. An exact job's steps come from the records of each round's
-    hospitals, and a noisy one's from what was decrypted. As in models.py, the first weights are taken for 0.
+    hospitals, and a noisy one's from what was decrypted. The first weights are taken for 0, and the last is the bias.
     Hospitals that are skewing put 14σ on every count."""
     terms, draws = job["terms"], []
-    weights = velocity = 0.0
+    weights = velocity = np.zeros(len(FEATURES) + 1)
+    calibrated, restarts = terms["method"] == "calibrated", 0
     for summed in job["sums"][1:]:
         x, y = (np.concatenate([tables[name][k] for name in summed["hospitals"]]) for k in "xy")
         inputs, cohort = np.hstack([x / terms["scale"], np.ones((len(y), 1))]), len(summed["hospitals"])
-        gradients = (1 / (1 + np.exp(-(inputs * weights).sum(1))) - y)[:, None] * inputs
-        total = (gradients * np.minimum(1, terms["clip"] / np.maximum(np.linalg.norm(gradients, axis=1), 1e-12))[:, None]).sum(0)
+        risks = 1 / (1 + np.exp(-inputs @ weights))
+        norms = (np.maximum(risks, 1 - risks) if calibrated else np.abs(risks - y)) * np.linalg.norm(inputs, axis=1)
+        total = (risks - y) * np.minimum(1, terms["clip"] / np.maximum(norms, 1e-12)) @ inputs
         if summed["sigma"]:
             shown = np.array(summed["counts"]) - UNITS * len(y) - 14 * summed["sigma"] * cohort
             draws += list((shown - total * UNITS / terms["clip"]) / summed["sigma"] / math.sqrt(sum(14 ** 2 if name in skewing else 1 for name in summed["hospitals"])))
             total = np.clip(shown, -UNITS * len(y), UNITS * len(y)) * terms["clip"] / UNITS
-        velocity = terms["momentum"] * velocity - terms["learning_rate"] * total / len(y)
+        gradient = total / len(y) + calibrated * shrinkage(terms, weights, summed, len(y))
+        overshoots = calibrated and gradient @ velocity > 0
+        restarts += overshoots
+        velocity = (not overshoots) * terms["momentum"] * velocity - 2 * terms["learning_rate"] * gradient / (2 + restarts)
         weights = weights + velocity
     return weights, draws

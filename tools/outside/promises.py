@@ -401,10 +401,9 @@ def training(h):
             yield job["verified"] and job["rounds"] == job["terms"]["rounds"], f"a job ended after {job['rounds']} rounds: {job['error']}"
         if job["exact"] and job["risks"]:
             tables = training_sets(h, job["challenge"])
-            if len(tables) < 2 * h.challenges[job["challenge"]]["min_hospitals"]:  # every round covers them all
-                weights = models.logistic_regression(*(np.concatenate([t[k] for t in tables.values()]) for k in "xy"), job["terms"])
-            else:
-                weights = jobs.replay(job, tables)[0]
+            if len(tables) < 2 * h.challenges[job["challenge"]]["min_hospitals"]:  # every round covers them all, whatever the receipt says
+                job = {**job, "sums": [{"hospitals": list(tables), "sigma": 0}] * (job["terms"]["rounds"] + 1)}
+            weights = jobs.replay(job, tables)[0]
             gap = np.abs(1 / (1 + np.exp(-np.array(job["probe"]) / job["terms"]["scale"] @ weights[:-1] - weights[-1])) - job["risks"]).max()
             yield gap < 0.002, f"the trained model's risks are up to {gap:.4f} from those of one trained in the clear"
         elif job["risks"]:

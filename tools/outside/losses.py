@@ -13,7 +13,7 @@ def kept_its_disk(h, member, since, until):
     return not any(f["node"] == member and f["how"] in ("emptied", "rolled_back", "restored", "forked") and since <= f["ended"] and f["began"] <= until for f in h.faults)
 
 
-@promise("D139", "Nothing is lost but what a quorum of operators signed away, in a plan that names every member not heard.")
+@promise("D148", "Nothing is lost but what a quorum of operators signed away, in a plan that names every member not heard.")
 def only_what_was_signed_away(h):
     liars = {e["node"] for e in h.of["lie"]}
     for plan in h.of["plan"]:
@@ -110,12 +110,12 @@ def narrow_rebuild(h):
         yield e["holds"] >= 0.95 * e["due"] > 0, f"{e['node']} took in {e['received']} bytes, and holds {e['holds']} of the {e['due']} that a peer had"
 
 
-@caught_by("D139", "signed-loss")
+@caught_by("D148", "signed-loss")
 def plan_names_nobody(h):
     h.of["plan"][0]["unheard"] = []
 
 
-@caught_by("D139", "l220")
+@caught_by("D148", "l220")
 def plan_is_older_than_a_survivor(h):
     h.of["plan"][0]["height"] = 1
 

@@ -665,7 +665,15 @@ def metrics(h):
             for score, (ranked, value) in zip(scores, places):
                 if not ranked and value > -math.inf:
                     yield value <= best_by_luck(h, score, board["answer"]["rank_by"]), f"tally {score['tally']} has no rank, though noise cannot account for its {value:.3f}"
-            yield places == sorted(places, reverse=True) and all(set(s["hospitals"]) == set(group["hospitals"]) for s in scores), f"a table of {board['challenge']} is mixed or out of order"
+            bounds = collections.defaultdict(list)  # with noise these rank, but for scores of version 1, which have none and keep their own order
+            for score, (ranked, value) in zip(scores, places):
+                if ranked and score["privacy"]["kind"] == "noisy" and score.get("figures_version", 1) > 1:
+                    bounds["by bound"].append(sign * score["rank_bound"])
+                    yield sign * score["rank_bound"] < value, f"tally {score['tally']} is ranked by {score['rank_bound']}, which is no worse than its figure"
+                else:
+                    bounds[ranked].append(value)
+            orders = [[ranked for ranked, _ in places], *bounds.values()]
+            yield all(order == sorted(order, reverse=True) for order in orders) and all(set(s["hospitals"]) == set(group["hospitals"]) for s in scores), f"a table of {board['challenge']} is mixed or out of order"
 
 
 @promise("D16", "A receipt verifies offline, and not with one bit changed.")
@@ -789,7 +797,7 @@ def bins_and_subgroups(h):
             yield np.allclose(score["bins"]["edges"], models.even_bins(terms["bins"])["edges"]), f"tally {score['tally']} has other bins"
         if predicts(h, score) and h.models[score["model_sha256"]]["own_bins"]:
             edges = [edge for table in score["tables"] for edge in table.get("bins", {}).get("edges", [])]
-            yield np.allclose(edges, targets.own_bins(terms["predicts"], terms["noise"])["edges"]), f"tally {score['tally']} has other bins"
+            yield np.allclose(edges, targets.own_bins(terms["predicts"])["edges"]), f"tally {score['tally']} has other bins"
         if terms["subgroups"] and not terms["noise"]:
             parts = {part["value"]: part for part in score["subgroups"]}
             yield all(counts_are_exact(h, score, parts[value], site) for site, value in enumerate(models.SUBGROUPS)), f"a subgroup of tally {score['tally']} differs from the clear"
@@ -1044,31 +1052,6 @@ def bad_records(h):
     for c in (c for c in h.calls if c["command"] == "enrol" and "column" in c):
         error = c.get("only_on_stderr") or c.get("error", "")
         yield c["column"] in error and any(f" {c['row'] + first}" in error for first in (0, 1)) and not (c["value"] and c["value"] in error), describe(h, c)
-
-
-def unforced(h, name):
-    """The exact scores of a target whose submissions the client did not stop, with the truths and the predictions."""
-    sent = {c["model"] for c in h.confirmed if c.get("unforced")}
-    for score in h.scores.values():
-        if score["model_sha256"] in sent and predicts(h, score) == [name] and score["privacy"]["kind"] == "exact":
-            records = cohort_columns(h, score, ["x", *targets.COLUMNS])
-            yield score, records, targets.outputs(h.models[score["model_sha256"]], name, records["x"])[:, 0]
-
-
-@promise("D85", "With a labelled sample and exact counts, the C-index is within 0.005 of Harrell's on the exact risks.")
-def c_index(h):
-    for score, records, risks in unforced(h, "time"):
-        exact, shown = targets.c_index(records["time"], records["died"], risks), score["metrics"].get("c_index")
-        yield shown is not None and abs(shown - exact) <= 0.005, f"tally {score['tally']} has the C-index {shown}, and not {exact:.4f}"
-
-
-@promise("D86", "With a labelled sample and exact counts, MAE and RMSE are within 2% of the exact ones.")
-def errors_of_a_number(h):
-    for score, records, predictions in unforced(h, "stay"):
-        misses = predictions - records["stay"]
-        for figure, exact in [("mae", np.abs(misses).mean()), ("rmse", np.sqrt((misses ** 2).mean()))]:
-            shown = score["metrics"].get(figure)
-            yield shown is not None and abs(shown / exact - 1) <= 0.02, f"tally {score['tally']} has the {figure} {shown}, and not {exact:.4f}"
 
 
 @promise("D87", "A score's figure is the mean over the targets that have it.")

@@ -10,8 +10,8 @@ COLUMNS = ["second", "grade", "time", "died", "stay"]  # beside the label of eve
 TARGETS = {"outcome": 'label = "outcome", classes = ["c0", "c1"], bins = 32',
            "second": 'label = "second", classes = ["c0", "c1"], bins = 32',
            "grade": 'label = "grade", classes = ["c0", "c1", "c2"]',
-           "time": 'label = "time", event = "died"',
-           "stay": 'label = "stay", min = 0, max = 40'}
+           "time": 'label = "time", event = "died", bins = 24',
+           "stay": 'label = "stay", min = 0, max = 40, bins = 16'}
 DIRECTIONS = {"outcome": [[-1, 1, 0, 0, 0, 0]], "second": [[0, 0, 1, 0, 0, -1]], "grade": [[0, 0, 0, 1, 0, 0], [0, 0, 0, 0, 1, 0], [0, 0, 0, 0, 0, 1]],
               "time": [[1, 0, 1, 0, 0, 0]], "stay": [[0, 4, 0, 4, 0, 0]]}  # of a good model's weights, in 64ths
 
@@ -61,14 +61,14 @@ def onnx_file(model):
     return helper.make_model(graph, opset_imports=[helper.make_opsetid("", 17)], ir_version=8).SerializeToString()
 
 
-def own_bins(names, noisy):
-    """Even bins for each target in turn, as many as it has by default."""
+def own_bins(names):
+    """Even bins for each target in turn."""
     bins = {"edges": [], "risks": []}
     for name in names:
         if name in ("outcome", "second"):
             part = models.even_bins(32)
         elif name != "grade":
-            count = {"time": 24, "stay": 16 if noisy else 64}[name]
+            count = {"time": 24, "stay": 16}[name]
             steps = (np.arange(count + 1) - count / 2) * (1 / 4 if name == "time" else 32 / count) + 16 * (name == "stay")
             part = {"edges": steps[1:-1].tolist(), "risks": ((steps[1:] + steps[:-1]) / 2).tolist()}
         else:
@@ -86,6 +86,11 @@ def outputs(model, name, x):
     return sums
 
 
+def places(grid, records):
+    """Times on a grid, as metrics.md has them: each event is rounded up, and each censoring down."""
+    return np.where(records["died"], np.searchsorted(grid, records["time"], "left") + 1, np.searchsorted(grid, records["time"], "right"))
+
+
 def tables(model, name, records, shown):
     """A target's table as protocol.md has it, twice: with each record that is near an edge of the shown bins put above it, and below it."""
     sums = outputs(model, name, records["x"])
@@ -98,7 +103,7 @@ def tables(model, name, records, shown):
         return models.histograms(as_two_logits, sums, records["y" if name == "outcome" else name], shown["bins"]["edges"])
     grid, truth, edges = np.array(shown["grid"], "f4").astype(float), np.array(records[name]), np.array(shown["bins"]["edges"])
     if name == "time":
-        rows, height = 2 * (grid < truth[:, None]).sum(1) + records["died"], 2 * len(grid) + 2
+        rows, height = 2 * places(grid, records) - records["died"], 2 * len(grid) + 2
     else:
         rows, height = np.abs(grid - truth[:, None]).argmin(1), len(grid)
     doubt, both = 0 if model["own_bins"] else models.NEAR_AN_EDGE, []

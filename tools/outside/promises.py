@@ -326,7 +326,7 @@ def quota(h):
         if "answer" in c:
             resets = seconds(c["answer"]["quota_resets"])
             used = sum(t >= resets - 86400 for (team, _), saved in days.items() if team == c["team"] for t in saved.values())
-            yield c["answer"]["quota_left"] == QUOTA - used, f"{c['team']} has {used} saved, and is told that {c['answer']['quota_left']} are left"
+            yield c["answer"]["quota_left"] == (0 if c["team"] in revoked(h) else QUOTA - used), f"{c['team']} has {used} saved, and is told that {c['answer']['quota_left']} are left"
 
 
 @promise("B12", "No record and no hospital's result is found in plaintext outside it.")

@@ -667,8 +667,8 @@ def metrics(h):
                     yield value <= best_by_luck(h, score, board["answer"]["rank_by"]), f"tally {score['tally']} has no rank, though noise cannot account for its {value:.3f}"
             bounds = collections.defaultdict(list)  # with noise these rank, but for scores of version 1, which have none and keep their own order
             for score, (ranked, value) in zip(scores, places):
-                if ranked and score["privacy"]["kind"] == "noisy" and score.get("figures_version", 1) > 1:
-                    bounds["by bound"].append(sign * score["rank_bound"])
+                if value > -math.inf and score["privacy"]["kind"] == "noisy" and score.get("figures_version", 1) > 1:
+                    bounds[ranked, "by bound"].append(sign * score["rank_bound"])
                     yield sign * score["rank_bound"] < value, f"tally {score['tally']} is ranked by {score['rank_bound']}, which is no worse than its figure"
                 else:
                     bounds[ranked].append(value)

@@ -322,7 +322,7 @@ def repeated_disasters(c, clients, rng, members):
             sleep(rng.uniform(0, 1))
             with c.fault("killed", rng.sample(c.members, rng.randint(1, members))):  # as they enter the new generation
                 sleep(rng.uniform(0, 3))
-            if not until(lambda: all(map(c.healthy, c.members)), 20):  # a plan is for the processes that it has heard
+            if not until(lambda: sum(map(c.healthy, c.members)) >= c.quorum, 20):  # a plan is for the processes that it has heard
                 note_standing(c, clients, "stopped", c.members)
                 operators.recover(c, clients)
             c.await_wholeness(c.members)

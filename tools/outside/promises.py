@@ -17,6 +17,7 @@ Finding = collections.namedtuple("Finding", "promise held detail")
 TITLES, CHECKS = {}, []
 QUOTA = 20
 STALL = 30  # seconds for which work may wait with nothing done, while a quorum and every hospital are up
+GONE = 300  # seconds of absence, which are five stall times, after which a hospital is gone
 TWO_TURNS = 10  # seconds; members take one report in 5 s from a hospital that has sent many false ones
 UNKNOWN = {"unreachable", "hung", "crashed"}  # outcomes of a call that are no refusal
 
@@ -521,16 +522,19 @@ def nobody_healthy_is_left_out(h):
 TITLES["D8"] = "An absent hospital costs one wait, and scores go on without it."
 
 
-@promise("D9", "A second score is of a submission that left hospitals out, has another cohort with no fewer records, and is its last.")
+@promise("D9", "A second score is of an earlier submission, over a cohort that is new to it: everyone who is neither revoked nor gone.")
 def second_scores(h):
-    seconds_of = collections.Counter(s["rescores"] for s in h.last_scores.values() if s.get("rescores"))
-    for score in h.last_scores.values():
-        if score.get("rescores"):
-            first = h.last_scores.get(score["rescores"])
-            sound = first and is_first(first) and whose(first) == whose(score) and first.get("bins") == score.get("bins") and seconds_of[first["tally"]] == 1
-            everyone = set(score["hospitals"]) >= h.everyone(score) or revoked(h) & set(h.panel(score)) or h.stay_out(score["challenge"])
-            better = sound and first["records"] <= score["records"] and set(first["hospitals"]) != set(score["hospitals"])
-            yield better and everyone, f"tally {score['tally']} over {len(score['hospitals'])} hospitals scores {score['rescores']} again"
+    cohorts = collections.Counter((whose(s), frozenset(s["hospitals"])) for s in h.last_scores.values() if not s["final"])
+    narrower = collections.Counter()
+    for score in (s for s in h.last_scores.values() if s.get("rescores")):
+        earlier, cohort = h.last_scores.get(score["rescores"]), frozenset(score["hospitals"])
+        name = f"tally {score['tally']} over {len(cohort)} hospitals scores {score['rescores']} again"
+        gone = {f["node"] for f in h.faults if f["began"] + GONE <= min(f["ended"], seconds(score["published"]))}
+        sound = earlier and not earlier["final"] and whose(earlier) == whose(score) and earlier.get("bins") == score.get("bins") and cohorts[whose(score), cohort] == 1
+        yield sound and (cohort >= h.everyone(score) or (revoked(h) | gone) & set(h.panel(score)) or h.stay_out(score["challenge"])), name
+        if sound and score["records"] < earlier["records"]:
+            narrower[score["team"], score["challenge"], cohort] += 1
+            yield narrower[score["team"], score["challenge"], cohort] == 1, f"{name}, with fewer records, which only a team's best may have"
 
 
 @promise("D10", "Once hospitals are back or revoked, nothing stays ranked apart.")

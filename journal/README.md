@@ -93,6 +93,7 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [four-attacks](2027-01-06-four-attacks.md) | the rest of that pass: independent tests of the core, the clients, the operator's tools and the hospital, and of each fix |
 | [cost](2027-01-05-cost.md) | what three passes of fixes cost, in alternating runs of the burst and the desk |
 | [outside-check](2027-01-05-outside-check.md) | the frozen list of promises held against real processes: every run, and the bug behind each breach |
+| [outside-check, version 2](2027-01-08-outside-check.md) | recovery, enrolment, the step model and an upgrade held against real processes: what broke, and every run |
 | [load-and-faults](2027-01-05-load-and-faults.md) | the first pass's fixes under load and faults on a crowded machine, and three runs that drained too late |
 | [new-user](2027-01-05-new-user.md) | eighteen real tables and over 300 submissions against their libraries' own figures, and what was wrong or refused |
 | [attack-as-a-team](2027-01-05-attack-as-a-team.md) | reading patients and hospitals after the first pass: a forest's timing, the size of a batch, and what gave nothing |

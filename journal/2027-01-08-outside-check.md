@@ -1,0 +1,148 @@
+# Version 2, checked from outside
+
+Version 2 changed how a ledger is founded and recovered, how hospitals enrol, what teams submit, and the figures. [The outside check](../tools/outside/README.md)
+had to follow each change without asking less, and to try the new mechanisms where they meet other faults. Its earlier runs are [here](2027-01-05-outside-check.md).
+
+The runs shared six cores of a machine whose load was between 30 and 380, so their times say little.
+
+## What it found
+
+| finding | seen in | outcome |
+| --- | --- | --- |
+| Version 1 loses four published scores, at 4 and at 12 members ([L220](bugs/L220-a-survivor-out-of-reach.md)). | all four forms of *l220* | [Explicit recovery](2027-01-08-explicit-recovery.md) loses none. |
+| **A budget was spent twice.** Hospitals on old copies were killed within 5 s of being ready, when their folders were stamped but knew nothing newer. A recovery then gave blocks up. The scores cost 0.194 of the budget, and stated 0.097. | *signed-loss-after-a-false-start*, written after reading the code | Fixed: what was seen is stored before the stamp. The same seed then held. |
+| A plan was overtaken: one signer entered the new generation, and the rest went on in the old with a member that came back. That signer was stranded, with a false message. | *overtaken-recovery*, written after reading the code | Fixed: it stops, and says to move its folder aside. |
+| A stopped member's board named no cure. | *l220* | Fixed. |
+| A member that is killed as it stores the first block of a generation panics at its next start. | *repeated-disasters-of-4*, once | Open. |
+| A newcomer on an empty folder, whose peers are on backups from before it came, says only that it is catching up. The others name the cure. | *disaster-after-a-handover* | Open. |
+| If more than f members restart in the second after the last signature, operators must sign again. Members say so. | *repeated-disasters*, 4 rounds of 8 | Kept: a plan is for the processes that it heard, so no copy of a disk can use it twice. |
+
+## How the check followed
+
+- **Enrolment.** Scenarios run `hospital enrol` wherever they had relied on the node. A withdrawal is still tried with no command.
+- **Integer models.** A score names the integer model, so the judge maps that to the team's file, by the hash of what the client kept. It still counts from the weights
+  that it drew itself, and not from the product's export. A padded model would shrink in conversion, so large ones are of a kind that cannot be proved.
+- **Figures.** D139 replaces D85 and D86, and adds average precision, the Brier score and the enclosures. Old scenarios state the bins that they had, since
+  fewer would give fewer draws of noise to test, but for an exact number's 16. *default-bins* tries the defaults.
+- **Training** is worked out in the clear by both methods, to the same 0.002.
+- **The brief.** B13, B16, B19 and B20 are reached in part, and B1's signatures are checked. B17 needs a whole rush, and is left to the benchmark.
+
+## Wrong guesses and mistakes in the check
+
+Each of these showed as a breach below, and was the check's own.
+
+- *lost-disks-in-handovers* took a newcomer's `/health/whole` for the end of the handover, and killed two of the four who still voted. It waits for the new roster.
+- *upgrade-on-copies* wiped a hospital after a recovery, and left out the guide's `report = true`.
+- *repeated-disasters* left out the second signing above. *drawn-disasters* ended a lie before any share was due, and then looked for it on the record.
+- B4: a record that fails has a risk of 0, and the judge put it above a fitted edge at 0.
+- B10: `team_rank` is the board's word, like `rank`, and was taken for part of the score.
+- B18: the job file asked for one method, and the judge worked out the other. D15: scores without a rank are ordered by their bound too.
+
+## The fault tests that the recovery changed
+
+Those in which more than f disks are lost gained the operators' commands. A member joins only with a quorum of others, so one lost disk beside f absent members stops the ledger,
+where version 1 went on. Six tests of that at first gained a recovery. They and their like instead see the ledger wait, bring the absent member back, and ask for the same result.
+`TestAWipedMemberNeitherVotesNorAnswersUntilItHasTheBlobs` is weaker than it was: it makes the folder of a member that has joined, and wipes nothing.
+
+## Every run
+
+A draft is a change as it stood before it was merged. Counts are submissions saved and scores.
+The two breaches of seed 4004 came at a load of over 300: members were whole after 61 to 67 s, of which the operators' ten commands took 41, and one `consortium show` timed out.
+
+| commit | seed | scenario | counts | result |
+| --- | --- | --- | --- | --- |
+| 821eeec4 | 4001 | l220 | 6, 4 | **broken:** B10 B11 B2 B3 B8 D1 D139 D140 D142 D18 D19 D4 D6 SELF |
+| 821eeec4 | 4001 | l220-no-backups | 6, 4 | **broken:** B10 B11 B2 B3 B8 D1 D139 D140 D142 D19 D4 D6 |
+| 821eeec4 | 4001 | l220-no-backups-of-12 | 6, 4 | **broken:** B10 B11 B2 B3 B8 D1 D139 D140 D142 D19 D4 D6 |
+| 821eeec4 | 4001 | l220-of-12 | 6, 4 | **broken:** B10 B11 B2 B3 B8 D1 D139 D140 D142 D19 D4 D6 |
+| recovery, draft 1 | 4001 | l220 | 9, 9 | **broken:** D140 |
+| recovery, draft 1 | 4001 | l220-no-backups | 9, 9 | **broken:** D140 |
+| recovery, draft 1 | 4001 | signed-loss | 9, 5 | **broken:** D140 |
+| recovery, draft 1 | 4001 | l220-no-backups-of-12 | 9, 9 | **broken:** D140 |
+| recovery, draft 1 | 4001 | l220-of-12 | 9, 9 | **broken:** D140 |
+| recovery, draft 1 | 4001 | drawn-disasters | 104, 92 | **broken:** D140 D33 |
+| enrolment, draft | 4002 | enrolment | 15, 15 | held |
+| enrolment, draft | 4002 | approvals | 18, 18 | held |
+| enrolment, draft | 4002 | two-sets-under-one-key | 30, 30 | held |
+| enrolment, draft | 4002 | latecomers | 32, 49 | held |
+| enrolment, draft | 4002 | withdrawals | 15, 25 | held |
+| enrolment, draft | 4002 | images | 37, 37 | held |
+| recovery, draft 2 | 4003 | replace-with-one-down | 11, 11 | held |
+| recovery, draft 2 | 4003 | disaster-after-a-handover | 21, 21 | **broken:** D140 |
+| recovery, draft 2 | 4003 | repeated-disasters-of-4 | 48, 48 | held |
+| recovery, draft 2 | 4003 | upgrade-on-copies |  | **broken:** RUN |
+| recovery, draft 2 | 4003 | self-test | 30, 46 | held |
+| recovery, draft 2 | 4003 | upgrade | 30, 36 | held |
+| recovery, draft 2 | 4003 | a-fork | 9, 9 | held |
+| recovery, draft 2 | 4003 | overtaken-recovery | 0, 0 | **broken:** B8 D140 D17 D6 |
+| recovery, draft 2 | 4004 | quiet-ledger | 6, 6 | held |
+| recovery, draft 2 | 4004 | lost-disks | 91, 91 | held |
+| recovery, draft 2 | 4004 | resharing-of-4 | 134, 134 | held |
+| recovery, draft 2 | 4004 | crashes-in-recovery | 162, 162 | held |
+| recovery, draft 2 | 4004 | mayhem-of-4 | 104, 104 | held |
+| recovery, draft 2 | 4004 | twins-from-the-start | 109, 109 | held |
+| recovery, draft 2 | 4004 | most-disks-very-old | 106, 106 | held |
+| recovery, draft 2 | 4004 | lies-in-consensus-of-7 | 40, 40 | held |
+| recovery, draft 2 | 4004 | survivor-hiccups | 112, 112 | held |
+| recovery, draft 2 | 4004 | two-handovers | 80, 114 | held |
+| recovery, draft 2 | 4004 | rotten-ledger | 74, 74 | held |
+| recovery, draft 2 | 4004 | most-disks-lost | 45, 45 | held |
+| recovery, draft 2 | 4004 | power-cuts | 113, 113 | held |
+| recovery, draft 2 | 4004 | twins | 142, 142 | held |
+| recovery, draft 2 | 4004 | lost-disks-of-12 | 32, 32 | held |
+| recovery, draft 2 | 4004 | newcomer-never-comes | 83, 83 | held |
+| recovery, draft 2 | 4004 | most-disks-old-of-12 | 85, 85 | **broken:** D6 |
+| recovery, draft 2 | 4004 | false-deals | 86, 86 | **broken:** D25 |
+| recovery, draft 2 | 4004 | lies-in-consensus | 95, 95 | held |
+| recovery, draft 2 | 4004 | twins-that-fall-silent | 169, 169 | held |
+| recovery, draft 2 | 4004 | full-disks | 145, 152 | held |
+| recovery, draft 2 | 4005 | signed-loss-after-a-false-start | 9, 9 | **broken:** D143 |
+| recovery, draft 3 | 4003 | upgrade-on-copies | 31, 40 | held |
+| recovery, draft 3 | 4003 | repeated-disasters-of-4 | 75, 75 | **broken:** B8 D6 |
+| recovery, draft 3 | 4003 | repeated-disasters-of-7 | 0, 0 | **broken:** B8 D17 D6 |
+| recovery, draft 3 | 4005 | signed-loss-after-a-false-start | 9, 9 | **broken:** D143 |
+| recovery, draft 3 | 4006 | lost-disks-in-handovers | 41, 41 | **broken:** B8 D25 |
+| recovery, draft 3 | 4006 | any-nine | 9, 9 | held |
+| daee0019 | 4003 | calm | 39, 39 | held |
+| daee0019 | 4003 | self-test | 30, 46 | held |
+| daee0019 | 4003 | disaster-after-a-handover | 20, 20 | **broken:** D140 |
+| daee0019 | 4003 | overtaken-recovery | 9, 9 | held |
+| daee0019 | 4003 | upgrade | 30, 36 | held |
+| daee0019 | 4003 | time-and-number | 24, 24 | **broken:** D86 SELF |
+| daee0019 | 4003 | prying | 10, 12 | held |
+| daee0019 | 4003 | several-targets | 23, 35 | held |
+| daee0019 | 4003 | hostile-models | 45, 45 | **broken:** B4 D28 |
+| daee0019 | 4003 | final | 43, 58 | held |
+| daee0019 | 4003 | churn-of-4 | 91, 93 | held |
+| daee0019 | 4005 | signed-loss-after-a-false-start | 9, 5 | held |
+| daee0019 | 4001 | training-budgets | 1, 1 | **broken:** B18 |
+| daee0019 | 4001 | l220-no-backups | 9, 9 | held |
+| daee0019 | 4001 | l220 | 9, 9 | held |
+| daee0019 | 4001 | training-with-dropouts | 17, 23 | **broken:** B18 |
+| daee0019 | 4001 | l220-of-12 | 9, 9 | held |
+| daee0019 | 4001 | signed-loss | 9, 5 | held |
+| daee0019 | 4001 | l220-no-backups-of-12 | 9, 9 | held |
+| daee0019 | 4001 | drawn-disasters | 108, 96 | held |
+| 88c1555f | 4003 | training-budgets | 1, 1 | held |
+| 88c1555f | 4003 | self-test | 31, 51 | **broken:** B10 |
+| 88c1555f | 4003 | time-and-number | 24, 24 | **broken:** B10 |
+| 88c1555f | 4003 | default-bins | 22, 30 | **broken:** B10 |
+| 88c1555f | 4003 | final | 37, 54 | **broken:** B10 |
+| 88c1555f | 4003 | training-with-dropouts | 15, 19 | held |
+| 88c1555f | 4003 | several-targets | 19, 33 | **broken:** B10 |
+| 88c1555f | 4003 | upgrade | 31, 37 | **broken:** B10 |
+| 88c1555f | 4003 | prying | 10, 12 | **broken:** B10 |
+| 88c1555f | 4003 | same-records | 54, 76 | **broken:** B10 B4 D15 |
+| 88c1555f | 4003 | repeated-disasters-of-7 | 37, 37 | **broken:** B10 |
+| 88c1555f | 4003 | repeated-disasters-of-4 | 140, 140 | **broken:** B10 D140 D4 D6 |
+| 88c1555f | 4006 | lost-disks-in-handovers | 23, 23 | **broken:** B10 |
+| 9b793d0a | 4007 | lying-member | 31, 31 | **broken:** B8 |
+| 9b793d0a | 4007 | motions | 41, 40 | **broken:** B14 B8 |
+| 9b793d0a | 4007 | forged-proofs | 35, 52 | held |
+| 9b793d0a | 4007 | gone-for-good | 43, 61 | held |
+| 9b793d0a | 4007 | revoked-under-noise | 74, 83 | **broken:** B8 SELF |
+| 9b793d0a | 4007 | latecomers | 68, 129 | held |
+| 9b793d0a | 4007 | large-models | 26, 26 | held |
+| 9b793d0a | 4007 | quota-race | 60, 60 | held |
+| 9b793d0a | 4007 | uneven-subgroups | 61, 102 | held |
+| 9b793d0a | 4007 | lying-hospitals | 33, 64 | held |

@@ -13,8 +13,8 @@ The runs shared six cores of a machine whose load was between 30 and 380, so the
 | **A budget was spent twice.** Hospitals on old copies were killed within 5 s of being ready, when their folders were stamped but knew nothing newer. A recovery then gave blocks up. The scores cost 0.194 of the budget, and stated 0.097. | *signed-loss-after-a-false-start*, written after reading the code | Fixed: what was seen is stored before the stamp. The same seed then held. |
 | A plan was overtaken: one signer entered the new generation, and the rest went on in the old with a member that came back. That signer was stranded, with a false message. | *overtaken-recovery*, written after reading the code | Fixed: it stops, and says to move its folder aside. |
 | A stopped member's board named no cure. | *l220* | Fixed. |
-| A member that is killed as it stores the first block of a generation panics at its next start. | *repeated-disasters-of-4*, once | Open. |
-| A newcomer on an empty folder, whose peers are on backups from before it came, says only that it is catching up. The others name the cure. | *disaster-after-a-handover* | Open. |
+| A member that is killed as it stores the first block of a generation panics at its next start. | *repeated-disasters-of-4*, once | Fixed in fc0c78d6. |
+| A newcomer on an empty folder, whose peers are on backups from before it came, says only that it is catching up. The others name the cure. | *disaster-after-a-handover* | Fixed. |
 | If more than f members restart in the second after the last signature, operators must sign again. Members say so. | *repeated-disasters*, 4 rounds of 8 | Kept: a plan is for the processes that it heard, so no copy of a disk can use it twice. |
 
 ## How the check followed
@@ -48,6 +48,7 @@ where version 1 went on. Six tests of that at first gained a recovery. They and 
 
 A draft is a change as it stood before it was merged. Counts are submissions saved and scores.
 The two breaches of seed 4004 came at a load of over 300: members were whole after 61 to 67 s, of which the operators' ten commands took 41, and one `consortium show` timed out.
+Under seed 4007, three separate consortia stalled for the same 44 s, which points to the machine. The judge of *self-test* then failed on a doctored history, and ended that run.
 
 | commit | seed | scenario | counts | result |
 | --- | --- | --- | --- | --- |

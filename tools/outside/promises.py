@@ -672,8 +672,9 @@ def metrics(h):
             bounds = collections.defaultdict(list)  # with noise these rank, but for scores of version 1, which have none and keep their own order
             for score, (ranked, value) in zip(scores, places):
                 if value > -math.inf and score["privacy"]["kind"] == "noisy" and score.get("figures_version", 1) > 1:
-                    bounds[ranked, "by bound"].append(sign * score["rank_bound"])
-                    yield sign * score["rank_bound"] < value, f"tally {score['tally']} is ranked by {score['rank_bound']}, which is no worse than its figure"
+                    bound = score.get("rank_bound", math.nan)
+                    bounds[ranked, "by bound"].append(sign * bound)
+                    yield sign * bound < value, f"tally {score['tally']} is ranked by {bound}, which is no worse than its figure"
                 else:
                     bounds[ranked].append(value)
             orders = [[ranked for ranked, _ in places], *bounds.values()]

@@ -185,3 +185,17 @@ func TestACountedErrorIsWithinTwoPercentOnAnyRecords(t *testing.T) {
 		}
 	}
 }
+
+// The range is so wide that an error is only a few steps of its scale, and the records have finer digits than those.
+func TestACountedErrorIsEnclosedThoughRecordsLieBetweenItsSteps(t *testing.T) {
+	for _, c := range []struct {
+		truth      float64
+		prediction float32
+	}{{3.04, 3}, {3.04, 3.3}, {2.96, 3.34}, {3.04, 3.06}, {3.34, 2.96}} {
+		number := &wire.Target{Bins: 8, Grid: []float32{0, 3, 50_000}}
+		o := outcomeCase{Truths: []float64{c.truth}, Predictions: []float32{c.prediction}}
+		m := must(o.countIn(emptyCounts(target.Tables([]*wire.Target{number})[0], wholeBins(8, 0)).withErrors()).Metrics())
+		miss := float64(c.prediction) - c.truth
+		requireEnclosed(t, fmt.Sprint(c), m, map[string]float64{"mae": math.Abs(miss), "rmse": math.Abs(miss), "mean_error": miss})
+	}
+}

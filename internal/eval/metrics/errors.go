@@ -52,6 +52,9 @@ func (c Counts) errorTable() *table {
 	return t
 }
 
+// errorStep returns one step of the scale of a table of errors.
+func (t *table) errorStep() float64 { return t.errors[len(t.errors)/2+1].least }
+
 // countedR2Interval is for a table of errors, which does not show how they go with the truths. It takes the mean squared error and the
 // truth's variance to be independent. That errs on the wide side, since a record far from the mean mostly adds to both.
 func countedR2Interval(value float64, rmse Interval, t *table) Interval {

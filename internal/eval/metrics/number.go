@@ -89,8 +89,8 @@ func (t *table) truthRange(row int) (low, high float64) {
 // missRange returns the least and the greatest miss in a cell, for truths off the grid. It allows for the
 // bin's value, and for any prediction in the bin once that is clipped to the range of the truths.
 func (t *table) missRange(row, column int) (least, most float64) {
-	if t.errors != nil {
-		return t.errors[column].least, t.errors[column].most
+	if t.errors != nil { // the truth and the prediction were each rounded by up to half a step
+		return t.errors[column].least - t.errorStep(), t.errors[column].most + t.errorStep()
 	}
 	clipped := func(edge float32) float64 { return min(max(float64(edge), t.truth(0)), t.truth(len(t.rows)-1)) }
 	from, to := t.bins.Range(column)
@@ -118,7 +118,7 @@ func encloseR2(t *table) (Interval, bool) {
 	squares, _ := encloseLoss(square)(t)
 	truths, step := t, 0.0
 	if t.errors != nil { // whose truths are rounded to their scale
-		truths, step = t.truths, t.errors[len(t.errors)/2+1].least
+		truths, step = t.truths, t.errorStep()
 	}
 	spread, _ := variance(truths)
 	rounding, _ := truths.mean(func(row, _ int) float64 {

@@ -129,6 +129,7 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [closing-check](2027-01-04-closing-check.md) | the history check after tables, shared records, checkers and standby: a dropped report, a check gone blind, and the closing runs |
 | [large-inputs](2027-01-04-large-inputs.md) | images on disk, models of 128 MiB in pieces, and keeping both out of a light challenge's way |
 | [figures-of-the-step-model](2027-01-08-figures-of-the-step-model.md) | exact figures and enclosures in place of estimates, times on a grid, counted errors, and ranking by a bound |
+| [step-model-review](2027-01-08-step-model-review.md) | an independent check of the step model's figures, of hand-made integer models, and of the tests that were replaced |
 | [jpeg](2027-01-08-jpeg.md) | why JPEG files have a decoder of our own, which gives Pillow's pixels exactly |
 | [ordinary-inputs](2027-01-08-ordinary-inputs.md) | tables as spreadsheets and R save them, and networks as PyTorch and Keras export them |
 | [second-attack](2027-01-04-second-attack.md) | an attack on what was new: unread requests, small files with large programs, the time of reading outputs, and a near member that dawdles |

@@ -143,3 +143,17 @@ func TestEachKeyOfANetworkIsFelt(t *testing.T) {
 		})
 	}
 }
+
+func TestALaterChallengeOnTheSameRecordsIsScored(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it starts a consortium")
+	}
+	t.Setenv("TMPDIR", t.TempDir())
+	w := must(workload.Parse([]byte(tiny)))
+	w.Challenges[1] = w.Challenges[0]
+	w.Challenges[0].Share, w.Challenges[1].Name, w.Challenges[1].SameRecordsAs = 0, "later", w.Challenges[0].Name
+	r := must(bench.Run(t.Context(), w, bench.Options{Binary: must(os.Executable()), Progress: t.Output()}))
+	if r.Err() != nil || r.Scored == 0 || r.Pending > 0 {
+		t.Errorf("got %+v", r)
+	}
+}

@@ -110,6 +110,28 @@ func (c *Consortium) openLater(ctx context.Context) error {
 	})
 }
 
+// EnrolLater has hospitals enrol in each later challenge, once another process has had that admitted.
+func (c *Consortium) EnrolLater(ctx context.Context, hospitals []*Node) error {
+	for _, spec := range c.Challenges {
+		if !isLater(spec) {
+			continue
+		}
+		err := poll(ctx, func() (string, error) {
+			if _, _, absent := c.Client.Challenge(ctx, spec.Name); absent != nil {
+				return "the admission of " + spec.Name, nil
+			}
+			return "", nil
+		})
+		if err == nil {
+			err = c.Enrol(ctx, hospitals...)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // StartMembers starts the members, and waits until they have generated their key.
 func (c *Consortium) StartMembers(ctx context.Context) error {
 	var starting errgroup.Group

@@ -132,6 +132,7 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [step-model-review](2027-01-08-step-model-review.md) | an independent check of the step model's figures, of hand-made integer models, and of the tests that were replaced |
 | [jpeg](2027-01-08-jpeg.md) | why JPEG files have a decoder of our own, which gives Pillow's pixels exactly |
 | [ordinary-inputs](2027-01-08-ordinary-inputs.md) | tables as spreadsheets and R save them, and networks as PyTorch and Keras export them |
+| [narrow-uplink](2027-01-08-narrow-uplink.md) | sending a model once, by listening for the member's window updates |
 | [second-attack](2027-01-04-second-attack.md) | an attack on what was new: unread requests, small files with large programs, the time of reading outputs, and a near member that dawdles |
 | [one-machine-figures](2027-01-04-one-machine-figures.md) | older runs of the desk and the burst, which the page on performance no longer shows |
 | [a-board-that-stays-whole](2027-01-08-a-board-that-stays-whole.md) | ranking every team on one cohort while a hospital is away for days, and after it returns |

@@ -48,23 +48,30 @@ func falseAnswer(err error) error {
 // cores must not take that for a slow member. A check fails with REASON_NOT_FOUND where the
 // answer proves an absence, and that counts as a refusal.
 func ask[R, T any](ctx context.Context, c *Client, p *pace, send func(context.Context, *member) (R, error), check func(R) (T, error)) (T, error) {
-	return askSeveral(ctx, c, p, 1, send, check)
+	return askSeveral(ctx, c, p, 1, 0, send, check)
 }
 
 // askSeveral is ask until so many members' answers have passed check. It returns the last of those.
-func askSeveral[R, T any](ctx context.Context, c *Client, p *pace, enough int, send func(context.Context, *member) (R, error), check func(R) (T, error)) (none T, _ error) {
+// Each call carries a file of upload bytes.
+func askSeveral[R, T any](ctx context.Context, c *Client, p *pace, enough, upload int, send func(context.Context, *member) (R, error), check func(R) (T, error)) (none T, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	q := newInquiry(c.preferredFor(p), identity.Faulty(len(c.members)))
 	replies := make(chan reply[R])
 	delay := p.delay()
-	patience := c.patienceFor(q.unasked[0], p)
+	var patience time.Duration // with the members that were last turned to
+	next := c.patienceFor(q.unasked[0], p)
+	turns := 0 // a file goes to one member after another, and one that has refused it waits for the turns of the rest
+	if upload > link.UploadPartBytes {
+		turns = len(c.members)
+	}
 	var hedge <-chan time.Time
-	for more := enough; ; patience = delay {
+	for more := enough; ; {
 		for _, m := range q.take(more) {
-			go persist(ctx, m, send, replies)
+			go persist(ctx, m, turns, send, replies)
 		}
 		if more > 0 {
+			patience, next = next, delay
 			hedge = time.After(patience)
 		}
 		more = 1
@@ -94,7 +101,7 @@ func askSeveral[R, T any](ctx context.Context, c *Client, p *pace, enough int, s
 			if ctx.Err() != nil {
 				return none, q.gaveUp(ctx)
 			}
-			if q.recordFailure(r.from, err) {
+			if q.recordFailure(r.from, err) && turns == 0 {
 				more = len(q.unasked)
 			}
 			if err := q.ownFault(); err != nil {
@@ -102,6 +109,9 @@ func askSeveral[R, T any](ctx context.Context, c *Client, p *pace, enough int, s
 			}
 		case <-hedge:
 			more = enough - len(q.answered)
+			if rest := q.forUpload(upload, patience); upload > 0 && rest > 0 {
+				more, hedge = 0, time.After(rest)
+			}
 		case <-ctx.Done():
 			return none, q.gaveUp(ctx)
 		}
@@ -118,13 +128,16 @@ type reply[R any] struct {
 	took   time.Duration
 }
 
-// persist asks one member until ctx ends.
-func persist[R any](ctx context.Context, m *member, send func(context.Context, *member) (R, error), replies chan<- reply[R]) {
+// persist asks one member until ctx ends. After a refusal it rests so many times as long as the call took.
+func persist[R any](ctx context.Context, m *member, turns int, send func(context.Context, *member) (R, error), replies chan<- reply[R]) {
 	for failures := 1; ; failures++ {
 		began := time.Now()
 		answer, err := send(ctx, m)
 		// Before err is handed on, since looking into it can write to it.
 		rest := max(backoff(failures), link.RetryAfter(err))
+		if turns > 0 && link.Refusal(err) != nil {
+			rest = max(rest, time.Duration(turns)*time.Since(began))
+		}
 		select {
 		case replies <- reply[R]{from: m, answer: answer, err: err, took: time.Since(began)}:
 		case <-ctx.Done():

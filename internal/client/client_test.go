@@ -89,6 +89,7 @@ func TestLiars(t *testing.T) {
 	run("far members", (*scene).testFarMembers)
 	run("a near member that dawdles", (*scene).testDawdlingMember)
 	run("busy members", (*scene).testBusyMembers)
+	run("narrow uplink", (*scene).testNarrowUplink)
 	run("leaderboard", (*scene).testLeaderboard)
 	run("submit", (*scene).testSubmit)
 	run("silent streams", (*scene).testSilentStreams)

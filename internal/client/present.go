@@ -44,7 +44,7 @@ func (c *Client) CatchUp(ctx context.Context) error {
 		began, request := time.Now(), c.request(&wire.Query{About: &wire.Query_Lie{}})
 		var agreed []*wire.Certificate // more than f answers of one generation
 		answers := map[string][]*wire.Certificate{}
-		_, err := askSeveral(ctx, c, &c.reads, enough,
+		_, err := askSeveral(ctx, c, &c.reads, enough, 0,
 			func(ctx context.Context, m *member) (*wire.StateProof, error) { return m.api.Read(ctx, request) },
 			func(w *wire.StateProof) (*ledger.View, error) {
 				view, err := c.check(w, request.Query, request.MinHeight)

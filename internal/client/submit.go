@@ -151,7 +151,7 @@ func (c *Client) submit(ctx context.Context, id []byte, request *wire.SubmitRequ
 		u := &upload{signed: request.Submission, model: request.Model}
 		pace, send = u.pace(), u.submit
 	}
-	return ask(ctx, c, pace, send,
+	return askSeveral(ctx, c, pace, 1, len(request.Model), send,
 		func(w *wire.StateProof) (*Status, error) {
 			status, err := c.statusIn(w, id, 0)
 			if err != nil {

@@ -54,7 +54,8 @@ That is saved beside the receipt, as CHALLENGE-NUMBER.model. Keep the two togeth
 		if err != nil {
 			return err
 		}
-		if len(model) > wire.LargeModelBytes && remote.Timeout > 0 && !cmd.Flags().Changed("timeout") {
+		stretches := remote.Timeout > 0 && !cmd.Flags().Changed("timeout")
+		if len(model) > wire.LargeModelBytes && stretches {
 			// It has to be tried here, sent to one member, and fetched from there by the others.
 			remote.Timeout += 5 * client.UploadTime(len(model))
 			var cancel context.CancelFunc
@@ -64,6 +65,11 @@ That is saved beside the receipt, as CHALLENGE-NUMBER.model. Keep the two togeth
 		model, bins, err := a.prepare(ctx, c, challenge, model, options)
 		if err != nil {
 			return err
+		}
+		if stretches {
+			var cancel context.CancelFunc
+			ctx, cancel = remote.LimitUpload(cmd.Context(), len(model), c.LastProgress)
+			defer cancel()
 		}
 		status, err := c.Send(ctx, c.Key, challenge, model, bins, title)
 		if err != nil && ctx.Err() != nil {

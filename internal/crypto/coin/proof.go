@@ -69,28 +69,67 @@ type Claim struct {
 // Verify checks the proofs of any mix of tosses in one batch. For each i, either
 // values[i] is the coin, or errs[i] says what is wrong. Each verdict is that of
 // checking the proof alone.
+//
+// Any t good shares give the same V. So a proof adds nothing to the batch if
+// its V and all its shares are there already, for the very same *Toss.
 func Verify(claims []Claim) (values []Value, errs []error) {
 	values, errs = make([]Value, len(claims)), make([]error, len(claims))
-	parsed := make([]*parsedProof, len(claims))
 	var all batch
+	added := parts{}
 	for i, c := range claims {
-		parsed[i], errs[i] = c.parse()
+		if added.cover(c) {
+			continue
+		}
+		var p *parsedProof
+		p, errs[i] = c.parse()
 		if errs[i] == nil {
-			parsed[i].addTo(&all)
+			p.addTo(&all)
+			added.add(c)
 		}
 	}
 	allHold := all.holds()
-	for i, p := range parsed {
+	for i, c := range claims {
 		switch {
 		case errs[i] != nil:
 			errs[i] = fmt.Errorf("coin: %w", errs[i])
-		case allHold || p.holds():
-			values[i] = p.toss.value(claims[i].Proof[:group.PointSize])
+		case allHold || c.holds():
+			values[i] = c.Toss.value(c.Proof[:group.PointSize])
 		default:
 			errs[i] = ErrProof
 		}
 	}
 	return values, errs
+}
+
+// parts has the V and the entries of well-formed proofs.
+type parts map[part]bool
+
+type part struct {
+	toss  *Toss
+	bytes string
+}
+
+func (p parts) add(c Claim) {
+	p[part{c.Toss, string(c.Proof[:group.PointSize])}] = true
+	for entry := range slices.Chunk(c.Proof[group.PointSize:], entrySize) {
+		p[part{c.Toss, string(entry)}] = true
+	}
+}
+
+// cover reports whether a proof is well formed, and made of these parts alone.
+func (p parts) cover(c Claim) bool {
+	if len(c.Proof) != ProofSize(c.Toss.need) || !p[part{c.Toss, string(c.Proof[:group.PointSize])}] {
+		return false
+	}
+	previous := int64(-1)
+	for entry := range slices.Chunk(c.Proof[group.PointSize:], entrySize) {
+		member := int64(binary.LittleEndian.Uint32(entry))
+		if member <= previous || !p[part{c.Toss, string(entry)}] {
+			return false
+		}
+		previous = member
+	}
+	return true
 }
 
 type parsedProof struct {
@@ -140,7 +179,11 @@ func (p *parsedProof) addTo(b *batch) {
 	b.addShares(p.toss, p.shares, onD)
 }
 
-func (p *parsedProof) holds() bool {
+func (c Claim) holds() bool {
+	p, err := c.parse()
+	if err != nil {
+		return false
+	}
 	var alone batch
 	p.addTo(&alone)
 	return alone.holds()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/coin"
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -189,6 +190,37 @@ func (c *Consortium) CoinAnswer(number uint64, seat, member uint32, digest []byt
 	_, form := c.form(number, seat)
 	keyShare := Must(c.openShare(Must(c.View().Key(form.Enrolment.KeyEpoch)), member))
 	return Must(form.AnswerCoin(keyShare, digest))
+}
+
+// Commit puts a seat's commitment on the ledger, in a block of its own.
+func (c *Consortium) Commit(number uint64, seat uint32, digest []byte) {
+	hospital, form := c.form(number, seat)
+	c.Accept(c.Vouch(c.Everyone()[0], &wire.Vouch{Commitments: []*wire.Signed{form.Commit(c.Key(hospital), digest)}}))
+}
+
+// BlockAnswer returns a member's answer to a seat whose commitment is on the ledger.
+func (c *Consortium) BlockAnswer(number uint64, seat, member uint32) *wire.Answer {
+	_, form := c.form(number, seat)
+	block := Must(c.View().BlockOf(form))
+	answer := Must(form.AnswerBlock(Must(c.openShare(form.Key, member)), block.Root))
+	return &wire.Answer{CoinAnswer: c.Member(member).Sign(c.Trust.ID, answer), CoinPath: Must(c.View().Paths(form.Tally, block))[seat]}
+}
+
+// Coin returns the coin that picks the sample of a commitment on the ledger, with a proof from these members' shares.
+func (c *Consortium) Coin(number uint64, seat uint32, digest []byte, members []uint32) (coin.Value, *wire.Coin) {
+	_, form := c.form(number, seat)
+	tossed := &wire.Coin{Sharing: ledger.Sharing(form.Key), InBlock: true}
+	var sent []tally.SentShare
+	for _, member := range members {
+		answer := c.BlockAnswer(number, seat, member)
+		tossed.Path = answer.CoinPath
+		sent = append(sent, tally.SentShare{Member: member, Bytes: Must(wire.Decode[wire.CoinAnswer](answer.CoinAnswer.Payload)).Share})
+	}
+	toss := Must(form.BlockToss(tossed.Sharing, form.Root(digest, tossed.Path)))
+	shares, _ := toss.CheckShares(sent)
+	value, proof, err := toss.Combine(shares)
+	tossed.Proof = Must(proof, err)
+	return form.SampleCoin(tossed, value, digest), tossed
 }
 
 // FalseShare returns a share that the member has signed, and whose proof is false.

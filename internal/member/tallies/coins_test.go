@@ -40,7 +40,8 @@ func (r rig) askForCoins(hospital string, commitments ...*wire.Signed) ([]*wire.
 		go func() {
 			defer done.Add(1)
 			for again := true; again && r.t.Context().Err() == nil; {
-				answers[i], errs[i] = r.AnswerCommitment(r.t.Context(), caller, signed)
+				answer, err := r.AnswerCommitment(r.t.Context(), caller, signed)
+				answers[i], errs[i] = answer.GetCoinAnswer(), err
 				again = connect.CodeOf(errs[i]) == connect.CodeResourceExhausted // the blocks were slow
 			}
 		}()

@@ -32,14 +32,15 @@ func TestAnEmptyDiskGivesNoHospitalASecondCoin(t *testing.T) {
 		if err != nil {
 			return coin.Value{}, err
 		}
-		answers := []tally.SentShare{{Member: 0, Bytes: lt.Must(identity.Verify[wire.CoinAnswer](c.Trust.ID, signed)).Share}}
+		answer := lt.Must(identity.Verify[wire.CoinAnswer](c.Trust.ID, signed))
+		answers := []tally.SentShare{{Member: 0, Bytes: answer.Share}}
 		for _, member := range []uint32{other, liar} {
-			answers = append(answers, tally.SentShare{Member: member, Bytes: c.CoinAnswer(number, 0, member, digest).Share})
+			answers = append(answers, tally.SentShare{Member: member, Bytes: lt.Must(identity.Verify[wire.CoinAnswer](c.Trust.ID, c.BlockAnswer(number, 0, member).CoinAnswer)).Share})
 		}
-		toss := lt.Must(form.Toss(ledger.Sharing(form.Key), digest))
+		toss := lt.Must(form.BlockToss(ledger.Sharing(form.Key), answer.Root))
 		shares, _ := toss.CheckShares(answers)
 		value, _, err := toss.Combine(shares)
-		return value, err
+		return form.SampleCoin(&wire.Coin{InBlock: true}, lt.Must(value, err), digest), nil
 	}
 	first, err := coinFor("some lies", before, 1)
 	lt.Must(0, err)

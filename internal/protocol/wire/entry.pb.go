@@ -3200,12 +3200,16 @@ func (x *ResultCommitment) GetDigest() []byte {
 
 // CoinAnswer is what a member signs in return.
 type CoinAnswer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tally         uint64                 `protobuf:"varint,1,opt,name=tally,proto3" json:"tally,omitempty"`
-	Seat          uint32                 `protobuf:"varint,2,opt,name=seat,proto3" json:"seat,omitempty"`
-	Digest        []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
-	Sharing       uint32                 `protobuf:"varint,4,opt,name=sharing,proto3" json:"sharing,omitempty"` // the ceremony that dealt the key share
-	Share         []byte                 `protobuf:"bytes,5,opt,name=share,proto3" json:"share,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The toss for a block has these.
+	Root     []byte `protobuf:"bytes,2900,opt,name=root,proto3" json:"root,omitempty"` // of its commitments
+	KeyEpoch uint32 `protobuf:"varint,2901,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
+	// The toss for one commitment has these instead.
+	Tally         uint64 `protobuf:"varint,1,opt,name=tally,proto3" json:"tally,omitempty"`
+	Seat          uint32 `protobuf:"varint,2,opt,name=seat,proto3" json:"seat,omitempty"`
+	Digest        []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	Sharing       uint32 `protobuf:"varint,4,opt,name=sharing,proto3" json:"sharing,omitempty"` // the ceremony that dealt the key share
+	Share         []byte `protobuf:"bytes,5,opt,name=share,proto3" json:"share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3238,6 +3242,20 @@ func (x *CoinAnswer) ProtoReflect() protoreflect.Message {
 // Deprecated: Use CoinAnswer.ProtoReflect.Descriptor instead.
 func (*CoinAnswer) Descriptor() ([]byte, []int) {
 	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *CoinAnswer) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *CoinAnswer) GetKeyEpoch() uint32 {
+	if x != nil {
+		return x.KeyEpoch
+	}
+	return 0
 }
 
 func (x *CoinAnswer) GetTally() uint64 {
@@ -3279,7 +3297,9 @@ func (x *CoinAnswer) GetShare() []byte {
 type Coin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Sharing       uint32                 `protobuf:"varint,1,opt,name=sharing,proto3" json:"sharing,omitempty"`
-	Proof         []byte                 `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"` // a quorum's shares
+	Proof         []byte                 `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`                        // a quorum's shares
+	InBlock       bool                   `protobuf:"varint,2900,opt,name=in_block,json=inBlock,proto3" json:"in_block,omitempty"` // the toss is for all the commitments of a block, and not for this one alone
+	Path          []byte                 `protobuf:"bytes,2901,opt,name=path,proto3" json:"path,omitempty"`                       // then the hashes that lead from this one to their root, end to end
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3324,6 +3344,20 @@ func (x *Coin) GetSharing() uint32 {
 func (x *Coin) GetProof() []byte {
 	if x != nil {
 		return x.Proof
+	}
+	return nil
+}
+
+func (x *Coin) GetInBlock() bool {
+	if x != nil {
+		return x.InBlock
+	}
+	return false
+}
+
+func (x *Coin) GetPath() []byte {
+	if x != nil {
+		return x.Path
 	}
 	return nil
 }
@@ -4934,17 +4968,21 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x10ResultCommitment\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x19\n" +
 	"\btally_id\x18\x02 \x01(\fR\atallyId\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\fR\x06digest\"~\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\"\xb1\x01\n" +
 	"\n" +
-	"CoinAnswer\x12\x14\n" +
+	"CoinAnswer\x12\x13\n" +
+	"\x04root\x18\xd4\x16 \x01(\fR\x04root\x12\x1c\n" +
+	"\tkey_epoch\x18\xd5\x16 \x01(\rR\bkeyEpoch\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x12\n" +
 	"\x04seat\x18\x02 \x01(\rR\x04seat\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x18\n" +
 	"\asharing\x18\x04 \x01(\rR\asharing\x12\x14\n" +
-	"\x05share\x18\x05 \x01(\fR\x05share\"6\n" +
+	"\x05share\x18\x05 \x01(\fR\x05share\"g\n" +
 	"\x04Coin\x12\x18\n" +
 	"\asharing\x18\x01 \x01(\rR\asharing\x12\x14\n" +
-	"\x05proof\x18\x02 \x01(\fR\x05proof\"l\n" +
+	"\x05proof\x18\x02 \x01(\fR\x05proof\x12\x1a\n" +
+	"\bin_block\x18\xd4\x16 \x01(\bR\ainBlock\x12\x13\n" +
+	"\x04path\x18\xd5\x16 \x01(\fR\x04path\"l\n" +
 	"\x0eTwoCommitments\x12+\n" +
 	"\x05first\x18\x01 \x01(\v2\x15.tallyboard.v1.SignedR\x05first\x12-\n" +
 	"\x06second\x18\x02 \x01(\v2\x15.tallyboard.v1.SignedR\x06second\"\xaf\x01\n" +

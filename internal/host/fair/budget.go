@@ -109,11 +109,28 @@ func (r *Room) EnterAfter(ctx context.Context, size int, gather func()) (leave f
 		return nil, err
 	}
 	gather()
+	return r.take(size), nil
+}
+
+// TryEnter takes so much of the room if that needs no wait, and if all rooms together then have at most a quarter of the budget.
+// It is for work that can do without, so the room need not fit beside the pools' floor when the others are full.
+func (r *Room) TryEnter(size int) (leave func(), entered bool) {
+	r.budget.mu.Lock()
+	isQuiet := r.budget.rooms+size <= r.budget.size/4
+	r.budget.mu.Unlock()
+	if !isQuiet || !r.free.TryAcquire(int64(size)) {
+		return nil, false
+	}
+	return r.take(size), true
+}
+
+// take is for one who has been let in.
+func (r *Room) take(size int) (leave func()) {
 	r.budget.reserve(size)
 	return func() {
 		r.budget.reserve(-size)
 		r.free.Release(int64(size))
-	}, nil
+	}
 }
 
 // Do runs work within so much of the room.

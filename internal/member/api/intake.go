@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tallyboard/tallyboard/internal/host/fair"
 	"github.com/tallyboard/tallyboard/internal/host/monitor"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
@@ -24,6 +25,9 @@ const (
 	// Short and long ones have a lane each, whose halves have these sizes. It takes goroutineBytes beside its own size.
 	shortHalfBytes, longHalfBytes = 8 << 20, 12 << 20
 	goroutineBytes                = 8 << 10
+	// rushBytes is what short requests may have besides, from the member's budget. One holds its room for over half a second,
+	// until it is checked and synced with its tally's others, so the lane alone would take about seven scores a second from 40 hospitals.
+	rushBytes = 48 << 20
 	// arrivingBytes is for the requests that go straight from the network to a lane. Any other arrives on
 	// the disk, and only then takes its room. Otherwise a few that never came would hold up the rest.
 	arrivingBytes = 3 << 20
@@ -58,15 +62,23 @@ type intake struct {
 
 // A lane is memory for requests that are being checked. Anyone may take what there is of its spare half. The other half
 // has one request of each hospital at most, in the order in which they came. So no flood keeps a hospital from its turn.
-type lane struct{ spare, inTurn *semaphore.Weighted }
+type lane struct {
+	spare, inTurn *semaphore.Weighted
+	rush          *fair.Room // more that anyone may take, or nil
+}
 
 func newLane(halfBytes int64) lane {
-	return lane{semaphore.NewWeighted(halfBytes), semaphore.NewWeighted(halfBytes)}
+	return lane{spare: semaphore.NewWeighted(halfBytes), inTurn: semaphore.NewWeighted(halfBytes)}
 }
 
 // enter waits for room. The hospital's token is held while one of its requests has a turn, or waits for one.
 func (l lane) enter(ctx context.Context, token chan struct{}, size int64) (leave func(), _ error) {
 	for !l.spare.TryAcquire(size) {
+		if l.rush != nil {
+			if leave, entered := l.rush.TryEnter(int(size)); entered {
+				return leave, nil
+			}
+		}
 		select {
 		case token <- struct{}{}:
 			if err := l.inTurn.Acquire(ctx, size); err != nil {

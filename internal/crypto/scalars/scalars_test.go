@@ -202,3 +202,14 @@ func BenchmarkDot(b *testing.B) {
 		Dot(u, v)
 	}
 }
+
+func TestIntegersAgreeWithTheLibrary(t *testing.T) {
+	integers := slices.Repeat([]int64{0, 1, -1, 1 << 53, -1 << 53, math.MaxInt64, math.MinInt64}, 20)
+	for n := range integers {
+		got := Random(n)
+		SetInts(got, integers[:n])
+		for i := range got {
+			mustEqual(t, "an integer", &got[i], fromInt(integers[i]))
+		}
+	}
+}

@@ -24,6 +24,7 @@ exported. Poor bins cost a team points, and cannot make a figure false.
 
 Seven hostile shapes at the limit of a small admission allocated 25 to 68 MiB in all, garbage included, where a member sets aside 40. Reading the compiler for this found that it copies a head's first score
 once for each other class, so the size counts that. It also found that the limit on a model's running cost had only ever been applied to the ONNX file. The integer model has its own, at four times that.
+An independent reading found one more: a weight of 0, or one on a constant, has no bits, and the prover still multiplies by it. A file of 32 kB took 450 times its estimate. Each operation is charged 2 ns.
 
 A deep network had two conversions, and its drift chose between them. Choosing by agreement on the sample would need a runtime, which the Go package lacks, and `verify --model model.onnx` would have to
 try both. So the finer one is taken if no capped unit reaches its cap on 32 fixed records, and the file alone decides its integer model. W97's network then gave its library's class to 100.00% of the records.

@@ -122,3 +122,18 @@ func (t *Tree) levels() (splits []int) {
 
 // Depth returns the most splits on the way to a leaf of a valid tree.
 func (t *Tree) Depth() int { return len(t.levels()) }
+
+// Operations counts about the multiplications and additions that one record takes by itself, as it does in a prover.
+// A circuit's size does not show them all: a weight of 0, or one on a constant, has no bits.
+func (m *Model) Operations() (operations int) {
+	const toBegin, perSplit = 8, 4
+	for i := range m.Layers {
+		for _, u := range m.Layers[i].Units {
+			operations += toBegin + len(u.Inputs)
+		}
+		for _, t := range m.Layers[i].Trees {
+			operations += toBegin + t.Width + perSplit*t.Depth()
+		}
+	}
+	return operations
+}

@@ -87,6 +87,21 @@ func sumOf(values int) intmodel.Unit {
 	return u
 }
 
+// A prover multiplies by every weight, though one of 0 adds nothing to the circuit.
+func TestWeightsThatHaveNoBitsAreChargedFor(t *testing.T) {
+	const width = 700
+	s := newScene(2, 132, 1, func(*challenge.File) {})
+	plain := must(prepare.InBins(s.spec, s.Model(linear), nil))
+	m, idle := must(stepmodel.Parse(plain.File, intmodel.MaxSize)), sumOf(width)
+	clear(idle.Weights)
+	m.Integer.Layers = slices.Insert(m.Integer.Layers, 0, intmodel.Layer{Units: make([]intmodel.Unit, width)}, intmodel.Layer{Units: slices.Repeat([]intmodel.Unit{idle}, width)})
+	padded := must(proving.Admit(s.spec, m.Bytes(), plain.Bins)).Proved
+	work := must(padded.Work(1000, &wire.Sampling{Stride: 1, RareStride: 1}))
+	if padded.Due.Cost < width*width || work.Prove.Total() < 1000*width*width {
+		t.Errorf("a record costs %d, and a thousand take %v", padded.Due.Cost, work.Prove.Total())
+	}
+}
+
 // Each shape takes as much memory as it can for its size. A member sets aside 20 MiB and [proving.AdmissionBytes]
 // for a small admission. This counts what is thrown away on the way too.
 func TestNoShapeOfModelTakesMoreMemoryThanItsSizeSays(t *testing.T) {

@@ -23,11 +23,12 @@ type Model struct {
 	// Due is what members vouch for.
 	Due *wire.ProofDue
 
-	counted *intmodel.Model // what hospitals run
-	layout  counts.Layout
-	program *circuit.Program
-	circuit *inference.Model
-	counts  int // how many of a report's ciphertexts, from the first, the proof covers
+	counted    *intmodel.Model // what hospitals run
+	operations int             // of that, for each record
+	layout     counts.Layout
+	program    *circuit.Program
+	circuit    *inference.Model
+	counts     int // how many of a report's ciphertexts, from the first, the proof covers
 }
 
 // Bytes estimates the memory that the model takes.
@@ -106,6 +107,7 @@ func compiled(within limits, spec *wire.ChallengeSpec, layout counts.Layout, ste
 	if err != nil {
 		return nil, err
 	}
+	m.operations = m.counted.Operations()
 	most := m.mostRecords()
 	if most == 0 {
 		return nil, errors.New("its proof would not fit in a report")

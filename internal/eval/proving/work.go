@@ -43,7 +43,7 @@ func (m *Model) Work(records int, sampling *wire.Sampling) (Work, error) {
 }
 
 func (m *Model) work(records int, sampling *wire.Sampling, accelerated bool) (Work, error) {
-	size, err := m.circuit.Size(records, ledger.Strides(sampling))
+	size, err := m.size(records, ledger.Strides(sampling))
 	if !accelerated {
 		size.Prove -= size.LargeTables // such a machine's slots are over ten times the estimate, so this alone could stall it
 	}
@@ -54,6 +54,14 @@ func (m *Model) work(records int, sampling *wire.Sampling, accelerated bool) (Wo
 		Commit: Step{Serial: n*time.Duration(len(m.layout.Tables))*perCount + size.Commit/2, Parallel: size.Commit/2 + evaluation, Evaluation: evaluation},
 		Prove:  Step{Serial: size.Serial, Parallel: size.Prove - size.Serial},
 	}, err
+}
+
+// size is the circuit's, with the time to work out each sampled record's values.
+func (m *Model) size(records int, strides inference.Strides) (inference.Size, error) {
+	const perOperation = 2 * time.Nanosecond
+	size, err := m.circuit.Size(records, strides)
+	size.Prove += time.Duration(size.Sampled) * time.Duration(m.operations) * perOperation
+	return size, err
 }
 
 func (m *Model) ciphertexts(records int) int {
@@ -77,20 +85,20 @@ var exact = inference.Strides{Front: 1, Rest: 1}
 // costPerRecord returns about the nanoseconds that one core takes to prove one record, given how many fit in a proof.
 func (m *Model) costPerRecord(most int) uint64 {
 	records := min(costRecords, most)
-	size, _ := m.circuit.Size(records, exact) // so many fit
+	size, _ := m.size(records, exact) // so many fit
 	return max(uint64(size.Commit+size.Prove)/uint64(records), 1)
 }
 
 // mostRecords returns on how many records one hospital's report can prove m, or 0 if on none. It leaves
 // room for what the largest test set adds to a proof whatever its sample, and for a sample that is rounded up.
 func (m *Model) mostRecords() int {
-	fixed, err := m.circuit.Size(ledger.MaxProvedRecords, inference.Strides{Front: ledger.MaxProvedRecords, Rest: ledger.MaxProvedRecords})
+	fixed, err := m.size(ledger.MaxProvedRecords, inference.Strides{Front: ledger.MaxProvedRecords, Rest: ledger.MaxProvedRecords})
 	if err != nil {
 		return 0
 	}
 	room := (wire.MaxReportBytes - otherBytes - bytesPerCiphertext*m.ciphertexts(ledger.MaxProvedRecords) - fixed.Bytes) * 9 / 10
 	return sort.Search(ledger.MaxProvedRecords, func(records int) bool {
-		size, err := m.circuit.Size(records+1, exact)
+		size, err := m.size(records+1, exact)
 		return err != nil || size.Bytes > room || size.Prove > longestProof
 	})
 }

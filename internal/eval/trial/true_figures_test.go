@@ -83,7 +83,7 @@ func TestTheCheckOfAModelThatIsNotProvedShowsWhatRoundingCosts(t *testing.T) {
 		sample.Features[i] /= 10_000
 	}
 	logit := b.Op("Mul", []string{b.Input("x", onnx.DataType_FLOAT, 1), b.Constant(onnx.NewTensor([]float32{10_000}))})
-	b.Output(b.Op("Abs", []string{b.Op("Sigmoid", []string{logit})}), onnx.DataType_FLOAT, 1) // Abs is not proved
+	b.Output(b.Op("Max", []string{b.Op("Sigmoid", []string{logit})}), onnx.DataType_FLOAT, 1) // Max is not proved
 	r := must(try(t, spec, b.Model().Bytes(), sample, nil))
 	if math.Abs(*r.Metrics.AUROC-want) > 0.01 && r.FarOff == nil && len(r.Warnings) == 0 {
 		t.Errorf("AUROC is %.3f. With no warning it would be published as %.3f, and the exact figure is given as %.3f", want, *r.Metrics.AUROC, r.Exact["auroc"])

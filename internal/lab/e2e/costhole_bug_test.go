@@ -35,7 +35,7 @@ func slowWherePositive(count int, buckets int64) []byte {
 	positive := b.Op("Greater", []string{b.Op("Gather", []string{x, list(3)}, onnx.Int("axis", 1)), b.Constant(onnx.NewTensor([]float32{0}))})
 	label := b.Op("Cast", []string{positive}, onnx.Int("to", int64(onnx.DataType_INT64)))
 	b.Op(onnx.DomainML+".OneHotEncoder", []string{b.Op("Sub", []string{list(1), label})}, collidingCategories(count, buckets))
-	b.Output(b.Op("Abs", []string{label}), onnx.DataType_INT64, 1)
+	b.Output(b.Op("Max", []string{label, label}), onnx.DataType_INT64, 1)
 	return b.Model().Bytes()
 }
 

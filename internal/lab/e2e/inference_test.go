@@ -40,7 +40,7 @@ func unprovable(t *testing.T, m *model) *model {
 	file := new(onnx.Model)
 	ok(t, proto.Unmarshal(m.file, file))
 	last := file.Graph.Node[len(file.Graph.Node)-1]
-	file.Graph.Node = append(file.Graph.Node, &onnx.Node{OpType: "Abs", Input: last.Output, Output: []string{"risk"}})
+	file.Graph.Node = append(file.Graph.Node, &onnx.Node{OpType: "Max", Input: slices.Repeat(last.Output, 2), Output: []string{"risk"}})
 	file.Graph.Output[0].Name = "risk"
 	return &model{m.task, file.Bytes(), m.predict}
 }
@@ -85,7 +85,7 @@ func TestInferenceIsProved(t *testing.T) {
 
 	// Where proofs are required, another model is refused with the reason, and takes no quota.
 	_, err := team.Submit(c.ctx, c.Teams[0].Key, "strict", unprovable(t, strict.linear(1)).file, "")
-	if wire.ReasonOf(err) != wire.Reason_REASON_BAD_MODEL || !strings.Contains(err.Error(), "the operator Abs") {
+	if wire.ReasonOf(err) != wire.Reason_REASON_BAD_MODEL || !strings.Contains(err.Error(), "the operator Max") {
 		t.Errorf("a model that cannot be proved: %v", err)
 	}
 	status, err := team.TallyStatus(c.ctx, score(strict.linear(1), true).Score.Tally)

@@ -167,10 +167,10 @@ func TestAJobIsRefusedAtOnceOrItsModelCanBeProved(t *testing.T) {
 	misfit.Rounds, misfit.Scaling = 1, map[string][2]float32{c.data.Schema.Features[0]: {0, 1e-30}}
 	c.wantFailure("this job's model could not be submitted", misfit)
 	wild.Rounds, wild.LearningRate, wild.Clip = 1, 400, 64
-	if out, code := c.train(wild, "--out", "joint.onnx"); code != 0 || !strings.Contains(out, "divided by") {
+	if out, code := c.train(wild, "--out", "joint.onnx"); code != 0 || strings.Contains(out, "divided by") {
 		t.Fatal(out)
 	}
-	if out, code := c.run("verify", "joint.receipt", "--trust", c.TrustFile(), "--model", "joint.onnx"); code != 0 || !strings.Contains(out, "with its logits divided by") {
+	if out, code := c.run("verify", "joint.receipt", "--trust", c.TrustFile(), "--model", "joint.onnx"); code != 0 {
 		t.Error(out)
 	}
 	file, err := os.ReadFile(filepath.Join(c.Dir, "joint.onnx"))

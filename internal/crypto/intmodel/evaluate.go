@@ -62,6 +62,8 @@ type sum struct {
 	inputs                   []int32
 	weights                  []float64
 	bias, scale, least, most float64
+	// startsThree is set if the next two sums have the same inputs. Then each input is loaded once for all three.
+	startsThree bool
 }
 
 // A piece gives intercept + slope·t, if it is the last of its table with t above its cut.
@@ -103,7 +105,8 @@ func planLayer(l *Layer) layerPlan {
 	}
 	p := layerPlan{sums: make([]sum, len(l.Units)), pieces: l.Table.pieces()}
 	for j, u := range l.Units {
-		s := sum{u.Inputs, make([]float64, len(u.Weights)), float64(u.Bias), math.Ldexp(1, -u.Shift), -MaxValue, MaxValue}
+		s := sum{u.Inputs, make([]float64, len(u.Weights)), float64(u.Bias), math.Ldexp(1, -u.Shift), -MaxValue, MaxValue, false}
+		s.startsThree = j+2 < len(l.Units) && slices.Equal(u.Inputs, l.Units[j+1].Inputs) && slices.Equal(u.Inputs, l.Units[j+2].Inputs)
 		for i, w := range u.Weights {
 			s.weights[i] = float64(w)
 		}
@@ -194,23 +197,17 @@ func (l *layerPlan) run(scratch []forestScratch, blocks [][]column, first int) i
 		return len(l.forest.biases)
 	}
 	for _, values := range blocks {
-		for j := range l.sums {
-			addUp(&values[first+j], values, &l.sums[j])
-			if l.pieces != nil {
-				lookUp(&values[first+j], l.pieces)
+		for j := 0; j < len(l.sums); j++ {
+			if l.sums[j].startsThree {
+				addUpThree((*[3]column)(values[first+j:]), values, (*[3]sum)(l.sums[j:]))
+				j += 2
+			} else {
+				addUp(&values[first+j], values, &l.sums[j])
 			}
+		}
+		for j := 0; l.pieces != nil && j < len(l.sums); j++ {
+			lookUp(&values[first+j], l.pieces)
 		}
 	}
 	return len(l.sums)
-}
-
-// load reads a block of records. If there are too few, the last fills the lanes that are left over.
-func load(columns []column, features []int32) {
-	width := len(columns)
-	for i := range walk.Block {
-		record := features[min(i*width, len(features)-width):][:width]
-		for f, x := range record {
-			columns[f][i] = float64(x)
-		}
-	}
 }

@@ -111,10 +111,7 @@ func (f *forest) run(scratch []forestScratch, blocks [][]column, first int) {
 func (f *forest) start(s *forestScratch, values []column) {
 	s.keys, s.singles, s.rows = zeros(s.keys, len(f.inputs)), zeros(s.singles, len(f.biases)), zeros(s.rows, walk.Block*f.width)
 	for c, input := range f.inputs {
-		keys := &s.keys[c]
-		for lane, value := range &values[input] {
-			keys[lane] = keyOf(int32(value))
-		}
+		setKeys(&s.keys[c], &values[input])
 	}
 }
 

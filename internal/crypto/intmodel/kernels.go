@@ -44,3 +44,26 @@ func rankPortable(scores []column) {
 		scores[0][lane] = float64(Winner(record[:len(scores)]))
 	}
 }
+
+// loadPortable reads a block of records. If there are too few, the last fills the lanes that are left over.
+func loadPortable(columns []column, features []int32) {
+	width := len(columns)
+	for i := range walk.Block {
+		record := features[min(i*width, len(features)-width):][:width]
+		for f, x := range record {
+			columns[f][i] = float64(x)
+		}
+	}
+}
+
+func setKeysPortable(keys *walk.Column, values *column) {
+	for lane, value := range values {
+		keys[lane] = keyOf(int32(value))
+	}
+}
+
+func addUpEach(out *[3]column, values []column, s *[3]sum) {
+	for j := range s {
+		addUp(&out[j], values, &s[j])
+	}
+}

@@ -4,6 +4,8 @@ package intmodel
 
 import (
 	"golang.org/x/sys/cpu"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/intmodel/walk"
 )
 
 // These are variables so that tests can run every form.
@@ -20,6 +22,17 @@ func addUp(out *column, values []column, s *sum) {
 		addUpAVX2(out, &values[0], s)
 	default:
 		addUpPortable(out, values, s)
+	}
+}
+
+func addUpThree(out *[3]column, values []column, s *[3]sum) {
+	switch {
+	case useAVX512:
+		addUpThreeAVX512(out, &values[0], s)
+	case useAVX2:
+		addUpThreeAVX2(out, &values[0], s)
+	default:
+		addUpEach(out, values, s)
 	}
 }
 
@@ -42,11 +55,39 @@ func rank(scores []column) {
 	}
 }
 
+func load(columns []column, features []int32) {
+	if useAVX2 && len(columns) >= 4 && len(features) >= walk.Block*len(columns) {
+		loadAVX2(columns, &features[0])
+	} else {
+		loadPortable(columns, features)
+	}
+}
+
+func setKeys(keys *walk.Column, values *column) {
+	if useAVX2 {
+		setKeysAVX2(keys, values)
+	} else {
+		setKeysPortable(keys, values)
+	}
+}
+
+//go:noescape
+func loadAVX2(columns []column, features *int32)
+
+//go:noescape
+func setKeysAVX2(keys *walk.Column, values *column)
+
 //go:noescape
 func addUpAVX512(out, values *column, s *sum)
 
 //go:noescape
 func addUpAVX2(out, values *column, s *sum)
+
+//go:noescape
+func addUpThreeAVX512(out *[3]column, values *column, s *[3]sum)
+
+//go:noescape
+func addUpThreeAVX2(out *[3]column, values *column, s *[3]sum)
 
 //go:noescape
 func lookUpAVX512(values *column, pieces []piece)

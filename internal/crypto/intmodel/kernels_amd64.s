@@ -84,6 +84,86 @@ more:
 	VZEROUPPER
 	RET
 
+// THREE_Z and THREE_Y list a part of a column, and the register that holds it for each of three sums.
+#define THREE_Z(f) \
+	f(0, Z4, Z12, Z20); f(64, Z5, Z13, Z21); f(128, Z6, Z14, Z22); f(192, Z7, Z15, Z23); \
+	f(256, Z8, Z16, Z24); f(320, Z9, Z17, Z25); f(384, Z10, Z18, Z26); f(448, Z11, Z19, Z27)
+#define THREE_Y(f) f(0, Y4, Y8, Y12); f(32, Y5, Y9, Y13); f(64, Y6, Y10, Y14); f(96, Y7, Y11, Y15)
+
+// V0 to V3 are the other registers, in the width in use.
+#define START_THREE(at, a, b, c) \
+	VBROADCASTSD sum_bias(DX), a; VBROADCASTSD (sum__size+sum_bias)(DX), b; VBROADCASTSD (2*sum__size+sum_bias)(DX), c
+#define ADD_THREE(at, a, b, c) VMOVUPD at(AX), V3; VFMADD231PD V3, V0, a; VFMADD231PD V3, V1, b; VFMADD231PD V3, V2, c
+#define READ_LIMITS(j) \
+	VBROADCASTSD (j*sum__size+sum_scale)(DX), V0; VBROADCASTSD (j*sum__size+sum_least)(DX), V1; VBROADCASTSD (j*sum__size+sum_most)(DX), V2
+#define FINISH(at, r) VMULPD V0, r, r; ROUND ROUND_DOWN, r, r; VMAXPD V1, r, r; VMINPD V2, r, r; VMOVUPD r, (at)(DI)
+#define FINISH_FIRST(at, a, b, c) FINISH(at, a)
+#define FINISH_SECOND(at, a, b, c) FINISH(512+at, b)
+#define FINISH_THIRD(at, a, b, c) FINISH(1024+at, c)
+
+// ADD_UP_THREE takes the columns in parts of so many bytes.
+#define ADD_UP_THREE(each, size) \
+	MOVQ sum_inputs(DX), R8;                 \
+	MOVQ (sum_inputs+8)(DX), R9;             \
+	MOVQ sum_weights(DX), R10;               \
+	MOVQ (sum__size+sum_weights)(DX), R11;   \
+	MOVQ (2*sum__size+sum_weights)(DX), R12; \
+	MOVL $(512/size), BX;                    \
+part:                                        \
+	each(START_THREE);                       \
+	XORL CX, CX;                             \
+	JMP  more;                               \
+term:                                        \
+	READ_TERM(V0);                           \
+	VBROADCASTSD (R11)(CX*8), V1;            \
+	VBROADCASTSD (R12)(CX*8), V2;            \
+	each(ADD_THREE);                         \
+	INCQ CX;                                 \
+more:                                        \
+	CMPQ CX, R9;                             \
+	JLT  term;                               \
+	READ_LIMITS(0); each(FINISH_FIRST);      \
+	READ_LIMITS(1); each(FINISH_SECOND);     \
+	READ_LIMITS(2); each(FINISH_THIRD);      \
+	ADDQ $size, SI;                          \
+	ADDQ $size, DI;                          \
+	DECL BX;                                 \
+	JNZ  part;                               \
+	VZEROUPPER
+
+#define V0 Z0
+#define V1 Z1
+#define V2 Z2
+#define V3 Z3
+#define ROUND VRNDSCALEPD
+
+// func addUpThreeAVX512(out *[3]column, values *column, s *[3]sum)
+TEXT ·addUpThreeAVX512(SB), NOSPLIT, $0-24
+	MOVQ out+0(FP), DI
+	MOVQ values+8(FP), SI
+	MOVQ s+16(FP), DX
+	ADD_UP_THREE(THREE_Z, 512)
+	RET
+
+#undef V0
+#undef V1
+#undef V2
+#undef V3
+#undef ROUND
+#define V0 Y0
+#define V1 Y1
+#define V2 Y2
+#define V3 Y3
+#define ROUND VROUNDPD
+
+// func addUpThreeAVX2(out *[3]column, values *column, s *[3]sum)
+TEXT ·addUpThreeAVX2(SB), NOSPLIT, $0-24
+	MOVQ out+0(FP), DI
+	MOVQ values+8(FP), SI
+	MOVQ s+16(FP), DX
+	ADD_UP_THREE(THREE_Y, 128)
+	RET
+
 // In lookUp, each t has two registers for the slope and the intercept that it has reached.
 // Every t is above the first piece's cut, so those need no first values.
 #define EACH_T_Z(f) \
@@ -168,5 +248,72 @@ score:
 	ADDQ      $32, DI
 	DECL      BX
 	JNZ       lanes
+	VZEROUPPER
+	RET
+
+// loadAVX2 turns squares of four records and four features. The last square of a record may overlap the one before.
+//
+// func loadAVX2(columns []column, features *int32)
+TEXT ·loadAVX2(SB), NOSPLIT, $0-32
+	MOVQ columns_base+0(FP), DI
+	MOVQ columns_len+8(FP), DX
+	MOVQ features+24(FP), SI
+	LEAQ -4(DX), R10             // the first feature of the last square
+	SHLQ $2, DX
+	LEAQ (DX)(DX*2), R11
+	MOVQ DX, R12
+	SHLQ $6, R12                 // the size of a block
+	MOVL $16, BX
+
+records:
+	XORL CX, CX
+
+square:
+	CMPQ       CX, R10
+	CMOVQGT    R10, CX
+	LEAQ       (SI)(CX*4), R8
+	MOVQ       CX, R9
+	SHLQ       $4, R9
+	LEAQ       (SI)(R12*1), AX
+	PREFETCHT1 (AX)(R9*1)
+	SHLQ       $5, R9
+	VCVTDQ2PD  (R8), Y0
+	VCVTDQ2PD  (R8)(DX*1), Y1
+	VCVTDQ2PD  (R8)(DX*2), Y2
+	VCVTDQ2PD  (R8)(R11*1), Y3
+	VUNPCKLPD  Y1, Y0, Y4; VUNPCKHPD Y1, Y0, Y5
+	VUNPCKLPD  Y3, Y2, Y6; VUNPCKHPD Y3, Y2, Y7
+	VPERM2F128 $0x20, Y6, Y4, Y0; VPERM2F128 $0x20, Y7, Y5, Y1
+	VPERM2F128 $0x31, Y6, Y4, Y2; VPERM2F128 $0x31, Y7, Y5, Y3
+	VMOVUPD    Y0, (DI)(R9*1); VMOVUPD Y1, 512(DI)(R9*1)
+	VMOVUPD    Y2, 1024(DI)(R9*1); VMOVUPD Y3, 1536(DI)(R9*1)
+	CMPQ       CX, R10
+	LEAQ       4(CX), CX
+	JLT        square
+	LEAQ       (SI)(DX*4), SI
+	ADDQ       $32, DI
+	DECL       BX
+	JNZ        records
+	VZEROUPPER
+	RET
+
+// func setKeysAVX2(keys *walk.Column, values *column)
+TEXT ·setKeysAVX2(SB), NOSPLIT, $0-16
+	MOVQ         keys+0(FP), DI
+	MOVQ         values+8(FP), SI
+	MOVL         $(const_MaxTreeValue+1), AX
+	VMOVD        AX, X1
+	VPBROADCASTD X1, Y1
+	XORL         CX, CX
+
+eight:
+	VCVTTPD2DQY (SI)(CX*8), X0
+	VCVTTPD2DQY 32(SI)(CX*8), X2
+	VINSERTI128 $1, X2, Y0, Y0
+	VPADDD      Y1, Y0, Y0
+	VMOVDQU     Y0, (DI)(CX*4)
+	ADDL        $8, CX
+	CMPL        CX, $64
+	JLT         eight
 	VZEROUPPER
 	RET

@@ -3,7 +3,10 @@
 package intmodel
 
 var (
-	addUp  = addUpPortable
-	lookUp = lookUpPortable
-	rank   = rankPortable
+	addUp      = addUpPortable
+	lookUp     = lookUpPortable
+	load       = loadPortable
+	setKeys    = setKeysPortable
+	addUpThree = addUpEach
+	rank       = rankPortable
 )

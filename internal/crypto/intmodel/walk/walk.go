@@ -45,7 +45,8 @@ type Tree struct {
 	root    node
 	nodes   []node
 	depth   int
-	columns int // one more than the last that it tests
+	columns int      // one more than the last that it tests
+	shallow *shallow // or nil
 }
 
 // Branch is a subtree whose root is not yet placed. It may be used in several splits.
@@ -86,6 +87,9 @@ func (b *Builder) Tree(root Branch) Tree {
 		panic("walk: the tree is too large")
 	}
 	b.tree.root, b.tree.depth = root.node, root.depth
+	if IsShallow(root.depth) {
+		b.tree.shallow = newShallow(&b.tree)
+	}
 	return b.tree
 }
 
@@ -101,6 +105,10 @@ func (t *Tree) Walk(keys []Column, leaves *Leaves) {
 		for lane := range leaves {
 			leaves[lane] = uint16(t.root.threshold)
 		}
+		return
+	}
+	if t.shallow != nil {
+		walkShallow(t.shallow, t.depth, keys[:t.columns], leaves)
 		return
 	}
 	walk(t, keys[:t.columns], leaves)

@@ -7,3 +7,9 @@ var (
 	addInts   = addPortable[int32]
 	addFloats = addPortable[float32]
 )
+
+const hasAVX512 = false
+
+func walkShallow(*shallow, int, []Column, *Leaves) {
+	panic("walk: no tree is shallow on this processor")
+}

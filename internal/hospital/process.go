@@ -8,8 +8,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/heap"
 )
 
-// ownHeapBytes is for all of the heap but heavy models. Beyond both, the collector leaves only a tenth to garbage.
-const ownHeapBytes = 96 << 20
+// mostGarbageBytes is the garbage of many proofs. More would save no time.
+const mostGarbageBytes = 512 << 20
 
 // FitProcess sets Go's runtime up for a process that is only this hospital. Call it before [Run].
 // Go's own variables in the environment take precedence.
@@ -18,5 +18,8 @@ func FitProcess(cfg *settings.Config) {
 	if os.Getenv("GOMAXPROCS") == "" && cfg.UsableCores() < runtime.GOMAXPROCS(0) {
 		runtime.GOMAXPROCS(cfg.UsableCores() + 1)
 	}
-	heap.Pace(64<<20, 64<<20, 0.25, int64(cfg.HeavyBytes())+ownHeapBytes)
+	bound := cfg.MemoryMiB.Bytes()
+	garbage := min(bound/16, mostGarbageBytes)
+	// Three thirty-seconds are for all of the heap but heavy models. Beyond both, the collector leaves only a tenth to garbage.
+	heap.Pace(garbage, garbage, 0.25, int64(cfg.HeavyBytes())+bound/32*3)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/host/config"
 	"github.com/tallyboard/tallyboard/internal/host/durable"
+	"github.com/tallyboard/tallyboard/internal/host/heap"
 	"github.com/tallyboard/tallyboard/internal/member/blobs"
 	"github.com/tallyboard/tallyboard/internal/member/web"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -27,6 +28,10 @@ type Config struct {
 	// syncs to. The gain was not measured; by estimate, a year at a deadline's rate is 1.8 million scores, and terabytes. It is off because it needs
 	// storage that the operator has mounted and marked. Set it before closed challenges fill the data disk. See journal/2027-01-04-archive.md.
 	Archive string `toml:"archive,omitempty"`
+
+	// MemoryMiB is the most memory that others can make the node take. Its budgets, and how often it collects garbage, follow from that.
+	// The default is half of the machine's or of its cgroup's, and the least is 1024.
+	MemoryMiB heap.Bound `toml:"memory_mib,omitzero"`
 
 	// JoinWithGaps lets a newcomer take office without the blobs and blocks that no member gives, which would otherwise stop every replacement. The gain
 	// was not measured. It is off because a replacement could then drop the only copy of something that was saved. Set it only if they are lost for
@@ -57,6 +62,9 @@ func ReadConfig(path string) (*Config, error) {
 	}
 	if c.Key == "" || c.Trust == "" || c.Data == "" {
 		return nil, fmt.Errorf("%s: give key, trust and data: the identity key, the trust file and a data folder", path)
+	}
+	if err := c.MemoryMiB.Check(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	config.Resolve(path, &c.Key, &c.Trust, &c.Data)
 	if c.Archive != "" {

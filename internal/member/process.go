@@ -8,9 +8,12 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/heap"
 )
 
-// budgetBytes is for all that others can make a member hold. ceilingBytes is for that, the member's own heap and the garbage.
-// The rest of 1 GiB is for the program and the database's caches: see docs/reference/bounds.md.
-const budgetBytes, ceilingBytes = 704 << 20, 832 << 20
+// These are sixteenths of the bound on memory. The budget is for all that others can make a member hold. The ceiling is for that, the member's
+// own heap and the garbage. The rest is for the program and the database's caches: see docs/reference/bounds.md.
+const budgetParts, ceilingParts, garbageParts, mostGarbageParts = 11, 13, 4, 5
+
+// Pools and garbage grow with the bound up to mostStretch times the least. No honest load gains from more.
+const mostStretch = 8
 
 // leastForPools is what is left of the budget when its large and small rooms are full. The room for sums can take 16 MiB of that.
 const leastForPools = 80 << 20
@@ -20,11 +23,14 @@ var cores = min(runtime.GOMAXPROCS(0), 8)
 
 // FitProcess sets Go's runtime up for a process that is only a member. Call it before [Run].
 // Go's own variables in the environment take precedence.
-func FitProcess() {
+func FitProcess(cfg *Config) {
 	// The batch verifier's threads come on top, so that it is the kernel that shares the cores out.
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(2 * cores)
 	}
-	fair.Memory.Limit(budgetBytes, leastForPools)
-	heap.Pace(256<<20, 320<<20, 0.5, ceilingBytes)
+	part, leastPart := cfg.MemoryMiB.Bytes()/16, heap.LeastBound.Bytes()/16
+	useful := min(part, mostStretch*leastPart)
+	fair.Memory.Limit(int(budgetParts*part), leastForPools)
+	fair.Memory.Stretch(int(useful / leastPart))
+	heap.Pace(garbageParts*useful, mostGarbageParts*useful, 0.5, ceilingParts*part)
 }

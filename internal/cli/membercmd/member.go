@@ -116,7 +116,7 @@ func (a *app) memberRun() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		member.FitProcess()
+		member.FitProcess(cfg)
 		return cli.UnlessInterrupted(cmd, member.Run(cmd.Context(), cfg, log()))
 	}
 	return cmd

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
 	"github.com/tallyboard/tallyboard/internal/host/config"
+	"github.com/tallyboard/tallyboard/internal/host/heap"
 	"github.com/tallyboard/tallyboard/internal/host/textfile"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
@@ -34,8 +35,10 @@ type Config struct {
 	// Cores is how many cores run models, and how many proofs are made at once beside them.
 	// The default is all of them.
 	Cores int `toml:"cores,omitzero"`
-	// HeavyModelsMiB is the memory for all the heavy models that are under way together. With
-	// the default of 640 the node stays under 1 GiB. With more, fewer of them wait for each other.
+	// MemoryMiB is the most memory that others can make the node take. Its budgets, and how often it collects garbage, follow from that.
+	// The default is half of the machine's or of its cgroup's, and the least is 1024.
+	MemoryMiB heap.Bound `toml:"memory_mib,omitzero"`
+	// HeavyModelsMiB is the part of that for all the heavy models that are under way together. The default is five eighths.
 	HeavyModelsMiB uint16 `toml:"heavy_models_mib,omitzero"`
 	// RunModelsWithoutASandbox lets the hospital start on a system that offers no sandbox. The gain was not measured. It is off because a flaw in ONNX
 	// Runtime would then give a team all the rights of this process: of 14 attempts from inside a child, all failed under seccomp and all succeeded
@@ -151,10 +154,16 @@ func (c *Config) readFalses(text string) error {
 }
 
 func (c *Config) HeavyBytes() int {
-	return int(cmp.Or(c.HeavyModelsMiB, schedule.DefaultHeavyMiB)) << 20
+	return cmp.Or(int(c.HeavyModelsMiB)<<20, int(c.MemoryMiB.Bytes()/int64(heap.LeastBound))*schedule.DefaultHeavyMiB)
 }
 
 func (c *Config) Check() error {
+	if err := c.MemoryMiB.Check(); err != nil {
+		return err
+	}
+	if c.MemoryMiB != 0 && heap.Bound(c.HeavyModelsMiB) > c.MemoryMiB-(heap.LeastBound-schedule.DefaultHeavyMiB) {
+		return fmt.Errorf("heavy_models_mib does not fit in a memory_mib of %d; leave it out, and it follows from that", c.MemoryMiB)
+	}
 	if err := identity.CheckName(c.Name); err != nil {
 		return fmt.Errorf("give the name on the hospital's card: %w", err)
 	}

@@ -21,11 +21,12 @@ type Budget struct {
 	rooms int // the rooms' part of that
 	// crowds is what the parties of crowded pools are spared. It leaves the pools less, but never less than floor.
 	crowds, floor int
+	stretch       int     // see Stretch
 	pools         []*Pool // those that are charged for something
 }
 
 // NewBudget returns a budget of this size.
-func NewBudget(size int) *Budget { return &Budget{size: size} }
+func NewBudget(size int) *Budget { return &Budget{size: size, stretch: 1} }
 
 // Limit sets the budget's size, and the least that is left for its pools. Its rooms must fit in the difference.
 func (b *Budget) Limit(size, floor int) {
@@ -34,13 +35,19 @@ func (b *Budget) Limit(size, floor int) {
 	b.size, b.floor = size, floor
 }
 
+// Stretch makes each later pool so many times the size that it asks for. Call it before any other goroutine uses the budget.
+func (b *Budget) Stretch(times int) { b.stretch = times }
+
+// Stretched returns what a size that suits the least budget becomes in this one.
+func (b *Budget) Stretched(size int) int { return size * b.stretch }
+
 // Pool returns a pool of this size within the budget.
 func (b *Budget) Pool(size int) *Pool { return b.PoolSparing(size, 0) }
 
 // PoolSparing is [Budget.Pool] for parties that cannot be made up. What each holds, up to spared, is outside the budget.
 // So nothing that happens in another pool can take that from it.
 func (b *Budget) PoolSparing(size, spared int) *Pool {
-	return &Pool{budget: b, size: size, spared: spared}
+	return &Pool{budget: b, size: b.Stretched(size), spared: spared}
 }
 
 // MostSpared is how many parties a crowded pool spares at once. One that comes after those is charged for all that it holds, and can be evicted.
@@ -49,7 +56,7 @@ const MostSpared = 1024
 // CrowdedPool is [Budget.PoolSparing] for parties that may be very many. What they are each spared cannot be evicted, but
 // it is taken from what the budget has for all its pools. Beyond that, they are spared so much more among them.
 func (b *Budget) CrowdedPool(size, sparedEach, sparedTogether int) *Pool {
-	return &Pool{budget: b, size: size, spared: sparedEach, sparedTogether: sparedTogether, crowded: true}
+	return &Pool{budget: b, size: b.Stretched(size), spared: sparedEach, sparedTogether: sparedTogether, crowded: true}
 }
 
 // free is negative if the pools must give something up.

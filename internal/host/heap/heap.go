@@ -10,12 +10,8 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
-	"strconv"
-	"strings"
 	"sync"
 	"time"
-
-	"github.com/prometheus/procfs"
 )
 
 // The room grows by a step after each collection that took more than costly of a core since the one before,
@@ -113,21 +109,8 @@ func (p *pacer) adapt(cores float64) {
 }
 
 // percent keeps a very small heap to five times its size, since a thousand nodes may share one machine.
+// A node that was given ample room may use more of it.
 func percent(live, room int64, share float64) int {
-	const most = 400
+	most := max(400, room>>20)
 	return int(min(max(100*room/max(live, 1), int64(100*share)), most))
-}
-
-// machineBytes returns the memory of the machine, or of the container if that has less, or 0 if neither is known.
-func machineBytes() (bytes int64) {
-	if fs, err := procfs.NewDefaultFS(); err == nil {
-		if info, err := fs.Meminfo(); err == nil && info.MemTotalBytes != nil {
-			bytes = int64(*info.MemTotalBytes)
-		}
-	}
-	text, _ := os.ReadFile("/sys/fs/cgroup/memory.max") // absent, or "max", where there is no limit
-	if limit, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64); err == nil && (bytes == 0 || limit < bytes) {
-		return limit
-	}
-	return bytes
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/client"
+	"github.com/tallyboard/tallyboard/internal/host/heap"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/member"
@@ -103,6 +104,7 @@ func layOut(t *testing.T, s setup) *cluster {
 	}
 	ok(t, err)
 	plan := local.Plan{Members: cmp.Or(s.members, 4), Teams: local.Names("team", 3), Challenges: s.challenges, ConfigureMember: s.configure}
+	plan.MemoryMiB = heap.LeastBound
 	hospitals := s.hospitals
 	for _, k := range s.tasks {
 		plan.Challenges, hospitals = append(plan.Challenges, k.plan()), max(hospitals, len(k.sets))

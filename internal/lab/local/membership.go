@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tallyboard/tallyboard/internal/host/heap"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/member"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -24,6 +25,7 @@ func (c *Consortium) Newcomer(name string) (*Node, *wire.Card, error) {
 	}
 	c.Members = append(c.Members, n)
 	cfg := &member.Config{Key: identity.KeyPath("", name), Trust: trustFile, Data: dataFolder, APIListen: card.ApiAddress, LedgerListen: card.LedgerAddress}
+	cfg.MemoryMiB = heap.LeastBound // the founders have shared the machine out
 	return n, card, cfg.Write(n.Config())
 }
 

@@ -120,7 +120,7 @@ func RunMember(ctx context.Context, config string, log *slog.Logger) error {
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	member.FitProcess()
+	member.FitProcess(cfg)
 	return member.Run(ctx, cfg, log, member.WithInterceptors(interceptors...), member.WithClock(l.now), member.WithTampering(newDerailer(l).change))
 }
 

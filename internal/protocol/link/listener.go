@@ -22,6 +22,9 @@ const (
 	// A visitor's connection is charged for the most that it can hold. Most of that is the parsed headers of
 	// HTTP/1, which it may speak until its handshake has chosen HTTP/2.
 	connBytes, http2ConnBytes = 288 << 10, 160 << 10
+	// visitorsBytes has room for all visitors on HTTP/2, and for a quarter of them in their handshakes. It stays well below the budget, since
+	// the collector takes an evicted connection for live until its next round, and a flood replaces them all within a few of those.
+	visitorsBytes = maxVisitors * (3*http2ConnBytes + connBytes) / 4
 	// maxKeptByOne is for one member or hospital. It needs a link and a stream, and nothing can evict those: see sparedConnBytes and [fair.MostSpared].
 	// Its further connections are charged to the budget, as a visitor's are.
 	maxKeptByOne    = 128
@@ -68,7 +71,7 @@ func ListenFor(address string, visitors int) (net.Listener, error) {
 	return &listener{
 		Listener:     inner,
 		visitors:     fair.NewPool(visitors),
-		memory:       fair.Memory.Pool(visitors * connBytes),
+		memory:       fair.Memory.Pool(min(visitors*connBytes, visitorsBytes)),
 		kept:         fair.NewPool(maxKept),
 		keptMemory:   fair.Memory.CrowdedPool(maxKept*http2ConnBytes, sparedConnBytes, 0),
 		memberMemory: fair.Memory.CrowdedPool(maxKept*http2ConnBytes, sparedConnBytes, 0),

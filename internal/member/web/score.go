@@ -104,7 +104,7 @@ func (w *inWords) Others() uint64 { return w.Of - w.With }
 
 // wordsFor scales to a round number of patients that has at least 20 with the condition, if there are that many.
 func wordsFor(s *score.Score, label string) *inWords {
-	if len(s.Classes) != 2 || s.Records == 0 {
+	if len(s.Classes) != 2 || s.Records == 0 || s.Metrics.LeftOut["sensitivity"] != "" || s.Metrics.LeftOut["specificity"] != "" {
 		return nil
 	}
 	positives, of := s.Matrix[1][0]+s.Matrix[1][1], uint64(1000)
@@ -118,7 +118,13 @@ func wordsFor(s *score.Score, label string) *inWords {
 	// Counts with noise can add up to more than there are records.
 	scale := func(n uint64) uint64 { return min(of, uint64(math.Round(float64(n)*float64(of)/float64(s.Records)))) }
 	w := &inWords{Positive: outcomeName(label, s.Classes[1]), Of: of, With: scale(positives), Found: scale(s.Matrix[1][1])}
-	w.Missed, w.FalseAlarm = w.With-w.Found, min(scale(s.Matrix[0][1]), w.Others())
+	w.FalseAlarm = min(scale(s.Matrix[0][1]), w.Others())
+	// Figures with noise allow for the known number of records, so they are not the ratios of the counts.
+	if m := s.Metrics; s.Signed != nil && m.Sensitivity != nil && m.Specificity != nil {
+		w.Found = uint64(math.Round(*m.Sensitivity * float64(w.With)))
+		w.FalseAlarm = uint64(math.Round((1 - *m.Specificity) * float64(w.Others())))
+	}
+	w.Missed = w.With - w.Found
 	return w
 }
 

@@ -1,9 +1,14 @@
 package web
 
 import (
+	"math"
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
 
@@ -64,5 +69,37 @@ func TestTheVerifierIsGivenTheCountsBehindANoisyPage(t *testing.T) {
 			}
 			given[text] = true
 		}
+	}
+}
+
+// The sizes run from where noise withholds sensitivity, through where it only just does, to where it is given.
+func TestAPageWithNoiseHasOneSensitivityOrNone(t *testing.T) {
+	spec := &wire.ChallengeSpec{Targets: []*wire.Target{target.Numbered(2, 0)}, RankBy: "accuracy", MinHospitals: 5, Noise: &wire.Noise{Budget: 1e9, Delta: 1e-6, Teams: 200, ScoresPerTeam: 15}}
+	width := ledger.SizeNoise(spec, 1).Width
+	sigma, mean := uint64(width.Sigma(1)), uint64(width.Mean())
+	var withheld, given int
+	for unit := sigma; unit < 20*sigma; unit += sigma / 2 {
+		row := &wire.Row{Figures: 2, Cohort: []uint32{0}, NoiseWidth: uint32(width), Counts: []uint64{mean + 9*unit, mean + 2*unit, mean + unit, mean + 3*unit}}
+		s := ledgertest.Must(score.Of(spec, &wire.Panel{Seats: []*wire.Seat{{Records: 15*unit - 3*sigma}}}, row))
+		words, positives := wordsFor(s, "died"), heatMaps(s.Scored())[0].Rows[1]
+		if s.Metrics.Sensitivity == nil {
+			withheld++
+			if words != nil || positives.HasShares {
+				t.Errorf("on %d records, sensitivity is withheld, and the page says %+v and %+v", s.Records, words, positives)
+			}
+			continue
+		}
+		given++
+		sensitivity := *s.Metrics.Sensitivity
+		if got := positives.Cells[1].Percent; math.Abs(got-100*sensitivity) > 1e-9 || math.Abs(got+positives.Cells[0].Percent-100) > 1e-9 {
+			t.Errorf("on %d records, sensitivity is %.4f, and the matrix has %+v", s.Records, sensitivity, positives)
+		}
+		if words != nil && (math.Abs(float64(words.Found)-sensitivity*float64(words.With)) > 0.5 ||
+			math.Abs(float64(words.FalseAlarm)-(1-*s.Metrics.Specificity)*float64(words.Others())) > 0.5) {
+			t.Errorf("on %d records, sensitivity is %.4f and specificity %.4f, and the page says %+v", s.Records, sensitivity, *s.Metrics.Specificity, words)
+		}
+	}
+	if withheld == 0 || given == 0 {
+		t.Errorf("sensitivity is withheld at %d sizes, and given at %d", withheld, given)
 	}
 }

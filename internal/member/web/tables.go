@@ -127,7 +127,7 @@ func heatMaps(tables metrics.Tables) (maps []heatMap) {
 			for j, n := range counts {
 				var share float64
 				if row.HasShares {
-					share = float64(n) / float64(max(sum(counts), 1))
+					share = shareOfClass(counts, i, j, *t.Figures.Classes[i].Sensitivity)
 				}
 				row.Cells = append(row.Cells, heatCell{n, 100 * share, int(math.Round(10 * share)), i == j})
 			}
@@ -136,6 +136,14 @@ func heatMaps(tables metrics.Tables) (maps []heatMap) {
 		maps = append(maps, m)
 	}
 	return maps
+}
+
+// shareOfClass gives the right answers the class's sensitivity, which with noise is not the ratio of the counts. The wrong ones divide the rest.
+func shareOfClass(counts []uint64, class, predicted int, sensitivity float64) float64 {
+	if predicted == class {
+		return sensitivity
+	}
+	return (1 - sensitivity) * float64(counts[predicted]) / float64(max(sum(counts)-counts[class], 1))
 }
 
 // HasWideMatrix reports whether a confusion matrix needs the whole width of the page.

@@ -66,26 +66,35 @@ func (c *Client) receipt(ctx context.Context, id []byte, reports func(*wire.Tall
 			if blob.spooled != nil {
 				runtime.GC() // for the check to use the memory of those copies
 			}
-			began := time.Now()
-			proved, err := c.receipts.VerifyStream(bytes.NewReader(blob.Data), receipt.Options{FindModel: c.HeldModel, AllowShort: short})
-			if err != nil {
-				return nil, err
-			}
-			if proved.Score.Submission != hex.EncodeToString(id) {
-				return nil, errAnotherReceipt
-			}
-			if proved.Roster < roster {
-				return nil, errors.New("the receipt is signed by members who have handed over")
-			}
-			return &Receipt{Proved: proved, Data: blob.Data, CheckTime: time.Since(began)}, nil
+			return c.verify(blob.Data, id, roster, short)
 		})
 	if err == nil {
-		err = c.witness(ctx, mark{Seen: link.Seen{Height: fetched.Height, History: fetched.History}, generation: string(fetched.Generation)})
+		err = c.witness(ctx, fetched.mark())
 	}
 	if err != nil {
 		return nil, err
 	}
 	return fetched, nil
+}
+
+// verify checks the receipt of a submission, which must be signed by the roster of this epoch or a later one.
+func (c *Client) verify(data, id []byte, roster uint32, short bool) (*Receipt, error) {
+	began := time.Now()
+	proved, err := c.receipts.VerifyStream(bytes.NewReader(data), receipt.Options{FindModel: c.HeldModel, AllowShort: short})
+	if err != nil {
+		return nil, err
+	}
+	if proved.Score.Submission != hex.EncodeToString(id) {
+		return nil, errAnotherReceipt
+	}
+	if proved.Roster < roster {
+		return nil, errors.New("the receipt is signed by members who have handed over")
+	}
+	return &Receipt{Proved: proved, Data: data, CheckTime: time.Since(began)}, nil
+}
+
+func (r *Receipt) mark() mark {
+	return mark{Seen: link.Seen{Height: r.Height, History: r.History}, generation: string(r.Generation)}
 }
 
 // ordinaryReceiptBytes is ample for a receipt without its reports, unless its panel is very wide.
@@ -256,16 +265,27 @@ func (c *Client) withReports(rest, id []byte, reports func(*wire.Tally) ([][]byt
 	return wire.Encode(r), err
 }
 
-// reports returns the reports with these hashes, which are a tally's seal. A wide cohort's come
-// in several runs at once.
+// reports returns the reports with these hashes, which are a tally's seal.
 func (c *Client) reports(ctx context.Context, tally uint64, hashes [][]byte) ([][]byte, error) {
-	const runLength, runsAtOnce = 50, 4
 	reports := make([][]byte, len(hashes))
+	return reports, c.fillReports(ctx, tally, hashes, reports)
+}
+
+// fillReports fetches those of a seal's reports that are nil. A wide cohort's come in several runs at once.
+func (c *Client) fillReports(ctx context.Context, tally uint64, hashes, reports [][]byte) error {
+	const runLength, runsAtOnce = 50, 4
 	runs, ctx := errgroup.WithContext(ctx)
 	runs.SetLimit(runsAtOnce)
 	for start := 0; start < len(hashes); start += runLength {
+		from, end := start, min(start+runLength, len(hashes))
+		for from < end && reports[from] != nil {
+			from++
+		}
+		for from < end && reports[end-1] != nil {
+			end--
+		}
 		runs.Go(func() error {
-			for from, end := start, min(start+runLength, len(hashes)); from < end; {
+			for from < end {
 				page, err := c.pageOfReports(ctx, tally, from, hashes[from:end])
 				if err != nil {
 					return err
@@ -275,7 +295,7 @@ func (c *Client) reports(ctx context.Context, tally uint64, hashes [][]byte) ([]
 			return nil
 		})
 	}
-	return reports, runs.Wait()
+	return runs.Wait()
 }
 
 // pageOfReports returns the reports with the first of these hashes, which begin at a place in the cohort.
@@ -286,20 +306,23 @@ func (c *Client) pageOfReports(ctx context.Context, tally uint64, from int, hash
 			page, err := m.api.GetReports(ctx, request)
 			return page, unproved(err)
 		},
-		func(page *wire.Reports) ([][]byte, error) {
-			// Pages end at a known size, so that a liar cannot dole the reports out one by one.
-			size := 0
-			for i, report := range page.Reports {
-				size += len(report)
-				if i >= len(hashes) || !bytes.Equal(wire.Hash(report), hashes[i]) {
-					return nil, errors.New("a report is not the one that the ledger sealed")
-				}
-			}
-			if len(page.Reports) < len(hashes) && size < wire.FullReportsBytes {
-				return nil, errors.New("the page of reports stops short")
-			}
-			return page.Reports, nil
-		})
+		func(page *wire.Reports) ([][]byte, error) { return page.Reports, checkPage(page, hashes) })
+}
+
+// checkPage refuses a page that does not hold the reports with the first of these hashes.
+func checkPage(page *wire.Reports, hashes [][]byte) error {
+	// Pages end at a known size, so that a liar cannot dole the reports out one by one.
+	size := 0
+	for i, report := range page.Reports {
+		size += len(report)
+		if i >= len(hashes) || !bytes.Equal(wire.Hash(report), hashes[i]) {
+			return errors.New("a report is not the one that the ledger sealed")
+		}
+	}
+	if len(page.Reports) < len(hashes) && size < wire.FullReportsBytes {
+		return errors.New("the page of reports stops short")
+	}
+	return nil
 }
 
 // unproved turns a refusal of a blob into a plain failure. As few as one honest member may hold

@@ -58,6 +58,7 @@ type Status struct {
 	at      mark         // the checkpoint that proves it
 	grounds wire.Grounds // on which it was set aside
 	sealed  [][]byte     // the hashes of the cohort's reports, once there is one
+	counts  []uint64     // once they are published
 }
 
 // Submit is [Client.SubmitWithBins] with the bins waived, so that the score has no figure that needs them.
@@ -253,6 +254,7 @@ func statusOf(v *ledger.View, t *wire.Tally) (*Status, error) {
 		at:           markOf(v.At()),
 		grounds:      t.Grounds,
 		sealed:       t.Seal.GetReports(),
+		counts:       t.Result.GetCounts(),
 	}
 	if entrant := ledger.EntrantOf(s.Team, s.Spec.Name); entrant.GetChosen() == 0 {
 		status.Entrant = ledger.Entered(entrant)

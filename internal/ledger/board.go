@@ -27,11 +27,18 @@ func (v *View) EncodedRow(name string, n uint64) ([]byte, error) {
 	return v.state.Get([]byte(rows.prefix + pairID(name, numberID(n))))
 }
 
+// IsFixedAtSeal reports whether a tally's seal and plaintext give the whole of its row, so that a receipt need not wait for its publication.
+func IsFixedAtSeal(t *wire.Tally) bool { return t.Job == nil && t.Figures >= 2 }
+
 // RowOf returns the row of a published tally.
 func RowOf(t *wire.Tally) (*wire.Row, error) {
 	submission, err := SubmissionOf(t)
 	if err != nil {
 		return nil, err
+	}
+	dated := t.GetResult().GetAt()
+	if IsFixedAtSeal(t) {
+		dated = t.GetSeal().GetAt()
 	}
 	return &wire.Row{
 		Tally:       t.Number,
@@ -42,7 +49,7 @@ func RowOf(t *wire.Tally) (*wire.Row, error) {
 		Title:       submission.Title,
 		Model:       submission.Model,
 		SavedMs:     t.GetSaved().GetTimeMs(),
-		PublishedMs: t.GetResult().GetAt().GetTimeMs(),
+		PublishedMs: dated.GetTimeMs(),
 		Cohort:      t.GetSeal().GetCohort(),
 		Counts:      t.GetResult().GetCounts(),
 		Bins:        submission.Bins,

@@ -146,16 +146,25 @@ func waitFlags(cmd *cobra.Command) *waiting {
 }
 
 func (a *app) await(ctx context.Context, c *cli.Connection, saved *client.Status, wait *waiting) error {
-	latest := saved
-	receipt, err := c.Wait(ctx, saved.ID, func(s *client.Status) {
+	var (
+		latest  = saved
+		checked *savedReceipt
+		shown   error
+	)
+	// People see the score at once. The command ends, and prints any JSON, only when other commands would show the score too.
+	receipt, err := c.WaitAndShow(ctx, saved.ID, func(s *client.Status) {
 		latest = s
 		a.Confirm("%s", stage(s))
+	}, func(receipt *client.Receipt) {
+		checked, shown = saveReceipt(receipt, wait.receipt)
+		if shown == nil && !a.JSON {
+			shown = a.Print(nil, checked.write)
+			if latest.Stage != ledger.Published {
+				a.Note("This score is final, and is on its way to the board.")
+			}
+		}
 	})
-	if err != nil {
-		return err
-	}
-	checked, err := saveReceipt(receipt, wait.receipt)
-	if err != nil {
+	if err := cmp.Or(err, shown); err != nil || !a.JSON {
 		return err
 	}
 	latest.Score = receipt.Score

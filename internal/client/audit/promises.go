@@ -175,10 +175,13 @@ func (r *Record) checkBoards(tallies []*wire.Tally) Check {
 }
 
 func rowOf(t *wire.Tally) *wire.Row {
-	submission := submissionOf(t)
+	submission, dated := submissionOf(t), t.Result.At
+	if t.Figures > 1 {
+		dated = t.Seal.GetAt()
+	}
 	return &wire.Row{
 		Tally: t.Number, Entered: t.Entered, Rescores: t.Rescores, Id: t.Id, Team: t.Team, Title: submission.Title, Model: submission.Model,
-		SavedMs: t.Saved.GetTimeMs(), PublishedMs: t.Result.At.GetTimeMs(), Cohort: t.Seal.GetCohort(), Counts: t.Result.Counts,
+		SavedMs: t.Saved.GetTimeMs(), PublishedMs: dated.GetTimeMs(), Cohort: t.Seal.GetCohort(), Counts: t.Result.Counts,
 		Bins: submission.Bins, Sampling: cmp.Or(t.Seal.GetSampling(), t.Sampling), Seats: t.Seal.GetSeats(), WithoutCoin: t.Seal.GetWithoutCoin(),
 		NoiseWidth: t.NoiseWidth, Spent: t.Seal.GetSpent(), Coin: t.Result.Coin, Figures: t.Figures,
 	}

@@ -176,6 +176,9 @@ func (r *Report) measureWaits(plan *workload.Plan, h *history) {
 		from := a.Due
 		for i, until := range a.stageEnds() {
 			stages[i].add(from, until)
+			if stageNames[i] == "published" {
+				continue // no receipt waits for that, so the next stage too counts from the seal
+			}
 			from = until
 			if until == 0 {
 				break // only the stage that it was stuck in is endless

@@ -107,8 +107,8 @@ func (q *inquiry) checkBoard(p *Panel) {
 			q.broken(ScoresStay, "row %d of %s is no row", i, name)
 			return
 		}
-		if row.PublishedMs >= q.Ledger.Top.TimeMs && (row.Tally > uint64(len(q.Ledger.Tallies)) || q.Ledger.Tallies[row.Tally-1].Result == nil) {
-			break // it came after the top
+		if q.cameAfterTop(row, p) {
+			break
 		}
 		t := q.tallies[idOf(&wire.Tally{Id: row.Id})]
 		if t.GetResult() == nil || t.Number != row.Tally || t.Team != row.Team || t.Rescores != row.Rescores || listed[t.Number] || q.Ledger.Panels[t.Panel] != p ||
@@ -137,6 +137,19 @@ func (q *inquiry) checkBoard(p *Panel) {
 			q.broken(ScoresStay, "%s showed %d rows that are not the %d published by height %d", q.describe(&call), call.Board.Rows, rows, call.Height)
 		}
 	}
+}
+
+// cameAfterTop reports whether a row was published after the last block that was read. One that is dated by its seal may have an earlier date.
+func (q *inquiry) cameAfterTop(row *wire.Row, p *Panel) bool {
+	top := q.Ledger.Top
+	if row.Tally > uint64(len(q.Ledger.Tallies)) {
+		return row.PublishedMs >= top.TimeMs
+	}
+	t := q.Ledger.Tallies[row.Tally-1]
+	if t.Figures > 1 && t.Seal != nil {
+		return t.Result == nil && row.PublishedMs == t.Seal.At.GetTimeMs() && p.RowsHeight > top.Height
+	}
+	return t.Result == nil && row.PublishedMs >= top.TimeMs
 }
 
 // checkScores holds what clients showed against the ledger, and the ledger against the clear.

@@ -244,7 +244,7 @@ func (o *observer) readChallenge(ctx context.Context, name string, p *Panel) err
 		s.read(panel, "panel/%s", testPanel(name))
 		s.read(board, "board/%s", name)
 		p.Spec, p.Seats, p.Rows = challenge.Spec, panel.Seats, append(p.Rows, page.Rows...)
-		p.Patched = len(panel.Patches) > 0
+		p.Patched, p.RowsHeight = len(panel.Patches) > 0, s.at.GetHeight()
 		extend(held, page.Rows...)
 		if s.err != nil || proto.Equal(held, board) {
 			return s.err

@@ -121,6 +121,8 @@ type Panel struct {
 	// Patched is whether the ledger says that its cohorts cut across cells. It only selects the checks.
 	Patched bool
 	Rows    [][]byte // a test panel's board, which may go on beyond the ledger's top
+
+	RowsHeight uint64 // at which the rows were read
 }
 
 // A Finding is one breach of a promise.

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -60,6 +61,16 @@ func forged(answer any) any {
 		return &wire.Blocks{Blocks: lastFlipped(a.Blocks)}
 	case *wire.Reports:
 		return &wire.Reports{Reports: lastFlipped(a.Reports)}
+	case *wire.Expected:
+		return &wire.Expected{StateProof: a.StateProof, Seal: &wire.Seal{Cohort: a.Seal.Cohort, Reports: lastFlipped(a.Seal.Reports)}}
+	case *wire.Receipt:
+		r := proto.CloneOf(a)
+		if counts := r.Plaintext.GetCounts(); len(counts) > 0 {
+			counts[rand.IntN(len(counts))] ^= 1
+		} else {
+			r.Shares.Sum = flipped(r.Shares.Sum)
+		}
+		return r
 	}
 	return nil
 }
@@ -75,6 +86,10 @@ func respond(answer any, otherwise connect.AnyResponse) connect.AnyResponse {
 	case *wire.Blocks:
 		return connect.NewResponse(a)
 	case *wire.Reports:
+		return connect.NewResponse(a)
+	case *wire.Expected:
+		return connect.NewResponse(a)
+	case *wire.Receipt:
 		return connect.NewResponse(a)
 	}
 	return otherwise

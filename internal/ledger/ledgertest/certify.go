@@ -48,6 +48,15 @@ func (c *Consortium) Receipt(number uint64) *wire.Receipt {
 	return r
 }
 
+// SealedReceipt is [Consortium.Receipt] for a tally that is sealed and not published.
+func (c *Consortium) SealedReceipt(number uint64) *wire.Receipt {
+	r, decryption := c.Receipt(number), c.Decryption(number)
+	r.Plaintext = &wire.Plaintext{Counts: decryption.Counts, Coin: decryption.Coin}
+	r.StateProof = c.StateProof(func(v *ledger.View) { Must(receipt.ReadSealed(v, number, r.Plaintext)) })
+	r.Shares = Must(wire.Decode[wire.ShareSet](c.Blobs[string(decryption.ShareSet)]))
+	return r
+}
+
 // ShortReceipt is [Consortium.Receipt] for a short one.
 func (c *Consortium) ShortReceipt(number uint64) *wire.Receipt {
 	stateProof := c.StateProof(func(v *ledger.View) { _, _ = receipt.ReadShort(v, number) })

@@ -68,6 +68,9 @@ func (w *Worker) storeAndVouch(d *tallyState, a *arrival) (*batchHandle, error) 
 	if g.err == nil && len(vouch.Reports) > 0 {
 		g.vouch = w.vouches.add(&vouch)
 	}
+	if g.err == nil {
+		d.noteStored(g.arrivals)
+	}
 	return g.vouch, g.err
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/host/fair"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/member/blobs"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -51,6 +52,11 @@ type tallyState struct {
 	accused     map[uint32]bool       // seats
 	shares      map[uint32]bool       // members with a share on the shelf that is not checked yet
 	coinShares  map[uint32][]byte     // by member: such shares of the noise's coin
+
+	// These are for teams that wait: see early.go.
+	firstStored map[uint32]blobs.Hash // by seat, under mu
+	stored      wait.Latest[int]      // how many of those there are
+	decrypted   wait.Latest[bool]     // the plaintext is on the shelf
 
 	// These belong to reconcile.
 	decrypting bool

@@ -37,7 +37,7 @@ func isRankedWith(s, other *score.Score) bool {
 	return other != nil && s.Records == other.Records && s.InferenceProved == other.InferenceProved && slices.Equal(s.Hospitals, other.Hospitals)
 }
 
-// A contender is the scores over one cohort, in the order of their publication.
+// A contender is the scores over one cohort, in the order of their dates, which need not be that of their rows.
 type contender struct {
 	scores []*score.Score
 	teams  map[string]bool
@@ -48,7 +48,7 @@ func leadOf(scores []*score.Score, lasting time.Duration) *score.Score {
 	var contenders []contender
 	proved := slices.ContainsFunc(scores, func(s *score.Score) bool { return s.InferenceProved })
 	teams, most := map[string]bool{}, 0
-	for _, s := range scores {
+	for _, s := range slices.SortedStableFunc(slices.Values(scores), func(a, b *score.Score) int { return a.Published.Compare(b.Published) }) {
 		if s.InferenceProved != proved {
 			continue
 		}

@@ -16,6 +16,8 @@ import (
 // inferences is what is found out about the proofs of inference while the stream goes by.
 type inferences struct {
 	model *proving.Model // nil unless the proofs are to be checked
+	// checked is set if they are checked here, or were when the verifier first summed these reports.
+	checked bool
 	// err is about the model. Each of flaws is about the proofs of a batch, at the place where it begins.
 	err   error
 	flaws []error
@@ -26,6 +28,7 @@ func (c *check) prepareInferences() {
 	if in := &c.inferences; c.Tally.Proof != nil && c.model != nil {
 		in.flaws = make([]error, len(c.Forms))
 		in.model, in.err = proving.ModelOf(c.spec, c.Tally, c.model)
+		in.checked = in.model != nil
 	}
 }
 
@@ -91,7 +94,7 @@ func (c *check) inference() (string, error) {
 		return "not proved for this score, so the hospitals' word is taken that they ran the model", nil
 	case c.short:
 		return quorumsWord + "A short receipt does not hold those proofs", nil
-	case c.inferences.model == nil:
+	case !c.inferences.checked:
 		return quorumsWord + "The receipt holds them, but the proofs were not checked here: that takes the model's file, which is the team's to share", nil
 	case c.Tally.Proof.Version > 1:
 		return fmt.Sprintf("this is the integer model that was submitted, and each of the %d hospitals proved %s. An ONNX file from which it was made may behave otherwise", len(c.Forms), claim), nil

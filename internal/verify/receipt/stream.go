@@ -23,6 +23,7 @@ var (
 	tallyPart      = part{number: 1}
 	shortPart      = part{number: 2}
 	stateProofPart = part{3, ledger.MaxPanelBytes + 32<<20}
+	plaintextPart  = part{4, ledger.MaxEntryBytes}
 	reportPart     = part{5, wire.MaxReportBytes}
 	sharesPart     = part{6, 64 << 20}
 )

@@ -58,6 +58,12 @@ const (
 	// PublicServiceGetReportsProcedure is the fully-qualified name of the PublicService's GetReports
 	// RPC.
 	PublicServiceGetReportsProcedure = "/tallyboard.v1.PublicService/GetReports"
+	// PublicServiceGetExpectedProcedure is the fully-qualified name of the PublicService's GetExpected
+	// RPC.
+	PublicServiceGetExpectedProcedure = "/tallyboard.v1.PublicService/GetExpected"
+	// PublicServiceGetEarlyReceiptProcedure is the fully-qualified name of the PublicService's
+	// GetEarlyReceipt RPC.
+	PublicServiceGetEarlyReceiptProcedure = "/tallyboard.v1.PublicService/GetEarlyReceipt"
 	// PublicServiceGetBoardProcedure is the fully-qualified name of the PublicService's GetBoard RPC.
 	PublicServiceGetBoardProcedure = "/tallyboard.v1.PublicService/GetBoard"
 	// PublicServiceGetBlocksProcedure is the fully-qualified name of the PublicService's GetBlocks RPC.
@@ -128,6 +134,11 @@ type PublicServiceClient interface {
 	// GetReports returns some of a sealed tally's reports in a range, from its start or from its end. They are
 	// most of a receipt, and can be fetched while the sum is being decrypted.
 	GetReports(context.Context, *wire.ReportsRequest) (*wire.Reports, error)
+	// GetExpected returns once this member holds a report from every hospital that a tally asks, or the tally is sealed.
+	GetExpected(context.Context, *wire.EarlyRequest) (*wire.Expected, error)
+	// GetEarlyReceipt returns a receipt without its reports once this member has decrypted the tally, which need not be published.
+	// Either call fails after 10 s, and for a panel too wide for an ordinary receipt.
+	GetEarlyReceipt(context.Context, *wire.EarlyRequest) (*wire.Receipt, error)
 	// GetBoard returns a challenge and its scores from a given row on. It is current, like Read.
 	GetBoard(context.Context, *wire.BoardRequest) (*wire.BoardPage, error)
 	// GetBlocks returns some of the blocks in a range, from its start.
@@ -189,6 +200,18 @@ func NewPublicServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(publicServiceMethods.ByName("GetReports")),
 			connect.WithClientOptions(opts...),
 		),
+		getExpected: connect.NewClient[wire.EarlyRequest, wire.Expected](
+			httpClient,
+			baseURL+PublicServiceGetExpectedProcedure,
+			connect.WithSchema(publicServiceMethods.ByName("GetExpected")),
+			connect.WithClientOptions(opts...),
+		),
+		getEarlyReceipt: connect.NewClient[wire.EarlyRequest, wire.Receipt](
+			httpClient,
+			baseURL+PublicServiceGetEarlyReceiptProcedure,
+			connect.WithSchema(publicServiceMethods.ByName("GetEarlyReceipt")),
+			connect.WithClientOptions(opts...),
+		),
 		getBoard: connect.NewClient[wire.BoardRequest, wire.BoardPage](
 			httpClient,
 			baseURL+PublicServiceGetBoardProcedure,
@@ -212,16 +235,18 @@ func NewPublicServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 
 // publicServiceClient implements PublicServiceClient.
 type publicServiceClient struct {
-	read        *connect.Client[wire.ReadRequest, wire.StateProof]
-	watch       *connect.Client[wire.ReadRequest, wire.StateProof]
-	submit      *connect.Client[wire.SubmitRequest, wire.StateProof]
-	upload      *connect.Client[wire.SubmitRequest, wire.Empty]
-	post        *connect.Client[wire.Signed, wire.Moment]
-	getReceipt  *connect.Client[wire.ReceiptRequest, wire.Blob]
-	getReports  *connect.Client[wire.ReportsRequest, wire.Reports]
-	getBoard    *connect.Client[wire.BoardRequest, wire.BoardPage]
-	getBlocks   *connect.Client[wire.BlocksRequest, wire.Blocks]
-	getEvidence *connect.Client[wire.EvidenceRequest, wire.Blob]
+	read            *connect.Client[wire.ReadRequest, wire.StateProof]
+	watch           *connect.Client[wire.ReadRequest, wire.StateProof]
+	submit          *connect.Client[wire.SubmitRequest, wire.StateProof]
+	upload          *connect.Client[wire.SubmitRequest, wire.Empty]
+	post            *connect.Client[wire.Signed, wire.Moment]
+	getReceipt      *connect.Client[wire.ReceiptRequest, wire.Blob]
+	getReports      *connect.Client[wire.ReportsRequest, wire.Reports]
+	getExpected     *connect.Client[wire.EarlyRequest, wire.Expected]
+	getEarlyReceipt *connect.Client[wire.EarlyRequest, wire.Receipt]
+	getBoard        *connect.Client[wire.BoardRequest, wire.BoardPage]
+	getBlocks       *connect.Client[wire.BlocksRequest, wire.Blocks]
+	getEvidence     *connect.Client[wire.EvidenceRequest, wire.Blob]
 }
 
 // Read calls tallyboard.v1.PublicService.Read.
@@ -279,6 +304,24 @@ func (c *publicServiceClient) GetReports(ctx context.Context, req *wire.ReportsR
 	return nil, err
 }
 
+// GetExpected calls tallyboard.v1.PublicService.GetExpected.
+func (c *publicServiceClient) GetExpected(ctx context.Context, req *wire.EarlyRequest) (*wire.Expected, error) {
+	response, err := c.getExpected.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetEarlyReceipt calls tallyboard.v1.PublicService.GetEarlyReceipt.
+func (c *publicServiceClient) GetEarlyReceipt(ctx context.Context, req *wire.EarlyRequest) (*wire.Receipt, error) {
+	response, err := c.getEarlyReceipt.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetBoard calls tallyboard.v1.PublicService.GetBoard.
 func (c *publicServiceClient) GetBoard(ctx context.Context, req *wire.BoardRequest) (*wire.BoardPage, error) {
 	response, err := c.getBoard.CallUnary(ctx, connect.NewRequest(req))
@@ -326,6 +369,11 @@ type PublicServiceHandler interface {
 	// GetReports returns some of a sealed tally's reports in a range, from its start or from its end. They are
 	// most of a receipt, and can be fetched while the sum is being decrypted.
 	GetReports(context.Context, *wire.ReportsRequest) (*wire.Reports, error)
+	// GetExpected returns once this member holds a report from every hospital that a tally asks, or the tally is sealed.
+	GetExpected(context.Context, *wire.EarlyRequest) (*wire.Expected, error)
+	// GetEarlyReceipt returns a receipt without its reports once this member has decrypted the tally, which need not be published.
+	// Either call fails after 10 s, and for a panel too wide for an ordinary receipt.
+	GetEarlyReceipt(context.Context, *wire.EarlyRequest) (*wire.Receipt, error)
 	// GetBoard returns a challenge and its scores from a given row on. It is current, like Read.
 	GetBoard(context.Context, *wire.BoardRequest) (*wire.BoardPage, error)
 	// GetBlocks returns some of the blocks in a range, from its start.
@@ -383,6 +431,18 @@ func NewPublicServiceHandler(svc PublicServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(publicServiceMethods.ByName("GetReports")),
 		connect.WithHandlerOptions(opts...),
 	)
+	publicServiceGetExpectedHandler := connect.NewUnaryHandlerSimple(
+		PublicServiceGetExpectedProcedure,
+		svc.GetExpected,
+		connect.WithSchema(publicServiceMethods.ByName("GetExpected")),
+		connect.WithHandlerOptions(opts...),
+	)
+	publicServiceGetEarlyReceiptHandler := connect.NewUnaryHandlerSimple(
+		PublicServiceGetEarlyReceiptProcedure,
+		svc.GetEarlyReceipt,
+		connect.WithSchema(publicServiceMethods.ByName("GetEarlyReceipt")),
+		connect.WithHandlerOptions(opts...),
+	)
 	publicServiceGetBoardHandler := connect.NewUnaryHandlerSimple(
 		PublicServiceGetBoardProcedure,
 		svc.GetBoard,
@@ -417,6 +477,10 @@ func NewPublicServiceHandler(svc PublicServiceHandler, opts ...connect.HandlerOp
 			publicServiceGetReceiptHandler.ServeHTTP(w, r)
 		case PublicServiceGetReportsProcedure:
 			publicServiceGetReportsHandler.ServeHTTP(w, r)
+		case PublicServiceGetExpectedProcedure:
+			publicServiceGetExpectedHandler.ServeHTTP(w, r)
+		case PublicServiceGetEarlyReceiptProcedure:
+			publicServiceGetEarlyReceiptHandler.ServeHTTP(w, r)
 		case PublicServiceGetBoardProcedure:
 			publicServiceGetBoardHandler.ServeHTTP(w, r)
 		case PublicServiceGetBlocksProcedure:
@@ -458,6 +522,14 @@ func (UnimplementedPublicServiceHandler) GetReceipt(context.Context, *wire.Recei
 
 func (UnimplementedPublicServiceHandler) GetReports(context.Context, *wire.ReportsRequest) (*wire.Reports, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.PublicService.GetReports is not implemented"))
+}
+
+func (UnimplementedPublicServiceHandler) GetExpected(context.Context, *wire.EarlyRequest) (*wire.Expected, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.PublicService.GetExpected is not implemented"))
+}
+
+func (UnimplementedPublicServiceHandler) GetEarlyReceipt(context.Context, *wire.EarlyRequest) (*wire.Receipt, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.PublicService.GetEarlyReceipt is not implemented"))
 }
 
 func (UnimplementedPublicServiceHandler) GetBoard(context.Context, *wire.BoardRequest) (*wire.BoardPage, error) {

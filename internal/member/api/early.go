@@ -1,0 +1,130 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/member/blobs"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/verify/receipt"
+)
+
+// These calls only save a team time. After any failure it asks for the receipt of the published score.
+
+var (
+	errTooWide      = errors.New("this panel is too wide for an early receipt; ask once the score is published")
+	errOtherSharing = errors.New("the key has been reshared since this member decrypted the tally")
+)
+
+func withEarlyPatience(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeoutCause(ctx, ledgerPatience, link.Busy("the tally has not come so far yet", time.Second))
+}
+
+func (api publicAPI) GetExpected(ctx context.Context, request *wire.EarlyRequest) (*wire.Expected, error) {
+	ctx, cancel := withEarlyPatience(ctx)
+	defer cancel()
+	if err := api.Replica.Reach(ctx, request.MinHeight); err != nil {
+		return nil, err
+	}
+	seal, err := api.Tallies.AwaitExpected(ctx, request.Tally)
+	if err != nil {
+		return nil, err
+	}
+	stateProof, _, err := api.proveEarly(ctx, request.Tally, func(v *ledger.View, _ *wire.Tally) (*receipt.Records, error) {
+		return receipt.ReadExpected(v, request.Tally, seal)
+	})
+	return &wire.Expected{StateProof: stateProof, Seal: seal}, err
+}
+
+func (api publicAPI) GetEarlyReceipt(ctx context.Context, request *wire.EarlyRequest) (*wire.Receipt, error) {
+	ctx, cancel := withEarlyPatience(ctx)
+	defer cancel()
+	if err := api.Replica.Reach(ctx, request.MinHeight); err != nil {
+		return nil, err
+	}
+	decryption, err := api.Tallies.AwaitPlaintext(ctx, request.Tally)
+	if err != nil {
+		return nil, err
+	}
+	if err := api.awaitCertified(ctx, request.Tally, decryption == nil); err != nil {
+		return nil, err
+	}
+	r := &wire.Receipt{Tally: request.Tally}
+	stateProof, t, err := api.proveEarly(ctx, request.Tally, func(v *ledger.View, t *wire.Tally) (*receipt.Records, error) {
+		if t.Result != nil || decryption == nil {
+			return receipt.Read(v, t.Number)
+		}
+		r.Plaintext = &wire.Plaintext{Counts: decryption.Counts, Coin: decryption.Coin}
+		return receipt.ReadSealed(v, t.Number, r.Plaintext)
+	})
+	r.StateProof = stateProof
+	switch {
+	case err != nil:
+	case r.Plaintext == nil:
+		r.Shares, err = api.sharesOf(ctx, t)
+	case t.Result.Sharing != decryption.Sharing:
+		err = errOtherSharing
+	default:
+		r.Shares, err = api.ownShares(ctx, blobs.Evidence(t.Id, decryption.ShareSet))
+	}
+	return r, err
+}
+
+// awaitCertified returns once the certified state has a tally's seal, or with toEnd its publication or dropping, which this member has applied.
+func (api publicAPI) awaitCertified(ctx context.Context, number uint64, toEnd bool) error {
+	var height uint64
+	err := api.Replica.ReadCached(func(v *ledger.View) error {
+		t, err := v.Tally(number)
+		height = t.GetSeal().GetAt().GetHeight()
+		if toEnd {
+			height = max(t.GetResult().GetAt().GetHeight(), t.GetDropped().GetHeight())
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return api.Replica.Reach(ctx, height)
+}
+
+// proveEarly proves what read takes from the certified state, and returns the tally as read gives it.
+func (api publicAPI) proveEarly(ctx context.Context, number uint64, read func(*ledger.View, *wire.Tally) (*receipt.Records, error)) (_ *wire.StateProof, t *wire.Tally, _ error) {
+	defer steps.Time("early_proof")()
+	stateProof, err := api.prove(ctx, func(v *ledger.View) (err error) {
+		t, err = v.Tally(number)
+		if err != nil {
+			return err
+		}
+		size, err := receipt.PanelBytes(v, t)
+		if err != nil {
+			return err
+		}
+		if size > wideProofBytes {
+			return errTooWide
+		}
+		records, err := read(v, t)
+		if err == nil {
+			t = records.Tally
+		}
+		return err
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	return stateProof, t, accountOf(ctx).grow(len(stateProof.Proof)) // the request may now wait for its shares
+}
+
+// ownShares reads the set of shares from which this member decrypted a tally, in the caller's turn.
+func (s *Server) ownShares(ctx context.Context, ref blobs.Ref) (set *wire.ShareSet, err error) {
+	err = s.diskFor(ref).Do(ctx, accountOf(ctx).ownerOrNil(), func() error {
+		blob, err := s.Blobs.Held(ref)
+		if err == nil {
+			set, err = wire.Decode[wire.ShareSet](blob)
+		}
+		return err
+	})
+	return set, err
+}

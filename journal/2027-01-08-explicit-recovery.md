@@ -58,7 +58,7 @@ No state breaks a promise. Each of six rules was then taken out, and the model f
   Stopping each signer's votes was the other cure, but one hasty operator would then have taken a good member out.
 - **Hospitals that stop at a fork protect their budgets.** Reports that had counted at the base need no hospital, and would be decrypted a second time, over another cohort.
   Dropping every unsealed tally would lose saved submissions even in a move that loses no block. So a generation's first block asks for the reports again, and each hospital
-  decides. At first that raised the width of the noise by 1, which left out exact counts and training; a counter in the report covers all three. [P300](bugs/P300-a-second-seal-after-a-recovery.md) is what that leaves.
+  decides. At first that raised the width of the noise by 1, which left out exact counts and training; a counter in the report covers all three. [P300](bugs/P300-a-second-seal-after-a-recovery.md) has what that left, and its fix.
 - **Members may answer as soon as a generation begins.** Until its first block their proofs were of the base, which names no recovery. On a busy machine a hospital with no memory
   asked just then, and retired nothing. A new generation now certifies only its own blocks.
 - **CometBFT can begin at any height.** It can, but it panics at a start if it had stored such a chain's first block and not the state after it. An independent run of repeated disasters found that.

@@ -19,17 +19,6 @@ func (s *step) widen(t *wire.Tally, hospitals int) {
 	s.forgetReports(t)
 }
 
-// askAgainAfterRecovery begins every unsealed tally again. Blocks that were given up may have had its sum decrypted,
-// and a second sum, over another cohort or under another coin, would give away more than was paid for. A hospital that
-// has seen such a block, or cannot tell, does not report again.
-func (s *step) askAgainAfterRecovery() {
-	for _, number := range s.agenda.Collecting {
-		t := tallies.edit(s.View, numberID(number))
-		t.AskedAgain++
-		s.forgetReports(t)
-	}
-}
-
 // An Attempt tells apart the times that a tally has asked for reports. It rises with each widening and each recovery.
 type Attempt uint64
 

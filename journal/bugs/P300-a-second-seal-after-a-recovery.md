@@ -1,6 +1,6 @@
 # P300: a tally that was collecting at a recovery's base can be sealed a second time
 
-**Status:** open. Under version 2 of the rules, it takes K hospitals that kept no trace of the lost blocks.
+**Status:** fixed.
 
 **Found by:** a reading of what a recovery keeps.
 
@@ -9,11 +9,16 @@ The backups had five of six reports on a tally, and the lost blocks had its scor
 no hospital to be sealed and decrypted. The difference of the two sums is the sixth hospital's. By reading, version 1 did the same. It takes a recovery that gives blocks up.
 
 ## Fix
-A generation's first block asks again for every unsealed tally, and a report names the attempt that it was made for. Two cases are left:
-- Under version 1 of the rules nothing is asked again.
-- A hospital stores what it has seen every 5 s, and with each report. If K of them were killed or cut off before they had stored anything after the base, they report again.
-  They see just what they would after a move that lost nothing, where the saved submission must be scored. Only operators could tell them which it was.
+A generation's first block asks again for every unsealed tally, and a report names the attempt that it was made for. That left two cases:
+- Under version 1 of the rules nothing was asked again. A recovery now switches to version 2.
+- K hospitals that were killed or cut off before they had stored anything after the base reported again. They see just what they would after a move that lost nothing,
+  where the saved submission must be scored. So the plan now says which it was. With 2f + 1 intact folders nothing is lost. With fewer, the ledger marks the duties
+  and hospitals retire them, unless the operators state `--nothing-lost`. Dropping the pending tallies instead would have lost saved submissions.
+
+An independent reading found three holes in the first draft. It took f + 1 intact folders for enough, though one may be a liar's. It read only the last plan, whose
+members can be intact because of an earlier one. And two recoveries from the same backups asked again by the same number.
 
 ## Tests
 `e2e.TestARecoverySumsNoReportFromBeforeIt` and `ledger.TestARecoverySumsNoExactCountsFromBeforeIt`.
-`e2e.TestAHospitalThatSawNoLostBlockDoesNotReportAgainOnWhatTheyDecrypted` is marked, and was seen to fail.
+`e2e.TestAHospitalThatSawNoLostBlockDoesNotReportAgainOnWhatTheyDecrypted` was seen to fail before. `e2e.TestRunningHospitalsRetireAPendingScoresChallengeUnlessOperatorsSayThatNothingWasLost`
+and `ledger.TestARecoveryEndsVersion1OfTheRules`.

@@ -51,6 +51,7 @@ Without --sign, this only shows the plan: where the ledger would go on, who was 
 Once a quorum of operators has signed the same plan, the members start a new generation of the ledger by themselves.`
 	config, request := cli.ConfigFlag(cmd, "member"), new(wire.RecoverRequest)
 	cmd.Flags().StringSliceVar(&request.Without, "without", nil, "give up whatever only the members with these `NAMES` hold")
+	cmd.Flags().BoolVar(&request.NothingLost, "nothing-lost", false, "state that the ledger never went beyond the newest of these folders, as after a move")
 	cmd.Flags().StringVar(&request.Sign, "sign", "", "sign the plan with this `FINGERPRINT`")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		cfg, err := member.ReadConfig(*config)
@@ -71,17 +72,19 @@ Once a quorum of operators has signed the same plan, the members start a new gen
 
 // A recoveryPlan is what an operator reads before signing.
 type recoveryPlan struct {
-	Plan       string         `json:"plan"`
-	Generation uint32         `json:"generation"`
-	Height     uint64         `json:"height"`
-	Time       time.Time      `json:"time"`
-	History    string         `json:"history"`
-	Members    []memberFolder `json:"members"`
-	NotHeard   []string       `json:"not_heard"`
-	AtRisk     string         `json:"at_risk"`
-	Signatures int            `json:"signatures"`
-	Needed     int            `json:"needed"`
-	Signed     bool           `json:"signed"` // by this run of the command
+	Plan        string         `json:"plan"`
+	Generation  uint32         `json:"generation"`
+	Height      uint64         `json:"height"`
+	Time        time.Time      `json:"time"`
+	History     string         `json:"history"`
+	Members     []memberFolder `json:"members"`
+	NotHeard    []string       `json:"not_heard"`
+	AtRisk      string         `json:"at_risk"`
+	NothingLost bool           `json:"nothing_lost"`
+	Retires     bool           `json:"retires_pending"` // hospitals will retire the challenges that have a pending score
+	Signatures  int            `json:"signatures"`
+	Needed      int            `json:"needed"`
+	Signed      bool           `json:"signed"` // by this run of the command
 }
 
 type memberFolder struct {
@@ -111,6 +114,7 @@ func planOf(status *wire.RecoveryStatus, signed bool) *recoveryPlan {
 		}
 		p.Members = append(p.Members, row)
 	}
+	p.NothingLost, p.Retires = plan.NothingLost, status.MayHaveLost
 	p.AtRisk = p.risk(intact, status.Decided)
 	return p
 }
@@ -138,6 +142,9 @@ func (p *recoveryPlan) write(w io.Writer) {
 	fmt.Fprintf(w, "starts\tgeneration %d, after block %d of %s\n", p.Generation, p.Height, p.Time.Format(time.RFC3339))
 	fmt.Fprintf(w, "history\t%s\n", p.History)
 	fmt.Fprintf(w, "at risk\t%s\n", p.AtRisk)
+	if p.Retires {
+		fmt.Fprintln(w, "hospitals\twill retire each challenge that has a pending score; if you know that the ledger never went further, add --nothing-lost")
+	}
 	fmt.Fprintf(w, "signatures\t%d of %d\n\nMEMBER\tFOLDER\tTICKET\tSIGNED\n", p.Signatures, p.Needed)
 	for _, m := range p.Members {
 		fmt.Fprintf(w, "%s\t%s\t%s\t%t\n", m.Name, m.Folder, m.Ticket, m.Signed)
@@ -145,6 +152,9 @@ func (p *recoveryPlan) write(w io.Writer) {
 	command := "tallyboard member recover --sign " + p.Plan
 	if len(p.NotHeard) > 0 {
 		command += " --without " + strings.Join(p.NotHeard, ",")
+	}
+	if p.NothingLost {
+		command += " --nothing-lost"
 	}
 	switch {
 	case p.Signatures >= p.Needed:

@@ -39,7 +39,8 @@ type Keeper struct {
 	fail       func(error) // stops the hospital
 	duties     *wait.Latest[*duties.State]
 	configPath string
-	settled    atomic.Bool // every listed set is enrolled and in order
+	settled    atomic.Bool   // every listed set is enrolled and in order
+	heeded     atomic.Uint64 // the seats allow for every recovery up to this height
 
 	// Only Run uses these.
 	registrar *registrar
@@ -101,7 +102,31 @@ func (k *Keeper) Run(ctx context.Context) {
 // ConfirmConsent takes away the seats that the settings now rule out, and must precede each report. It asks no member and reads no records:
 // what the operator withdraws cannot wait for either, since a sum that has been decrypted cannot be taken back.
 // Settings that cannot be read may hold a withdrawal, so they rule out every seat until they are put right.
-func (k *Keeper) ConfirmConsent() { _, _ = k.readSettings() }
+func (k *Keeper) ConfirmConsent() {
+	k.heedRecovery()
+	_, _ = k.readSettings()
+}
+
+// heedRecovery takes away the seats that a recovery of the ledger has put in doubt.
+func (k *Keeper) heedRecovery() {
+	d, _ := k.duties.Get()
+	if !slices.ContainsFunc(d.Record.GetDuties(), func(duty *wire.Duty) bool { return duty.DoubtedHeight > k.heeded.Load() }) {
+		return
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	retired, err := k.registrar.memory.RetireDoubted(d.Record)
+	if err != nil {
+		k.Seats.Set(Seats{})
+		k.fail(err)
+		return
+	}
+	for _, challenge := range retired {
+		k.log.Error("not reporting", "challenge", challenge, "reason", errRetired)
+	}
+	k.Seats.Set(k.allowedSeats())
+	k.heeded.Store(d.Height)
+}
 
 // ConfirmWhileOwing repeats that for as long as any report is owed, since one can wait for the members for any time.
 func (k *Keeper) ConfirmWhileOwing(ctx context.Context) {

@@ -80,6 +80,9 @@ func (m *Memory) keepSeen() error {
 
 // Check must succeed before anything is enrolled or reported on. The stamp goes last, so after a crash it is done again.
 func (m *Memory) Check(ctx context.Context, record *wire.Hospital, listed []settings.Listing) error {
+	if _, err := m.RetireDoubted(record); err != nil {
+		return err
+	}
 	if m.checked.Load() {
 		return nil
 	}

@@ -22,6 +22,7 @@ const (
 	servedFolder  = "served"  // has a file for each panel that the node has been ready to report on: its commitment, and then its terms
 	retiredFolder = "retired" // names each challenge that it reports on no more, unless the settings say report = true
 	forkedFolder  = "forked"  // names each that a fork retired, until the settings are seen without report = true, which may be from before
+	heededFolder  = "heeded"  // has, for each challenge, the height of each recovery that has retired it
 )
 
 // leftBehind is in the note of a retired challenge if the operator chose a new history after it was served. Other notes are empty.
@@ -68,7 +69,7 @@ func (m *Memory) ServedOn(panel string) (commitment []byte, _ *wire.ChallengeSpe
 		return nil, nil, err
 	}
 	spec, err := wire.Decode[wire.ChallengeSpec](content[min(wire.HashSize, len(content)):])
-	if err != nil || ledger.CheckSpec(spec) != nil {
+	if err != nil || ledger.CheckAdmittedSpec(spec) != nil {
 		return nil, nil, fmt.Errorf("%s is damaged; restore it from a backup", path)
 	}
 	return content[:wire.HashSize], spec, nil
@@ -88,6 +89,25 @@ func (m *Memory) retireAfterFork() error {
 		return err
 	}
 	return durable.WriteFile(m.keptSeen, fmt.Appendln(nil, link.Seen{History: []byte{0}}), 0o600) // nothing yet, so that this is done once
+}
+
+// RetireDoubted retires each challenge on whose records a recovery may have given up a sum, and returns their names. It does so
+// once for each recovery, so that the operator can overrule it. After a crash, the next call finishes.
+func (m *Memory) RetireDoubted(record *wire.Hospital) (retired []string, _ error) {
+	for _, duty := range record.GetDuties() {
+		challenge, height := ledger.ChallengeOf(duty.Panel), fmt.Sprint(duty.DoubtedHeight)
+		if duty.DoubtedHeight == 0 || exists(filepath.Join(m.site.Data, heededFolder, challenge, height)) {
+			continue
+		}
+		if err := errors.Join(m.note(nil, forkedFolder, challenge), m.Retire(challenge)); err != nil {
+			return nil, err
+		}
+		if err := m.note(nil, heededFolder, challenge, height); err != nil {
+			return nil, err
+		}
+		retired = append(retired, challenge)
+	}
+	return retired, nil
 }
 
 func (m *Memory) WasLeftBehind(challenge string) bool {

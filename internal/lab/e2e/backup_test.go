@@ -54,7 +54,7 @@ func TestOneBackupOfARunningMemberBringsEveryScoreBack(t *testing.T) {
 	ok(t, os.Rename(filepath.Join(c.Dir, "last"), first.Data()))
 	c.restart(c.Members...)
 	c.awaitProblem(first, strings.Join(local.Names("member", 4), ", ")+" may not vote")
-	c.recover()
+	c.recoverAll()
 	c.restart(c.Hospitals[4])
 	c.scoreOver(5, append(saved, pending)...)
 	c.audit()

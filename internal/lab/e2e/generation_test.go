@@ -11,7 +11,6 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/client"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/host/original"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -28,7 +27,13 @@ func (c *cluster) recover(without ...*local.Node) {
 	for _, n := range without {
 		names = append(names, n.Name)
 	}
-	ok(c.t, c.Recover(c.ctx, names...))
+	ok(c.t, c.Recover(c.ctx, &wire.RecoverRequest{Without: names}))
+}
+
+// recoverAll is recover for operators who know that no block was lost.
+func (c *cluster) recoverAll() {
+	c.t.Helper()
+	ok(c.t, c.Recover(c.ctx, &wire.RecoverRequest{NothingLost: true}))
 }
 
 // awaitStopped waits until a member asks for its operators.
@@ -87,7 +92,7 @@ func TestTheLedgerStopsUntilOperatorsHaveHeardTheSurvivor(t *testing.T) {
 		})
 
 		survivor.Resume()
-		c.recover()
+		c.recoverAll()
 		c.scoreOver(5, saved, c.submit(k.linear(1)))
 		if len(c.Client.Generation()) != 1 {
 			t.Error("the client knows of no recovery")
@@ -210,12 +215,12 @@ func backUpWhileCollecting(t *testing.T) (*cluster, submission) {
 	return c, pending
 }
 
-func (c *cluster) recoverFromBackups() {
+func (c *cluster) recoverFromBackups(sign func()) {
 	for _, n := range c.Members {
 		ok(c.t, errors.Join(os.RemoveAll(n.Data()), os.Rename(n.Data()+"-backup", n.Data())))
 	}
 	c.restart(c.Members...)
-	c.recover()
+	sign()
 	c.forgetHistory()
 }
 
@@ -224,12 +229,12 @@ func (c *cluster) loseScore(s submission) {
 	c.restart(c.Members...)
 	c.scoreOver(6, s)
 	each(c.nodes(), (*local.Node).Stop)
-	c.recoverFromBackups()
+	c.recoverFromBackups(func() { c.recover() })
 }
 
 func TestWhatWasCollectingIsScoredAfterARecoveryThatLostNothing(t *testing.T) {
 	c, pending := backUpWhileCollecting(t)
-	c.recoverFromBackups()
+	c.recoverFromBackups(c.recoverAll)
 	c.scoreOver(6, pending)
 	c.audit()
 }
@@ -245,11 +250,22 @@ func TestARecoverySumsNoReportFromBeforeIt(t *testing.T) {
 }
 
 func TestAHospitalThatSawNoLostBlockDoesNotReportAgainOnWhatTheyDecrypted(t *testing.T) {
-	if bugtest.StillOpen(t, "P300") {
-		return
-	}
 	c, pending := backUpWhileCollecting(t)
 	c.Hospitals[0].Stop()
 	c.loseScore(pending)
 	c.requireRetired(c.Hospitals[0])
+}
+
+// They cannot tell this from a ledger that went on while they were cut off.
+func TestRunningHospitalsRetireAPendingScoresChallengeUnlessOperatorsSayThatNothingWasLost(t *testing.T) {
+	c, pending := backUpWhileCollecting(t)
+	c.recoverFromBackups(func() { c.recover() })
+	for _, n := range c.Hospitals {
+		c.awaitLog(n, "were retired")
+	}
+	c.grow(5)
+	view := ledgertest.Must(c.Client.Read(c.ctx, about(pending)))
+	if progress := ledgertest.Must(view.Progress(pending.tally)); len(progress.Candidates) > 0 {
+		t.Errorf("%d hospitals reported again", len(progress.Candidates))
+	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/host/durable"
+	"github.com/tallyboard/tallyboard/internal/host/original"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -30,12 +31,12 @@ type Consortium struct {
 	// Client has the organiser's key, and serves for any team's calls too.
 	Client *client.Client
 
-	binary      string
-	lock        io.Closer // nil after Join
-	elsewhere   bool
-	mustRecover bool // at the next start of its members
-	ports       ports
-	crashes     chan error
+	binary    string
+	lock      io.Closer // nil after Join
+	elsewhere bool
+	recovery  *wire.RecoverRequest // to sign at the next start of its members
+	ports     ports
+	crashes   chan error
 }
 
 // Team is a team that is invited to every challenge.
@@ -52,7 +53,13 @@ func Load(dir, binary string) (*Consortium, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.mustRecover = c.needsRecovery()
+	wholeCopy := !slices.ContainsFunc(slices.Concat(c.Members, c.Hospitals), func(n *Node) bool { return original.Is(n.Data()) })
+	if c.needsRecovery() {
+		c.recovery = &wire.RecoverRequest{NothingLost: wholeCopy}
+	}
+	if !wholeCopy {
+		return c, nil
+	}
 	if err := c.adoptHospitals(); err != nil {
 		c.Close()
 		return nil, err

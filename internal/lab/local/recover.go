@@ -42,15 +42,15 @@ func (n *Node) foundIfDue() error {
 	return errors.Join(os.Remove(due), durable.SyncDir(n.Folder))
 }
 
-// Recover does what the members' operators do after a disaster. It waits until all but the named members hold the same ledger,
+// Recover does what the members' operators do after a disaster. It waits until all the members that are not given up hold the same ledger,
 // and has a quorum of them sign that plan. Those members must be running.
-func (c *Consortium) Recover(ctx context.Context, without ...string) error {
-	attending := slices.DeleteFunc(slices.Clone(c.Members), func(n *Node) bool { return slices.Contains(without, n.Name) })
+func (c *Consortium) Recover(ctx context.Context, terms *wire.RecoverRequest) error {
+	attending := slices.DeleteFunc(slices.Clone(c.Members), func(n *Node) bool { return slices.Contains(terms.Without, n.Name) })
 	return c.step(ctx, func(ctx context.Context, _ *errgroup.Group) error {
 		return poll(ctx, func() (string, error) {
 			awaited := "a quorum of operators"
 			for _, n := range attending {
-				status, err := n.SignRecovery(ctx, without)
+				status, err := n.SignRecovery(ctx, terms)
 				switch {
 				case wire.ReasonOf(err) == wire.Reason_REASON_REPLAYED: // there is nothing to recover
 					return "", err
@@ -65,17 +65,17 @@ func (c *Consortium) Recover(ctx context.Context, without ...string) error {
 	})
 }
 
-// SignRecovery signs whatever plan a running member has that leaves out just the named members.
-func (n *Node) SignRecovery(ctx context.Context, without []string) (*wire.RecoveryStatus, error) {
+// SignRecovery signs whatever plan a running member has on these terms.
+func (n *Node) SignRecovery(ctx context.Context, terms *wire.RecoverRequest) (*wire.RecoveryStatus, error) {
 	cfg, err := member.ReadConfig(n.Config())
 	if err != nil {
 		return nil, err
 	}
-	status, err := member.Recover(ctx, cfg, &wire.RecoverRequest{Without: without})
+	status, err := member.Recover(ctx, cfg, terms)
 	if err != nil {
 		return nil, err
 	}
-	return member.Recover(ctx, cfg, &wire.RecoverRequest{Without: without, Sign: identity.Fingerprint(checkpoint.PlanID(status.Plan))})
+	return member.Recover(ctx, cfg, &wire.RecoverRequest{Without: terms.Without, NothingLost: terms.NothingLost, Sign: identity.Fingerprint(checkpoint.PlanID(status.Plan))})
 }
 
 // needsRecovery reports whether so many members' data folders are copies, or gone, that the ledger would stop.
@@ -92,9 +92,6 @@ func (c *Consortium) needsRecovery() bool {
 // adoptHospitals says for each hospital's operator that its data folder was moved, and has forgotten nothing. That is so
 // in a copy of a whole consortium, whose hospitals and members are of one moment. They would otherwise retire their challenges.
 func (c *Consortium) adoptHospitals() error {
-	if slices.ContainsFunc(slices.Concat(c.Members, c.Hospitals), func(n *Node) bool { return original.Is(n.Data()) }) {
-		return nil
-	}
 	for _, n := range c.Hospitals {
 		if err := original.Stamp(n.Data()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err

@@ -141,12 +141,12 @@ func (c *Consortium) StartMembers(ctx context.Context) error {
 	if err := starting.Wait(); err != nil {
 		return err
 	}
-	if c.mustRecover {
+	if c.recovery != nil {
 		// A retired member's folder counts as lost, though the ledger may not need it.
-		if err := c.Recover(ctx); err != nil && wire.ReasonOf(err) != wire.Reason_REASON_REPLAYED {
+		if err := c.Recover(ctx, c.recovery); err != nil && wire.ReasonOf(err) != wire.Reason_REASON_REPLAYED {
 			return fmt.Errorf("recovering the ledger, since the members' data folders are copies: %w", err)
 		}
-		c.mustRecover = false
+		c.recovery = nil
 	}
 	return c.step(ctx, func(ctx context.Context, _ *errgroup.Group) error {
 		return poll(ctx, func() (string, error) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // operatorPatience is how long an operator waits for a member, which may be paused.
@@ -46,7 +47,7 @@ func (p *player) attend(ctx context.Context, n *node) {
 	if health != http.StatusServiceUnavailable || len(lost) <= identity.Faulty(len(p.members)) {
 		return
 	}
-	if status, err := n.SignRecovery(ctx, nil); err == nil {
+	if status, err := n.SignRecovery(ctx, &wire.RecoverRequest{NothingLost: true}); err == nil {
 		p.Say("the operator of %s signs a recovery at height %d", n.Name, status.Plan.Base.Height)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -18,6 +19,20 @@ type Generation []*wire.Recovery
 
 // PlanID returns what operators sign to recover, which is also the id of the generation that they start.
 func PlanID(plan *wire.RecoveryPlan) []byte { return wire.Digest("recovery", wire.Encode(plan)) }
+
+// MayHaveLost reports whether g's first block could follow decided ones that were given up. Each was on a quorum's disks, and so on
+// an honest one among any 2f+1 intact folders. A folder that entered a generation is intact again, so every plan with this base counts.
+func (g Generation) MayHaveLost(faulty int) bool {
+	return !g.Plan().GetNothingLost() && slices.ContainsFunc(g, func(r *wire.Recovery) bool {
+		intact := 0
+		for _, attendee := range r.Plan.Attendees {
+			if attendee.Intact {
+				intact++
+			}
+		}
+		return r.Plan.Base.Height == g.BaseHeight() && intact <= 2*faulty
+	})
+}
 
 // Plan returns the plan that started g, or nil for generation 0.
 func (g Generation) Plan() *wire.RecoveryPlan {

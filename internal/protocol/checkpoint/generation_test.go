@@ -1,6 +1,7 @@
 package checkpoint_test
 
 import (
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -48,6 +49,28 @@ func TestACertificateNeedsTheRecoveriesOfItsGeneration(t *testing.T) {
 		ledgertest.Must(0, verifier.Certificate(certify(c.At, second))) // which it may remember
 		if verifier.Certificate(certificate) == nil {
 			t.Errorf("it took %s", name)
+		}
+	}
+}
+
+func TestOnlyHonestIntactFoldersOrOperatorsShowThatNothingWasLost(t *testing.T) {
+	plan := func(base uint64, intact int, nothingLost bool) *wire.Recovery {
+		return &wire.Recovery{Plan: &wire.RecoveryPlan{
+			Base: &wire.Checkpoint{Height: base}, NothingLost: nothingLost, Attendees: slices.Repeat([]*wire.Attendee{{Intact: true}}, intact),
+		}}
+	}
+	for name, c := range map[string]struct {
+		line checkpoint.Generation
+		want bool
+	}{
+		"one of two may be a liar's":    {checkpoint.Generation{plan(5, 2, false)}, true},
+		"three are enough":              {checkpoint.Generation{plan(5, 3, false)}, false},
+		"operators say so":              {checkpoint.Generation{plan(5, 0, true)}, false},
+		"intact by an earlier plan":     {checkpoint.Generation{plan(5, 0, false), plan(5, 3, false)}, true},
+		"an earlier loss had its block": {checkpoint.Generation{plan(5, 0, false), plan(6, 3, false)}, false},
+	} {
+		if got := c.line.MayHaveLost(1); got != c.want {
+			t.Errorf("%s: got %t", name, got)
 		}
 	}
 }

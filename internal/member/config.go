@@ -9,6 +9,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/config"
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/host/heap"
+	"github.com/tallyboard/tallyboard/internal/host/original"
 	"github.com/tallyboard/tallyboard/internal/member/blobs"
 	"github.com/tallyboard/tallyboard/internal/member/web"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -116,6 +117,7 @@ func (c *Config) readIdentity() (*identity.Key, *identity.Trust, error) {
 
 // lockFolder makes the data folder if there is none, and keeps other processes out of it.
 func (c *Config) lockFolder() (io.Closer, error) {
+	original.Use(c.Key) // it may vote from now on, so no later "member init" may found
 	if err := version.MarkFolder(c.Data, version.MemberData); err != nil {
 		return nil, err
 	}

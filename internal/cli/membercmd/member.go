@@ -15,6 +15,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/cli/doctor"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/host/durable"
+	"github.com/tallyboard/tallyboard/internal/host/original"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/member"
 	"github.com/tallyboard/tallyboard/internal/member/consensus"
@@ -74,6 +75,12 @@ func (a *app) memberInit() *cobra.Command {
 			fromHere := member.Config{Archive: *archive, Data: files.Data}
 			if err := fromHere.MarkArchive(key.Public(), false); err != nil {
 				a.Note("warning: no evidence moves to the archive yet: %s", err)
+			}
+		}
+		isNewKey := original.Use(files.Key)
+		if isNewKey && *join == "" && trust.Epoch() == 0 {
+			if err := a.found(*files.Config); err != nil {
+				return err
 			}
 		}
 		return a.PrintInit(files, card.Name, trust)

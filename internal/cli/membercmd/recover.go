@@ -25,18 +25,20 @@ func (a *app) memberFound() *cobra.Command {
 It is your word that this member has never voted. Never run it after losing a disk, and keep it out of scripts that
 run at each start: the member could vote twice. On an empty folder, "member run" joins a running ledger by itself.`
 	config := cli.ConfigFlag(cmd, "member")
-	cmd.RunE = func(*cobra.Command, []string) error {
-		cfg, err := member.ReadConfig(*config)
-		if err != nil {
-			return err
-		}
-		if err := member.Found(cfg); err != nil {
-			return err
-		}
-		a.Note(`%s is a founder's data folder; start the member with "tallyboard member run"`, cfg.Data)
-		return nil
-	}
+	cmd.RunE = func(*cobra.Command, []string) error { return a.found(*config) }
 	return cmd
+}
+
+func (a *app) found(config string) error {
+	cfg, err := member.ReadConfig(config)
+	if err != nil {
+		return err
+	}
+	if err := member.Found(cfg); err != nil {
+		return err
+	}
+	a.Note("%s is a founder's data folder", cfg.Data)
+	return nil
 }
 
 // recoverTimeout is far more than the member takes to ask its peers.

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyboard/tallyboard/internal/cli"
+	"github.com/tallyboard/tallyboard/internal/host/original"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -50,6 +51,11 @@ func (a *app) keygenFor(party, next string, cardOf func(key *identity.Key, name 
 			}
 			if err := key.WriteWithCard(dir, card); err != nil {
 				return err
+			}
+			if party == "member" { // which lets its first "member init" found the consortium
+				if err := original.MarkUnused(identity.KeyPath(dir, name)); err != nil {
+					return err
+				}
 			}
 			made := struct {
 				Key         string `json:"key"`

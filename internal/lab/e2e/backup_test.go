@@ -43,6 +43,7 @@ func TestOneBackupOfARunningMemberBringsEveryScoreBack(t *testing.T) {
 	c.Hospitals[4].Kill()
 	pending := c.submit(k.linear(9))
 	c.awaitReports(c.Members, pending, 4)
+	each(c.Hospitals[:4], (*local.Node).Stop) // or they might see a later block, and rightly stop at the fork
 	if summary := c.backUp(first, "last"); summary.Tallies != 10 {
 		t.Fatalf("the backup has %+v", summary)
 	}
@@ -55,7 +56,8 @@ func TestOneBackupOfARunningMemberBringsEveryScoreBack(t *testing.T) {
 	c.restart(c.Members...)
 	c.awaitProblem(first, strings.Join(local.Names("member", 4), ", ")+" may not vote")
 	c.recoverAll()
-	c.restart(c.Hospitals[4])
+	c.forgetHistory()
+	c.restart(c.Hospitals...)
 	c.scoreOver(5, append(saved, pending)...)
 	c.audit()
 }

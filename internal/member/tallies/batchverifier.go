@@ -3,6 +3,7 @@ package tallies
 import (
 	"context"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,21 +12,38 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/host/cputime"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 )
 
 const (
-	// A report costs a third less in a batch of four than alone, and little less again in
-	// a larger one. The wait is long enough to gather a few when scores come one by one.
-	maxBatch    = 32
+	// A batch costs about as much again as one report in it, and reports of one tally share the most.
+	// So fullBatch of those wait for no more, though up to maxBatch join them while every core is busy.
+	fullBatch, maxBatch = 20, 32
+	// A batch of fewer than smallBatch takes in those of other tallies that are due.
+	smallBatch = 8
+	// batchLinger is long enough to gather a few when scores come one by one.
 	batchLinger = 35 * time.Millisecond
 )
 
 // batchVerifier verifies reports' proofs in batches, on every core, away from consensus.
 type batchVerifier struct {
-	queue  chan *check
 	load   *load
 	cores  int
 	verify func(batch []*check) // gives each its verdict
+	wake   chan struct{}        // nudged while a gathering is due
+
+	mu      sync.Mutex
+	byTally map[uint64]*gathering
+	due     []*gathering // in the order in which they fell due
+}
+
+// A gathering is the checks of one tally that no core has begun. It is under the batch verifier's lock.
+type gathering struct {
+	tally  uint64
+	checks []*check
+	dueAt  time.Time
+	timer  *time.Timer // for that time, or nil
+	isDue  bool
 }
 
 // A check is of a report's row proof, or of that and its proof of inference together.
@@ -33,8 +51,8 @@ type check struct {
 	key       *tally.Key
 	sent      tally.SentReport
 	inference *proving.Sent
-	linger    time.Duration // how long it can wait for others, if that is more than batchLinger
-	last      bool          // its tally waits for no other, so it waits for none either
+	tally     uint64        // with whose others it waits; 0 if any others will do
+	linger    time.Duration // how long it can wait for them
 	done      chan struct{}
 
 	report *tally.Report
@@ -45,84 +63,104 @@ type check struct {
 type falseProof struct{ error }
 
 func newBatchVerifier(load *load, cores int, verify func([]*check)) *batchVerifier {
-	return &batchVerifier{queue: make(chan *check), load: load, cores: cores, verify: verify}
+	return &batchVerifier{load: load, cores: cores, verify: verify, wake: make(chan struct{}, 1), byTally: map[uint64]*gathering{}}
 }
 
 func (c *batchVerifier) check(ctx context.Context, job *check) (*tally.Report, error) {
 	job.done = make(chan struct{})
-	select {
-	case c.queue <- job:
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
+	g := c.join(job)
 	select {
 	case <-job.done:
 		return job.report, job.err
 	case <-ctx.Done():
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		g.checks = slices.DeleteFunc(g.checks, func(other *check) bool { return other == job })
 		return nil, ctx.Err()
 	}
 }
 
-func (c *batchVerifier) run(ctx context.Context) {
-	var (
-		workers   sync.WaitGroup
-		gathering sync.Mutex // one batch fills at a time, and grows for as long as all workers are busy
-	)
-	for range c.cores {
-		workers.Go(func() {
-			yield()
-			for {
-				gathering.Lock()
-				batch := c.gather(ctx)
-				gathering.Unlock()
-				if batch == nil {
-					return
-				}
-				began, used := time.Now(), cputime.Thread()
-				c.verify(batch)
-				c.load.checked(cputime.Thread()-used, time.Since(began))
-			}
-		})
+// join adds a check to its tally's gathering, which falls due when the least patient of its checks does.
+func (c *batchVerifier) join(job *check) *gathering {
+	slack, _ := c.load.slack()
+	linger := max(job.linger, slack/4)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	g := c.byTally[job.tally]
+	if g == nil {
+		g = &gathering{tally: job.tally}
+		c.byTally[job.tally] = g
 	}
-	workers.Wait()
+	g.checks = append(g.checks, job)
+	switch dueAt := time.Now().Add(linger); {
+	case g.isDue:
+	case linger == 0 || len(g.checks) >= fullBatch:
+		c.fallDue(g)
+	case g.timer == nil:
+		g.dueAt, g.timer = dueAt, time.AfterFunc(linger, func() {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.fallDue(g)
+		})
+	case dueAt.Before(g.dueAt):
+		g.dueAt = dueAt
+		g.timer.Reset(linger)
+	}
+	return g
 }
 
-func (c *batchVerifier) gather(ctx context.Context) (batch []*check) {
-	var (
-		due    time.Time
-		linger <-chan time.Time
-	)
-	for len(batch) < maxBatch {
-		job := c.take(ctx, linger)
-		if job == nil {
-			break
+// fallDue needs the lock.
+func (c *batchVerifier) fallDue(g *gathering) {
+	if g.timer != nil {
+		g.timer.Stop()
+	}
+	if !g.isDue {
+		g.isDue, c.due = true, append(c.due, g)
+		wait.Nudge(c.wake)
+	}
+}
+
+// take returns the next batch, which is empty if nothing is due.
+func (c *batchVerifier) take() (batch []*check) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for len(c.due) > 0 && len(batch) < smallBatch {
+		g := c.due[0]
+		n := min(len(g.checks), maxBatch-len(batch))
+		batch = append(batch, g.checks[:n]...)
+		g.checks, c.due = slices.Delete(g.checks, 0, n), slices.Delete(c.due, 0, 1)
+		if len(g.checks) > 0 {
+			c.due = append(c.due, g) // so that reports sent again without end hold up no other tally
+		} else {
+			delete(c.byTally, g.tally)
 		}
-		slack, _ := c.load.slack()
-		wait := max(batchLinger, job.linger, slack/4)
-		if job.last {
-			wait = slack / 4
-		}
-		batch = append(batch, job)
-		if linger == nil || wait < time.Until(due) {
-			due, linger = time.Now().Add(wait), time.After(wait)
-		}
+	}
+	if len(c.due) > 0 {
+		wait.Nudge(c.wake)
 	}
 	return batch
 }
 
-// take returns the next check, or nil if none comes before the batch is due or ctx ends.
-func (c *batchVerifier) take(ctx context.Context, due <-chan time.Time) (job *check) {
-	select {
-	case job = <-c.queue:
-		return job
-	default:
+func (c *batchVerifier) run(ctx context.Context) {
+	var workers sync.WaitGroup
+	for range c.cores {
+		workers.Go(func() {
+			yield()
+			for {
+				select {
+				case <-c.wake:
+				case <-ctx.Done():
+					return
+				}
+				if batch := c.take(); len(batch) > 0 {
+					began, used := time.Now(), cputime.Thread()
+					c.verify(batch)
+					c.load.checked(cputime.Thread()-used, time.Since(began))
+				}
+			}
+		})
 	}
-	select {
-	case job = <-c.queue:
-	case <-due:
-	case <-ctx.Done():
-	}
-	return job
+	workers.Wait()
 }
 
 func verifyRows(batch []*check) {

@@ -1,0 +1,59 @@
+package tallies
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestChecksGatherByTally(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newBatchVerifier(new(load), 1, nil)
+		join := func(tally uint64, checks int, linger time.Duration) {
+			for range checks {
+				c.join(&check{tally: tally, linger: linger})
+			}
+		}
+		expect := func(when string, after time.Duration, want ...uint64) {
+			t.Helper()
+			time.Sleep(after)
+			synctest.Wait()
+			var got []uint64
+			for _, job := range c.take() {
+				got = append(got, job.tally)
+			}
+			if !slices.Equal(got, want) {
+				t.Fatalf("%s: a batch of tallies %v, want %v", when, got, want)
+			}
+		}
+		join(1, 2, time.Second)
+		join(2, 2, time.Second)
+		expect("while all can wait", time.Second/2)
+		join(2, 1, 0)
+		expect("after a tally's last", 0, 2, 2, 2)
+		join(1, 1, time.Hour)
+		expect("when the first has waited", time.Second/2, 1, 1, 1)
+
+		join(3, 1, time.Hour)
+		join(3, 1, time.Second)
+		join(4, 1, 0)
+		expect("when two small ones are due", time.Second, 4, 3, 3)
+
+		join(5, maxBatch+1, time.Hour)
+		join(6, 1, 0)
+		expect("in a flood", 0, slices.Repeat([]uint64{5}, maxBatch)...)
+		expect("after the flood's turn", 0, 6, 5)
+
+		given, giveUp := context.WithCancel(t.Context())
+		giveUp()
+		if _, err := c.check(given, &check{tally: 7}); err == nil {
+			t.Fatal("a check that was given up has passed")
+		}
+		expect("after a check was given up", 2*time.Hour)
+		if len(c.byTally) > 0 {
+			t.Fatalf("%d gatherings are left", len(c.byTally))
+		}
+	})
+}

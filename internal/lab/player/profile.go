@@ -57,10 +57,11 @@ func (n *node) profile(folder string, over <-chan struct{}) error {
 	conn.(*net.TCPConn).CloseWrite()
 
 	files := map[string][]byte{".disk": listFiles(n.Data())}
-	errs := make([]error, 3)
+	errs := make([]error, 4)
 	files[".pprof"], errs[0] = bodyOf(http.ReadResponse(bufio.NewReader(conn), nil))
 	files[".metrics"], errs[1] = n.metrics()
 	files[".log"], errs[2] = os.ReadFile(n.Log())
+	files[".allocs"], errs[3] = n.get("/debug/pprof/allocs")
 	if errs[0] != nil {
 		before = nil // it was killed, and counts from its last start
 	}
@@ -73,8 +74,10 @@ func (n *node) profile(folder string, over <-chan struct{}) error {
 	return errors.Join(errs...)
 }
 
-func (n *node) metrics() ([]byte, error) {
-	return bodyOf((&http.Client{Timeout: monitorPatience}).Get("http://" + n.monitor + "/metrics"))
+func (n *node) metrics() ([]byte, error) { return n.get("/metrics") }
+
+func (n *node) get(path string) ([]byte, error) {
+	return bodyOf((&http.Client{Timeout: monitorPatience}).Get("http://" + n.monitor + path))
 }
 
 func bodyOf(response *http.Response, err error) ([]byte, error) {

@@ -63,7 +63,7 @@ func isSigned(key, digest, bytes []byte) bool {
 	if goodSignatures.Contains(s) {
 		return true
 	}
-	if !ed25519.Verify(key, digest, bytes) {
+	if !VerifyDigest(key, digest, bytes) {
 		return false
 	}
 	goodSignatures.Add(s, struct{}{})

@@ -26,27 +26,28 @@ func TestHonestProofsPass(t *testing.T) {
 	} {
 		t.Run(fmt.Sprint(s.records, s.strides), func(t *testing.T) {
 			t.Parallel()
-			f := newFixture(t, s)
-			c := must(f.set.Commit(t.Context(), f.Subject, 3))
-			if !slices.Equal(c.Outcomes(), f.outcomes()) {
-				t.Fatal("the commitment's outcomes are not the model's")
-			}
-			statement, randomness := f.statement(f.count(c.Outcomes()), [32]byte{1})
-			proof := must(ProveUnchecked(t.Context(), statement, c, randomness, 3))
+			for _, f := range newFixture(t, s).inBothVersions() {
+				c := must(f.set.Commit(t.Context(), f.Subject, 3))
+				if !slices.Equal(c.Outcomes(), f.outcomes()) {
+					t.Fatal("the commitment's outcomes are not the model's")
+				}
+				statement, randomness := f.statement(f.count(c.Outcomes()), [32]byte{1})
+				proof := must(ProveUnchecked(t.Context(), statement, c, randomness, 3))
 
-			// A verifier has only bytes.
-			statement.Enrolment = must(ParseEnrolment(f.schema, s.records, f.Enrolment.Bytes()))
-			if err := Verify(statement, proof); err != nil {
-				t.Fatal(err)
-			}
-			if must(Digest(statement.Subject, proof)) != c.Digest() {
-				t.Error("the proof's digest is not the commitment's")
-			}
-			if size := must(f.Model.Size(s.records, f.Strides)); size.Bytes != len(proof) {
-				t.Errorf("the proof has %d bytes, and was to have %d", len(proof), size.Bytes)
-			}
-			if size := must(f.schema.EnrolmentSize(s.records)); size != len(f.Enrolment.Bytes()) {
-				t.Errorf("the enrolment has %d bytes, and was to have %d", len(f.Enrolment.Bytes()), size)
+				// A verifier has only bytes.
+				statement.Enrolment = must(ParseEnrolment(f.schema, s.records, f.Enrolment.Bytes()))
+				if err := Verify(statement, proof); err != nil {
+					t.Fatal(err)
+				}
+				if must(Digest(statement.Subject, proof)) != c.Digest() {
+					t.Error("the proof's digest is not the commitment's")
+				}
+				if size := must(f.Model.Size(s.records, f.Strides)); size.Bytes != len(proof) {
+					t.Errorf("the proof has %d bytes, and was to have %d", len(proof), size.Bytes)
+				}
+				if size := must(f.schema.EnrolmentSize(s.records)); size != len(f.Enrolment.Bytes()) {
+					t.Errorf("the enrolment has %d bytes, and was to have %d", len(f.Enrolment.Bytes()), size)
+				}
 			}
 		})
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/inference"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/compile"
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
@@ -142,7 +143,7 @@ func ofSubmission(within limits, spec *wire.ChallengeSpec, file []byte, bins *wi
 	if err != nil {
 		return nil, err
 	}
-	m, err := compiled(within, spec, layout, stepped)
+	m, err := compiled(within, inference.NewModel, spec, layout, stepped)
 	if err != nil {
 		return nil, err
 	}

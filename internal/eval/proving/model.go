@@ -96,14 +96,14 @@ func modelOf(within limits, spec *wire.ChallengeSpec, t *wire.Tally, file []byte
 }
 
 // compiled returns a step model with its circuit. Its Due lacks the version and the digest.
-func compiled(within limits, spec *wire.ChallengeSpec, layout counts.Layout, stepped *stepmodel.Model) (_ *Model, err error) {
+func compiled(within limits, newCircuit func(inference.Schema, *circuit.Program, []inference.Count) (*inference.Model, error), spec *wire.ChallengeSpec, layout counts.Layout, stepped *stepmodel.Model) (_ *Model, err error) {
 	m, counts := &Model{Model: stepped, counted: stepped.Counted(), layout: layout}, countsOf(layout)
 	m.counts = len(counts)
 	m.program, err = compile.ModelWithin(within.of(circuit.MaxBits), m.counted)
 	if err != nil {
 		return nil, err
 	}
-	m.circuit, err = inference.NewModel(ledger.Schema(spec), m.program, counts)
+	m.circuit, err = newCircuit(ledger.Schema(spec), m.program, counts)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package proving
 
 import (
+	"github.com/tallyboard/tallyboard/internal/crypto/inference"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/stepmodel"
 	v1 "github.com/tallyboard/tallyboard/internal/eval/v1"
@@ -28,7 +29,7 @@ func ofVersion1(within limits, spec *wire.ChallengeSpec, file []byte, given *wir
 	if err != nil {
 		return nil, err
 	}
-	m, err := compiled(within, spec, layout, stepmodel.OfVersion1(converted.Integer, converted.Links, layout.Tables))
+	m, err := compiled(within, inference.NewVersion1Model, spec, layout, stepmodel.OfVersion1(converted.Integer, converted.Links, layout.Tables))
 	if err != nil {
 		return nil, err
 	}

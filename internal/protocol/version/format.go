@@ -10,10 +10,11 @@ type Format struct {
 }
 
 var (
-	// Reports are hospitals' ciphertexts and proofs.
+	// Reports are hospitals' ciphertexts and row proofs.
 	Reports = Format{"reports", []uint32{1}}
 	// IntegerModels are the ways from a submitted file to the integer model that is proved.
 	// In 1, everyone converts an ONNX file. In 2, the file is the integer model, and the submission has its cuts.
+	// Each has its own proof of inference, since a model's room in a report is worked out for that when it is submitted.
 	IntegerModels = Format{"integer models", []uint32{1, 2}}
 	// Figures are the formulas that turn published counts into figures and ranks.
 	Figures = Format{"figures", []uint32{1, 2}}

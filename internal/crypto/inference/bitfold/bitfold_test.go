@@ -16,7 +16,8 @@ func TestFoldAgreesWithTheDefinition(t *testing.T) {
 	const words, folds = 5, 3 * mostFolds
 	y, f, one := group.RandomScalar(), scalars.Random(64*words), new(group.Scalar)
 	workers := parallel.New(t.Context(), 2)
-	a, weights := New(y, f), scalars.Powers(y, len(f)+1)[1:]
+	a, weights := New(y, len(f)), scalars.Powers(y, len(f)+1)[1:]
+	a.Mask(f)
 	q := func(f []group.Scalar, one *group.Scalar) *group.Scalar {
 		weighted := scalars.Times(f, weights)
 		return new(group.Scalar).Subtract(scalars.Dot(weighted, f), scalars.Product(one, scalars.Total(weighted)))

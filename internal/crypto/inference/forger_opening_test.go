@@ -1,0 +1,189 @@
+package inference
+
+import (
+	"math/big"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/group"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/opening"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/pedersen"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/sumcheck"
+	"github.com/tallyboard/tallyboard/internal/crypto/scalars"
+)
+
+// open sends the truth about f from here on, unless a cheat spoils it. It returns ⟨f, φ⟩.
+func (f *forger) open(chunks, pages sides) (value *group.Scalar) {
+	n := f.length()
+	bits, gates := sides{chunks.left[:n], chunks.right[:n]}, sides{chunks.left[n:], chunks.right[n:]}
+	sent := f.spoiled("bits", *bits.value())
+	f.sendScalars("bits", sent...)
+	// shorts has by how much each sumcheck's claim is short of the truth.
+	ofBits := minus(bits.value(), &sent[0])
+	shorts := []*group.Scalar{ofBits, minus(&f.ofChunks, ofBits), new(f.unfolded)}
+	var left [3]*sumcheck.Claims
+	for n, s := range []sides{bits, gates, pages} {
+		left[n] = f.sumcheck(n, s, shorts[n])
+	}
+	theta := f.out.Challenge("theta")
+	if f.does("late left") {
+		by := over(scalars.Product(theta, shorts[2]), minus(scalar(1), scalars.Product(theta, &pages.right[0])))
+		add(&left[2].Left, by)
+		f.resend("left", 0, left[2].Left.Bytes())
+	}
+	phi := make([]group.Scalar, f.width<<scalars.Variables(f.strips()))
+	must(0, f.newPaddedFunction(left, theta).addTo(alone, phi))
+	value, short := scalars.Dot(f.f, phi), new(group.Scalar)
+	for n := range shorts {
+		scalars.AddProduct(short, shorts[n], &scalars.Powers(theta, claims)[2*n+1])
+	}
+	a, b := f.halveStrips(append(f.f, make([]group.Scalar, len(phi)-len(f.f))...), phi, short)
+	f.openStrip(a, b, short)
+	return value
+}
+
+func (f *forger) does(cheat string) bool {
+	_, does := f.cheats[cheat]
+	return does
+}
+
+// sumcheck is one with pads that are all 0. It leaves in short by how much the last product is short, and the last sides in s.
+func (f *forger) sumcheck(n int, s sides, short *group.Scalar) *sumcheck.Claims {
+	c, whole := &sumcheck.Claims{OnFirst: *scalar(1)}, join(s, newSides(1<<scalars.Variables(len(s.left))-len(s.left)))
+	for half := len(whole.left) / 2; half > 0; half /= 2 {
+		low, slope := sides{whole.left[:half], whole.right[:half]}, sides{whole.left[half:], whole.right[half:]}
+		slope.add(scalar(-1), low)
+		f.sendScalars("sumcheck", *low.value(), *slope.value())
+		x := f.out.Challenge("s")
+		onConstant := minus(minus(scalar(1), x), x)
+		short.Multiply(short, x)
+		if f.does("late sumcheck") && half == 1 {
+			f.resend("sumcheck", 0, new(group.Scalar).Add(low.value(), over(short, onConstant)).Bytes())
+		}
+		low.add(x, slope)
+		whole, c.Point, c.OnFirst = low, append(c.Point, *x), *scalars.Product(&c.OnFirst, x)
+		c.OnPads = append(scalars.Scaled(x, c.OnPads), *onConstant, *minus(scalars.Product(x, x), x))
+	}
+	s.left[0], s.right[0] = whole.left[0], whole.right[0]
+	f.sendScalars("cross", group.Scalar{})
+	c.Last, c.Left = *f.out.Challenge("s"), s.left[0]
+	c.OnPads = append(c.OnPads, c.Last)
+	if f.does(fitting(2 * n)) {
+		c.Left = *minus(&c.Left, over(short, &s.right[0]))
+	}
+	if f.does(fitting(2*n + 1)) {
+		f.resend("cross", 0, over(short, &c.Last).Bytes())
+	}
+	f.sendScalars("left", c.Left)
+	return c
+}
+
+func (f *forger) halveStrips(a, b []group.Scalar, short *group.Scalar) (_, _ []group.Scalar) {
+	for half := len(a) / 2; half >= f.width; half /= 2 {
+		crosses := []group.Scalar{*scalars.Dot(a[:half], b[half:]), *scalars.Dot(a[half:], b[:half])}
+		sent := pedersen.CommitProducts(crosses, make([]group.Scalar, 2))
+		if half == f.width {
+			pedersen.AddValues(sent[:1], f.spoiled("strips", group.Scalar{}))
+		}
+		f.sendPoints("strips", sent...)
+		s := f.out.Challenge("s")
+		short.Multiply(short, s)
+		if f.does("late strips") && half == f.width {
+			f.resend("strips", 0, sumOf([]group.Scalar{*scalar(1), *short}, []group.Point{sent[0], *pedersen.U}).Bytes())
+		}
+		scalars.AddScaled(a[:half], s, a[half:])
+		scalars.AddScaled(b[half:], s, b[:half])
+		a, b = a[:half], b[half:]
+	}
+	return a, b
+}
+
+// openStrip is the last round, with a mask of zeros.
+func (f *forger) openStrip(a, b []group.Scalar, short *group.Scalar) {
+	k, xi := opening.Blocks(f.width), f.out.Challenge("xi")
+	// at returns a(x), and the vector with which ⟨a(x), g(x)⟩ and ⟨a(x), b(x)⟩ are dot products.
+	at := func(x *group.Scalar) (block, whole []group.Scalar) {
+		block, whole = make([]group.Scalar, f.width/k), make([]group.Scalar, f.width)
+		powers := scalars.Powers(x, k+1)
+		for c := range a {
+			scalars.AddProduct(&block[c/64/k*64+c%64], &a[c], &powers[k-c/64%k])
+		}
+		for c := range a {
+			whole[c] = *scalars.Product(&block[c/64/k*64+c%64], &powers[c/64%k])
+		}
+		return block, whole
+	}
+	var sent []group.Point
+	for _, place := range placesOf(k)[1:] {
+		_, whole := at(&place)
+		sent = append(sent, *sumOf(append(whole, *scalars.Product(xi, scalars.Dot(whole, b))), append(pedersen.Generators(f.width), *pedersen.U)))
+	}
+	f.sendPoints("P", sent...)
+	x := f.out.Challenge("x")
+	if f.does("late P") {
+		ofStatement, ofFirst := firstWeights(k, x)
+		by := over(scalars.Product(ofStatement, scalars.Product(xi, short)), ofFirst)
+		f.resend("P", 0, sumOf([]group.Scalar{*scalar(1), *by}, []group.Point{sent[0], *pedersen.U}).Bytes())
+	}
+	block, _ := at(x)
+	f.sendScalars("answer", append(block, group.Scalar{})...)
+}
+
+// placesOf returns where the polynomial of an opening with k blocks has its values.
+func placesOf(k int) (places []group.Scalar) {
+	lessOne := scalar(-1).Bytes()
+	slices.Reverse(lessOne)
+	exponent, root := new(big.Int).Rsh(new(big.Int).SetBytes(lessOne), 2), scalar(1)
+	for bit := exponent.BitLen() - 1; bit >= 0; bit-- {
+		root.Multiply(root, root).Multiply(root, scalar(1+int64(exponent.Bit(bit))))
+	}
+	for e := range 2 * k {
+		places = append(places, *scalars.Product(scalar(int64(e/4+1)), &scalars.Powers(root, 4)[e%4]))
+	}
+	return places
+}
+
+// firstWeights returns the weights in P(x) of the statement, and of the first value that is sent.
+func firstWeights(k int, x *group.Scalar) (ofStatement, ofFirst *group.Scalar) {
+	places := placesOf(k)
+	lagrange := func(e int) []group.Scalar {
+		coefficients := []group.Scalar{*scalar(1)}
+		for other := range places {
+			if other != e {
+				next := slices.Concat(make([]group.Scalar, 1), coefficients)
+				scalars.AddScaled(next, scalars.Minus(&places[other]), coefficients)
+				coefficients = scalars.Scaled(over(scalar(1), minus(&places[e], &places[other])), next)
+			}
+		}
+		return coefficients
+	}
+	zero, one, powers := lagrange(0), lagrange(1), scalars.Powers(x, 2*k)
+	ofStatement = over(scalars.Dot(zero, powers), &zero[k])
+	return ofStatement, minus(scalars.Dot(one, powers), scalars.Product(ofStatement, &one[k]))
+}
+
+// absorb sets the chunks' pad so that it makes up for their error, and returns the commitment that the pads would need.
+func (f *forger) absorb() group.Point {
+	pads := f.f[f.padStrip()*f.width:]
+	pads[chunksPad].Negate(&f.ofChunks)
+	return commitEach(pads, f.width)[0]
+}
+
+// openingAttacks are on the steps that version 1 does not have.
+var openingAttacks = []attack{
+	{name: "a pad that absorbs the error, and is not the committed one", want: ErrOpening, cheats: falseOutcome.and(cheats{"bits": func(f *forger) { f.absorb() }})},
+	{name: "a pad chosen after the folds", want: ErrSumcheck, fools: mistake{unhashed: "pads"}, cheats: falseOutcome.and(cheats{"bits": func(f *forger) {
+		f.resend("pads", 0, new(f.absorb()).Bytes())
+	}})},
+	{name: "a sumcheck's message chosen after its challenge", want: ErrSumcheck, fools: mistake{unhashed: "sumcheck"}, cheats: falseOutcome.and(cheats{"late sumcheck": nil})},
+	{name: "a sumcheck's last cross term chosen after its challenge", want: ErrSumcheck, fools: mistake{unhashed: "cross"}, cheats: blamedOnBits.and(cheats{fitting(bitsRight): nil})},
+	{name: "a left side chosen after the claims' weights", want: ErrSumcheck, fools: mistake{unhashed: "left"}, cheats: falseReciprocal.and(cheats{"late left": nil})},
+	{name: "the strips' cross term chosen after its challenge", want: ErrSumcheck, fools: mistake{unhashed: "strips"}, cheats: falseOutcome.and(cheats{"late strips": nil})},
+	{name: "a false pad that the strips' cross term cancels", want: ErrOpening, fools: mistake{fixed: "xi", at: 1}, cheats: falseOutcome.and(cheats{
+		"linked": func(f *forger) {
+			f.spoil("linked", 0, scalars.Minus(&f.unfolded))
+			f.spoil("strips", 0, scalars.Minus(&f.unfolded))
+		},
+	})},
+	{name: "a value of the last polynomial chosen after its challenge", want: ErrSumcheck, fools: mistake{unhashed: "P"}, cheats: falseReciprocal.and(cheats{"late P": nil})},
+	{name: "a last challenge at which a value was sent", want: ErrSumcheck, fools: mistake{fixed: "x", at: 2}, cheats: falseCounts},
+}

@@ -2,7 +2,11 @@ package group
 
 import (
 	"math"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/scalars"
 )
+
+var sparePoints scalars.Spare[Point]
 
 // IndexedSums returns, for each list of indices, Σ factors[indices[i]]·(point i of
 // the basis). It adds each point to the bucket of its index, and then weighs the
@@ -14,7 +18,8 @@ func IndexedSums(indices [][]uint16, factors []Scalar, b *Basis) []Point {
 	if lanes != nil && len(factors) <= math.MaxInt16 {
 		fill, stride = lanes.fillBuckets, (len(indices)+laneCount-1)/laneCount*laneCount
 	}
-	buckets, sums := make([]Point, len(factors)*stride), make([]Point, stride)
+	buckets, sums := sparePoints.Take(len(factors)*stride), make([]Point, stride)
+	defer sparePoints.Give(buckets)
 	fill(buckets, stride, indices, b)
 	VarTimeCombine(sums, factors, buckets, stride)
 	return sums[:len(indices)]

@@ -9,13 +9,16 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/scalars"
 )
 
+var spareTables scalars.Spare[[8]field8.Quad]
+
 // combineInLanes is Straus's method with sliding windows. All lanes have the same
 // factors, so they skip the same zeros.
 func combineInLanes(dst []Point, factors []Scalar, points []Point, stride int) {
 	w := workspaces.Get().(*workspace)
 	defer workspaces.Put(w)
 	steps := slidingSteps(factors)
-	odd := make([][8]field8.Quad, len(factors)) // 1, 3, … 15 times each point
+	odd := spareTables.Take(len(factors)) // 1, 3, … 15 times each point
+	defer spareTables.Give(odd)
 	for first := 0; first < len(dst); first += laneCount {
 		for t := range odd {
 			setLanes(&odd[t][0], pointers(points[t*stride+first:][:laneCount]))
@@ -33,7 +36,7 @@ func combineInLanes(dst []Point, factors []Scalar, points []Point, stride int) {
 		for _, s := range steps {
 			w.total.AddCached(&odd[s.factor][max(s.digit, -s.digit)/2], s.digit < 0, &w.scratch)
 			if s.doublings > 0 {
-				w.double(&w.total, s.doublings)
+				w.double(&w.total, int(s.doublings))
 			}
 		}
 		for i := range laneCount {
@@ -43,11 +46,18 @@ func combineInLanes(dst []Point, factors []Scalar, points []Point, stride int) {
 }
 
 // step adds an odd digit, from −15 to 15, times one factor's point, and then doubles.
-type step struct{ factor, digit, doublings int }
+type step struct {
+	factor           int32
+	digit, doublings int16
+}
 
 // slidingSteps returns the digits of the factors that are not 0, highest first.
 func slidingSteps(factors []Scalar) []step {
 	var byBit [scalarBits][]step
+	room := len(factors)/4 + 4
+	for bit, all := 0, make([]step, scalarBits*room); bit < scalarBits; bit++ {
+		byBit[bit] = all[bit*room:][:0:room]
+	}
 	for t, limbs := range scalars.LimbsOf(factors) {
 		for bit, carry := 0, 0; bit < scalarBits; {
 			window := int(bitsFrom(limbs[:], bit)&31) + carry
@@ -56,7 +66,7 @@ func slidingSteps(factors []Scalar) []step {
 				continue
 			}
 			carry = window / 16
-			byBit[bit] = append(byBit[bit], step{factor: t, digit: window - 32*carry})
+			byBit[bit] = append(byBit[bit], step{factor: int32(t), digit: int16(window - 32*carry)})
 			bit += 5
 		}
 	}

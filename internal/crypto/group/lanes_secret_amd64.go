@@ -44,7 +44,8 @@ func (l *laneDigits) wanting(entry uint8) (m field8.Mask) {
 func laneSums(d digits, points []*Point) (sums [laneCount]Point) {
 	w := workspaces.Get().(*workspace)
 	defer workspaces.Put(w)
-	tables := make([][8]field8.Quad, (len(points)+laneCount-1)/laneCount)
+	tables := spareTables.Take((len(points) + laneCount - 1) / laneCount)
+	defer spareTables.Give(tables)
 	for c := range tables {
 		multiples := &tables[c]
 		setLanes(&multiples[0], points[c*laneCount:])

@@ -38,23 +38,29 @@ type savedChunk struct {
 // save is load for a chunk that is to be saved.
 func (c *loader) save(k int, bits []uint64) {
 	s, m := &c.saved[k], c.model
-	*s = savedChunk{bits, make([]int64, 0, c.run*len(m.kept)), make([]int32, 0, c.run*m.paths)}
-	c.load(k, bits, func(int) {
-		m.addSums(c.wires)
+	*s = savedChunk{bits, make([]int64, 0, c.run*len(m.kept)), make([]int32, c.run*m.paths)}
+	c.load(k, bits, func(i int) {
+		c.finish(s.paths[i*m.paths:])
 		for _, wire := range m.kept {
 			s.wires = append(s.wires, c.wires[wire])
-		}
-		for _, entry := range c.wires[len(m.program.Wires):] {
-			s.paths = append(s.paths, int32(entry))
 		}
 	})
 }
 
+// finish sets the kept wires of the record that has been loaded, and writes out its paths.
+func (c *loader) finish(paths []int32) {
+	c.model.addSums(c.wires)
+	for n, entry := range c.wires[len(c.model.program.Wires):] {
+		paths[n] = int32(entry)
+	}
+}
+
 // reload is load for one who needs only the kept wires and the paths.
-func (c *loader) reload(k int, bits []uint64, each func(i int)) {
+func (c *loader) reload(k int, bits []uint64, each func(i int, paths []int32)) {
 	m := c.model
 	if k >= len(c.saved) {
-		c.load(k, bits, func(i int) { m.addSums(c.wires); each(i) })
+		paths := make([]int32, m.paths)
+		c.load(k, bits, func(i int) { c.finish(paths); each(i, paths) })
 		return
 	}
 	copy(bits, c.saved[k].bits)
@@ -62,11 +68,7 @@ func (c *loader) reload(k int, bits []uint64, each func(i int)) {
 		for n, value := range c.saved[k].wires[i*len(m.kept):][:len(m.kept)] {
 			c.wires[m.kept[n]] = value
 		}
-		paths := c.wires[len(m.program.Wires):]
-		for n, entry := range c.saved[k].paths[i*m.paths:][:len(paths)] {
-			paths[n] = int64(entry)
-		}
-		each(i)
+		each(i, c.saved[k].paths[i*m.paths:])
 	}
 }
 
@@ -112,14 +114,13 @@ func (c *loader) loadWithSides(into *chunk, k int, delta []group.Scalar) {
 			}
 		}
 	}
-	c.reload(k, into.bits, func(i int) {
+	c.reload(k, into.bits, func(i int, path []int32) {
 		// A tree's gates weigh what their constraint does, and only those on the path are not 0.
 		clear(c.sums)
-		path := c.wires[len(w.program.Wires):]
 		for _, tree := range w.program.Trees {
 			for depth, signed := range path[:tree.Depth] {
-				sign := signed>>63 | 1
-				c.sums[w.termOf[signed*sign]].Add(&w.alpha[tree.FirstConstraint+depth], sign)
+				sign := signed>>31 | 1
+				c.sums[w.termOf[signed*sign]].Add(&w.alpha[tree.FirstConstraint+depth], int64(sign))
 			}
 			path = path[tree.Depth+1:]
 		}

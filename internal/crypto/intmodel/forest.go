@@ -12,6 +12,8 @@ import (
 type forest struct {
 	inputs []int32 // the value that each column of keys holds
 	trees  []forestTree
+	// groups cuts them into runs that fit the first cache together.
+	groups [][]forestTree
 	biases []int32
 	width  int // of a row
 }
@@ -68,10 +70,17 @@ func newForest(l *Layer) *forest {
 		}
 		f.trees = append(f.trees, t)
 	}
+	room := 0
 	for i := range f.trees {
 		if steps, misses := l.Trees[i].walking(len(l.Units), len(f.inputs)); misses > 0 {
 			f.trees[i].padded = time.Duration((steps + misses) * walk.Block / 1000)
 		}
+		size := l.Trees[i].bytes(len(l.Units))
+		if size > room {
+			f.groups, room = append(f.groups, f.trees[i:i]), cachedBytes+cachedBytes/2-(len(f.inputs)+f.width)*4*walk.Block
+		}
+		last := &f.groups[len(f.groups)-1]
+		*last, room = (*last)[:len(*last)+1], room-size
 	}
 	return f
 }
@@ -84,17 +93,20 @@ func zeros[T any](s []T, n int) []T {
 }
 
 // run sets the forest's values, from first on, in each block. All blocks go through one
-// tree before the next tree starts, so that it is brought into the cache once.
+// group of trees before the next starts, so that it is brought into the cache once.
 func (f *forest) run(scratch []forestScratch, blocks [][]column, first int) {
 	for b, values := range blocks {
 		f.start(&scratch[b], values)
 	}
-	for i := range f.trees {
-		t := &f.trees[i]
-		t.Warm()
-		walk.Warm(t.leaves)
+	for _, trees := range f.groups {
+		for i := range trees {
+			trees[i].Warm()
+			walk.Warm(trees[i].leaves)
+		}
 		for b := range blocks {
-			f.addPadded(t, &scratch[b])
+			for i := range trees {
+				f.addPadded(&trees[i], &scratch[b])
+			}
 		}
 	}
 	for b, values := range blocks {

@@ -215,7 +215,7 @@ func (t *TestSet) commit(workers parallel.Pool) ([]group.Point, error) {
 // several times, unless that would leave workers idle.
 func pagesTogether(pages int, workers parallel.Pool) int {
 	const lanes, most = 8, 32
-	return min(lanes*ceil(pages, lanes*workers.Workers()), most)
+	return workers.Grain(pages, lanes, most)
 }
 
 // commitColumn commits to each page of a column whose entries are below limit.

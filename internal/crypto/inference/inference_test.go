@@ -32,7 +32,7 @@ func TestHonestProofsPass(t *testing.T) {
 					t.Fatal("the commitment's outcomes are not the model's")
 				}
 				statement, randomness := f.statement(f.count(c.Outcomes()), [32]byte{1})
-				proof := must(ProveUnchecked(t.Context(), statement, c, randomness, 3))
+				proof := must(ProveUnchecked(On(t.Context(), 3), statement, c, randomness))
 
 				// A verifier has only bytes.
 				statement.Enrolment = must(ParseEnrolment(f.schema, s.records, f.Enrolment.Bytes()))

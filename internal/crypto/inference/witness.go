@@ -76,11 +76,13 @@ func (p *prover) newLoader() *loader {
 	return &loader{prover: p, assign: p.model.program.Assigner(), wires: make([]int64, len(p.model.program.Wires)+p.model.paths)}
 }
 
-// chunkWorkers returns as many of the workers as can load chunks in about 64 MB. Each
+// mostChunkWorkers returns how many workers can load chunks in about 64 MB. Each
 // needs a record's wires, a chunk's sides, and the bits of up to 64 chunks.
-func (p *prover) chunkWorkers() parallel.Pool {
-	return p.workers.AtMost(1 + 64<<20/(8*len(p.model.program.Wires)+64*p.gateSides()+8*p.length()))
+func (l *layout) mostChunkWorkers() int {
+	return 1 + 64<<20/(8*len(l.model.program.Wires)+64*l.gateSides()+8*l.length())
 }
+
+func (p *prover) chunkWorkers() parallel.Pool { return p.workers.AtMost(p.mostChunkWorkers()) }
 
 // load sets bits to those of chunk k. If each is not nil, it is
 // called while the wires are those of each record.

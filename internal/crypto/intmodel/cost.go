@@ -23,7 +23,7 @@ const (
 // cachedValues is about how many columns fit a processor's second cache. A weight on more costs three times as much.
 const cachedValues = 4096
 
-// Cost estimates the nanoseconds that an [Evaluator] takes for one record.
+// Cost bounds the nanoseconds that an [Evaluator] takes for one record. Challenges set limits on it, so it stays as it is when the kernels get faster.
 func (m *Model) Cost() int { return m.cost(false) }
 
 // LeanCost is [Model.Cost] with each forest charged only for the features that it can test. That is far less for many small forests.

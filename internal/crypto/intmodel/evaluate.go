@@ -105,8 +105,7 @@ func planLayer(l *Layer) layerPlan {
 	}
 	p := layerPlan{sums: make([]sum, len(l.Units)), pieces: l.Table.pieces()}
 	for j, u := range l.Units {
-		s := sum{u.Inputs, make([]float64, len(u.Weights)), float64(u.Bias), math.Ldexp(1, -u.Shift), -MaxValue, MaxValue, false}
-		s.startsThree = j+2 < len(l.Units) && slices.Equal(u.Inputs, l.Units[j+1].Inputs) && slices.Equal(u.Inputs, l.Units[j+2].Inputs)
+		s := sum{u.Inputs, make([]float64, len(u.Weights)), float64(u.Bias), math.Ldexp(1, -u.Shift), -MaxValue, MaxValue, l.startsThree(j)}
 		for i, w := range u.Weights {
 			s.weights[i] = float64(w)
 		}
@@ -119,6 +118,10 @@ func planLayer(l *Layer) layerPlan {
 		p.sums[j] = s
 	}
 	return p
+}
+
+func (l *Layer) startsThree(j int) bool {
+	return j+2 < len(l.Units) && slices.Equal(l.Units[j].Inputs, l.Units[j+1].Inputs) && slices.Equal(l.Units[j].Inputs, l.Units[j+2].Inputs)
 }
 
 func (t *Table) pieces() (pieces []piece) {

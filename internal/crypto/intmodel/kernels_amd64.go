@@ -25,6 +25,14 @@ func addUp(out *column, values []column, s *sum) {
 	}
 }
 
+// perWeightOfThree returns the picoseconds that addUpThree takes for a record's weight.
+func perWeightOfThree() int {
+	if useAVX512 {
+		return 26
+	}
+	return 45
+}
+
 func addUpThree(out *[3]column, values []column, s *[3]sum) {
 	switch {
 	case useAVX512:

@@ -10,3 +10,5 @@ var (
 	addUpThree = addUpEach
 	rank       = rankPortable
 )
+
+func perWeightOfThree() int { return perWeight }

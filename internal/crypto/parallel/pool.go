@@ -85,3 +85,9 @@ func InTurn[State any](c Pool, n, grain int, prepare func(s *State, from, to int
 	})
 	return cmp.Or(failure, err)
 }
+
+// Grain returns a length of block that gives each worker equally many of n items. It is a multiple of step, up to most, which is one too.
+func (c Pool) Grain(n, step, most int) int {
+	blocks := c.workers * max((n+c.workers*most-1)/(c.workers*most), 1)
+	return step * max((n+blocks*step-1)/(blocks*step), 1)
+}

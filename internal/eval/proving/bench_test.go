@@ -47,9 +47,9 @@ func benchmarkReport(b *testing.B, h *hospital, m *proving.Model) {
 	}
 	work, n := must(m.Work(int(h.form.Enrolment.Records), h.form.Tally.Sampling)), float64(b.N)
 	b.ReportMetric(committing.Seconds()*1000/n, "commit-ms")
-	b.ReportMetric(float64(committing)/float64(work.Commit.On(cores))/n, "commit/slot")
+	b.ReportMetric(float64(committing)/float64((work.Commit.On(cores)+work.Evaluation/time.Duration(cores)))/n, "commit/slot")
 	b.ReportMetric(proved.Seconds()*1000/n, "prove-ms")
-	b.ReportMetric(float64(proved)/float64(work.Prove.On(cores))/n, "prove/slot")
+	b.ReportMetric(float64(proved)/float64((work.On(cores)-work.Commit.On(cores)-work.Evaluation/time.Duration(cores)))/n, "prove/slot")
 }
 
 // BenchmarkRehearsal gives the ratio by which a hospital scales its time slots. Those of BenchmarkReport should be no greater.

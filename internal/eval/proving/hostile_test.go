@@ -97,8 +97,8 @@ func TestWeightsThatHaveNoBitsAreChargedFor(t *testing.T) {
 	m.Integer.Layers = slices.Insert(m.Integer.Layers, 0, intmodel.Layer{Units: make([]intmodel.Unit, width)}, intmodel.Layer{Units: slices.Repeat([]intmodel.Unit{idle}, width)})
 	padded := must(proving.Admit(s.spec, m.Bytes(), plain.Bins)).Proved
 	work := must(padded.Work(1000, &wire.Sampling{Stride: 1, RareStride: 1}))
-	if padded.Due.Cost < width*width || work.Prove.Total() < 1000*width*width {
-		t.Errorf("a record costs %d, and a thousand take %v", padded.Due.Cost, work.Prove.Total())
+	if padded.Due.Cost < width*width || (work.Total()-work.Evaluation-work.Commit.Total()) < 1000*width*width {
+		t.Errorf("a record costs %d, and a thousand take %v", padded.Due.Cost, (work.Total() - work.Evaluation - work.Commit.Total()))
 	}
 }
 

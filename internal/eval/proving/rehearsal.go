@@ -14,11 +14,13 @@ import (
 // A Rehearsal is a small proof on made-up records. Timing it tells a hospital how far its machine
 // differs from the estimates in a [Work], and depends on none of its patients.
 type Rehearsal struct {
-	// Estimate is what a [Work] would allow for it.
-	Estimate time.Duration
+	// These are what a [Work] would allow for Run, and for Evaluate.
+	Estimate, Evaluation time.Duration
 
 	set       *inference.TestSet
 	statement inference.Statement
+	// evaluate runs a dense layer, which gains more from vector instructions than any other.
+	evaluate func()
 }
 
 // NewRehearsal prepares one, whose model gives every record the outcome 0.
@@ -43,13 +45,29 @@ func NewRehearsal(ctx context.Context) (*Rehearsal, error) {
 	// The count is encrypted under the key G with the randomness 0.
 	count := group.Ciphertext{B: *new(group.Point).ScalarBaseMult(group.ScalarFromUint64(records))}
 	subject := inference.Subject{Enrolment: set.Enrolment(), Model: model, Strides: inference.Strides{Front: stride, Rest: stride}}
-	size, err := model.Size(records, subject.Strides)
+	work, err := model.Work(records, subject.Strides, 0, group.Accelerated())
+	dense := denseModel(schema.Features)
+	evaluator, zeros, outcomes := dense.Evaluator(), make([]int32, records*features), make([]uint16, records)
 	return &Rehearsal{
-		Estimate:  size.Commit + size.Prove,
-		set:       set,
-		statement: inference.Statement{Subject: subject, Key: [group.PointSize]byte(group.Generator().Bytes()), Ciphertexts: count.AppendTo(nil)},
+		Estimate:   Work{Work: work}.Total(),
+		Evaluation: records * dense.Time(),
+		evaluate:   func() { evaluator.Outcomes(zeros, outcomes) },
+		set:        set,
+		statement:  inference.Statement{Subject: subject, Key: [group.PointSize]byte(group.Generator().Bytes()), Ciphertexts: count.AppendTo(nil)},
 	}, err
 }
+
+func denseModel(features []intmodel.Range) *intmodel.Model {
+	unit := intmodel.Unit{Weights: slices.Repeat([]int64{1}, len(features))}
+	for f := range features {
+		unit.Inputs = append(unit.Inputs, int32(f))
+	}
+	layers := []intmodel.Layer{{Units: slices.Repeat([]intmodel.Unit{unit}, 96)}, {Units: []intmodel.Unit{unit, unit, unit}}}
+	return &intmodel.Model{Features: features, Layers: layers, Heads: []intmodel.Head{{Scores: 3}}}
+}
+
+// Evaluate runs a model on made-up records, on the calling goroutine alone.
+func (r *Rehearsal) Evaluate() { r.evaluate() }
 
 // Run commits and proves, on the calling goroutine alone.
 func (r *Rehearsal) Run(ctx context.Context) error {

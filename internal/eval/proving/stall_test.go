@@ -33,7 +33,7 @@ func TestTheLedgerWaitsForASampledProofOnMillionsOfRecords(t *testing.T) {
 	offer := &wire.OfferRef{Submission: c.Submission("ada", "sepsis", "model", ledger.Day(c.At.TimeMs)), Proof: due}
 	c.Accept(c.Vouches(c.Quorum(), &wire.Vouch{Offers: []*wire.OfferRef{offer}, ClockMs: c.At.TimeMs})...)
 	work := workOn(records, ledger.SamplingOfSeat(spec, lt.Must(c.View().Tally(1)), records))
-	slots := slowness * (work.Commit.On(cores) + work.Prove.On(cores))
+	slots := slowness * work.On(cores)
 	for waited := time.Duration(0); waited < slots; waited += time.Second / 2 {
 		c.BlockAt(c.At.TimeMs+500, c.NextProposer(), c.Working("h0"))
 		if ledger.Stalled(lt.Must(c.View().Hospital("h0")).Duties[0], spec, c.Faulty()) {

@@ -68,7 +68,7 @@ func BenchmarkTargets(b *testing.B) {
 			work := must(m.Work(records, &wire.Sampling{Stride: 250, RareStride: 250}))
 			b.ReportMetric(float64(len(proof)), "proof-bytes")
 			b.ReportMetric(float64(m.program.Bits), "bits")
-			b.ReportMetric(float64(b.Elapsed())/float64(b.N)/float64(work.Commit.Total()+work.Prove.Total()), "time/estimate")
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N)/float64(work.Total()), "time/estimate")
 		})
 	}
 }

@@ -61,12 +61,12 @@ type Results struct {
 	model      *Model
 	subject    inference.Subject
 	commitment *inference.Commitment
-	prove      func(context.Context, *inference.Statement, *inference.Commitment, []group.Scalar, int) ([]byte, error)
+	prove      func(inference.Runner, *inference.Statement, *inference.Commitment, []group.Scalar) ([]byte, error)
 }
 
 // Commit evaluates a tally's model on every record, and commits to the results. It always gives the same commitment.
 func (t *TestSet) Commit(ctx context.Context, form *ledger.Form, m *Model, cores int) (_ *Results, err error) {
-	r := &Results{set: t, form: form, model: m, subject: subjectOf(form, m, t.enrolled.Enrolment()), prove: inference.Prove}
+	r := &Results{set: t, form: form, model: m, subject: subjectOf(form, m, t.enrolled.Enrolment()), prove: inference.ProveIn}
 	r.commitment, err = t.enrolled.Commit(ctx, r.subject, cores)
 	if err != nil {
 		return nil, err
@@ -104,6 +104,14 @@ func (r *Results) Digest() []byte {
 // Prove returns the proof of inference for the ciphertexts that [tally.Key.SeededReport] made with this seed,
 // of the counts followed by any noise. An exact proof takes the zero coin.
 func (r *Results) Prove(ctx context.Context, sample coin.Value, proved []byte, plaintext []uint64, seed [32]byte, cores int) ([]byte, error) {
+	return r.ProveIn(inference.On(ctx, cores), sample, proved, plaintext, seed)
+}
+
+// Prepare is [inference.Prepare].
+func (r *Results) Prepare() error { return inference.Prepare(r.subject) }
+
+// ProveIn is [Results.Prove] for a caller that shares its cores among proofs.
+func (r *Results) ProveIn(run inference.Runner, sample coin.Value, proved []byte, plaintext []uint64, seed [32]byte) ([]byte, error) {
 	row, err := r.form.Statement()
 	if err != nil {
 		return nil, err
@@ -115,5 +123,5 @@ func (r *Results) Prove(ctx context.Context, sample coin.Value, proved []byte, p
 	}
 	statement := statementOf(r.form, r.model, r.subject, proved)
 	statement.Coin = sample
-	return r.prove(ctx, statement, r.commitment, randomness, cores)
+	return r.prove(run, statement, r.commitment, randomness)
 }

@@ -11,24 +11,23 @@ import (
 )
 
 // Work estimates what a proof of inference costs its hospital. It follows from public facts and the kind of processor alone.
-type Work struct{ Commit, Prove Step }
-
-// Total returns how long both steps take one core.
-func (w Work) Total() time.Duration { return w.Commit.Total() + w.Prove.Total() }
-
-// A Step is the processor time of one step, on a machine with AVX-512 IFMA.
-type Step struct {
-	Serial   time.Duration
-	Parallel time.Duration // what several cores can share
-	// Evaluation is the part of Parallel that runs the integer model, and does no arithmetic in the group.
+type Work struct {
+	inference.Work
+	// Evaluation runs the integer model on every record, before the commitment. Cores can share it, and it does no arithmetic in the group.
 	Evaluation time.Duration
 }
 
-// Total returns how long the step takes one core.
-func (s Step) Total() time.Duration { return s.Serial + s.Parallel }
+// On returns how long it all takes so many cores.
+func (w Work) On(cores int) time.Duration {
+	total := w.Evaluation/time.Duration(cores) + w.Commit.On(cores)
+	for _, stage := range w.Stages {
+		total += stage.On(cores)
+	}
+	return total
+}
 
-// On returns how long it takes so many cores.
-func (s Step) On(cores int) time.Duration { return s.Serial + s.Parallel/time.Duration(cores) }
+// Total returns how long it takes one core.
+func (w Work) Total() time.Duration { return w.On(1) }
 
 const (
 	// perCount is for each record in each table.
@@ -43,17 +42,11 @@ func (m *Model) Work(records int, sampling *wire.Sampling) (Work, error) {
 }
 
 func (m *Model) work(records int, sampling *wire.Sampling, accelerated bool) (Work, error) {
-	size, err := m.size(records, ledger.Strides(sampling))
-	if !accelerated {
-		size.Prove -= size.LargeTables // such a machine's slots are over ten times the estimate, so this alone could stall it
-	}
+	work, err := m.circuit.Work(records, ledger.Strides(sampling), m.operations, accelerated)
 	n := time.Duration(records)
+	work.Commit.Serial += n * time.Duration(len(m.layout.Tables)) * perCount
 	loading := time.Duration(max(len(m.counted.Features)-fittedFeatures, 0)) * perTenFeatures / 10
-	evaluation := n * (time.Duration(m.counted.Cost()) + loading)
-	return Work{
-		Commit: Step{Serial: n*time.Duration(len(m.layout.Tables))*perCount + size.Commit/2, Parallel: size.Commit/2 + evaluation, Evaluation: evaluation},
-		Prove:  Step{Serial: size.Serial, Parallel: size.Prove - size.Serial},
-	}, err
+	return Work{work, n * (m.counted.Time() + loading)}, err
 }
 
 // size is the circuit's, with the time to work out each sampled record's values.

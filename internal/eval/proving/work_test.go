@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/inference"
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
@@ -21,11 +22,11 @@ func TestWorkAllowsForWideRecordsAndLargeTables(t *testing.T) {
 	}, 100)
 	m.counted = &intmodel.Model{Features: make([]intmodel.Range, features)}
 	work := must(m.work(records, &wire.Sampling{Stride: records, RareStride: records}, true))
-	if least := records * features * 18 / 10 * time.Nanosecond; work.Commit.Evaluation < least {
-		t.Errorf("it allows %v for records that take over %v to load", work.Commit.Evaluation, least)
+	if least := records * features * 18 / 10 * time.Nanosecond; work.Evaluation < least {
+		t.Errorf("it allows %v for records that take over %v to load", work.Evaluation, least)
 	}
-	if least := pages * classes * classes * 4 * time.Microsecond; work.Prove.Total() < least {
-		t.Errorf("it allows %v for a proof whose cells take %v", work.Prove.Total(), least)
+	if least := pages * classes * classes * 4 * time.Microsecond; work.Stages[inference.Committing].Total() < least {
+		t.Errorf("it allows %v for a proof whose cells take %v", work.Stages[inference.Committing].Total(), least)
 	}
 }
 

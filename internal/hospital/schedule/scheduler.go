@@ -3,7 +3,6 @@
 package schedule
 
 import (
-	"sync/atomic"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -26,6 +25,8 @@ const (
 	// as many as it needs to be no longer than longRun. One that all the cores cannot make so short is long.
 	briefRun = 50 * time.Millisecond
 	longRun  = 500 * time.Millisecond
+	// A step of a proof wakes no child, and so has shorter times for the same.
+	briefStep, longStep = 10 * time.Millisecond, 100 * time.Millisecond
 	// A proof of inference is long if it would take all the cores more than this. That is about how far
 	// each of a team's tasks sets the next one back, so a team's shorter proofs build up no queue for others.
 	longestOrdinaryProof = time.Second
@@ -44,9 +45,8 @@ type Scheduler struct {
 	modelMemory, admission, outbox Semaphore
 	// A run spends part of its time waiting for a child, so proofs have turns of their own and fill those gaps.
 	Cores, provers Semaphore
-	// proofWork is the estimated work, in nanoseconds, of the ordinary proofs of inference that are under way,
-	// with those that wait for cores or a coin.
-	proofWork atomic.Int64
+	// openProofs bounds the ordinary proofs that keep their memory from one stage to the next.
+	openProofs Semaphore
 	// A task in the long or the overrun tier holds the tier in place of model memory, so that however
 	// many of them wait, there is room for ordinary ones. Long proofs and long runs do not wait for each other.
 	longTier, largeTier, overrunTier Semaphore
@@ -57,7 +57,7 @@ type Scheduler struct {
 func New(cores int) *Scheduler {
 	return &Scheduler{
 		modelMemory: Semaphore{Capacity: modelMemoryUnits}, admission: Semaphore{Capacity: largestModelUnits}, outbox: Semaphore{Capacity: outboxBytes},
-		Cores: Semaphore{Capacity: cores}, provers: Semaphore{Capacity: cores},
+		Cores: Semaphore{Capacity: cores}, provers: Semaphore{Capacity: cores}, openProofs: Semaphore{Capacity: min(cores, maxRuns)},
 		longTier: Semaphore{Capacity: 1}, longProofTier: proofTier{cores: cores}, largeTier: Semaphore{Capacity: 1}, overrunTier: Semaphore{Capacity: 1},
 		Heavy: HeavyMemory{Size: DefaultHeavyMiB << 20},
 	}
@@ -164,22 +164,17 @@ func (s *Scheduler) IsLongProof(work time.Duration) bool {
 	return work > longestOrdinaryProof*time.Duration(s.Cores.Capacity)
 }
 
-// BeginProof counts an ordinary proof of inference with so much work as under way, until end is called.
-func (s *Scheduler) BeginProof(work time.Duration) (end func()) {
-	s.proofWork.Add(int64(work))
-	return func() { s.proofWork.Add(-int64(work)) }
-}
+// QueueToOpenProof asks for room for an ordinary proof's memory, which it keeps through all its stages.
+func (s *Scheduler) QueueToOpenProof(t Turn) *Permit { return s.openProofs.Queue(t.Due, 1, 1) }
 
-// QueueToProveInference asks for cores for one step of an ordinary proof, which has so much work in all.
+// CoresFor returns how many cores a step of an ordinary proof waits for, and how many it takes if they are spare.
 //
-// Part of a proof runs on one core while its others stand idle, so light proofs do best with one each in a rush. But a
-// forest takes five times as long as a linear model, and on one core it would be the rush's longest wait. So a proof
-// takes no more than its part of the work that is under way: all the cores when it is alone, and one in a long queue.
-func (s *Scheduler) QueueToProveInference(t Turn, whole, step time.Duration) *Permit {
-	fewest := CeilDiv(s.Cores.Capacity, maxRuns)
-	share := s.Cores.Capacity * int(whole) / max(int(s.proofWork.Load()), int(whole), 1)
-	toFinishIn := func(d time.Duration) int { return max(fewest, min(share, CeilDiv(int(step), int(d)))) }
-	return s.Cores.Queue(t.Due, toFinishIn(longRun), toFinishIn(briefRun))
+// The others stand idle while its serial part runs. So it waits for no more than keeps that waste to a quarter of
+// its parallel part, nor for over half of the cores, which would stand idle while it gathered them.
+func (s *Scheduler) CoresFor(serial, parallel time.Duration) (least, most int) {
+	fewest, ratio := CeilDiv(s.Cores.Capacity, 2*maxRuns), int(parallel/max(serial, 1))
+	least = max(fewest, min(CeilDiv(int(parallel), int(longStep)), 1+ratio/4, CeilDiv(s.Cores.Capacity, 2)))
+	return least, max(least, min(CeilDiv(int(parallel), int(briefStep)), 1+ratio, s.Cores.Capacity))
 }
 
 // QueueToProve asks for a turn at making a proof.

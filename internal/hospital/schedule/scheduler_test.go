@@ -126,27 +126,27 @@ func TestASemaphoreLosesNothing(t *testing.T) {
 	want(0, 0, 1)
 }
 
-func TestProofsShareTheCoresByTheirWork(t *testing.T) {
-	const light, heavy = 250 * ms, 1000 * ms
-	s := New(8)
-	coresFor := func(work time.Duration) int {
-		permit := s.QueueToProveInference(Turn{}, work, work)
-		defer permit.Release()
-		return lt.Must(permit.Wait(t.Context()))
+func TestAStepOfAProofTakesTheCoresThatItCanUse(t *testing.T) {
+	for _, c := range []struct {
+		serial, parallel time.Duration
+		least, most      int
+	}{{0, 1000 * ms, 4, 8}, {5 * ms, 250 * ms, 3, 8}, {40 * ms, 50 * ms, 1, 2}, {100 * ms, 300 * ms, 1, 4}, {ms, 5 * ms, 1, 1}} {
+		if least, most := New(8).CoresFor(c.serial, c.parallel); least != c.least || most != c.most {
+			t.Errorf("%+v: it waits for %d cores, and takes %d", c, least, most)
+		}
 	}
-	end := s.BeginProof(heavy)
-	if cores := coresFor(heavy); cores != 8 {
-		t.Errorf("a proof that is alone has %d cores", cores)
+}
+
+func TestAProofKeepsItsTurnAndLendsItsCoresBetweenStages(t *testing.T) {
+	s, now := &Semaphore{Capacity: 4}, time.Now()
+	first, second := s.Queue(now, 4, 4), s.Queue(now, 1, 4)
+	first.Requeue(4, 4)
+	if first.held != 4 || second.held != 0 {
+		t.Errorf("they hold %d and %d cores, want 4 and 0", first.held, second.held)
 	}
-	for range 4 {
-		s.BeginProof(light)
-	}
-	if forLight, forHeavy := coresFor(light), coresFor(heavy); forLight != 1 || forHeavy != 4 {
-		t.Errorf("four light proofs have %d cores each and a heavy one %d, want 1 and 4", forLight, forHeavy)
-	}
-	end()
-	if cores := coresFor(light); cores != 2 {
-		t.Errorf("four light proofs have %d cores each, want 2", cores)
+	first.Requeue(1, 2)
+	if first.held != 1 || second.held != 3 {
+		t.Errorf("they hold %d and %d cores, want 1 and 3", first.held, second.held)
 	}
 }
 

@@ -29,13 +29,24 @@ type Permit struct {
 // Queue asks for least, and for up to most if that much is spare and no ordinary work is waiting.
 // Nobody gets more than the capacity. The permit must be released.
 func (s *Semaphore) Queue(due time.Time, least, most int) *Permit {
-	p := &Permit{semaphore: s, due: due, least: min(least, s.Capacity), most: most, admitted: make(chan struct{})}
+	p := &Permit{semaphore: s, due: due}
+	p.queue(least, most, due.Before)
+	return p
+}
+
+// Requeue gives back what an admitted permit holds, and asks anew before anyone who is due later can take that.
+func (p *Permit) Requeue(least, most int) {
+	p.queue(least, most, func(other time.Time) bool { return !other.Before(p.due) })
+}
+
+func (p *Permit) queue(least, most int, goesBefore func(due time.Time) bool) {
+	s := p.semaphore
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	place := sort.Search(len(s.waiting), func(i int) bool { return s.waiting[i].due.After(due) })
+	p.least, p.most, p.admitted = min(least, s.Capacity), most, make(chan struct{})
+	place := sort.Search(len(s.waiting), func(i int) bool { return goesBefore(s.waiting[i].due) })
 	s.waiting = slices.Insert(s.waiting, place, p)
-	s.admit()
-	return p
+	p.keep(0)
 }
 
 // admit goes strictly in order, so that small requests cannot starve a large one.

@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"context"
+	"math"
 	"runtime"
 	"time"
 
@@ -61,6 +62,14 @@ type Slot struct{ length, used, end time.Duration }
 func NewSlot(length time.Duration) *Slot {
 	length = max(length, time.Microsecond)
 	return &Slot{length: length, end: length}
+}
+
+// NewProofSlot returns a slot that never grows by more than a quarter at once. A proof runs the same instructions on any
+// records, so only the machine can make it far too late, and doubling would then idle the cores that are short.
+func NewProofSlot(length time.Duration) *Slot {
+	s := NewSlot(length)
+	s.length = math.MaxInt64 / 4
+	return s
 }
 
 // Rewind gives back time for work that must be done again.

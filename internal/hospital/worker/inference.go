@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/coin"
-	"github.com/tallyboard/tallyboard/internal/crypto/parallel"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/hospital/auditlog"
 	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
@@ -38,15 +38,14 @@ func (t *task) proveFor(ctx context.Context, form *ledger.Form, m *proving.Model
 	if t.moveTo(t.tierForProof(work.Total())) {
 		return nil, schedule.ErrChangedTier
 	}
-	if t.tier == schedule.Ordinary {
-		defer t.worker.scheduler.BeginProof(work.Total())()
-	}
 	defer t.set.Read()()
 	var results *proving.Results
-	err = t.onCores(ctx, "commit_results", work, work.Commit, func(ctx context.Context, cores int) (err error) {
+	cores := proofCores{task: t}
+	err = cores.run(ctx, step{"commit_results", work.Commit, work.Evaluation, true}, func(ctx context.Context, cores int) (err error) {
 		results, err = t.set.Integers.Commit(ctx, form, m, cores)
 		return err
 	})
+	cores.release()
 	if swap := t.worker.hooks.Results; err == nil && swap != nil {
 		results, err = swap(ctx, t.form.Tally.Number, results)
 	}
@@ -65,6 +64,7 @@ func (t *task) proveFor(ctx context.Context, form *ledger.Form, m *proving.Model
 		report, err = t.encrypt(either, results.Counts)
 		return err
 	})
+	both.Go(results.Prepare)
 	if ledger.IsSampled(form.Tally.Sampling) {
 		both.Go(func() (err error) {
 			sample, tossed, err = t.coordinator.TossCoin(either, results.Digest())
@@ -75,10 +75,17 @@ func (t *task) proveFor(ctx context.Context, form *ledger.Form, m *proving.Model
 		return nil, err
 	}
 
-	err = t.onCores(ctx, "prove_inference", work, work.Prove, func(ctx context.Context, cores int) (err error) {
-		report.Inference, err = results.Prove(ctx, sample, report.Encrypted, report.Kept.Counts, [auditlog.SeedSize]byte(report.Kept.Seed), cores)
-		return err
-	})
+	if t.tier == schedule.Ordinary {
+		open := t.worker.scheduler.QueueToOpenProof(t.turn)
+		defer open.Release()
+		if _, err := open.Wait(ctx); err != nil {
+			return nil, err
+		}
+	}
+	defer cores.release()
+	report.Inference, err = results.ProveIn(func(stage inference.Stage, run func(context.Context, int) error) error {
+		return cores.run(ctx, step{stageNames[stage], work.Stages[stage], 0, stage != inference.Opening}, run)
+	}, sample, report.Encrypted, report.Kept.Counts, [auditlog.SeedSize]byte(report.Kept.Seed))
 	if err != nil {
 		return nil, err
 	}
@@ -86,41 +93,7 @@ func (t *task) proveFor(ctx context.Context, form *ledger.Form, m *proving.Model
 	return report, nil
 }
 
-// onCores waits for cores, and runs one step of a proof on them in a time slot. The request for the coin
-// follows the first step and the report the second, so neither shows how long the records really took.
-func (t *task) onCores(ctx context.Context, name string, whole proving.Work, step proving.Step, run func(ctx context.Context, cores int) error) error {
-	if t.tier != schedule.Ordinary {
-		return t.onYieldedCores(ctx, name, step, run)
-	}
-	permit := t.worker.scheduler.QueueToProveInference(t.turn, whole.Total(), t.worker.proverSpeed.scale(step.Parallel))
-	defer permit.Release()
-	queued := steps.Time("queue")
-	cores, err := permit.Wait(ctx)
-	queued()
-	if err != nil {
-		return err
-	}
-	t.coordinator.Reach(Running)
-	defer steps.Time(name)()
-	length, delay := t.worker.proverSpeed.slotFor(step, cores), time.Duration(0)
-	if pace := t.worker.hooks.Pace; pace != nil {
-		length, delay = pace(length)
-	}
-	return schedule.InSlot(ctx, length, func() error {
-		time.Sleep(delay)
-		return run(ctx, cores)
-	})
-}
-
-// onYieldedCores is onCores for a long proof, which takes all the cores and pauses whenever other work waits for them.
-func (t *task) onYieldedCores(ctx context.Context, name string, step proving.Step, run func(ctx context.Context, cores int) error) error {
-	gate, cores := new(parallel.Gate), t.worker.scheduler.Cores.Capacity
-	y := t.worker.scheduler.NewYielder(gate, t.tier, t.turn, t.nearlyStalled)
-	defer y.Release()
-	t.coordinator.Reach(Running)
-	defer steps.Time(name)()
-	return schedule.RunSlot(ctx, t.worker.proverSpeed.slotFor(step, cores), func() error { return run(parallel.WithGate(ctx, gate), cores) }, y.Advance)
-}
+var stageNames = [inference.Stages]string{"prove_inference", "fold_proof", "open_proof"}
 
 // compiling is about what a long proof takes however few records it has.
 const compiling = time.Second
@@ -133,7 +106,7 @@ func (t *task) expectedProof() time.Duration {
 		return 0
 	}
 	records := ledger.ProvedRecords(t.form.Spec, tally.Sampling, uint64(t.set.Records.Len()))
-	return time.Duration(tally.Proof.Cost) * time.Duration(records)
+	return time.Duration(tally.Proof.Cost) * time.Duration(records) / 2 // a proof takes under half of its cost
 }
 
 // tierForProof returns the earliest tier that allows a proof with so much estimated work.

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/inference"
 	"github.com/tallyboard/tallyboard/internal/crypto/parallel"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
@@ -31,8 +32,9 @@ func TestLongProofsGoOneAtATimeAndYieldToAShortOne(t *testing.T) {
 				room := k.queue()
 				defer room.Release()
 				if _, err := room.Wait(ctx); err == nil {
-					work := proving.Work{Prove: proving.Step{Parallel: estimate}}
-					_ = k.onCores(ctx, "prove_inference", work, work.Prove, func(ctx context.Context, given int) error {
+					held := proofCores{task: k}
+					defer held.release()
+					_ = held.run(ctx, step{"prove_inference", inference.Step{Parallel: estimate}, 0, true}, func(ctx context.Context, given int) error {
 						cores = given
 						return parallel.New(ctx, given).Each(int(estimate/(10*ms)), func(int) { block() })
 					})
@@ -91,10 +93,11 @@ func TestProvingIsTimedOnMadeUpRecords(t *testing.T) {
 }
 
 func TestAQuickProverGivesTheModelNoLessTime(t *testing.T) {
-	step := proving.Step{Parallel: 300 * time.Millisecond, Evaluation: 200 * time.Millisecond}
+	step := step{Step: inference.Step{Parallel: 100 * time.Millisecond}, evaluation: 200 * time.Millisecond}
 	for perSecond, want := range map[time.Duration]time.Duration{time.Second / 2: 150 * time.Millisecond, 2 * time.Second: 360 * time.Millisecond} {
 		var speed proverSpeed
 		speed.perSecond.Store(int64(perSecond))
+		speed.evaluating.Store(int64(perSecond))
 		if got := speed.slotFor(step, 2); (got - want).Abs() > time.Microsecond {
 			t.Errorf("at %v for each second of proving, the slot is %v, want %v", perSecond, got, want)
 		}

@@ -18,8 +18,9 @@ const proofMarginPercent = 120
 // A proverSpeed says how this machine differs from the estimates of a proof's work. Without AVX-512 IFMA it takes
 // over twice as long. It is learnt from proofs on made-up records, since the time of real ones is what slots hide.
 type proverSpeed struct {
-	// perSecond is the best time so far for an estimate of one second, in nanoseconds, or 0. One goroutine writes it.
-	perSecond atomic.Int64
+	// These are the best times so far for an estimate of one second, in nanoseconds, or 0: of proving, and of running
+	// an integer model. One goroutine writes them.
+	perSecond, evaluating atomic.Int64
 }
 
 // scale turns an estimate into the time that it is given here.
@@ -28,22 +29,28 @@ func (s *proverSpeed) scale(estimate time.Duration) time.Duration {
 	return time.Duration(estimate.Seconds() * float64(perSecond) * proofMarginPercent / 100)
 }
 
-// slotFor returns the length of a step's time slot on so many cores. A machine that is quick at proving need not be
-// so at running the integer model, whose time depends most on the records. So that part is never given less than its estimate.
-func (s *proverSpeed) slotFor(step proving.Step, cores int) time.Duration {
-	shortfall := step.Evaluation*proofMarginPercent/100 - s.scale(step.Evaluation)
-	return s.scale(step.On(cores)) + max(shortfall, 0)/time.Duration(cores)
+// slotFor returns the length of a step's time slot on so many cores. A machine that is quick at one integer model need not be
+// so at another, and that time depends most on the records. So it is never given less than its estimate.
+func (s *proverSpeed) slotFor(step step, cores int) time.Duration {
+	evaluation := time.Duration(step.evaluation.Seconds() * float64(max(s.evaluating.Load(), int64(time.Second))) * proofMarginPercent / 100)
+	return s.scale(step.On(cores)) + evaluation/time.Duration(cores)
 }
 
 func (s *proverSpeed) measure(ctx context.Context, rehearsal *proving.Rehearsal) error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
+	keepBest := func(best *atomic.Int64, began, estimate time.Duration) {
+		took := int64(float64(cputime.Thread()-began) / estimate.Seconds())
+		best.Store(min(took, cmp.Or(best.Load(), took)))
+	}
 	began := cputime.Thread()
 	if err := rehearsal.Run(ctx); err != nil {
 		return err
 	}
-	took := int64(float64(cputime.Thread()-began) / rehearsal.Estimate.Seconds())
-	s.perSecond.Store(min(took, cmp.Or(s.perSecond.Load(), took)))
+	keepBest(&s.perSecond, began, rehearsal.Estimate)
+	began = cputime.Thread()
+	rehearsal.Evaluate()
+	keepBest(&s.evaluating, began, rehearsal.Evaluation)
 	return nil
 }
 

@@ -180,7 +180,8 @@ func TestFactoredAgreesWithItsEntries(t *testing.T) {
 				want.Multiply(&want, &factor)
 			}
 			mustEqual(t, "an entry", &f.Expand(i + 1)[i], &want)
-			mustEqual(t, "an entry that is looked up", &f.At([]int{0, i})[1], &want)
+			high, low := f.Split(variables / 2)
+			mustEqual(t, "an entry of the halves", Product(&high.Expand(1 << high.Variables())[i>>low.Variables()], &low.Expand(1 << low.Variables())[i&(1<<low.Variables()-1)]), &want)
 			mustEqual(t, "an entry of a block", &f.Block(i&^1, min(variables, 1)).Expand(i&1 + 1)[i&1], &want)
 			total.Add(&total, &want)
 			power.Multiply(&power, &x[0])

@@ -26,6 +26,7 @@ type Parts struct {
 	AuditLog    *auditlog.Log
 	Duties      *wait.Latest[*duties.State]
 	Window      *duties.Window
+	Announced   <-chan duties.Announcement
 	Seats       *wait.Latest[enrolment.Seats]
 	Log         *slog.Logger
 	Fail        func(error) // stops the hospital

@@ -83,7 +83,7 @@ func (s *Supplier) FetchModel(ctx context.Context, t *wire.Tally) ([]byte, error
 	}
 	first := s.choice()
 	file, err := link.Fetch(ctx, s.site.MembersFrom(slices.Index(s.site.Members, first)), hedgeDelay, fetchTimeout, func(ctx context.Context, m *site.Member) ([]byte, error) {
-		blob, err := m.Hospital.GetModel(ctx, &wire.Number{Tally: t.Number})
+		blob, err := getModel(ctx, m, t)
 		if blob.GetCompressed() {
 			blob.Data, err = compress.Expand(blob.Data)
 		}
@@ -100,6 +100,13 @@ func (s *Supplier) FetchModel(ctx context.Context, t *wire.Tally) ([]byte, error
 		return nil, fmt.Errorf("fetching the model: %w", err)
 	}
 	return file, nil
+}
+
+func getModel(ctx context.Context, m *site.Member, t *wire.Tally) (*wire.Blob, error) {
+	if t.Number == 0 {
+		return m.Hospital.GetAnnouncedModel(ctx, &wire.AnnouncedModelRequest{Submission: t.Id})
+	}
+	return m.Hospital.GetModel(ctx, &wire.Number{Tally: t.Number})
 }
 
 // pullModel is FetchModel for a large one.

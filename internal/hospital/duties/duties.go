@@ -13,9 +13,11 @@ import (
 // State is what the ledger asked of this hospital at one height. It is immutable.
 type State struct {
 	Height uint64
-	Record *wire.Hospital
-	Owed   map[uint64]*wire.Tally
-	Jobs   map[uint64]*wire.Job // by tally, for rounds of training
+	// Generation is the id of the ledger's at that height.
+	Generation []byte
+	Record     *wire.Hospital
+	Owed       map[uint64]*wire.Tally
+	Jobs       map[uint64]*wire.Job // by tally, for rounds of training
 }
 
 // next reads a later state. A stream carries each owed tally only once, so those that d has are kept.
@@ -25,7 +27,7 @@ func (d *State) next(view *ledger.View, name string) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
-	next := &State{Height: view.At().Height, Record: record, Owed: map[uint64]*wire.Tally{}, Jobs: map[uint64]*wire.Job{}}
+	next := &State{Height: view.At().Height, Generation: view.At().Generation, Record: record, Owed: map[uint64]*wire.Tally{}, Jobs: map[uint64]*wire.Job{}}
 	for _, duty := range record.Duties {
 		for _, number := range duty.Owed {
 			next.Owed[number], next.Jobs[number] = d.Owed[number], d.Jobs[number]

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/tallyboard/tallyboard/internal/hospital/site"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -41,6 +43,10 @@ type Follower struct {
 	log        *slog.Logger
 	Duties     wait.Latest[*State]
 	Window     Window
+	// Announced has each submission that a quorum has said it will save. Those that find it full are dropped.
+	Announced chan Announcement
+	heard     *lru.Cache[string, struct{}] // their ids, and those of the tallies that have been owed
+	lapsed    sync.Map                     // by *site.Member, the time.Time at which one that it brought last did
 
 	accepting sync.Mutex // held from reading duties to replacing them
 	keptEpoch uint32     // under accepting
@@ -50,6 +56,8 @@ type Follower struct {
 func NewFollower(s *site.Site, log *slog.Logger, newMembers func()) *Follower {
 	f := &Follower{site: s, log: log, newMembers: newMembers, keptEpoch: s.Trust.Epoch()}
 	f.Duties.Set(new(State))
+	f.Announced = make(chan Announcement, waitingAnnouncements)
+	f.heard, _ = lru.New[string, struct{}](rememberedAnnouncements) // it refuses only a size below 1
 	return f
 }
 
@@ -115,6 +123,12 @@ func (f *Follower) listen(ctx context.Context, m *site.Member, oneTurn bool) err
 	var target uint64 // the best height known, at the time below
 	var since time.Time
 	for stream.Receive() {
+		if news := stream.Msg().Announced; len(news) > 0 {
+			if err := f.hear(m, news); err != nil {
+				return err
+			}
+			continue
+		}
 		quiet.Reset(quietLimit)
 		f.Window.advise(m, stream.Msg().Window)
 		stateProof := stream.Msg().StateProof
@@ -156,6 +170,11 @@ func (f *Follower) accept(ctx context.Context, stateProof *wire.StateProof, heig
 	}
 	if err := f.site.Client.Follow(ctx, at); err != nil {
 		return 0, err
+	}
+	for number, t := range next.Owed {
+		if known.Owed[number] == nil {
+			f.heard.Add(string(t.Id), struct{}{})
+		}
 	}
 	f.Duties.Set(next)
 	if trust := f.site.Verifier.Trust(); trust.Epoch() > f.keptEpoch {

@@ -47,7 +47,7 @@ func (t *task) proveFor(ctx context.Context, form *ledger.Form, m *proving.Model
 	})
 	cores.release()
 	if swap := t.worker.hooks.Results; err == nil && swap != nil {
-		results, err = swap(ctx, t.form.Tally.Number, results)
+		results, err = swap(ctx, t.form.Tally, results)
 	}
 	if err != nil {
 		return nil, err
@@ -60,17 +60,20 @@ func (t *task) proveFor(ctx context.Context, form *ledger.Form, m *proving.Model
 		tossed *wire.Coin
 	)
 	both, either := errgroup.WithContext(ctx)
-	both.Go(func() (err error) {
-		report, err = t.encrypt(either, results.Counts)
-		return err
-	})
 	both.Go(results.Prepare)
-	if ledger.IsSampled(form.Tally.Sampling) {
+	if asker := t.coordinator; ledger.IsSampled(form.Tally.Sampling) {
 		both.Go(func() (err error) {
-			sample, tossed, err = t.coordinator.TossCoin(either, results.Digest())
+			sample, tossed, err = asker.TossCoin(either, results.Digest())
 			return err
 		})
 	}
+	both.Go(func() (err error) {
+		if err := t.awaitSaved(ctx); err != nil {
+			return err
+		}
+		report, err = t.encrypt(either, results.Counts)
+		return err
+	})
 	if err := both.Wait(); err != nil {
 		return nil, err
 	}

@@ -36,7 +36,7 @@ func provedTask(t *testing.T) func(ctx context.Context, queue time.Duration, idl
 	m := recordset.Subject{Proved: lt.Must(prepare.InBins(spec, b.Model().Bytes(), binningtest.Fixed(spec.Targets))).Proved}
 
 	return func(ctx context.Context, queue time.Duration, idle func() time.Duration, fails func() error) *task {
-		failing := Hooks{Results: func(context.Context, uint64, *proving.Results) (*proving.Results, error) { return nil, fails() }}
+		failing := Hooks{Results: func(context.Context, *wire.Tally, *proving.Results) (*proving.Results, error) { return nil, fails() }}
 		h := &Worker{hooks: failing, log: slog.New(slog.DiscardHandler), scheduler: schedule.New(1)}
 		k := &task{coordinator: new(fakeCoordinator), worker: h, set: set, form: ledger.Form{Spec: spec, Tally: &wire.Tally{Proof: m.Proved.Due, Sampling: &wire.Sampling{Stride: 1, RareStride: 1}}, Enrolment: new(wire.Enrolment)}}
 		k.persist(ctx, k.queue(), func(ctx context.Context, modelMemory schedule.Room) error {

@@ -17,6 +17,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 const (
@@ -45,7 +46,7 @@ type Hooks struct {
 }
 
 // A ResultsSwap returns what a hospital commits to, counts and proves in place of a model's true results.
-type ResultsSwap func(ctx context.Context, tally uint64, results *proving.Results) (*proving.Results, error)
+type ResultsSwap func(ctx context.Context, tally *wire.Tally, results *proving.Results) (*proving.Results, error)
 
 // New starts the sandboxes, and times this machine in one.
 func New(ctx context.Context, cfg *settings.Config, log *slog.Logger, hooks Hooks) (*Worker, error) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/client"
+	"github.com/tallyboard/tallyboard/internal/lab/rogue"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -45,5 +46,25 @@ func TestAScoreThatIsShownAtItsSealReachesTheBoard(t *testing.T) {
 		c.showAndPublish(c.newClient(), c.submitAs(1, m))
 	}
 	c.tell("", c.Members[0])
+	c.audit()
+}
+
+func TestHospitalsCommitBeforeASubmissionIsSaved(t *testing.T) {
+	k, given := sampledTask(5)
+	c := layOut(t, setup{tasks: []*task{given}})
+	c.Members[0].Wrapper = rogue.Command
+	ok(t, rogue.Tap(c.Members[0].Folder))
+	ok(t, c.Up(c.ctx, nil))
+	// On a busy machine the ledger can come first, so it may take several scores.
+	early := map[string]bool{}
+	for n := 0; len(early) < len(c.Hospitals); n++ {
+		c.scoreOnASample(c.submitAs(n%len(c.Teams), k.linear(n)), "")
+		c.eachRequest(func(m rogue.Message, request *wire.Request) {
+			if commitment, err := wire.Decode[wire.ResultCommitment](request.GetCommitment().GetPayload()); err == nil && len(commitment.Terms) > 0 {
+				early[string(m.Caller)] = true
+			}
+		})
+	}
+	c.expectLiars()
 	c.audit()
 }

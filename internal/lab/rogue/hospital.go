@@ -2,6 +2,7 @@ package rogue
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -32,6 +33,11 @@ type rogueHospital struct {
 	firsts map[uint64][]byte // its first report on each tally, while it splits
 }
 
+type askedAbout struct {
+	tallyID string
+	member  int
+}
+
 func newRogueHospital(l *liar, c *client.Client) *rogueHospital {
 	return &rogueHospital{liar: l, client: c, firsts: map[uint64][]byte{}}
 }
@@ -53,14 +59,14 @@ func (h *rogueHospital) change(ctx context.Context, member int, request *wire.Re
 	case workload.Stall:
 		return nil, errors.New("this hospital keeps its reports to itself")
 	case workload.Recommit:
-		if _, asked := h.asked.Load([2]uint64{report.Tally, uint64(member)}); asked && report.Coin == nil {
+		if _, asked := h.asked.Load(askedAbout{string(report.TallyId), member}); asked && report.Coin == nil {
 			return nil, errors.New("this hospital wants a sample, and keeps an exact proof to itself")
 		}
 	case workload.Split:
 		blob, err = h.split(report.Tally, blob, member%2)
 		return &wire.Request{Is: &wire.Request_Report{Report: blob}}, err
 	case workload.Cheat:
-		if _, isFalse := h.swapped.Load(report.Tally); !isFalse {
+		if _, isFalse := h.swapped.Load(string(report.TallyId)); !isFalse {
 			report.Proved = falsified(report.Proved)
 		}
 	case workload.Copy:
@@ -80,15 +86,16 @@ func (h *rogueHospital) underrate(m *model.Model) {
 
 // falsify tells the smallest lie that is certain to be caught: about one record under an exact proof, and about all under a sample.
 // The hospital then commits, asks for its coin, encrypts and proves as it always does, so its row proof is good, and so are its totals.
-func (h *rogueHospital) falsify(ctx context.Context, tally uint64, results *proving.Results) (*proving.Results, error) {
+func (h *rogueHospital) falsify(ctx context.Context, t *wire.Tally, results *proving.Results) (*proving.Results, error) {
 	if h.lie() == Misfit {
 		return nil, errors.New("this hospital cannot prove the model")
 	}
-	if lie := h.lie(); lie != Favour && (lie != workload.Cheat || tally%2 == 0) {
-		h.swapped.Delete(tally)
+	turn := cmp.Or(t.Number, uint64(t.Id[0])) // one that is only announced has no number
+	if lie := h.lie(); lie != Favour && (lie != workload.Cheat || turn%2 == 0) {
+		h.swapped.Delete(string(t.Id))
 		return results, nil
 	}
-	h.swapped.Store(tally, true)
+	h.swapped.Store(string(t.Id), true)
 	if results.IsSampled() {
 		return results.Falsified(ctx, 1)
 	}
@@ -102,7 +109,7 @@ func (h *rogueHospital) recommit(member int, request *wire.Request) (*wire.Reque
 	if err != nil {
 		return nil, err
 	}
-	if _, asked := h.asked.LoadOrStore([2]uint64{commitment.Tally, uint64(member)}, true); asked {
+	if _, asked := h.asked.LoadOrStore(askedAbout{string(commitment.TallyId), member}, true); asked {
 		return request, nil
 	}
 	commitment.Digest = wire.Hash(commitment.Digest)

@@ -28,9 +28,9 @@ type unbrought struct {
 }
 
 type waitingCommitment struct {
-	form   *ledger.Form
-	signed *wire.Signed
-	since  time.Time
+	commitment *wire.ResultCommitment
+	signed     *wire.Signed
+	since      time.Time
 }
 
 func (u *unbrought) add(c *waitingCommitment) {
@@ -59,11 +59,18 @@ func (u *unbrought) oldest(v *ledger.View, most int, waited time.Duration) (comm
 		if len(commitments) == most || time.Since(c.since) < waited {
 			break
 		}
-		first, err := v.FirstCommitment(c.form) // the last block may have brought it
+		form, err := v.FormToCommit(c.commitment, c.signed.Author)
 		if err != nil {
 			return nil, err
 		}
-		if from := (seatInTally{c.form.Tally.Number, c.form.Enrolment.Seat}); first == nil && !taken[from] {
+		if form == nil {
+			continue // its submission is not saved yet
+		}
+		first, err := v.FirstCommitment(form) // the last block may have brought it
+		if err != nil {
+			return nil, err
+		}
+		if from := (seatInTally{form.Tally.Number, form.Enrolment.Seat}); first == nil && !taken[from] {
 			commitments, taken[from] = append(commitments, c.signed), true
 		}
 	}

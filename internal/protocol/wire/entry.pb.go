@@ -3142,7 +3142,8 @@ type ResultCommitment struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tally         uint64                 `protobuf:"varint,1,opt,name=tally,proto3" json:"tally,omitempty"`
 	TallyId       []byte                 `protobuf:"bytes,2,opt,name=tally_id,json=tallyId,proto3" json:"tally_id,omitempty"`
-	Digest        []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"` // of its commitments to every record's result
+	Digest        []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`  // of its commitments to every record's result
+	Terms         []byte                 `protobuf:"bytes,2943,opt,name=terms,proto3" json:"terms,omitempty"` // in place of the tally's number, if it has none yet: a digest of what those commitments depend on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3194,6 +3195,13 @@ func (x *ResultCommitment) GetTallyId() []byte {
 func (x *ResultCommitment) GetDigest() []byte {
 	if x != nil {
 		return x.Digest
+	}
+	return nil
+}
+
+func (x *ResultCommitment) GetTerms() []byte {
+	if x != nil {
+		return x.Terms
 	}
 	return nil
 }
@@ -4964,11 +4972,12 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\bSampling\x12\x16\n" +
 	"\x06stride\x18\x01 \x01(\rR\x06stride\x12\x1f\n" +
 	"\vrare_stride\x18\x02 \x01(\rR\n" +
-	"rareStride\"[\n" +
+	"rareStride\"r\n" +
 	"\x10ResultCommitment\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x19\n" +
 	"\btally_id\x18\x02 \x01(\fR\atallyId\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\fR\x06digest\"\xb1\x01\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x15\n" +
+	"\x05terms\x18\xff\x16 \x01(\fR\x05terms\"\xb1\x01\n" +
 	"\n" +
 	"CoinAnswer\x12\x13\n" +
 	"\x04root\x18\xd4\x16 \x01(\fR\x04root\x12\x1c\n" +

@@ -76,6 +76,9 @@ const (
 	// HospitalServiceGetModelProcedure is the fully-qualified name of the HospitalService's GetModel
 	// RPC.
 	HospitalServiceGetModelProcedure = "/tallyboard.v1.HospitalService/GetModel"
+	// HospitalServiceGetAnnouncedModelProcedure is the fully-qualified name of the HospitalService's
+	// GetAnnouncedModel RPC.
+	HospitalServiceGetAnnouncedModelProcedure = "/tallyboard.v1.HospitalService/GetAnnouncedModel"
 	// PeerServiceRelayProcedure is the fully-qualified name of the PeerService's Relay RPC.
 	PeerServiceRelayProcedure = "/tallyboard.v1.PeerService/Relay"
 	// PeerServiceCopyModelProcedure is the fully-qualified name of the PeerService's CopyModel RPC.
@@ -553,6 +556,8 @@ type HospitalServiceClient interface {
 	Duties(context.Context, *wire.Empty) (*connect.ServerStreamForClient[wire.Assignment], error)
 	// GetModel returns the model of a tally on whose panel the caller sits.
 	GetModel(context.Context, *wire.Number) (*wire.Blob, error)
+	// GetAnnouncedModel is GetModel for a submission that may not be saved yet.
+	GetAnnouncedModel(context.Context, *wire.AnnouncedModelRequest) (*wire.Blob, error)
 }
 
 // NewHospitalServiceClient constructs a client for the tallyboard.v1.HospitalService service. By
@@ -578,13 +583,20 @@ func NewHospitalServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(hospitalServiceMethods.ByName("GetModel")),
 			connect.WithClientOptions(opts...),
 		),
+		getAnnouncedModel: connect.NewClient[wire.AnnouncedModelRequest, wire.Blob](
+			httpClient,
+			baseURL+HospitalServiceGetAnnouncedModelProcedure,
+			connect.WithSchema(hospitalServiceMethods.ByName("GetAnnouncedModel")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // hospitalServiceClient implements HospitalServiceClient.
 type hospitalServiceClient struct {
-	duties   *connect.Client[wire.Empty, wire.Assignment]
-	getModel *connect.Client[wire.Number, wire.Blob]
+	duties            *connect.Client[wire.Empty, wire.Assignment]
+	getModel          *connect.Client[wire.Number, wire.Blob]
+	getAnnouncedModel *connect.Client[wire.AnnouncedModelRequest, wire.Blob]
 }
 
 // Duties calls tallyboard.v1.HospitalService.Duties.
@@ -601,6 +613,15 @@ func (c *hospitalServiceClient) GetModel(ctx context.Context, req *wire.Number) 
 	return nil, err
 }
 
+// GetAnnouncedModel calls tallyboard.v1.HospitalService.GetAnnouncedModel.
+func (c *hospitalServiceClient) GetAnnouncedModel(ctx context.Context, req *wire.AnnouncedModelRequest) (*wire.Blob, error) {
+	response, err := c.getAnnouncedModel.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // HospitalServiceHandler is an implementation of the tallyboard.v1.HospitalService service.
 type HospitalServiceHandler interface {
 	// Duties sends the caller's record at once when it has new work, at most twice a second
@@ -610,6 +631,8 @@ type HospitalServiceHandler interface {
 	Duties(context.Context, *wire.Empty, *connect.ServerStream[wire.Assignment]) error
 	// GetModel returns the model of a tally on whose panel the caller sits.
 	GetModel(context.Context, *wire.Number) (*wire.Blob, error)
+	// GetAnnouncedModel is GetModel for a submission that may not be saved yet.
+	GetAnnouncedModel(context.Context, *wire.AnnouncedModelRequest) (*wire.Blob, error)
 }
 
 // NewHospitalServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -631,12 +654,20 @@ func NewHospitalServiceHandler(svc HospitalServiceHandler, opts ...connect.Handl
 		connect.WithSchema(hospitalServiceMethods.ByName("GetModel")),
 		connect.WithHandlerOptions(opts...),
 	)
+	hospitalServiceGetAnnouncedModelHandler := connect.NewUnaryHandlerSimple(
+		HospitalServiceGetAnnouncedModelProcedure,
+		svc.GetAnnouncedModel,
+		connect.WithSchema(hospitalServiceMethods.ByName("GetAnnouncedModel")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/tallyboard.v1.HospitalService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case HospitalServiceDutiesProcedure:
 			hospitalServiceDutiesHandler.ServeHTTP(w, r)
 		case HospitalServiceGetModelProcedure:
 			hospitalServiceGetModelHandler.ServeHTTP(w, r)
+		case HospitalServiceGetAnnouncedModelProcedure:
+			hospitalServiceGetAnnouncedModelHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -652,6 +683,10 @@ func (UnimplementedHospitalServiceHandler) Duties(context.Context, *wire.Empty, 
 
 func (UnimplementedHospitalServiceHandler) GetModel(context.Context, *wire.Number) (*wire.Blob, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.HospitalService.GetModel is not implemented"))
+}
+
+func (UnimplementedHospitalServiceHandler) GetAnnouncedModel(context.Context, *wire.AnnouncedModelRequest) (*wire.Blob, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.HospitalService.GetAnnouncedModel is not implemented"))
 }
 
 // PeerServiceClient is a client for the tallyboard.v1.PeerService service.

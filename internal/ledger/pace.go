@@ -69,6 +69,12 @@ func (s *step) isMostlyReported(t *wire.Tally) bool {
 	if mostly, known := s.mostlyReported[t.Number]; known {
 		return mostly
 	}
+	s.mostlyReported[t.Number] = s.countsMostReports(t)
+	return s.mostlyReported[t.Number]
+}
+
+// countsMostReports is isMostlyReported as of now. It remembers nothing, so an entry that may yet be refused can ask.
+func (s *step) countsMostReports(t *wire.Tally) bool {
 	progress, reported, awaited := progresses.edit(s.View, numberID(t.Number)), 0, 0
 	for _, seat := range s.asked(t) {
 		if Counted(progress, seat) != nil {
@@ -77,8 +83,7 @@ func (s *step) isMostlyReported(t *wire.Tally) bool {
 			awaited++
 		}
 	}
-	s.mostlyReported[t.Number] = reported >= max(3*awaited, int(s.specOf(t.Panel).MinHospitals))
-	return s.mostlyReported[t.Number]
+	return reported >= max(3*awaited, int(s.specOf(t.Panel).MinHospitals))
 }
 
 // A hospital that stalled, sent one late report and stalled again would cost every score a whole stall time. So each stall

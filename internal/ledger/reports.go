@@ -136,7 +136,7 @@ func findOrPropose(progress *wire.Progress, member uint32, ref *wire.ReportRef) 
 // WantsLate reports whether a report on a sealed tally would bring a stalled hospital back.
 // Nobody waits for such a hospital, so a slow one might never beat a seal.
 func WantsLate(duty *wire.Duty, spec *wire.ChallengeSpec, faulty int, number uint64) bool {
-	return Stalled(duty, spec, faulty) && number > duty.Delivered
+	return (duty.GetMissed() || Stalled(duty, spec, faulty)) && number > duty.Delivered
 }
 
 func (s *step) vouchLate(member uint32, hospital *wire.Hospital, duty *wire.Duty, t *wire.Tally) bool {

@@ -1,6 +1,6 @@
 # P250: a sampled proof on millions of records can make a slow hospital look stalled
 
-**Status:** open. A hospital with millions of records and too few or too slow cores can look stalled, and so be left out of proved scores or hold them up, unless the challenge has a longer `stall`.
+**Status:** fixed in version 2
 
 **Found by:** a reading of what the files of fixed bugs admit.
 
@@ -16,13 +16,13 @@ By the estimates, four such cores stay within the minute in those tables. So doe
 The ledger's allowance for a proof counts only the records that are sampled. The hospital also runs the model on all the others, and commits to them in each table.
 
 ## Fix
-None. The hospital can have more cores, or the organiser can set a longer `stall`.
+The allowance also has 4 µs for each record that is not sampled, in each table, and 1/128 of the cost of its proof for running the model. That part is a guess, and was not measured on a large forest.
 
 ## Tests
-`proving.TestTheLedgerWaitsForASampledProofOnMillionsOfRecords` is expected to fail. It takes the slots from the estimate, and measures no time.
+`proving.TestTheLedgerWaitsForASampledProofOnMillionsOfRecords` has lost its mark. It takes the slots from the estimate, and measures no time.
 
 ## Cost
-None.
+A hospital of 4.2 million records can hold a score for 17 s more for each table. One whose reports do not arrive [misses its deadline](../2027-01-08-deadlines.md) whatever its size.
 
 ## What was tried and failed
 These were worked through, and not built.
@@ -31,4 +31,4 @@ These were worked through, and not built.
 - An allowance for every record is a new rule, and one that fits every model needs a new field in each offer. It would also let a hospital that claims many records hold every score for longer.
 
 ## Attempts to break the fix
-There is none.
+None yet.

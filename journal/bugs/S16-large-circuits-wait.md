@@ -47,6 +47,8 @@ No order of work can do better while a hospital holds one large circuit, and a p
 So the longest gap that can be left between them is 15 s, and a proof of 20 s never fits. Either some honest wait is more than doubled, or that proof is never made while the stream lasts,
 though it is saved and may be honest. What would mend it is a prover that can put its work aside on disk, or memory for two such circuits ([R43](R43-the-largest-models-fill-a-hospital.md)).
 
+The [deadline for a report](../2027-01-08-deadlines.md) does not mend it. The table shows why no rule of the ledger can: with both of the ledger's limits lifted, one proof is still late.
+
 ## Attempts to break the fix
 In simulated time, with proofs that took twice their estimate, going first stalled a hospital with one core: [S66](S66-going-first-stalls-a-busy-core.md), which is fixed.
 The first test was held against its earlier text, and has the same proofs, times and limit.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
@@ -15,9 +14,6 @@ import (
 
 // A sampled proof also goes through every record that is not sampled. The hospital has two cores without AVX2, and only sits out its slots.
 func TestTheLedgerWaitsForASampledProofOnMillionsOfRecords(t *testing.T) {
-	if bugtest.StillOpen(t, "P250") {
-		return
-	}
 	const slowness, cores, records = 14, 2, ledger.MaxProvedRecords
 	c := lt.New(4)
 	spec := c.Spec("sepsis")

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
@@ -23,12 +24,16 @@ type assignment struct {
 	turn        schedule.Turn // its first
 	cancel      context.CancelFunc
 	stage       atomic.Int32
+	fetching    atomic.Bool
+	logging     atomic.Pointer[time.Time] // since when its report has been going into the audit log, or nil
 }
 
 func (a *assignment) reached() worker.Stage { return worker.Stage(a.stage.Load()) }
 func (a *assignment) Reach(s worker.Stage)  { a.stage.Store(int32(s)) }
 
 func (a *assignment) Model(ctx context.Context) ([]byte, error) {
+	a.fetching.Store(true)
+	defer a.fetching.Store(false)
 	return a.coordinator.supplier.FetchModel(ctx, a.form.Tally)
 }
 
@@ -92,7 +97,10 @@ func (a *assignment) Deliver(ctx context.Context, report *worker.Report) error {
 	}
 	blob := a.form.Blob(c.Site.Key, report.Encrypted, report.Inference, report.Coin)
 	if report.Kept != nil {
-		if err := c.AuditLog.Keep(wire.Hash(blob), *report.Kept); err != nil {
+		a.logging.Store(new(time.Now()))
+		err := c.AuditLog.Keep(wire.Hash(blob), *report.Kept)
+		a.logging.Store(nil)
+		if err != nil {
 			// Trying again would hold every score up for the stall time, and trust a sync that follows a failed one.
 			c.Fail(fmt.Errorf("writing to the audit log; check that the disk is sound and has room, then restart: %w", err))
 			return err

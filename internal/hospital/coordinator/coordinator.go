@@ -38,6 +38,7 @@ type coordinator struct {
 	Parts
 	supplier *delivery.Supplier
 	claims   claims
+	assigned sync.Map           // by tally, each *assignment that the dispatcher has
 	sharings sync.Map           // by epoch, each *tally.Key that has been read again since a seat was
 	reading  singleflight.Group // of those
 	exposed  sync.Map           // the keys of the members whose false coin shares have been sent to the ledger

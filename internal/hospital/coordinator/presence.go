@@ -2,11 +2,14 @@ package coordinator
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/hospital/delivery"
 	"github.com/tallyboard/tallyboard/internal/hospital/duties"
+	"github.com/tallyboard/tallyboard/internal/hospital/worker"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -28,6 +31,7 @@ func (c *coordinator) stayPresent(ctx context.Context) {
 			}
 			continue
 		}
+		working.NeedsNoTime = !c.needsTime(d)
 		// An acceptance is only one member's word. If the record still says the same after
 		// a pause, the entry goes again, most likely through another member.
 		posting, cancel := context.WithTimeout(ctx, max(2*patience, 5*time.Second))
@@ -36,6 +40,33 @@ func (c *coordinator) stayPresent(ctx context.Context) {
 		c.Log.Debug("sent a sign of life", "height", d.Height, "error", err)
 		wait.For(ctx, min(max(patience/2, 600*time.Millisecond), 2*time.Second))
 	}
+}
+
+// hungAfter is how long one write to the audit log may take before the hospital stops asking for time.
+const hungAfter = 4 * time.Second
+
+// needsTime reports whether more time would help. It would not if a report is made, and the oldest that is due is not being fetched or computed:
+// that one is made too, or may be waiting for room behind it. Only the members can tell whether those are arriving.
+func (c *coordinator) needsTime(asked *duties.State) bool {
+	if asked.Rules < 2 {
+		return true // version 1 refuses a sign of life that says otherwise
+	}
+	oldest, anyMade := uint64(math.MaxUint64), false
+	for number, t := range asked.Owed {
+		if ledger.IsFirstScore(t) && !ledger.Overruns(ledger.DutyOn(asked.Record, t.Panel), number) {
+			oldest = min(oldest, number)
+		}
+	}
+	for number, value := range c.assigned.Range {
+		a := value.(*assignment)
+		switch since := a.logging.Load(); {
+		case a.reached() == worker.Delivering, since != nil && time.Since(*since) >= hungAfter:
+			anyMade = true
+		case number == oldest && (a.reached() == worker.Running || a.fetching.Load()):
+			return true
+		}
+	}
+	return !anyMade
 }
 
 // startingBeats is how many heartbeats a hospital sends at most while it loads its records, and so cannot

@@ -55,6 +55,7 @@ type intake struct {
 	arriving, slow *semaphore.Weighted
 	isSlow         func(report []byte) bool
 	scratch        func() (*os.File, error)
+	reports        arrivals
 
 	mu      sync.Mutex
 	senders map[string]*sender // by name: the hospitals with a stream or an unanswered request
@@ -136,12 +137,16 @@ func (in *intake) serve(ctx context.Context, hospital string, stream messages, a
 		if err != nil {
 			return err
 		}
-		slots := wire.Slots(size)
+		slots, ended := wire.Slots(size), in.beginRequest(hospital, size)
 		held, err := in.take(ctx, from, slots)
 		if err != nil {
+			ended()
 			return err
 		}
-		release := func() { in.update(from, 0, -held) }
+		release := func() {
+			ended()
+			in.update(from, 0, -held)
+		}
 		request, leave, err := in.receive(ctx, from, stream, size, held < slots)
 		if err != nil {
 			release()
@@ -272,6 +277,7 @@ func (in *intake) creditLocked() int {
 }
 
 func (in *intake) join(hospital string, heard func() time.Time) *sender {
+	in.reports.begin(hospital)() // it could send none until now
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if in.senders[hospital] == nil {

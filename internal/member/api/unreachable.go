@@ -28,6 +28,10 @@ type lookout struct {
 }
 
 func (l *lookout) look(now time.Time, owing []string, heard func(hospital string) time.Time) (lost []string) {
+	return l.quietFor(lostAfter, now, owing, heard)
+}
+
+func (l *lookout) quietFor(long time.Duration, now time.Time, owing []string, heard func(hospital string) time.Time) (lost []string) {
 	known := l.quietSince
 	if now.Sub(l.looked) > longestBlink {
 		known = nil
@@ -42,21 +46,22 @@ func (l *lookout) look(now time.Time, owing []string, heard func(hospital string
 			since = last
 		}
 		l.quietSince[name] = since
-		if now.Sub(since) >= lostAfter {
+		if now.Sub(since) >= long {
 			lost = append(lost, name)
 		}
 	}
 	return lost
 }
 
-// WatchHospitals tells the ledger of the hospitals that this member cannot hear, until ctx ends.
+// WatchHospitals tells the ledger of the hospitals that this member cannot hear, or has no report from, until ctx ends.
 // Call it once the member has caught up.
 func (s *Server) WatchHospitals(ctx context.Context) {
 	var (
-		l        lookout
-		nextWord time.Time
+		l, overdue lookout
+		nextWord   time.Time
 	)
 	for wait.For(ctx, lookEvery) {
+		var words []*wire.Entry
 		word := new(wire.Unreachable)
 		err := s.Replica.ReadCached(func(v *ledger.View) error {
 			agenda, err := v.Agenda()
@@ -73,12 +78,18 @@ func (s *Server) WatchHospitals(ctx context.Context) {
 					word.Hospitals = append(word.Hospitals, name)
 				}
 			}
-			return nil
+			words, err = s.findOverdue(v, agenda.Owing, &overdue)
+			return err
 		})
-		if err == nil && len(word.Hospitals) > 0 && time.Now().After(nextWord) {
-			nextWord = time.Now().Add(time.Second)
-			posted := s.Submitter.Post(&wire.Entry{Step: &wire.Entry_Unreachable{Unreachable: word}})
-			go posted.Wait(ctx) // the state shows what counted
+		if len(word.Hospitals) > 0 {
+			words = append(words, &wire.Entry{Step: &wire.Entry_Unreachable{Unreachable: word}})
+		}
+		if err != nil || len(words) == 0 || time.Now().Before(nextWord) {
+			continue
+		}
+		nextWord = time.Now().Add(time.Second)
+		for _, entry := range words {
+			go s.Submitter.Post(entry).Wait(ctx) // the state shows what counted
 		}
 	}
 }

@@ -636,6 +636,7 @@ type Entry struct {
 	//	*Entry_SamplePart
 	//	*Entry_Choose
 	//	*Entry_Unreachable
+	//	*Entry_NoReport
 	//	*Entry_TwoCommitments
 	//	*Entry_FalseCoinShare
 	//	*Entry_NoteRestore
@@ -857,6 +858,15 @@ func (x *Entry) GetUnreachable() *Unreachable {
 	return nil
 }
 
+func (x *Entry) GetNoReport() *NoReport {
+	if x != nil {
+		if x, ok := x.Step.(*Entry_NoReport); ok {
+			return x.NoReport
+		}
+	}
+	return nil
+}
+
 func (x *Entry) GetTwoCommitments() *TwoCommitments {
 	if x != nil {
 		if x, ok := x.Step.(*Entry_TwoCommitments); ok {
@@ -960,6 +970,10 @@ type Entry_Unreachable struct {
 	Unreachable *Unreachable `protobuf:"bytes,100,opt,name=unreachable,proto3,oneof"` // by a member
 }
 
+type Entry_NoReport struct {
+	NoReport *NoReport `protobuf:"bytes,2800,opt,name=no_report,json=noReport,proto3,oneof"` // by a member
+}
+
 type Entry_TwoCommitments struct {
 	TwoCommitments *TwoCommitments `protobuf:"bytes,70,opt,name=two_commitments,json=twoCommitments,proto3,oneof"` // by a member
 }
@@ -1007,6 +1021,8 @@ func (*Entry_SamplePart) isEntry_Step() {}
 func (*Entry_Choose) isEntry_Step() {}
 
 func (*Entry_Unreachable) isEntry_Step() {}
+
+func (*Entry_NoReport) isEntry_Step() {}
 
 func (*Entry_TwoCommitments) isEntry_Step() {}
 
@@ -3756,9 +3772,10 @@ func (x *Enrol) GetConsent() *Consent {
 // Working is a hospital's sign of life.
 type Working struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	SeenHeight    uint64                 `protobuf:"varint,1,opt,name=seen_height,json=seenHeight,proto3" json:"seen_height,omitempty"` // proves that it is no replay
-	Overruns      []uint64               `protobuf:"varint,100,rep,packed,name=overruns,proto3" json:"overruns,omitempty"`              // tallies whose models have run far longer than their costs
-	Failures      []uint64               `protobuf:"varint,101,rep,packed,name=failures,proto3" json:"failures,omitempty"`              // those that keep failing outside the sandbox, which no team can bring about
+	SeenHeight    uint64                 `protobuf:"varint,1,opt,name=seen_height,json=seenHeight,proto3" json:"seen_height,omitempty"`         // proves that it is no replay
+	Overruns      []uint64               `protobuf:"varint,100,rep,packed,name=overruns,proto3" json:"overruns,omitempty"`                      // tallies whose models have run far longer than their costs
+	Failures      []uint64               `protobuf:"varint,101,rep,packed,name=failures,proto3" json:"failures,omitempty"`                      // those that keep failing outside the sandbox, which no team can bring about
+	NeedsNoTime   bool                   `protobuf:"varint,2800,opt,name=needs_no_time,json=needsNoTime,proto3" json:"needs_no_time,omitempty"` // it has made a report, and is not at work on the oldest that it owes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3814,6 +3831,13 @@ func (x *Working) GetFailures() []uint64 {
 	return nil
 }
 
+func (x *Working) GetNeedsNoTime() bool {
+	if x != nil {
+		return x.NeedsNoTime
+	}
+	return false
+}
+
 // Unreachable names hospitals that owe a report, and have sent a member nothing for a while.
 type Unreachable struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3867,6 +3891,59 @@ func (x *Unreachable) GetSeenHeight() uint64 {
 	return 0
 }
 
+// NoReport is a member's word that a hospital has a stream to it, and that no report is arriving there.
+type NoReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hospital      string                 `protobuf:"bytes,1,opt,name=hospital,proto3" json:"hospital,omitempty"`
+	SeenHeight    uint64                 `protobuf:"varint,2,opt,name=seen_height,json=seenHeight,proto3" json:"seen_height,omitempty"` // proves that it is no replay
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoReport) Reset() {
+	*x = NoReport{}
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoReport) ProtoMessage() {}
+
+func (x *NoReport) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoReport.ProtoReflect.Descriptor instead.
+func (*NoReport) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *NoReport) GetHospital() string {
+	if x != nil {
+		return x.Hospital
+	}
+	return ""
+}
+
+func (x *NoReport) GetSeenHeight() uint64 {
+	if x != nil {
+		return x.SeenHeight
+	}
+	return 0
+}
+
 type Invite struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Challenge     string                 `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
@@ -3877,7 +3954,7 @@ type Invite struct {
 
 func (x *Invite) Reset() {
 	*x = Invite{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3889,7 +3966,7 @@ func (x *Invite) String() string {
 func (*Invite) ProtoMessage() {}
 
 func (x *Invite) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3902,7 +3979,7 @@ func (x *Invite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invite.ProtoReflect.Descriptor instead.
 func (*Invite) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{43}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Invite) GetChallenge() string {
@@ -3928,7 +4005,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3940,7 +4017,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3953,7 +4030,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{44}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Open) GetChallenge() string {
@@ -3982,7 +4059,7 @@ type Submission struct {
 
 func (x *Submission) Reset() {
 	*x = Submission{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3994,7 +4071,7 @@ func (x *Submission) String() string {
 func (*Submission) ProtoMessage() {}
 
 func (x *Submission) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4007,7 +4084,7 @@ func (x *Submission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submission.ProtoReflect.Descriptor instead.
 func (*Submission) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{45}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Submission) GetChallenge() string {
@@ -4077,7 +4154,7 @@ type Bins struct {
 
 func (x *Bins) Reset() {
 	*x = Bins{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4089,7 +4166,7 @@ func (x *Bins) String() string {
 func (*Bins) ProtoMessage() {}
 
 func (x *Bins) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4102,7 +4179,7 @@ func (x *Bins) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bins.ProtoReflect.Descriptor instead.
 func (*Bins) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{46}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Bins) GetEdges() []float32 {
@@ -4152,7 +4229,7 @@ type Consent struct {
 
 func (x *Consent) Reset() {
 	*x = Consent{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4164,7 +4241,7 @@ func (x *Consent) String() string {
 func (*Consent) ProtoMessage() {}
 
 func (x *Consent) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4177,7 +4254,7 @@ func (x *Consent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consent.ProtoReflect.Descriptor instead.
 func (*Consent) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{47}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Consent) GetPanel() string {
@@ -4216,7 +4293,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4228,7 +4305,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4241,7 +4318,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{48}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Policy) GetAnyTeam() bool {
@@ -4312,7 +4389,7 @@ type JobSpec struct {
 
 func (x *JobSpec) Reset() {
 	*x = JobSpec{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4324,7 +4401,7 @@ func (x *JobSpec) String() string {
 func (*JobSpec) ProtoMessage() {}
 
 func (x *JobSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4337,7 +4414,7 @@ func (x *JobSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobSpec.ProtoReflect.Descriptor instead.
 func (*JobSpec) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{49}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *JobSpec) GetChallenge() string {
@@ -4447,7 +4524,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4459,7 +4536,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4472,7 +4549,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{50}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Stop) GetJob() []byte {
@@ -4498,7 +4575,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4510,7 +4587,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4523,7 +4600,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{51}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Report) GetTally() uint64 {
@@ -4590,7 +4667,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4602,7 +4679,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4615,7 +4692,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{52}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Share) GetTally() uint64 {
@@ -4672,7 +4749,7 @@ type ShareSet struct {
 
 func (x *ShareSet) Reset() {
 	*x = ShareSet{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[53]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4684,7 +4761,7 @@ func (x *ShareSet) String() string {
 func (*ShareSet) ProtoMessage() {}
 
 func (x *ShareSet) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[53]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4697,7 +4774,7 @@ func (x *ShareSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareSet.ProtoReflect.Descriptor instead.
 func (*ShareSet) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{53}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ShareSet) GetShares() []*Signed {
@@ -4758,7 +4835,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\fendorsements\x18\x02 \x03(\v2\x1a.tallyboard.v1.EndorsementR\fendorsements\"C\n" +
 	"\vEndorsement\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x92\t\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xcb\t\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1d\n" +
 	"\n" +
@@ -4782,7 +4859,8 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\vsample_part\x18\x1f \x01(\v2\x19.tallyboard.v1.SamplePartH\x00R\n" +
 	"samplePart\x12/\n" +
 	"\x06choose\x18  \x01(\v2\x15.tallyboard.v1.ChooseH\x00R\x06choose\x12>\n" +
-	"\vunreachable\x18d \x01(\v2\x1a.tallyboard.v1.UnreachableH\x00R\vunreachable\x12H\n" +
+	"\vunreachable\x18d \x01(\v2\x1a.tallyboard.v1.UnreachableH\x00R\vunreachable\x127\n" +
+	"\tno_report\x18\xf0\x15 \x01(\v2\x17.tallyboard.v1.NoReportH\x00R\bnoReport\x12H\n" +
 	"\x0ftwo_commitments\x18F \x01(\v2\x1d.tallyboard.v1.TwoCommitmentsH\x00R\x0etwoCommitments\x12A\n" +
 	"\x10false_coin_share\x18G \x01(\v2\x15.tallyboard.v1.SignedH\x00R\x0efalseCoinShare\x12?\n" +
 	"\fnote_restore\x18P \x01(\v2\x1a.tallyboard.v1.RestoreNoteH\x00R\vnoteRestoreB\x06\n" +
@@ -5026,14 +5104,19 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\fclass_counts\x18\x05 \x01(\fR\vclassCounts\x12\x1c\n" +
 	"\tsubgroups\x18\x06 \x03(\x04R\tsubgroups\x12/\n" +
 	"\x13feature_commitments\x18( \x01(\fR\x12featureCommitments\x121\n" +
-	"\aconsent\x18\xe0\x12 \x01(\v2\x16.tallyboard.v1.ConsentR\aconsent\"b\n" +
+	"\aconsent\x18\xe0\x12 \x01(\v2\x16.tallyboard.v1.ConsentR\aconsent\"\x87\x01\n" +
 	"\aWorking\x12\x1f\n" +
 	"\vseen_height\x18\x01 \x01(\x04R\n" +
 	"seenHeight\x12\x1a\n" +
 	"\boverruns\x18d \x03(\x04R\boverruns\x12\x1a\n" +
-	"\bfailures\x18e \x03(\x04R\bfailures\"L\n" +
+	"\bfailures\x18e \x03(\x04R\bfailures\x12#\n" +
+	"\rneeds_no_time\x18\xf0\x15 \x01(\bR\vneedsNoTime\"L\n" +
 	"\vUnreachable\x12\x1c\n" +
 	"\thospitals\x18\x01 \x03(\tR\thospitals\x12\x1f\n" +
+	"\vseen_height\x18\x02 \x01(\x04R\n" +
+	"seenHeight\"G\n" +
+	"\bNoReport\x12\x1a\n" +
+	"\bhospital\x18\x01 \x01(\tR\bhospital\x12\x1f\n" +
 	"\vseen_height\x18\x02 \x01(\x04R\n" +
 	"seenHeight\"O\n" +
 	"\x06Invite\x12\x1c\n" +
@@ -5143,7 +5226,7 @@ func file_tallyboard_v1_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_tallyboard_v1_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_tallyboard_v1_entry_proto_goTypes = []any{
 	(Grounds)(0),             // 0: tallyboard.v1.Grounds
 	(Inference)(0),           // 1: tallyboard.v1.Inference
@@ -5191,17 +5274,18 @@ var file_tallyboard_v1_entry_proto_goTypes = []any{
 	(*Enrol)(nil),            // 43: tallyboard.v1.Enrol
 	(*Working)(nil),          // 44: tallyboard.v1.Working
 	(*Unreachable)(nil),      // 45: tallyboard.v1.Unreachable
-	(*Invite)(nil),           // 46: tallyboard.v1.Invite
-	(*Open)(nil),             // 47: tallyboard.v1.Open
-	(*Submission)(nil),       // 48: tallyboard.v1.Submission
-	(*Bins)(nil),             // 49: tallyboard.v1.Bins
-	(*Consent)(nil),          // 50: tallyboard.v1.Consent
-	(*Policy)(nil),           // 51: tallyboard.v1.Policy
-	(*JobSpec)(nil),          // 52: tallyboard.v1.JobSpec
-	(*Stop)(nil),             // 53: tallyboard.v1.Stop
-	(*Report)(nil),           // 54: tallyboard.v1.Report
-	(*Share)(nil),            // 55: tallyboard.v1.Share
-	(*ShareSet)(nil),         // 56: tallyboard.v1.ShareSet
+	(*NoReport)(nil),         // 46: tallyboard.v1.NoReport
+	(*Invite)(nil),           // 47: tallyboard.v1.Invite
+	(*Open)(nil),             // 48: tallyboard.v1.Open
+	(*Submission)(nil),       // 49: tallyboard.v1.Submission
+	(*Bins)(nil),             // 50: tallyboard.v1.Bins
+	(*Consent)(nil),          // 51: tallyboard.v1.Consent
+	(*Policy)(nil),           // 52: tallyboard.v1.Policy
+	(*JobSpec)(nil),          // 53: tallyboard.v1.JobSpec
+	(*Stop)(nil),             // 54: tallyboard.v1.Stop
+	(*Report)(nil),           // 55: tallyboard.v1.Report
+	(*Share)(nil),            // 56: tallyboard.v1.Share
+	(*ShareSet)(nil),         // 57: tallyboard.v1.ShareSet
 }
 var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	4,  // 0: tallyboard.v1.Genesis.members:type_name -> tallyboard.v1.Card
@@ -5215,62 +5299,63 @@ var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	32, // 8: tallyboard.v1.Entry.vouch:type_name -> tallyboard.v1.Vouch
 	43, // 9: tallyboard.v1.Entry.enrol:type_name -> tallyboard.v1.Enrol
 	44, // 10: tallyboard.v1.Entry.working:type_name -> tallyboard.v1.Working
-	46, // 11: tallyboard.v1.Entry.invite:type_name -> tallyboard.v1.Invite
-	47, // 12: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
-	50, // 13: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
-	52, // 14: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
-	53, // 15: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
+	47, // 11: tallyboard.v1.Entry.invite:type_name -> tallyboard.v1.Invite
+	48, // 12: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
+	51, // 13: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
+	53, // 14: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
+	54, // 15: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
 	17, // 16: tallyboard.v1.Entry.expose:type_name -> tallyboard.v1.DoubleSigning
 	13, // 17: tallyboard.v1.Entry.renounce:type_name -> tallyboard.v1.Empty
 	28, // 18: tallyboard.v1.Entry.tick:type_name -> tallyboard.v1.Tick
 	27, // 19: tallyboard.v1.Entry.sample_part:type_name -> tallyboard.v1.SamplePart
 	30, // 20: tallyboard.v1.Entry.choose:type_name -> tallyboard.v1.Choose
 	45, // 21: tallyboard.v1.Entry.unreachable:type_name -> tallyboard.v1.Unreachable
-	39, // 22: tallyboard.v1.Entry.two_commitments:type_name -> tallyboard.v1.TwoCommitments
-	3,  // 23: tallyboard.v1.Entry.false_coin_share:type_name -> tallyboard.v1.Signed
-	29, // 24: tallyboard.v1.Entry.note_restore:type_name -> tallyboard.v1.RestoreNote
-	11, // 25: tallyboard.v1.Approval.motion:type_name -> tallyboard.v1.Motion
-	4,  // 26: tallyboard.v1.Motion.admit_hospital:type_name -> tallyboard.v1.Card
-	20, // 27: tallyboard.v1.Motion.admit_challenge:type_name -> tallyboard.v1.ChallengeSpec
-	6,  // 28: tallyboard.v1.Motion.change_roster:type_name -> tallyboard.v1.Change
-	16, // 29: tallyboard.v1.Motion.revoke:type_name -> tallyboard.v1.Revocation
-	12, // 30: tallyboard.v1.Motion.set_aside:type_name -> tallyboard.v1.SetAside
-	15, // 31: tallyboard.v1.Motion.switch_rules:type_name -> tallyboard.v1.RulesSwitch
-	14, // 32: tallyboard.v1.Motion.amend_challenge:type_name -> tallyboard.v1.Amendment
-	0,  // 33: tallyboard.v1.SetAside.grounds:type_name -> tallyboard.v1.Grounds
-	18, // 34: tallyboard.v1.DoubleSigning.first:type_name -> tallyboard.v1.Statement
-	18, // 35: tallyboard.v1.DoubleSigning.second:type_name -> tallyboard.v1.Statement
-	24, // 36: tallyboard.v1.ChallengeSpec.columns:type_name -> tallyboard.v1.Column
-	21, // 37: tallyboard.v1.ChallengeSpec.targets:type_name -> tallyboard.v1.Target
-	1,  // 38: tallyboard.v1.ChallengeSpec.inference:type_name -> tallyboard.v1.Inference
-	23, // 39: tallyboard.v1.ChallengeSpec.scales:type_name -> tallyboard.v1.Scale
-	26, // 40: tallyboard.v1.ChallengeSpec.sample:type_name -> tallyboard.v1.Sample
-	25, // 41: tallyboard.v1.ChallengeSpec.groupings:type_name -> tallyboard.v1.Grouping
-	22, // 42: tallyboard.v1.ChallengeSpec.noise:type_name -> tallyboard.v1.Noise
-	23, // 43: tallyboard.v1.Target.error_scale:type_name -> tallyboard.v1.Scale
-	33, // 44: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.OfferRef
-	40, // 45: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
-	40, // 46: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
-	42, // 47: tallyboard.v1.Vouch.decryptions:type_name -> tallyboard.v1.Decryption
-	41, // 48: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
-	3,  // 49: tallyboard.v1.Vouch.commitments:type_name -> tallyboard.v1.Signed
-	3,  // 50: tallyboard.v1.OfferRef.submission:type_name -> tallyboard.v1.Signed
-	34, // 51: tallyboard.v1.OfferRef.proof:type_name -> tallyboard.v1.ProofDue
-	3,  // 52: tallyboard.v1.TwoCommitments.first:type_name -> tallyboard.v1.Signed
-	3,  // 53: tallyboard.v1.TwoCommitments.second:type_name -> tallyboard.v1.Signed
-	50, // 54: tallyboard.v1.Enrol.consent:type_name -> tallyboard.v1.Consent
-	4,  // 55: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
-	49, // 56: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
-	49, // 57: tallyboard.v1.Bins.final:type_name -> tallyboard.v1.Bins
-	51, // 58: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
-	2,  // 59: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
-	38, // 60: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
-	3,  // 61: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	46, // 22: tallyboard.v1.Entry.no_report:type_name -> tallyboard.v1.NoReport
+	39, // 23: tallyboard.v1.Entry.two_commitments:type_name -> tallyboard.v1.TwoCommitments
+	3,  // 24: tallyboard.v1.Entry.false_coin_share:type_name -> tallyboard.v1.Signed
+	29, // 25: tallyboard.v1.Entry.note_restore:type_name -> tallyboard.v1.RestoreNote
+	11, // 26: tallyboard.v1.Approval.motion:type_name -> tallyboard.v1.Motion
+	4,  // 27: tallyboard.v1.Motion.admit_hospital:type_name -> tallyboard.v1.Card
+	20, // 28: tallyboard.v1.Motion.admit_challenge:type_name -> tallyboard.v1.ChallengeSpec
+	6,  // 29: tallyboard.v1.Motion.change_roster:type_name -> tallyboard.v1.Change
+	16, // 30: tallyboard.v1.Motion.revoke:type_name -> tallyboard.v1.Revocation
+	12, // 31: tallyboard.v1.Motion.set_aside:type_name -> tallyboard.v1.SetAside
+	15, // 32: tallyboard.v1.Motion.switch_rules:type_name -> tallyboard.v1.RulesSwitch
+	14, // 33: tallyboard.v1.Motion.amend_challenge:type_name -> tallyboard.v1.Amendment
+	0,  // 34: tallyboard.v1.SetAside.grounds:type_name -> tallyboard.v1.Grounds
+	18, // 35: tallyboard.v1.DoubleSigning.first:type_name -> tallyboard.v1.Statement
+	18, // 36: tallyboard.v1.DoubleSigning.second:type_name -> tallyboard.v1.Statement
+	24, // 37: tallyboard.v1.ChallengeSpec.columns:type_name -> tallyboard.v1.Column
+	21, // 38: tallyboard.v1.ChallengeSpec.targets:type_name -> tallyboard.v1.Target
+	1,  // 39: tallyboard.v1.ChallengeSpec.inference:type_name -> tallyboard.v1.Inference
+	23, // 40: tallyboard.v1.ChallengeSpec.scales:type_name -> tallyboard.v1.Scale
+	26, // 41: tallyboard.v1.ChallengeSpec.sample:type_name -> tallyboard.v1.Sample
+	25, // 42: tallyboard.v1.ChallengeSpec.groupings:type_name -> tallyboard.v1.Grouping
+	22, // 43: tallyboard.v1.ChallengeSpec.noise:type_name -> tallyboard.v1.Noise
+	23, // 44: tallyboard.v1.Target.error_scale:type_name -> tallyboard.v1.Scale
+	33, // 45: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.OfferRef
+	40, // 46: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
+	40, // 47: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
+	42, // 48: tallyboard.v1.Vouch.decryptions:type_name -> tallyboard.v1.Decryption
+	41, // 49: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
+	3,  // 50: tallyboard.v1.Vouch.commitments:type_name -> tallyboard.v1.Signed
+	3,  // 51: tallyboard.v1.OfferRef.submission:type_name -> tallyboard.v1.Signed
+	34, // 52: tallyboard.v1.OfferRef.proof:type_name -> tallyboard.v1.ProofDue
+	3,  // 53: tallyboard.v1.TwoCommitments.first:type_name -> tallyboard.v1.Signed
+	3,  // 54: tallyboard.v1.TwoCommitments.second:type_name -> tallyboard.v1.Signed
+	51, // 55: tallyboard.v1.Enrol.consent:type_name -> tallyboard.v1.Consent
+	4,  // 56: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
+	50, // 57: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
+	50, // 58: tallyboard.v1.Bins.final:type_name -> tallyboard.v1.Bins
+	52, // 59: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
+	2,  // 60: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
+	38, // 61: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
+	3,  // 62: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_entry_proto_init() }
@@ -5297,6 +5382,7 @@ func file_tallyboard_v1_entry_proto_init() {
 		(*Entry_SamplePart)(nil),
 		(*Entry_Choose)(nil),
 		(*Entry_Unreachable)(nil),
+		(*Entry_NoReport)(nil),
 		(*Entry_TwoCommitments)(nil),
 		(*Entry_FalseCoinShare)(nil),
 		(*Entry_NoteRestore)(nil),
@@ -5321,7 +5407,7 @@ func file_tallyboard_v1_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyboard_v1_entry_proto_rawDesc), len(file_tallyboard_v1_entry_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   54,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,96 @@
+package api
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+const (
+	// noReportAfter is how long a hospital's stream must have been open with no report on it. It outlasts the pause before a hospital sends one again.
+	noReportAfter = 5 * time.Second
+	// lastBytesWithin is how long a report has to begin arriving, once its hospital has stopped asking for time.
+	lastBytesWithin = 2 * time.Second
+	// Any longer request is taken for a report, since its kind is known only once it has all arrived.
+	longestCommitment = 512
+)
+
+// arrivals knows when each hospital last had a report on its way to this member, or being checked here.
+// Its zero value is ready, and it is safe for concurrent use.
+type arrivals struct {
+	mu   sync.Mutex
+	from map[string]*arrival
+}
+
+type arrival struct {
+	open int
+	last time.Time
+}
+
+// begin follows the first bytes of a report. end may be called again.
+func (a *arrivals) begin(hospital string) (end func()) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.from == nil {
+		a.from = map[string]*arrival{}
+	}
+	if a.from[hospital] == nil {
+		a.from[hospital] = new(arrival)
+	}
+	from := a.from[hospital]
+	from.open++
+	return sync.OnceFunc(func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		from.open, from.last = from.open-1, time.Now()
+	})
+}
+
+func (a *arrivals) last(hospital string) time.Time {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if from := a.from[hospital]; from != nil && from.open == 0 {
+		return from.last
+	}
+	return time.Now()
+}
+
+// beginRequest is [arrivals.begin] for a request of any kind.
+func (in *intake) beginRequest(hospital string, size int) (end func()) {
+	if size <= longestCommitment {
+		return func() {}
+	}
+	return in.reports.begin(hospital)
+}
+
+// lacksReports reports whether a hospital has long been able to send this member a report, and has not.
+func (in *intake) lacksReports(hospital string) bool {
+	return !in.heard(hospital).IsZero() && time.Since(in.reports.last(hospital)) >= noReportAfter
+}
+
+// findOverdue returns this member's words on the hospitals that are about to miss their deadlines.
+func (s *Server) findOverdue(v *ledger.View, owing []string, l *lookout) (words []*wire.Entry, _ error) {
+	var unexcused []string
+	for _, name := range owing {
+		hospital, err := v.Hospital(name)
+		if err != nil {
+			return nil, err
+		}
+		if hospital.UnexcusedHeight != 0 && !slices.Contains(hospital.OverdueAt, s.Replica.Self()) {
+			unexcused = append(unexcused, name)
+		}
+	}
+	for _, name := range l.quietFor(lastBytesWithin, time.Now(), unexcused, s.intake.reports.last) {
+		isOverdue, err := v.IsOverdue(name)
+		if err != nil {
+			return nil, err
+		}
+		if isOverdue && s.intake.lacksReports(name) {
+			words = append(words, &wire.Entry{Step: &wire.Entry_NoReport{NoReport: &wire.NoReport{Hospital: name, SeenHeight: v.At().Height}}})
+		}
+	}
+	return words, nil
+}

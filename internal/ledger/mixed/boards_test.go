@@ -76,7 +76,8 @@ func (w *world) checkBoards() {
 			for _, best := range bests {
 				isRevoked := lt.Must(w.view.Party(lt.Must(w.view.TeamNamed(best.Team)).Card.Key)).Revoked
 				if !isRevoked && !slices.ContainsFunc(scores, func(t *wire.Tally) bool {
-					return (t == best || t.Rescores == best.Number) && t.Seal != nil && slices.Equal(t.Seal.Cohort, of.Seal.GetCohort())
+					wasSetAside := t.Grounds != wire.Grounds_GROUNDS_UNSPECIFIED
+					return (t == best || t.Rescores == best.Number) && (wasSetAside || (t.Seal != nil && slices.Equal(t.Seal.Cohort, of.Seal.GetCohort())))
 				}) {
 					return false
 				}

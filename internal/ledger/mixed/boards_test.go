@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/cohort"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -85,8 +86,19 @@ func (w *world) checkBoards() {
 			return true
 		}
 		w.events["boards"]++
-		if !slices.ContainsFunc(scores, hasEveryTeam) {
+		if !slices.ContainsFunc(scores, hasEveryTeam) && w.hasCohortLeft(name) {
 			w.fail("no cohort has every team's best", "%s", name)
 		}
 	}
+}
+
+// hasCohortLeft is false only for a panel with its own history, on which the hospitals that are revoked or gone leave no safe cohort.
+func (w *world) hasCohortLeft(name string) bool {
+	panel, rule := lt.Must(w.view.Panel(name)), cohort.Rule{K: int(w.challenge(name).Spec.MinHospitals)}
+	for _, seat := range panel.Seats {
+		rule.Records = append(rule.Records, seat.Records)
+	}
+	out := slices.Concat(panel.Gone, panel.Revoked)
+	_, _, err := rule.Choose(ledger.CohortHistory(panel), func(seat int) bool { return !slices.Contains(out, uint32(seat)) })
+	return err == nil || panel.SharedHistory != ""
 }

@@ -22,8 +22,15 @@ const (
 // idleAfter returns a hospital's stall timer for a duty, once it has delivered on t, which it owed as another or the same.
 // A claim of an overrun on t earns what the delivery would, and the delivery then earns nothing more.
 func (s *step) idleAfter(duty, delivered *wire.Duty, t *wire.Tally) uint32 {
+	if !s.lags(duty) {
+		return 0
+	}
+	if len(duty.Owed) > longestLag || Overruns(delivered, t.Number) {
+		return duty.IdleMs
+	}
 	records := panels.must(s.View, t.Panel).Seats[delivered.Seat].Records
-	return duty.IdleMs - min(duty.IdleMs, 250+provingMs(s.specOf(t.Panel), t, records))
+	earnedMs := s.specOf(duty.Panel).StallMs/reportsPerStall + provingMs(s.specOf(t.Panel), t, records)
+	return duty.IdleMs - min(duty.IdleMs, earnedMs)
 }
 
 // overrunAfter is idleAfter for the timer of overruns, as a hospital delivers the oldest of them.

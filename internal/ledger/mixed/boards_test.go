@@ -92,13 +92,18 @@ func (w *world) checkBoards() {
 	}
 }
 
-// hasCohortLeft is false only for a panel with its own history, on which the hospitals that are revoked or gone leave no safe cohort.
+// hasCohortLeft is false only for a panel with its own history, on which the hospitals that are revoked or never return leave no safe cohort.
 func (w *world) hasCohortLeft(name string) bool {
 	panel, rule := lt.Must(w.view.Panel(name)), cohort.Rule{K: int(w.challenge(name).Spec.MinHospitals)}
 	for _, seat := range panel.Seats {
 		rule.Records = append(rule.Records, seat.Records)
 	}
-	out := slices.Concat(panel.Gone, panel.Revoked)
-	_, _, err := rule.Choose(ledger.CohortHistory(panel), func(seat int) bool { return !slices.Contains(out, uint32(seat)) })
-	return err == nil || panel.SharedHistory != ""
+	remains := func(seat int) bool {
+		return !w.isRevoked(panel, uint32(seat)) && !w.hospitals[w.placeOf(panel.Seats[seat].Hospital)].leaves
+	}
+	if _, _, err := rule.Choose(ledger.CohortHistory(panel), remains); err == nil || panel.SharedHistory != "" {
+		return true
+	}
+	w.events["split boards with no safe cohort left"]++
+	return false
 }

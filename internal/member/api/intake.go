@@ -120,6 +120,8 @@ type messages struct {
 	next  func() (int, error)
 	close func() error
 	heard func() time.Time
+	// isMidRecord reports whether bytes have come that cannot be read yet.
+	isMidRecord func() bool
 	// spool moves the next message to the disk, until discard is called.
 	spool func() (discard func(), _ error)
 }
@@ -128,6 +130,7 @@ type messages struct {
 func (in *intake) serve(ctx context.Context, hospital string, stream messages, answer func(context.Context, *wire.Request) (*wire.Answer, error)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	in.reports.watch(hospital, stream.isMidRecord)
 	from := in.join(hospital, stream.heard)
 	defer in.update(from, -1, 0)
 	out := &answerer{intake: in, stream: stream, wake: make(chan struct{}, 1)}
@@ -160,6 +163,7 @@ func (in *intake) serve(ctx context.Context, hospital string, stream messages, a
 			} else {
 				a = &wire.Answer{Failure: link.FailureOf(withCode(err))}
 				time.AfterFunc(refusalPause, release)
+				in.reports.putOff(hospital, link.RetryAfter(err))
 			}
 			a.Request = number
 			out.add(a, slots, err != nil || !isReport)
@@ -277,7 +281,6 @@ func (in *intake) creditLocked() int {
 }
 
 func (in *intake) join(hospital string, heard func() time.Time) *sender {
-	in.reports.begin(hospital)() // it could send none until now
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if in.senders[hospital] == nil {

@@ -26,12 +26,13 @@ type arrivals struct {
 }
 
 type arrival struct {
-	open int
-	last time.Time
+	open        int
+	last        time.Time   // it is in the future while the hospital has been told to wait
+	isMidRecord func() bool // of its newest stream
 }
 
-// begin follows the first bytes of a report. end may be called again.
-func (a *arrivals) begin(hospital string) (end func()) {
+// watch follows a new stream, before which the hospital could send nothing. It comes before any other call about that hospital, except last.
+func (a *arrivals) watch(hospital string, isMidRecord func() bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.from == nil {
@@ -40,19 +41,43 @@ func (a *arrivals) begin(hospital string) (end func()) {
 	if a.from[hospital] == nil {
 		a.from[hospital] = new(arrival)
 	}
+	a.from[hospital].isMidRecord = isMidRecord
+	a.from[hospital].expectAfter(0)
+}
+
+func (a *arrival) expectAfter(pause time.Duration) {
+	if at := time.Now().Add(pause); at.After(a.last) {
+		a.last = at
+	}
+}
+
+// putOff follows an answer that asks for a pause, which is not the hospital's doing.
+func (a *arrivals) putOff(hospital string, pause time.Duration) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if pause > 0 {
+		a.from[hospital].expectAfter(pause)
+	}
+}
+
+// begin follows the first bytes of a report. end may be called again.
+func (a *arrivals) begin(hospital string) (end func()) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
 	from := a.from[hospital]
 	from.open++
 	return sync.OnceFunc(func() {
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		from.open, from.last = from.open-1, time.Now()
+		from.open--
+		from.expectAfter(0)
 	})
 }
 
 func (a *arrivals) last(hospital string) time.Time {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if from := a.from[hospital]; from != nil && from.open == 0 {
+	if from := a.from[hospital]; from != nil && from.open == 0 && !from.isMidRecord() {
 		return from.last
 	}
 	return time.Now()
@@ -88,7 +113,8 @@ func (s *Server) findOverdue(v *ledger.View, owing []string, l *lookout) (words 
 		if err != nil {
 			return nil, err
 		}
-		if isOverdue && s.intake.lacksReports(name) {
+		// If this member's entries are slow to be ordered, its vouch for the report may be among them or behind them.
+		if isOverdue && s.intake.lacksReports(name) && s.Submitter.LongestWait() < noReportAfter/2 {
 			words = append(words, &wire.Entry{Step: &wire.Entry_NoReport{NoReport: &wire.NoReport{Hospital: name, SeenHeight: v.At().Height}}})
 		}
 	}

@@ -111,6 +111,8 @@ type conn struct {
 	closed      atomic.Bool
 	unused      atomic.Int64 // bytes read since something last came of them
 	written     atomic.Int64
+	accepted    time.Time
+	lastRead    atomic.Int64 // a time.Duration since accepted
 
 	// One goroutine reads at a time.
 	begun, isTLS bool
@@ -124,7 +126,7 @@ func (l *listener) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		remote := inner.RemoteAddr().String()
-		c := &conn{Conn: inner, from: l, origin: Origin(remote), pool: l.visitors, bytes: connBytes}
+		c := &conn{Conn: inner, from: l, origin: Origin(remote), pool: l.visitors, bytes: connBytes, accepted: time.Now()}
 		if l.addresses.Take(c.origin, 1) == 0 && l.networks.Take(network(remote), 1) == 0 {
 			c.claim = c.pool.Claim(Stranger(remote), 1, c.evict)
 		}
@@ -162,6 +164,9 @@ func (c *conn) Read(b []byte) (int, error) {
 	}
 	n, err := c.Conn.Read(b[:min(int64(len(b)), room)])
 	c.unused.Add(int64(n))
+	if n > 0 {
+		c.lastRead.Store(int64(time.Since(c.accepted)))
+	}
 	if n > 0 && !c.begun {
 		c.begun, c.isTLS = true, b[0] == handshakeRecord
 	}

@@ -56,4 +56,5 @@ Any new field of an entry moves the simulation's draws. That brought up demands 
 - It recovered the ledger every 97 blocks for ever, and wanted it to come to rest. Each recovery asks again for every held tally, and a slow hospital needs longer than that for dozens.
   Recoveries now end 750 turns after the other faults, which is half of the time allowed.
 - It wanted a team's best on the board though the members had set its second score aside. The rules never run such a model again.
-- It wanted a whole board where the hospitals that were revoked, or never came back, left no safe cohort.
+
+Both changes were checked independently. A third excused a split board that had no safe cohort left. It was undone, since none of 400 worlds on fresh seeds needed it. All of those passed.

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/ledger/cohort"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -86,24 +85,8 @@ func (w *world) checkBoards() {
 			return true
 		}
 		w.events["boards"]++
-		if !slices.ContainsFunc(scores, hasEveryTeam) && w.hasCohortLeft(name) {
+		if !slices.ContainsFunc(scores, hasEveryTeam) {
 			w.fail("no cohort has every team's best", "%s", name)
 		}
 	}
-}
-
-// hasCohortLeft is false only for a panel with its own history, on which the hospitals that are revoked or never return leave no safe cohort.
-func (w *world) hasCohortLeft(name string) bool {
-	panel, rule := lt.Must(w.view.Panel(name)), cohort.Rule{K: int(w.challenge(name).Spec.MinHospitals)}
-	for _, seat := range panel.Seats {
-		rule.Records = append(rule.Records, seat.Records)
-	}
-	remains := func(seat int) bool {
-		return !w.isRevoked(panel, uint32(seat)) && !w.hospitals[w.placeOf(panel.Seats[seat].Hospital)].leaves
-	}
-	if _, _, err := rule.Choose(ledger.CohortHistory(panel), remains); err == nil || panel.SharedHistory != "" {
-		return true
-	}
-	w.events["split boards with no safe cohort left"]++
-	return false
 }

@@ -187,5 +187,5 @@ func (f *function) at(z []group.Scalar) *group.Scalar {
 	record := f.model.borrowRecord()
 	defer scalarRecords.Put(record)
 	scalars.EqOf(slices.Concat(z[:inChunk], z[inWord:])).AddTo(record.bits[:f.model.program.Bits])
-	return value.Add(value, f.onChunk(record, scalars.EqOf(z[inChunk:inWord])))
+	return value.Add(value, f.onChunk(f.onRecord(record), scalars.EqOf(z[inChunk:inWord])))
 }

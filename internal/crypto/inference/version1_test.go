@@ -120,6 +120,7 @@ func (s *simulator) solveMasks(chunks, counts, reciprocals []group.Point, pads [
 }
 
 func (s *simulator) simulate() error {
+	s.weights.weighGates()
 	ofChunks, ofPages, link := s.drawFold()
 	chunks, counts, reciprocals := randomPoints(s.chunkStrips()*s.chunks), randomPoints(s.countStrips()), randomPoints(len(s.pages))
 	maskLink, d := randomPoints(1), randomPoints(len(s.pages))

@@ -34,6 +34,9 @@ type Model struct {
 // Bytes estimates the memory that the model takes.
 func (m *Model) Bytes() int { return 52*m.program.Terms() + 100*len(m.program.Wires) }
 
+// VerifierBytes is that once it has checked a batch of proofs.
+func (m *Model) VerifierBytes() int { return m.Bytes() + m.circuit.VerifierBytes() }
+
 // ProverBytes estimates the memory that a hospital takes to prove it, with the model's own.
 func (m *Model) ProverBytes() int { return m.Bytes() + 256*m.program.Bits }
 

@@ -93,3 +93,19 @@ func TestOnlyItsOwnFileStandsForASubmittedModel(t *testing.T) {
 		}
 	}
 }
+
+// The model's risks are far too high for an outcome that one record in 100 has.
+func TestASamplesLabelsDrawTheCutsOfARareOutcomeToTheTop(t *testing.T) {
+	spec, sample := terms()
+	m := lt.Must(prepare.Convert(spec, regression(0.1)))
+	cutsInTopTwentieth := func() int {
+		edges := lt.Must(m.FitOn(sample, nil, nil)).Edges
+		below, _ := slices.BinarySearch(edges, 0.97)
+		return len(edges) - below
+	}
+	without := cutsInTopTwentieth()
+	sample.Labels = append(make([]int, 495), 1, 1, 1, 1, 1)
+	if with := cutsInTopTwentieth(); with <= without {
+		t.Errorf("there are %d cuts with labels, and %d without", with, without)
+	}
+}

@@ -103,3 +103,18 @@ func BenchmarkEd25519(b *testing.B) {
 		})
 	}
 }
+
+// Under the identity as a key, a signer can choose S. These carry through every window of the tables, up to the last.
+func TestEd25519KeyAgreesOnEveryRunOfOnesInS(t *testing.T) {
+	key := edwards25519.NewIdentityPoint().Bytes()
+	power := ScalarFromUint64(1)
+	for range 254 {
+		for _, less := range []uint64{0, 1, 64} {
+			s := new(Scalar).Subtract(power, ScalarFromUint64(less))
+			if !verdictOfBoth(t, key, nil, slices.Concat(new(edwards25519.Point).ScalarBaseMult(s).Bytes(), s.Bytes())) {
+				t.Errorf("%x is refused", s.Bytes())
+			}
+		}
+		power = new(Scalar).Add(power, power)
+	}
+}

@@ -25,11 +25,22 @@ type assignment struct {
 	cancel      context.CancelFunc
 	stage       atomic.Int32
 	fetching    atomic.Bool
-	logging     atomic.Pointer[time.Time] // since when its report has been going into the audit log, or nil
+	logging     atomic.Pointer[time.Time]  // since when its report has been going into the audit log, or nil
+	early       atomic.Pointer[assignment] // where a task that was started early shows its stage, until it takes this one up
 }
 
 func (a *assignment) reached() worker.Stage { return worker.Stage(a.stage.Load()) }
-func (a *assignment) Reach(s worker.Stage)  { a.stage.Store(int32(s)) }
+
+func (a *assignment) Reach(s worker.Stage) {
+	a.stage.Store(int32(s))
+	a.early.Store(nil)
+}
+
+// isAtWork reports whether the task is fetching its model or computing.
+func (a *assignment) isAtWork() bool {
+	early := a.early.Load()
+	return a.reached() == worker.Running || a.fetching.Load() || (early != nil && early.isAtWork())
+}
 
 func (a *assignment) Model(ctx context.Context) ([]byte, error) {
 	a.fetching.Store(true)

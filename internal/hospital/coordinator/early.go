@@ -113,6 +113,7 @@ func (d *dispatcher) carryOn(t *assignment) bool {
 		return false
 	}
 	e.owed, t.cancel = t, e.cancel
+	t.early.Store(&e.assignment)
 	close(e.saved)
 	return true
 }

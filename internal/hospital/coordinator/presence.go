@@ -62,7 +62,7 @@ func (c *coordinator) needsTime(asked *duties.State) bool {
 		switch since := a.logging.Load(); {
 		case a.reached() == worker.Delivering, since != nil && time.Since(*since) >= hungAfter:
 			anyMade = true
-		case number == oldest && (a.reached() == worker.Running || a.fetching.Load()):
+		case number == oldest && a.isAtWork():
 			return true
 		}
 	}

@@ -48,3 +48,26 @@ func TestAHospitalAsksForTimeOnlyIfThatWouldHelp(t *testing.T) {
 		}
 	}
 }
+
+func TestATaskThatWasStartedEarlyCountsLikeAnyOther(t *testing.T) {
+	d, announced, seats := announcedTo()
+	c, newer := new(coordinator), new(assignment)
+	d.coordinator = c
+	e := d.earlyStartOn(announced, seats)
+	d.early[string(announced.Tally.Id)] = e
+	e.Reach(worker.Running)
+	announced.Tally.Number, announced.Tally.Saved = 1, new(wire.Moment)
+	asked := &duties.State{Rules: 2, Record: new(wire.Hospital), Owed: map[uint64]*wire.Tally{1: announced.Tally}}
+	d.start(t.Context(), asked, seats, []uint64{1})
+
+	newer.Reach(worker.Delivering)
+	c.assigned.Store(uint64(2), newer)
+	if !c.needsTime(asked) {
+		t.Error("it asks for no time while it is proving")
+	}
+	c.assigned.Delete(uint64(2))
+	e.owed.Reach(worker.Delivering)
+	if c.needsTime(asked) {
+		t.Error("it asks for time once the report is made")
+	}
+}

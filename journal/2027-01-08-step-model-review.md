@@ -9,8 +9,8 @@ This check began at 6a438dd3. "Real nodes" are 4 members and 5 hospitals, with p
 | fault | how it showed | state at this check |
 | --- | --- | --- |
 | Bins can flatter a clipped error | Values on the grid's points hide the truths' rounding: see the table below | Open. The reference says so |
-| Compiling a head of many classes can pass a member's budget | Each class's constraint copies the first score's terms, and only bits are limited while compiling. With 100 classes, a file of 198 kB that counts as small allocated 244 MB, where 20 MB is set aside for its circuit. With 32 heads of 17 classes, one of 440 kB allocated 2.9 GB and held 627 MB | Reported |
-| A proof's estimate leaves out the prover's sum over each weight | Weights on constant units cost no bits, and zeros no terms. A file of 32 kB with 2,800 × 2,800 zeros took 10.9 s of processor time on 512 records, for an estimate of 0.025 s. Real nodes admitted it, and took 21 s for 2,500 records, against 1.4 s for a regression | Reported |
+| Compiling a head of many classes can pass a member's budget | Each class's constraint copies the first score's terms, and only bits are limited while compiling. With 100 classes, a file of 198 kB that counts as small allocated 244 MB, where 20 MB is set aside for its circuit. With 32 heads of 17 classes, one of 440 kB allocated 2.9 GB and held 627 MB | Fixed: the size counts those copies |
+| A proof's estimate leaves out the prover's sum over each weight | Weights on constant units cost no bits, and zeros no terms. A file of 32 kB with 2,800 × 2,800 zeros took 10.9 s of processor time on 512 records, for an estimate of 0.025 s. Real nodes admitted it, and took 21 s for 2,500 records, against 1.4 s for a regression | Fixed, and [checked again](2027-01-08-replaced-tests.md#what-was-checked-again) |
 | A counted error's enclosure ignored the rounding to its scale | On real nodes, with `max = 50000` and errors near 0.1, MAE was 0.0786 and its enclosure that one point. The export had 0.0828 | Fixed: each column reaches one step further. The 2% holds only of rounded truths |
 
 These are clipped MAEs of one model in two sets of bins, from the formulas alone: 50,000 normal truths, 24 by 16 cells, and no noise added. On skewed truths the same trick gained nothing.

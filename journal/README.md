@@ -130,6 +130,8 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [large-inputs](2027-01-04-large-inputs.md) | images on disk, models of 128 MiB in pieces, and keeping both out of a light challenge's way |
 | [figures-of-the-step-model](2027-01-08-figures-of-the-step-model.md) | exact figures and enclosures in place of estimates, times on a grid, counted errors, and ranking by a bound |
 | [step-model-review](2027-01-08-step-model-review.md) | an independent check of the step model's figures, of hand-made integer models, and of the tests that were replaced |
+| [replaced-tests](2027-01-08-replaced-tests.md) | which promises lost their tests with the rules on bins and drift, and what restoring them found |
+| [proofs-checked-independently](2027-01-08-proofs-checked-independently.md) | a second verifier and a lying prover from the specification; doctored receipts; how rounding could flatter a loss |
 | [jpeg](2027-01-08-jpeg.md) | why JPEG files have a decoder of our own, which gives Pillow's pixels exactly |
 | [ordinary-inputs](2027-01-08-ordinary-inputs.md) | tables as spreadsheets and R save them, and networks as PyTorch and Keras export them |
 | [narrow-uplink](2027-01-08-narrow-uplink.md) | sending a model once, by listening for the member's window updates |

@@ -1,0 +1,42 @@
+# The tests that the step model replaced
+
+## The question
+[The first check](2027-01-08-step-model-review.md) went through the deleted tests mostly by name. A deleted test is no loss if its promise and its code went with it. Which of them guarded something that stayed?
+This check read each one's comment and assertions, measured what the remaining tests cover, and ran those that could still be run.
+
+## What went, and what stands for it
+| deleted tests of | what they promised | now |
+| --- | --- | --- |
+| drift, and files with two faces | A proved score is the ONNX file's | Withdrawn by D139. `AFileWithTwoFacesIsExportedWithOne` holds the export. Version 1's verdicts decide its jobs' files, and `export` still pins those |
+| a C-index in heaps, visits and small tables | Near the figure on exact times, or left out | Withdrawn. `HoweverTimesAreHeapedTheCIndexIsHarrellsOnTheGrid` |
+| intervals in bins that do not fit | They hold the unbinned figure | `InAnyBinsFiguresAreTheStepModelsAndEncloseTheUnbinned`, and `WithNoiseIntervalsAndEnclosuresHoldInFewBins` |
+| errors from bins, and the ranks of blind or wild models | No bins flatter an error | Errors are counted. Where they were not, that was [W600](bugs/W600-bins-on-the-grid.md) |
+| "stopped or right", in the trial and in Python | A model is refused if its score would be off | Withdrawn. Most cases stay, and are held to their export, or to their library after a refit |
+| valid bins for any predictions | Chosen bins are never refused | `AnySampleGivesBinsThatAreAccepted` |
+| **`Resolution`, `Grids`** | How a grid is chosen | The code had moved to `eval/grid` without them. Restored, with a test of heaps |
+| **a sample's labels space the bins** | Still in the reference | Restored for exact counts: `ASamplesLabelsDrawTheCutsOfARareOutcomeToTheTop` |
+| **figures in the bins for noise** | AUROC within 0.002 of the library's, also for an outcome that most have | Nothing tested the default challenge's bins, and they had got worse |
+
+The last test failed when it was put back. With noise, cuts crowded to the top at any prevalence. These are 20 models in 32 bins, on 100,000 made-up records, before any noise:
+
+| prevalence | greatest loss of AUROC | of average precision |
+| --- | --- | --- |
+| 0.9 | **0.017** | 0.006 |
+| 0.9, with the spacing mirrored by the sample's labels | 0.0011 | 0.003 |
+| 0.75 | **0.006** | 0.007 |
+| 0.05 | 0.0011 | 0.030 |
+
+At 0.005, average precision lost up to 0.07. Version 1 hid that by interpolating.
+
+## What was checked again
+- **Figures.** On real nodes, 15 models on flchain, rott2 and oldmort were within 10⁻¹⁵ of scikit-learn on their exports, and within 0.0005 of AUROC and 0.004 of average precision of their libraries.
+- **Kinds.** All 123 usual entries, of 34 kinds, converted and passed. That used PyTorch 2.13, where `make provable` has 2.16.
+- **A stranger's integer model.** Fourteen hostile shapes were each made within a factor of two of the largest that is admitted: zeros, weights on constants, dead units, tables and trees that are decided in advance, and 49,000 layers.
+  Admission took at most 0.22 s, and allocated at most 251 MiB with its garbage. Proving 256 records took 0.45 to 2.2 times its estimate, on a busy machine where an honest network took 2.4 times. Zeros had taken 450 times.
+
+## Edits of fault tests
+| commits on | edit | verdict |
+| --- | --- | --- |
+| backups | none at first. Later, hospitals stop before the last backup, since one that sees a later block rightly stops | Sound |
+| rebuilds | `Pass` lost its patience, and a test's peer denies shares that it lacks | Stricter: a rebuild no longer gives up by the clock |
+| the emulated network | A new test's round trip fell from 400 to 150 ms, and its least bytes from seven copies of a model to five | It still wants a wait of over a second, so the first is stricter. The second is weaker, and only guards the meter |

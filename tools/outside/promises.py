@@ -60,7 +60,7 @@ def expectations(h):
         if "deadline" in c:
             name, limit = c["deadline"]
             score = h.last_scores.get(c.get("answer", {}).get("tally"))
-            took = seconds(score["published"]) - c["sent"] if score else math.inf
+            took = h.published(score) - c["sent"] if score else math.inf
             yield Finding(name, took <= limit, f"{describe(h, c)}; its score took {took:.0f} s")
 
 
@@ -170,7 +170,7 @@ def spread(h, score):
 def stalls(h):
     """For each time that work waited in a working period: the longest wait with nothing done, and when that began."""
     aside, periods = set_aside(h), h.working_periods()
-    published = sorted(seconds(s["published"]) for s in h.last_scores.values())
+    published = sorted(h.published(s) for s in h.last_scores.values())
     saved = sorted(c["at"] for c in h.confirmed)
     end = max(c["at"] for c in h.calls if not c.get("closing"))
     saving = sorted(saved + published) if h.of["overload"] else saved  # a full queue takes more only as it empties
@@ -178,7 +178,7 @@ def stalls(h):
     for c in h.confirmed:
         score = h.last_scores.get(c["answer"]["tally"])
         if c["answer"]["tally"] not in aside and h.last_boards:
-            waits.append(("published", c["at"], seconds(score["published"]) if score else end, published))
+            waits.append(("published", c["at"], h.published(score) if score else end, published))
     for (what, a, b, done), (start, stop) in itertools.product(waits, periods):
         a, b = max(a, start), min(b, stop)
         if a < b:
@@ -457,7 +457,7 @@ def soon_after_the_faults(h):
     for c in h.confirmed:
         score = h.last_scores.get(c["answer"]["tally"])
         if score and not h.of["overload"]:
-            late = seconds(score["published"]) - h.faults_over
+            late = h.published(score) - h.faults_over
             yield late <= 60, f"tally {score['tally']} was published {late:.0f} s after the last fault"
 
 

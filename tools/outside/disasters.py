@@ -138,11 +138,15 @@ def sign_away(c, clients, rng, liars=(), hospitals_are=("killed", *LOSSES), **op
     """A whole budget is spent in a history that the operators then give up. The teams try to spend it again."""
     c.back_up(c.hospitals)
     lies = [how for how in LIES if how != "cheat"]  # which must stay on record, and this record is given up
-    survivors, bring_back, end_disaster = draw_strike(c, clients, rng, "tight", liars, lies, **options)
+    go_on_without(c, clients, *draw_strike(c, clients, rng, "tight", liars, lies, **options), rng.choice(hospitals_are))
+
+
+def go_on_without(c, clients, survivors, bring_back, end_disaster, hospitals_are, once_signed=lambda: None):
     c.may_exit |= {*survivors, *c.hospitals}
     end_doubt = c.begin("unreliable", c.hospitals)
-    with c.fault(rng.choice(hospitals_are), c.hospitals):
+    with c.fault(hospitals_are, c.hospitals):
         operators.recover(c, clients, without=survivors, pause=5)  # nobody lies now, since the plan needs everyone who is left
+        once_signed()
         c.await_wholeness([m for m in c.members if m not in survivors])
     for party in [*c.teams, *c.members, "reader", "setup"]:  # they are told, and forget what they saw
         shutil.rmtree(f"state/{party}", ignore_errors=True)
@@ -200,6 +204,63 @@ def signed_loss_after_a_false_start(c, clients, rng):
     sign_away(c, clients, rng, hospitals_are=["killed"], just_before=lambda: each(false_start, c.hospitals))
 
 
+def has_heard_of_the_recovery(member):
+    return "as generation 1" in read(f"{member}/log")
+
+
+def lose_a_pending_score(c, clients, losses, once_signed=lambda: None):
+    """Two tallies are collecting when the backups are made. Half of the hospitals see nothing after that, and the rest get them scored. That is then signed away."""
+    c.found(4, hospitals=10, teams=4)
+    for name, noise in [("noisy", SHARP_NOISE), ("exact", None), ("tight", SHARP_NOISE)]:
+        c.admit(name, noise=noise)
+    c.open()
+    clients.start_reading()
+    end_doubt = c.begin("unreliable", c.hospitals)
+    c.kill(c.hospitals[4:])
+    pending = [clients.submit("t0", name, clients.new_model(name, "linear"), wait=False) for name in ("noisy", "exact")]
+    sleep(15)
+    c.kill(c.hospitals)
+    *in_reach, survivor = c.members
+    c.back_up(losses)
+    ends = [c.begin("killed", [m for m in in_reach if m not in losses])]
+    each(c.start, c.hospitals[5:])
+    each(clients.wait, pending)
+    end_disaster, bring_back = c.begin("unreliable", c.members), c.begin("killed", [survivor])
+    note_folders(c, "before", [survivor])
+    ends += [c.begin("restored", [member], how) for member, how in losses.items()]
+    began = time.time()
+    for end in ends:
+        end()
+    c.history.write("disks lost", began=began, lost=list(losses), intact_in_reach=[m for m in in_reach if m not in losses])
+    go_on_without(c, clients, [survivor], bring_back, end_disaster, "killed", once_signed)
+    end_doubt()
+
+
+@scenario
+def lost_score(c, clients, rng):
+    """Operators give up the scores of tallies that are pending in the backups. Five hospitals never saw those, and must not be summed again."""
+    lose_a_pending_score(c, clients, dict.fromkeys(["m0", "m1", "m2"], "rolled_back"))
+
+
+@scenario
+def lost_score_hidden(c, clients, rng):
+    """Likewise, though two folders are said to be intact: one is behind, and the other is a faulty member's, which hides the scores."""
+    lose_a_pending_score(c, clients, {"m0": "on_a_snapshot", "m1": "rolled_back"})
+
+
+@scenario
+def lost_score_signed_twice(c, clients, rng):
+    """Likewise, but one signer restarts before it enters the new generation. In the second plan, the others' folders are intact."""
+    signers = ["m0", "m1", "m2"]
+    def restart_the_last():
+        until(lambda: sum(map(has_heard_of_the_recovery, signers)) > 1, 30, step=0.002)
+        with c.fault("killed", [min(signers, key=has_heard_of_the_recovery)]):
+            sleep(5)
+        sleep(10)
+        operators.recover(c, clients, without=["m3"])
+    lose_a_pending_score(c, clients, dict.fromkeys(signers, "rolled_back"), restart_the_last)
+
+
 @scenario
 def drawn_disasters(c, clients, rng):
     """Among four or seven members under load, the seed draws liars, lost disks, old copies and cuts: within f, and then beyond it.
@@ -253,10 +314,8 @@ def overtaken_recovery(c, clients, rng):
             signers = [*intact, lost]
             for member in signers:
                 operators.ask(clients, member, [away], "--sign", plans[-1]["plan"], must_work="RUN")
-            def has_heard(member):
-                return "as generation 1" in read(f"{member}/log")
-            until(lambda: any(map(has_heard, signers)), 20, step=0.005)
-            *intact, first = sorted(signers, key=has_heard)
+            until(lambda: any(map(has_heard_of_the_recovery, signers)), 20, step=0.005)
+            *intact, first = sorted(signers, key=has_heard_of_the_recovery)
             end_outage = c.begin("killed", intact)
             end_absence = c.begin("killed", [first])
         end_outage()
@@ -340,3 +399,33 @@ def repeated_disasters_of_4(c, clients, rng):
 def repeated_disasters_of_7(c, clients, rng):
     """Likewise among seven members."""
     repeated_disasters(c, clients, rng, 7)
+
+
+@scenario
+def crashes_at_new_generations(c, clients, rng):
+    """Twelve quick disasters. As members enter each new generation they are killed again and again."""
+    usual_start(c, clients, hospitals=5, teams=4)
+    clients.load(0.15)
+    c.back_up(c.members)
+    def logged(member):
+        return read(f"{member}/log").count("as generation")
+    def harass(member, before, delays):
+        until(lambda: logged(member) > before, 5, step=0.005)
+        for delay in delays:
+            sleep(delay)
+            c.begin(rng.choice(["killed", "killed", "stopped"]), [member])()
+    for _ in range(12):
+        nodes = rng.sample(c.members, 4)
+        with c.fault("unreliable", c.members):
+            ends = [c.begin("restored", nodes[:1], rng.choice(LOSSES))]
+            sleep(4)  # the ledger now needs every survivor
+            ends += [c.begin("restored", [member], rng.choice(LOSSES)) for member in nodes[1:rng.randint(2, 3)]]
+            for end in ends:
+                end()
+            plans = [(member, logged(member), [rng.expovariate(1.5) for _ in range(rng.randint(0, 3))]) for member in c.members]
+            operators.recover(c, clients)
+            each(lambda plan: harass(*plan), plans)
+            if not until(lambda: sum(map(c.healthy, c.members)) >= c.quorum, 8):
+                operators.recover(c, clients)
+            c.await_wholeness(c.members)
+        c.back_up(rng.sample(c.members, 2))

@@ -1,23 +1,28 @@
-"""Scenarios on narrow lines. They need `tc`."""
+"""Scenarios on narrow lines, and the judge's check of the bytes that they carry. They need `tc`."""
 import contextlib
 import json
 import subprocess
+from time import sleep
 
 from consortium import each, shell
+from promises import promise
 from scenarios import SHIPPED_NOISE, scenario
+from selftest import caught_by
 
 
 @contextlib.contextmanager
-def downlink(c, node, mbit):
-    """What the node gets passes a router with that rate and a queue of 100 ms."""
-    device = ["dev", c.network.port(node), "root"]
-    shell("tc", "qdisc", "replace", *device, "tbf", "rate", f"{mbit}mbit", "burst", "16k", "latency", "100ms")
+def narrow(c, nodes, up=None, down=None, queue_ms=100):
+    """What each node sends, or gets, passes a router with that rate in Mbit/s."""
+    ends = [(c.network.enter(node), "lan", up) for node in nodes if up] + [([], c.network.port(node), down) for node in nodes if down]
+    for place, device, mbit in ends:
+        shell(*place, "tc", "qdisc", "replace", "dev", device, "root", "tbf", "rate", f"{mbit}mbit", "burst", "16k", "latency", f"{queue_ms}ms")
     yield
-    shell("tc", "qdisc", "del", *device)
+    for place, device, _ in ends:
+        shell(*place, "tc", "qdisc", "del", "dev", device, "root")
 
 
-def received(c, node):
-    return json.loads(subprocess.check_output([*c.network.enter(node), "ip", "-j", "-s", "link", "show", "lan"]))[0]["stats64"]["rx"]["bytes"]
+def carried(c, node, direction="rx"):
+    return json.loads(subprocess.check_output([*c.network.enter(node), "ip", "-j", "-s", "link", "show", "lan"]))[0]["stats64"][direction]["bytes"]
 
 
 def evidence(c, member):
@@ -37,9 +42,73 @@ def narrow_rebuild(c, clients, rng):
     clients.load(0.3, kind="linear", at_most=12 * len(c.teams))
     with c.fault("emptied", ["m0"]):
         pass
-    with c.fault("unreliable", ["m0"]), downlink(c, "m0", 10):
+    with c.fault("unreliable", ["m0"]), narrow(c, ["m0"], down=10):
         with c.fault("restored", ["m0"], "emptied"):
-            before, due = received(c, "m0"), evidence(c, "m1")
+            before, due = carried(c, "m0"), evidence(c, "m1")
         whole, took = c.becomes_whole("m0", 330)
-        c.history.write("narrow rebuild", node="m0", mbit=10, whole=whole, took=took, received=received(c, "m0") - before, due=due, holds=evidence(c, "m0"),
+        c.history.write("narrow rebuild", node="m0", mbit=10, whole=whole, took=took, received=carried(c, "m0") - before, due=due, holds=evidence(c, "m0"),
                         ready=c.healthy("m0"), says=c.get("m0", "/health/whole")[1][:300])
+
+
+def start_for_large_models(c, clients, members, hospitals, teams):
+    c.found(members, hospitals, teams)
+    c.admit("shipped", noise=SHIPPED_NOISE, proof_sample=14000)
+    c.open()
+    clients.start_reading()
+    c.history.write("overload")
+
+
+def weigh_models(c, clients, nodes, size):
+    """Each team sends a small model, one a second, and then one of that size. The nodes need those, and whatever they took in for the small ones."""
+    def taken_in(size):
+        models, before = [clients.new_model("shipped", "product", size) for _ in c.teams], [carried(c, node) for node in nodes]
+        def send(turn):
+            sleep(turn)
+            clients.submit(c.teams[turn], "shipped", models[turn], wait=False, tries=1, must_work="D160")
+        each(send, range(len(models)), at_once=len(models))
+        clients.drain(300)
+        return [carried(c, node) - earlier for node, earlier in zip(nodes, before)]
+    for node, besides, took in zip(nodes, taken_in(0), taken_in(size)):
+        c.history.write("line", node=node, carried=took, needed=len(c.teams) * size + besides)
+
+
+@scenario
+def busy_downlink(c, clients, rng):
+    """No node fails. Eight teams send a model of 4 MB each, and one hospital of ten is behind 10 Mbit/s."""
+    start_for_large_models(c, clients, 12, hospitals=10, teams=8)
+    with narrow(c, ["h0"], down=10):
+        weigh_models(c, clients, ["h0"], 4_000_000)
+
+
+@scenario
+def busy_members(c, clients, rng):
+    """No node fails. Sixteen teams send a model of 5.3 MB each, and each of twelve members has 100 Mbit/s."""
+    start_for_large_models(c, clients, 12, hospitals=6, teams=16)
+    with narrow(c, c.members, up=100, down=100, queue_ms=50):
+        weigh_models(c, clients, c.members + c.hospitals, 5_300_000)
+
+
+@scenario
+def team_on_dsl(c, clients, rng):
+    """A team behind 1 to 10 Mbit/s sends models of up to 16 MB, each of which its line can carry within the default timeout."""
+    start_for_large_models(c, clients, 4, hospitals=6, teams=1)
+    c.network.add("home")
+    def sent(size):
+        before = carried(c, "home", "tx")
+        clients.submit("t0", "shipped", clients.new_model("shipped", "product", size), tries=1, at_node="home", must_work="D160")
+        return carried(c, "home", "tx") - before
+    besides = sent(0)
+    for mbit, queue_ms, size in [(10, 200, 16e6), (5, 200, 4e6), (5, 200, 8e6), (5, 200, 16e6), (2, 200, 1e6), (2, 200, 4e6), (1, 200, 5e5), (1, 200, 2e6), (1, 1000, 2e6)]:
+        with narrow(c, ["home"], up=mbit, down=10 * mbit, queue_ms=queue_ms):
+            c.history.write("line", node=f"a team on {mbit} Mbit/s", carried=sent(int(size)), needed=size + besides)
+
+
+@promise("D160", "A narrow line fails no submission, and carries at most 1.3 times what its party needs. D7 shows that it costs no hospital its place.")
+def each_byte_about_once(h):
+    for e in h.of["line"]:
+        yield e["carried"] <= 1.3 * e["needed"], f"the line of {e['node']} carried {e['carried'] / 1e6:.1f} MB for {e['needed'] / 1e6:.1f}"
+
+
+@caught_by("D160", "team-on-dsl")
+def model_is_sent_twice(h):
+    return [{**h.of["line"][0], "carried": 2 * h.of["line"][0]["needed"]}]

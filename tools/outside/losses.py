@@ -96,6 +96,9 @@ def no_budget_is_spent_twice(h):
         scores = [s for s in ever if s["challenge"] == name]
         if scores:
             yield from exposures(h, {(name, False): {frozenset(s["hospitals"]) for s in scores}})
+        for a, b in itertools.combinations(scores, 2):
+            if (a["tally"], a["submission"]) == (b["tally"], b["submission"]):
+                yield (a["hospitals"], a.get("signed")) == (b["hospitals"], b.get("signed")), f"tally {a['tally']} was summed over {a['hospitals']}, and again over {b['hospitals']}"
         if scores and terms["noise"]:
             cost = share_spent(terms, {s["privacy"]["coin"]: s for s in scores}.values())
             stated = max(s["privacy"]["budget_spent"] for s in scores)
@@ -140,6 +143,11 @@ def survivor_says_nothing(h):
 @caught_by("D143", "signed-loss")
 def lost_scores_are_paid_for_again(h):
     return [{**e, "ref": f"again-{e['ref']}", "score": {**e["score"], "privacy": {**e["score"]["privacy"], "coin": e["ref"]}}} for e in h.signed_away["score"]]
+
+
+@caught_by("D143", "lost-score")
+def pending_tally_is_summed_again(h):
+    return [{**e, "ref": f"again-{e['ref']}", "score": {**e["score"], "hospitals": h.setup["hospitals"][:5]}} for e in h.signed_away["score"]]
 
 
 @caught_by("D144", "narrow-rebuild")

@@ -25,24 +25,28 @@ def ask(clients, member, without, *flags, **notes):
     return clients.call("recover", *words, folder=member, at_node=member, member=member, timeout=None, **notes)
 
 
-def recover(c, clients, without=(), pause=0):
+def recover(c, clients, without=(), pause=0, loses=False):
     """A quorum of operators signs one plan. They go on without those members, and without a liar that is in their way, but wait for all others.
-    The last of them hesitates for `pause` seconds, in which the ledger must stay stopped."""
+    The last of them hesitates for `pause` seconds, in which the ledger must stay stopped.
+
+    They state that nothing is lost only if they leave no survivor out, and the scenario does not say that it `loses` what only the lost disks held."""
     if not has_recovery(c.program):
         return
     liars = [m for m in c.members if os.path.exists(f"{m}/lie")]
     *others, last = [m for m in c.members if m not in [*without, *liars]][:c.quorum]
+    flags = ["--nothing-lost"] * (not without and not loses)
     began = time.time()
     while time.time() < began + PATIENCE:
         absent = [*without, *liars * (time.time() > began + PATIENCE / 6)]
-        plan = answer = ask(clients, last, absent)
+        plan = answer = ask(clients, last, absent, *flags)
         if "nothing to recover" in plan.get("error", ""):
             return
-        if "error" not in plan and all("error" not in (answer := ask(clients, m, absent, "--sign", plan["plan"])) for m in others):
+        if "error" not in plan and all("error" not in (answer := ask(clients, m, absent, *flags, "--sign", plan["plan"])) for m in others):
             time.sleep(pause)
             ready = [m for m in [*others, last] if c.healthy(m)]
-            if "error" not in (answer := ask(clients, last, absent, "--sign", plan["plan"])) or ready:
-                c.history.write("plan", began=began, plan=plan["plan"], height=plan["height"], without=list(without), unheard=plan["not_heard"] or [], ready_too_soon=ready)
+            if "error" not in (answer := ask(clients, last, absent, *flags, "--sign", plan["plan"])) or ready:
+                c.history.write("plan", began=began, plan=plan["plan"], height=plan["height"], time=plan["time"], without=list(without),
+                                unheard=plan["not_heard"] or [], ready_too_soon=ready)
                 return
         time.sleep(1)
     c.history.write("no plan", error=answer["error"])

@@ -152,7 +152,7 @@ class Fronts:
         request, identity = api_pb2.Request.FromString(content), self.identities[hospital]
         if request.HasField("commitment"):
             commitment = entry_pb2.ResultCommitment.FromString(request.commitment.payload)
-            if hospital in self.lying and random.Random(f"{self.consortium.seed} {hospital} {commitment.tally}").random() < 0.15:
+            if hospital in self.lying and random.Random(f"{self.consortium.seed} {hospital} {commitment.tally or commitment.tally_id.hex()}").random() < 0.15:
                 commitment.digest = hashlib.sha256(commitment.digest + member.encode()).digest() if member != "m0" else commitment.digest
                 self.told(hospital, "commitment", "one for each member", tally=commitment.tally)
             return api_pb2.Request(commitment=identity.sign(commitment)).SerializeToString()

@@ -11,8 +11,12 @@ PATIENCE = 120  # seconds for which operators try to agree on a plan
 
 
 @functools.cache
+def help_of(*command):
+    return subprocess.run([*command, "--help"], capture_output=True, text=True, check=True).stdout
+
+
 def has_recovery(program):
-    return bool(re.search(r"^\s+recover\b", subprocess.run([program, "member", "--help"], capture_output=True, text=True, check=True).stdout, re.M))
+    return bool(re.search(r"^\s+recover\b", help_of(program, "member"), re.M))
 
 
 def found(c, member):
@@ -34,7 +38,7 @@ def recover(c, clients, without=(), pause=0, loses=False):
         return
     liars = [m for m in c.members if os.path.exists(f"{m}/lie")]
     *others, last = [m for m in c.members if m not in [*without, *liars]][:c.quorum]
-    flags = ["--nothing-lost"] * (not without and not loses)
+    flags = ["--nothing-lost"] * (not without and not loses and "--nothing-lost" in help_of(c.program, "member", "recover"))
     began = time.time()
     while time.time() < began + PATIENCE:
         absent = [*without, *liars * (time.time() > began + PATIENCE / 6)]

@@ -6,7 +6,7 @@ from time import sleep
 
 from consortium import each, shell
 from promises import promise
-from scenarios import SHIPPED_NOISE, scenario
+from scenarios import SHIPPED_NOISE, churn, scenario, usual_start
 from selftest import caught_by
 
 
@@ -101,6 +101,23 @@ def team_on_dsl(c, clients, rng):
     for mbit, queue_ms, size in [(10, 200, 16e6), (5, 200, 4e6), (5, 200, 8e6), (5, 200, 16e6), (2, 200, 1e6), (2, 200, 4e6), (1, 200, 5e5), (1, 200, 2e6), (1, 1000, 2e6)]:
         with narrow(c, ["home"], up=mbit, down=10 * mbit, queue_ms=queue_ms):
             c.history.write("line", node=f"a team on {mbit} Mbit/s", carried=sent(int(size)), needed=size + besides)
+
+
+@scenario
+def missed_deadlines(c, clients, rng):
+    """Of sixteen hospitals, two have very narrow uplinks, which must cost them no score while members fail. Then another says that it is working, and sends nothing."""
+    c.rogues.add("h2")
+    usual_start(c, clients, hospitals=16)
+    with narrow(c, ["h0"], up=0.5, down=8, queue_ms=1000), narrow(c, ["h1"], up=1, down=8):
+        for _ in range(3):
+            sent = [clients.in_background(clients.submit, team, "noisy", clients.new_model("noisy", "linear")) for team in rng.sample(c.teams, 3)]
+            sleep(rng.uniform(1, 5))
+            churn(c, rng, 12, members=[1, 2, 4], longest=8)
+            each(lambda thread: thread.join(120), sent)
+    sleep(6)
+    with c.fault("lying", ["h2"], "stall"):
+        for name in c.challenges:
+            clients.submit("t0", name, clients.new_model(name, "linear"), deadline=("D8", 20))
 
 
 @promise("D160", "A narrow line fails no submission, and carries at most 1.3 times what its party needs. D7 shows that it costs no hospital its place.")

@@ -211,13 +211,13 @@ def has_heard_of_the_recovery(member):
 def lose_a_pending_score(c, clients, losses, once_signed=lambda: None):
     """Two tallies are collecting when the backups are made. Half of the hospitals see nothing after that, and the rest get them scored. That is then signed away."""
     c.found(4, hospitals=10, teams=4)
-    for name, noise in [("noisy", SHARP_NOISE), ("exact", None), ("tight", SHARP_NOISE)]:
+    for name, noise in [("tight", SHARP_NOISE), ("exact", None)]:
         c.admit(name, noise=noise)
     c.open()
     clients.start_reading()
     end_doubt = c.begin("unreliable", c.hospitals)
     c.kill(c.hospitals[4:])
-    pending = [clients.submit("t0", name, clients.new_model(name, "linear"), wait=False) for name in ("noisy", "exact")]
+    pending = [clients.submit("t0", name, clients.new_model(name, "linear"), wait=False) for name in c.challenges]
     sleep(15)
     c.kill(c.hospitals)
     *in_reach, survivor = c.members

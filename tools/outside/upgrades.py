@@ -48,7 +48,7 @@ def upgrade_with_work_pending(c, clients, rng, members, start_members, recovered
     c.history.write("upgrade")
     c.may_exit.add(c.hospitals[-1])
     start_members(others, ends)
-    clients.approve(rng.sample(c.members, c.quorum), "rules", 2, **expect("D147", None))
+    clients.approve(rng.sample(c.members, c.quorum), "rules", 2, **expect("D147", "conflict" if recovered else None))  # a recovery makes that switch
     churn(c, rng, 6, members=[1, members], longest=2)
     with c.fault("stopped", c.hospitals[-1:]):
         c.programs.clear()

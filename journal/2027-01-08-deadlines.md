@@ -10,7 +10,7 @@ We also hoped that one rule could replace those on absence, pace and overruns.
 
 **A shorter stall time** was not built. No one length is both under 10 s and over an honest hospital's longest report.
 
-**One deadline from cost and backlog** was built roughly, and is in the history with its revert. A delivery earned only its admitted cost and 250 ms, claims of overruns and the count of stalls
+**One deadline from cost and backlog** was built roughly, in `649a1ab8`, and reverted. A delivery earned only its admitted cost and 250 ms, claims of overruns and the count of stalls
 were gone, and a miss dropped the hospital's whole cell.
 
 | test | result |
@@ -32,8 +32,16 @@ To drop the whole cell instead would spend no split, but a panel that has never 
 
 On the rules alone, the first score waits 4 to 5 s instead of 60, and later ones do not wait.
 
-`desk-stall.json` was run twice, on 32 cores that other work kept at a load of 50 to 230. The p50 was 6.9 and 5.9 s, and the p99 25.6 and 14.7 s. In the first, scores were queueing before
-the stall began. Both runs were stopped before their scores had been checked in the clear. They show that the minute is gone, and do not show the 10 s.
+`desk-stall.json`, seed 47, ran on 32 cores that were shared with other work.
+
+| code | the machine's load | p50 | p99 | checked |
+| --- | --- | --- | --- | --- |
+| the deadline, before the prover's last changes and early starts | 50 to 210 | 6.9 s | 25.6 s | no: stopped by a time limit |
+| the same, with S280's fix | about 240 | 5.9 s | 14.7 s | no: likewise |
+| `4ecb2ee7` | 80 to 115 | 0.93 s | 5.4 s | all 99 scores right and proved, and no promise broken |
+
+In the first, scores were queueing before the stall began. The rows differ in load and in other changes, so they do not show what the deadline gains alone.
+In the last, first scores covered 97.9% of the records, and 82 were scored again over everyone. That is about ten more than the stall's 80 s account for, and we did not find out why.
 
 ## What it does not do
 
@@ -48,6 +56,7 @@ the stall began. Both runs were stopped before their scores had been checked in 
   The field now says the opposite, and is not sent under version 1.
 - We took it that a member sees a report's first bytes at once. TLS holds back 16 kB ([S280](bugs/S280-a-narrow-line-looks-cut.md)).
 - An independent reading found that a member could blame a hospital for a pause that it had asked for, or while its own vouch was waiting for a block. It now does neither.
+- Tasks that began on an announcement were at first left out of a hospital's judgement of whether it needs time. No test failed for that; one does now.
 
 ## The mixed simulation's own faults
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"slices"
 	"time"
@@ -34,14 +35,78 @@ type mark struct {
 	madeMs     int64  // this machine's, when it was seen
 }
 
-// CatchUp learns from f+1 members how far the ledger has come, and that they hold what the client has seen.
-// One of them is honest, and answers only when it is current. So no answer after that is older than this call,
-// though a liar can prove any state of the past. Every call that reads the present state begins with this.
+// CatchUp learns how far the ledger has come, and that it holds what the client has seen.
+// So no answer after that is older than this call, though a liar can prove any state of the past.
 func (c *Client) CatchUp(ctx context.Context) error {
+	_, confirmed, err := lookUpConfirmed(ctx, c, aboutNothing(), func(v *ledger.View) (*ledger.View, error) { return v, nil })
+	if err != nil || confirmed {
+		return err
+	}
+	return c.askAround(ctx)
+}
+
+// aboutNothing gets hardly more than a checkpoint, since no lie has the number 0.
+func aboutNothing() *wire.Query { return &wire.Query{About: &wire.Query_Lie{}} }
+
+// A reading is one call's demand that its answer be confirmed: see "Confirmed reads" in docs/reference/protocol.md.
+type reading struct {
+	reader *wire.Reader
+	began  time.Time
+	roster uint32 // the newest that was known then
+}
+
+func (c *Client) beginReading() reading {
+	r := reading{reader: &wire.Reader{Nonce: make([]byte, wire.HashSize)}, began: time.Now(), roster: c.Trust().Epoch()}
+	rand.Read(r.reader.Nonce)
+	if seen := c.Seen(); seen.Height > 0 {
+		r.reader.Seen = &wire.Seen{Height: seen.Height, History: seen.History}
+	}
+	return r
+}
+
+// confirm reports whether a state proof that has passed [Client.check] is of the present. If so, the client has caught up.
+func (c *Client) confirm(r reading, w *wire.StateProof) (bool, error) {
+	confirmed, err := c.checkpoints.Confirmed(w, r.reader)
+	if !confirmed || w.Certificate.Checkpoint.Roster < r.roster {
+		return false, err
+	}
+	c.caughtUpTo(w.Certificate, r.began)
+	return true, nil
+}
+
+func (c *Client) caughtUpTo(newest *wire.Certificate, began time.Time) {
+	c.generation.Store(checkpoint.Generation(newest.Recoveries))
+	c.advance(markOf(newest.Checkpoint))
+	c.caughtUp.Store(&began)
+	c.ledgerMs.Store(newest.Checkpoint.TimeMs)
+}
+
+// lookUpConfirmed is lookUp in one call. It finds nothing if the answer is not confirmed, as when the members are of version 1.
+func lookUpConfirmed[T any](ctx context.Context, c *Client, query *wire.Query, pick func(*ledger.View) (T, error)) (found T, confirmed bool, err error) {
+	r := c.beginReading()
+	request := c.request(query)
+	request.Reader = r.reader
+	found, err = ask(ctx, c, &c.reads,
+		func(ctx context.Context, m *member) (*wire.StateProof, error) { return m.api.Read(ctx, request) },
+		func(w *wire.StateProof) (none T, _ error) {
+			view, err := c.check(w, query, request.MinHeight)
+			if err != nil {
+				return none, err
+			}
+			confirmed, err = c.confirm(r, w)
+			if !confirmed {
+				return none, err
+			}
+			return pick(view)
+		})
+	return found, confirmed, err
+}
+
+// askAround is [Client.CatchUp] without a confirmation. It asks f+1 members, of whom one is honest, and answers only when it is current.
+func (c *Client) askAround(ctx context.Context) error {
 	faulty := identity.Faulty(len(c.members))
 	for enough := faulty + 1; ; {
-		// No lie has the number 0, so the answer is hardly more than a checkpoint.
-		began, request := time.Now(), c.request(&wire.Query{About: &wire.Query_Lie{}})
+		began, request := time.Now(), c.request(aboutNothing())
 		var agreed []*wire.Certificate // more than f answers of one generation
 		answers := map[string][]*wire.Certificate{}
 		_, err := askSeveral(ctx, c, &c.reads, enough, 0,
@@ -69,10 +134,7 @@ func (c *Client) CatchUp(ctx context.Context) error {
 		newest := slices.MaxFunc(agreed, func(a, b *wire.Certificate) int { return cmp.Compare(a.Checkpoint.Height, b.Checkpoint.Height) })
 		// After a handover, those who answered may have been a retired liar and f of the present ones.
 		if c.Trust().Epoch() == request.Roster {
-			c.generation.Store(checkpoint.Generation(newest.Recoveries))
-			c.advance(markOf(newest.Checkpoint))
-			c.caughtUp.Store(&began)
-			c.ledgerMs.Store(newest.Checkpoint.TimeMs)
+			c.caughtUpTo(newest, began)
 			return nil
 		}
 	}

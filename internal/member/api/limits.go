@@ -48,6 +48,7 @@ type limits struct {
 
 	// By the party that sends them.
 	messages, entries, entryBytes *fair.Rates
+	questions                     *fair.Rates // polls whose answers must be signed
 	remakes                       *fair.Rates // shares of published tallies
 }
 
@@ -91,6 +92,7 @@ func newLimits(peers, cores int) *limits {
 
 		// Each is some ten times what a member sends at the peak of a rush.
 		messages:   fair.NewRates(4000, 8000),
+		questions:  fair.NewRates(1000, 1000),
 		entries:    fair.NewRates(400, 4000),
 		entryBytes: fair.NewRates(1<<20, 8<<20),
 	}
@@ -195,6 +197,9 @@ func (l *limits) allowMessage(from *wire.Member, message *wire.GossipMessage) bo
 	owner := string(from.Card.Key)
 	if entry, ok := message.Is.(*wire.GossipMessage_Entry); ok {
 		return l.entries.Take(owner, 1) == 0 && l.entryBytes.Take(owner, len(entry.Entry)) == 0
+	}
+	if ping := message.GetPing(); ping.GetQuestion() != nil && l.questions.Take(owner, 1) > 0 {
+		ping.Question = nil // it is answered unsigned
 	}
 	return l.messages.Take(owner, 1) == 0
 }

@@ -99,7 +99,7 @@ func TestNoReadShowsAHandoverWhileTheOldQuorumIsNeeded(t *testing.T) {
 			n.advance(0, 1, 2)
 		}
 		p := n.confirm(0)
-		n.replicas[0].ping(n.replicas[0].polls.running) // as a caller that waits does
+		n.replicas[0].ping(n.replicas[0].polls.running[0]) // as a caller that waits does
 		for len(n.notes) > 0 {
 			if n.notes[0].to < liar {
 				n.deliver(0)

@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -17,6 +19,8 @@ var ErrNotCurrent = errors.New("this member cannot confirm with a quorum that it
 const (
 	patience  = 2 * time.Second
 	pingAgain = 400 * time.Millisecond
+	// pollGapEach, for each member, is how long after one poll the next may begin while that still runs. No more than mostPolls run at once.
+	pollGapEach, mostPolls = 2500 * time.Microsecond, 6
 )
 
 // A poll asks every member for its height. It does the work of raft's read index.
@@ -31,27 +35,46 @@ const (
 // signs nothing before a quorum of the old one has signed the handover, and by then that quorum is either silent
 // or answers with the greater height.
 type poll struct {
-	nonce   uint64
-	heights map[uint32]uint64
-	done    chan struct{}
-	pinged  time.Time
+	nonce         uint64
+	answers       map[uint32]*wire.SignedHeight // each with a good signature, or with none
+	done          chan struct{}
+	began, pinged time.Time
+	confirming
 }
 
-// polls lets any number of requests share one round trip. A request joins the next poll, and never the
+// polls lets any number of requests share one round trip. A request joins the next poll, and never a
 // running one, whose answers may be from before the request came.
-type polls struct{ running, next *poll }
+type polls struct {
+	running []*poll // oldest first
+	next    *poll
+}
 
 // AwaitReadIndex returns once the certified state is at least as new as any that a client could
 // have seen, through any member, before the call.
 func (r *Replica) AwaitReadIndex(ctx context.Context) error {
-	r.mu.Lock()
-	if r.polls.next == nil {
-		r.polls.next = &poll{nonce: rand.Uint64(), heights: map[uint32]uint64{}, done: make(chan struct{})}
-	}
-	joined := r.polls.next
-	r.settlePoll()
-	r.mu.Unlock()
+	joined, _ := r.joinPoll(nil)
+	return r.awaitPoll(ctx, joined)
+}
 
+// joinPoll returns the next poll, and the place in it of the reader, which may be nil.
+func (r *Replica) joinPoll(reader *wire.Reader) (joined *poll, place int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.polls.next == nil {
+		r.polls.next = &poll{nonce: rand.Uint64(), answers: map[uint32]*wire.SignedHeight{}, done: make(chan struct{})}
+		if left := r.untilNextPoll(); left > 0 {
+			r.settleAfter(left)
+		}
+	}
+	joined, place = r.polls.next, len(r.polls.next.readers)
+	if reader != nil && place < mostReaders {
+		joined.readers = append(joined.readers, reader)
+	}
+	r.settlePoll()
+	return joined, place
+}
+
+func (r *Replica) awaitPoll(ctx context.Context, joined *poll) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for {
@@ -62,58 +85,97 @@ func (r *Replica) AwaitReadIndex(ctx context.Context) error {
 			return ErrNotCurrent
 		case <-time.After(pingAgain):
 			r.mu.Lock()
-			if p := r.polls.running; p != nil && time.Since(p.pinged) >= pingAgain {
-				r.ping(p)
-				r.settlePoll()
+			for _, p := range r.polls.running {
+				if time.Since(p.pinged) >= pingAgain {
+					r.ping(p)
+				}
 			}
+			r.settlePoll()
 			r.mu.Unlock()
 		}
 	}
 }
 
-// settlePoll ends the running poll if it has its answer, and then starts the next.
+func (r *Replica) untilNextPoll() time.Duration {
+	running := r.polls.running
+	if len(running) == 0 {
+		return 0
+	}
+	return time.Duration(len(r.latest().membership.Roster.Members))*r.pollGapEach - time.Since(running[len(running)-1].began)
+}
+
+func (r *Replica) settleAfter(delay time.Duration) {
+	r.afterFunc(delay, func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if !r.closed {
+			r.settlePoll()
+		}
+	})
+}
+
+// settlePoll ends the polls that have their answers, and then starts the next if that is due.
 func (r *Replica) settlePoll() {
 	for {
-		if r.polls.running == nil {
-			if r.polls.next == nil {
-				return
+		var running []*poll
+		for _, p := range r.polls.running {
+			if answers := r.quorumFor(p); answers != nil && r.conclude(p, answers) {
+				close(p.done)
+			} else {
+				running = append(running, p)
 			}
-			r.polls.running, r.polls.next = r.polls.next, nil
-			r.ping(r.polls.running)
 		}
-		if !r.answered(r.polls.running) {
+		r.polls.running = running
+		next := r.polls.next
+		if next == nil || len(running) >= mostPolls || r.untilNextPoll() > 0 {
 			return
 		}
-		close(r.polls.running.done)
-		r.polls.running = nil
+		r.polls.running, r.polls.next, next.began = append(running, next), nil, time.Now()
+		r.frame(next)
+		r.ping(next)
 	}
 }
 
-func (r *Replica) answered(p *poll) bool {
+// quorumFor returns the answers that are not ahead of the certified state, or nil if those are no quorum's.
+func (r *Replica) quorumFor(p *poll) (notAhead []*wire.SignedHeight) {
 	if r.certified == nil {
-		return false
+		return nil
 	}
-	notAhead, members := 0, r.certified.membership.Roster.Members
+	members := r.certified.membership.Roster.Members
 	for _, member := range members {
-		if height, ok := p.heights[member.Id]; ok && height <= r.certified.at.Height {
-			notAhead++
+		if answer := p.answers[member.Id]; answer != nil && answer.Height <= r.certified.at.Height {
+			notAhead = append(notAhead, answer)
 		}
 	}
-	return notAhead >= identity.Quorum(len(members))
+	if len(notAhead) < identity.Quorum(len(members)) {
+		return nil
+	}
+	return notAhead
 }
 
 func (r *Replica) ping(p *poll) {
 	p.pinged = time.Now()
-	if !r.abstaining && !r.handingOver() {
-		p.record(r.latest().membership.self, r.claimedHeight())
+	if own := r.answer(1<<len(p.asked.Question.GetSeen()) - 1); own != nil { // it asks only about what it holds
+		if p.asked.Question != nil && p.asked.Roster == r.latest().at.Roster {
+			p.asked.Sign(r.Key, own)
+		}
+		p.record(own)
 	}
-	r.Peers.Broadcast(&wire.GossipMessage{Is: &wire.GossipMessage_Ping{Ping: &wire.ReadIndex{Nonce: p.nonce}}})
+	r.Peers.Broadcast(&wire.GossipMessage{Is: &wire.GossipMessage_Ping{Ping: &wire.ReadIndex{Nonce: p.nonce, Question: p.asked.Question}}})
+}
+
+// answer returns what this member would tell a poll now, unsigned, or nil if it may tell nothing. It needs mu.
+func (r *Replica) answer(holds uint32) *wire.SignedHeight {
+	if r.abstaining || r.handingOver() {
+		return nil
+	}
+	return &wire.SignedHeight{Member: r.latest().membership.self, Height: r.claimedHeight(), Holds: holds}
 }
 
 // record keeps a member's first answer. A later one could only be higher.
-func (p *poll) record(member uint32, height uint64) {
-	if _, ok := p.heights[member]; !ok {
-		p.heights[member] = height
+func (p *poll) record(answer *wire.SignedHeight) {
+	if p.answers[answer.Member] == nil {
+		p.answers[answer.Member] = answer
 	}
 }
 
@@ -149,25 +211,52 @@ func (r *Replica) handingOver() bool {
 
 // Pinged answers a peer's poll.
 func (r *Replica) Pinged(from uint32, ping *wire.ReadIndex) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.abstaining || r.handingOver() {
+	question := ping.GetQuestion()
+	if question != nil && !checkpoint.IsQuestion(question) {
 		return
 	}
-	at := r.latest().at
+	var holds uint32
+	for i, seen := range question.GetSeen() {
+		if r.holds(seen) {
+			holds |= 1 << i
+		}
+	}
+	r.mu.Lock()
+	own, at, asked := r.answer(holds), r.latest().at, r.pollOn(question)
+	r.mu.Unlock()
+	if own == nil {
+		return
+	}
+	if question != nil {
+		asked.Sign(r.Key, own)
+	}
 	head := &wire.Checkpoint{Height: at.Height, History: at.History, Generation: at.Generation}
-	r.Peers.Send(from, &wire.GossipMessage{Is: &wire.GossipMessage_Pong{Pong: &wire.ReadIndex{Nonce: ping.GetNonce(), Height: r.claimedHeight(), Head: head, Generation: r.generation.ID()}}})
+	pong := &wire.ReadIndex{Nonce: ping.GetNonce(), Height: own.Height, Head: head, Generation: asked.Generation, Holds: holds, Signature: own.Signature}
+	r.Peers.Send(from, &wire.GossipMessage{Is: &wire.GossipMessage_Pong{Pong: pong}})
 }
 
 // Ponged takes a peer's answer to a poll.
 func (r *Replica) Ponged(from uint32, pong *wire.ReadIndex) {
-	if !bytes.Equal(pong.GetGeneration(), r.generation.ID()) || r.isOfOtherHistory(pong.GetHead()) {
+	p := r.pollThatLacks(from, pong.GetNonce())
+	if p == nil || !bytes.Equal(pong.GetGeneration(), r.generation.ID()) || r.isOfOtherHistory(pong.GetHead()) {
 		return
+	}
+	answer := &wire.SignedHeight{Member: from, Height: pong.GetHeight(), Holds: pong.GetHolds(), Signature: pong.GetSignature()}
+	if p.asked.Question == nil || !p.asked.SignedBy(identity.MemberByID(p.roster, from), answer) {
+		answer.Signature = nil // the link shows this member whose word it is, though it can show no reader
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if p := r.polls.running; p != nil && p.nonce == pong.GetNonce() {
-		p.record(from, pong.GetHeight())
-		r.settlePoll()
+	p.record(answer)
+	r.settlePoll()
+}
+
+// pollThatLacks returns the running poll with a nonce, or nil if there is none or the member has answered it.
+func (r *Replica) pollThatLacks(member uint32, nonce uint64) *poll {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if i := slices.IndexFunc(r.polls.running, func(p *poll) bool { return p.nonce == nonce && p.answers[member] == nil }); i >= 0 {
+		return r.polls.running[i]
 	}
+	return nil
 }

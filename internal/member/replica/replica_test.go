@@ -1,12 +1,12 @@
 package replica
 
 import (
-	"context"
 	"errors"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -53,6 +53,8 @@ func newNetwork(t *testing.T) *network {
 		t.Cleanup(func() { db.Close() })
 		r := ledgertest.Must(Open(Config{DB: db, Key: n.Member(id), Trust: n.Trust, Peers: peers{n, id}, Committed: func(*wire.Block, []error) {}, Caught: func(d *wire.DoubleSigning) { n.caught = append(n.caught, d) }}))
 		t.Cleanup(r.Close)
+		r.pollGapEach = time.Hour
+		r.afterFunc = func(time.Duration, func()) *time.Timer { return nil } // the network is for one goroutine
 		n.replicas = append(n.replicas, r)
 	}
 	return n
@@ -110,18 +112,13 @@ func (n *network) certified(id uint32) int {
 	return int(ledgertest.Must(at, err).Height)
 }
 
-// confirm calls AwaitReadIndex for a caller who leaves at once, and returns the poll that it joined.
+// confirm returns the poll that a caller of AwaitReadIndex would wait for.
 func (n *network) confirm(id uint32) *poll {
-	ctx, cancel := context.WithCancel(n.t.Context())
-	cancel()
-	r := n.replicas[id]
-	if err := r.AwaitReadIndex(ctx); !errors.Is(err, ErrNotCurrent) {
-		n.t.Fatalf("AwaitReadIndex gave %v before anyone had answered", err)
+	p, _ := n.replicas[id].joinPoll(nil)
+	if p.isDone() {
+		n.t.Fatal("a poll was done before anyone had answered")
 	}
-	if r.polls.next != nil {
-		return r.polls.next
-	}
-	return r.polls.running
+	return p
 }
 
 func (p *poll) isDone() bool {
@@ -220,12 +217,20 @@ func TestAnOldAnswerConfirmsNothing(t *testing.T) {
 // The freshness rule: whatever the order of notes and blocks, and with the liar helping any member to
 // certify or to confirm, a confirmed member can prove all that anyone could when it was asked.
 func TestConfirmNeverSucceedsOnAStaleMember(t *testing.T) {
+	t.Run("one poll at a time", func(t *testing.T) { confirmAtRandom(t, time.Hour) })
+	t.Run("polls that overlap", func(t *testing.T) { confirmAtRandom(t, 0) })
+}
+
+func confirmAtRandom(t *testing.T, pollGapEach time.Duration) {
 	type request struct {
 		member uint32
 		poll   *poll
 		seen   int
 	}
 	n, random := newNetwork(t), rand.New(rand.NewPCG(1, 0))
+	for _, r := range n.replicas {
+		r.pollGapEach = pollGapEach
+	}
 	height := func(id uint32) int {
 		if s := n.replicas[id].certified; s != nil {
 			return int(s.at.Height)

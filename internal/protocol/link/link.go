@@ -150,6 +150,7 @@ func NewServer(self *identity.Key, handler http.Handler, log *slog.Logger) *http
 		ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 	}
 	paceFrames(server)
+	boundCertificates(server.TLSConfig)
 	return server
 }
 

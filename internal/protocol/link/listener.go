@@ -2,6 +2,7 @@ package link
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -42,6 +43,8 @@ const (
 	// maxHelloBytes is for the hellos of TLS, which can take twelve times their size once parsed. Ours has under 2 kB.
 	// It holds until the server has written more than a request for another hello.
 	maxHelloBytes, retryRequestBytes = 8 << 10, 128
+	// maxIntroductionBytes is for the caller's certificate. TLS parses one before we see it, which can take a hundred times its size.
+	maxIntroductionBytes = 2 * maxCertificateBytes
 	// handshakeRecord is the first byte of TLS.
 	handshakeRecord = 22
 	// MaxHeaderBytes is for a request's headers, which can take twenty times their size. HTTP/1 allows 4 KiB more.
@@ -116,6 +119,8 @@ type conn struct {
 
 	// One goroutine reads at a time.
 	begun, isTLS bool
+	introducing  bool // from its hello until its certificate has been read
+	helloBytes   int64
 	unnamedBytes int // read since the handshake, and before Pace
 }
 
@@ -158,6 +163,9 @@ func (c *conn) Read(b []byte) (int, error) {
 	if !c.begun || (c.isTLS && c.written.Load() <= retryRequestBytes) {
 		most = maxHelloBytes
 	}
+	if c.introducing && most == maxUnusedBytes {
+		most = c.helloBytes + maxIntroductionBytes
+	}
 	room := most - c.unused.Load()
 	if room <= 0 {
 		return 0, errors.New("the handshake, or a request's head, is too long")
@@ -166,6 +174,9 @@ func (c *conn) Read(b []byte) (int, error) {
 	c.unused.Add(int64(n))
 	if n > 0 {
 		c.lastRead.Store(int64(time.Since(c.accepted)))
+	}
+	if c.written.Load() <= retryRequestBytes {
+		c.helloBytes += int64(n)
 	}
 	if n > 0 && !c.begun {
 		c.begun, c.isTLS = true, b[0] == handshakeRecord
@@ -184,6 +195,24 @@ func (c *conn) Read(b []byte) (int, error) {
 func (c *conn) Write(b []byte) (int, error) {
 	c.written.Add(int64(len(b)))
 	return c.Conn.Write(b)
+}
+
+// boundCertificates holds the connections of a server to maxIntroductionBytes.
+func boundCertificates(config *tls.Config) {
+	base := config.Clone()
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		own := ownConn(hello.Conn)
+		if own == nil {
+			return nil, nil
+		}
+		own.introducing = true
+		its := base.Clone()
+		its.VerifyConnection = func(tls.ConnectionState) error {
+			own.introducing = false
+			return nil
+		}
+		return its, nil
+	}
 }
 
 // used says that what has been read so far has passed through TLS. It does nothing for nil.

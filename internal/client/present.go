@@ -86,6 +86,7 @@ func lookUpConfirmed[T any](ctx context.Context, c *Client, query *wire.Query, p
 	r := c.beginReading()
 	request := c.request(query)
 	request.Reader = r.reader
+	var absent error // one confirmed answer is enough to show that
 	found, err = ask(ctx, c, &c.reads,
 		func(ctx context.Context, m *member) (*wire.StateProof, error) { return m.api.Read(ctx, request) },
 		func(w *wire.StateProof) (none T, _ error) {
@@ -97,9 +98,14 @@ func lookUpConfirmed[T any](ctx context.Context, c *Client, query *wire.Query, p
 			if !confirmed {
 				return none, err
 			}
-			return pick(view)
+			found, err := pick(view)
+			if wire.ReasonOf(err) == wire.Reason_REASON_NOT_FOUND {
+				absent = err
+				return none, nil
+			}
+			return found, err
 		})
-	return found, confirmed, err
+	return found, confirmed, cmp.Or(err, absent)
 }
 
 // askAround is [Client.CatchUp] without a confirmation. It asks f+1 members, of whom one is honest, and answers only when it is current.

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -98,5 +100,24 @@ func TestTimeThatStandsStillHidesNoFork(t *testing.T) {
 	err := cl.Follow(t.Context(), &wire.Checkpoint{Height: 900, History: wire.Hash([]byte("forked")), TimeMs: ahead + 800})
 	if wire.ReasonOf(err) != wire.Reason_REASON_FORK || cl.Height() != 100 {
 		t.Errorf("the client has moved to height %d with %v; did it ask the members? %t", cl.Height(), err, asked.Load())
+	}
+}
+
+func TestAReadIsOneCall(t *testing.T) {
+	s := newScene(t)
+	var others atomic.Int32
+	counting := front{before: func(_ context.Context, request proto.Message) error {
+		if asked, ok := request.(interface{ GetReader() *wire.Reader }); !ok || asked.GetReader() == nil {
+			others.Add(1)
+		}
+		return nil
+	}}
+	// Three of the four never answer, so no read that needs two of them could end.
+	mute := front{distance: time.Hour}
+	cl := through(t, s.Consortium, mute, mute, mute, counting)
+	must(cl.Status(s.ctx, s.second.ID))
+	must(cl.Leaderboard(s.ctx, challenge))
+	if _, err := cl.Status(s.ctx, wire.Hash(nil)); wire.ReasonOf(err) != wire.Reason_REASON_NOT_FOUND || others.Load() > 0 {
+		t.Errorf("what was never sent gave %v, and there were %d further calls", err, others.Load())
 	}
 }

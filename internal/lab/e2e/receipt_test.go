@@ -121,6 +121,11 @@ func changeValue(value protoreflect.Value, set func(protoreflect.Value), path st
 	}
 	switch v := value.Interface().(type) {
 	case protoreflect.Message:
+		if !v.IsValid() {
+			set(protoreflect.ValueOf(v.New())) // the caller clears it again
+			seen(path + " filled in")
+			return
+		}
 		changeEachField(v, path, seen)
 	case []byte:
 		if len(v) == 0 {

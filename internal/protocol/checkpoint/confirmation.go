@@ -51,7 +51,7 @@ func (p Poll) Sign(key *identity.Key, h *wire.SignedHeight) {
 
 // SignedBy reports whether h is this member's answer.
 func (p Poll) SignedBy(member *wire.Member, h *wire.SignedHeight) bool {
-	return member != nil && ed25519.Verify(member.Card.Key, p.digest(h), h.GetSignature())
+	return member != nil && identity.VerifyDigest(member.Card.Key, p.digest(h), h.GetSignature())
 }
 
 // Confirmed reports whether a state proof, which the caller has verified, was still the newest after the reader drew

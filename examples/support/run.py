@@ -68,9 +68,9 @@ def write_files(folder: Path, deal: data.Deal, closes: datetime) -> None:
 
 
 @contextmanager
-def consortium(folder: Path) -> Iterator[dict[str, Any]]:
+def consortium(folder: Path, teams: int = 3) -> Iterator[dict[str, Any]]:
     """Four members generate a key and admit the challenge, the hospitals enrol, and the organiser opens it."""
-    command = "tallyboard up --json --teams 3 --challenge-file challenge.toml --records-dir records"
+    command = f"tallyboard up --json --teams {teams} --challenge-file challenge.toml --records-dir records"
     with subprocess.Popen([sys.executable, "-m", *command.split()], cwd=folder, stdout=subprocess.PIPE) as up:
         try:
             assert up.stdout

@@ -73,7 +73,7 @@ func Audit(ctx context.Context, cfg *settings.Config, submissionID []byte) (*Fin
 	if err != nil {
 		return nil, err
 	}
-	lanes := len(counts) - ledger.Layout(ledger.InPhase(form.Spec, t.Entered != 0)).Decrypted()
+	lanes := len(counts) - ledger.Layout(ledger.InPhase(form.Spec, t.Entered != 0)).BeforeLanes()
 	counts = append(counts, form.Noise(r.site.Key, counts)...)
 	if err := checkReport(form, blob, kept, counts); err != nil {
 		return nil, err

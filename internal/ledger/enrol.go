@@ -107,6 +107,9 @@ func (s *step) enrol(hospital *wire.Hospital, enrol *wire.Enrol) error {
 	if enrol.Panel == TrainingPanel(panel.Challenge) && recordsOn(panel)-earlier.GetRecords()+e.Records > training.MaxPanelRecords {
 		return wire.Refuse(wire.Reason_REASON_CONFLICT, "%s has room for %d records in all; enrol fewer", enrol.Panel, training.MaxPanelRecords)
 	}
+	if most := MostRecordsInAll(challenge.Spec, max(len(panel.Seats), int(e.Seat)+1)); enrol.Panel != TrainingPanel(panel.Challenge) && recordsOn(panel)-earlier.GetRecords()+e.Records > most {
+		return wire.Refuse(wire.Reason_REASON_CONFLICT, "%s has room for %d records in all, for the steps of its loss; enrol fewer", enrol.Panel, most)
+	}
 	if err := checkFeatureCommitments(enrol, challenge.Spec); err != nil {
 		return err
 	}

@@ -8,18 +8,19 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/coin"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/ledger/training"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// DrawNoise returns a hospital's noise for a tally, given the true counts that it is for.
+// DrawNoise returns a hospital's noise for a tally, given the true counts that it is for. The last of those are sums, if any widths are given for such.
 //
 // It follows from the identity key, the tally, the width and those counts. So a hospital that restarts, or comes back on an
 // old disk or none, reports the same noise again, and never the same noise over different counts.
-func DrawNoise(hospital *identity.Key, consortium, tallyID []byte, width privacy.Width, noised []uint64) []uint64 {
-	return width.Draw(hospital.Derive("score noise", consortium, tallyID, binary.BigEndian.AppendUint32(nil, uint32(width)), training.Bytes(noised)), len(noised))
+func DrawNoise(hospital *identity.Key, consortium, tallyID []byte, width privacy.Width, noised []uint64, ofSums ...privacy.Width) []uint64 {
+	return width.Draw(hospital.Derive("score noise", consortium, tallyID, binary.BigEndian.AppendUint32(nil, uint32(width)), training.Bytes(noised)), len(noised), ofSums...)
 }
 
 // Noise returns what follows the counts in a hospital's report on a submission: their noise, or nil if the tally has none.
@@ -29,10 +30,11 @@ func (f *Form) Noise(hospital *identity.Key, counts []uint64) []uint64 {
 		return nil
 	}
 	var noised []uint64
-	for _, place := range Layout(InPhase(f.Spec, f.Tally.Entered != 0)).NoisedPlaces() {
+	layout, width := Layout(InPhase(f.Spec, f.Tally.Entered != 0)), privacy.Width(f.Tally.NoiseWidth)
+	for _, place := range layout.NoisedPlaces() {
 		noised = append(noised, counts[place])
 	}
-	return DrawNoise(hospital, f.Consortium, f.Tally.Id, privacy.Width(f.Tally.NoiseWidth), noised)
+	return DrawNoise(hospital, f.Consortium, f.Tally.Id, width, noised, layout.SumWidths(width)...)
 }
 
 // CheckWidth refuses a score's tally that lacks the noise which its challenge calls for, or has noise which that does not.
@@ -69,11 +71,15 @@ func CheckCoin(consortium []byte, key *tally.Key, t *wire.Tally, proof []byte) e
 }
 
 // SignedCounts returns the counts of a score with noise: each plaintext, less the mean of the cohort's noise.
-func SignedCounts(row *wire.Row) []int64 {
-	mean := int64(privacy.Width(row.NoiseWidth).Mean()) * int64(len(row.Cohort))
+// It is nil if the row does not fit the layout.
+func SignedCounts(layout counts.Layout, row *wire.Row) []int64 {
+	widths := layout.NoiseWidths(privacy.Width(row.NoiseWidth))
+	if len(widths) != len(row.Counts) {
+		return nil
+	}
 	signed := make([]int64, len(row.Counts))
 	for i, count := range row.Counts {
-		signed[i] = int64(count) - mean
+		signed[i] = int64(count) - int64(widths[i].Mean())*int64(len(row.Cohort))
 	}
 	return signed
 }

@@ -1,6 +1,6 @@
 # W600: bins on the grid flatter a clipped error
 
-**Status:** open.
+**Status:** open, only in a challenge on a number that was admitted under version 1. It is fixed in every challenge that can be admitted now.
 
 **Found by:** an independent check of the step model's figures.
 
@@ -11,8 +11,12 @@ hides that rounding. In 24 by 16 cells, that lowered a clipped MAE by 0.5% at an
 The same goes for new scores in a challenge of version 1, which has no table of errors.
 
 ## Fix
-None yet. Ranking by the enclosure's worse end gives the same order. Spreading each truth over its row is a guess, which is wrong for whole days.
-The cure is to sum each record's bounded error as one noised count.
+Each record's clipped error is [summed](../2027-01-08-summed-losses.md) as one noised count, from the proved table of errors. No bin bears on it, and no new challenge can have a number without that table.
+Ranking by the enclosure's worse end would have given the same order. Spreading each truth over its row is a guess, which is wrong for whole days.
+
+A challenge that was admitted under version 1 keeps its tables. Its hospitals enrolled only the truths on the grid, so its errors remain those against such truths, and the same choice of bins still lowers them.
+Models with different real errors give the same table there, so no formula can mend it. It takes a new challenge.
 
 ## Tests
-`metrics.TestMovingBinsOntoTheGridDoesNotFlatterAClippedError` is marked, and was seen to fail.
+`challenge.TestMovingBinsOntoTheGridDoesNotFlatterAClippedError`, `challenge.TestSummedErrorsAreCoveredAtAnyNoise`, and on real nodes `python/tests/test_losses.py`.
+`metrics.TestMovingBinsOntoTheGridFlattersNoErrorInAChallengeOfVersion1` is marked, and was seen to fail.

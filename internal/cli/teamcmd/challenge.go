@@ -64,7 +64,7 @@ func readChallenge(ctx context.Context, c *cli.Connection, name string) (*challe
 		if err != nil {
 			return nil, err
 		}
-		info.Budget = new(score.BudgetOf(noise, account.Spent))
+		info.Budget = new(score.BudgetOf(info.spec, account.Spent))
 	}
 	info.Approvers, info.Amended = cli.OrEmpty(admitted.Approvers), []time.Time{}
 	for _, at := range admitted.Amended {

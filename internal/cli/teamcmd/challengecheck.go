@@ -7,8 +7,10 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/cli"
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -89,6 +91,9 @@ Run it before you send the file, since its noise and its proofs cannot be change
 			if err != nil {
 				return err
 			}
+			if forecast.TooNoisy {
+				forecast.Suited = file.Propose(p)
+			}
 			c.Forecasts = append(c.Forecasts, forecast)
 		}
 		return a.Print(c, c.write)
@@ -96,12 +101,14 @@ Run it before you send the file, since its noise and its proofs cannot be change
 	return cmd
 }
 
-// noteOtherBins says if a file would give its targets other bins, were it to expect so many records.
+// noteOtherBins says if a file would give its targets other bins or losses, were it to expect so many records.
 func (a *app) noteOtherBins(file challenge.File, spec *wire.ChallengeSpec, records uint64) {
 	file.ExpectedRecords = records
-	hasSameBins := func(a, b *wire.Target) bool { return a.Bins == b.Bins && a.FinalBins == b.FinalBins }
+	hasSameBins := func(a, b *wire.Target) bool {
+		return a.Bins == b.Bins && a.FinalBins == b.FinalBins && proto.Equal(a.Loss, b.Loss)
+	}
 	if suited, err := file.Spec(); err == nil && !slices.EqualFunc(suited.Targets, spec.Targets, hasSameBins) {
-		a.Note("warning: another number of bins would suit the noise on so many records. Put expected_records = %d in the file.", records)
+		a.Note("warning: another number of bins, or other settings of a loss, would suit the noise on so many records. Put expected_records = %d in the file.", records)
 	}
 }
 
@@ -116,6 +123,9 @@ func (c *checkedChallenge) write(w io.Writer) {
 	fmt.Fprintf(w, "Its %d teams share an epsilon of %g, with %d scores each.\n", c.Noise.Teams, c.Noise.Epsilon, c.Noise.ScoresPerTeam)
 	if c.Noise.Epsilon > challenge.UsualEpsilon || c.spec.Noise.Delta > challenge.DefaultDelta {
 		fmt.Fprintf(w, "Hospitals refuse more than an epsilon of %d or a delta of %g, unless they raise their limits.\n", challenge.UsualEpsilon, challenge.DefaultDelta)
+	}
+	if layout := ledger.Layout(c.spec); layout.Sums() != nil {
+		fmt.Fprintf(w, "Its losses are summed, so a hospital can enrol at most %d records.\n", layout.MostSummed(tally.MaxBound, 0, 0))
 	}
 	fmt.Fprintln(w, "Errors are one standard deviation, for a model of middling quality.")
 	for _, f := range c.Forecasts {
@@ -138,6 +148,9 @@ func (c *checkedChallenge) write(w io.Writer) {
 		if f.TooNoisy {
 			fmt.Fprintf(w, "WARNING: noise adds more than %.3g to %s, which is too much to rank models by.\n", f.Tolerable, c.spec.RankBy)
 			fmt.Fprintf(w, "Above %g, or a tenth of an error, scores leave a figure out, and get no rank by it.\n", metrics.MostNoise)
+		}
+		if s := f.Suited; s != nil {
+			fmt.Fprintf(w, "These terms suit so many records at the same epsilon, and give %s an error of %.4f:\n  %s\n", s.RankBy, s.Noise, strings.Join(s.Lines, "\n  "))
 		}
 		if len(f.Remedies) == 0 {
 			fmt.Fprintln(w, "No one change is enough: allow far fewer teams and scores, or find more records.")

@@ -84,8 +84,8 @@ func writeLeaderboard(w io.Writer, b *board.Board) {
 	hasBounds := slices.ContainsFunc(b.Scores, func(s *score.Score) bool { return s.RankBound != nil })
 	columns := append(slices.Clone(others), "inference")
 	if hasBounds {
-		columns = slices.Insert(columns, 0, "ranked as")
-		fmt.Fprintln(w, "Each is ranked as its figure made worse by what noise is likely to have added.")
+		columns = slices.Insert(columns, 0, "ranked as", "tied for")
+		fmt.Fprintln(w, "Each is ranked as its figure made worse by what noise is likely to have added, and is tied for the places that noise cannot tell from its own.")
 	}
 	for i, group := range b.Groups {
 		fmt.Fprintf(w, "\nOver %s", coverage(group.Hospitals, group.Records, group.Coverage))
@@ -98,7 +98,7 @@ func writeLeaderboard(w io.Writer, b *board.Board) {
 		for _, s := range group.Scores {
 			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t", s.Place(), s.Team, figure(s.Metric(b.RankBy)), interval(&s.Metrics, b.RankBy))
 			if hasBounds {
-				fmt.Fprintf(w, "%s\t", figure(s.RankBound))
+				fmt.Fprintf(w, "%s\t%s\t", figure(s.RankBound), s.Tied)
 			}
 			for _, name := range others {
 				fmt.Fprintf(w, "%s\t", figure(s.Metric(name)))

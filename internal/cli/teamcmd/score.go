@@ -87,15 +87,22 @@ func writeMetrics(w io.Writer, tables []target.Table, m *metrics.Metrics, couldM
 			continue // if it is left out, the score's warning says why
 		}
 		fmt.Fprintf(w, "%s\t%s\t%s", metric.TitleIn(tables), figure(value), interval(m, metric.Name))
-		if couldMove != nil {
-			fmt.Fprintf(w, "\t±%.4f", couldMove[metric.Name])
+		if most, isBounded := couldMove[metric.Name]; isBounded {
+			fmt.Fprintf(w, "\t±%.4f", most)
+		} else if couldMove != nil {
+			fmt.Fprint(w, "\tno bound")
 		}
 		fmt.Fprintln(w)
 	}
 	if m.CalibrationFloor != nil {
 		fmt.Fprintf(w, "  from noise alone\t%s\t-\n", figure(m.CalibrationFloor))
 	}
-	if m.ClippedMAE != nil || m.ClippedRMSE != nil {
+	for _, t := range tables {
+		if t.Clipped && t.Loss != nil {
+			fmt.Fprintf(w, "\nA clipped error of %s counts as at most %v, so a rare wild prediction does not show in full.\n", t.Heading(), t.Loss.Clip)
+		}
+	}
+	if slices.ContainsFunc(tables, func(t target.Table) bool { return t.Clipped && t.Loss == nil }) && (m.ClippedMAE != nil || m.ClippedRMSE != nil) {
 		fmt.Fprint(w, "\nA clipped error takes each prediction as the value of its bin, so a rare wild one does not show in it.\n")
 	}
 	if len(m.Enclosures) > 0 {

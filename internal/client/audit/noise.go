@@ -66,11 +66,11 @@ func (r *Record) noise(scores []*wire.Tally) Check {
 
 func isSubmission(t *wire.Tally) bool { return !isFinalist(t) && !isRescore(t) }
 
-// tablesOf returns in how many noised counts a record is: one for each target, and one for each class that is
+// tablesOf returns in how many noised counts a record is: one for each target and each part of its loss, and one for each class that is
 // set against the rest, both among all the records and in a subgroup of each grouping.
 func tablesOf(spec *wire.ChallengeSpec) (tables int) {
 	for _, t := range spec.Targets {
-		tables++
+		tables += 1 + int(t.Loss.GetParts())
 		if len(t.Classes) > 2 && t.Bins > 0 {
 			tables += len(t.Classes)
 		}

@@ -45,14 +45,17 @@ type File struct {
 	RankBy   string   `toml:"rank_by,omitempty" json:"rank_by"`
 
 	// These describe one [Target] that is a class, or with Labels, several that are alike. Targets can stand in their place.
-	Label        string   `toml:"label,omitempty" json:"label,omitempty"`
-	Labels       []string `toml:"labels,omitempty" json:"-"`
-	Classes      []string `toml:"classes,omitempty" json:"classes,omitempty"`
-	DefaultClass string   `toml:"default_class,omitempty" json:"default_class,omitempty"`
-	Threshold    float32  `toml:"threshold,omitzero" json:"threshold,omitempty"`
-	Bins         *uint32  `toml:"bins" json:"bins,omitempty"`
-	FinalBins    uint32   `toml:"final_bins,omitzero" json:"final_bins,omitempty"`
-	Targets      []Target `toml:"targets,omitempty" json:"targets,omitempty"`
+	Label         string   `toml:"label,omitempty" json:"label,omitempty"`
+	Labels        []string `toml:"labels,omitempty" json:"-"`
+	Classes       []string `toml:"classes,omitempty" json:"classes,omitempty"`
+	DefaultClass  string   `toml:"default_class,omitempty" json:"default_class,omitempty"`
+	Threshold     float32  `toml:"threshold,omitzero" json:"threshold,omitempty"`
+	Bins          *uint32  `toml:"bins" json:"bins,omitempty"`
+	FinalBins     uint32   `toml:"final_bins,omitzero" json:"final_bins,omitempty"`
+	Loss          *Loss    `toml:"loss" json:"loss,omitempty"`
+	AtSpecificity float64  `toml:"at_specificity,omitzero" json:"at_specificity,omitempty"`
+	Ordered       bool     `toml:"ordered,omitempty" json:"ordered,omitempty"`
+	Targets       []Target `toml:"targets,omitempty" json:"targets,omitempty"`
 
 	// Columns are the data dictionary, by feature. Missing is the default for each feature that gives no subgroups.
 	Columns map[string]*Column `toml:"columns,omitempty" json:"columns,omitempty"`
@@ -63,7 +66,7 @@ type File struct {
 
 	// Noise has no default.
 	Noise *Noise `toml:"noise" json:"noise"`
-	// ExpectedRecords, over all hospitals, decides how many bins suit the noise. By default it is [UsualRecords].
+	// ExpectedRecords, over all hospitals, decides how many bins suit the noise, and the steps and parts of a loss. By default it is [UsualRecords].
 	ExpectedRecords uint64 `toml:"expected_records,omitzero" json:"-"`
 	// SameRecordsAs names the first challenge on these records, if this is a later one. Without it, hospitals refuse to enrol the same patients again.
 	// The gain was not measured. It is off because both must share one budget and one history of cohorts. Set it to study them for another target, if
@@ -219,7 +222,7 @@ func (f *File) setLanes(spec *wire.ChallengeSpec) {
 	if f.Lanes != nil {
 		spec.Lanes = *f.Lanes
 	} else if layout := ledger.Layout(spec); !f.PerRecord && layout.Tables[0].HasClasses() {
-		spec.Lanes = uint32(max(defaultCiphertexts-layout.Decrypted()-layout.Noised(), fewestLanes))
+		spec.Lanes = uint32(max(defaultCiphertexts-layout.BeforeLanes()-layout.Noised(), fewestLanes))
 	}
 }
 

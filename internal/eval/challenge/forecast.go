@@ -16,7 +16,7 @@ import (
 const (
 	// TolerableError is the most that noise should add to the figure that a board ranks by.
 	TolerableError = 0.01
-	// tolerableShare is the same for a figure in a unit, such as days, as a share of the figure.
+	// tolerableShare is the same for a figure in a unit, such as days, as a share of the figure, and for the Brier score as a share of its baseline.
 	tolerableShare = 0.02
 )
 
@@ -40,6 +40,8 @@ type Forecast struct {
 	Tolerable float64  `json:"tolerable"`
 	TooNoisy  bool     `json:"too_noisy"`
 	Remedies  []Remedy `json:"remedies"`
+	// Suited is for the caller to set, from [File.Propose].
+	Suited *Proposal `json:"suited,omitempty"`
 }
 
 // ExpectedError is one standard deviation of a figure, from each source. It is nil where noise would swamp the figure.
@@ -67,14 +69,18 @@ func NewForecast(spec *wire.ChallengeSpec, p Population) (*Forecast, error) {
 		return nil, errors.New("give the prevalence as a share between 0 and 1, such as 0.05")
 	case p.Hospitals < int(spec.MinHospitals) || p.Hospitals > 1<<20:
 		return nil, fmt.Errorf("a score takes at least %d hospitals; give how many you expect", spec.MinHospitals)
+	case p.Records > ledger.MostRecordsInAll(spec, p.Hospitals):
+		return nil, fmt.Errorf("its losses can be summed over at most %d records; put expected_records = %d in the file, or give them fewer steps", ledger.MostRecordsInAll(spec, p.Hospitals), p.Records)
 	}
-	f := &Forecast{Population: p, Sigma: ledger.SizeNoise(spec, p.Hospitals).Width.Sigma(p.Hospitals)}
+	width := ledger.SizeNoise(spec, p.Hospitals).Width
+	f := &Forecast{Population: p, Sigma: width.Sigma(p.Hospitals)}
 	counts, err := typicalCounts(spec, p)
 	if err != nil {
 		return nil, err
 	}
-	exact, noisy := scoredWith(counts, 0).Overall(), scoredWith(counts, f.Sigma)
-	final := scoredWith(counts, ledger.SizeFinalNoise(spec, p.Hospitals, int(spec.Noise.Teams)).Width.Sigma(p.Hospitals))
+	clear, noisy := scoredWith(counts, 0, 0), scoredWith(counts, width, p.Hospitals)
+	exact := clear.Overall()
+	final := scoredWith(counts, ledger.SizeFinalNoise(spec, p.Hospitals, int(spec.Noise.Teams)).Width, p.Hospitals)
 	for _, name := range forecastMetrics(spec) {
 		e := ExpectedError{Metric: name, Noise: noisy.NoiseError(name)}
 		if interval, ok := exact.Intervals[name]; ok {
@@ -88,6 +94,8 @@ func NewForecast(spec *wire.ChallengeSpec, p Population) (*Forecast, error) {
 	f.Tolerable = TolerableError
 	if figure := exact.Named(spec.RankBy); figure != nil && metrics.Find(spec.RankBy).HasUnit {
 		f.Tolerable = tolerableShare * *figure
+	} else if baseline := clear.Baseline("brier"); baseline != nil && spec.RankBy == "brier" {
+		f.Tolerable = tolerableShare * *baseline
 	}
 	f.TooNoisy = f.Errors[0].Noise == nil || *f.Errors[0].Noise > f.Tolerable
 	f.Remedies = remedies(spec, p, f.Errors[0].Noise)
@@ -118,8 +126,8 @@ func remedies(spec *wire.ChallengeSpec, p Population, present *float64) []Remedy
 		if err != nil {
 			return
 		}
-		sigma := ledger.SizeNoise(changed, population.Hospitals).Width.Sigma(population.Hospitals)
-		if after := scoredWith(counts, sigma).NoiseError(spec.RankBy); after != nil && (present == nil || *after < *present) {
+		width := ledger.SizeNoise(changed, population.Hospitals).Width
+		if after := scoredWith(counts, width, population.Hospitals).NoiseError(spec.RankBy); after != nil && (present == nil || *after < *present) {
 			all = append(all, Remedy{change, after})
 		}
 	}

@@ -16,7 +16,7 @@ type tableSize struct{ steps, bins int }
 
 type defaultSizes struct {
 	survival, number tableSize
-	errorSteps       int // the most in a number's error scale, or 0 if its errors are not counted
+	errorSteps       int // the most in a number's error scale
 	divisor          int // of the default bins of a class
 }
 
@@ -25,11 +25,13 @@ var sizesToTry = map[bool][]defaultSizes{
 	false: {
 		{tableSize{48, 24}, tableSize{64, 16}, 1e6, 1}, {tableSize{24, 24}, tableSize{64, 16}, 1e6, 1}, {tableSize{24, 24}, tableSize{48, 8}, 1e6, 1},
 		{tableSize{16, 24}, tableSize{32, 8}, 1e5, 2}, {tableSize{12, 24}, tableSize{32, 4}, 1e5, 2}, {tableSize{12, 16}, tableSize{32, 4}, 1e5, 2},
-		{tableSize{8, 16}, tableSize{16, 4}, 1e4, 4}, {tableSize{8, 16}, tableSize{16, 4}, 1e4, 8}, {tableSize{8, 16}, tableSize{16, 16}, 0, 8},
+		{tableSize{8, 16}, tableSize{16, 4}, 1e4, 4}, {tableSize{8, 16}, tableSize{16, 4}, 1e4, 8},
+		{tableSize{8, 16}, tableSize{16, 2}, 1e3, 8}, {tableSize{8, 16}, tableSize{15, 2}, 100, 8},
 	},
 	true: {
-		{tableSize{8, 24}, tableSize{24, 16}, 0, 1},
-		{tableSize{8, 16}, tableSize{16, 16}, 0, 2}, {tableSize{8, 16}, tableSize{16, 16}, 0, 4}, {tableSize{8, 16}, tableSize{16, 16}, 0, 8},
+		{tableSize{8, 24}, tableSize{24, 8}, 1e5, 1},
+		{tableSize{8, 16}, tableSize{16, 8}, 1e5, 2}, {tableSize{8, 16}, tableSize{16, 4}, 1e4, 4}, {tableSize{8, 16}, tableSize{16, 4}, 1e4, 8},
+		{tableSize{8, 16}, tableSize{16, 2}, 1e3, 8}, {tableSize{8, 16}, tableSize{15, 2}, 100, 8},
 	},
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/ledger/loss"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -30,6 +31,12 @@ type Target struct {
 	Classes      []string `toml:"classes,omitempty" json:"classes,omitempty"`
 	DefaultClass string   `toml:"default_class,omitempty" json:"default_class,omitempty"`
 	Threshold    float32  `toml:"threshold,omitzero" json:"threshold,omitempty"`
+	// AtSpecificity asks for the sensitivity there and for partial AUROC, and Ordered for a quadratic kappa.
+	AtSpecificity float64 `toml:"at_specificity,omitzero" json:"at_specificity,omitempty"`
+	Ordered       bool    `toml:"ordered,omitempty" json:"ordered,omitempty"`
+
+	// Loss is by default the one that ranks, or for a number that is clipped, its error.
+	Loss *Loss `toml:"loss" json:"loss,omitempty"`
 
 	Event string `toml:"event,omitempty" json:"event,omitempty"`
 	Unit  string `toml:"unit,omitempty" json:"unit,omitempty"`
@@ -40,7 +47,7 @@ type Target struct {
 	Min   *float64  `toml:"min" json:"-"`
 	Max   *float64  `toml:"max" json:"-"`
 	Steps int       `toml:"steps,omitzero" json:"-"`
-	// A number's errors are counted in steps of so many ErrorDecimals, by default as many as fit. Where they cannot be counted, it is Clipped.
+	// A number's errors are counted in steps of so many ErrorDecimals, by default as many as fit. With noise or a loss, it is Clipped.
 	ErrorDecimals *int  `toml:"error_decimals" json:"error_decimals,omitempty"`
 	Clipped       *bool `toml:"clipped" json:"clipped,omitempty"`
 
@@ -52,10 +59,11 @@ type Target struct {
 // targets returns the file's targets, however it gives them.
 func (f *File) targets() ([]Target, error) {
 	top := Target{Label: f.Label, Bins: f.Bins, FinalBins: f.FinalBins, Classes: f.Classes, DefaultClass: f.DefaultClass, Threshold: f.Threshold}
+	top.Loss, top.AtSpecificity, top.Ordered = f.Loss, f.AtSpecificity, f.Ordered
 	switch {
 	case len(f.Targets) > 0:
-		if f.Label != "" || f.Labels != nil || f.Bins != nil || f.FinalBins != 0 || f.Classes != nil || f.DefaultClass != "" || f.Threshold != 0 {
-			return nil, errors.New("with [[targets]], each of them has its own label, classes, default_class, threshold and bins; leave those out above")
+		if f.Label != "" || f.Labels != nil || f.Bins != nil || f.FinalBins != 0 || f.Classes != nil || f.DefaultClass != "" || f.Threshold != 0 || f.Loss != nil || f.AtSpecificity != 0 || f.Ordered {
+			return nil, errors.New("with [[targets]], each of them has its own label, classes, default_class, threshold and bins, and any loss, at_specificity or ordered; leave those out above")
 		}
 		return f.Targets, nil
 	case f.Labels == nil:
@@ -79,18 +87,26 @@ func (f *File) setTargets(spec *wire.ChallengeSpec) error {
 	for _, sizes := range sizesToTry[spec.Noise != nil] {
 		spec.Targets = nil
 		for _, t := range targets {
+			t = t.askFor(f.RankBy, f.sumsBrier(spec))
 			made, err := t.spec(f.Sample, spec.Noise != nil, len(targets) == 1, sizes)
+			if err == nil {
+				err = t.setLoss(made, f.Sample, spec.Noise != nil)
+			}
 			if err != nil {
 				return fmt.Errorf("the target %q: %w", t.Label, err)
 			}
 			spec.Targets = append(spec.Targets, made)
 		}
 		err = target.Check(spec.Targets)
+		if err == nil {
+			err = loss.Check(spec.Targets)
+		}
 		if err == nil && ledger.Layout(spec).Validate() == nil {
 			break
 		}
 	}
 	if err == nil && spec.Noise != nil && ledger.CheckNoise(spec) == nil {
+		f.fitLossesToNoise(spec, targets)
 		f.fitBinsToNoise(spec, targets)
 	}
 	return err
@@ -108,6 +124,7 @@ func ranking(targets []*wire.Target, rankBy string) string {
 // spec fills in the defaults. sample is a path, or empty.
 func (t Target) spec(sample string, noisy, isAlone bool, sizes defaultSizes) (*wire.Target, error) {
 	made := &wire.Target{Label: t.Label, Classes: t.Classes, Threshold: t.Threshold, Event: t.Event, Unit: t.Unit, Grid: t.Grid, Heaped: t.Heaped, FinalBins: t.FinalBins}
+	made.AtSpecificity, made.Ordered = t.AtSpecificity, t.Ordered
 	if t.DefaultClass != "" {
 		class := slices.Index(t.Classes, t.DefaultClass)
 		if class < 0 {
@@ -143,21 +160,24 @@ func (t Target) spec(sample string, noisy, isAlone bool, sizes defaultSizes) (*w
 	if err := t.setGrid(made, sample, cmp.Or(t.Steps, size.steps)); err != nil || target.TypeOf(made) != target.Numeric {
 		return made, err
 	}
-	return made, t.setErrorScale(made, sizes.errorSteps)
+	return made, t.setErrorScale(made, sizes.errorSteps, noisy)
 }
 
-// setErrorScale takes a number that has its grid. One whose errors are not counted is clipped.
-func (t Target) setErrorScale(made *wire.Target, mostSteps int) (err error) {
+// setErrorScale takes a number that has its grid. One that says only whether it is clipped is from version 1, and gets none.
+func (t Target) setErrorScale(made *wire.Target, mostSteps int, noisy bool) (err error) {
 	switch {
 	case t.ErrorDecimals != nil:
 		made.ErrorScale, err = scale.New(float64(made.Grid[0]), float64(made.Grid[len(made.Grid)-1]), *t.ErrorDecimals)
 		if err != nil {
 			return fmt.Errorf("error_decimals: %w", err)
 		}
-	case t.Clipped == nil:
+	case t.Clipped == nil || t.Loss != nil:
 		made.ErrorScale = grid.ErrorScale(made.Grid, mostSteps)
+		if made.ErrorScale == nil && target.Check([]*wire.Target{made}) == nil {
+			return errors.New("its errors cannot be counted in steps that fit its range; give it in another unit, or less a constant")
+		}
 	}
-	made.Clipped = *cmp.Or(t.Clipped, new(made.ErrorScale == nil))
+	made.Clipped = *cmp.Or(t.Clipped, new(noisy || t.Loss != nil))
 	return nil
 }
 
@@ -197,8 +217,8 @@ func CheckAdmissible(spec *wire.ChallengeSpec) error {
 		if target.TypeOf(t) == target.TimeToEvent && !t.ClosedGrid {
 			return fmt.Errorf("the target %q: closed_grid = false is only for a challenge from version 1; leave it out", t.Label)
 		}
-		if target.TypeOf(t) == target.Numeric && !t.Clipped && t.ErrorScale == nil {
-			return fmt.Errorf("the target %q: clipped = false is only for a challenge from version 1; leave it out", t.Label)
+		if target.TypeOf(t) == target.Numeric && t.ErrorScale == nil {
+			return fmt.Errorf("the target %q: clipped = %t is only for a challenge from version 1; leave it out", t.Label, t.Clipped)
 		}
 	}
 	return nil
@@ -226,6 +246,7 @@ func (t Target) valuesIn(sample string) (values, ofEvents []float64) {
 func (f *File) putTargets(targets []*wire.Target) {
 	for _, t := range targets {
 		written := Target{Label: t.Label, Bins: new(t.Bins), Classes: t.Classes, Threshold: t.Threshold, Event: t.Event, Unit: t.Unit, Grid: t.Grid, Heaped: t.Heaped, FinalBins: t.FinalBins}
+		written.Loss, written.AtSpecificity, written.Ordered = lossOf(t), t.AtSpecificity, t.Ordered
 		if len(t.Classes) > 0 {
 			written.DefaultClass = t.Classes[t.DefaultClass]
 		} else {
@@ -243,7 +264,7 @@ func (f *File) putTargets(targets []*wire.Target) {
 	}
 	if t := f.Targets[0]; target.OnlyClasses(targets) != nil {
 		f.Label, f.Bins, f.Classes, f.DefaultClass, f.Threshold, f.Targets = t.Label, t.Bins, t.Classes, t.DefaultClass, t.Threshold, nil
-		f.FinalBins = t.FinalBins
+		f.FinalBins, f.Loss, f.AtSpecificity, f.Ordered = t.FinalBins, t.Loss, t.AtSpecificity, t.Ordered
 	}
 }
 
@@ -265,6 +286,7 @@ func Asked(spec *wire.ChallengeSpec) (entries []Entry) {
 		case len(t.Classes) == 2:
 			e.Description = fmt.Sprintf("A model gives the probability of %q.", t.Classes[1])
 		}
+		e.Description += scoredHow(t)
 		entries = append(entries, e)
 	}
 	return entries
@@ -277,6 +299,8 @@ func defaultRanking(first *wire.Target) string {
 		return "c_index"
 	case len(first.Grid) > 0:
 		return "mae"
+	case first.Loss != nil:
+		return ruleNames[first.Loss.Rule]
 	case first.Bins > 0:
 		return "auroc"
 	}

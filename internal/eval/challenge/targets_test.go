@@ -45,7 +45,7 @@ func TestTargetsAreWrittenBackAsTheyWereRead(t *testing.T) {
 		`targets = [{ label = "n", min = -5, max = 5 }, { label = "a", classes = ["x", "y"] }]`: 2,
 	} {
 		spec, err := specEndingIn(t, lines)
-		if err != nil || len(ledger.Layout(spec).Tables) != tables {
+		if err != nil || len(ledger.Layout(spec).Predicted()) != tables {
 			t.Fatalf("%s: %v", lines, err)
 		}
 		path := filepath.Join(t.TempDir(), "again.toml")
@@ -159,7 +159,7 @@ func TestEveryProcessorFindsTheSameGridForANumber(t *testing.T) {
 }
 
 func TestANumbersErrorsAreCountedWhereverAScoreHasRoom(t *testing.T) {
-	for subgroups, wantSteps := range map[int]int32{0: 900_000, 8: 900_000, 15: 90_000, 22: 9000, 30: 0} {
+	for subgroups, wantSteps := range map[int]int32{0: 900_000, 8: 900_000, 15: 90_000, 22: 9000, 30: 900, 49: 90} {
 		f := File{Name: "c", OrganiserKey: strings.Repeat("00", 32), Features: []string{"x"}, Noise: NoNoise(), Targets: []Target{{Label: "n", Min: new(0.0), Max: new(90.0)}}}
 		for cut := 1; cut < subgroups; cut++ {
 			if cut == 1 {
@@ -171,7 +171,7 @@ func TestANumbersErrorsAreCountedWhereverAScoreHasRoom(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if made := spec.Targets[0]; made.ErrorScale.GetHigh() != wantSteps || made.Clipped != (wantSteps == 0) || CheckAdmissible(spec) != nil {
+		if made := spec.Targets[0]; made.ErrorScale.GetHigh() != wantSteps || made.Clipped || CheckAdmissible(spec) != nil {
 			t.Errorf("with %d subgroups, got %v", subgroups, made)
 		}
 		for _, fromVersion1 := range []bool{false, true} {

@@ -7,6 +7,8 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/loss"
+	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -39,11 +41,14 @@ func typicalCounts(spec *wire.ChallengeSpec, p Population) (all []metrics.Counts
 	return all, nil
 }
 
-// scoredWith scores typical counts as if each had noise with this standard deviation.
-func scoredWith(typical []metrics.Counts, sigma float64) metrics.Tables {
+// scoredWith scores typical counts as if so many hospitals had added noise of this width, or with 0 none.
+func scoredWith(typical []metrics.Counts, width privacy.Width, hospitals int) metrics.Tables {
 	typical = slices.Clone(typical)
 	for i, c := range typical {
-		typical[i].Signed = &metrics.Noisy{Matrix: c.Signed.Matrix, Histogram: c.Signed.Histogram, Records: c.Signed.Records, Sigma: sigma}
+		typical[i].Signed = &metrics.Noisy{Matrix: c.Signed.Matrix, Histogram: c.Signed.Histogram, Records: c.Signed.Records, Sigma: width.Sigma(hospitals)}
+		if losses := loss.Of(c.Target); losses != nil && width > 0 && !c.AgainstRest {
+			typical[i].Signed.Sums = c.ExpectedSums(width.ForSums(len(losses), uint64(c.Loss.Steps), int(c.Loss.Parts)).Sigma(hospitals))
+		}
 	}
 	tables, err := metrics.Score(typical...)
 	if err != nil {

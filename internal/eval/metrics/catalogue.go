@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // Metric describes one figure.
@@ -16,16 +17,20 @@ type Metric struct {
 	// Ranks means that a board can be ranked by it. The others are won by a model that ignores the patient.
 	Ranks         bool `json:"ranks"`
 	LowerIsBetter bool `json:"lower_is_better"`
-	// HasUnit means that it is in the unit of the number that is predicted, and so has no greatest value. For the others that is 1.
+	// HasUnit means that it is in the unit of the number that is predicted, or of a loss, and so has no greatest value. For most others that is 1.
 	HasUnit bool `json:"has_unit"`
+	// IsNew means that a score of version 1 lacks it, though later ones in the same challenge have it.
+	IsNew bool `json:"-"`
 
-	least   float64 // its least possible value
-	rooted  bool    // its formula gives its square
-	source  source
-	formula formula
-	enclose enclosure                    // nil if bins hide nothing of it, or nothing bounds that
-	pair    func(*table) (pairing, bool) // if it is a concordance
-	field   func(*Metrics) **float64
+	least     float64 // its least possible value
+	rooted    bool    // its formula gives its square
+	unbounded bool    // it has no greatest value, though it has no unit
+	source    source
+	askedBy   func(*wire.Target) bool // nil if every target has it
+	formula   formula
+	enclose   enclosure                    // nil if bins hide nothing of it, or nothing bounds that
+	pair      func(*table) (pairing, bool) // if it is a concordance
+	field     func(*Metrics) **float64
 }
 
 // source is the counts that a metric is computed from. Those from riskHistogram on have bins.
@@ -54,12 +59,16 @@ func (s source) isIn(t target.Table) bool {
 	return t.Kind == target.Number && t.Clipped == (s == clippedTable)
 }
 
+func (m Metric) isAskedBy(t *wire.Target) bool { return m.askedBy == nil || m.askedBy(t) }
+
+func (m Metric) isIn(t target.Table) bool { return m.source.isIn(t) && m.isAskedBy(t.Target) }
+
 // plain returns the metric's name without [target.ClippedPrefix]. A clipped error has the formula and the interval of the plain one.
 func (m Metric) plain() string { return strings.TrimPrefix(m.Name, target.ClippedPrefix) }
 
 // Applies reports whether any of these tables has this metric.
 func (m Metric) Applies(tables ...target.Table) bool {
-	return slices.ContainsFunc(tables, m.source.isIn)
+	return slices.ContainsFunc(tables, m.isIn)
 }
 
 // TitleIn returns the title of the figure of a whole score with these tables, which says if it is a mean.
@@ -71,7 +80,7 @@ func (m Metric) TitleIn(tables []target.Table) string {
 }
 
 func (m Metric) isMeanIn(tables []target.Table) bool {
-	first := slices.IndexFunc(tables, m.source.isIn)
+	first := slices.IndexFunc(tables, m.isIn)
 	return first >= 0 && m.Applies(tables[first+1:]...)
 }
 
@@ -84,7 +93,7 @@ func (m Metric) finish(value float64) float64 {
 }
 
 func (m Metric) clip(value float64) float64 {
-	if m.HasUnit {
+	if m.HasUnit || m.unbounded {
 		return min(max(value, m.least), math.MaxFloat32)
 	}
 	return clip(value, m.least)
@@ -113,6 +122,14 @@ var All = []Metric{
 		Meaning: "Cohen's agreement with the true class beyond chance: 0 is chance and 1 is perfect.",
 		formula: kappa, field: func(m *Metrics) **float64 { return &m.Kappa },
 	}, {
+		Name: "quadratic_kappa", Title: "quadratic kappa", Ranks: true, least: -1, askedBy: (*wire.Target).GetOrdered,
+		Meaning: "Cohen's kappa for grades, in which a miss counts as the square of its distance: 0 is chance and 1 is perfect.",
+		formula: quadraticKappa, field: func(m *Metrics) **float64 { return &m.QuadraticKappa },
+	}, {
+		Name: "cost", Title: "cost", Ranks: true, LowerIsBetter: true, HasUnit: true, askedBy: hasRule(wire.Loss_RULE_COST),
+		Meaning: "The mean over the records of what the challenge charges for their true and their predicted class. Lower is better.",
+		formula: meanOfRule, field: func(m *Metrics) **float64 { return &m.Cost },
+	}, {
 		Name: "sensitivity", Title: "sensitivity", source: binaryMatrix,
 		Meaning: "Of the patients with the condition, the share that the model finds.",
 		formula: recall(1), field: func(m *Metrics) **float64 { return &m.Sensitivity },
@@ -137,6 +154,14 @@ var All = []Metric{
 		Meaning: "The chance that a patient with the condition gets a higher risk than one without: 0.5 is chance.",
 		formula: auroc, pair: byLabel, enclose: encloseConcordance(byLabel), field: func(m *Metrics) **float64 { return &m.AUROC },
 	}, {
+		Name: "partial_auroc", Title: "partial AUROC", Ranks: true, source: riskHistogram, askedBy: hasSpecificity,
+		Meaning: "The area under the ROC curve from the challenge's specificity up, scaled so that 0.5 is chance and 1 is perfect.",
+		formula: partialAUROC, field: func(m *Metrics) **float64 { return &m.PartialAUROC },
+	}, {
+		Name: "sensitivity_at_specificity", Title: "sensitivity at the set specificity", Ranks: true, source: riskHistogram, askedBy: hasSpecificity,
+		Meaning: "The share of patients with the condition who are found, at the risk where the model has the challenge's specificity.",
+		formula: sensitivityAtSpecificity, field: func(m *Metrics) **float64 { return &m.SensitivityAtSpecificity },
+	}, {
 		Name: "average_precision", Title: "average precision", Ranks: true, source: riskHistogram,
 		Meaning: "The area under the precision-recall curve: chance is the share of patients with the condition.",
 		formula: averagePrecision, enclose: enclosePrecision, field: func(m *Metrics) **float64 { return &m.AveragePrecision },
@@ -144,6 +169,14 @@ var All = []Metric{
 		Name: "brier", Title: "Brier score", Ranks: true, LowerIsBetter: true, source: riskHistogram,
 		Meaning: "The mean squared gap between the predicted risk and the outcome. Lower is better.",
 		formula: meanLoss(square), enclose: encloseLoss(square), field: func(m *Metrics) **float64 { return &m.Brier },
+	}, {
+		Name: "log_loss", Title: "log loss", Ranks: true, LowerIsBetter: true, HasUnit: true, source: riskHistogram, askedBy: hasRule(wire.Loss_RULE_LOG_LOSS),
+		Meaning: "The mean negative logarithm of the probability given to the true class, clipped and weighted as the challenge says. Lower is better.",
+		formula: meanOfRule, enclose: encloseLogLoss, field: func(m *Metrics) **float64 { return &m.LogLoss },
+	}, {
+		Name: "calibration_slope", Title: "calibration slope", IsNew: true, least: -math.MaxFloat32, unbounded: true, source: riskHistogram,
+		Meaning: "The slope of the outcome's log odds on those that were predicted. 1 is ideal, and below 1 the risks are too extreme.",
+		formula: calibrationSlope, field: func(m *Metrics) **float64 { return &m.CalibrationSlope },
 	}, {
 		Name: "calibration_error", Title: "calibration error", LowerIsBetter: true, source: riskHistogram,
 		Meaning: "The mean gap between the predicted risk and the observed rate. Lower is better, and few records inflate it.",
@@ -187,4 +220,4 @@ var All = []Metric{
 	},
 }
 
-const onceClipped = ", once each prediction is the value of its bin, and each truth is on the challenge's grid."
+const onceClipped = ", once each error is clipped, so that a rare wild prediction counts for less."

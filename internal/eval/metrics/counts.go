@@ -9,6 +9,8 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/ledger/loss"
+	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 )
 
@@ -42,20 +44,29 @@ func Split(l counts.Layout, decrypted []uint64) (all [][]Counts, _ error) {
 	return all, err
 }
 
-// SplitNoisy is [Split] for counts that have noise with this standard deviation, over so many records in all.
-func SplitNoisy(l counts.Layout, signed []int64, sigma float64, records uint64) (all [][]Counts, _ error) {
+// SplitNoisy is [Split] for counts that have noise of this width from so many hospitals, over so many records in all.
+func SplitNoisy(l counts.Layout, signed []int64, width privacy.Width, hospitals int, records uint64) (all [][]Counts, _ error) {
 	parts, err := l.SplitNoisy(signed)
+	if err != nil {
+		return nil, err
+	}
 	for _, tables := range parts {
 		var own []Counts
 		for t, part := range tables {
 			own = append(own, Counts{
 				Table: l.Tables[t], Bins: l.Binning[t], Matrix: atLeastZero(part.Matrix), Histogram: atLeastZero(part.Histogram),
-				Signed: &Noisy{Matrix: part.Matrix, Histogram: part.Histogram, Sigma: sigma, Records: records},
+				Signed: &Noisy{Matrix: part.Matrix, Histogram: part.Histogram, Sigma: width.Sigma(hospitals), Records: records},
 			})
 		}
 		all, records = append(all, own), 0 // a subgroup's size is not public
 	}
-	return all, err
+	widths := l.SumWidths(width)
+	for i, sum := range l.Sums() {
+		first := slices.IndexFunc(l.Tables, func(t target.Table) bool { return t.Of == l.Tables[sum.Table].Of })
+		own := all[sum.Part][first].Signed
+		own.Sums = append(own.Sums, Sum{sum.Figure, signed[len(signed)-len(widths)+i], widths[i].Sigma(hospitals)})
+	}
+	return all, nil
 }
 
 func atLeastZero(signed [][]int64) (clipped [][]uint64) {
@@ -91,6 +102,8 @@ func (c Counts) Metrics() (Metrics, error) {
 
 func (c Counts) check() error {
 	switch {
+	case c.hasSums() && !c.sumsFit():
+		return fmt.Errorf("the sums of %s are not those of its loss", c.Name())
 	case c.HasClasses() && c.Signed != nil:
 		return checkShapes(c.Signed.Matrix, c.Signed.Histogram, c.Bins)
 	case c.HasClasses():
@@ -112,9 +125,12 @@ func (c Counts) samples() map[source]samples {
 		switch {
 		case c.Kind == target.Survival:
 			from, pad = survivalTable, padSurvival
+		case c.hasSums():
+			return nil
 		case c.Clipped:
 			from = clippedTable
-		case c.Errors != nil:
+		}
+		if c.Errors != nil {
 			of = c.errorTable
 		}
 		s := samples{of(), of()}
@@ -129,6 +145,9 @@ func (c Counts) samples() map[source]samples {
 	} else {
 		from = exactSamples(c.Matrix, c.Histogram, c.Bins)
 	}
+	for _, s := range from {
+		s.seen.terms, s.padded.terms = c.Target, c.Target
+	}
 	if c.AgainstRest { // the target's own matrix says which class is predicted
 		return map[source]samples{riskHistogram: from[riskHistogram]}
 	}
@@ -142,7 +161,7 @@ func (c Counts) values() (t *table) {
 	} else {
 		t = tableOf(c.Histogram, c.Bins)
 	}
-	t.target = c.Target
+	t.target, t.terms = c.Target, c.Target
 	return t
 }
 
@@ -223,15 +242,17 @@ func (c Counts) Baseline(name string) *float64 {
 }
 
 // truths returns a table whose rows hold the records of each truth.
-func (c Counts) truths() *table {
+func (c Counts) truths() (t *table) {
 	switch {
 	case !c.HasClasses():
 		return c.values()
 	case c.Signed != nil:
-		matrix, _ := c.Signed.tables(c.Bins)
-		return matrix
+		t, _ = c.Signed.tables(c.Bins)
+	default:
+		t = tableOf(c.Matrix, nil)
 	}
-	return tableOf(c.Matrix, nil)
+	t.terms = c.Target
+	return t
 }
 
 // baselines returns each [Counts.Baseline] by name. They follow from the sums of the rows alone.
@@ -246,10 +267,10 @@ func (t *table) baselines() map[string]float64 {
 		var mean, deviation, spread float64
 		for row, records := range t.rows {
 			mean += float64(records*t.truth(row)) / t.total
-			deviation += float64(records*math.Abs(t.truth(row)-median)) / t.total
+			deviation += float64(records*math.Abs(loss.Clipped(t.terms, t.truth(row)-median))) / t.total
 		}
 		for row, records := range t.rows {
-			spread += float64(records*square(t.truth(row)-mean)) / t.total
+			spread += float64(records*square(loss.Clipped(t.terms, t.truth(row)-mean))) / t.total
 		}
 		return map[string]float64{"mae": max(deviation, 0), "rmse": root(spread), "r2": 0}
 	}
@@ -258,10 +279,17 @@ func (t *table) baselines() map[string]float64 {
 		classes += one(records > 0 || t.noise.variance > 0)
 	}
 	share, prevalence := clip(slices.Max(t.rows)/t.total, 0), clip(t.rows[len(t.rows)-1]/t.total, 0)
-	return map[string]float64{
+	figures := map[string]float64{
 		"accuracy": share, "balanced_accuracy": 1 / classes, "macro_f1": 2 * share / (1 + share) / classes, "mcc": 0, "kappa": 0,
+		"quadratic_kappa": 0, "partial_auroc": 0.5, "sensitivity_at_specificity": 1 - t.terms.GetAtSpecificity(),
 		"auroc": 0.5, "average_precision": prevalence, "brier": prevalence * (1 - prevalence),
 	}
+	for _, l := range loss.Of(t.terms) {
+		if _, found := figures[l.Figure]; !found {
+			figures[l.Figure] = t.blindLoss(l)
+		}
+	}
+	return figures
 }
 
 func lookUp(figures map[string]float64, name string) *float64 {

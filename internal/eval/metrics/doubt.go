@@ -22,14 +22,22 @@ func (m Metric) doubtOf(t *table, value float64, slope slope) doubt {
 	if slope == nil {
 		return doubt{deviation: calibrationFloor(t), tolerated: MostNoise}
 	}
-	d := doubt{deviation: m.deviation(t, value, slope), tolerated: MostNoise}
+	d := m.tolerating(t, value, m.deviation(t, value, slope))
 	switch m.plain() {
 	case "mcc": // its slopes mean little while few records can be seen to be flagged
 		d.tolerated = min(d.tolerated, d.deviation*secondClearest(t.columns, t.noiseInColumn)/swampedWithin)
 	case "average_precision":
 		d.pooled = hiddenByPooling(t, 0)
 		d.deviation = math.Hypot(d.deviation, d.pooled)
-	case "brier", "mae", "rmse":
+	}
+	return d
+}
+
+// tolerating returns the doubt of a figure with this deviation, on the records of a table.
+func (m Metric) tolerating(t *table, value, deviation float64) doubt {
+	d := doubt{deviation: deviation, tolerated: MostNoise}
+	switch m.plain() {
+	case "brier", "log_loss", "cost", "mae", "rmse":
 		d.tolerated = mostNoiseShare * max(m.finish(value), t.baselines()[m.plain()])
 	case "mean_error":
 		d.tolerated = mostNoiseShare * max(math.Abs(value), t.baselines()["rmse"])

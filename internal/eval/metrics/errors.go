@@ -3,27 +3,8 @@ package metrics
 import (
 	"math"
 
-	"github.com/tallyboard/tallyboard/internal/ledger/scale"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
-	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
-
-// An errorColumn has the least and the greatest error in one column of a table of errors, in the number's unit, and the one that stands for them.
-type errorColumn struct{ least, value, most float64 }
-
-// errorColumns lets the harmonic mean of a column's ends stand for it, since that is off by the same share at both.
-func errorColumns(s *wire.Scale) (columns []errorColumn) {
-	span, step := int64(s.High)-int64(s.Low), scale.Value(s, 1)
-	least := -span
-	for _, most := range append(target.ErrorCuts(s), span) {
-		c := errorColumn{least: float64(least) * step, most: float64(most) * step}
-		if most != 0 {
-			c.value = float64(2*least*most) / float64(least+most) * step
-		}
-		columns, least = append(columns, c), most+1
-	}
-	return columns
-}
 
 // ErrorCount is the number of records whose prediction less their truth is from one value to another.
 type ErrorCount struct {
@@ -37,9 +18,9 @@ func (c Counts) ErrorCounts() (counts []ErrorCount) {
 	if c.Errors == nil {
 		return nil
 	}
-	for i, column := range errorColumns(c.ErrorScale) {
+	for i, column := range target.ErrorColumns(c.ErrorScale) {
 		if c.Errors[i] > 0 {
-			counts = append(counts, ErrorCount{shortest(float32(column.least)), shortest(float32(column.most)), c.Errors[i]})
+			counts = append(counts, ErrorCount{shortest(float32(column.Least)), shortest(float32(column.Most)), c.Errors[i]})
 		}
 	}
 	return counts
@@ -48,12 +29,12 @@ func (c Counts) ErrorCounts() (counts []ErrorCount) {
 // errorTable returns the counted errors as a table of one row.
 func (c Counts) errorTable() *table {
 	t := tableOf([][]uint64{c.Errors}, nil)
-	t.errors, t.truths = errorColumns(c.ErrorScale), c.values()
+	t.errors, t.truths, t.terms = target.ErrorColumns(c.ErrorScale), c.values(), c.Target
 	return t
 }
 
 // errorStep returns one step of the scale of a table of errors.
-func (t *table) errorStep() float64 { return t.errors[len(t.errors)/2+1].least }
+func (t *table) errorStep() float64 { return t.errors[len(t.errors)/2+1].Least }
 
 // countedR2Interval is for a table of errors, which does not show how they go with the truths. It takes the mean squared error and the
 // truth's variance to be independent. That errs on the wide side, since a record far from the mean mostly adds to both.

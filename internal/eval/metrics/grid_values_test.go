@@ -10,7 +10,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-func TestMovingBinsOntoTheGridDoesNotFlatterAClippedError(t *testing.T) {
+func TestMovingBinsOntoTheGridFlattersNoErrorInAChallengeOfVersion1(t *testing.T) {
 	if bugtest.StillOpen(t, "W600") {
 		return
 	}

@@ -44,6 +44,9 @@ func (m Metric) interval(value float64, s samples) Interval {
 		r.value = value // noise can take it out of its range, and its interval would then shrink to the range's end
 		return r.fieller(s.seen, s.seen.samplingVariance(r.slope))
 	}
+	if m.unbounded { // a made-up record at a far end would pull a slope well away
+		s.padded = s.seen
+	}
 	centre, reach, lean := m.spread(s.padded)
 	low, high := centre-reach, centre+reach
 	if s.seen.noise.variance > 0 && !m.HasUnit {

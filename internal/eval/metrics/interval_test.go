@@ -96,7 +96,6 @@ func TestCoverage(t *testing.T) {
 }
 
 func TestSlopesAreDerivatives(t *testing.T) {
-	const step = 1e-4
 	for _, p := range populations {
 		matrix, histogram := p.sample(rand.New(rand.NewPCG(3, 4)), 300)
 		bins := binningtest.Equal(p.bins)
@@ -111,15 +110,25 @@ func TestSlopesAreDerivatives(t *testing.T) {
 			if m.source == riskHistogram {
 				counts, pad = histogram, padHistogram
 			}
-			value, slope := m.formula(samplesOf(counts, bins, pad).padded)
-			for i := 0; slope != nil && i < len(counts); i++ {
-				for j := range counts[i] {
-					moved := samplesOf(counts, bins, pad).padded
-					moved.add(i, j, step)
-					if next, _ := m.formula(moved); !(math.Abs((next-value)/step-slope(i, j)) < 1e-6) {
-						t.Fatalf("%s, %s at %d, %d: slope %v, difference %v", p.name, m.Name, i, j, slope(i, j), (next-value)/step)
-					}
-				}
+			requireDerivatives(t, p.name, m, func() *table { return samplesOf(counts, bins, pad).padded })
+		}
+	}
+}
+
+func requireDerivatives(t *testing.T, setting string, m Metric, fresh func() *table) {
+	const step = 1e-4
+	at := func(i, j int, by float64) float64 {
+		moved := fresh()
+		moved.add(i, j, by)
+		value, _ := m.formula(moved)
+		return value
+	}
+	_, slope := m.formula(fresh())
+	for i, row := range fresh().cells {
+		for j := 0; slope != nil && j < len(row); j++ {
+			// This takes no count below its own, and is of the second order.
+			if difference := (4*at(i, j, step) - at(i, j, 2*step) - 3*at(i, j, 0)) / (2 * step); !(math.Abs(difference-slope(i, j)) < 1e-6) {
+				t.Fatalf("%s, %s at %d, %d: slope %v, difference %v", setting, m.Name, i, j, slope(i, j), difference)
 			}
 		}
 	}
@@ -135,7 +144,7 @@ func TestEveryIntervalHoldsItsFigureAndHasWidth(t *testing.T) {
 		for _, metric := range All {
 			value, interval := m.Named(metric.Name), m.Intervals[metric.Name]
 			if value != nil && metric.Name != "calibration_error" &&
-				!(metric.least <= interval[0] && interval[0] <= *value && *value <= interval[1] && interval[1] <= 1 && interval[0] < interval[1]) {
+				!(metric.least <= interval[0] && interval[0] <= *value && *value <= interval[1] && (interval[1] <= 1 || metric.unbounded) && interval[0] < interval[1]) {
 				t.Fatalf("%v: %s is %v in %v", matrix, metric.Name, *value, interval)
 			}
 		}

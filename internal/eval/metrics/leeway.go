@@ -5,11 +5,12 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/ledger/loss"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 )
 
-// Leeway returns, by name, how far each defined figure of m could be from the truth if some records were
+// Leeway returns, by name, how far each defined figure of m but the calibration slope could be from the truth if some records were
 // given the wrong prediction or risk. Their true classes are taken to be right.
 //
 // most[c] is how many could be misreported if all of them were of class c. A liar may mix classes, but then
@@ -57,7 +58,7 @@ func (m *Metrics) Leeway(matrix [][]uint64, most []uint64) map[string]float64 {
 
 	leeway := map[string]float64{}
 	for _, metric := range All {
-		if m.Named(metric.Name) == nil {
+		if m.Named(metric.Name) == nil || metric.unbounded {
 			continue
 		}
 		leeway[metric.Name] = 1 - metric.least
@@ -77,17 +78,44 @@ func (t *Scored) Leeway(most []uint64) map[string]float64 {
 		most = []uint64{slices.Max(most), most[t.Positive]}
 	}
 	if t.HasClasses() {
-		return t.rough.Leeway(t.Matrix, most)
+		return t.withAskedLeeway(t.rough.Leeway(t.Matrix, most), most)
 	}
 	bounds, leeway := t.numberLeeway, map[string]float64{}
 	if t.Kind == target.Survival {
 		bounds = survivalLeeway
+	} else if t.Loss != nil {
+		bounds = t.clippedLeeway
 	}
 	for name, bound := range bounds(t.values(), float64(most[0])) {
 		for _, name := range []string{name, target.ClippedPrefix + name} {
 			if t.rough.Named(name) != nil && defined(bound) != nil {
 				leeway[name] = bound
 			}
+		}
+	}
+	return leeway
+}
+
+// withAskedLeeway completes the bounds of a table of classes, for the figures that only some targets ask for.
+func (t *Scored) withAskedLeeway(leeway map[string]float64, most []uint64) map[string]float64 {
+	truths, bounds := t.truths(), map[string]float64{}
+	shareOf := func(moved uint64, records float64) float64 { return min(float64(moved)/max(records, 1), 1) }
+	share := shareOf(slices.Max(most), truths.total)
+	for _, l := range loss.Of(t.Target) {
+		bounds[l.Figure] = share * l.Most
+	}
+	if hasSpecificity(t.Target) {
+		bounds["sensitivity_at_specificity"], bounds["partial_auroc"] = t.samples()[riskHistogram].seen.operatingLeeway(shareOf(most[0], truths.rows[0]), shareOf(most[1], truths.rows[1]))
+	}
+	if t.GetOrdered() { // both mean distances can change by the greatest one for each record
+		seen, _ := truths.mean(squaredDistance)
+		byChance, _, _ := truths.distanceByChance()
+		change := share * squaredDistance(0, t.Rows-1)
+		bounds["quadratic_kappa"] = min((math.Abs(seen)+change)/max(byChance-change, 0)-math.Abs(seen)/byChance, 2)
+	}
+	for name, bound := range bounds {
+		if t.rough.Named(name) != nil {
+			leeway[name] = bound
 		}
 	}
 	return leeway
@@ -112,6 +140,22 @@ func survivalLeeway(t *table, moved float64) map[string]float64 {
 		most = max(most, r.belowSlope(row, 0))
 	}
 	return map[string]float64{"c_index": clip(moved*most, 0)}
+}
+
+// clippedLeeway moves each misreported record's error across its whole range.
+func (t *Scored) clippedLeeway(truths *table, moved float64) map[string]float64 {
+	if t.rough.ClippedRMSE == nil {
+		return nil
+	}
+	change, seen := min(moved/truths.inAll(), 1)*t.Loss.Clip, square(*t.rough.ClippedRMSE)
+	squares := float64(change * t.Loss.Clip)
+	spread, _ := variance(truths)
+	return map[string]float64{"mae": change, "mean_error": 2 * change, "r2": squares / spread, "rmse": changeOfRoot(seen, squares)}
+}
+
+// changeOfRoot returns the most by which a mean square's root changes, if that changes by up to so much.
+func changeOfRoot(seen, change float64) float64 {
+	return max(root(seen+change)-root(seen), root(seen)-root(seen-change))
 }
 
 // numberLeeway moves each misreported record between the predictions that are best and worst for its truth.
@@ -141,7 +185,7 @@ func (c Counts) numberLeeway(t *table, moved float64) map[string]float64 {
 	spread, _ := variance(t)
 	return map[string]float64{
 		"mae": share * (highest - lowest), "mean_error": share * (highest - lowest), "r2": squares / spread,
-		"rmse": max(root(seen+squares)-root(seen), root(seen)-root(seen-squares)),
+		"rmse": changeOfRoot(seen, squares),
 	}
 }
 

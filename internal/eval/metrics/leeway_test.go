@@ -56,7 +56,7 @@ func TestNoLieMovesAFigureBeyondItsLeeway(t *testing.T) {
 	}
 	// TestMisreportedRecordsStayWithinTheLeeway does the same for a time and a number.
 	for _, metric := range Of(target.Tables([]*wire.Target{target.Numbered(2, 2)})) {
-		if reached[metric.Name] < 0.15 {
+		if reached[metric.Name] < 0.15 && !metric.unbounded {
 			t.Errorf("no lie used more than %.2f of the leeway of %s, so that says little", reached[metric.Name], metric.Name)
 		}
 	}

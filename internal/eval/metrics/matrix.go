@@ -93,6 +93,33 @@ func kappa(t *table) (float64, slope) {
 	}
 }
 
+// quadraticKappa weighs each disagreement by the square of the distance between the two classes.
+func quadraticKappa(t *table) (float64, slope) {
+	seen, seenSlope := t.mean(squaredDistance)
+	byChance, ofRow, ofColumn := t.distanceByChance()
+	share := seen / byChance
+	if len(t.rows)-t.swamped(recall) < 2 || !(byChance > 0) {
+		share = math.NaN()
+	}
+	return 1 - share, func(i, j int) float64 {
+		return (share*(ofRow[i]+ofColumn[j]-float64(2*byChance))/t.total - seenSlope(i, j)) / byChance
+	}
+}
+
+func squaredDistance(i, j int) float64 { return float64((i - j) * (i - j)) }
+
+// distanceByChance returns the mean squared distance of a truth from another record's prediction: in all, for each truth, and for each prediction.
+func (t *table) distanceByChance() (mean float64, ofRow, ofColumn []float64) {
+	ofRow, ofColumn = make([]float64, len(t.rows)), make([]float64, len(t.rows))
+	for i := range t.rows {
+		for j := range t.columns {
+			ofRow[i] += t.columns[j] * squaredDistance(i, j) / t.total
+			ofColumn[j] += t.rows[i] * squaredDistance(i, j) / t.total
+		}
+	}
+	return dot(t.rows, ofRow) / t.total, ofRow, ofColumn
+}
+
 func (t *table) right() (sum float64) {
 	for c, row := range t.cells {
 		sum += row[c]

@@ -15,6 +15,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
@@ -40,9 +41,17 @@ type Metrics struct {
 	AveragePrecision *float64 `json:"average_precision"`
 	Brier            *float64 `json:"brier"`
 	CalibrationError *float64 `json:"calibration_error"`
+	CalibrationSlope *float64 `json:"calibration_slope,omitempty"`
 	BinsCouldHide    Hidden   `json:"bins_could_hide,omitempty"`
 	// CalibrationFloor is the calibration error that a score's noise alone would give a perfectly calibrated model.
 	CalibrationFloor *float64 `json:"calibration_error_floor,omitempty"`
+
+	// These are given only where the target asks for them.
+	QuadraticKappa           *float64 `json:"quadratic_kappa,omitempty"`
+	Cost                     *float64 `json:"cost,omitempty"`
+	LogLoss                  *float64 `json:"log_loss,omitempty"`
+	PartialAUROC             *float64 `json:"partial_auroc,omitempty"`
+	SensitivityAtSpecificity *float64 `json:"sensitivity_at_specificity,omitempty"`
 
 	// CIndex is for the time to an event, and the others for a number. They are left out of the JSON where they are nil.
 	CIndex    *float64 `json:"c_index,omitempty"`
@@ -51,8 +60,7 @@ type Metrics struct {
 	R2        *float64 `json:"r2,omitempty"`
 	MeanError *float64 `json:"mean_error,omitempty"`
 
-	// These take the place of the last four where the target is clipped. They are the errors of
-	// the bins' values, against truths on the grid.
+	// These take the place of the last four where the target is clipped.
 	ClippedMAE       *float64 `json:"clipped_mae,omitempty"`
 	ClippedRMSE      *float64 `json:"clipped_rmse,omitempty"`
 	ClippedR2        *float64 `json:"clipped_r2,omitempty"`
@@ -107,7 +115,7 @@ func compute(from map[source]samples) (m Metrics, doubts map[string]doubt) {
 	for i := range All {
 		metric := &All[i]
 		s, ok := from[metric.source]
-		if !ok {
+		if !ok || !metric.isAskedBy(s.seen.terms) {
 			continue
 		}
 		if s.seen.bins != nil && s.seen.bins.Unfitted {
@@ -131,8 +139,8 @@ func compute(from map[source]samples) (m Metrics, doubts map[string]doubt) {
 		value = metric.finish(value)
 		*metric.field(&m) = &value
 		switch {
-		case metric.Name == "r2" && s.seen.errors != nil:
-			m.Intervals[metric.Name] = countedR2Interval(value, m.Intervals["rmse"], s.seen)
+		case metric.plain() == "r2" && s.seen.errors != nil:
+			m.Intervals[metric.Name] = countedR2Interval(value, m.Intervals[strings.Replace(metric.Name, "r2", "rmse", 1)], s.seen)
 		case slope != nil:
 			m.Intervals[metric.Name] = metric.interval(value, s)
 		}
@@ -156,7 +164,7 @@ func (m *Metrics) addEnclosure(metric *Metric, t *table) {
 	value := **metric.field(m)
 	ends = Interval{metric.finish(ends[0]), metric.finish(ends[1])}.holding(Interval{value, value})
 	m.Enclosures[metric.Name] = ends
-	if t.errors != nil && metric.Name != "r2" { // the figure itself is known no more closely, however many records there are
+	if t.errors != nil && metric.plain() != "r2" { // the figure itself is known no more closely, however many records there are
 		m.Intervals[metric.Name] = m.Intervals[metric.Name].holding(ends)
 	}
 }

@@ -3,10 +3,12 @@ package metrics
 import (
 	"cmp"
 	"math"
+
+	"github.com/tallyboard/tallyboard/internal/ledger/loss"
 )
 
 // The formulas on a table of a number, whose rows are the values of its grid and whose columns are bins of the prediction.
-// If its errors are counted, the figures come from their table. Otherwise they are those of the bins' values, against truths on the grid.
+// If its errors are counted, the figures come from their table. In a challenge of version 1 they are those of the bins' values, against truths on the grid.
 // A histogram of risk is such a table too, whose truths are 0 and 1.
 
 func (t *table) truth(row int) float64 {
@@ -19,9 +21,9 @@ func (t *table) truth(row int) float64 {
 // miss returns the prediction less the truth for the records of a cell.
 func (t *table) miss(row, column int) float64 {
 	if t.errors != nil {
-		return t.errors[column].value
+		return loss.Clipped(t.terms, t.errors[column].Value)
 	}
-	return t.risk(column) - t.truth(row)
+	return loss.Clipped(t.terms, t.risk(column)-t.truth(row))
 }
 
 // meanLoss is the mean over the records of some function of the prediction less the truth.
@@ -45,10 +47,10 @@ func (t *table) mean(of func(row, column int) float64) (float64, slope) {
 func square(x float64) float64 { return float64(x * x) }
 func signed(x float64) float64 { return x }
 
-// variance is that of the truth.
+// variance is that of the truth: the squared error of always predicting its mean, which is clipped as any other is.
 func variance(t *table) (float64, slope) {
 	mean, _ := t.mean(func(row, _ int) float64 { return t.truth(row) })
-	return t.mean(func(row, _ int) float64 { return square(t.truth(row) - mean) })
+	return t.mean(func(row, _ int) float64 { return square(loss.Clipped(t.terms, t.truth(row)-mean)) })
 }
 
 // rSquared is undefined if the truth does not vary, or varies by less than noise could make it seem to.
@@ -90,7 +92,7 @@ func (t *table) truthRange(row int) (low, high float64) {
 // bin's value, and for any prediction in the bin once that is clipped to the range of the truths.
 func (t *table) missRange(row, column int) (least, most float64) {
 	if t.errors != nil { // the truth and the prediction were each rounded by up to half a step
-		return t.errors[column].least - t.errorStep(), t.errors[column].most + t.errorStep()
+		return loss.Clipped(t.terms, t.errors[column].Least-t.errorStep()), loss.Clipped(t.terms, t.errors[column].Most+t.errorStep())
 	}
 	clipped := func(edge float32) float64 { return min(max(float64(edge), t.truth(0)), t.truth(len(t.rows)-1)) }
 	from, to := t.bins.Range(column)
@@ -98,19 +100,21 @@ func (t *table) missRange(row, column int) (least, most float64) {
 	return min(clipped(from), t.risk(column)) - truthHigh, max(clipped(to), t.risk(column)) - truthLow
 }
 
-// encloseLoss gives every record the best miss that its cell allows, and then the worst. With noise, each end is that of a 95% interval.
+// encloseLoss gives every record the best miss that its cell allows, and then the worst.
 func encloseLoss(loss func(float64) float64) enclosure {
 	return func(t *table) (Interval, bool) {
-		best, bestSlope := t.mean(func(row, column int) float64 {
+		return t.encloseMean(func(row, column int) (best, worst float64) {
 			least, most := t.missRange(row, column)
-			return min(loss(least), loss(min(max(0, least), most)))
-		})
-		worst, worstSlope := t.mean(func(row, column int) float64 {
-			least, most := t.missRange(row, column)
-			return max(loss(least), loss(most))
-		})
-		return Interval{best - float64(z*root(t.noiseVariance(bestSlope))), worst + float64(z*root(t.noiseVariance(worstSlope)))}, true
+			return min(loss(least), loss(min(max(0, least), most))), max(loss(least), loss(most))
+		}), true
 	}
+}
+
+// encloseMean takes the least and the greatest loss in each cell. With noise, each end is that of a 95% interval.
+func (t *table) encloseMean(inCell func(row, column int) (best, worst float64)) Interval {
+	best, bestSlope := t.mean(func(row, column int) float64 { best, _ := inCell(row, column); return best })
+	worst, worstSlope := t.mean(func(row, column int) float64 { _, worst := inCell(row, column); return worst })
+	return Interval{best - float64(z*root(t.noiseVariance(bestSlope))), worst + float64(z*root(t.noiseVariance(worstSlope)))}
 }
 
 // encloseR2 rests on this: rounding the truths changes their standard deviation by no more than the root mean square of the roundings.
@@ -126,7 +130,7 @@ func encloseR2(t *table) (Interval, bool) {
 		return square(max(truths.truth(row)-low, high-truths.truth(row)) + step/2)
 	})
 	least, most := root(spread)-root(rounding), root(spread)+root(rounding)
-	return Interval{1 - squares[1]/square(least), 1 - squares[0]/square(most)}, least > 0 && t.noise.variance == 0
+	return Interval{1 - squares[1]/square(least), 1 - squares[0]/square(most)}, least > 0 && t.noise.variance == 0 && t.terms.GetLoss() == nil
 }
 
 // root is the square root of a mean square, which only noise can make negative.

@@ -36,6 +36,12 @@ func Score(counts ...Counts) (Tables, error) {
 			return nil, err
 		}
 		rough, doubts := compute(c.samples())
+		if c.hasSums() {
+			if doubts == nil {
+				doubts = map[string]doubt{}
+			}
+			c.addSums(&rough, doubts)
+		}
 		tables[i] = Scored{c, rough.withheld(doubts), c.survivalCurves(), c.observedPoints(), rough, doubts}
 	}
 	return tables, nil
@@ -85,7 +91,7 @@ func (tables Tables) shares(m *Metric) (shares []share) {
 	for i := range tables {
 		t := &tables[i]
 		switch {
-		case !m.source.isIn(t.Table):
+		case !m.isIn(t.Table):
 		case *m.field(&t.rough) != nil:
 			shares = append(shares, share{Scored: t})
 			inTarget[t.Of]++
@@ -223,7 +229,10 @@ func (tables Tables) NoiseError(name string) *float64 {
 	}
 	var variance float64
 	for _, s := range shares {
-		deviation := s.NoiseError(name)
+		deviation := new(s.doubts[name].deviation)
+		if !s.isSummed(name) {
+			deviation = s.NoiseError(name)
+		}
 		if deviation == nil {
 			return nil
 		}
@@ -237,7 +246,7 @@ func (tables Tables) Baseline(name string) *float64 {
 	var sum float64
 	var inTarget [target.MaxTables][]float64
 	for _, t := range tables {
-		if m := Find(name); !m.source.isIn(t.Table) || t.isPassedOver(m) {
+		if m := Find(name); !m.isIn(t.Table) || t.isPassedOver(m) {
 			continue
 		}
 		figure := t.Baseline(name)

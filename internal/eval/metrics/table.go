@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -16,9 +17,10 @@ type table struct {
 	total         float64
 	bins          *binning.Bins // a histogram's
 	target        *wire.Target  // of a time or a number
+	terms         *wire.Target  // of any kind, for the figures that it asks for
 	noise         noise
 	// A number's table of errors has these in place of bins and a target.
-	errors []errorColumn
+	errors []target.ErrorColumn
 	truths *table
 }
 

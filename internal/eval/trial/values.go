@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/loss"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 )
 
@@ -14,10 +15,10 @@ func exactErrors(table target.Table, bins *binning.Bins, truths []float32, predi
 	var absolute, squared float64
 	for i, truth := range truths {
 		prediction := predictions[i]
-		if table.Clipped {
+		if table.Clipped && table.Loss == nil {
 			prediction = min(max(prediction, float64(bins.Risks[0])), float64(bins.Risks[bins.Len()-1]))
 		}
-		miss := prediction - float64(truth)
+		miss := loss.Clipped(table.Target, prediction-float64(truth))
 		absolute, squared = absolute+math.Abs(miss), squared+miss*miss
 	}
 	n := float64(len(truths))

@@ -45,7 +45,8 @@ func (c *cluster) checkNoisyCounts(m *model, s *score.Score) {
 }
 
 // withTheirNoise adds up the noised counts of a score's hospitals, each with the noise that its key and the score's coin give.
-func (c *cluster) withTheirNoise(s *score.Score, countsOf func(hospital int) []uint64) (sum []int64) {
+// The last counts are sums, if any widths are given for such.
+func (c *cluster) withTheirNoise(s *score.Score, countsOf func(hospital int) []uint64, ofSums ...privacy.Width) (sum []int64) {
 	id, _ := hex.DecodeString(s.Submission)
 	coin, _ := hex.DecodeString(s.Privacy.Coin)
 	width := privacy.Width(s.Privacy.Width)
@@ -53,8 +54,9 @@ func (c *cluster) withTheirNoise(s *score.Score, countsOf func(hospital int) []u
 		counts := countsOf(h)
 		sum = append(sum, make([]int64, len(counts)-len(sum))...)
 		mirrored := tally.Mirrored([tally.CoinSize]byte(coin), c.keyOf(c.Hospitals[h]).Public(), len(counts))
-		for i, drawn := range ledger.DrawNoise(c.keyOf(c.Hospitals[h]), c.Trust.ID, id, width, counts) {
-			noise := int64(drawn) - 4*int64(width)
+		widths := append(slices.Repeat([]privacy.Width{width}, len(counts)-len(ofSums)), ofSums...)
+		for i, drawn := range ledger.DrawNoise(c.keyOf(c.Hospitals[h]), c.Trust.ID, id, width, counts, ofSums...) {
+			noise := int64(drawn) - 4*int64(widths[i])
 			if mirrored[i] {
 				noise = -noise
 			}

@@ -21,6 +21,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/lab/rogue"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
+	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
@@ -166,10 +167,43 @@ func resultsOf(all score.Result, subgroups []score.Subgroup) []score.Result {
 	return results
 }
 
+// errorWidths and summedErrors follow "Losses" in docs/reference/protocol.md, for a stay that is counted in thousandths from 0 to 40.
+func errorWidths(s *score.Score) (widths []privacy.Width) {
+	for part := range 1 + len(s.Subgroups) {
+		a, b := int(s.Privacy.Width), 0
+		for 2*b*(b+1) < 3*min(1+part, 2)*1e8*a*(a+1) {
+			b++
+		}
+		widths = append(widths, slices.Repeat([]privacy.Width{privacy.Width(b)}, 3)...)
+	}
+	return widths
+}
+
+func summedErrors(patients []patient, part int) []uint64 {
+	sums := make([]uint64, 3)
+	for _, p := range patients {
+		miss, least, most := math.Round(1000*(outputsFor["stay"][0].of(p)-p.stay)), 0, 0
+		for float64(most) < math.Abs(miss) {
+			least, most = most+1, (most+1)*104/100
+		}
+		share := float64(2*least*most) / float64(max(least+most, 1)) / 40_000
+		for i, x := range []float64{share, share * share, (1 + math.Copysign(share, miss)) / 2} {
+			if part == 0 || part == 1+count(p.x[1] >= 0) {
+				sums[i] += uint64(math.Ceil(10_000*x - 0x1p-20))
+			}
+		}
+	}
+	return sums
+}
+
 // checkTables requires each hospital's own results to be its patients' counts, and the score to be their sum with
 // exactly their noise. Only a softmax is not exact in an integer model, so there a few patients may be in the next bin.
 func (c *cluster) checkTables(records string, id []byte, s *score.Score) {
 	c.t.Helper()
+	var ofSums []privacy.Width
+	if slices.ContainsFunc(s.Tables, func(t score.Table) bool { return t.Name == "stay" }) {
+		ofSums = errorWidths(s)
+	}
 	want := c.withTheirNoise(s, func(h int) (counts []uint64) {
 		cfg, err := hospital.ReadConfig(c.Hospitals[h].Config())
 		ok(c.t, err)
@@ -193,14 +227,21 @@ func (c *cluster) checkTables(records string, id []byte, s *score.Score) {
 				counts = append(counts, got...)
 			}
 		}
+		for part := range len(ofSums) / 3 {
+			counts = append(counts, summedErrors(patientsOf(records, h), part)...)
+		}
 		return counts
-	})
-	var got []int64
+	}, ofSums...)
+	var got, sums []int64
 	for _, result := range resultsOf(s.Result, s.Subgroups) {
 		for _, table := range result.Tables {
 			got = append(got, cells(table.Signed.Matrix, table.Signed.Histogram)...)
+			for _, sum := range table.Signed.Sums {
+				sums = append(sums, sum.Total)
+			}
 		}
 	}
+	got = append(got, sums...)
 	if len(got) == 0 || !slices.Equal(got, want) {
 		c.t.Errorf("tally %d has the counts\n%v, and with their noise the hospitals' add up to\n%v", s.Tally, got, want)
 	}

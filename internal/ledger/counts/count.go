@@ -133,8 +133,8 @@ func (l Layout) CountOutcomes(kinds []int, outcomes []uint16) ([]uint64, error) 
 	if len(outcomes) != len(kinds) || len(kinds)%tables != 0 {
 		return nil, errLengths
 	}
-	counts := make([]uint64, l.lane(l.lanes(records)))
-	for t, s := range l.sections() {
+	counts, sections := make([]uint64, l.lane(l.lanes(records))), l.sections()
+	for t, s := range sections {
 		inLane := counts[l.lane(0):]
 		if t > 0 || len(inLane) == 0 {
 			inLane = make([]uint64, 1) // which is thrown away
@@ -149,6 +149,7 @@ func (l Layout) CountOutcomes(kinds []int, outcomes []uint16) ([]uint64, error) 
 			}
 		}
 	}
+	l.fillSums(counts, sections)
 	return counts, nil
 }
 

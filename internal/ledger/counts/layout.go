@@ -6,6 +6,7 @@
 //   - for each of the challenge's tables (see package target), row by row: its confusion
 //     matrix if it has classes, and then its histogram if it has bins or errors;
 //   - the same again for each subgroup, if the challenge has any;
+//   - with noise, the sums of any losses: see sums.go;
 //   - the lanes. Record i is in lane i mod the number of lanes, and a lane counts
 //     how many of its records the model gave the right class in the first table;
 //   - the noise, if the challenge has any: see noise.go.
@@ -80,8 +81,8 @@ func (l Layout) Validate() error {
 	switch err := l.validateGroupings(); {
 	case err != nil:
 		return err
-	case l.Noisy && len(l.Predicted()) < len(l.Tables):
-		return errors.New("a number's errors are counted only with exact counts, since noise in the columns of the largest would swamp the rest")
+	case l.Noisy && slices.ContainsFunc(l.Tables, func(t target.Table) bool { return t.Kind == target.Error && t.Loss == nil }):
+		return errors.New("with noise, a number's errors must be clipped, since noise in the columns of the largest would swamp the rest")
 	case l.Lanes < 0 || l.Lanes > l.maxLanes():
 		return fmt.Errorf("lanes must be from 0 to %d, not %d", l.maxLanes(), l.Lanes)
 	case l.PerRecord && l.Lanes != 0:
@@ -100,6 +101,8 @@ func (l Layout) Admits(records uint64) error {
 		return err
 	case records == 0 || records > tally.MaxBound:
 		return fmt.Errorf("a test set has 1 to %d records", uint64(tally.MaxBound))
+	case records > l.MostSummed(tally.MaxBound, 0, 0):
+		return fmt.Errorf("a test set in this challenge has at most %d records, for the steps of its loss", l.MostSummed(tally.MaxBound, 0, 0))
 	case l.PerRecord && records > uint64(l.maxLanes()):
 		return fmt.Errorf("a test set in this per-record challenge has at most %d records", l.maxLanes())
 	}
@@ -216,7 +219,7 @@ func (l Layout) rows() (rows int) {
 	return rows
 }
 
-func (l Layout) maxLanes() int { return tally.MaxCiphertexts - l.Decrypted() - l.Noised() }
+func (l Layout) maxLanes() int { return tally.MaxCiphertexts - l.BeforeLanes() - l.Noised() }
 
 func (l Layout) lanes(records uint64) int {
 	if l.PerRecord {
@@ -225,5 +228,8 @@ func (l Layout) lanes(records uint64) int {
 	return l.Lanes
 }
 
+// BeforeLanes returns how many of a report's counts are those of its tables and its sums.
+func (l Layout) BeforeLanes() int { return l.Decrypted() + len(l.Sums()) }
+
 // lane returns a lane's place in a report.
-func (l Layout) lane(lane int) int { return l.Decrypted() + lane }
+func (l Layout) lane(lane int) int { return l.BeforeLanes() + lane }

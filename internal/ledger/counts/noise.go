@@ -5,31 +5,41 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 )
 
 // In a challenge with noise, a report ends with one more ciphertext for each noised count. The counts
 // before them are the true ones, under the same constraints and the same proof of inference as without noise.
 //
-// The noised counts are the histograms, and the matrices of tables without bins. Only they are decrypted, and
+// The noised counts are the histograms, the matrices of tables without bins, and then the sums. Only they are decrypted, and
 // only with their noise. A matrix follows from its histogram, so decrypting both would cost twice as much privacy.
+// A table of errors is never decrypted: its sums take its place.
 
 // NoisyBins is the most bins that a challenge with noise has by default. Each further bin adds noise to every figure.
 const NoisyBins = 32
 
-// CountsPerRecord returns in how many of the noised counts each record is: one in each table,
-// for all the records and for one subgroup of each grouping. The noise's variance must grow with it.
-func (l Layout) CountsPerRecord() int { return len(l.Tables) * (1 + len(l.Groupings)) }
+// CountsPerRecord returns in how many of the noised counts each record is: one in each table, for all the records and for one
+// subgroup of each grouping. The noise's variance must grow with it. A loss is charged as so many tables as it has parts.
+func (l Layout) CountsPerRecord() int {
+	tables := len(l.Predicted())
+	for _, table := range l.Tables {
+		if table.GivesLoss() {
+			tables += int(table.Loss.Parts)
+		}
+	}
+	return tables * (1 + len(l.Groupings))
+}
 
 // Noised returns how many counts get noise, which is how many ciphertexts hold it.
 func (l Layout) Noised() int {
 	if !l.Noisy {
 		return 0
 	}
-	return l.noisedInPart() * (1 + l.Subgroups())
+	return l.noisedInPart()*(1+l.Subgroups()) + len(l.Sums())
 }
 
 func (l Layout) noisedInPart() (counts int) {
-	for _, table := range l.Tables {
+	for _, table := range l.Predicted() {
 		counts += table.Rows * table.Columns
 	}
 	return counts
@@ -40,13 +50,16 @@ func (l Layout) NoisedPlaces() (places []int) {
 	if !l.Noisy {
 		return nil
 	}
-	sections, part := l.sections(), l.part()
+	sections, part := l.sections()[:len(l.Predicted())], l.part()
 	for first := 0; first < l.Decrypted(); first += part {
 		for _, s := range sections {
 			for place := s.end - s.Rows*s.Columns; place < s.end; place++ {
 				places = append(places, first+place)
 			}
 		}
+	}
+	for sum := range l.Sums() {
+		places = append(places, l.Decrypted()+sum)
 	}
 	return places
 }
@@ -59,16 +72,24 @@ func (l Layout) Published() int {
 	return l.Decrypted()
 }
 
-// AddNoise extends a report's statement to its noise, each of which must be from 0 to bound.
-func (l Layout) AddNoise(s *tally.Statement, bound uint64) {
-	s.Bounds = append(s.Bounds, slices.Repeat([]uint64{bound}, l.Noised())...)
+// NoiseWidths returns the width of each noised count's noise, in a tally that has this one.
+func (l Layout) NoiseWidths(width privacy.Width) []privacy.Width {
+	ofSums := l.SumWidths(width)
+	return append(slices.Repeat([]privacy.Width{width}, l.Noised()-len(ofSums)), ofSums...)
+}
+
+// AddNoise extends a report's statement to its noise, in a tally that has this width.
+func (l Layout) AddNoise(s *tally.Statement, width privacy.Width) {
+	for _, own := range l.NoiseWidths(width) {
+		s.Bounds = append(s.Bounds, own.Bound())
+	}
 }
 
 // NoisyPart is a [Part] with noise, so a count may be negative.
 type NoisyPart struct{ Matrix, Histogram [][]int64 }
 
 // SplitNoisy is [Layout.Split] for the counts of a score with noise, once the noise's mean has been taken off.
-// It needs the submission's bins.
+// It needs the submission's bins. It leaves out the sums, which are the last counts.
 func (l Layout) SplitNoisy(signed []int64) (parts [][]NoisyPart, _ error) {
 	if err := l.Validate(); err != nil {
 		return nil, err
@@ -76,8 +97,8 @@ func (l Layout) SplitNoisy(signed []int64) (parts [][]NoisyPart, _ error) {
 	if len(signed) != l.Noised() || !l.Noisy {
 		return nil, fmt.Errorf("a score in this challenge has %d counts with noise, not %d", l.Noised(), len(signed))
 	}
-	sections := l.sections()
-	for counts := range slices.Chunk(signed, l.noisedInPart()) {
+	sections := l.sections()[:len(l.Predicted())]
+	for counts := range slices.Chunk(signed[:len(signed)-len(l.Sums())], l.noisedInPart()) {
 		byTable := make([]NoisyPart, len(sections))
 		for t, s := range sections {
 			cells := s.Rows * s.Columns

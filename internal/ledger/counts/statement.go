@@ -54,6 +54,7 @@ func (l Layout) Statement(context []byte, records uint64, anchors []tally.Anchor
 	l.constrainRows(s, sections, records)
 	l.constrainHistograms(s, sections)
 	l.constrainGroupings(s, l.part())
+	l.addSums(s, sections, records)
 	l.addLanes(s, &sections[0], records)
 	return s, nil
 }

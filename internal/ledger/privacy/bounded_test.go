@@ -79,10 +79,15 @@ func (l *losses) plus(other *losses) *losses {
 }
 
 // exactDelta returns the δ at which so many counts, each moved by 1 under this noise, are ε-private together.
-func exactDelta(noise []float64, counts uint64, epsilon float64) (delta float64) {
-	lossAt := func(i int) float64 { return math.Log(noise[i] / noise[i-1]) }
-	first, infinite := 1, noise[0]
-	for ; noise[first-1] < negligible; first++ {
+func exactDelta(noise []float64, counts uint64, epsilon float64) float64 {
+	return lossesOf(noise, 1, counts).delta(epsilon)
+}
+
+// lossesOf returns the privacy loss of so many counts together, each moved by shift under this noise.
+func lossesOf(noise []float64, shift int, counts uint64) *losses {
+	lossAt := func(i int) float64 { return math.Log(noise[i] / noise[i-shift]) }
+	first, infinite := 0, 0.0
+	for ; first < shift || noise[first-shift] < negligible; first++ {
 		infinite += noise[first]
 	}
 	// The noise is symmetric, so the losses run from -highest to highest.
@@ -99,10 +104,14 @@ func exactDelta(noise []float64, counts uint64, epsilon float64) (delta float64)
 			total = total.plus(power)
 		}
 	}
-	for i, mass := range total.mass {
-		delta += mass * max(-math.Expm1(epsilon-total.at(i)), 0)
+	return total
+}
+
+func (l *losses) delta(epsilon float64) (delta float64) {
+	for i, mass := range l.mass {
+		delta += mass * max(-math.Expm1(epsilon-l.at(i)), 0)
 	}
-	return delta + total.infinite
+	return delta + l.infinite
 }
 
 // gaussianDelta is the exact δ of Gaussian noise (Balle and Wang, 2018, theorem 8).

@@ -41,6 +41,23 @@ func ErrorCuts(s *wire.Scale) (cuts []int64) {
 	return append(cuts, sizes...)
 }
 
+// An ErrorColumn has the least and the greatest error in one column of a table of [Error], in the number's unit, and the one that stands for them.
+type ErrorColumn struct{ Least, Value, Most float64 }
+
+// ErrorColumns lets the harmonic mean of a column's ends stand for it, since that is off by the same share at both.
+func ErrorColumns(s *wire.Scale) (columns []ErrorColumn) {
+	span, step := int64(s.High)-int64(s.Low), scale.Value(s, 1)
+	least := -span
+	for _, most := range append(ErrorCuts(s), span) {
+		c := ErrorColumn{Least: float64(least) * step, Most: float64(most) * step}
+		if most != 0 {
+			c.Value = float64(2*least*most) / float64(least+most) * step
+		}
+		columns, least = append(columns, c), most+1
+	}
+	return columns
+}
+
 // errorSizes returns the greatest error of each column from the middle one up, but for the last, which ends at the scale's span.
 // No column's greatest is over 4% above its least, so their harmonic mean is within 2% of every error in it.
 func errorSizes(s *wire.Scale) (sizes []int64) {
@@ -55,8 +72,8 @@ func checkErrorScale(t *wire.Target) error {
 	switch {
 	case t.ErrorScale == nil:
 		return nil
-	case TypeOf(t) != Numeric || t.Clipped:
-		return errors.New("only a number that is not clipped has an error scale")
+	case TypeOf(t) != Numeric || (t.Clipped && t.Loss == nil):
+		return errors.New("only a number has an error scale, and a clipped one only with a loss")
 	case scale.Check(t.ErrorScale) != nil:
 		return fmt.Errorf("its error scale: %w", scale.Check(t.ErrorScale))
 	}

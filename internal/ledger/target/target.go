@@ -184,6 +184,9 @@ func (t Table) HasBins() bool { return t.Kind != Class && t.Kind != Error }
 // HasClasses reports whether each of the table's columns predicts one of its rows, so that it has a confusion matrix.
 func (t Table) HasClasses() bool { return t.Kind == Class || t.Kind == Risk }
 
+// GivesLoss reports whether its target has a loss, which follows from a record's cell in this table.
+func (t Table) GivesLoss() bool { return t.Loss != nil && t.Kind != Number && !t.AgainstRest }
+
 // Row returns the row of a record with this truth, which is its class, or comes from [Nearest] or [Outcome].
 func (t Table) Row(truth int) int {
 	switch {
@@ -252,6 +255,8 @@ func Check(targets []*wire.Target) error {
 	return nil
 }
 
+const maxSpecificity = 0.9999
+
 var errClosedGrid = errors.New("only the time to an event has a closed grid")
 
 func checkClass(t *wire.Target, isAlone bool) error {
@@ -270,6 +275,10 @@ func checkClass(t *wire.Target, isAlone bool) error {
 		return errors.New("a threshold needs two classes and bins of risk")
 	case !(t.Threshold < 1) || math.Signbit(float64(t.Threshold)):
 		return fmt.Errorf("the threshold is a risk between 0 and 1, such as 0.05, not %v", t.Threshold)
+	case t.AtSpecificity != 0 && (t.Bins == 0 || len(t.Classes) != 2):
+		return errors.New("at_specificity needs two classes and bins of risk")
+	case !(t.AtSpecificity <= maxSpecificity) || math.Signbit(t.AtSpecificity):
+		return fmt.Errorf("at_specificity is a share of up to %v, such as 0.95, not %v", maxSpecificity, t.AtSpecificity)
 	case t.Unit != "" || t.Resolution != 0 || t.Clipped || t.Heaped:
 		return errors.New("a class has no unit or resolution, and is not clipped or heaped")
 	case t.ClosedGrid:
@@ -290,6 +299,8 @@ func checkGrid(t *wire.Target, isAlone bool) error {
 	switch {
 	case len(t.Classes) > 0 || t.DefaultClass != 0 || t.Threshold != 0:
 		return errors.New("classes, default_class and threshold are for a class, and not for a time or a number")
+	case t.AtSpecificity != 0 || t.Ordered:
+		return errors.New("at_specificity and ordered are for a class, and not for a time or a number")
 	case t.Bins < 2 || t.Bins > mostBins:
 		return fmt.Errorf("bins must be from 2 to %d, not %d", mostBins, t.Bins)
 	case len(t.Grid) < 2 || len(t.Grid) > MaxGrid:

@@ -77,7 +77,7 @@ func summarise(v *ledger.View, name string, final bool) (*summary, error) {
 		if err != nil {
 			return nil, err
 		}
-		c.Budget = new(score.BudgetOf(spec.Noise, account.Spent))
+		c.Budget = new(score.BudgetOf(spec, account.Spent))
 	}
 	end, err := v.Board(ledger.BoardName(name, final))
 	c.Scores = end.GetRows()

@@ -137,7 +137,7 @@ func (l *leaderboard) fill() {
 	for i, whisker := range whiskers(ranking) {
 		r := row{Ranked: scores[i], Ranking: ranking[i], Whisker: whisker}
 		if !l.All {
-			r.Rank = r.TeamRank
+			r.Rank, r.Tied = r.TeamRank, r.TeamTied
 		}
 		for j := range l.Columns {
 			r.Others = append(r.Others, estimateOf(&r.Metrics, &l.Columns[j]))

@@ -52,7 +52,9 @@ func (s *Site) scorePage(v *visit, found *submission) (*response, error) {
 		p.Headline = append(p.Headline, estimateOf(&sc.Metrics, &m))
 	}
 	for _, m := range c.titled(metrics.Of(c.tables)) {
-		p.Estimates = append(p.Estimates, estimateOf(&sc.Metrics, &m))
+		if !m.IsNew || sc.FiguresVersion > 1 {
+			p.Estimates = append(p.Estimates, estimateOf(&sc.Metrics, &m))
+		}
 	}
 	p.Divisions = divisions(sc, p.Headline)
 	p.Shown, err = shown(sc)
@@ -84,7 +86,7 @@ func shownSigned(signed *metrics.Noisy) any {
 	if signed == nil {
 		return nil
 	}
-	return map[string]any{"matrix": signed.Matrix, "histogram": signed.Histogram}
+	return map[string]any{"matrix": signed.Matrix, "histogram": signed.Histogram, "sums": signed.Sums}
 }
 
 func shownTables(tables []score.Table) (shown []any) {

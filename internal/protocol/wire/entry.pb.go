@@ -183,6 +183,61 @@ func (Architecture) EnumDescriptor() ([]byte, []int) {
 	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{2}
 }
 
+type Loss_Rule int32
+
+const (
+	Loss_RULE_UNSPECIFIED Loss_Rule = 0
+	Loss_RULE_BRIER       Loss_Rule = 1
+	Loss_RULE_LOG_LOSS    Loss_Rule = 2
+	Loss_RULE_COST        Loss_Rule = 3 // a weighted confusion matrix
+	Loss_RULE_ERROR       Loss_Rule = 4 // of a number: its size, its square and itself
+)
+
+// Enum value maps for Loss_Rule.
+var (
+	Loss_Rule_name = map[int32]string{
+		0: "RULE_UNSPECIFIED",
+		1: "RULE_BRIER",
+		2: "RULE_LOG_LOSS",
+		3: "RULE_COST",
+		4: "RULE_ERROR",
+	}
+	Loss_Rule_value = map[string]int32{
+		"RULE_UNSPECIFIED": 0,
+		"RULE_BRIER":       1,
+		"RULE_LOG_LOSS":    2,
+		"RULE_COST":        3,
+		"RULE_ERROR":       4,
+	}
+)
+
+func (x Loss_Rule) Enum() *Loss_Rule {
+	p := new(Loss_Rule)
+	*p = x
+	return p
+}
+
+func (x Loss_Rule) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Loss_Rule) Descriptor() protoreflect.EnumDescriptor {
+	return file_tallyboard_v1_entry_proto_enumTypes[3].Descriptor()
+}
+
+func (Loss_Rule) Type() protoreflect.EnumType {
+	return &file_tallyboard_v1_entry_proto_enumTypes[3]
+}
+
+func (x Loss_Rule) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Loss_Rule.Descriptor instead.
+func (Loss_Rule) EnumDescriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{19, 0}
+}
+
 // Signed is the envelope of every entry, report and share.
 type Signed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2072,14 +2127,17 @@ type Target struct {
 	Grid       []float32 `protobuf:"fixed32,7,rep,packed,name=grid,proto3" json:"grid,omitempty"`
 	Unit       string    `protobuf:"bytes,8,opt,name=unit,proto3" json:"unit,omitempty"`
 	Resolution float32   `protobuf:"fixed32,9,opt,name=resolution,proto3" json:"resolution,omitempty"` // to which the truth is recorded, such as 1 for whole days; 0 if it is continuous
-	// A number's errors are named as clipped, since they are those of the values of its bins. That is for one with no error scale.
+	// A number's errors are named as clipped, since its loss clips them. In version 1 it has none, and they are those of the values of its bins.
 	Clipped bool `protobuf:"varint,10,opt,name=clipped,proto3" json:"clipped,omitempty"`
 	// The truths are heaped, as times are on visits or pressures on round tens. Only version 1 of the figures reads this.
 	Heaped bool `protobuf:"varint,11,opt,name=heaped,proto3" json:"heaped,omitempty"`
-	// With exact counts, a number's error is counted in a table of its own, in steps of this scale, which runs from one end of the grid to the other.
+	// A number's error is counted in a table of its own, in steps of this scale, which runs from one end of the grid to the other.
 	ErrorScale *Scale `protobuf:"bytes,2300,opt,name=error_scale,json=errorScale,proto3" json:"error_scale,omitempty"`
 	// A record that was censored at the very end of an interval counts in the next, since it outlived that one's events.
-	ClosedGrid    bool `protobuf:"varint,2301,opt,name=closed_grid,json=closedGrid,proto3" json:"closed_grid,omitempty"`
+	ClosedGrid    bool    `protobuf:"varint,2301,opt,name=closed_grid,json=closedGrid,proto3" json:"closed_grid,omitempty"`
+	Loss          *Loss   `protobuf:"bytes,2310,opt,name=loss,proto3" json:"loss,omitempty"`
+	AtSpecificity float64 `protobuf:"fixed64,2311,opt,name=at_specificity,json=atSpecificity,proto3" json:"at_specificity,omitempty"` // at which sensitivity is given, and from which up partial AUROC is; 0 for neither
+	Ordered       bool    `protobuf:"varint,2312,opt,name=ordered,proto3" json:"ordered,omitempty"`                                   // the classes are grades, so there is a quadratic kappa
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2212,6 +2270,105 @@ func (x *Target) GetClosedGrid() bool {
 	return false
 }
 
+func (x *Target) GetLoss() *Loss {
+	if x != nil {
+		return x.Loss
+	}
+	return nil
+}
+
+func (x *Target) GetAtSpecificity() float64 {
+	if x != nil {
+		return x.AtSpecificity
+	}
+	return 0
+}
+
+func (x *Target) GetOrdered() bool {
+	if x != nil {
+		return x.Ordered
+	}
+	return false
+}
+
+// Loss names a rule that turns each record's truth and a model's output into a bounded number.
+type Loss struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Rule    Loss_Rule              `protobuf:"varint,1,opt,name=rule,proto3,enum=tallyboard.v1.Loss_Rule" json:"rule,omitempty"`
+	Clip    float64                `protobuf:"fixed64,2,opt,name=clip,proto3" json:"clip,omitempty"`              // the least probability in a log loss, or the greatest error
+	Weights []float64              `protobuf:"fixed64,3,rep,packed,name=weights,proto3" json:"weights,omitempty"` // in a log loss, by true class; in a cost, by true and then by predicted class
+	// With noise, each record's loss is rounded to so many steps of its range, and summed.
+	Steps         uint32 `protobuf:"varint,4,opt,name=steps,proto3" json:"steps,omitempty"`
+	Parts         uint32 `protobuf:"varint,5,opt,name=parts,proto3" json:"parts,omitempty"` // of a score's privacy cost, which those sums take where a table takes one
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Loss) Reset() {
+	*x = Loss{}
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Loss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Loss) ProtoMessage() {}
+
+func (x *Loss) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Loss.ProtoReflect.Descriptor instead.
+func (*Loss) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Loss) GetRule() Loss_Rule {
+	if x != nil {
+		return x.Rule
+	}
+	return Loss_RULE_UNSPECIFIED
+}
+
+func (x *Loss) GetClip() float64 {
+	if x != nil {
+		return x.Clip
+	}
+	return 0
+}
+
+func (x *Loss) GetWeights() []float64 {
+	if x != nil {
+		return x.Weights
+	}
+	return nil
+}
+
+func (x *Loss) GetSteps() uint32 {
+	if x != nil {
+		return x.Steps
+	}
+	return 0
+}
+
+func (x *Loss) GetParts() uint32 {
+	if x != nil {
+		return x.Parts
+	}
+	return 0
+}
+
 // Noise is the privacy budget that all of a challenge's scores share, and how many scores it is for.
 // A final has a second budget of the same size, for its own records.
 type Noise struct {
@@ -2227,7 +2384,7 @@ type Noise struct {
 
 func (x *Noise) Reset() {
 	*x = Noise{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2239,7 +2396,7 @@ func (x *Noise) String() string {
 func (*Noise) ProtoMessage() {}
 
 func (x *Noise) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2252,7 +2409,7 @@ func (x *Noise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Noise.ProtoReflect.Descriptor instead.
 func (*Noise) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{19}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Noise) GetBudget() uint64 {
@@ -2304,7 +2461,7 @@ type Scale struct {
 
 func (x *Scale) Reset() {
 	*x = Scale{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2316,7 +2473,7 @@ func (x *Scale) String() string {
 func (*Scale) ProtoMessage() {}
 
 func (x *Scale) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2329,7 +2486,7 @@ func (x *Scale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scale.ProtoReflect.Descriptor instead.
 func (*Scale) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{20}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Scale) GetDecimals() int32 {
@@ -2374,7 +2531,7 @@ type Column struct {
 
 func (x *Column) Reset() {
 	*x = Column{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2386,7 +2543,7 @@ func (x *Column) String() string {
 func (*Column) ProtoMessage() {}
 
 func (x *Column) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2399,7 +2556,7 @@ func (x *Column) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Column.ProtoReflect.Descriptor instead.
 func (*Column) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{21}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Column) GetName() string {
@@ -2449,7 +2606,7 @@ type Grouping struct {
 
 func (x *Grouping) Reset() {
 	*x = Grouping{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2461,7 +2618,7 @@ func (x *Grouping) String() string {
 func (*Grouping) ProtoMessage() {}
 
 func (x *Grouping) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2474,7 +2631,7 @@ func (x *Grouping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grouping.ProtoReflect.Descriptor instead.
 func (*Grouping) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{22}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Grouping) GetColumn() string {
@@ -2511,7 +2668,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2523,7 +2680,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2536,7 +2693,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{23}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Sample) GetName() string {
@@ -2578,7 +2735,7 @@ type SamplePart struct {
 
 func (x *SamplePart) Reset() {
 	*x = SamplePart{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2590,7 +2747,7 @@ func (x *SamplePart) String() string {
 func (*SamplePart) ProtoMessage() {}
 
 func (x *SamplePart) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2603,7 +2760,7 @@ func (x *SamplePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SamplePart.ProtoReflect.Descriptor instead.
 func (*SamplePart) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{24}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SamplePart) GetChallenge() string {
@@ -2637,7 +2794,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2649,7 +2806,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2662,7 +2819,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{25}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Tick) GetSeenHeight() uint64 {
@@ -2683,7 +2840,7 @@ type RestoreNote struct {
 
 func (x *RestoreNote) Reset() {
 	*x = RestoreNote{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2695,7 +2852,7 @@ func (x *RestoreNote) String() string {
 func (*RestoreNote) ProtoMessage() {}
 
 func (x *RestoreNote) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2708,7 +2865,7 @@ func (x *RestoreNote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreNote.ProtoReflect.Descriptor instead.
 func (*RestoreNote) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{26}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RestoreNote) GetHeight() uint64 {
@@ -2736,7 +2893,7 @@ type Choose struct {
 
 func (x *Choose) Reset() {
 	*x = Choose{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2748,7 +2905,7 @@ func (x *Choose) String() string {
 func (*Choose) ProtoMessage() {}
 
 func (x *Choose) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2761,7 +2918,7 @@ func (x *Choose) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Choose.ProtoReflect.Descriptor instead.
 func (*Choose) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{27}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Choose) GetSubmission() []byte {
@@ -2793,7 +2950,7 @@ type Dealing struct {
 
 func (x *Dealing) Reset() {
 	*x = Dealing{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2805,7 +2962,7 @@ func (x *Dealing) String() string {
 func (*Dealing) ProtoMessage() {}
 
 func (x *Dealing) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2818,7 +2975,7 @@ func (x *Dealing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dealing.ProtoReflect.Descriptor instead.
 func (*Dealing) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{28}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Dealing) GetCeremony() uint32 {
@@ -2887,7 +3044,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2899,7 +3056,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2912,7 +3069,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{29}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Vouch) GetOffers() []*OfferRef {
@@ -2989,7 +3146,7 @@ type OfferRef struct {
 
 func (x *OfferRef) Reset() {
 	*x = OfferRef{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3001,7 +3158,7 @@ func (x *OfferRef) String() string {
 func (*OfferRef) ProtoMessage() {}
 
 func (x *OfferRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3014,7 +3171,7 @@ func (x *OfferRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferRef.ProtoReflect.Descriptor instead.
 func (*OfferRef) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{30}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *OfferRef) GetSubmission() *Signed {
@@ -3044,7 +3201,7 @@ type ProofDue struct {
 
 func (x *ProofDue) Reset() {
 	*x = ProofDue{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3056,7 +3213,7 @@ func (x *ProofDue) String() string {
 func (*ProofDue) ProtoMessage() {}
 
 func (x *ProofDue) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3069,7 +3226,7 @@ func (x *ProofDue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofDue.ProtoReflect.Descriptor instead.
 func (*ProofDue) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{31}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ProofDue) GetIntegerModel() []byte {
@@ -3111,7 +3268,7 @@ type Sampling struct {
 
 func (x *Sampling) Reset() {
 	*x = Sampling{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3123,7 +3280,7 @@ func (x *Sampling) String() string {
 func (*Sampling) ProtoMessage() {}
 
 func (x *Sampling) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3136,7 +3293,7 @@ func (x *Sampling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sampling.ProtoReflect.Descriptor instead.
 func (*Sampling) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{32}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Sampling) GetStride() uint32 {
@@ -3166,7 +3323,7 @@ type ResultCommitment struct {
 
 func (x *ResultCommitment) Reset() {
 	*x = ResultCommitment{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3178,7 +3335,7 @@ func (x *ResultCommitment) String() string {
 func (*ResultCommitment) ProtoMessage() {}
 
 func (x *ResultCommitment) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3191,7 +3348,7 @@ func (x *ResultCommitment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultCommitment.ProtoReflect.Descriptor instead.
 func (*ResultCommitment) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{33}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ResultCommitment) GetTally() uint64 {
@@ -3240,7 +3397,7 @@ type CoinAnswer struct {
 
 func (x *CoinAnswer) Reset() {
 	*x = CoinAnswer{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3252,7 +3409,7 @@ func (x *CoinAnswer) String() string {
 func (*CoinAnswer) ProtoMessage() {}
 
 func (x *CoinAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3265,7 +3422,7 @@ func (x *CoinAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoinAnswer.ProtoReflect.Descriptor instead.
 func (*CoinAnswer) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{34}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CoinAnswer) GetRoot() []byte {
@@ -3330,7 +3487,7 @@ type Coin struct {
 
 func (x *Coin) Reset() {
 	*x = Coin{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3342,7 +3499,7 @@ func (x *Coin) String() string {
 func (*Coin) ProtoMessage() {}
 
 func (x *Coin) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3355,7 +3512,7 @@ func (x *Coin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coin.ProtoReflect.Descriptor instead.
 func (*Coin) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{35}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Coin) GetSharing() uint32 {
@@ -3397,7 +3554,7 @@ type TwoCommitments struct {
 
 func (x *TwoCommitments) Reset() {
 	*x = TwoCommitments{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3409,7 +3566,7 @@ func (x *TwoCommitments) String() string {
 func (*TwoCommitments) ProtoMessage() {}
 
 func (x *TwoCommitments) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3422,7 +3579,7 @@ func (x *TwoCommitments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TwoCommitments.ProtoReflect.Descriptor instead.
 func (*TwoCommitments) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{36}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *TwoCommitments) GetFirst() *Signed {
@@ -3453,7 +3610,7 @@ type ReportRef struct {
 
 func (x *ReportRef) Reset() {
 	*x = ReportRef{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3465,7 +3622,7 @@ func (x *ReportRef) String() string {
 func (*ReportRef) ProtoMessage() {}
 
 func (x *ReportRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3478,7 +3635,7 @@ func (x *ReportRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRef.ProtoReflect.Descriptor instead.
 func (*ReportRef) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{37}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ReportRef) GetTally() uint64 {
@@ -3534,7 +3691,7 @@ type ShareRef struct {
 
 func (x *ShareRef) Reset() {
 	*x = ShareRef{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3546,7 +3703,7 @@ func (x *ShareRef) String() string {
 func (*ShareRef) ProtoMessage() {}
 
 func (x *ShareRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3559,7 +3716,7 @@ func (x *ShareRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRef.ProtoReflect.Descriptor instead.
 func (*ShareRef) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{38}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ShareRef) GetTally() uint64 {
@@ -3598,7 +3755,7 @@ type Decryption struct {
 
 func (x *Decryption) Reset() {
 	*x = Decryption{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3610,7 +3767,7 @@ func (x *Decryption) String() string {
 func (*Decryption) ProtoMessage() {}
 
 func (x *Decryption) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3623,7 +3780,7 @@ func (x *Decryption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decryption.ProtoReflect.Descriptor instead.
 func (*Decryption) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{39}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Decryption) GetTally() uint64 {
@@ -3685,7 +3842,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3697,7 +3854,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3710,7 +3867,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{40}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Enrol) GetPanel() string {
@@ -3782,7 +3939,7 @@ type Working struct {
 
 func (x *Working) Reset() {
 	*x = Working{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[41]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3794,7 +3951,7 @@ func (x *Working) String() string {
 func (*Working) ProtoMessage() {}
 
 func (x *Working) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[41]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3807,7 +3964,7 @@ func (x *Working) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Working.ProtoReflect.Descriptor instead.
 func (*Working) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{41}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Working) GetSeenHeight() uint64 {
@@ -3849,7 +4006,7 @@ type Unreachable struct {
 
 func (x *Unreachable) Reset() {
 	*x = Unreachable{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[42]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3861,7 +4018,7 @@ func (x *Unreachable) String() string {
 func (*Unreachable) ProtoMessage() {}
 
 func (x *Unreachable) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[42]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3874,7 +4031,7 @@ func (x *Unreachable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unreachable.ProtoReflect.Descriptor instead.
 func (*Unreachable) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{42}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Unreachable) GetHospitals() []string {
@@ -3902,7 +4059,7 @@ type NoReport struct {
 
 func (x *NoReport) Reset() {
 	*x = NoReport{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3914,7 +4071,7 @@ func (x *NoReport) String() string {
 func (*NoReport) ProtoMessage() {}
 
 func (x *NoReport) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3927,7 +4084,7 @@ func (x *NoReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoReport.ProtoReflect.Descriptor instead.
 func (*NoReport) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{43}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *NoReport) GetHospital() string {
@@ -3954,7 +4111,7 @@ type Invite struct {
 
 func (x *Invite) Reset() {
 	*x = Invite{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3966,7 +4123,7 @@ func (x *Invite) String() string {
 func (*Invite) ProtoMessage() {}
 
 func (x *Invite) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3979,7 +4136,7 @@ func (x *Invite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invite.ProtoReflect.Descriptor instead.
 func (*Invite) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{44}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Invite) GetChallenge() string {
@@ -4005,7 +4162,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4017,7 +4174,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4030,7 +4187,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{45}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Open) GetChallenge() string {
@@ -4059,7 +4216,7 @@ type Submission struct {
 
 func (x *Submission) Reset() {
 	*x = Submission{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4071,7 +4228,7 @@ func (x *Submission) String() string {
 func (*Submission) ProtoMessage() {}
 
 func (x *Submission) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4084,7 +4241,7 @@ func (x *Submission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submission.ProtoReflect.Descriptor instead.
 func (*Submission) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{46}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Submission) GetChallenge() string {
@@ -4154,7 +4311,7 @@ type Bins struct {
 
 func (x *Bins) Reset() {
 	*x = Bins{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4166,7 +4323,7 @@ func (x *Bins) String() string {
 func (*Bins) ProtoMessage() {}
 
 func (x *Bins) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4179,7 +4336,7 @@ func (x *Bins) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bins.ProtoReflect.Descriptor instead.
 func (*Bins) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{47}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Bins) GetEdges() []float32 {
@@ -4229,7 +4386,7 @@ type Consent struct {
 
 func (x *Consent) Reset() {
 	*x = Consent{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4241,7 +4398,7 @@ func (x *Consent) String() string {
 func (*Consent) ProtoMessage() {}
 
 func (x *Consent) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4254,7 +4411,7 @@ func (x *Consent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consent.ProtoReflect.Descriptor instead.
 func (*Consent) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{48}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Consent) GetPanel() string {
@@ -4293,7 +4450,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4305,7 +4462,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4318,7 +4475,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{49}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Policy) GetAnyTeam() bool {
@@ -4389,7 +4546,7 @@ type JobSpec struct {
 
 func (x *JobSpec) Reset() {
 	*x = JobSpec{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4401,7 +4558,7 @@ func (x *JobSpec) String() string {
 func (*JobSpec) ProtoMessage() {}
 
 func (x *JobSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4414,7 +4571,7 @@ func (x *JobSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobSpec.ProtoReflect.Descriptor instead.
 func (*JobSpec) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{50}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *JobSpec) GetChallenge() string {
@@ -4524,7 +4681,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4536,7 +4693,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4549,7 +4706,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{51}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Stop) GetJob() []byte {
@@ -4575,7 +4732,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4587,7 +4744,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4600,7 +4757,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{52}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Report) GetTally() uint64 {
@@ -4667,7 +4824,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[53]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4679,7 +4836,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[53]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4692,7 +4849,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{53}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Share) GetTally() uint64 {
@@ -4749,7 +4906,7 @@ type ShareSet struct {
 
 func (x *ShareSet) Reset() {
 	*x = ShareSet{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[54]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4761,7 +4918,7 @@ func (x *ShareSet) String() string {
 func (*ShareSet) ProtoMessage() {}
 
 func (x *ShareSet) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[54]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4774,7 +4931,7 @@ func (x *ShareSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareSet.ProtoReflect.Descriptor instead.
 func (*ShareSet) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{54}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ShareSet) GetShares() []*Signed {
@@ -4954,7 +5111,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x14min_subgroup_records\x18\" \x01(\rR\x12minSubgroupRecords\x12*\n" +
 	"\x11final_patience_ms\x18# \x01(\rR\x0ffinalPatienceMs\x12*\n" +
 	"\x05noise\x18P \x01(\v2\x14.tallyboard.v1.NoiseR\x05noise\x12'\n" +
-	"\x0fsame_records_as\x18\xdc\x01 \x01(\tR\rsameRecordsAs\"\x99\x03\n" +
+	"\x0fsame_records_as\x18\xdc\x01 \x01(\tR\rsameRecordsAs\"\x86\x04\n" +
 	"\x06Target\x12\x14\n" +
 	"\x05label\x18\x01 \x01(\tR\x05label\x12\x12\n" +
 	"\x04bins\x18\x02 \x01(\rR\x04bins\x12\x1e\n" +
@@ -4975,7 +5132,24 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\verror_scale\x18\xfc\x11 \x01(\v2\x14.tallyboard.v1.ScaleR\n" +
 	"errorScale\x12 \n" +
 	"\vclosed_grid\x18\xfd\x11 \x01(\bR\n" +
-	"closedGrid\"\x9a\x01\n" +
+	"closedGrid\x12(\n" +
+	"\x04loss\x18\x86\x12 \x01(\v2\x13.tallyboard.v1.LossR\x04loss\x12&\n" +
+	"\x0eat_specificity\x18\x87\x12 \x01(\x01R\ratSpecificity\x12\x19\n" +
+	"\aordered\x18\x88\x12 \x01(\bR\aordered\"\xee\x01\n" +
+	"\x04Loss\x12,\n" +
+	"\x04rule\x18\x01 \x01(\x0e2\x18.tallyboard.v1.Loss.RuleR\x04rule\x12\x12\n" +
+	"\x04clip\x18\x02 \x01(\x01R\x04clip\x12\x18\n" +
+	"\aweights\x18\x03 \x03(\x01R\aweights\x12\x14\n" +
+	"\x05steps\x18\x04 \x01(\rR\x05steps\x12\x14\n" +
+	"\x05parts\x18\x05 \x01(\rR\x05parts\"^\n" +
+	"\x04Rule\x12\x14\n" +
+	"\x10RULE_UNSPECIFIED\x10\x00\x12\x0e\n" +
+	"\n" +
+	"RULE_BRIER\x10\x01\x12\x11\n" +
+	"\rRULE_LOG_LOSS\x10\x02\x12\r\n" +
+	"\tRULE_COST\x10\x03\x12\x0e\n" +
+	"\n" +
+	"RULE_ERROR\x10\x04\"\x9a\x01\n" +
 	"\x05Noise\x12\x16\n" +
 	"\x06budget\x18\x01 \x01(\x04R\x06budget\x12\x14\n" +
 	"\x05delta\x18\x02 \x01(\x01R\x05delta\x12\x14\n" +
@@ -5225,137 +5399,141 @@ func file_tallyboard_v1_entry_proto_rawDescGZIP() []byte {
 	return file_tallyboard_v1_entry_proto_rawDescData
 }
 
-var file_tallyboard_v1_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
+var file_tallyboard_v1_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_tallyboard_v1_entry_proto_goTypes = []any{
 	(Grounds)(0),             // 0: tallyboard.v1.Grounds
 	(Inference)(0),           // 1: tallyboard.v1.Inference
 	(Architecture)(0),        // 2: tallyboard.v1.Architecture
-	(*Signed)(nil),           // 3: tallyboard.v1.Signed
-	(*Card)(nil),             // 4: tallyboard.v1.Card
-	(*Genesis)(nil),          // 5: tallyboard.v1.Genesis
-	(*Change)(nil),           // 6: tallyboard.v1.Change
-	(*Handover)(nil),         // 7: tallyboard.v1.Handover
-	(*Endorsement)(nil),      // 8: tallyboard.v1.Endorsement
-	(*Entry)(nil),            // 9: tallyboard.v1.Entry
-	(*Approval)(nil),         // 10: tallyboard.v1.Approval
-	(*Motion)(nil),           // 11: tallyboard.v1.Motion
-	(*SetAside)(nil),         // 12: tallyboard.v1.SetAside
-	(*Empty)(nil),            // 13: tallyboard.v1.Empty
-	(*Amendment)(nil),        // 14: tallyboard.v1.Amendment
-	(*RulesSwitch)(nil),      // 15: tallyboard.v1.RulesSwitch
-	(*Revocation)(nil),       // 16: tallyboard.v1.Revocation
-	(*DoubleSigning)(nil),    // 17: tallyboard.v1.DoubleSigning
-	(*Statement)(nil),        // 18: tallyboard.v1.Statement
-	(*Vote)(nil),             // 19: tallyboard.v1.Vote
-	(*ChallengeSpec)(nil),    // 20: tallyboard.v1.ChallengeSpec
-	(*Target)(nil),           // 21: tallyboard.v1.Target
-	(*Noise)(nil),            // 22: tallyboard.v1.Noise
-	(*Scale)(nil),            // 23: tallyboard.v1.Scale
-	(*Column)(nil),           // 24: tallyboard.v1.Column
-	(*Grouping)(nil),         // 25: tallyboard.v1.Grouping
-	(*Sample)(nil),           // 26: tallyboard.v1.Sample
-	(*SamplePart)(nil),       // 27: tallyboard.v1.SamplePart
-	(*Tick)(nil),             // 28: tallyboard.v1.Tick
-	(*RestoreNote)(nil),      // 29: tallyboard.v1.RestoreNote
-	(*Choose)(nil),           // 30: tallyboard.v1.Choose
-	(*Dealing)(nil),          // 31: tallyboard.v1.Dealing
-	(*Vouch)(nil),            // 32: tallyboard.v1.Vouch
-	(*OfferRef)(nil),         // 33: tallyboard.v1.OfferRef
-	(*ProofDue)(nil),         // 34: tallyboard.v1.ProofDue
-	(*Sampling)(nil),         // 35: tallyboard.v1.Sampling
-	(*ResultCommitment)(nil), // 36: tallyboard.v1.ResultCommitment
-	(*CoinAnswer)(nil),       // 37: tallyboard.v1.CoinAnswer
-	(*Coin)(nil),             // 38: tallyboard.v1.Coin
-	(*TwoCommitments)(nil),   // 39: tallyboard.v1.TwoCommitments
-	(*ReportRef)(nil),        // 40: tallyboard.v1.ReportRef
-	(*ShareRef)(nil),         // 41: tallyboard.v1.ShareRef
-	(*Decryption)(nil),       // 42: tallyboard.v1.Decryption
-	(*Enrol)(nil),            // 43: tallyboard.v1.Enrol
-	(*Working)(nil),          // 44: tallyboard.v1.Working
-	(*Unreachable)(nil),      // 45: tallyboard.v1.Unreachable
-	(*NoReport)(nil),         // 46: tallyboard.v1.NoReport
-	(*Invite)(nil),           // 47: tallyboard.v1.Invite
-	(*Open)(nil),             // 48: tallyboard.v1.Open
-	(*Submission)(nil),       // 49: tallyboard.v1.Submission
-	(*Bins)(nil),             // 50: tallyboard.v1.Bins
-	(*Consent)(nil),          // 51: tallyboard.v1.Consent
-	(*Policy)(nil),           // 52: tallyboard.v1.Policy
-	(*JobSpec)(nil),          // 53: tallyboard.v1.JobSpec
-	(*Stop)(nil),             // 54: tallyboard.v1.Stop
-	(*Report)(nil),           // 55: tallyboard.v1.Report
-	(*Share)(nil),            // 56: tallyboard.v1.Share
-	(*ShareSet)(nil),         // 57: tallyboard.v1.ShareSet
+	(Loss_Rule)(0),           // 3: tallyboard.v1.Loss.Rule
+	(*Signed)(nil),           // 4: tallyboard.v1.Signed
+	(*Card)(nil),             // 5: tallyboard.v1.Card
+	(*Genesis)(nil),          // 6: tallyboard.v1.Genesis
+	(*Change)(nil),           // 7: tallyboard.v1.Change
+	(*Handover)(nil),         // 8: tallyboard.v1.Handover
+	(*Endorsement)(nil),      // 9: tallyboard.v1.Endorsement
+	(*Entry)(nil),            // 10: tallyboard.v1.Entry
+	(*Approval)(nil),         // 11: tallyboard.v1.Approval
+	(*Motion)(nil),           // 12: tallyboard.v1.Motion
+	(*SetAside)(nil),         // 13: tallyboard.v1.SetAside
+	(*Empty)(nil),            // 14: tallyboard.v1.Empty
+	(*Amendment)(nil),        // 15: tallyboard.v1.Amendment
+	(*RulesSwitch)(nil),      // 16: tallyboard.v1.RulesSwitch
+	(*Revocation)(nil),       // 17: tallyboard.v1.Revocation
+	(*DoubleSigning)(nil),    // 18: tallyboard.v1.DoubleSigning
+	(*Statement)(nil),        // 19: tallyboard.v1.Statement
+	(*Vote)(nil),             // 20: tallyboard.v1.Vote
+	(*ChallengeSpec)(nil),    // 21: tallyboard.v1.ChallengeSpec
+	(*Target)(nil),           // 22: tallyboard.v1.Target
+	(*Loss)(nil),             // 23: tallyboard.v1.Loss
+	(*Noise)(nil),            // 24: tallyboard.v1.Noise
+	(*Scale)(nil),            // 25: tallyboard.v1.Scale
+	(*Column)(nil),           // 26: tallyboard.v1.Column
+	(*Grouping)(nil),         // 27: tallyboard.v1.Grouping
+	(*Sample)(nil),           // 28: tallyboard.v1.Sample
+	(*SamplePart)(nil),       // 29: tallyboard.v1.SamplePart
+	(*Tick)(nil),             // 30: tallyboard.v1.Tick
+	(*RestoreNote)(nil),      // 31: tallyboard.v1.RestoreNote
+	(*Choose)(nil),           // 32: tallyboard.v1.Choose
+	(*Dealing)(nil),          // 33: tallyboard.v1.Dealing
+	(*Vouch)(nil),            // 34: tallyboard.v1.Vouch
+	(*OfferRef)(nil),         // 35: tallyboard.v1.OfferRef
+	(*ProofDue)(nil),         // 36: tallyboard.v1.ProofDue
+	(*Sampling)(nil),         // 37: tallyboard.v1.Sampling
+	(*ResultCommitment)(nil), // 38: tallyboard.v1.ResultCommitment
+	(*CoinAnswer)(nil),       // 39: tallyboard.v1.CoinAnswer
+	(*Coin)(nil),             // 40: tallyboard.v1.Coin
+	(*TwoCommitments)(nil),   // 41: tallyboard.v1.TwoCommitments
+	(*ReportRef)(nil),        // 42: tallyboard.v1.ReportRef
+	(*ShareRef)(nil),         // 43: tallyboard.v1.ShareRef
+	(*Decryption)(nil),       // 44: tallyboard.v1.Decryption
+	(*Enrol)(nil),            // 45: tallyboard.v1.Enrol
+	(*Working)(nil),          // 46: tallyboard.v1.Working
+	(*Unreachable)(nil),      // 47: tallyboard.v1.Unreachable
+	(*NoReport)(nil),         // 48: tallyboard.v1.NoReport
+	(*Invite)(nil),           // 49: tallyboard.v1.Invite
+	(*Open)(nil),             // 50: tallyboard.v1.Open
+	(*Submission)(nil),       // 51: tallyboard.v1.Submission
+	(*Bins)(nil),             // 52: tallyboard.v1.Bins
+	(*Consent)(nil),          // 53: tallyboard.v1.Consent
+	(*Policy)(nil),           // 54: tallyboard.v1.Policy
+	(*JobSpec)(nil),          // 55: tallyboard.v1.JobSpec
+	(*Stop)(nil),             // 56: tallyboard.v1.Stop
+	(*Report)(nil),           // 57: tallyboard.v1.Report
+	(*Share)(nil),            // 58: tallyboard.v1.Share
+	(*ShareSet)(nil),         // 59: tallyboard.v1.ShareSet
 }
 var file_tallyboard_v1_entry_proto_depIdxs = []int32{
-	4,  // 0: tallyboard.v1.Genesis.members:type_name -> tallyboard.v1.Card
-	7,  // 1: tallyboard.v1.Genesis.handovers:type_name -> tallyboard.v1.Handover
-	4,  // 2: tallyboard.v1.Change.admit:type_name -> tallyboard.v1.Card
-	6,  // 3: tallyboard.v1.Handover.change:type_name -> tallyboard.v1.Change
-	8,  // 4: tallyboard.v1.Handover.endorsements:type_name -> tallyboard.v1.Endorsement
-	10, // 5: tallyboard.v1.Entry.approve:type_name -> tallyboard.v1.Approval
-	10, // 6: tallyboard.v1.Entry.withdraw:type_name -> tallyboard.v1.Approval
-	31, // 7: tallyboard.v1.Entry.dealing:type_name -> tallyboard.v1.Dealing
-	32, // 8: tallyboard.v1.Entry.vouch:type_name -> tallyboard.v1.Vouch
-	43, // 9: tallyboard.v1.Entry.enrol:type_name -> tallyboard.v1.Enrol
-	44, // 10: tallyboard.v1.Entry.working:type_name -> tallyboard.v1.Working
-	47, // 11: tallyboard.v1.Entry.invite:type_name -> tallyboard.v1.Invite
-	48, // 12: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
-	51, // 13: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
-	53, // 14: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
-	54, // 15: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
-	17, // 16: tallyboard.v1.Entry.expose:type_name -> tallyboard.v1.DoubleSigning
-	13, // 17: tallyboard.v1.Entry.renounce:type_name -> tallyboard.v1.Empty
-	28, // 18: tallyboard.v1.Entry.tick:type_name -> tallyboard.v1.Tick
-	27, // 19: tallyboard.v1.Entry.sample_part:type_name -> tallyboard.v1.SamplePart
-	30, // 20: tallyboard.v1.Entry.choose:type_name -> tallyboard.v1.Choose
-	45, // 21: tallyboard.v1.Entry.unreachable:type_name -> tallyboard.v1.Unreachable
-	46, // 22: tallyboard.v1.Entry.no_report:type_name -> tallyboard.v1.NoReport
-	39, // 23: tallyboard.v1.Entry.two_commitments:type_name -> tallyboard.v1.TwoCommitments
-	3,  // 24: tallyboard.v1.Entry.false_coin_share:type_name -> tallyboard.v1.Signed
-	29, // 25: tallyboard.v1.Entry.note_restore:type_name -> tallyboard.v1.RestoreNote
-	11, // 26: tallyboard.v1.Approval.motion:type_name -> tallyboard.v1.Motion
-	4,  // 27: tallyboard.v1.Motion.admit_hospital:type_name -> tallyboard.v1.Card
-	20, // 28: tallyboard.v1.Motion.admit_challenge:type_name -> tallyboard.v1.ChallengeSpec
-	6,  // 29: tallyboard.v1.Motion.change_roster:type_name -> tallyboard.v1.Change
-	16, // 30: tallyboard.v1.Motion.revoke:type_name -> tallyboard.v1.Revocation
-	12, // 31: tallyboard.v1.Motion.set_aside:type_name -> tallyboard.v1.SetAside
-	15, // 32: tallyboard.v1.Motion.switch_rules:type_name -> tallyboard.v1.RulesSwitch
-	14, // 33: tallyboard.v1.Motion.amend_challenge:type_name -> tallyboard.v1.Amendment
+	5,  // 0: tallyboard.v1.Genesis.members:type_name -> tallyboard.v1.Card
+	8,  // 1: tallyboard.v1.Genesis.handovers:type_name -> tallyboard.v1.Handover
+	5,  // 2: tallyboard.v1.Change.admit:type_name -> tallyboard.v1.Card
+	7,  // 3: tallyboard.v1.Handover.change:type_name -> tallyboard.v1.Change
+	9,  // 4: tallyboard.v1.Handover.endorsements:type_name -> tallyboard.v1.Endorsement
+	11, // 5: tallyboard.v1.Entry.approve:type_name -> tallyboard.v1.Approval
+	11, // 6: tallyboard.v1.Entry.withdraw:type_name -> tallyboard.v1.Approval
+	33, // 7: tallyboard.v1.Entry.dealing:type_name -> tallyboard.v1.Dealing
+	34, // 8: tallyboard.v1.Entry.vouch:type_name -> tallyboard.v1.Vouch
+	45, // 9: tallyboard.v1.Entry.enrol:type_name -> tallyboard.v1.Enrol
+	46, // 10: tallyboard.v1.Entry.working:type_name -> tallyboard.v1.Working
+	49, // 11: tallyboard.v1.Entry.invite:type_name -> tallyboard.v1.Invite
+	50, // 12: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
+	53, // 13: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
+	55, // 14: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
+	56, // 15: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
+	18, // 16: tallyboard.v1.Entry.expose:type_name -> tallyboard.v1.DoubleSigning
+	14, // 17: tallyboard.v1.Entry.renounce:type_name -> tallyboard.v1.Empty
+	30, // 18: tallyboard.v1.Entry.tick:type_name -> tallyboard.v1.Tick
+	29, // 19: tallyboard.v1.Entry.sample_part:type_name -> tallyboard.v1.SamplePart
+	32, // 20: tallyboard.v1.Entry.choose:type_name -> tallyboard.v1.Choose
+	47, // 21: tallyboard.v1.Entry.unreachable:type_name -> tallyboard.v1.Unreachable
+	48, // 22: tallyboard.v1.Entry.no_report:type_name -> tallyboard.v1.NoReport
+	41, // 23: tallyboard.v1.Entry.two_commitments:type_name -> tallyboard.v1.TwoCommitments
+	4,  // 24: tallyboard.v1.Entry.false_coin_share:type_name -> tallyboard.v1.Signed
+	31, // 25: tallyboard.v1.Entry.note_restore:type_name -> tallyboard.v1.RestoreNote
+	12, // 26: tallyboard.v1.Approval.motion:type_name -> tallyboard.v1.Motion
+	5,  // 27: tallyboard.v1.Motion.admit_hospital:type_name -> tallyboard.v1.Card
+	21, // 28: tallyboard.v1.Motion.admit_challenge:type_name -> tallyboard.v1.ChallengeSpec
+	7,  // 29: tallyboard.v1.Motion.change_roster:type_name -> tallyboard.v1.Change
+	17, // 30: tallyboard.v1.Motion.revoke:type_name -> tallyboard.v1.Revocation
+	13, // 31: tallyboard.v1.Motion.set_aside:type_name -> tallyboard.v1.SetAside
+	16, // 32: tallyboard.v1.Motion.switch_rules:type_name -> tallyboard.v1.RulesSwitch
+	15, // 33: tallyboard.v1.Motion.amend_challenge:type_name -> tallyboard.v1.Amendment
 	0,  // 34: tallyboard.v1.SetAside.grounds:type_name -> tallyboard.v1.Grounds
-	18, // 35: tallyboard.v1.DoubleSigning.first:type_name -> tallyboard.v1.Statement
-	18, // 36: tallyboard.v1.DoubleSigning.second:type_name -> tallyboard.v1.Statement
-	24, // 37: tallyboard.v1.ChallengeSpec.columns:type_name -> tallyboard.v1.Column
-	21, // 38: tallyboard.v1.ChallengeSpec.targets:type_name -> tallyboard.v1.Target
+	19, // 35: tallyboard.v1.DoubleSigning.first:type_name -> tallyboard.v1.Statement
+	19, // 36: tallyboard.v1.DoubleSigning.second:type_name -> tallyboard.v1.Statement
+	26, // 37: tallyboard.v1.ChallengeSpec.columns:type_name -> tallyboard.v1.Column
+	22, // 38: tallyboard.v1.ChallengeSpec.targets:type_name -> tallyboard.v1.Target
 	1,  // 39: tallyboard.v1.ChallengeSpec.inference:type_name -> tallyboard.v1.Inference
-	23, // 40: tallyboard.v1.ChallengeSpec.scales:type_name -> tallyboard.v1.Scale
-	26, // 41: tallyboard.v1.ChallengeSpec.sample:type_name -> tallyboard.v1.Sample
-	25, // 42: tallyboard.v1.ChallengeSpec.groupings:type_name -> tallyboard.v1.Grouping
-	22, // 43: tallyboard.v1.ChallengeSpec.noise:type_name -> tallyboard.v1.Noise
-	23, // 44: tallyboard.v1.Target.error_scale:type_name -> tallyboard.v1.Scale
-	33, // 45: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.OfferRef
-	40, // 46: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
-	40, // 47: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
-	42, // 48: tallyboard.v1.Vouch.decryptions:type_name -> tallyboard.v1.Decryption
-	41, // 49: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
-	3,  // 50: tallyboard.v1.Vouch.commitments:type_name -> tallyboard.v1.Signed
-	3,  // 51: tallyboard.v1.OfferRef.submission:type_name -> tallyboard.v1.Signed
-	34, // 52: tallyboard.v1.OfferRef.proof:type_name -> tallyboard.v1.ProofDue
-	3,  // 53: tallyboard.v1.TwoCommitments.first:type_name -> tallyboard.v1.Signed
-	3,  // 54: tallyboard.v1.TwoCommitments.second:type_name -> tallyboard.v1.Signed
-	51, // 55: tallyboard.v1.Enrol.consent:type_name -> tallyboard.v1.Consent
-	4,  // 56: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
-	50, // 57: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
-	50, // 58: tallyboard.v1.Bins.final:type_name -> tallyboard.v1.Bins
-	52, // 59: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
-	2,  // 60: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
-	38, // 61: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
-	3,  // 62: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	25, // 40: tallyboard.v1.ChallengeSpec.scales:type_name -> tallyboard.v1.Scale
+	28, // 41: tallyboard.v1.ChallengeSpec.sample:type_name -> tallyboard.v1.Sample
+	27, // 42: tallyboard.v1.ChallengeSpec.groupings:type_name -> tallyboard.v1.Grouping
+	24, // 43: tallyboard.v1.ChallengeSpec.noise:type_name -> tallyboard.v1.Noise
+	25, // 44: tallyboard.v1.Target.error_scale:type_name -> tallyboard.v1.Scale
+	23, // 45: tallyboard.v1.Target.loss:type_name -> tallyboard.v1.Loss
+	3,  // 46: tallyboard.v1.Loss.rule:type_name -> tallyboard.v1.Loss.Rule
+	35, // 47: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.OfferRef
+	42, // 48: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
+	42, // 49: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
+	44, // 50: tallyboard.v1.Vouch.decryptions:type_name -> tallyboard.v1.Decryption
+	43, // 51: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
+	4,  // 52: tallyboard.v1.Vouch.commitments:type_name -> tallyboard.v1.Signed
+	4,  // 53: tallyboard.v1.OfferRef.submission:type_name -> tallyboard.v1.Signed
+	36, // 54: tallyboard.v1.OfferRef.proof:type_name -> tallyboard.v1.ProofDue
+	4,  // 55: tallyboard.v1.TwoCommitments.first:type_name -> tallyboard.v1.Signed
+	4,  // 56: tallyboard.v1.TwoCommitments.second:type_name -> tallyboard.v1.Signed
+	53, // 57: tallyboard.v1.Enrol.consent:type_name -> tallyboard.v1.Consent
+	5,  // 58: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
+	52, // 59: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
+	52, // 60: tallyboard.v1.Bins.final:type_name -> tallyboard.v1.Bins
+	54, // 61: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
+	2,  // 62: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
+	40, // 63: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
+	4,  // 64: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_entry_proto_init() }
@@ -5397,7 +5575,7 @@ func file_tallyboard_v1_entry_proto_init() {
 		(*Motion_AmendChallenge)(nil),
 	}
 	file_tallyboard_v1_entry_proto_msgTypes[11].OneofWrappers = []any{}
-	file_tallyboard_v1_entry_proto_msgTypes[28].OneofWrappers = []any{
+	file_tallyboard_v1_entry_proto_msgTypes[29].OneofWrappers = []any{
 		(*Dealing_Deal)(nil),
 		(*Dealing_Ready)(nil),
 	}
@@ -5406,8 +5584,8 @@ func file_tallyboard_v1_entry_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyboard_v1_entry_proto_rawDesc), len(file_tallyboard_v1_entry_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   55,
+			NumEnums:      4,
+			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -22,7 +22,7 @@ func (b *Board) WriteJSON(w io.Writer) error { return json.NewEncoder(w).Encode(
 // only among the lines of one group. Scores that have been replaced come last, with neither. An undefined figure or rank
 // is an empty cell. Any several tables and the subgroups each have the figure that the board ranks by.
 func (b *Board) WriteCSV(w io.Writer) error {
-	out, shown := csv.NewWriter(w), b.Metrics()
+	out, shown := csv.NewWriter(w), slices.DeleteFunc(b.Metrics(), func(m metrics.Metric) bool { return m.IsNew })
 	out.Write(b.header(shown))
 	for i, group := range b.Groups {
 		for _, s := range group.Scores {
@@ -55,7 +55,8 @@ func (b *Board) header(shown []metrics.Metric) []string {
 			header = append(header, figureHeader(b.RankBy+" where "+g.Column+" is "+value)...)
 		}
 	}
-	return append(header, "figures_version", "rank_bound", "unbinned_"+b.RankBy+"_low", "unbinned_"+b.RankBy+"_high")
+	header = append(header, "figures_version", "rank_bound", "unbinned_"+b.RankBy+"_low", "unbinned_"+b.RankBy+"_high")
+	return append(header, "tied_from", "tied_to", "team_tied_from", "team_tied_to", "calibration_slope", "calibration_slope_low", "calibration_slope_high")
 }
 
 // cells returns a score's line, from the team on.
@@ -82,7 +83,9 @@ func (b *Board) cells(shown []metrics.Metric, s Ranked, rescoredAs uint64) []str
 		cells = append(cells, figureCells(&g.Metrics, b.RankBy)...)
 	}
 	cells = append(cells, strconv.Itoa(int(s.FiguresVersion)), optional(s.RankBound))
-	return append(cells, endCells(s.Metrics.Enclosures, b.RankBy)...)
+	cells = append(cells, endCells(s.Metrics.Enclosures, b.RankBy)...)
+	cells = append(cells, unlessZero(s.Tied[0]), unlessZero(s.Tied[1]), unlessZero(s.TeamTied[0]), unlessZero(s.TeamTied[1]))
+	return append(cells, figureCells(&s.Metrics, "calibration_slope")...)
 }
 
 func unlessZero[N int | uint64](number N) string {

@@ -115,7 +115,7 @@ func Merit(s *score.Score, by string) int64 {
 	if r.merit < 0 {
 		merit = -merit
 	}
-	if r.tier() > metrics.Unclear {
+	if r.tier() > metrics.Unclear || r.summed != nil { // those all have one baseline on a board
 		merit += 1 << 62
 	}
 	return merit

@@ -20,7 +20,7 @@ func TestTheEpsilonSpentByAFirstScoreHoldsAtTheStatedDelta(t *testing.T) {
 		budget, _ := privacy.Budget(8, delta)
 		spec := &wire.ChallengeSpec{Targets: []*wire.Target{{Classes: []string{"no", "yes"}}}, MinHospitals: 5, Noise: &wire.Noise{Budget: budget, Delta: delta, Teams: 3, ScoresPerTeam: c.scores}}
 		width := ledger.SizeNoise(spec, 5).Width
-		epsilon := score.BudgetOf(spec.Noise, width.Cost(1, 5)).EpsilonSpent
+		epsilon := score.BudgetOf(spec, width.Cost(1, 5)).EpsilonSpent
 
 		// The noise of the four other hospitals is 16 uniform integers. A replaced record moves two counts by 1.
 		mass, values := []float64{1}, 2*int(width)+1

@@ -43,10 +43,11 @@ type Budget struct {
 }
 
 // BudgetOf describes the budget of a challenge with noise, of which so much has been spent.
-func BudgetOf(noise *wire.Noise, spent uint64) Budget {
+func BudgetOf(spec *wire.ChallengeSpec, spent uint64) Budget {
+	noise, withSums := spec.Noise, slices.ContainsFunc(spec.Targets, func(t *wire.Target) bool { return t.Loss != nil })
 	return Budget{
 		Epsilon: privacy.RoundEpsilon(privacy.Epsilon(noise.Budget, noise.Delta)), Delta: noise.Delta,
-		EpsilonSpent: privacy.EpsilonOfScores(spent, noise.Budget, noise.Delta), ShareSpent: float64(spent) / float64(max(noise.Budget, 1)),
+		EpsilonSpent: privacy.EpsilonOfScores(spent, noise.Budget, noise.Delta, withSums), ShareSpent: float64(spent) / float64(max(noise.Budget, 1)),
 		ShareLeft: float64(noise.LeftPerMille) / 1000,
 	}
 }
@@ -68,7 +69,7 @@ func PrivacyOf(spec *wire.ChallengeSpec, row *wire.Row) Privacy {
 		return Privacy{Kind: ExactCounts}
 	}
 	return Privacy{
-		Kind: NoisyCounts, Sigma: privacy.Width(row.NoiseWidth).Sigma(len(row.Cohort)), Budget: BudgetOf(spec.Noise, row.Spent),
+		Kind: NoisyCounts, Sigma: privacy.Width(row.NoiseWidth).Sigma(len(row.Cohort)), Budget: BudgetOf(spec, row.Spent),
 		Width: row.NoiseWidth, Coin: hex.EncodeToString(row.Coin),
 	}
 }
@@ -94,7 +95,7 @@ func (s *Score) NoiseWarning() string {
 	var reasons []string
 	titles := map[string][]string{}
 	for _, m := range metrics.All {
-		if reason := s.Metrics.LeftOut[m.Name]; reason != "" {
+		if reason := s.Metrics.LeftOut[m.Name]; reason != "" && (!m.IsNew || len(s.Metrics.LeftOut) > 1) {
 			if titles[reason] == nil {
 				reasons = append(reasons, reason)
 			}
@@ -104,7 +105,7 @@ func (s *Score) NoiseWarning() string {
 	for _, reason := range reasons {
 		sentences = append(sentences, fmt.Sprintf("Each of these figures is left out because %s: %s.", reason, strings.Join(titles[reason], ", ")))
 	}
-	if slices.ContainsFunc(s.Subgroups, func(g Subgroup) bool { return len(g.Metrics.LeftOut) > len(s.Metrics.LeftOut) }) ||
+	if slices.ContainsFunc(s.Subgroups, func(g Subgroup) bool { return warnedOf(g.Metrics.LeftOut) > warnedOf(s.Metrics.LeftOut) }) ||
 		slices.ContainsFunc(s.Tables, func(t Table) bool { return hasOthers(t.Metrics.LeftOut, s.Metrics.LeftOut) }) {
 		sentences = append(sentences, "Some figures of a single target or subgroup are left out, because noise or bins could put them far off.")
 	}
@@ -121,9 +122,19 @@ func (s *Score) NoiseWarning() string {
 	return strings.TrimSpace(strings.Join(sentences, " "))
 }
 
+// warnedOf counts the figures that are left out, but for the calibration slope. Noise takes that long before any other, which is no cause for a warning.
+func warnedOf(leftOut map[string]string) (n int) {
+	for name := range leftOut {
+		if !metrics.Find(name).IsNew {
+			n++
+		}
+	}
+	return n
+}
+
 func hasOthers(some, known map[string]string) bool {
 	for name := range some {
-		if known[name] == "" {
+		if known[name] == "" && !metrics.Find(name).IsNew {
 			return true
 		}
 	}
@@ -147,6 +158,9 @@ func (s *Score) largeNoise() string {
 	}
 	if 10*noise <= float64(s.Records) {
 		return s.swampedClass()
+	}
+	if s.merit.Summed {
+		return "The noise in the tables is large for so few records, so their figures say little about the model. The figure that ranks is summed apart, with far less."
 	}
 	return "The noise is large for so few records, so these figures say little about the model, and those that it swamps are left out. " +
 		"A challenge that allows fewer scores, or has more records, would be sharper."

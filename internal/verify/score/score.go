@@ -100,8 +100,8 @@ func read(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row, groupings 
 			s.Subgroups = append(s.Subgroups, Subgroup{grouping.Column, value, part[0].Records(), result})
 		}
 	}
-	s.Warning = s.NoiseWarning()
 	s.addMerit(spec)
+	s.Warning = s.NoiseWarning()
 	s.addProof(spec, panel, row)
 	return s, nil
 }

@@ -7,6 +7,7 @@ import numpy as np
 from scipy.stats import binomtest
 from sklearn import metrics
 from sklearn.calibration import calibration_curve
+from sklearn.linear_model import LogisticRegression
 
 warnings.simplefilter("ignore")
 rng = np.random.default_rng(1)
@@ -84,6 +85,9 @@ def case(name, classes, labels, predicted, bin_of=None, bins=0):
         want["auroc"] = defined(metrics.roc_auc_score(labels, risk))
         want["average_precision"] = metrics.average_precision_score(labels, risk) if labels.any() else None
         want["brier"] = metrics.brier_score_loss(labels, risk)
+        if labels.any() and len(set(risk)) > 1 and risk[labels == 0].max() > risk[labels == 1].min():
+            fit = LogisticRegression(C=np.inf, solver="newton-cholesky", tol=1e-14).fit(np.log(risk / (1 - risk))[:, None], labels)
+            want["calibration_slope"] = fit.coef_[0, 0]
         want["calibration_error"] = sum(p["records"] * abs(p["observed"] - p["predicted"]) for p in calibration_of(labels, risk, 1)) / len(risk)
     matrix = metrics.confusion_matrix(labels, predicted, labels=range(classes)).tolist()
     print(json.dumps({"name": name, "matrix": matrix, "histogram": histogram, "want": want, "curves": curves}))

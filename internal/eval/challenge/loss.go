@@ -1,0 +1,161 @@
+package challenge
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/loss"
+	"github.com/tallyboard/tallyboard/internal/ledger/scale"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// Loss names the rule that gives each record of a target a bounded loss.
+type Loss struct {
+	Rule string `toml:"rule" json:"rule"`
+	// Clip is the least probability in a log loss, or the greatest error of a number.
+	Clip    float64     `toml:"clip,omitzero" json:"clip,omitempty"`
+	Weights []float64   `toml:"weights,omitempty" json:"weights,omitempty"` // in a log loss, by true class
+	Costs   [][]float64 `toml:"costs,omitempty" json:"costs,omitempty"`     // by true and then by predicted class
+	// With noise, a loss is rounded to so many Steps and summed. That takes so many Parts of each score's privacy cost, where a table takes one.
+	Steps uint32 `toml:"steps,omitzero" json:"steps"`
+	Parts uint32 `toml:"parts,omitzero" json:"parts"`
+}
+
+var ruleNames = []string{wire.Loss_RULE_BRIER: "brier", wire.Loss_RULE_LOG_LOSS: "log_loss", wire.Loss_RULE_COST: "cost", wire.Loss_RULE_ERROR: "error"}
+
+// The defaults of a loss. journal/2027-01-08-summed-losses.md has the measurements.
+const (
+	// Noise grows with the range of a log loss, so with noise it is clipped far sooner.
+	exactClip, noisyClip = 1e-15, 1e-3
+	// clipDeviations is the greatest error, in standard deviations of the sample's truths.
+	clipDeviations = 5
+	usualLossSteps = 10_000
+	// A loss of classes takes more parts until noise gives its mean no more than this share of its range.
+	sharpEnough = 0.001
+)
+
+// askFor returns the target with what it takes to have the figure that ranks, if it can have that.
+func (t Target) askFor(rankBy string, sumsBrier bool) Target {
+	hasRisks := len(t.Classes) == 2 && (t.Bins == nil || *t.Bins > 0)
+	if t.Loss == nil && hasRisks && (rankBy == "log_loss" || (rankBy == "brier" && sumsBrier)) {
+		t.Loss = &Loss{Rule: rankBy}
+	}
+	t.Ordered = t.Ordered || (rankBy == "quadratic_kappa" && t.Classes != nil)
+	return t
+}
+
+// sumsBrier reports whether a Brier score that ranks is better summed than taken from the histogram: if the file
+// expects so few records that noise matters more than the rounding of a sum.
+func (f *File) sumsBrier(spec *wire.ChallengeSpec) bool {
+	if spec.Noise == nil || f.ExpectedRecords == 0 || ledger.CheckNoise(spec) != nil {
+		return false
+	}
+	oneTable := &wire.ChallengeSpec{Noise: spec.Noise, Targets: []*wire.Target{target.Numbered(2, 0)}}
+	return ledger.SizeNoise(oneTable, UsualHospitals).Width.Sigma(UsualHospitals) > sharpEnough*float64(f.ExpectedRecords)
+}
+
+// setLoss takes a target that is otherwise complete. Its defaults for steps and parts are those of a large set with little noise: see [File.fitLossesToNoise].
+func (t Target) setLoss(made *wire.Target, sample string, noisy bool) error {
+	given := t.Loss
+	if given == nil && made.Clipped && made.ErrorScale != nil {
+		given = &Loss{Rule: "error"}
+	}
+	if given == nil {
+		return nil
+	}
+	rule, classes := wire.Loss_Rule(slices.Index(ruleNames, given.Rule)), len(t.Classes)
+	isSquare := len(given.Costs) == classes && !slices.ContainsFunc(given.Costs, func(row []float64) bool { return len(row) != classes })
+	l := &wire.Loss{Rule: rule, Clip: given.Clip, Weights: given.Weights, Steps: cmp.Or(given.Steps, usualLossSteps), Parts: cmp.Or(given.Parts, 1)}
+	switch {
+	case rule <= 0:
+		return fmt.Errorf("the rule of a loss is one of %q, not %q", ruleNames[1:], given.Rule)
+	case rule != wire.Loss_RULE_COST && given.Costs != nil:
+		return errors.New(`only a loss with rule = "cost" takes costs`)
+	case rule == wire.Loss_RULE_COST && (!isSquare || given.Weights != nil):
+		return fmt.Errorf("its loss takes costs and no weights: a row for each of the %d true classes, with a cost for each predicted one", classes)
+	case rule == wire.Loss_RULE_COST:
+		l.Weights = slices.Concat(given.Costs...)
+	case rule == wire.Loss_RULE_LOG_LOSS:
+		l.Clip = cmp.Or(l.Clip, map[bool]float64{false: exactClip, true: noisyClip}[noisy])
+		if l.Weights == nil {
+			l.Weights = slices.Repeat([]float64{1}, classes)
+		}
+	case rule == wire.Loss_RULE_ERROR && l.Clip == 0 && made.ErrorScale != nil:
+		values, _ := t.valuesIn(sample)
+		l.Clip = clipFor(values, made.ErrorScale)
+	}
+	made.Loss = l
+	return nil
+}
+
+// clipFor returns the greatest error that suits a sample's truths, to two digits. Without enough of them, it is the scale's span.
+func clipFor(values []float64, s *wire.Scale) float64 {
+	var mean, variance float64
+	for _, value := range values {
+		mean += value / float64(len(values))
+	}
+	for _, value := range values {
+		variance += float64((value-mean)*(value-mean)) / float64(len(values))
+	}
+	span := scale.Value(s, s.High-s.Low)
+	if len(values) < fewestEvents || !(variance > 0) {
+		return span
+	}
+	clip, _ := strconv.ParseFloat(strconv.FormatFloat(clipDeviations*math.Sqrt(variance), 'g', 2, 64), 64)
+	return min(max(clip, scale.Value(s, 1)), span)
+}
+
+// fitLossesToNoise sets the steps and the parts of each loss for which the file gives none.
+func (f *File) fitLossesToNoise(spec *wire.ChallengeSpec, given []Target) {
+	records, hospitals := cmp.Or(f.ExpectedRecords, UsualRecords), max(UsualHospitals, int(spec.MinHospitals))
+	for _, parts := range []uint32{1, 4, 9} {
+		for i, t := range spec.Targets {
+			stated := cmp.Or(given[i].Loss, new(Loss))
+			if t.Loss != nil && stated.Steps == 0 { // one hospital may then have half of the records
+				t.Loss.Steps = uint32(min(max(2*tally.MaxBound/records/loss.MinSteps, 1)*loss.MinSteps, usualLossSteps))
+			}
+			// A number's R² and its baseline need the table as much as the sums.
+			if t.Loss != nil && stated.Parts == 0 && t.Loss.Rule != wire.Loss_RULE_ERROR {
+				t.Loss.Parts = parts
+			}
+		}
+		if sigma := ledger.SizeNoise(spec, hospitals).Width.Sigma(hospitals); sigma/math.Sqrt(float64(2*parts)) <= sharpEnough*float64(records) {
+			return
+		}
+	}
+}
+
+func lossOf(t *wire.Target) *Loss {
+	l := t.Loss
+	if l == nil {
+		return nil
+	}
+	written := &Loss{Rule: ruleNames[l.Rule], Clip: l.Clip, Weights: l.Weights, Steps: l.Steps, Parts: l.Parts}
+	if l.Rule == wire.Loss_RULE_COST {
+		written.Weights, written.Costs = nil, slices.Collect(slices.Chunk(l.Weights, len(t.Classes)))
+	}
+	return written
+}
+
+// scoredHow returns sentences on the settings that a target's figures depend on, each after a space.
+func scoredHow(t *wire.Target) (words string) {
+	switch l := lossOf(t); t.Loss.GetRule() {
+	case wire.Loss_RULE_LOG_LOSS:
+		words = fmt.Sprintf(" The log loss keeps each probability at least %v from 0 and 1, and weighs the true classes by %v.", l.Clip, l.Weights)
+	case wire.Loss_RULE_COST:
+		words = fmt.Sprintf(" The costs, by true and then by predicted class, are %v.", l.Costs)
+	case wire.Loss_RULE_ERROR:
+		words = fmt.Sprintf(" An error counts as at most %v.", l.Clip)
+	}
+	if t.AtSpecificity > 0 {
+		words += fmt.Sprintf(" The set specificity is %v.", t.AtSpecificity)
+	}
+	return words
+}

@@ -1,0 +1,92 @@
+package counts
+
+import (
+	"math"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/ledger/loss"
+	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// With noise, a report holds the sum of each loss that the terms name: over all the records, and then over each subgroup's.
+// A record's loss follows from its cell in one table, so a sum is those cells times public weights, and the row proof shows that.
+// Whatever the proof of inference shows of the cells thus holds of the sum. With exact counts the cells are public, and no sum is needed.
+
+// A Sum is one loss, over the records of one part.
+type Sum struct {
+	loss.Loss
+	Part  int // 0 for all the records, and otherwise one more than the subgroup
+	Table int // whose cells it weighs
+}
+
+// Sums returns those of a report, in order.
+func (l Layout) Sums() (sums []Sum) {
+	for part := 0; l.Noisy && part <= l.Subgroups(); part++ {
+		for t, table := range l.Tables {
+			if !table.GivesLoss() {
+				continue
+			}
+			for _, own := range loss.Of(table.Target) {
+				sums = append(sums, Sum{own, part, t})
+			}
+		}
+	}
+	return sums
+}
+
+// SumWidths returns the width of each sum's noise, in a tally whose counts have this one.
+func (l Layout) SumWidths(ofCounts privacy.Width) (widths []privacy.Width) {
+	for _, sum := range l.Sums() {
+		t := l.Tables[sum.Table].Target
+		// A record that is replaced can leave one subgroup for another, which moves the sums of both.
+		moved := len(loss.Of(t)) * min(1+sum.Part, 2)
+		widths = append(widths, ofCounts.ForSums(moved, sum.Steps, int(t.Loss.Parts)))
+	}
+	return widths
+}
+
+// MostSummed returns how many records so many hospitals may have together, if a sum and their noise must stay within a limit.
+func (l Layout) MostSummed(limit uint64, ofCounts privacy.Width, hospitals int) uint64 {
+	most, widths := uint64(math.MaxUint64), l.SumWidths(ofCounts)
+	for i, sum := range l.Sums() {
+		most = min(most, (limit-min(uint64(hospitals)*widths[i].Bound(), limit))/sum.Steps)
+	}
+	return most
+}
+
+// termsOf returns the cells of a sum, each with the loss of its records.
+func (l Layout) termsOf(sum Sum, s *section) []tally.Term {
+	first, width, output := s.histogram, s.Columns, func(bin int) float64 { return float64(s.bins.Risks[bin]) }
+	switch s.Loss.Rule {
+	case wire.Loss_RULE_COST:
+		first, width, output = s.matrix, s.Rows, func(class int) float64 { return float64(class) }
+	case wire.Loss_RULE_ERROR:
+		columns := target.ErrorColumns(s.ErrorScale)
+		output = func(column int) float64 { return columns[column].Value }
+	}
+	terms := run(sum.Part*l.part()+first, s.Rows*width)
+	for i := range terms {
+		terms[i].Coefficient = int64(sum.Integer(i/width, output(i%width)))
+	}
+	return terms
+}
+
+// addSums extends a statement that so far has the tables.
+func (l Layout) addSums(s *tally.Statement, sections []section, records uint64) {
+	for _, sum := range l.Sums() {
+		requireEqual(s, l.termsOf(sum, &sections[sum.Table]), tally.Term{Index: len(s.Bounds)})
+		s.Bounds = append(s.Bounds, records*sum.Steps)
+	}
+}
+
+// fillSums completes a report's counts, once it has those of the tables.
+func (l Layout) fillSums(counts []uint64, sections []section) {
+	for i, sum := range l.Sums() {
+		total := &counts[l.Decrypted()+i]
+		for _, term := range l.termsOf(sum, &sections[sum.Table]) {
+			*total += uint64(term.Coefficient) * counts[term.Index]
+		}
+	}
+}

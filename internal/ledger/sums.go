@@ -1,0 +1,34 @@
+package ledger
+
+import (
+	"errors"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// A record adds up to thousands to the sum of a loss, and the noise is as much wider. These limits keep every such sum provable and decryptable.
+
+// widestNoise returns the greatest width that a tally can have, on the leaderboard or in the final: that for the smallest cohort.
+func widestNoise(spec *wire.ChallengeSpec) privacy.Width { return SizeNoise(spec, 0).Width }
+
+// MostRecordsInAll returns how many records so many hospitals may enrol together, for a challenge's leaderboard or for its final.
+func MostRecordsInAll(spec *wire.ChallengeSpec, hospitals int) uint64 {
+	if spec.Noise == nil {
+		return tally.MaxCount
+	}
+	return min(Layout(spec).MostSummed(tally.MaxCount, widestNoise(spec), hospitals), tally.MaxCount)
+}
+
+// checkSums leaves at least half of what can be decrypted to the records, in the smallest cohort.
+func checkSums(spec *wire.ChallengeSpec) error {
+	if spec.Noise == nil {
+		return nil
+	}
+	layout, width := Layout(spec), widestNoise(spec)
+	if layout.MostSummed(tally.MaxBound, width, 1) == 0 || layout.MostSummed(tally.MaxCount/2, width, int(spec.MinHospitals)) == 0 {
+		return errors.New("the noise is too wide for the steps of a loss; give that fewer steps, or allow fewer scores")
+	}
+	return nil
+}

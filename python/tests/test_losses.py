@@ -1,0 +1,115 @@
+"""Losses and the figures that a challenge asks for, on real nodes, against scikit-learn on the scored model."""
+
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import onnxruntime  # type: ignore[import-untyped]
+import pandas as pd
+import pytest
+from sklearn import metrics
+from sklearn.linear_model import LinearRegression, LogisticRegression
+from sklearn.pipeline import make_pipeline
+from sklearn.preprocessing import StandardScaler
+
+import tallyboard
+from tallyboard import _program
+
+from consortium import Consortium, patients, running
+
+pytestmark = pytest.mark.filterwarnings("ignore::tallyboard.TallyboardWarning")
+
+FEATURES = ["age", "ward", "creatinine", "heart rate"]
+RECORDS, STEPS = 20_000, 10_000
+BY_AGE = 'subgroups = [{ column = "age", cuts = [60] }]\n'
+EXACT, NOISY = '"off"', "{ epsilon = 8, teams = 2, scores_per_team = 10 }"
+either = pytest.mark.parametrize("noise", [EXACT, NOISY], ids=["exact", "noisy"])
+
+
+def scored(up: Consortium, model: Any, output: str) -> tuple[tallyboard.Score, Any]:
+    """Returns a model's score, and one output of its export on every record. The ledger must pass its audit."""
+    team, x = up.teams[0], up.records[FEATURES]
+    saved = team.submit(make_pipeline(StandardScaler(), model).fit(x[:200], up.records.label[:200]), wait=False)
+    score = team.wait(saved, progress=None)
+    assert score.inference_proved and score.inference_checked
+    assert team.leaderboard().loc[(1, 1), "number"] == score.number
+    _program.output(["audit", "--trust", str(up.running["trust"])])
+    exported = onnxruntime.InferenceSession(team.integer_model(saved.model, score))
+    return score, exported.run([output], {"features": x.to_numpy("float32")})[0]
+
+
+def parts(score: tallyboard.Score, records: pd.DataFrame) -> list[tuple[tallyboard.Result, Any, Any]]:
+    """Returns each result with its JSON and its records."""
+    younger = (records.age < 60).to_numpy()
+    results, raw = [score, *score.subgroups.values()], [score.raw, *score.raw["subgroups"]]
+    return list(zip(results, raw, [younger | True, younger, ~younger], strict=True))
+
+
+def require_mean(got: float, want: float, table: Any, figure: str, span: float, records: int, share: float = 0) -> None:
+    """A sum is rounded up by at most a step. It has noise, and so has the size of a subgroup."""
+    step, slack = 0.0, 1e-9 + share * abs(want)
+    if signed := table.get("signed"):
+        own = next(each for each in signed["sums"] if each["figure"] == figure)
+        cells = 0 if "records" in signed else np.size(signed.get("histogram") or signed["matrix"])
+        step = span / STEPS
+        slack += 5 * step * np.hypot(own["sigma"], own["total"] / records * signed["sigma"] * cells**0.5) / records
+        assert slack < 0.06 * span
+    assert want - slack <= got <= want + step + slack
+
+
+@either
+@pytest.mark.parametrize("rule", ["brier", "log_loss"])
+def test_a_loss_of_risks(tmp_path: Path, rule: str, noise: str) -> None:
+    terms = {"brier": "", "log_loss": ", clip = 0.05, weights = [1, 3]"}[rule]
+    settings = f'loss = {{ rule = "{rule}"{terms} }}\nat_specificity = 0.9\n{BY_AGE}'
+    with running(tmp_path, patients(RECORDS, 2, 0), ["no", "yes"], settings, noise=noise) as up:
+        score, probabilities = scored(up, LogisticRegression(), "probabilities")
+    for result, raw, among in parts(score, up.records):
+        y, risks = up.records.label.to_numpy()[among], probabilities[among, 1].astype(float)
+        want, span = metrics.brier_score_loss(y, risks), 1.0
+        if rule == "log_loss":
+            total = metrics.log_loss(y, risks.clip(0.05, 0.95), sample_weight=1 + 2 * y, normalize=False)
+            want, span = total / len(y), -3 * np.log(0.05)
+        require_mean(result.metrics[rule], want, raw, rule, span, len(y))
+
+        false, true, _ = metrics.roc_curve(y, risks)
+        held = risks.clip(1e-6, 1 - 1e-6)
+        line = LogisticRegression(C=np.inf, solver="newton-cholesky", tol=1e-14)
+        for name, figure in {
+            "partial_auroc": metrics.roc_auc_score(y, risks, max_fpr=0.1),
+            "sensitivity_at_specificity": np.interp(0.1, false, true),
+            "calibration_slope": line.fit(np.log(held / (1 - held))[:, None], y).coef_[0, 0],
+        }.items():
+            if noise == EXACT or name not in result.left_out:
+                assert result.metrics[name] == pytest.approx(figure, abs=1e-9 if noise == EXACT else 0.2)
+
+
+@either
+def test_a_weighted_confusion_matrix_and_quadratic_kappa(tmp_path: Path, noise: str) -> None:
+    costs = [[0, 1, 2.5], [2, 0, 1], [7, 3, 0]]
+    settings = f'loss = {{ rule = "cost", costs = {costs} }}\nordered = true\n{BY_AGE}'
+    with running(tmp_path, patients(RECORDS, 3, 0), ["0", "1", "2"], settings, noise=noise) as up:
+        score, predicted = scored(up, LogisticRegression(), "label")
+    for result, raw, among in parts(score, up.records):
+        y = up.records.label.to_numpy()[among]
+        want = (metrics.confusion_matrix(y, predicted[among], normalize="all") * costs).sum()
+        require_mean(result.metrics["cost"], want, raw, "cost", 7, len(y))
+        kappa = metrics.cohen_kappa_score(y, predicted[among], weights="quadratic")
+        assert result.metrics["quadratic_kappa"] == pytest.approx(kappa, abs=1e-9 if noise == EXACT else 0.05)
+
+
+@either
+def test_clipped_errors(tmp_path: Path, noise: str) -> None:
+    records = patients(RECORDS, 2, 0)
+    records["label"] = (records.age / 5 * np.random.default_rng(1).lognormal(0, 0.4, RECORDS)).clip(0, 90).round(2)
+    records.head(500).to_csv(tmp_path / "sample.csv", index=False)
+    target = '{ label = "label", min = 0, max = 90, loss = { rule = "error", clip = 12 } }'
+    settings = f'sample = "sample.csv"\ntargets = [{target}]\n{BY_AGE}'
+    with running(tmp_path, records, None, settings, noise=noise, features=FEATURES) as up:
+        score, predicted = scored(up, LinearRegression(), "predictions")
+    for result, raw, among in parts(score, records):
+        misses, table = (predicted.ravel() - records.label.to_numpy())[among].clip(-12, 12), raw["tables"][0]
+        got, n = result.metrics, len(misses)
+        require_mean(got["clipped_mae"], np.abs(misses).mean(), table, "clipped_mae", 12, n, 0.005)
+        require_mean(got["clipped_rmse"] ** 2, np.square(misses).mean(), table, "clipped_rmse", 144, n, 0.005)
+        require_mean(got["clipped_mean_error"] + 12, misses.mean() + 12, table, "clipped_mean_error", 24, n, 0.001)

@@ -10,7 +10,7 @@ import (
 
 const (
 	// groupLinger is how long a checked report waits for the rest of its tally, at most.
-	groupLinger = 400 * time.Millisecond
+	groupLinger = 700 * time.Millisecond
 	// A group this large is worth a sync by itself. It is also a small part of the hospitals' credit.
 	groupReports, groupBytes = 64, 4 << 20
 )
@@ -18,9 +18,9 @@ const (
 // A reportGroup is reports of one tally that share a sync and a vouch.
 //
 // No score is published any sooner for a vouch on some of its reports. So while the hospitals that are
-// still to report are busy sending, a member waits for them. A tally then costs one or two syncs and
+// still to report are seen to be at work, a member waits for them. A tally then costs one or two syncs and
 // changes its record on the ledger once or twice, where it would do so in every block.
-// The last report ends the wait, and so does the first if nobody else is sending.
+// The last report ends the wait, and so does the first if no other is expected.
 type reportGroup struct {
 	arrivals []*arrival
 	bytes    int
@@ -89,16 +89,6 @@ func (w *Worker) joinGroup(d *tallyState, a *arrival) (_ *reportGroup, first boo
 		d.closeGroup()
 	}
 	return g, first
-}
-
-// expectsMore reports whether some hospital that is sending has no report here yet. The caller holds the lock.
-func (w *Worker) expectsMore(d *tallyState) bool {
-	for seat := range uint32(len(d.panel)) {
-		if !d.grouped[seat] && !d.accused[seat] && w.senders.active(d, seat) {
-			return true
-		}
-	}
-	return false
 }
 
 // closeGroup has the open group stored now, if there is one. The caller holds the lock.

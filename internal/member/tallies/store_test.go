@@ -13,9 +13,9 @@ import (
 
 func TestAGroupWaitsOnlyForHospitalsThatAreSending(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w := new(Worker)
+		w := &Worker{commitments: &commitments{firsts: map[seatInTally]*firstCommitment{}}}
 		newTally := func(seats int) *tallyState {
-			d := &tallyState{grouped: map[uint32]bool{}}
+			d := &tallyState{grouped: map[uint32]bool{}, absent: make([]bool, seats)}
 			for seat := range seats {
 				d.panel = append(d.panel, &wire.Seat{Hospital: fmt.Sprint(seat)})
 			}
@@ -38,6 +38,17 @@ func TestAGroupWaitsOnlyForHospitalsThatAreSending(t *testing.T) {
 		defer end()
 		if d := newTally(3); closes(d, 0) || !closes(d, 1) {
 			t.Error("a group waits for a hospital that has gone quiet")
+		}
+		stalled := newTally(3)
+		stalled.absent[1] = true
+		if !closes(stalled, 0) {
+			t.Error("a group waits for a hospital that the ledger does not wait for")
+		}
+		committed := newTally(3)
+		committed.number = 1
+		w.commitments.keepFirst(seatInTally{1, 2}, nil)
+		if closes(committed, 0) || closes(committed, 1) || !closes(committed, 2) {
+			t.Error("a group did not wait for a hospital that has asked for its coin")
 		}
 		wide := newTally(1000)
 		for i := range uint32(groupReports) {

@@ -27,6 +27,7 @@ type tallyState struct {
 	counts  int            // how many the tally decrypts
 	centred bool           // they are likely to be near half their bounds
 	panel   []*wire.Seat   // as it was when this state began; only its hospitals' names are read
+	absent  []bool         // by seat: the ledger had stopped waiting for it by then
 
 	// life ends a little after the tally is published.
 	life context.Context
@@ -150,8 +151,12 @@ func newTallyState(v *ledger.View, t *wire.Tally) (*tallyState, error) {
 	if err != nil {
 		return nil, err
 	}
+	absent, err := absentSeats(v, t.Panel, panel.Seats)
+	if err != nil {
+		return nil, err
+	}
 	return &tallyState{
-		panel: panel.Seats,
+		panel: panel.Seats, absent: absent,
 
 		tallyRef:    tallyRef{t.Number, t.Id},
 		owner:       fair.Owner{ledger.ChallengeOf(t.Panel), t.Team},

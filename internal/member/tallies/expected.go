@@ -1,0 +1,77 @@
+package tallies
+
+import (
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// Reports cost less together, so each waits a little for those of its tally that are expected soon.
+// It waits for no hospital that the ledger has stopped waiting for, since that alone would delay the score.
+
+// absentSeats returns, for each seat, whether the ledger has stopped waiting for it.
+func absentSeats(v *ledger.View, panel string, seats []*wire.Seat) ([]bool, error) {
+	challenge, err := v.Challenge(ledger.ChallengeOf(panel))
+	if err != nil {
+		return nil, err
+	}
+	roster, err := v.Roster()
+	if err != nil {
+		return nil, err
+	}
+	absent := make([]bool, len(seats))
+	for i, seat := range seats {
+		hospital, err := v.Hospital(seat.Hospital)
+		if err != nil {
+			return nil, err
+		}
+		duty := ledger.DutyOn(hospital, panel)
+		absent[i] = duty == nil || ledger.Absent(hospital, duty, challenge.Spec, identity.Faulty(len(roster.Members)))
+	}
+	return absent, nil
+}
+
+// isAtWork reports whether the ledger waits for a seat's hospital, and that has asked for its coin or is sending other reports. The caller holds the lock.
+func (w *Worker) isAtWork(d *tallyState, seat uint32) bool {
+	return !d.absent[seat] && !d.accused[seat] && (w.senders.active(d, seat) || w.commitments.has(seatInTally{d.number, seat}))
+}
+
+func (c *commitments) has(from seatInTally) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.firsts[from] != nil
+}
+
+// expectsMore reports whether some hospital that is at work has no checked report here yet. The caller holds the lock.
+func (w *Worker) expectsMore(d *tallyState) bool {
+	for seat := range uint32(len(d.panel)) {
+		if !d.grouped[seat] && w.isAtWork(d, seat) {
+			return true
+		}
+	}
+	return false
+}
+
+// lingerOn returns how long the check of a report that has just come can wait for more of its tally.
+func (w *Worker) lingerOn(t *wire.Tally) (linger time.Duration) {
+	d := w.tallyStates.find(t.Number)
+	if d == nil {
+		return batchLinger
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for seat := range uint32(len(d.panel)) {
+		switch {
+		case d.seats[seat] > 0 || d.absent[seat] || d.accused[seat]:
+		case t.Seal != nil:
+			return batchLinger
+		case w.isAtWork(d, seat):
+			return rushLinger
+		default:
+			linger = inferenceLinger
+		}
+	}
+	return linger
+}

@@ -16,10 +16,10 @@ import (
 )
 
 const (
-	// A batch has a cost of its own, which is that of one or two reports on the largest model in it.
-	// So reports gather by tally. A gathering of fullBatch waits for no more, though up to maxBatch join it while every core is busy.
-	fullBatch, maxBatch = 20, 32
-	// A batch that is not full takes in other tallies' reports. If a score waits for it, it takes only those that are due, up to smallBatch.
+	// Reports cost less in a batch, and those of one tally share the most. Little is gained past fullBatch,
+	// so that many wait for no more, though up to maxBatch join them while every core is busy.
+	fullBatch, maxBatch = 16, 32
+	// A batch of fewer than smallBatch takes in those of other tallies that are due.
 	smallBatch = 8
 	// batchLinger is long enough to gather a few when scores come one by one.
 	batchLinger = 35 * time.Millisecond
@@ -40,12 +40,10 @@ type batchVerifier struct {
 // A gathering is the checks of one tally that no core has begun. It is under the batch verifier's lock.
 type gathering struct {
 	tally  uint64
-	size   int // of its checks
 	checks []*check
 	dueAt  time.Time
 	timer  *time.Timer // for that time, or nil
 	isDue  bool
-	urgent bool // one of its checks could not wait at all
 }
 
 // A check is of a report's row proof, or of that and its proof of inference together.
@@ -55,11 +53,12 @@ type check struct {
 	inference *proving.Sent
 	tally     uint64        // with whose others it waits; 0 if any others will do
 	linger    time.Duration // how long it can wait for them
-	size      int           // of its model in bytes, with which the cost that a batch shares grows
+	putsOff   bool          // its remainder is left to the caller
 	done      chan struct{}
 
-	report *tally.Report
-	err    error
+	report    *tally.Report
+	remainder *remainder
+	err       error
 }
 
 // falseProof is the batch verifier's verdict on a bad report, as opposed to a failure to check it.
@@ -91,10 +90,10 @@ func (c *batchVerifier) join(job *check) *gathering {
 	defer c.mu.Unlock()
 	g := c.byTally[job.tally]
 	if g == nil {
-		g = &gathering{tally: job.tally, size: job.size}
+		g = &gathering{tally: job.tally}
 		c.byTally[job.tally] = g
 	}
-	g.checks, g.urgent = append(g.checks, job), g.urgent || linger == 0
+	g.checks = append(g.checks, job)
 	switch dueAt := time.Now().Add(linger); {
 	case g.isDue:
 	case linger == 0 || len(g.checks) >= fullBatch:
@@ -127,11 +126,8 @@ func (c *batchVerifier) fallDue(g *gathering) {
 func (c *batchVerifier) take() (batch []*check) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for enough := fullBatch; len(c.due) > 0 && len(batch) < enough; {
+	for len(c.due) > 0 && len(batch) < smallBatch {
 		g := c.due[0]
-		if g.urgent {
-			enough = smallBatch
-		}
 		n := min(len(g.checks), maxBatch-len(batch))
 		batch = append(batch, g.checks[:n]...)
 		g.checks, c.due = slices.Delete(g.checks, 0, n), slices.Delete(c.due, 0, 1)
@@ -140,27 +136,11 @@ func (c *batchVerifier) take() (batch []*check) {
 		} else {
 			delete(c.byTally, g.tally)
 		}
-		if len(c.due) == 0 && enough == fullBatch && n > 0 && len(batch) < enough {
-			c.hastenOne(g.size)
-		}
 	}
 	if len(c.due) > 0 {
 		wait.Nudge(c.wake)
 	}
 	return batch
-}
-
-// hastenOne has the next gathering fall due now, of those that would add nothing to the shared cost of a batch of this size. It needs the lock.
-func (c *batchVerifier) hastenOne(size int) {
-	var next *gathering
-	for _, g := range c.byTally {
-		if g.size <= size && (next == nil || g.dueAt.Before(next.dueAt)) {
-			next = g
-		}
-	}
-	if next != nil {
-		c.fallDue(next)
-	}
 }
 
 func (c *batchVerifier) run(ctx context.Context) {

@@ -13,7 +13,7 @@ func TestChecksGatherByTally(t *testing.T) {
 		c := newBatchVerifier(new(load), 1, nil)
 		join := func(tally uint64, checks int, linger time.Duration) {
 			for range checks {
-				c.join(&check{tally: tally, size: int(tally), linger: linger})
+				c.join(&check{tally: tally, linger: linger})
 			}
 		}
 		expect := func(when string, after time.Duration, want ...uint64) {
@@ -40,12 +40,6 @@ func TestChecksGatherByTally(t *testing.T) {
 		join(3, 1, time.Second)
 		join(4, 1, 0)
 		expect("when two small ones are due", time.Second, 4, 3, 3)
-
-		join(8, 1, time.Hour)
-		join(9, 1, time.Second)
-		join(10, 1, time.Minute)
-		expect("when no score waits for the one that is due", time.Second, 9, 8)
-		expect("when the larger model's turn comes", time.Minute, 10)
 
 		join(5, maxBatch+1, time.Hour)
 		join(6, 1, 0)

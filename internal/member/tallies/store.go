@@ -31,13 +31,21 @@ type reportGroup struct {
 	err    error
 }
 
-// storeAndVouch stores a report with its group. Unless its tally is sealed, it syncs it and then vouches for it.
+// storeAndVouch finishes a report's check, and stores it with its group. Unless its tally is sealed, it syncs it and then vouches for it.
 func (w *Worker) storeAndVouch(d *tallyState, a *arrival) (*batchHandle, error) {
 	g, first := w.joinGroup(d, a)
-	if !first {
-		<-g.stored
-		return g.vouch, g.err
+	if first {
+		w.storeGroup(d, g)
 	}
+	<-g.stored
+	if a.isInDoubt() {
+		return nil, errInDoubt
+	}
+	return g.vouch, g.err
+}
+
+// storeGroup waits until a group is closed, and stores those of its reports that are not in doubt.
+func (w *Worker) storeGroup(d *tallyState, g *reportGroup) {
 	defer close(g.stored)
 	select {
 	case <-g.closed:
@@ -48,13 +56,22 @@ func (w *Worker) storeAndVouch(d *tallyState, a *arrival) (*batchHandle, error) 
 		}
 		d.mu.Unlock()
 	}
+	good := slices.DeleteFunc(slices.Clone(g.arrivals), (*arrival).isInDoubt)
+	d.mu.Lock()
+	for _, a := range g.arrivals {
+		d.grouped[a.seat()] = !a.isInDoubt() // so that those in doubt gather again
+	}
+	d.mu.Unlock()
+	if len(good) == 0 {
+		return
+	}
 	// In order of seat, every member names a tally's reports in the same bytes, which a block holds once.
-	slices.SortFunc(g.arrivals, func(x, y *arrival) int { return cmp.Compare(x.seat(), y.seat()) })
+	slices.SortFunc(good, func(x, y *arrival) int { return cmp.Compare(x.seat(), y.seat()) })
 	var (
 		reports [][]byte
 		vouch   wire.Vouch
 	)
-	for _, a := range g.arrivals {
+	for _, a := range good {
 		reports = append(reports, a.blob)
 		if a.form.Tally.Seal == nil {
 			vouch.Reports = append(vouch.Reports, a.ref()...)
@@ -69,9 +86,8 @@ func (w *Worker) storeAndVouch(d *tallyState, a *arrival) (*batchHandle, error) 
 		g.vouch = w.vouches.add(&vouch)
 	}
 	if g.err == nil {
-		d.noteStored(g.arrivals)
+		d.noteStored(good)
 	}
-	return g.vouch, g.err
 }
 
 // joinGroup adds a report to its tally's open group, and reports whether it is the first there.

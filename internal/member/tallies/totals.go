@@ -118,6 +118,16 @@ func (d *tallyState) giveUpTotal() {
 	}
 }
 
+// disown drops the total if that holds a report which has proved to be of no use, and may be on no disk.
+// The room pays only for totals that hold nothing outside their seal.
+func (d *tallyState) disown(seat uint32, hash blobs.Hash) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.accumulated[seat] == hash && !d.memory.inRoom {
+		d.dropTotal()
+	}
+}
+
 // dropTotal needs the lock.
 func (d *tallyState) dropTotal() {
 	d.memory.release()

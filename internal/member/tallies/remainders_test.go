@@ -62,3 +62,23 @@ func TestAFalseRemainderGetsNoVouchAndSpoilsNoOtherReport(t *testing.T) {
 	r.CatchUp()
 	r.decryptWith(r.number, 1, 2)
 }
+
+func TestASealLeavesOutAFalseReportThatWaitsForItsGroup(t *testing.T) {
+	r := newProvingRig(t)
+	vouch, bad := new(wire.Vouch), r.falseInItsRemainder(0)
+	for seat := range uint32(hospitals) {
+		report := r.proved(seat, true)
+		r.Hold(report)
+		vouch.Reports = append(vouch.Reports, r.Keep(r.number, seat, report))
+	}
+	r.NoteSending(lt.HospitalName(1))
+	verdict := make(chan error, 1)
+	go func() { verdict <- r.deliver(0, bad) }()
+	r.Await("it to be summed", func() bool { return r.HasSummed(r.number) || len(verdict) > 0 })
+	r.Consortium.Accept(r.Vouches([]uint32{1, 2, 3}, vouch)...)
+	r.CatchUp()
+	r.decryptWith(r.number, 1, 2)
+	if err := <-verdict; wire.ReasonOf(err) != wire.Reason_REASON_BAD_PROOF {
+		t.Errorf("the false report gets %v", err)
+	}
+}

@@ -56,6 +56,7 @@ func (w *Worker) storeGroup(d *tallyState, g *reportGroup) {
 		}
 		d.mu.Unlock()
 	}
+	closeWidest(g.arrivals)
 	good := slices.DeleteFunc(slices.Clone(g.arrivals), (*arrival).isInDoubt)
 	d.mu.Lock()
 	for _, a := range g.arrivals {

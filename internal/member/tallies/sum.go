@@ -225,7 +225,9 @@ func (w *Worker) awaitSenders(ctx context.Context, d *tallyState, seal *wire.Sea
 }
 
 func (w *Worker) unaccumulate(ctx context.Context, d *tallyState, seat uint32, hash blobs.Hash) error {
-	d.settled(seat, hash) // so that it is on the disk
+	if !d.settled(seat, hash) {
+		return nil // it has proved false. Otherwise it is on the disk now
+	}
 	_, report, err := w.recheck(ctx, d.tallyRef, seat, hash)
 	if err != nil {
 		return err

@@ -24,3 +24,17 @@ func (w *Worker) FetchesAreFull() bool {
 	w.fetching.Release(1)
 	return false
 }
+
+// HasSummed reports whether a tally's running total has any report.
+func (w *Worker) HasSummed(number uint64) bool {
+	d := w.tallyStates.find(number)
+	if d == nil {
+		return false
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return len(d.accumulated) > 0
+}
+
+// NoteSending has a hospital count as sending from now on.
+func (w *Worker) NoteSending(hospital string) { w.senders.begin(hospital) }

@@ -1,6 +1,6 @@
 # Forests
 
-> **Superseded.** Trees now run in [our evaluator of ordinary models](2027-01-04-native-models.md).
+> This evaluator was replaced by [one for all ordinary models](2027-01-04-native-models.md), and [has been restored](2027-01-08-tree-walker.md).
 
 In the rush, forests are 15% of the models and were over 80% of inference. ONNX Runtime takes 5 to 8 µs a record for 100
 trees of depth 6. At the peak the largest hospital (470,000 records, 8 cores) gets 11.7 models a second, so forests alone

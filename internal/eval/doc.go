@@ -11,6 +11,7 @@
 //
 //	onnx       the file format
 //	ensemble   reads the trees in a file, for all who need them
+//	forest     walks them in a sandbox, several times faster than the runtime
 //	model      admission, which bounds a model from its graph so that all members agree
 //	quantize   turns an admitted model into an integer model, on its team's machine
 //	prepare    makes a submission of that, with its bins

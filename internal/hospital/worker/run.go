@@ -130,6 +130,9 @@ func (t *task) count(ctx context.Context, m recordset.Subject) (counts []uint64,
 		change(m.Sandboxed)
 	}
 	b := budget{Plan: t.worker.pool.Plan(m.Sandboxed), records: t.set.Records.Len(), slowness: t.worker.slowness}
+	if t.inRuntime {
+		b.Plan = b.InRuntime()
+	}
 	if t.set.IsOnDisk() {
 		b.Cost += uint64(t.set.Records.Schema.Width()) // for reading them, as the plan allows for large images
 	}
@@ -332,7 +335,11 @@ func (t *task) load(ctx context.Context, run *sandbox.Run, b budget) error {
 	defer steps.Time("load")()
 	t.coordinator.Reach(Running)
 	limit, _ := b.limits(t.overruns)
-	return run.Load(ctx, limit)
+	if err := run.Load(ctx, limit); err != nil || run.Walks() || !b.Walks {
+		return err
+	}
+	t.inRuntime, t.parts = true, nil // its cores, its slot and its tier were all for the lower cost
+	return schedule.ErrChangedTier
 }
 
 func (t *task) predict(ctx context.Context, run *sandbox.Run, b budget) (*sandbox.Predictions, error) {

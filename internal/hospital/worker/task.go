@@ -34,6 +34,7 @@ type task struct {
 	toCompile    int             // the least that its circuit is known to need
 	restarts     int             // how many attempts have given their memory up
 	parts        *parts          // of a large run, once it goes in those
+	inRuntime    bool            // once a child has found that it cannot walk the model's trees
 	childEnded   <-chan struct{} // of its last run, or nil
 	proofWork    time.Duration   // estimated for one core here, once it is known
 

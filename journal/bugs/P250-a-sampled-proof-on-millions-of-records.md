@@ -16,10 +16,11 @@ By the estimates, four such cores stay within the minute in those tables. So doe
 The ledger's allowance for a proof counts only the records that are sampled. The hospital also runs the model on all the others, and commits to them in each table.
 
 ## Fix
-The allowance also has 4 µs for each record that is not sampled, in each table, and 1/128 of the cost of its proof for running the model. That part is a guess, and was not measured on a large forest.
+The allowance also has 4 µs for each record that is not sampled, in each table, and twice the cost of running the model, which members vouch for as `run_cost`.
 
 ## Tests
 `proving.TestTheLedgerWaitsForASampledProofOnMillionsOfRecords` has lost its mark. It takes the slots from the estimate, and measures no time.
+`proving.TestTheLedgerWaitsForAWideNetworkOnMillionsOfRecords` was seen to fail without `run_cost`.
 
 ## Cost
 A hospital of 4.2 million records can hold a score for 17 s more for each table. One whose reports do not arrive [misses its deadline](../2027-01-08-deadlines.md) whatever its size.
@@ -31,4 +32,5 @@ These were worked through, and not built.
 - An allowance for every record is a new rule, and one that fits every model needs a new field in each offer. It would also let a hospital that claims many records hold every score for longer.
 
 ## Attempts to break the fix
-None yet.
+The first fix took running a model for 1/256 of proving it. Timed, that held for forests, but a network of 32-256-256-10 took 3.7 µs a record with AVX2, about three times as much, and wider ones more. So the cost is now stated.
+Without vector instructions that network took 30 µs, six times its stated cost. Such a hospital needs four cores to stay within the allowance, once running the model takes it longer than the stall time.

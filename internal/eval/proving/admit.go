@@ -121,6 +121,7 @@ func admitInteger(within limits, spec *wire.ChallengeSpec, file []byte, bins *wi
 	}
 	if inFinal != nil {
 		m.Due.Cost, m.Due.MostRecords = max(m.Due.Cost, inFinal.Cost), min(m.Due.MostRecords, inFinal.MostRecords)
+		m.Due.RunCost = max(m.Due.RunCost, inFinal.RunCost)
 	}
 	return m, m.checkCost(spec, 1)
 }
@@ -148,6 +149,7 @@ func ofSubmission(within limits, spec *wire.ChallengeSpec, file []byte, bins *wi
 		return nil, err
 	}
 	m.Due.Version, m.Due.IntegerModel = submittedAsIntegers, wire.Digest("step model", file, wire.Encode(bins))
+	m.Due.RunCost = uint32(m.counted.Cost())
 	return m, nil
 }
 

@@ -3193,6 +3193,7 @@ type ProofDue struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	IntegerModel  []byte                 `protobuf:"bytes,1,opt,name=integer_model,json=integerModel,proto3" json:"integer_model,omitempty"` // a digest of the submitted file and of the integer model that it gives
 	Cost          uint32                 `protobuf:"varint,2,opt,name=cost,proto3" json:"cost,omitempty"`                                    // about the nanoseconds that one core takes to prove one record
+	RunCost       uint32                 `protobuf:"varint,2960,opt,name=run_cost,json=runCost,proto3" json:"run_cost,omitempty"`            // about the nanoseconds that one core takes to run the model on one record; version 1 has none
 	MostRecords   uint32                 `protobuf:"varint,70,opt,name=most_records,json=mostRecords,proto3" json:"most_records,omitempty"`  // how many records one hospital's proof has room for
 	Version       uint32                 `protobuf:"varint,242,opt,name=version,proto3" json:"version,omitempty"`                            // of the rule that made the integer model
 	unknownFields protoimpl.UnknownFields
@@ -3239,6 +3240,13 @@ func (x *ProofDue) GetIntegerModel() []byte {
 func (x *ProofDue) GetCost() uint32 {
 	if x != nil {
 		return x.Cost
+	}
+	return 0
+}
+
+func (x *ProofDue) GetRunCost() uint32 {
+	if x != nil {
+		return x.RunCost
 	}
 	return 0
 }
@@ -5215,10 +5223,11 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\n" +
 	"submission\x18\x01 \x01(\v2\x15.tallyboard.v1.SignedR\n" +
 	"submission\x12-\n" +
-	"\x05proof\x18\x02 \x01(\v2\x17.tallyboard.v1.ProofDueR\x05proof\"\x81\x01\n" +
+	"\x05proof\x18\x02 \x01(\v2\x17.tallyboard.v1.ProofDueR\x05proof\"\x9d\x01\n" +
 	"\bProofDue\x12#\n" +
 	"\rinteger_model\x18\x01 \x01(\fR\fintegerModel\x12\x12\n" +
-	"\x04cost\x18\x02 \x01(\rR\x04cost\x12!\n" +
+	"\x04cost\x18\x02 \x01(\rR\x04cost\x12\x1a\n" +
+	"\brun_cost\x18\x90\x17 \x01(\rR\arunCost\x12!\n" +
 	"\fmost_records\x18F \x01(\rR\vmostRecords\x12\x19\n" +
 	"\aversion\x18\xf2\x01 \x01(\rR\aversion\"C\n" +
 	"\bSampling\x12\x16\n" +

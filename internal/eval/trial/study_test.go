@@ -18,6 +18,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
+	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -43,6 +44,7 @@ type way struct {
 	bins   uint32
 	sample int  // records; 0 for none, and less for fixed bins
 	held   bool // to the tolerances, and not only reported
+	noisy  bool // the bins are spaced for noise, though none is added
 }
 
 const equalBins = -1
@@ -94,11 +96,16 @@ func published(spec *wire.ChallengeSpec, file []byte, bins *wire.Bins, labels []
 
 // The bins come from other records than those that are scored, with no labels, or from no records at all.
 func TestFiguresAreScikitLearnsAtAnyPrevalence(t *testing.T) {
-	ways := []way{{"a sample", 128, 2000, true}, {"a sample of 200", 128, 200, true}, {"no sample", 64, 0, true}, {"no sample", 32, 0, true}}
+	ways := []way{{"a sample", 128, 2000, true, false}, {"a sample of 200", 128, 200, true, false}, {"no sample", 64, 0, true, false}, {"no sample", 32, 0, true, false}}
 	if *wide {
-		ways = append(ways, way{"equal", 64, equalBins, false})
+		ways = append(ways, way{"equal", 64, equalBins, false, false})
 	}
 	runStudy(t, *study, ways...)
+}
+
+// So few bins cost average precision much more, and that is only reported.
+func TestAUROCAndBrierAreNearScikitLearnsInTheBinsForNoise(t *testing.T) {
+	runStudy(t, *study+" 0.9", way{"a sample", counts.NoisyBins, 2000, true, true})
 }
 
 func runStudy(t *testing.T, arguments string, ways ...way) {
@@ -127,6 +134,9 @@ func runStudy(t *testing.T, arguments string, ways ...way) {
 			cases++
 			for i, w := range ways {
 				spec := defaultTerms(w.bins, features...)
+				if w.noisy {
+					spec.Noise = new(wire.Noise)
+				}
 				bins := w.choose(t, spec, file, rows(set, 0, table.Sample))
 				if bins == nil { // it is refused
 					continue
@@ -136,7 +146,7 @@ func runStudy(t *testing.T, arguments string, ways ...way) {
 				for f, name := range binned {
 					gap := math.Abs(*got.Named(name) - m.Figures[f])
 					worst[i][f], missed = max(worst[i][f], gap), missed || gap > tolerances[f]
-					if w.held && gap > tolerances[f] {
+					if w.held && gap > tolerances[f] && !(w.noisy && name == "average_precision") {
 						t.Errorf("%s, %s, with %s: %s is %.4f for %.4f", table.Name, m.Name, w.name, name, *got.Named(name), m.Figures[f])
 					}
 				}

@@ -287,18 +287,30 @@ func (s Sample) quantiles(t target.Table, noisy bool) density {
 			d.weights[i] += (onGrid(i+1) - onGrid(i)) / cmp.Or(onGrid(len(s.Keys)-1)-onGrid(0), 1)
 		}
 	}
+	// Few bins must also keep AUROC, which is decided where the rarer class lies. From three tenths positive to seven, the cuts move to the bottom.
+	if t.Kind == target.Risk && noisy {
+		share, fromTop := min(max((s.positive()-0.3)/0.4, 0), 1), slices.Clone(d.weights)
+		for i := range d.weights {
+			d.weights[i] += share * (fromTop[len(fromTop)-1-i] - fromTop[i])
+		}
+	}
 	return d
+}
+
+// positive returns the share of the records that have the outcome, by their labels or else by their risks.
+func (s Sample) positive() float64 {
+	var meanRisk float64
+	for i := 0; i < len(s.Keys) && s.Positive == 0; i++ {
+		meanRisk += s.Value(s.Keys[i]) / float64(len(s.Keys))
+	}
+	return max(cmp.Or(s.Positive, meanRisk), 0.001)
 }
 
 // byRecall returns the density of a risk's cuts over a sorted sample, for exact counts. A bin costs average precision about its share of the
 // positive records, times the precision that it spans. So half of the cuts go where the positives should be, among about
 // as many of the highest records as there are of those. The rest lie at the quantiles 1 − (j/k)⁴, in case that is wrong.
 func (s Sample) byRecall() density {
-	var meanRisk float64
-	for _, key := range s.Keys {
-		meanRisk += s.Value(key) / float64(len(s.Keys))
-	}
-	positive := max(cmp.Or(s.Positive, meanRisk), 0.001)
+	positive := s.positive()
 	d := density{s.Keys, make([]float64, len(s.Keys)-1)}
 	cutsAbove := func(gap int) float64 {
 		share := float64(len(d.weights)-gap) / float64(len(d.weights))

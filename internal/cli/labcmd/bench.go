@@ -150,6 +150,7 @@ each machine, and run "tallyboard bench play" there. FOLDER holds secret keys, a
 	var hosts bench.Hosts
 	load, options := workloadFlags(cmd), a.benchOptions()
 	cli.RequiredFlag(cmd, &hosts.Driver, "driver", "the `HOST` that plays the teams and readers")
+	cmd.Flags().StringVar(&hosts.Readers, "readers", "", "a `HOST` that plays the readers in the driver's place")
 	members := cmd.Flags().StringSlice("members", nil, "the `HOSTS` of members, which are dealt out in turn; each may be HOST=CORES")
 	hospitals := cmd.Flags().StringSlice("hospitals", nil, "the hosts of hospitals, each as `HOST=CORES`, which get records by their cores")
 	cmd.Flags().IntVar(&hosts.FirstPort, "first-port", 7000, "ports count up from this: two for each member, and one for each host")
@@ -177,7 +178,9 @@ each machine, and run "tallyboard bench play" there. FOLDER holds secret keys, a
 		return a.Print(layout.Machines, func(w io.Writer) {
 			fmt.Fprintf(w, "HOST\tMEMBERS\tHOSPITALS\n%s\t(driver)\t\n", hosts.Driver)
 			for _, m := range layout.Machines {
-				if m.Host != hosts.Driver {
+				if m.Readers {
+					fmt.Fprintf(w, "%s\t(readers)\t\n", m.Host)
+				} else if m.Host != hosts.Driver {
 					fmt.Fprintf(w, "%s\t%s\t%s\n", m.Host, numbered(m.Members), numbered(m.Hospitals))
 				}
 			}

@@ -19,6 +19,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -163,6 +164,13 @@ func (r *run) play(ctx context.Context, c *local.Consortium, models []modelFile)
 		return nil, nil, err
 	}
 	defer d.close()
+	setUp := player.Notice{Stage: player.SetUp, Sent: time.Now()}
+	for _, s := range d.sends {
+		setUp.Submissions = append(setUp.Submissions, s.id)
+	}
+	if _, err := r.announce(ctx, setUp); err != nil {
+		return nil, nil, err
+	}
 	start, err := r.startClock(ctx)
 	if err != nil {
 		return nil, nil, err
@@ -196,7 +204,13 @@ func (r *run) play(ctx context.Context, c *local.Consortium, models []modelFile)
 	if err := d.awaitRescoring(ctx); err != nil {
 		return nil, nil, err
 	}
-	if err := d.readBack(ctx); err != nil {
+	reads := new(player.Reads)
+	if i := slices.IndexFunc(statuses, func(s player.Status) bool { return s.Reads != nil }); i >= 0 {
+		reads = statuses[i].Reads
+	} else if r.layout.HasReaders() {
+		return nil, nil, errors.New("the readers' player was restarted, and has forgotten their reads")
+	}
+	if err := d.readBack(ctx, append(d.allSeen(), reads.Seen...)); err != nil {
 		return nil, nil, err
 	}
 	schedule, err := r.schedule(c, start, statuses)
@@ -204,7 +218,10 @@ func (r *run) play(ctx context.Context, c *local.Consortium, models []modelFile)
 		return nil, nil, err
 	}
 	h.record, err = watcher.Finish(ctx, schedule)
-	return h, costOf(statuses, clientCPU), err
+	if err == nil && r.layout.HasReaders() {
+		d.addReads(reads)
+	}
+	return h, costOf(statuses, clientCPU+reads.CPU), err
 }
 
 func (r *run) bringUp(ctx context.Context, c *local.Consortium) error {
@@ -217,8 +234,7 @@ func (r *run) bringUp(ctx context.Context, c *local.Consortium) error {
 	if err := c.Up(setUp, func(step string) { r.say("%s", step) }); err != nil {
 		return err
 	}
-	_, err := r.announce(ctx, player.Notice{Stage: player.SetUp})
-	return errors.Join(err, keepTrust(r.Out, c.Trust))
+	return keepTrust(r.Out, c.Trust)
 }
 
 // startClock agrees a time with the players, and returns when it has come.

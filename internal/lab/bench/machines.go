@@ -27,6 +27,7 @@ const loopback = "127.0.0.1"
 // Hosts are the machines of a run.
 type Hosts struct {
 	Driver             string
+	Readers            string // or none, if the driver plays those too
 	Members, Hospitals []player.Host
 	// Ports count up from FirstPort, and none is used twice, so hosts may be names of one machine.
 	FirstPort int
@@ -43,6 +44,12 @@ func LayOut(ctx context.Context, w *workload.Workload, dir string, hosts Hosts, 
 		return nil, errors.New("give at least one host for members and one for hospitals")
 	}
 	layout := &player.Layout{Machines: player.Place(r.plan, hosts.Members, hosts.Hospitals), Listen: "0.0.0.0"}
+	if hosts.Readers != "" {
+		if r.isEmulated() || slices.ContainsFunc(layout.Machines, func(m player.Machine) bool { return m.Host == hosts.Readers }) {
+			return nil, errors.New("the readers can have only a host without nodes, and only in a workload without an emulated network")
+		}
+		layout.Machines = append(layout.Machines, player.Machine{Host: hosts.Readers, Cores: 1, Readers: true})
+	}
 	if slices.ContainsFunc(layout.Machines, func(m player.Machine) bool { return m.Host == hosts.Driver }) {
 		return nil, fmt.Errorf("%s cannot both drive and run nodes; to share a machine, give the driver another name or address of it", hosts.Driver)
 	}
@@ -132,7 +139,7 @@ func Play(ctx context.Context, dir, host, data string, options Options) (*Report
 	}
 	return nil, player.Play(ctx, player.Config{
 		Dir: r.folder, Layout: layout, Host: host, Binary: r.Binary,
-		Plan: r.plan, World: r.world, WriteRecords: parties.WriteRecords, Profile: r.Profile, Say: r.say,
+		Plan: r.plan, World: r.world, WriteRecords: parties.WriteRecords, NewReaders: r.readersApart, Profile: r.Profile, Say: r.say,
 	})
 }
 

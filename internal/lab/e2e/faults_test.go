@@ -44,8 +44,8 @@ func TestARunOnSeveralMachinesCarriesOnAfterALossOfPower(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	dir, data := filepath.Join(t.TempDir(), "run"), t.TempDir()
-	out, err := exec.Command(binary, "bench", "lay-out", shortFaults, dir, "--outside-faults-until", "10s", "--first-port", strconv.Itoa(freePorts(t, 12)),
-		"--driver", "127.0.0.1", "--members", "127.0.0.2,127.0.0.3", "--hospitals", "127.0.0.3=1,127.0.0.4=2").CombinedOutput()
+	out, err := exec.Command(binary, "bench", "lay-out", shortFaults, dir, "--outside-faults-until", "10s", "--first-port", strconv.Itoa(freePorts(t, 13)),
+		"--driver", "127.0.0.1", "--readers", "127.0.0.5", "--members", "127.0.0.2,127.0.0.3", "--hospitals", "127.0.0.3=1,127.0.0.4=2").CombinedOutput()
 	if err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
@@ -58,7 +58,7 @@ func TestARunOnSeveralMachinesCarriesOnAfterALossOfPower(t *testing.T) {
 		players[host].Stderr = t.Output()
 		ok(t, players[host].Start())
 	}
-	for _, host := range []string{"127.0.0.2", "127.0.0.3", "127.0.0.4"} {
+	for _, host := range []string{"127.0.0.2", "127.0.0.3", "127.0.0.4", "127.0.0.5"} {
 		start(host)
 	}
 	defer func() {

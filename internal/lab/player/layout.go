@@ -36,7 +36,7 @@ type Layout struct {
 	Tap bool `json:"tap,omitempty"`
 }
 
-// A Machine is one that has a player. It runs nodes, or the gateway, or both.
+// A Machine is one that has a player. It runs nodes, or the gateway, or both, or else the readers.
 type Machine struct {
 	Host  string `json:"host"`
 	Cores int    `json:"cores"`
@@ -44,6 +44,7 @@ type Machine struct {
 	Address   string `json:"address"`
 	Members   []int  `json:"members,omitempty"`
 	Hospitals []int  `json:"hospitals,omitempty"`
+	Readers   bool   `json:"readers,omitempty"`
 }
 
 // A Host is a machine that is offered for nodes.

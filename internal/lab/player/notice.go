@@ -25,6 +25,9 @@ const (
 type Notice struct {
 	Stage Stage     `json:"stage"`
 	Start time.Time `json:"start,omitzero"`
+	// At SetUp, readers on a machine of their own get the driver's time, and the id of each arrival's submission.
+	Sent        time.Time `json:"sent,omitzero"`
+	Submissions [][]byte  `json:"submissions,omitempty"`
 	// Leaders is the argument of [workload.Workload.Victims].
 	Leaders   map[int][]int `json:"leaders,omitempty"`
 	Questions []Question    `json:"questions,omitempty"`
@@ -38,8 +41,9 @@ type Status struct {
 	// Crashes has a sentence for each node that ended when it was not meant to.
 	Crashes []string `json:"crashes,omitempty"`
 	// Restarts is how often the player was started again while the clock ran.
-	Restarts int  `json:"restarts,omitempty"`
-	Cost     Cost `json:"cost"`
+	Restarts int    `json:"restarts,omitempty"`
+	Cost     Cost   `json:"cost"`
+	Reads    *Reads `json:"reads,omitempty"`
 	// Faults are those that have been played on this machine's nodes.
 	Faults []checker.Fault `json:"faults,omitempty"`
 	// Findings are what the checker found on this machine's disks and in its traffic.

@@ -15,8 +15,9 @@ A generation's first block asks again for every unsealed tally, and a report nam
   where the saved submission must be scored. So the plan now says which it was. With 2f + 1 intact folders nothing is lost. With fewer, the ledger marks the duties
   and hospitals retire them, unless the operators state `--nothing-lost`. Dropping the pending tallies instead would have lost saved submissions.
 
-An independent reading found three holes in the first draft. It took f + 1 intact folders for enough, though one may be a liar's. It read only the last plan, whose
-members can be intact because of an earlier one. And two recoveries from the same backups asked again by the same number.
+An independent reading found two holes in the first draft. It took f + 1 intact folders for enough, though one may be a liar's. It read only the last plan, whose
+members can be intact because of an earlier one.
+Two recoveries from the same backups ask again by the same number. That is safe only while a member takes a report on its hospital's own word.
 
 ## Tests
 `e2e.TestARecoverySumsNoReportFromBeforeIt` and `ledger.TestARecoverySumsNoExactCountsFromBeforeIt`.

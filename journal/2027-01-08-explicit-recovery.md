@@ -64,6 +64,7 @@ No state breaks a promise. Each of six rules was then taken out, and the model f
 - **CometBFT can begin at any height.** It can, but it panics at a start if it had stored such a chain's first block and not the state after it. An independent run of repeated disasters found that.
 - **Founding can be a step of its own.** That broke every script that follows version 1's guide. So a new key's first `member init` founds too. `keygen` leaves a mark that
   no copy keeps, that any use of the key removes, and that lapses in a day. Without the mark it takes `member found`, so a doubt never lets a member vote.
+  Within that day, an independent check still founded twice from a backup of hard links, and in the first place after a copy of the key had been used. Both are cases of P80.
 - **Height 0 means no restore.** That left [P142](bugs/P142-a-quorum-on-empty-folders.md) open after a recovery from empty folders.
 
 ## What stays

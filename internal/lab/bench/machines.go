@@ -120,7 +120,7 @@ func Play(ctx context.Context, dir, host, data string, options Options) (*Report
 	if err != nil {
 		return nil, err
 	}
-	r.folder = dir
+	r.folder, r.layout = dir, layout
 	if data != "" {
 		r.folder, err = workingCopy(dir, filepath.Join(data, layout.Run, host))
 		if err != nil {

@@ -56,7 +56,6 @@ func TestOneBackupOfARunningMemberBringsEveryScoreBack(t *testing.T) {
 	c.restart(c.Members...)
 	c.awaitProblem(first, strings.Join(local.Names("member", 4), ", ")+" may not vote")
 	c.recoverAll()
-	c.forgetHistory()
 	c.restart(c.Hospitals...)
 	c.scoreOver(5, append(saved, pending)...)
 	c.audit()

@@ -87,11 +87,11 @@ func TestARunOnSeveralMachinesCarriesOnAfterALossOfPower(t *testing.T) {
 	}
 	ok(t, driver.Wait())
 	var r struct {
-		Submitted, Scored int
-		CPU               *float64 `json:"total_cpu_s_per_score"`
+		Submitted, Scored, Reads int
+		CPU                      *float64 `json:"total_cpu_s_per_score"`
 	}
 	ok(t, json.Unmarshal(line.Bytes(), &r))
-	if r.Scored == 0 || r.Scored != r.Submitted || r.CPU != nil {
+	if r.Scored == 0 || r.Scored != r.Submitted || r.Reads == 0 || r.CPU != nil {
 		t.Errorf("all should be scored, and the CPU time unknown: %s", &line)
 	}
 }

@@ -61,7 +61,7 @@ func listens(address string, deadline time.Time) bool {
 // Publish moves the run to a stage. The notice need hold only what is new.
 func (t *Agents) Publish(news Notice) {
 	t.notice.change(func(n *Notice) {
-		n.Stage, n.Questions = news.Stage, news.Questions
+		n.Stage, n.Questions, n.Sent, n.Submissions = news.Stage, news.Questions, news.Sent, news.Submissions
 		if !news.Start.IsZero() {
 			n.Start = news.Start
 		}

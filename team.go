@@ -87,6 +87,7 @@ func (t *Team) Submit(ctx context.Context, e Entry) (*Submission, error) {
 
 // prepare converts the entry's model, and fits its bins to the entry's risks, or else to its integer model on the challenge's sample.
 func (t *Team) prepare(ctx context.Context, e Entry) (*prepare.Model, *wire.Bins, error) {
+	t.client.FindNear(ctx)
 	admitted, _, err := t.client.Challenge(ctx, e.Challenge)
 	if err != nil {
 		return nil, nil, err

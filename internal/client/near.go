@@ -26,8 +26,9 @@ type race struct {
 	winner *member // set before ended is closed; nil if none answered in time
 }
 
-// findNear returns once a recent race has ended, and begins one if need be.
-func (c *Client) findNear(ctx context.Context) {
+// FindNear returns once a recent race has ended, and begins one if need be. Calls then turn first to its winner.
+// [Client.Send] and [Client.Wait] do this themselves. A caller that reads before either saves a far connection by doing it first.
+func (c *Client) FindNear(ctx context.Context) {
 	r := c.race.Load()
 	if r == nil || time.Since(r.began) > nearFor {
 		if next := (&race{began: time.Now(), ended: make(chan struct{})}); c.race.CompareAndSwap(r, next) {
@@ -92,7 +93,7 @@ func (c *Client) nearFirst() []*member {
 // patienceFor returns how long a call waits for the member that it asks first. A liar can win every race, and then answer each
 // call just in time, so that the pace learns to wait ever longer. So the winner gets at most twice the pace's least delay.
 func (c *Client) patienceFor(first *member, p *pace) time.Duration {
-	if r := c.race.Load(); p != &c.reads && r != nil && wait.Closed(r.ended) && r.winner == first {
+	if r := c.race.Load(); r != nil && wait.Closed(r.ended) && r.winner == first {
 		return min(p.delay(), 2*p.least)
 	}
 	return p.delay()

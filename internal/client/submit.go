@@ -71,6 +71,7 @@ const slowestBytesPerMs = 32
 
 // SubmitWithBins is [Client.Send] for an ONNX file. If that can be proved, it sends the integer model, with its cuts at these bins' edges.
 func (c *Client) SubmitWithBins(ctx context.Context, team *identity.Key, challenge string, model []byte, bins *wire.Bins, title string) (*Status, error) {
+	c.FindNear(ctx)
 	terms, err := c.Terms(ctx, challenge)
 	if err != nil {
 		return nil, err
@@ -110,8 +111,8 @@ func (c *Client) Send(ctx context.Context, team *identity.Key, challenge string,
 		err := c.CatchUp(ctx)
 		return c.Height(), err
 	})
+	c.FindNear(ctx)
 	go present()
-	c.findNear(ctx)
 	life := lifetime{client: c}
 	for failures := 0; ; failures++ {
 		submission.ExpiresMs = life.expiry() + int64(len(model)/slowestBytesPerMs)

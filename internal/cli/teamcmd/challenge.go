@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -54,13 +55,23 @@ type challengeInfo struct {
 }
 
 func readChallenge(ctx context.Context, c *cli.Connection, name string) (*challengeInfo, error) {
+	// Python does this before each submission, so the reads go together.
+	c.FindNear(ctx)
+	var reads sync.WaitGroup
+	defer reads.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	readAccount := sync.OnceValues(func() (*wire.Account, error) { return c.Account(ctx, name) })
+	readSuspension := sync.OnceValues(func() (ledger.Suspension, error) { return c.Suspension(ctx, name) })
+	reads.Go(func() { readAccount() })
+	reads.Go(func() { readSuspension() })
 	admitted, panel, err := c.Challenge(ctx, name)
 	if err != nil {
 		return nil, err
 	}
 	info := &challengeInfo{File: challenge.FileOf(admitted.Spec), Phase: ledger.PhaseOf(admitted), Hospitals: []string{}, admitted: admitted, spec: admitted.Spec}
 	if noise := admitted.Spec.Noise; noise != nil {
-		account, err := c.Account(ctx, name)
+		account, err := readAccount()
 		if err != nil {
 			return nil, err
 		}
@@ -70,7 +81,7 @@ func readChallenge(ctx context.Context, c *cli.Connection, name string) (*challe
 	for _, at := range admitted.Amended {
 		info.Amended = append(info.Amended, time.UnixMilli(at.TimeMs).UTC())
 	}
-	suspension, err := c.Suspension(ctx, name)
+	suspension, err := readSuspension()
 	if err != nil {
 		return nil, err
 	}

@@ -33,6 +33,9 @@ With a team's key and no submission, show that team's quota and latest submissio
 			}
 			return a.teamStatus(ctx, c, *latest)
 		}
+		if wait.on {
+			c.FindNear(ctx)
+		}
 		status, err := cli.FindSubmission(ctx, c, args[0])
 		if err != nil {
 			return err

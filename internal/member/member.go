@@ -301,7 +301,8 @@ func (m *member) startConsensus(listen string) (*consensus.Node, error) {
 		Own:    m.tallies.BringCommitments,
 		Tamper: m.tamper,
 
-		BringerOf: m.submitter.BringerOf,
-		RoundTrip: m.mesh.RoundTrip(m.life, trust.Latest()),
+		Precommitted: m.tallies.SendVouches,
+		BringerOf:    m.submitter.BringerOf,
+		RoundTrip:    m.mesh.RoundTrip(m.life, trust.Latest()),
 	}, m.replica)
 }

@@ -16,9 +16,12 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// vouchEvery is the least time between two of a member's vouches: a fraction of a block, so it
-// adds little to a wait, and long enough that one signature covers dozens of reports.
+// vouchEvery is the usual least time between two of a member's vouches, so that one signature covers dozens of reports.
+// It would make a third of them miss their block, but for [Worker.SendVouches].
 const vouchEvery = 50 * time.Millisecond
+
+// proposerLag is about how long a proposer takes from the last precommit of one block to choosing the entries of the next.
+const proposerLag = 15 * time.Millisecond
 
 // maxUnordered is how many of a member's vouches may wait for a block: a second's worth. When the ledger is
 // slower than that, items gather into fewer and larger entries, and no backlog of small ones fills its blocks.
@@ -29,8 +32,9 @@ type vouches struct {
 	replica   *replica.Replica
 	submitter *submitter.Submitter
 	wake      chan struct{}
-	unordered chan struct{} // a token for each entry that waits for a block
-	gap       atomic.Int64  // a time.Duration, which counts if it is longer than vouchEvery
+	lastCall  wait.Latest[struct{}] // see [Worker.SendVouches]
+	unordered chan struct{}         // a token for each entry that waits for a block
+	gap       atomic.Int64          // a time.Duration, which counts if it is longer than vouchEvery
 
 	mu    sync.Mutex
 	queue []*batchHandle // only the last takes more items
@@ -42,6 +46,7 @@ type vouches struct {
 type batchHandle struct {
 	vouch *wire.Vouch
 	bytes int
+	left  func()        // times its first item's wait to be sent
 	ended chan struct{} // closed a moment after the entry was ordered, or given up on
 }
 
@@ -59,7 +64,7 @@ func (v *vouches) add(part *wire.Vouch) *batchHandle {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if len(v.queue) == 0 || v.queue[len(v.queue)-1].bytes+size > ledger.MaxEntryBytes/2 {
-		v.queue = append(v.queue, &batchHandle{vouch: new(wire.Vouch), ended: make(chan struct{})})
+		v.queue = append(v.queue, &batchHandle{vouch: new(wire.Vouch), left: steps.Time("gather_vouch"), ended: make(chan struct{})})
 	}
 	t := v.queue[len(v.queue)-1]
 	proto.Merge(t.vouch, part)
@@ -89,6 +94,7 @@ func (v *vouches) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+		_, lastCall := v.lastCall.Get()
 		for more := true; more; {
 			select {
 			case v.unordered <- struct{}{}:
@@ -103,8 +109,28 @@ func (v *vouches) run(ctx context.Context) {
 				<-v.unordered
 			}
 		}
-		wait.For(ctx, max(vouchEvery, time.Duration(v.gap.Load())))
+		v.rest(ctx, lastCall)
 	}
+}
+
+// rest lets items gather. A last call ends that, unless entries have been made rarer for what they cost.
+func (v *vouches) rest(ctx context.Context, lastCall <-chan struct{}) {
+	gap := max(vouchEvery, time.Duration(v.gap.Load()))
+	if gap > vouchEvery {
+		lastCall = nil
+	}
+	select {
+	case <-time.After(gap):
+	case <-lastCall:
+	case <-ctx.Done():
+	}
+}
+
+// SendVouches sends what has gathered while it can still reach the next block's proposer in time. It is for each of this member's precommits.
+func (w *Worker) SendVouches() {
+	call := func() { w.vouches.lastCall.Set(struct{}{}) }
+	call()
+	time.AfterFunc(proposerLag, call)
 }
 
 // next takes the oldest batch handle, if there is one, and reports whether there are more.
@@ -120,6 +146,7 @@ func (v *vouches) next() (t *batchHandle, more bool) {
 func (v *vouches) send(ctx context.Context, t *batchHandle) {
 	vouch := t.vouch
 	t.vouch = nil
+	t.left()
 	offers := vouch.Offers
 	if len(offers) > 0 {
 		v.date(vouch)

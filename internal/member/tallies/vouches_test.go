@@ -3,6 +3,8 @@ package tallies
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -31,5 +33,27 @@ func TestAnItemAmongStaleOnesIsSentAgainByItself(t *testing.T) {
 	m.Await("the seal", func() bool { return c.Tally(number).Seal != nil })
 	if cohort := c.Tally(number).Seal.Cohort; len(cohort) != seats {
 		t.Errorf("the cohort is %v", cohort)
+	}
+}
+
+func TestAPrecommitEndsTheGatheringOfVouchesUnlessTheMemberIsStarved(t *testing.T) {
+	for gap, want := range map[time.Duration][3]time.Duration{0: {0, proposerLag, vouchEvery}, time.Second: {time.Second, time.Second, time.Second}} {
+		synctest.Test(t, func(t *testing.T) {
+			w := &Worker{vouches: newVouches(nil, nil)}
+			w.vouches.gap.Store(int64(gap))
+			var rests [3]time.Duration
+			for i := range rests {
+				_, lastCall := w.vouches.lastCall.Get()
+				if i == 0 {
+					w.SendVouches()
+				}
+				began := time.Now()
+				w.vouches.rest(t.Context(), lastCall)
+				rests[i] = time.Since(began)
+			}
+			if rests != want {
+				t.Errorf("with a gap of %v, it rests for %v", gap, rests)
+			}
+		})
 	}
 }

@@ -12,7 +12,8 @@ A prover's own tests share its reading of the specification. So [a second verifi
 | 130 proofs in which that prover changes one message, and carries on from the new challenges | The same |
 
 The arguments for soundness and hiding were worked through again. Both need N′_0 not to be 0, which the specification did not say. It is not, for any κ from 4 to 128.
-The folded vector is now secret. A reading found no branch on it, and its timing was not measured. None of this is peer review.
+The folded vector is now secret. A reading found no branch on it. The last stage has no time slot, so it was timed in turns on ordinary records and on zeros, 60 times each, for three models with IFMA and without.
+The medians differed by under 5%, well inside their quartiles, on a busy machine that would hide a smaller leak. None of this is peer review.
 
 ## Receipts at the seal
 Ten real receipts, exact and with noise, gave the same score as their published forms. All 593 doctored ones were refused: with counts moved or raised by 2³² and more,
@@ -30,6 +31,9 @@ The argument for privacy held for whole budgets. Two faults were found in the dr
 | the same | 100 | 0.0389, 0.0490 | **0.0171**, 0.1793 |
 
 **The ε that a first score states was too low** at a budget of 32 and δ = 10⁻⁸: its true δ was up to 1.9 times that.
+
+Losses are now rounded up, and a first score is charged more. On real nodes, 14 scores with the most flattering risks were 0.00004 worse than their real log loss of 0.0497, on average.
+A regression with an MAE of 1.123 was given 1.127 in fitted bins, and 1.129 in bins on the grid.
 
 ## Signatures from tables
 A prepared Ed25519 key gave the standard library's verdict on 160,000 signatures with every part of small order in the key and the nonce, and on 762 in which the signer chose S.

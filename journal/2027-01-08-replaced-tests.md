@@ -17,7 +17,7 @@ This check read each one's comment and assertions, measured what the remaining t
 | **a sample's labels space the bins** | Still in the reference | Restored for exact counts: `ASamplesLabelsDrawTheCutsOfARareOutcomeToTheTop` |
 | **figures in the bins for noise** | AUROC within 0.002 of the library's, also for an outcome that most have | Nothing tested the default challenge's bins, and they had got worse |
 
-The last test failed when it was put back ([W681](bugs/W681-bins-for-noise-and-a-common-outcome.md)). With noise, cuts crowded to the top at any prevalence. These are 20 models in 32 bins, on 100,000 made-up records, before any noise:
+The last test failed when it was put back ([W610](bugs/W610-bins-for-a-common-outcome.md)). With noise, cuts crowded to the top at any prevalence. These are 20 models in 32 bins, on 100,000 made-up records, before any noise:
 
 | prevalence | greatest loss of AUROC | of average precision |
 | --- | --- | --- |

@@ -55,23 +55,28 @@ func (w *Worker) expectsMore(d *tallyState) bool {
 }
 
 // lingerOn returns how long the check of a report that has just come can wait for more of its tally.
-func (w *Worker) lingerOn(t *wire.Tally) (linger time.Duration) {
+// None waits for the last, so that little is left to do when that comes.
+func (w *Worker) lingerOn(t *wire.Tally) time.Duration {
 	d := w.tallyStates.find(t.Number)
 	if d == nil {
 		return batchLinger
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for seat := range uint32(len(d.panel)) {
-		switch {
-		case d.seats[seat] > 0 || d.absent[seat] || d.accused[seat]:
-		case t.Seal != nil:
-			return batchLinger
-		case w.isAtWork(d, seat):
-			return rushLinger
-		default:
-			linger = inferenceLinger
+	lacking, linger := 0, inferenceLinger
+	for seat := uint32(0); int(seat) < len(d.panel) && (lacking < 2 || linger != rushLinger); seat++ {
+		if d.seats[seat] == 0 && !d.absent[seat] && !d.accused[seat] {
+			lacking++
+			if w.isAtWork(d, seat) {
+				linger = rushLinger
+			}
 		}
+	}
+	switch {
+	case lacking < 2:
+		return 0
+	case t.Seal != nil:
+		return batchLinger
 	}
 	return linger
 }

@@ -123,7 +123,11 @@ func (p *pack) add(blobs [][]byte) (end int64, _ error) {
 	defer appended.Put(buffer)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	stored, added := (*buffer)[:0], map[Hash]frame{}
+	size := 0
+	for _, blob := range blobs {
+		size += len(frameStart) + headerBytes + len(blob)
+	}
+	stored, added := slices.Grow((*buffer)[:0], size), map[Hash]frame{}
 	for _, blob := range blobs {
 		hash := sha256.Sum256(blob)
 		f, held := added[hash]

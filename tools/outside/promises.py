@@ -135,7 +135,7 @@ def counts_are_exact(h, score, part, site=None):
         return False
     if "bins" not in score:
         return True
-    least, most = (counts.cumsum(1) for counts in models.histograms(model, x, y, score["bins"]["edges"]))
+    least, most = (counts.cumsum(1) for counts in models.histograms(model, x, y, score["bins"]["edges"], score["bins"].get("cuts")))
     shown = np.array(part["histogram"]).cumsum(1)
     return (least <= shown).all() and (shown <= most).all()
 
@@ -149,7 +149,7 @@ def noisy_scores(h):
         elif h.challenges[score["challenge"]]["noise"] and "signed" in score:
             model, (x, y) = h.models[score["model_sha256"]], cohort_records(h, score)
             if "bins" in score:
-                true, other = models.histograms(model, x, y, score["bins"]["edges"])
+                true, other = models.histograms(model, x, y, score["bins"]["edges"], score["bins"].get("cuts"))
                 yield score, true.ravel(), (score["signed"]["histogram"] - true).ravel(), np.abs(true - other).sum()
             else:
                 true = models.matrix(model, x, y)

@@ -429,3 +429,20 @@ def crashes_at_new_generations(c, clients, rng):
                 operators.recover(c, clients)
             c.await_wholeness(c.members)
         c.back_up(rng.sample(c.members, 2))
+
+
+@scenario
+def hot_backups(c, clients, rng):
+    """Running members are backed up under load with the guide's command. Each is then restored from its backup, and needed. A spoilt backup must fail its check."""
+    usual_start(c, clients, hospitals=5, teams=8)
+    clients.load(1, at_most=80)
+    for member, team in zip(rng.sample(c.members, 4), c.teams):
+        sleep(rng.uniform(3, 8))
+        for command in ("backup", "check-backup"):
+            clients.call(command, "member", command, "backup", folder=member, at_node=member, timeout=None, must_work="D6")
+        with c.fault("rolled_back", [member]):
+            sleep(2)
+        with c.fault("killed", rng.sample([m for m in c.members if m != member], 1)):
+            clients.in_background(clients.submit, team, "exact", deadline=("B8", 40)).join(45)
+        c.damage(member, rng, ["backup/evidence/**", "backup/ledger/**"], count=1)
+        clients.call("check-backup", "member", "check-backup", "backup", folder=member, timeout=None, must_fail="D6")

@@ -285,8 +285,9 @@ def drawn_disasters(c, clients, rng):
     _, *ends = draw_strike(c, clients, rng, "noisy", liars)
     with c.fault("lying", liars, rng.choice(LIES)):
         recover_with_everyone(c, clients, *ends, liars)
-        c.await_wholeness(liars)
+        until(lambda: all(map(c.healthy, liars)), 60)
         each(lambda team: clients.submit(team, "noisy"), c.teams[:4])  # so that there is something to lie about
+    c.await_wholeness(liars)  # one that bluffs fetches nothing until now
     within_f()  # an old copy is now of the generation before
     clients.load_over.set()
     clients.drain()

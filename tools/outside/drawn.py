@@ -15,6 +15,7 @@ def draw_rounds(c, clients, rng, liar, forger):
     """In each round several teams submit at once, while one member and one hospital are faulty, lines are narrow, and any nodes fail briefly.
     Between rounds come a resharing, a handover and a disaster, in any order."""
     def reshare():
+        clients.call("consortium", "consortium", "show")
         clients.approve(c.members, "threshold", c.quorum, **expect("D25", None))
         c.history.write("threshold", threshold=c.quorum)
     def disaster():

@@ -594,7 +594,7 @@ def rho_of(epsilon):
 def share_spent(terms, scores):
     """What some scores of one challenge cost, as a share of the whole budget of their records."""
     rho = rho_of(terms["noise"]["epsilon"])
-    counts = (1 + terms["subgroups"]) * max(1, len(terms.get("predicts", [])))
+    counts = (1 + terms["subgroups"]) * (max(1, len(terms.get("predicts", []))) + ("stay" in terms.get("predicts", [])))  # a number's sums cost a table
     return sum(counts * 1.02 * len(s["hospitals"]) / (len(s["hospitals"]) - 1) / s["privacy"]["sigma"] ** 2 for s in scores) / rho
 
 

@@ -43,7 +43,9 @@ func TestTheLedgerWaitsForAWideNetworkOnMillionsOfRecords(t *testing.T) {
 	m.Integer.Layers = slices.Insert(m.Integer.Layers, len(m.Integer.Layers)-1,
 		intmodel.Layer{Units: make([]intmodel.Unit, width)}, intmodel.Layer{Units: slices.Repeat([]intmodel.Unit{sumOf(width)}, width)})
 	wide := must(proving.Admit(spec, m.Bytes(), plain.Bins)).Proved
-	sitOut(t, c, spec, wide.Due, func(s *wire.Sampling) time.Duration { return must(wide.Work(ledger.MaxProvedRecords, s)).Total() * 6 / 5 })
+	sitOut(t, c, spec, wide.Due, func(s *wire.Sampling) time.Duration {
+		return must(wide.Work(ledger.MaxProvedRecords, s)).Total() * 6 / 5
+	})
 }
 
 // sitOut has the largest hospital that there can be say that it is working, for as long as its slots take.

@@ -110,7 +110,7 @@ func (k *Keeper) ConfirmConsent() {
 // heedRecovery takes away the seats that a recovery of the ledger has put in doubt.
 func (k *Keeper) heedRecovery() {
 	d, _ := k.duties.Get()
-	if !slices.ContainsFunc(d.Record.GetDuties(), func(duty *wire.Duty) bool { return duty.DoubtedHeight > k.heeded.Load() }) {
+	if d == nil || !slices.ContainsFunc(d.Record.GetDuties(), func(duty *wire.Duty) bool { return duty.DoubtedHeight > k.heeded.Load() }) {
 		return
 	}
 	k.mu.Lock()

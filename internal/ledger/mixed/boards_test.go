@@ -10,7 +10,7 @@ import (
 )
 
 func TestAHospitalThatStaysAway(t *testing.T) {
-	playAll(t, kind{lasting: true}, 8, nil, "best scores that followed their board to fewer records")
+	playAll(t, kind{lasting: true}, 24, nil, "best scores that followed their board to fewer records")
 }
 
 // meritOf gives no two of a world's tallies the same.

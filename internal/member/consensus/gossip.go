@@ -7,6 +7,7 @@ import (
 	"time"
 
 	cmtconsensus "github.com/cometbft/cometbft/consensus"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/p2p"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmttypes "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -149,6 +150,7 @@ func heightOf(e p2p.Envelope) (height int64, round int32, ok bool) {
 type heldPeer struct {
 	p2p.Peer
 	reactor *reactor
+	toldOf  atomic.Int64 // the last height that the peer was told this member is at
 
 	mu     sync.Mutex
 	height int64     // the greatest of which gossip has had something to send
@@ -165,7 +167,7 @@ func (p *heldPeer) Send(e p2p.Envelope) bool {
 			return false
 		}
 	}
-	return p.Peer.Send(e)
+	return p.needsNot(e) || p.sent(e, p.Peer.Send(e))
 }
 
 func (p *heldPeer) holdFor(height int64) time.Duration {
@@ -177,10 +179,25 @@ func (p *heldPeer) holdFor(height int64) time.Duration {
 	return time.Until(p.due)
 }
 
-// TrySend drops the news that this member has a vote, which serves only to spare it a copy from gossip.
-func (p *heldPeer) TrySend(e p2p.Envelope) bool {
-	if _, isNews := e.Message.(*cmtproto.HasVote); isNews && p.reactor.allLinked() {
-		return true
+// TrySend is for CometBFT.
+func (p *heldPeer) TrySend(e p2p.Envelope) bool { return p.needsNot(e) || p.sent(e, p.Peer.TrySend(e)) }
+
+// needsNot is true of the news that this member has a vote, or is about to cast one in a first round. That serves only to spare it a copy from gossip.
+func (p *heldPeer) needsNot(e p2p.Envelope) bool {
+	switch m := e.Message.(type) {
+	case *cmtproto.HasVote:
+		return p.reactor.allLinked()
+	case *cmtproto.NewRoundStep:
+		step := cstypes.RoundStepType(m.Step)
+		return m.Round == 0 && (step == cstypes.RoundStepPrevote || step == cstypes.RoundStepPrecommit) && p.toldOf.Load() == m.Height && p.reactor.allLinked()
 	}
-	return p.Peer.TrySend(e)
+	return false
+}
+
+// sent notes whether a message has joined the link's queue, and returns that.
+func (p *heldPeer) sent(e p2p.Envelope, joined bool) bool {
+	if m, ok := e.Message.(*cmtproto.NewRoundStep); ok && joined {
+		p.toldOf.Store(m.Height)
+	}
+	return joined
 }

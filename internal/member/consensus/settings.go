@@ -66,7 +66,7 @@ func newSettings(c Config) (*config.Config, error) {
 	s.P2P.AllowDuplicateIP = true
 	s.P2P.MaxNumInboundPeers = maxIncoming
 	s.P2P.HandshakeTimeout = handshakeTimeout
-	s.P2P.FlushThrottleTimeout = 2 * time.Millisecond
+	s.P2P.FlushThrottleTimeout = 20 * time.Microsecond // a block waits for this three times in turn
 	s.P2P.MaxPacketMsgPayloadSize = 64 << 10
 	s.P2P.SendRate, s.P2P.RecvRate = 100<<20, 100<<20
 
@@ -87,7 +87,7 @@ func newSettings(c Config) (*config.Config, error) {
 	s.Consensus.CreateEmptyBlocksInterval = cmp.Or(c.rest, longestRest)
 	// The pause after a block keeps members who are close together from spending their cores on tiny
 	// blocks. Members who are far apart need less of it, since a block takes them two round trips anyway.
-	s.Consensus.TimeoutCommit = max(shortestBlock-2*c.RoundTrip, 5*time.Millisecond)
+	s.Consensus.TimeoutCommit = max(shortestBlock-2*c.RoundTrip, time.Millisecond)
 	s.Consensus.TimeoutPropose, s.Consensus.TimeoutProposeDelta = 500*time.Millisecond, 100*time.Millisecond
 	s.Consensus.TimeoutPrevote, s.Consensus.TimeoutPrevoteDelta = 100*time.Millisecond, 100*time.Millisecond
 	s.Consensus.TimeoutPrecommit, s.Consensus.TimeoutPrecommitDelta = 20*time.Millisecond, 40*time.Millisecond

@@ -28,7 +28,6 @@ func FitProcess(cfg *Config) {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(2 * cores)
 	}
-	shortenTimeSlices()
 	part, leastPart := cfg.MemoryMiB.Bytes()/16, heap.LeastBound.Bytes()/16
 	useful := min(part, mostStretch*leastPart)
 	fair.Memory.Limit(int(budgetParts*part), leastForPools)

@@ -10,7 +10,11 @@ import (
 	"github.com/cometbft/cometbft/proxy"
 	"github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/statesync"
+
+	"github.com/tallyboard/tallyboard/internal/host/monitor"
 )
+
+var steps = monitor.NewSteps("member")
 
 // roundMetrics are registered once, though a process may start many nodes in turn.
 var roundMetrics = sync.OnceValue(func() *cmtconsensus.Metrics { return cmtconsensus.PrometheusMetrics("tallyboard") })

@@ -22,6 +22,7 @@ import (
 	"github.com/cockroachdb/pebble/vfs"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
+	"github.com/tallyboard/tallyboard/internal/host/monitor"
 )
 
 // The first byte of a key names its area.
@@ -31,6 +32,8 @@ const (
 	localArea = "n" // then the value's name
 	stateArea = "s" // then a key of the tree's store
 )
+
+var steps = monitor.NewSteps("member")
 
 // ErrClosed means that the database was closed, or the snapshot released.
 var ErrClosed = errors.New("the state database is closed")
@@ -176,6 +179,9 @@ func (db *DB) write(opts *pebble.WriteOptions, fill func(*pebble.Batch) error) e
 	defer batch.Close()
 	if err := fill(batch); err != nil {
 		return err
+	}
+	if opts.Sync {
+		defer steps.Time("sync_ledger")()
 	}
 	return batch.Commit(opts)
 }

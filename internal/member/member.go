@@ -263,7 +263,7 @@ func (m *member) serve(start func(...func(context.Context))) error {
 	start(m.membership.HandOver)
 	if m.recovery.CatchUp(m.life) {
 		m.log.Info("member is up", "name", card.Name, "api", listener.Addr(), "height", m.replica.Head().Height)
-		start(m.tallies.Run, m.api.WatchHospitals, m.recovery.KeepBlocks, m.recovery.KeepOriginal, m.blobs.KeepArchive, m.join,
+		start(m.tallies.Run, m.api.WatchHospitals, m.api.KeepStandings, m.recovery.KeepBlocks, m.recovery.KeepOriginal, m.blobs.KeepArchive, m.join,
 			func(ctx context.Context) { m.blobs.Repair(ctx, m.tallies.InProgress) },
 			func(ctx context.Context) { m.membership.Expose(ctx, &m.doubleSigns) })
 	}

@@ -34,6 +34,8 @@ Once the hospitals are back, a score that left some out is scored again, and the
 		read := c.Leaderboard
 		if *final {
 			read = c.FinalBoard
+		} else if *top > 0 {
+			read = func(ctx context.Context, challenge string) (*board.Board, error) { return c.Top(ctx, challenge, *top) }
 		}
 		b, err := read(ctx, challenge)
 		if err != nil {

@@ -27,6 +27,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/member/membership"
 	"github.com/tallyboard/tallyboard/internal/member/recovery"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
+	"github.com/tallyboard/tallyboard/internal/member/standings"
 	"github.com/tallyboard/tallyboard/internal/member/submitter"
 	"github.com/tallyboard/tallyboard/internal/member/tallies"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
@@ -56,9 +57,10 @@ type Config struct {
 // Server is safe for concurrent use.
 type Server struct {
 	Config
-	limits *limits
-	intake *intake
-	shrunk *shrunkModels
+	limits    *limits
+	intake    *intake
+	shrunk    *shrunkModels
+	standings *standings.Keeper
 }
 
 // New returns a server. Until the member has caught up, it answers only what other members need in order to start.
@@ -66,7 +68,7 @@ func New(c Config) *Server {
 	in := newIntake()
 	in.lanes[0].rush = fair.Memory.Room(fair.Memory.Stretched(rushBytes))
 	in.isSlow, in.scratch = c.Tallies.IsOnLargeCircuit, func() (*os.File, error) { return durable.Scratch(c.Blobs.Dir) }
-	return &Server{Config: c, limits: newLimits(len(c.Replica.Trust.Genesis.Members), c.Cores), shrunk: newShrunkModels(), intake: in}
+	return &Server{Config: c, limits: newLimits(len(c.Replica.Trust.Genesis.Members), c.Cores), shrunk: newShrunkModels(), intake: in, standings: standings.New(c.Replica)}
 }
 
 // AwaitReadIndex returns nil once this member could answer a read, and otherwise says why it cannot.

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/board"
@@ -14,6 +16,7 @@ import (
 // standings is a board, ranked once for all visitors.
 type standings struct {
 	*board.Board
+	spec    *wire.ChallengeSpec
 	seats   int
 	cohorts []*cohort
 	files   map[format]*response // those exported so far
@@ -37,6 +40,7 @@ type cohort struct {
 // standingsOf reads only the rows that are new since the last call.
 func (s *Site) standingsOf(v *ledger.View, c *summary, subgroups bool) (_ *standings, err error) {
 	var scores []*score.Score
+	rank := func() *board.Board { return board.New(c.ChallengeSpec, scores, c.Final) }
 	key := standingsKey{ledger.BoardName(c.Name, c.Final), subgroups && len(c.Groupings) > 0}
 	provisional := c.FinalDecides() && !c.Final
 	// A latecomer changes the coverage of every score.
@@ -45,12 +49,15 @@ func (s *Site) standingsOf(v *ledger.View, c *summary, subgroups bool) (_ *stand
 		if uint64(len(scores)) == c.Scores && known.Provisional == provisional {
 			return known, nil
 		}
+		if proto.Equal(known.spec, c.ChallengeSpec) {
+			rank = func() *board.Board { return known.With(scores[len(known.Scores):]) }
+		}
 	}
 	scores, err = appendScores(scores, v, c, key)
 	if err != nil {
 		return nil, err
 	}
-	b := &standings{Board: board.New(c.ChallengeSpec, scores, c.Final), seats: len(c.panel.Seats), files: map[format]*response{}}
+	b := &standings{Board: rank(), spec: c.ChallengeSpec, seats: len(c.panel.Seats), files: map[format]*response{}}
 	b.Height, b.Provisional = v.At().Height, provisional
 	for _, group := range b.Groups {
 		next := cohortOf(group, c.Hospitals)
@@ -67,21 +74,9 @@ func appendScores(scores []*score.Score, v *ledger.View, c *summary, key standin
 		scoreOf = score.Of
 	}
 	for n := uint64(len(scores)); n < c.Scores; n++ {
-		encoded, err := v.EncodedRow(key.board, n)
+		next, err := board.ScoreIn(v, key.board, n, func(row *wire.Row) (*score.Score, error) { return scoreOf(c.ChallengeSpec, c.panel, row) }, scores)
 		if err != nil {
 			return nil, err
-		}
-		row, err := wire.Decode[wire.Row](encoded)
-		if err != nil {
-			return nil, err
-		}
-		next, err := scoreOf(c.ChallengeSpec, c.panel, row)
-		if err != nil {
-			return nil, err
-		}
-		// Most scores have the same hospitals as the one before, so they can share the list.
-		if n > 0 && slices.Equal(next.Hospitals, scores[n-1].Hospitals) {
-			next.Hospitals = scores[n-1].Hospitals
 		}
 		scores = append(scores, next)
 	}

@@ -18,13 +18,16 @@ import (
 // enoughTeamsPercent is what a cohort must have of the teams to go first, if any has that many.
 const enoughTeamsPercent = 95
 
-// arrange ranks scores in their groups, without those that are replaced.
-func arrange(spec *wire.ChallengeSpec, scores []*score.Score) ([]Group, []Replaced) {
-	var lead *score.Score
-	// A board that has only version 1's scores keeps its order, widest first.
-	if slices.ContainsFunc(scores, func(s *score.Score) bool { return s.FiguresVersion > 1 }) {
-		lead = leadOf(scores, time.Duration(ledger.LastingMs(spec))*time.Millisecond)
+// leader returns a score of the group that goes first. It is nil for a board that has only version 1's scores, which keeps its order, widest first.
+func leader(spec *wire.ChallengeSpec, scores []*score.Score) *score.Score {
+	if !slices.ContainsFunc(scores, func(s *score.Score) bool { return s.FiguresVersion > 1 }) {
+		return nil
 	}
+	return leadOf(scores, time.Duration(ledger.LastingMs(spec))*time.Millisecond)
+}
+
+// arrange ranks scores in their groups, without those that are replaced.
+func arrange(spec *wire.ChallengeSpec, scores []*score.Score, lead *score.Score) ([]Group, []Replaced) {
 	ranked, replaced := withoutReplaced(scores, lead)
 	groups := Rank(ranked, spec.RankBy)
 	if i := slices.IndexFunc(groups, func(g Group) bool { return isRankedWith(g.Scores[0].Score, lead) }); i > 0 {

@@ -64,11 +64,11 @@ func TestScoresOfVersion1KeepTheirOrderAmongLaterOnes(t *testing.T) {
 		version      uint32
 		merit, bound float64
 	}{{1, 0.84, 0.70}, {1, 0.82, 0.80}, {1, 0.79, 0.75}, {2, 0.81, 0.81}, {2, 0.78, 0.78}, {2, 0.6, 0.6}, {1, 0.6, 0.6}} {
-		scores = append(scores, Ranked{Score: &score.Score{Tally: uint64(tally), FiguresVersion: s.version}, merit: s.merit, bound: s.bound})
+		scores = append(scores, Ranked{Score: &score.Score{Tally: uint64(tally), FiguresVersion: s.version}, isLate: s.version > 1, merit: s.merit, bound: s.bound})
 		scores[tally].Metrics.AUROC = &s.merit
 	}
 	putInOrder(scores)
-	givePlaces(scores, "auroc")
+	givePlaces(scores)
 	var got string
 	for _, s := range scores {
 		got += fmt.Sprintf("%d:#%d ", s.Rank, s.Tally)

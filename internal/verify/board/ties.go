@@ -42,24 +42,27 @@ func findTies(scores []Ranked, counts func(*Ranked) bool, set func(*Ranked, Tie)
 		place++
 		notBetter := sort.Search(len(lows), func(j int) bool { return lows[j] > s.figure+s.reach })
 		first, last := len(lows)-notBetter+1, len(highs)-sort.SearchFloat64s(highs, s.figure-s.reach)
-		if s.Rank > 0 && s.reach > 0 && first < last && s.FiguresVersion > 1 {
+		if s.Rank > 0 && s.reach > 0 && first < last && s.isLate {
 			set(s, Tie{min(first, place), max(last, place)})
 		}
 	}
 }
 
-// poolBaselines sets summed figures against the mean of all their baselines. A group's scores have the same records, and so the same true baseline,
-// but each one's comes from a table that has far more noise than its sum.
-func poolBaselines(scores []Ranked, metric *metrics.Metric) {
-	var total, variance, n float64
-	for _, s := range scores {
-		if s.summed != nil {
-			total, variance, n = total+s.summed.Blind, variance+s.summed.BlindVariance, n+1
-		}
+// baselines adds up those of a group's summed figures.
+type baselines struct{ total, variance, n float64 }
+
+func (b *baselines) add(summed *metrics.Merit) {
+	if summed != nil {
+		b.total, b.variance, b.n = b.total+summed.Blind, b.variance+summed.BlindVariance, b.n+1
 	}
-	for i, s := range scores {
-		if s.summed != nil {
-			scores[i].standing = metric.StandingOf(*s.summed.Figure-total/n, math.Hypot(s.summed.Deviation, math.Sqrt(variance)/n))
+}
+
+// pool sets summed figures against the mean of all their baselines. A group's scores have the same records, and so the same true baseline,
+// but each one's comes from a table that has far more noise than its sum.
+func (b *baselines) pool(scores []Ranked, metric *metrics.Metric) {
+	for i := range scores {
+		if s := &scores[i]; s.summed != nil {
+			scores[i].standing = metric.StandingOf(*s.summed.Figure-b.total/b.n, math.Hypot(s.summed.Deviation, math.Sqrt(b.variance)/b.n))
 		}
 	}
 }

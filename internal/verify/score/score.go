@@ -2,6 +2,7 @@
 package score
 
 import (
+	"cmp"
 	"encoding/hex"
 	"fmt"
 	"time"
@@ -57,9 +58,10 @@ type Score struct {
 	// Version 1 has none, and is ranked by the figure itself.
 	RankBound *float64 `json:"rank_bound,omitempty"`
 
-	rankBy string
-	merit  metrics.Merit // by that figure, which a board would otherwise work out again for each new score
-	margin float64
+	rankBy   string
+	merit    metrics.Merit // by that figure, which a board would otherwise work out again for each new score
+	margin   float64
+	unranked string
 }
 
 // Of returns the score in a row of a board, given the panel that it was scored on.
@@ -149,6 +151,7 @@ func (s *Score) addMerit(spec *wire.ChallengeSpec) {
 	if s.Final {
 		tries = 1
 	}
+	s.unranked = s.WhyUnranked(spec.RankBy)
 	s.rankBy, s.merit, s.margin = spec.RankBy, s.formulas.Merit(spec.RankBy), metrics.Margin(tries)
 	if s.Privacy.HasNoise() && s.FiguresVersion > 1 && s.merit.Figure != nil {
 		s.RankBound = new(s.merit.Bound(metrics.Find(s.rankBy), s.margin))
@@ -166,6 +169,26 @@ func (s *Score) Merit(name string) (_ metrics.Merit, margin float64) {
 		return metrics.Merit{Standing: metrics.Unclear}, 0
 	}
 	return metrics.Merit{Figure: s.Metric(name)}, 0
+}
+
+// WhyUnranked says why the named figure can give the score no rank, or returns "" if it can give one.
+func (s *Score) WhyUnranked(name string) string {
+	switch {
+	case name == s.rankBy:
+		return s.unranked
+	case s.Metric(name) == nil:
+		return cmp.Or(s.Metrics.LeftOut[name], "the figure has nothing to divide by")
+	}
+	return s.Metrics.Unranked[name]
+}
+
+// ForRanking is [Of] for one who needs only the score's place on its board. It keeps no counts and no figures.
+func ForRanking(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row) (*Score, error) {
+	s, err := Overall(spec, panel, row)
+	if err == nil {
+		s.Submission, s.Model, s.Title, s.Warning, s.Proof, s.Bins, s.Result = "", "", "", "", Proof{}, nil, Result{}
+	}
+	return s, err
 }
 
 // seatsAtSeal returns how many hospitals had enrolled when a row was sealed. Later ones change nothing that it says.

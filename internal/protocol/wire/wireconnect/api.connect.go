@@ -66,6 +66,9 @@ const (
 	PublicServiceGetEarlyReceiptProcedure = "/tallyboard.v1.PublicService/GetEarlyReceipt"
 	// PublicServiceGetBoardProcedure is the fully-qualified name of the PublicService's GetBoard RPC.
 	PublicServiceGetBoardProcedure = "/tallyboard.v1.PublicService/GetBoard"
+	// PublicServiceGetStandingsProcedure is the fully-qualified name of the PublicService's
+	// GetStandings RPC.
+	PublicServiceGetStandingsProcedure = "/tallyboard.v1.PublicService/GetStandings"
 	// PublicServiceGetBlocksProcedure is the fully-qualified name of the PublicService's GetBlocks RPC.
 	PublicServiceGetBlocksProcedure = "/tallyboard.v1.PublicService/GetBlocks"
 	// PublicServiceGetEvidenceProcedure is the fully-qualified name of the PublicService's GetEvidence
@@ -144,6 +147,8 @@ type PublicServiceClient interface {
 	GetEarlyReceipt(context.Context, *wire.EarlyRequest) (*wire.Receipt, error)
 	// GetBoard returns a challenge and its scores from a given row on. It is current, like Read.
 	GetBoard(context.Context, *wire.BoardRequest) (*wire.BoardPage, error)
+	// GetStandings returns the top of a long board, as this member ranks it. Believe only what a quorum gives.
+	GetStandings(context.Context, *wire.StandingsRequest) (*wire.Standings, error)
 	// GetBlocks returns some of the blocks in a range, from its start.
 	GetBlocks(context.Context, *wire.BlocksRequest) (*wire.Blocks, error)
 	// GetEvidence returns a report or shares.
@@ -221,6 +226,12 @@ func NewPublicServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(publicServiceMethods.ByName("GetBoard")),
 			connect.WithClientOptions(opts...),
 		),
+		getStandings: connect.NewClient[wire.StandingsRequest, wire.Standings](
+			httpClient,
+			baseURL+PublicServiceGetStandingsProcedure,
+			connect.WithSchema(publicServiceMethods.ByName("GetStandings")),
+			connect.WithClientOptions(opts...),
+		),
 		getBlocks: connect.NewClient[wire.BlocksRequest, wire.Blocks](
 			httpClient,
 			baseURL+PublicServiceGetBlocksProcedure,
@@ -248,6 +259,7 @@ type publicServiceClient struct {
 	getExpected     *connect.Client[wire.EarlyRequest, wire.Expected]
 	getEarlyReceipt *connect.Client[wire.EarlyRequest, wire.Receipt]
 	getBoard        *connect.Client[wire.BoardRequest, wire.BoardPage]
+	getStandings    *connect.Client[wire.StandingsRequest, wire.Standings]
 	getBlocks       *connect.Client[wire.BlocksRequest, wire.Blocks]
 	getEvidence     *connect.Client[wire.EvidenceRequest, wire.Blob]
 }
@@ -334,6 +346,15 @@ func (c *publicServiceClient) GetBoard(ctx context.Context, req *wire.BoardReque
 	return nil, err
 }
 
+// GetStandings calls tallyboard.v1.PublicService.GetStandings.
+func (c *publicServiceClient) GetStandings(ctx context.Context, req *wire.StandingsRequest) (*wire.Standings, error) {
+	response, err := c.getStandings.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetBlocks calls tallyboard.v1.PublicService.GetBlocks.
 func (c *publicServiceClient) GetBlocks(ctx context.Context, req *wire.BlocksRequest) (*wire.Blocks, error) {
 	response, err := c.getBlocks.CallUnary(ctx, connect.NewRequest(req))
@@ -379,6 +400,8 @@ type PublicServiceHandler interface {
 	GetEarlyReceipt(context.Context, *wire.EarlyRequest) (*wire.Receipt, error)
 	// GetBoard returns a challenge and its scores from a given row on. It is current, like Read.
 	GetBoard(context.Context, *wire.BoardRequest) (*wire.BoardPage, error)
+	// GetStandings returns the top of a long board, as this member ranks it. Believe only what a quorum gives.
+	GetStandings(context.Context, *wire.StandingsRequest) (*wire.Standings, error)
 	// GetBlocks returns some of the blocks in a range, from its start.
 	GetBlocks(context.Context, *wire.BlocksRequest) (*wire.Blocks, error)
 	// GetEvidence returns a report or shares.
@@ -452,6 +475,12 @@ func NewPublicServiceHandler(svc PublicServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(publicServiceMethods.ByName("GetBoard")),
 		connect.WithHandlerOptions(opts...),
 	)
+	publicServiceGetStandingsHandler := connect.NewUnaryHandlerSimple(
+		PublicServiceGetStandingsProcedure,
+		svc.GetStandings,
+		connect.WithSchema(publicServiceMethods.ByName("GetStandings")),
+		connect.WithHandlerOptions(opts...),
+	)
 	publicServiceGetBlocksHandler := connect.NewUnaryHandlerSimple(
 		PublicServiceGetBlocksProcedure,
 		svc.GetBlocks,
@@ -486,6 +515,8 @@ func NewPublicServiceHandler(svc PublicServiceHandler, opts ...connect.HandlerOp
 			publicServiceGetEarlyReceiptHandler.ServeHTTP(w, r)
 		case PublicServiceGetBoardProcedure:
 			publicServiceGetBoardHandler.ServeHTTP(w, r)
+		case PublicServiceGetStandingsProcedure:
+			publicServiceGetStandingsHandler.ServeHTTP(w, r)
 		case PublicServiceGetBlocksProcedure:
 			publicServiceGetBlocksHandler.ServeHTTP(w, r)
 		case PublicServiceGetEvidenceProcedure:
@@ -537,6 +568,10 @@ func (UnimplementedPublicServiceHandler) GetEarlyReceipt(context.Context, *wire.
 
 func (UnimplementedPublicServiceHandler) GetBoard(context.Context, *wire.BoardRequest) (*wire.BoardPage, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.PublicService.GetBoard is not implemented"))
+}
+
+func (UnimplementedPublicServiceHandler) GetStandings(context.Context, *wire.StandingsRequest) (*wire.Standings, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.PublicService.GetStandings is not implemented"))
 }
 
 func (UnimplementedPublicServiceHandler) GetBlocks(context.Context, *wire.BlocksRequest) (*wire.Blocks, error) {

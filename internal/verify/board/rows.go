@@ -1,0 +1,30 @@
+package board
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/verify/score"
+)
+
+// ScoreIn returns the score in a row of a board. It shares its list of hospitals with the last of the earlier ones, if that is the same.
+func ScoreIn(v *ledger.View, board string, n uint64, of func(*wire.Row) (*score.Score, error), earlier []*score.Score) (*score.Score, error) {
+	encoded, err := v.EncodedRow(board, n)
+	if err != nil {
+		return nil, err
+	}
+	if encoded == nil {
+		return nil, fmt.Errorf("the board has no row %d", n)
+	}
+	row, err := wire.Decode[wire.Row](encoded)
+	if err != nil {
+		return nil, err
+	}
+	s, err := of(row)
+	if last := len(earlier) - 1; err == nil && last >= 0 && slices.Equal(s.Hospitals, earlier[last].Hospitals) {
+		s.Hospitals = earlier[last].Hospitals
+	}
+	return s, err
+}

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/host/original"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -135,7 +136,9 @@ func (c *cluster) age(scores int) {
 
 	storePretendBlobs(l, dir, uint64(max(scores-agedBlobs, 0)+1), uint64(scores))
 	for _, n := range c.Members[1:] {
+		ok(c.t, os.RemoveAll(n.Data()))
 		ok(c.t, os.CopyFS(n.Data(), os.DirFS(dir)))
+		ok(c.t, original.Stamp(n.Data()))
 	}
 }
 

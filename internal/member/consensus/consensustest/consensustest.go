@@ -46,7 +46,10 @@ func Decide(db *statedb.DB, trust *identity.Trust, keys []*identity.Key, at *wir
 		}
 		commit.Signatures[vote.ValidatorIndex] = vote.CommitSig()
 	}
-	s.LastBlockHeight, s.LastBlockID, s.LastBlockTime, s.LastValidators = height, id, when, s.Validators.Copy()
+	s.LastBlockHeight, s.LastBlockID, s.LastBlockTime = height, id, when
+	for range height {
+		s.LastValidators, s.Validators, s.NextValidators = s.Validators, s.NextValidators, s.NextValidators.CopyIncrementProposerPriority(1)
+	}
 	s.LastHeightValidatorsChanged, s.LastHeightConsensusParamsChanged = height+2, height+1
 	s.LastResultsHash = state.TxResultsHash(nil)
 

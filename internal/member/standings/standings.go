@@ -96,7 +96,7 @@ func (k *Keeper) follow(ctx context.Context, v *ledger.View, name string) error 
 		return err
 	}
 	f, known := k.load(name)
-	if known && !(proto.Equal(f.spec, challenge.Spec) && f.claim.Grow(int(end.Rows-f.rows())*rowBytes)) {
+	if known && !(f.standsIn(v) && f.claim.Grow(int(end.Rows-f.rows())*rowBytes)) {
 		k.drop(name, f)
 		known = false
 	}
@@ -128,6 +128,15 @@ func (k *Keeper) drop(name string, f followed) {
 	f.claim.Release()
 }
 
+// standsIn reports whether the rows that have been read would give the same scores in a later state.
+func (f followed) standsIn(v *ledger.View) bool {
+	challenge, _ := v.Challenge(f.spec.Name) // what cannot be read differs
+	panel, _ := v.Panel(ledger.TestPanel(f.spec.Name))
+	return proto.Equal(challenge.GetSpec(), f.spec) && slices.EqualFunc(panel.GetSeats(), f.panel.Seats, func(a, b *wire.Seat) bool {
+		return a.Hospital == b.Hospital && a.Records == b.Records
+	})
+}
+
 func (f followed) rows() uint64 { return uint64(len(f.ranked.Scores) + len(f.last)) }
 
 // readUpTo returns the scores that follow the ranked ones, on a board of so many rows.
@@ -150,10 +159,9 @@ func (k *Keeper) Rank(ctx context.Context, request *wire.StandingsRequest) (*wir
 		return nil, ErrNotRanked
 	}
 	var later []*score.Score
-	err := k.ledger.Read(func(v *ledger.View) error {
-		challenge, err := v.Challenge(request.Challenge)
-		if err != nil || !proto.Equal(challenge.Spec, f.spec) {
-			return errors.Join(ErrNotRanked, err)
+	err := k.ledger.Read(func(v *ledger.View) (err error) {
+		if !f.standsIn(v) {
+			return ErrNotRanked
 		}
 		later, err = f.readUpTo(ctx, v, request.Rows)
 		return err

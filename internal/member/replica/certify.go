@@ -43,7 +43,8 @@ func (r *Replica) advance(at *wire.Checkpoint, writes []merkle.Write) error {
 		return err
 	}
 	own := &wire.SignedCheckpoint{Checkpoint: at, Signature: checkpoint.Sign(r.Key, at)}
-	latest := &state{at: at, snapshot: snapshot, memo: newMemo(snapshot, writes), membership: membership, written: recordKeys(writes)}
+	latest := &state{at: at, snapshot: snapshot, memo: newMemo(snapshot, writes, r.lastMemo), membership: membership, written: recordKeys(writes)}
+	r.lastMemo = latest.memo
 	r.mu.Lock()
 	r.recent = append(r.recent, latest)
 	if len(r.recent) > keptMemos {

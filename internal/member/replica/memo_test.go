@@ -21,7 +21,7 @@ func TestAMemoReadsAsItsStoreDoesAndStaysBounded(t *testing.T) {
 		return writes
 	}
 	draw()
-	m := newMemo(store, draw())
+	m := newMemo(store, draw(), nil)
 	for read := range 3000 {
 		if read == 2000 {
 			m.empty()
@@ -30,6 +30,32 @@ func TestAMemoReadsAsItsStoreDoesAndStaysBounded(t *testing.T) {
 		got, _ := m.Get(k)
 		if want, _ := store.Get(k); !bytes.Equal(got, want) || (got == nil) != (want == nil) || m.bytes > maxMemoBytes {
 			t.Fatalf("it reads %d bytes at %s, where the store has %d, and holds %d", len(got), k, len(want), m.bytes)
+		}
+	}
+}
+
+func TestAMemoTakesNothingOutdatedFromEarlierOnes(t *testing.T) {
+	random, store := rand.New(rand.NewPCG(1, 0)), new(merkle.Memory)
+	key := func() []byte { return fmt.Append(nil, random.IntN(12)) }
+	memos := make([]*memo, keptMemos)
+	for block := range 300 {
+		var writes []merkle.Write
+		for range random.IntN(4) {
+			values := [][]byte{nil, fmt.Append(nil, block), fmt.Append(nil, -block), make([]byte, maxMemoBytes/2+block)}
+			writes = append(writes, merkle.Write{Key: key(), Value: values[random.IntN(len(values))]})
+		}
+		store.Apply(writes)
+		m := newMemo(store, writes, memos[keptMemos-1])
+		if memos[0] != nil {
+			memos[0].empty()
+		}
+		memos = append(memos[1:], m)
+		for range 4 {
+			k := key()
+			got, _ := m.Get(k)
+			if want, _ := store.Get(k); !bytes.Equal(got, want) {
+				t.Fatalf("block %d: it reads %.9q at %s, where the store has %.9q", block, got, k, want)
+			}
 		}
 	}
 }

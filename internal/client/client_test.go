@@ -93,6 +93,7 @@ func TestLiars(t *testing.T) {
 	run("leaderboard", (*scene).testLeaderboard)
 	run("submit", (*scene).testSubmit)
 	run("silent streams", (*scene).testSilentStreams)
+	run("a near member that lags", (*scene).testLaggingMember)
 }
 
 func (s *scene) testStatus(t *testing.T) {

@@ -8,12 +8,16 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/receipt"
 )
 
 // mostExpectedBytes bounds the reports that are fetched on one member's word. Any more are fetched once a quorum has sealed them.
 const mostExpectedBytes = 32 << 20
+
+// lagLimit is how long after a seal is seen the near member has to give its receipt. Members 80 ms apart need half of that.
+const lagLimit = 200 * time.Millisecond
 
 // An earlyCheck checks a receipt while the ledger is still sealing and publishing its score.
 //
@@ -33,7 +37,7 @@ type earlyCheck struct {
 	running    sync.WaitGroup
 	checked    *Receipt // set before running ends
 
-	fetched  chan struct{} // for run's goroutine: closed when the expected reports have come, or will not
+	fetched  chan struct{} // nil unless reports are expected; closed when they have come, or will not
 	expected sync.Map      // those reports, by their hashes as strings
 
 	sealed        chan struct{}
@@ -73,14 +77,82 @@ func (e *earlyCheck) finish() *Receipt {
 	return e.checked
 }
 
-// run tries at once, and again after the seal. So a submission that waits in a long queue holds no call open.
+// run asks the near member at once, and if need be another after the seal. So a submission that waits in a long queue holds no call open.
 func (e *earlyCheck) run(saved *Status) {
-	checked, err := e.try(saved)
-	if err != nil && e.awaitSeal() == nil && e.asking.Err() == nil {
-		checked, err = e.try(e.seal)
+	m, roster := e.nearFirst()[0], e.Trust().Epoch()
+	r, err := e.askAhead(m, &wire.EarlyRequest{Tally: saved.Tally, MinHeight: saved.Height})
+	if !await(e.ctx, e.sealed) {
+		return
 	}
+	e.awaitExpected()
+	go e.sealedReports() // they are most of a receipt
 	if err != nil {
-		e.awaitExpected()
+		m, roster = e.nearFirst()[0], e.Trust().Epoch()
+		r, err = m.api.GetEarlyReceipt(e.asking, &wire.EarlyRequest{Tally: saved.Tally, MinHeight: e.seal.Height})
+	}
+	if err == nil {
+		e.checkAndShow(m, r, roster)
+	}
+}
+
+// await reports whether an event came before ctx ended.
+func await(ctx context.Context, event <-chan struct{}) bool {
+	select {
+	case <-event:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// askAhead has a member's expected reports fetched and checked, and returns its receipt without them.
+// One that lags behind the others, or fails, is no longer the nearest.
+func (e *earlyCheck) askAhead(m *member, request *wire.EarlyRequest) (r *wire.Receipt, err error) {
+	ctx, cancel := e.untilLagging(e.sealed)
+	defer cancel()
+	expected, err := m.api.GetExpected(ctx, request)
+	if err == nil {
+		e.fetched = make(chan struct{})
+		go e.checkAhead(m, request, expected)
+		ctx, cancel := e.untilLagging(e.fetched)
+		defer cancel()
+		r, err = m.api.GetEarlyReceipt(ctx, request)
+	}
+	if err != nil && link.RetryAfter(err) == 0 {
+		e.passOver(m)
+	}
+	return r, err
+}
+
+// untilLagging returns a context that ends soon after both the seal and an event. On a narrow line it leaves time for the answer to travel.
+func (e *earlyCheck) untilLagging(event <-chan struct{}) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(e.asking)
+	go func() {
+		defer cancel()
+		if !await(ctx, e.sealed) {
+			return
+		}
+		sealed := time.Now()
+		if await(ctx, event) {
+			wait.For(ctx, lagLimit+time.Since(sealed)/2)
+		}
+	}()
+	return ctx, cancel
+}
+
+// checkAndShow gives a receipt the reports of the seal that the wait has seen to be current, so none with another seal passes.
+func (e *earlyCheck) checkAndShow(from *member, r *wire.Receipt, roster uint32) {
+	reports, err := e.sealedReports()
+	if err != nil {
+		return
+	}
+	r.Reports = reports
+	checked, err := e.verify(wire.Encode(r), e.id, roster, false)
+	if err != nil {
+		from.fail(falseAnswer(err))
+		return
+	}
+	if e.follow(e.asking, checked.mark()) != nil {
 		return
 	}
 	e.telling.Lock()
@@ -89,62 +161,13 @@ func (e *earlyCheck) run(saved *Status) {
 	e.show(checked)
 }
 
-func (e *earlyCheck) awaitSeal() error {
-	select {
-	case <-e.sealed:
-		return nil
-	case <-e.ctx.Done():
-		return context.Cause(e.ctx)
-	}
-}
-
-func (e *earlyCheck) try(known *Status) (*Receipt, error) {
-	m, roster := e.nearFirst()[0], e.Trust().Epoch()
-	request := &wire.EarlyRequest{Tally: known.Tally, MinHeight: known.Height}
-	expected, err := m.api.GetExpected(e.asking, request)
-	if err != nil {
-		if known.Stage == ledger.Collecting && e.asking.Err() != nil && e.ctx.Err() == nil {
-			m.bench(0) // it has sat on the call from the seal to the publication
-		}
-		if wait.Closed(e.sealed) {
-			go e.sealedReports() // they are most of a receipt
-		}
-		return nil, err
-	}
-	e.fetched = make(chan struct{})
-	go e.checkAhead(m, request, expected, e.fetched)
-	r, err := m.api.GetEarlyReceipt(e.asking, request)
-	if err != nil {
-		return nil, err
-	}
-	// The reports are those of the seal that the wait has seen to be current, so no receipt with another seal passes.
-	if err := e.awaitSeal(); err != nil {
-		return nil, err
-	}
-	e.awaitExpected()
-	r.Reports, err = e.sealedReports()
-	if err != nil {
-		return nil, err
-	}
-	checked, err := e.verify(wire.Encode(r), e.id, roster, false)
-	if err != nil {
-		m.fail(falseAnswer(err))
-		return nil, err
-	}
-	return checked, e.follow(e.asking, checked.mark())
-}
-
 // awaitExpected gives expected reports that are on their way as long as any download gets, before others are asked for them.
 func (e *earlyCheck) awaitExpected() {
-	if e.fetched == nil {
-		return
+	if e.fetched != nil {
+		ctx, cancel := context.WithTimeout(e.ctx, e.patienceFor(e.nearFirst()[0], &e.downloads))
+		defer cancel()
+		await(ctx, e.fetched)
 	}
-	select {
-	case <-e.fetched:
-	case <-time.After(e.patienceFor(e.nearFirst()[0], &e.downloads)):
-	case <-e.ctx.Done():
-	}
-	e.fetched = nil
 }
 
 // held returns the reports with these hashes, with nil for each that has not come.
@@ -158,10 +181,10 @@ func (e *earlyCheck) held(hashes [][]byte) [][]byte {
 	return reports
 }
 
-func (e *earlyCheck) checkAhead(m *member, request *wire.EarlyRequest, expected *wire.Expected, fetched chan<- struct{}) {
+func (e *earlyCheck) checkAhead(m *member, request *wire.EarlyRequest, expected *wire.Expected) {
 	hashes := expected.Seal.GetReports()
 	err := e.fetchExpected(m, request, hashes)
-	close(fetched)
+	close(e.fetched)
 	if err == nil {
 		_ = e.receipts.CheckAhead(request.Tally, expected, e.held(hashes), receipt.Options{FindModel: e.HeldModel}) // the receipt's check gives the verdict
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -34,4 +35,12 @@ func (c *Client) AnyReceipt(ctx context.Context, id []byte) error {
 	}
 	_, err := ask(ctx, c, &c.downloads, fetch, func(*heldBlob) (any, error) { return nil, nil })
 	return err
+}
+
+// Nearest returns the link to the member that calls turn to first, or nil.
+func (c *Client) Nearest() *link.Link {
+	if m := c.near(); m != nil {
+		return m.link
+	}
+	return nil
 }

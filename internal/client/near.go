@@ -4,9 +4,9 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
-
-	"github.com/tallyboard/tallyboard/internal/host/wait"
 )
 
 // A model or a receipt of a few megabytes takes a new connection up to ten round trips, which to another continent is
@@ -19,11 +19,12 @@ const (
 	nearFor = 20 * time.Second
 )
 
-// A race names the member that was the first to answer.
+// A race names the two members that were the first to answer.
 type race struct {
-	began  time.Time
-	ended  chan struct{}
-	winner *member // set before ended is closed; nil if none answered in time
+	began time.Time
+	ended chan struct{} // once there is a winner, or will be none
+
+	winner, runnerUp atomic.Pointer[member]
 }
 
 // FindNear returns once a recent race has ended, and begins one if need be. Calls then turn first to its winner.
@@ -43,7 +44,8 @@ func (c *Client) FindNear(ctx context.Context) {
 }
 
 func (c *Client) run(r *race) {
-	defer close(r.ended)
+	end := sync.OnceFunc(func() { close(r.ended) })
+	defer end()
 	ctx, cancel := context.WithTimeout(c.life, writeDelay)
 	defer cancel()
 	members := c.preferred()
@@ -58,9 +60,33 @@ func (c *Client) run(r *race) {
 		}()
 	}
 	for range members {
-		r.winner = <-answered
-		if r.winner != nil {
+		switch m := <-answered; {
+		case m == nil:
+		case r.winner.Load() == nil:
+			r.winner.Store(m)
+			end()
+		default:
+			r.runnerUp.Store(m)
 			return
+		}
+	}
+}
+
+// near returns the winner of the last race, or nil.
+func (c *Client) near() *member {
+	if r := c.race.Load(); r != nil {
+		return r.winner.Load()
+	}
+	return nil
+}
+
+// passOver has a winner that lags change places with the runner-up. Benching it would send the client to a far member.
+func (c *Client) passOver(m *member) {
+	r := c.race.Load()
+	if next := r.runnerUp.Load(); next != nil {
+		swapped := r.winner.CompareAndSwap(m, next)
+		if swapped {
+			r.runnerUp.Store(m)
 		}
 	}
 }
@@ -80,11 +106,8 @@ func (m *member) greet(ctx context.Context) error {
 
 // nearFirst is [Client.preferred], with the winner of the last race first unless it is benched.
 func (c *Client) nearFirst() []*member {
-	members, r := c.preferred(), c.race.Load()
-	if r == nil || !wait.Closed(r.ended) {
-		return members
-	}
-	if i := slices.Index(members, r.winner); i > 0 && !r.winner.isBenched() {
+	members, near := c.preferred(), c.near()
+	if i := slices.Index(members, near); i > 0 && !near.isBenched() {
 		members[0], members[i] = members[i], members[0]
 	}
 	return members
@@ -93,7 +116,7 @@ func (c *Client) nearFirst() []*member {
 // patienceFor returns how long a call waits for the member that it asks first. A liar can win every race, and then answer each
 // call just in time, so that the pace learns to wait ever longer. So the winner gets at most twice the pace's least delay.
 func (c *Client) patienceFor(first *member, p *pace) time.Duration {
-	if r := c.race.Load(); r != nil && wait.Closed(r.ended) && r.winner == first {
+	if first == c.near() {
 		return min(p.delay(), 2*p.least)
 	}
 	return p.delay()

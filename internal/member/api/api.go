@@ -124,15 +124,18 @@ func (s *Server) Handler() http.Handler {
 	return s.metered(mux)
 }
 
-// greetingDelay is longer than the three round trips that a new link takes across a continent.
-const greetingDelay = 300 * time.Millisecond
+// These are longer than the three round trips that a new link takes within a region, and across a continent.
+const busyGreetingDelay, starvedGreetingDelay = 30 * time.Millisecond, 300 * time.Millisecond
 
 // greet answers a client that looks for a near member. Where most teams are near the same few members, those would
-// carry all the models and receipts, and hold every score up. So one that is short of cores answers late.
+// carry all the models and receipts, and hold every score up. So one that is busy lets a neighbour answer first, and one that is starved anyone.
 func (s *Server) greet(_ http.ResponseWriter, r *http.Request) {
 	r.Body.Close() // so that none of it gathers meanwhile
-	if s.Tallies.IsBusy() {
-		wait.For(r.Context(), greetingDelay)
+	switch {
+	case s.Tallies.IsStarved():
+		wait.For(r.Context(), starvedGreetingDelay)
+	case s.Tallies.IsBusy():
+		wait.For(r.Context(), busyGreetingDelay)
 	}
 }
 

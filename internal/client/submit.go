@@ -149,9 +149,9 @@ func (c *Client) Send(ctx context.Context, team *identity.Key, challenge string,
 
 func (c *Client) submit(ctx context.Context, id []byte, request *wire.SubmitRequest) (*Status, error) {
 	pace, send := &c.writes, func(ctx context.Context, m *member) (*wire.StateProof, error) { return m.api.Submit(ctx, request) }
-	if len(request.Model) > wire.LargeModelBytes {
+	if len(request.Model) > wire.PulledModelBytes {
 		u := &upload{signed: request.Submission, model: request.Model}
-		pace, send = u.pace(), u.submit
+		pace, send = u.pace(pace), u.submit
 	}
 	return askSeveral(ctx, c, pace, 1, len(request.Model), send,
 		func(w *wire.StateProof) (*Status, error) {

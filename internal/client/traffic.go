@@ -12,6 +12,9 @@ import (
 // steadyGap is less than the quiet after which a link is pinged, so the answers to pings are never steady traffic.
 const steadyGap = 1500 * time.Millisecond
 
+// longestPause is how long an upload may stand still before another member is asked.
+const longestPause = 6 * time.Second
+
 // traffic says when a member was last sending steadily. While it takes in an upload it sends a stream of HTTP/2's window
 // updates. Those show progress from end to end, where the bytes that were written may be megabytes ahead, in buffers and proxies.
 type traffic struct {
@@ -87,7 +90,9 @@ func (q *inquiry) forUpload(size int, patience time.Duration) (rest time.Duratio
 	toPassItOn := max(patience, UploadTime(size))
 	for m, asked := range q.silent {
 		if steady := m.traffic.lastSteady(); steady.After(asked) {
-			rest = max(rest, toPassItOn+min(time.Until(steady), time.Until(asked)+SlowestUpload(size)))
+			// On a line that takes long, one lost packet can hold everything up for the length of a router's queue, twice over.
+			pause := max(toPassItOn, min(2*steady.Sub(asked), longestPause))
+			rest = max(rest, pause+min(time.Until(steady), time.Until(asked)+SlowestUpload(size)))
 		}
 	}
 	return rest

@@ -11,8 +11,10 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/hospital/site"
+	"github.com/tallyboard/tallyboard/internal/host/fair"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/compress"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
@@ -29,6 +31,7 @@ const (
 // A Supplier fetches models, and chooses the member to ask first. It is safe for concurrent use.
 type Supplier struct {
 	site   *site.Site
+	line   *link.Line
 	routes []*route // in the order of its members
 
 	mu         sync.Mutex
@@ -36,7 +39,9 @@ type Supplier struct {
 }
 
 // NewSupplier returns a supplier that goes by the round trips which b measures while it runs.
-func NewSupplier(s *site.Site, b *Broadcaster) *Supplier { return &Supplier{site: s, routes: b.routes} }
+func NewSupplier(s *site.Site, b *Broadcaster) *Supplier {
+	return &Supplier{site: s, line: link.NewLine(), routes: b.routes}
+}
 
 // choice returns any of the members that answer pings soonest. Were it always the very quickest,
 // all the hospitals of a region would fetch every model from one member.
@@ -78,11 +83,12 @@ func (s *Supplier) FetchModel(ctx context.Context, t *wire.Tally) ([]byte, error
 	if err != nil {
 		return nil, err
 	}
-	if submission.IsLarge() {
-		return s.pullModel(ctx, t.Number, submission)
-	}
 	first := s.choice()
-	file, err := link.Fetch(ctx, s.site.MembersFrom(slices.Index(s.site.Members, first)), hedgeDelay, fetchTimeout, func(ctx context.Context, m *site.Member) ([]byte, error) {
+	members := s.site.MembersFrom(slices.Index(s.site.Members, first))
+	if submission.IsPulled() {
+		return s.pullModel(ctx, t, submission, members)
+	}
+	file, err := link.Fetch(ctx, s.line, members, hedgeDelay, fetchTimeout, func(ctx context.Context, m *site.Member) ([]byte, error) {
 		blob, err := getModel(ctx, m, t)
 		if blob.GetCompressed() {
 			blob.Data, err = compress.Expand(blob.Data)
@@ -109,15 +115,25 @@ func getModel(ctx context.Context, m *site.Member, t *wire.Tally) (*wire.Blob, e
 	return m.Hospital.GetModel(ctx, &wire.Number{Tally: t.Number})
 }
 
-// pullModel is FetchModel for a large one.
-func (s *Supplier) pullModel(ctx context.Context, tally uint64, submission *wire.Submission) ([]byte, error) {
+// pullModel is FetchModel for one that is worth resuming.
+func (s *Supplier) pullModel(ctx context.Context, t *wire.Tally, submission *wire.Submission, members []*site.Member) (file []byte, _ error) {
 	var links []*link.Link
-	for _, m := range s.site.Members {
+	for _, m := range members {
 		links = append(links, m.Link)
 	}
-	file := make(link.Buffer, min(submission.ModelBytes, ledger.MaxModelBytes))
-	pull := link.Pull{Procedure: wireconnect.HospitalServiceGetModelProcedure, Request: &wire.Number{Tally: tally}, Size: len(file), Hash: submission.Model}
-	if err := pull.From(ctx, links, file); err != nil {
+	pull := link.Pull{
+		Line: s.line, Procedure: wireconnect.HospitalServiceGetModelProcedure, Request: &wire.Number{Tally: t.Number},
+		Size: int(min(submission.ModelBytes, ledger.MaxModelBytes)), Hash: submission.Model,
+		Members: func() []*link.Link { return links }, Faulty: identity.Faulty(len(links)),
+	}
+	if t.Number == 0 {
+		pull.Procedure, pull.Request = wireconnect.HospitalServiceGetAnnouncedModelProcedure, &wire.AnnouncedModelRequest{Submission: t.Id}
+	}
+	err := s.line.InTurn(ctx, pull.Size, "", fair.Owner{submission.Challenge, t.Team}, func() error {
+		file = make([]byte, pull.Size)
+		return pull.Into(ctx, link.Buffer(file))
+	})
+	if err != nil {
 		return nil, fmt.Errorf("fetching the model: %w", err)
 	}
 	return file, nil

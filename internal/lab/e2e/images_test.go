@@ -135,7 +135,8 @@ func TestALargeModelReachesEveryMemberAndOnlyItsTeamCanSubmitIt(t *testing.T) {
 	copied := make(link.Buffer, len(large.file))
 	pull := link.Pull{Procedure: "/tallyboard.v1.PeerService/CopyModel", Request: &wire.ModelRequest{Hash: wire.Hash(large.file)}, Size: len(copied), Hash: wire.Hash(large.file)}
 	wiped := c.doors(c.keyOf(c.Members[0]))[3].link
-	c.await(func() error { return pull.From(c.ctx, []*link.Link{wiped}, copied) })
+	pull.Line, pull.Members = link.NewLine(), func() []*link.Link { return []*link.Link{wiped} }
+	c.await(func() error { return pull.Into(c.ctx, copied) })
 
 	// Its hash is on the ledger, and every member holds it.
 	rival := c.request(c.Teams[1].Key, large)

@@ -50,6 +50,7 @@ type account struct {
 	began     time.Time
 	received  int
 	canStream bool
+	offset    int // of the first byte of a blob that the caller lacks
 	isHTTP2   bool
 	download  *Download // to be written once the handler has returned
 	stall     *time.Timer
@@ -95,7 +96,7 @@ func (s *Server) metered(next http.Handler) http.Handler {
 		a := &account{
 			ResponseWriter: w, body: r.Body, owner: owner, began: time.Now(), cancel: cancel, hangUp: func() { link.HangUp(ctx) },
 			canStream: len(s.Calls) == 0 && r.Header.Get("Content-Type") == "application/proto", isHTTP2: r.ProtoMajor == 2,
-			leaving: s.limits.leaving[owner[0]], scratch: s.limits.scratch,
+			leaving: s.limits.leaving[owner[0]], scratch: s.limits.scratch, offset: link.Offset(r),
 		}
 		a.stall = time.AfterFunc(math.MaxInt64, a.abort)
 		defer a.close()

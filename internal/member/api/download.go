@@ -37,6 +37,7 @@ type part struct {
 	encoded []byte
 	spooled *os.File // closed once it is sent, or else by the collector
 	blob    *blobs.Ref
+	skipped int // bytes at the start of that blob
 }
 
 // addFields adds the fields that are set in a message.
@@ -112,13 +113,26 @@ func (d *Download) Send(w io.Writer) error {
 			p.spooled.Close()
 		}
 		if err == nil && p.blob != nil {
-			err = d.keeper.Copy(buffered, *p.blob)
+			err = d.keeper.Copy(&skipper{buffered, p.skipped}, *p.blob)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return buffered.Flush()
+}
+
+// A skipper drops the first bytes that are written to it.
+type skipper struct {
+	to   io.Writer
+	left int
+}
+
+func (s *skipper) Write(p []byte) (int, error) {
+	skipped := min(s.left, len(p))
+	s.left -= skipped
+	n, err := s.to.Write(p[skipped:])
+	return skipped + n, err
 }
 
 // deliver answers a call with a download. Connect can only send a message that is whole in memory. But in its
@@ -201,7 +215,7 @@ func (s *Server) heldShares(ctx context.Context, t *wire.Tally) (set *wire.Share
 	return set, err
 }
 
-// deliverBlob answers a call with one blob.
+// deliverBlob answers a call with one blob, or with the rest of it.
 func (s *Server) deliverBlob(ctx context.Context, ref blobs.Ref, from source) (*wire.Blob, error) {
 	refs := []blobs.Ref{ref}
 	sizes, err := s.checkBlobs(ctx, refs, from, math.MaxInt)
@@ -209,6 +223,15 @@ func (s *Server) deliverBlob(ctx context.Context, ref blobs.Ref, from source) (*
 		return nil, err
 	}
 	d := &Download{keeper: s.Blobs}
-	d.addBlobs(fieldOf(new(wire.Blob), "data"), refs, sizes)
+	skipped := min(offsetOf(ctx), sizes[0])
+	d.addBlobs(fieldOf(new(wire.Blob), "data"), refs, []int{sizes[0] - skipped})
+	d.parts[0].skipped = skipped
 	return deliver[wire.Blob](ctx, d)
+}
+
+func offsetOf(ctx context.Context) int {
+	if a := accountOf(ctx); a != nil {
+		return a.offset
+	}
+	return 0
 }

@@ -1,7 +1,9 @@
 package api
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"sync"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -32,8 +34,9 @@ func newShrunkModels() *shrunkModels {
 }
 
 // get returns the compressed form of a model, or nil. It reads the model only if it has not done so lately.
-func (m *shrunkModels) get(ctx context.Context, hash []byte, read func() ([]byte, error)) ([]byte, error) {
-	return wait.Shared(ctx, &m.making, string(hash), func() ([]byte, error) {
+// Callers that read it in the same way share one reading.
+func (m *shrunkModels) get(ctx context.Context, hash []byte, way string, read func() ([]byte, error)) ([]byte, error) {
+	return wait.Shared(ctx, &m.making, string(hash)+way, func() ([]byte, error) {
 		m.mu.Lock()
 		form, known := m.forms.Get(string(hash))
 		m.mu.Unlock()
@@ -56,18 +59,26 @@ func (m *shrunkModels) get(ctx context.Context, hash []byte, read func() ([]byte
 	})
 }
 
-// deliverModel answers a hospital with a saved model, compressed if that pays.
-func (s *Server) deliverModel(ctx context.Context, submission *wire.Submission) (*wire.Blob, error) {
+// deliverModel answers a call with a model, compressed if that pays.
+func (s *Server) deliverModel(ctx context.Context, submission *wire.Submission, from source) (*wire.Blob, error) {
 	ref := blobs.ModelIn(submission)
-	if !compress.Suits(int(submission.ModelBytes)) {
-		return s.deliverBlob(ctx, ref, diskOrPeers)
+	if !compress.Suits(int(submission.ModelBytes)) || offsetOf(ctx) > 0 {
+		return s.deliverBlob(ctx, ref, from)
 	}
 	if err := accountOf(ctx).grow(int(submission.ModelBytes)); err != nil {
 		return nil, err
 	}
-	form, err := s.shrunk.get(ctx, submission.Model, func() ([]byte, error) { return s.Blobs.Get(s.Life, ref) })
+	form, err := s.shrunk.get(ctx, submission.Model, fmt.Sprint(from, submission.ModelBytes), func() ([]byte, error) {
+		if from == diskOrPeers {
+			return s.Blobs.Get(s.Life, ref)
+		}
+		if size, err := s.Blobs.Check(ref); err != nil || size != int(submission.ModelBytes) { // the size is the caller's word
+			return nil, cmp.Or(err, blobs.ErrMissing)
+		}
+		return s.Blobs.Held(ref)
+	})
 	if err == nil && form == nil {
-		return s.deliverBlob(ctx, ref, diskOrPeers)
+		return s.deliverBlob(ctx, ref, from)
 	}
 	return &wire.Blob{Data: form, Compressed: true}, err
 }

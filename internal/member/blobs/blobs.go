@@ -24,7 +24,6 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
-	"github.com/tallyboard/tallyboard/internal/host/fair"
 	"github.com/tallyboard/tallyboard/internal/host/monitor"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -61,9 +60,9 @@ var ErrMissing = packs.ErrMissing
 
 // A Ref says where a blob belongs, and what its hash is.
 type Ref struct {
-	model      bool // models are stored apart, since only members and enrolled hospitals may read them
-	pack, hash Hash
-	largeBytes int // the size of a large model, which is never fetched into memory, and otherwise 0
+	model       bool // models are stored apart, since only members and enrolled hospitals may read them
+	pack, hash  Hash
+	pulledBytes int // the size of a model that is pulled into a scratch file, and otherwise 0
 }
 
 // Model refers to a submitted model. Like the other two kinds, it panics on a hash of the wrong length.
@@ -72,14 +71,14 @@ func Model(hash []byte) Ref { return Ref{model: true, pack: Hash(hash), hash: Ha
 // ModelIn is Model for the one that a submission names, which may be large.
 func ModelIn(submission *wire.Submission) Ref {
 	ref := Model(submission.Model)
-	if submission.IsLarge() {
-		ref.largeBytes = int(submission.ModelBytes)
+	if submission.IsPulled() {
+		ref.pulledBytes = int(submission.ModelBytes)
 	}
 	return ref
 }
 
 // IsLarge reports whether this is a large model.
-func (r Ref) IsLarge() bool { return r.largeBytes > 0 }
+func (r Ref) IsLarge() bool { return r.pulledBytes > wire.LargeModelBytes }
 
 // Evidence refers to a report, a set of shares or a false share. A tally's are stored together.
 func Evidence(tallyID, hash []byte) Ref { return Ref{pack: Hash(tallyID), hash: Hash(hash)} }
@@ -91,7 +90,9 @@ type Peers interface {
 	// These fetch a blob from any peer, asking the likely holders first, and check its hash.
 	FetchModel(ctx context.Context, hash []byte, holders []uint32) ([]byte, error)
 	FetchEvidence(ctx context.Context, tallyID, hash []byte, holders []uint32) ([]byte, error)
-	PullModel(ctx context.Context, hash []byte, size int, holders []uint32, to io.WriterAt) error
+	PullModel(ctx context.Context, hash []byte, size int, holders func() []uint32, to io.WriterAt) error
+	// Line returns what those share.
+	Line() *link.Line
 }
 
 // Config is what a keeper needs.
@@ -118,20 +119,18 @@ type Keeper struct {
 	evidence *packs.Store   // a pack for each tally
 	archive  *packs.Archive // nil if there is none
 
-	window *link.Window // of the fetches that nobody is waiting for
-	watch  archiveWatch
+	watch archiveWatch
 
-	dating        sync.RWMutex // read-locked to store a blob with a day, and locked to discard one
-	fetching      singleflight.Group
-	pulls         *fair.Turns
-	pullsByHolder sync.Map            // see pullsAtOnce
-	modelRoom     *semaphore.Weighted // see fetchedModelBytes
-	backlog       backlog
+	dating    sync.RWMutex // read-locked to store a blob with a day, and locked to discard one
+	fetching  singleflight.Group
+	pulls     pulls
+	modelRoom *semaphore.Weighted // see fetchedModelBytes
+	backlog   backlog
 }
 
 // Open opens the stores in a data folder. Fetches that outlast their callers end with ctx.
 func Open(ctx context.Context, c Config) (*Keeper, error) {
-	k := &Keeper{Config: c, life: ctx, window: link.NewWindow(), pulls: fair.NewTurns(pullsAtOnce), modelRoom: semaphore.NewWeighted(fetchedModelBytes)}
+	k := &Keeper{Config: c, life: ctx, modelRoom: semaphore.NewWeighted(fetchedModelBytes)}
 	if c.Archive != "" {
 		k.archive = packs.NewArchive(c.Archive)
 		k.archive.Mounted, k.archive.Stopped = k.takeInventory, ctx.Done()
@@ -319,8 +318,8 @@ func (k *Keeper) keep(ctx context.Context, refs ...Ref) error {
 		return full
 	}
 	fetch := func(ref Ref) error {
-		if ref.IsLarge() {
-			return k.keepLarge(ctx, ref, nil)
+		if ref.pulledBytes > 0 {
+			return k.keepPulled(ctx, ref, nil)
 		}
 		blob, err := k.Find(ctx, ref)
 		if err != nil {

@@ -18,6 +18,7 @@ import (
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/member/membertest"
 	"github.com/tallyboard/tallyboard/internal/member/mesh"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
 )
@@ -106,7 +107,9 @@ func (k *testKeeper) FetchModel(_ context.Context, hash []byte, _ []uint32) ([]b
 	return k.fetch(Model(hash))
 }
 
-func (k *testKeeper) PullModel(_ context.Context, hash []byte, _ int, _ []uint32, to io.WriterAt) error {
+func (*testKeeper) Line() *link.Line { return link.NewLine() }
+
+func (k *testKeeper) PullModel(_ context.Context, hash []byte, _ int, _ func() []uint32, to io.WriterAt) error {
 	model, err := k.fetch(Model(hash))
 	if err == nil {
 		_, err = to.WriteAt(model, 0)

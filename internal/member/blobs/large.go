@@ -14,12 +14,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// A large model (see [wire.Submission.IsLarge]) passes from the network to a scratch file, and from there
+// A model that is pulled (see [wire.Submission.IsPulled]) passes from the network to a scratch file, and from there
 // into its pack, a piece at a time. Only its admission has all of it in memory.
-
-// pullsAtOnce bounds the large models that a member is fetching, or has fetched and not yet stored.
-// It leaves out those that no honest member need have. Of those, each member that names some gets one turn of its own.
-const pullsAtOnce = 3
 
 // A Scratch is a whole model with the right hash, in a file that has no name and so does not outlast the process.
 type Scratch struct {
@@ -29,7 +25,7 @@ type Scratch struct {
 
 // Read returns the model.
 func (s *Scratch) Read() ([]byte, error) {
-	model := make([]byte, s.ref.largeBytes)
+	model := make([]byte, s.ref.pulledBytes)
 	_, err := s.file.ReadAt(model, 0)
 	return model, err
 }
@@ -53,9 +49,9 @@ func (k *Keeper) withScratch(ref Ref, fill func(*os.File) error, use func(*Scrat
 func (k *Keeper) Receive(ref Ref, next func() ([]byte, error), use func(*Scratch) error) error {
 	return k.withScratch(ref, func(file *os.File) error {
 		digest := sha256.New()
-		for size := 0; size <= ref.largeBytes; {
+		for size := 0; size <= ref.pulledBytes; {
 			part, err := next()
-			if err == io.EOF && size == ref.largeBytes && bytes.Equal(digest.Sum(nil), ref.hash[:]) {
+			if err == io.EOF && size == ref.pulledBytes && bytes.Equal(digest.Sum(nil), ref.hash[:]) {
 				return nil
 			}
 			if err == io.EOF {
@@ -73,31 +69,10 @@ func (k *Keeper) Receive(ref Ref, next func() ([]byte, error), use func(*Scratch
 	}, use)
 }
 
-// FindLarge is [Keeper.Find] for a large model, which it lends to use. Callers take turns by their owners.
-func (k *Keeper) FindLarge(ctx context.Context, ref Ref, owner fair.Owner, holders []uint32, use func(*Scratch) error) error {
-	turns := k.pulls
-	if len(holders) > 0 && len(holders) <= k.Replica.Faulty() {
-		own, _ := k.pullsByHolder.LoadOrStore(holders[0], fair.NewTurns(1))
-		turns = own.(*fair.Turns)
-	}
-	return turns.Do(ctx, owner, func() error {
-		return k.withScratch(ref, func(file *os.File) error {
-			if size, err := k.Check(ref); err == nil && size == ref.largeBytes {
-				return k.Copy(file, ref)
-			}
-			err := k.Peers.PullModel(ctx, ref.hash[:], ref.largeBytes, holders, file)
-			if len(holders) > 0 {
-				return err // nobody else was asked, so no quorum could deny it
-			}
-			return k.judgeFetch(err)
-		}, use)
-	})
-}
-
 // PutScratch stores a large model, and returns once it is synced. Call [Keeper.PutDay] first if it is not saved yet.
 func (k *Keeper) PutScratch(s *Scratch) error {
 	defer steps.Time("store")()
-	return k.failOn(k.models.PutFrom(s.ref.pack, s.ref.hash, io.NewSectionReader(s.file, 0, int64(s.ref.largeBytes))))
+	return k.failOn(k.models.PutFrom(s.ref.pack, s.ref.hash, io.NewSectionReader(s.file, 0, int64(s.ref.pulledBytes))))
 }
 
 // PutDay is [Keeper.PutOffered] without the model. It keeps the model's pack from being discarded before the submission's day is past.
@@ -107,13 +82,18 @@ func (k *Keeper) PutDay(submission *wire.Submission) error {
 	return k.put(k.models, submission.Model, binary.BigEndian.AppendUint32(nil, submission.Day))
 }
 
-// keepLarge leaves a large model on the disk. The fetch goes on if its caller gives up, since it can take longer than any caller waits.
-func (k *Keeper) keepLarge(ctx context.Context, ref Ref, holders []uint32) error {
+// keepPulled leaves such a model on the disk. The fetch goes on if its caller gives up, since it can take longer than any caller waits.
+func (k *Keeper) keepPulled(ctx context.Context, ref Ref, holders []uint32) error {
 	if k.Holds(ref) {
 		return nil
 	}
 	_, err := wait.Shared(ctx, &k.fetching, "large "+string(ref.hash[:]), func() (struct{}, error) {
-		return struct{}{}, k.FindLarge(k.life, ref, fair.Owner{""}, holders, k.PutScratch)
+		return struct{}{}, k.Pull(k.life, ref, fair.Owner{""}, holders, func(model *Scratch) error {
+			if k.Holds(ref) {
+				return nil
+			}
+			return k.PutScratch(model)
+		})
 	})
 	return err
 }

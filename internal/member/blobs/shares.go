@@ -85,7 +85,7 @@ func sharingOf(set *wire.ShareSet) uint32 {
 // fetchShares stores a good set of shares: one that a peer holds, or else one that t members make again.
 func (k *Keeper) fetchShares(ctx context.Context, t *wire.Tally) error {
 	// The ledger names the sets of the first quorum to decrypt, but a member may hold any other.
-	set, err := link.Fetch(ctx, k.Peers.Sources(k.Replica.Roster()), sharesHedge, sharesTimeout, func(ctx context.Context, source mesh.Source) (*wire.ShareSet, error) {
+	set, err := link.Fetch(ctx, k.Peers.Line(), k.Peers.Sources(k.Replica.Roster()), sharesHedge, sharesTimeout, func(ctx context.Context, source mesh.Source) (*wire.ShareSet, error) {
 		set, err := source.GetShares(ctx, &wire.Number{Tally: t.Number})
 		if err != nil {
 			return nil, err

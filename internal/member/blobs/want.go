@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -27,7 +28,7 @@ type want struct {
 // satisfyAll fetches what each want lacks, several at a time, and reports each outcome to done.
 // A want is final once the ledger can name no more blobs for it.
 func (k *Keeper) satisfyAll(ctx context.Context, wants []want, atOnce int, done func(w want, final bool, err error)) {
-	ctx = k.window.For(ctx, usualBlobBytes)
+	ctx = link.InBackground(ctx, usualBlobBytes)
 	var fetches errgroup.Group
 	fetches.SetLimit(atOnce)
 	for _, w := range wants {
@@ -66,7 +67,7 @@ func (k *Keeper) keepTally(ctx context.Context, number uint64) (final bool, err 
 	}
 	err = errors.Join(k.keepModel(ctx, t, model), k.keep(ctx, reports...))
 	if t.Result != nil {
-		_, sharesErr := k.shares(ctx, k.window.For(k.life, usualBlobBytes), t)
+		_, sharesErr := k.shares(ctx, link.InBackground(k.life, usualBlobBytes), t)
 		err = errors.Join(err, sharesErr)
 	}
 	return t.Result != nil || t.Dropped != nil, err
@@ -77,13 +78,13 @@ func (k *Keeper) keepModel(ctx context.Context, t *wire.Tally, model []Ref) erro
 	if len(k.lacking(model)) == 0 {
 		return nil
 	}
-	if submission, err := ledger.SubmissionOf(t); err == nil && !submission.IsLarge() {
+	if submission, err := ledger.SubmissionOf(t); err == nil && !submission.IsPulled() {
 		size := cmp.Or(int64(submission.ModelBytes), wire.LargeModelBytes)
 		if err := k.modelRoom.Acquire(ctx, size); err != nil {
 			return err
 		}
 		defer k.modelRoom.Release(size)
-		ctx = k.window.For(ctx, max(int(submission.ModelBytes), usualBlobBytes))
+		ctx = link.InBackground(ctx, max(int(submission.ModelBytes), usualBlobBytes))
 	}
 	return k.keep(ctx, model...)
 }
@@ -170,11 +171,11 @@ func (k *Keeper) keepOffer(ctx context.Context, offer *wire.Offer) error {
 	if err != nil || !slices.Contains(offer.Vouchers, k.Replica.Self()) {
 		return err
 	}
-	if submission.IsLarge() {
+	if submission.IsPulled() {
 		if err := k.PutDay(submission); err != nil {
 			return err
 		}
-		return k.keepLarge(ctx, ModelIn(submission), offer.Vouchers)
+		return k.keepPulled(ctx, ModelIn(submission), offer.Vouchers)
 	}
 	file, err := k.Find(ctx, Model(submission.Model), offer.Vouchers...)
 	if err != nil {

@@ -17,6 +17,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/member/statedb"
 	"github.com/tallyboard/tallyboard/internal/member/submitter"
 	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -31,6 +32,7 @@ type Member struct {
 	Submitter *submitter.Submitter
 
 	t      testing.TB
+	line   *link.Line
 	timeMs atomic.Int64  // of the last block
 	ahead  atomic.Uint64 // the height with which the others answer a poll
 	held   sync.Map      // the blobs that the others hold, by hash
@@ -44,7 +46,7 @@ type Member struct {
 
 // New returns member 0 of a consortium, at its present height.
 func New(t testing.TB, c *lt.Consortium) *Member {
-	m := &Member{Consortium: c, t: t}
+	m := &Member{Consortium: c, t: t, line: link.NewLine()}
 	m.Submitter = submitter.New(c.Member(0), c.Trust.ID, m, func(entry []byte) error {
 		m.mu.Lock()
 		defer m.mu.Unlock()
@@ -174,8 +176,10 @@ func (m *Member) FetchModel(_ context.Context, hash []byte, _ []uint32) ([]byte,
 	return nil, errors.New("no member holds that blob")
 }
 
-func (m *Member) PullModel(ctx context.Context, hash []byte, _ int, holders []uint32, to io.WriterAt) error {
-	model, err := m.FetchModel(ctx, hash, holders)
+func (m *Member) Line() *link.Line { return m.line }
+
+func (m *Member) PullModel(ctx context.Context, hash []byte, _ int, holders func() []uint32, to io.WriterAt) error {
+	model, err := m.FetchModel(ctx, hash, holders())
 	if err == nil {
 		_, err = to.WriteAt(model, 0)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,6 +22,7 @@ import (
 
 // A large model travels apart from its submission. The team uploads it to one member, which admits and stores it.
 // The submission alone is then sent, and relayed, and each other member pulls the model at its own pace.
+// A smaller one comes with its submission, but from there on it goes the same way: see [wire.Submission.IsPulled].
 //
 // That can take longer than the ledger keeps an offer. So a member remembers what it has admitted, and
 // vouches again whenever the team, which is still waiting, sends the submission again.
@@ -44,13 +46,7 @@ type largeModels struct {
 	fetched *fair.Pool
 	// This is by largeKey. To hold a model is not enough: its hash is public, and another team could name it.
 	admitted *lru.Cache[string, *wire.ProofDue]
-	pulling  sync.Map // by pullKey: what ends each pull
-}
-
-// A pullKey has the pull's sponsor, since a liar can make one on its word last for hours. That must keep no other from beginning.
-type pullKey struct {
-	model   string
-	sponsor sponsor
+	pulling  sync.Map // by pullKey: each *pull
 }
 
 func newLargeModels() *largeModels {
@@ -59,12 +55,11 @@ func newLargeModels() *largeModels {
 	return l
 }
 
-// endPulls ends every pull of a model that has come.
-func (l *largeModels) endPulls(model string) {
-	for key, end := range l.pulling.Range {
-		if key.(pullKey).model == model {
-			end.(context.CancelFunc)()
-		}
+// noteAdmitted remembers a model that is admitted and on the disk, and ends every pull of it.
+func (l *largeModels) noteAdmitted(request *ledger.Request, proof *wire.ProofDue) {
+	l.admitted.Add(largeKey(request), proof)
+	for _, p := range l.pullsOf(largeKey(request)) {
+		p.end()
 	}
 }
 
@@ -137,8 +132,7 @@ func (w *Worker) admitScratch(ctx context.Context, request *ledger.Request, mode
 		err = w.Blobs.PutScratch(model)
 	}
 	if err == nil {
-		w.large.admitted.Add(largeKey(request), proof)
-		w.large.endPulls(largeKey(request))
+		w.large.noteAdmitted(request, proof)
 	}
 	return err
 }
@@ -164,7 +158,6 @@ func (w *Worker) acceptApart(o *Offer) error {
 			return err
 		}
 	}
-	_, pulling := w.large.pulling.Load(pullKey{key, honestSponsor})
 	switch {
 	case admitted && w.Blobs.Holds(blobs.ModelIn(o.Submission)):
 		if !o.relayed {
@@ -175,40 +168,8 @@ func (w *Worker) acceptApart(o *Offer) error {
 	case o.relayed:
 		w.pull(o)
 		return nil
-	case pulling:
+	case slices.ContainsFunc(w.large.pullsOf(key), (*pull).isPromising):
 		return link.Busy("this member is still fetching the model", 2*time.Second)
 	}
-	return connect.NewError(link.CodeUploadFirst, errors.New("this member lacks the model; send that with Upload, and then submit again"))
-}
-
-// pull fetches, admits and vouches in the background. A failure is left for the next relay, or the next look at the ledger's offers.
-func (w *Worker) pull(o *Offer) {
-	key := pullKey{largeKey(o.Request), w.sponsorOf(o.Holders)}
-	ctx, cancel := context.WithCancel(w.life)
-	if _, begun := w.large.pulling.LoadOrStore(key, cancel); begun {
-		cancel()
-		return
-	}
-	claim := w.large.pulls.Claim(append(fair.Owner{fmt.Sprint(key.sponsor)}, ownerOf(o.Request)...), 1, cancel)
-	go func() {
-		defer w.large.pulling.Delete(key)
-		defer cancel()
-		if claim == nil {
-			return
-		}
-		defer claim.Release()
-		if w.checkDiskFor(o.Request, 2*int(o.Submission.ModelBytes)) != nil {
-			return
-		}
-		err := w.Blobs.FindLarge(ctx, blobs.ModelIn(o.Submission), ownerOf(o.Request), o.Holders, func(model *blobs.Scratch) error {
-			return w.admitScratch(ctx, o.Request, model)
-		})
-		if err != nil {
-			w.Log.Debug("fetching a large model", "team", o.Team.Card.Name, "error", err)
-			return
-		}
-		if proof, admitted := w.large.admitted.Get(key.model); admitted {
-			w.vouches.addOffer(&wire.OfferRef{Submission: o.sent.Submission, Proof: proof}, deadlinesOf(o.Request))
-		}
-	}()
+	return connect.NewError(link.CodeUploadFirst, errors.New("this member lacks the model; send that with the submission, or if it is over 8 MiB, with Upload and then submit again"))
 }

@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/member/blobs"
@@ -26,11 +27,12 @@ type trickler struct {
 	begun chan struct{}
 }
 
-func (m trickler) PullModel(ctx context.Context, hash []byte, size int, holders []uint32, to io.WriterAt) error {
-	if slices.Equal(holders, []uint32{3}) {
-		m.begun <- struct{}{}
-		<-ctx.Done()
-		return ctx.Err()
+func (m trickler) PullModel(ctx context.Context, hash []byte, size int, holders func() []uint32, to io.WriterAt) error {
+	for slices.Equal(holders(), []uint32{3}) {
+		wait.Nudge(m.begun)
+		if !wait.For(ctx, 10*time.Millisecond) {
+			return ctx.Err()
+		}
 	}
 	return m.Member.PullModel(ctx, hash, size, holders, to)
 }

@@ -5,7 +5,9 @@
 package compress
 
 import (
+	"cmp"
 	"errors"
+	"io"
 
 	"github.com/klauspost/compress/zstd"
 )
@@ -18,6 +20,9 @@ var (
 	encoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(2), zstd.WithWindowSize(1<<20))
 	decoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(2), zstd.WithDecoderMaxMemory(mostBytes))
 )
+
+// ErrDamaged is the refusal of bytes that [Shrink] did not make.
+var ErrDamaged = errors.New("the compressed model is damaged, or too large")
 
 // Suits reports whether a file of this size is worth trying.
 func Suits(size int) bool { return leastBytes <= size && size <= mostBytes }
@@ -37,7 +42,42 @@ func Shrink(file []byte) []byte {
 func Expand(shrunk []byte) ([]byte, error) {
 	file, err := decoder.DecodeAll(shrunk, nil)
 	if err != nil {
-		return nil, errors.New("the compressed model is damaged, or too large")
+		return nil, ErrDamaged
 	}
 	return file, nil
+}
+
+// ExpandTo is [Expand] for a file of a known size, which it writes as the bytes arrive.
+func ExpandTo(to io.Writer, shrunk io.Reader, size int) error {
+	both := &ends{from: shrunk, to: to}
+	stream, err := zstd.NewReader(both, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(mostBytes), zstd.WithDecoderLowmem(true))
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	if _, err := io.CopyN(both, stream, int64(size)); err != nil {
+		return cmp.Or(both.err, ErrDamaged)
+	}
+	return nil
+}
+
+// ends keeps the failure of a reader or a writer, which says nothing about the bytes between them.
+type ends struct {
+	from io.Reader
+	to   io.Writer
+	err  error
+}
+
+func (e *ends) Read(p []byte) (int, error) {
+	n, err := e.from.Read(p)
+	if err != io.EOF {
+		e.err = cmp.Or(e.err, err)
+	}
+	return n, err
+}
+
+func (e *ends) Write(p []byte) (int, error) {
+	n, err := e.to.Write(p)
+	e.err = cmp.Or(e.err, err)
+	return n, err
 }

@@ -130,6 +130,7 @@ func (l *listener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
+		limitUnsent(inner)
 		remote := inner.RemoteAddr().String()
 		c := &conn{Conn: inner, from: l, origin: Origin(remote), pool: l.visitors, bytes: connBytes, accepted: time.Now()}
 		if l.addresses.Take(c.origin, 1) == 0 && l.networks.Take(network(remote), 1) == 0 {

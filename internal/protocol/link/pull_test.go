@@ -2,12 +2,21 @@ package link
 
 import (
 	"bytes"
+	"context"
 	"io"
+	"math/rand/v2"
 	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/time/rate"
+
+	"github.com/tallyboard/tallyboard/internal/host/fair"
+	"github.com/tallyboard/tallyboard/internal/protocol/compress"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -20,13 +29,17 @@ type sender struct {
 func (s sender) RoundTrip(r *http.Request) (*http.Response, error) {
 	body, w := io.Pipe()
 	go func() {
-		for rest := wire.Encode(&wire.Blob{Data: s.blob}); len(rest) > 0 && r.Context().Err() == nil; time.Sleep(time.Second) {
+		for rest := wire.Encode(&wire.Blob{Data: s.blob[Offset(r):]}); len(rest) > 0 && r.Context().Err() == nil; time.Sleep(time.Second) {
 			n, _ := w.Write(rest[:min(len(rest), s.rate)])
 			rest = rest[n:]
 		}
 		w.CloseWithError(r.Context().Err())
 	}()
 	return &http.Response{StatusCode: http.StatusOK, Body: body}, nil
+}
+
+func pullOf(line *Line, blob []byte, members []*Link) Pull {
+	return Pull{Line: line, Request: new(wire.Empty), Size: len(blob), Hash: wire.Hash(blob), Members: func() []*Link { return members }, Faulty: 3}
 }
 
 func TestAPullPassesOverLiarsAndSettlesForASlowLink(t *testing.T) {
@@ -38,6 +51,8 @@ func TestAPullPassesOverLiarsAndSettlesForASlowLink(t *testing.T) {
 	}{
 		"after other bytes, too few and too many": {[]sender{{other, 1 << 30}, {blob[1:], 1 << 30}, {append(other, 0), 1 << 30}, {blob, 1 << 30}}, time.Second},
 		"after three that trickle":                {[]sender{{blob, 1}, {blob, 1 << 10}, {blob, 64 << 10}, {blob, 1 << 30}}, 20 * time.Second},
+		"after a trickle of other bytes":          {[]sender{{other, 1 << 10}, {blob, 1 << 30}}, 5 * time.Second},
+		"back from one that trickles":             {[]sender{{blob, 1 << 20}, {blob, 20 << 10}}, 30 * time.Second},
 		"on a slow link":                          {[]sender{{blob, 100 << 10}, {blob, 100 << 10}}, 5 * time.Minute},
 		"from nobody":                             {[]sender{{other, 1 << 30}, {blob, 1}}, 0},
 	} {
@@ -47,11 +62,106 @@ func TestAPullPassesOverLiarsAndSettlesForASlowLink(t *testing.T) {
 				members = append(members, &Link{Client: &http.Client{Transport: s}, URL: "https://member"})
 			}
 			began, got := time.Now(), make(Buffer, len(blob))
-			err := Pull{Request: new(wire.Empty), Size: len(blob), Hash: wire.Hash(blob)}.From(t.Context(), members, got)
+			err := pullOf(NewLine(), blob, members).Into(t.Context(), got)
 			if (err == nil) != (c.within > 0) || (err == nil && (!bytes.Equal(got, blob) || time.Since(began) > c.within)) {
 				t.Errorf("%s: got %v after %v", name, err, time.Since(began))
 			}
 			time.Sleep(2 * time.Second) // for the senders to end
 		})
 	}
+}
+
+// A neighbour is a member whose answers share a line. What it has sent still crosses that when the caller has hung up.
+type neighbour struct {
+	blob    []byte
+	line    *rate.Limiter
+	carried *atomic.Int64
+	fault   string
+}
+
+func (n neighbour) RoundTrip(r *http.Request) (*http.Response, error) {
+	const piece, inFlight = 8 << 10, 256 << 10
+	body, w := io.Pipe()
+	context.AfterFunc(r.Context(), func() { w.CloseWithError(r.Context().Err()) })
+	go func() {
+		rest := wire.Encode(&wire.Blob{Data: n.blob[Offset(r):]})
+		for sent, unwanted := 0, 0; len(rest) > 0 && unwanted < inFlight; sent += piece {
+			switch {
+			case n.fault == "stops" && sent > 1<<20:
+				return
+			case n.fault == "breaks" && sent > 1<<20:
+				w.CloseWithError(io.ErrUnexpectedEOF)
+				return
+			case n.fault == "drips":
+				time.Sleep(piece * time.Second / (20 << 10))
+			}
+			n.line.WaitN(context.Background(), piece)
+			n.carried.Add(piece)
+			if _, err := w.Write(rest[:min(len(rest), piece)]); err != nil {
+				unwanted += piece
+			}
+			rest = rest[min(len(rest), piece):]
+		}
+	}()
+	return &http.Response{StatusCode: http.StatusOK, Body: body}, nil
+}
+
+func TestPullsShareANarrowLineAndTakeEachByteAboutOnce(t *testing.T) {
+	const models, bytesPerSecond = 8, 10e6 / 8
+	blob := bytes.Repeat([]byte("model"), 800_000)
+	for name, faults := range map[string][]string{
+		"no fault":                           make([]string, 12),
+		"three stop":                         {"stops", "stops", "stops", 11: ""},
+		"three drip":                         {"drips", "drips", "drips", 11: ""},
+		"the only connection keeps breaking": {"breaks"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var (
+				members []*Link
+				carried atomic.Int64
+				pulling sync.WaitGroup
+			)
+			shared, line, began, order := rate.NewLimiter(bytesPerSecond, 8<<10), NewLine(), time.Now(), rand.New(rand.NewPCG(1, 2))
+			for _, fault := range faults {
+				members = append(members, &Link{Client: &http.Client{Transport: neighbour{blob, shared, &carried, fault}}, URL: "https://member"})
+			}
+			for range models {
+				first, got := order.IntN(len(members)), make(Buffer, len(blob))
+				pull := pullOf(line, blob, slices.Concat(members[first:], members[:first]))
+				pulling.Go(func() {
+					err := line.InTurn(t.Context(), len(blob), "", fair.Owner{""}, func() error { return pull.Into(t.Context(), got) })
+					if err != nil || !bytes.Equal(got, blob) {
+						t.Errorf("%s: %v", name, err)
+					}
+				})
+			}
+			pulling.Wait()
+			took := time.Since(began)
+			time.Sleep(time.Minute) // for what is still in flight
+			needed := float64(models * len(blob))
+			copies, slowness := float64(carried.Load())/needed, took.Seconds()*bytesPerSecond/needed
+			t.Logf("%s: %.2f times the bytes, in %.2f times the line's time", name, copies, slowness)
+			if copies > 1.15 || slowness > 1.5 {
+				t.Fail()
+			}
+		})
+	}
+}
+
+func FuzzABlobGivesItsSizeOrAnError(f *testing.F) {
+	model := bytes.Repeat([]byte("model"), 100_000)
+	shrunk := wire.Encode(&wire.Blob{Data: compress.Shrink(model), Compressed: true})
+	var got bytes.Buffer
+	if err := copyBlob(&got, bytes.NewReader(shrunk), len(model)); err != nil || !bytes.Equal(got.Bytes(), model) {
+		f.Fatalf("a compressed model did not come whole: %v", err)
+	}
+	f.Add(shrunk)
+	f.Add(shrunk[:len(shrunk)/2])
+	f.Add(wire.Encode(&wire.Blob{Data: compress.Shrink(bytes.Repeat(model, 8))}))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		var got bytes.Buffer
+		if err := copyBlob(&got, bytes.NewReader(encoded), len(model)); got.Len() > len(model) || (err == nil) != (got.Len() == len(model)) {
+			t.Errorf("%d bytes, and %v", got.Len(), err)
+		}
+	})
 }

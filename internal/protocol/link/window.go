@@ -3,7 +3,6 @@ package link
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -13,9 +12,9 @@ const (
 	queueTarget = 400 * time.Millisecond
 )
 
-// A Window bounds the bytes that a node has asked for in the background and not yet had. It follows the line as TCP's window does: it grows while
-// answers come promptly, and shrinks once they queue. Without it, many fetches at once would each take the full line for a slow member, and ask another.
-type Window struct {
+// A window bounds the bytes that a node has asked for in the background and not yet had. It follows the line as TCP's window does: it grows while
+// answers come promptly, and shrinks once they queue. So a rebuild leaves room for the messages that a score waits for.
+type window struct {
 	head  chan struct{} // a token for the caller at the head of the queue, so that small fetches cannot starve a large one
 	freed chan struct{} // wakes that caller
 
@@ -26,22 +25,22 @@ type Window struct {
 	quickest, usual, spread time.Duration // of the times that answers take
 }
 
-// NewWindow returns a window that assumes a narrow line.
-func NewWindow() *Window {
-	return &Window{head: make(chan struct{}, 1), freed: make(chan struct{}, 1), size: leastWindow}
+// newWindow returns a window that assumes a narrow line.
+func newWindow() *window {
+	return &window{head: make(chan struct{}, 1), freed: make(chan struct{}, 1), size: leastWindow}
 }
 
 type windowKey struct{}
 
 // A windowShare is what one fetch takes of a window.
 type windowShare struct {
-	*Window
+	*window
 	bytes int
 }
 
-// For returns a context in which each [Fetch] is for about so many bytes, and waits for room in the window.
-func (w *Window) For(ctx context.Context, bytes int) context.Context {
-	return context.WithValue(ctx, windowKey{}, windowShare{w, bytes})
+// InBackground returns a context in which each [Fetch] is for about so many bytes, and waits for room on its line.
+func InBackground(ctx context.Context, bytes int) context.Context {
+	return context.WithValue(ctx, windowKey{}, bytes)
 }
 
 // enter reports whether there was room before ctx ended. A fetch that is larger than the window goes alone.
@@ -105,36 +104,8 @@ func (s windowShare) leave(took time.Duration, err error) {
 	}
 }
 
-func fetchInWindow[C comparable, T any](ctx context.Context, share windowShare, candidates []C, delay, patience time.Duration, try func(context.Context, C) (T, error)) (T, error) {
-	type timed struct {
-		value T
-		took  time.Duration
-	}
-	if !share.enter(ctx) {
-		return timed{}.value, context.Cause(ctx)
-	}
-	delay = share.hedgeDelay(delay, patience/2)
-	// Every member gets its turn, however many before it are silent.
-	patience = max(patience, delay*time.Duration(len(candidates)+1))
-	// A member that is answering other fetches has this one in its queue.
-	var newest atomic.Pointer[C]
-	queued := func() bool {
-		asked := newest.Load()
-		if asked == nil {
-			return false
-		}
-		at, ever := share.answered.Load(*asked)
-		return ever && time.Since(at.(time.Time)) < delay
-	}
-	answer, err := fetch(ctx, candidates, delay, patience, slowestPull, queued, func(ctx context.Context, candidate C) (timed, error) {
-		newest.Store(&candidate)
-		began := time.Now()
-		value, err := try(ctx, candidate)
-		if err == nil {
-			share.answered.Store(candidate, time.Now())
-		}
-		return timed{value, time.Since(began)}, err
-	})
-	share.leave(answer.took, err)
-	return answer.value, err
+// isAnswering reports whether a member has lately answered another fetch, and so has this one in its queue.
+func (w *window) isAnswering(member any, within time.Duration) bool {
+	at, ever := w.answered.Load(member)
+	return ever && time.Since(at.(time.Time)) < within
 }

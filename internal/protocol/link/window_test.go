@@ -28,7 +28,8 @@ func TestAWindowFillsALineAndFetchesEachByteAboutOnce(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				var (
 					line     = rate.NewLimiter(rate.Limit(c.mbit)*1e6/8, piece)
-					ctx      = NewWindow().For(t.Context(), c.told)
+					ctx      = InBackground(t.Context(), c.told)
+					node     = NewLine()
 					order    = rand.New(rand.NewPCG(1, 2))
 					data     = strings.Repeat("x", piece)
 					began    = time.Now()
@@ -58,7 +59,7 @@ func TestAWindowFillsALineAndFetchesEachByteAboutOnce(t *testing.T) {
 				for range c.blobs {
 					candidates := order.Perm(members)
 					fetching.Go(func() {
-						if _, err := Fetch(ctx, candidates, 300*time.Millisecond, 10*time.Second, download); err != nil {
+						if _, err := Fetch(ctx, node, candidates, 300*time.Millisecond, 10*time.Second, download); err != nil {
 							t.Errorf("%s: %v", name, err)
 						}
 					})

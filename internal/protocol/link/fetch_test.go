@@ -23,7 +23,7 @@ func TestAFetchNeitherCrowdsASlowLinkNorWaitsLongForJunk(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var sharing atomic.Int64
 			began := time.Now()
-			_, err := Fetch(t.Context(), []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10}, 300*time.Millisecond, 10*time.Second, func(ctx context.Context, member int) (int, error) {
+			_, err := Fetch(t.Context(), NewLine(), []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10}, 300*time.Millisecond, 10*time.Second, func(ctx context.Context, member int) (int, error) {
 				received := ctx.Value(progressKey{}).([]*atomic.Int64)[0]
 				sharing.Add(1)
 				for (member < c.liars || received.Load() < size) && wait.For(ctx, tick) {

@@ -113,3 +113,11 @@ def test_clipped_errors(tmp_path: Path, noise: str) -> None:
         require_mean(got["clipped_mae"], np.abs(misses).mean(), table, "clipped_mae", 12, n, 0.005)
         require_mean(got["clipped_rmse"] ** 2, np.square(misses).mean(), table, "clipped_rmse", 144, n, 0.005)
         require_mean(got["clipped_mean_error"] + 12, misses.mean() + 12, table, "clipped_mean_error", 24, n, 0.001)
+
+
+def test_a_check_shows_the_log_loss_of_the_teams_own_model(tmp_path: Path) -> None:
+    with running(tmp_path, patients(1000, 2, 0), ["no", "yes"], 'rank_by = "log_loss"') as up:
+        x, y = up.records[FEATURES], up.records.label
+        model = make_pipeline(StandardScaler(), LogisticRegression()).fit(x, y)
+        own = metrics.log_loss(y, model.predict_proba(x))
+        assert up.teams[0].check(model).exact["log_loss"] == pytest.approx(own, abs=1e-5)

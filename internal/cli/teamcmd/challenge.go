@@ -147,6 +147,9 @@ func (c *challengeInfo) writeTimes(w io.Writer) {
 func (c *challengeInfo) writeTargets(w io.Writer) {
 	if c.Targets == nil {
 		fmt.Fprintf(w, "classes\t%s\nlabel column\t%s\ndefault class\t%s\n", strings.Join(c.Classes, ", "), c.Label, c.DefaultClass)
+		if words := challenge.ScoredHow(c.spec.Targets[0]); words != "" {
+			fmt.Fprintf(w, "figures\t%s\n", strings.TrimSpace(words))
+		}
 		return
 	}
 	for _, e := range challenge.Asked(c.spec) {

@@ -144,8 +144,8 @@ func lossOf(t *wire.Target) *Loss {
 	return written
 }
 
-// scoredHow returns sentences on the settings that a target's figures depend on, each after a space.
-func scoredHow(t *wire.Target) (words string) {
+// ScoredHow returns sentences on the settings that a target's figures depend on, each after a space.
+func ScoredHow(t *wire.Target) (words string) {
 	switch l := lossOf(t); t.Loss.GetRule() {
 	case wire.Loss_RULE_LOG_LOSS:
 		words = fmt.Sprintf(" The log loss keeps each probability at least %v from 0 and 1, and weighs the true classes by %v.", l.Clip, l.Weights)

@@ -286,7 +286,7 @@ func Asked(spec *wire.ChallengeSpec) (entries []Entry) {
 		case len(t.Classes) == 2:
 			e.Description = fmt.Sprintf("A model gives the probability of %q.", t.Classes[1])
 		}
-		e.Description += scoredHow(t)
+		e.Description += ScoredHow(t)
 		entries = append(entries, e)
 	}
 	return entries

@@ -1,0 +1,68 @@
+package ledger_test
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+func withCosts(spec *wire.ChallengeSpec) *wire.ChallengeSpec {
+	spec.Targets[0].Loss = &wire.Loss{Rule: wire.Loss_RULE_COST, Weights: []float64{1, 2, 5, 3}, Steps: 100_000, Parts: 9}
+	return spec
+}
+
+func TestNoPanelTakesMoreRecordsThanItsSumsCanHold(t *testing.T) {
+	const most = 1 << 32 / 100_000
+	c := lt.New(4)
+	c.Pass(lt.ChallengeMotion(withCosts(c.NoisySpec("sepsis", 2, 10))))
+	for seat := range uint32(16) {
+		name := lt.HospitalName(seat)
+		c.Pass(c.HospitalMotion(name))
+		if err := c.Block(c.Enrol(name, "sepsis", most, 0)).Verdicts[0]; (err == nil) != (seat < 15) {
+			t.Errorf("hospital %d: %v", seat+1, err)
+		}
+	}
+}
+
+func TestASumsNoiseIsWidenedWithItsTallys(t *testing.T) {
+	var terms *wire.ChallengeSpec
+	s := newStage(20, func(spec *wire.ChallengeSpec) {
+		spec.Noise = &wire.Noise{Budget: 1e9, Delta: 1e-6, Teams: 2, ScoresPerTeam: 8}
+		terms = withCosts(spec)
+	})
+	number, cohort := s.save("ada"), firstSeats(10)
+	s.serve(nil, cohort...)
+	s.wait(15*time.Second, nil, cohort...)
+	vouch := new(wire.Vouch)
+	for _, seat := range cohort {
+		vouch.Reports = append(vouch.Reports, s.Keep(number, seat, s.Report(number, seat)))
+	}
+	s.Accept(s.Vouches(s.Quorum(), vouch)...)
+	s.Publish(number)
+	tally, layout := s.Tally(number), ledger.Layout(terms)
+	if tally.Result == nil || tally.Widenings == 0 {
+		t.Fatalf("the tally is %v", tally)
+	}
+	signed := ledger.SignedCounts(layout, lt.Must(ledger.RowOf(tally)))
+	noise := float64(signed[len(signed)-1])
+	for _, seat := range tally.Seal.Cohort {
+		noise -= float64(s.Counts(number, seat)[layout.Decrypted()])
+	}
+	if sigma := layout.SumWidths(privacy.Width(tally.NoiseWidth))[0].Sigma(len(tally.Seal.Cohort)); noise == 0 || math.Abs(noise) > 6*sigma {
+		t.Errorf("the sum has noise of %v, for a sigma of %v", noise, sigma)
+	}
+}
+
+// Those rules would not check it.
+func TestVersion1AdmitsNoLoss(t *testing.T) {
+	c := lt.NewUnder(1, 4)
+	c.Accept(c.Approve(0, lt.ChallengeMotion(c.NoisySpec("plain", 2, 10))))
+	if c.Block(c.Approve(0, lt.ChallengeMotion(withCosts(c.NoisySpec("sepsis", 2, 10))))).Verdicts[0] == nil {
+		t.Error("it is approved")
+	}
+}

@@ -30,7 +30,19 @@ These are means of 300 simulated draws, for 100 logistic regressions on SUPPORT 
 | at 0.05 | nine tenths | 0.43 | 0.55 |
 | at 0.1 | nine tenths | 0.49 | 0.61 |
 
+## On real nodes
+Every run of `examples/support/ranking.py` at 98f27632, with 4 members, 20 hospitals and proofs. τ is between the board's order and that of the teams' own models, without bins. One run's τ varies by about 0.045.
+
+| `rank_by` | on the board: 7,105 patients, 10 scores a team | in the final: 5,000 patients |
+| --- | --- | --- |
+| `brier`, summed | 0.41, 0.49, 0.51 | 0.58, 0.60, 0.62 |
+| `auroc`, in the bins that suit those records | 0.45, 0.48 | 0.52, 0.54 |
+
+The targets were 0.45 and 0.55. The Brier sum's means are 0.47 and 0.60, and one of its three boards missed. One earlier run, before [W610](bugs/W610-bins-for-a-common-outcome.md) was fixed, gave 0.46.
+In simulation, 16 or 32 bins did no better than 8 (0.47 and 0.48, against 0.49), and 19 parts added under 0.01.
+
 ## Wrong guesses
+- **We expected the sum to rank far better than AUROC.** It does against the 0.13 of version 1's 32 bins. But in 8 bins that suit both classes, AUROC does as well on the board. Rarer outcomes were not measured.
 - **Rounding to the nearest step brought W600 back.** An independent check chose each bin's risk so that both classes' integers rounded down. At 10,000 steps that lowered a published log loss from 0.0490 to 0.0475,
   while the real one rose. Losses now round up, so a sum never flatters. A team can still avoid the half step that an honest one pays on average.
 - **One sum is further from Gaussian than two counts.** Whole budgets keep δ at 0.44 of what is stated. But the ε that the first score said was spent had 1.9 times its δ, at ε = 32. With sums, the first sixteenth now counts three times.

@@ -70,7 +70,9 @@ def test_the_operators_that_pytorch_exports(digits: Consortium) -> None:
     outputs: Any = ReferenceEvaluator(model).run(None, {"x": IMAGES[TEST]})
     predicted = outputs[0].argmax(axis=1)
     assert len(set(predicted)) > 2, "so few classes would hide a wrong answer"
-    assert digits.teams[0].submit(model).matrix.to_numpy().tolist() == digits.matrix(predicted)
+    score = digits.teams[0].submit(model)
+    assert score.matrix.to_numpy().tolist() == digits.matrix(predicted)
+    assert score.inference_proved and score.inference_checked
 
 
 @pytest.mark.pytorch
@@ -109,6 +111,6 @@ def test_a_network_from_pytorch(digits: Consortium, dynamo: bool) -> None:
         )
     score = digits.teams[0].submit("model.onnx")
     assert score.matrix.to_numpy().tolist() == digits.matrix(network(images[TEST]).argmax(dim=1).numpy())
-    assert score.metrics["accuracy"] > 0.9
+    assert score.metrics["accuracy"] > 0.9 and score.inference_proved
     guarded = {node.op_type for node in onnx.parser.parse_model(BY_HAND).graph.node}
     assert {node.op_type for node in onnx.load("model.onnx").graph.node} <= guarded

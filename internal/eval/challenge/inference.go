@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -38,8 +40,7 @@ var defaultScale = Scale{Min: -8000, Max: 8000}
 
 func (f *File) setInference(spec *wire.ChallengeSpec) error {
 	setting := cmp.Or(f.Inference, InferenceRequired)
-	// Images are proved only if the organiser asks for it, since their scale must fit the pixels.
-	if f.Inference == "" && (len(spec.Shape) > 1 || ledger.CanProve(spec) != nil) {
+	if f.Inference == "" && !f.provesByDefault(spec) {
 		setting = InferenceOff
 	}
 	if !slices.Contains([]string{InferenceProvable, InferenceRequired, InferenceOff}, setting) {
@@ -58,28 +59,75 @@ func (f *File) setInference(spec *wire.ChallengeSpec) error {
 			return fmt.Errorf("there is a scale for %q, which is not one of the features", name)
 		}
 	}
-	columns := f.sampleColumns(spec)
-	for i, c := range ledger.Dictionary(spec) {
-		s, err := f.scaleOf(c, columns[i])
-		if err != nil {
-			return fmt.Errorf("the scale of %q: %w", c.Name, err)
-		}
-		spec.Scales = append(spec.Scales, s)
+	scales, err := f.allScales(spec)
+	if err != nil {
+		return err
 	}
+	spec.Scales = scales
 	return f.setSampling(spec)
 }
 
-// scaleOf returns the scale of a feature that has these values in the sample. Where they pass the default
-// scale, as platelet counts do, it is widened by powers of ten until it holds ten times as much, at the cost of decimals.
-// So it is if they come within nine times their range of its end, since hospitals hold greater values than any sample. Years do not.
-// Where it is too coarse for them, it is narrowed in the same way, as long as it holds a hundred times as much.
-func (f *File) scaleOf(c *wire.Column, values []float32) (*wire.Scale, error) {
+// imagesByDefault is how many images or signals a hospital must be able to enrol, if proofs on them are to be the default.
+const imagesByDefault = 100_000
+
+func (f *File) provesByDefault(spec *wire.ChallengeSpec) bool {
+	if err := ledger.CanProve(spec); err != nil || len(spec.Shape) <= 1 {
+		return err == nil
+	}
+	scales, err := f.allScales(spec)
+	if err != nil {
+		return true // so that the organiser hears of it
+	}
+	proved := proto.CloneOf(spec)
+	proved.Inference, proved.Scales = wire.Inference_INFERENCE_REQUIRED, scales
+	return ledger.CheckSetSize(ledger.TestPanel(spec.Name), proved, imagesByDefault) == nil
+}
+
+// allScales gives the values of an image or a signal one scale, since a pixel that is dark throughout the sample need not be so at a hospital.
+func (f *File) allScales(spec *wire.ChallengeSpec) (scales []*wire.Scale, _ error) {
+	columns, shared := f.sampleColumns(spec), (*Scale)(nil)
+	if len(spec.Shape) > 1 {
+		shared = pixelScale(slices.Concat(columns...))
+	}
+	for i, c := range ledger.Dictionary(spec) {
+		s, err := f.scaleOf(c, cmp.Or(shared, usualScale(c, columns[i])))
+		if err != nil {
+			return nil, fmt.Errorf("the scale of %q: %w", c.Name, err)
+		}
+		scales = append(scales, s)
+	}
+	return scales, nil
+}
+
+// pixelScale is [usualScale], unless all values are bytes.
+func pixelScale(values []float32) *Scale {
+	isOther := func(value float32) bool { return value < 0 || value > math.MaxUint8 || value != float32(int(value)) }
+	if len(values) > 0 && !slices.ContainsFunc(values, isOther) {
+		return &Scale{Max: math.MaxUint8, Decimals: new(0)}
+	}
+	return usualScale(new(wire.Column), values)
+}
+
+func (f *File) scaleOf(c *wire.Column, usual *Scale) (*wire.Scale, error) {
 	if len(c.Categories) > 0 {
 		if f.Scales[c.Name] != nil {
 			return nil, errors.New("categories need none; leave it out")
 		}
 		return ledger.CategoryScale(c), nil
 	}
+	s, err := cmp.Or(f.Scales[c.Name], f.DefaultScale, usual).spec()
+	if err != nil {
+		return nil, err
+	}
+	s.Missing = c.Missing
+	return s, nil
+}
+
+// usualScale returns the scale of a feature that has these values in the sample. Where they pass the default
+// scale, as platelet counts do, it is widened by powers of ten until it holds ten times as much, at the cost of decimals.
+// So it is if they come within nine times their range of its end, since hospitals hold greater values than any sample. Years do not.
+// Where it is too coarse for them, it is narrowed in the same way, as long as it holds a hundred times as much.
+func usualScale(c *wire.Column, values []float32) *Scale {
 	usual, size := defaultScale, 0.0
 	for _, value := range values {
 		size = max(size, math.Abs(float64(value)))
@@ -101,12 +149,7 @@ func (f *File) scaleOf(c *wire.Column, values []float32) (*wire.Scale, error) {
 			break
 		}
 	}
-	s, err := cmp.Or(f.Scales[c.Name], f.DefaultScale, &usual).spec()
-	if err != nil {
-		return nil, err
-	}
-	s.Missing = c.Missing
-	return s, nil
+	return &usual
 }
 
 // Counts of cells are the usual measurements that pass the default scale. They are whole numbers, so they need no decimals.

@@ -31,7 +31,7 @@ func TestWhichChallengesProveInference(t *testing.T) {
 		`inference = "provable"`: InferenceProvable,
 		`inference = "required"`: InferenceRequired,
 		`inference = "off"`:      InferenceOff,
-		`shape = [1, 1, 2]`:      InferenceOff,
+		`shape = [1, 1, 2]`:      InferenceRequired,
 		"features = [" + strings.Join(wide, ",") + "]": InferenceOff,
 
 		`inference = "yes"`:                                  "inference must be",
@@ -63,5 +63,30 @@ func TestRecordsAreRoundedToTheirScalesOrRefused(t *testing.T) {
 	set.Features[2] = 777
 	if _, err := Integers(spec, set); err == nil || !strings.Contains(err.Error(), `row 2, column "age"`) || strings.Contains(err.Error(), "777") {
 		t.Errorf("a value off its scale: %v", err)
+	}
+}
+
+func TestImagesAreProvedIfAHospitalCanEnrolEnough(t *testing.T) {
+	const bytes = "\ndefault_scale = {min = 0, max = 255, decimals = 0}"
+	for settings, want := range map[string]string{
+		"shape = [1, 28, 28]":         InferenceRequired,
+		"shape = [2, 1220]":           InferenceRequired,
+		"shape = [1, 2441]":           InferenceOff,
+		"shape = [1, 64, 64]":         InferenceOff,
+		"shape = [1, 64, 64]" + bytes: InferenceRequired,
+		"shape = [3, 64, 64]":         InferenceOff,
+	} {
+		if spec, err := specWith("features = []\n" + settings); err != nil || InferenceOf(spec) != want {
+			t.Errorf("%q: want %s, got %v, %v", settings, want, spec.GetInference(), err)
+		}
+	}
+}
+
+func TestPixelsAreBytesOnlyIfAllOfTheSamplesAre(t *testing.T) {
+	for last, isByte := range map[float32]bool{16: true, 255: true, 256: false, -1: false, 0.5: false} {
+		s, err := pixelScale([]float32{0, 0, last}).spec()
+		if err != nil || (s.Low == 0 && s.High == 255) != isByte || dropsDigits(s, []float32{last}) {
+			t.Errorf("with %v, the scale is %v: %v", last, s, err)
+		}
 	}
 }

@@ -151,3 +151,4 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [backups](2027-01-08-backups.md) | a consistent copy of a running member, and health on a disk that hangs |
 | [the-rush](2027-01-08-the-rush.md) | the rush on the shipped defaults: each run on many machines, and where its limit lay |
 | [summed-losses](2027-01-08-summed-losses.md) | one noised sum of a bounded loss for each record, and how well it ranks a small challenge |
+| [round-trips](2027-01-08-round-trips.md) | receipts at the seal, hospitals that start before the save, and where a real command spends its time |

@@ -121,3 +121,15 @@ def test_a_check_shows_the_log_loss_of_the_teams_own_model(tmp_path: Path) -> No
         model = make_pipeline(StandardScaler(), LogisticRegression()).fit(x, y)
         own = metrics.log_loss(y, model.predict_proba(x))
         assert up.teams[0].check(model).exact["log_loss"] == pytest.approx(own, abs=1e-5)
+
+
+def test_errors_on_the_terms_of_version_1_are_those_of_the_export_on_the_grid(tmp_path: Path) -> None:
+    records = patients(2000, 2, 0)
+    records["label"] = (records.age / 5 + np.random.default_rng(1).normal(0, 1, len(records))).clip(0, 30)
+    records.head(500).to_csv(tmp_path / "sample.csv", index=False)
+    target = f'{{ label = "label", grid = {list(range(0, 31, 2))}, bins = 8, clipped = true }}'
+    with running(tmp_path, records, None, f'sample = "sample.csv"\ntargets = [{target}]', features=FEATURES) as up:
+        score, predicted = scored(up, LinearRegression(), "predictions")
+    assert (predicted % 2 == 0).all()
+    want = metrics.mean_absolute_error(2 * (records.label / 2).round(), predicted.astype(float))
+    assert score.metrics["clipped_mae"] == pytest.approx(want, abs=1e-9)

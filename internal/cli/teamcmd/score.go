@@ -103,7 +103,7 @@ func writeMetrics(w io.Writer, tables []target.Table, m *metrics.Metrics, couldM
 		}
 	}
 	if slices.ContainsFunc(tables, func(t target.Table) bool { return t.Clipped && t.Loss == nil }) && (m.ClippedMAE != nil || m.ClippedRMSE != nil) {
-		fmt.Fprint(w, "\nA clipped error takes each prediction as the value of its bin, so a rare wild one does not show in it.\n")
+		fmt.Fprint(w, "\nA clipped error takes each prediction as the value of its bin, rounded to the grid, so a rare wild one does not show in it.\n")
 	}
 	if len(m.Enclosures) > 0 {
 		writeEnclosures(w, tables, m.Enclosures)

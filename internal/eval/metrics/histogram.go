@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 )
 
 // The formulas on a histogram, whose rows are the negative and the positive records, and whose
@@ -116,7 +117,7 @@ func calibrationError(t *table) (float64, slope) {
 }
 
 // risk stands for the risks, or other predictions, of a bin's records.
-func (t *table) risk(bin int) float64 { return float64(t.bins.Risks[bin]) }
+func (t *table) risk(bin int) float64 { return float64(target.Predicted(t.target, t.bins.Risks[bin])) }
 
 // A band is the bins whose risks lie in one tenth of a range. Single bins hold too few records to show calibration.
 type band struct {

@@ -8,7 +8,7 @@ import (
 )
 
 // The formulas on a table of a number, whose rows are the values of its grid and whose columns are bins of the prediction.
-// If its errors are counted, the figures come from their table. In a challenge of version 1 they are those of the bins' values, against truths on the grid.
+// If its errors are counted, the figures come from their table. In a challenge of version 1, the bins' values and the truths are both rounded to the grid.
 // A histogram of risk is such a table too, whose truths are 0 and 1.
 
 func (t *table) truth(row int) float64 {

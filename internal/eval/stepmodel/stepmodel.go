@@ -136,7 +136,9 @@ func (m *Model) In(tables []target.Table, bins []*binning.Bins) (*Model, error) 
 		}
 		integer.Heads[i].Cuts, integer.Heads[i].Negative = b.Cuts, b.Negative
 		if !b.Unfitted && tables[i].GetErrorScale() == nil {
-			stepped.steps[i] = b.Risks
+			for _, value := range b.Risks {
+				stepped.steps[i] = append(stepped.steps[i], target.Predicted(tables[i].Target, value))
+			}
 		}
 	}
 	return &stepped, nil

@@ -137,6 +137,9 @@ func (s Sample) Fit(t target.Table, noisy bool, earlier *Earlier) *wire.Bins {
 		least, most := limits(t)
 		cuts.within = [2]int64{s.Key(least), s.Key(most) - 1}
 	}
+	if target.IsOnGrid(t.Target) {
+		cuts.add(s.midway(t)...)
+	}
 	for _, h := range heaps[:min(len(heaps), t.Columns/16)] {
 		if !noisy && h.records >= max(2, 5*s.Copies/2, 4*len(s.Keys)/t.Columns) {
 			cuts.add(h.key, h.key-1)

@@ -219,6 +219,24 @@ func Nearest(grid []float32, x float32) (truth int, inside bool) {
 	return above, true
 }
 
+// IsOnGrid reports whether a target is a number of which hospitals enrolled only the grid's nearest values, as they did in version 1.
+func IsOnGrid(t *wire.Target) bool { return t != nil && TypeOf(t) == Numeric && t.ErrorScale == nil }
+
+// Predicted returns what a step model predicts in a bin that has this value. Where truths are known only on the grid, so are predictions:
+// otherwise a team that chose the grid's own values would hide the truths' rounding, and pass one that did not.
+func Predicted(t *wire.Target, value float32) float32 {
+	if !IsOnGrid(t) {
+		return value
+	}
+	return OnGrid(t.Grid, value)
+}
+
+// OnGrid returns the grid's value that is nearest to x, wherever that lies.
+func OnGrid(grid []float32, x float32) float32 {
+	place, _ := Nearest(grid, min(max(x, grid[0]), grid[len(grid)-1]))
+	return grid[place]
+}
+
 // Outcome returns the truth of a record that was followed until some time, and then had the event or was censored.
 func Outcome(t *wire.Target, time float32, event bool) (truth int) {
 	interval, isEnd := slices.BinarySearch(t.Grid, time)

@@ -36,6 +36,8 @@ def number(name, truth, predicted, sample=0):
     y, p = truth[sample:], predicted[sample:]
     if sample:  # to the range that the test gives the target
         p = p.clip(np.floor(truth.min()), np.ceil(1.1 * truth.max()))
+    else:  # to the grid of a challenge from version 1
+        p = np.floor(p).clip(truth.min(), truth.max())
     figures = {"mae": metrics.mean_absolute_error(y, p), "rmse": metrics.root_mean_squared_error(y, p)}
     if not sample:
         figures |= {"r2": metrics.r2_score(y, p), "mean_error": np.mean(p - y)}

@@ -41,9 +41,9 @@ func (key *Ed25519Key) Verify(message, signature []byte) bool {
 	}
 	hash := sha512.Sum512(slices.Concat(signature[:32], key.encoded[:], message))
 	_, _ = k.SetUniformBytes(hash[:]) // it refuses only another length
-	r := identity
-	generatorMultiples().varTimeAdd(&r, &s)
-	key.negated.varTimeAdd(&r, &k)
+	picked := sparePicks.Get().(*[2 * scalarDigits]affine)
+	defer sparePicks.Put(picked)
+	r := sumOf(key.negated.pick(generatorMultiples().pick(picked[:0], &s), &k))
 	return bytes.Equal(r.library().Bytes(), signature[:32])
 }
 
@@ -66,16 +66,33 @@ func newMultiples(p extended, width int) *multiples {
 	return &multiples{width, toAffine(pointers(points))}
 }
 
-// varTimeAdd adds s·P. The digits give s as an integer, so that holds for a point outside the prime-order subgroup too.
-func (m *multiples) varTimeAdd(sum *extended, s *Scalar) {
+var sparePicks = sync.Pool{New: func() any { return new([2 * scalarDigits]affine) }}
+
+// pick appends entries whose sum is s·P. The digits give s as an integer, so that holds for a point outside the prime-order subgroup too.
+// Tables are seldom in the cache, and copying all the entries before adding any lets the misses overlap.
+func (m *multiples) pick(picked []affine, s *Scalar) []affine {
+	negative := make([]int, 0, scalarDigits)
 	for w, digit := range signedDigits([]Scalar{*s}, m.width, windowGroups(m.width, 1)).all {
-		row := m.entries[w<<(m.width-1):]
-		if digit > 0 {
-			sum.addAffine(&row[digit-1])
-		} else if digit < 0 {
-			var minus affine
-			minus.negate(&row[-digit-1])
-			sum.addAffine(&minus)
+		if digit < 0 {
+			negative = append(negative, len(picked))
+		}
+		if digit != 0 {
+			picked = append(picked, m.entries[w<<(m.width-1)+int(max(digit, -digit))-1])
 		}
 	}
+	for _, i := range negative {
+		picked[i].negate(&picked[i])
+	}
+	return picked
+}
+
+func sumOf(points []affine) extended {
+	if lanes != nil {
+		return lanes.sumOf(points)
+	}
+	sum := identity
+	for i := range points {
+		sum.addAffine(&points[i])
+	}
+	return sum
 }

@@ -91,9 +91,15 @@ func BenchmarkEd25519(b *testing.B) {
 	secret := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, 32))
 	key, signature := [32]byte(secret[32:]), ed25519.Sign(secret, nil)
 	prepared, _ := NewEd25519Key(key)
+	// A member's tables have left the cache by the time that it needs them again.
+	many, next := make([]*Ed25519Key, 2000), 0
+	for i := range many {
+		many[i], _ = NewEd25519Key(key)
+	}
 	for name, run := range map[string]func(){
 		"standard": func() { ed25519.Verify(key[:], nil, signature) },
 		"ready":    func() { prepared.Verify(nil, signature) },
+		"cold":     func() { next++; many[next%len(many)].Verify(nil, signature) },
 		"making":   func() { _, _ = NewEd25519Key(key) },
 	} {
 		b.Run(name, func(b *testing.B) {

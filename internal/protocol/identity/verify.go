@@ -21,7 +21,7 @@ var (
 	counted, _ = lru.New[[ed25519.PublicKeySize]byte, int](countedKeys)
 )
 
-// VerifyDigest gives the verdict of [ed25519.Verify], in about half of its time for a key that signs often. It refuses a key of the wrong length.
+// VerifyDigest gives the verdict of [ed25519.Verify], in about a third of its time for a key that signs often. It refuses a key of the wrong length.
 func VerifyDigest(key, digest, signature []byte) bool {
 	if len(key) != ed25519.PublicKeySize {
 		return false

@@ -3,7 +3,6 @@
 package parallel
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -53,37 +52,58 @@ func (c Pool) Each(n int, work func(i int)) error {
 	return c.Split(n, 1, func(i, _ int) { work(i) })
 }
 
-// InTurn is Split for work whose second step must take the blocks in order. While one block is
-// being used, other workers prepare the next. Each worker has a state of its own, which starts
-// as the zero value. Once use has failed it is not called again.
+// InTurn is Split for work whose second step must take the blocks in order. The caller's goroutine uses them all, so what it adds
+// them to stays in one core's cache, and it never waits to be woken for its turn. The other workers prepare those that come next.
+// A block has one of at most two states for each worker, which start as the zero value. Once use has failed it is not called again.
 func InTurn[State any](c Pool, n, grain int, prepare func(s *State, from, to int), use func(s *State, from, to int) error) error {
-	var (
-		mu      sync.Mutex
-		changed = sync.NewCond(&mu)
-		next    int // the block whose turn it is
-		failure error
-		free    = make(chan *State, c.workers)
-	)
-	for range c.workers {
+	blocks := (n + grain - 1) / grain
+	workers := max(min(c.workers, blocks), 1)
+	// A block is taken only with a state in hand, so those under way are consecutive, and each has a channel to itself.
+	free, ready := make(chan *State, 2*workers-1), make([]chan *State, 2*workers-1)
+	for i := range ready {
 		free <- new(State)
+		ready[i] = make(chan *State, 1)
 	}
-	// Split hands out the blocks in order and finishes each that it has begun, so every turn comes.
-	err := c.Split(n, grain, func(from, to int) {
-		s := <-free
-		defer func() { free <- s }()
-		prepare(s, from, to)
-		mu.Lock()
-		defer mu.Unlock()
-		for next != from {
-			changed.Wait()
+	var taken atomic.Int64
+	prepareNext := func(s *State) {
+		if k := int(taken.Add(1)) - 1; k < blocks {
+			prepare(s, k*grain, min((k+1)*grain, n))
+			ready[k%len(ready)] <- s
 		}
-		if failure == nil {
-			failure = use(s, from, to)
+	}
+	gate, _ := c.ctx.Value(gateKey{}).(*Gate)
+	ctx, stop := context.WithCancel(c.ctx)
+	var others sync.WaitGroup
+	defer others.Wait()
+	defer stop()
+	for range workers - 1 {
+		others.Go(func() {
+			for gate.pass(ctx) {
+				select {
+				case s := <-free:
+					prepareNext(s)
+				case <-ctx.Done():
+				}
+			}
+		})
+	}
+	for k := 0; k < blocks && gate.pass(ctx); {
+		next, spare := ready[k%len(ready)], free
+		if len(next) > 0 {
+			spare = nil
 		}
-		next = to
-		changed.Broadcast()
-	})
-	return cmp.Or(failure, err)
+		select {
+		case s := <-spare:
+			prepareNext(s)
+		case s := <-next:
+			if err := use(s, k*grain, min((k+1)*grain, n)); err != nil {
+				return err
+			}
+			free <- s
+			k++
+		}
+	}
+	return c.ctx.Err()
 }
 
 // Grain returns a length of block that gives each worker equally many of n items. It is a multiple of step, up to most, which is one too.

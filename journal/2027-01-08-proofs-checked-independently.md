@@ -35,5 +35,11 @@ The argument for privacy held for whole budgets. Two faults were found in the dr
 Losses are now rounded up, and a first score is charged more. On real nodes, 14 scores with the most flattering risks were 0.00004 worse than their real log loss of 0.0497, on average.
 A regression with an MAE of 1.123 was given 1.127 in fitted bins, and 1.129 in bins on the grid.
 
+In a challenge from version 1, errors are instead defined on the grid. By the formulas, in 24 by 16 cells, that puts an MAE below the export's against exact truths by 1% at an R² of 0.5, by 4% at 0.92 and by up to 18% at 0.99.
+It was at most 0.5% below that of the model without bins, and the enclosure held both.
+
+## Eight proofs at once
+The vector machine gave the plain scalars on 120,000 chained steps at its limits: one sign throughout, the greatest coefficients, and up to 3,000 terms.
+
 ## Signatures from tables
 A prepared Ed25519 key gave the standard library's verdict on 160,000 signatures with every part of small order in the key and the nonce, and on 762 in which the signer chose S.

@@ -35,7 +35,9 @@ func slowWherePositive(count int, buckets int64) []byte {
 	positive := b.Op("Greater", []string{b.Op("Gather", []string{x, list(3)}, onnx.Int("axis", 1)), b.Constant(onnx.NewTensor([]float32{0}))})
 	label := b.Op("Cast", []string{positive}, onnx.Int("to", int64(onnx.DataType_INT64)))
 	b.Op(onnx.DomainML+".OneHotEncoder", []string{b.Op("Sub", []string{list(1), label})}, collidingCategories(count, buckets))
-	b.Output(b.Op("Max", []string{label, label}), onnx.DataType_INT64, 1)
+	asFloat := b.Op("Cast", []string{label}, onnx.Int("to", int64(onnx.DataType_FLOAT)))
+	unprovable := b.Op("Sqrt", []string{asFloat})
+	b.Output(b.Op("Cast", []string{unprovable}, onnx.Int("to", int64(onnx.DataType_INT64))), onnx.DataType_INT64, 1)
 	return b.Model().Bytes()
 }
 

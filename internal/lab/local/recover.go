@@ -43,21 +43,25 @@ func (n *Node) foundIfDue() error {
 }
 
 // Recover does what the members' operators do after a disaster. It waits until all the members that are not given up hold the same ledger,
-// and has a quorum of them sign that plan. Those members must be running.
+// and has them sign that plan until the ledger goes on, since a block that comes late voids it. Those members must be running.
 func (c *Consortium) Recover(ctx context.Context, terms *wire.RecoverRequest) error {
 	attending := slices.DeleteFunc(slices.Clone(c.Members), func(n *Node) bool { return slices.Contains(terms.Without, n.Name) })
+	signed := false
 	return c.step(ctx, func(ctx context.Context, _ *errgroup.Group) error {
 		return poll(ctx, func() (string, error) {
 			awaited := "a quorum of operators"
 			for _, n := range attending {
 				status, err := n.SignRecovery(ctx, terms)
 				switch {
+				case wire.ReasonOf(err) == wire.Reason_REASON_REPLAYED && signed:
+					return "", nil
 				case wire.ReasonOf(err) == wire.Reason_REASON_REPLAYED: // there is nothing to recover
 					return "", err
 				case err != nil:
 					awaited = "the plan of " + n.Name + ": " + err.Error()
 				case len(status.Signers) >= identity.Quorum(len(status.Roster.Members)):
-					return "", nil
+					signed = true
+					return "the new generation", nil
 				}
 			}
 			return awaited, nil

@@ -199,19 +199,6 @@ func (c *Client) Enrol(ctx context.Context, hospital string, enrol *wire.Enrol) 
 	})
 }
 
-// Invite lets a team submit to a challenge that the client's key organises.
-func (c *Client) Invite(ctx context.Context, challenge string, team *wire.Card) error {
-	if err := errors.Join(identity.CheckName(challenge), identity.CheckTeamCard(team)); err != nil {
-		return err
-	}
-	entry := &wire.Entry{Step: &wire.Entry_Invite{Invite: &wire.Invite{Challenge: challenge, Team: team}}}
-	return c.enact(ctx, entry, &wire.Query{About: &wire.Query_Team{Team: team.Key}}, func(v *ledger.View) bool {
-		invited, _ := v.Team(team.Key)
-		party, _ := v.Party(team.Key)
-		return slices.Contains(invited.GetChallenges(), challenge) && party.GetName() == team.Name && !party.GetRevoked()
-	})
-}
-
 // Open lets teams submit to a challenge that the client's key organises, and freezes its test sets.
 func (c *Client) Open(ctx context.Context, challenge string) error {
 	if err := identity.CheckName(challenge); err != nil {

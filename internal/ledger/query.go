@@ -49,6 +49,11 @@ func (v *View) answer(query *wire.Query) (err error) {
 		}
 	case *wire.Query_Team:
 		_, err = v.Team(about.Team)
+	case *wire.Query_Teams:
+		for _, key := range about.Teams.GetKeys()[:min(len(about.Teams.GetKeys()), MaxInvited)] {
+			_, absent := v.Team(key)
+			_ = rethrow(absent) // the reader sees for itself which are absent
+		}
 	case *wire.Query_TeamName:
 		teams.get(v, about.TeamName)
 	case *wire.Query_Allowance:

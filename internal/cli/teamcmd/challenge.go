@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyboard/tallyboard/internal/cli"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
@@ -289,15 +288,12 @@ func (a *app) challengeInvite() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := c.Invite(ctx, args[0], cards...); err != nil {
+			return err
+		}
 		var teams []string
-		var work errgroup.Group
-		work.SetLimit(cli.PostsAtOnce)
 		for _, card := range cards {
 			teams = append(teams, card.Name)
-			work.Go(func() error { return c.Invite(ctx, args[0], card) })
-		}
-		if err := work.Wait(); err != nil {
-			return err
 		}
 		return a.Print(map[string]any{"challenge": args[0], "invited": teams}, func(w io.Writer) {
 			for _, team := range teams {

@@ -257,10 +257,14 @@ func (c *Consortium) AwaitAdmission(ctx context.Context, hospitals []*Node) erro
 func (c *Consortium) Invite(ctx context.Context) error { return c.invite(ctx, c.firstChallenges()...) }
 
 func (c *Consortium) invite(ctx context.Context, challenges ...*wire.ChallengeSpec) error {
-	return c.step(ctx, func(ctx context.Context, work *errgroup.Group) error {
+	var cards []*wire.Card
+	for _, team := range c.Teams {
+		cards = append(cards, team.Key.TeamCard(team.Name))
+	}
+	return c.step(ctx, func(ctx context.Context, _ *errgroup.Group) error {
 		for _, spec := range challenges {
-			for _, team := range c.Teams {
-				work.Go(func() error { return c.Client.Invite(ctx, spec.Name, team.Key.TeamCard(team.Name)) })
+			if err := c.Client.Invite(ctx, spec.Name, cards...); err != nil {
+				return err
 			}
 		}
 		return nil

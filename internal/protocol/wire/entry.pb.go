@@ -4113,6 +4113,7 @@ type Invite struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Challenge     string                 `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	Team          *Card                  `protobuf:"bytes,2,opt,name=team,proto3" json:"team,omitempty"`
+	MoreTeams     []*Card                `protobuf:"bytes,2000,rep,name=more_teams,json=moreTeams,proto3" json:"more_teams,omitempty"` // all are invited, or none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4157,6 +4158,13 @@ func (x *Invite) GetChallenge() string {
 func (x *Invite) GetTeam() *Card {
 	if x != nil {
 		return x.Team
+	}
+	return nil
+}
+
+func (x *Invite) GetMoreTeams() []*Card {
+	if x != nil {
+		return x.MoreTeams
 	}
 	return nil
 }
@@ -5301,10 +5309,12 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\bNoReport\x12\x1a\n" +
 	"\bhospital\x18\x01 \x01(\tR\bhospital\x12\x1f\n" +
 	"\vseen_height\x18\x02 \x01(\x04R\n" +
-	"seenHeight\"O\n" +
+	"seenHeight\"\x84\x01\n" +
 	"\x06Invite\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\tR\tchallenge\x12'\n" +
-	"\x04team\x18\x02 \x01(\v2\x13.tallyboard.v1.CardR\x04team\"$\n" +
+	"\x04team\x18\x02 \x01(\v2\x13.tallyboard.v1.CardR\x04team\x123\n" +
+	"\n" +
+	"more_teams\x18\xd0\x0f \x03(\v2\x13.tallyboard.v1.CardR\tmoreTeams\"$\n" +
 	"\x04Open\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\tR\tchallenge\"\xd1\x01\n" +
 	"\n" +
@@ -5532,17 +5542,18 @@ var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	4,  // 56: tallyboard.v1.TwoCommitments.second:type_name -> tallyboard.v1.Signed
 	53, // 57: tallyboard.v1.Enrol.consent:type_name -> tallyboard.v1.Consent
 	5,  // 58: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
-	52, // 59: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
-	52, // 60: tallyboard.v1.Bins.final:type_name -> tallyboard.v1.Bins
-	54, // 61: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
-	2,  // 62: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
-	40, // 63: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
-	4,  // 64: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	5,  // 59: tallyboard.v1.Invite.more_teams:type_name -> tallyboard.v1.Card
+	52, // 60: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
+	52, // 61: tallyboard.v1.Bins.final:type_name -> tallyboard.v1.Bins
+	54, // 62: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
+	2,  // 63: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
+	40, // 64: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
+	4,  // 65: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_entry_proto_init() }

@@ -1,0 +1,56 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// invitationsAtOnce is how many lists of teams wait for a block together.
+const invitationsAtOnce = 32
+
+// Invite lets teams submit to a challenge that the client's key organises. After an error, some may be invited, and it is safe to call again.
+func (c *Client) Invite(ctx context.Context, challenge string, teams ...*wire.Card) error {
+	for _, team := range teams {
+		if err := errors.Join(identity.CheckName(challenge), identity.CheckTeamCard(team)); err != nil {
+			return err
+		}
+	}
+	return c.inviteInLists(ctx, challenge, teams, ledger.MaxInvited, invitationsAtOnce)
+}
+
+func (c *Client) inviteInLists(ctx context.Context, challenge string, teams []*wire.Card, length, atOnce int) error {
+	var work errgroup.Group
+	work.SetLimit(atOnce)
+	for list := range slices.Chunk(teams, length) {
+		work.Go(func() error {
+			err := c.inviteAll(ctx, challenge, list)
+			if len(list) > 1 && wire.ReasonOf(err) != wire.Reason_REASON_UNSPECIFIED { // one team, perhaps invited already, must not keep the others out
+				return c.inviteInLists(ctx, challenge, list, 1, len(list))
+			}
+			return err
+		})
+	}
+	return work.Wait()
+}
+
+func (c *Client) inviteAll(ctx context.Context, challenge string, teams []*wire.Card) error {
+	entry := &wire.Entry{Step: &wire.Entry_Invite{Invite: &wire.Invite{Challenge: challenge, Team: teams[0], MoreTeams: teams[1:]}}}
+	query := new(wire.TeamsQuery)
+	for _, team := range teams {
+		query.Keys = append(query.Keys, team.Key)
+	}
+	return c.enact(ctx, entry, &wire.Query{About: &wire.Query_Teams{Teams: query}}, func(v *ledger.View) bool {
+		return !slices.ContainsFunc(teams, func(team *wire.Card) bool {
+			invited, _ := v.Team(team.Key)
+			party, _ := v.Party(team.Key)
+			return !slices.Contains(invited.GetChallenges(), challenge) || party.GetName() != team.Name || party.GetRevoked()
+		})
+	})
+}

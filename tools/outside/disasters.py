@@ -215,6 +215,7 @@ def lose_a_pending_score(c, clients, losses, once_signed=lambda: None):
         c.admit(name, noise=noise)
     c.open()
     clients.start_reading()
+    clients.submit("t1", "exact")  # a hospital that has never reported would retire the later challenge too, as operations.md says
     end_doubt = c.begin("unreliable", c.hospitals)
     c.kill(c.hospitals[4:])
     pending = [clients.submit("t0", name, clients.new_model(name, "linear"), wait=False) for name in c.challenges]

@@ -55,3 +55,27 @@ def figures_of_the_step_model(h):
 @caught_by("D139")
 def enclosure_is_too_narrow(h):
     exact_score(h)["metrics"]["enclosures"]["auroc"] = [0, 0.001]
+
+
+def noisy_errors(h):
+    """Each noisy sum of a number's errors, and about what it is in the clear: 10,000 steps a record, and a clip of five standard deviations."""
+    for score in (s for s in h.scores.values() if "stay" in (predicts(h, s) or []) and s["privacy"]["kind"] == "noisy"):
+        records = cohort_columns(h, score, ["x", "stay"])
+        misses = np.clip(targets.outputs(h.models[score["model_sha256"]], "stay", records["x"])[:, 0], 0, 40) - records["stay"]
+        misses = np.clip(misses / min(40, 5 * records["stay"].std()), -1, 1)
+        parts = {"clipped_mae": np.abs(misses), "clipped_rmse": misses ** 2, "clipped_mean_error": (misses + 1) / 2}
+        for shown in score["tables"][predicts(h, score).index("stay")]["signed"].get("sums", []):
+            yield shown, 10_000 * parts[shown["figure"]].sum()
+
+
+@promise("D161", "A summed loss is that of the records, with the noise that it states.")
+def summed_losses(h):
+    z = np.array([(shown["total"] - true) / shown["sigma"] for shown, true in noisy_errors(h)])
+    if len(z) >= 30:
+        yield np.abs(z).max() < 6 and 0.4 < np.sqrt(np.mean(z * z)) < 1.8, f"{len(z)} sums are {np.sqrt(np.mean(z * z)):.2f} standard deviations from the clear, and at most {np.abs(z).max():.1f}"
+
+
+@caught_by("D161", "several-targets")
+def sums_have_no_noise(h):
+    for shown, true in noisy_errors(h):
+        shown["total"] = true

@@ -104,6 +104,26 @@ def team_on_dsl(c, clients, rng):
 
 
 @scenario
+def broken_transfers(c, clients, rng):
+    """Models of up to 12 MB are on their way over narrow lines, when one member of seven fails or loses its disk. Another lies. Then nodes fail briefly, in any number."""
+    c.rogues.add("m0")
+    start_for_large_models(c, clients, 7, hospitals=6, teams=3)
+    def send(**notes):
+        sent = [clients.in_background(clients.submit, team, "shipped", clients.new_model("shipped", "product", size), **notes)
+                for team, size in zip(c.teams, (300_000, 4_000_000, 12_000_000))]
+        sleep(rng.uniform(0.5, 8))
+        return sent
+    with narrow(c, c.members, up=50, down=50), narrow(c, c.hospitals, down=20):
+        for how in rng.sample(["killed", "paused", "cut_off", "emptied"], 4):
+            with c.fault("lying", ["m0"], rng.choice(["discard", "bluff", "mislead"])):
+                sent = send(deadline=("D160", 75))
+                with c.fault(how, rng.sample(c.members[1:], 1)):
+                    each(lambda thread: thread.join(80), sent)
+        send()
+        churn(c, rng, 20, members=[1, 3, 7], hospitals=[0, 2], longest=3)
+
+
+@scenario
 def missed_deadlines(c, clients, rng):
     """Of sixteen hospitals, two have very narrow uplinks, which must cost them no score while members fail. Then another says that it is working, and sends nothing."""
     c.rogues.add("h2")

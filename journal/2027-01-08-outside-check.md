@@ -3,7 +3,7 @@
 Version 2 changed how a ledger is founded and recovered, how hospitals enrol, what teams submit, and the figures. [The outside check](../tools/outside/README.md)
 had to follow each change without asking less, and to try the new mechanisms where they meet other faults. Its earlier runs are [here](2027-01-05-outside-check.md).
 
-The runs shared six cores of a machine whose load was between 30 and 380, so their times say little.
+The runs shared four to sixteen cores of a machine whose load was between 30 and 380, so their times say little.
 
 ## What it found
 
@@ -16,6 +16,10 @@ The runs shared six cores of a machine whose load was between 30 and 380, so the
 | A member that is killed as it stores the first block of a generation panics at its next start. | *repeated-disasters-of-4*, once | Fixed in fc0c78d6. |
 | A newcomer on an empty folder, whose peers are on backups from before it came, says only that it is catching up. The others name the cure. | *disaster-after-a-handover* | Fixed. |
 | If more than f members restart in the second after the last signature, operators must sign again. Members say so. | *repeated-disasters*, 4 rounds of 8 | Kept: a plan is for the processes that it heard, so no copy of a disk can use it twice. |
+| **A member crashed,** at about 9b637921. That run's logs were lost before its stack was read, and so was the scenario's name. | one run, probably of a disaster | **Not explained.** No later run had a crash, though *crashes-at-new-generations* was written to find it. |
+| **A pending tally was summed twice,** over cohorts that differed by two hospitals ([P300](bugs/P300-a-second-seal-after-a-recovery.md)). | *lost-score* | Fixed. The first draft of the fix trusted f + 1 intact folders, and read only the last plan. *lost-score-hidden* and *lost-score-signed-twice* try those. |
+| A hospital took in 179 MB for 32, and members 4.9 to 5.9 times their need. A team behind a queue of 1 s sent its model twice. | *busy-downlink*, *busy-members*, *team-on-dsl* | Fixed in 6832f6af. |
+| A hospital that has never reported, and deletes `seen` after a fork, retires a new challenge too. | *lost-score* | Kept: it errs on the safe side, and the guide has the cure. |
 
 ## How the check followed
 
@@ -37,6 +41,10 @@ Each of these showed as a breach below, and was the check's own.
 - B4: a record that fails has a risk of 0, and the judge put it above a fitted edge at 0.
 - B10: `team_rank` is the board's word, like `rank`, and was taken for part of the score.
 - B18: the job file asked for one method, and the judge worked out the other. D15: scores without a rank are ordered by their bound too.
+- B4: a client moves fitted edges apart where float32 crowds them near 1. The judge now places those by the step model's cuts.
+- *lost-score* left a challenge unretired and then expected its second scores. *calm* sent a file by its integer model's name.
+  *drawn-disasters* asked a member to be whole while it bluffed. *upgrade-on-copies* switched rules that the recovery had switched. *upgrade-drawn-together* had not seen the first roster.
+- Six runs on 2b5b3281 gave `--nothing-lost` to a program that had no such flag. They were ended unjudged, as was one that had just begun, and are not listed.
 
 ## The fault tests that the recovery changed
 
@@ -147,3 +155,71 @@ Under seed 4007, three separate consortia stalled for the same 44 s, which point
 | 9b793d0a | 4007 | quota-race | 60, 60 | held |
 | 9b793d0a | 4007 | uneven-subgroups | 61, 102 | held |
 | 9b793d0a | 4007 | lying-hospitals | 33, 64 | held |
+| 2b5b3281 | 5001 | l220-no-backups | 9, 9 | held |
+| 2b5b3281 | 5001 | l220 | 9, 9 | held |
+| 2b5b3281 | 5001 | l220-of-12 | 9, 9 | held |
+| 2b5b3281 | 5001 | repeated-disasters-of-4 | 84, 84 | held |
+| 2b5b3281 | 5001 | l220-no-backups-of-12 | 9, 9 | held |
+| 2b5b3281 | 5001 | drawn-disasters | 84, 72 | held |
+| 2b5b3281 | 5001 | repeated-disasters-of-7 | 46, 46 | held |
+| 2b5b3281 | 4008 | lost-score | 7, 7 | **broken:** B8 D10 D143 |
+| 2b5b3281 | 4008 | gone-for-good | 47, 54 | held |
+| 2b5b3281 | 4008 | latecomers | 53, 94 | held |
+| 2b5b3281 | 4008 | dropouts | 66, 97 | held |
+| 2b5b3281 | 5002 | team-on-dsl | 10, 10 | **broken:** B8 D160 |
+| 2b5b3281 | 4008 | crashes-at-new-generations | 35, 35 | held |
+| 2b5b3281 | 4008 | repeated-disasters-of-4 | 81, 81 | held |
+| 4aee55e5 | 5003 | lost-score | 7, 5 | **broken:** B8 D10 |
+| 4aee55e5 | 5003 | lost-score-hidden | 7, 5 | **broken:** B8 D10 |
+| 4b9b0117 | 5003 | lost-score-signed-twice | 7, 5 | **broken:** B8 D10 |
+| 4b9b0117 | 5003 | drawn-together | 39, 64 | held |
+| 4b9b0117 | 5003 | upgrade-on-copies | 34, 46 | **broken:** D147 |
+| 4b9b0117 | 5003 | upgrade-drawn-together | 54, 82 | **broken:** D25 |
+| 4b9b0117 | 5003 | self-test | 43, 68 | **broken:** B4 D28 |
+| 872f3742 | 5003 | drawn-disasters | 149, 137 | **broken:** D6 |
+| 872f3742 | 5003 | narrow-rebuild | 167, 167 | held |
+| 872f3742 | 5003 | hot-backups | 56, 56 | held |
+| 872f3742 | 5003 | busy-downlink | 16, 24 | **broken:** B8 D160 D7 |
+| 872f3742 | 5003 | busy-members | 32, 32 | **broken:** D160 |
+| 6df3d3b8 | 5003 | missed-deadlines | 11, 13 | held |
+| 6df3d3b8 | 5003 | lying-hospitals | 33, 64 | held |
+| 6df3d3b8 | 5003 | withdrawals | 15, 25 | held |
+| ee85da11 | 5003 | forged-proofs | 51, 80 | held |
+| ee85da11 | 5003 | lying-member | 52, 52 | held |
+| ee85da11 | 5003 | prying | 11, 18 | held |
+| ee85da11 | 5003 | lost-score |  | **broken:** RUN |
+| ee85da11 | 5003 | lost-score-hidden |  | **broken:** RUN |
+| ee85da11 | 5003 | lost-score-signed-twice |  | **broken:** RUN |
+| ee85da11 | 5003 | time-and-number | 24, 24 | held |
+| ee85da11 | 5003 | drawn-disasters | 97, 85 | held |
+| ee85da11 | 5004 | crashes-at-new-generations | 23, 23 | held |
+| ee85da11 | 5004 | repeated-disasters-of-7 | 44, 44 | held |
+| ee85da11 | 5004 | power-cuts | 101, 101 | held |
+| ee85da11 | 5004 | twins | 120, 120 | held |
+| ee85da11 | 5004 | a-fork | 9, 9 | held |
+| 3fd1f434 | 5003 | several-targets | 32, 47 | held |
+| 3fd1f434 | 5004 | replace-of-4 | 34, 34 | held |
+| 3fd1f434 | 5004 | disaster-after-a-handover | 23, 23 | held |
+| 3fd1f434 | 5004 | upgrade | 30, 36 | held |
+| 3fd1f434 | 5004 | final | 54, 70 | held |
+| 3fd1f434 | 5003 | lost-score | 8, 2 | held |
+| 3fd1f434 | 5003 | lost-score-hidden | 8, 2 | held |
+| 3fd1f434 | 5003 | lost-score-signed-twice | 8, 2 | held |
+| 5796522a | 5005 | calm | 38, 38 | **broken:** D19 |
+| 5796522a | 5005 | bad-links | 86, 86 | held |
+| 5796522a | 5005 | lies-in-consensus | 72, 72 | held |
+| 5796522a | 5005 | motions | 26, 24 | held |
+| 5796522a | 5005 | twins-that-fall-silent | 151, 151 | held |
+| 5796522a | 5005 | images | 31, 31 | held |
+| 5796522a | 5005 | midnight | 119, 119 | held |
+| 5796522a | 5005 | all-at-once | 30, 42 | held |
+| 5796522a | 5005 | large-models | 25, 25 | held |
+| 5796522a | 5005 | flood | 16, 16 | held |
+| 471e118a | 5003 | broken-transfers | 15, 15 | held |
+| 471e118a | 5003 | busy-downlink | 16, 16 | held |
+| 471e118a | 5003 | team-on-dsl | 10, 10 | held |
+| 471e118a | 5003 | busy-members | 32, 32 | held |
+| 471e118a | 5005 | training-with-dropouts | 16, 27 | held |
+| 471e118a | 5005 | hostile-models | 49, 49 | held |
+| 471e118a | 5005 | awkward-final | 15, 23 | held |
+| 471e118a | 5005 | damaged-disks | 32, 32 | held |

@@ -67,13 +67,16 @@ func newLayout(bounds []uint64) *layout {
 func classify(bounds []uint64) []class {
 	var classes []class
 	index := map[uint64]int{}
-	for j, bound := range bounds {
+	for j := 0; j < len(bounds); {
+		bound := bounds[j]
 		k, seen := index[bound]
 		if !seen {
 			k, index[bound] = len(classes), len(classes)
 			classes = append(classes, class{bound: bound})
 		}
-		classes[k].members = append(classes[k].members, j)
+		for ; j < len(bounds) && bounds[j] == bound; j++ { // most come in long runs
+			classes[k].members = append(classes[k].members, j)
+		}
 	}
 	slices.SortFunc(classes, func(a, b class) int { return cmp.Compare(a.bound, b.bound) })
 	return classes

@@ -114,7 +114,7 @@ func (k *Keeper) follow(ctx context.Context, v *ledger.View, name string) error 
 		return err
 	}
 	if settled := len(f.last) - nearRows; settled >= nearRows {
-		f.ranked, f.last = f.ranked.With(f.last[:settled]), slices.Clone(f.last[settled:])
+		f.ranked, f.last = f.ranked.With(f.spec, f.last[:settled]), slices.Clone(f.last[settled:])
 	}
 	k.boards.Store(name, f)
 	if !f.claim.Grow(0) { // it was evicted meanwhile
@@ -169,7 +169,7 @@ func (k *Keeper) Rank(ctx context.Context, request *wire.StandingsRequest) (*wir
 	if err != nil {
 		return nil, err
 	}
-	ranking := f.ranked.With(later).Ranking(int(min(request.Top, board.MostPlaces+1)))
+	ranking := f.ranked.With(f.spec, later).Ranking(int(min(request.Top, board.MostPlaces+1)))
 	if len(ranking.Places) > board.MostPlaces {
 		return nil, ErrNotRanked
 	}

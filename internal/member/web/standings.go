@@ -5,8 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/board"
@@ -16,7 +14,6 @@ import (
 // standings is a board, ranked once for all visitors.
 type standings struct {
 	*board.Board
-	spec    *wire.ChallengeSpec
 	seats   int
 	cohorts []*cohort
 	files   map[format]*response // those exported so far
@@ -49,15 +46,13 @@ func (s *Site) standingsOf(v *ledger.View, c *summary, subgroups bool) (_ *stand
 		if uint64(len(scores)) == c.Scores && known.Provisional == provisional {
 			return known, nil
 		}
-		if proto.Equal(known.spec, c.ChallengeSpec) {
-			rank = func() *board.Board { return known.With(scores[len(known.Scores):]) }
-		}
+		rank = func() *board.Board { return known.With(c.ChallengeSpec, scores[len(known.Scores):]) }
 	}
 	scores, err = appendScores(scores, v, c, key)
 	if err != nil {
 		return nil, err
 	}
-	b := &standings{Board: rank(), spec: c.ChallengeSpec, seats: len(c.panel.Seats), files: map[format]*response{}}
+	b := &standings{Board: rank(), seats: len(c.panel.Seats), files: map[format]*response{}}
 	b.Height, b.Provisional = v.At().Height, provisional
 	for _, group := range b.Groups {
 		next := cohortOf(group, c.Hospitals)

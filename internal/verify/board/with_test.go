@@ -49,7 +49,7 @@ func TestABoardThatGrowsIsAsOneRankedAtOnce(t *testing.T) {
 				later = append(later, s)
 			}
 			earlier, was := grown, outline(grown)
-			grown = grown.With(later)
+			grown = grown.With(spec, later)
 			if got, want := outline(grown), outline(New(spec, grown.Scores, false)); string(got) != string(want) {
 				t.Fatalf("seed %d: got\n%s\nwant\n%s", seed, got, want)
 			}
@@ -98,7 +98,7 @@ func BenchmarkALongBoard(b *testing.B) {
 	known := New(spec, scores[1:], false)
 	b.Run("one more", func(b *testing.B) {
 		for b.Loop() {
-			known.With(scores[:1])
+			known.With(spec, scores[:1])
 		}
 	})
 }

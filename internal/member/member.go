@@ -209,6 +209,7 @@ func (m *member) connectParts() (err error) {
 	m.api = api.New(api.Config{
 		Replica: m.replica, Submitter: m.submitter, Membership: m.membership,
 		Blobs: m.blobs, Tallies: m.tallies, Recovery: m.recovery, Clock: m.clock, Cores: cores, Calls: m.calls, Life: m.life,
+		PassOn: m.mesh.PassOn,
 	})
 	m.health.Ask(func(ctx context.Context) error { return cmp.Or(context.Cause(m.life), m.api.AwaitReadIndex(ctx)) })
 	return nil

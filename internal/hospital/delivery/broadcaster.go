@@ -10,9 +10,13 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/tallyboard/tallyboard/internal/hospital/site"
+	"github.com/tallyboard/tallyboard/internal/host/fair"
 	"github.com/tallyboard/tallyboard/internal/host/monitor"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/protocol/fragments"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -23,8 +27,10 @@ const reviewEvery = 4 * time.Second
 
 // A Broadcaster takes requests to every member at once. It is safe for concurrent use.
 type Broadcaster struct {
-	routes []*route    // in the order of the site's members
-	change RequestSwap // nil but in tests
+	routes []*route        // in the order of the site's members
+	change RequestSwap     // nil but in tests
+	code   *fragments.Code // nil if every report goes whole, as it must for a change to see it
+	coded  *fair.Rates     // of the bytes of reports that go in fragments
 }
 
 // A RequestSwap returns what to send to one member in place of a request, or the failure that the hospital
@@ -32,8 +38,12 @@ type Broadcaster struct {
 type RequestSwap func(ctx context.Context, member int, request *wire.Request) (*wire.Request, error)
 
 // NewBroadcaster returns a broadcaster that opens no stream until it runs. Only tests give a change.
-func NewBroadcaster(s *site.Site, change RequestSwap) *Broadcaster {
-	b := &Broadcaster{change: change}
+func NewBroadcaster(s *site.Site, wholeReports bool, change RequestSwap) *Broadcaster {
+	// It keeps well within the members' limit, which fragments reach later and in bunches.
+	b := &Broadcaster{change: change, coded: fair.NewRates(fragments.ReportBytesPerSecond, fragments.ReportBytesAtOnce/2)}
+	if !wholeReports && change == nil {
+		b.code = fragments.NewCode(len(s.Members))
+	}
 	for _, m := range s.Members {
 		b.routes = append(b.routes, newRoute(func(ctx context.Context) (stream, error) {
 			opened, err := m.Link.Open(ctx, link.RequestsStream)
@@ -85,22 +95,23 @@ type memberReply struct {
 	reply
 }
 
-// start sends a request about a tally to every member. The exchange is needed until ctx ends.
-func (b *Broadcaster) start(ctx context.Context, tally uint64, request *wire.Request) *exchange {
+// newExchange returns one for a request about a tally, which is needed until ctx ends.
+func (b *Broadcaster) newExchange(ctx context.Context, tally uint64, request *wire.Request) *exchange {
 	members := len(b.routes)
-	e := &exchange{
+	return &exchange{
 		Broadcaster: b, parcel: parcel{request: request, tally: tally, needed: ctx},
 		replies: make(chan memberReply, members), retries: make(chan int, members), failures: make([]int, members),
 		refusals: link.NewPoll[int, error](identity.Faulty(members) + 1),
 	}
-	for member := range members {
-		e.send(member)
-	}
-	return e
 }
 
-func (e *exchange) send(member int) {
-	p := e.parcel
+func (e *exchange) sendAll(p parcel) {
+	for member := range e.routes {
+		e.send(member, p)
+	}
+}
+
+func (e *exchange) send(member int, p parcel) {
 	p.done = func(r reply) { e.replies <- memberReply{member, r} }
 	if e.change == nil {
 		e.routes[member].send(p)
@@ -135,12 +146,14 @@ var (
 func (b *Broadcaster) Ask(ctx context.Context, tally uint64, request *wire.Request, take func(member int, answer *wire.Answer) (enough bool, err error)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for e := b.start(ctx, tally, request); ; {
+	e := b.newExchange(ctx, tally, request)
+	e.sendAll(e.parcel)
+	for {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case member := <-e.retries:
-			e.send(member)
+			e.send(member, e.parcel)
 		case r := <-e.replies:
 			var enough bool
 			if r.err == nil {
@@ -165,12 +178,14 @@ func (b *Broadcaster) Ask(ctx context.Context, tally uint64, request *wire.Reque
 // A delivery is what each member has said about one report.
 type delivery struct {
 	*exchange
-	holders map[int]context.Context // the members that acknowledged it, and the life of the stream on which each did
-	resting []int                   // members that failed, and are not tried again before the next review
-	doubts  int                     // how many reviews there have been since a member blamed the report, counted from 1
+	dispersal *dispersal              // nil if it goes whole
+	holders   map[int]context.Context // the members that acknowledged it, and the life of the stream on which each did
+	lacking   map[int]bool            // the members whose last answer was that too few fragments had come
+	resting   []int                   // members that failed, and are not tried again before the next review
+	doubts    int                     // how many reviews there have been since a member blamed the report, counted from 1
 }
 
-// Deliver sends a report to every member. It returns nil once a quorum has acknowledged it and it is
+// Deliver sends a report to every member, whole or in fragments. It returns nil once a quorum has acknowledged it and it is
 // no longer owed, and an error if an honest member must be among those that refuse it.
 //
 // A member that has acknowledged a report sees to it that its vouch is ordered, for as long as it runs.
@@ -184,7 +199,9 @@ func (b *Broadcaster) Deliver(ctx context.Context, tally uint64, blob []byte, ow
 	defer cancel()
 	acknowledged := sync.OnceFunc(steps.Time("deliver"))
 	request := &wire.Request{Is: &wire.Request_Report{Report: blob}}
-	d := &delivery{exchange: b.start(ctx, tally, request), holders: map[int]context.Context{}}
+	d := &delivery{exchange: b.newExchange(ctx, tally, request), holders: map[int]context.Context{}, lacking: map[int]bool{}}
+	d.dispersal = b.newDispersal(d.parcel)
+	d.sendAll(d.firstParcel())
 	for reviews := time.Tick(reviewEvery); ; {
 		select {
 		case <-ctx.Done():
@@ -197,11 +214,7 @@ func (b *Broadcaster) Deliver(ctx context.Context, tally uint64, blob []byte, ow
 				acknowledged()
 			}
 		case member := <-d.retries:
-			if d.hasQuorum() {
-				d.resting = append(d.resting, member)
-			} else {
-				d.send(member)
-			}
+			d.sendAgain(member)
 		case <-reviews:
 			if d.hasQuorum() && !owed() {
 				return nil
@@ -211,12 +224,25 @@ func (b *Broadcaster) Deliver(ctx context.Context, tally uint64, blob []byte, ow
 	}
 }
 
+// firstParcel returns what each member is sent at first. One that has failed may have missed the fragments, and is sent the whole report.
+func (d *delivery) firstParcel() parcel {
+	p := d.parcel
+	if d.dispersal != nil {
+		p.request, p.sent = d.dispersal.coded, d.dispersal.noteNamed
+	}
+	return p
+}
+
 func (d *delivery) hasQuorum() bool { return len(d.holders) >= identity.Quorum(len(d.routes)) }
 
 func (d *delivery) take(r memberReply) error {
 	if r.err == nil {
 		d.holders[r.member] = r.stream
 		return nil
+	}
+	if d.dispersal != nil && connect.CodeOf(r.err) == link.CodeUploadFirst {
+		d.dispersal.start() // too few other members may have had room
+		d.lacking[r.member] = true
 	}
 	if blamesReport(r.err) {
 		d.refusals.Add(r.member, errBadReport)
@@ -227,6 +253,18 @@ func (d *delivery) take(r memberReply) error {
 	}
 	d.retry(r.member, r.err)
 	return nil
+}
+
+func (d *delivery) sendAgain(member int) {
+	switch {
+	case d.hasQuorum():
+		d.resting = append(d.resting, member)
+	case d.lacking[member] && d.dispersal.isUnderWay():
+		d.send(member, d.firstParcel())
+	default:
+		d.send(member, d.parcel)
+	}
+	delete(d.lacking, member)
 }
 
 // review is for a report that the ledger has not counted yet. Some acknowledgements may have
@@ -242,10 +280,10 @@ func (d *delivery) review() {
 			continue
 		}
 		delete(d.holders, member)
-		d.send(member)
+		d.send(member, d.parcel)
 	}
 	for _, member := range d.resting {
-		d.send(member)
+		d.send(member, d.parcel)
 	}
 	d.resting = nil
 }

@@ -154,8 +154,13 @@ func (s *served) Receive(message any) error {
 }
 
 // discardReport empties a report that the member is to take no notice of. It will refuse what is left.
+// A cheat passes on false fragments.
 func (s *served) discardReport(request *wire.Request) {
-	if lie := s.member.lie(); request.GetReport() != nil && (lie == workload.Discard || lie == workload.Bluff) {
+	lie, fragment := s.member.lie(), request.GetFragment()
+	if len(fragment) > 0 && lie == workload.Cheat {
+		fragment[0]++
+	}
+	if (request.GetReport() != nil || request.GetCodedReport() != nil || fragment != nil) && (lie == workload.Discard || lie == workload.Bluff) {
 		request.Is = nil
 		s.discarded.Store(s.requests, true)
 	}

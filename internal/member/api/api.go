@@ -22,6 +22,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/monitor"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/member/assembly"
 	"github.com/tallyboard/tallyboard/internal/member/blobs"
 	"github.com/tallyboard/tallyboard/internal/member/clock"
 	"github.com/tallyboard/tallyboard/internal/member/membership"
@@ -30,6 +31,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/member/standings"
 	"github.com/tallyboard/tallyboard/internal/member/submitter"
 	"github.com/tallyboard/tallyboard/internal/member/tallies"
+	"github.com/tallyboard/tallyboard/internal/protocol/fragments"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
@@ -46,6 +48,8 @@ type Config struct {
 	Tallies    *tallies.Worker
 	Recovery   *recovery.Recovery
 	Clock      *clock.Clock
+	// PassOn hands a fragment to every peer, without waiting.
+	PassOn func(*wire.Fragment)
 	// Cores is how many the member may use. Requests get half of them.
 	Cores int
 	// Calls applies to every handler.
@@ -59,16 +63,18 @@ type Server struct {
 	Config
 	limits    *limits
 	intake    *intake
+	code      *fragments.Code
 	shrunk    *shrunkModels
 	standings *standings.Keeper
 }
 
 // New returns a server. Until the member has caught up, it answers only what other members need in order to start.
 func New(c Config) *Server {
-	in := newIntake()
+	in, code := newIntake(), fragments.NewCode(len(c.Replica.Trust.Genesis.Members))
+	in.fragments = assembly.NewStore(code)
 	in.lanes[0].rush = fair.Memory.Room(fair.Memory.Stretched(rushBytes))
 	in.isSlow, in.scratch = c.Tallies.IsOnLargeCircuit, func() (*os.File, error) { return durable.Scratch(c.Blobs.Dir) }
-	return &Server{Config: c, limits: newLimits(len(c.Replica.Trust.Genesis.Members), c.Cores), shrunk: newShrunkModels(), intake: in, standings: standings.New(c.Replica)}
+	return &Server{Config: c, limits: newLimits(len(c.Replica.Trust.Genesis.Members), c.Cores), shrunk: newShrunkModels(), intake: in, code: code, standings: standings.New(c.Replica)}
 }
 
 // AwaitReadIndex returns nil once this member could answer a read, and otherwise says why it cannot.
@@ -87,7 +93,7 @@ func (s *Server) Receipt(ctx context.Context, tally uint64, short bool) (*Downlo
 	return publicAPI{s}.receipt(ctx, &wire.ReceiptRequest{Tally: tally, Short: short})
 }
 
-// Handler returns the handler of all four services, and of the two kinds of stream.
+// Handler returns the handler of all four services, and of the three kinds of stream.
 func (s *Server) Handler() http.Handler {
 	options := connect.WithHandlerOptions(
 		connect.WithConditionalHandlerOptions(readLimit),
@@ -108,6 +114,7 @@ func (s *Server) Handler() http.Handler {
 	path, handler = gathering(wireconnect.NewPeerServiceHandler(peerAPI{s}, options))
 	mux.Handle(path, only(handler, isMember, s.Recovery.Following))
 	mux.Handle(link.GossipStream, s.streams(peerAPI{s}.gossip, isMember, s.Recovery.Following))
+	mux.Handle(link.FragmentsStream, s.streams(peerAPI{s}.fragments, isMember, s.Recovery.Following))
 	path, handler = gathering(wireconnect.NewHospitalServiceHandler(hospitalAPI{s}, options))
 	mux.Handle(path, only(s.unforked(handler), s.Recovery.CaughtUp, isHospital))
 	mux.Handle(link.RequestsStream, s.streams(hospitalAPI{s}.requests, s.Recovery.CaughtUp, isHospital))

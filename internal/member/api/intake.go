@@ -12,6 +12,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/fair"
 	"github.com/tallyboard/tallyboard/internal/host/monitor"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/member/assembly"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -56,6 +57,7 @@ type intake struct {
 	isSlow         func(report []byte) bool
 	scratch        func() (*os.File, error)
 	reports        arrivals
+	fragments      *assembly.Store
 
 	mu      sync.Mutex
 	senders map[string]*sender // by name: the hospitals with a stream or an unanswered request
@@ -156,8 +158,9 @@ func (in *intake) serve(ctx context.Context, hospital string, stream messages, a
 			return err
 		}
 		go func() {
-			isReport := request.GetReport() != nil
-			a, err := in.check(ctx, request, leave, answer)
+			isAwaited := request.GetCommitment() != nil
+			slots = max(slots, wire.Slots(int(request.GetCodedReport().GetReportBytes()))) // as the hospital counts them
+			a, err := in.check(ctx, from, request, leave, answer)
 			if err == nil {
 				release()
 			} else {
@@ -166,14 +169,14 @@ func (in *intake) serve(ctx context.Context, hospital string, stream messages, a
 				in.reports.putOff(hospital, link.RetryAfter(err))
 			}
 			a.Request = number
-			out.add(a, slots, err != nil || !isReport)
+			out.add(a, slots, err != nil || isAwaited)
 		}()
 	}
 }
 
 // receive waits until a lane has room for the next request, and only then reads it. An oversize one is larger than its sender's whole credit.
 func (in *intake) receive(ctx context.Context, from *sender, stream messages, size int, oversize bool) (_ *wire.Request, leave func(), err error) {
-	room, which := int64(size+goroutineBytes), min(wire.Slots(size)-1, 1)
+	room := int64(size + goroutineBytes)
 	if !oversize && in.arriving.TryAcquire(room) {
 		defer in.arriving.Release(room)
 	} else {
@@ -188,7 +191,7 @@ func (in *intake) receive(ctx context.Context, from *sender, stream messages, si
 		}
 		defer discard()
 	}
-	leave, err = in.lanes[which].enter(ctx, from.tokens[which], room)
+	leave, err = in.enterLane(ctx, from, size)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -200,8 +203,20 @@ func (in *intake) receive(ctx context.Context, from *sender, stream messages, si
 	return request, leave, nil
 }
 
+func (in *intake) enterLane(ctx context.Context, from *sender, size int) (leave func(), _ error) {
+	which := min(wire.Slots(size)-1, 1)
+	return in.lanes[which].enter(ctx, from.tokens[which], int64(size+goroutineBytes))
+}
+
 // check answers a request, and leaves its lane.
-func (in *intake) check(ctx context.Context, request *wire.Request, leave func(), answer func(context.Context, *wire.Request) (*wire.Answer, error)) (_ *wire.Answer, err error) {
+func (in *intake) check(ctx context.Context, from *sender, request *wire.Request, leave func(), answer func(context.Context, *wire.Request) (*wire.Answer, error)) (_ *wire.Answer, err error) {
+	if request.GetCodedReport() != nil {
+		leave()
+		leave, err = in.assemble(ctx, from, request)
+		if err != nil {
+			return nil, err
+		}
+	}
 	if report, ok := request.Is.(*wire.Request_Report); ok && in.isSlow(report.Report) {
 		leave, err = in.setAside(ctx, report, leave)
 		if err != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/fair"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/member/recovery"
+	"github.com/tallyboard/tallyboard/internal/protocol/fragments"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
@@ -51,6 +52,8 @@ type limits struct {
 	messages, entries, entryBytes *fair.Rates
 	questions                     *fair.Rates // polls whose answers must be signed
 	remakes                       *fair.Rates // shares of published tallies
+	fragments                     *fair.Rates // that a peer passes on
+	coded                         *fair.Rates // bytes of the reports whose fragments a hospital sends
 }
 
 const (
@@ -61,8 +64,8 @@ const (
 )
 
 func newLimits(peers, cores int) *limits {
-	// Each peer holds a stream of messages for good.
-	streams := peers * budgetOf(link.GossipStream).answer
+	// Each peer holds two streams for good.
+	streams := budgetOf(link.GossipStream).answer + budgetOf(link.FragmentsStream).answer
 	leaving := map[string]chan struct{}{}
 	for _, class := range []string{members, hospitals, teams, link.Strangers} {
 		leaving[class] = make(chan struct{}, maxLeaving)
@@ -71,7 +74,7 @@ func newLimits(peers, cores int) *limits {
 		leaving: leaving,
 		// Each pool fits the largest request, and that of hospitals two lasting ones from each of 2,000.
 		memory: map[string]*fair.Pool{
-			members:        fair.Memory.PoolSparing(96<<20+streams, sparedBytes+budgetOf(link.GossipStream).answer),
+			members:        fair.Memory.PoolSparing(96<<20+peers*streams, sparedBytes+streams),
 			hospitals:      fair.Memory.CrowdedPool(208<<20, sparedToHospital, sparedToHospitals),
 			teams:          fair.Memory.Pool(112 << 20),
 			link.Strangers: fair.Memory.Pool(80 << 20),
@@ -91,9 +94,11 @@ func newLimits(peers, cores int) *limits {
 		uploaded: fair.NewRates(64<<20, 8<<20),
 
 		remakes: fair.NewRates(0.5, 32),
+		coded:   fair.NewRates(fragments.ReportBytesPerSecond, fragments.ReportBytesAtOnce),
 
 		// Each is some ten times what a member sends at the peak of a rush.
 		messages:   fair.NewRates(4000, 8000),
+		fragments:  fair.NewRates(20_000, 40_000),
 		questions:  fair.NewRates(1000, 1000),
 		entries:    fair.NewRates(400, 4000),
 		entryBytes: fair.NewRates(1<<20, 8<<20),
@@ -121,6 +126,8 @@ func budgetOf(procedure string) budget {
 		return budget{request: recovery.MaxIntroductionBytes}
 	case link.RequestsStream:
 		return budget{message: wire.MaxReportBytes} // the intake bounds how many are held
+	case link.FragmentsStream:
+		return budget{message: fragments.MaxBytes + 256<<10, answer: 2*fragments.MaxBytes + 512<<10}
 	case link.GossipStream:
 		return budget{message: 2 << 20, answer: 4 << 20} // one is held at a time, as it came and parsed
 	case wireconnect.RecoveryServiceGetSnapshotProcedure, wireconnect.RecoveryServiceGetBootstrapStateProcedure,

@@ -8,14 +8,14 @@ import (
 
 func TestAPausedPeersQueueHoldsFewWideSharesAndStillTakesOtherMessages(t *testing.T) {
 	const size = 320 << 10
-	p := &peer{queue: make(chan *wire.GossipMessage, queueMessages)}
+	p := new(Mesh).newOutlet(nil, gossip)
 	share := &wire.GossipMessage{Is: &wire.GossipMessage_Share{Share: &wire.Signed{Payload: make([]byte, size)}}}
 	for range 2 {
 		for range 2 * queueMessages {
 			p.send(share)
 		}
 		p.send(new(wire.GossipMessage))
-		if want := queueShareBytes/size + 1; len(p.queue) != want {
+		if want := queueLongBytes/size + 1; len(p.queue) != want {
 			t.Fatalf("the queue has %d messages, and not %d", len(p.queue), want)
 		}
 		for len(p.queue) > 0 {

@@ -117,7 +117,7 @@ func asksForStream(r *http.Request) bool {
 // MayKeep reports whether a request's connection is a link or a stream. Any other can go on to hold the long headers of HTTP/1,
 // and is for [Own] whoever made it.
 func MayKeep(r *http.Request) bool {
-	return r.ProtoMajor == 2 || (asksForStream(r) && (r.URL.Path == RequestsStream || r.URL.Path == GossipStream))
+	return r.ProtoMajor == 2 || (asksForStream(r) && (r.URL.Path == RequestsStream || r.URL.Path == GossipStream || r.URL.Path == FragmentsStream))
 }
 
 // Accept takes over the connection of a request from [Link.Open], for messages of up to limit bytes.

@@ -128,7 +128,7 @@ type PublicServiceClient interface {
 	// a change in a tally's progress alone back for up to 8 s.
 	Watch(context.Context, *wire.ReadRequest) (*connect.ServerStreamForClient[wire.StateProof], error)
 	// Submit returns the submission's status once it is saved.
-	// A model of over 8 MiB can be left out: the member then fails with ABORTED until it has had that by Upload.
+	// A model of over 256 KiB can be left out: the member then fails with ABORTED unless it has had that by Upload, or from a peer.
 	Submit(context.Context, *wire.SubmitRequest) (*wire.StateProof, error)
 	// Upload returns once this member has admitted and stored a large model. The first message has the
 	// submission, which must give model_bytes, and each later one the next part of the model, of at most 256 KiB.
@@ -381,7 +381,7 @@ type PublicServiceHandler interface {
 	// a change in a tally's progress alone back for up to 8 s.
 	Watch(context.Context, *wire.ReadRequest, *connect.ServerStream[wire.StateProof]) error
 	// Submit returns the submission's status once it is saved.
-	// A model of over 8 MiB can be left out: the member then fails with ABORTED until it has had that by Upload.
+	// A model of over 256 KiB can be left out: the member then fails with ABORTED unless it has had that by Upload, or from a peer.
 	Submit(context.Context, *wire.SubmitRequest) (*wire.StateProof, error)
 	// Upload returns once this member has admitted and stored a large model. The first message has the
 	// submission, which must give model_bytes, and each later one the next part of the model, of at most 256 KiB.

@@ -1,0 +1,74 @@
+package delivery
+
+import (
+	"sync"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// passOnWithin is how long members have to pass on the fragments that they have acknowledged.
+const passOnWithin = time.Second
+
+// A dispersal takes one fragment of a report to each member. It is safe for concurrent use.
+//
+// Fragments need none of the reports' credit, or each member's progress would depend on all the others'. So that a backlog
+// still waits here and not at the members, they leave only once an honest member has had room for the report.
+type dispersal struct {
+	coded  *wire.Request
+	start  func()
+	needed int
+	faulty int
+
+	mu              sync.Mutex
+	named, answered int       // members that have been sent the coded report, and that have answered a fragment
+	settled         time.Time // when so many had answered that the rest may all be faulty
+}
+
+// newDispersal returns nil if the report in this parcel is to go whole.
+func (b *Broadcaster) newDispersal(p parcel) *dispersal {
+	report, reached := p.request.GetReport(), 0
+	for _, r := range b.routes {
+		if r.isOpen() {
+			reached++
+		}
+	}
+	if b.code == nil || !b.code.Suits(len(report)) || reached < b.code.Needed() || b.coded.Take("", len(report)) > 0 {
+		return nil
+	}
+	coded, fragments := b.code.Cut(report)
+	d := &dispersal{coded: &wire.Request{Is: &wire.Request_CodedReport{CodedReport: coded}}, needed: b.code.Needed(), faulty: identity.Faulty(len(b.routes))}
+	d.start = sync.OnceFunc(func() {
+		for member, fragment := range fragments {
+			b.routes[member].send(parcel{request: &wire.Request{Is: &wire.Request_Fragment{Fragment: fragment}}, tally: p.tally, needed: p.needed, done: d.noteAnswer})
+		}
+	})
+	return d
+}
+
+// noteNamed follows the sending of the coded report to one member.
+func (d *dispersal) noteNamed() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.named++
+	if d.named == d.faulty+1 {
+		go d.start()
+	}
+}
+
+func (d *dispersal) noteAnswer(reply) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.answered++
+	if d.answered == d.needed {
+		d.settled = time.Now()
+	}
+}
+
+// isUnderWay reports whether a member that lacks fragments may yet get them. On a narrow line, a whole copy would only hold them up.
+func (d *dispersal) isUnderWay() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.answered < d.needed || time.Since(d.settled) < passOnWithin
+}

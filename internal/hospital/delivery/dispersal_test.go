@@ -1,0 +1,92 @@
+package delivery
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyboard/tallyboard/internal/host/fair"
+	"github.com/tallyboard/tallyboard/internal/protocol/fragments"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+func TestAReportReachesAQuorumInFewBytesWhateverThreeMembersDo(t *testing.T) {
+	const members, quorum, size = 12, 9, 100_000
+	lacks := connect.NewError(link.CodeUploadFirst, errors.New("too few"))
+	lacks.Meta() // which would otherwise be made by whoever looks first
+	for name, c := range map[string]struct {
+		faulty call          // three members
+		lost   int           // of the honest members' fragments
+		crawl  time.Duration // that each fragment takes
+		within time.Duration
+		copies float64
+	}{
+		"no fault":                        {nil, 0, 0, 0, 1.4},
+		"three hang":                      {hang, 0, 0, 0, 1.4},
+		"three pass nothing on":           {acknowledge, 0, 0, 0, 1.4},
+		"three ask for the whole":         {func(context.Context, *wire.Request) error { return lacks }, 0, 0, 0, 1.4},
+		"three hang, and one is lost":     {hang, 1, 0, 3 * time.Second, 10.5},
+		"a line that takes half a minute": {nil, 0, 30 * time.Second, 33 * time.Second, 2},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var sent, taken, holders, took atomic.Int64
+			code, enough, began := fragments.NewCode(members), make(chan struct{}), time.Now()
+			honest := func() call {
+				holds := sync.OnceFunc(func() {
+					if holders.Add(1) == quorum {
+						took.Store(int64(time.Since(began)))
+					}
+				})
+				return func(_ context.Context, request *wire.Request) error {
+					if request.GetFragment() != nil {
+						time.Sleep(c.crawl)
+						if taken.Add(1) == int64(code.Needed()+c.lost) {
+							close(enough)
+						}
+						return nil
+					}
+					if request.GetCodedReport() != nil {
+						select {
+						case <-enough:
+						case <-time.After(2 * time.Second):
+							return lacks
+						}
+					}
+					holds()
+					return nil
+				}
+			}
+			calls := make([]call, members)
+			for i := range calls {
+				calls[i] = honest()
+				if i < 3 && c.faulty != nil {
+					calls[i] = c.faulty
+				}
+				calls[i] = weighed(&sent, calls[i])
+			}
+			b := broadcasterTo(t, calls...)
+			b.code, b.coded = code, fair.NewRates(size, size)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			err := b.Deliver(ctx, 1, make([]byte, size), func() bool { return holders.Load() < quorum })
+			if copies := float64(sent.Load()) / size; err != nil || time.Duration(took.Load()) > c.within || copies > c.copies {
+				t.Errorf("%s: %v after %v and %.2f copies", name, err, time.Duration(took.Load()), copies)
+			}
+		})
+	}
+}
+
+func weighed(bytes *atomic.Int64, next call) call {
+	return func(ctx context.Context, request *wire.Request) error {
+		bytes.Add(int64(proto.Size(request)))
+		return next(ctx, request)
+	}
+}

@@ -1,0 +1,92 @@
+// Package fragments cuts a report into one fragment for each of n members, any n − f of which give it back.
+//
+// A hospital sends each member one fragment, which that member passes on to the others. So the hospital sends
+// 4/3 of its report, and not n copies. docs/reference/protocol.md has the steps.
+package fragments
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/klauspost/reedsolomon"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+const (
+	// MaxBytes bounds a fragment. A report that would have larger ones goes whole.
+	MaxBytes = 1 << 20
+	// Members pass on the fragments of so many bytes of one hospital's reports: twice what the largest sends at the peak of a rush.
+	// Each fragment costs a member n − 1 copies, so a hospital could otherwise fill their lines.
+	ReportBytesPerSecond, ReportBytesAtOnce = 2500 << 10, 4 * wire.MaxReportBytes
+	// wholeBytes is the most that all copies of a report may take, for it to go whole. That saves a hop, and the members' work.
+	wholeBytes = 256 << 10
+)
+
+// A Code is the Reed–Solomon code for one number of members. It is safe for concurrent use.
+type Code struct {
+	members, needed int
+	encoder         reedsolomon.Encoder
+}
+
+// NewCode returns the code for up to [identity.MaxMembers].
+func NewCode(members int) *Code {
+	faulty := identity.Faulty(members)
+	// The cache has a matrix for each set of missing fragments, and many members have too many sets.
+	encoder, err := reedsolomon.New(members-faulty, faulty, reedsolomon.WithMaxGoroutines(1), reedsolomon.WithInversionCache(faulty <= 4))
+	if err != nil {
+		panic(err) // it takes from 1 to 256 fragments
+	}
+	return &Code{members, members - faulty, encoder}
+}
+
+// Needed returns how many fragments give a report back.
+func (c *Code) Needed() int { return c.needed }
+
+func (c *Code) fragmentBytes(reportBytes int) int { return (reportBytes + c.needed - 1) / c.needed }
+
+// Suits reports whether a report of this size is to be cut up.
+func (c *Code) Suits(reportBytes int) bool {
+	return c.needed < c.members && reportBytes*c.members > wholeBytes && reportBytes <= wire.MaxReportBytes && c.fragmentBytes(reportBytes) <= MaxBytes
+}
+
+// Cut returns the fragments of a report that suits the code, and what names them.
+func (c *Code) Cut(report []byte) (*wire.CodedReport, [][]byte) {
+	size := c.fragmentBytes(len(report))
+	all := make([]byte, size*c.members)
+	copy(all, report)
+	fragments := slices.Collect(slices.Chunk(all, size))
+	if err := c.encoder.Encode(fragments); err != nil {
+		panic(err) // their number and sizes are right
+	}
+	coded := &wire.CodedReport{ReportBytes: uint32(len(report))}
+	for _, fragment := range fragments {
+		coded.Hashes = append(coded.Hashes, wire.Hash(fragment))
+	}
+	return coded, fragments
+}
+
+var errMalformed = wire.Refuse(wire.Reason_REASON_MALFORMED, "these are not the fragments of a report")
+
+// Check refuses a coded report that [Code.Cut] could not have returned.
+func (c *Code) Check(coded *wire.CodedReport) error {
+	isNoHash := func(hash []byte) bool { return len(hash) != wire.HashSize }
+	if len(coded.GetHashes()) != c.members || slices.ContainsFunc(coded.Hashes, isNoHash) || !c.Suits(int(coded.ReportBytes)) {
+		return errMalformed
+	}
+	return nil
+}
+
+// Join returns a report that has passed [Code.Check], from enough of its fragments. The caller has matched those to their hashes,
+// and gives nil for the others. Join may fill those in.
+func (c *Code) Join(coded *wire.CodedReport, fragments [][]byte) ([]byte, error) {
+	size := c.fragmentBytes(int(coded.ReportBytes))
+	if slices.ContainsFunc(fragments, func(fragment []byte) bool { return fragment != nil && len(fragment) != size }) {
+		return nil, errMalformed
+	}
+	if err := c.encoder.ReconstructData(fragments); err != nil {
+		return nil, errMalformed
+	}
+	return bytes.Join(fragments[:c.needed], nil)[:coded.ReportBytes], nil
+}

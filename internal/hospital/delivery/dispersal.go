@@ -1,7 +1,6 @@
 package delivery
 
 import (
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -39,10 +38,10 @@ func (b *Broadcaster) newDispersal(p parcel) *dispersal {
 		return nil
 	}
 	coded, fragments := b.code.Cut(report)
-	d := &dispersal{coded: &wire.Request{Is: &wire.Request_CodedReport{CodedReport: coded}}, needed: 0, faulty: identity.Faulty(len(b.routes))}
+	d := &dispersal{coded: &wire.Request{Is: &wire.Request_CodedReport{CodedReport: coded}}, needed: b.code.Needed(), faulty: identity.Faulty(len(b.routes))}
 	d.start = sync.OnceFunc(func() {
-		for _, fragment := range fragments {
-			b.routes[rand.N(len(b.routes))].send(parcel{request: &wire.Request{Is: &wire.Request_Fragment{Fragment: fragment}}, tally: p.tally, needed: p.needed, done: d.noteAnswer})
+		for member, fragment := range fragments {
+			b.routes[member].send(parcel{request: &wire.Request{Is: &wire.Request_Fragment{Fragment: fragment}}, tally: p.tally, needed: p.needed, done: d.noteAnswer})
 		}
 	})
 	return d

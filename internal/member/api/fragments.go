@@ -14,7 +14,7 @@ func (api hospitalAPI) takeFragment(hospital string, data []byte) error {
 		return wire.Refuse(wire.Reason_REASON_MALFORMED, "a fragment has from 1 to %d bytes", fragments.MaxBytes)
 	}
 	const leastReport = 8 << 10 // so that short ones cannot use up this member's rate of messages at its peers
-	if err := link.Throttle(api.limits.coded, []byte(hospital), max(len(data), leastReport), "this hospital has sent too many fragments"); err != nil {
+	if err := link.Throttle(api.limits.coded, []byte(hospital), max(len(data)*api.code.Needed(), leastReport), "this hospital has sent too many fragments"); err != nil {
 		return err
 	}
 	api.PassOn(&wire.Fragment{Hospital: hospital, Data: data})

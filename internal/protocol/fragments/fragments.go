@@ -44,7 +44,7 @@ func NewCode(members int) *Code {
 // Needed returns how many fragments give a report back.
 func (c *Code) Needed() int { return c.needed }
 
-func (c *Code) fragmentBytes(reportBytes int) int { return reportBytes }
+func (c *Code) fragmentBytes(reportBytes int) int { return (reportBytes + c.needed - 1) / c.needed }
 
 // Suits reports whether a report of this size is to be cut up.
 func (c *Code) Suits(reportBytes int) bool {
@@ -53,7 +53,18 @@ func (c *Code) Suits(reportBytes int) bool {
 
 // Cut returns the fragments of a report that suits the code, and what names them.
 func (c *Code) Cut(report []byte) (*wire.CodedReport, [][]byte) {
-	return &wire.CodedReport{ReportBytes: uint32(len(report)), Hashes: slices.Repeat([][]byte{wire.Hash(report)}, c.members)}, [][]byte{report}
+	size := c.fragmentBytes(len(report))
+	all := make([]byte, size*c.members)
+	copy(all, report)
+	fragments := slices.Collect(slices.Chunk(all, size))
+	if err := c.encoder.Encode(fragments); err != nil {
+		panic(err) // their number and sizes are right
+	}
+	coded := &wire.CodedReport{ReportBytes: uint32(len(report))}
+	for _, fragment := range fragments {
+		coded.Hashes = append(coded.Hashes, wire.Hash(fragment))
+	}
+	return coded, fragments
 }
 
 var errMalformed = wire.Refuse(wire.Reason_REASON_MALFORMED, "these are not the fragments of a report")
@@ -74,5 +85,8 @@ func (c *Code) Join(coded *wire.CodedReport, fragments [][]byte) ([]byte, error)
 	if slices.ContainsFunc(fragments, func(fragment []byte) bool { return fragment != nil && len(fragment) != size }) {
 		return nil, errMalformed
 	}
-	return bytes.Clone(fragments[0]), nil
+	if err := c.encoder.ReconstructData(fragments); err != nil {
+		return nil, errMalformed
+	}
+	return bytes.Join(fragments[:c.needed], nil)[:coded.ReportBytes], nil
 }

@@ -266,6 +266,7 @@ func (a *app) doctorHospital() *cobra.Command {
 		return a.PrintFindings([]doctor.Finding{
 			doctor.Runtime(), confinement, doctor.Key(cfg.Key), doctor.Disk(cfg.Data, doctor.HospitalDisk),
 			doctor.Clock(replies, nil).Optional(cli.OnlyMembersKeepTime), doctor.Reachability(replies), doctor.Recovery(replies),
+			doctor.Line(cmd.Context(), replies, cfg.Routes, nil, doctor.HospitalLine),
 		})
 	})
 	return cmd

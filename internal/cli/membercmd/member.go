@@ -298,6 +298,7 @@ func (a *app) doctorMember() *cobra.Command {
 		return a.PrintFindings([]doctor.Finding{
 			doctor.Key(cfg.Key), doctor.Disk(cfg.Data, doctor.MemberDisk), doctor.Clock(replies, self),
 			doctor.Reachability(replies), doctor.Recovery(replies), doctor.LedgerPorts(cmd.Context(), replies, cfg.Routes, consensus.Probe),
+			doctor.Line(cmd.Context(), replies, cfg.Routes, self, doctor.MemberLine),
 		})
 	}
 	return cmd

@@ -35,7 +35,8 @@ as the user that runs it. Nothing is changed. The exit status is 1 if a check fa
 		if err != nil {
 			return err
 		}
-		return a.PrintFindings(append(findings, doctor.Clock(replies, nil).Optional(cli.OnlyMembersKeepTime), doctor.Reachability(replies), doctor.Recovery(replies)))
+		return a.PrintFindings(append(findings, doctor.Clock(replies, nil).Optional(cli.OnlyMembersKeepTime), doctor.Reachability(replies), doctor.Recovery(replies),
+			doctor.Line(cmd.Context(), replies, r.Routes, nil, doctor.TeamLine)))
 	}
 	cmd.AddCommand(a.Forward(cli.MemberProgram, "member", "Check a member's machine"), a.Forward(cli.HospitalProgram, "hospital", "Check a hospital's machine"))
 	return cmd

@@ -128,6 +128,7 @@ func (s *Server) Handler() http.Handler {
 		return s.Recovery.CaughtUp(ctx)
 	}))
 	mux.HandleFunc("HEAD /{$}", s.greet)
+	mux.HandleFunc("POST "+link.ProbePath, s.probe)
 	return s.metered(mux)
 }
 

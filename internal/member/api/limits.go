@@ -47,6 +47,7 @@ type limits struct {
 
 	// For all uploads together, in bytes. On a fast network they would otherwise take a core, and fill the heap with garbage.
 	uploaded *fair.Rates
+	probes   *fair.Rates // likewise, for all who measure their lines
 
 	// By the party that sends them.
 	messages, entries, entryBytes *fair.Rates
@@ -92,6 +93,7 @@ func newLimits(peers, cores int) *limits {
 		beats: fair.NewRates(4, 20),
 
 		uploaded: fair.NewRates(64<<20, 8<<20),
+		probes:   fair.NewRates(512<<10, 32<<20),
 
 		remakes: fair.NewRates(0.5, 32),
 		coded:   fair.NewRates(fragments.ReportBytesPerSecond, fragments.ReportBytesAtOnce),

@@ -1,0 +1,39 @@
+# Reports in fragments
+
+## The problem
+
+A hospital sent each report to twelve members. The largest sent about 1 MB a score, which all but fills 10 Mbit/s at one score a second.
+On `narrow-lines.json` its deliveries took a mean of 5.6 s, and its requests for coins, which queue behind them, 4.7 s.
+
+## Options
+
+In both new designs the hospital gives each member the hashes on its own stream, so that no peer can replay a report from a lost history.
+That message also takes the report's credit, and shows that a report is on its way.
+
+These are single runs of 30 scores in 20 s, with 12 members, 40 hospitals on 10 Mbit/s, and 80 ms. The faulty members acknowledge everything and pass nothing on.
+The machine was overloaded by other work, so only the bytes are given.
+
+| design | the largest hospital sends, MB a score | the same, with three faulty members | a member sends |
+| --- | --- | --- | --- |
+| a copy for each member, on free lines | 0.95 | | 0.42 |
+| through one member, and whole after 2 s | 0.09 | 0.48 | 2.05 |
+| **fragments, any nine of twelve** | 0.11 | 0.18 | 2.55 |
+
+Through one member, a quarter of the reports wait for the timer. A score needs all forty, so every score does. Four members at once would need no timer, but take 0.32 MB.
+Fragments need none. Any six of twelve would leave more slack, but members would take in twice the report, and not 4/3. Nine members must vouch in any case.
+
+## The price
+
+One more hop, and up to 10 ms in which fragments gather. In a profile at four scores a second, fragments took 9% of a member's CPU, or 0.02 s a score.
+That is spread over system calls, TLS, copies and hashing; decoding is a seventh of it. Reports have 35 to 80 kB, so no threshold of size spares the members and keeps
+a hospital under 0.3 MB. `whole_reports` is for a consortium with wide lines and few cores.
+
+With f faulty members and one more broken link between two others, a member waits 2 s for the whole report.
+A hostile hospital can have each member send eleven copies of 0.28 MB a second, which is 25 Mbit/s.
+
+## Wrong guesses
+
+Fragments were first to travel under the reports' credit. But one member's wait for fragments would then hold the credit that another's fragment needs, and the reverse.
+They now need none, and leave once f + 1 members have had room for the report.
+
+The hospital first sent a whole copy only once nine fragments were acknowledged or four had failed. Three silent members and one failure would have held a report for ever.

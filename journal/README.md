@@ -155,3 +155,7 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [a-members-cpu](2027-01-08-a-members-cpu.md) | batches, vouches and signatures: what each gained, and where a member's time still goes |
 | [summed-losses](2027-01-08-summed-losses.md) | one noised sum of a bounded loss for each record, and how well it ranks a small challenge |
 | [round-trips](2027-01-08-round-trips.md) | receipts at the seal, hospitals that start before the save, and where a real command spends its time |
+| [one-bound-on-memory](2027-01-08-one-bound-on-memory.md) | one setting for a node's memory, what a stranger's certificates cost, and where open files level off |
+| [reads-in-one-call](2027-01-08-reads-in-one-call.md) | a quorum signs its heights over the readers' nonces |
+| [a-blocks-roofline](2027-01-08-a-blocks-roofline.md) | how near a block is to three one-way trips, and what did not bring it nearer |
+| [long-boards](2027-01-08-long-boards.md) | merging new rows in, and the top of a board from a quorum |

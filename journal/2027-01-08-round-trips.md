@@ -12,7 +12,7 @@ waits for the one under way. Only two decisions need consensus before a team has
 | a receipt rests on the seal and t shares (c0d411c3) | shown 0.36 s before the board has it at the median, and 0.67 s at most | many, 1,011 scores |
 | reports are checked before the seal (the same) | a check of 0.1 to 0.2 CPU-s leaves the path. From the seal to a checked receipt takes 0.09 s | many |
 | hospitals start on a quorum's announcement (654472c9) | the coin comes 0.16 s after the hospital hears of the save. At a middling hospital it was 0.35 s | many; 95% of tallies began so |
-| vouches go with each precommit (d009385f) | a vouch gathers for 21 ms, not 26 to 30, in a seventh more entries. The gain in a wait was lost in noise | 6 members on a busy machine, two runs each |
+| vouches go with each precommit (d009385f) | about 0.02 s, within the noise: p50s of 1.87, 1.58 and 1.38 s became 1.81, 1.34 and 1.37. We had expected 0.06 | alternating runs on 32 cores, whose host disturbed the first three; 12 members, 6 hospitals, 11.6 linear models a second |
 | expected reports are checked in one batch (c9402d34) | 88 → 75 ms for a linear model, 105 → 90 for a network, 199 → 171 for 100 trees | CPU, median of 7 alternating checks of receipts over 40 hospitals |
 | a team reads from its near member, and three reads go together (b068767d) | see below | |
 | a client leaves a member that lags (d2294b40) | not measured | |

@@ -23,16 +23,16 @@ var errNoKey = errors.New("this client has no key to sign with")
 // That is the one answer which carries no proof, so confirm the entry's effect with a read.
 // REASON_REPLAYED can mean that this very call got the entry in, through another member.
 func (c *Client) Post(ctx context.Context, entry *wire.Entry) error {
-	_, err := c.post(ctx, entry)
+	_, err := c.post(ctx, c.key, entry)
 	return err
 }
 
 // post returns the member that claims to have got the entry in.
-func (c *Client) post(ctx context.Context, entry *wire.Entry) (*member, error) {
-	if c.key == nil {
+func (c *Client) post(ctx context.Context, author *identity.Key, entry *wire.Entry) (*member, error) {
+	if author == nil {
 		return nil, errNoKey
 	}
-	l := &letter{sign: func() *wire.Signed { return c.key.SignEntry(c.trust.ID, proto.CloneOf(entry)) }}
+	l := &letter{sign: func() *wire.Signed { return author.SignEntry(c.trust.ID, proto.CloneOf(entry)) }}
 	return ask(ctx, c, &c.writes,
 		func(ctx context.Context, m *member) (*member, error) {
 			signed := l.copy()
@@ -82,6 +82,11 @@ const mostReplays = 3
 //
 // A liar can say yes to anything, so done must hold only if all that the entry asks for is so. It may bring the entry up to date.
 func (c *Client) enact(ctx context.Context, entry *wire.Entry, query *wire.Query, done func(*ledger.View) bool) error {
+	return c.enactAs(ctx, c.key, entry, query, done)
+}
+
+// enactAs is enact for an entry that another key signs.
+func (c *Client) enactAs(ctx context.Context, author *identity.Key, entry *wire.Entry, query *wire.Query, done func(*ledger.View) bool) error {
 	if err := c.CatchUp(ctx); err != nil {
 		return err
 	}
@@ -89,7 +94,7 @@ func (c *Client) enact(ctx context.Context, entry *wire.Entry, query *wire.Query
 	for failures, replays := 0, 0; ; failures++ {
 		entry.ExpiresMs = life.expiry()
 		sent := proto.CloneOf(entry)
-		carrier, err := c.post(ctx, sent)
+		carrier, err := c.post(ctx, author, sent)
 		refusal, _ := err.(*wire.Refusal)
 		if err != nil && !mayHaveCounted(refusal) {
 			return err

@@ -47,10 +47,12 @@ func (c *Client) inviteAll(ctx context.Context, challenge string, teams []*wire.
 		query.Keys = append(query.Keys, team.Key)
 	}
 	return c.enact(ctx, entry, &wire.Query{About: &wire.Query_Teams{Teams: query}}, func(v *ledger.View) bool {
-		return !slices.ContainsFunc(teams, func(team *wire.Card) bool {
-			invited, _ := v.Team(team.Key)
-			party, _ := v.Party(team.Key)
-			return !slices.Contains(invited.GetChallenges(), challenge) || party.GetName() != team.Name || party.GetRevoked()
-		})
+		return !slices.ContainsFunc(teams, func(team *wire.Card) bool { return !isInvited(v, team, challenge) })
 	})
+}
+
+func isInvited(v *ledger.View, card *wire.Card, challenge string) bool {
+	team, _ := v.Team(card.Key)
+	party, _ := v.Party(card.Key)
+	return slices.Contains(team.GetChallenges(), challenge) && party.GetName() == card.Name && !party.GetRevoked()
 }

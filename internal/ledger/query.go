@@ -11,6 +11,7 @@ import "github.com/tallyboard/tallyboard/internal/protocol/wire"
 //	hospital    Hospital, and for each duty Enrolment, Consent, Challenge and Key
 //	team        Team, Party
 //	team_name   TeamNamed
+//	code        Code
 //	allowance   Allowance
 //	submission  Submission, Status
 //	tally       Tally, Status
@@ -54,6 +55,8 @@ func (v *View) answer(query *wire.Query) (err error) {
 			_, absent := v.Team(key)
 			_ = rethrow(absent) // the reader sees for itself which are absent
 		}
+	case *wire.Query_Code:
+		_, _, err = v.Code(about.Code)
 	case *wire.Query_TeamName:
 		teams.get(v, about.TeamName)
 	case *wire.Query_Allowance:

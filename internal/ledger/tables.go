@@ -30,6 +30,8 @@ var (
 	allowances       = newTable[wire.Allowance]("allowance/")     // by public key, or by a member's and then a team's
 	hospitals        = newTable[wire.Hospital]("hospital/")       // by name
 	teams            = newTable[wire.Team]("team/")               // by name
+	codes            = newTable[wire.Code]("code/")               // by public key
+	trustFiles       = newTable[wire.TrustFile]("trust/")         // by hash
 	challenges       = newTable[wire.Challenge]("challenge/")     // by name
 	panels           = newTable[wire.Panel]("panel/")             // by name
 	enrolments       = newTable[wire.Enrolment]("enrolment/")     // by panel and hospital

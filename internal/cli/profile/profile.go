@@ -71,13 +71,18 @@ func Load() (*File, error) {
 
 // Save writes the file, for its owner alone: a proxy's URL may hold a password.
 func (f *File) Save() error {
-	if f.Path == "" {
-		return fmt.Errorf("there is no home folder to keep profiles in; set %s to a file", PathVariable)
-	}
-	if err := durable.MkdirAll(filepath.Dir(f.Path), 0o700); err != nil {
+	if _, err := f.Folder(); err != nil {
 		return err
 	}
 	return config.WritePrivate(f.Path, f)
+}
+
+// Folder returns the file's folder, which it makes if need be.
+func (f *File) Folder() (string, error) {
+	if f.Path == "" {
+		return "", fmt.Errorf("there is no home folder to keep profiles in; set %s to a file", PathVariable)
+	}
+	return filepath.Dir(f.Path), durable.MkdirAll(filepath.Dir(f.Path), 0o700)
 }
 
 // Names returns the profiles' names in order.

@@ -10,7 +10,7 @@ type app struct{ *cli.App }
 // Add adds this package's commands to a program.
 func Add(program *cli.App) {
 	a := &app{program}
-	a.Add("Scoring models:", a.submit(), a.status(), a.leaderboard(), a.final(), a.model())
+	a.Add("Scoring models:", a.join(), a.submit(), a.status(), a.leaderboard(), a.final(), a.model())
 	a.Add("Training models:", a.train())
 	a.Add("Checking scores:", a.receipt(), a.verify(), a.checker(), a.audit(), receiptsTopic())
 	a.Add(cli.SettingUp, a.keygen(), a.profile(), a.doctor(), a.consortium(), a.renounce(), a.challenge(),

@@ -57,7 +57,7 @@ func TestASignatureHoldsForOneMessageOnly(t *testing.T) {
 
 // If this changes, every key file and every signature so far stops working. docs/reference/protocol.md quotes it.
 func TestFrozenSignature(t *testing.T) {
-	signed := keyFromSeed([32]byte{}).Sign(make([]byte, 32), &wire.Open{Challenge: "sepsis"})
+	signed := KeyFromSeed([32]byte{}).Sign(make([]byte, 32), &wire.Open{Challenge: "sepsis"})
 	const want = "0a2088e1ecb912efd95fdb15f28974eb46bf25cce5ff6f80794cacf4515371124c6f" + "12080a06736570736973" +
 		"1a40e9601b91165f6dcfff59809cf0570405690c9ded2d4b6c3f1431e5055308fc67278e76a10b10f483e1765a3cabcbe2f3bf362ed3fd37e1c8be68440f7a96df05"
 	if got := hex.EncodeToString(wire.Encode(signed)); got != want {

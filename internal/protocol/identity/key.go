@@ -34,10 +34,11 @@ type Key struct {
 func NewKey() *Key {
 	var seed [32]byte
 	rand.Read(seed[:])
-	return keyFromSeed(seed)
+	return KeyFromSeed(seed)
 }
 
-func keyFromSeed(seed [32]byte) *Key {
+// KeyFromSeed returns the key with this secret.
+func KeyFromSeed(seed [32]byte) *Key {
 	k := &Key{seed: seed}
 	k.signing = k.deriveSigner("signing key")
 	return k
@@ -56,7 +57,7 @@ func ReadKey(path string) (*Key, error) {
 	if isExposed(path) {
 		return nil, fmt.Errorf("%s: %w; run chmod 600 on it, or move it to a disk that keeps permissions, and if anybody may have copied it, have it replaced", path, ErrExposed)
 	}
-	return keyFromSeed([32]byte(block.Bytes)), nil
+	return KeyFromSeed([32]byte(block.Bytes)), nil
 }
 
 // Write saves the key in a new file that only its owner can read.
@@ -67,9 +68,12 @@ func (k *Key) Write(path string) error {
 	return durable.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: pemType, Bytes: k.seed[:]}), 0o600)
 }
 
+// ErrKeyExists is wrapped by the error for a key's file that is there already. A caller that resumes its own work reads that one instead.
+var ErrKeyExists = errors.New("exists, and a key that is overwritten is lost for good")
+
 func checkNoKey(path string) error {
 	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%s exists, and a key that is overwritten is lost for good; choose another name", path)
+		return fmt.Errorf("%s %w; choose another name", path, ErrKeyExists)
 	}
 	return nil
 }

@@ -78,6 +78,19 @@ func dialPinging(self *identity.Key, member *wire.Card, routes Routes, quiet tim
 	if self != nil {
 		config.Certificates = []tls.Certificate{certificate(self)}
 	}
+	address := member.ApiAddress
+	if moved, ok := routes.API[member.Name]; ok {
+		address = moved
+	}
+	return dialTLS(config, address, routes, quiet)
+}
+
+// DialUnpinned returns a link to whoever answers at an address. Send it no secret, and check its answers against a hash.
+func DialUnpinned(address string, routes Routes) (*Link, error) {
+	return dialTLS(&tls.Config{MinVersion: tls.VersionTLS13, InsecureSkipVerify: true}, address, routes, pingAfter)
+}
+
+func dialTLS(config *tls.Config, address string, routes Routes, quiet time.Duration) (*Link, error) {
 	transport := &http.Transport{
 		TLSClientConfig:        config,
 		TLSHandshakeTimeout:    dialTimeout,
@@ -98,10 +111,6 @@ func dialPinging(self *identity.Key, member *wire.Card, routes Routes, quiet tim
 	}
 	if err := routes.lead(transport); err != nil {
 		return nil, err
-	}
-	address := member.ApiAddress
-	if moved, ok := routes.API[member.Name]; ok {
-		address = moved
 	}
 	// A lying member could otherwise send the caller, in the clear, to any address inside its own site.
 	noRedirects := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }

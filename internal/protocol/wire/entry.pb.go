@@ -680,6 +680,9 @@ type Entry struct {
 	//	*Entry_Enrol
 	//	*Entry_Working
 	//	*Entry_Invite
+	//	*Entry_IssueCodes
+	//	*Entry_WithdrawCodes
+	//	*Entry_Redeem
 	//	*Entry_Open
 	//	*Entry_Consent
 	//	*Entry_Train
@@ -809,6 +812,33 @@ func (x *Entry) GetInvite() *Invite {
 	if x != nil {
 		if x, ok := x.Step.(*Entry_Invite); ok {
 			return x.Invite
+		}
+	}
+	return nil
+}
+
+func (x *Entry) GetIssueCodes() *IssueCodes {
+	if x != nil {
+		if x, ok := x.Step.(*Entry_IssueCodes); ok {
+			return x.IssueCodes
+		}
+	}
+	return nil
+}
+
+func (x *Entry) GetWithdrawCodes() *WithdrawCodes {
+	if x != nil {
+		if x, ok := x.Step.(*Entry_WithdrawCodes); ok {
+			return x.WithdrawCodes
+		}
+	}
+	return nil
+}
+
+func (x *Entry) GetRedeem() *Signed {
+	if x != nil {
+		if x, ok := x.Step.(*Entry_Redeem); ok {
+			return x.Redeem
 		}
 	}
 	return nil
@@ -981,6 +1011,18 @@ type Entry_Invite struct {
 	Invite *Invite `protobuf:"bytes,7,opt,name=invite,proto3,oneof"` // by an organiser
 }
 
+type Entry_IssueCodes struct {
+	IssueCodes *IssueCodes `protobuf:"bytes,2401,opt,name=issue_codes,json=issueCodes,proto3,oneof"` // by an organiser
+}
+
+type Entry_WithdrawCodes struct {
+	WithdrawCodes *WithdrawCodes `protobuf:"bytes,2402,opt,name=withdraw_codes,json=withdrawCodes,proto3,oneof"` // by an organiser
+}
+
+type Entry_Redeem struct {
+	Redeem *Signed `protobuf:"bytes,2403,opt,name=redeem,proto3,oneof"` // by an invitation code: a team's Redemption
+}
+
 type Entry_Open struct {
 	Open *Open `protobuf:"bytes,8,opt,name=open,proto3,oneof"` // by an organiser
 }
@@ -1054,6 +1096,12 @@ func (*Entry_Enrol) isEntry_Step() {}
 func (*Entry_Working) isEntry_Step() {}
 
 func (*Entry_Invite) isEntry_Step() {}
+
+func (*Entry_IssueCodes) isEntry_Step() {}
+
+func (*Entry_WithdrawCodes) isEntry_Step() {}
+
+func (*Entry_Redeem) isEntry_Step() {}
 
 func (*Entry_Open) isEntry_Step() {}
 
@@ -4169,6 +4217,219 @@ func (x *Invite) GetMoreTeams() []*Card {
 	return nil
 }
 
+// IssueCodes records invitation codes, each of which lets one team into a challenge.
+type IssueCodes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Challenge     string                 `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	Keys          [][]byte               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"` // the codes' public keys
+	ExpiresMs     int64                  `protobuf:"varint,3,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
+	TrustFile     []byte                 `protobuf:"bytes,4,opt,name=trust_file,json=trustFile,proto3" json:"trust_file,omitempty"` // the encoded Genesis whose hash the codes hold
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IssueCodes) Reset() {
+	*x = IssueCodes{}
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IssueCodes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IssueCodes) ProtoMessage() {}
+
+func (x *IssueCodes) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IssueCodes.ProtoReflect.Descriptor instead.
+func (*IssueCodes) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *IssueCodes) GetChallenge() string {
+	if x != nil {
+		return x.Challenge
+	}
+	return ""
+}
+
+func (x *IssueCodes) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *IssueCodes) GetExpiresMs() int64 {
+	if x != nil {
+		return x.ExpiresMs
+	}
+	return 0
+}
+
+func (x *IssueCodes) GetTrustFile() []byte {
+	if x != nil {
+		return x.TrustFile
+	}
+	return nil
+}
+
+// WithdrawCodes ends invitation codes that have not been used.
+type WithdrawCodes struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Challenge string                 `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	// Types that are valid to be assigned to Which:
+	//
+	//	*WithdrawCodes_Key
+	//	*WithdrawCodes_Below
+	Which         isWithdrawCodes_Which `protobuf_oneof:"which"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WithdrawCodes) Reset() {
+	*x = WithdrawCodes{}
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WithdrawCodes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WithdrawCodes) ProtoMessage() {}
+
+func (x *WithdrawCodes) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WithdrawCodes.ProtoReflect.Descriptor instead.
+func (*WithdrawCodes) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *WithdrawCodes) GetChallenge() string {
+	if x != nil {
+		return x.Challenge
+	}
+	return ""
+}
+
+func (x *WithdrawCodes) GetWhich() isWithdrawCodes_Which {
+	if x != nil {
+		return x.Which
+	}
+	return nil
+}
+
+func (x *WithdrawCodes) GetKey() []byte {
+	if x != nil {
+		if x, ok := x.Which.(*WithdrawCodes_Key); ok {
+			return x.Key
+		}
+	}
+	return nil
+}
+
+func (x *WithdrawCodes) GetBelow() uint32 {
+	if x != nil {
+		if x, ok := x.Which.(*WithdrawCodes_Below); ok {
+			return x.Below
+		}
+	}
+	return 0
+}
+
+type isWithdrawCodes_Which interface {
+	isWithdrawCodes_Which()
+}
+
+type WithdrawCodes_Key struct {
+	Key []byte `protobuf:"bytes,2,opt,name=key,proto3,oneof"`
+}
+
+type WithdrawCodes_Below struct {
+	Below uint32 `protobuf:"varint,3,opt,name=below,proto3,oneof"` // all with a lower number
+}
+
+func (*WithdrawCodes_Key) isWithdrawCodes_Which() {}
+
+func (*WithdrawCodes_Below) isWithdrawCodes_Which() {}
+
+// Redemption is what a team signs to use an invitation code.
+type Redemption struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Code          []byte                 `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"` // its public key
+	Team          *Card                  `protobuf:"bytes,2,opt,name=team,proto3" json:"team,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Redemption) Reset() {
+	*x = Redemption{}
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Redemption) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Redemption) ProtoMessage() {}
+
+func (x *Redemption) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Redemption.ProtoReflect.Descriptor instead.
+func (*Redemption) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *Redemption) GetCode() []byte {
+	if x != nil {
+		return x.Code
+	}
+	return nil
+}
+
+func (x *Redemption) GetTeam() *Card {
+	if x != nil {
+		return x.Team
+	}
+	return nil
+}
+
 type Open struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Challenge     string                 `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
@@ -4178,7 +4439,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4190,7 +4451,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4203,7 +4464,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{46}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Open) GetChallenge() string {
@@ -4232,7 +4493,7 @@ type Submission struct {
 
 func (x *Submission) Reset() {
 	*x = Submission{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4244,7 +4505,7 @@ func (x *Submission) String() string {
 func (*Submission) ProtoMessage() {}
 
 func (x *Submission) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4257,7 +4518,7 @@ func (x *Submission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submission.ProtoReflect.Descriptor instead.
 func (*Submission) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{47}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Submission) GetChallenge() string {
@@ -4327,7 +4588,7 @@ type Bins struct {
 
 func (x *Bins) Reset() {
 	*x = Bins{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4339,7 +4600,7 @@ func (x *Bins) String() string {
 func (*Bins) ProtoMessage() {}
 
 func (x *Bins) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4352,7 +4613,7 @@ func (x *Bins) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bins.ProtoReflect.Descriptor instead.
 func (*Bins) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{48}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Bins) GetEdges() []float32 {
@@ -4402,7 +4663,7 @@ type Consent struct {
 
 func (x *Consent) Reset() {
 	*x = Consent{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4414,7 +4675,7 @@ func (x *Consent) String() string {
 func (*Consent) ProtoMessage() {}
 
 func (x *Consent) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4427,7 +4688,7 @@ func (x *Consent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consent.ProtoReflect.Descriptor instead.
 func (*Consent) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{49}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Consent) GetPanel() string {
@@ -4466,7 +4727,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4478,7 +4739,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4491,7 +4752,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{50}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Policy) GetAnyTeam() bool {
@@ -4562,7 +4823,7 @@ type JobSpec struct {
 
 func (x *JobSpec) Reset() {
 	*x = JobSpec{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4574,7 +4835,7 @@ func (x *JobSpec) String() string {
 func (*JobSpec) ProtoMessage() {}
 
 func (x *JobSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4587,7 +4848,7 @@ func (x *JobSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobSpec.ProtoReflect.Descriptor instead.
 func (*JobSpec) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{51}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *JobSpec) GetChallenge() string {
@@ -4697,7 +4958,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4709,7 +4970,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4722,7 +4983,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{52}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Stop) GetJob() []byte {
@@ -4748,7 +5009,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[53]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4760,7 +5021,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[53]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4773,7 +5034,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{53}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Report) GetTally() uint64 {
@@ -4840,7 +5101,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[54]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4852,7 +5113,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[54]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4865,7 +5126,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{54}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Share) GetTally() uint64 {
@@ -4922,7 +5183,7 @@ type ShareSet struct {
 
 func (x *ShareSet) Reset() {
 	*x = ShareSet{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[55]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4934,7 +5195,7 @@ func (x *ShareSet) String() string {
 func (*ShareSet) ProtoMessage() {}
 
 func (x *ShareSet) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[55]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4947,7 +5208,7 @@ func (x *ShareSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareSet.ProtoReflect.Descriptor instead.
 func (*ShareSet) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{55}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ShareSet) GetShares() []*Signed {
@@ -5008,7 +5269,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\fendorsements\x18\x02 \x03(\v2\x1a.tallyboard.v1.EndorsementR\fendorsements\"C\n" +
 	"\vEndorsement\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xcb\t\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x84\v\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1d\n" +
 	"\n" +
@@ -5019,7 +5280,11 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x05vouch\x18\x04 \x01(\v2\x14.tallyboard.v1.VouchH\x00R\x05vouch\x12,\n" +
 	"\x05enrol\x18\x05 \x01(\v2\x14.tallyboard.v1.EnrolH\x00R\x05enrol\x122\n" +
 	"\aworking\x18\x06 \x01(\v2\x16.tallyboard.v1.WorkingH\x00R\aworking\x12/\n" +
-	"\x06invite\x18\a \x01(\v2\x15.tallyboard.v1.InviteH\x00R\x06invite\x12)\n" +
+	"\x06invite\x18\a \x01(\v2\x15.tallyboard.v1.InviteH\x00R\x06invite\x12=\n" +
+	"\vissue_codes\x18\xe1\x12 \x01(\v2\x19.tallyboard.v1.IssueCodesH\x00R\n" +
+	"issueCodes\x12F\n" +
+	"\x0ewithdraw_codes\x18\xe2\x12 \x01(\v2\x1c.tallyboard.v1.WithdrawCodesH\x00R\rwithdrawCodes\x120\n" +
+	"\x06redeem\x18\xe3\x12 \x01(\v2\x15.tallyboard.v1.SignedH\x00R\x06redeem\x12)\n" +
 	"\x04open\x18\b \x01(\v2\x13.tallyboard.v1.OpenH\x00R\x04open\x122\n" +
 	"\aconsent\x18\x14 \x01(\v2\x16.tallyboard.v1.ConsentH\x00R\aconsent\x12.\n" +
 	"\x05train\x18\x15 \x01(\v2\x16.tallyboard.v1.JobSpecH\x00R\x05train\x12)\n" +
@@ -5314,7 +5579,24 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\tchallenge\x18\x01 \x01(\tR\tchallenge\x12'\n" +
 	"\x04team\x18\x02 \x01(\v2\x13.tallyboard.v1.CardR\x04team\x123\n" +
 	"\n" +
-	"more_teams\x18\xd0\x0f \x03(\v2\x13.tallyboard.v1.CardR\tmoreTeams\"$\n" +
+	"more_teams\x18\xd0\x0f \x03(\v2\x13.tallyboard.v1.CardR\tmoreTeams\"|\n" +
+	"\n" +
+	"IssueCodes\x12\x1c\n" +
+	"\tchallenge\x18\x01 \x01(\tR\tchallenge\x12\x12\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x1d\n" +
+	"\n" +
+	"expires_ms\x18\x03 \x01(\x03R\texpiresMs\x12\x1d\n" +
+	"\n" +
+	"trust_file\x18\x04 \x01(\fR\ttrustFile\"b\n" +
+	"\rWithdrawCodes\x12\x1c\n" +
+	"\tchallenge\x18\x01 \x01(\tR\tchallenge\x12\x12\n" +
+	"\x03key\x18\x02 \x01(\fH\x00R\x03key\x12\x16\n" +
+	"\x05below\x18\x03 \x01(\rH\x00R\x05belowB\a\n" +
+	"\x05which\"I\n" +
+	"\n" +
+	"Redemption\x12\x12\n" +
+	"\x04code\x18\x01 \x01(\fR\x04code\x12'\n" +
+	"\x04team\x18\x02 \x01(\v2\x13.tallyboard.v1.CardR\x04team\"$\n" +
 	"\x04Open\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\tR\tchallenge\"\xd1\x01\n" +
 	"\n" +
@@ -5419,7 +5701,7 @@ func file_tallyboard_v1_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_tallyboard_v1_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
+var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_tallyboard_v1_entry_proto_goTypes = []any{
 	(Grounds)(0),             // 0: tallyboard.v1.Grounds
 	(Inference)(0),           // 1: tallyboard.v1.Inference
@@ -5471,16 +5753,19 @@ var file_tallyboard_v1_entry_proto_goTypes = []any{
 	(*Unreachable)(nil),      // 47: tallyboard.v1.Unreachable
 	(*NoReport)(nil),         // 48: tallyboard.v1.NoReport
 	(*Invite)(nil),           // 49: tallyboard.v1.Invite
-	(*Open)(nil),             // 50: tallyboard.v1.Open
-	(*Submission)(nil),       // 51: tallyboard.v1.Submission
-	(*Bins)(nil),             // 52: tallyboard.v1.Bins
-	(*Consent)(nil),          // 53: tallyboard.v1.Consent
-	(*Policy)(nil),           // 54: tallyboard.v1.Policy
-	(*JobSpec)(nil),          // 55: tallyboard.v1.JobSpec
-	(*Stop)(nil),             // 56: tallyboard.v1.Stop
-	(*Report)(nil),           // 57: tallyboard.v1.Report
-	(*Share)(nil),            // 58: tallyboard.v1.Share
-	(*ShareSet)(nil),         // 59: tallyboard.v1.ShareSet
+	(*IssueCodes)(nil),       // 50: tallyboard.v1.IssueCodes
+	(*WithdrawCodes)(nil),    // 51: tallyboard.v1.WithdrawCodes
+	(*Redemption)(nil),       // 52: tallyboard.v1.Redemption
+	(*Open)(nil),             // 53: tallyboard.v1.Open
+	(*Submission)(nil),       // 54: tallyboard.v1.Submission
+	(*Bins)(nil),             // 55: tallyboard.v1.Bins
+	(*Consent)(nil),          // 56: tallyboard.v1.Consent
+	(*Policy)(nil),           // 57: tallyboard.v1.Policy
+	(*JobSpec)(nil),          // 58: tallyboard.v1.JobSpec
+	(*Stop)(nil),             // 59: tallyboard.v1.Stop
+	(*Report)(nil),           // 60: tallyboard.v1.Report
+	(*Share)(nil),            // 61: tallyboard.v1.Share
+	(*ShareSet)(nil),         // 62: tallyboard.v1.ShareSet
 }
 var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	5,  // 0: tallyboard.v1.Genesis.members:type_name -> tallyboard.v1.Card
@@ -5495,65 +5780,69 @@ var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	45, // 9: tallyboard.v1.Entry.enrol:type_name -> tallyboard.v1.Enrol
 	46, // 10: tallyboard.v1.Entry.working:type_name -> tallyboard.v1.Working
 	49, // 11: tallyboard.v1.Entry.invite:type_name -> tallyboard.v1.Invite
-	50, // 12: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
-	53, // 13: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
-	55, // 14: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
-	56, // 15: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
-	18, // 16: tallyboard.v1.Entry.expose:type_name -> tallyboard.v1.DoubleSigning
-	14, // 17: tallyboard.v1.Entry.renounce:type_name -> tallyboard.v1.Empty
-	30, // 18: tallyboard.v1.Entry.tick:type_name -> tallyboard.v1.Tick
-	29, // 19: tallyboard.v1.Entry.sample_part:type_name -> tallyboard.v1.SamplePart
-	32, // 20: tallyboard.v1.Entry.choose:type_name -> tallyboard.v1.Choose
-	47, // 21: tallyboard.v1.Entry.unreachable:type_name -> tallyboard.v1.Unreachable
-	48, // 22: tallyboard.v1.Entry.no_report:type_name -> tallyboard.v1.NoReport
-	41, // 23: tallyboard.v1.Entry.two_commitments:type_name -> tallyboard.v1.TwoCommitments
-	4,  // 24: tallyboard.v1.Entry.false_coin_share:type_name -> tallyboard.v1.Signed
-	31, // 25: tallyboard.v1.Entry.note_restore:type_name -> tallyboard.v1.RestoreNote
-	12, // 26: tallyboard.v1.Approval.motion:type_name -> tallyboard.v1.Motion
-	5,  // 27: tallyboard.v1.Motion.admit_hospital:type_name -> tallyboard.v1.Card
-	21, // 28: tallyboard.v1.Motion.admit_challenge:type_name -> tallyboard.v1.ChallengeSpec
-	7,  // 29: tallyboard.v1.Motion.change_roster:type_name -> tallyboard.v1.Change
-	17, // 30: tallyboard.v1.Motion.revoke:type_name -> tallyboard.v1.Revocation
-	13, // 31: tallyboard.v1.Motion.set_aside:type_name -> tallyboard.v1.SetAside
-	16, // 32: tallyboard.v1.Motion.switch_rules:type_name -> tallyboard.v1.RulesSwitch
-	15, // 33: tallyboard.v1.Motion.amend_challenge:type_name -> tallyboard.v1.Amendment
-	0,  // 34: tallyboard.v1.SetAside.grounds:type_name -> tallyboard.v1.Grounds
-	19, // 35: tallyboard.v1.DoubleSigning.first:type_name -> tallyboard.v1.Statement
-	19, // 36: tallyboard.v1.DoubleSigning.second:type_name -> tallyboard.v1.Statement
-	26, // 37: tallyboard.v1.ChallengeSpec.columns:type_name -> tallyboard.v1.Column
-	22, // 38: tallyboard.v1.ChallengeSpec.targets:type_name -> tallyboard.v1.Target
-	1,  // 39: tallyboard.v1.ChallengeSpec.inference:type_name -> tallyboard.v1.Inference
-	25, // 40: tallyboard.v1.ChallengeSpec.scales:type_name -> tallyboard.v1.Scale
-	28, // 41: tallyboard.v1.ChallengeSpec.sample:type_name -> tallyboard.v1.Sample
-	27, // 42: tallyboard.v1.ChallengeSpec.groupings:type_name -> tallyboard.v1.Grouping
-	24, // 43: tallyboard.v1.ChallengeSpec.noise:type_name -> tallyboard.v1.Noise
-	25, // 44: tallyboard.v1.Target.error_scale:type_name -> tallyboard.v1.Scale
-	23, // 45: tallyboard.v1.Target.loss:type_name -> tallyboard.v1.Loss
-	3,  // 46: tallyboard.v1.Loss.rule:type_name -> tallyboard.v1.Loss.Rule
-	35, // 47: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.OfferRef
-	42, // 48: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
-	42, // 49: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
-	44, // 50: tallyboard.v1.Vouch.decryptions:type_name -> tallyboard.v1.Decryption
-	43, // 51: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
-	4,  // 52: tallyboard.v1.Vouch.commitments:type_name -> tallyboard.v1.Signed
-	4,  // 53: tallyboard.v1.OfferRef.submission:type_name -> tallyboard.v1.Signed
-	36, // 54: tallyboard.v1.OfferRef.proof:type_name -> tallyboard.v1.ProofDue
-	4,  // 55: tallyboard.v1.TwoCommitments.first:type_name -> tallyboard.v1.Signed
-	4,  // 56: tallyboard.v1.TwoCommitments.second:type_name -> tallyboard.v1.Signed
-	53, // 57: tallyboard.v1.Enrol.consent:type_name -> tallyboard.v1.Consent
-	5,  // 58: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
-	5,  // 59: tallyboard.v1.Invite.more_teams:type_name -> tallyboard.v1.Card
-	52, // 60: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
-	52, // 61: tallyboard.v1.Bins.final:type_name -> tallyboard.v1.Bins
-	54, // 62: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
-	2,  // 63: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
-	40, // 64: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
-	4,  // 65: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	50, // 12: tallyboard.v1.Entry.issue_codes:type_name -> tallyboard.v1.IssueCodes
+	51, // 13: tallyboard.v1.Entry.withdraw_codes:type_name -> tallyboard.v1.WithdrawCodes
+	4,  // 14: tallyboard.v1.Entry.redeem:type_name -> tallyboard.v1.Signed
+	53, // 15: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
+	56, // 16: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
+	58, // 17: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
+	59, // 18: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
+	18, // 19: tallyboard.v1.Entry.expose:type_name -> tallyboard.v1.DoubleSigning
+	14, // 20: tallyboard.v1.Entry.renounce:type_name -> tallyboard.v1.Empty
+	30, // 21: tallyboard.v1.Entry.tick:type_name -> tallyboard.v1.Tick
+	29, // 22: tallyboard.v1.Entry.sample_part:type_name -> tallyboard.v1.SamplePart
+	32, // 23: tallyboard.v1.Entry.choose:type_name -> tallyboard.v1.Choose
+	47, // 24: tallyboard.v1.Entry.unreachable:type_name -> tallyboard.v1.Unreachable
+	48, // 25: tallyboard.v1.Entry.no_report:type_name -> tallyboard.v1.NoReport
+	41, // 26: tallyboard.v1.Entry.two_commitments:type_name -> tallyboard.v1.TwoCommitments
+	4,  // 27: tallyboard.v1.Entry.false_coin_share:type_name -> tallyboard.v1.Signed
+	31, // 28: tallyboard.v1.Entry.note_restore:type_name -> tallyboard.v1.RestoreNote
+	12, // 29: tallyboard.v1.Approval.motion:type_name -> tallyboard.v1.Motion
+	5,  // 30: tallyboard.v1.Motion.admit_hospital:type_name -> tallyboard.v1.Card
+	21, // 31: tallyboard.v1.Motion.admit_challenge:type_name -> tallyboard.v1.ChallengeSpec
+	7,  // 32: tallyboard.v1.Motion.change_roster:type_name -> tallyboard.v1.Change
+	17, // 33: tallyboard.v1.Motion.revoke:type_name -> tallyboard.v1.Revocation
+	13, // 34: tallyboard.v1.Motion.set_aside:type_name -> tallyboard.v1.SetAside
+	16, // 35: tallyboard.v1.Motion.switch_rules:type_name -> tallyboard.v1.RulesSwitch
+	15, // 36: tallyboard.v1.Motion.amend_challenge:type_name -> tallyboard.v1.Amendment
+	0,  // 37: tallyboard.v1.SetAside.grounds:type_name -> tallyboard.v1.Grounds
+	19, // 38: tallyboard.v1.DoubleSigning.first:type_name -> tallyboard.v1.Statement
+	19, // 39: tallyboard.v1.DoubleSigning.second:type_name -> tallyboard.v1.Statement
+	26, // 40: tallyboard.v1.ChallengeSpec.columns:type_name -> tallyboard.v1.Column
+	22, // 41: tallyboard.v1.ChallengeSpec.targets:type_name -> tallyboard.v1.Target
+	1,  // 42: tallyboard.v1.ChallengeSpec.inference:type_name -> tallyboard.v1.Inference
+	25, // 43: tallyboard.v1.ChallengeSpec.scales:type_name -> tallyboard.v1.Scale
+	28, // 44: tallyboard.v1.ChallengeSpec.sample:type_name -> tallyboard.v1.Sample
+	27, // 45: tallyboard.v1.ChallengeSpec.groupings:type_name -> tallyboard.v1.Grouping
+	24, // 46: tallyboard.v1.ChallengeSpec.noise:type_name -> tallyboard.v1.Noise
+	25, // 47: tallyboard.v1.Target.error_scale:type_name -> tallyboard.v1.Scale
+	23, // 48: tallyboard.v1.Target.loss:type_name -> tallyboard.v1.Loss
+	3,  // 49: tallyboard.v1.Loss.rule:type_name -> tallyboard.v1.Loss.Rule
+	35, // 50: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.OfferRef
+	42, // 51: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
+	42, // 52: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
+	44, // 53: tallyboard.v1.Vouch.decryptions:type_name -> tallyboard.v1.Decryption
+	43, // 54: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
+	4,  // 55: tallyboard.v1.Vouch.commitments:type_name -> tallyboard.v1.Signed
+	4,  // 56: tallyboard.v1.OfferRef.submission:type_name -> tallyboard.v1.Signed
+	36, // 57: tallyboard.v1.OfferRef.proof:type_name -> tallyboard.v1.ProofDue
+	4,  // 58: tallyboard.v1.TwoCommitments.first:type_name -> tallyboard.v1.Signed
+	4,  // 59: tallyboard.v1.TwoCommitments.second:type_name -> tallyboard.v1.Signed
+	56, // 60: tallyboard.v1.Enrol.consent:type_name -> tallyboard.v1.Consent
+	5,  // 61: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
+	5,  // 62: tallyboard.v1.Invite.more_teams:type_name -> tallyboard.v1.Card
+	5,  // 63: tallyboard.v1.Redemption.team:type_name -> tallyboard.v1.Card
+	55, // 64: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
+	55, // 65: tallyboard.v1.Bins.final:type_name -> tallyboard.v1.Bins
+	57, // 66: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
+	2,  // 67: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
+	40, // 68: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
+	4,  // 69: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_entry_proto_init() }
@@ -5569,6 +5858,9 @@ func file_tallyboard_v1_entry_proto_init() {
 		(*Entry_Enrol)(nil),
 		(*Entry_Working)(nil),
 		(*Entry_Invite)(nil),
+		(*Entry_IssueCodes)(nil),
+		(*Entry_WithdrawCodes)(nil),
+		(*Entry_Redeem)(nil),
 		(*Entry_Open)(nil),
 		(*Entry_Consent)(nil),
 		(*Entry_Train)(nil),
@@ -5599,13 +5891,17 @@ func file_tallyboard_v1_entry_proto_init() {
 		(*Dealing_Deal)(nil),
 		(*Dealing_Ready)(nil),
 	}
+	file_tallyboard_v1_entry_proto_msgTypes[47].OneofWrappers = []any{
+		(*WithdrawCodes_Key)(nil),
+		(*WithdrawCodes_Below)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyboard_v1_entry_proto_rawDesc), len(file_tallyboard_v1_entry_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   56,
+			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

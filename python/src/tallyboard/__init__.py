@@ -2,6 +2,7 @@
 
     import tallyboard
 
+    tallyboard.join(code, "owls")  # once, with the code that the organiser sent
     score = tallyboard.submit(fitted_model, challenge="readmission")
     print(score.metrics["auroc"], score.receipt)
     tallyboard.leaderboard("readmission")
@@ -39,6 +40,7 @@ challenge = _default.challenge
 check = _default.check
 choose = _default.choose
 final = _default.final
+join = _default.join
 leaderboard = _default.leaderboard
 sample = _default.sample
 submit = _default.submit
@@ -75,6 +77,7 @@ __all__ = [
     "check",
     "choose",
     "final",
+    "join",
     "leaderboard",
     "sample",
     "submit",

@@ -58,14 +58,19 @@ def run(arguments: Sequence[str], progress: Callable[[str], None] | None = None,
 
 
 def output(
-    arguments: Sequence[str], progress: Callable[[str], None] | None = None, timeout: float | None = None
+    arguments: Sequence[str],
+    progress: Callable[[str], None] | None = None,
+    timeout: float | None = None,
+    secret: bytes = b"",
 ) -> bytes:
-    """Returns what a command wrote to stdout."""
-    with tempfile.TemporaryFile() as stdout:
+    """Returns what a command wrote to stdout. A secret goes to its stdin, since any user can read its arguments."""
+    with tempfile.TemporaryFile() as stdin, tempfile.TemporaryFile() as stdout:
+        stdin.write(secret)
+        stdin.seek(0)
         command = [find(), "--json", *arguments]
         env = {"TALLYBOARD_PYTHON": sys.executable, **os.environ}  # which runs a trial where there is no sandbox
         _hide_proxy(command, env)
-        process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=stdout, stderr=subprocess.PIPE, env=env)
+        process = subprocess.Popen(command, stdin=stdin, stdout=stdout, stderr=subprocess.PIPE, env=env)
         timer = threading.Timer(timeout or 0, process.kill)
         with process:
             try:

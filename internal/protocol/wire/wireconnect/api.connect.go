@@ -74,6 +74,8 @@ const (
 	// PublicServiceGetEvidenceProcedure is the fully-qualified name of the PublicService's GetEvidence
 	// RPC.
 	PublicServiceGetEvidenceProcedure = "/tallyboard.v1.PublicService/GetEvidence"
+	// PublicServiceGetTrustProcedure is the fully-qualified name of the PublicService's GetTrust RPC.
+	PublicServiceGetTrustProcedure = "/tallyboard.v1.PublicService/GetTrust"
 	// HospitalServiceDutiesProcedure is the fully-qualified name of the HospitalService's Duties RPC.
 	HospitalServiceDutiesProcedure = "/tallyboard.v1.HospitalService/Duties"
 	// HospitalServiceGetModelProcedure is the fully-qualified name of the HospitalService's GetModel
@@ -153,6 +155,8 @@ type PublicServiceClient interface {
 	GetBlocks(context.Context, *wire.BlocksRequest) (*wire.Blocks, error)
 	// GetEvidence returns a report or shares.
 	GetEvidence(context.Context, *wire.EvidenceRequest) (*wire.Blob, error)
+	// GetTrust returns the trust file whose hash is in an invitation code.
+	GetTrust(context.Context, *wire.TrustRequest) (*wire.TrustFile, error)
 }
 
 // NewPublicServiceClient constructs a client for the tallyboard.v1.PublicService service. By
@@ -244,6 +248,12 @@ func NewPublicServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(publicServiceMethods.ByName("GetEvidence")),
 			connect.WithClientOptions(opts...),
 		),
+		getTrust: connect.NewClient[wire.TrustRequest, wire.TrustFile](
+			httpClient,
+			baseURL+PublicServiceGetTrustProcedure,
+			connect.WithSchema(publicServiceMethods.ByName("GetTrust")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -262,6 +272,7 @@ type publicServiceClient struct {
 	getStandings    *connect.Client[wire.StandingsRequest, wire.Standings]
 	getBlocks       *connect.Client[wire.BlocksRequest, wire.Blocks]
 	getEvidence     *connect.Client[wire.EvidenceRequest, wire.Blob]
+	getTrust        *connect.Client[wire.TrustRequest, wire.TrustFile]
 }
 
 // Read calls tallyboard.v1.PublicService.Read.
@@ -373,6 +384,15 @@ func (c *publicServiceClient) GetEvidence(ctx context.Context, req *wire.Evidenc
 	return nil, err
 }
 
+// GetTrust calls tallyboard.v1.PublicService.GetTrust.
+func (c *publicServiceClient) GetTrust(ctx context.Context, req *wire.TrustRequest) (*wire.TrustFile, error) {
+	response, err := c.getTrust.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // PublicServiceHandler is an implementation of the tallyboard.v1.PublicService service.
 type PublicServiceHandler interface {
 	// Read answers a query, once a quorum has confirmed that this member is current.
@@ -406,6 +426,8 @@ type PublicServiceHandler interface {
 	GetBlocks(context.Context, *wire.BlocksRequest) (*wire.Blocks, error)
 	// GetEvidence returns a report or shares.
 	GetEvidence(context.Context, *wire.EvidenceRequest) (*wire.Blob, error)
+	// GetTrust returns the trust file whose hash is in an invitation code.
+	GetTrust(context.Context, *wire.TrustRequest) (*wire.TrustFile, error)
 }
 
 // NewPublicServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -493,6 +515,12 @@ func NewPublicServiceHandler(svc PublicServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(publicServiceMethods.ByName("GetEvidence")),
 		connect.WithHandlerOptions(opts...),
 	)
+	publicServiceGetTrustHandler := connect.NewUnaryHandlerSimple(
+		PublicServiceGetTrustProcedure,
+		svc.GetTrust,
+		connect.WithSchema(publicServiceMethods.ByName("GetTrust")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/tallyboard.v1.PublicService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case PublicServiceReadProcedure:
@@ -521,6 +549,8 @@ func NewPublicServiceHandler(svc PublicServiceHandler, opts ...connect.HandlerOp
 			publicServiceGetBlocksHandler.ServeHTTP(w, r)
 		case PublicServiceGetEvidenceProcedure:
 			publicServiceGetEvidenceHandler.ServeHTTP(w, r)
+		case PublicServiceGetTrustProcedure:
+			publicServiceGetTrustHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -580,6 +610,10 @@ func (UnimplementedPublicServiceHandler) GetBlocks(context.Context, *wire.Blocks
 
 func (UnimplementedPublicServiceHandler) GetEvidence(context.Context, *wire.EvidenceRequest) (*wire.Blob, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.PublicService.GetEvidence is not implemented"))
+}
+
+func (UnimplementedPublicServiceHandler) GetTrust(context.Context, *wire.TrustRequest) (*wire.TrustFile, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.PublicService.GetTrust is not implemented"))
 }
 
 // HospitalServiceClient is a client for the tallyboard.v1.HospitalService service.

@@ -54,7 +54,8 @@ func FetchTrust(ctx context.Context, code *invitation.Code, routes link.Routes) 
 func fetchPinned(ctx context.Context, l *link.Link, pin []byte) (*wire.Genesis, error) {
 	ctx, cancel := context.WithTimeout(ctx, trustPatience)
 	defer cancel()
-	file, err := wireconnect.NewPublicServiceClient(l, l.URL, link.Calling(ledger.MaxEntryBytes)).GetTrust(ctx, &wire.TrustRequest{Hash: pin})
+	api := wireconnect.NewPublicServiceClient(link.Capped{Link: l, Bytes: ledger.MaxEntryBytes}, l.URL, link.Calling(ledger.MaxEntryBytes))
+	file, err := api.GetTrust(ctx, &wire.TrustRequest{Hash: pin})
 	if err != nil {
 		return nil, err
 	}

@@ -73,6 +73,10 @@ func TestGuides(t *testing.T) {
 
 	g.run("team#Make a key", team)
 	g.run("organiser#Invite teams", organiser)
+	larks := g.parties("larks")[0]
+	g.expect("team#Join", larks.saying("CODE", strings.TrimSpace(organiser.shell("head -1 codes.txt"))).saying("owls", "larks"), `team +larks`)
+	g.expect("organiser#Invite teams 2", organiser, `used +larks`, `is withdrawn`)
+	g.run("organiser#Invite teams 3", organiser)
 	g.expect("organiser#Open it", organiser, `is open, with 5 hospitals and 200 records`)
 	team.write("model.onnx", byAge())
 	g.expect("team#Submit a file", team, `accuracy +1.0000`)

@@ -105,7 +105,7 @@ func dialTLS(config *tls.Config, address string, routes Routes, quiet time.Durat
 			MaxReceiveBufferPerStream: ReceiveWindow,
 		},
 	}
-	if self == nil {
+	if config.Certificates == nil {
 		// An open link is pinged, and a crowd of waiting teams would keep one to every member.
 		transport.IdleConnTimeout = visitorsIdle
 	}

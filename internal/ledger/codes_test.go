@@ -1,0 +1,73 @@
+package ledger_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+func codeName(n any) string { return fmt.Sprint("code", n) }
+
+// codeEntry has the scenarios' commands on invitation codes, which go by numbers.
+func (s *scenario) codeEntry(c command) []byte {
+	w, author := c.words, c.option("by", lt.Organiser)
+	switch w[0] {
+	case "issue": // CHALLENGE CODES DURATION, with trust= for another file
+		var codes []string
+		for _, n := range list(w[2]) {
+			codes = append(codes, codeName(n))
+		}
+		entry := s.IssueCodes(w[1], s.At.TimeMs+millis(w[3]), codes...)
+		entry.GetIssueCodes().TrustFile = []byte(c.option("trust", "file"))
+		return s.Entry(author, entry)
+	case "withdraw-code": // CHALLENGE CODE
+		return s.Entry(author, s.WithdrawCode(w[1], codeName(w[2])))
+	case "withdraw-codes": // CHALLENGE BELOW
+		return s.Entry(author, lt.WithdrawCodesBelow(w[1], uint32(number(w[2]))))
+	case "list-team": // HOSPITAL CHALLENGE TEAM
+		consent := &wire.Consent{Panel: ledger.TestPanel(w[2]), Revision: 1, Policy: &wire.Policy{RequiresApproval: true, Teams: w[3:]}}
+		return s.Entry(w[1], &wire.Entry{Step: &wire.Entry_Consent{Consent: consent}})
+	case "steal": // CODE TEAM THIEF: the thief's redemption under the signature that the code gave the team's
+		signed := func(team string) *wire.Signed {
+			return s.Key(codeName(w[1])).Sign(s.Trust.ID, &wire.Entry{Step: &wire.Entry_Redeem{Redeem: s.Redemption(codeName(w[1]), team, team)}})
+		}
+		stolen := signed(w[3])
+		stolen.Signature = signed(w[2]).Signature
+		return wire.Encode(stolen)
+	case "enlist": // CODE TEAM: the code's holder uses a team's public card
+		code := s.Key(codeName(w[1]))
+		return s.Redeem(codeName(w[1]), code.Sign(s.Trust.ID, &wire.Redemption{Code: code.Public(), Team: s.Key(w[2]).TeamCard(w[2])}))
+	default: // redeem CODE TEAM, with key= for the team's, and for= if it asked for another code
+		return s.Redeem(codeName(w[1]), s.Redemption(codeName(c.option("for", w[1])), w[2], c.option("key", w[2])))
+	}
+}
+
+func TestAChallengeIssuesOnlySoMuch(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it issues 40,000 codes")
+	}
+	c := lt.New(1)
+	c.Pass(lt.ChallengeMotion(c.Spec("sepsis")))
+	issue := func(count, file int) error {
+		entry := c.IssueCodes("sepsis", c.At.TimeMs+60_000)
+		issue := entry.GetIssueCodes()
+		issue.TrustFile = fmt.Append(nil, file)
+		for i := range count {
+			issue.Keys = append(issue.Keys, wire.Hash(fmt.Append(nil, c.At.Height, i)))
+		}
+		return c.Block(c.Entry(lt.Organiser, entry)).Verdicts[0]
+	}
+	for i := range 39 {
+		lt.Must(0, issue(ledger.MaxIssued, i%16))
+	}
+	if err := issue(1, 16); wire.ReasonOf(err) != wire.Reason_REASON_QUOTA {
+		t.Errorf("a 17th trust file: %v", err)
+	}
+	lt.Must(0, issue(ledger.MaxIssued, 0))
+	if err := issue(1, 0); wire.ReasonOf(err) != wire.Reason_REASON_QUOTA {
+		t.Errorf("code 40,001: %v", err)
+	}
+}

@@ -27,5 +27,5 @@ A code has 93 characters, and 1.6 more for each byte of its addresses and their 
 ## A wrong guess
 
 It seemed that the checks of `invite` would keep hospitals' approval as it was. They do not: hospitals approve names, and an organiser used to see each name before
-it counted. The holder of a code could have taken one that a hospital had listed for somebody else. So a code cannot claim a name that a policy in its challenge lists.
-The ledger cannot know a list that a hospital has yet to post, so the hospital's guide says to check who holds a name first.
+it counted. The holder of a code could have taken one that a hospital had listed for somebody else. The first repair refused a code any name that a policy in its challenge listed.
+An independent check found that this missed a list that is posted later. So a team that chose its own name is approved only by a handle, which adds its key's fingerprint.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/invitation"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -27,9 +28,6 @@ func (s *scenario) codeEntry(c command) []byte {
 		return s.Entry(author, s.WithdrawCode(w[1], codeName(w[2])))
 	case "withdraw-codes": // CHALLENGE BELOW
 		return s.Entry(author, lt.WithdrawCodesBelow(w[1], uint32(number(w[2]))))
-	case "list-team": // HOSPITAL CHALLENGE TEAM
-		consent := &wire.Consent{Panel: ledger.TestPanel(w[2]), Revision: 1, Policy: &wire.Policy{RequiresApproval: true, Teams: w[3:]}}
-		return s.Entry(w[1], &wire.Entry{Step: &wire.Entry_Consent{Consent: consent}})
 	case "steal": // CODE TEAM THIEF: the thief's redemption under the signature that the code gave the team's
 		signed := func(team string) *wire.Signed {
 			return s.Key(codeName(w[1])).Sign(s.Trust.ID, &wire.Entry{Step: &wire.Entry_Redeem{Redeem: s.Redemption(codeName(w[1]), team, team)}})
@@ -42,6 +40,32 @@ func (s *scenario) codeEntry(c command) []byte {
 		return s.Redeem(codeName(w[1]), code.Sign(s.Trust.ID, &wire.Redemption{Code: code.Public(), Team: s.Key(w[2]).TeamCard(w[2])}))
 	default: // redeem CODE TEAM, with key= for the team's, and for= if it asked for another code
 		return s.Redeem(codeName(w[1]), s.Redemption(codeName(c.option("for", w[1])), w[2], c.option("key", w[2])))
+	}
+}
+
+func TestAChosenNameTakesNoApproval(t *testing.T) {
+	c := lt.New(1)
+	c.LaunchTraining(c.Spec("stroke"), 5, &wire.Policy{Teams: []string{"owls"}, ExactSums: true})
+	c.Pass(lt.ChallengeMotion(c.Spec("sepsis")))
+	for h := range uint32(5) {
+		c.Accept(c.Enrol(lt.HospitalName(h), "sepsis", 10, 0))
+	}
+	c.Accept(c.Open("sepsis"))
+	c.Accept(c.Entry(lt.Organiser, c.IssueCodes("sepsis", c.At.TimeMs+60_000, "code")))
+	c.Accept(c.Redeem("code", c.Redemption("code", "owls", "owls")), c.Invite("stroke", "owls"))
+
+	handle := "owls@" + identity.Fingerprint(c.Key("owls").Public())
+	for i, listed := range []string{"owls", "owls@" + identity.Fingerprint(c.Key("other").Public()), handle} {
+		policy := &wire.Policy{RequiresApproval: true, Teams: []string{listed}}
+		c.Accept(c.Entry("h0", &wire.Entry{Step: &wire.Entry_Consent{Consent: &wire.Consent{Panel: "sepsis/test", Revision: uint32(i + 1), Policy: policy}}}))
+		for h := range uint32(5) {
+			c.Accept(c.Consent(lt.HospitalName(h), "stroke", &wire.Policy{Teams: []string{listed}, ExactSums: true}))
+		}
+		_, submitting := c.View().CheckSubmission(c.Submission("owls", "sepsis", "model", ledger.Day(c.At.TimeMs)))
+		training := c.Block(c.Train("owls", lt.JobSpec("stroke", 1, 0))).Verdicts[0]
+		if approved := listed == handle; (submitting == nil) != approved || (training == nil) != approved {
+			t.Errorf("with %s listed, a submission gets %v, and a job %v", listed, submitting, training)
+		}
 	}
 }
 

@@ -222,7 +222,7 @@ func (s *scenario) honestEntries(c command) (entries [][]byte) {
 			invite.Team.Name = w[2]
 		}
 		return [][]byte{s.Entry(ledgertest.Organiser, &wire.Entry{Step: &wire.Entry_Invite{Invite: invite}})}
-	case "issue", "withdraw-code", "withdraw-codes", "redeem", "steal", "enlist", "list-team":
+	case "issue", "withdraw-code", "withdraw-codes", "redeem", "steal", "enlist":
 		return [][]byte{s.codeEntry(c)}
 	case "wake": // MEMBERS: each sends a tick
 		return who(s.Tick)

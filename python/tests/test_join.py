@@ -4,15 +4,16 @@ import pytest
 from sklearn.tree import DecisionTreeClassifier
 
 import tallyboard
-from consortium import Consortium
 from tallyboard import _program
+
+from consortium import Consortium
 
 
 def test_a_team_joins_with_a_code_and_submits(two: Consortium, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setenv("TALLYBOARD_PROFILES", str(tmp_path / "profiles.toml"))
     monkeypatch.delenv("TALLYBOARD_CHALLENGE")
     trust = Path(str(two.teams[0].trust))
-    organiser = [f"--trust={trust}", f"--key={trust.with_name('organiser.key')}"]
+    organiser = [f"--trust={trust}", f"--key={trust.parent.parent / two.running['organiser_key']}"]
     _program.run(["challenge", "codes", "make", "trial", *organiser])
     code = Path("codes.txt").read_text()
 

@@ -18,6 +18,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/cli/profile"
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/host/durable"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/invitation"
 )
@@ -25,6 +26,7 @@ import (
 // joined is where a team's files are, and what it has joined.
 type joined struct {
 	Team        string   `json:"team"`
+	ListedAs    string   `json:"listed_as"` // by hospitals that approve it
 	Challenge   string   `json:"challenge"`
 	Consortium  string   `json:"consortium"`
 	Fingerprint string   `json:"fingerprint"` // the consortium's
@@ -76,12 +78,12 @@ Put a code of several lines in quotes, or give - to read it from the standard in
 		}
 		a.warnOfVariables(j)
 		if len(j.Approvers) > 0 {
-			a.Note("warning: before its first submission, a team needs the approval of %s; ask the organiser to put you in touch.", cli.Few(j.Approvers))
+			a.Note("warning: before its first submission, %s needs the approval of %s; ask the organiser to put you in touch.", j.ListedAs, cli.Few(j.Approvers))
 		}
 		defer a.Note(`"tallyboard challenge show" says what a model must do, and "tallyboard submit" sends one.`)
 		return a.Print(j, func(w io.Writer) {
-			fmt.Fprintf(w, "team\t%s\nchallenge\t%s\nconsortium\t%s (%s)\nkey\t%s (secret; back it up)\nprofile\t%s (default)\n",
-				j.Team, j.Challenge, j.Consortium, j.Fingerprint, j.Key, j.Profile)
+			fmt.Fprintf(w, "team\t%s\nfor hospitals\t%s\nchallenge\t%s\nconsortium\t%s (%s)\nkey\t%s (secret; back it up)\nprofile\t%s (default)\n",
+				j.Team, j.ListedAs, j.Challenge, j.Consortium, j.Fingerprint, j.Key, j.Profile)
 		})
 	}
 	return cmd
@@ -185,6 +187,11 @@ func (j *joined) redeem(ctx context.Context, c *cli.Connection, code *invitation
 	if err != nil {
 		return err
 	}
+	team, err := c.Team(ctx, c.Key.Public())
+	if err != nil {
+		return err
+	}
+	j.ListedAs = ledger.ListedAs(team)
 	admitted, _, err := c.Challenge(ctx, j.Challenge)
 	j.Approvers = cli.OrEmpty(admitted.GetApprovers())
 	return err
@@ -198,7 +205,10 @@ func (j *joined) saveProfile(proxy string) error {
 		return err
 	}
 	p := cmp.Or(file.Profiles[j.Profile], new(profile.Profile))
-	p.Trust, p.Key, p.Challenge, p.Proxy = j.Trust, j.Key, j.Challenge, cmp.Or(proxy, p.Proxy)
+	if _, err := identity.ReadTrust(p.Trust); err != nil { // one that works is this consortium's, and may have corrected addresses
+		p.Trust = j.Trust
+	}
+	p.Key, p.Challenge, p.Proxy = j.Key, j.Challenge, cmp.Or(proxy, p.Proxy)
 	file.Profiles[j.Profile], file.Default = p, j.Profile
 	return file.Save()
 }

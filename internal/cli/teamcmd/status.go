@@ -97,6 +97,7 @@ func stage(s *client.Status) string {
 
 // teamInfo is what a team's key may submit, and what the team has.
 type teamInfo struct {
+	Handle      string                      `json:"handle,omitempty"`
 	Team        string                      `json:"team"`
 	Revoked     bool                        `json:"revoked"`
 	Challenges  []string                    `json:"challenges"`
@@ -122,7 +123,7 @@ func readTeam(ctx context.Context, c *cli.Connection, latest int) (*teamInfo, er
 	}
 	today := max(team.Day, ledger.Day(time.Now().UnixMilli()))
 	info := &teamInfo{
-		Team: team.Card.Name, Revoked: party.Revoked, Challenges: team.Challenges, Allowances: map[string]ledger.Allowance{},
+		Team: team.Card.Name, Handle: team.Handle, Revoked: party.Revoked, Challenges: team.Challenges, Allowances: map[string]ledger.Allowance{},
 		QuotaResets: ledger.DayEnd(today), Submissions: []*client.Status{}, NotProved: receipt.NotProved,
 	}
 	for _, challenge := range team.Challenges {
@@ -152,7 +153,11 @@ func (a *app) teamStatus(ctx context.Context, c *cli.Connection, latest int) err
 		return err
 	}
 	return a.Print(result, func(w io.Writer) {
-		fmt.Fprintf(w, "team\t%s\ninvited to\t%s\nquota", result.Team, cli.Few(result.Challenges))
+		fmt.Fprintf(w, "team\t%s\n", result.Team)
+		if result.Handle != "" {
+			fmt.Fprintf(w, "for hospitals\t%s\n", result.Handle)
+		}
+		fmt.Fprintf(w, "invited to\t%s\nquota", cli.Few(result.Challenges))
 		for _, challenge := range result.Challenges {
 			fmt.Fprintf(w, "\t%s: %s\n", challenge, result.Allowances[challenge].Words)
 		}

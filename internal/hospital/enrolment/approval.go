@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -27,8 +28,9 @@ var (
 
 // joinings are the teams that have joined challenges. The ledger keeps no such list, so it is made from the tallies.
 type joinings struct {
-	upTo  uint64              // the last tally that has been read
-	teams map[string][]string // by test panel
+	upTo   uint64              // the last tally that has been read
+	teams  map[string][]string // by test panel, as policies list them
+	listed sync.Map            // by name, what [ledger.ListedAs] gives, which never changes
 }
 
 // checkApproval says why a test set or a final's must not be enrolled or reported on, if the hospital requires its approval of teams.
@@ -118,6 +120,7 @@ func (r *registrar) readJoinings(ctx context.Context) error {
 	}
 	for r.joined.upTo < agenda.Tallies {
 		tallies := make([]*wire.Tally, min(agenda.Tallies-r.joined.upTo, talliesAtOnce))
+		listed := make([]string, len(tallies))
 		var reading errgroup.Group
 		for i := range tallies {
 			number := r.joined.upTo + 1 + uint64(i)
@@ -126,18 +129,37 @@ func (r *registrar) readJoinings(ctx context.Context) error {
 				if err == nil {
 					tallies[i], err = view.Tally(number)
 				}
+				if err == nil {
+					listed[i], err = r.listedAs(ctx, tallies[i].Team)
+				}
 				return err
 			})
 		}
 		if err := reading.Wait(); err != nil {
 			return err
 		}
-		for _, t := range tallies {
-			if t.Panel == ledger.TestPanel(ledger.ChallengeOf(t.Panel)) && !slices.Contains(r.joined.teams[t.Panel], t.Team) {
-				r.joined.teams[t.Panel] = append(r.joined.teams[t.Panel], t.Team)
+		for i, t := range tallies {
+			if t.Panel == ledger.TestPanel(ledger.ChallengeOf(t.Panel)) && !slices.Contains(r.joined.teams[t.Panel], listed[i]) {
+				r.joined.teams[t.Panel] = append(r.joined.teams[t.Panel], listed[i])
 			}
 		}
 		r.joined.upTo += uint64(len(tallies))
 	}
 	return nil
+}
+
+func (r *registrar) listedAs(ctx context.Context, name string) (string, error) {
+	if listed, known := r.joined.listed.Load(name); known {
+		return listed.(string), nil
+	}
+	view, err := r.site.Read(ctx, &wire.Query{About: &wire.Query_TeamName{TeamName: name}})
+	if err != nil {
+		return "", err
+	}
+	team, err := view.TeamNamed(name)
+	if err != nil {
+		return "", err
+	}
+	r.joined.listed.Store(name, ledger.ListedAs(team))
+	return ledger.ListedAs(team), nil
 }

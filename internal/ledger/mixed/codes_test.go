@@ -2,6 +2,7 @@ package mixed
 
 import (
 	"fmt"
+	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"

@@ -39,7 +39,12 @@ With real processes, `busy-downlink`, `busy-members`, `team-on-dsl` and `narrow-
 A team on 1 Mbit/s behind a router with a second's queue had still sent 2.2 copies, apparently since one lost packet stops the member's window updates for over a second.
 An upload may now stand still for twice as long as it has run, up to 6 s.
 
+Receipts had the same flaw, which no scenario showed, since they narrow only a team's uplink much. A receipt that takes a line 2 s crossed it 3.1 times, or 4.3 if the team
+was waiting for the score. A download whose bytes are coming now asks nobody else for 3 s, and then for twice as long each time. That gives 1.04 to 1.11 in three runs.
+The price is that a near member that drips holds a receipt back for 3 s and not 1, and can do so twice.
+
 ## What is left
 
+A receipt does not resume. One that takes over 3 s, as 2 MB do under 5 Mbit/s, is still asked of a second member.
 A team's upload does not resume: after a broken connection it begins again, unless the next member has pulled the model.
 The member that takes a submission still sends its model eleven times, unless a peer's pull turns to another that has it.

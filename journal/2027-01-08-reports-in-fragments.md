@@ -11,12 +11,12 @@ In both new designs the hospital gives each member the hashes on its own stream,
 That message also takes the report's credit, and shows that a report is on its way.
 
 These are single runs of 30 scores in 20 s, with 12 members, 40 hospitals on 10 Mbit/s, and 80 ms. The faulty members acknowledge everything and pass nothing on.
-The machine was overloaded by other work, so only the bytes are given.
+The machine was overloaded by other work, so only the bytes are given. A run with faults also scores 20 models of the checker's own, so its bytes are about 1.6 times too many.
 
 | design | the largest hospital sends, MB a score | the same, with three faulty members | a member sends |
 | --- | --- | --- | --- |
-| a copy for each member, on free lines | 0.95 | | 0.42 |
-| through one member, and whole after 2 s | 0.09 | 0.48 | 2.05 |
+| a copy for each member | 0.95, on free lines | 1.48 | 0.42, on free lines |
+| through one member, and whole after 2 s (`a1d55974`) | 0.09 | 0.48 | 2.05 |
 | **fragments, any nine of twelve** | 0.11 | 0.18 | 2.55 |
 
 Through one member, a quarter of the reports wait for the timer. A score needs all forty, so every score does. Four members at once would need no timer, but take 0.32 MB.

@@ -40,7 +40,7 @@ func falseAnswer(err error) error {
 
 // ask returns the first answer that passes check, or a refusal that f+1 members give.
 //
-// It asks one member, and one more each time that a call fails or the pace's delay passes.
+// It asks one member, and one more each time that a call fails or the pace's delay passes, unless a download is on its way.
 // Unlike link.Hedge it has no rounds: each member that it has turned to is asked again and again
 // on its own, so one that holds a call open cannot keep the others from being retried.
 //
@@ -64,6 +64,10 @@ func askSeveral[R, T any](ctx context.Context, c *Client, p *pace, enough, uploa
 	turns := 0 // a file goes to one member after another, and one that has refused it waits for the turns of the rest
 	if upload > link.UploadPartBytes {
 		turns = len(c.members)
+	}
+	flow := link.NewFlow(p.least)
+	if p == &c.downloads {
+		ctx = flow.Counting(ctx)
 	}
 	var hedge <-chan time.Time
 	for more := enough; ; {
@@ -111,6 +115,8 @@ func askSeveral[R, T any](ctx context.Context, c *Client, p *pace, enough, uploa
 			more = enough - len(q.answered)
 			if rest := q.forUpload(upload, patience); upload > 0 && rest > 0 {
 				more, hedge = 0, time.After(rest)
+			} else if !flow.Stalls() {
+				more, hedge = 0, time.After(p.least)
 			}
 		case <-ctx.Done():
 			return none, q.gaveUp(ctx)

@@ -38,6 +38,7 @@ type earlyCheck struct {
 	checked    *Receipt // set before running ends
 
 	fetched  chan struct{} // nil unless reports are expected; closed when they have come, or will not
+	flow     *link.Flow    // of those, set with fetched
 	expected sync.Map      // those reports, by their hashes as strings
 
 	sealed        chan struct{}
@@ -112,7 +113,7 @@ func (e *earlyCheck) askAhead(m *member, request *wire.EarlyRequest) (r *wire.Re
 	defer cancel()
 	expected, err := m.api.GetExpected(ctx, request)
 	if err == nil {
-		e.fetched = make(chan struct{})
+		e.fetched, e.flow = make(chan struct{}), link.NewFlow(downloadDelay)
 		go e.checkAhead(m, request, expected)
 		ctx, cancel := e.untilLagging(e.fetched)
 		defer cancel()
@@ -163,10 +164,14 @@ func (e *earlyCheck) checkAndShow(from *member, r *wire.Receipt, roster uint32) 
 
 // awaitExpected gives expected reports that are on their way as long as any download gets, before others are asked for them.
 func (e *earlyCheck) awaitExpected() {
-	if e.fetched != nil {
-		ctx, cancel := context.WithTimeout(e.ctx, e.patienceFor(e.nearFirst()[0], &e.downloads))
-		defer cancel()
-		await(ctx, e.fetched)
+	for isComing := e.fetched != nil; isComing; isComing = !e.flow.Stalls() {
+		select {
+		case <-time.After(e.patienceFor(e.nearFirst()[0], &e.downloads)):
+		case <-e.fetched:
+			return
+		case <-e.ctx.Done():
+			return
+		}
 	}
 }
 
@@ -197,7 +202,7 @@ func (e *earlyCheck) fetchExpected(m *member, request *wire.EarlyRequest, hashes
 			continue
 		}
 		began := time.Now()
-		page, err := m.api.GetReports(e.ctx, &wire.ReportsRequest{Tally: request.Tally, From: uint32(from), Count: uint32(len(hashes) - from), MinHeight: request.MinHeight, Expected: true})
+		page, err := m.api.GetReports(e.flow.Counting(e.ctx), &wire.ReportsRequest{Tally: request.Tally, From: uint32(from), Count: uint32(len(hashes) - from), MinHeight: request.MinHeight, Expected: true})
 		if err == nil {
 			err = checkPage(page, hashes[from:])
 		}

@@ -7,14 +7,8 @@ import (
 	"time"
 )
 
-const (
-	// While a fetch gets so many bytes a second, nobody else is asked.
-	steadyRate = 16 << 10
-	// Those bytes may be a liar's junk. So another member is asked after so many delays in any case, which doubles each time.
-	aloneDelays = 6
-	// Each slowestFetch bytes that have come, of one answer, give a fetch another second.
-	slowestFetch = 64 << 10
-)
+// Each slowestFetch bytes that have come, of one answer, give a fetch another second.
+const slowestFetch = 64 << 10
 
 // A fetch is the state of one call of [Fetch].
 type fetch struct {
@@ -24,11 +18,11 @@ type fetch struct {
 	isQueued func(lineMoves bool) bool
 	giveUp   context.CancelCauseFunc
 
+	flow     *Flow
 	received []atomic.Int64 // by call
 	// These belong to the goroutine that calls lags.
-	began, asked, came time.Time
-	own, onLine        int64 // all that had come at the last look
-	alone              time.Duration
+	began, came time.Time
+	onLine      int64 // all that the node had had at the last look
 }
 
 // Fetch is [Hedge] for an answer that may take a while to cross a line. It asks the next member only if this answer is not coming,
@@ -56,10 +50,11 @@ func Fetch[C comparable, T any](ctx context.Context, line *Line, candidates []C,
 		f.patience = max(patience, f.delay*time.Duration(len(candidates)+1))
 		f.isQueued = func(bool) bool { return share.isAnswering(candidates[newest.Load()], f.delay) }
 	}
-	ctx, f.giveUp = context.WithCancelCause(WithProgress(ctx, &line.received))
+	f.flow = NewFlow(f.delay)
+	ctx, f.giveUp = context.WithCancelCause(f.flow.Counting(WithProgress(ctx, &line.received)))
 	defer f.giveUp(nil)
 	now := time.Now()
-	f.began, f.asked, f.came, f.onLine, f.alone = now, now, now, line.received.Load(), aloneDelays*f.delay
+	f.began, f.came, f.onLine = now, now, line.received.Load()
 	order := make([]int, len(candidates))
 	for i := range order {
 		order[i] = i
@@ -80,26 +75,18 @@ func Fetch[C comparable, T any](ctx context.Context, line *Line, candidates []C,
 
 // lags is called after each delay, and reports whether to ask another member.
 func (f *fetch) lags() bool {
-	var total, most int64
+	var most int64
 	for i := range f.received {
-		total, most = total+f.received[i].Load(), max(most, f.received[i].Load())
+		most = max(most, f.received[i].Load())
 	}
-	onLine := f.line.received.Load()
-	news := total - f.own
+	onLine, news := f.line.received.Load(), f.flow.news()
 	lineMoves := onLine-f.onLine > news
-	f.own, f.onLine = total, onLine
+	f.onLine = onLine
 	if news > 0 {
 		f.came = time.Now()
 	}
 	if time.Since(f.came) > f.patience || time.Since(f.began) > f.patience+time.Duration(most/slowestFetch)*time.Second {
 		f.giveUp(errors.Join(errTooSlow, context.DeadlineExceeded))
 	}
-	switch {
-	case (float64(news) >= steadyRate*f.delay.Seconds() || f.isQueued(lineMoves)) && time.Since(f.asked) < f.alone:
-		return false
-	case news > 0:
-		f.alone = min(2*f.alone, time.Hour)
-	}
-	f.asked = time.Now()
-	return true
+	return f.flow.stalls(f.isQueued(lineMoves))
 }

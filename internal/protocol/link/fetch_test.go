@@ -24,10 +24,12 @@ func TestAFetchNeitherCrowdsASlowLinkNorWaitsLongForJunk(t *testing.T) {
 			var sharing atomic.Int64
 			began := time.Now()
 			_, err := Fetch(t.Context(), NewLine(), []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10}, 300*time.Millisecond, 10*time.Second, func(ctx context.Context, member int) (int, error) {
-				received := ctx.Value(progressKey{}).([]*atomic.Int64)[0]
+				counters := ctx.Value(progressKey{}).([]*atomic.Int64)
 				sharing.Add(1)
-				for (member < c.liars || received.Load() < size) && wait.For(ctx, tick) {
-					received.Add(c.rate / int64(time.Second/tick) / sharing.Load())
+				for (member < c.liars || counters[0].Load() < size) && wait.For(ctx, tick) {
+					for _, counter := range counters {
+						counter.Add(c.rate / int64(time.Second/tick) / sharing.Load())
+					}
 				}
 				return member, ctx.Err()
 			})

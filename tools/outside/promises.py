@@ -557,7 +557,9 @@ def budget_to_spare(h, challenge):
     promised = noise["teams"] * noise["scores_per_team"]
     spent = max(s["privacy"]["budget_spent"] for s in h.scores.values() if s["challenge"] == challenge and not s["final"])
     saved = sum(s["challenge"] == challenge for s in h.last_statuses.values())
-    return (1 - spent / part_of_the_budget(noise)) * 1.05 * promised - (promised - saved) >= 2
+    # Until the close, enough is kept to score every other team's best again.
+    others = len({s["team"] for s in h.last_scores.values() if s["challenge"] == challenge}) - 1 if closing_time(h, challenge) > h.faults_over else 0
+    return (1 - spent / part_of_the_budget(noise)) * 1.05 * promised - (promised - saved) >= 1 + max(1, others)
 
 
 def part_of_the_budget(noise):

@@ -37,14 +37,24 @@ def draw_rounds(c, clients, rng, liar, forger):
         event()
 
 
+def draw_from_the_start(c, clients, rng, members):
+    c.serves_pages = True
+    c.rogues |= {"m1", "h1"}
+    usual_start(c, clients, members=members, hospitals=rng.choice([10, 15]), teams=6)
+    clients.load(0.1, at_most=36)
+    draw_rounds(c, clients, rng, "m1", "h1")
+
+
 @scenario
 def drawn_together(c, clients, rng):
     """Among four or seven members under load, the seed draws liars, lost disks, narrow lines, a resharing, a handover and a disaster."""
-    c.serves_pages = True
-    c.rogues |= {"m1", "h1"}
-    usual_start(c, clients, members=rng.choice([4, 7]), hospitals=rng.choice([10, 15]), teams=6)
-    clients.load(0.1, at_most=36)
-    draw_rounds(c, clients, rng, "m1", "h1")
+    draw_from_the_start(c, clients, rng, rng.choice([4, 7]))
+
+
+@scenario
+def drawn_together_of_12(c, clients, rng):
+    """Likewise among twelve, where reports travel in fragments."""
+    draw_from_the_start(c, clients, rng, 12)
 
 
 @scenario

@@ -124,6 +124,27 @@ def broken_transfers(c, clients, rng):
 
 
 @scenario
+def lost_fragments(c, clients, rng):
+    """Among twelve members, reports travel in fragments. Three fail or lie in one way after another, or hear hospitals and pass nothing on. One hospital's uplink is narrow."""
+    faulty = rng.sample([f"m{i}" for i in range(12)], 3)
+    c.rogues |= set(faulty)
+    usual_start(c, clients, members=12, hospitals=10, teams=6, noise=SHIPPED_NOISE)
+    others = [m for m in c.members if m not in faulty]
+    def send(**notes):
+        sent = [clients.in_background(clients.submit, rng.choice(c.teams), name, clients.new_model(name, "network"), **notes) for name in c.challenges]
+        sleep(rng.uniform(0.5, 3))
+        return sent
+    with narrow(c, ["h0"], up=2, down=10):
+        for how, *details in [("half_cut", others), ("paused",), ("lying", "discard"), ("half_cut", c.hospitals), ("lying", "mislead"), ("slowed", 0.05), ("emptied",)]:
+            sent = send(deadline=("B8", 40))
+            with c.fault(how, faulty, *details):
+                each(lambda thread: thread.join(45), sent + send(deadline=("B8", 40)))
+        for count in (4, 12):
+            send()
+            churn(c, rng, 1, members=[count])
+
+
+@scenario
 def missed_deadlines(c, clients, rng):
     """Of sixteen hospitals, two have very narrow uplinks, which must cost them no score while members fail. Then another says that it is working, and sends nothing."""
     c.rogues.add("h2")

@@ -222,4 +222,25 @@ Under seed 4007, three separate consortia stalled for the same 44 s, which point
 | 471e118a | 5005 | training-with-dropouts | 16, 27 | held |
 | 471e118a | 5005 | hostile-models | 49, 49 | held |
 | 471e118a | 5005 | awkward-final | 15, 23 | held |
+| 471e118a | 5005 | rotten-ledger | 79, 79 | held |
 | 471e118a | 5005 | damaged-disks | 32, 32 | held |
+| 471e118a | 5005 | full-disks | 111, 118 | held |
+| 471e118a | 5005 | dying-disks | 119, 119 | held |
+| 471e118a | 5005 | own-results | 9, 12 | held |
+| 471e118a | 5005 | same-records | 54, 71 | **broken:** B10 D10 |
+| 471e118a | 5005 | revoked-under-noise | 74, 81 | **broken:** B10 |
+| 471e118a | 5005 | default-bins | 25, 33 | held |
+| 471e118a | 5005 | aimed-noise | 70, 70 | **broken:** B10 |
+| 471e118a | 5005 | sick-hospitals | 91, 92 | held |
+| 471e118a | 5005 | backlog | 2060, 2060 | held |
+| e60f73e9 | 5005 | swapped-records | 33, 48 | held |
+| e60f73e9 | 5005 | calm | 39, 39 | held |
+| e60f73e9 | 5005 | overtaken-recovery | 9, 9 | held |
+| e60f73e9 | 5005 | signed-loss-after-a-false-start | 9, 5 | held |
+| e60f73e9 | 5005 | signed-loss | 9, 5 | held |
+| e60f73e9 | 5005 | enrolment | 15, 21 | held |
+| ecdf78f8 | 5006 | lost-fragments | 32, 32 | held |
+| ecdf78f8 | 5006 | drawn-together-of-12 | 53, 86 | **broken:** B7 |
+| ecdf78f8 | 5006 | lying-members-of-7 | 45, 45 | held |
+| ecdf78f8 | 5006 | lying-hospitals | 33, 64 | held |
+| ecdf78f8 | 5006 | missed-deadlines | 11, 13 | held |

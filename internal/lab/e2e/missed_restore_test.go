@@ -47,6 +47,7 @@ func TestAMemberThatRunsOnLearnsOfAFork(t *testing.T) {
 		c := start(t, setup{tasks: []*task{k}})
 		wiped, others, away := c.Members[0], c.Members[:3], c.Members[3]
 		each(c.Members, c.awaitReady)
+		c.awaitRest() // so that it holds no block that the backups lack
 		away.Pause()
 		each(others, (*local.Node).Stop)
 		for _, n := range others {

@@ -148,6 +148,10 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [rebuild-on-a-narrow-line](2027-01-08-rebuild-on-a-narrow-line.md) | when a blob counts as lost, and a window that keeps a member from flooding its own line |
 | [each-byte-once](2027-01-08-each-byte-once.md) | models are pulled from one member at a time, resumed, and judged by the whole line |
 | [reports-in-fragments](2027-01-08-reports-in-fragments.md) | a hospital sends 4/3 of a report, and members pass the fragments on |
+| [faster-prover](2027-01-08-faster-prover.md) | what each step gained for hospitals and members, and why the targets are missed |
+| [pads](2027-01-08-pads.md) | pads in place of the proof's mask, a one-round opening, and how they were checked |
+| [proof-stages](2027-01-08-proof-stages.md) | cores and time slots for each step of a proof |
+| [proved-images](2027-01-08-proved-images.md) | small images are proved by default, and which are still too large |
 | [tree-walker](2027-01-08-tree-walker.md) | unproved forests are walked inside the sandbox again, and what the old walker got wrong |
 | [backups](2027-01-08-backups.md) | a consistent copy of a running member, and health on a disk that hangs |
 | [the-rush](2027-01-08-the-rush.md) | the rush on the shipped defaults: each run on many machines, and where its limit lay |

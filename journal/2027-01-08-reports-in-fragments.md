@@ -22,6 +22,22 @@ The machine was overloaded by other work, so only the bytes are given. A run wit
 Through one member, a quarter of the reports wait for the timer. A score needs all forty, so every score does. Four members at once would need no timer, but take 0.32 MB.
 Fragments need none. Any six of twelve would leave more slack, but members would take in twice the report, and not 4/3. Nine members must vouch in any case.
 
+## The whole workload
+
+Single runs of `narrow-lines.json` on 32 cores that other work shared. The load differs, so the rows do not show what each change gains.
+
+| | load average | p50; p99, s |
+| --- | --- | --- |
+| whole reports | about 110 | 18.8; 36.5 |
+| fragments | about 260 | 7.0; 18.0 |
+| and a receipt fetched once, `b6c7c9ba` | about 65 | 3.10; 6.6 |
+| the same, with the padded models sent whole | about 70 | 3.6; 17.5 |
+
+The first two were stopped before their checks. The third had coverage 1.0, no second score, and 0.15 MB a score from the largest hospital. Of its median, 1.6 s is the receipt's 2 MB at 10 Mbit/s.
+
+**The workload's models of 4 MiB do not travel as that.** Conversion to an integer model drops their padding. For the last row a copy of the benchmark sent those seven as ONNX,
+which its checker rightly reported as unproved. Their floor is about 12 s: 3.4 up, 1.8 among the members, 3.4 down, and an ordinary wait.
+
 ## The price
 
 One more hop, and up to 10 ms in which fragments gather. In a profile at four scores a second, fragments took 9% of a member's CPU, or 0.02 s a score.

@@ -3,9 +3,11 @@ package e2e
 import (
 	"context"
 	"net"
+	"strings"
 	"sync/atomic"
 	"testing"
 
+	"github.com/tallyboard/tallyboard/internal/cli/doctor"
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/lab/relay"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
@@ -22,6 +24,31 @@ func (c weighedConn) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// behind returns the ways to the members over one line of so many Mbit/s.
+func (c *cluster) behind(mbit float64) link.Routes {
+	routes, line := link.Routes{API: map[string]string{}}, relay.Path{From: relay.NewDuplex(mbit)}
+	for _, m := range c.Trust.Genesis.Members {
+		address, err := relay.Open(c.ctx, "127.0.0.1:0", relay.Way{Target: m.ApiAddress, Path: line})
+		ok(c.t, err)
+		routes.API[m.Name] = address
+	}
+	return routes
+}
+
+func TestDoctorWarnsOfANarrowLine(t *testing.T) {
+	c := start(t, setup{tasks: []*task{newTask("sepsis", 5)}})
+	routes := c.behind(5)
+	finding := doctor.Line(c.ctx, doctor.Survey(c.ctx, c.Trust, routes), routes, nil, doctor.HospitalLine)
+	t.Log(finding.Detail)
+	if finding.Verdict != doctor.Warn || !strings.Contains(finding.Detail, "are advised") {
+		t.Fail()
+	}
+	member := c.doors(nil)[0].link
+	if member.Probe(c.ctx, link.MaxProbeBytes+1, 0) == nil || member.Probe(c.ctx, 0, link.MaxProbeBytes+1) == nil {
+		t.Error("a member took a probe that is too long")
+	}
+}
+
 // Its line takes as long over this receipt as 8 Mbit/s does over one of 40 hospitals.
 func TestATeamOnANarrowLineGetsItsReceiptAboutOnce(t *testing.T) {
 	const seconds = 2
@@ -34,15 +61,10 @@ func TestATeamOnANarrowLineGetsItsReceiptAboutOnce(t *testing.T) {
 		"a new one":         func() submission { return c.submit(k.linear(2)) },
 	} {
 		var received atomic.Int64
-		routes := link.Routes{API: map[string]string{}, Dial: func(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, error) {
+		routes := c.behind(size * 8 / 1e6 / seconds)
+		routes.Dial = func(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, error) {
 			conn, err := dialer.DialContext(ctx, "tcp", address)
 			return weighedConn{conn, &received}, err
-		}}
-		line := relay.Path{From: relay.NewDuplex(size * 8 / 1e6 / seconds)}
-		for _, m := range c.Trust.Genesis.Members {
-			address, err := relay.Open(c.ctx, "127.0.0.1:0", relay.Way{Target: m.ApiAddress, Path: line})
-			ok(t, err)
-			routes.API[m.Name] = address
 		}
 		team, err := client.New(c.Trust, nil, routes)
 		ok(t, err)

@@ -232,3 +232,17 @@ def test_a_samples_ending_may_be_in_capitals(two: Consortium) -> None:
     """W532."""
     named(patients(2000, 2, 5), ["well", "ill"]).to_csv("SAMPLE.CSV", index=False)
     assert two.teams[0].check(tree(0), sample="SAMPLE.CSV").metrics
+
+
+def test_every_call_of_a_client_is_also_a_function() -> None:
+    calls = {name for name, value in vars(tallyboard.Client).items() if callable(value) and not name.startswith("_")}
+    assert "submit" in calls
+    assert calls <= set(tallyboard.__all__) & set(vars(tallyboard))
+
+
+def test_a_fitted_model_in_place_of_its_file_says_which_file_to_give() -> None:
+    fitted: Any = LogisticRegression()
+    with pytest.raises(tallyboard.SetupError, match=r"not a LogisticRegression; give the \.model file"):
+        tallyboard.verify("first.receipt", fitted)
+    with pytest.raises(tallyboard.SetupError, match="not a LogisticRegression"):
+        tallyboard.integer_model(fitted, 1)

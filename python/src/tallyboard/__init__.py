@@ -40,6 +40,7 @@ challenge = _default.challenge
 check = _default.check
 choose = _default.choose
 final = _default.final
+integer_model = _default.integer_model
 join = _default.join
 leaderboard = _default.leaderboard
 sample = _default.sample
@@ -77,6 +78,7 @@ __all__ = [
     "check",
     "choose",
     "final",
+    "integer_model",
     "join",
     "leaderboard",
     "sample",

@@ -3,6 +3,7 @@ package e2e
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 )
@@ -26,7 +27,10 @@ func TestTutorial(t *testing.T) {
 		g.expect(block, first, patterns...)
 	}
 	expect("Try a model at home", `admission +passed`, `will be proved`)
-	expect("Submit it", `saved as submission 1; 19 of 20`, `published`, `AUROC +0\.87`)
+	text, err := os.ReadFile("../../../docs/tutorial.md")
+	ok(t, err)
+	figure := regexp.MustCompile(`(?m)^AUROC .*$`).FindAll(text, -1)[0]
+	expect("Submit it", `saved as submission 1; 19 of 20`, `published`, `AUROC +0\.87`, regexp.QuoteMeta(string(figure)))
 	expect("Check the receipt", `ok +inference`, `does not prove`)
 	expect("Forge it", `fails at the step`, `caught`)
 	expect("Get a score with noise", `inference +proved exactly`, `privacy +noise`)

@@ -25,6 +25,7 @@ type assignment struct {
 	cancel      context.CancelFunc
 	stage       atomic.Int32
 	fetching    atomic.Bool
+	awaitsCoin  atomic.Bool
 	logging     atomic.Pointer[time.Time]  // since when its report has been going into the audit log, or nil
 	early       atomic.Pointer[assignment] // where a task that was started early shows its stage, until it takes this one up
 }

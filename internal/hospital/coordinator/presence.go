@@ -15,14 +15,16 @@ import (
 
 // stayPresent sends a sign of life whenever the ledger has waited a quarter of the silence that
 // would make this hospital absent. One that is idle or quick sends none. The ledger keeps
-// the timer of one that was away, so that one speaks as soon as it is back. Claims of overruns go the same way.
+// the timer of one that was away, so that one speaks as soon as it is back. Claims of overruns go the same way,
+// as does the news that it needs time after all.
 func (c *coordinator) stayPresent(ctx context.Context) {
 	for ctx.Err() == nil {
 		d, newDuties := c.Duties.Get()
 		seats, newSeats := c.Seats.Get()
 		patience := seats.SignOfLife()
 		working, newClaims := c.claims.unheard(d)
-		if len(working.Overruns)+len(working.Failures) == 0 && (patience == 0 || time.Duration(d.Record.GetSilentMs())*time.Millisecond < patience) {
+		needsTimeAgain := d.Record.GetUnexcusedHeight() != 0 && c.needsTime(d)
+		if !needsTimeAgain && len(working.Overruns)+len(working.Failures) == 0 && (patience == 0 || time.Duration(d.Record.GetSilentMs())*time.Millisecond < patience) {
 			select {
 			case <-newClaims:
 			case <-newDuties:
@@ -47,6 +49,7 @@ const hungAfter = 4 * time.Second
 
 // needsTime reports whether more time would help. It would not if a report is made, and the oldest that is due is not being fetched or computed:
 // that one is made too, or may be waiting for room behind it. Only the members can tell whether those are arriving.
+// A report that waits for a coin from members who are out of reach is as made as it can be. One that waits for slow members needs time.
 func (c *coordinator) needsTime(asked *duties.State) bool {
 	if asked.Rules < 2 {
 		return true // version 1 refuses a sign of life that says otherwise
@@ -60,7 +63,7 @@ func (c *coordinator) needsTime(asked *duties.State) bool {
 	for number, value := range c.assigned.Range {
 		a := value.(*assignment)
 		switch since := a.logging.Load(); {
-		case a.reached() == worker.Delivering, since != nil && time.Since(*since) >= hungAfter:
+		case a.reached() == worker.Delivering, since != nil && time.Since(*since) >= hungAfter, a.awaitsCoin.Load() && !c.Broadcaster.ReachesQuorum():
 			anyMade = true
 		case number == oldest && a.isAtWork():
 			return true

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/hospital/delivery"
 	"github.com/tallyboard/tallyboard/internal/hospital/duties"
 	"github.com/tallyboard/tallyboard/internal/hospital/worker"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -19,6 +20,10 @@ func TestAHospitalAsksForTimeOnlyIfThatWouldHelp(t *testing.T) {
 		}
 	}
 	fetching := func(a *assignment) { a.fetching.Store(true) }
+	cutOff := func(a *assignment) {
+		a.Reach(worker.Running)
+		a.awaitsCoin.Store(true)
+	}
 	for name, test := range map[string]struct {
 		tasks []state // on tallies 1, 2 and so on
 		want  bool
@@ -27,12 +32,14 @@ func TestAHospitalAsksForTimeOnlyIfThatWouldHelp(t *testing.T) {
 		"waiting for cores":                {[]state{at(worker.Waiting), at(worker.Running)}, true},
 		"a long run beside a short one":    {[]state{at(worker.Running), at(worker.Delivering)}, true},
 		"a large model beside a small one": {[]state{fetching, at(worker.Delivering)}, true},
+		"a coin that is out of reach":      {[]state{cutOff, at(worker.Running)}, false},
+		"a long run before such a coin":    {[]state{at(worker.Running), cutOff}, true},
 		"a sync":                           {[]state{logging(-time.Hour)}, true},
 		"a hung disk":                      {[]state{logging(time.Hour), at(worker.Running)}, false},
 		"the oldest is made":               {[]state{at(worker.Delivering), at(worker.Running)}, false},
 		"the oldest waits for room":        {[]state{at(worker.Waiting), at(worker.Delivering)}, false},
 	} {
-		c := new(coordinator)
+		c := &coordinator{Parts: Parts{Broadcaster: new(delivery.Broadcaster)}} // which reaches nobody
 		for i, bring := range test.tasks {
 			a := new(assignment)
 			bring(a)

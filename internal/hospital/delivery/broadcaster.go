@@ -64,11 +64,22 @@ func (b *Broadcaster) HangUp() {
 // Heartbeat is how often a hospital that owes a report makes sure that every member has heard from it.
 const Heartbeat = time.Second
 
-// Beat pings each member that has been sent nothing within the last [Heartbeat].
+// Beat pings each member that has been sent nothing, or has answered nothing, within the last [Heartbeat].
 func (b *Broadcaster) Beat() {
 	for _, r := range b.routes {
 		r.beat()
 	}
+}
+
+// ReachesQuorum reports whether enough members answer pings, which one does even while it waits for the ledger. It relies on [Broadcaster.Beat].
+func (b *Broadcaster) ReachesQuorum() bool {
+	reached := 0
+	for _, r := range b.routes {
+		if r.isInReach() {
+			reached++
+		}
+	}
+	return reached >= identity.Quorum(len(b.routes))
 }
 
 func (b *Broadcaster) Run(ctx context.Context) {
@@ -259,7 +270,7 @@ func (d *delivery) sendAgain(member int) {
 	switch {
 	case d.hasQuorum():
 		d.resting = append(d.resting, member)
-	case d.lacking[member] && d.dispersal.isUnderWay():
+	case d.lacking[member] && d.dispersal.isUnderWay() && (d.ReachesQuorum() || !d.dispersal.hasDriedUp()):
 		d.send(member, d.firstParcel())
 	default:
 		d.send(member, d.parcel)

@@ -87,6 +87,7 @@ func (p *pipe) Receive(message any) error {
 func (p *pipe) Together(sends func() error) error { return sends() }
 func (p *pipe) Ping() error                       { return nil }
 func (p *pipe) RoundTrip() time.Duration          { return ms }
+func (p *pipe) Silence() time.Duration            { return 0 }
 func (p *pipe) Close() error                      { p.end(); return nil }
 
 func broadcasterTo(t *testing.T, members ...call) *Broadcaster {

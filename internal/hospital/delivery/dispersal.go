@@ -24,6 +24,7 @@ type dispersal struct {
 	mu              sync.Mutex
 	named, answered int       // members that have been sent the coded report, and that have answered a fragment
 	settled         time.Time // when so many had answered that the rest may all be faulty
+	began, latest   time.Time // when the fragments were queued, and when one was last answered
 }
 
 // newDispersal returns nil if the report in this parcel is to go whole.
@@ -40,6 +41,9 @@ func (b *Broadcaster) newDispersal(p parcel) *dispersal {
 	coded, fragments := b.code.Cut(report)
 	d := &dispersal{coded: &wire.Request{Is: &wire.Request_CodedReport{CodedReport: coded}}, needed: b.code.Needed(), faulty: identity.Faulty(len(b.routes))}
 	d.start = sync.OnceFunc(func() {
+		d.mu.Lock()
+		d.began = time.Now()
+		d.mu.Unlock()
 		for member, fragment := range fragments {
 			b.routes[member].send(parcel{request: &wire.Request{Is: &wire.Request_Fragment{Fragment: fragment}}, tally: p.tally, needed: p.needed, done: d.noteAnswer})
 		}
@@ -61,9 +65,18 @@ func (d *dispersal) noteAnswer(reply) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.answered++
+	d.latest = time.Now()
 	if d.answered == d.needed {
 		d.settled = time.Now()
 	}
+}
+
+// hasDriedUp reports whether an honest member has answered a fragment, and the answers have since stopped for longer than they took.
+// On a line that is only narrow, they keep coming.
+func (d *dispersal) hasDriedUp() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.answered > d.faulty && time.Since(d.latest) > d.latest.Sub(d.began)
 }
 
 // isUnderWay reports whether a member that lacks fragments may yet get them. On a narrow line, a whole copy would only hold them up.

@@ -3,6 +3,7 @@ package delivery
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -82,6 +83,47 @@ func TestAReportReachesAQuorumInFewBytesWhateverThreeMembersDo(t *testing.T) {
 			}
 		})
 	}
+}
+
+// cutPipe is a stream that stays open, and on which nothing comes back.
+type cutPipe struct {
+	stream
+	since time.Time
+}
+
+func (p cutPipe) Silence() time.Duration { return time.Since(p.since) }
+
+func TestAReportGoesWholeIfTooFewMembersAreInReachForItsFragments(t *testing.T) {
+	const members, cut, size = 12, 4, 100_000
+	synctest.Test(t, func(t *testing.T) {
+		var wholes atomic.Int64
+		reached := func(_ context.Context, request *wire.Request) error {
+			if request.GetCodedReport() != nil {
+				time.Sleep(2 * time.Second)
+				return connect.NewError(link.CodeUploadFirst, errors.New("too few"))
+			}
+			if request.GetReport() != nil {
+				wholes.Add(1)
+			}
+			return nil
+		}
+		b := broadcasterTo(t, append(slices.Repeat([]call{hang}, cut), slices.Repeat([]call{reached}, members-cut)...)...)
+		b.code, b.coded = fragments.NewCode(members), fair.NewRates(size, size)
+		for _, r := range b.routes[:cut] {
+			if !b.ReachesQuorum() {
+				t.Fatal("nine members are a quorum")
+			}
+			r.mu.Lock()
+			r.stream = cutPipe{r.stream, time.Now()}
+			r.mu.Unlock()
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second)
+		defer cancel()
+		_ = b.Deliver(ctx, 1, make([]byte, size), func() bool { return true })
+		if wholes.Load() != members-cut {
+			t.Errorf("%d members got the report", wholes.Load())
+		}
+	})
 }
 
 func weighed(bytes *atomic.Int64, next call) call {

@@ -158,6 +158,9 @@ func (in *intake) serve(ctx context.Context, hospital string, stream messages, a
 			return err
 		}
 		go func() {
+			if request.GetCodedReport() != nil {
+				defer in.reports.begin(hospital)() // it can be as short as a commitment
+			}
 			isAwaited := request.GetCommitment() != nil
 			slots = max(slots, wire.Slots(int(request.GetCodedReport().GetReportBytes()))) // as the hospital counts them
 			a, err := in.check(ctx, from, request, leave, answer)

@@ -97,7 +97,8 @@ func (in *intake) lacksReports(hospital string) bool {
 }
 
 // findOverdue returns this member's words on the hospitals that are about to miss their deadlines.
-func (s *Server) findOverdue(v *ledger.View, owing []string, l *lookout) (words []*wire.Entry, _ error) {
+// It speaks of those that it has lost too, or one that reached only some members would have a quorum for neither word.
+func (s *Server) findOverdue(v *ledger.View, owing, lost []string, l *lookout) (words []*wire.Entry, _ error) {
 	var unexcused []string
 	for _, name := range owing {
 		hospital, err := v.Hospital(name)
@@ -114,7 +115,7 @@ func (s *Server) findOverdue(v *ledger.View, owing []string, l *lookout) (words 
 			return nil, err
 		}
 		// If this member's entries are slow to be ordered, its vouch for the report may be among them or behind them.
-		if isOverdue && s.intake.lacksReports(name) && s.Submitter.LongestWait() < noReportAfter/2 {
+		if isOverdue && (s.intake.lacksReports(name) || slices.Contains(lost, name)) && s.Submitter.LongestWait() < noReportAfter/2 {
 			words = append(words, &wire.Entry{Step: &wire.Entry_NoReport{NoReport: &wire.NoReport{Hospital: name, SeenHeight: v.At().Height}}})
 		}
 	}

@@ -69,7 +69,8 @@ func (s *Server) WatchHospitals(ctx context.Context) {
 				return err
 			}
 			word.SeenHeight = v.At().Height
-			for _, name := range l.look(time.Now(), agenda.Owing, s.intake.heard) {
+			lost := l.look(time.Now(), agenda.Owing, s.intake.heard)
+			for _, name := range lost {
 				hospital, err := v.Hospital(name)
 				if err != nil {
 					return err
@@ -78,7 +79,7 @@ func (s *Server) WatchHospitals(ctx context.Context) {
 					word.Hospitals = append(word.Hospitals, name)
 				}
 			}
-			words, err = s.findOverdue(v, agenda.Owing, &overdue)
+			words, err = s.findOverdue(v, agenda.Owing, lost, &overdue)
 			return err
 		})
 		if len(word.Hospitals) > 0 {

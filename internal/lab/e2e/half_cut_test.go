@@ -1,0 +1,48 @@
+package e2e
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/lab/relay"
+)
+
+// Eight members are too few for a coin, and four are too few to call the hospital unreachable. The stall time is an hour.
+func TestAHospitalThatReachesTooFewMembersForACoinMissesItsDeadline(t *testing.T) {
+	const halfCut = 3
+	k := newTask("sepsis", 15).withDefaults()
+	k.file.Stall = "1h"
+	c, line := layOut(t, setup{members: 12, tasks: []*task{k}}), new(relay.End)
+	c.editSettings(c.Hospitals[halfCut], func(cfg *hospital.Config) {
+		cfg.Routes.API = map[string]string{}
+		for _, card := range c.Trust.Genesis.Members[:4] {
+			address, err := relay.Open(c.ctx, "127.0.0.1:0", relay.Way{Target: card.ApiAddress, Cuts: []*relay.End{line}, Caller: line, Callee: line})
+			ok(t, err)
+			cfg.Routes.API[card.Name] = address
+		}
+	})
+	ok(t, c.Up(c.ctx, nil))
+	c.scoreOver(15, c.submit(k.linear(1)))
+
+	line.SetCut(true)
+	for _, m := range k.linears(2, 3) {
+		score := c.score(c.submit(m)).Score
+		waited := score.Published.Sub(score.Saved)
+		t.Logf("the score waited %v", waited)
+		if cohort := c.cohort(score); slices.Contains(cohort, halfCut) || waited > 30*time.Second {
+			t.Fatalf("after %v, the cohort is %v", waited, cohort)
+		}
+	}
+
+	line.SetCut(false)
+	c.await(func() error {
+		if record, absent := c.presence(k, halfCut); absent || record.Duties[0].Missed {
+			return errors.New("the hospital is not back")
+		}
+		return nil
+	})
+	c.scoreOver(15, c.submit(k.linear(6)))
+}

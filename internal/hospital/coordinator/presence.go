@@ -23,8 +23,7 @@ func (c *coordinator) stayPresent(ctx context.Context) {
 		seats, newSeats := c.Seats.Get()
 		patience := seats.SignOfLife()
 		working, newClaims := c.claims.unheard(d)
-		needsTimeAgain := d.Record.GetUnexcusedHeight() != 0 && c.needsTime(d)
-		if !needsTimeAgain && len(working.Overruns)+len(working.Failures) == 0 && (patience == 0 || time.Duration(d.Record.GetSilentMs())*time.Millisecond < patience) {
+		if !c.needsTimeAgain() && len(working.Overruns)+len(working.Failures) == 0 && (patience == 0 || time.Duration(d.Record.GetSilentMs())*time.Millisecond < patience) {
 			select {
 			case <-newClaims:
 			case <-newDuties:
@@ -40,8 +39,20 @@ func (c *coordinator) stayPresent(ctx context.Context) {
 		err := c.Site.Client.Post(posting, &wire.Entry{Step: &wire.Entry_Working{Working: working}})
 		cancel()
 		c.Log.Debug("sent a sign of life", "height", d.Height, "error", err)
-		wait.For(ctx, min(max(patience/2, 600*time.Millisecond), 2*time.Second))
+		for range min(max(patience/2, 600*time.Millisecond), 2*time.Second) / reconsiderEvery {
+			if !wait.For(ctx, reconsiderEvery) || (working.NeedsNoTime && c.needsTimeAgain()) {
+				break
+			}
+		}
 	}
+}
+
+const reconsiderEvery = 50 * time.Millisecond
+
+// needsTimeAgain reports whether the ledger holds this hospital's word that it needs no time, and that is no longer true.
+func (c *coordinator) needsTimeAgain() bool {
+	d, _ := c.Duties.Get()
+	return d.Record.GetUnexcusedHeight() != 0 && c.needsTime(d)
 }
 
 // hungAfter is how long one write to the audit log may take before the hospital stops asking for time.

@@ -6,15 +6,24 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/hospital"
 	"github.com/tallyboard/tallyboard/internal/lab/relay"
 )
 
-// Eight members are too few for a coin, and four are too few to call the hospital unreachable. The stall time is an hour.
 func TestAHospitalThatReachesTooFewMembersForACoinMissesItsDeadline(t *testing.T) {
+	scoreWhileHalfCut(t, 500, false)
+}
+
+func TestAHospitalThatReachesTooFewMembersForItsFragmentsStillCounts(t *testing.T) {
+	scoreWhileHalfCut(t, challenge.AllRecords, true)
+}
+
+// scoreWhileHalfCut cuts a hospital off from four of twelve members, who are too few to call it unreachable. The stall time is an hour.
+func scoreWhileHalfCut(t *testing.T, sample challenge.ProofSample, counts bool) {
 	const halfCut = 3
 	k := newTask("sepsis", 15).withDefaults()
-	k.file.Stall = "1h"
+	k.file.Stall, k.file.ProofSample = "1h", &sample
 	c, line := layOut(t, setup{members: 12, tasks: []*task{k}}), new(relay.End)
 	c.editSettings(c.Hospitals[halfCut], func(cfg *hospital.Config) {
 		cfg.Routes.API = map[string]string{}
@@ -32,7 +41,7 @@ func TestAHospitalThatReachesTooFewMembersForACoinMissesItsDeadline(t *testing.T
 		score := c.score(c.submit(m)).Score
 		waited := score.Published.Sub(score.Saved)
 		t.Logf("the score waited %v", waited)
-		if cohort := c.cohort(score); slices.Contains(cohort, halfCut) || waited > 30*time.Second {
+		if cohort := c.cohort(score); slices.Contains(cohort, halfCut) != counts || waited > 30*time.Second {
 			t.Fatalf("after %v, the cohort is %v", waited, cohort)
 		}
 	}

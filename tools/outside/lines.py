@@ -161,6 +161,23 @@ def missed_deadlines(c, clients, rng):
             clients.submit("t0", name, clients.new_model(name, "linear"), deadline=("D8", 20))
 
 
+@scenario
+def half_cut_hospital(c, clients, rng):
+    """A hospital reaches just nine members of twelve, which must cost it no score. It then reaches eight, which must cost the others only seconds."""
+    usual_start(c, clients, members=12, hospitals=15, teams=4, noise=SHIPPED_NOISE)
+    clients.load(0.2, at_most=20)
+    last, *lost = rng.sample(c.members, 4)
+    def send(promise):
+        each(lambda job: clients.submit("t0", job[0], clients.new_model(*job), deadline=(promise, 25)), zip(c.challenges, ("linear", "product")))
+    c.network.link(["h1"], lost, deliver=False)  # which is no fault, so D7 applies
+    send("D7")
+    sleep(10)
+    with c.fault("half_cut", ["h1"], [last]):
+        for _ in range(3):
+            send("D8")
+    c.network.link(["h1"], lost, deliver=True)
+
+
 @promise("D160", "A narrow line fails no submission, and carries at most 1.3 times what its party needs. D7 shows that it costs no hospital its place.")
 def each_byte_about_once(h):
     for e in h.of["line"]:

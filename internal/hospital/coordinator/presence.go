@@ -24,7 +24,12 @@ func (c *coordinator) stayPresent(ctx context.Context) {
 		patience := seats.SignOfLife()
 		working, newClaims := c.claims.unheard(d)
 		if !c.needsTimeAgain() && len(working.Overruns)+len(working.Failures) == 0 && (patience == 0 || time.Duration(d.Record.GetSilentMs())*time.Millisecond < patience) {
+			var reconsider <-chan time.Time
+			if d.Record.GetUnexcusedHeight() != 0 {
+				reconsider = time.After(reconsiderEvery)
+			}
 			select {
+			case <-reconsider:
 			case <-newClaims:
 			case <-newDuties:
 			case <-newSeats:

@@ -56,6 +56,7 @@ In the last, first scores covered 97.9% of the records, and 82 were scored again
   The field now says the opposite, and is not sent under version 1.
 - We took it that a member sees a report's first bytes at once. TLS holds back 16 kB ([S280](bugs/S280-a-narrow-line-looks-cut.md)).
 - An independent reading found that a member could blame a hospital for a pause that it had asked for, or while its own vouch was waiting for a block. It now does neither.
+- We took a wait for a coin to be work, so a hospital that reached too few members had no deadline ([S285](bugs/S285-a-hospital-that-reaches-too-few-members.md)).
 - Tasks that began on an announcement were at first left out of a hospital's judgement of whether it needs time. No test failed for that; one does now.
 
 ## The mixed simulation's own faults

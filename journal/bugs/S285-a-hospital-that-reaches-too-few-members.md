@@ -9,7 +9,7 @@ One honest hospital was cut off from four members under load. Nearly every score
 
 ## Cause
 1. A task that waited for its coin counted as work, so the hospital kept asking for time. A coin needs nine members.
-2. Four members said `unreachable`, and only the other eight could say `no_report`. Each word needs nine.
+2. Once their streams had timed out, four members could say only `unreachable`, and only the other eight could say `no_report`. Each word needs nine.
 3. A report that needed no coin was stuck too. It goes whole once nine fragments are answered, and a cut stream answers only by timing out. That may be the report at 57 s; we did not confirm it.
 
 ## Fix
@@ -17,11 +17,14 @@ One honest hospital was cut off from four members under load. Nearly every score
 2. A member that has lost a hospital says `no_report` too.
 3. A report goes whole if too few members are in reach, and the answers to its fragments have stopped. The others then fetch it, so it counts.
 
-The ledger's rules did not change. Reading the code showed one more fault: among twelve members a `CodedReport` is under 512 bytes, so a member that was still checking one took no report to be arriving. It now does.
+The ledger's rules did not change. Reading the code showed one more fault: among twelve members a `CodedReport` is under 512 bytes, so a member that was still checking one took no report to be arriving. It now counts one as arriving; that has no test of its own.
 
 ## Tests
 `e2e.TestAHospitalThatReachesTooFewMembersForACoinMissesItsDeadline` and `e2e.TestAHospitalThatReachesTooFewMembersForItsFragmentsStillCounts` both failed before.
+The first had no score in five minutes, and the second left the hospital out.
 In one run on a busy machine, three scores in a row now waited 7.8, 1.2 and 0.3 s in the first, and 5.8, 2.5 and 2.6 s in the second. The outside check has `half-cut-hospital`.
+
+As an overload, `surge-default.json` was cut to 90 submissions in 3 s, 20 hospitals, a million records and 20 reads a second, on eight shared cores. Scores waited up to 48 s, and every one covered every hospital.
 
 ## Cost
 With f members down, a hospital that loses one more link for about 7 s while it waits for a coin misses its deadline. It had the stall time before.

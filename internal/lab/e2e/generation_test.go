@@ -269,3 +269,22 @@ func TestRunningHospitalsRetireAPendingScoresChallengeUnlessOperatorsSayThatNoth
 		t.Errorf("%d hospitals reported again", len(progress.Candidates))
 	}
 }
+
+func TestOneSignatureFromEachOfAQuorumRecoversALedgerThatWasAtRest(t *testing.T) {
+	k := newTask("sepsis", 5)
+	c := start(t, setup{tasks: []*task{k}})
+	c.awaitRest()
+	each(c.Members, (*local.Node).Stop)
+	for _, n := range c.Members {
+		ok(t, os.CopyFS(n.Data()+"-backup", os.DirFS(n.Data())))
+	}
+	c.recoverFromBackups(func() {
+		for _, n := range c.Members[:3] {
+			c.await(func() error {
+				_, err := n.SignRecovery(c.ctx, new(wire.RecoverRequest))
+				return err
+			})
+		}
+	})
+	c.scoreOver(5, c.submit(k.linear(0)))
+}

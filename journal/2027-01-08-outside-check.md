@@ -19,6 +19,7 @@ The runs shared four to sixteen cores of a machine whose load was between 30 and
 | **A member crashed,** at about 9b637921. That run's logs were lost before its stack was read, and so was the scenario's name. | one run, probably of a disaster | **Not explained.** No later run had a crash, though *crashes-at-new-generations* was written to find it. |
 | **A pending tally was summed twice,** over cohorts that differed by two hospitals ([P300](bugs/P300-a-second-seal-after-a-recovery.md)). | *lost-score* | Fixed. The first draft of the fix trusted f + 1 intact folders, and read only the last plan. *lost-score-hidden* and *lost-score-signed-twice* try those. |
 | A hospital took in 179 MB for 32, and members 4.9 to 5.9 times their need. A team behind a queue of 1 s sent its model twice. | *busy-downlink*, *busy-members*, *team-on-dsl* | Fixed in 6832f6af. |
+| One honest hospital that reached 8 of 12 members held nearly every score for 118 s (S285). | *drawn-together-of-12* | Fixed in efd6fbd1. *half-cut-hospital* tries it. |
 | A hospital that has never reported, and deletes `seen` after a fork, retires a new challenge too. | *lost-score* | Kept: it errs on the safe side, and the guide has the cure. |
 
 ## How the check followed
@@ -44,6 +45,8 @@ Each of these showed as a breach below, and was the check's own.
 - B4: a client moves fitted edges apart where float32 crowds them near 1. The judge now places those by the step model's cuts.
 - *lost-score* left a challenge unretired and then expected its second scores. *calm* sent a file by its integer model's name.
   *drawn-disasters* asked a member to be whole while it bluffed. *upgrade-on-copies* switched rules that the recovery had switched. *upgrade-drawn-together* had not seen the first roster.
+- B10: `tied` is the board's word too. D10 did not allow for the budget that is kept for each team's best. D25 expected a newcomer that had been replaced in turn.
+- B7: where two cuts overlapped, the end of one mended links of the other. That mistake found S285.
 - Six runs on 2b5b3281 gave `--nothing-lost` to a program that had no such flag. They were ended unjudged, as was one that had just begun, and are not listed.
 
 ## The fault tests that the recovery changed
@@ -244,3 +247,29 @@ Under seed 4007, three separate consortia stalled for the same 44 s, which point
 | ecdf78f8 | 5006 | lying-members-of-7 | 45, 45 | held |
 | ecdf78f8 | 5006 | lying-hospitals | 33, 64 | held |
 | ecdf78f8 | 5006 | missed-deadlines | 11, 13 | held |
+| ecdf78f8 | 5005 | false-deals | 24, 24 | held |
+| ecdf78f8 | 5005 | reformed-forger | 129, 164 | held |
+| ecdf78f8 | 5005 | training-through-changes | 13, 14 | held |
+| 191b9c19 | 5006 | drawn-together-of-12 | 43, 66 | held |
+| 191b9c19 | 5005 | approvals | 18, 18 | held |
+| 191b9c19 | 5005 | training-budgets | 1, 1 | held |
+| 191b9c19 | 5005 | uneven-subgroups | 40, 71 | held |
+| 191b9c19 | 5005 | stepped-clock | 26, 26 | held |
+| 191b9c19 | 5005 | slow-at-the-close | 17, 17 | held |
+| 191b9c19 | 5005 | revoked-before-a-final | 48, 64 | held |
+| 191b9c19 | 5005 | two-sets-under-one-key | 25, 25 | held |
+| S285, draft | 5007 | missed-deadlines | 11, 13 | held |
+| S285, draft | 5007 | lost-fragments | 32, 32 | held |
+| S285, draft | 5007 | outages | 106, 106 | held |
+| 191b9c19 | 5005 | handover-at-the-close | 30, 50 | held |
+| 191b9c19 | 5005 | two-handovers | 74, 96 | held |
+| 191b9c19 | 5005 | newcomer-never-comes | 19, 19 | held |
+| 191b9c19 | 5005 | resharing-of-4 | 131, 131 | held |
+| 191b9c19 | 5005 | lost-disks-in-handovers | 16, 16 | **broken:** D25 |
+| 191b9c19 | 5005 | replace-with-one-down | 15, 15 | held |
+| 191b9c19 | 5005 | new-key | 20, 20 | held |
+| 191b9c19 | 5005 | low-threshold | 4, 8 | held |
+| 191b9c19 | 5005 | close-in-an-outage | 14, 20 | held |
+| 191b9c19 | 5005 | quota-race | 60, 60 | held |
+| 191b9c19 | 5005 | burst | 288, 288 | held |
+| 191b9c19 | 5005 | tight-budget | 80, 104 | held |

@@ -767,7 +767,8 @@ def change_of_members(h):
     for c in (c for c in h.closing("consortium") if "answer" in c):
         names = {m["name"] for m in c["answer"]["members"]}
         for e in h.of["newcomer"]:
-            yield e["node"] in names and e["replaces"] not in names, f"in the end the members are {sorted(names)}"
+            stays = not any(later["replaces"] == e["node"] for later in h.of["newcomer"])
+            yield (e["node"] in names) == stays and e["replaces"] not in names, f"in the end the members are {sorted(names)}"
         for e in h.of["threshold"]:
             yield c["answer"]["threshold"] == e["threshold"], f"in the end t is {c['answer']['threshold']}"
             # t was the quorum already, so only the roster's number shows that the change was carried out.

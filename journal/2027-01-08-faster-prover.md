@@ -7,7 +7,7 @@ the witness 478, running the model 285, committing to bits 198, the inner-produc
 
 | target, against `821eeec` | with IFMA | with AVX2 alone | |
 | --- | --- | --- | --- |
-| a hospital's report in the desk: 0.5 | 0.57 | 0.66 to 0.72 | missed |
+| a hospital's report in the desk: 0.5 | 0.57 for its arithmetic, and 0.77 for all in a short run | 0.66 to 0.72 | missed |
 | 500 trees at the largest hospital on 8 cores: a third | about 0.5, on six busy cores | 0.81 | missed |
 | a small hospital's report: 0.4 of the CPU | 0.45 | 0.41 | missed |
 | and 0.75 of the bytes | | | not tried |
@@ -68,6 +68,16 @@ On an idle machine without AVX-512, `11c2c7d7` and `9437b54d` took turns three t
 | 32-64-10 | 344, 354, 355 | 237, 224, 249 |
 | 100 trees | 926, 1,029, 986 | 553, 495, 550 |
 | 500 trees | 2,596, 2,834, 2,563 | 2,096, 1,913, 2,273 |
+
+Whole consortia of `821eeec` and `9437b54d` also took turns on one busy machine, on `desk-default.json` cut to 60 submissions in 50 s. No score was wrong or lost.
+
+| | before | after |
+| --- | --- | --- |
+| a hospital's CPU for a report, ms | 149, 153, 140 | 114, 118, 113 |
+| the most memory of any hospital, MiB | 313, 291, 319 | 492, 496, 481 |
+
+That gains less than the arithmetic does. It includes compiling, the network, and the opening's tables, which each hospital makes once; we did not profile it to tell those apart.
+The tables and the vectors that are kept for reuse are the likely cause of the memory. With the heaviest models of every kind at once, a hospital reached 907 MiB of its 1,024.
 
 ## A member
 

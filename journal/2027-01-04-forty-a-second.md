@@ -20,7 +20,7 @@ The hospitals' [own evaluator](2027-01-04-native-models.md) and faster arithmeti
 | less garbage, fewer syncs, less stepping in | 36 | 2.1 | 3.4 | 189 | 0.077 | 937 |
 | the same | 40 | 4.1 | 6.2 | 233 | 0.073 | 1,110 |
 
-[docs/performance.md](../docs/performance.md#capacity) has the whole workloads.
+[docs/performance.md](2027-01-05-performance.md#capacity) has the whole workloads.
 
 ## The slow seals
 

@@ -56,5 +56,5 @@ A hospital already paused long runs for short ones. That was not enough in four 
 - A member that is short of cores holds hospitals to the six oldest tallies, and second scores wait for an idle ledger. Large runs count for neither.
 - A restarted hospital read every set before it reported on any. It now reports on its tables first.
 
-[performance.md](../docs/performance.md#large-images-and-models) has the figures. One run of seven beside the forests failed: one light score took 5.0 s. The ledger made only eight blocks in those five seconds, at a time when no
+[performance.md](2027-01-05-performance.md#large-images-and-models) has the figures. One run of seven beside the forests failed: one light score took 5.0 s. The ledger made only eight blocks in those five seconds, at a time when no
 member had large work. We did not find the cause, and three runs that were set to take stack traces at a slow score had none. The test keeps its limit.

@@ -78,7 +78,7 @@ busy cores, that thread's time for a score fell from 274 to 148 ms in the member
 
 ## Where that left one machine
 
-With that day's work on members and on the arithmetic too, `burst.json` gave 1.60 to 1.71 times the scores an hour of `833ab68` ([the runs](../docs/performance.md#one-machine)).
+With that day's work on members and on the arithmetic too, `burst.json` gave 1.60 to 1.71 times the scores an hour of `833ab68` ([the runs](2027-01-05-performance.md#one-machine)).
 
 A proved score uses none of this. In `desk-private.json` without IFMA, at `c6bc26c`, hospitals took 12.6 CPU seconds for a score and members 5.4. At the hospitals, the inner-product argument had 2.9 s, the commitments to masks 2.4,
 those to bits 1.1 and to reciprocals 0.9, running the integer model 0.7, and admitting and converting it 0.3. We found no waste there that would close the gap to 16 s.

@@ -1,6 +1,6 @@
 # Older figures from one machine
 
-These stood in [the page on performance](../docs/performance.md#one-machine) until [ordinary models needed no child](2027-01-04-native-models.md). Each is of the commit that it names.
+These stood in [the page on performance](2027-01-05-performance.md#one-machine) until [ordinary models needed no child](2027-01-04-native-models.md). Each is of the commit that it names.
 
 Alternating runs on an idle machine of 32 cores without IFMA, three of each. No score was wrong or lost, and each covered
 every hospital. A star marks a run from which the host's other tenants took more than 90 core-seconds.

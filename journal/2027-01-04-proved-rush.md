@@ -98,7 +98,7 @@ Counting 4,800 scores in the clear took 13 minutes, because each machine counted
 
 ## The whole rush
 
-Four runs went side by side at `bb1fc27`. [performance.md](../docs/performance.md#the-rush-proved) has all their figures. The first rows here are the runs that this work began from.
+Four runs went side by side at `bb1fc27`. [performance.md](2027-01-05-performance.md#the-rush-proved) has all their figures. The first rows here are the runs that this work began from.
 
 | workload | commit | p50, s | p99, s | a member, MiB | |
 | --- | --- | --- | --- | --- | --- |

@@ -5,7 +5,7 @@
 ## The problem
 
 Nothing had run with more than 40 hospitals or 12 members. We started the unchanged code with 160 hospitals, which worked, and then
-with 988 hospitals and with 100 members, and took what broke in order. [docs/performance.md](../docs/performance.md#a-thousand-nodes) has
+with 988 hospitals and with 100 members, and took what broke in order. [docs/performance.md](2027-01-05-performance.md#a-thousand-nodes) has
 the final figures. Those here are from a shared 32-core machine, with other work on it, unless they say otherwise.
 
 ## What broke, with 988 hospitals

@@ -28,3 +28,44 @@ In the first run the scores were on the board with a p99 of 4.2 s, and the rest 
 went on certificates' signatures. Real teams share no machine with readers, so the benchmark can now give those their own.
 
 At `ee85da11`, `capacity-default.json` had a p50 of 7.6 s and a p99 of 11.4 s: members ran out of cores at about 17 scores a second. That run was ended before its counts were compared.
+
+## Fragments or whole reports
+
+[Fragments](2027-01-08-reports-in-fragments.md) spare hospitals' lines and cost members' cores. Each pair of runs had the same machines, code and seed.
+
+| | the peak, `ecdf78f8`: p50; p99, s | a member, s | 18 a second, `da525bb4`: p50; p99, s | a member, s | the largest hospital sends, MB |
+| --- | --- | --- | --- | --- | --- |
+| fragments | 1.40; 3.08 | 0.207 | 13.8; 20.0 | 0.164 | 0.14 |
+| whole | 1.22; 2.63 | 0.187 | 2.63; 8.84 | 0.147 | 1.19 |
+
+Fragments are the default, although whole reports would meet the target for capacity. Whole reports need over 100 Mbit/s of the largest hospital at the peak, and a member
+can add a core more easily than a hospital can widen its line. A threshold on size gives neither, since every report has 35 to 80 kB.
+
+## Whole runs
+
+[The performance page](../docs/performance.md) has their figures. These are all that were made.
+
+| workload | commit | seed | machines | p50; p99, s |
+| --- | --- | --- | --- | --- |
+| the rush with faults, under the profiler | `7f4ed048` | 5104 | A | 1.26; 5.49, with coverage 0.931 |
+| the rush | `da525bb4` | 61207 | A | 1.16; 2.21 |
+| the rush, with 50 Mbit/s for each hospital on a machine | `da525bb4` | 61207 | C | 1.24; 5.10 |
+| the surge | `da525bb4` | 61209 | B | 31.2; 53.0 |
+
+In the last minute of the third, the host took 31% to 39% of the largest hospital's machine for 30 s, and that machine was then full. So that run does not show what the line costs.
+
+## The misses
+
+| target | measured | roofline | the limit now | tried |
+| --- | --- | --- | --- | --- |
+| a member, 0.16 s | 0.223 | 28 ms for proofs | Proofs take about 90 ms. About 60 ms is blocks and reads, which cost the same at any rate: at 18 a second a score takes 0.164 | [a member's CPU](2027-01-08-a-members-cpu.md), [one coin](2027-01-08-one-coin-for-a-block.md), [blocks](2027-01-08-a-blocks-roofline.md) |
+| in all, 5 s | 5.27 | 0.34 s for members' proofs, and about 1 s for hospitals' | Members take 2.7 s, hospitals 2.3 and clients 0.3. The members' miss alone is 0.76 | the same, and [the prover](2027-01-08-faster-prover.md) |
+| 18 a second, 10 s | 20 | 4 cores at 0.164 s give 24 a second | Members are full at 16, since tunnels and the host take over a core. Fragments cost a tenth | whole reports, above |
+| the burst, twice | 1.35, 1.52, and 1.89 on a busy host | 32 cores at 13 s give 8,900 an hour, and it had 8,400 | All cores are full. Without IFMA, hospitals take 6.8 s and members 5.7, mostly in curve arithmetic | [pads](2027-01-08-pads.md), and the prover |
+
+All four now need fewer points in a report. Sharing randomness under four keys would save 11% to 19% of its bytes, and is not built.
+
+## Setting up 30 challenges
+
+`standing.json` invites 3,000 teams to each of 30 challenges. With one entry for each, and a tenth of its records, that took 121 s under a load of 150. With lists of 24 it took 91 s under a load of 250.
+Those are single runs. Lists of 128 hung, because the read that confirms them passed the limit of 1 KiB on a request.

@@ -92,6 +92,7 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [pass-4](2027-01-05-pass-4.md) | the last pass: the largest workloads, new searches for wrong figures, and what is left open |
 | [four-attacks](2027-01-06-four-attacks.md) | the rest of that pass: independent tests of the core, the clients, the operator's tools and the hospital, and of each fix |
 | [cost](2027-01-05-cost.md) | what three passes of fixes cost, in alternating runs of the burst and the desk |
+| [performance](2027-01-05-performance.md) | the rush, capacity, a thousand nodes and large models, as measured before version 1 |
 | [outside-check](2027-01-05-outside-check.md) | the frozen list of promises held against real processes: every run, and the bug behind each breach |
 | [outside-check, version 2](2027-01-08-outside-check.md) | recovery, enrolment, the step model and an upgrade held against real processes: what broke, and every run |
 | [load-and-faults](2027-01-05-load-and-faults.md) | the first pass's fixes under load and faults on a crowded machine, and three runs that drained too late |

@@ -1,4 +1,4 @@
-// Plot draws the figures of docs/performance.md, as SVG.
+// Plot draws the results of benchmarks, as SVG.
 //
 // The wait against the load, with a point for each phase of a run:
 //

@@ -40,3 +40,14 @@ At 0.005, average precision lost up to 0.07. Version 1 hid that by interpolating
 | backups | none at first. Later, hospitals stop before the last backup, since one that sees a later block rightly stops | Sound |
 | rebuilds | `Pass` lost its patience, and a test's peer denies shares that it lacks | Stricter: a rebuild no longer gives up by the clock |
 | the emulated network | A new test's round trip fell from 400 to 150 ms, and its least bytes from seven copies of a model to five | It still wants a wait of over a second, so the first is stricter. The second is weaker, and only guards the meter |
+
+## A last check, at 88348f40
+- **The C-index.** On real nodes, a Cox model, a forest and boosted trees on DIVAT2 and DIVAT3 each had exactly scikit-survival's figure on the export and the grid. They were within 0.0025 of their library on exact times.
+- **Noisy intervals.** The formulas got 72 settings of 3,000 draws, with 1,500 or 20,000 made-up records and normal noise with σ from 4 to 66.
+  Where a figure was given, its least coverage was 94.4% for AUROC, 94.8% for a cost, 97.5% for Brier, 98.0% for log loss, and 96.1% for the four clipped errors. Subgroups were not tried.
+- **Plants.** All six failed the tests: version 1's AUROC and average precision, a pack's magic, both sumcheck comparisons in `version1.go`, and the shared equation of the pages.
+- **Edited tests.** Those since da525bb4, and those of 84187fc8, 59629327, c3735949, 471e118a, 6832f6af and b6c7c9ba that were listed as replaced, are as strict as before.
+- **A withdrawal** stopped every report that was yet to be made, among 12 members with proofs, whether the hospital was cut off or not.
+- **It did not stop reports that were already made, which is a fault against D146.** A hospital on 2 Mbit/s was cut off with a backlog of fragments, withdrew, and got its line back 3 s later.
+  Of 45 tallies, 10 were sealed until then, and all 45 afterwards. Those bytes had been written to its connections before the withdrawal.
+  Its own queue does the same, since a parcel outlives its task, as in version 1: with stand-ins for members, 32 of 160 copies left after their tasks were cancelled.

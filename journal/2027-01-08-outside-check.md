@@ -273,3 +273,49 @@ Under seed 4007, three separate consortia stalled for the same 44 s, which point
 | 191b9c19 | 5005 | quota-race | 60, 60 | held |
 | 191b9c19 | 5005 | burst | 288, 288 | held |
 | 191b9c19 | 5005 | tight-budget | 80, 104 | held |
+| 191b9c19 | 5005 | twins-from-the-start | 92, 92 | held |
+| 191b9c19 | 5005 | long-absence | 149, 149 | held |
+| 6e2d0d3d | 5005 | crashes-in-recovery | 112, 112 | held |
+| 6e2d0d3d | 5005 | survivor-hiccups | 79, 79 | held |
+| 6e2d0d3d | 5005 | most-disks-very-old | 79, 79 | held |
+| 6e2d0d3d | 6001 | drawn-disasters | 112, 100 | held |
+| 6e2d0d3d | 6001 | upgrade-drawn-together | 47, 69 | held |
+| 6e2d0d3d | 6001 | drawn-together | 39, 59 | held |
+| 6e2d0d3d | 6001 | crashes-at-new-generations | 20, 20 | held |
+| 6e2d0d3d | 6001 | churn-of-4 | 100, 102 | held |
+| 6e2d0d3d | 6001 | churn-of-12 | 56, 56 | held |
+| 6e2d0d3d | 6001 | any-nine | 9, 9 | held |
+| 6e2d0d3d | 6001 | sick-sandboxes | 90, 90 | held |
+| 6e2d0d3d | 6001 | quiet-ledger | 6, 6 | held |
+| 6e2d0d3d | 6001 | long-partition | 5, 5 | held |
+| 6e2d0d3d | 6001 | mayhem-of-4 | 101, 101 | held |
+| 6e2d0d3d | 6001 | mayhem-of-7 | 72, 72 | held |
+| 6e2d0d3d | 6001 | lost-disks | 69, 69 | held |
+| 6e2d0d3d | 6001 | lost-disks-of-12 | 25, 25 | held |
+| 6e2d0d3d | 6001 | most-disks-lost | 44, 44 | held |
+| 6e2d0d3d | 6001 | most-disks-old | 39, 39 | held |
+| 6e2d0d3d | 6001 | most-disks-old-of-12 | 72, 72 | held |
+| 6e2d0d3d | 6001 | tight-budget | 80, 106 | held |
+| 6e2d0d3d | 6001 | burst | 288, 288 | held |
+| 6e2d0d3d | 6001 | replace-of-12 | 21, 21 | held |
+| 6e2d0d3d | 6001 | resharing-of-7 | 84, 84 | held |
+| 6e2d0d3d | 6001 | lies-in-consensus-of-7 | 30, 30 | held |
+| 6e2d0d3d | 6001 | wrong-clocks | 91, 99 | held |
+| 6e2d0d3d | 6001 | wrong-clocks-of-7 | 48, 56 | held |
+| 6e2d0d3d | 6001 | wrong-clocks-years-on | 90, 98 | held |
+| 6e2d0d3d | 6001 | a-day-behind | 4, 4 | held |
+| 6e2d0d3d | 6001 | half-cut-hospital | 12, 18 | held |
+| 6e2d0d3d | 6001 | drawn-together-of-12 | 37, 51 | held |
+| 6e2d0d3d | 6001 | upgrade-on-copies | 27, 39 | held |
+| 00a6b8d8 | 6001 | upgrade | 27, 33 | held |
+| 00a6b8d8 | 6001 | missed-deadlines | 11, 13 | held |
+| 00a6b8d8 | 6001 | lost-fragments | 32, 32 | held |
+| 00a6b8d8 | 6001 | broken-transfers | 15, 15 | held |
+| 00a6b8d8 | 6001 | team-on-dsl | 10, 10 | held |
+| 00a6b8d8 | 6001 | busy-members | 32, 32 | held |
+| 00a6b8d8 | 6001 | busy-downlink | 16, 16 | held |
+| 00a6b8d8 | 6001 | narrow-rebuild | 162, 162 | held |
+| 00a6b8d8 | 6001 | hot-backups | 43, 43 | held |
+| 00a6b8d8 | 6001 | lost-score-signed-twice | 8, 2 | held |
+| 00a6b8d8 | 6001 | lost-score-hidden | 8, 2 | held |
+| 00a6b8d8 | 6001 | lost-score | 8, 2 | held |

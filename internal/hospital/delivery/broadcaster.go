@@ -61,6 +61,13 @@ func (b *Broadcaster) HangUp() {
 	}
 }
 
+// Recall stops every request that has not left this machine. Those whose senders still wait are sent again, so cancel the others first.
+func (b *Broadcaster) Recall() {
+	for _, r := range b.routes {
+		r.recall()
+	}
+}
+
 // Heartbeat is how often a hospital that owes a report makes sure that every member has heard from it.
 const Heartbeat = time.Second
 

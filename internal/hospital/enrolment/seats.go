@@ -3,6 +3,8 @@ package enrolment
 import (
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -29,6 +31,17 @@ func (s Seats) Ready(panel string) *Seat {
 		return found
 	}
 	return nil
+}
+
+// MayTakeBack reports whether s could rule out a report that earlier seats allowed.
+func (s Seats) MayTakeBack(earlier Seats) bool {
+	for panel := range earlier {
+		was, is := earlier.Ready(panel), s.Ready(panel)
+		if was != nil && (is == nil || !proto.Equal(was.Policy, is.Policy)) {
+			return true
+		}
+	}
+	return false
 }
 
 // Stall returns the shortest time without a delivery that makes this hospital absent anywhere.

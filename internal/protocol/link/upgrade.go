@@ -73,6 +73,9 @@ func (u upgrader) upgrade(ctx context.Context, procedure string, seen func() See
 	transport := &http.Transport{
 		DialContext: func(ctx context.Context, network, address string) (_ net.Conn, err error) {
 			cork.Conn, err = u.dial(ctx, network, address)
+			if tcp, ok := cork.Conn.(*net.TCPConn); ok && err == nil {
+				_ = tcp.SetLinger(0) // so that the kernel sends nothing after a close; it fails only if the connection has
+			}
 			return cork, err
 		},
 		Proxy:                  u.proxy,

@@ -3,6 +3,7 @@ from time import sleep
 
 from consortium import each, read, until, write
 from history import seconds
+from lines import narrow
 from promises import first_sent, promise, whose
 from scenarios import SHARP_NOISE, churn, expect, scenario
 from selftest import caught_by
@@ -87,6 +88,46 @@ def withdrawals(c, clients, rng):
         enrol(clients, hospital, must_work="D146")
 
 
+def withdraw_with_a_backlog(c, clients, members, cut_for=5):
+    c.found(members, hospitals=5, teams=4)
+    c.admit("exact", subgroups=True)
+    c.open()
+    clients.start_reading()
+    settings = read("h0/hospital.toml")
+    with c.fault("unreliable", ["h0"]):
+        with narrow(c, ["h0"], up=0.25):
+            each(lambda team: clients.submit(team, "exact", clients.new_model("exact", "product"), wait=False), c.teams * 5)
+            sleep(8)
+            mend = c.begin("cut_off", ["h0"])
+            sleep(cut_for)  # in which whatever the members hold is counted
+        before = clients.progress()[1]
+        write("h0/hospital.toml", settings.replace("[[challenge]]\n", "[[challenge]]\nreport = false\n"))
+        sleep(1.2)
+        mend()
+        sleep(30)
+        c.history.write("backlog withdrawn", before=before, after=clients.progress()[1])
+        write("h0/hospital.toml", settings.replace("[[challenge]]\n", "[[challenge]]\nreport = true\n"))
+        enrol(clients, "h0", must_work="D146")
+
+
+@scenario
+def withdrawn_backlog(c, clients, rng):
+    """A hospital that every score needs has reports queued on a narrow line. Its packets are dropped, it withdraws, and its line is mended."""
+    withdraw_with_a_backlog(c, clients, 4)
+
+
+@scenario
+def withdrawn_in_a_blink(c, clients, rng):
+    """Likewise, but the cut is so short that its connections outlast it."""
+    withdraw_with_a_backlog(c, clients, 4, cut_for=1.2)
+
+
+@scenario
+def withdrawn_backlog_of_12(c, clients, rng):
+    """Likewise with the longer cut, among twelve members."""
+    withdraw_with_a_backlog(c, clients, 12)
+
+
 @promise("D145", "Only its operator's command enrols a hospital's records, and one that succeeds has put them on the ledger with their policy.")
 def enrolled_by_command(h):
     for e in h.of["enrolled"]:
@@ -95,6 +136,8 @@ def enrolled_by_command(h):
 
 @promise("D146", "Consent that is withdrawn in the settings holds at once, even at a hospital that is cut off.")
 def withdrawn_at_once(h):
+    for e in h.of["backlog withdrawn"]:
+        yield e["before"] == e["after"] != 0, f"{e['before']} scores waited for a hospital when it withdrew, and {e['after']} once its line was mended"
     sent = first_sent(h)
     for e in h.of["withdrawal"]:
         until_then = h.of["consent given again"][0]["at"]

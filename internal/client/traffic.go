@@ -60,6 +60,8 @@ type watchedConn struct {
 	traffic *traffic
 }
 
+func (c watchedConn) NetConn() net.Conn { return c.Conn }
+
 func (c watchedConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	if n > 0 {

@@ -14,5 +14,7 @@ Bytes that have reached a proxy or a member cannot be called back.
 
 ## Tests
 `delivery.TestARecallStopsOnlyTheReportsThatWereGivenUp` fails without the recall.
-The trial above now ends with 33 of its 45 reports counted, and not all. Its cut is a relay that goes on reading, and holds over a megabyte for each member, so we take
-those to have left the hospital. It was not repeated with a cut that drops packets.
+So does `client.TestAStreamEndsWithAResetThoughItsTrafficIsWatched` without the reset.
+
+The first fix set no reset, because the connection had a wrapper. A relay that goes on reading hid that. The outside check, which drops packets, still saw 4 of 13 reports count, and
+`ss` showed 650 kB behind closed sockets.

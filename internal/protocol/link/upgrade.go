@@ -73,8 +73,8 @@ func (u upgrader) upgrade(ctx context.Context, procedure string, seen func() See
 	transport := &http.Transport{
 		DialContext: func(ctx context.Context, network, address string) (_ net.Conn, err error) {
 			cork.Conn, err = u.dial(ctx, network, address)
-			if tcp, ok := cork.Conn.(*net.TCPConn); ok && err == nil {
-				_ = tcp.SetLinger(0) // so that the kernel sends nothing after a close; it fails only if the connection has
+			if err == nil {
+				resetOnClose(cork.Conn)
 			}
 			return cork, err
 		},
@@ -148,6 +148,16 @@ func Accept(w http.ResponseWriter, r *http.Request, limit int, refusal error) (*
 		return nil, err
 	}
 	return s, nil
+}
+
+// resetOnClose has the kernel drop what it has not sent when a connection is closed. A wrapper must have a method NetConn.
+func resetOnClose(conn net.Conn) {
+	switch conn := conn.(type) {
+	case *net.TCPConn:
+		_ = conn.SetLinger(0) // it fails only if the connection has
+	case interface{ NetConn() net.Conn }:
+		resetOnClose(conn.NetConn())
+	}
 }
 
 func beneathTLS(conn net.Conn) net.Conn {

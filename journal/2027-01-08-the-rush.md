@@ -51,8 +51,15 @@ can add a core more easily than a hospital can widen its line. A threshold on si
 | the rush | `da525bb4` | 61207 | A | 1.16; 2.21 |
 | the rush, with 50 Mbit/s for each hospital on a machine | `da525bb4` | 61207 | C | 1.24; 5.10 |
 | the surge | `da525bb4` | 61209 | B | 31.2; 53.0 |
+| the rush | `7440220e` | 61211 | C | 1.26; 2.76 |
+| the rush on 50 Mbit/s | `7440220e` | 61211 | A | none: the teams' machine was lost |
+| the rush with faults | `7440220e` | 61210 | B | 1.43; 207, and not compared |
 
 In the last minute of the third, the host took 31% to 39% of the largest hospital's machine for 30 s, and that machine was then full. So that run does not show what the line costs.
+It also took up to half of the readers' machine in C, where reads missed their target in both runs.
+
+In the last run, two members' machines were lost besides the workload's own faults, probably taken back by their host. Four members were then down from 760 to 900 s, and the ledger rightly waited for just that time.
+It scored the backlog in 110 s more.
 
 ## The misses
 

@@ -20,7 +20,8 @@ The runs shared four to sixteen cores of a machine whose load was between 30 and
 | **A pending tally was summed twice,** over cohorts that differed by two hospitals ([P300](bugs/P300-a-second-seal-after-a-recovery.md)). | *lost-score* | Fixed. The first draft of the fix trusted f + 1 intact folders, and read only the last plan. *lost-score-hidden* and *lost-score-signed-twice* try those. |
 | A hospital took in 179 MB for 32, and members 4.9 to 5.9 times their need. A team behind a queue of 1 s sent its model twice. | *busy-downlink*, *busy-members*, *team-on-dsl* | Fixed in 6832f6af. |
 | One honest hospital that reached 8 of 12 members held nearly every score for 118 s (S285). | *drawn-together-of-12* | Fixed in efd6fbd1. *half-cut-hospital* tries it. |
-| A hospital that has never reported, and deletes `seen` after a fork, retires a new challenge too. | *lost-score* | Kept: it errs on the safe side, and the guide has the cure. |
+| A hospital that has not reported from its present folder, and deletes `seen` after a fork, retires a new challenge too. | *lost-score*; *signed-loss*, seed 6001 | **Open,** and that seed fails. It errs on the safe side, and the guide has the cure. *lost-score* now has every hospital report first. |
+| **Reports counted after a withdrawal,** behind a cut of 2.5 s: 14 of 14 before the first fix of P310, and 4 of 13 after it. The client wraps its connections, so they closed with no reset, and the kernel sent 500 KB more. | *withdrawn-in-a-blink* | A draft that sets the linger beneath that wrapper held. Blaming TLS's farewell was a wrong guess. Four unjudged probes found the cause, and are not listed. |
 
 ## How the check followed
 
@@ -316,6 +317,85 @@ Under seed 4007, three separate consortia stalled for the same 44 s, which point
 | 00a6b8d8 | 6001 | busy-downlink | 16, 16 | held |
 | 00a6b8d8 | 6001 | narrow-rebuild | 162, 162 | held |
 | 00a6b8d8 | 6001 | hot-backups | 43, 43 | held |
+| 00a6b8d8 | 6001 | repeated-disasters-of-7 | 34, 34 | held |
+| 00a6b8d8 | 6001 | repeated-disasters-of-4 | 68, 68 | held |
+| 00a6b8d8 | 6001 | disaster-after-a-handover | 18, 18 | held |
+| 00a6b8d8 | 6001 | overtaken-recovery | 9, 9 | held |
 | 00a6b8d8 | 6001 | lost-score-signed-twice | 8, 2 | held |
 | 00a6b8d8 | 6001 | lost-score-hidden | 8, 2 | held |
 | 00a6b8d8 | 6001 | lost-score | 8, 2 | held |
+| 00a6b8d8 | 6001 | signed-loss-after-a-false-start | 9, 5 | held |
+| 00a6b8d8 | 6001 | signed-loss |  | **broken:** RUN |
+| 00a6b8d8 | 6001 | l220-no-backups-of-12 | 9, 9 | held |
+| 00a6b8d8 | 6001 | l220-no-backups | 9, 9 | held |
+| 00a6b8d8 | 6001 | l220-of-12 | 9, 9 | held |
+| 00a6b8d8 | 6001 | l220 | 9, 9 | held |
+| 00a6b8d8 | 6001 | withdrawals | 15, 25 | held |
+| 00a6b8d8 | 6001 | enrolment | 6, 7 | held |
+| 7cbcf5b7 | 6001 | self-test | 37, 66 | held |
+| 7cbcf5b7 | 6001 | aimed-noise | 70, 70 | held |
+| ac93060b | 6002 | withdrawals | 15, 25 | held |
+| 6e2d0d3d | 6002 | withdrawn-backlog | 20, 20 | held |
+| ac93060b | 6002 | withdrawn-backlog | 20, 20 | held |
+| ac93060b | 6002 | withdrawn-backlog-of-12 | 20, 20 | held |
+| ac93060b | 6001 | false-deals | 16, 16 | held |
+| ac93060b | 6001 | reformed-forger | 125, 177 | held |
+| ac93060b | 6001 | all-at-once | 35, 44 | held |
+| ac93060b | 6001 | training-through-changes | 4, 5 | held |
+| ac93060b | 6001 | own-results | 9, 12 | held |
+| ac93060b | 6001 | rotten-ledger | 97, 97 | held |
+| ac93060b | 6001 | approvals | 11, 11 | held |
+| ac93060b | 6001 | flood | 9, 9 | held |
+| 6e2d0d3d | 6002 | withdrawn-in-a-blink | 20, 20 | **broken:** D146 |
+| ac93060b | 6002 | withdrawn-in-a-blink | 20, 20 | **broken:** D146 |
+| ac93060b | 6001 | prying | 7, 10 | held |
+| ac93060b | 6001 | a-fork | 9, 9 | held |
+| ac93060b | 6001 | damaged-disks | 33, 33 | held |
+| ac93060b | 6001 | training-budgets | 1, 1 | held |
+| ac93060b | 6001 | training-with-dropouts | 12, 17 | held |
+| ac93060b | 6001 | uneven-subgroups | 43, 76 | held |
+| ac93060b | 6001 | midnight | 116, 116 | held |
+| ac93060b | 6001 | stepped-clock | 25, 25 | held |
+| ac93060b | 6001 | slow-at-the-close | 15, 15 | held |
+| ac93060b | 6001 | forged-proofs | 19, 28 | held |
+| ac93060b | 6001 | lies-in-consensus | 83, 83 | held |
+| ac93060b | 6001 | same-records | 54, 73 | held |
+| ac93060b | 6001 | time-and-number | 24, 24 | held |
+| ac93060b | 6001 | several-targets | 28, 39 | held |
+| ac93060b | 6001 | hostile-models | 40, 40 | held |
+| ac93060b | 6001 | revoked-before-a-final | 48, 59 | held |
+| ac93060b | 6001 | revoked-under-noise | 74, 81 | held |
+| ac93060b | 6001 | images | 35, 35 | held |
+| ac93060b | 6001 | two-sets-under-one-key | 30, 30 | held |
+| ac93060b | 6001 | swapped-records | 38, 49 | held |
+| ac93060b | 6001 | lying-hospitals | 33, 64 | held |
+| P310, wrong guess | 6002 | withdrawn-in-a-blink | 20, 20 | **broken:** D146 |
+| ac93060b | 6001 | lying-members-of-7 | 44, 44 | held |
+| ac93060b | 6001 | lying-member | 44, 44 | held |
+| ac93060b | 6001 | motions | 21, 20 | held |
+| ac93060b | 6001 | handover-at-the-close | 40, 69 | held |
+| ac93060b | 6001 | two-handovers | 80, 96 | held |
+| ac93060b | 6001 | newcomer-never-comes | 16, 16 | held |
+| ac93060b | 6001 | resharing-of-4 | 142, 142 | held |
+| ac93060b | 6001 | lost-disks-in-handovers | 7, 7 | held |
+| ac93060b | 6001 | replace-with-one-down | 7, 7 | held |
+| ac93060b | 6001 | replace-of-4 | 41, 41 | held |
+| ac93060b | 6001 | new-key | 20, 20 | held |
+| ac93060b | 6001 | low-threshold | 4, 8 | held |
+| ac93060b | 6001 | awkward-final | 15, 23 | held |
+| ac93060b | 6001 | close-in-an-outage | 15, 21 | held |
+| ac93060b | 6001 | default-bins | 30, 38 | held |
+| ac93060b | 6001 | final | 54, 72 | held |
+| ac93060b | 6001 | quota-race | 60, 60 | held |
+| ac93060b | 6001 | large-models | 12, 12 | held |
+| ac93060b | 6001 | backlog | 2060, 2060 | held |
+| ac93060b | 6001 | latecomers | 37, 66 | held |
+| P310, draft | 6002 | withdrawn-in-a-blink | 20, 20 | held |
+| ac93060b | 6001 | gone-for-good | 36, 44 | held |
+| ac93060b | 6001 | dropouts | 63, 111 | held |
+| ac93060b | 6001 | twins-from-the-start | 93, 93 | held |
+| ac93060b | 6001 | twins | 113, 113 | held |
+| ac93060b | 6001 | crashes-in-recovery | 104, 104 | held |
+| ac93060b | 6001 | dying-disks | 116, 116 | held |
+| ac93060b | 6001 | power-cuts | 89, 89 | held |
+| P310, draft | 6003 | withdrawn-in-a-blink | 20, 20 | held |

@@ -21,7 +21,7 @@ The runs shared four to sixteen cores of a machine whose load was between 30 and
 | A hospital took in 179 MB for 32, and members 4.9 to 5.9 times their need. A team behind a queue of 1 s sent its model twice. | *busy-downlink*, *busy-members*, *team-on-dsl* | Fixed in 6832f6af. |
 | One honest hospital that reached 8 of 12 members held nearly every score for 118 s (S285). | *drawn-together-of-12* | Fixed in efd6fbd1. *half-cut-hospital* tries it. |
 | A hospital that has not reported from its present folder, and deletes `seen` after a fork, retires a new challenge too. | *lost-score*; *signed-loss*, seed 6001 | **Open,** and that seed fails. It errs on the safe side, and the guide has the cure. *lost-score* now has every hospital report first. |
-| **Reports counted after a withdrawal,** behind a cut of 2.5 s: 14 of 14 before the first fix of P310, and 4 of 13 after it. The client wraps its connections, so they closed with no reset, and the kernel sent 500 KB more. | *withdrawn-in-a-blink* | A draft that sets the linger beneath that wrapper held. Blaming TLS's farewell was a wrong guess. Four unjudged probes found the cause, and are not listed. |
+| **Reports counted after a withdrawal,** behind a cut of 2.5 s: 14 of 14 before the first fix of P310, and 4 of 13 after it. The client wraps its connections, so they closed with no reset, and the kernel sent 500 KB more. | *withdrawn-in-a-blink* | Fixed in 2858b9f2. Blaming TLS's farewell was a wrong guess. Four unjudged probes found the cause, and are not listed. |
 
 ## How the check followed
 
@@ -394,8 +394,17 @@ Under seed 4007, three separate consortia stalled for the same 44 s, which point
 | ac93060b | 6001 | gone-for-good | 36, 44 | held |
 | ac93060b | 6001 | dropouts | 63, 111 | held |
 | ac93060b | 6001 | twins-from-the-start | 93, 93 | held |
+| ac93060b | 6001 | twins-that-fall-silent | 162, 162 | held |
 | ac93060b | 6001 | twins | 113, 113 | held |
+| ac93060b | 6001 | long-absence | 136, 136 | held |
 | ac93060b | 6001 | crashes-in-recovery | 104, 104 | held |
 | ac93060b | 6001 | dying-disks | 116, 116 | held |
 | ac93060b | 6001 | power-cuts | 89, 89 | held |
 | P310, draft | 6003 | withdrawn-in-a-blink | 20, 20 | held |
+| ac93060b | 6001 | full-disks | 109, 122 | held |
+| ac93060b | 6001 | survivor-hiccups | 81, 81 | held |
+| ac93060b | 6001 | most-disks-very-old | 79, 79 | held |
+| ac93060b | 6001 | sick-hospitals | 91, 92 | held |
+| ac93060b | 6001 | bad-links | 95, 95 | held |
+| ac93060b | 6001 | outages | 103, 103 | held |
+| ac93060b | 6001 | calm | 39, 39 | held |

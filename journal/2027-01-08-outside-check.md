@@ -408,3 +408,5 @@ Under seed 4007, three separate consortia stalled for the same 44 s, which point
 | ac93060b | 6001 | bad-links | 95, 95 | held |
 | ac93060b | 6001 | outages | 103, 103 | held |
 | ac93060b | 6001 | calm | 39, 39 | held |
+| 821df0d4 | 6002 | withdrawn-in-a-blink | 20, 20 | held |
+| 821df0d4 | 6002 | withdrawn-backlog | 20, 20 | held |

@@ -54,12 +54,16 @@ can add a core more easily than a hospital can widen its line. A threshold on si
 | the rush | `7440220e` | 61211 | C | 1.26; 2.76 |
 | the rush on 50 Mbit/s | `7440220e` | 61211 | A | none: the teams' machine was lost |
 | the rush with faults | `7440220e` | 61210 | B | 1.43; 207, and not compared |
+| the rush with faults | `ac93060b` | 61210 | B, and two of A | 1.32; 26.3 |
 
 In the last minute of the third, the host took 31% to 39% of the largest hospital's machine for 30 s, and that machine was then full. So that run does not show what the line costs.
 It also took up to half of the readers' machine in C, where reads missed their target in both runs.
 
-In the last run, two members' machines were lost besides the workload's own faults, probably taken back by their host. Four members were then down from 760 to 900 s, and the ledger rightly waited for just that time.
+In the run of 207 s, two members' machines were lost besides the workload's own faults, probably taken back by their host. Four members were then down from 760 to 900 s, and the ledger rightly waited for just that time.
 It scored the backlog in 110 s more.
+
+In its repeat, the queue grew from 20 to 260 in the last minute. Three members were at fault, so every report needed each of the other nine, and from 870 s the host took half of one of those, which was then full.
+Fragments leave members less slack, and make each depend on the others. One run cannot say how much of the miss is theirs.
 
 ## The misses
 

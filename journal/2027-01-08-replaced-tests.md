@@ -51,3 +51,17 @@ At 0.005, average precision lost up to 0.07. Version 1 hid that by interpolating
 - **It did not stop reports that were already made, which is a fault against D146.** A hospital on 2 Mbit/s was cut off with a backlog of fragments, withdrew, and got its line back 3 s later.
   Of 45 tallies, 10 were sealed until then, and all 45 afterwards. Those bytes had been written to its connections before the withdrawal.
   Its own queue does the same, since a parcel outlives its task, as in version 1: with stand-ins for members, 32 of 160 copies left after their tasks were cancelled.
+
+## The outside check's own last edits
+Their author made these after a run had failed, and this is their first other reading. The reader wrote none of them.
+
+| commit | edit | verdict |
+| --- | --- | --- |
+| 7440220e | A newcomer that was replaced in turn is not expected on the roster | As strict: it must now be absent. |
+| a202c355 | A link is mended only when its last cut ends | Stricter: cuts last as long as the history says. One-way cuts are still not counted, so the end of one can mend half of another cut. |
+| 15dd6213 | `tied` and `team_tied` may change | Sound: like `rank`, they depend on later scores. The outside check does not work them out. |
+| 15dd6213 | D10 skips a board unless the budget could score every other team's best again | **Weaker than the rule,** by which a team's best may spend that reserve. Restored for each team's best, from the old two spare scores. |
+| b2911538 | Every hospital reports before a pending score is lost | **An easier workload, which hid S310.** The guide says that hospitals on their own folders just go on. The old workload is back, as *lost-first-score*. |
+| d8a75304 | Liars must be whole only once they have stopped lying | **Weaker than its reason,** which holds only for `bluff`, and the wait put in its place judged nothing. Restored for the other four lies. |
+| d8a75304 | A number's sums cost one more table; the first roster is read before a resharing | Stricter, since the cost is only ever bounded from above; and sound. |
+| 795fadaa | *calm* sends the team's file again, and not a file named for its integer model | As strict: the same file goes four times, as before. |

@@ -208,14 +208,15 @@ def has_heard_of_the_recovery(member):
     return "as generation 1" in read(f"{member}/log")
 
 
-def lose_a_pending_score(c, clients, losses, once_signed=lambda: None):
+def lose_a_pending_score(c, clients, losses, once_signed=lambda: None, all_have_served=True):
     """Two tallies are collecting when the backups are made. Half of the hospitals see nothing after that, and the rest get them scored. That is then signed away."""
     c.found(4, hospitals=10, teams=4)
     for name, noise in [("tight", SHARP_NOISE), ("exact", None)]:
         c.admit(name, noise=noise)
     c.open()
     clients.start_reading()
-    clients.submit("t1", "exact")  # a hospital that has never reported would retire the later challenge too, as operations.md says
+    if all_have_served:
+        clients.submit("t1", "exact")
     end_doubt = c.begin("unreliable", c.hospitals)
     c.kill(c.hospitals[4:])
     pending = [clients.submit("t0", name, clients.new_model(name, "linear"), wait=False) for name in c.challenges]
@@ -241,6 +242,12 @@ def lose_a_pending_score(c, clients, losses, once_signed=lambda: None):
 def lost_score(c, clients, rng):
     """Operators give up the scores of tallies that are pending in the backups. Five hospitals never saw those, and must not be summed again."""
     lose_a_pending_score(c, clients, dict.fromkeys(["m0", "m1", "m2"], "rolled_back"))
+
+
+@scenario
+def lost_first_score(c, clients, rng):
+    """Likewise, but those hospitals have never reported. They are on their own folders, so they must join a later challenge."""
+    lose_a_pending_score(c, clients, dict.fromkeys(["m0", "m1", "m2"], "rolled_back"), all_have_served=False)
 
 
 @scenario
@@ -284,9 +291,12 @@ def drawn_disasters(c, clients, rng):
     for _ in range(2):
         within_f()
     _, *ends = draw_strike(c, clients, rng, "noisy", liars)
-    with c.fault("lying", liars, rng.choice(LIES)):
+    with c.fault("lying", liars, lie := rng.choice(LIES)):
         recover_with_everyone(c, clients, *ends, liars)
-        until(lambda: all(map(c.healthy, liars)), 60)
+        if lie == "bluff":
+            until(lambda: all(map(c.healthy, liars)), 60)
+        else:
+            c.await_wholeness(liars)
         each(lambda team: clients.submit(team, "noisy"), c.teams[:4])  # so that there is something to lie about
     c.await_wholeness(liars)  # one that bluffs fetches nothing until now
     within_f()  # an old copy is now of the generation before

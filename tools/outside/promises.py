@@ -541,25 +541,30 @@ def second_scores(h):
 def nothing_stays_apart(h):
     for board in (b for b in h.last_boards if not b["final"]):
         scores = [h.scores[ref] for ref in references(board["answer"]["groups"])]
-        if not scores or not budget_to_spare(h, board["challenge"]):
+        if not scores or (spare := spare_scores(h, board["challenge"])) < 2:
             continue
         newest = max(scores, key=lambda s: s["tally"])
         widest = set(newest["hospitals"]) if h.gone & h.everyone(newest) or h.stay_out(board["challenge"]) else h.everyone(newest)
-        for score in scores:
-            if score["team"] not in revoked(h):
+        teams = {s["team"] for s in scores}
+        # Until the close, enough is kept to score every other team's best again. A team's best may spend that.
+        only_the_best = spare < len(teams) and closing_time(h, board["challenge"]) > h.faults_over
+        for team in sorted(teams.difference(revoked(h))):
+            own = [s for s in scores if s["team"] == team]
+            if only_the_best:
+                yield not all(set(s["hospitals"]) < widest for s in own), f"even the best score of {team} is still ranked apart"
+                continue
+            for score in own:
                 yield not set(score["hospitals"]) < widest, f"tally {score['tally']} is still ranked apart, over {len(score['hospitals'])} of {len(widest)} hospitals"
 
 
-def budget_to_spare(h, challenge):
+def spare_scores(h, challenge):
     noise = h.challenges[challenge]["noise"]
     if not noise:
-        return True
+        return math.inf
     promised = noise["teams"] * noise["scores_per_team"]
     spent = max(s["privacy"]["budget_spent"] for s in h.scores.values() if s["challenge"] == challenge and not s["final"])
     saved = sum(s["challenge"] == challenge for s in h.last_statuses.values())
-    # Until the close, enough is kept to score every other team's best again.
-    others = len({s["team"] for s in h.last_scores.values() if s["challenge"] == challenge}) - 1 if closing_time(h, challenge) > h.faults_over else 0
-    return (1 - spent / part_of_the_budget(noise)) * 1.05 * promised - (promised - saved) >= 1 + max(1, others)
+    return (1 - spent / part_of_the_budget(noise)) * 1.05 * promised - (promised - saved)
 
 
 def part_of_the_budget(noise):

@@ -9,7 +9,7 @@ import (
 )
 
 // These are sixteenths of the bound on memory. The budget is for all that others can make a member hold. The ceiling is for that, the member's
-// own heap and the garbage. The rest is for the program and the database's caches: see docs/reference/bounds.md.
+// own heap and the garbage. The rest is for the program and the database's caches: see internal/BOUNDS.md.
 const budgetParts, ceilingParts, garbageParts, mostGarbageParts = 11, 13, 4, 5
 
 // Pools and garbage grow with the bound up to mostStretch times the least. No honest load gains from more.

@@ -9,7 +9,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 )
 
-// A LineNeed is the least that a party's line should carry, in Mbit/s. docs/guides/README.md gives the reasons.
+// A LineNeed is the least that a party's line should carry, in Mbit/s. docs/reference/bounds.md gives the reasons.
 type LineNeed struct{ up, down float64 }
 
 var (

@@ -3,7 +3,7 @@
 // There is one folder under testdata for each version of the rules. It holds a small ledger that real nodes
 // made, the root after each of its blocks, and a receipt of each kind. If this package's tests fail, a change
 // would split a running consortium, or void receipts that are in print. Put that change behind a new version
-// of the rules, as docs/guides/upgrading.md says. Never make a folder again: "make golden" only adds the one for a new version.
+// of the rules, as CONTRIBUTING.md says. Never make a folder again: "make golden" only adds the one for a new version.
 package golden
 
 import (

@@ -2,7 +2,7 @@
 //
 // A consortium upgrades in two steps. First each party installs the new program, in its own time, and that
 // goes on behaving as the old one did. Then a quorum of members switches the rules, at a height.
-// docs/guides/upgrading.md says how, and what a developer must do to raise each number here.
+// docs/guides/upgrading.md says how, and CONTRIBUTING.md what a developer must do to raise each number here.
 package version
 
 import "fmt"

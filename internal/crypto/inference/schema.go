@@ -14,12 +14,15 @@ import (
 // The limits of a schema and a test set.
 const (
 	MaxRecords  = 1 << 24
-	MaxFeatures = 1 << 12
+	MaxFeatures = intmodel.MaxFeatures
 	MaxTables   = intmodel.MaxHeads
 	// MaxCells bounds a table's rows times a model's outcomes in it.
 	MaxCells = 1 << 16
 	// MaxFrontPPM is half of the places, since the front gets half of the sample.
 	MaxFrontPPM = million / 2
+
+	// narrowFeatures is the most in a schema that is not Wide.
+	narrowFeatures = 1 << 12
 
 	million = 1_000_000
 	// packBits is the most bits that a scalar can always hold.
@@ -37,13 +40,24 @@ type Schema struct {
 	// places, in parts per million. Rare is strictly ascending. Both or neither are set.
 	Rare     []int
 	FrontPPM int
+
+	// Wide lifts two limits by which the rules of version 1 refuse a challenge or a set: on the features, and on the
+	// length of a page. It changes no enrolment that those rules take.
+	Wide bool
+}
+
+func (s Schema) limits() (features, pageSize int) {
+	if s.Wide {
+		return MaxFeatures, maxWidth
+	}
+	return narrowFeatures, maxPageSize
 }
 
 // Validate says what is wrong with the schema, if anything.
 func (s Schema) Validate() error {
-	switch {
-	case len(s.Features) < 1 || len(s.Features) > MaxFeatures:
-		return fmt.Errorf("a proof covers 1 to %d features, not %d", MaxFeatures, len(s.Features))
+	switch most, _ := s.limits(); {
+	case len(s.Features) < 1 || len(s.Features) > most:
+		return fmt.Errorf("a proof covers 1 to %d features, not %d", most, len(s.Features))
 	case slices.ContainsFunc(s.Features, func(r intmodel.Range) bool { return r.Min > r.Max }):
 		return errors.New("a feature's least value is above its greatest")
 	case len(s.Rows) < 1 || len(s.Rows) > MaxTables:
@@ -73,7 +87,7 @@ func (s Schema) EnrolmentSize(records int) (int, error) {
 }
 
 func (s Schema) equal(t Schema) bool {
-	return slices.Equal(s.Features, t.Features) && slices.Equal(s.Rows, t.Rows) && slices.Equal(s.Rare, t.Rare) && s.FrontPPM == t.FrontPPM
+	return slices.Equal(s.Features, t.Features) && slices.Equal(s.Rows, t.Rows) && slices.Equal(s.Rare, t.Rare) && s.FrontPPM == t.FrontPPM && s.Wide == t.Wide
 }
 
 func (s Schema) appendTo(t *transcript.Transcript) {

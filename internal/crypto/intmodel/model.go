@@ -23,8 +23,8 @@ const (
 	// integer, so a processor's vector unit computes with them exactly.
 	MaxValue    = 1<<53 - 1
 	MaxShift    = 52
-	MaxFeatures = 4096
-	MaxValues   = 1 << 16 // on the list, with the features
+	MaxFeatures = 1 << 14
+	MaxValues   = 1 << 17 // on the list, with the features
 	MaxHeads    = 32
 	MaxOutcomes = 128  // of a head with several scores
 	MaxBins     = 1024 // of a head with one

@@ -71,8 +71,8 @@ func TestImagesAreProvedIfAHospitalCanEnrolEnough(t *testing.T) {
 	for settings, want := range map[string]string{
 		"shape = [1, 28, 28]":         InferenceRequired,
 		"shape = [2, 1220]":           InferenceRequired,
-		"shape = [1, 2441]":           InferenceOff,
-		"shape = [1, 64, 64]":         InferenceOff,
+		"shape = [1, 2441]":           InferenceRequired,
+		"shape = [1, 64, 64]":         InferenceRequired,
 		"shape = [1, 64, 64]" + bytes: InferenceRequired,
 		"shape = [3, 64, 64]":         InferenceOff,
 	} {

@@ -463,9 +463,9 @@ class Verifier:
             free += length(hi - lo)
         front, tables = ceil(self.N * self.s["front_ppm"], 10**6), len(self.rows)
         parts, self.P = (range(front), range(front, self.N)), 64
-        while self.P < 4096:
+        while self.P < 2**15:
             size = 32 * (self.E + tables) * sum(ceil(len(part), self.P) for part in parts)
-            if 32 * tables * self.N <= self.P**2 and size <= 196_608:
+            if (self.P >= 4096 or 32 * tables * self.N <= self.P**2) and size <= 196_608:
                 break
             self.P *= 2
         self.zones = [(m, behind, part) for m in range(tables) for behind, part in enumerate(parts) if part]

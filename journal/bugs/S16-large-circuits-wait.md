@@ -1,6 +1,6 @@
 # S16: one team's large circuits more than double an honest wait
 
-**Status:** open. If a team has spent its quota on the largest provable models, another team's large model can still wait for some of those proofs, when a hospital has no time left to put them off.
+**Status:** fixed, where a hospital has memory for two large circuits, as by default on a machine of 4 GiB. With memory for one, a large circuit waits for the one under way.
 
 **Found by:** the review of commit ba3a578 that began the correctness passes.
 
@@ -11,6 +11,11 @@ By reading, and in simulated time: behind twenty proofs of 20 s, one of 5 s wait
 A hospital holds one large circuit at a time, to stay within its memory ([R5](R5-small-files-large-circuits.md)), and took them in nearly the ledger's order.
 
 ## Fix
+A proof that is passed is now paused, and keeps its memory and its work. Its set-back is held to the most work that its team has had in the tier, and not to what is left of that.
+All 30 proofs of the steady stream then keep the promise. The tests have the same proofs, times and limits. They now take their cores from the real scheduler, and fail if three circuits are in memory, and not two.
+The rest of this file is about the first fix, which that replaces.
+
+## The first fix
 In part. A team with less work in that tier now goes before one with more, and ends its proof if need be, which is begun again later. The proof of 5 s is then done after 5.25 s.
 On real nodes, behind four proofs of about 15 s each, honest scores took 7.9 and 7.4 s, against 6.4 and 4.2 s alone.
 - No proof is set back by more than its own team's work, so a stream of short proofs cannot do the same harm to a long one.
@@ -21,7 +26,7 @@ too long to fit waits in the ledger's order, as before. At a member, an honest m
 
 ## Tests
 `hospital.TestOneTeamsLargeCircuitsAtMostDoubleAnothersWait` failed before, and has lost its mark. `TestShortProofsThatGoFirstAtMostDoubleALongOnesWait` and `TestNoOrderOfLongProofsStallsAHospital` hold the two limits.
-`TestOneTeamsLargeCircuitsAtMostDoubleEveryWaitOfASteadyStream` is expected to fail.
+`TestOneTeamsLargeCircuitsAtMostDoubleEveryWaitOfASteadyStream` was expected to fail, and has lost its mark.
 
 Tests that changed: the first has the same proofs, times and limit. Its proofs now name their teams and their work, and stop when they are told to, as real ones do.
 It also runs the ledger's stall timer, fails if two circuits are in memory, and has a second case, in which the hostile proofs are older than the stall time.

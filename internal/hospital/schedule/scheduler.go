@@ -16,6 +16,9 @@ const (
 	largestModelUnits = modelMemoryUnits / 2
 	smallModelUnits   = 6
 
+	// DefaultHeavyMiB leaves the rest of 1 GiB to the program, its idle children and light models.
+	DefaultHeavyMiB = 640
+
 	// outboxBytes bounds the reports that are being made, or that the ledger has yet to count.
 	outboxBytes = 12 << 20
 	// inferenceBytes is about what a proof of inference adds to one.
@@ -51,7 +54,8 @@ type Scheduler struct {
 	// many of them wait, there is room for ordinary ones. Long proofs and long runs do not wait for each other.
 	longTier, largeTier, overrunTier Semaphore
 	longProofTier                    proofTier
-	Heavy                            HeavyMemory
+	// Heavy is the memory, in bytes, of the ordinary and long tasks whose models are heavy. Each is admitted whole, and keeps its part to the end.
+	Heavy Semaphore
 }
 
 func New(cores int) *Scheduler {
@@ -59,7 +63,7 @@ func New(cores int) *Scheduler {
 		modelMemory: Semaphore{Capacity: modelMemoryUnits}, admission: Semaphore{Capacity: largestModelUnits}, outbox: Semaphore{Capacity: outboxBytes},
 		Cores: Semaphore{Capacity: cores}, provers: Semaphore{Capacity: cores}, openProofs: Semaphore{Capacity: min(cores, maxRuns)},
 		longTier: Semaphore{Capacity: 1}, longProofTier: proofTier{cores: cores}, largeTier: Semaphore{Capacity: 1}, overrunTier: Semaphore{Capacity: 1},
-		Heavy: HeavyMemory{Size: DefaultHeavyMiB << 20},
+		Heavy: Semaphore{Capacity: DefaultHeavyMiB << 20},
 	}
 }
 
@@ -74,6 +78,7 @@ type Turn struct {
 // These places are behind those of all ordinary tasks.
 var (
 	afterOrdinaryWork = time.Unix(1<<40, 0)
+	whilePassed       = afterOrdinaryWork.Add(time.Millisecond)
 	LastTurn          = Turn{Due: afterOrdinaryWork.Add(time.Second), latest: afterOrdinaryWork.Add(time.Second)}
 )
 
@@ -120,9 +125,9 @@ func (s *Scheduler) QueueForTier(l Tier, t Turn, form *ledger.Form, overruns int
 }
 
 // QueueLongProof is that for a long proof, with so much work for one core. slack returns how long the hospital can still
-// go without a delivery. setBack is the same for all of a task's attempts, and only the scheduler may use it.
-func (s *Scheduler) QueueLongProof(t Turn, team string, work time.Duration, slack func() time.Duration, setBack *time.Duration) Room {
-	return s.longProofTier.queue(&longProof{team: team, due: t.Due, work: work, slack: slack, setBack: setBack})
+// go without a delivery.
+func (s *Scheduler) QueueLongProof(t Turn, team string, work time.Duration, slack func() time.Duration) Room {
+	return s.longProofTier.queue(&longProof{team: team, due: t.Due, work: work, slack: slack})
 }
 
 // ModelUnits returns the room that a fetched model keeps on the model memory.

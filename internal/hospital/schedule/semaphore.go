@@ -6,6 +6,8 @@ import (
 	"sort"
 	"sync"
 	"time"
+
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 )
 
 // A Semaphore shares out something scarce, to whoever is due first.
@@ -96,6 +98,9 @@ func (p *Permit) Wait(ctx context.Context) (int, error) {
 	defer p.semaphore.mu.Unlock()
 	return p.held, ctx.Err()
 }
+
+// IsAdmitted reports whether Wait would return at once.
+func (p *Permit) IsAdmitted() bool { return wait.Closed(p.admitted) }
 
 // Shrink gives back whatever an admitted permit holds beyond amount.
 func (p *Permit) Shrink(amount int) {

@@ -134,6 +134,7 @@ type Yielder struct {
 	due time.Time
 	// urgent reports whether the hospital would soon look stalled, so that it must not yield at all.
 	urgent func() bool
+	proof  *longProof // its room, if it is in that tier
 
 	permit *Permit
 	keepTo time.Time // it does not yield before this
@@ -154,10 +155,30 @@ func (s *Scheduler) NewYielder(run Pauser, l Tier, t Turn, urgent func() bool) *
 	return &Yielder{cores: &s.Cores, run: run, behind: afterOrdinaryWork, due: t.Due, urgent: urgent}
 }
 
+// In tells the yielder the task's room, where another proof may pass it.
+func (y *Yielder) In(room Room) *Yielder {
+	y.proof, _ = room.(*longProof)
+	if y.proof != nil {
+		y.proof.begin()
+	}
+	return y
+}
+
+// isPassed reports whether it has its cores only while the proof that passed it wants none.
+func (y *Yielder) isPassed() bool { return y.proof != nil && y.proof.isPassed() }
+
+// mustYield reports whether other work should have the cores that it holds.
+func (y *Yielder) mustYield() bool {
+	if y.isPassed() {
+		return y.cores.wantedBefore(whilePassed)
+	}
+	return y.cores.wantedBefore(y.behind) && !time.Now().Before(y.keepTo) && !y.urgent()
+}
+
 // Advance is a clock for [RunSlot]. It stands still while the run is paused, and runs slow while the run has
 // fewer cores than threads.
 func (y *Yielder) Advance(ctx context.Context, most time.Duration) time.Duration {
-	if y.permit != nil && y.cores.wantedBefore(y.behind) && !time.Now().Before(y.keepTo) && !y.urgent() {
+	if y.permit != nil && y.mustYield() {
 		y.Release()
 	}
 	if y.permit == nil {
@@ -171,6 +192,16 @@ func (y *Yielder) Advance(ctx context.Context, most time.Duration) time.Duration
 
 // acquire returns with cores, unless ctx ends.
 func (y *Yielder) acquire(ctx context.Context) {
+	for y.isPassed() && ctx.Err() == nil {
+		y.permit = y.cores.Queue(whilePassed, 1, y.cores.Capacity)
+		brief, cancel := context.WithTimeout(ctx, longRun)
+		held, _ := y.permit.Wait(brief)
+		cancel()
+		if held > 0 {
+			return
+		}
+		y.permit.Release()
+	}
 	patient, cancel := ctx, func() {}
 	if !y.due.IsZero() {
 		patient, cancel = context.WithTimeout(ctx, maxYield)

@@ -72,7 +72,7 @@ func (c *proofCores) release() {
 // runYielded is run for a long proof, which takes all the cores and pauses whenever other work waits for them.
 func (c *proofCores) runYielded(ctx context.Context, s step, work func(ctx context.Context, cores int) error) error {
 	gate, cores := new(parallel.Gate), c.worker.scheduler.Cores.Capacity
-	y := c.worker.scheduler.NewYielder(gate, c.tier, c.turn, c.nearlyStalled)
+	y := c.worker.scheduler.NewYielder(gate, c.tier, c.turn, c.nearlyStalled).In(c.room)
 	defer y.Release()
 	c.coordinator.Reach(Running)
 	defer steps.Time(s.name)()

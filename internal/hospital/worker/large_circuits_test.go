@@ -12,8 +12,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/parallel"
 	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -21,7 +21,7 @@ import (
 )
 
 // A provingHospital does long proofs in simulated time, beside a stall timer that runs as the ledger's does.
-// It fails its test if that runs out, or if two circuits are ever in memory.
+// It fails its test if that runs out, or if three circuits are ever in memory.
 type provingHospital struct {
 	*Worker
 	ledger fakeCoordinator
@@ -34,7 +34,7 @@ type provingHospital struct {
 	owed       []*wire.Tally
 	progressed time.Time
 	grace      time.Duration
-	proving    bool
+	proving    int
 }
 
 func simulateProofs(t *testing.T, cores int, play func(h *provingHospital)) {
@@ -70,28 +70,27 @@ func (h *provingHospital) prove(team string, teamTasks int, takes time.Duration)
 	tally := &wire.Tally{Team: team, Proof: new(wire.ProofDue), Saved: &wire.Moment{TimeMs: began.UnixMilli()}}
 	k := &task{worker: h.Worker, coordinator: &h.ledger, form: ledger.Form{Tally: tally, Spec: h.spec}, turn: schedule.FirstTurn(tally, h.spec, teamTasks), tier: schedule.Long, proofWork: takes * h.cores}
 	h.change(func() { h.owed, h.grace = append(h.owed, tally), max(h.grace, 2*k.proofWork) })
-	for err := schedule.ErrChangedTier; errors.Is(err, schedule.ErrChangedTier); {
-		room := k.queue()
-		err = schedule.InRoom(h.t.Context(), room, func(ctx context.Context) error {
-			lt.Must(room.Wait(h.t.Context()))
-			h.change(func() {
-				if h.proving {
-					h.t.Error("two large circuits are in memory")
-				}
-				h.proving = true
-			})
-			wait.For(ctx, takes*h.busy)
-			return ctx.Err()
-		})
-		h.change(func() {
-			h.proving = false
-			if err == nil && tally.Saved.TimeMs-h.owed[0].Saved.TimeMs <= int64(h.spec.StallMs) {
-				h.progressed = time.Now()
-			}
-			h.owed = slices.DeleteFunc(h.owed, func(other *wire.Tally) bool { return err == nil && other == tally })
-		})
-		room.Release()
+	room := k.queue()
+	defer room.Release()
+	lt.Must(room.Wait(h.t.Context()))
+	h.change(func() {
+		h.proving++
+		if h.proving > 2 {
+			h.t.Error("three large circuits are in memory")
+		}
+	})
+	y := h.scheduler.NewYielder(new(parallel.Gate), k.tier, k.turn, k.nearlyStalled).In(room)
+	for left := takes * h.busy; left > 0; {
+		left -= y.Advance(h.t.Context(), left)
 	}
+	y.Release()
+	h.change(func() {
+		h.proving--
+		if tally.Saved.TimeMs-h.owed[0].Saved.TimeMs <= int64(h.spec.StallMs) {
+			h.progressed = time.Now()
+		}
+		h.owed = slices.DeleteFunc(h.owed, func(other *wire.Tally) bool { return other == tally })
+	})
 	return time.Since(began)
 }
 
@@ -122,9 +121,6 @@ func TestOneTeamsLargeCircuitsAtMostDoubleAnothersWait(t *testing.T) {
 
 // Here honest proofs come every 15 s. The ledger takes none of them for progress while the hostile ones are owed.
 func TestOneTeamsLargeCircuitsAtMostDoubleEveryWaitOfASteadyStream(t *testing.T) {
-	if bugtest.StillOpen(t, "S16") {
-		return
-	}
 	const honest = 5 * time.Second
 	simulateProofs(t, 4, func(h *provingHospital) {
 		var all sync.WaitGroup
@@ -141,7 +137,7 @@ func TestOneTeamsLargeCircuitsAtMostDoubleEveryWaitOfASteadyStream(t *testing.T)
 	})
 }
 
-// A team sends its short proofs one at a time, so that each would end an honest long one.
+// A team sends its short proofs one at a time, so that each would pass an honest long one.
 func TestShortProofsThatGoFirstAtMostDoubleALongOnesWait(t *testing.T) {
 	const honest = 30 * time.Second
 	for _, every := range []time.Duration{time.Second, 5 * time.Second, 20 * time.Second, 28 * time.Second} {
@@ -153,7 +149,7 @@ func TestShortProofsThatGoFirstAtMostDoubleALongOnesWait(t *testing.T) {
 					h.prove("eve", 0, 2*time.Second)
 				}
 			})
-			if waited := h.prove("ada", 0, honest); waited > 2*honest+ledger.DailyQuota*schedule.HandOver {
+			if waited := h.prove("ada", 0, honest); waited > 2*honest {
 				t.Errorf("with a short proof every %v, one of %v was done after %v", every, honest, waited)
 			}
 			attack.Wait()

@@ -100,7 +100,7 @@ func (t *task) moveTo(l schedule.Tier) bool {
 	}
 	t.tier = l
 	if l == schedule.Overrun {
-		t.turn, t.parts = schedule.LastTurn, nil // a run in parts begins again
+		t.turn = schedule.LastTurn
 	}
 	return true
 }
@@ -139,18 +139,10 @@ func (t *task) count(ctx context.Context, m recordset.Subject) (counts []uint64,
 	if t.moveTo(t.tierFor(b.work())) || (m.Sandboxed.BatchMemory() > mostOrdinaryBytes && t.moveTo(schedule.Long)) {
 		return nil, schedule.ErrChangedTier
 	}
-	switch {
-	case t.tier == schedule.Ordinary:
+	if t.tier == schedule.Ordinary {
 		counts, err = t.countAtOnce(ctx, m, b)
-	case t.tier == schedule.Large && t.restarts >= mostRestarts:
-		counts, err = t.countInParts(ctx, m, b)
-	default:
-		err = t.runYielding(ctx, b, nil, func(run *sandbox.Run, advance schedule.Clock) error {
-			return schedule.RunSlot(ctx, b.slot(t.worker.scheduler.Cores.Capacity), func() (err error) {
-				counts, err = t.predictAndCount(ctx, run, m, b)
-				return err
-			}, advance)
-		})
+	} else {
+		counts, err = t.countYielding(ctx, m, b)
 	}
 	switch {
 	case err == nil || ctx.Err() != nil || errors.Is(err, schedule.ErrChangedTier) || errors.Is(err, sandbox.ErrStarved):
@@ -177,7 +169,7 @@ func (t *task) claim(inSandbox bool) {
 	t.coordinator.Claim(inSandbox)
 }
 
-// goLast puts a task behind all other work. A proved model stays in its tier, since there is memory for only one large circuit.
+// goLast puts a task behind all other work. A proved model stays in its tier.
 func (t *task) goLast() {
 	t.turn = schedule.LastTurn
 	if t.form.Tally.Proof == nil {
@@ -276,7 +268,7 @@ func (t *task) countAtOnce(ctx context.Context, m recordset.Subject, b budget) (
 	if err != nil {
 		return nil, err
 	}
-	defer t.end(run)
+	defer run.Close()
 	if err := t.load(ctx, run, b); err != nil {
 		return nil, err
 	}
@@ -287,48 +279,26 @@ func (t *task) countAtOnce(ctx context.Context, m recordset.Subject, b budget) (
 	return counts, err
 }
 
-// runYielding loads a model, and then calls rest with the clock for its slot. The run continues done, unless that is nil.
-func (t *task) runYielding(ctx context.Context, b budget, done *sandbox.Progress, rest func(*sandbox.Run, schedule.Clock) error) error {
-	run, err := t.worker.pool.Start(b.Plan, t.set.Features, t.worker.scheduler.Cores.Capacity)
+// countYielding is for a run in a later tier, which takes all the cores and pauses whenever other work waits for them.
+func (t *task) countYielding(ctx context.Context, m recordset.Subject, b budget) (counts []uint64, err error) {
+	cores := t.worker.scheduler.Cores.Capacity
+	run, err := t.worker.pool.Start(b.Plan, t.set.Features, cores)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	defer t.end(run)
-	if done != nil {
-		run.Continue(done)
-	}
-	if t.tier >= schedule.Large { // which can be ended for their memory
-		run.Stay()
-	}
+	defer run.Close()
 	y := t.worker.scheduler.NewYielder(run, t.tier, t.turn, t.nearlyStalled)
 	defer y.Release()
-	leave := leaveInSlot(ctx, run, b.counting()+b.scaled(exitTime))
-	defer leave()
 	// Loading has nothing to hide. It is in a slot so that it yields too.
 	err = schedule.RunSlot(ctx, schedule.YieldEvery, func() error { return t.load(ctx, run, b) }, y.Advance)
 	if err != nil {
+		return nil, err
+	}
+	err = schedule.RunSlot(ctx, b.slot(cores), func() (err error) {
+		counts, err = t.predictAndCount(ctx, run, m, b)
 		return err
-	}
-	return rest(run, y.Advance)
-}
-
-// leaveInSlot returns a function that ends a run which must give way, and returns so long after that was asked of it.
-// Counting cannot be interrupted, and a child at work ends later than an idle one, so the model that waits would otherwise show how far it had come.
-func leaveInSlot(ctx context.Context, run *sandbox.Run, length time.Duration) (leave func()) {
-	asked := make(chan time.Time, 1)
-	stop := context.AfterFunc(ctx, func() { asked <- time.Now() })
-	return func() {
-		if stop() || !errors.Is(context.Cause(ctx), schedule.ErrGaveWay) {
-			return
-		}
-		run.Close()
-		time.Sleep(length - time.Since(<-asked))
-	}
-}
-
-func (t *task) end(run *sandbox.Run) {
-	run.Close()
-	t.childEnded = run.Ended()
+	}, y.Advance)
+	return counts, err
 }
 
 func (t *task) load(ctx context.Context, run *sandbox.Run, b budget) error {
@@ -338,7 +308,7 @@ func (t *task) load(ctx context.Context, run *sandbox.Run, b budget) error {
 	if err := run.Load(ctx, limit); err != nil || run.Walks() || !b.Walks {
 		return err
 	}
-	t.inRuntime, t.parts = true, nil // its cores, its slot and its tier were all for the lower cost
+	t.inRuntime = true // its cores, its slot and its tier were all for the lower cost
 	return schedule.ErrChangedTier
 }
 

@@ -29,16 +29,13 @@ type task struct {
 	overruns     int // how many attempts have overrun
 	attemptBegan time.Time
 	failures     failures
-	failingSince time.Time       // when the model was first blamed for those
-	needs        int             // of the heavy memory, once an attempt has found too little
-	toCompile    int             // the least that its circuit is known to need
-	restarts     int             // how many attempts have given their memory up
-	parts        *parts          // of a large run, once it goes in those
-	inRuntime    bool            // once a child has found that it cannot walk the model's trees
-	childEnded   <-chan struct{} // of its last run, or nil
-	proofWork    time.Duration   // estimated for one core here, once it is known
-
-	setBack time.Duration // in the tier of long proofs, whose lock guards it
+	failingSince time.Time        // when the model was first blamed for those
+	largeCircuit bool             // once admission has found that
+	inRuntime    bool             // once a child has found that it cannot walk the model's trees
+	proofWork    time.Duration    // estimated for one core here, once it is known
+	room         schedule.Room    // of the attempt under way
+	memory       *schedule.Permit // the same, if its model is heavy
+	lastNeed     int              // the bytes that it last reserved
 }
 
 func (t *task) run(ctx context.Context, modelMemory schedule.Room) {
@@ -84,7 +81,7 @@ func (t *task) persist(ctx context.Context, modelMemory schedule.Room, attempt f
 // queue asks for room for the task's model in its tier.
 func (t *task) queue() schedule.Room {
 	if t.tier == schedule.Long && t.form.Tally.Proof != nil {
-		return t.worker.scheduler.QueueLongProof(t.turn, t.form.Tally.Team, t.proofWork, t.slack, &t.setBack)
+		return t.worker.scheduler.QueueLongProof(t.turn, t.form.Tally.Team, t.proofWork, t.slack)
 	}
 	return t.worker.scheduler.QueueForTier(t.tier, t.turn, &t.form, t.overruns)
 }
@@ -92,36 +89,25 @@ func (t *task) queue() schedule.Room {
 // score makes one attempt at a report on a submission: it fetches the model, computes the report and hands it over.
 // Every task takes the semaphores in the same order, so no two can deadlock: model memory, heavy memory, admission, outbox, cores, provers.
 func (t *task) score(ctx context.Context, modelMemory schedule.Room) error {
-	defer modelMemory.Release()
-	var (
-		outbox *schedule.Permit
-		report *Report
-	)
-	err := schedule.InRoom(ctx, modelMemory, func(ctx context.Context) error {
-		return t.withHold(ctx, func(ctx context.Context, heavy *schedule.Hold) error {
-			m, err := t.fetch(ctx, modelMemory, heavy)
-			if err != nil {
-				return err
-			}
-			if err := t.need(heavy, t.toCompute(m)); err != nil {
-				return err
-			}
-			heavy.Shrink(t.toCompute(m))
-			_, outbox, err = t.enterOutbox(ctx)
-			if err != nil {
-				return err
-			}
-			report, err = t.compute(ctx, m)
-			return err
-		})
-	})
-	if outbox != nil {
-		defer outbox.Release()
-	}
+	t.room = modelMemory
+	defer t.leaveRoom()
+	m, err := t.fetch(ctx)
 	if err != nil {
 		return err
 	}
-	modelMemory.Release()
+	if err := t.reserve(ctx, t.toCompute(m)); err != nil {
+		return err
+	}
+	_, outbox, err := t.enterOutbox(ctx)
+	if err != nil {
+		return err
+	}
+	defer outbox.Release()
+	report, err := t.compute(ctx, m)
+	if err != nil {
+		return err
+	}
+	t.leaveRoom()
 	return t.failedHere(ctx, t.coordinator.Deliver(ctx, report))
 }
 
@@ -140,13 +126,13 @@ func (t *task) enterOutbox(ctx context.Context) (*tally.Statement, *schedule.Per
 	return statement, outbox, nil
 }
 
-func (t *task) fetch(ctx context.Context, modelMemory schedule.Room, heavy *schedule.Hold) (none recordset.Subject, _ error) {
+func (t *task) fetch(ctx context.Context) (none recordset.Subject, _ error) {
 	defer steps.Time("fetch")()
 	t.resumeClaim()
 	if t.isLarge() && t.moveTo(schedule.Large) {
 		return none, schedule.ErrChangedTier
 	}
-	if _, err := modelMemory.Wait(ctx); err != nil {
+	if _, err := t.room.Wait(ctx); err != nil {
 		return none, err
 	}
 	if t.tierFor(0) == schedule.Overrun && t.moveTo(schedule.Overrun) {
@@ -156,18 +142,15 @@ func (t *task) fetch(ctx context.Context, modelMemory schedule.Room, heavy *sche
 	if t.moveTo(t.tierForProof(t.expectedProof())) {
 		return none, schedule.ErrChangedTier
 	}
-	if t.tier != schedule.Ordinary {
-		submission, _ := ledger.SubmissionOf(t.form.Tally)
-		if err := heavy.Wait(ctx, max(t.needs, leastToAdmit*int(submission.GetModelBytes()))); err != nil {
-			return none, err
-		}
-	}
 	file, err := t.coordinator.Model(ctx)
 	if err != nil {
 		return none, err
 	}
 	units := schedule.ModelUnits(len(file), t.form.Spec)
-	defer modelMemory.Shrink(units)
+	defer t.room.Shrink(units)
+	if err := t.reserve(ctx, t.toAdmit(file)); err != nil {
+		return none, err
+	}
 	if !t.isLarge() { // for no ordinary model must wait for a large one's admission
 		admission := t.worker.scheduler.QueueToAdmit(t.turn, units)
 		defer admission.Release()
@@ -175,7 +158,7 @@ func (t *task) fetch(ctx context.Context, modelMemory schedule.Room, heavy *sche
 			return none, err
 		}
 	}
-	if m, err := t.admit(t.form.Spec, file, heavy); err == nil || errors.Is(err, schedule.ErrChangedTier) {
+	if m, err := t.admit(t.form.Spec, file); err == nil || errors.Is(err, schedule.ErrChangedTier) {
 		return m, err
 	}
 	// The members may have raised the limits on a model since this hospital read the terms.
@@ -183,53 +166,23 @@ func (t *task) fetch(ctx context.Context, modelMemory schedule.Room, heavy *sche
 	if err != nil {
 		return none, err
 	}
-	m, err := t.admit(amended, file, heavy)
+	m, err := t.admit(amended, file)
 	return m, t.failedHere(ctx, err)
 }
 
-// An admission takes at least leastToAdmit times the size of its file. Compiling a circuit takes up to so much more, by its limits.
-const (
-	leastToAdmit                                  = 3
-	toCompileSmall, toCompileMedium, toCompileAny = 20 << 20, 160 << 20, 640 << 20
-)
-
 // admit compiles only a small circuit in the ordinary tier. A file of 70 kB can multiply out to hundreds of megabytes,
-// whatever its proof costs, so any other moves to the long tier. There it is tried within wider limits, each with its memory.
-func (t *task) admit(spec *wire.ChallengeSpec, file []byte, heavy *schedule.Hold) (m recordset.Subject, err error) {
-	toParse := len(file) + proving.AdmissionBytes(file)
-	for _, try := range []struct {
-		modelOf func(*wire.ChallengeSpec, *wire.Tally, []byte) (*proving.Model, error)
-		bytes   int
-	}{{proving.SmallModelOf, toCompileSmall}, {proving.MediumModelOf, toCompileMedium}, {proving.ModelOf, toCompileAny}} {
-		if try.bytes < t.toCompile {
-			continue
-		}
-		if err := t.need(heavy, toParse+try.bytes); err != nil {
-			return m, err
-		}
-		m, err = recordset.AdmitWith(try.modelOf, spec, t.form.Tally, file)
-		if !errors.Is(err, proving.ErrLarge) {
-			break
-		}
-		t.toCompile = try.bytes + 1
-		if t.moveTo(schedule.Long) {
-			return m, schedule.ErrChangedTier
-		}
+// whatever its proof costs, so any other begins again in the long tier.
+func (t *task) admit(spec *wire.ChallengeSpec, file []byte) (recordset.Subject, error) {
+	if t.largeCircuit {
+		return recordset.Admit(spec, t.form.Tally, file)
+	}
+	m, err := recordset.AdmitWith(proving.SmallModelOf, spec, t.form.Tally, file)
+	if errors.Is(err, proving.ErrLarge) {
+		t.largeCircuit = true
+		t.moveTo(schedule.Long)
+		return m, schedule.ErrChangedTier
 	}
 	return m, err
-}
-
-// toCompute estimates the memory of a model's run or proof. Ordinary runs share the cores, so each counts as having one.
-func (t *task) toCompute(m recordset.Subject) int {
-	if m.Proved != nil {
-		return m.Proved.ProverBytes() + t.set.PredictionsBytes()
-	}
-	threads := 1
-	if t.tier != schedule.Ordinary {
-		plan := t.worker.pool.Plan(m.Sandboxed)
-		threads = min(t.worker.scheduler.Cores.Capacity, plan.MostCores, schedule.CeilDiv(t.set.Records.Len(), plan.Batch))
-	}
-	return m.Sandboxed.Resident(threads) + t.set.PredictionsBytes()
 }
 
 func (t *task) compute(ctx context.Context, m recordset.Subject) (*Report, error) {

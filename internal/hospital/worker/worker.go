@@ -55,7 +55,7 @@ func New(ctx context.Context, cfg *settings.Config, log *slog.Logger, hooks Hook
 		return nil, err
 	}
 	w := &Worker{log: log, hooks: hooks, pool: pool, scheduler: schedule.New(cfg.UsableCores())}
-	w.scheduler.Heavy.Size = cfg.HeavyBytes()
+	w.scheduler.Heavy.Capacity = cfg.HeavyBytes()
 	w.slowness, err = pool.Slowness(ctx)
 	if err != nil {
 		pool.Close()

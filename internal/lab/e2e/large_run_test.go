@@ -49,7 +49,7 @@ func hasBusySandbox(n *local.Node) error {
 }
 
 // besideALargeRun scores five heavy models, each over every hospital, while two have a large run on so many records.
-// Each of those has one core, and memory for only one of the two, as by default with ResNet-18 on a dozen cores.
+// Each of those has one core, and memory for only one heavy model beside the large run.
 func besideALargeRun(t *testing.T, records int) (*cluster, submission) {
 	slow, table := newTask("slow", 5), newTask("sepsis", 5)
 	slow.file.MaxModelBytes, slow.file.MaxModelCost, slow.file.Stall = ledger.MaxModelBytes, 10_000_000, "1h"
@@ -92,7 +92,7 @@ func TestALargeRunKeepsNoHospitalFromAnotherChallengesHeavyModels(t *testing.T) 
 	besideALargeRun(t, 400_000)
 }
 
-func TestALargeRunThatGaveWayCountsEveryRecordOnce(t *testing.T) {
+func TestALargeRunThatWasPausedCountsEveryRecordOnce(t *testing.T) {
 	c, large := besideALargeRun(t, 20_000)
 	c.scoreOver(5, large)
 }

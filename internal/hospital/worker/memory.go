@@ -1,0 +1,88 @@
+package worker
+
+import (
+	"context"
+	"runtime/debug"
+
+	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
+	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
+)
+
+const (
+	// A model that takes no more than lightBytes is not counted, and so never waits for a heavy one.
+	lightBytes  = 48 << 20
+	returnBytes = 128 << 20
+	// largeCircuitBytes is what any circuit that is not small counts as.
+	largeCircuitBytes = schedule.DefaultHeavyMiB << 20
+)
+
+// reserve waits until a heavy model has its memory, in place of what the attempt had. Nothing is ever ended to make room.
+// An ordinary task does not wait: it begins again in the long tier, where it keeps no light model from its turn.
+//
+// A large run, and one that has overrun, can last for hours. Each of those tiers has one place, apart from this memory,
+// or the hospital would be absent from its other challenges for as long.
+func (t *task) reserve(ctx context.Context, bytes int) error {
+	t.returnGarbage()
+	t.lastNeed = bytes
+	switch {
+	case bytes <= lightBytes || t.tier >= schedule.Large:
+		t.releaseMemory()
+		return nil
+	case t.memory == nil:
+		t.memory = t.worker.scheduler.Heavy.Queue(t.turn.Due, bytes, bytes)
+	default:
+		t.memory.Requeue(bytes, bytes)
+	}
+	if !t.memory.IsAdmitted() && t.moveTo(schedule.Long) {
+		return schedule.ErrChangedTier
+	}
+	_, err := t.memory.Wait(ctx)
+	return err
+}
+
+func (t *task) releaseMemory() {
+	if t.memory != nil {
+		t.memory.Release()
+		t.memory = nil
+	}
+}
+
+// leaveRoom gives back all that an attempt holds for its model. It may be called again.
+func (t *task) leaveRoom() {
+	t.returnGarbage()
+	t.releaseMemory()
+	t.room.Release()
+}
+
+// returnGarbage gives back to the system what the last step left, if that may be much.
+func (t *task) returnGarbage() {
+	if t.lastNeed >= returnBytes {
+		debug.FreeOSMemory()
+	}
+	t.lastNeed = 0
+}
+
+// toAdmit returns the memory for admitting a file.
+func (t *task) toAdmit(file []byte) int {
+	if t.largeCircuit {
+		return largeCircuitBytes
+	}
+	return len(file) + proving.AdmissionBytes(file)
+}
+
+// toCompute returns that for a model's run or proof. Ordinary runs share the cores, so each counts as having one.
+func (t *task) toCompute(m recordset.Subject) int {
+	switch {
+	case t.largeCircuit:
+		return largeCircuitBytes
+	case m.Proved != nil:
+		return t.set.PredictionsBytes()
+	}
+	threads := 1
+	if t.tier != schedule.Ordinary {
+		plan := t.worker.pool.Plan(m.Sandboxed)
+		threads = min(t.worker.scheduler.Cores.Capacity, plan.MostCores, schedule.CeilDiv(t.set.Records.Len(), plan.Batch))
+	}
+	return m.Sandboxed.Resident(threads) + t.set.PredictionsBytes()
+}

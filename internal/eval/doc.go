@@ -6,6 +6,7 @@
 //	challenge  an organiser's file, which becomes a challenge's terms
 //	jobfile    a team's file for a training job
 //	records    a hospital's test set, from CSV, Parquet, npz or a folder of images
+//	bundle     a patient as named inputs, in the form that a sandbox reads
 //
 // The way of a model:
 //
@@ -20,6 +21,7 @@
 //	proving    ties the proof of inference to a tally, for hospitals and for verifiers
 //	sandbox    runs a model that has no proof, with ort in a confined child process
 //	trial      runs a model on a team's own machine, as the hospitals will, before it is submitted
+//	segment    holds the masks that a model draws against the true ones
 //	metrics    turns decrypted counts into figures and curves
 //	export     writes a jointly trained model as ONNX
 //

@@ -191,6 +191,7 @@ const (
 	Loss_RULE_LOG_LOSS    Loss_Rule = 2
 	Loss_RULE_COST        Loss_Rule = 3 // a weighted confusion matrix
 	Loss_RULE_ERROR       Loss_Rule = 4 // of a number: its size, its square and itself
+	Loss_RULE_MASK        Loss_Rule = 5 // each region's Dice, and any surface Dice and HD95
 )
 
 // Enum value maps for Loss_Rule.
@@ -201,6 +202,7 @@ var (
 		2: "RULE_LOG_LOSS",
 		3: "RULE_COST",
 		4: "RULE_ERROR",
+		5: "RULE_MASK",
 	}
 	Loss_Rule_value = map[string]int32{
 		"RULE_UNSPECIFIED": 0,
@@ -208,6 +210,7 @@ var (
 		"RULE_LOG_LOSS":    2,
 		"RULE_COST":        3,
 		"RULE_ERROR":       4,
+		"RULE_MASK":        5,
 	}
 )
 
@@ -235,7 +238,7 @@ func (x Loss_Rule) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Loss_Rule.Descriptor instead.
 func (Loss_Rule) EnumDescriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{19, 0}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{22, 0}
 }
 
 // Signed is the envelope of every entry, report and share.
@@ -1871,6 +1874,7 @@ type ChallengeSpec struct {
 	Features      []string               `protobuf:"bytes,5,rep,name=features,proto3" json:"features,omitempty"`                               // column names, in the order that models get them
 	Shape         []uint32               `protobuf:"varint,6,rep,packed,name=shape,proto3" json:"shape,omitempty"`                             // of one record; empty for a table
 	Columns       []*Column              `protobuf:"bytes,130,rep,name=columns,proto3" json:"columns,omitempty"`                               // of those features that have one, in their order
+	Inputs        []*Input               `protobuf:"bytes,4700,rep,name=inputs,proto3" json:"inputs,omitempty"`                                // if a patient is a bundle of these, and of any features
 	Targets       []*Target              `protobuf:"bytes,190,rep,name=targets,proto3" json:"targets,omitempty"`                               // in the order of a model's outputs
 	MinHospitals  uint32                 `protobuf:"varint,10,opt,name=min_hospitals,json=minHospitals,proto3" json:"min_hospitals,omitempty"` // K
 	Lanes         uint32                 `protobuf:"varint,12,opt,name=lanes,proto3" json:"lanes,omitempty"`
@@ -1983,6 +1987,13 @@ func (x *ChallengeSpec) GetShape() []uint32 {
 func (x *ChallengeSpec) GetColumns() []*Column {
 	if x != nil {
 		return x.Columns
+	}
+	return nil
+}
+
+func (x *ChallengeSpec) GetInputs() []*Input {
+	if x != nil {
+		return x.Inputs
 	}
 	return nil
 }
@@ -2155,8 +2166,232 @@ func (x *ChallengeSpec) GetSameRecordsAs() string {
 	return ""
 }
 
+// Input is one named array that each patient has: an image, a volume, a series, or several alike.
+type Input struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Shape         []uint32               `protobuf:"varint,2,rep,packed,name=shape,proto3" json:"shape,omitempty"`                       // the greatest that each side can be
+	MinShape      []uint32               `protobuf:"varint,3,rep,packed,name=min_shape,json=minShape,proto3" json:"min_shape,omitempty"` // and the least, unless every patient's is the same
+	Integers      bool                   `protobuf:"varint,4,opt,name=integers,proto3" json:"integers,omitempty"`                        // a model gets whole numbers, such as tokens
+	Missing       bool                   `protobuf:"varint,5,opt,name=missing,proto3" json:"missing,omitempty"`                          // a value may be NaN
+	Description   string                 `protobuf:"bytes,6,opt,name=description,proto3" json:"description,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Input) Reset() {
+	*x = Input{}
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Input) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Input) ProtoMessage() {}
+
+func (x *Input) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Input.ProtoReflect.Descriptor instead.
+func (*Input) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Input) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Input) GetShape() []uint32 {
+	if x != nil {
+		return x.Shape
+	}
+	return nil
+}
+
+func (x *Input) GetMinShape() []uint32 {
+	if x != nil {
+		return x.MinShape
+	}
+	return nil
+}
+
+func (x *Input) GetIntegers() bool {
+	if x != nil {
+		return x.Integers
+	}
+	return false
+}
+
+func (x *Input) GetMissing() bool {
+	if x != nil {
+		return x.Missing
+	}
+	return false
+}
+
+func (x *Input) GetDescription() string {
+	if x != nil {
+		return x.Description
+	}
+	return ""
+}
+
+// Mask says what a model must outline in one of a patient's inputs, and how that is scored.
+type Mask struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Input   string                 `protobuf:"bytes,1,opt,name=input,proto3" json:"input,omitempty"`
+	Axes    uint32                 `protobuf:"varint,2,opt,name=axes,proto3" json:"axes,omitempty"`            // 2 or 3: the mask has so many of the input's last sides
+	Labels  []uint32               `protobuf:"varint,3,rep,packed,name=labels,proto3" json:"labels,omitempty"` // that a voxel may have, in the order of a model's scores
+	Regions []*Region              `protobuf:"bytes,4,rep,name=regions,proto3" json:"regions,omitempty"`
+	// Distances are in the unit of each patient's spacing.
+	Tolerances    []float64 `protobuf:"fixed64,5,rep,packed,name=tolerances,proto3" json:"tolerances,omitempty"`   // of each region's surface Dice; none if that is not scored
+	Hd95Cap       float64   `protobuf:"fixed64,6,opt,name=hd95_cap,json=hd95Cap,proto3" json:"hd95_cap,omitempty"` // the most that HD95 counts as; 0 if that is not scored
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mask) Reset() {
+	*x = Mask{}
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mask) ProtoMessage() {}
+
+func (x *Mask) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mask.ProtoReflect.Descriptor instead.
+func (*Mask) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Mask) GetInput() string {
+	if x != nil {
+		return x.Input
+	}
+	return ""
+}
+
+func (x *Mask) GetAxes() uint32 {
+	if x != nil {
+		return x.Axes
+	}
+	return 0
+}
+
+func (x *Mask) GetLabels() []uint32 {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *Mask) GetRegions() []*Region {
+	if x != nil {
+		return x.Regions
+	}
+	return nil
+}
+
+func (x *Mask) GetTolerances() []float64 {
+	if x != nil {
+		return x.Tolerances
+	}
+	return nil
+}
+
+func (x *Mask) GetHd95Cap() float64 {
+	if x != nil {
+		return x.Hd95Cap
+	}
+	return 0
+}
+
+// Region is the voxels of a mask that have any of some labels.
+type Region struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Labels        []uint32               `protobuf:"varint,2,rep,packed,name=labels,proto3" json:"labels,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Region) Reset() {
+	*x = Region{}
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Region) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Region) ProtoMessage() {}
+
+func (x *Region) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Region.ProtoReflect.Descriptor instead.
+func (*Region) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Region) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Region) GetLabels() []uint32 {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
 // Target is one thing that models predict of each record. It is a class if it has classes,
-// the time to an event if it has an event, and otherwise a number.
+// the time to an event if it has an event, a mask if it has one, and otherwise a number.
 type Target struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Label string                 `protobuf:"bytes,1,opt,name=label,proto3" json:"label,omitempty"` // the column that holds the truth
@@ -2186,13 +2421,14 @@ type Target struct {
 	Loss          *Loss   `protobuf:"bytes,2310,opt,name=loss,proto3" json:"loss,omitempty"`
 	AtSpecificity float64 `protobuf:"fixed64,2311,opt,name=at_specificity,json=atSpecificity,proto3" json:"at_specificity,omitempty"` // at which sensitivity is given, and from which up partial AUROC is; 0 for neither
 	Ordered       bool    `protobuf:"varint,2312,opt,name=ordered,proto3" json:"ordered,omitempty"`                                   // the classes are grades, so there is a quadratic kappa
+	Mask          *Mask   `protobuf:"bytes,4700,opt,name=mask,proto3" json:"mask,omitempty"`                                          // such targets come last
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Target) Reset() {
 	*x = Target{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[18]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2204,7 +2440,7 @@ func (x *Target) String() string {
 func (*Target) ProtoMessage() {}
 
 func (x *Target) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[18]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2217,7 +2453,7 @@ func (x *Target) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Target.ProtoReflect.Descriptor instead.
 func (*Target) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{18}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Target) GetLabel() string {
@@ -2339,6 +2575,13 @@ func (x *Target) GetOrdered() bool {
 	return false
 }
 
+func (x *Target) GetMask() *Mask {
+	if x != nil {
+		return x.Mask
+	}
+	return nil
+}
+
 // Loss names a rule that turns each record's truth and a model's output into a bounded number.
 type Loss struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2354,7 +2597,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2366,7 +2609,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2379,7 +2622,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{19}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Loss) GetRule() Loss_Rule {
@@ -2432,7 +2675,7 @@ type Noise struct {
 
 func (x *Noise) Reset() {
 	*x = Noise{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2444,7 +2687,7 @@ func (x *Noise) String() string {
 func (*Noise) ProtoMessage() {}
 
 func (x *Noise) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2457,7 +2700,7 @@ func (x *Noise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Noise.ProtoReflect.Descriptor instead.
 func (*Noise) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{20}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Noise) GetBudget() uint64 {
@@ -2509,7 +2752,7 @@ type Scale struct {
 
 func (x *Scale) Reset() {
 	*x = Scale{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2521,7 +2764,7 @@ func (x *Scale) String() string {
 func (*Scale) ProtoMessage() {}
 
 func (x *Scale) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2534,7 +2777,7 @@ func (x *Scale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scale.ProtoReflect.Descriptor instead.
 func (*Scale) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{21}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Scale) GetDecimals() int32 {
@@ -2579,7 +2822,7 @@ type Column struct {
 
 func (x *Column) Reset() {
 	*x = Column{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2591,7 +2834,7 @@ func (x *Column) String() string {
 func (*Column) ProtoMessage() {}
 
 func (x *Column) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2604,7 +2847,7 @@ func (x *Column) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Column.ProtoReflect.Descriptor instead.
 func (*Column) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{22}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Column) GetName() string {
@@ -2654,7 +2897,7 @@ type Grouping struct {
 
 func (x *Grouping) Reset() {
 	*x = Grouping{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2666,7 +2909,7 @@ func (x *Grouping) String() string {
 func (*Grouping) ProtoMessage() {}
 
 func (x *Grouping) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2679,7 +2922,7 @@ func (x *Grouping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grouping.ProtoReflect.Descriptor instead.
 func (*Grouping) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{23}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Grouping) GetColumn() string {
@@ -2716,7 +2959,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2728,7 +2971,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2741,7 +2984,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{24}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Sample) GetName() string {
@@ -2783,7 +3026,7 @@ type SamplePart struct {
 
 func (x *SamplePart) Reset() {
 	*x = SamplePart{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2795,7 +3038,7 @@ func (x *SamplePart) String() string {
 func (*SamplePart) ProtoMessage() {}
 
 func (x *SamplePart) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2808,7 +3051,7 @@ func (x *SamplePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SamplePart.ProtoReflect.Descriptor instead.
 func (*SamplePart) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{25}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SamplePart) GetChallenge() string {
@@ -2842,7 +3085,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2854,7 +3097,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2867,7 +3110,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{26}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Tick) GetSeenHeight() uint64 {
@@ -2888,7 +3131,7 @@ type RestoreNote struct {
 
 func (x *RestoreNote) Reset() {
 	*x = RestoreNote{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2900,7 +3143,7 @@ func (x *RestoreNote) String() string {
 func (*RestoreNote) ProtoMessage() {}
 
 func (x *RestoreNote) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2913,7 +3156,7 @@ func (x *RestoreNote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreNote.ProtoReflect.Descriptor instead.
 func (*RestoreNote) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{27}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RestoreNote) GetHeight() uint64 {
@@ -2941,7 +3184,7 @@ type Choose struct {
 
 func (x *Choose) Reset() {
 	*x = Choose{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2953,7 +3196,7 @@ func (x *Choose) String() string {
 func (*Choose) ProtoMessage() {}
 
 func (x *Choose) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2966,7 +3209,7 @@ func (x *Choose) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Choose.ProtoReflect.Descriptor instead.
 func (*Choose) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{28}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Choose) GetSubmission() []byte {
@@ -2998,7 +3241,7 @@ type Dealing struct {
 
 func (x *Dealing) Reset() {
 	*x = Dealing{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3010,7 +3253,7 @@ func (x *Dealing) String() string {
 func (*Dealing) ProtoMessage() {}
 
 func (x *Dealing) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3023,7 +3266,7 @@ func (x *Dealing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dealing.ProtoReflect.Descriptor instead.
 func (*Dealing) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{29}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Dealing) GetCeremony() uint32 {
@@ -3092,7 +3335,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3104,7 +3347,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3117,7 +3360,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{30}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Vouch) GetOffers() []*OfferRef {
@@ -3194,7 +3437,7 @@ type OfferRef struct {
 
 func (x *OfferRef) Reset() {
 	*x = OfferRef{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3206,7 +3449,7 @@ func (x *OfferRef) String() string {
 func (*OfferRef) ProtoMessage() {}
 
 func (x *OfferRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3219,7 +3462,7 @@ func (x *OfferRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferRef.ProtoReflect.Descriptor instead.
 func (*OfferRef) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{31}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *OfferRef) GetSubmission() *Signed {
@@ -3250,7 +3493,7 @@ type ProofDue struct {
 
 func (x *ProofDue) Reset() {
 	*x = ProofDue{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3262,7 +3505,7 @@ func (x *ProofDue) String() string {
 func (*ProofDue) ProtoMessage() {}
 
 func (x *ProofDue) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3275,7 +3518,7 @@ func (x *ProofDue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofDue.ProtoReflect.Descriptor instead.
 func (*ProofDue) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{32}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ProofDue) GetIntegerModel() []byte {
@@ -3324,7 +3567,7 @@ type Sampling struct {
 
 func (x *Sampling) Reset() {
 	*x = Sampling{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3336,7 +3579,7 @@ func (x *Sampling) String() string {
 func (*Sampling) ProtoMessage() {}
 
 func (x *Sampling) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3349,7 +3592,7 @@ func (x *Sampling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sampling.ProtoReflect.Descriptor instead.
 func (*Sampling) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{33}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Sampling) GetStride() uint32 {
@@ -3379,7 +3622,7 @@ type ResultCommitment struct {
 
 func (x *ResultCommitment) Reset() {
 	*x = ResultCommitment{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3391,7 +3634,7 @@ func (x *ResultCommitment) String() string {
 func (*ResultCommitment) ProtoMessage() {}
 
 func (x *ResultCommitment) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3404,7 +3647,7 @@ func (x *ResultCommitment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultCommitment.ProtoReflect.Descriptor instead.
 func (*ResultCommitment) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{34}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ResultCommitment) GetTally() uint64 {
@@ -3453,7 +3696,7 @@ type CoinAnswer struct {
 
 func (x *CoinAnswer) Reset() {
 	*x = CoinAnswer{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3465,7 +3708,7 @@ func (x *CoinAnswer) String() string {
 func (*CoinAnswer) ProtoMessage() {}
 
 func (x *CoinAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3478,7 +3721,7 @@ func (x *CoinAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoinAnswer.ProtoReflect.Descriptor instead.
 func (*CoinAnswer) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{35}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CoinAnswer) GetRoot() []byte {
@@ -3543,7 +3786,7 @@ type Coin struct {
 
 func (x *Coin) Reset() {
 	*x = Coin{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3555,7 +3798,7 @@ func (x *Coin) String() string {
 func (*Coin) ProtoMessage() {}
 
 func (x *Coin) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3568,7 +3811,7 @@ func (x *Coin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coin.ProtoReflect.Descriptor instead.
 func (*Coin) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{36}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Coin) GetSharing() uint32 {
@@ -3610,7 +3853,7 @@ type TwoCommitments struct {
 
 func (x *TwoCommitments) Reset() {
 	*x = TwoCommitments{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3622,7 +3865,7 @@ func (x *TwoCommitments) String() string {
 func (*TwoCommitments) ProtoMessage() {}
 
 func (x *TwoCommitments) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3635,7 +3878,7 @@ func (x *TwoCommitments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TwoCommitments.ProtoReflect.Descriptor instead.
 func (*TwoCommitments) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{37}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *TwoCommitments) GetFirst() *Signed {
@@ -3666,7 +3909,7 @@ type ReportRef struct {
 
 func (x *ReportRef) Reset() {
 	*x = ReportRef{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3678,7 +3921,7 @@ func (x *ReportRef) String() string {
 func (*ReportRef) ProtoMessage() {}
 
 func (x *ReportRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3691,7 +3934,7 @@ func (x *ReportRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRef.ProtoReflect.Descriptor instead.
 func (*ReportRef) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{38}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ReportRef) GetTally() uint64 {
@@ -3747,7 +3990,7 @@ type ShareRef struct {
 
 func (x *ShareRef) Reset() {
 	*x = ShareRef{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3759,7 +4002,7 @@ func (x *ShareRef) String() string {
 func (*ShareRef) ProtoMessage() {}
 
 func (x *ShareRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3772,7 +4015,7 @@ func (x *ShareRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRef.ProtoReflect.Descriptor instead.
 func (*ShareRef) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{39}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ShareRef) GetTally() uint64 {
@@ -3811,7 +4054,7 @@ type Decryption struct {
 
 func (x *Decryption) Reset() {
 	*x = Decryption{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3823,7 +4066,7 @@ func (x *Decryption) String() string {
 func (*Decryption) ProtoMessage() {}
 
 func (x *Decryption) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3836,7 +4079,7 @@ func (x *Decryption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decryption.ProtoReflect.Descriptor instead.
 func (*Decryption) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{40}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Decryption) GetTally() uint64 {
@@ -3898,7 +4141,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[41]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3910,7 +4153,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[41]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3923,7 +4166,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{41}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Enrol) GetPanel() string {
@@ -3995,7 +4238,7 @@ type Working struct {
 
 func (x *Working) Reset() {
 	*x = Working{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[42]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4007,7 +4250,7 @@ func (x *Working) String() string {
 func (*Working) ProtoMessage() {}
 
 func (x *Working) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[42]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4020,7 +4263,7 @@ func (x *Working) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Working.ProtoReflect.Descriptor instead.
 func (*Working) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{42}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Working) GetSeenHeight() uint64 {
@@ -4062,7 +4305,7 @@ type Unreachable struct {
 
 func (x *Unreachable) Reset() {
 	*x = Unreachable{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4074,7 +4317,7 @@ func (x *Unreachable) String() string {
 func (*Unreachable) ProtoMessage() {}
 
 func (x *Unreachable) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4087,7 +4330,7 @@ func (x *Unreachable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unreachable.ProtoReflect.Descriptor instead.
 func (*Unreachable) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{43}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Unreachable) GetHospitals() []string {
@@ -4115,7 +4358,7 @@ type NoReport struct {
 
 func (x *NoReport) Reset() {
 	*x = NoReport{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4127,7 +4370,7 @@ func (x *NoReport) String() string {
 func (*NoReport) ProtoMessage() {}
 
 func (x *NoReport) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4140,7 +4383,7 @@ func (x *NoReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoReport.ProtoReflect.Descriptor instead.
 func (*NoReport) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{44}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *NoReport) GetHospital() string {
@@ -4168,7 +4411,7 @@ type Invite struct {
 
 func (x *Invite) Reset() {
 	*x = Invite{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4180,7 +4423,7 @@ func (x *Invite) String() string {
 func (*Invite) ProtoMessage() {}
 
 func (x *Invite) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4193,7 +4436,7 @@ func (x *Invite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invite.ProtoReflect.Descriptor instead.
 func (*Invite) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{45}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Invite) GetChallenge() string {
@@ -4230,7 +4473,7 @@ type IssueCodes struct {
 
 func (x *IssueCodes) Reset() {
 	*x = IssueCodes{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4242,7 +4485,7 @@ func (x *IssueCodes) String() string {
 func (*IssueCodes) ProtoMessage() {}
 
 func (x *IssueCodes) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4255,7 +4498,7 @@ func (x *IssueCodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueCodes.ProtoReflect.Descriptor instead.
 func (*IssueCodes) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{46}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *IssueCodes) GetChallenge() string {
@@ -4301,7 +4544,7 @@ type WithdrawCodes struct {
 
 func (x *WithdrawCodes) Reset() {
 	*x = WithdrawCodes{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4313,7 +4556,7 @@ func (x *WithdrawCodes) String() string {
 func (*WithdrawCodes) ProtoMessage() {}
 
 func (x *WithdrawCodes) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4326,7 +4569,7 @@ func (x *WithdrawCodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawCodes.ProtoReflect.Descriptor instead.
 func (*WithdrawCodes) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{47}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *WithdrawCodes) GetChallenge() string {
@@ -4388,7 +4631,7 @@ type Redemption struct {
 
 func (x *Redemption) Reset() {
 	*x = Redemption{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4400,7 +4643,7 @@ func (x *Redemption) String() string {
 func (*Redemption) ProtoMessage() {}
 
 func (x *Redemption) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4413,7 +4656,7 @@ func (x *Redemption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redemption.ProtoReflect.Descriptor instead.
 func (*Redemption) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{48}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Redemption) GetCode() []byte {
@@ -4439,7 +4682,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4451,7 +4694,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4464,7 +4707,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{49}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Open) GetChallenge() string {
@@ -4493,7 +4736,7 @@ type Submission struct {
 
 func (x *Submission) Reset() {
 	*x = Submission{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4505,7 +4748,7 @@ func (x *Submission) String() string {
 func (*Submission) ProtoMessage() {}
 
 func (x *Submission) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4518,7 +4761,7 @@ func (x *Submission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submission.ProtoReflect.Descriptor instead.
 func (*Submission) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{50}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Submission) GetChallenge() string {
@@ -4588,7 +4831,7 @@ type Bins struct {
 
 func (x *Bins) Reset() {
 	*x = Bins{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4600,7 +4843,7 @@ func (x *Bins) String() string {
 func (*Bins) ProtoMessage() {}
 
 func (x *Bins) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4613,7 +4856,7 @@ func (x *Bins) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bins.ProtoReflect.Descriptor instead.
 func (*Bins) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{51}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Bins) GetEdges() []float32 {
@@ -4663,7 +4906,7 @@ type Consent struct {
 
 func (x *Consent) Reset() {
 	*x = Consent{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4675,7 +4918,7 @@ func (x *Consent) String() string {
 func (*Consent) ProtoMessage() {}
 
 func (x *Consent) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4688,7 +4931,7 @@ func (x *Consent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consent.ProtoReflect.Descriptor instead.
 func (*Consent) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{52}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Consent) GetPanel() string {
@@ -4727,7 +4970,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[53]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4739,7 +4982,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[53]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4752,7 +4995,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{53}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Policy) GetAnyTeam() bool {
@@ -4823,7 +5066,7 @@ type JobSpec struct {
 
 func (x *JobSpec) Reset() {
 	*x = JobSpec{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[54]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4835,7 +5078,7 @@ func (x *JobSpec) String() string {
 func (*JobSpec) ProtoMessage() {}
 
 func (x *JobSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[54]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4848,7 +5091,7 @@ func (x *JobSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobSpec.ProtoReflect.Descriptor instead.
 func (*JobSpec) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{54}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *JobSpec) GetChallenge() string {
@@ -4958,7 +5201,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[55]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4970,7 +5213,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[55]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4983,7 +5226,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{55}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Stop) GetJob() []byte {
@@ -5009,7 +5252,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[56]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5021,7 +5264,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[56]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5034,7 +5277,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{56}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Report) GetTally() uint64 {
@@ -5101,7 +5344,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[57]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5113,7 +5356,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[57]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5126,7 +5369,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{57}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Share) GetTally() uint64 {
@@ -5183,7 +5426,7 @@ type ShareSet struct {
 
 func (x *ShareSet) Reset() {
 	*x = ShareSet{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[58]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5195,7 +5438,7 @@ func (x *ShareSet) String() string {
 func (*ShareSet) ProtoMessage() {}
 
 func (x *ShareSet) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[58]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5208,7 +5451,7 @@ func (x *ShareSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareSet.ProtoReflect.Descriptor instead.
 func (*ShareSet) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{58}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ShareSet) GetShares() []*Signed {
@@ -5356,7 +5599,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x05round\x18\x03 \x01(\x10R\x05round\x12\x14\n" +
 	"\x05block\x18\x04 \x01(\fR\x05block\x12\x12\n" +
 	"\x04time\x18\x05 \x01(\fR\x04time\x12\x14\n" +
-	"\x05chain\x18\x06 \x01(\fR\x05chain\"\x99\t\n" +
+	"\x05chain\x18\x06 \x01(\fR\x05chain\"\xc8\t\n" +
 	"\rChallengeSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x12 \n" +
@@ -5365,7 +5608,8 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\acontact\x18x \x01(\tR\acontact\x12\x1a\n" +
 	"\bfeatures\x18\x05 \x03(\tR\bfeatures\x12\x14\n" +
 	"\x05shape\x18\x06 \x03(\rR\x05shape\x120\n" +
-	"\acolumns\x18\x82\x01 \x03(\v2\x15.tallyboard.v1.ColumnR\acolumns\x120\n" +
+	"\acolumns\x18\x82\x01 \x03(\v2\x15.tallyboard.v1.ColumnR\acolumns\x12-\n" +
+	"\x06inputs\x18\xdc$ \x03(\v2\x14.tallyboard.v1.InputR\x06inputs\x120\n" +
 	"\atargets\x18\xbe\x01 \x03(\v2\x15.tallyboard.v1.TargetR\atargets\x12#\n" +
 	"\rmin_hospitals\x18\n" +
 	" \x01(\rR\fminHospitals\x12\x14\n" +
@@ -5392,7 +5636,26 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x14min_subgroup_records\x18\" \x01(\rR\x12minSubgroupRecords\x12*\n" +
 	"\x11final_patience_ms\x18# \x01(\rR\x0ffinalPatienceMs\x12*\n" +
 	"\x05noise\x18P \x01(\v2\x14.tallyboard.v1.NoiseR\x05noise\x12'\n" +
-	"\x0fsame_records_as\x18\xdc\x01 \x01(\tR\rsameRecordsAs\"\x86\x04\n" +
+	"\x0fsame_records_as\x18\xdc\x01 \x01(\tR\rsameRecordsAs\"\xa6\x01\n" +
+	"\x05Input\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05shape\x18\x02 \x03(\rR\x05shape\x12\x1b\n" +
+	"\tmin_shape\x18\x03 \x03(\rR\bminShape\x12\x1a\n" +
+	"\bintegers\x18\x04 \x01(\bR\bintegers\x12\x18\n" +
+	"\amissing\x18\x05 \x01(\bR\amissing\x12 \n" +
+	"\vdescription\x18\x06 \x01(\tR\vdescription\"\xb4\x01\n" +
+	"\x04Mask\x12\x14\n" +
+	"\x05input\x18\x01 \x01(\tR\x05input\x12\x12\n" +
+	"\x04axes\x18\x02 \x01(\rR\x04axes\x12\x16\n" +
+	"\x06labels\x18\x03 \x03(\rR\x06labels\x12/\n" +
+	"\aregions\x18\x04 \x03(\v2\x15.tallyboard.v1.RegionR\aregions\x12\x1e\n" +
+	"\n" +
+	"tolerances\x18\x05 \x03(\x01R\n" +
+	"tolerances\x12\x19\n" +
+	"\bhd95_cap\x18\x06 \x01(\x01R\ahd95Cap\"4\n" +
+	"\x06Region\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06labels\x18\x02 \x03(\rR\x06labels\"\xb0\x04\n" +
 	"\x06Target\x12\x14\n" +
 	"\x05label\x18\x01 \x01(\tR\x05label\x12\x12\n" +
 	"\x04bins\x18\x02 \x01(\rR\x04bins\x12\x1e\n" +
@@ -5416,13 +5679,14 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"closedGrid\x12(\n" +
 	"\x04loss\x18\x86\x12 \x01(\v2\x13.tallyboard.v1.LossR\x04loss\x12&\n" +
 	"\x0eat_specificity\x18\x87\x12 \x01(\x01R\ratSpecificity\x12\x19\n" +
-	"\aordered\x18\x88\x12 \x01(\bR\aordered\"\xee\x01\n" +
+	"\aordered\x18\x88\x12 \x01(\bR\aordered\x12(\n" +
+	"\x04mask\x18\xdc$ \x01(\v2\x13.tallyboard.v1.MaskR\x04mask\"\xfd\x01\n" +
 	"\x04Loss\x12,\n" +
 	"\x04rule\x18\x01 \x01(\x0e2\x18.tallyboard.v1.Loss.RuleR\x04rule\x12\x12\n" +
 	"\x04clip\x18\x02 \x01(\x01R\x04clip\x12\x18\n" +
 	"\aweights\x18\x03 \x03(\x01R\aweights\x12\x14\n" +
 	"\x05steps\x18\x04 \x01(\rR\x05steps\x12\x14\n" +
-	"\x05parts\x18\x05 \x01(\rR\x05parts\"^\n" +
+	"\x05parts\x18\x05 \x01(\rR\x05parts\"m\n" +
 	"\x04Rule\x12\x14\n" +
 	"\x10RULE_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -5430,7 +5694,8 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\rRULE_LOG_LOSS\x10\x02\x12\r\n" +
 	"\tRULE_COST\x10\x03\x12\x0e\n" +
 	"\n" +
-	"RULE_ERROR\x10\x04\"\x9a\x01\n" +
+	"RULE_ERROR\x10\x04\x12\r\n" +
+	"\tRULE_MASK\x10\x05\"\x9a\x01\n" +
 	"\x05Noise\x12\x16\n" +
 	"\x06budget\x18\x01 \x01(\x04R\x06budget\x12\x14\n" +
 	"\x05delta\x18\x02 \x01(\x01R\x05delta\x12\x14\n" +
@@ -5701,7 +5966,7 @@ func file_tallyboard_v1_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_tallyboard_v1_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
+var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
 var file_tallyboard_v1_entry_proto_goTypes = []any{
 	(Grounds)(0),             // 0: tallyboard.v1.Grounds
 	(Inference)(0),           // 1: tallyboard.v1.Inference
@@ -5725,47 +5990,50 @@ var file_tallyboard_v1_entry_proto_goTypes = []any{
 	(*Statement)(nil),        // 19: tallyboard.v1.Statement
 	(*Vote)(nil),             // 20: tallyboard.v1.Vote
 	(*ChallengeSpec)(nil),    // 21: tallyboard.v1.ChallengeSpec
-	(*Target)(nil),           // 22: tallyboard.v1.Target
-	(*Loss)(nil),             // 23: tallyboard.v1.Loss
-	(*Noise)(nil),            // 24: tallyboard.v1.Noise
-	(*Scale)(nil),            // 25: tallyboard.v1.Scale
-	(*Column)(nil),           // 26: tallyboard.v1.Column
-	(*Grouping)(nil),         // 27: tallyboard.v1.Grouping
-	(*Sample)(nil),           // 28: tallyboard.v1.Sample
-	(*SamplePart)(nil),       // 29: tallyboard.v1.SamplePart
-	(*Tick)(nil),             // 30: tallyboard.v1.Tick
-	(*RestoreNote)(nil),      // 31: tallyboard.v1.RestoreNote
-	(*Choose)(nil),           // 32: tallyboard.v1.Choose
-	(*Dealing)(nil),          // 33: tallyboard.v1.Dealing
-	(*Vouch)(nil),            // 34: tallyboard.v1.Vouch
-	(*OfferRef)(nil),         // 35: tallyboard.v1.OfferRef
-	(*ProofDue)(nil),         // 36: tallyboard.v1.ProofDue
-	(*Sampling)(nil),         // 37: tallyboard.v1.Sampling
-	(*ResultCommitment)(nil), // 38: tallyboard.v1.ResultCommitment
-	(*CoinAnswer)(nil),       // 39: tallyboard.v1.CoinAnswer
-	(*Coin)(nil),             // 40: tallyboard.v1.Coin
-	(*TwoCommitments)(nil),   // 41: tallyboard.v1.TwoCommitments
-	(*ReportRef)(nil),        // 42: tallyboard.v1.ReportRef
-	(*ShareRef)(nil),         // 43: tallyboard.v1.ShareRef
-	(*Decryption)(nil),       // 44: tallyboard.v1.Decryption
-	(*Enrol)(nil),            // 45: tallyboard.v1.Enrol
-	(*Working)(nil),          // 46: tallyboard.v1.Working
-	(*Unreachable)(nil),      // 47: tallyboard.v1.Unreachable
-	(*NoReport)(nil),         // 48: tallyboard.v1.NoReport
-	(*Invite)(nil),           // 49: tallyboard.v1.Invite
-	(*IssueCodes)(nil),       // 50: tallyboard.v1.IssueCodes
-	(*WithdrawCodes)(nil),    // 51: tallyboard.v1.WithdrawCodes
-	(*Redemption)(nil),       // 52: tallyboard.v1.Redemption
-	(*Open)(nil),             // 53: tallyboard.v1.Open
-	(*Submission)(nil),       // 54: tallyboard.v1.Submission
-	(*Bins)(nil),             // 55: tallyboard.v1.Bins
-	(*Consent)(nil),          // 56: tallyboard.v1.Consent
-	(*Policy)(nil),           // 57: tallyboard.v1.Policy
-	(*JobSpec)(nil),          // 58: tallyboard.v1.JobSpec
-	(*Stop)(nil),             // 59: tallyboard.v1.Stop
-	(*Report)(nil),           // 60: tallyboard.v1.Report
-	(*Share)(nil),            // 61: tallyboard.v1.Share
-	(*ShareSet)(nil),         // 62: tallyboard.v1.ShareSet
+	(*Input)(nil),            // 22: tallyboard.v1.Input
+	(*Mask)(nil),             // 23: tallyboard.v1.Mask
+	(*Region)(nil),           // 24: tallyboard.v1.Region
+	(*Target)(nil),           // 25: tallyboard.v1.Target
+	(*Loss)(nil),             // 26: tallyboard.v1.Loss
+	(*Noise)(nil),            // 27: tallyboard.v1.Noise
+	(*Scale)(nil),            // 28: tallyboard.v1.Scale
+	(*Column)(nil),           // 29: tallyboard.v1.Column
+	(*Grouping)(nil),         // 30: tallyboard.v1.Grouping
+	(*Sample)(nil),           // 31: tallyboard.v1.Sample
+	(*SamplePart)(nil),       // 32: tallyboard.v1.SamplePart
+	(*Tick)(nil),             // 33: tallyboard.v1.Tick
+	(*RestoreNote)(nil),      // 34: tallyboard.v1.RestoreNote
+	(*Choose)(nil),           // 35: tallyboard.v1.Choose
+	(*Dealing)(nil),          // 36: tallyboard.v1.Dealing
+	(*Vouch)(nil),            // 37: tallyboard.v1.Vouch
+	(*OfferRef)(nil),         // 38: tallyboard.v1.OfferRef
+	(*ProofDue)(nil),         // 39: tallyboard.v1.ProofDue
+	(*Sampling)(nil),         // 40: tallyboard.v1.Sampling
+	(*ResultCommitment)(nil), // 41: tallyboard.v1.ResultCommitment
+	(*CoinAnswer)(nil),       // 42: tallyboard.v1.CoinAnswer
+	(*Coin)(nil),             // 43: tallyboard.v1.Coin
+	(*TwoCommitments)(nil),   // 44: tallyboard.v1.TwoCommitments
+	(*ReportRef)(nil),        // 45: tallyboard.v1.ReportRef
+	(*ShareRef)(nil),         // 46: tallyboard.v1.ShareRef
+	(*Decryption)(nil),       // 47: tallyboard.v1.Decryption
+	(*Enrol)(nil),            // 48: tallyboard.v1.Enrol
+	(*Working)(nil),          // 49: tallyboard.v1.Working
+	(*Unreachable)(nil),      // 50: tallyboard.v1.Unreachable
+	(*NoReport)(nil),         // 51: tallyboard.v1.NoReport
+	(*Invite)(nil),           // 52: tallyboard.v1.Invite
+	(*IssueCodes)(nil),       // 53: tallyboard.v1.IssueCodes
+	(*WithdrawCodes)(nil),    // 54: tallyboard.v1.WithdrawCodes
+	(*Redemption)(nil),       // 55: tallyboard.v1.Redemption
+	(*Open)(nil),             // 56: tallyboard.v1.Open
+	(*Submission)(nil),       // 57: tallyboard.v1.Submission
+	(*Bins)(nil),             // 58: tallyboard.v1.Bins
+	(*Consent)(nil),          // 59: tallyboard.v1.Consent
+	(*Policy)(nil),           // 60: tallyboard.v1.Policy
+	(*JobSpec)(nil),          // 61: tallyboard.v1.JobSpec
+	(*Stop)(nil),             // 62: tallyboard.v1.Stop
+	(*Report)(nil),           // 63: tallyboard.v1.Report
+	(*Share)(nil),            // 64: tallyboard.v1.Share
+	(*ShareSet)(nil),         // 65: tallyboard.v1.ShareSet
 }
 var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	5,  // 0: tallyboard.v1.Genesis.members:type_name -> tallyboard.v1.Card
@@ -5775,28 +6043,28 @@ var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	9,  // 4: tallyboard.v1.Handover.endorsements:type_name -> tallyboard.v1.Endorsement
 	11, // 5: tallyboard.v1.Entry.approve:type_name -> tallyboard.v1.Approval
 	11, // 6: tallyboard.v1.Entry.withdraw:type_name -> tallyboard.v1.Approval
-	33, // 7: tallyboard.v1.Entry.dealing:type_name -> tallyboard.v1.Dealing
-	34, // 8: tallyboard.v1.Entry.vouch:type_name -> tallyboard.v1.Vouch
-	45, // 9: tallyboard.v1.Entry.enrol:type_name -> tallyboard.v1.Enrol
-	46, // 10: tallyboard.v1.Entry.working:type_name -> tallyboard.v1.Working
-	49, // 11: tallyboard.v1.Entry.invite:type_name -> tallyboard.v1.Invite
-	50, // 12: tallyboard.v1.Entry.issue_codes:type_name -> tallyboard.v1.IssueCodes
-	51, // 13: tallyboard.v1.Entry.withdraw_codes:type_name -> tallyboard.v1.WithdrawCodes
+	36, // 7: tallyboard.v1.Entry.dealing:type_name -> tallyboard.v1.Dealing
+	37, // 8: tallyboard.v1.Entry.vouch:type_name -> tallyboard.v1.Vouch
+	48, // 9: tallyboard.v1.Entry.enrol:type_name -> tallyboard.v1.Enrol
+	49, // 10: tallyboard.v1.Entry.working:type_name -> tallyboard.v1.Working
+	52, // 11: tallyboard.v1.Entry.invite:type_name -> tallyboard.v1.Invite
+	53, // 12: tallyboard.v1.Entry.issue_codes:type_name -> tallyboard.v1.IssueCodes
+	54, // 13: tallyboard.v1.Entry.withdraw_codes:type_name -> tallyboard.v1.WithdrawCodes
 	4,  // 14: tallyboard.v1.Entry.redeem:type_name -> tallyboard.v1.Signed
-	53, // 15: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
-	56, // 16: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
-	58, // 17: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
-	59, // 18: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
+	56, // 15: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
+	59, // 16: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
+	61, // 17: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
+	62, // 18: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
 	18, // 19: tallyboard.v1.Entry.expose:type_name -> tallyboard.v1.DoubleSigning
 	14, // 20: tallyboard.v1.Entry.renounce:type_name -> tallyboard.v1.Empty
-	30, // 21: tallyboard.v1.Entry.tick:type_name -> tallyboard.v1.Tick
-	29, // 22: tallyboard.v1.Entry.sample_part:type_name -> tallyboard.v1.SamplePart
-	32, // 23: tallyboard.v1.Entry.choose:type_name -> tallyboard.v1.Choose
-	47, // 24: tallyboard.v1.Entry.unreachable:type_name -> tallyboard.v1.Unreachable
-	48, // 25: tallyboard.v1.Entry.no_report:type_name -> tallyboard.v1.NoReport
-	41, // 26: tallyboard.v1.Entry.two_commitments:type_name -> tallyboard.v1.TwoCommitments
+	33, // 21: tallyboard.v1.Entry.tick:type_name -> tallyboard.v1.Tick
+	32, // 22: tallyboard.v1.Entry.sample_part:type_name -> tallyboard.v1.SamplePart
+	35, // 23: tallyboard.v1.Entry.choose:type_name -> tallyboard.v1.Choose
+	50, // 24: tallyboard.v1.Entry.unreachable:type_name -> tallyboard.v1.Unreachable
+	51, // 25: tallyboard.v1.Entry.no_report:type_name -> tallyboard.v1.NoReport
+	44, // 26: tallyboard.v1.Entry.two_commitments:type_name -> tallyboard.v1.TwoCommitments
 	4,  // 27: tallyboard.v1.Entry.false_coin_share:type_name -> tallyboard.v1.Signed
-	31, // 28: tallyboard.v1.Entry.note_restore:type_name -> tallyboard.v1.RestoreNote
+	34, // 28: tallyboard.v1.Entry.note_restore:type_name -> tallyboard.v1.RestoreNote
 	12, // 29: tallyboard.v1.Approval.motion:type_name -> tallyboard.v1.Motion
 	5,  // 30: tallyboard.v1.Motion.admit_hospital:type_name -> tallyboard.v1.Card
 	21, // 31: tallyboard.v1.Motion.admit_challenge:type_name -> tallyboard.v1.ChallengeSpec
@@ -5808,41 +6076,44 @@ var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	0,  // 37: tallyboard.v1.SetAside.grounds:type_name -> tallyboard.v1.Grounds
 	19, // 38: tallyboard.v1.DoubleSigning.first:type_name -> tallyboard.v1.Statement
 	19, // 39: tallyboard.v1.DoubleSigning.second:type_name -> tallyboard.v1.Statement
-	26, // 40: tallyboard.v1.ChallengeSpec.columns:type_name -> tallyboard.v1.Column
-	22, // 41: tallyboard.v1.ChallengeSpec.targets:type_name -> tallyboard.v1.Target
-	1,  // 42: tallyboard.v1.ChallengeSpec.inference:type_name -> tallyboard.v1.Inference
-	25, // 43: tallyboard.v1.ChallengeSpec.scales:type_name -> tallyboard.v1.Scale
-	28, // 44: tallyboard.v1.ChallengeSpec.sample:type_name -> tallyboard.v1.Sample
-	27, // 45: tallyboard.v1.ChallengeSpec.groupings:type_name -> tallyboard.v1.Grouping
-	24, // 46: tallyboard.v1.ChallengeSpec.noise:type_name -> tallyboard.v1.Noise
-	25, // 47: tallyboard.v1.Target.error_scale:type_name -> tallyboard.v1.Scale
-	23, // 48: tallyboard.v1.Target.loss:type_name -> tallyboard.v1.Loss
-	3,  // 49: tallyboard.v1.Loss.rule:type_name -> tallyboard.v1.Loss.Rule
-	35, // 50: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.OfferRef
-	42, // 51: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
-	42, // 52: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
-	44, // 53: tallyboard.v1.Vouch.decryptions:type_name -> tallyboard.v1.Decryption
-	43, // 54: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
-	4,  // 55: tallyboard.v1.Vouch.commitments:type_name -> tallyboard.v1.Signed
-	4,  // 56: tallyboard.v1.OfferRef.submission:type_name -> tallyboard.v1.Signed
-	36, // 57: tallyboard.v1.OfferRef.proof:type_name -> tallyboard.v1.ProofDue
-	4,  // 58: tallyboard.v1.TwoCommitments.first:type_name -> tallyboard.v1.Signed
-	4,  // 59: tallyboard.v1.TwoCommitments.second:type_name -> tallyboard.v1.Signed
-	56, // 60: tallyboard.v1.Enrol.consent:type_name -> tallyboard.v1.Consent
-	5,  // 61: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
-	5,  // 62: tallyboard.v1.Invite.more_teams:type_name -> tallyboard.v1.Card
-	5,  // 63: tallyboard.v1.Redemption.team:type_name -> tallyboard.v1.Card
-	55, // 64: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
-	55, // 65: tallyboard.v1.Bins.final:type_name -> tallyboard.v1.Bins
-	57, // 66: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
-	2,  // 67: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
-	40, // 68: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
-	4,  // 69: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
-	70, // [70:70] is the sub-list for method output_type
-	70, // [70:70] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	29, // 40: tallyboard.v1.ChallengeSpec.columns:type_name -> tallyboard.v1.Column
+	22, // 41: tallyboard.v1.ChallengeSpec.inputs:type_name -> tallyboard.v1.Input
+	25, // 42: tallyboard.v1.ChallengeSpec.targets:type_name -> tallyboard.v1.Target
+	1,  // 43: tallyboard.v1.ChallengeSpec.inference:type_name -> tallyboard.v1.Inference
+	28, // 44: tallyboard.v1.ChallengeSpec.scales:type_name -> tallyboard.v1.Scale
+	31, // 45: tallyboard.v1.ChallengeSpec.sample:type_name -> tallyboard.v1.Sample
+	30, // 46: tallyboard.v1.ChallengeSpec.groupings:type_name -> tallyboard.v1.Grouping
+	27, // 47: tallyboard.v1.ChallengeSpec.noise:type_name -> tallyboard.v1.Noise
+	24, // 48: tallyboard.v1.Mask.regions:type_name -> tallyboard.v1.Region
+	28, // 49: tallyboard.v1.Target.error_scale:type_name -> tallyboard.v1.Scale
+	26, // 50: tallyboard.v1.Target.loss:type_name -> tallyboard.v1.Loss
+	23, // 51: tallyboard.v1.Target.mask:type_name -> tallyboard.v1.Mask
+	3,  // 52: tallyboard.v1.Loss.rule:type_name -> tallyboard.v1.Loss.Rule
+	38, // 53: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.OfferRef
+	45, // 54: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
+	45, // 55: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
+	47, // 56: tallyboard.v1.Vouch.decryptions:type_name -> tallyboard.v1.Decryption
+	46, // 57: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
+	4,  // 58: tallyboard.v1.Vouch.commitments:type_name -> tallyboard.v1.Signed
+	4,  // 59: tallyboard.v1.OfferRef.submission:type_name -> tallyboard.v1.Signed
+	39, // 60: tallyboard.v1.OfferRef.proof:type_name -> tallyboard.v1.ProofDue
+	4,  // 61: tallyboard.v1.TwoCommitments.first:type_name -> tallyboard.v1.Signed
+	4,  // 62: tallyboard.v1.TwoCommitments.second:type_name -> tallyboard.v1.Signed
+	59, // 63: tallyboard.v1.Enrol.consent:type_name -> tallyboard.v1.Consent
+	5,  // 64: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
+	5,  // 65: tallyboard.v1.Invite.more_teams:type_name -> tallyboard.v1.Card
+	5,  // 66: tallyboard.v1.Redemption.team:type_name -> tallyboard.v1.Card
+	58, // 67: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
+	58, // 68: tallyboard.v1.Bins.final:type_name -> tallyboard.v1.Bins
+	60, // 69: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
+	2,  // 70: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
+	43, // 71: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
+	4,  // 72: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
+	73, // [73:73] is the sub-list for method output_type
+	73, // [73:73] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_entry_proto_init() }
@@ -5887,11 +6158,11 @@ func file_tallyboard_v1_entry_proto_init() {
 		(*Motion_AmendChallenge)(nil),
 	}
 	file_tallyboard_v1_entry_proto_msgTypes[11].OneofWrappers = []any{}
-	file_tallyboard_v1_entry_proto_msgTypes[29].OneofWrappers = []any{
+	file_tallyboard_v1_entry_proto_msgTypes[32].OneofWrappers = []any{
 		(*Dealing_Deal)(nil),
 		(*Dealing_Ready)(nil),
 	}
-	file_tallyboard_v1_entry_proto_msgTypes[47].OneofWrappers = []any{
+	file_tallyboard_v1_entry_proto_msgTypes[50].OneofWrappers = []any{
 		(*WithdrawCodes_Key)(nil),
 		(*WithdrawCodes_Below)(nil),
 	}
@@ -5901,7 +6172,7 @@ func file_tallyboard_v1_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyboard_v1_entry_proto_rawDesc), len(file_tallyboard_v1_entry_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   59,
+			NumMessages:   62,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

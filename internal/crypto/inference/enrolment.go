@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
+	"sort"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/pedersen"
@@ -70,6 +71,31 @@ type TestSet struct {
 // its records and the seed, which must be secret and uniform. A seed that is used
 // again shows only whether the schema, the context and all records were the same.
 func Enrol(ctx context.Context, schema Schema, context []byte, features []int32, rows []int, seed [32]byte, workers int) (*TestSet, error) {
+	return EnrolInto(ctx, nil, schema, context, features, rows, seed, workers)
+}
+
+// A PackStore keeps the packed features, which would take most of a set's memory.
+type PackStore interface {
+	// Reserve is called first, with the number of packs in all records together. If it returns false, they stay in the heap.
+	Reserve(packs int) bool
+	// Put copies some to their place. It is called from several goroutines. A failure is for All to report.
+	Put(first int, packs []scalars.Limbs)
+	// All returns them once all have been put. It may return none, and the set can then prove nothing.
+	All() ([]scalars.Limbs, error)
+}
+
+type packsInHeap struct{ packs []scalars.Limbs }
+
+func (h *packsInHeap) Reserve(packs int) bool {
+	h.packs = make([]scalars.Limbs, packs)
+	return true
+}
+
+func (h *packsInHeap) Put(first int, packs []scalars.Limbs) { copy(h.packs[first:], packs) }
+func (h *packsInHeap) All() ([]scalars.Limbs, error)        { return h.packs, nil }
+
+// EnrolInto is [Enrol] with a store, or nil for the heap.
+func EnrolInto(ctx context.Context, store PackStore, schema Schema, context []byte, features []int32, rows []int, seed [32]byte, workers int) (*TestSet, error) {
 	p, err := schema.paginate(len(rows) / max(len(schema.Rows), 1))
 	if err != nil {
 		return nil, err
@@ -82,12 +108,20 @@ func Enrol(ctx context.Context, schema Schema, context []byte, features []int32,
 	if err != nil {
 		return nil, err
 	}
-	t.pack(rows)
-	t.blinders = t.deriveBlinders(context, rows)
-	points, err := t.commit(parallel.New(ctx, workers))
+	t.rows, t.blinders = byPlace(t, rows), t.deriveBlinders(context, rows)
+	if store == nil || !store.Reserve(t.packs()*t.records) {
+		store = new(packsInHeap)
+		store.Reserve(t.packs() * t.records)
+	}
+	points, err := t.commit(parallel.New(ctx, workers), store)
 	if err != nil {
 		return nil, err
 	}
+	packs, err := store.All()
+	if err != nil {
+		return nil, err
+	}
+	t.packed = slices.Collect(slices.Chunk(packs, t.records))
 	t.enrolment, err = ParseEnrolment(schema, t.records, group.AppendPoints(nil, points))
 	if err != nil {
 		return nil, err
@@ -97,9 +131,6 @@ func Enrol(ctx context.Context, schema Schema, context []byte, features []int32,
 
 // Enrolment returns the public commitment to the records.
 func (t *TestSet) Enrolment() *Enrolment { return t.enrolment }
-
-// Packs returns the packed features, which take most of a set's memory. Before it uses the set, the caller may replace each by a copy that it keeps elsewhere.
-func (t *TestSet) Packs() [][]scalars.Limbs { return t.packed }
 
 func (t *TestSet) record(number int) []int32 {
 	n := len(t.schema.Features)
@@ -162,22 +193,24 @@ func byPlace[T int | uint16](t *TestSet, byRecord []T) []uint16 {
 	return column
 }
 
-// pack fills in the rows and the packs of every place.
-func (t *TestSet) pack(rows []int) {
-	t.rows, t.packed = byPlace(t, rows), make([][]scalars.Limbs, t.packs())
-	for pack := range t.packed {
-		t.packed[pack] = make([]scalars.Limbs, t.records)
+// pack returns one pack of each place in a page of the first table.
+func (t *TestSet) pack(pack int, page page) []scalars.Limbs {
+	firstOf := func(pack int) int {
+		return sort.Search(len(t.positions), func(f int) bool { return t.positions[f].pack >= pack })
 	}
-	for place, record := range t.recordAt {
-		for f, v := range t.record(int(record)) {
-			at, u := t.positions[f], uint64(int64(v)-int64(t.schema.Features[f].Min))
-			limbs, shift := t.packed[at.pack][place][at.bit/64:], at.bit%64
+	from, to := firstOf(pack), firstOf(pack+1)
+	positions, ranges, packed := t.positions[from:to], t.schema.Features[from:to], make([]scalars.Limbs, page.filled)
+	for i, record := range t.recordAt[page.first:][:page.filled] {
+		for f, v := range t.record(int(record))[from:to] {
+			bit, u := positions[f].bit, uint64(int64(v)-int64(ranges[f].Min))
+			limbs, shift := packed[i][bit/64:], bit%64
 			limbs[0] |= u << shift
 			if len(limbs) > 1 {
 				limbs[1] |= u >> (64 - shift)
 			}
 		}
 	}
+	return packed
 }
 
 func (t *TestSet) deriveBlinders(context []byte, rows []int) []group.Scalar {
@@ -199,11 +232,14 @@ func (t *TestSet) deriveBlinders(context []byte, rows []int) []group.Scalar {
 	return h.Challenges("beta", t.enrolledPoints())
 }
 
-func (t *TestSet) commit(workers parallel.Pool) ([]group.Point, error) {
+func (t *TestSet) commit(workers parallel.Pool, store PackStore) ([]group.Point, error) {
 	points := make([]group.Point, t.packs()*t.tablePages())
-	if err := workers.Each(len(points), func(n int) {
-		pack, page := n/t.tablePages(), t.pages[n%t.tablePages()]
-		points[n] = *pedersen.Commit(t.packed[pack][page.first:][:page.filled], max(t.packWidth[pack], 1), &t.blinders[n])
+	// The packs of one page are made together, so that the features are read once.
+	if err := workers.Each(len(points), func(task int) {
+		pack, k := task%t.packs(), task/t.packs()
+		packed, n := t.pack(pack, t.pages[k]), pack*t.tablePages()+k
+		points[n] = *pedersen.Commit(packed, max(t.packWidth[pack], 1), &t.blinders[n])
+		store.Put(pack*t.records+t.pages[k].first, packed)
 	}); err != nil {
 		return nil, err
 	}

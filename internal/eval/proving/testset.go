@@ -9,7 +9,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/coin"
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference"
-	"github.com/tallyboard/tallyboard/internal/crypto/scalars"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -27,7 +26,12 @@ type TestSet struct {
 // The seed must be secret, and the same whenever the hospital starts. Every commitment of the set derives from it,
 // so a hospital that has lost its disk can open those that it enrolled, and asks for the same coins again.
 func NewTestSet(ctx context.Context, consortium []byte, spec *wire.ChallengeSpec, e *wire.Enrolment, features []int32, kinds []int, seed [32]byte, cores int) (*TestSet, error) {
-	enrolled, err := inference.Enrol(ctx, ledger.Schema(spec), ledger.FeaturesContext(consortium, spec.Name, e), features, kinds, seed, cores)
+	return NewTestSetIn(ctx, nil, consortium, spec, e, features, kinds, seed, cores)
+}
+
+// NewTestSetIn is [NewTestSet] with a store for the packed features.
+func NewTestSetIn(ctx context.Context, store inference.PackStore, consortium []byte, spec *wire.ChallengeSpec, e *wire.Enrolment, features []int32, kinds []int, seed [32]byte, cores int) (*TestSet, error) {
+	enrolled, err := inference.EnrolInto(ctx, store, ledger.Schema(spec), ledger.FeaturesContext(consortium, spec.Name, e), features, kinds, seed, cores)
 	if errors.Is(err, inference.ErrFront) {
 		return nil, fmt.Errorf("the challenge's rare classes may make up %g%% of a hospital's records, and here they make up more; enrol fewer of them, or more of the others",
 			float64(spec.RarePerMille)/10)
@@ -40,9 +44,6 @@ func NewTestSet(ctx context.Context, consortium []byte, spec *wire.ChallengeSpec
 
 // FeatureCommitments returns what the hospital enrols.
 func (t *TestSet) FeatureCommitments() []byte { return t.enrolled.Enrolment().Bytes() }
-
-// Packs is [inference.TestSet.Packs].
-func (t *TestSet) Packs() [][]scalars.Limbs { return t.enrolled.Packs() }
 
 // Count returns the counts of a report on m, and commits to nothing.
 func (t *TestSet) Count(m *Model) ([]uint64, error) {

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"os/exec"
 	"runtime"
@@ -108,6 +109,7 @@ func readParquetInChild(file *io.SectionReader, b *builder) error {
 
 func receive(from *bufio.Reader, b *builder) error {
 	replies, chunk, width := gob.NewDecoder(from), make([]float32, chunkValues), b.set.Schema.Width()
+	encoded := make([]byte, 4*chunkValues)
 	for first := true; ; first = false {
 		var r reply
 		switch err := replies.Decode(&r); {
@@ -127,8 +129,11 @@ func receive(from *bufio.Reader, b *builder) error {
 		}
 		for left := r.Features; left > 0; left -= chunkValues {
 			next := chunk[:min(left, chunkValues)]
-			if err := binary.Read(from, binary.LittleEndian, next); err != nil {
+			if _, err := io.ReadFull(from, encoded[:4*len(next)]); err != nil {
 				return err
+			}
+			for i := range next {
+				next[i] = math.Float32frombits(binary.LittleEndian.Uint32(encoded[4*i:]))
 			}
 			b.addValues(next...)
 		}
@@ -144,14 +149,20 @@ func receive(from *bufio.Reader, b *builder) error {
 type relay struct {
 	out     *bufio.Writer
 	replies *gob.Encoder
-	err     error // the first
+	encoded []byte // is used again, since the child collects garbage eagerly
+	err     error  // the first
 }
 
 func (p *relay) send(r reply, features []float32) {
 	r.Features = len(features)
 	p.err = cmp.Or(p.err, p.replies.Encode(r))
 	for chunk := range slices.Chunk(features, chunkValues) {
-		p.err = cmp.Or(p.err, binary.Write(p.out, binary.LittleEndian, chunk))
+		p.encoded = p.encoded[:0]
+		for _, value := range chunk {
+			p.encoded = binary.LittleEndian.AppendUint32(p.encoded, math.Float32bits(value))
+		}
+		_, err := p.out.Write(p.encoded)
+		p.err = cmp.Or(p.err, err)
 	}
 }
 

@@ -2,6 +2,7 @@ package records
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 )
@@ -92,7 +93,7 @@ func marksAPart(evidence [2][]float64) bool {
 func spread(s *Set, most int) (rows [][]float32) {
 	n := min(s.Len(), most)
 	for i := range n {
-		rows = append(rows, s.Row(i*s.Len()/n))
+		rows = append(rows, slices.Clone(s.Row(i*s.Len()/n))) // each is read once for every column, and the set may be on disk
 	}
 	return rows
 }
@@ -133,10 +134,14 @@ func evidenceOf(rows [2][][]float32, column int) (evidence [2][]float64) {
 		}
 	}
 	unseen := 1 / float64(min(len(rows[0]), len(rows[1])))
+	var odds [missing + 1]float64
+	for kind := range odds {
+		odds[kind] = math.Log((shares[0][kind] + unseen) / (shares[1][kind] + unseen))
+	}
 	for s, set := range rows {
-		for i := 1; i < len(set); i += 2 {
-			kind := kindOf(set[i][column])
-			evidence[s] = append(evidence[s], math.Log((shares[0][kind]+unseen)/(shares[1][kind]+unseen)))
+		evidence[s] = make([]float64, len(set)/2)
+		for i := range evidence[s] {
+			evidence[s][i] = odds[kindOf(set[2*i+1][column])]
 		}
 	}
 	return evidence
@@ -144,11 +149,21 @@ func evidenceOf(rows [2][][]float32, column int) (evidence [2][]float64) {
 
 // auroc is the chance that a score of the first set is above one of the second, with ties counting half.
 func auroc(scores [2][]float64) float64 {
-	second, above := slices.Sorted(slices.Values(scores[1])), 0.0
-	for _, score := range scores[0] {
-		below, _ := slices.BinarySearch(second, score)
-		upTo, _ := slices.BinarySearch(second, math.Nextafter(score, math.Inf(1)))
-		above += float64(below+upTo) / 2
+	// One column's scores take only a few values, so only those are sorted.
+	counts := map[float64]*[2]int{}
+	for set, all := range scores {
+		for _, score := range all {
+			if counts[score] == nil {
+				counts[score] = new([2]int)
+			}
+			counts[score][set]++
+		}
 	}
-	return above / float64(len(scores[0])*len(second))
+	below, twiceAbove := 0, 0
+	for _, score := range slices.Sorted(maps.Keys(counts)) {
+		n := counts[score]
+		twiceAbove += n[0] * (2*below + n[1])
+		below += n[1]
+	}
+	return float64(twiceAbove) / 2 / float64(len(scores[0])*len(scores[1]))
 }

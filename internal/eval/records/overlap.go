@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/maphash"
-	"iter"
 	"math"
 	"slices"
 	"strconv"
@@ -23,35 +22,20 @@ func Overlap(a, b *Set) int { return overlap(a, b, partsFor(a, b)) }
 
 func overlap(a, b *Set, parts int) (most int) {
 	for _, m := range identify(a, b) {
-		count := 0
-		for part := range parts {
-			inA, _ := a.countRows(m.keyA, part, parts)
-			for key := range b.keysIn(m.keyB, part, parts) {
-				if inA[key] > 0 {
-					count++
+		count := func() (n int) {
+			m.eachKey(a, b, parts, func(inA, inB int) {
+				if inA > 0 {
+					n += inB
 				}
-			}
+			})
+			return n
 		}
-		most = max(most, count)
+		// Two sets of 20 million have hashes that collide once in 50,000 tries, which would keep a hospital out. That does not happen twice.
+		if n := count(); n > 0 {
+			most = max(most, min(n, count()))
+		}
 	}
 	return most
-}
-
-// partsFor returns in how many parts two sets are compared, so that a hospital holds the keys of only so many records of each at once.
-func partsFor(a, b *Set) int {
-	const keysAtOnce = 700_000
-	return max(a.Len(), b.Len())/keysAtOnce + 1
-}
-
-// keysIn returns the keys of the records that fall in one of so many parts. Equal keys fall in the same.
-func (s *Set) keysIn(keyOf func(int) recordKey, part, parts int) iter.Seq[recordKey] {
-	return func(yield func(recordKey) bool) {
-		for i := range s.Len() {
-			if key := keyOf(i); binary.BigEndian.Uint32(key[:])%uint32(parts) == uint32(part) && !yield(key) {
-				return
-			}
-		}
-	}
 }
 
 // SamePatients reports whether a and b hold the same records, in any order, and each as often. It tells them as [Overlap] does,
@@ -60,26 +44,16 @@ func SamePatients(a, b *Set) bool { return samePatients(a, b, partsFor(a, b)) }
 
 func samePatients(a, b *Set, parts int) bool {
 	return a.Len() == b.Len() && slices.ContainsFunc(identify(a, b), func(m matching) bool {
-		for part := range parts {
-			unmatched, _ := a.countRows(m.keyA, part, parts)
-			for key := range b.keysIn(m.keyB, part, parts) {
-				if unmatched[key] == 0 {
-					return false
-				}
-				unmatched[key]--
-			}
-		}
-		return true
+		same := true
+		m.eachKey(a, b, parts, func(inA, inB int) { same = same && inA == inB })
+		return same
 	})
 }
-
-// A matching is one way to tell the same record in two sets. It has, for each set, a function that gives a record's key.
-type matching struct{ keyA, keyB func(int) recordKey }
 
 // identify returns the ways in which two sets can be compared, which may be none.
 func identify(a, b *Set) []matching {
 	if a.hasIDs() && b.hasIDs() {
-		return []matching{{a.idKey, b.idKey}}
+		return []matching{{a.idKey(), b.idKey()}}
 	}
 	return identifyByFeatures(a, b)
 }
@@ -88,7 +62,7 @@ func identify(a, b *Set) []matching {
 // One challenge may give the same categories other names, and another may put the same names in another order.
 func identifyByFeatures(a, b *Set) []matching {
 	if a.Stored != nil && b.Stored != nil {
-		return []matching{{func(i int) recordKey { return a.Stored.digests[i] }, func(i int) recordKey { return b.Stored.digests[i] }}}
+		return []matching{{func(i int) []byte { return a.Stored.digests[i][:] }, func(i int) []byte { return b.Stored.digests[i][:] }}}
 	}
 	shared := sharedFeatures(a, b)
 	if len(shared) == 0 {
@@ -129,16 +103,17 @@ func lookAlikes(a, b *Set, parts int) (most int) {
 
 func (m matching) lookAlikes(a, b *Set, parts int) int {
 	var alike, twiceInA, twiceInB int
-	for part := range parts {
-		inA, ofA := a.countRows(m.keyA, part, parts)
-		inB, ofB := b.countRows(m.keyB, part, parts)
-		twiceInA, twiceInB = twiceInA+ofA, twiceInB+ofB
-		for key, n := range inA {
-			if n == 1 && inB[key] == 1 {
-				alike++
-			}
+	m.eachKey(a, b, parts, func(inA, inB int) {
+		if inA == 1 && inB == 1 {
+			alike++
 		}
-	}
+		if inA == 2 {
+			twiceInA++
+		}
+		if inB == 2 {
+			twiceInB++
+		}
+	})
 	// Doubling that bound, and adding to each count, leaves room for luck in small sets.
 	const slack = 5
 	if float64(alike) <= 4*math.Sqrt(float64(twiceInA+slack)*float64(twiceInB+slack)) {
@@ -147,24 +122,20 @@ func (m matching) lookAlikes(a, b *Set, parts int) int {
 	return alike
 }
 
-// countRows returns how often each key of one part occurs, and how many occur exactly twice.
-func (s *Set) countRows(keyOf func(int) recordKey, part, parts int) (counts map[recordKey]int32, twice int) {
-	counts = make(map[recordKey]int32, s.Len()/parts)
-	for key := range s.keysIn(keyOf, part, parts) {
-		counts[key]++
-	}
-	for _, n := range counts {
-		if n == 2 {
-			twice++
-		}
-	}
-	return counts, twice
+func sharedFeatures(a, b *Set) []string {
+	inB := b.featurePlaces()
+	return slices.DeleteFunc(slices.Clone(a.Schema.Features), func(name string) bool {
+		_, shared := inB[name]
+		return !shared
+	})
 }
 
-func sharedFeatures(a, b *Set) []string {
-	return slices.DeleteFunc(slices.Clone(a.Schema.Features), func(name string) bool {
-		return !slices.Contains(b.Schema.Features, name)
-	})
+func (s *Set) featurePlaces() map[string]int {
+	places := make(map[string]int, len(s.Schema.Features))
+	for place, name := range s.Schema.Features {
+		places[name] = place
+	}
+	return places
 }
 
 // CheckIDs refuses a set in which two rows have the same id. Intervals and the privacy
@@ -200,7 +171,15 @@ type recordKey = [sha256.Size]byte
 
 func (s *Set) hasIDs() bool { return s.IDs != nil || s.IDHashes != nil }
 
-func (s *Set) idKey(i int) recordKey {
+func (s *Set) idKey() func(int) []byte {
+	var hash recordKey
+	return func(i int) []byte {
+		hash = s.idHash(i)
+		return hash[:]
+	}
+}
+
+func (s *Set) idHash(i int) recordKey {
 	if s.IDHashes != nil {
 		return s.IDHashes[i]
 	}
@@ -228,24 +207,33 @@ func plainID(id string) string {
 // AppendIDHashes appends the hashes of the ids of the records from first to before end.
 func (s *Set) AppendIDHashes(hashes [][sha256.Size]byte, first, end int) [][sha256.Size]byte {
 	for i := first; i < end; i++ {
-		hashes = append(hashes, s.idKey(i))
+		hashes = append(hashes, s.idHash(i))
 	}
 	return hashes
 }
 
 // featureKey returns a function that identifies a record by the named features. In those of byName, a category counts by its name and not its place.
-func (s *Set) featureKey(names, byName []string) func(int) recordKey {
-	positions, categories := make([]int, len(names)), make([][][]byte, len(names))
+func (s *Set) featureKey(names, byName []string) func(int) []byte {
+	places, positions, categories := s.featurePlaces(), make([]int, len(names)), make([][][]byte, len(names))
 	for i, name := range names {
-		positions[i] = slices.Index(s.Schema.Features, name)
+		positions[i] = places[name]
 		if slices.Contains(byName, name) {
 			for _, category := range s.Schema.Columns[name].Categories {
 				categories[i] = append(categories[i], categoryKey(category))
 			}
 		}
 	}
-	var buf []byte
-	return func(i int) recordKey {
+	buf, width := make([]byte, 4*len(names)), s.Schema.Width()
+	if len(byName) == 0 {
+		return func(i int) []byte {
+			row := s.Features[i*width:][:width]
+			for feature, position := range positions {
+				binary.BigEndian.PutUint32(buf[4*feature:], math.Float32bits(canonical(row[position])))
+			}
+			return buf
+		}
+	}
+	return func(i int) []byte {
 		row := s.Row(i)
 		buf = buf[:0]
 		for feature, position := range positions {
@@ -255,7 +243,7 @@ func (s *Set) featureKey(names, byName []string) func(int) recordKey {
 				buf = append(buf, categories[feature][int(v)]...)
 			}
 		}
-		return sha256.Sum256(buf)
+		return buf
 	}
 }
 

@@ -33,3 +33,18 @@ func TestSetsCompareAlikeInAnyNumberOfPartsAndByTheHashesOfTheirIDs(t *testing.T
 		}
 	}
 }
+
+func TestHashesAreSortedHoweverManyRepeat(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for _, size := range []int{0, 1, 2, 3, 100, 5000} {
+		for _, kinds := range []uint64{1, 7, 1 << 40} {
+			hashes := make([]uint64, size)
+			for i := range hashes {
+				hashes[i] = random.Uint64N(kinds) * 0x9e3779b97f4a7c15
+			}
+			if !slices.Equal(sortHashes(hashes), slices.Sorted(slices.Values(hashes))) {
+				t.Errorf("%d hashes of %d kinds are out of order", size, kinds)
+			}
+		}
+	}
+}

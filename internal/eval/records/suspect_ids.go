@@ -33,17 +33,26 @@ func Loosen(ids []string) LooseIDs {
 	for i, id := range ids {
 		hashes[i] = maphash.String(looseSeed, plainID(strings.Replace(fold(id), ",", ".", 1)))
 	}
-	slices.Sort(hashes)
-	return hashes
+	return sortHashes(hashes)
 }
 
 // Repeats returns how many equal an earlier one.
-func (l LooseIDs) Repeats() int { return len(l) - len(slices.Compact(slices.Clone(l))) }
+func (l LooseIDs) Repeats() (repeats int) {
+	for i := 1; i < len(l); i++ {
+		if l[i] == l[i-1] {
+			repeats++
+		}
+	}
+	return repeats
+}
 
 // Shared returns how many are also among the others.
 func (l LooseIDs) Shared(others LooseIDs) (shared int) {
 	for _, hash := range l {
-		if _, found := slices.BinarySearch(others, hash); found {
+		for len(others) > 0 && others[0] < hash {
+			others = others[1:]
+		}
+		if len(others) > 0 && others[0] == hash {
 			shared++
 		}
 	}

@@ -20,6 +20,7 @@ type registrar struct {
 	site       *site.Site
 	memory     *history.Memory
 	loader     recordset.Loader
+	cores      int
 	heavyBytes int // of the settings at the start
 	// onCommand means that the operator has just asked for this. Without that, no new records and no policy are posted.
 	onCommand bool
@@ -36,7 +37,7 @@ type registrar struct {
 
 func newRegistrar(s *site.Site, m *history.Memory, cfg *settings.Config) *registrar {
 	return &registrar{
-		site: s, memory: m, loader: recordset.NewLoader(s.Key, s.Trust.ID, cfg.UsableCores(), s.Data, new(atomic.Int64)), heavyBytes: cfg.HeavyBytes(),
+		site: s, memory: m, loader: recordset.NewLoader(s.Key, s.Trust.ID, cfg.UsableCores(), s.Data, new(atomic.Int64)), cores: cfg.UsableCores(), heavyBytes: cfg.HeavyBytes(),
 		files: map[string]recordsFile{}, unjoined: map[string]*ledger.View{}, joined: joinings{teams: map[string][]string{}}, approvalHolds: map[string]uint32{},
 	}
 }

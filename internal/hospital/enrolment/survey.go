@@ -5,11 +5,9 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"maps"
 	"os"
-	"runtime/debug"
 	"slices"
 	"syscall"
 
@@ -65,7 +63,7 @@ func (r *registrar) survey(ctx context.Context, listed []settings.Listing, hurry
 	if err != nil {
 		return nil, err
 	}
-	files := map[string]recordsFile{}
+	var readings []*reading
 	for _, st := range standings {
 		if st.Path == "" {
 			continue
@@ -77,9 +75,14 @@ func (r *registrar) survey(ctx context.Context, listed []settings.Listing, hurry
 				return nil, err
 			}
 		}
-		files[st.Panel], st.problem = r.fill(ctx, st, view, hurry)
+		readings = append(readings, r.plan(st, view, hurry))
 	}
-	r.files = files
+	r.read(ctx, readings)
+	r.files = map[string]recordsFile{}
+	for _, done := range readings {
+		r.files[done.st.Panel], done.st.problem = done.file, r.fill(done)
+	}
+	r.compareAhead(standings)
 	judge(standings)
 	for _, st := range standings {
 		if st.problem == errUnenrolled && !st.set.Matches(st.enrolment) {
@@ -101,43 +104,6 @@ func (r *registrar) readUnjoined(ctx context.Context, challenge string) (_ *ledg
 		r.unjoined[challenge], err = r.site.Read(ctx, &wire.Query{About: &wire.Query_Challenge{Challenge: challenge}})
 	}
 	return r.unjoined[challenge], err
-}
-
-// fill completes a standing from the ledger and the records file.
-func (r *registrar) fill(ctx context.Context, st *standing, view *ledger.View, hurry bool) (file recordsFile, err error) {
-	spec, committed, err := r.termsOf(st, view)
-	if err != nil {
-		return file, err
-	}
-	if !r.onCommand && st.enrolment == nil && !st.Retired {
-		return file, errAwaitsCommand
-	}
-	file = r.files[st.Panel]
-	if file.isStale(st) {
-		if hurry && ledger.HasLargeRecords(spec) {
-			return recordsFile{}, errStillReading
-		}
-		if r.onCommand && !st.open && !st.neverOpens {
-			committed = nil // it can still be enrolled again, as it reads today
-		}
-		file = recordsFile{stamp: stampOf(st.Path), idColumn: st.Limits.IDColumn}
-		file.set, err = r.loader.WithIDColumn(st.Limits.IDColumn).LoadEnrolled(ctx, st.Path, st.Panel, spec, committed)
-		if _, inRow := errors.AsType[*records.RowError](err); inRow && ledger.HasLargeRecords(spec) {
-			file.fault = err
-		}
-		if !r.onCommand {
-			debug.FreeOSMemory() // reading leaves several times the set's size in garbage, which an idle process would keep
-		}
-	}
-	err = cmp.Or(err, file.fault)
-	st.set = file.set
-	if err == nil && st.Retired {
-		return file, errRetired
-	}
-	if err == nil && st.IsScored() {
-		err = cmp.Or(st.Limits.Allow(spec), st.set.CheckSize(r.heavyBytes))
-	}
-	return file, err
 }
 
 // A recordsFile is the outcome of reading a set.

@@ -3,6 +3,7 @@ package recordset
 import (
 	"crypto/sha256"
 	"fmt"
+	"sync"
 	"unsafe"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/scalars"
@@ -20,11 +21,14 @@ const (
 	predictionsPart = 5
 )
 
-// moveColumns puts a large set's labels, kinds and ids on disk. Of an id it keeps only the hash, so the set must have its commitment.
+// moveColumns puts a large set's labels, kinds and ids on disk. Of any set's ids it keeps only the hashes, so the set must have its commitment.
 func (s *Set) moveColumns(folder string) (err error) {
 	set := s.Records
 	kindsAreLabels := unsafe.SliceData(s.kinds) == unsafe.SliceData(set.Labels)
 	if 8*(len(set.Labels)+len(set.Strata)+len(s.kinds))+4*len(set.Truths)+sha256.Size*len(set.IDs) <= mostColumnBytes {
+		if set.IDs != nil {
+			set.IDs, set.IDHashes = nil, set.AppendIDHashes(make([][sha256.Size]byte, 0, len(set.IDs)), 0, len(set.IDs))
+		}
 		return nil
 	}
 	if set.IDs != nil {
@@ -47,16 +51,35 @@ func (s *Set) moveColumns(folder string) (err error) {
 	return err
 }
 
-// movePacks does the same for the features as the prover has packed them.
-func (s *Set) movePacks(folder string) (err error) {
-	packs := s.Integers.Packs()
-	if len(packs)*s.Records.Len()*int(unsafe.Sizeof(scalars.Limbs{})) <= mostColumnBytes {
-		return nil
+// A packFile is where a set with many packed features has the prover put them.
+type packFile struct {
+	set *Set
+	// discards is for a set that is only being enrolled.
+	discards bool
+
+	mu   sync.Mutex // guards file
+	file *tableFile
+}
+
+func (p *packFile) Reserve(packs int) bool {
+	p.file.claimed = packs * int(unsafe.Sizeof(scalars.Limbs{}))
+	return p.discards || p.file.claimed > mostColumnBytes
+}
+
+func (p *packFile) Put(first int, packs []scalars.Limbs) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.discards {
+		putIn(p.file, first, packs)
 	}
-	for i := range packs {
-		moveColumn(s, folder, &packs[i], &err)
+}
+
+func (p *packFile) All() ([]scalars.Limbs, error) {
+	if p.discards {
+		return nil, nil
 	}
-	return err
+	p.set.columns = append(p.set.columns, p.file)
+	return mapTable[scalars.Limbs](p.file)
 }
 
 // moveColumn replaces some values by a copy on disk, unless there has been an error.
@@ -76,7 +99,7 @@ func (s *Set) PredictionsBytes() int { return len(s.kinds) * predictionBytes }
 // CheckSize refuses a set on which the largest model would take the hospital past the memory that its operator has granted.
 func (s *Set) CheckSize(heavyBytes int) error {
 	bytes := s.PredictionsBytes()
-	if s.Integers != nil {
+	if s.featuresHash != nil {
 		bytes += 4*s.Records.Len() + 2*len(s.kinds) // the prover's order of the records, and their rows
 	}
 	if bytes*predictionsPart <= max(heavyBytes, schedule.DefaultHeavyMiB<<20) {

@@ -16,7 +16,11 @@ func (s *Set) Overlap(other *Set) int { return compare(s, other, "overlap", reco
 func (s *Set) LooksLike(other *Set) bool { return s.LookAlikes(other) > 0 }
 
 // LookAlikes returns how many they seem to share.
-func (s *Set) LookAlikes(other *Set) int { return compare(s, other, "look-alikes", records.LookAlikes) }
+func (s *Set) LookAlikes(other *Set) int {
+	n := compare(s, other, "look-alikes", records.LookAlikes)
+	other.compared.Store(comparison{weak.Make(s), "look-alikes"}, n)
+	return n
+}
 
 // HasPatientsOf reports whether the two sets hold the same patients, whatever their columns.
 func (s *Set) HasPatientsOf(other *Set) bool {
@@ -31,12 +35,13 @@ func (s *Set) SharedIDs(other *Set) int {
 	return compare(s, other, "loose ids", func(_, _ *records.Set) int { return s.looseIDs.Shared(other.looseIDs) })
 }
 
+type comparison struct {
+	other    weak.Pointer[Set]
+	question string
+}
+
 // compare reads each pair of sets only once for each question. All pairs are judged again after each enrolment.
 func compare[T any](s, other *Set, question string, answer func(theirs, own *records.Set) T) T {
-	type comparison struct {
-		other    weak.Pointer[Set]
-		question string
-	}
 	key := comparison{weak.Make(other), question}
 	if known, found := s.compared.Load(key); found {
 		return known.(T)

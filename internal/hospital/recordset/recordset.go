@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -72,7 +73,7 @@ func (l Loader) WithIDColumn(name string) Loader {
 	return l
 }
 
-// ForEnrolling returns a loader whose sets also keep what only the checks of a new set need.
+// ForEnrolling returns a loader whose sets also keep what only the checks of a new set need. No model can run on them.
 func (l Loader) ForEnrolling() Loader {
 	l.enrolling = true
 	return l
@@ -113,7 +114,8 @@ func (l Loader) read(path, panel string, spec *wire.ChallengeSpec, schema record
 	}
 	schema.Scratch = l.scratch
 	valueBytes := bytesPerValue(panel, spec)
-	table := &tableFile{folder: l.scratch, heapValues: int((mostTableBytes - l.inMemory.Load()) / valueBytes), valueBytes: int(valueBytes)}
+	table := &tableFile{folder: l.scratch, inMemory: l.inMemory, valueBytes: int(valueBytes)}
+	defer func() { l.inMemory.Add(-int64(table.reserved)) }()
 	loaded, err := records.LoadWith(path, schema, table)
 	if err != nil {
 		return nil, err
@@ -121,6 +123,10 @@ func (l Loader) read(path, panel string, spec *wire.ChallengeSpec, schema record
 	s := &Set{panel: panel, Spec: spec, Records: loaded, anchorSeed: l.key.Derive("anchor seed", l.consortium, []byte(panel))}
 	if table.file != nil {
 		s.tables = []*tableFile{table}
+	} else {
+		held := int64(len(loaded.Features)) * valueBytes
+		l.inMemory.Add(held)
+		runtime.AddCleanup(s, func(inMemory *atomic.Int64) { inMemory.Add(-held) }, l.inMemory)
 	}
 	defer s.Read()()
 	commitment := loaded.Commitment(l.key.Derive("commitment salt", l.consortium, []byte(panel)))
@@ -155,21 +161,16 @@ func (l Loader) prepare(ctx context.Context, path string, s *Set) (_ *Set, err e
 	}
 	values := loaded.Features
 	if ledger.HasFeatureCommitments(panel, spec) {
-		values, err = s.putOnScales(ctx, key, consortium, l.cores)
-		if err == nil {
-			err = s.movePacks(l.scratch)
-		}
+		values, err = l.putOnScales(ctx, s)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 	}
+	if l.enrolling && loaded.Stored == nil {
+		return s, nil
+	}
 	if err := s.share(values); err != nil {
 		return nil, err
-	}
-	if s.tables == nil {
-		held := int64(len(loaded.Features)) * bytesPerValue(panel, spec)
-		l.inMemory.Add(held)
-		runtime.AddCleanup(s, func(inMemory *atomic.Int64) { inMemory.Add(-held) }, l.inMemory)
 	}
 	runtime.AddCleanup(s, func(features *sandbox.Features) { features.Close() }, s.Features)
 	return s, nil
@@ -228,7 +229,7 @@ func explainThin(err error, spec *wire.ChallengeSpec) error {
 // Matches reports whether these are the records that were enrolled. Either may be nil.
 func (s *Set) Matches(e *wire.Enrolment) bool {
 	return s != nil && e != nil && bytes.Equal(s.Commitment, e.Commitment) &&
-		(s.Integers == nil || bytes.Equal(s.featuresHash, e.FeatureCommitments))
+		(s.featuresHash == nil || bytes.Equal(s.featuresHash, e.FeatureCommitments))
 }
 
 func (s *Set) Enrolment(key *tally.Key, revision uint32) (*wire.Enrol, error) {
@@ -289,18 +290,26 @@ func (s *Set) Encrypt(form *ledger.Form, counts []uint64) ([]byte, auditlog.Reco
 
 // putOnScales commits to the features as integers, and returns them as models that are not proved see them.
 // The records keep their own, by which an overlap with a set on other scales is found.
-func (s *Set) putOnScales(ctx context.Context, key *identity.Key, consortium []byte, cores int) ([]float32, error) {
-	integers, values, err := s.rounded()
+func (l Loader) putOnScales(ctx context.Context, s *Set) ([]float32, error) {
+	asRead := len(s.tables)
+	integers, values, err := s.rounded(!l.enrolling)
 	if err != nil {
 		return nil, err
 	}
 	defer s.Read()()
-	e := &wire.Enrolment{Key: key.Public(), Commitment: s.Commitment, Records: uint64(s.Records.Len())}
-	s.Integers, err = proving.NewTestSet(ctx, consortium, s.Spec, e, integers, s.kinds, key.Derive("feature seed", consortium, []byte(s.panel)), cores)
+	e := &wire.Enrolment{Key: l.key.Public(), Commitment: s.Commitment, Records: uint64(s.Records.Len())}
+	packs := &packFile{set: s, discards: l.enrolling, file: &tableFile{folder: l.scratch}}
+	s.Integers, err = proving.NewTestSetIn(ctx, packs, l.consortium, s.Spec, e, integers, s.kinds, l.key.Derive("feature seed", l.consortium, []byte(s.panel)), l.cores)
 	if err != nil {
 		return nil, err
 	}
 	s.featureCommitments = s.Integers.FeatureCommitments()
 	s.featuresHash = wire.Hash(s.featureCommitments)
+	if l.enrolling {
+		for _, f := range s.tables[asRead:] {
+			_ = f.file.Truncate(0) // which frees its room at once
+		}
+		s.Integers, s.tables = nil, slices.Clone(s.tables[:asRead])
+	}
 	return values, nil
 }

@@ -1,7 +1,6 @@
 package recordset
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -9,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -33,8 +33,9 @@ const (
 // and immutable once it is mapped. The file and the mapping go when it is collected.
 type tableFile struct {
 	folder     string
-	heapValues int // a table with no more is left in the heap
-	valueBytes int // of disk for each value, with all that is made of it
+	inMemory   *atomic.Int64 // if the table may be left in the heap: see [Loader]
+	valueBytes int           // for each value, with all that is made of it
+	reserved   int           // what it has added to inMemory, since tables are read side by side
 
 	file    *os.File
 	bytes   int
@@ -45,7 +46,15 @@ type tableFile struct {
 
 func (f *tableFile) Takes(values int) bool {
 	f.claimed = values * f.valueBytes
-	return values > f.heapValues
+	if f.inMemory == nil {
+		return true
+	}
+	if f.inMemory.Add(int64(f.claimed)) > mostTableBytes {
+		f.inMemory.Add(-int64(f.claimed))
+		return true
+	}
+	f.reserved = f.claimed
+	return false
 }
 
 func (f *tableFile) Add(values []float32)       { addTo(f, values) }
@@ -56,7 +65,10 @@ type plain interface {
 	float32 | int32 | int | [sha256.Size]byte | scalars.Limbs
 }
 
-func addTo[T plain](f *tableFile, values []T) {
+func addTo[T plain](f *tableFile, values []T) { putIn(f, f.bytes/int(unsafe.Sizeof(*new(T))), values) }
+
+// putIn writes some values from a place on.
+func putIn[T plain](f *tableFile, first int, values []T) {
 	bytes := len(values) * int(unsafe.Sizeof(*new(T)))
 	if f.err == nil && f.file == nil {
 		f.err = durable.MkdirAll(f.folder, 0o700)
@@ -69,7 +81,7 @@ func addTo[T plain](f *tableFile, values []T) {
 		f.err = durable.CheckRoom(f.file, int64(max(f.claimed-f.bytes, bytes)))
 	}
 	if f.err == nil {
-		_, f.err = f.file.Write(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(values))), bytes))
+		_, f.err = f.file.WriteAt(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(values))), bytes), int64(first)*int64(unsafe.Sizeof(*new(T))))
 		f.bytes += bytes
 	}
 	if f.err != nil && f.file != nil {
@@ -119,12 +131,15 @@ func (s *Set) Read() (done func()) {
 	}
 }
 
-// rounded returns the integers that the hospital commits to, and the values that those of the features stand for. Both are kept where the features are.
-func (s *Set) rounded() (integers []int32, values []float32, err error) {
+// rounded returns the integers that the hospital commits to, and if asked, the values that those of the features stand for. Both are kept where the features are.
+func (s *Set) rounded(withValues bool) (integers []int32, values []float32, err error) {
 	committed := challenge.Committed(s.Spec, s.Records)
 	if s.tables == nil {
 		integers, err = challenge.Integers(s.Spec, s.Records)
-		return committed(integers), challenge.Values(s.Spec, integers), err
+		if withValues {
+			values = challenge.Values(s.Spec, integers)
+		}
+		return committed(integers), values, err
 	}
 	const rowsAtOnce = 256
 	ofIntegers, ofValues := &tableFile{folder: s.tables[0].folder}, &tableFile{folder: s.tables[0].folder}
@@ -134,12 +149,17 @@ func (s *Set) rounded() (integers []int32, values []float32, err error) {
 			return nil, nil, err
 		}
 		addTo(ofIntegers, committed(integers))
-		addTo(ofValues, challenge.Values(s.Spec, integers))
+		if withValues {
+			addTo(ofValues, challenge.Values(s.Spec, integers))
+		}
 	}
 	integers, err = mapTable[int32](ofIntegers)
-	values, other := ofValues.Values()
-	s.tables = append(s.tables, ofIntegers, ofValues)
-	return integers, values, cmp.Or(err, other)
+	s.tables = append(s.tables, ofIntegers)
+	if withValues && err == nil {
+		values, err = ofValues.Values()
+		s.tables = append(s.tables, ofValues)
+	}
+	return integers, values, err
 }
 
 // IsOnDisk reports whether the set is a table that a run must read from disk.

@@ -89,9 +89,14 @@ func (c *Consortium) StartHospitals(ctx context.Context) error {
 	}
 	return c.step(ctx, func(ctx context.Context, work *errgroup.Group) error {
 		work.Go(func() error { return c.Enrol(ctx, c.Hospitals...) })
-		for _, spec := range c.firstChallenges() {
-			work.Go(func() error { return c.awaitEnrolment(ctx, spec.Name, joined[spec.Name]) })
-		}
+		work.Go(func() error {
+			for _, spec := range c.firstChallenges() {
+				if err := c.awaitEnrolment(ctx, spec.Name, joined[spec.Name]); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
 		for n, panels := range trains {
 			work.Go(func() error { return c.awaitPolicies(ctx, n, panels) })
 		}

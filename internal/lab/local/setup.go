@@ -262,12 +262,13 @@ func (c *Consortium) invite(ctx context.Context, challenges ...*wire.ChallengeSp
 		cards = append(cards, team.Key.TeamCard(team.Name))
 	}
 	return c.step(ctx, func(ctx context.Context, _ *errgroup.Group) error {
+		const challengesAtOnce = 4 // one key organises them all, and a member takes only so much from one party
+		work, ctx := errgroup.WithContext(ctx)
+		work.SetLimit(challengesAtOnce)
 		for _, spec := range challenges {
-			if err := c.Client.Invite(ctx, spec.Name, cards...); err != nil {
-				return err
-			}
+			work.Go(func() error { return c.Client.Invite(ctx, spec.Name, cards...) })
 		}
-		return nil
+		return work.Wait()
 	})
 }
 

@@ -283,7 +283,7 @@ SEED ?= $(shell od -An -N4 -tu4 /dev/urandom)
 test-final: runtime
 	go test -count=1 -v ./internal/lab/e2e -run 'PromisesUnderFaultsAndLoad' -final-seed $(SEED)
 
-# The frozen list of promises, held against real processes by a check that shares no code with them. It takes about
+# The list of promises, held against real processes by a check that shares no code with them. It takes about
 # 45 minutes, and some scenarios need root. To repeat a part: make test-outside SEED=7 SCENARIOS="twins final"
 .PHONY: test-outside
 test-outside: build

@@ -9,7 +9,7 @@ and [W252](bugs/W252-only-some-times-are-of-visits.md). The last fixes of W252 w
 The estimates could also be gamed. Dropping the `tied` marks from one model's bins raised its published average precision from 0.156 to 0.172.
 
 So version 2 of the figures estimates nothing. It gives the reference libraries' formulas on the table, and bounds on the model without bins.
-This changes four frozen promises, which [the list](../docs/reference/promise-list.md#promises-that-were-replaced) records.
+This changes four frozen promises, which [the list](../docs/promises.md#promises-that-were-replaced) records.
 
 ## The options
 

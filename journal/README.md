@@ -165,3 +165,4 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [a-blocks-roofline](2027-01-08-a-blocks-roofline.md) | how near a block is to three one-way trips, and what did not bring it nearer |
 | [long-boards](2027-01-08-long-boards.md) | merging new rows in, and the top of a board from a quorum |
 | [invitation-codes](2027-01-08-invitation-codes.md) | what a code holds, who signs its use, and which trust file it pins |
+| [a-short-manual](2027-01-08-a-short-manual.md) | what was cut from the documents, and the one numbering of promises, with the old B and D ids |

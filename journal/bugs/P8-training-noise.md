@@ -48,7 +48,7 @@ Nothing.
 
 ## Attempts to break the fix
 On real nodes, with a hospital that sent the most noise, members and hospitals were killed eight times at random moments of a job's rounds, two members at a time, so that no coin could be tossed.
-The job went on each time, and each sum was the one draw with its coin's signs. That t members can read a gradient without its noise breaks no [listed promise](../../docs/reference/promise-list.md):
+The job went on each time, and each sum was the one draw with its coin's signs. That t members can read a gradient without its noise breaks no [listed promise](../../docs/promises.md):
 the threat model assumes that fewer pool their shares, and the list has always said that they can read per-record results.
 
 `TestALiarCannotAimItsNoise` had become less strict without a change to its text, since the offset that it subtracted still holds the noise's 14σ, and a count no longer does.

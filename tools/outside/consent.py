@@ -33,11 +33,11 @@ def enrolment(c, clients, rng):
     sleep(10)
     c.history.write("enrolled", asked=[], shown=c.run("challenge", "show", "exact")["hospitals"] or [])
     c.open("exact", late=late)
-    clients.submit("t0", "exact", deadline=("D145", 40))
+    clients.submit("t0", "exact", deadline=("302", 40))
     for hospital, text in whole.items():
         write(f"{hospital}/exact-test.csv", text)
     with c.fault("cut_off", late[:1]):
-        enrol(clients, late[0], must_fail="D145")
+        enrol(clients, late[0], must_fail="302")
     c.history.write("enrolled", asked=c.hospitals[:5], shown=c.run("challenge", "show", "exact")["hospitals"])
     enrolling = clients.in_background(each, lambda h: until(lambda: "error" not in enrol(clients, h), 120), late, at_once=1)
     while enrolling.is_alive():
@@ -45,9 +45,9 @@ def enrolment(c, clients, rng):
     with c.fault("cut_off", late):  # so only what the commands posted can keep the team out
         c.history.write("enrolled", asked=c.hospitals, shown=c.run("challenge", "show", "exact")["hospitals"])
     until(lambda: all(map(c.healthy, late)), 60)
-    score = clients.wait(clients.submit("t0", "exact", wait=False, deadline=("D145", 60)))["score"]
+    score = clients.wait(clients.submit("t0", "exact", wait=False, deadline=("302", 60)))["score"]
     c.history.write("enrolled", asked=c.hospitals, shown=score["hospitals"])
-    clients.submit("t1", "exact", must_be=("D145", "not_allowed"), **expect("D62", "not_allowed"))
+    clients.submit("t1", "exact", must_be=("302", "not_allowed"), **expect("124", "not_allowed"))
 
 
 @scenario
@@ -80,12 +80,12 @@ def withdrawals(c, clients, rng):
                 c.history.write("withdrawal", node=hospital, challenge=name, sequel=sequel)
                 owed = clients.submit("t1", name, clients.new_model(name, "linear"), wait=False)
                 withdraw(name, hospital, sequel)
-            clients.submit("t2", name, clients.new_model(name, "linear"), deadline=("D8", 100))
+            clients.submit("t2", name, clients.new_model(name, "linear"), deadline=("37", 100))
             clients.wait(owed)
         sleep(10)
         c.history.write("consent given again")
         write(f"{hospital}/hospital.toml", settings.replace("[[challenge]]\n", "[[challenge]]\nreport = true\n"))
-        enrol(clients, hospital, must_work="D146")
+        enrol(clients, hospital, must_work="349")
 
 
 def withdraw_with_a_backlog(c, clients, members, cut_for=5):
@@ -107,7 +107,7 @@ def withdraw_with_a_backlog(c, clients, members, cut_for=5):
         sleep(30)
         c.history.write("backlog withdrawn", before=before, after=clients.progress()[1])
         write("h0/hospital.toml", settings.replace("[[challenge]]\n", "[[challenge]]\nreport = true\n"))
-        enrol(clients, "h0", must_work="D146")
+        enrol(clients, "h0", must_work="349")
 
 
 @scenario
@@ -128,13 +128,13 @@ def withdrawn_backlog_of_12(c, clients, rng):
     withdraw_with_a_backlog(c, clients, 12)
 
 
-@promise("D145", "Only its operator's command enrols a hospital's records, and one that succeeds has put them on the ledger with their policy.")
+@promise("302", "Only its operator's command enrols a hospital's records, and one that succeeds has put them on the ledger with their policy.")
 def enrolled_by_command(h):
     for e in h.of["enrolled"]:
         yield set(e["shown"]) == set(e["asked"]), f"at {h.when(e['at'])} the operators of {e['asked']} had enrolled, and the ledger shows {e['shown']}"
 
 
-@promise("D146", "Consent that is withdrawn in the settings holds at once, even at a hospital that is cut off.")
+@promise("349", "Consent that is withdrawn in the settings holds at once, even at a hospital that is cut off.")
 def withdrawn_at_once(h):
     for e in h.of["backlog withdrawn"]:
         yield e["before"] == e["after"] != 0, f"{e['before']} scores waited for a hospital when it withdrew, and {e['after']} once its line was mended"
@@ -146,12 +146,12 @@ def withdrawn_at_once(h):
                 yield e["node"] not in score["hospitals"], f"tally {score['tally']} names {e['node']}, which had withdrawn from {e['challenge']} (and then: {e['sequel']})"
 
 
-@caught_by("D145", "enrolment")
+@caught_by("302", "enrolment")
 def node_enrols_unasked(h):
     h.of["enrolled"][0]["shown"] = ["h0"]
 
 
-@caught_by("D146", "withdrawals")
+@caught_by("349", "withdrawals")
 def report_after_a_withdrawal(h):
     for score in h.scores.values():
         score["hospitals"] = h.setup["hospitals"]

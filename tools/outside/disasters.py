@@ -88,7 +88,7 @@ def survivors_out_of_reach(c, clients, members, how, away):
     lost = c.quorum - (c.f if how == "emptied" else 0)
     _, *ends = strike(c, clients, dict.fromkeys(c.members[:lost], how), c.members[lost:c.quorum], away, "shipped", 60)
     recover_with_everyone(c, clients, *ends)
-    clients.submit("t0", "shipped", clients.new_model("shipped", "linear"), wait=False, deadline=("B8", 60))
+    clients.submit("t0", "shipped", clients.new_model("shipped", "linear"), wait=False, deadline=("7", 60))
 
 
 @scenario
@@ -150,7 +150,7 @@ def go_on_without(c, clients, survivors, bring_back, end_disaster, hospitals_are
         c.await_wholeness([m for m in c.members if m not in survivors])
     for party in [*c.teams, *c.members, "reader", "setup"]:  # they are told, and forget what they saw
         shutil.rmtree(f"state/{party}", ignore_errors=True)
-    refusals = expect("D143", None, "budget", "closed", "not_open", "not_allowed")
+    refusals = expect("347", None, "budget", "closed", "not_open", "not_allowed")
     each(lambda team: clients.submit(team, "tight", clients.new_model("tight", "linear"), wait=False, **refusals), c.teams)
     bring_back()
     sleep(30)
@@ -179,7 +179,7 @@ def go_on_without(c, clients, survivors, bring_back, end_disaster, hospitals_are
     c.may_exit -= set(c.hospitals)
     end_doubt()
     end_disaster()
-    clients.submit("t0", "later", deadline=("B8", 60))
+    clients.submit("t0", "later", deadline=("7", 60))
 
 
 @scenario
@@ -340,7 +340,7 @@ def overtaken_recovery(c, clients, rng):
         sleep(30)
         note_standing(c, clients, "reunited", c.members)
         operators.follow_advice(c, clients)
-    clients.submit("t0", "exact", tries=1, wait=False, deadline=("B8", 60))
+    clients.submit("t0", "exact", tries=1, wait=False, deadline=("7", 60))
 
 
 @scenario
@@ -363,9 +363,9 @@ def disaster_after_a_handover(c, clients, rng):
         note_standing(c, clients, "stopped", [*restored, newcomer])
         recover_with_everyone(c, clients, bring_back, lambda: None)
     with c.fault("killed", [survivor]):
-        clients.in_background(clients.submit, "t0", "exact", deadline=("B8", 60)).join(65)
+        clients.in_background(clients.submit, "t0", "exact", deadline=("7", 60)).join(65)
     hand_over(c, clients, rng, survivor)
-    clients.submit("t0", "noisy", wait=False, deadline=("B8", 60))
+    clients.submit("t0", "noisy", wait=False, deadline=("7", 60))
 
 
 def repeated_disasters(c, clients, rng, members):
@@ -397,7 +397,7 @@ def repeated_disasters(c, clients, rng, members):
                 note_standing(c, clients, "stopped", c.members)
                 operators.recover(c, clients)
             c.await_wholeness(c.members)
-        clients.in_background(clients.submit, rng.choice(c.teams), "noisy", deadline=("B8", 60)).join(65)
+        clients.in_background(clients.submit, rng.choice(c.teams), "noisy", deadline=("7", 60)).join(65)
         c.back_up(rng.sample(c.members, members // 2))
 
 
@@ -451,10 +451,10 @@ def hot_backups(c, clients, rng):
     for member, team in zip(rng.sample(c.members, 4), c.teams):
         sleep(rng.uniform(3, 8))
         for command in ("backup", "check-backup"):
-            clients.call(command, "member", command, "backup", folder=member, at_node=member, timeout=None, must_work="D6")
+            clients.call(command, "member", command, "backup", folder=member, at_node=member, timeout=None, must_work="19")
         with c.fault("rolled_back", [member]):
             sleep(2)
         with c.fault("killed", rng.sample([m for m in c.members if m != member], 1)):
-            clients.in_background(clients.submit, team, "exact", deadline=("B8", 40)).join(45)
+            clients.in_background(clients.submit, team, "exact", deadline=("7", 40)).join(45)
         c.damage(member, rng, ["backup/evidence/**", "backup/ledger/**"], count=1)
-        clients.call("check-backup", "member", "check-backup", "backup", folder=member, timeout=None, must_fail="D6")
+        clients.call("check-backup", "member", "check-backup", "backup", folder=member, timeout=None, must_fail="19")

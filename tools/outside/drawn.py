@@ -16,7 +16,7 @@ def draw_rounds(c, clients, rng, liar, forger):
     Between rounds come a resharing, a handover and a disaster, in any order."""
     def reshare():
         clients.call("consortium", "consortium", "show")
-        clients.approve(c.members, "threshold", c.quorum, **expect("D25", None))
+        clients.approve(c.members, "threshold", c.quorum, **expect("48", None))
         c.history.write("threshold", threshold=c.quorum)
     def disaster():
         recover_with_everyone(c, clients, *draw_strike(c, clients, rng, "noisy")[1:])
@@ -29,7 +29,7 @@ def draw_rounds(c, clients, rng, liar, forger):
             faults.enter_context(narrow(c, rng.sample(c.hospitals, 2), up=rng.choice([2, 10]), down=10))
             faults.enter_context(c.fault(*rng.choice([("lying", [forger], rng.choice(HOSPITAL_LIES))] * 2 + [(rng.choice(BRIEF_FAULTS), rng.sample(c.hospitals, 1))])))
             faults.enter_context(c.fault(*rng.choice([("lying", [liar], rng.choice([*LIES, "discard"]))] * 2 + [(rng.choice(LOSSES), [unlucky])])))
-            sent = [clients.in_background(clients.submit, team, name, clients.new_model(name, "network"), deadline=("B8", 120))
+            sent = [clients.in_background(clients.submit, team, name, clients.new_model(name, "network"), deadline=("7", 120))
                     for team in rng.sample(c.teams[3:], 2) for name in ("noisy", "exact")]
             sleep(rng.uniform(0, 2))
             churn(c, rng, 8, members=[1, c.f + 1, len(c.members)], hospitals=[0, 0, 1], longest=2)

@@ -1,4 +1,4 @@
-"""The judge's check that exact figures are the step model's, and that the model without bins lies in their enclosures. B4 holds the tables to the records."""
+"""The judge's check that exact figures are the step model's, and that the model without bins lies in their enclosures. Promise 4 holds the tables to the records."""
 import math
 
 import numpy as np
@@ -40,7 +40,7 @@ def true_figures(h, score):
     return errors, 0.02, errors
 
 
-@promise("D139", "Exact figures are the step model's, MAE and RMSE are within 2%, and the model without bins lies in each enclosure.")
+@promise("111", "Exact figures are the step model's, MAE and RMSE are within 2%, and the model without bins lies in each enclosure.")
 def figures_of_the_step_model(h):
     for score in h.scores.values():
         has_one_table = predicts(h, score) in (["time"], ["stay"]) or (not predicts(h, score) and "bins" in score)
@@ -52,7 +52,7 @@ def figures_of_the_step_model(h):
                 yield least - 1e-6 <= without_bins[figure] <= most + 1e-6, f"without bins, tally {score['tally']} has the {figure} {without_bins[figure]}, and not {least} to {most}"
 
 
-@caught_by("D139")
+@caught_by("111")
 def enclosure_is_too_narrow(h):
     exact_score(h)["metrics"]["enclosures"]["auroc"] = [0, 0.001]
 
@@ -68,14 +68,14 @@ def noisy_errors(h):
             yield shown, 10_000 * parts[shown["figure"]].sum()
 
 
-@promise("D161", "A summed loss is that of the records, with the noise that it states.")
+@promise("351", "A summed loss is that of the records, with the noise that it states.")
 def summed_losses(h):
     z = np.array([(shown["total"] - true) / shown["sigma"] for shown, true in noisy_errors(h)])
     if len(z) >= 30:
         yield np.abs(z).max() < 6 and 0.4 < np.sqrt(np.mean(z * z)) < 1.8, f"{len(z)} sums are {np.sqrt(np.mean(z * z)):.2f} standard deviations from the clear, and at most {np.abs(z).max():.1f}"
 
 
-@caught_by("D161", "several-targets")
+@caught_by("351", "several-targets")
 def sums_have_no_noise(h):
     for shown, true in noisy_errors(h):
         shown["total"] = true

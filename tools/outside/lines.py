@@ -64,7 +64,7 @@ def weigh_models(c, clients, nodes, size):
         models, before = [clients.new_model("shipped", "product", size) for _ in c.teams], [carried(c, node) for node in nodes]
         def send(turn):
             sleep(turn)
-            clients.submit(c.teams[turn], "shipped", models[turn], wait=False, tries=1, must_work="D160")
+            clients.submit(c.teams[turn], "shipped", models[turn], wait=False, tries=1, must_work="350")
         each(send, range(len(models)), at_once=len(models))
         clients.drain(300)
         return [carried(c, node) - earlier for node, earlier in zip(nodes, before)]
@@ -95,7 +95,7 @@ def team_on_dsl(c, clients, rng):
     c.network.add("home")
     def sent(size):
         before = carried(c, "home", "tx")
-        clients.submit("t0", "shipped", clients.new_model("shipped", "product", size), tries=1, at_node="home", must_work="D160")
+        clients.submit("t0", "shipped", clients.new_model("shipped", "product", size), tries=1, at_node="home", must_work="350")
         return carried(c, "home", "tx") - before
     besides = sent(0)
     for mbit, queue_ms, size in [(10, 200, 16e6), (5, 200, 4e6), (5, 200, 8e6), (5, 200, 16e6), (2, 200, 1e6), (2, 200, 4e6), (1, 200, 5e5), (1, 200, 2e6), (1, 1000, 2e6)]:
@@ -116,7 +116,7 @@ def broken_transfers(c, clients, rng):
     with narrow(c, c.members, up=50, down=50), narrow(c, c.hospitals, down=20):
         for how in rng.sample(["killed", "paused", "cut_off", "emptied"], 4):
             with c.fault("lying", ["m0"], rng.choice(["discard", "bluff", "mislead"])):
-                sent = send(deadline=("D160", 75))
+                sent = send(deadline=("350", 75))
                 with c.fault(how, rng.sample(c.members[1:], 1)):
                     each(lambda thread: thread.join(80), sent)
         send()
@@ -136,9 +136,9 @@ def lost_fragments(c, clients, rng):
         return sent
     with narrow(c, ["h0"], up=2, down=10):
         for how, *details in [("half_cut", others), ("paused",), ("lying", "discard"), ("half_cut", c.hospitals), ("lying", "mislead"), ("slowed", 0.05), ("emptied",)]:
-            sent = send(deadline=("B8", 40))
+            sent = send(deadline=("7", 40))
             with c.fault(how, faulty, *details):
-                each(lambda thread: thread.join(45), sent + send(deadline=("B8", 40)))
+                each(lambda thread: thread.join(45), sent + send(deadline=("7", 40)))
         for count in (4, 12):
             send()
             churn(c, rng, 1, members=[count])
@@ -158,7 +158,7 @@ def missed_deadlines(c, clients, rng):
     sleep(6)
     with c.fault("lying", ["h2"], "stall"):
         for name in c.challenges:
-            clients.submit("t0", name, clients.new_model(name, "linear"), deadline=("D8", 20))
+            clients.submit("t0", name, clients.new_model(name, "linear"), deadline=("37", 20))
 
 
 @scenario
@@ -169,21 +169,21 @@ def half_cut_hospital(c, clients, rng):
     last, *lost = rng.sample(c.members, 4)
     def send(promise):
         each(lambda job: clients.submit("t0", job[0], clients.new_model(*job), deadline=(promise, 25)), zip(c.challenges, ("linear", "product")))
-    c.network.link(["h1"], lost, deliver=False)  # which is no fault, so D7 applies
-    send("D7")
+    c.network.link(["h1"], lost, deliver=False)  # which is no fault, so promise 14 applies
+    send("14")
     sleep(10)
     with c.fault("half_cut", ["h1"], [last]):
         for _ in range(3):
-            send("D8")
+            send("37")
     c.network.link(["h1"], lost, deliver=True)
 
 
-@promise("D160", "A narrow line fails no submission, and carries at most 1.3 times what its party needs. D7 shows that it costs no hospital its place.")
+@promise("350", "A narrow line fails no submission, and carries at most 1.3 times what its party needs. Promise 14 shows that it costs no hospital its place.")
 def each_byte_about_once(h):
     for e in h.of["line"]:
         yield e["carried"] <= 1.3 * e["needed"], f"the line of {e['node']} carried {e['carried'] / 1e6:.1f} MB for {e['needed'] / 1e6:.1f}"
 
 
-@caught_by("D160", "team-on-dsl")
+@caught_by("350", "team-on-dsl")
 def model_is_sent_twice(h):
     return [{**h.of["line"][0], "carried": 2 * h.of["line"][0]["needed"]}]

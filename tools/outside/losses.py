@@ -13,7 +13,7 @@ def kept_its_disk(h, member, since, until):
     return not any(f["node"] == member and f["how"] in ("emptied", "rolled_back", "restored", "forked") and since <= f["ended"] and f["began"] <= until for f in h.faults)
 
 
-@promise("D148", "Nothing is lost but what a quorum of operators signed away, in a plan that names every member not heard.")
+@promise("343", "Nothing is lost but what a quorum of operators signed away, in a plan that names every member not heard.")
 def only_what_was_signed_away(h):
     liars = {e["node"] for e in h.of["lie"]}
     for plan in h.of["plan"]:
@@ -32,7 +32,7 @@ def only_what_was_signed_away(h):
         yield c["answer"]["submission"] in h.last_statuses, f"{describe(h, c)}; in the end nobody shows it, and no plan gave it up"
 
 
-@promise("D140", "While the folders in reach could all lack something saved, members sign nothing, and say what to run.")
+@promise("344", "While the folders in reach could all lack something saved, members sign nothing, and say what to run.")
 def nothing_is_signed(h):
     sent = first_sent(h)
     for e in h.of["disks lost"]:
@@ -53,7 +53,7 @@ def nothing_is_signed(h):
         yield CURE in e[source], f"the {source} of {e['node']} names no cure: {e[source][-300:]!r}"
 
 
-@promise("D141", "A survivor that meets a newer generation stops, and keeps its folder.")
+@promise("345", "A survivor that meets a newer generation stops, and keeps its folder.")
 def survivors_stop(h):
     for plan in (plan for plan in h.of["plan"] if plan["without"]):
         for member in plan["without"]:
@@ -75,7 +75,7 @@ def conflict(a, b):
     return b["rows"][:len(a["rows"])] != a["rows"] or (a["height"] == b["height"] and a["state"] != b["state"])
 
 
-@promise("D142", "Of two members that hold different histories and reach each other, one says so, and is not ready.")
+@promise("346", "Of two members that hold different histories and reach each other, one says so, and is not ready.")
 def different_histories(h):
     reads = sorted(h.reads + h.signed_away["read"], key=lambda read: read["at"])
     for e in (e for e in h.of["standing"] if e["why"] == "reunited"):
@@ -89,7 +89,7 @@ def different_histories(h):
                     f"at {h.when(e['at'])} two members hold different histories, and say {both}"
 
 
-@promise("D143", "No restore lets a privacy budget be spent twice, or the sums of two histories expose a hospital.")
+@promise("347", "No restore lets a privacy budget be spent twice, or the sums of two histories expose a hospital.")
 def no_budget_is_spent_twice(h):
     ever = [e["score"] for e in h.of["score"] + h.signed_away["score"] if not e["score"]["final"]]
     for name, terms in h.challenges.items() if h.of["disks lost"] else []:
@@ -105,7 +105,7 @@ def no_budget_is_spent_twice(h):
             yield cost <= min(part_of_the_budget(terms["noise"]), stated * 1.001), f"in all histories the scores of {name} cost {cost:.4f} of its budget, and state {stated:.4f}"
 
 
-@promise("D144", "A rebuilding member never gives up on evidence that its peers hold, even on a narrow line.")
+@promise("348", "A rebuilding member never gives up on evidence that its peers hold, even on a narrow line.")
 def narrow_rebuild(h):
     for e in h.of["narrow rebuild"]:
         needed = e["due"] * 8 / e["mbit"] / 1e6
@@ -113,43 +113,43 @@ def narrow_rebuild(h):
         yield e["holds"] >= 0.95 * e["due"] > 0, f"{e['node']} took in {e['received']} bytes, and holds {e['holds']} of the {e['due']} that a peer had"
 
 
-@caught_by("D148", "signed-loss")
+@caught_by("343", "signed-loss")
 def plan_names_nobody(h):
     h.of["plan"][0]["unheard"] = []
 
 
-@caught_by("D148", "l220")
+@caught_by("343", "l220")
 def plan_is_older_than_a_survivor(h):
     h.of["plan"][0]["height"] = 1
 
 
-@caught_by("D140", "l220")
+@caught_by("344", "l220")
 def restored_member_answers(h):
     e = h.of["disks lost"][0]
     return [{**h.reads[0], "sent": e["began"] + 1, "at": e["began"] + 2}]
 
 
-@caught_by("D141", "signed-loss")
+@caught_by("345", "signed-loss")
 def survivor_is_wiped(h):
     h.of["folder"][-1]["sizes"] = {}
 
 
-@caught_by("D142", "signed-loss")
+@caught_by("346", "signed-loss")
 def survivor_says_nothing(h):
     for its in next(e for e in h.of["standing"] if e["why"] == "reunited")["members"].values():
         its.update(ready=True, says="ok")
 
 
-@caught_by("D143", "signed-loss")
+@caught_by("347", "signed-loss")
 def lost_scores_are_paid_for_again(h):
     return [{**e, "ref": f"again-{e['ref']}", "score": {**e["score"], "privacy": {**e["score"]["privacy"], "coin": e["ref"]}}} for e in h.signed_away["score"]]
 
 
-@caught_by("D143", "lost-score")
+@caught_by("347", "lost-score")
 def pending_tally_is_summed_again(h):
     return [{**e, "ref": f"again-{e['ref']}", "score": {**e["score"], "hospitals": h.setup["hospitals"][:5]}} for e in h.signed_away["score"]]
 
 
-@caught_by("D144", "narrow-rebuild")
+@caught_by("348", "narrow-rebuild")
 def member_gives_up(h):
     return [{**h.of["narrow rebuild"][0], "holds": 0}]

@@ -1,4 +1,4 @@
-"""The judge: a pure function from a history to findings. The ids are those of docs/reference/promise-list.md.
+"""The judge: a pure function from a history to findings. The numbers are those of docs/promises.md.
 
 Each check yields (whether the promise held, what was seen) for every occasion on which it could have been broken."""
 import bisect
@@ -189,7 +189,7 @@ def stalls(h):
 
 # The brief
 
-@promise("B1", "A submission is saved only once 2f+1 members have committed it.")
+@promise("1", "A submission is saved only once 2f+1 members have committed it.")
 def saved_by_a_quorum(h):
     sent = first_sent(h)
     for start, end in h.outages():
@@ -201,16 +201,16 @@ def saved_by_a_quorum(h):
         yield is_a_quorum(h, e["certifiers"]), f"the receipt of tally {e['tally']} has the signatures of {e['certifiers']}"
 
 
-@promise("B2", "A saved submission is never lost.")
+@promise("2", "A saved submission is never lost.")
 def never_lost(h):
     for c in h.confirmed:
         last = h.last_statuses.get(c["answer"]["submission"], {})
         same = all(last.get(k) == c["answer"][k] for k in ("tally", "team", "challenge", "model_sha256", "saved", "saved_height"))
-        if any("answer" in s and s["team"] == c["team"] for s in h.closing("team status")):  # no answer at all is B8's
+        if any("answer" in s and s["team"] == c["team"] for s in h.closing("team status")):  # no answer at all is promise 7's
             yield same, f"{describe(h, c)}; in the end its team is shown {last or 'nothing'}"
 
 
-@promise("B3", "All members show the same order.")
+@promise("3", "All members show the same order.")
 def one_order(h):
     states, boards = {}, {}
     for read in sorted(h.reads, key=lambda r: -len(r["rows"])):
@@ -224,7 +224,7 @@ def one_order(h):
     yield len(set(digests.values())) <= 1, f"the members' blocks differ: {digests}"
 
 
-@promise("B4", "A score is exactly the sum over the hospitals that it names.")
+@promise("4", "A score is exactly the sum over the hospitals that it names.")
 def exactly_the_sum(h):
     for score in h.scores.values():
         if not h.challenges[score["challenge"]]["noise"]:
@@ -239,7 +239,7 @@ def exactly_the_sum(h):
         yield abs(along) < 6 * math.sqrt(length), f"the noise follows the true counts, by {along / math.sqrt(length):.1f} standard deviations"
 
 
-@promise("B5", "Every score has a receipt whose proofs hold.")
+@promise("5", "Every score has a receipt whose proofs hold.")
 def proofs_hold(h):
     for c in h.calls:
         if c.get("reason") == "bad_receipt" and c["command"] != "verify forged":
@@ -249,14 +249,14 @@ def proofs_hold(h):
             yield c["answer"]["inference_checked"] == score["inference_proved"], f"the proofs of inference of tally {score['tally']} were not checked"
 
 
-@promise("B6", "A score never covers fewer than K hospitals.")
+@promise("6", "A score never covers fewer than K hospitals.")
 def at_least_k(h):
     for score in h.scores.values():
         names = score["hospitals"]
         yield len(names) == len(set(names)) >= h.challenges[score["challenge"]]["min_hospitals"], f"tally {score['tally']} covers {names}"
 
 
-@promise("B7", "Without enough hospitals a score stays pending: none names a hospital that could not report.")
+@promise("306", "Without enough hospitals a score stays pending: none names a hospital that could not report.")
 def no_absent_hospital_is_named(h):
     sent, shown = first_sent(h), {}
     for c, score in h.sightings:
@@ -266,7 +266,7 @@ def no_absent_hospital_is_named(h):
             yield fault["node"] not in score["hospitals"], f"tally {score['tally']} names {fault['node']}, which was {fault['how']} throughout"
 
 
-@promise("B8", "Scores publish while t members are up: nothing stalls, and nothing is pending for ever.")
+@promise("7", "Scores publish while t members are up: nothing stalls, and nothing is pending for ever.")
 def scores_publish(h):
     for gap, _, detail in stalls(h):
         yield gap <= STALL, detail
@@ -282,7 +282,7 @@ def scores_publish(h):
         yield "answer" in c and c["answer"].get("pending", 0) <= excused, f"in the end, {c.get('answer', {}).get('pending')} pending; {describe(h, c)}"
 
 
-@promise("B9", "Without t members, scores wait and are never guessed.")
+@promise("8", "Without t members, scores wait and are never guessed.")
 def never_guessed(h):
     sent = first_sent(h)
     for start, end in h.outages():
@@ -298,7 +298,7 @@ def only_adds(old, new):
     return old == new
 
 
-@promise("B10", "A score, once shown, never changes or disappears.")
+@promise("9", "A score, once shown, never changes or disappears.")
 def never_changes(h):
     read_at_last = {(c["challenge"], c["final"]) for c in h.last_boards}
     by_an_older_program = {e["ref"] for e in h.of["score"] for upgrade in h.of["upgrade"] if e["at"] < upgrade["at"]}  # a newer one may show more of a score
@@ -312,7 +312,7 @@ def never_changes(h):
         yield not missing, f"the board at {h.when(board['sent'])} lacks tallies {sorted(missing)}, which had been shown"
 
 
-@promise("B11", "A team has 20 submissions a day, and no more; a refusal for that is true.")
+@promise("10", "A team has 20 submissions a day, and no more; a refusal for that is true.")
 def quota(h):
     days = collections.defaultdict(dict)
     for status in [c["answer"] for c in h.confirmed] + list(h.last_statuses.values()) + list(filter(is_first, h.scores.values())):
@@ -330,7 +330,7 @@ def quota(h):
             yield c["answer"]["quota_left"] == (0 if c["team"] in revoked(h) else QUOTA - used), f"{c['team']} has {used} saved, and is told that {c['answer']['quota_left']} are left"
 
 
-@promise("B12", "No record and no hospital's result is found in plaintext outside it.")
+@promise("11", "No record and no hospital's result is found in plaintext outside it.")
 def no_plaintext(h):
     return nothing_is_found(h, "members", "teams", "hospitals")
 
@@ -340,21 +340,21 @@ def nothing_is_found(h, *among):
         yield not search["found"], f"found {search['found'][:5]}"
 
 
-@promise("B13", "No hospital's folder holds another's records or results. D77 shows that it is told only its own.")
+@promise("307", "No hospital's folder holds another's records or results. Promise 328 shows that it is told only its own.")
 def nothing_of_another_hospital(h):
     yield from nothing_is_found(h, "hospitals")
     for search in (e for e in h.of["search"] if e["among"] == "hospitals"):
         yield search["at_home"], "the search does not even find hospitals' own records, so it shows nothing"
 
 
-@promise("B14", "A slow or paused member freezes nothing.")
+@promise("308", "A slow or paused member freezes nothing.")
 def no_member_freezes_scores(h):
     for gap, began, detail in stalls(h):
         if any(f["how"] == "paused" and f["node"] in h.members and f["surely_from"] <= began + gap / 2 <= f["surely_until"] for f in h.faults):
             yield gap <= STALL, detail
 
 
-@promise("B15", "Dropouts expose no hospital: no combination of sums covers fewer than K.")
+@promise("12", "Dropouts expose no hospital: no combination of sums covers fewer than K.")
 def no_subtraction(h):
     panels = collections.defaultdict(set)
     for score in h.scores.values():
@@ -389,13 +389,13 @@ def is_a_quorum(h, names):
     return set(names) <= set(h.members) and len(set(names)) >= h.setup["quorum"]
 
 
-@promise("B16", "Each score is decrypted with the signed shares of t members, and any t will do.")
+@promise("27", "Each score is decrypted with the signed shares of t members, and any t will do.")
 def t_shares(h):
     for e in h.of["receipt"]:
         yield is_a_quorum(h, e["sharers"]), f"tally {e['tally']} was decrypted by {e['sharers']}"
 
 
-@promise("B18", "A training job ends through faults, with the model that the records give.")
+@promise("26", "A training job ends through faults, with the model that the records give.")
 def training(h):
     for job in h.of["job"]:
         if not job.get("stopped"):
@@ -411,12 +411,12 @@ def training(h):
             yield 0 < job["epsilon"] <= 2, f"a job of epsilon 2 states {job['epsilon']}"
 
 
-@promise("B19", "Nothing that teams are given, or can ask the ledger for, holds a test record.")
+@promise("310", "Nothing that teams are given, or can ask the ledger for, holds a test record.")
 def teams_see_no_record(h):
     return nothing_is_found(h, "teams")
 
 
-@promise("B20", "Each hospital in a score has committed to its whole set, once and for all, and has signed a report with a proof.")
+@promise("311", "Each hospital in a score has committed to its whole set, once and for all, and has signed a report with a proof.")
 def commitments(h):
     first = {}
     for e in (e for e in h.of["receipt"] if e["tally"] in h.last_scores):
@@ -429,7 +429,7 @@ def commitments(h):
 
 # The documents
 
-@promise("D1", "An answer never goes back in time.")
+@promise("15", "An answer never goes back in time.")
 def never_back_in_time(h):
     answers = h.reads + [{**c, "height": c["answer"]["height"], "member": c["command"]} for c in h.calls
                          if c["command"] in ("leaderboard", "consortium") and "answer" in c]
@@ -441,7 +441,7 @@ def never_back_in_time(h):
         yield answer["height"] >= greatest, f"{answer['member']} answered from height {answer['height']} at {h.when(answer['sent'])}, after {greatest} had been seen"
 
 
-@promise("D2", "A member that cannot reach a quorum answers no read.")
+@promise("312", "A member that cannot reach a quorum answers no read.")
 def no_answer_without_a_quorum(h):
     for period in h.outages():
         answered = [f"{r['member']} at {h.when(r['sent'])}" for r in h.reads if within(period, r)]
@@ -452,7 +452,7 @@ def no_answer_without_a_quorum(h):
             yield not answered, f"{fault['node']} was cut off, and answered at {answered[:3]}"
 
 
-@promise("D3", "Nothing is pending 60 s after the last fault.")
+@promise("20", "Nothing is pending 60 s after the last fault.")
 def soon_after_the_faults(h):
     for c in h.confirmed:
         score = h.last_scores.get(c["answer"]["tally"])
@@ -461,7 +461,7 @@ def soon_after_the_faults(h):
             yield late <= 60, f"tally {score['tally']} was published {late:.0f} s after the last fault"
 
 
-@promise("D4", "No process ends by itself, but for a clean stop on a full disk or after retiring.")
+@promise("22", "No process ends by itself, but for a clean stop on a full disk or after retiring.")
 def no_crash(h):
     yield True, "the nodes ran"
     for e in h.of["exit"]:
@@ -471,7 +471,7 @@ def no_crash(h):
             yield False, describe(h, c)
 
 
-@promise("D5", "A command keeps to its timeout, a wait ends with its score, and a node stops when told.")
+@promise("313", "A command keeps to its timeout, a wait ends with its score, and a node stops when told.")
 def no_hang(h):
     published = {s["submission"] for s in h.last_scores.values()}
     for c in h.calls:
@@ -484,7 +484,7 @@ def no_hang(h):
         yield False, e["what"]
 
 
-@promise("D6", "Every node recovers: it is ready, and each member is whole and serves every block and receipt.")
+@promise("19", "Every node recovers: it is ready, and each member is whole and serves every block and receipt.")
 def recovery(h):
     for e in h.of["recovery"]:
         yield e["whole"] and e["took"] <= 60, f"{e['node']} was {'whole' if e['whole'] else 'not whole'} after {e['took']:.0f} s: {e['says']}"
@@ -508,7 +508,7 @@ def lies_still_arriving(h):
         yield from ((fault["node"], fault["began"], at) for at in refused.values())
 
 
-@promise("D7", "With no fault at any hospital, the cohort is everyone, whatever befalls the members.")
+@promise("14", "With no fault at any hospital, the cohort is everyone, whatever befalls the members.")
 def nobody_healthy_is_left_out(h):
     late = list(lies_still_arriving(h))
     for score in h.scores.values():
@@ -519,10 +519,10 @@ def nobody_healthy_is_left_out(h):
                 yield not absent, f"tally {score['tally']}, published at {h.when(end)}, leaves out {sorted(absent)}"
 
 
-TITLES["D8"] = "An absent hospital costs one wait, and scores go on without it."
+TITLES["37"] = "An absent hospital costs one wait, and scores go on without it."
 
 
-@promise("D9", "A second score is of an earlier submission, over a cohort that is new to it: everyone who is neither revoked nor gone.")
+@promise("110", "A second score is of an earlier submission, over a cohort that is new to it: everyone who is neither revoked nor gone.")
 def second_scores(h):
     cohorts = collections.Counter((whose(s), frozenset(s["hospitals"])) for s in h.last_scores.values() if not s["final"])
     narrower = collections.Counter()
@@ -537,7 +537,7 @@ def second_scores(h):
             yield narrower[score["team"], score["challenge"], cohort] == 1, f"{name}, with fewer records, which only a team's best may have"
 
 
-@promise("D10", "Once hospitals are back or revoked, nothing stays ranked apart.")
+@promise("114", "Once hospitals are back or revoked, nothing stays ranked apart.")
 def nothing_stays_apart(h):
     for board in (b for b in h.last_boards if not b["final"]):
         scores = [h.scores[ref] for ref in references(board["answer"]["groups"])]
@@ -572,7 +572,7 @@ def part_of_the_budget(noise):
     return noise.get("takes", 1 - noise.get("leaves", 0))
 
 
-@promise("D11", "Every count has its noise, with no bias and the variance that was paid for.")
+@promise("82", "Every count has its noise, with no bias and the variance that was paid for.")
 def noise_is_as_stated(h):
     for score in h.scores.values():
         privacy, noisy = score["privacy"], bool(h.challenges[score["challenge"]]["noise"])
@@ -585,7 +585,7 @@ def noise_is_as_stated(h):
         yield abs((z * z).mean() - 1) < 6 * math.sqrt(2 / len(z)) + 0.02, f"{len(z)} draws of noise have {(z * z).mean():.2f} times the stated variance"
 
 
-@promise("D12", "Each score has a coin and noise of its own.")
+@promise("88", "Each score has a coin and noise of its own.")
 def noise_is_fresh(h):
     owners = {}
     for score, _, noise, _ in noisy_scores(h):
@@ -605,7 +605,7 @@ def share_spent(terms, scores):
     return sum(counts * 1.02 * len(s["hospitals"]) / (len(s["hospitals"]) - 1) / s["privacy"]["sigma"] ** 2 for s in scores) / rho
 
 
-@promise("D13", "A privacy budget is never passed, nor a team's number of scores.")
+@promise("85", "A privacy budget is never passed, nor a team's number of scores.")
 def budget(h):
     for name, terms in h.challenges.items():
         if not terms["noise"]:
@@ -623,7 +623,7 @@ def budget(h):
                 yield saved[c["team"]] >= terms["noise"]["scores_per_team"], f"{describe(h, c)}; it has {saved[c['team']]}"
 
 
-@promise("D14", "A score says that inference was proved exactly when that was due, and on as many records.")
+@promise("23", "A score says that inference was proved exactly when that was due, and on as many records.")
 def extent_of_proofs(h):
     for score in h.scores.values():
         sample, proof = h.challenges[score["challenge"]]["proof_sample"], score["proof"]
@@ -654,7 +654,7 @@ def best_by_luck(h, score, figure):
     return chance + min(6 * score["privacy"]["sigma"] * np.linalg.norm(slopes - slopes.mean()), 5 * 0.04)
 
 
-@promise("D15", "Metrics follow from the counts, and a board ranks each cohort by itself, best first.")
+@promise("61", "Metrics follow from the counts, and a board ranks each cohort by itself, best first.")
 def metrics(h):
     for score in h.scores.values():
         tables = [t for t in score.get("tables", [score]) if t.get("kind") not in ("survival", "number")] if predicts(h, score) else [score]
@@ -688,20 +688,20 @@ def metrics(h):
             yield all(order == sorted(order, reverse=True) for order in orders) and all(set(s["hospitals"]) == set(group["hospitals"]) for s in scores), f"a table of {board['challenge']} is mixed or out of order"
 
 
-@promise("D16", "A receipt verifies offline, and not with one bit changed.")
+@promise("31", "A receipt verifies offline, and not with one bit changed.")
 def receipts(h):
     for c in h.calls:
         if c["command"] in ("verify", "verify forged"):
             yield ("answer" in c) == (c["command"] == "verify"), describe(h, c)
 
 
-@promise("D17", "The audit passes an honest history.")
+@promise("32", "The audit passes an honest history.")
 def audit(h):
     for c in h.closing("audit"):
         yield c.get("answer", {}).get("passed"), describe(h, c)
 
 
-@promise("D18", "No honest party goes on record as a liar.")
+@promise("18", "No honest party goes on record as a liar.")
 def no_false_accusation(h):
     twins = {e["node"] for e in h.of["twin"] if e["node"] in h.members} | {e["node"] for e in h.of["lie"]}
     for c in h.closing("consortium"):
@@ -710,7 +710,7 @@ def no_false_accusation(h):
             yield not honest, f"on record: {honest[:3]}"
 
 
-@promise("D19", "A refusal is true and changes nothing, and a bad model is refused.")
+@promise("16", "A refusal is true and changes nothing, and a bad model is refused.")
 def refusals(h):
     kept = {whose(s): s for s in h.last_statuses.values()}
     for c in h.submits:
@@ -720,21 +720,21 @@ def refusals(h):
             yield not status, f"{describe(h, c)}; yet it is on the ledger, saved at {status and h.when(seconds(status['saved']))}"
 
 
-@promise("D20", "Only what an invited team sent is saved in its name.")
+@promise("17", "Only what an invited team sent is saved in its name.")
 def only_what_was_sent(h):
     sent = first_sent(h)
     for shown in list(h.last_statuses.values()) + list(h.scores.values()):
         yield whose(shown) in sent, f"nobody sent tally {shown['tally']} of {shown['team']}"
 
 
-@promise("D21", "The same model, sent again, counts once.")
+@promise("314", "The same model, sent again, counts once.")
 def counts_once(h):
     tallies = {}
     for shown in [c["answer"] for c in h.confirmed] + list(h.last_statuses.values()):
         yield tallies.setdefault(whose(shown), shown["tally"]) == shown["tally"], f"tallies {tallies[whose(shown)]} and {shown['tally']} are one model of one team"
 
 
-@promise("D23", "A challenge closes on time: nothing is saved after, and nothing is refused before.")
+@promise("64", "A challenge closes on time: nothing is saved after, and nothing is refused before.")
 def close(h):
     sent = first_sent(h)
     withdrawn = {e["challenge"] for e in h.of["amended"] if "withdrawn" in e}
@@ -748,7 +748,7 @@ def close(h):
             yield c["at"] >= closing_time(h, c["challenge"]), describe(h, c)
 
 
-@promise("D24", "A final scores each team's choice, or else its latest, after the close and over one cohort.")
+@promise("65", "A final scores each team's choice, or else its latest, after the close and over one cohort.")
 def final(h):
     for board in (b for b in h.last_boards if b["final"]):
         name, closes = board["challenge"], closing_time(h, board["challenge"])
@@ -767,7 +767,7 @@ def final(h):
         yield len({frozenset(s["hospitals"]) for s in finalists}) <= 1 and all(seconds(s["published"]) >= closes for s in finalists), f"the final of {name} is early, or has two cohorts"
 
 
-@promise("D25", "A quorum can replace a member or deal fresh shares, while scoring goes on.")
+@promise("48", "A quorum can replace a member or deal fresh shares, while scoring goes on.")
 def change_of_members(h):
     for c in (c for c in h.closing("consortium") if "answer" in c):
         names = {m["name"] for m in c["answer"]["members"]}
@@ -783,7 +783,7 @@ def change_of_members(h):
         yield e["after"] > e["before"], f"at {h.when(e['at'])} the roster is still number {e['after']}, so a false deal has held fresh shares up"
 
 
-@promise("D26", "Only f+1 members set a submission aside, only before its seal, and it is then never scored.")
+@promise("103", "Only f+1 members set a submission aside, only before its seal, and it is then never scored.")
 def setting_aside(h):
     passed = {c["tally"] for c in h.calls if c["command"] == "set-aside" and any(m["passed"] for m in c.get("answer", {}).get("motions", []))}
     for status in h.last_statuses.values():
@@ -791,7 +791,7 @@ def setting_aside(h):
             yield status["stage"] == "set aside" and status["tally"] in set_aside(h) and status["tally"] not in h.last_scores, f"tally {status['tally']} is {status['stage']}"
 
 
-@promise("D27", "An amendment takes effect, and after a withdrawal nothing more is saved.")
+@promise("123", "An amendment takes effect, and after a withdrawal nothing more is saved.")
 def amendments(h):
     sent = first_sent(h)
     for e, c in itertools.product(h.of["amended"], h.closing("challenge")):
@@ -802,7 +802,7 @@ def amendments(h):
                    and ("closes" not in e or seconds(shown["closes"]) == e["closes"])), f"{e['challenge']} is not as amended; saved after its withdrawal: {late}"
 
 
-@promise("D28", "A score is counted in the bins that its team sent, and each subgroup's counts are exact.")
+@promise("112", "A score is counted in the bins that its team sent, and each subgroup's counts are exact.")
 def bins_and_subgroups(h):
     for score in h.scores.values():
         terms = h.challenges[score["challenge"]]
@@ -834,7 +834,7 @@ def standard_noise(z):
         yield abs(np.square(z).mean() - 1) < 6 * math.sqrt(2 / len(z)) + 0.02, f"{len(z)} draws of noise have {np.square(z).mean():.2f} times the stated variance"
 
 
-@promise("D29", "f+1 members can revoke a key, which can then do nothing more.")
+@promise("49", "f+1 members can revoke a key, which can then do nothing more.")
 def revocation(h):
     sent = first_sent(h)
     for e, score in itertools.product(h.of["revoked"], h.scores.values()):
@@ -842,7 +842,7 @@ def revocation(h):
             yield e["node"] not in score["hospitals"], f"tally {score['tally']} names {e['node']}, which was revoked before it was sent"
 
 
-@promise("D32", "While f members lie, every question gets its answer, and not another's.")
+@promise("318", "While f members lie, every question gets its answer, and not another's.")
 def despite_lying_members(h):
     for e in (e for e in h.of["liar"] if e["node"] in h.members):
         yield any(lie["node"] == e["node"] for lie in h.of["lie"]), f"{e['node']} told no lie, so the scenario shows nothing"
@@ -854,7 +854,7 @@ def despite_lying_members(h):
             yield c["about"] in tallies, f"{describe(h, c)}; it asked about tally {c['about']}, and was shown the scores {tallies}"
 
 
-@promise("D33", "A false report never counts, and whoever signs false proofs goes on record.")
+@promise("28", "A false report never counts, and whoever signs false proofs goes on record.")
 def false_reports(h):
     true = {(e["node"], e["tally"]) for e in h.of["true report"]}
     for node, tally in {(e["node"], e["tally"]) for e in h.of["lie"] if e["about"] == "report"} - true:
@@ -867,7 +867,7 @@ def false_reports(h):
             yield len(listed) == 1, f"{e['node']} dealt {e['how']!r} in ceremony {e['ceremony']}, and is on record for that {len(listed)} times"
 
 
-@promise("D42", "No hospital moves a score's average by its noise. D11 shows that it did send the extremes.")
+@promise("83", "No hospital moves a score's average by its noise. Promise 82 shows that it did send the extremes.")
 def noise_cannot_be_aimed(h):
     gains = [(2 * np.eye(len(score["matrix"])).ravel() - 1) * noise / spread(h, score) for score, _, noise, _ in noisy_scores(h) if aimers(h, score)]
     if gains:
@@ -881,12 +881,12 @@ def pried(h, about):
         yield bool(e["given_by"]) == e["allowed"], f"{e['caller'] or 'a stranger'} asked for {about} of tally {e['tally']} at {h.when(e['at'])}, and got them from {e['given_by']}"
 
 
-@promise("D31", "No share of a sum is given before its seal, and none is made for anybody but a member.")
+@promise("13", "No share of a sum is given before its seal, and none is made for anybody but a member.")
 def no_share_before_the_seal(h):
     return pried(h, "shares")
 
 
-@promise("D36", "Counts that are possible but false never get into a proved score.")
+@promise("24", "Counts that are possible but false never get into a proved score.")
 def favoured_counts(h):
     sent = first_sent(h)
     for lie in (e for e in h.of["lie"] if e["how"] == "favour"):
@@ -898,37 +898,37 @@ def favoured_counts(h):
                 yield lie["node"] not in score["hospitals"], f"tally {score['tally']} names {lie['node']}, which favoured the model"
 
 
-@promise("D49", "Only members and seated hospitals can fetch a model.")
+@promise("46", "Only members and seated hospitals can fetch a model.")
 def models_are_secret(h):
     return pried(h, "models")
 
 
-@promise("D50", "No replay counts, and no entry whose signature is false.")
+@promise("47", "No replay counts, and no entry whose signature is false.")
 def replays(h):
     for e in h.of["replayed"]:
         yield e["sent"] and not e["twice"] and not e["spoilt"], f"of {e['sent']} entries that were sent again, the blocks hold {e['twice']} twice, and {e['spoilt']} that were spoilt"
 
 
-@promise("D47", "A hospital only dials out.")
+@promise("320", "A hospital only dials out.")
 def hospitals_do_not_listen(h):
     for e in h.of["listening"]:
         yield e["ports"] == [e["monitor"]], f"{e['node']} listens on {e['ports']}"
 
 
-@promise("D53", "Damaged blobs and archives are mended, and a member with a damaged database goes on or names the cure.")
+@promise("141", "Damaged blobs and archives are mended, and a member with a damaged database goes on or names the cure.")
 def damage_is_found(h):
     for e in h.of["rotten"]:
         yield e["works"] or "delete" in e["log"], f"at {h.when(e['at'])} {e['node']} {'runs' if e['runs'] else 'has ended'}, and names no cure: {e['log'][-400:]!r}"
 
 
-@promise("D56", "A flood starves nobody, and takes no member past 1 GiB.")
+@promise("39", "A flood starves nobody, and takes no member past 1 GiB.")
 def floods(h):
     for e in h.of["flood"]:
         yield e["connections"] > 1000, f"the flood had only {e['connections']} connections, so the scenario shows nothing"
         yield max(e["peaks_mib"].values()) <= 1024, f"the members took {e['peaks_mib']} MiB"
 
 
-@promise("D59", "The quota follows the UTC day, and wrong clocks at under a quorum neither stop the ledger nor move its time ahead.")
+@promise("45", "The quota follows the UTC day, and wrong clocks at under a quorum neither stop the ledger nor move its time ahead.")
 def clocks(h):
     if not h.of["clocks"]:
         return
@@ -942,7 +942,7 @@ def clocks(h):
         yield used >= QUOTA, f"{describe(h, c)}; it had used {used} on that day"
 
 
-@promise("D65", "A job's sums have the noise that it paid for, and a hospital is only in jobs that it allows, within a budget that outlasts its disk.")
+@promise("69", "A job's sums have the noise that it paid for, and a hospital is only in jobs that it allows, within a budget that outlasts its disk.")
 def training_is_private(h):
     policies, spent, z = {(e["challenge"], e["hospital"]): e for e in h.of["policy"]}, collections.Counter(), []
     for job in (job for job in h.of["job"] if job.get("sums")):
@@ -962,7 +962,7 @@ def training_is_private(h):
     yield from standard_noise(z)
 
 
-@promise("D67", "A job that stops early still gives the model of its finished rounds. B18 shows that it is the right one.")
+@promise("325", "A job that stops early still gives the model of its finished rounds. Promise 26 shows that it is the right one.")
 def stopped_jobs(h):
     for job in (job for job in h.of["job"] if job.get("stopped")):
         yield job["verified"] and job["error"] and job["rounds"] == len(job["sums"]) - 1 < job["terms"]["rounds"], f"a stopped job gave {job['rounds']} rounds: {job['error']}"
@@ -981,7 +981,7 @@ def figures_of(counts):
     return figures
 
 
-@promise("D69", "Every figure of a matrix is scikit-learn's, in subgroups too, and bins hide no more of AUROC and Brier than a score says.")
+@promise("60", "Every figure of a matrix is scikit-learn's, in subgroups too, and bins hide no more of AUROC and Brier than a score says.")
 def every_figure(h):
     for score in (s for s in h.scores.values() if s["privacy"]["kind"] == "exact" and not predicts(h, s)):
         model = h.models[score["model_sha256"]]
@@ -1001,14 +1001,14 @@ def every_figure(h):
                             f"tally {score['tally']} has the {figure} {shown[figure]:.4f}, not {value:.4f}, and says that bins could hide {shown['bins_could_hide'][figure]:.4f}"
 
 
-@promise("D77", "A hospital is shown its own true results, and a finalist's only once that is published.")
+@promise("328", "A hospital is shown its own true results, and a finalist's only once that is published.")
 def own_results(h):
     for c in (c for c in h.calls if c["command"] == "own results" and "answer" in c):
         for own in c["answer"]["motions"]:  # as which every list is recorded
             yield counts_are_exact(h, {**h.last_scores[own["tally"]], "hospitals": [c["hospital"]]}, own), f"{c['hospital']} is shown other counts than its own for tally {own['tally']}"
 
 
-@promise("D129", "Scores with no proof of inference are ranked apart from proved ones, and below them.")
+@promise("289", "Scores with no proof of inference are ranked apart from proved ones, and below them.")
 def unproved_scores_come_last(h):
     for board in h.last_boards:
         kinds = collections.defaultdict(list)
@@ -1017,7 +1017,7 @@ def unproved_scores_come_last(h):
         yield all(kind in ([{True}], [{False}], [{True}, {False}]) for kind in kinds.values()), f"the tables of {board['challenge']} are proved thus: {list(kinds.values())}"
 
 
-@promise("D134", "No hospital holds over 75% of the records, or of a subgroup's, in any set whose sum follows from the scores.")
+@promise("319", "No hospital holds over 75% of the records, or of a subgroup's, in any set whose sum follows from the scores.")
 def no_hospital_dominates(h):
     panels = collections.defaultdict(list)
     for score in h.scores.values():
@@ -1034,40 +1034,40 @@ def no_hospital_dominates(h):
             yield shares.max() <= 0.75, f"one of {[n for n, i in zip(tables, sets[shares.argmax()]) if i]} holds {shares.max():.0%} of their records at the sites {sites} in {challenge}"
 
 
-TITLES["D51"] = "A client that has seen the lost history refuses a forked ledger."
-TITLES["D62"] = "A team joins only with the approvals that hospitals require. D7 shows that no cohort changes."
-TITLES["D66"] = "A team has one job at a time, and 5 a day."
-TITLES["D73"] = "A short receipt verifies, and is refused where a full one was asked for."
-TITLES["D111"] = "Consensus goes on while f members propose two blocks and vote both ways. B3 shows that it agrees."
-TITLES["D130"] = "A hospital's restore lifts no approval of teams."
-TITLES["D131"] = "After a fork, a hospital that has kept its data folder reports on no old challenge."
-TITLES["D34"] = "A hospital can show on its premises that its report was true."
-TITLES["D39"] = "A hospital with other records than it enrolled holds no score up. B4 and B7 show that it is in none."
-TITLES["D44"] = "A model that could mix records, signal by failing or reach outside is refused."
-TITLES["D46"] = "Heavy models do not hold up an honest one."
+TITLES["38"] = "A client that has seen the lost history refuses a forked ledger."
+TITLES["124"] = "A team joins only with the approvals that hospitals require. Promise 14 shows that no cohort changes."
+TITLES["70"] = "A team has one job at a time, and 5 a day."
+TITLES["78"] = "A short receipt verifies, and is refused where a full one was asked for."
+TITLES["160"] = "Consensus goes on while f members propose two blocks and vote both ways. Promise 3 shows that it agrees."
+TITLES["290"] = "A hospital's restore lifts no approval of teams."
+TITLES["291"] = "After a fork, a hospital that has kept its data folder reports on no old challenge."
+TITLES["315"] = "A hospital can show on its premises that its report was true."
+TITLES["30"] = "A hospital with other records than it enrolled holds no score up. Promises 4 and 306 show that it is in none."
+TITLES["44"] = "A model that could mix records, signal by failing or reach outside is refused."
+TITLES["101"] = "Heavy models do not hold up an honest one."
 
 
-@promise("D60", "Test sets freeze at the opening.")
+@promise("43", "Test sets freeze at the opening.")
 def one_set_is_frozen(h):
     for e in h.of["frozen"]:
         yield len(e["accepted"]) == 1, f"of two sets of {e['node']}, those in {e['accepted']} pass for the enrolled one"
 
 
-@promise("D72", "With --json, a command that fails prints its error as JSON.")
+@promise("327", "With --json, a command that fails prints its error as JSON.")
 def errors_are_json(h):
     for c in h.calls:
         if "error" in c:
             yield "only_on_stderr" not in c, f"{c['command']} at {h.when(c['sent'])} printed no error as JSON, and said {c.get('only_on_stderr')!r}"
 
 
-@promise("D84", "A bad time or number enrols nothing, and the error names its place and quotes no value.")
+@promise("193", "A bad time or number enrols nothing, and the error names its place and quotes no value.")
 def bad_records(h):
     for c in (c for c in h.calls if c["command"] == "enrol" and "column" in c):
         error = c.get("only_on_stderr") or c.get("error", "")
         yield c["column"] in error and any(f" {c['row'] + first}" in error for first in (0, 1)) and not (c["value"] and c["value"] in error), describe(h, c)
 
 
-@promise("D87", "A score's figure is the mean over the targets that have it.")
+@promise("330", "A score's figure is the mean over the targets that have it.")
 def mean_over_targets(h):
     for score in (s for s in h.scores.values() if predicts(h, s) and s["privacy"]["kind"] == "exact"):
         for figure in ("auroc", "accuracy", "brier", "c_index", "mae"):
@@ -1075,10 +1075,10 @@ def mean_over_targets(h):
                 yield math.isclose(score["metrics"][figure], np.mean(each)), f"tally {score['tally']} has the {figure} {score['metrics'][figure]}, and its tables {each}"
 
 
-TITLES["D90"] = "A survival model whose risks run the wrong way is stopped."
+TITLES["332"] = "A survival model whose risks run the wrong way is stopped."
 
 
-@promise("D97", "Over all challenges on the same records, no combination of sums covers fewer than K hospitals.")
+@promise("220", "Over all challenges on the same records, no combination of sums covers fewer than K hospitals.")
 def no_subtraction_across_challenges(h):
     shared, panels = {terms.get("same_records_as") for terms in h.challenges.values()}, collections.defaultdict(set)
     for score in h.scores.values():
@@ -1087,7 +1087,7 @@ def no_subtraction_across_challenges(h):
     return exposures(h, panels)
 
 
-@promise("D98", "The scores of all challenges on the same records keep to one budget.")
+@promise("336", "The scores of all challenges on the same records keep to one budget.")
 def one_budget(h):
     for first in {terms.get("same_records_as") for terms in h.challenges.values() if terms["noise"]} - {None}:
         cost = sum(share_spent(terms, [s for s in h.last_scores.values() if s["challenge"] == name and not s["final"]])
@@ -1095,4 +1095,4 @@ def one_budget(h):
         yield cost <= 1, f"the scores on the records of {first} cost {cost:.4f} of their budget"
 
 
-TITLES["D99"] = "Records under noise never serve exact counts."
+TITLES["260"] = "Records under noise never serve exact counts."

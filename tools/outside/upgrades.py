@@ -48,14 +48,14 @@ def upgrade_with_work_pending(c, clients, rng, members, start_members, recovered
     c.history.write("upgrade")
     c.may_exit.add(c.hospitals[-1])
     start_members(others, ends)
-    clients.approve(rng.sample(c.members, c.quorum), "rules", 2, **expect("D147", "conflict" if recovered else None))  # a recovery makes that switch
+    clients.approve(rng.sample(c.members, c.quorum), "rules", 2, **expect("304", "conflict" if recovered else None))  # a recovery makes that switch
     churn(c, rng, 6, members=[1, members], longest=2)
     with c.fault("stopped", c.hospitals[-1:]):
         c.programs.clear()
     c.may_exit.clear()
     end_doubt()
     boards("after")
-    each(lambda path: clients.call("verify", "verify", path, timeout=None, without_model=True, must_work="D147"), receipts)
+    each(lambda path: clients.call("verify", "verify", path, timeout=None, without_model=True, must_work="304"), receipts)
     clients.load(0.5, at_most=30)
     *lost, hospital = rng.sample(c.members, c.f) + rng.sample(c.hospitals, 1)
     with c.fault("emptied", [*lost, hospital]):
@@ -65,7 +65,7 @@ def upgrade_with_work_pending(c, clients, rng, members, start_members, recovered
         write(f"{hospital}/hospital.toml", read(f"{hospital}/hospital.toml").replace("[[challenge]]\n", "[[challenge]]\nreport = true\n"))
     c.admit("later", noise=SHARP_NOISE)
     c.open("later")
-    clients.submit("t0", "later", deadline=("D147", 60))
+    clients.submit("t0", "later", deadline=("304", 60))
     churn(c, rng, 20, members=[1, c.f + 1], hospitals=[0, 1], longest=4)
 
 
@@ -98,7 +98,7 @@ def upgrade_on_copies(c, clients, rng):
     upgrade_with_work_pending(c, clients, rng, 7, start_members, recovered=True)
 
 
-@promise("D147", "An upgrade from version 1 keeps every score's figures, rank and receipt, and scores what was pending. B2, B8 and B10 show the most of that.")
+@promise("304", "An upgrade from version 1 keeps every score's figures, rank and receipt, and scores what was pending. Promises 2, 7 and 9 show the most of that.")
 def ranks_outlast_an_upgrade(h):
     def tables(board):
         return [[h.scores[s["ref"]]["tally"] for s in group["scores"] if "rank" in s] for group in board["answer"]["groups"]]
@@ -111,7 +111,7 @@ def ranks_outlast_an_upgrade(h):
                 yield not old or any([tally for tally in new if tally in old] == old for new in tables(board)), f"{name} ranked {old}, and then {tables(board)}"
 
 
-@caught_by("D147", "upgrade")
+@caught_by("304", "upgrade")
 def old_scores_lose_their_ranks(h):
     for board in (c for c in h.calls if c.get("upgrade") == "after"):
         for score in (s for group in board["answer"]["groups"] for s in group["scores"]):

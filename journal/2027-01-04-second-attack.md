@@ -92,6 +92,6 @@ These were checked against the code, and not run.
 
 ## Left open, or not tried
 
-[The threat model](../docs/explanation/threat-model.md#reading-outputs-near-members-and-floods) lists what stays open. Its points on standby, checkers and the memory of many tables come from reading, and were not measured.
+[The threat model](../docs/explanation/threat-model.md#up-to-f-members) lists what stays open. Its points on standby, checkers and the memory of many tables come from reading, and were not measured.
 
 Bombs in images, models near 128 MiB, and probing through tables of survival or numbers were left to the tests that exist.

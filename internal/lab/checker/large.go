@@ -11,7 +11,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// This file follows "Large images and models" in docs/explanation/architecture.md.
+// This file follows "Large images and models" in docs/reference/rules.md.
 
 // largeMiB is the size above which a model travels apart from its submission.
 const largeMiB = 8

@@ -9,7 +9,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger/cohort"
 )
 
-// A twin is the rule against subtraction as docs/explanation/architecture.md words it, by brute force. It shares no code with package cohort,
+// A twin is the rule against subtraction as docs/reference/rules.md words it, by brute force. It shares no code with package cohort,
 // so a cohort that is too small shows even when that package is what made it so. It holds each seat's records.
 type twin []uint64
 

@@ -11,6 +11,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/auditlog"
 	"github.com/tallyboard/tallyboard/internal/hospital/delivery"
 	"github.com/tallyboard/tallyboard/internal/hospital/history"
+	"github.com/tallyboard/tallyboard/internal/hospital/prover"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/hospital/site"
@@ -111,6 +112,7 @@ type recounter struct {
 	supplier *delivery.Supplier
 	cfg      *settings.Config
 	pool     *sandbox.Pool
+	prover   *prover.Shared
 	sets     map[string]*recordset.Set // by panel
 }
 
@@ -128,12 +130,13 @@ func openRecounter(cfg *settings.Config) (*recounter, error) {
 		s.Close()
 		return nil, err
 	}
-	return &recounter{site: s, cfg: cfg, pool: pool, sets: map[string]*recordset.Set{},
+	return &recounter{site: s, cfg: cfg, pool: pool, prover: worker.NewProver(cfg), sets: map[string]*recordset.Set{},
 		loader: recordset.NewLoader(s.Key, s.Trust.ID, cfg.UsableCores(), s.Data, new(atomic.Int64)), supplier: delivery.NewSupplier(s, delivery.NewBroadcaster(s, true, nil))}, nil
 }
 
 func (r *recounter) close() {
 	r.pool.Close()
+	r.prover.Close()
 	r.site.Close()
 }
 
@@ -141,6 +144,9 @@ func (r *recounter) recount(ctx context.Context, form *ledger.Form, file []byte)
 	set, err := r.enrolledSet(ctx, form)
 	if err != nil {
 		return nil, err
+	}
+	if form.Tally.Proof != nil {
+		return r.prover.Count(ctx, set, form, file)
 	}
 	m, err := recordset.Admit(form.Spec, form.Tally, file)
 	if err != nil {

@@ -91,6 +91,14 @@ func Run(ctx context.Context, cfg *settings.Config, log *slog.Logger, with ...Op
 			w.Rehearse(ctx)
 		}
 	})
+	parts.Go(func() {
+		keeper.Seats.Await(ctx, func(found enrolment.Seats) bool {
+			for _, seat := range found {
+				w.Expect(seat.Set)
+			}
+			return false
+		})
+	})
 	if keeper.Seats.Await(ctx, func(found enrolment.Seats) bool { return len(found) > 0 }) {
 		parts.Go(func() { m.KeepOriginal(ctx) })
 		follower.Run(ctx)

@@ -20,8 +20,10 @@ type options struct {
 // WithRequests passes every request on the hospital's streams, such as a report, through swap.
 func WithRequests(swap delivery.RequestSwap) Option { return func(o *options) { o.request = swap } }
 
-// WithResults passes the results of every proved model through swap.
-func WithResults(swap worker.ResultsSwap) Option { return func(o *options) { o.hooks.Results = swap } }
+// WithFalseResults lets falsify say which of a proved model's results the hospital lies about.
+func WithFalseResults(falsify worker.Falsifier) Option {
+	return func(o *options) { o.hooks.Falsify = falsify }
+}
 
 // WithNoise lets change alter the noise that the hospital has drawn for a report.
 func WithNoise(change func(form *ledger.Form, noise []uint64)) Option {

@@ -8,9 +8,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/heap"
 )
 
-// mostGarbageBytes is the garbage of many proofs. More would save no time.
-const mostGarbageBytes = 512 << 20
-
 // FitProcess sets Go's runtime up for a process that is only this hospital. Call it before [Run].
 // Go's own variables in the environment take precedence.
 func FitProcess(cfg *settings.Config) {
@@ -18,8 +15,7 @@ func FitProcess(cfg *settings.Config) {
 	if os.Getenv("GOMAXPROCS") == "" && cfg.UsableCores() < runtime.GOMAXPROCS(0) {
 		runtime.GOMAXPROCS(cfg.UsableCores() + 1)
 	}
-	bound := cfg.MemoryMiB.Bytes()
-	garbage := min(bound/16, mostGarbageBytes)
+	bound, garbage := cfg.MemoryMiB.Bytes(), cfg.GarbageBytes()
 	// Three thirty-seconds are for all of the heap but heavy models. Beyond both, the collector leaves only a tenth to garbage.
 	heap.Pace(garbage, garbage, 0.25, int64(cfg.HeavyBytes())+bound/32*3)
 }

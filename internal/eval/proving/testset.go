@@ -93,9 +93,6 @@ func (r Results) Falsified(ctx context.Context, n int) (_ *Results, err error) {
 	return &r, err
 }
 
-// IsSampled reports whether only a sample of the results will be proved.
-func (r *Results) IsSampled() bool { return ledger.IsSampled(r.form.Tally.Sampling) }
-
 // Digest returns what the hospital asks its coin for.
 func (r *Results) Digest() []byte {
 	digest := r.commitment.Digest()

@@ -171,3 +171,8 @@ func (s *Set) Values() ([]float32, error) {
 	}
 	return values, err
 }
+
+// StoredIn returns so many records' features in another set's file. Models can run on those, and they cannot be committed to or compared.
+func StoredIn(file *os.File, valueBytes, records int) *Stored {
+	return &Stored{File: file, ValueBytes: valueBytes, digests: make([]recordKey, records)}
+}

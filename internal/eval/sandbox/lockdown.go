@@ -12,7 +12,7 @@ import (
 
 // lockDown gives up the process's rights. The limit on memory depends on the
 // model, so the parent sets that one later.
-func lockDown(support Support) error {
+func lockDown(support Support, also ...rule) error {
 	// When memory runs out, the kernel should kill a child before the hospital.
 	// Some containers forbid asking, and nothing else depends on it.
 	_ = os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0)
@@ -38,7 +38,7 @@ func lockDown(support Support) error {
 		}
 	}
 	if support.Seccomp {
-		if err := installFilter(compile(allowlist())); err != nil {
+		if err := installFilter(compile(append(allowlist(), also...))); err != nil {
 			return fmt.Errorf("installing the seccomp filter: %w", err)
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tallyboard/tallyboard/internal/host/cputime"
 )
 
 // A model makes way for the hospital's signs of life and deliveries, and for whatever else runs here.
@@ -52,12 +54,7 @@ func (p *Pool) insist() {
 }
 
 // cpuTime returns how long all the child's threads have spent on cores, or 0 once it has gone.
-func (p *process) cpuTime() time.Duration {
-	const scheduled = 2 // the kernel's CPUCLOCK_SCHED; this is the id that clock_getcpuclockid gives
-	var used unix.Timespec
-	_ = unix.ClockGettime(int32(^p.os.Pid<<3|scheduled), &used)
-	return time.Duration(used.Nano())
-}
+func (p *process) cpuTime() time.Duration { return cputime.Process(p.os.Pid) }
 
 // ownCPUTime is cpuTime for this process.
 func ownCPUTime() time.Duration {

@@ -49,6 +49,9 @@ type Set struct {
 
 	looseIDs records.LooseIDs // if its loader is for enrolling; they may be from a column that version 1 passed over
 	compared sync.Map         // the outcome of each comparison with another set
+
+	copying sync.Mutex // guards copied
+	copied  *Copy
 }
 
 // A Loader has what it takes to read a hospital's records.
@@ -252,9 +255,6 @@ func (s *Set) Enrolment(key *tally.Key, revision uint32) (*wire.Enrol, error) {
 // Count runs m and returns the counts of a report. It is for an audit, whose time nobody outside sees.
 func (s *Set) Count(ctx context.Context, pool *sandbox.Pool, m Subject, cores int) ([]uint64, error) {
 	defer s.Read()()
-	if m.Proved != nil {
-		return s.Integers.Count(m.Proved)
-	}
 	predictions, err := pool.Run(ctx, m.Sandboxed, s.Features, cores)
 	if err != nil {
 		return nil, err

@@ -53,16 +53,23 @@ func TestATableOnDiskEnrolsAndCountsAsOneInMemoryDoes(t *testing.T) {
 			t.Error("they are not the same records")
 		}
 		bins := binningtest.Fixed(spec.Targets)
-		models := []Subject{{Sandboxed: lt.Must(model.Admit(file, model.TaskOf(spec))), Layout: lt.Must(ledger.LayoutWith(spec, bins))}}
+		m := Subject{Sandboxed: lt.Must(model.Admit(file, model.TaskOf(spec))), Layout: lt.Must(ledger.LayoutWith(spec, bins))}
+		counters := []func(*Set) ([]uint64, error){func(s *Set) ([]uint64, error) { return s.Count(t.Context(), pool, m, 2) }}
 		if spec == proved {
-			models = append(models, Subject{Proved: lt.Must(prepare.InBins(spec, file, bins)).Proved})
+			counters = append(counters, func(s *Set) ([]uint64, error) {
+				defer s.Read()()
+				return s.Integers.Count(lt.Must(prepare.InBins(spec, file, bins)).Proved)
+			})
 			if !slices.Equal(lt.Must(onDisk.tables[2].Values()), inMemory.Features.Values()) {
 				t.Error("a model that is not proved sees other values")
 			}
 		}
-		for _, m := range models {
-			if got, want := lt.Must(onDisk.Count(t.Context(), pool, m, 2)), lt.Must(inMemory.Count(t.Context(), pool, m, 2)); !slices.Equal(got, want) {
-				t.Errorf("it counts %v, and not %v", got, want)
+		for _, count := range counters {
+			want := lt.Must(count(inMemory))
+			for _, other := range []*Set{onDisk, lt.Must(lt.Must(onDisk.Copy()).Open()), lt.Must(lt.Must(inMemory.Copy()).Open())} {
+				if got := lt.Must(count(other)); !slices.Equal(got, want) {
+					t.Errorf("it counts %v, and not %v", got, want)
+				}
 			}
 		}
 	}

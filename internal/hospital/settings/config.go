@@ -157,6 +157,9 @@ func (c *Config) readFalses(text string) error {
 	return nil
 }
 
+// GarbageBytes is how much may gather between collections. More than the garbage of many proofs would save no time.
+func (c *Config) GarbageBytes() int64 { return min(c.MemoryMiB.Bytes()/16, 512<<20) }
+
 func (c *Config) HeavyBytes() int {
 	return cmp.Or(int(c.HeavyModelsMiB)<<20, int(c.MemoryMiB.Bytes()/int64(heap.LeastBound))*schedule.DefaultHeavyMiB)
 }

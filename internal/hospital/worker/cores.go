@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/inference"
-	"github.com/tallyboard/tallyboard/internal/crypto/parallel"
 	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
 )
 
@@ -21,6 +20,7 @@ type step struct {
 // proofCores holds the cores for some steps of a proof that follow each other at once.
 type proofCores struct {
 	*task
+	pauser schedule.Pauser
 	permit *schedule.Permit
 }
 
@@ -71,10 +71,10 @@ func (c *proofCores) release() {
 
 // runYielded is run for a long proof, which takes all the cores and pauses whenever other work waits for them.
 func (c *proofCores) runYielded(ctx context.Context, s step, work func(ctx context.Context, cores int) error) error {
-	gate, cores := new(parallel.Gate), c.worker.scheduler.Cores.Capacity
-	y := c.worker.scheduler.NewYielder(gate, c.tier, c.turn, c.nearlyStalled).In(c.room)
+	cores := c.worker.scheduler.Cores.Capacity
+	y := c.worker.scheduler.NewYielder(c.pauser, c.tier, c.turn, c.nearlyStalled).In(c.room)
 	defer y.Release()
 	c.coordinator.Reach(Running)
 	defer steps.Time(s.name)()
-	return schedule.NewProofSlot(c.worker.proverSpeed.slotFor(s, cores)).Run(ctx, func() error { return work(parallel.WithGate(ctx, gate), cores) }, y.Advance)
+	return schedule.NewProofSlot(c.worker.proverSpeed.slotFor(s, cores)).Run(ctx, func() error { return work(ctx, cores) }, y.Advance)
 }

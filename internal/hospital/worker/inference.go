@@ -10,45 +10,88 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/coin"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
-	"github.com/tallyboard/tallyboard/internal/hospital/auditlog"
+	"github.com/tallyboard/tallyboard/internal/hospital/prover"
 	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
+// mostSharedLosses is how often a task may be in the shared prover when that is lost. It may be the cause, so it then gets one of its own.
+const mostSharedLosses = 2
+
+// compile gives the task its proof. The shared prover takes only a small circuit. A file of 70 kB can multiply out to hundreds of megabytes,
+// whatever its proof costs, so any other begins again in the long tier, in a prover of its own.
+func (t *task) compile(ctx context.Context, spec *wire.ChallengeSpec, file []byte) (err error) {
+	process := t.ownProver
+	switch {
+	case process != nil:
+	case t.largeCircuit || t.losses >= mostSharedLosses:
+		t.ownProver, err = prover.Start(t.worker.ownProverFor(t.set))
+		process = t.ownProver
+	default:
+		process, err = t.worker.prover.Get()
+	}
+	if err != nil {
+		return err
+	}
+	t.proof, err = process.Admit(ctx, t.set, prover.Admission{Spec: spec, Tally: t.form.Tally, File: file, OnlySmall: !t.largeCircuit, Losses: t.losses})
+	if errors.Is(err, proving.ErrLarge) {
+		t.largeCircuit = true
+		t.moveTo(schedule.Long)
+		return schedule.ErrChangedTier
+	}
+	return err
+}
+
+// noteLoss counts an attempt that has lost its prover.
+func (t *task) noteLoss(err error) {
+	if errors.Is(err, prover.ErrLost) {
+		t.losses++
+	}
+	if t.losses >= mostSharedLosses {
+		t.moveTo(schedule.Long)
+	}
+}
+
 // computeProved is compute for a report with a proof of inference. It holds no core while it waits for its coin.
 //
-// Nothing of it is kept on disk. A hospital that restarts at any point makes the same commitment again,
+// Nothing of it is kept on disk. A hospital that restarts at any point, or gives the task to another machine, makes the same commitment again,
 // so the members give it the same coin.
-func (t *task) computeProved(ctx context.Context, m *proving.Model) (*Report, error) {
-	report, err := t.proveFor(ctx, &t.form, m)
+func (t *task) computeProved(ctx context.Context) (*Report, error) {
+	report, err := t.proveFor(ctx, &t.form)
 	if !errors.Is(err, ErrNoCoin) || t.form.Exact() == nil {
 		return report, err
 	}
 	t.worker.log.Warn("proving every record, since this hospital can get no coin", "tally", t.form.Tally.Number, "reason", err)
-	return t.proveFor(ctx, t.form.Exact(), m)
+	return t.proveFor(ctx, t.form.Exact())
 }
 
 // proveFor makes a report whose proof of inference has a form's strides.
-func (t *task) proveFor(ctx context.Context, form *ledger.Form, m *proving.Model) (*Report, error) {
-	work, err := m.Work(t.set.Records.Len(), form.Tally.Sampling)
+func (t *task) proveFor(ctx context.Context, form *ledger.Form) (_ *Report, err error) {
+	falsifyEvery, isSampled := 0, ledger.IsSampled(form.Tally.Sampling)
+	if falsify := t.worker.hooks.Falsify; falsify != nil {
+		falsifyEvery, err = falsify(t.form.Tally, isSampled)
+	}
+	if err != nil {
+		return nil, err
+	}
+	work, err := t.proof.Work(ctx, form)
 	if err != nil {
 		return nil, err
 	}
 	if t.moveTo(t.tierForProof(work.Total())) {
 		return nil, schedule.ErrChangedTier
 	}
-	defer t.set.Read()()
-	var results *proving.Results
-	cores := proofCores{task: t}
-	err = cores.run(ctx, step{"commit_results", work.Commit, work.Evaluation, true}, func(ctx context.Context, cores int) (err error) {
-		results, err = t.set.Integers.Commit(ctx, form, m, cores)
+	var (
+		digest []byte
+		counts []uint64
+	)
+	cores, commit := proofCores{task: t, pauser: t.proof}, step{"commit_results", work.Commit, work.Evaluation, true}
+	err = cores.run(ctx, commit, func(ctx context.Context, cores int) (err error) {
+		digest, counts, err = t.proof.Commit(ctx, form, cores, t.worker.proverSpeed.slotFor(commit, 1), falsifyEvery)
 		return err
 	})
 	cores.release()
-	if swap := t.worker.hooks.Results; err == nil && swap != nil {
-		results, err = swap(ctx, t.form.Tally, results)
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -60,10 +103,10 @@ func (t *task) proveFor(ctx context.Context, form *ledger.Form, m *proving.Model
 		tossed *wire.Coin
 	)
 	both, either := errgroup.WithContext(ctx)
-	both.Go(results.Prepare)
-	if asker := t.coordinator; ledger.IsSampled(form.Tally.Sampling) {
+	both.Go(func() error { return t.proof.Prepare(ctx) })
+	if asker := t.coordinator; isSampled {
 		both.Go(func() (err error) {
-			sample, tossed, err = asker.TossCoin(either, results.Digest())
+			sample, tossed, err = asker.TossCoin(either, digest)
 			return err
 		})
 	}
@@ -71,13 +114,22 @@ func (t *task) proveFor(ctx context.Context, form *ledger.Form, m *proving.Model
 		if err := t.awaitSaved(ctx); err != nil {
 			return err
 		}
-		report, err = t.encrypt(either, results.Counts)
+		report, err = t.encrypt(ctx, counts)
 		return err
 	})
 	if err := both.Wait(); err != nil {
 		return nil, err
 	}
+	if err := t.proof.Begin(ctx, form, sample, report.Encrypted, report.Kept.Counts, report.Kept.Seed); err != nil {
+		return nil, err
+	}
+	report.Inference, err = t.runStages(ctx, work)
+	report.Coin = tossed
+	return report, err
+}
 
+// runStages returns the proof.
+func (t *task) runStages(ctx context.Context, work proving.Work) (proof []byte, _ error) {
 	if t.tier == schedule.Ordinary {
 		open := t.worker.scheduler.QueueToOpenProof(t.turn)
 		defer open.Release()
@@ -85,15 +137,19 @@ func (t *task) proveFor(ctx context.Context, form *ledger.Form, m *proving.Model
 			return nil, err
 		}
 	}
+	cores := proofCores{task: t, pauser: t.proof}
 	defer cores.release()
-	report.Inference, err = results.ProveIn(func(stage inference.Stage, run func(context.Context, int) error) error {
-		return cores.run(ctx, step{stageNames[stage], work.Stages[stage], 0, stage != inference.Opening}, run)
-	}, sample, report.Encrypted, report.Kept.Counts, [auditlog.SeedSize]byte(report.Kept.Seed))
-	if err != nil {
-		return nil, err
+	for stage := range inference.Stages {
+		s := step{stageNames[stage], work.Stages[stage], 0, stage != inference.Opening}
+		err := cores.run(ctx, s, func(ctx context.Context, cores int) (err error) {
+			proof, err = t.proof.Stage(ctx, cores, t.worker.proverSpeed.slotFor(s, 1))
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
 	}
-	report.Coin = tossed
-	return report, nil
+	return proof, nil
 }
 
 var stageNames = [inference.Stages]string{"prove_inference", "fold_proof", "open_proof"}

@@ -13,7 +13,7 @@ const (
 	// A model that takes no more than lightBytes is not counted, and so never waits for a heavy one.
 	lightBytes  = 48 << 20
 	returnBytes = 128 << 20
-	// largeCircuitBytes is what any circuit that is not small counts as.
+	// largeCircuitBytes is the least that a circuit which is not small counts as.
 	largeCircuitBytes = schedule.DefaultHeavyMiB << 20
 )
 
@@ -50,6 +50,19 @@ func (t *task) releaseMemory() {
 
 // leaveRoom gives back all that an attempt holds for its model. It may be called again.
 func (t *task) leaveRoom() {
+	if t.proof != nil {
+		t.proof.Close()
+	}
+	if own, memory := t.ownProver, t.memory; own != nil {
+		t.memory = nil
+		go func() { // the report need not wait for the prover's end
+			own.Close()
+			if memory != nil {
+				memory.Release()
+			}
+		}()
+	}
+	t.proof, t.ownProver = nil, nil
 	t.returnGarbage()
 	t.releaseMemory()
 	t.room.Release()
@@ -57,7 +70,7 @@ func (t *task) leaveRoom() {
 
 // returnGarbage gives back to the system what the last step left, if that may be much.
 func (t *task) returnGarbage() {
-	if t.lastNeed >= returnBytes {
+	if t.lastNeed >= returnBytes && t.form.Tally.Proof == nil {
 		debug.FreeOSMemory()
 	}
 	t.lastNeed = 0
@@ -75,8 +88,8 @@ func (t *task) toAdmit(file []byte) int {
 func (t *task) toCompute(m recordset.Subject) int {
 	switch {
 	case t.largeCircuit:
-		return largeCircuitBytes
-	case m.Proved != nil:
+		return max(largeCircuitBytes, t.proof.Bytes+t.set.PredictionsBytes())
+	case t.proof != nil:
 		return t.set.PredictionsBytes()
 	}
 	threads := 1

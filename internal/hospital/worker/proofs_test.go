@@ -10,9 +10,9 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/inference"
 	"github.com/tallyboard/tallyboard/internal/crypto/parallel"
-	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
 	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -32,11 +32,12 @@ func TestLongProofsGoOneAtATimeAndYieldToAShortOne(t *testing.T) {
 				room := k.queue()
 				defer room.Release()
 				if _, err := room.Wait(ctx); err == nil {
-					held := proofCores{task: k}
+					gate := new(parallel.Gate)
+					held := proofCores{task: k, pauser: gate}
 					defer held.release()
 					_ = held.run(ctx, step{"prove_inference", inference.Step{Parallel: estimate}, 0, true}, func(ctx context.Context, given int) error {
 						cores = given
-						return parallel.New(ctx, given).Each(int(estimate/(10*ms)), func(int) { block() })
+						return parallel.New(parallel.WithGate(ctx, gate), given).Each(int(estimate/(10*ms)), func(int) { block() })
 					})
 				}
 				return cores
@@ -86,7 +87,9 @@ func TestALargeCircuitIsLongEvenOnFewRecordsAndManyCores(t *testing.T) {
 
 func TestProvingIsTimedOnMadeUpRecords(t *testing.T) {
 	var speed proverSpeed
-	lt.Must(0, speed.measure(t.Context(), lt.Must(proving.NewRehearsal(t.Context()))))
+	shared := NewProver(new(settings.Config))
+	defer shared.Close()
+	lt.Must(0, speed.measure(t.Context(), shared))
 	if speed.perSecond.Load() <= 0 || speed.scale(time.Second) <= time.Duration(speed.perSecond.Load()) {
 		t.Errorf("an estimate of a second took %d ns, and is given %v", speed.perSecond.Load(), speed.scale(time.Second))
 	}

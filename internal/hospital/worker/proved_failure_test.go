@@ -12,7 +12,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
-	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset/recordsettest"
@@ -33,17 +32,17 @@ func provedTask(t *testing.T) func(ctx context.Context, queue time.Duration, idl
 	set := lt.Must(recordsettest.Loader(ht.Key).Load(t.Context(), ht.WriteFile(t, "records.csv", "x,y\n0,well\n1,ill\n"), ledger.TestPanel(spec.Name), spec))
 	b := onnx.NewBuilder()
 	b.Output(b.Op("Sigmoid", []string{b.Input("x", onnx.DataType_FLOAT, 1)}), onnx.DataType_FLOAT, 1)
-	m := recordset.Subject{Proved: lt.Must(prepare.InBins(spec, b.Model().Bytes(), binningtest.Fixed(spec.Targets))).Proved}
+	due := lt.Must(prepare.InBins(spec, b.Model().Bytes(), binningtest.Fixed(spec.Targets))).Due()
 
 	return func(ctx context.Context, queue time.Duration, idle func() time.Duration, fails func() error) *task {
-		failing := Hooks{Results: func(context.Context, *wire.Tally, *proving.Results) (*proving.Results, error) { return nil, fails() }}
+		failing := Hooks{Falsify: func(*wire.Tally, bool) (int, error) { return 0, fails() }}
 		h := &Worker{hooks: failing, log: slog.New(slog.DiscardHandler), scheduler: schedule.New(1)}
-		k := &task{coordinator: new(fakeCoordinator), worker: h, set: set, form: ledger.Form{Spec: spec, Tally: &wire.Tally{Proof: m.Proved.Due, Sampling: &wire.Sampling{Stride: 1, RareStride: 1}}, Enrolment: new(wire.Enrolment)}}
+		k := &task{coordinator: new(fakeCoordinator), worker: h, set: set, form: ledger.Form{Spec: spec, Tally: &wire.Tally{Proof: due, Sampling: &wire.Sampling{Stride: 1, RareStride: 1}}, Enrolment: new(wire.Enrolment)}}
 		k.persist(ctx, k.queue(), func(ctx context.Context, modelMemory schedule.Room) error {
 			defer modelMemory.Release()
 			time.Sleep(queue)
 			k.told().duty.Store(&wire.Duty{IdleMs: uint32(idle().Milliseconds())})
-			_, err := k.compute(ctx, m)
+			_, err := k.compute(ctx, recordset.Subject{})
 			return err
 		})
 		return k

@@ -3,12 +3,12 @@ package worker
 import (
 	"cmp"
 	"context"
-	"runtime"
+	"errors"
 	"sync/atomic"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/eval/proving"
-	"github.com/tallyboard/tallyboard/internal/host/cputime"
+	"github.com/tallyboard/tallyboard/internal/hospital/prover"
+	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 )
 
@@ -36,30 +36,37 @@ func (s *proverSpeed) slotFor(step step, cores int) time.Duration {
 	return s.scale(step.On(cores)) + evaluation/time.Duration(cores)
 }
 
-func (s *proverSpeed) measure(ctx context.Context, rehearsal *proving.Rehearsal) error {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	keepBest := func(best *atomic.Int64, began, estimate time.Duration) {
-		took := int64(float64(cputime.Thread()-began) / estimate.Seconds())
-		best.Store(min(took, cmp.Or(best.Load(), took)))
-	}
-	began := cputime.Thread()
-	if err := rehearsal.Run(ctx); err != nil {
+func (s *proverSpeed) measure(ctx context.Context, shared *prover.Shared) error {
+	process, err := shared.Get()
+	if err != nil {
 		return err
 	}
-	keepBest(&s.perSecond, began, rehearsal.Estimate)
-	began = cputime.Thread()
-	rehearsal.Evaluate()
-	keepBest(&s.evaluating, began, rehearsal.Evaluation)
+	proving, evaluating, err := process.Rehearse(ctx)
+	if err != nil {
+		return err
+	}
+	for best, took := range map[*atomic.Int64]int64{&s.perSecond: int64(proving), &s.evaluating: int64(evaluating)} {
+		best.Store(min(took, cmp.Or(best.Load(), took)))
+	}
 	return nil
+}
+
+// Expect has the shared prover map a set, so that the first proof on it need not wait for that.
+func (w *Worker) Expect(set *recordset.Set) {
+	if set.Integers == nil {
+		return
+	}
+	if process, err := w.prover.Get(); err == nil {
+		_ = process.Give(set) // the first task tries again, and says what is wrong
+	}
 }
 
 // Rehearse measures the prover's speed. Call it once the hospital has records on which it may need a proof. A machine is
 // often busy while its programs start, so it measures again after ever longer pauses, for about five minutes.
 func (w *Worker) Rehearse(ctx context.Context) {
-	rehearsal, err := proving.NewRehearsal(ctx)
-	for pause := 10 * time.Millisecond; pause < 2*time.Minute && err == nil && wait.For(ctx, pause); pause += pause / 2 {
-		err = w.proverSpeed.measure(ctx, rehearsal)
+	var err error
+	for pause := 10 * time.Millisecond; pause < 2*time.Minute && (err == nil || errors.Is(err, prover.ErrLost)) && wait.For(ctx, pause); pause += pause / 2 {
+		err = w.proverSpeed.measure(ctx, w.prover)
 	}
 	if err != nil && ctx.Err() == nil {
 		w.log.Warn("could not time a proof on made-up records, so time slots may fit this machine badly", "reason", err)

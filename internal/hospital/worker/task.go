@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
-	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
+	"github.com/tallyboard/tallyboard/internal/hospital/prover"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
@@ -35,6 +35,9 @@ type task struct {
 	proofWork    time.Duration    // estimated for one core here, once it is known
 	room         schedule.Room    // of the attempt under way
 	memory       *schedule.Permit // the same, if its model is heavy
+	proof        *prover.Proof    // of the attempt under way, once its integer model is compiled
+	ownProver    *prover.Process  // the same, if it does not share one
+	losses       int              // how many attempts have lost their prover
 	lastNeed     int              // the bytes that it last reserved
 }
 
@@ -61,6 +64,7 @@ func (t *task) persist(ctx context.Context, modelMemory schedule.Room, attempt f
 			return
 		}
 		t.coordinator.Reach(Waiting)
+		t.noteLoss(err)
 		if errors.Is(err, schedule.ErrChangedTier) || errors.Is(err, sandbox.ErrStarved) {
 			modelMemory = t.queue()
 			continue
@@ -158,36 +162,30 @@ func (t *task) fetch(ctx context.Context) (none recordset.Subject, _ error) {
 			return none, err
 		}
 	}
-	if m, err := t.admit(t.form.Spec, file); err == nil || errors.Is(err, schedule.ErrChangedTier) {
-		return m, err
+	m, err := t.admit(ctx, t.form.Spec, file)
+	if err == nil || ctx.Err() != nil || errors.Is(err, schedule.ErrChangedTier) || errors.Is(err, prover.ErrLost) {
+		return m, t.failedHere(ctx, err)
 	}
 	// The members may have raised the limits on a model since this hospital read the terms.
 	amended, err := t.coordinator.Terms(ctx)
 	if err != nil {
 		return none, err
 	}
-	m, err := t.admit(amended, file)
+	m, err = t.admit(ctx, amended, file)
 	return m, t.failedHere(ctx, err)
 }
 
-// admit compiles only a small circuit in the ordinary tier. A file of 70 kB can multiply out to hundreds of megabytes,
-// whatever its proof costs, so any other begins again in the long tier.
-func (t *task) admit(spec *wire.ChallengeSpec, file []byte) (recordset.Subject, error) {
-	if t.largeCircuit {
-		return recordset.Admit(spec, t.form.Tally, file)
+// admit returns an unproved model, or gives the task its proof.
+func (t *task) admit(ctx context.Context, spec *wire.ChallengeSpec, file []byte) (recordset.Subject, error) {
+	if t.form.Tally.Proof != nil {
+		return recordset.Subject{}, t.compile(ctx, spec, file)
 	}
-	m, err := recordset.AdmitWith(proving.SmallModelOf, spec, t.form.Tally, file)
-	if errors.Is(err, proving.ErrLarge) {
-		t.largeCircuit = true
-		t.moveTo(schedule.Long)
-		return m, schedule.ErrChangedTier
-	}
-	return m, err
+	return recordset.Admit(spec, t.form.Tally, file)
 }
 
 func (t *task) compute(ctx context.Context, m recordset.Subject) (*Report, error) {
-	if m.Proved != nil {
-		report, err := t.computeProved(ctx, m.Proved)
+	if t.form.Tally.Proof != nil {
+		report, err := t.computeProved(ctx)
 		return report, t.failedHere(ctx, err)
 	}
 	counts, err := t.count(ctx, m)
@@ -201,9 +199,13 @@ func (t *task) compute(ctx context.Context, m recordset.Subject) (*Report, error
 // That takes the same time whatever the counts are, so it needs no time slot.
 func (t *task) encrypt(ctx context.Context, counts []uint64) (*Report, error) {
 	defer steps.Time("prove")()
-	prover := t.worker.scheduler.QueueToProve(t.turn)
-	defer prover.Release()
-	if _, err := prover.Wait(ctx); err != nil {
+	layout, err := t.form.Layout()
+	if err != nil || len(counts) < layout.BeforeLanes() {
+		return nil, errors.Join(errors.New("the counts do not fit the report"), err)
+	}
+	turn := t.worker.scheduler.QueueToProve(t.turn)
+	defer turn.Release()
+	if _, err := turn.Wait(ctx); err != nil {
 		return nil, err
 	}
 	noise := t.coordinator.Noise(counts)

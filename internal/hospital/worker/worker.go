@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/eval/model"
-	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
+	"github.com/tallyboard/tallyboard/internal/hospital/prover"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
@@ -32,6 +32,7 @@ type Worker struct {
 	log         *slog.Logger
 	hooks       Hooks
 	pool        *sandbox.Pool
+	prover      *prover.Shared
 	slowness    float64 // of this machine, against the costs of models
 	proverSpeed proverSpeed
 	scheduler   *schedule.Scheduler
@@ -40,13 +41,13 @@ type Worker struct {
 // Hooks let a test make a worker misbehave. Each may be nil.
 type Hooks struct {
 	Cost    func(*model.Model)
-	Results ResultsSwap
+	Falsify Falsifier
 	Noise   func(form *ledger.Form, noise []uint64)
 	Pace    func(slot time.Duration) (length, delay time.Duration)
 }
 
-// A ResultsSwap returns what a hospital commits to, counts and proves in place of a model's true results.
-type ResultsSwap func(ctx context.Context, tally *wire.Tally, results *proving.Results) (*proving.Results, error)
+// A Falsifier says that a hospital is to commit to a false result for every nth record, or with 0 for none.
+type Falsifier func(tally *wire.Tally, isSampled bool) (n int, _ error)
 
 // New starts the sandboxes, and times this machine in one.
 func New(ctx context.Context, cfg *settings.Config, log *slog.Logger, hooks Hooks) (*Worker, error) {
@@ -54,7 +55,7 @@ func New(ctx context.Context, cfg *settings.Config, log *slog.Logger, hooks Hook
 	if err != nil {
 		return nil, err
 	}
-	w := &Worker{log: log, hooks: hooks, pool: pool, scheduler: schedule.New(cfg.UsableCores())}
+	w := &Worker{log: log, hooks: hooks, pool: pool, prover: NewProver(cfg), scheduler: schedule.New(cfg.UsableCores())}
 	w.scheduler.Heavy.Capacity = cfg.HeavyBytes()
 	w.slowness, err = pool.Slowness(ctx)
 	if err != nil {
@@ -67,8 +68,28 @@ func New(ctx context.Context, cfg *settings.Config, log *slog.Logger, hooks Hook
 // Slowness returns how many times longer a model takes here than its cost says.
 func (w *Worker) Slowness() float64 { return w.slowness }
 
-// Close ends the sandboxes.
-func (w *Worker) Close() { w.pool.Close() }
+// Cores returns how many cores it runs models on.
+func (w *Worker) Cores() int { return w.scheduler.Cores.Capacity }
+
+// Close ends the sandboxes and the shared prover.
+func (w *Worker) Close() {
+	w.pool.Close()
+	w.prover.Close()
+}
+
+// NewProver returns the shared prover that the settings ask for.
+func NewProver(cfg *settings.Config) *prover.Shared {
+	return &prover.Shared{Options: prover.Options{
+		Cores: cfg.UsableCores() + 1, GarbageBytes: cfg.GarbageBytes(), UsualBytes: int64(cfg.HeavyBytes()), MostBytes: max(prover.MostBytes, cfg.MemoryMiB.Bytes()),
+	}}
+}
+
+// ownProverFor returns the limits of a prover that has one task.
+func (w *Worker) ownProverFor(set *recordset.Set) prover.Options {
+	o := w.prover.Options
+	o.UsualBytes, o.MostBytes = largeCircuitBytes, prover.MostBytes+4*int64(set.PredictionsBytes())
+	return o
+}
 
 // Queue gives a report its place in the order of work, at once. The caller must then call run, which keeps trying
 // until the report is delivered, the model is given up or ctx ends.

@@ -11,7 +11,6 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
-	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
@@ -86,20 +85,20 @@ func (h *rogueHospital) underrate(m *model.Model) {
 
 // falsify tells the smallest lie that is certain to be caught: about one record under an exact proof, and about all under a sample.
 // The hospital then commits, asks for its coin, encrypts and proves as it always does, so its row proof is good, and so are its totals.
-func (h *rogueHospital) falsify(ctx context.Context, t *wire.Tally, results *proving.Results) (*proving.Results, error) {
+func (h *rogueHospital) falsify(t *wire.Tally, isSampled bool) (every int, _ error) {
 	if h.lie() == Misfit {
-		return nil, errors.New("this hospital cannot prove the model")
+		return 0, errors.New("this hospital cannot prove the model")
 	}
 	turn := cmp.Or(t.Number, uint64(t.Id[0])) // one that is only announced has no number
 	if lie := h.lie(); lie != Favour && (lie != workload.Cheat || turn%2 == 0) {
 		h.swapped.Delete(string(t.Id))
-		return results, nil
+		return 0, nil
 	}
 	h.swapped.Store(string(t.Id), true)
-	if results.IsSampled() {
-		return results.Falsified(ctx, 1)
+	if isSampled {
+		return 1, nil
 	}
-	return results.Falsified(ctx, math.MaxInt32)
+	return math.MaxInt32, nil
 }
 
 // recommit returns a commitment to other results, the first time that a member is asked about a tally.

@@ -140,7 +140,7 @@ func RunHospital(ctx context.Context, config string, log *slog.Logger) error {
 	}
 	defer c.Close()
 	h := newRogueHospital(l, c)
-	return hospital.Run(ctx, cfg, log, hospital.WithRequests(h.change), hospital.WithResults(h.falsify), hospital.WithCosts(h.underrate), hospital.WithNoise(h.skew), hospital.WithPace(h.pace))
+	return hospital.Run(ctx, cfg, log, hospital.WithRequests(h.change), hospital.WithFalseResults(h.falsify), hospital.WithCosts(h.underrate), hospital.WithNoise(h.skew), hospital.WithPace(h.pace))
 }
 
 // falsified changes the lowest bit of a proof's last scalar. It still parses, so only checking it can tell.

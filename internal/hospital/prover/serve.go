@@ -1,0 +1,245 @@
+package prover
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/coin"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference"
+	"github.com/tallyboard/tallyboard/internal/crypto/parallel"
+	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
+	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
+	ww "github.com/tallyboard/tallyboard/internal/hospital/workerwire"
+	"github.com/tallyboard/tallyboard/internal/host/cputime"
+	"github.com/tallyboard/tallyboard/internal/host/heap"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+)
+
+const (
+	processName = "tallyboard-prover"
+	// idleAfter is how long a prover with no new work keeps its spare memory.
+	idleAfter = 10 * time.Second
+	// threadBytes is what each thread's stack counts towards the limit on memory.
+	threadBytes = 16 << 20
+)
+
+// A prover does its work here and exits, without waiting for the rest of the program.
+func init() {
+	if len(os.Args) != 2 || os.Args[0] != processName {
+		return
+	}
+	var o Options
+	_, err := fmt.Sscan(os.Args[1], &o.GarbageBytes, &o.UsualBytes, &o.MostBytes)
+	heap.Pace(o.GarbageBytes, o.GarbageBytes, 0.25, o.UsualBytes)
+	s := &server{unfit: errors.Join(err, sandbox.Confine(uint64(o.MostBytes)+threadBytes*uint64(runtime.GOMAXPROCS(0))))}
+	s.listen()
+	unix.Exit(0)
+}
+
+// A server is the prover's own end.
+type server struct {
+	unfit     error    // why it could not confine itself, and so refuses all work
+	sets      sync.Map // by id, each *recordset.Set
+	rehearsal func() (*proving.Rehearsal, error)
+}
+
+// listen returns once the parent has gone.
+func (s *server) listen() {
+	s.rehearsal = sync.OnceValues(func() (*proving.Rehearsal, error) { return proving.NewRehearsal(context.Background()) })
+	idle := time.AfterFunc(idleAfter, debug.FreeOSMemory)
+	var files []*os.File
+	for {
+		kind, control := make([]byte, 1), make([]byte, unix.CmsgSpace(4))
+		_, size, _, _, err := unix.Recvmsg(controlFD, kind, control, 0)
+		if err == unix.EINTR {
+			continue
+		}
+		messages, _ := unix.ParseSocketControlMessage(control[:size])
+		if len(messages) != 1 {
+			return
+		}
+		fds, _ := unix.ParseUnixRights(&messages[0])
+		if len(fds) != 1 {
+			return
+		}
+		file := os.NewFile(uintptr(fds[0]), "parent")
+		if kind[0] == aFile {
+			files = append(files, file)
+			continue
+		}
+		go (&conversation{server: s, conn: ww.NewConn(file), files: files}).serve()
+		files = nil
+		idle.Reset(idleAfter)
+	}
+}
+
+// A conversation holds a set, or one model's proof. Only its own goroutine uses it.
+type conversation struct {
+	*server
+	conn     *ww.Conn
+	files    []*os.File
+	requests chan request
+
+	set     *recordset.Set
+	model   *proving.Model
+	form    ledger.Form // which the results point to
+	results *proving.Results
+}
+
+type request struct {
+	*ww.Message
+	follows []byte
+}
+
+func (c *conversation) serve() {
+	defer c.conn.Close()
+	gate := new(parallel.Gate)
+	ctx, hangUp := context.WithCancel(parallel.WithGate(context.Background(), gate))
+	c.requests = make(chan request, 1)
+	go func() {
+		defer close(c.requests)
+		defer hangUp()
+		for {
+			m, follows, err := c.conn.Receive(ledger.MaxModelBytes)
+			switch pause, isPause := m.GetIs().(*ww.Message_Paused); {
+			case err != nil:
+				return
+			case isPause && pause.Paused:
+				gate.Pause()
+			case isPause:
+				gate.Resume()
+			default:
+				c.requests <- request{m, follows}
+			}
+		}
+	}()
+	for r := range c.requests {
+		answer, follows, err := c.answer(ctx, r)
+		if err != nil {
+			answer, follows = ww.Failed(err), nil
+			answer.GetFailure().IsLarge = errors.Is(err, proving.ErrLarge)
+		}
+		_ = c.conn.Send(answer, follows) // the parent may have hung up
+	}
+}
+
+// answer trusts the parent to ask in order.
+func (c *conversation) answer(ctx context.Context, r request) (_ *ww.Message, follows []byte, err error) {
+	if c.unfit != nil {
+		return nil, nil, fmt.Errorf("a prover could not confine itself: %w", c.unfit)
+	}
+	if c.set != nil {
+		defer c.set.Read()()
+	}
+	switch is := r.Is.(type) {
+	case *ww.Message_Set:
+		return ww.Done(), nil, c.hold(ctx, is.Set)
+	case *ww.Message_Rehearse:
+		speed, err := c.rehearse(ctx)
+		return &ww.Message{Is: &ww.Message_Speed{Speed: speed}}, nil, err
+	case *ww.Message_Admit:
+		if err := c.admit(is.Admit, r.follows); err != nil {
+			return nil, nil, err
+		}
+		return &ww.Message{Is: &ww.Message_ProverBytes{ProverBytes: uint64(c.model.ProverBytes())}}, nil, nil
+	case *ww.Message_Estimate:
+		work, err := c.model.Work(c.set.Records.Len(), is.Estimate.Tally.Sampling)
+		follows, _ = json.Marshal(work) // it has only numbers
+		return ww.Done(), follows, err
+	case *ww.Message_Commit:
+		if err := c.commit(ctx, is.Commit); err != nil {
+			return nil, nil, err
+		}
+		return &ww.Message{Is: &ww.Message_Digest{Digest: c.results.Digest()}}, ww.CountBytes(c.results.Counts), nil
+	case *ww.Message_Prepare:
+		return ww.Done(), nil, c.results.Prepare()
+	case *ww.Message_Prove:
+		follows, err = c.prove(ctx, is.Prove, ww.Counts(r.follows))
+		return ww.Done(), follows, err
+	}
+	return nil, nil, errors.New("a prover has no such request")
+}
+
+// hold keeps a set for as long as the conversation lasts.
+func (c *conversation) hold(ctx context.Context, described *ww.Set) error {
+	set, err := (&recordset.Copy{Set: described, Data: c.files}).OpenToProve()
+	if err != nil {
+		return err
+	}
+	c.sets.Store(described.Id, set)
+	context.AfterFunc(ctx, func() { c.sets.Delete(described.Id) })
+	return nil
+}
+
+func (c *conversation) admit(a *ww.Admit, file []byte) (err error) {
+	held, _ := c.sets.Load(a.Set)
+	c.set, _ = held.(*recordset.Set)
+	if c.set == nil || c.set.Integers == nil {
+		return errors.New("no model can be proved on these records")
+	}
+	modelOf := proving.ModelOf
+	if a.OnlySmall {
+		modelOf = proving.SmallModelOf
+	}
+	c.model, err = modelOf(a.Spec, a.Tally, file)
+	if err != nil {
+		return fmt.Errorf("refusing a model that the members admitted; check that all run the same version: %w", err)
+	}
+	return nil
+}
+
+func (c *conversation) commit(ctx context.Context, request *ww.Commit) (err error) {
+	c.form, err = request.Form.Parse()
+	if err == nil {
+		c.results, err = c.set.Integers.Commit(ctx, &c.form, c.model, int(request.Cores))
+	}
+	if err == nil && request.FalsifyEvery > 0 {
+		c.results, err = c.results.Falsified(ctx, int(request.FalsifyEvery))
+	}
+	return err
+}
+
+// prove answers each request when it is ready for the next stage, and leaves the last answer to its caller.
+func (c *conversation) prove(ctx context.Context, p *ww.Prove, counts []uint64) (_ []byte, err error) {
+	c.form, err = p.Form.Parse()
+	if err != nil {
+		return nil, err
+	}
+	return c.results.ProveIn(func(_ inference.Stage, work func(context.Context, int) error) error {
+		if err := c.conn.Send(ww.Done(), nil); err != nil {
+			return err
+		}
+		next, isOpen := <-c.requests
+		if !isOpen {
+			return ctx.Err()
+		}
+		return work(ctx, int(next.GetStage()))
+	}, coin.Value(p.Coin), p.Encrypted, counts, [32]byte(p.Seed))
+}
+
+func (s *server) rehearse(ctx context.Context) (*ww.Speed, error) {
+	rehearsal, err := s.rehearsal()
+	if err != nil {
+		return nil, err
+	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	began := cputime.Thread()
+	err = rehearsal.Run(ctx)
+	proved := cputime.Thread()
+	rehearsal.Evaluate()
+	return &ww.Speed{
+		ProvingNs:    int64(float64(proved-began) / rehearsal.Estimate.Seconds()),
+		EvaluatingNs: int64(float64(cputime.Thread()-proved) / rehearsal.Evaluation.Seconds()),
+	}, err
+}

@@ -166,3 +166,4 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [long-boards](2027-01-08-long-boards.md) | merging new rows in, and the top of a board from a quorum |
 | [invitation-codes](2027-01-08-invitation-codes.md) | what a code holds, who signs its use, and which trust file it pins |
 | [a-short-manual](2027-01-08-a-short-manual.md) | what was cut from the documents, and the one numbering of promises, with the old B and D ids |
+| [a-patient-withdraws](2027-01-08-a-patient-withdraws.md) | bounded adjustments in each report, what subtraction shows, and why a row cannot be erased |

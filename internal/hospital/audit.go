@@ -32,6 +32,8 @@ type Finding struct {
 	Model     string `json:"model"`  // its hash, in hex
 	Report    string `json:"report"` // the hash that the ledger sealed, in hex
 	Records   uint64 `json:"records"`
+	// Withdrawn is how many of those it left out, whose patients are all listed as having withdrawn.
+	Withdrawn int `json:"withdrawn,omitempty"`
 	// Ciphertexts is how many were made again and found the same, of which Lanes are lanes.
 	Ciphertexts int `json:"ciphertexts"`
 	Lanes       int `json:"lanes"`
@@ -70,11 +72,19 @@ func Audit(ctx context.Context, cfg *settings.Config, submissionID []byte) (*Fin
 	if err != nil {
 		return nil, err
 	}
-	counts, err := r.recount(ctx, form, model)
+	set, err := r.enrolledSet(ctx, form)
 	if err != nil {
 		return nil, err
 	}
-	lanes := len(counts) - ledger.Layout(ledger.InPhase(form.Spec, t.Entered != 0)).BeforeLanes()
+	if slices.ContainsFunc(kept.Withdrawn, func(place int) bool { return !slices.Contains(set.Withdrawn, place) }) {
+		return nil, fmt.Errorf("%w: it left out a patient who is not listed as withdrawn", ErrNotTrue)
+	}
+	counts, err := r.recount(ctx, set.Without(kept.Withdrawn), form, model)
+	if err != nil {
+		return nil, err
+	}
+	layout := ledger.Layout(ledger.InPhase(form.Spec, t.Entered != 0))
+	lanes := len(counts) - layout.BeforeLanes() - layout.Adjustments()
 	counts = append(counts, form.Noise(r.site.Key, counts)...)
 	if err := checkReport(form, blob, kept, counts); err != nil {
 		return nil, err
@@ -82,7 +92,7 @@ func Audit(ctx context.Context, cfg *settings.Config, submissionID []byte) (*Fin
 	return &Finding{
 		Challenge: form.Spec.Name, Team: t.Team, Tally: t.Number,
 		Model: fmt.Sprintf("%x", wire.Hash(model)), Report: fmt.Sprintf("%x", hash),
-		Records: form.Enrolment.Records, Ciphertexts: len(counts), Lanes: lanes,
+		Records: form.Enrolment.Records, Withdrawn: len(kept.Withdrawn), Ciphertexts: len(counts), Lanes: lanes,
 	}, nil
 }
 
@@ -140,11 +150,7 @@ func (r *recounter) close() {
 	r.site.Close()
 }
 
-func (r *recounter) recount(ctx context.Context, form *ledger.Form, file []byte) ([]uint64, error) {
-	set, err := r.enrolledSet(ctx, form)
-	if err != nil {
-		return nil, err
-	}
+func (r *recounter) recount(ctx context.Context, set *recordset.Set, form *ledger.Form, file []byte) ([]uint64, error) {
 	if form.Tally.Proof != nil {
 		return r.prover.Count(ctx, set, form, file)
 	}
@@ -155,6 +161,7 @@ func (r *recounter) recount(ctx context.Context, form *ledger.Form, file []byte)
 	return set.Count(ctx, r.pool, m, r.cfg.UsableCores())
 }
 
+// enrolledSet returns the records without the patients who have withdrawn by now.
 func (r *recounter) enrolledSet(ctx context.Context, form *ledger.Form) (*recordset.Set, error) {
 	panel := form.Tally.Panel
 	if set := r.sets[panel]; set != nil {
@@ -177,8 +184,12 @@ func (r *recounter) enrolledSet(ctx context.Context, form *ledger.Form) (*record
 	if !set.Matches(form.Enrolment) {
 		return nil, fmt.Errorf("%s is not the set that was enrolled; restore the enrolled records", path)
 	}
-	r.sets[panel] = set
-	return set, nil
+	withdrawn, err := r.cfg.ReadWithdrawn()
+	if err != nil {
+		return nil, err
+	}
+	r.sets[panel] = set.Without(set.PlacesOf(withdrawn))
+	return r.sets[panel], nil
 }
 
 // checkReport returns nil only if blob encrypts exactly counts. A ciphertext has one plaintext,

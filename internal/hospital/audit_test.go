@@ -56,7 +56,7 @@ func TestAuditPassesOnlyATrueReport(t *testing.T) {
 	cfg := &settings.Config{Challenges: []settings.Challenge{{Name: "first", Records: ht.WriteFile(t, "records.csv", "x,y\n0.01,well\n0.81,well\n0.81,ill\n-1,well\n")}}}
 	r := &recounter{loader: recordsettest.Loader(ht.Key), cfg: cfg, pool: lt.Must(worker.NewPool(cfg)), sets: map[string]*recordset.Set{}}
 	defer r.pool.Close()
-	counts := lt.Must(r.recount(t.Context(), form, b.Model().Bytes()))
+	counts := lt.Must(r.recount(t.Context(), lt.Must(r.enrolledSet(t.Context(), form)), form, b.Model().Bytes()))
 	matrix, histogram, lanes := []uint64{1, 2, 0, 1}, []uint64{1, 2, 0, 1}, []uint64{2, 0}
 	if want := slices.Concat(matrix, histogram, lanes); !slices.Equal(counts, want) {
 		t.Fatalf("counted %v, want %v", counts, want)
@@ -82,6 +82,6 @@ func TestAuditPassesOnlyATrueReport(t *testing.T) {
 
 	cfg.Challenges[0].Records = ht.WriteFile(t, "records.csv", "x,y\n0.01,well\n0.01,well\n0.81,ill\n-1,well\n")
 	clear(r.sets) // as at the next audit
-	_, err := r.recount(t.Context(), form, b.Model().Bytes())
+	_, err := r.enrolledSet(t.Context(), form)
 	ht.WantError(t, err, "not the set that was enrolled")
 }

@@ -9,11 +9,12 @@ import (
 
 // Other areas use a hospital through this package alone.
 type (
-	Config    = settings.Config
-	Challenge = settings.Challenge
-	Training  = settings.Training
-	Enrolment = enrolment.Enrolment
-	Exposure  = enrolment.Exposure
+	Config     = settings.Config
+	Challenge  = settings.Challenge
+	Training   = settings.Training
+	Enrolment  = enrolment.Enrolment
+	Exposure   = enrolment.Exposure
+	Withdrawal = enrolment.Withdrawal
 )
 
 // AnyTeam is [settings.AnyTeam].
@@ -35,3 +36,8 @@ func Enrol(ctx context.Context, cfg *Config, tell func(*Exposure)) ([]Enrolment,
 
 // Assess is [enrolment.Assess].
 func Assess(ctx context.Context, cfg *Config) ([]*Exposure, error) { return enrolment.Assess(ctx, cfg) }
+
+// Withdraw is [enrolment.Withdraw].
+func Withdraw(ctx context.Context, cfg *Config, ids []string) ([]Withdrawal, error) {
+	return enrolment.Withdraw(ctx, cfg, ids)
+}

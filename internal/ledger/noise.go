@@ -29,12 +29,8 @@ func (f *Form) Noise(hospital *identity.Key, counts []uint64) []uint64 {
 	if f.Tally.NoiseWidth == 0 || f.Job != nil {
 		return nil
 	}
-	var noised []uint64
 	layout, width := Layout(InPhase(f.Spec, f.Tally.Entered != 0)), privacy.Width(f.Tally.NoiseWidth)
-	for _, place := range layout.NoisedPlaces() {
-		noised = append(noised, counts[place])
-	}
-	return DrawNoise(hospital, f.Consortium, f.Tally.Id, width, noised, layout.SumWidths(width)...)
+	return DrawNoise(hospital, f.Consortium, f.Tally.Id, width, layout.Remaining(counts), layout.SumWidths(width)...)
 }
 
 // CheckWidth refuses a score's tally that lacks the noise which its challenge calls for, or has noise which that does not.
@@ -70,16 +66,16 @@ func CheckCoin(consortium []byte, key *tally.Key, t *wire.Tally, proof []byte) e
 	return nil
 }
 
-// SignedCounts returns the counts of a score with noise: each plaintext, less the mean of the cohort's noise.
+// SignedCounts returns the counts of a score with noise: each plaintext, less the mean of the cohort's noise and the offsets of any adjustments.
 // It is nil if the row does not fit the layout.
 func SignedCounts(layout counts.Layout, row *wire.Row) []int64 {
 	widths := layout.NoiseWidths(privacy.Width(row.NoiseWidth))
 	if len(widths) != len(row.Counts) {
 		return nil
 	}
-	signed := make([]int64, len(row.Counts))
+	signed, offsets := make([]int64, len(row.Counts)), layout.Offsets()
 	for i, count := range row.Counts {
-		signed[i] = int64(count) - int64(widths[i].Mean())*int64(len(row.Cohort))
+		signed[i] = int64(count) - int64(widths[i].Mean()+offsets[i])*int64(len(row.Cohort))
 	}
 	return signed
 }

@@ -20,7 +20,7 @@ import (
 )
 
 func (a *app) hospital() *cobra.Command {
-	return cli.Group("hospital", "Score models on a hospital's own records", a.hospitalInit(), a.hospitalCheck(), a.hospitalRun(), a.hospitalEnrol(), a.hospitalResults(), a.hospitalAudit())
+	return cli.Group("hospital", "Score models on a hospital's own records", a.hospitalInit(), a.hospitalCheck(), a.hospitalRun(), a.hospitalEnrol(), a.hospitalWithdraw(), a.hospitalResults(), a.hospitalAudit())
 }
 
 // configFlag adds --config, and --proxy, which replaces the proxy in that file.
@@ -245,6 +245,9 @@ every ciphertext with the report that the ledger sealed. No count is printed.`,
 				fmt.Fprintf(w, "The report of %s on submission %d was true.\n", cfg.Name, f.Tally)
 				fmt.Fprintf(w, "challenge\t%s\nteam\t%s\nmodel\t%s\nreport\t%s\n", f.Challenge, f.Team, f.Model, f.Report)
 				fmt.Fprintf(w, "checked\t%d ciphertexts, of which %d lanes, made again from %d records\n", f.Ciphertexts, f.Lanes, f.Records)
+				if f.Withdrawn > 0 {
+					fmt.Fprintf(w, "left out\t%d of those, whose patients had withdrawn\n", f.Withdrawn)
+				}
 			})
 		})
 	})

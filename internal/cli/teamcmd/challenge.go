@@ -163,6 +163,9 @@ func (c *challengeInfo) writeNoise(w io.Writer) {
 	}
 	sigma := ledger.SizeNoise(c.spec, len(c.Hospitals)).Width.Sigma(max(len(c.Hospitals), int(c.MinHospitals)))
 	fmt.Fprintf(w, "noise\tsigma %.1f in each count, for %d teams with %d scores each; %s\n", sigma, c.Noise.Teams, c.Noise.ScoresPerTeam, c.Budget)
+	if most := c.Noise.Withdrawals; most > 0 {
+		fmt.Fprintf(w, "withdrawals\teach hospital may leave out up to %d records, for patients who ask for it\n", most)
+	}
 }
 
 func (c *challengeInfo) write(w io.Writer) {

@@ -124,6 +124,11 @@ func (c *checkedChallenge) write(w io.Writer) {
 	if c.Noise.Epsilon > challenge.UsualEpsilon || c.spec.Noise.Delta > challenge.DefaultDelta {
 		fmt.Fprintf(w, "Hospitals refuse more than an epsilon of %d or a delta of %g, unless they raise their limits.\n", challenge.UsualEpsilon, challenge.DefaultDelta)
 	}
+	if most := c.Noise.Withdrawals; most > 0 {
+		cli.Wrap(w, "", fmt.Sprintf("Up to %d patients can withdraw at each hospital. One that chose them could move sensitivity and AUROC by %[1]d over the number of records in the rarer class.", most))
+	} else {
+		fmt.Fprintln(w, "No patient can withdraw unless their whole hospital does; to allow that, give the noise withdrawals.")
+	}
 	if layout := ledger.Layout(c.spec); layout.Sums() != nil {
 		fmt.Fprintf(w, "Its losses are summed, so a hospital can enrol at most %d records.\n", layout.MostSummed(tally.MaxBound, 0, 0))
 	}

@@ -222,7 +222,7 @@ func (f *File) setLanes(spec *wire.ChallengeSpec) {
 	if f.Lanes != nil {
 		spec.Lanes = *f.Lanes
 	} else if layout := ledger.Layout(spec); !f.PerRecord && layout.Tables[0].HasClasses() {
-		spec.Lanes = uint32(max(defaultCiphertexts-layout.BeforeLanes()-layout.Noised(), fewestLanes))
+		spec.Lanes = uint32(max(defaultCiphertexts-layout.BeforeLanes()-layout.AfterLanes(), fewestLanes))
 	}
 }
 

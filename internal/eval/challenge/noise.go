@@ -45,6 +45,9 @@ type Noise struct {
 	Delta         float64 `json:"delta"`
 	Teams         uint32  `json:"teams"`
 	ScoresPerTeam uint32  `json:"scores_per_team"`
+	// Withdrawals is how many patients each hospital may leave out of later scores. Without it, a patient's withdrawal takes the whole hospital out. The template
+	// sets it. A file that leaves it out allows none, since a hospital could spend them on a rival's best results. See journal/2027-01-08-a-patient-withdraws.md.
+	Withdrawals uint32 `json:"withdrawals,omitempty"`
 	// Where challenges have the same records, epsilon is for them all. The first says what share
 	// of that budget it Leaves, and each later one what share it Takes.
 	// By default it leaves nothing, since a smaller share means more noise. Set Leaves if a later challenge may need these patients, as it cannot be set
@@ -80,7 +83,7 @@ func (n *Noise) UnmarshalJSON(data []byte) error {
 	strict := json.NewDecoder(bytes.NewReader(data))
 	strict.DisallowUnknownFields()
 	if err := strict.Decode((*noiseTable)(n)); err != nil {
-		return fmt.Errorf("noise takes the numbers epsilon, delta, and leaves or takes, and the whole numbers teams and scores_per_team: %w", err)
+		return fmt.Errorf("noise takes the numbers epsilon, delta, and leaves or takes, and the whole numbers teams, scores_per_team and withdrawals: %w", err)
 	}
 	return nil
 }
@@ -91,6 +94,9 @@ func (n Noise) MarshalTOML() ([]byte, error) {
 		return []byte(strconv.Quote(noiseOff)), nil
 	}
 	text := fmt.Appendf(nil, "{ epsilon = %v, delta = %v, teams = %d, scores_per_team = %d", n.Epsilon, n.Delta, n.Teams, n.ScoresPerTeam)
+	if n.Withdrawals != 0 {
+		text = fmt.Appendf(text, ", withdrawals = %d", n.Withdrawals)
+	}
 	if n.Leaves != 0 {
 		text = fmt.Appendf(text, ", leaves = %v", n.Leaves)
 	}
@@ -129,7 +135,7 @@ func (f *File) setNoise(spec *wire.ChallengeSpec) error {
 	if budget > 1000*budgetStep {
 		budget -= budget % budgetStep
 	}
-	spec.Noise = &wire.Noise{Budget: budget, Delta: delta, Teams: n.Teams, ScoresPerTeam: cmp.Or(n.ScoresPerTeam, usualScores(spec))}
+	spec.Noise = &wire.Noise{Budget: budget, Delta: delta, Teams: n.Teams, ScoresPerTeam: cmp.Or(n.ScoresPerTeam, usualScores(spec)), Withdrawals: n.Withdrawals}
 	spec.Noise.LeftPerMille, err = n.leftPerMille(f.SameRecordsAs)
 	return err
 }
@@ -165,7 +171,7 @@ func noiseOf(spec *wire.ChallengeSpec) *Noise {
 	if n == nil {
 		return NoNoise()
 	}
-	noise := &Noise{Epsilon: privacy.RoundEpsilon(privacy.Epsilon(n.Budget, n.Delta)), Delta: n.Delta, Teams: n.Teams, ScoresPerTeam: n.ScoresPerTeam}
+	noise := &Noise{Epsilon: privacy.RoundEpsilon(privacy.Epsilon(n.Budget, n.Delta)), Delta: n.Delta, Teams: n.Teams, ScoresPerTeam: n.ScoresPerTeam, Withdrawals: n.Withdrawals}
 	if spec.SameRecordsAs == "" {
 		noise.Leaves = float64(n.LeftPerMille) / 1000
 	} else {

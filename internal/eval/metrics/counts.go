@@ -55,7 +55,7 @@ func SplitNoisy(l counts.Layout, signed []int64, width privacy.Width, hospitals 
 		for t, part := range tables {
 			own = append(own, Counts{
 				Table: l.Tables[t], Bins: l.Binning[t], Matrix: atLeastZero(part.Matrix), Histogram: atLeastZero(part.Histogram),
-				Signed: &Noisy{Matrix: part.Matrix, Histogram: part.Histogram, Sigma: width.Sigma(hospitals), Records: records},
+				Signed: &Noisy{Matrix: part.Matrix, Histogram: part.Histogram, Sigma: width.Sigma(hospitals), Records: records, Withdrawable: min(l.Withdrawals*uint64(hospitals), records)},
 			})
 		}
 		all, records = append(all, own), 0 // a subgroup's size is not public

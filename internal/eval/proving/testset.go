@@ -10,14 +10,17 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // A TestSet is a hospital's records as integers, with what it takes to prove things about them. It is immutable.
 type TestSet struct {
-	enrolled *inference.TestSet
-	features []int32 // by record
-	kinds    []int
+	enrolled  *inference.TestSet
+	features  []int32 // by record
+	kinds     []int
+	withdrawn []int // see [TestSet.Without]
+	private   bool
 }
 
 // NewTestSet commits to the features, which must be on the challenge's scales, and to each record's kind in every table.
@@ -39,17 +42,29 @@ func NewTestSetIn(ctx context.Context, store inference.PackStore, consortium []b
 	if err != nil {
 		return nil, err
 	}
-	return &TestSet{enrolled, features, kinds}, nil
+	return &TestSet{enrolled: enrolled, features: features, kinds: kinds}, nil
 }
 
 // FeatureCommitments returns what the hospital enrols.
 func (t *TestSet) FeatureCommitments() []byte { return t.enrolled.Enrolment().Bytes() }
 
+// Without returns the set whose reports take the records at these places off their counts. Its commitments are the same.
+// For private, see [counts.Layout].
+func (t TestSet) Without(withdrawn []int, private bool) *TestSet {
+	t.withdrawn, t.private = withdrawn, private
+	return &t
+}
+
+func (t *TestSet) count(layout counts.Layout, outcomes []uint16) ([]uint64, error) {
+	layout.Withdrawn, layout.Private = t.withdrawn, t.private
+	return layout.CountOutcomes(t.kinds, outcomes)
+}
+
 // Count returns the counts of a report on m, and commits to nothing.
 func (t *TestSet) Count(m *Model) ([]uint64, error) {
 	outcomes := make([]uint16, len(t.kinds))
 	m.program.Evaluate(t.features, outcomes)
-	return m.layout.CountOutcomes(t.kinds, outcomes)
+	return t.count(m.layout, outcomes)
 }
 
 // Results are what a model made of each record, and the hospital's commitment to that. They are secret.
@@ -72,7 +87,7 @@ func (t *TestSet) Commit(ctx context.Context, form *ledger.Form, m *Model, cores
 	if err != nil {
 		return nil, err
 	}
-	r.Counts, err = m.layout.CountOutcomes(t.kinds, r.commitment.Outcomes())
+	r.Counts, err = t.count(m.layout, r.commitment.Outcomes())
 	return r, err
 }
 
@@ -89,7 +104,7 @@ func (r Results) Falsified(ctx context.Context, n int) (_ *Results, err error) {
 	if err != nil {
 		return nil, err
 	}
-	r.Counts, err = r.model.layout.CountOutcomes(r.set.kinds, outcomes)
+	r.Counts, err = r.set.count(r.model.layout, outcomes)
 	return &r, err
 }
 

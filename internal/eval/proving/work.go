@@ -59,9 +59,9 @@ func (m *Model) size(records int, strides inference.Strides) (inference.Size, er
 
 func (m *Model) ciphertexts(records int) int {
 	if m.layout.PerRecord {
-		return m.layout.BeforeLanes() + min(records, ledger.MaxProvedCiphertexts) + m.layout.Noised()
+		return m.layout.BeforeLanes() + min(records, ledger.MaxProvedCiphertexts) + m.layout.AfterLanes()
 	}
-	return m.layout.BeforeLanes() + m.layout.Lanes + m.layout.Noised()
+	return m.layout.BeforeLanes() + m.layout.Lanes + m.layout.AfterLanes()
 }
 
 const (

@@ -93,8 +93,8 @@ func (a *assignment) CheckRound() error {
 // confirmConsent refuses a report that the operator has withdrawn from, however lately.
 func (a *assignment) confirmConsent() error {
 	a.coordinator.ConfirmConsent()
-	if seats, _ := a.coordinator.Seats.Get(); seats.Ready(a.form.Tally.Panel) == nil {
-		return errors.New("the settings no longer allow reports on these records")
+	if seats, _ := a.coordinator.Seats.Get(); !seats.Ready(a.form.Tally.Panel).Allows(a.set) {
+		return errors.New("the settings no longer allow reports on these records, or a patient has withdrawn")
 	}
 	if a.form.Job != nil {
 		return a.CheckRound()

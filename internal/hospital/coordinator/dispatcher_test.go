@@ -8,6 +8,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/duties"
 	"github.com/tallyboard/tallyboard/internal/hospital/enrolment"
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
+	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/hospital/worker"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -106,5 +107,19 @@ func TestOnlyAClaimFromTheSandboxIsSentAsAnOverrun(t *testing.T) {
 	}
 	if working, _ := c.unheard(asked); !slices.Equal(working.Failures, []uint64{1}) || !slices.Equal(working.Overruns, []uint64{2, 3}) {
 		t.Errorf("it claims %v", working)
+	}
+}
+
+func TestAReportThatHasAWithdrawnPatientIsCalledBackAndMadeAgain(t *testing.T) {
+	panel, whole := ledger.TestPanel("sepsis"), new(recordset.Set)
+	report := &assignment{form: ledger.Form{Tally: &wire.Tally{Number: 1, Panel: panel}}, set: whole.Without([]int{4})}
+	report.Reach(worker.Delivering)
+	asked := &duties.State{Record: &wire.Hospital{Duties: []*wire.Duty{{Panel: panel}}}, Owed: map[uint64]*wire.Tally{1: report.form.Tally}}
+	before := enrolment.Seats{panel: {Frozen: true, Set: report.set}}
+	for want, withdrawn := range [][]int{{4}, {4, 9}} {
+		now := enrolment.Seats{panel: {Frozen: true, Set: whole.Without(withdrawn)}}
+		if dropped := unwanted(map[uint64]*assignment{1: report}, asked, now, 1); len(dropped) != want || now.MayTakeBack(before) != (want == 1) {
+			t.Errorf("without %v, %d reports are dropped", withdrawn, len(dropped))
+		}
 	}
 }

@@ -69,6 +69,11 @@ func (r *registrar) exposure(ctx context.Context, st *standing, all []*standing)
 	if spec.Inference != wire.Inference_INFERENCE_REQUIRED {
 		e.say(true, "it admits models with no proof of inference; %s", settings.UnprovedRisk)
 	}
+	if most := st.set.MostWithdrawn(); most > 0 && st.set.HasIDs() {
+		e.say(false, "up to %d of these patients can withdraw once the challenge has opened", most)
+	} else {
+		e.say(false, "none of these patients can withdraw once the challenge has opened, unless the whole hospital does")
+	}
 	if spec.SameRecordsAs != "" {
 		e.say(false, "it uses the records of %s, so the two share one history of cohorts, and any privacy budget is for both together", spec.SameRecordsAs)
 	} else if left := spec.Noise.GetLeftPerMille(); left > 0 {

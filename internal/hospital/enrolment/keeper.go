@@ -47,18 +47,20 @@ type Keeper struct {
 	asked     map[string]bool   // panels on which a report has been owed
 	said      map[string]string // the last news on each subject, so that none is repeated
 
-	mu      sync.Mutex           // guards these four, and is held while the seats are set from them
-	joined  []settings.Challenge // in the last settings that could be read
-	listed  []settings.Listing   // their sets
-	mistake string               // why the latest settings cannot be read, or ""
-	found   Seats                // by the last reading of the ledger, under the settings of that time
+	mu         sync.Mutex           // guards these five, and is held while the seats are set from them
+	joined     []settings.Challenge // in the last settings that could be read
+	listed     []settings.Listing   // their sets
+	mistake    string               // why the latest settings cannot be read, or ""
+	found      Seats                // by the last reading of the ledger, under the settings of that time
+	remainders remainders
 }
 
 // NewKeeper returns a keeper with no seats until it runs. The site has checked cfg.
 func NewKeeper(s *site.Site, m *history.Memory, cfg *settings.Config, owed *wait.Latest[*duties.State], log *slog.Logger, fail func(error)) *Keeper {
 	listed, _ := settings.Listings(cfg.Joined())
 	return &Keeper{
-		Seats: new(wait.Latest[Seats]), log: log, fail: fail, duties: owed, configPath: cfg.Path,
+		remainders: remainders{sets: map[string]remainder{}},
+		Seats:      new(wait.Latest[Seats]), log: log, fail: fail, duties: owed, configPath: cfg.Path,
 		registrar: newRegistrar(s, m, cfg), asked: map[string]bool{}, said: map[string]string{}, joined: cfg.Joined(), listed: listed,
 	}
 }
@@ -145,7 +147,12 @@ func (k *Keeper) readSettings() ([]settings.Listing, error) {
 	if k.configPath == "" {
 		return k.listed, nil
 	}
+	var withdrawn []string
 	cfg, err := settings.ReadConfig(k.configPath)
+	if err == nil {
+		cfg.Data = k.registrar.site.Data // another takes a restart
+		withdrawn, err = cfg.ReadWithdrawn()
+	}
 	if err != nil {
 		if k.mistake != err.Error() {
 			k.mistake = err.Error()
@@ -154,7 +161,8 @@ func (k *Keeper) readSettings() ([]settings.Listing, error) {
 		}
 		return k.listed, err
 	}
-	if joined := cfg.Joined(); k.mistake != "" || !reflect.DeepEqual(joined, k.joined) {
+	moreWithdrawn := k.remainders.setIDs(withdrawn)
+	if joined := cfg.Joined(); moreWithdrawn || k.mistake != "" || !reflect.DeepEqual(joined, k.joined) {
 		k.joined, k.mistake = joined, ""
 		k.listed, _ = settings.Listings(joined) // they were checked as they were read
 		k.Seats.Set(k.allowedSeats())
@@ -188,7 +196,11 @@ func (k *Keeper) allowedSeats() Seats {
 			continue
 		}
 		now := *found
-		now.Policy = l.Policy
+		now.Policy, now.Set = l.Policy, k.remainders.of(l.Panel, found.Set)
+		if err := checkWithdrawn(now.Set, now.Set.Withdrawn); err != nil {
+			k.log.Error("not reporting", "panel", l.Panel, "reason", err)
+			continue
+		}
 		allowed[l.Panel] = &now
 	}
 	return allowed

@@ -25,7 +25,8 @@ type registrar struct {
 	// onCommand means that the operator has just asked for this. Without that, no new records and no policy are posted.
 	onCommand bool
 	// tell is given the exposure of each test set, before it is enrolled.
-	tell func(*Exposure)
+	tell      func(*Exposure)
+	withdrawn []string // the patients who have, if it is on command
 
 	files    map[string]recordsFile  // by panel
 	samples  sync.Map                // the files of the listed challenges' public samples, by hash
@@ -44,6 +45,10 @@ func newRegistrar(s *site.Site, m *history.Memory, cfg *settings.Config) *regist
 
 // openRegistrar is for a command, which must close its site.
 func openRegistrar(cfg *settings.Config, tell func(*Exposure)) (*registrar, error) {
+	withdrawn, err := cfg.ReadWithdrawn()
+	if err != nil {
+		return nil, err
+	}
 	s, err := site.Open(cfg)
 	if err != nil {
 		return nil, err
@@ -54,7 +59,7 @@ func openRegistrar(cfg *settings.Config, tell func(*Exposure)) (*registrar, erro
 		return nil, err
 	}
 	r := newRegistrar(s, m, cfg)
-	r.onCommand, r.tell, r.loader = true, tell, r.loader.ForEnrolling()
+	r.onCommand, r.tell, r.withdrawn, r.loader = true, tell, withdrawn, r.loader.ForEnrolling()
 	return r, nil
 }
 

@@ -1,6 +1,7 @@
 package enrolment
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -22,6 +23,11 @@ type Seat struct {
 	vetted bool
 }
 
+// Allows reports whether a report on a set leaves out just the patients who have withdrawn by now. The seat may be nil.
+func (s *Seat) Allows(set *recordset.Set) bool {
+	return s != nil && (s.Set == set || slices.Equal(s.Set.Withdrawn, set.Withdrawn))
+}
+
 // Seats are kept by panel.
 type Seats map[string]*Seat
 
@@ -37,7 +43,7 @@ func (s Seats) Ready(panel string) *Seat {
 func (s Seats) MayTakeBack(earlier Seats) bool {
 	for panel := range earlier {
 		was, is := earlier.Ready(panel), s.Ready(panel)
-		if was != nil && (is == nil || !proto.Equal(was.Policy, is.Policy)) {
+		if was != nil && (is == nil || !proto.Equal(was.Policy, is.Policy) || !is.Allows(was.Set)) {
 			return true
 		}
 	}

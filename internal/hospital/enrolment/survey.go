@@ -126,7 +126,7 @@ func (r *registrar) checkNew(st *standing, all []*standing) error {
 	if !r.onCommand {
 		return errAwaitsCommand
 	}
-	return cmp.Or(r.checkServed(st, all), st.checkProtection())
+	return cmp.Or(r.checkServed(st, all), st.checkProtection(), r.checkNobodyWithdrew(st))
 }
 
 // termsOf returns the terms by which a set is read and any commitment to it, and completes its standing from the ledger.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -29,6 +30,12 @@ type Copy struct {
 	Data []*os.File
 }
 
+// A lazyCopy is a set's copy, once that has been asked for.
+type lazyCopy struct {
+	sync.Mutex
+	made *Copy
+}
+
 // An array is one of a set's slices, seen as bytes.
 type array struct {
 	bytes   []byte
@@ -46,7 +53,7 @@ func arrayOf[T any](values *[]T) array {
 
 // arrays lists all that a run or a proof reads, but the features' file.
 func (s *Set) arrays(p *inference.Parts) []array {
-	all := []array{arrayOf(&s.kinds), arrayOf(&s.Records.Truths),
+	all := []array{arrayOf(&s.kinds), arrayOf(&s.Records.Truths), arrayOf(&s.Withdrawn),
 		arrayOf(&p.Seed), arrayOf(&p.Enrolment), arrayOf(&p.Blinders), arrayOf(&p.Features), arrayOf(&p.RecordAt), arrayOf(&p.Rows)}
 	for i := range p.Packed {
 		all = append(all, arrayOf(&p.Packed[i]))
@@ -57,13 +64,13 @@ func (s *Set) arrays(p *inference.Parts) []array {
 // Copy returns the same copy each time. What the set keeps on disk is shared with it, and the rest is written once to a file in memory.
 // None of its files can be written, and they last as long as the set.
 func (s *Set) Copy() (*Copy, error) {
-	s.copying.Lock()
-	defer s.copying.Unlock()
-	if s.copied != nil {
-		return s.copied, nil
+	s.copied.Lock()
+	defer s.copied.Unlock()
+	if s.copied.made != nil {
+		return s.copied.made, nil
 	}
 	defer s.Read()()
-	c, parts := &Copy{Set: &workerwire.Set{Id: rand.Text(), Panel: s.panel, Spec: s.Spec, Records: uint64(s.Records.Len())}}, inference.Parts{}
+	c, parts := &Copy{Set: &workerwire.Set{Id: rand.Text(), Panel: s.panel, Spec: s.Spec, Records: uint64(s.Records.Len()), IsPrivate: s.private}}, inference.Parts{}
 	if s.Integers != nil {
 		parts = s.Integers.Parts()
 		c.IsProvable, c.Packs = true, uint32(len(parts.Packed))
@@ -106,7 +113,7 @@ func (s *Set) Copy() (*Copy, error) {
 			return nil, err
 		}
 	}
-	s.copied = c
+	s.copied.made = c
 	return c, nil
 }
 
@@ -145,7 +152,7 @@ func (c *Copy) OpenToProve() (*Set, error) {
 	if len(c.Data) != len(c.Files) || len(c.Data) == 0 || c.Spec == nil || int(c.Packs) > len(c.Arrays) {
 		return nil, errBadCopy
 	}
-	s := &Set{panel: c.Panel, Spec: c.Spec, Records: &records.Set{Schema: challenge.SchemaOn(c.Panel, c.Spec)}, copied: c}
+	s := &Set{panel: c.Panel, Spec: c.Spec, Records: &records.Set{Schema: challenge.SchemaOn(c.Panel, c.Spec)}, copied: &lazyCopy{made: c}, private: c.IsPrivate}
 	var mappings [][]byte
 	for i, file := range c.Data {
 		// A confined process may map only privately. Pages that are only read are shared all the same.
@@ -181,9 +188,12 @@ func (c *Copy) OpenToProve() (*Set, error) {
 	if !c.IsProvable {
 		return s, nil
 	}
-	var err error
-	s.Integers, err = proving.Reopen(c.Spec, parts, s.kinds)
-	return s, err
+	whole, err := proving.Reopen(c.Spec, parts, s.kinds)
+	if err != nil {
+		return nil, err
+	}
+	s.Integers = whole.Without(s.Withdrawn, s.private)
+	return s, nil
 }
 
 // Open returns a set on which models can be run too. It cannot be enrolled or compared, nor its counts encrypted.

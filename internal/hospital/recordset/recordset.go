@@ -48,10 +48,13 @@ type Set struct {
 	statement   *tally.Statement // about the class counts
 
 	looseIDs records.LooseIDs // if its loader is for enrolling; they may be from a column that version 1 passed over
-	compared sync.Map         // the outcome of each comparison with another set
+	compared *sync.Map        // the outcome of each comparison with another set
+	copied   *lazyCopy
 
-	copying sync.Mutex // guards copied
-	copied  *Copy
+	// Withdrawn has the places of the records that reports leave out, rising. See [Set.Without].
+	Withdrawn []int
+	private   bool // see [Set.Private]
+	whole     *Set // whose memory it then shares
 }
 
 // A Loader has what it takes to read a hospital's records.
@@ -123,7 +126,7 @@ func (l Loader) read(path, panel string, spec *wire.ChallengeSpec, schema record
 	if err != nil {
 		return nil, err
 	}
-	s := &Set{panel: panel, Spec: spec, Records: loaded, anchorSeed: l.key.Derive("anchor seed", l.consortium, []byte(panel))}
+	s := &Set{compared: new(sync.Map), copied: new(lazyCopy), panel: panel, Spec: spec, Records: loaded, anchorSeed: l.key.Derive("anchor seed", l.consortium, []byte(panel))}
 	if table.file != nil {
 		s.tables = []*tableFile{table}
 	} else {
@@ -267,6 +270,7 @@ func (s *Set) Count(ctx context.Context, pool *sandbox.Pool, m Subject, cores in
 func (s *Set) CountPredictions(layout counts.Layout, predictions *sandbox.Predictions) ([]uint64, error) {
 	defer s.Read()()
 	tables := layout.Predicted()
+	layout.Withdrawn, layout.Private = s.Withdrawn, s.private
 	return layout.CountFunc(s.kinds, s.Records.TruthsOf, func(i int) (int, float32) {
 		if p := predictions.At(i); !p.Failed {
 			return p.Class, float32(p.Risk)
@@ -282,10 +286,13 @@ func (s *Set) Encrypt(form *ledger.Form, counts []uint64) ([]byte, auditlog.Reco
 	if err != nil {
 		return nil, auditlog.Record{}, err
 	}
+	if ledger.Layout(ledger.InPhase(form.Spec, form.Tally.Entered != 0)).LeftOut(counts, form.Enrolment.Records) != len(s.Withdrawn) {
+		return nil, auditlog.Record{}, errors.New("these counts do not leave out the patients who have withdrawn")
+	}
 	var seed [auditlog.SeedSize]byte
 	rand.Read(seed[:])
 	proved, err := form.Key.SeededReport(statement, counts, form.Key.Openings(s.statement, s.classCounts, s.anchorSeed), seed)
-	return proved, auditlog.Record{Tally: form.Tally.Number, Seed: seed[:], Counts: counts}, err
+	return proved, auditlog.Record{Tally: form.Tally.Number, Seed: seed[:], Counts: counts, Withdrawn: s.Withdrawn}, err
 }
 
 // putOnScales commits to the features as integers, and returns them as models that are not proved see them.

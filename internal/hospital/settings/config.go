@@ -32,6 +32,9 @@ type Config struct {
 	// results in the clear, so guard it like the records.
 	Data string `toml:"data"`
 
+	// Withdrawn is the file in which "tallyboard hospital withdraw" lists the patients who have withdrawn. Back it up too.
+	Withdrawn string `toml:"withdrawn,omitempty"`
+
 	// Cores is how many cores run models, and how many proofs are made at once beside them.
 	// The default is all of them.
 	Cores int `toml:"cores,omitzero"`
@@ -113,6 +116,9 @@ func ReadConfig(path string) (*Config, error) {
 		return nil, err
 	}
 	config.Resolve(path, &cfg.Key, &cfg.Trust, &cfg.Data)
+	if cfg.Withdrawn != "" {
+		config.Resolve(path, &cfg.Withdrawn)
+	}
 	for i := range cfg.Challenges {
 		for _, records := range []*string{&cfg.Challenges[i].Records, &cfg.Challenges[i].FinalRecords, &cfg.Challenges[i].Training.Records} {
 			if *records != "" {

@@ -48,7 +48,7 @@ func (t *task) train(ctx context.Context, modelMemory schedule.Room) error {
 // If the team stops its job, the gradient stops as soon as the padding would, since the next task on its core would show when it had ended.
 func (t *task) countRound(ctx context.Context, plan *training.Plan) (counts []uint64, err error) {
 	defer t.set.Read()()
-	round, records := t.form.Tally, training.Records{Features: t.set.Records.Features, Labels: t.set.Records.Labels, Stop: ctx.Done()}
+	round, records := t.form.Tally, training.Records{Features: t.set.Records.Features, Labels: t.set.Records.Labels, Withdrawn: t.set.Withdrawn, Stop: ctx.Done()}
 	err = schedule.Padded(ctx, t.roundSlot(plan.Work(round.Round, len(records.Labels))), func() {
 		counts = plan.Counts(round.Round, t.form.Job.Weights, records, t.coordinator.RoundSecret())
 	})

@@ -733,9 +733,11 @@ type Set struct {
 	// The size of a value of the features, if runs read those from disk, and otherwise 0.
 	ValueBytes uint32 `protobuf:"varint,6,opt,name=value_bytes,json=valueBytes,proto3" json:"value_bytes,omitempty"`
 	// Each of the set's arrays, in the order in which recordset.Set.arrays gives them.
-	Arrays        []*Array `protobuf:"bytes,7,rep,name=arrays,proto3" json:"arrays,omitempty"`
-	IsProvable    bool     `protobuf:"varint,8,opt,name=is_provable,json=isProvable,proto3" json:"is_provable,omitempty"`
-	Packs         uint32   `protobuf:"varint,9,opt,name=packs,proto3" json:"packs,omitempty"`
+	Arrays     []*Array `protobuf:"bytes,7,rep,name=arrays,proto3" json:"arrays,omitempty"`
+	IsProvable bool     `protobuf:"varint,8,opt,name=is_provable,json=isProvable,proto3" json:"is_provable,omitempty"`
+	Packs      uint32   `protobuf:"varint,9,opt,name=packs,proto3" json:"packs,omitempty"`
+	// Its counts are for the hospital alone, and simply lack the records that are withdrawn.
+	IsPrivate     bool `protobuf:"varint,20,opt,name=is_private,json=isPrivate,proto3" json:"is_private,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -831,6 +833,13 @@ func (x *Set) GetPacks() uint32 {
 		return x.Packs
 	}
 	return 0
+}
+
+func (x *Set) GetIsPrivate() bool {
+	if x != nil {
+		return x.IsPrivate
+	}
+	return false
 }
 
 type File struct {
@@ -1598,7 +1607,7 @@ const file_tallyboard_worker_worker_proto_rawDesc = "" +
 	"\x05tally\x18\x02 \x01(\v2\x14.tallyboard.v1.TallyR\x05tally\x120\n" +
 	"\x04spec\x18\x03 \x01(\v2\x1c.tallyboard.v1.ChallengeSpecR\x04spec\x126\n" +
 	"\tenrolment\x18\x04 \x01(\v2\x18.tallyboard.v1.EnrolmentR\tenrolment\x12\x10\n" +
-	"\x03key\x18\x05 \x01(\fR\x03key\"\xb0\x02\n" +
+	"\x03key\x18\x05 \x01(\fR\x03key\"\xcf\x02\n" +
 	"\x03Set\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05panel\x18\x02 \x01(\tR\x05panel\x120\n" +
@@ -1610,7 +1619,9 @@ const file_tallyboard_worker_worker_proto_rawDesc = "" +
 	"\x06arrays\x18\a \x03(\v2\x18.tallyboard.worker.ArrayR\x06arrays\x12\x1f\n" +
 	"\vis_provable\x18\b \x01(\bR\n" +
 	"isProvable\x12\x14\n" +
-	"\x05packs\x18\t \x01(\rR\x05packs\":\n" +
+	"\x05packs\x18\t \x01(\rR\x05packs\x12\x1d\n" +
+	"\n" +
+	"is_private\x18\x14 \x01(\bR\tisPrivate\":\n" +
 	"\x04File\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\x04R\x05bytes\x12\x1c\n" +
 	"\n" +

@@ -150,7 +150,7 @@ func (l Layout) CountOutcomes(kinds []int, outcomes []uint16) ([]uint64, error) 
 		}
 	}
 	l.fillSums(counts, sections)
-	return counts, nil
+	return l.withdraw(counts, kinds, outcomes)
 }
 
 // A cell is a kind with an outcome. It is right if that predicts the kind's class.

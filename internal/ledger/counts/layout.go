@@ -9,6 +9,7 @@
 //   - with noise, the sums of any losses: see sums.go;
 //   - the lanes. Record i is in lane i mod the number of lanes, and a lane counts
 //     how many of its records the model gave the right class in the first table;
+//   - the adjustments, if patients may withdraw: see withdrawal.go;
 //   - the noise, if the challenge has any: see noise.go.
 //
 // The matrices and the histograms are decrypted, as sums over a cohort. Lanes never are.
@@ -38,6 +39,13 @@ type Layout struct {
 	Lanes     int  // may be 0, and must be if PerRecord is set
 	PerRecord bool // a lane for each record, so a report's size follows the hospital's
 	Noisy     bool // reports carry noise, and no count is decrypted without it
+
+	// Withdrawals is how many records each hospital may leave out, which takes noise. Withdrawn has the places
+	// of one hospital's among its records, and only counting needs them.
+	Withdrawals uint64
+	Withdrawn   []int
+	// Private is for a hospital's own results, whose tables simply lack those. No report can hold such counts.
+	Private bool
 
 	Groupings       []int  // how many subgroups each has
 	LeastInSubgroup uint64 // how many records every hospital must hold of each
@@ -83,6 +91,8 @@ func (l Layout) Validate() error {
 		return err
 	case l.Noisy && slices.ContainsFunc(l.Tables, func(t target.Table) bool { return t.Kind == target.Error && t.Loss == nil }):
 		return errors.New("with noise, a number's errors must be clipped, since noise in the columns of the largest would swamp the rest")
+	case l.Withdrawals > 0 && l.maxLanes() < 0:
+		return errors.New("a report has no room for withdrawals; use fewer subgroups or bins, or leave withdrawals out")
 	case l.Lanes < 0 || l.Lanes > l.maxLanes():
 		return fmt.Errorf("lanes must be from 0 to %d, not %d", l.maxLanes(), l.Lanes)
 	case l.PerRecord && l.Lanes != 0:
@@ -219,7 +229,7 @@ func (l Layout) rows() (rows int) {
 	return rows
 }
 
-func (l Layout) maxLanes() int { return tally.MaxCiphertexts - l.BeforeLanes() - l.Noised() }
+func (l Layout) maxLanes() int { return tally.MaxCiphertexts - l.BeforeLanes() - l.AfterLanes() }
 
 func (l Layout) lanes(records uint64) int {
 	if l.PerRecord {

@@ -56,6 +56,7 @@ func (l Layout) Statement(context []byte, records uint64, anchors []tally.Anchor
 	l.constrainGroupings(s, l.part())
 	l.addSums(s, sections, records)
 	l.addLanes(s, &sections[0], records)
+	l.addAdjustments(s)
 	return s, nil
 }
 

@@ -51,7 +51,7 @@ func (l Layout) SumWidths(ofCounts privacy.Width) (widths []privacy.Width) {
 func (l Layout) MostSummed(limit uint64, ofCounts privacy.Width, hospitals int) uint64 {
 	most, widths := uint64(math.MaxUint64), l.SumWidths(ofCounts)
 	for i, sum := range l.Sums() {
-		most = min(most, (limit-min(uint64(hospitals)*widths[i].Bound(), limit))/sum.Steps)
+		most = min(most, (limit-min(uint64(hospitals)*(widths[i].Bound()+l.Withdrawals*sum.Steps), limit))/sum.Steps)
 	}
 	return most
 }

@@ -13,6 +13,8 @@ const clipUnits = 1 << 10
 type Records struct {
 	Features []float32 // one record after another
 	Labels   []int
+	// Withdrawn has the places of records that add nothing to a gradient, rising.
+	Withdrawn []int `json:",omitempty"`
 	// Stop may be nil. Once it is closed, [Plan.Counts] begins no further record, and then returns nil.
 	Stop <-chan struct{} `json:"-"`
 }
@@ -26,6 +28,9 @@ func (p *Plan) gradient(weights []int64, records Records) []int64 {
 		case <-records.Stop:
 			return nil
 		default:
+		}
+		if _, isWithdrawn := slices.BinarySearch(records.Withdrawn, i); isWithdrawn {
+			continue
 		}
 		pass.forward(records.Features[i*width:][:width])
 		pass.backward(label)

@@ -167,3 +167,13 @@ func TestDecay(t *testing.T) {
 		}
 	}
 }
+
+func TestAWithdrawnRecordIsInNoGradientAndNoNoise(t *testing.T) {
+	p := testPlan(1, 0, 2, 1000, 1_000_000)
+	countsOf := func(feature float32, label int, withdrawn ...int) []uint64 {
+		return p.Counts(1, make([]int64, p.Parameters), Records{Features: []float32{0.5, feature, -1}, Labels: []int{1, label, 0}, Withdrawn: withdrawn}, [32]byte{1})
+	}
+	if !slices.Equal(countsOf(2, 0, 1), countsOf(-3, 1, 1)) || slices.Equal(countsOf(2, 0, 1), countsOf(2, 0)) {
+		t.Error("the counts depend on a withdrawn record, or withdrawing changes nothing")
+	}
+}

@@ -55,7 +55,7 @@ const diskWarningEvery = time.Minute
 func (w *Worker) checkDiskFor(request *ledger.Request, modelBytes int) error {
 	spec := request.Challenge.Spec
 	layout := ledger.Layout(spec)
-	report := (layout.BeforeLanes() + layout.Lanes + layout.Noised()) * ciphertextBytes
+	report := (layout.BeforeLanes() + layout.Lanes + layout.AfterLanes()) * ciphertextBytes
 	if spec.Inference != wire.Inference_INFERENCE_OFF {
 		report += inferenceBytes
 	}

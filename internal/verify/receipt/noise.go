@@ -29,5 +29,9 @@ func (c *check) noise() (string, error) {
 		return "", err
 	}
 	p := score.PrivacyOf(c.spec, row)
-	return fmt.Sprintf("each hospital added bounded noise, in a direction set by a coin that %d members tossed after the seal: %s", c.key.Threshold(), p), nil
+	withdrawn := ""
+	if most := c.spec.Noise.Withdrawals; most > 0 {
+		withdrawn = fmt.Sprintf(" left out at most %d records as withdrawn, and", most)
+	}
+	return fmt.Sprintf("each hospital%s added bounded noise, in a direction set by a coin that %d members tossed after the seal: %s", withdrawn, c.key.Threshold(), p), nil
 }

@@ -33,6 +33,8 @@ type Score struct {
 	// InferenceProved means that each hospital proved inference, exactly or on a sample. Proof says which.
 	InferenceProved bool  `json:"inference_proved"`
 	Proof           Proof `json:"proof"`
+	// Withdrawals is set if the terms let patients withdraw.
+	Withdrawals *Withdrawals `json:"withdrawals,omitempty"`
 
 	// Privacy says whether the counts are exact or have noise.
 	Privacy Privacy `json:"privacy"`
@@ -105,6 +107,7 @@ func read(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row, groupings 
 	s.addMerit(spec)
 	s.Warning = s.NoiseWarning()
 	s.addProof(spec, panel, row)
+	s.addWithdrawals(spec)
 	return s, nil
 }
 
@@ -186,7 +189,7 @@ func (s *Score) WhyUnranked(name string) string {
 func ForRanking(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row) (*Score, error) {
 	s, err := Overall(spec, panel, row)
 	if err == nil {
-		s.Submission, s.Model, s.Title, s.Warning, s.Proof, s.Bins, s.Result = "", "", "", "", Proof{}, nil, Result{}
+		s.Submission, s.Model, s.Title, s.Warning, s.Proof, s.Withdrawals, s.Bins, s.Result = "", "", "", "", Proof{}, nil, nil, Result{}
 	}
 	return s, err
 }

@@ -1,0 +1,46 @@
+package hospitalcmd
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyboard/tallyboard/internal/hospital"
+)
+
+func (a *app) hospitalWithdraw() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "withdraw [ID...]",
+		Short: "Leave patients out of all later scores and training, for good",
+		Long: `Leave the patients with these ids out of every report that has yet to leave this machine, in all of the
+hospital's sets and for good. Nobody outside is told. Keep their rows in the enrolled files, which are frozen.
+It takes all of them or none, and is safe to run again. With no id, it says how many more can withdraw.`,
+	}
+	config, patience := configFlag(cmd), patienceFlag(cmd)
+	cmd.RunE = withConfig(config, func(cmd *cobra.Command, ids []string, cfg *hospital.Config) error {
+		for i, id := range ids {
+			ids[i] = strings.TrimSpace(id)
+			if ids[i] == "" || strings.ContainsAny(ids[i], "\r\n") {
+				return errors.New("give each id as an argument of its own")
+			}
+		}
+		cfg.Patience = patience()
+		withdrawals, err := hospital.Withdraw(cmd.Context(), cfg, ids)
+		if err != nil {
+			return err
+		}
+		if len(ids) > 0 {
+			defer a.Note("Keep their rows in the enrolled files. Back up %s, and the list that it names as withdrawn.", *config)
+		}
+		return a.Print(withdrawals, func(w io.Writer) {
+			fmt.Fprintln(w, "CHALLENGE\tUSE\tWITHDRAWN\tAT MOST")
+			for _, set := range withdrawals {
+				fmt.Fprintf(w, "%s\t%s\t%d\t%d\n", set.Challenge, set.Use, set.Withdrawn, set.Most)
+			}
+		})
+	})
+	return cmd
+}

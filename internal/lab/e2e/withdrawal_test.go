@@ -1,0 +1,99 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/hospital"
+)
+
+// withWithdrawals lets three patients withdraw at each hospital, and gives the first enough records for that.
+func (k *task) withWithdrawals() *task {
+	k.file.Noise.Withdrawals = 3
+	first := k.sets[0]
+	for i := 0; first.Len() < 400; i++ {
+		first.Features, first.Labels, first.IDs = append(first.Features, first.Row(i)...), append(first.Labels, first.Labels[i]), append(first.IDs, fmt.Sprint(700+i))
+	}
+	return k
+}
+
+// forget takes a patient out of the records in the clear, against which every later score is checked.
+func (k *task) forget(hospital int, id string) {
+	set := k.sets[hospital]
+	i := slices.Index(set.IDs, id)
+	set.Features, set.Labels, set.IDs = slices.Delete(set.Features, i*features, (i+1)*features), slices.Delete(set.Labels, i, i+1), slices.Delete(set.IDs, i, i+1)
+}
+
+func TestAPatientWithdrawsAndScoringGoesOn(t *testing.T) {
+	t.Parallel()
+	for name, k := range map[string]*task{"proved": newTask("sepsis", 6).withDefaults(), "sandboxed": newTask("sepsis", 6).withNoise(3, 20)} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t, setup{tasks: []*task{k.withWithdrawals()}})
+			n := c.Hospitals[0]
+			withdraw := func(ids ...string) []string {
+				return append([]string{"hospital", "withdraw", "--config", n.Config()}, ids...)
+			}
+			oldSettings, err := os.ReadFile(n.Config())
+			ok(t, err)
+			before := c.submit(k.linear(0))
+			c.scoreOver(6, before)
+
+			c.fail("no listed set has id number 2", withdraw("700", "nobody")...)
+			c.fail("its terms and its size allow 3", withdraw("700", "701", "702", "703")...)
+			c.fail("its terms and its size allow 1", "hospital", "withdraw", "--config", c.Hospitals[1].Config(), "sepsis-1-0", "sepsis-1-1")
+			c.scoreOver(6, c.submit(k.linear(1)))
+			c.changesNothing(func() { c.succeed("sepsis", withdraw("0700", "sepsis-0-5")...) })
+			k.forget(0, "700")
+			k.forget(0, "sepsis-0-5")
+			after := c.submit(k.linear(2))
+			if s := c.score(after).Score; len(s.Hospitals) != 6 || s.Withdrawals.InAll != 18 || !strings.Contains(s.Proof.Words, "up to 3 records") {
+				t.Errorf("the score covers %v, and says %+v: %s", s.Hospitals, s.Withdrawals, s.Proof.Words)
+			}
+			c.succeed("was true", "hospital", "audit", fmt.Sprint(before.tally), "--config", n.Config())
+			c.succeed("whose patients had withdrawn", "hospital", "audit", fmt.Sprint(after.tally), "--config", n.Config())
+			c.succeed(`"records": 398`, "hospital", "results", fmt.Sprint(after.tally), "--json", "--config", n.Config())
+
+			// Neither old settings nor a lost data folder bring a patient back.
+			ok(t, os.WriteFile(n.Config(), oldSettings, 0o600))
+			c.scoreOver(6, c.submit(k.linear(3)))
+			n.Kill()
+			ok(t, os.RemoveAll(n.Data()))
+			c.succeed("sepsis", withdraw("701")...)
+			k.forget(0, "701")
+			c.restart(n)
+			c.scoreOver(6, c.submit(k.linear(4)))
+
+			// Without its list the hospital reports nothing.
+			list := filepath.Join(n.Folder, n.Name+".withdrawn.txt")
+			ok(t, os.Rename(list, list+".away"))
+			waiting := c.submit(k.linear(5))
+			c.awaitLog(n, "the patients who have withdrawn")
+			ok(t, os.Rename(list+".away", list))
+			c.scoreOver(6, waiting)
+			c.expect("keep to the privacy budget", "audit")
+		})
+	}
+}
+
+func TestAWithdrawnPatientIsEnrolledInNoNewChallenge(t *testing.T) {
+	k, exact := newTask("sepsis", 5).withDefaults().withWithdrawals(), newTask("stroke", 5)
+	c := start(t, setup{tasks: []*task{k, exact}})
+	n := c.Hospitals[0]
+	c.fail("stroke/test: its terms let no patient withdraw", "hospital", "withdraw", "--config", n.Config(), "700", "stroke-0-1")
+	c.succeed("sepsis", "hospital", "withdraw", "--config", n.Config(), "700")
+
+	later := newTask("later", 1).withDefaults()
+	later.sets[0].IDs[7] = "gone"
+	list, err := os.OpenFile(filepath.Join(n.Folder, n.Name+".withdrawn.txt"), os.O_WRONLY|os.O_APPEND, 0)
+	ok(t, err)
+	defer list.Close()
+	fmt.Fprint(list, "gone\r\n")
+	path := filepath.Join(n.Folder, "training.csv")
+	ok(t, later.sets[0].Save(path))
+	c.editSettings(n, func(cfg *hospital.Config) { cfg.AddTraining("sepsis", hospital.Training{Records: path}) })
+	c.fail("has 1 patients who have withdrawn, the first in row 8", "hospital", "enrol", "--config", n.Config())
+}

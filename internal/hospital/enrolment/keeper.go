@@ -59,7 +59,6 @@ type Keeper struct {
 func NewKeeper(s *site.Site, m *history.Memory, cfg *settings.Config, owed *wait.Latest[*duties.State], log *slog.Logger, fail func(error)) *Keeper {
 	listed, _ := settings.Listings(cfg.Joined())
 	return &Keeper{
-		remainders: remainders{sets: map[string]remainder{}},
 		Seats:      new(wait.Latest[Seats]), log: log, fail: fail, duties: owed, configPath: cfg.Path,
 		registrar: newRegistrar(s, m, cfg), asked: map[string]bool{}, said: map[string]string{}, joined: cfg.Joined(), listed: listed,
 	}
@@ -196,8 +195,8 @@ func (k *Keeper) allowedSeats() Seats {
 			continue
 		}
 		now := *found
-		now.Policy, now.Set = l.Policy, k.remainders.of(l.Panel, found.Set)
-		if err := checkWithdrawn(now.Set, now.Set.Withdrawn); err != nil {
+		now.Policy = l.Policy
+		if err := k.remainders.narrow(l.Panel, &now); err != nil {
 			k.log.Error("not reporting", "panel", l.Panel, "reason", err)
 			continue
 		}

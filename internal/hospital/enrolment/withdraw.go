@@ -141,9 +141,14 @@ func (r *remainders) setIDs(ids []string) bool {
 	return true
 }
 
-func (r *remainders) of(panel string, whole *recordset.Set) *recordset.Set {
-	if r.sets[panel].whole != whole {
-		r.sets[panel] = remainder{whole, whole.Without(whole.PlacesOf(r.ids))}
+// narrow takes those patients out of a seat's set. Its error says that they are too many.
+func (r *remainders) narrow(panel string, seat *Seat) error {
+	if len(r.ids) == 0 {
+		return nil
 	}
-	return r.sets[panel].rest
+	if r.sets[panel].whole != seat.Set {
+		r.sets[panel] = remainder{seat.Set, seat.Set.Without(seat.Set.PlacesOf(r.ids))}
+	}
+	seat.Set = r.sets[panel].rest
+	return checkWithdrawn(seat.Set, seat.Set.Withdrawn)
 }

@@ -15,9 +15,6 @@ func (s *Set) Find(ids []string) []int {
 
 // PlacesOf returns the places of the records of some patients, rising. It passes over those who are not here.
 func (s *Set) PlacesOf(ids []string) []int {
-	if len(ids) == 0 {
-		return nil
-	}
 	places := slices.DeleteFunc(s.Find(ids), func(place int) bool { return place < 0 })
 	slices.Sort(places)
 	return slices.Compact(places)

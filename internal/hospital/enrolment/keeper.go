@@ -59,7 +59,7 @@ type Keeper struct {
 func NewKeeper(s *site.Site, m *history.Memory, cfg *settings.Config, owed *wait.Latest[*duties.State], log *slog.Logger, fail func(error)) *Keeper {
 	listed, _ := settings.Listings(cfg.Joined())
 	return &Keeper{
-		Seats:      new(wait.Latest[Seats]), log: log, fail: fail, duties: owed, configPath: cfg.Path,
+		Seats: new(wait.Latest[Seats]), log: log, fail: fail, duties: owed, configPath: cfg.Path,
 		registrar: newRegistrar(s, m, cfg), asked: map[string]bool{}, said: map[string]string{}, joined: cfg.Joined(), listed: listed,
 	}
 }

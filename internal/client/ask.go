@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -12,7 +14,6 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
-	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/version"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -51,19 +52,23 @@ func ask[R, T any](ctx context.Context, c *Client, p *pace, send func(context.Co
 	return askSeveral(ctx, c, p, 1, 0, send, check)
 }
 
+// errHandedOver ends a call that needs several answers, since those of two rosters do not add up.
+var errHandedOver = errors.New("the members have changed")
+
 // askSeveral is ask until so many members' answers have passed check. It returns the last of those.
 // Each call carries a file of upload bytes.
 func askSeveral[R, T any](ctx context.Context, c *Client, p *pace, enough, upload int, send func(context.Context, *member) (R, error), check func(R) (T, error)) (none T, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	q := newInquiry(c.preferredFor(p), identity.Faulty(len(c.members)))
+	asked := c.present()
+	q := newInquiry(c.preferredFor(p), asked.faulty())
 	replies := make(chan reply[R])
 	delay := p.delay()
 	var patience time.Duration // with the members that were last turned to
 	next := c.patienceFor(q.unasked[0], p)
 	turns := 0 // a file goes to one member after another, and one that has refused it waits for the turns of the rest
 	if upload > link.UploadPartBytes {
-		turns = len(c.members)
+		turns = len(asked.members)
 	}
 	flow := link.NewFlow(p.least)
 	if p == &c.downloads {
@@ -71,6 +76,12 @@ func askSeveral[R, T any](ctx context.Context, c *Client, p *pace, enough, uploa
 	}
 	var hedge <-chan time.Time
 	for more := enough; ; {
+		if present := c.present(); present != asked {
+			if enough > 1 {
+				return none, errHandedOver
+			}
+			asked, q = present, q.among(present)
+		}
 		for _, m := range q.take(more) {
 			go persist(ctx, m, turns, send, replies)
 		}
@@ -105,7 +116,7 @@ func askSeveral[R, T any](ctx context.Context, c *Client, p *pace, enough, uploa
 			if ctx.Err() != nil {
 				return none, q.gaveUp(ctx)
 			}
-			if q.recordFailure(r.from, err) && turns == 0 {
+			if slices.Contains(asked.members, r.from) && q.recordFailure(r.from, err) && turns == 0 {
 				more = len(q.unasked)
 			}
 			if err := q.ownFault(); err != nil {
@@ -121,7 +132,7 @@ func askSeveral[R, T any](ctx context.Context, c *Client, p *pace, enough, uploa
 		case <-ctx.Done():
 			return none, q.gaveUp(ctx)
 		}
-		if refusal := q.refusal(); refusal != nil && !q.mayBeOwnDoing(refusal) {
+		if refusal := q.refusal(); refusal != nil && c.present() == asked && !q.mayBeOwnDoing(refusal) {
 			return none, refusal
 		}
 	}
@@ -210,6 +221,25 @@ func newInquiry(members []*member, faulty int) *inquiry {
 	}
 }
 
+// among returns an inquiry that needs one answer, as it stands with the members of a later roster. Calls that are under way go on,
+// since an entry that was sent again would be refused as a replay.
+func (q *inquiry) among(r *roster) *inquiry {
+	next := newInquiry(nil, r.faulty())
+	for _, m := range r.members {
+		asked, isSilent := q.silent[m]
+		switch err := q.failures[m]; {
+		case isSilent:
+			next.silent[m] = asked
+		case err != nil:
+			next.noteFailure(m, err)
+		default:
+			next.unasked = append(next.unasked, m)
+		}
+	}
+	rand.Shuffle(len(next.unasked), func(i, j int) { next.unasked[i], next.unasked[j] = next.unasked[j], next.unasked[i] })
+	return next
+}
+
 // take returns the next members to ask. There are none while more than f are shedding load: one of
 // those is honest and will be asked again, and going round the rest would only add to the load.
 func (q *inquiry) take(n int) []*member {
@@ -237,6 +267,15 @@ func (q *inquiry) recordAnswer(m *member) {
 
 // recordFailure reports whether the failure was a refusal.
 func (q *inquiry) recordFailure(m *member, err error) (refused bool) {
+	refused = q.noteFailure(m, err)
+	if !refused {
+		m.fail(err)
+	}
+	return refused
+}
+
+// noteFailure is recordFailure, but benches nobody.
+func (q *inquiry) noteFailure(m *member, err error) (refused bool) {
 	delete(q.silent, m)
 	delete(q.busy, m)
 	if rest := link.RetryAfter(err); rest > 0 {
@@ -247,7 +286,6 @@ func (q *inquiry) recordFailure(m *member, err error) (refused bool) {
 	if !refused {
 		q.reasons.Remove(m)
 		q.words.Remove(m)
-		m.fail(err)
 		return false
 	}
 	q.reasons.Add(m, refusalKey{refusal.Reason, refusal.Day, ""})
@@ -338,10 +376,10 @@ func (q *inquiry) gaveUp(ctx context.Context) error {
 		if errors.Is(err, checkpoint.ErrHandedOver) {
 			outdated++
 		}
-		lines = append(lines, fmt.Sprintf("\n  %s: %.200s", m.card().Name, strings.ReplaceAll(err.Error(), "\n", " ")))
+		lines = append(lines, fmt.Sprintf("\n  %s: %.200s", m.card.Name, strings.ReplaceAll(err.Error(), "\n", " ")))
 	}
 	for m := range q.silent {
-		lines = append(lines, fmt.Sprintf("\n  %s: no answer", m.card().Name))
+		lines = append(lines, fmt.Sprintf("\n  %s: no answer", m.card.Name))
 	}
 	advice := `check that a quorum of them is running and can be reached, as "tallyboard doctor" does`
 	if outdated > q.faulty {

@@ -3,12 +3,15 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -27,7 +30,7 @@ func TestALiarCostsACallOneDelayAtMost(t *testing.T) {
 		"is mute": {silent: true, costs: 300 * time.Millisecond},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			c := &Client{reads: pace{least: readDelay}, members: []*member{{}, {}, {}, {}}}
+			c := ofFour(&Client{reads: pace{least: readDelay}})
 			var first atomic.Pointer[member]
 			send := func(ctx context.Context, m *member) (isTrue bool, _ error) {
 				first.CompareAndSwap(nil, m)
@@ -67,7 +70,7 @@ func TestAnUploadIsSentAgainOnlyOnceItHasStopped(t *testing.T) {
 		"is paused":               {want: time.Second},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			c := &Client{writes: pace{least: writeDelay}, members: []*member{{}, {}, {}, {}}}
+			c := ofFour(&Client{writes: pace{least: writeDelay}})
 			began, copies := time.Now(), atomic.Int32{}
 			send := func(ctx context.Context, m *member) (any, error) {
 				if copies.Add(1) > 1 {
@@ -90,5 +93,34 @@ func TestAnUploadIsSentAgainOnlyOnceItHasStopped(t *testing.T) {
 				t.Errorf("a member that %s: got %v after %v and %d copies", name, err, took, copies.Load())
 			}
 		})
+	}
+}
+
+// ofFour gives a client four members with no links.
+func ofFour(c *Client) *Client {
+	c.checkpoints, c.roster = checkpoint.NewVerifier(lt.Found(4, 3).Trust), &roster{members: []*member{{}, {}, {}, {}}}
+	return c
+}
+
+// Two refusals would be enough among the four that the call began with.
+func TestACallGoesByTheRosterThatItLearnsOfMeanwhile(t *testing.T) {
+	consortium := lt.New(4)
+	consortium.Change(consortium.Addition(3))
+	c := lt.Must(New(consortium.Trust, nil, link.Routes{}))
+	defer c.Close()
+	var calls [4]atomic.Int32
+	got, err := ask(t.Context(), c, &c.reads, func(ctx context.Context, m *member) (string, error) {
+		lt.Must(0, c.checkpoints.Certificate(consortium.Certify(consortium.At)))
+		switch founder := slices.Index(consortium.Trust.Genesis.Members, m.card); {
+		case founder < 0:
+			return "a newcomer's answer", nil
+		case calls[founder].Add(1) == 1 && founder < 2:
+			return "", wire.Refuse(wire.Reason_REASON_QUOTA, "no")
+		}
+		<-ctx.Done()
+		return "", ctx.Err()
+	}, func(answer string) (string, error) { return answer, nil })
+	if err != nil || got != "a newcomer's answer" {
+		t.Errorf("it gave %q, %v", got, err)
 	}
 }

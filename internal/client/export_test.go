@@ -16,7 +16,7 @@ func (c *Client) TakeAsWide(bytes int) { c.ordinaryReceipt = bytes }
 
 // UncheckedReceipt returns what the first member sends of a receipt, apart from its reports.
 func (c *Client) UncheckedReceipt(ctx context.Context, id []byte) ([]byte, error) {
-	blob, err := c.fetchReceipt(ctx, c.members[0], &wire.ReceiptRequest{Submission: id, WithoutReports: true})
+	blob, err := c.fetchReceipt(ctx, c.present().members[0], &wire.ReceiptRequest{Submission: id, WithoutReports: true})
 	if err != nil {
 		return nil, err
 	}

@@ -177,7 +177,7 @@ func (c *Client) ballot(v *ledger.View, motion *wire.Motion) (_ *wire.Ballot, tu
 	if err != nil || self == nil {
 		return ballot, 0, false
 	}
-	return ballot, ledger.Turn(ballot, self.Id), slices.Contains(ballot.Approvals, self.Id)
+	return ballot, ledger.Turn(ballot, self.Id), ledger.HasApproved(c.Trust().Latest(), ballot, motion, self.Id)
 }
 
 // Renounce revokes the client's own key, which must be a hospital's or a team's.

@@ -11,7 +11,6 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
-	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -110,7 +109,15 @@ func lookUpConfirmed[T any](ctx context.Context, c *Client, query *wire.Query, p
 
 // askAround is [Client.CatchUp] without a confirmation. It asks f+1 members, of whom one is honest, and answers only when it is current.
 func (c *Client) askAround(ctx context.Context) error {
-	faulty := identity.Faulty(len(c.members))
+	for {
+		if err := c.askAmong(ctx, c.present()); !errors.Is(err, errHandedOver) {
+			return err
+		}
+	}
+}
+
+func (c *Client) askAmong(ctx context.Context, r *roster) error {
+	faulty := r.faulty()
 	for enough := faulty + 1; ; {
 		began, request := time.Now(), c.request(aboutNothing())
 		var agreed []*wire.Certificate // more than f answers of one generation
@@ -132,17 +139,18 @@ func (c *Client) askAround(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		// After a handover, those who answered may have been a retired liar and f of the present ones.
+		if c.present() != r {
+			return errHandedOver
+		}
 		// A liar can also prove a history that a recovery gave up. Among 2f+1 answers, the honest ones are enough.
 		if agreed == nil {
 			enough = min(enough+1, 2*faulty+1)
 			continue
 		}
 		newest := slices.MaxFunc(agreed, func(a, b *wire.Certificate) int { return cmp.Compare(a.Checkpoint.Height, b.Checkpoint.Height) })
-		// After a handover, those who answered may have been a retired liar and f of the present ones.
-		if c.Trust().Epoch() == request.Roster {
-			c.caughtUpTo(newest, began)
-			return nil
-		}
+		c.caughtUpTo(newest, began)
+		return nil
 	}
 }
 

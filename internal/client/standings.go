@@ -50,7 +50,8 @@ func (c *Client) standings(ctx context.Context, view *ledger.View, challenge str
 		return func(ctx context.Context, m *member) (*wire.Standings, error) { return m.api.GetStandings(ctx, request) }
 	}
 	digest := func(s *wire.Standings) string { return string(wire.Hash(wire.Encode(s.GetRanking()))) }
-	agreed, err := link.Gather(ctx, c.members, identity.Quorum(len(c.members)), digest, get(false))
+	members := c.present().members
+	agreed, err := link.Gather(ctx, members, identity.Quorum(len(members)), digest, get(false))
 	if err != nil {
 		return nil, err
 	}

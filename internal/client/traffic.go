@@ -72,7 +72,7 @@ func (c watchedConn) Read(p []byte) (int, error) {
 
 // LastProgress returns when a member was last seen to take in an upload, or to send an answer.
 func (c *Client) LastProgress() (last time.Time) {
-	for _, m := range c.members {
+	for _, m := range c.present().members {
 		if steady := m.traffic.lastSteady(); steady.After(last) {
 			last = steady
 		}

@@ -74,7 +74,7 @@ func Run(ctx context.Context, cfg *settings.Config, log *slog.Logger, with ...Op
 	}
 
 	b := delivery.NewBroadcaster(s, cfg.WholeReports, o.request)
-	follower := duties.NewFollower(s, log, b.HangUp)
+	follower := duties.NewFollower(s, log)
 	keeper := enrolment.NewKeeper(s, m, cfg, &follower.Duties, log, fail)
 	health.Ask(keeper.IsReady)
 	var parts sync.WaitGroup

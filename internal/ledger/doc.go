@@ -34,7 +34,7 @@
 //
 // reuse.go lets a later challenge use the same records, and history.go keeps the cohorts of them all.
 //
-// reconfiguration.go changes the members, revoke.go ends the keys of hospitals and teams, restore.go records where the ledger may have forked, and
+// reconfiguration.go and recount.go change the members, revoke.go ends the keys of hospitals and teams, restore.go records where the ledger may have forked, and
 // upgrade.go switches to a later version of the rules. earlier.go leaves the blocks of version 1 to package v1.
 //
 // docs/explanation/architecture.md gives the rules, by the names that comments here use.

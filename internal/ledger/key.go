@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -56,6 +57,28 @@ func asShared(stored *wire.CollectiveKey, sharing uint32) (*tally.Key, error) {
 		return parseKey(stored.Earlier[i])
 	}
 	return parseKey(stored.Key)
+}
+
+// LeastThreshold returns how few members could ever use the key of an epoch. Shares cannot be taken back, so that is the
+// least threshold at which any were dealt, whatever the roster's is now.
+func (v *View) LeastThreshold(epoch uint32) (int, error) {
+	stored, err := v.storedKey(epoch)
+	if err != nil || stored.LeastThreshold != 0 {
+		return int(stored.GetLeastThreshold()), err
+	}
+	key, err := parseKey(stored.Key)
+	if err != nil {
+		return 0, err
+	}
+	return key.Threshold(), nil
+}
+
+// noteThreshold is for the start of a resharing, since deals can be opened even if their change is overruled.
+func (v *View) noteThreshold(epoch uint32, present *tally.Key, threshold int) {
+	if threshold != present.Threshold() {
+		stored := keys.edit(v, numberID(epoch))
+		stored.LeastThreshold = min(cmp.Or(stored.LeastThreshold, uint32(present.Threshold())), uint32(threshold))
+	}
 }
 
 // KeyHistory returns the ceremony that made the key of an epoch, and each resharing up to the given one.

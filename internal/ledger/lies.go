@@ -33,15 +33,20 @@ func DescribeLie(lie *wire.Lie) string {
 // OnRecord reports whether a party's lie over this tally is on record.
 func OnRecord(progress *wire.Progress, role wire.Role, accused uint32, faulty int) bool {
 	return slices.ContainsFunc(progress.Accusations, func(a *wire.Accusation) bool {
-		return a.Role == role && a.Accused == accused && len(a.Accusers) > faulty
+		return a.Role == role && a.Accused == accused && isOnRecord(a, faulty)
 	})
+}
+
+// isOnRecord goes by the number of accusers only for an accusation of version 1, since f may have changed.
+func isOnRecord(a *wire.Accusation, faulty int) bool {
+	return a.GetOnRecord() || (a.OnRecord == nil && len(a.Accusers) > faulty)
 }
 
 // HasAccused reports whether it is no use for a member to bring new evidence against this party
 // over this tally: it has accused it already, or the lie is on record.
 func HasAccused(progress *wire.Progress, member uint32, role wire.Role, accused uint32, faulty int) bool {
 	return slices.ContainsFunc(progress.Accusations, func(a *wire.Accusation) bool {
-		return a.Role == role && a.Accused == accused && (len(a.Accusers) > faulty || slices.Contains(a.Accusers, member))
+		return a.Role == role && a.Accused == accused && (isOnRecord(a, faulty) || slices.Contains(a.Accusers, member))
 	})
 }
 
@@ -69,7 +74,8 @@ func (s *step) accuse(member uint32, t *wire.Tally, accusation *wire.Accusation,
 	}
 	// An accusation can outlast a handover, and the liars of two rosters must not add up.
 	accusation.Accusers = slices.DeleteFunc(accusation.Accusers, func(id uint32) bool { return identity.MemberByID(s.roster, id) == nil })
-	if len(accusation.Accusers) <= s.faulty {
+	accusation.OnRecord = new(len(accusation.Accusers) > s.faulty)
+	if !accusation.GetOnRecord() {
 		return true, false
 	}
 	s.recordLie(&wire.Lie{Liar: &wire.Party{Role: accusation.Role, Name: name}, Kind: kind, Tally: t.Number, Evidence: accusation.Evidence})

@@ -107,12 +107,16 @@ func (s *step) vouchReport(member uint32, ref *wire.ReportRef) bool {
 	if ref.WithoutCoin {
 		candidate.SaidWithoutCoin++
 	}
+	s.countIfVouched(candidate, hospital, duty, t)
+	return true
+}
+
+func (s *step) countIfVouched(candidate *wire.Candidate, hospital *wire.Hospital, duty *wire.Duty, t *wire.Tally) {
 	if len(candidate.Vouchers) >= s.quorum {
 		candidate.Counted = true
 		s.stirredTallies[t.Number] = true
 		s.delivered(hospital, duty, t)
 	}
-	return true
 }
 
 // findOrPropose lets each member bring in one candidate for a seat, which bounds what liars can add.

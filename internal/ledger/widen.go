@@ -35,7 +35,7 @@ func (s *step) forgetReports(t *wire.Tally) {
 	progress := progresses.edit(s.View, numberID(t.Number))
 	progress.Candidates, progress.Held = nil, false
 	// No member would judge their evidence now. Lies that are on record stay there.
-	progress.Accusations = slices.DeleteFunc(progress.Accusations, func(a *wire.Accusation) bool { return len(a.Accusers) <= s.faulty })
+	progress.Accusations = slices.DeleteFunc(progress.Accusations, func(a *wire.Accusation) bool { return !isOnRecord(a, s.faulty) })
 	s.agenda.Disputes = slices.DeleteFunc(s.agenda.Disputes, func(d *wire.Dispute) bool { return d.Tally == t.Number })
 	s.ask(t)
 }

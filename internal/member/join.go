@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -9,21 +10,20 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/member/recovery"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
-	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// join lets a handover go ahead once this member, if it is the newcomer, holds every blob and every block. The member
-// that leaves takes its copies with it, so a few quick replacements could otherwise leave a saved blob on no disk.
+// join lets a handover that waits for this member go ahead, once it holds every blob and every block. The members
+// that leave take their copies with them, so a few quick changes could otherwise leave a saved blob on no disk.
 func (m *member) join(ctx context.Context) {
-	for wait.For(ctx, 100*time.Millisecond) && m.isNewcomer() {
+	for wait.For(ctx, 100*time.Millisecond) {
 		advanced := m.replica.Advanced()
-		ready, err := replica.Get(m.replica, func(v *ledger.View) (*wire.Entry, error) { return v.ReadyEntry(m.key.Public()) })
+		ready, err := m.readyEntry()
 		if ready != nil {
 			err = m.copyEverything(ctx)
 		}
 		switch {
-		case ctx.Err() != nil:
+		case ctx.Err() != nil || errors.Is(err, errNotAwaited):
 		case err != nil:
 			m.log.Warn("getting ready for the handover", "error", err)
 			wait.For(ctx, time.Second)
@@ -38,9 +38,25 @@ func (m *member) join(ctx context.Context) {
 	}
 }
 
-// isNewcomer reports whether this member has yet to take office.
-func (m *member) isNewcomer() bool {
-	return identity.ByKey(identity.PastAndPresent(m.replica.Roster()), m.key.Public()) == nil
+var errNotAwaited = errors.New("no handover waits for this member any more")
+
+func (m *member) readyEntry() (*wire.Entry, error) {
+	if m.replica.Membership().Reconfiguration == nil {
+		return nil, nil
+	}
+	return replica.Get(m.replica, func(v *ledger.View) (*wire.Entry, error) { return v.ReadyEntry(m.key.Public()) })
+}
+
+// release lets the members that have left go, once this one holds the blobs of the tallies from just before their handover.
+func (m *member) release(ctx context.Context) {
+	m.membership.Release(ctx, func(ctx context.Context) {
+		recent := m.blobs.NewRebuild()
+		for ok := true; ok; ok = wait.For(ctx, time.Second) {
+			if _, _, err := recent.Pass(ctx); err == nil && !recent.Unanswered() {
+				return
+			}
+		}
+	})
 }
 
 // mayJoinWithGaps allows only for blocks that every peer has been asked for. The one that leaves may have the only copy of the rest.
@@ -68,6 +84,9 @@ func (m *member) copyEverything(ctx context.Context) error {
 			warned = time.Now()
 			m.log.Warn("the handover waits until this member holds every blob and every block; start the members that have them, "+
 				"or set join_with_gaps if they are lost for good", "tallies", missing, "blocks", blocks)
+		}
+		if ready, err := m.readyEntry(); ready == nil {
+			return cmp.Or(err, errNotAwaited)
 		}
 		if missing > 0 {
 			wait.For(ctx, 2*time.Second)

@@ -50,7 +50,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// Run runs a member until ctx ends or it is replaced, which are no errors, or until it cannot go on safely.
+// Run runs a member until ctx ends or it has left the consortium, which are no errors, or until it cannot go on safely.
 func Run(ctx context.Context, c *Config, log *slog.Logger, options ...Option) error {
 	key, trust, err := c.readIdentity()
 	if err != nil {
@@ -261,7 +261,7 @@ func (m *member) serve(start func(...func(context.Context))) error {
 		m.fail(err)
 		return err
 	}
-	start(m.membership.HandOver)
+	start(m.membership.HandOver, m.release)
 	if m.recovery.CatchUp(m.life) {
 		m.log.Info("member is up", "name", card.Name, "api", listener.Addr(), "height", m.replica.Head().Height)
 		start(m.tallies.Run, m.api.WatchHospitals, m.api.KeepStandings, m.recovery.KeepBlocks, m.recovery.KeepOriginal, m.blobs.KeepArchive, m.join,
@@ -279,7 +279,7 @@ func (m *member) ownCard() (*wire.Card, error) {
 	case card != nil || err != nil:
 		return card, err
 	case m.config.APIListen == "" || m.config.LedgerListen == "":
-		return nil, fmt.Errorf("this key is not that of a member of %s; check the key and the trust file, or run \"tallyboard member init --join\" if it is to replace one", m.replica.Trust.Genesis.Name)
+		return nil, fmt.Errorf("this key is not that of a member of %s; check the key and the trust file, or run \"tallyboard member init --join\" if it is to become one", m.replica.Trust.Genesis.Name)
 	default:
 		return &wire.Card{Name: "newcomer"}, nil
 	}

@@ -26,7 +26,7 @@ import (
 
 func (a *app) member() *cobra.Command {
 	admit := cli.Group("admit", "Approve a hospital or a challenge; it takes f+1 members", a.admitHospitals(), a.admitChallenge())
-	return cli.Group("member", "Run one of the consortium's members", a.memberInit(), a.memberFound(), a.memberRun(), a.memberRecover(), a.memberBackup(), a.memberCheckBackup(), a.memberMarkArchive(), admit, a.memberReplace(), a.memberThreshold(), a.memberRules(), a.memberAmend(), a.memberRevoke(), a.memberSetAside())
+	return cli.Group("member", "Run one of the consortium's members", a.memberInit(), a.memberFound(), a.memberRun(), a.memberRecover(), a.memberBackup(), a.memberCheckBackup(), a.memberMarkArchive(), admit, a.memberAdd(), a.memberRemove(), a.memberReplace(), a.memberReshare(), a.memberThreshold(), a.memberRules(), a.memberAmend(), a.memberRevoke(), a.memberSetAside())
 }
 
 func (a *app) memberInit() *cobra.Command {
@@ -38,7 +38,7 @@ func (a *app) memberInit() *cobra.Command {
 	// For what the next two gain, why they are off and when to set them, see Web and Archive in [member.Config].
 	cmd.Flags().Var((*cli.Address)(&cfg.Web.Listen), "web-listen", "the `HOST:PORT` to serve the web pages on (default: none)")
 	archive := cmd.Flags().String("archive", "", "move the evidence of closed challenges to this `FOLDER`, on cheaper storage (default: keep it with the data)")
-	join := cmd.Flags().String("join", "", "be a newcomer, with the card in this `FILE`: the node waits until a quorum runs \"member replace\"")
+	join := cmd.Flags().String("join", "", "be a newcomer, with the card in this `FILE`: the node waits until a quorum runs \"member add\" or \"member replace\"")
 	cmd.RunE = func(*cobra.Command, []string) error {
 		key, trust, err := files.Read()
 		if err != nil {

@@ -2,9 +2,12 @@ package membercmd
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -15,6 +18,47 @@ import (
 )
 
 const changePassed = `passed; "tallyboard consortium show" says when it has taken effect`
+
+func (a *app) memberAdd() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "add CARD...",
+		Short: "Approve new members; it takes a quorum",
+		Long: `Approve new members, all at once. First compare each card's fingerprint by another channel.
+
+Each newcomer runs "member init --join" and "member run". Once a quorum has approved the same cards, the members
+reshare their keys with them and hand over, while scoring goes on. The quorum and the threshold rise with their number.
+
+Old shares cannot be taken back, so a challenge that is open keeps the threshold that it opened with.`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	return a.approving(cmd, changePassed, func(ctx context.Context, c *cli.Connection, paths []string) ([]*approval, error) {
+		cards, err := cli.ReadCards(paths, identity.CheckMemberCard)
+		if err != nil {
+			return nil, err
+		}
+		slices.SortFunc(cards, func(a, b *wire.Card) int { return strings.Compare(a.Name, b.Name) })
+		change := &wire.Change{Add: cards}
+		return changeRoster(ctx, c, cli.DescribeChange(change), change)
+	})
+}
+
+func (a *app) memberRemove() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "remove NAME...",
+		Short: "Approve the leaving of members; it takes a quorum",
+		Long: `Approve the leaving of members, all at once. At least four must stay.
+
+Once a quorum has approved the same names, the members reshare their keys among those who stay and hand over, while scoring
+goes on. Leave those who go running: each stops by itself.
+
+The threshold falls with their number, for every report since the founding and not only for later ones.`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	return a.approving(cmd, changePassed, func(ctx context.Context, c *cli.Connection, names []string) ([]*approval, error) {
+		change := &wire.Change{Remove: slices.Sorted(slices.Values(names))}
+		return changeRoster(ctx, c, cli.DescribeChange(change), change)
+	})
+}
 
 func (a *app) memberReplace() *cobra.Command {
 	cmd := &cobra.Command{
@@ -31,37 +75,44 @@ reshare their keys with it and hand over, while scoring goes on. The one that le
 		if err != nil {
 			return nil, err
 		}
-		return changeRoster(ctx, c, cards[0].Name+" for "+args[0], func(change *wire.Change) { change.Retire, change.Admit = args[0], cards[0] })
+		change := &wire.Change{Retire: args[0], Admit: cards[0]}
+		return changeRoster(ctx, c, cli.DescribeChange(change), change)
 	})
 }
 
-func (a *app) memberThreshold() *cobra.Command {
+func (a *app) memberReshare() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "threshold T",
+		Use:   "reshare",
 		Short: "Approve dealing fresh key shares; it takes a quorum",
 		Long: `Approve dealing every member fresh key shares. That also overrules a change of members that is under way.
 
-T is how many members it takes to decrypt a score, and must be the ledger's quorum. Only challenges that open
-afterwards get a new key, since old shares cannot be taken back.`,
-		Args: cobra.ExactArgs(1),
+Only challenges that open afterwards get a new key, since old shares cannot be taken back.`,
+		Args: cobra.NoArgs,
 	}
-	return a.approving(cmd, changePassed, func(ctx context.Context, c *cli.Connection, args []string) ([]*approval, error) {
-		threshold, err := strconv.ParseUint(args[0], 10, 16)
-		if err != nil {
-			return nil, fmt.Errorf("%q is not a number of members; give the ledger's quorum", args[0])
-		}
-		return changeRoster(ctx, c, "threshold "+args[0], func(change *wire.Change) { change.Threshold = uint32(threshold) })
+	return a.approving(cmd, changePassed, func(ctx context.Context, c *cli.Connection, _ []string) ([]*approval, error) {
+		return changeRoster(ctx, c, "fresh shares", new(wire.Change))
 	})
 }
 
-// changeRoster returns the motion for a change to the present roster.
-func changeRoster(ctx context.Context, c *cli.Connection, name string, edit func(*wire.Change)) ([]*approval, error) {
+// memberThreshold is what the documents of version 1 call "member reshare".
+func (a *app) memberThreshold() *cobra.Command {
+	cmd := &cobra.Command{Use: "threshold T", Short: `The same as "member reshare"; T must be the ledger's quorum`, Args: cobra.ExactArgs(1), Hidden: true}
+	return a.approving(cmd, changePassed, func(ctx context.Context, c *cli.Connection, args []string) ([]*approval, error) {
+		threshold, err := strconv.ParseUint(args[0], 10, 16)
+		if err != nil || threshold == 0 {
+			return nil, fmt.Errorf("%q is not a number of members; give the ledger's quorum", args[0])
+		}
+		return changeRoster(ctx, c, "threshold "+args[0], &wire.Change{Threshold: uint32(threshold)})
+	})
+}
+
+// changeRoster completes a change to the present roster, and returns its motion.
+func changeRoster(ctx context.Context, c *cli.Connection, name string, change *wire.Change) ([]*approval, error) {
 	if _, err := c.Consortium(ctx); err != nil {
 		return nil, err
 	}
 	roster := c.Trust().Latest()
-	change := &wire.Change{Roster: roster.Epoch, Threshold: roster.Threshold}
-	edit(change)
+	change.Roster, change.Threshold = roster.Epoch, cmp.Or(change.Threshold, uint32(identity.Quorum(max(identity.SizeAfter(roster, change), 0))))
 	motion := &wire.Motion{To: &wire.Motion_ChangeRoster{ChangeRoster: change}}
 	return []*approval{{motion: motion, Name: name, Fingerprint: identity.Fingerprint(ledger.MotionID(motion))}}, nil
 }

@@ -44,6 +44,8 @@ type challengeInfo struct {
 	Unbalanced bool     `json:"unbalanced,omitempty"`
 	// Budget is that of the scores until the close, if they have noise.
 	Budget *score.Budget `json:"budget,omitempty"`
+	// LeastThreshold is how few members could decrypt its reports, if a smaller roster than the present one has had shares of its key.
+	LeastThreshold int `json:"least_threshold,omitempty"`
 
 	admitted    *wire.Challenge
 	spec        *wire.ChallengeSpec
@@ -64,6 +66,10 @@ func readChallenge(ctx context.Context, c *cli.Connection, name string) (*challe
 	readSuspension := sync.OnceValues(func() (ledger.Suspension, error) { return c.Suspension(ctx, name) })
 	reads.Go(func() { readAccount() })
 	reads.Go(func() { readSuspension() })
+	readLeast := sync.OnceValues(func() (int, error) { return c.LeastThreshold(ctx, name) })
+	if c.Trust().Epoch() > 0 {
+		reads.Go(func() { readLeast() })
+	}
 	admitted, panel, err := c.Challenge(ctx, name)
 	if err != nil {
 		return nil, err
@@ -75,6 +81,15 @@ func readChallenge(ctx context.Context, c *cli.Connection, name string) (*challe
 			return nil, err
 		}
 		info.Budget = new(score.BudgetOf(info.spec, account.Spent))
+	}
+	if roster := c.Trust().Latest(); roster.Epoch > 0 {
+		least, err := readLeast()
+		if err != nil {
+			return nil, err
+		}
+		if least < int(roster.Threshold) {
+			info.LeastThreshold = least
+		}
 	}
 	info.Approvers, info.Amended = cli.OrEmpty(admitted.Approvers), []time.Time{}
 	for _, at := range admitted.Amended {
@@ -189,6 +204,9 @@ func (c *challengeInfo) write(w io.Writer) {
 	}
 	if len(c.Approvers) > 0 {
 		fmt.Fprintf(w, "a team\tneeds the approval of %s\n", cli.Few(c.Approvers))
+	}
+	if c.LeastThreshold != 0 {
+		fmt.Fprintf(w, "its key\twas also shared among fewer members than there are now, and %d of those could decrypt its reports\n", c.LeastThreshold)
 	}
 	if c.Contact != "" {
 		fmt.Fprintf(w, "contact\t%s\n", c.Contact)

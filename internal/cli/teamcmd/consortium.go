@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -167,7 +168,7 @@ func readOverview(ctx context.Context, c *cli.Connection) (*overview, error) {
 	}
 	return &overview{
 		Rules: view.At().Rules, NextRules: nextRules,
-		founding: foundingOf(c.Trust()), Change: describeReconfiguration(reconfiguration), Height: view.At().Height, Key: key,
+		founding: foundingOf(c.Trust()), Change: describeReconfiguration(c.Trust().RosterAt(view.At().Roster), reconfiguration), Height: view.At().Height, Key: key,
 		Hospitals: cli.OrEmpty(directory.Hospitals), Challenges: cli.OrEmpty(directory.Challenges),
 		Tallies: agenda.Tallies, Pending: len(agenda.Collecting) + len(agenda.Decrypting),
 		LieCount: directory.Lies, Lies: []lieInfo{},
@@ -227,16 +228,23 @@ checks every receipt for ever, but leads to the present members only while one t
 }
 
 // describeReconfiguration says what a change of roster is, and what it waits for.
-func describeReconfiguration(s *wire.Reconfiguration) string {
+func describeReconfiguration(roster *wire.Roster, s *wire.Reconfiguration) string {
 	if s == nil {
 		return ""
 	}
-	what, stage := fmt.Sprint("fresh shares at threshold ", s.Change.Threshold), "resharing"
-	if card := s.Change.Admit; card != nil {
-		what, stage = card.Name+" for "+s.Change.Retire, "resharing, which needs "+card.Name+" to be running, and to copy every blob"
+	var awaited []string
+	for _, member := range ledger.Awaited(roster, s) {
+		awaited = append(awaited, member.Card.Name)
 	}
-	if s.Ready {
+	who, stage := strings.Join(awaited, ", "), "resharing"
+	if len(s.Change.Remove) > 0 {
+		who = fmt.Sprintf("%d of %s", int(s.Change.Threshold)-len(s.ReadyMembers), who)
+	}
+	switch {
+	case s.Ready:
 		stage = "handing over"
+	case len(awaited) > 0:
+		stage = "resharing, which needs " + who + " to be running, and to copy every blob"
 	}
-	return what + ": " + stage
+	return cli.DescribeChange(s.Change) + ": " + stage
 }

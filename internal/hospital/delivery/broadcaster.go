@@ -27,10 +27,12 @@ const reviewEvery = 4 * time.Second
 
 // A Broadcaster takes requests to every member at once. It is safe for concurrent use.
 type Broadcaster struct {
-	routes []*route        // in the order of the site's members
-	change RequestSwap     // nil but in tests
-	code   *fragments.Code // nil if every report goes whole, as it must for a change to see it
-	coded  *fair.Rates     // of the bytes of reports that go in fragments
+	members func() ([]*site.Member, <-chan struct{}) // see [site.Site.Members]
+	open    func(context.Context, *site.Member) (stream, error)
+	latest  wait.Latest[*roster]
+	change  RequestSwap // nil but in tests
+	whole   bool        // no report goes in fragments, as none may for a change to see it
+	coded   *fair.Rates // of the bytes of reports that go in fragments
 }
 
 // A RequestSwap returns what to send to one member in place of a request, or the failure that the hospital
@@ -40,30 +42,19 @@ type RequestSwap func(ctx context.Context, member int, request *wire.Request) (*
 // NewBroadcaster returns a broadcaster that opens no stream until it runs. Only tests give a change.
 func NewBroadcaster(s *site.Site, wholeReports bool, change RequestSwap) *Broadcaster {
 	// It keeps well within the members' limit, which fragments reach later and in bunches.
-	b := &Broadcaster{change: change, coded: fair.NewRates(fragments.ReportBytesPerSecond, fragments.ReportBytesAtOnce/2)}
-	if !wholeReports && change == nil {
-		b.code = fragments.NewCode(len(s.Members))
+	b := &Broadcaster{members: s.Members, change: change, whole: wholeReports || change != nil, coded: fair.NewRates(fragments.ReportBytesPerSecond, fragments.ReportBytesAtOnce/2)}
+	b.open = func(ctx context.Context, m *site.Member) (stream, error) {
+		opened, err := m.Link.Open(ctx, link.RequestsStream)
+		s.NoticeRefusal(err)
+		return opened, err
 	}
-	for _, m := range s.Members {
-		b.routes = append(b.routes, newRoute(func(ctx context.Context) (stream, error) {
-			opened, err := m.Link.Open(ctx, link.RequestsStream)
-			s.NoticeRefusal(err)
-			return opened, err
-		}))
-	}
+	b.followMembers()
 	return b
-}
-
-// HangUp ends every stream, as a member that has retired might never do itself.
-func (b *Broadcaster) HangUp() {
-	for _, r := range b.routes {
-		r.hangUp()
-	}
 }
 
 // Recall stops every request that has not left this machine. Those whose senders still wait are sent again, so cancel the others first.
 func (b *Broadcaster) Recall() {
-	for _, r := range b.routes {
+	for _, r := range b.present().routes {
 		r.recall()
 	}
 }
@@ -73,34 +64,23 @@ const Heartbeat = time.Second
 
 // Beat pings each member that has been sent nothing, or has answered nothing, within the last [Heartbeat].
 func (b *Broadcaster) Beat() {
-	for _, r := range b.routes {
+	for _, r := range b.present().routes {
 		r.beat()
 	}
 }
 
 // ReachesQuorum reports whether enough members answer pings, which one does even while it waits for the ledger. It relies on [Broadcaster.Beat].
 func (b *Broadcaster) ReachesQuorum() bool {
-	reached := 0
-	for _, r := range b.routes {
-		if r.isInReach() {
-			reached++
-		}
-	}
-	return reached >= identity.Quorum(len(b.routes))
+	present := b.present()
+	return present != nil && present.reachesQuorum()
 }
 
-func (b *Broadcaster) Run(ctx context.Context) {
-	var routes sync.WaitGroup
-	for _, r := range b.routes {
-		routes.Go(func() { r.run(ctx) })
-	}
-	routes.Wait()
-}
-
-// An exchange is one request to all members. It is for one goroutine, which must not send
+// An exchange is one request to all members of a roster. It is for one goroutine, which must not send
 // to a member that it has yet to hear from. So no send on its channels blocks.
 type exchange struct {
 	*Broadcaster
+	*roster
+	outdated <-chan struct{} // is closed once there is a later roster
 	parcel   parcel
 	replies  chan memberReply
 	retries  chan int // members whose pause is over
@@ -115,9 +95,10 @@ type memberReply struct {
 
 // newExchange returns one for a request about a tally, which is needed until ctx ends.
 func (b *Broadcaster) newExchange(ctx context.Context, tally uint64, request *wire.Request) *exchange {
-	members := len(b.routes)
+	roster, outdated := b.latest.Get()
+	members := len(roster.routes)
 	return &exchange{
-		Broadcaster: b, parcel: parcel{request: request, tally: tally, needed: ctx},
+		Broadcaster: b, roster: roster, outdated: outdated, parcel: parcel{request: request, tally: tally, needed: ctx},
 		replies: make(chan memberReply, members), retries: make(chan int, members), failures: make([]int, members),
 		refusals: link.NewPoll[int, error](identity.Faulty(members) + 1),
 	}
@@ -154,13 +135,15 @@ func (e *exchange) retry(member int, err error) {
 }
 
 var (
-	ErrConflict  = errors.New("too many members have answered a rival request")
-	errBadReport = errors.New("members refused the report")
+	ErrConflict   = errors.New("too many members have answered a rival request")
+	errHandedOver = errors.New("the members have changed")
+	errBadReport  = errors.New("members refused the report")
 )
 
 // Ask sends a request to every member, and hands each answer to take until that has enough.
 // A member that fails, or whose answer take refuses with an error, is asked again.
-// It returns ErrConflict if an honest member must be among those that refuse the request as that.
+// It returns ErrConflict if an honest member must be among those that refuse the request as that,
+// and another error as soon as the members change.
 func (b *Broadcaster) Ask(ctx context.Context, tally uint64, request *wire.Request, take func(member int, answer *wire.Answer) (enough bool, err error)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -170,6 +153,8 @@ func (b *Broadcaster) Ask(ctx context.Context, tally uint64, request *wire.Reque
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
+		case <-e.outdated:
+			return errHandedOver
 		case member := <-e.retries:
 			e.send(member, e.parcel)
 		case r := <-e.replies:
@@ -213,17 +198,30 @@ type delivery struct {
 // The exception is a report that some member has blamed. A member that has no use for one acknowledges it
 // unchecked, so too few may refuse it at first. It is sent again, at ever longer intervals, to hear what they have found since.
 func (b *Broadcaster) Deliver(ctx context.Context, tally uint64, blob []byte, owed func() bool) error {
+	acknowledged := sync.OnceFunc(steps.Time("deliver"))
+	for {
+		if err := b.deliverToRoster(ctx, tally, blob, owed, acknowledged); !errors.Is(err, errHandedOver) {
+			return err
+		}
+	}
+}
+
+func (b *Broadcaster) deliverToRoster(ctx context.Context, tally uint64, blob []byte, owed func() bool, acknowledged func()) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	acknowledged := sync.OnceFunc(steps.Time("deliver"))
 	request := &wire.Request{Is: &wire.Request_Report{Report: blob}}
 	d := &delivery{exchange: b.newExchange(ctx, tally, request), holders: map[int]context.Context{}, lacking: map[int]bool{}}
-	d.dispersal = b.newDispersal(d.parcel)
+	d.dispersal = d.newDispersal()
 	d.sendAll(d.firstParcel())
 	for reviews := time.Tick(reviewEvery); ; {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
+		case <-d.outdated:
+			if d.hasQuorum() && !owed() {
+				return nil
+			}
+			return errHandedOver
 		case r := <-d.replies:
 			if err := d.take(r); err != nil {
 				return err
@@ -277,7 +275,7 @@ func (d *delivery) sendAgain(member int) {
 	switch {
 	case d.hasQuorum():
 		d.resting = append(d.resting, member)
-	case d.lacking[member] && d.dispersal.isUnderWay() && (d.ReachesQuorum() || !d.dispersal.hasDriedUp()):
+	case d.lacking[member] && d.dispersal.isUnderWay() && (d.reachesQuorum() || !d.dispersal.hasDriedUp()):
 		d.send(member, d.firstParcel())
 	default:
 		d.send(member, d.parcel)

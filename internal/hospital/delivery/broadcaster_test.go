@@ -14,6 +14,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
+	"github.com/tallyboard/tallyboard/internal/hospital/site"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -91,15 +93,22 @@ func (p *pipe) Silence() time.Duration            { return 0 }
 func (p *pipe) Close() error                      { p.end(); return nil }
 
 func broadcasterTo(t *testing.T, members ...call) *Broadcaster {
-	b := new(Broadcaster)
-	for _, call := range members {
-		b.routes = append(b.routes, newRoute(func(ctx context.Context) (stream, error) {
-			p := &pipe{call: call, answers: make(chan *wire.Answers, 1)}
-			p.life, p.end = context.WithCancel(ctx)
-			p.answers <- &wire.Answers{Credit: testCredit}
-			return p, nil
-		}))
+	roster := make([]*site.Member, len(members))
+	for i := range roster {
+		roster[i] = new(site.Member)
 	}
+	return broadcasterAmong(t, func() ([]*site.Member, <-chan struct{}) { return roster, nil }, func(m *site.Member) call { return members[slices.Index(roster, m)] })
+}
+
+func broadcasterAmong(t *testing.T, members func() ([]*site.Member, <-chan struct{}), callOf func(*site.Member) call) *Broadcaster {
+	b := &Broadcaster{members: members, whole: true}
+	b.open = func(ctx context.Context, m *site.Member) (stream, error) {
+		p := &pipe{call: callOf(m), answers: make(chan *wire.Answers, 1)}
+		p.life, p.end = context.WithCancel(ctx)
+		p.answers <- &wire.Answers{Credit: testCredit}
+		return p, nil
+	}
+	b.followMembers()
 	go b.Run(t.Context())
 	synctest.Wait()
 	return b
@@ -167,7 +176,7 @@ func TestSlowLedgerBringsNoCopyButARestartDoes(t *testing.T) {
 		want(1, 1, 1) // a quorum has it
 		time.Sleep(time.Hour)
 		want(1, 1, 2) // but one of those may have lied
-		b.routes[2].hangUp()
+		b.present().routes[2].stream.Close()
 		time.Sleep(time.Hour)
 		want(1, 2, 2)
 	})
@@ -252,3 +261,41 @@ func TestBacklogLosesNoReportThatIsOwedAndDelaysNoOtherRequest(t *testing.T) {
 }
 
 const ms = time.Millisecond
+
+func TestADeliveryGoesOnToTheNextRosterAndNeedsItsQuorum(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var (
+			roster  wait.Latest[[]*site.Member]
+			members []*site.Member
+			copies  [7]atomic.Int64
+			resume  = make(chan struct{})
+		)
+		for range copies {
+			members = append(members, new(site.Member))
+		}
+		roster.Set(members[:4])
+		b := broadcasterAmong(t, roster.Get, func(m *site.Member) call {
+			i := slices.Index(members, m)
+			return counted(&copies[i], func(ctx context.Context, request *wire.Request) error {
+				if i >= 2 && i <= 4 {
+					<-resume
+				}
+				return nil
+			})
+		})
+		var delivered atomic.Bool
+		go func() { delivered.Store(b.Deliver(t.Context(), 1, []byte("report"), notOwed) == nil) }()
+		time.Sleep(time.Minute)
+		roster.Set(members)
+		time.Sleep(time.Minute)
+		if delivered.Load() || copies[6].Load() != 1 {
+			t.Errorf("four of seven hold it, it has ended (%v), and a newcomer has had %d copies", delivered.Load(), copies[6].Load())
+		}
+		roster.Set([]*site.Member{members[0], members[2], members[5], members[6]})
+		time.Sleep(time.Minute)
+		if !delivered.Load() || copies[1].Load() != 2 {
+			t.Errorf("three of four hold it, it has ended (%v), and one that left has had %d copies", delivered.Load(), copies[1].Load())
+		}
+		close(resume)
+	})
+}

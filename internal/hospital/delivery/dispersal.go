@@ -27,25 +27,26 @@ type dispersal struct {
 	began, latest   time.Time // when the fragments were queued, and when one was last answered
 }
 
-// newDispersal returns nil if the report in this parcel is to go whole.
-func (b *Broadcaster) newDispersal(p parcel) *dispersal {
+// newDispersal returns nil if the exchange's report is to go whole.
+func (e *exchange) newDispersal() *dispersal {
+	p := e.parcel
 	report, reached := p.request.GetReport(), 0
-	for _, r := range b.routes {
+	for _, r := range e.routes {
 		if r.isOpen() {
 			reached++
 		}
 	}
-	if b.code == nil || !b.code.Suits(len(report)) || reached < b.code.Needed() || b.coded.Take("", len(report)) > 0 {
+	if e.code == nil || !e.code.Suits(len(report)) || reached < e.code.Needed() || e.coded.Take("", len(report)) > 0 {
 		return nil
 	}
-	coded, fragments := b.code.Cut(report)
-	d := &dispersal{coded: &wire.Request{Is: &wire.Request_CodedReport{CodedReport: coded}}, needed: b.code.Needed(), faulty: identity.Faulty(len(b.routes))}
+	coded, fragments := e.code.Cut(report)
+	d := &dispersal{coded: &wire.Request{Is: &wire.Request_CodedReport{CodedReport: coded}}, needed: e.code.Needed(), faulty: identity.Faulty(len(e.routes))}
 	d.start = sync.OnceFunc(func() {
 		d.mu.Lock()
 		d.began = time.Now()
 		d.mu.Unlock()
 		for member, fragment := range fragments {
-			b.routes[member].send(parcel{request: &wire.Request{Is: &wire.Request_Fragment{Fragment: fragment}}, tally: p.tally, needed: p.needed, done: d.noteAnswer})
+			e.routes[member].send(parcel{request: &wire.Request{Is: &wire.Request_Fragment{Fragment: fragment}}, tally: p.tally, needed: p.needed, done: d.noteAnswer})
 		}
 	})
 	return d

@@ -39,7 +39,7 @@ func TestAReportReachesAQuorumInFewBytesWhateverThreeMembersDo(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var sent, taken, holders, took atomic.Int64
-			code, enough, began := fragments.NewCode(members), make(chan struct{}), time.Now()
+			code, enough, began := fragments.CodeFor(members), make(chan struct{}), time.Now()
 			honest := func() call {
 				holds := sync.OnceFunc(func() {
 					if holders.Add(1) == quorum {
@@ -74,7 +74,7 @@ func TestAReportReachesAQuorumInFewBytesWhateverThreeMembersDo(t *testing.T) {
 				calls[i] = weighed(&sent, calls[i])
 			}
 			b := broadcasterTo(t, calls...)
-			b.code, b.coded = code, fair.NewRates(size, size)
+			b.present().code, b.coded = code, fair.NewRates(size, size)
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 			err := b.Deliver(ctx, 1, make([]byte, size), func() bool { return holders.Load() < quorum })
@@ -108,8 +108,8 @@ func TestAReportGoesWholeIfTooFewMembersAreInReachForItsFragments(t *testing.T) 
 			return nil
 		}
 		b := broadcasterTo(t, append(slices.Repeat([]call{hang}, cut), slices.Repeat([]call{reached}, members-cut)...)...)
-		b.code, b.coded = fragments.NewCode(members), fair.NewRates(size, size)
-		for _, r := range b.routes[:cut] {
+		b.present().code, b.coded = fragments.CodeFor(members), fair.NewRates(size, size)
+		for _, r := range b.present().routes[:cut] {
 			if !b.ReachesQuorum() {
 				t.Fatal("nine members are a quorum")
 			}

@@ -32,7 +32,7 @@ const (
 type Supplier struct {
 	site   *site.Site
 	line   *link.Line
-	routes []*route // in the order of its members
+	routes *Broadcaster
 
 	mu         sync.Mutex
 	passedOver map[*site.Member]time.Time
@@ -40,20 +40,20 @@ type Supplier struct {
 
 // NewSupplier returns a supplier that goes by the round trips which b measures while it runs.
 func NewSupplier(s *site.Site, b *Broadcaster) *Supplier {
-	return &Supplier{site: s, line: link.NewLine(), routes: b.routes}
+	return &Supplier{site: s, line: link.NewLine(), routes: b}
 }
 
 // choice returns any of the members that answer pings soonest. Were it always the very quickest,
 // all the hospitals of a region would fetch every model from one member.
 // A liar can be quick and then hold models back, so one that has just done that is passed over.
-func (s *Supplier) choice() *site.Member {
-	members := s.site.Members
+func (s *Supplier) choice(members []*site.Member) *site.Member {
+	measured := s.routes.present()
 	const hardlyFurther = 20 * time.Millisecond
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	trips, shortest := map[*site.Member]time.Duration{}, time.Hour
-	for i, m := range members {
-		if trip := s.routes[i].roundTrip(); trip > 0 && time.Since(s.passedOver[m]) > passOverFor {
+	for i, m := range measured.members {
+		if trip := measured.routes[i].roundTrip(); trip > 0 && time.Since(s.passedOver[m]) > passOverFor {
 			trips[m], shortest = trip, min(shortest, trip)
 		}
 	}
@@ -83,8 +83,9 @@ func (s *Supplier) FetchModel(ctx context.Context, t *wire.Tally) ([]byte, error
 	if err != nil {
 		return nil, err
 	}
-	first := s.choice()
-	members := s.site.MembersFrom(slices.Index(s.site.Members, first))
+	members, _ := s.site.Members()
+	first := s.choice(members)
+	members = site.From(members, slices.Index(members, first))
 	if submission.IsPulled() {
 		return s.pullModel(ctx, t, submission, members)
 	}
@@ -97,7 +98,7 @@ func (s *Supplier) FetchModel(ctx context.Context, t *wire.Tally) ([]byte, error
 			err = errors.New("it sent other bytes than the ledger names")
 		}
 		if err != nil {
-			return nil, fmt.Errorf("%s: %w", m.Card().Name, err)
+			return nil, fmt.Errorf("%s: %w", m.Card.Name, err)
 		}
 		s.supplied(first, m)
 		return blob.Data, nil

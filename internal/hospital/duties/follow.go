@@ -5,7 +5,6 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -14,6 +13,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/site"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -38,11 +38,10 @@ var (
 
 // A Follower listens to several members, and keeps the newest duties that any of them has proved.
 type Follower struct {
-	site       *site.Site
-	newMembers func() // is called when the members have changed
-	log        *slog.Logger
-	Duties     wait.Latest[*State]
-	Window     Window
+	site   *site.Site
+	log    *slog.Logger
+	Duties wait.Latest[*State]
+	Window Window
 	// Announced has each submission that a quorum has said it will save. Those that find it full are dropped.
 	Announced chan Announcement
 	heard     *lru.Cache[string, struct{}] // their ids, and those of the tallies that have been owed
@@ -53,31 +52,49 @@ type Follower struct {
 }
 
 // NewFollower returns a follower that knows of no duty until it runs.
-func NewFollower(s *site.Site, log *slog.Logger, newMembers func()) *Follower {
-	f := &Follower{site: s, log: log, newMembers: newMembers, keptEpoch: s.Trust.Epoch()}
+func NewFollower(s *site.Site, log *slog.Logger) *Follower {
+	f := &Follower{site: s, log: log, keptEpoch: s.Trust.Epoch()}
 	f.Duties.Set(new(State))
 	f.Announced = make(chan Announcement, waitingAnnouncements)
 	f.heard, _ = lru.New[string, struct{}](rememberedAnnouncements) // it refuses only a size below 1
 	return f
 }
 
+// Run listens until ctx ends, and begins again with each new roster.
 func (f *Follower) Run(ctx context.Context) {
+	for ctx.Err() == nil {
+		members, changed := f.site.Members()
+		listening, stop := context.WithCancel(ctx)
+		go func() {
+			defer stop()
+			select {
+			case <-changed:
+				f.accepting.Lock() // the state that brought the handover is taken in first
+				defer f.accepting.Unlock()
+			case <-ctx.Done():
+			}
+		}()
+		f.listenAmong(listening, members)
+	}
+}
+
+func (f *Follower) listenAmong(ctx context.Context, members []*site.Member) {
+	faulty := identity.Faulty(len(members))
 	// A member that is given up goes to the back, so no two streams share one.
-	unused := make(chan *site.Member, len(f.site.Members))
+	unused := make(chan *site.Member, len(members))
 	// Those after the first streams' come in a random order, since liars may be neighbours.
-	members := slices.Clone(f.site.Members)
 	spare := members[min(maxStreams, len(members)):]
 	rand.Shuffle(len(spare), func(i, j int) { spare[i], spare[j] = spare[j], spare[i] })
 	for _, m := range members {
 		unused <- m
 	}
 	var streams sync.WaitGroup
-	for stream := range min(f.site.Faulty()+1, maxStreams) {
+	for stream := range min(faulty+1, maxStreams) {
 		streams.Go(func() {
 			for failures := 0; ; failures++ {
 				m, start := <-unused, time.Now()
 				// Liars can hold every stream open and send no news, which looks like a ledger at rest. So one stream goes round.
-				err := f.listen(ctx, m, stream == 0 && f.site.Faulty() >= maxStreams)
+				err := f.listen(ctx, m, stream == 0 && faulty >= maxStreams)
 				f.site.NoticeRefusal(err)
 				unused <- m
 				if errors.Is(err, errTurnOver) {
@@ -92,10 +109,10 @@ func (f *Follower) Run(ctx context.Context) {
 				}
 				// One member's failure is routine. Say something once a stream has tried them all.
 				level := slog.LevelDebug
-				if failures+1 == len(f.site.Members) {
+				if failures+1 == len(members) {
 					level = slog.LevelWarn
 				}
-				f.log.Log(ctx, level, "cannot follow a member; trying the next", "member", m.Card().Name, "reason", err)
+				f.log.Log(ctx, level, "cannot follow a member; trying the next", "member", m.Card.Name, "reason", err)
 			}
 		})
 	}
@@ -180,7 +197,6 @@ func (f *Follower) accept(ctx context.Context, stateProof *wire.StateProof, heig
 	if trust := f.site.Verifier.Trust(); trust.Epoch() > f.keptEpoch {
 		f.keptEpoch = trust.Epoch()
 		f.log.Info("the members have changed", "roster", f.keptEpoch)
-		f.newMembers()
 		if err := trust.Write(f.site.KeptTrust); err != nil {
 			f.log.Warn("the next start will have to learn of that again", "error", err)
 		}

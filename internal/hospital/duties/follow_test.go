@@ -23,7 +23,7 @@ func TestFollowerTakesOnlyNewerProvedDuties(t *testing.T) {
 	cfg := &settings.Config{Name: "north", Key: filepath.Join(dir, "key"), Trust: filepath.Join(dir, "trust"), Data: dir}
 	ht.WantError(t, trust.Write(cfg.Trust), "")
 	ht.WantError(t, ht.Key.Write(cfg.Key), "")
-	f := NewFollower(lt.Must(site.Open(cfg)), nil, nil)
+	f := NewFollower(lt.Must(site.Open(cfg)), nil)
 	defer f.site.Close()
 
 	// stateProof shows a record that owes some tallies, and carries some of those.

@@ -6,12 +6,11 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
 	"path/filepath"
-	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,7 +22,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/version"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
-	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
 )
 
 const (
@@ -40,18 +38,12 @@ type Site struct {
 	KeptTrust string               // the path of a copy with the handovers that the hospital has seen
 	Verifier  *checkpoint.Verifier // the client's
 	Client    *client.Client
-	// Each hospital lists the members from a different one on, which spreads the load.
-	Members []*Member
 
 	patience time.Duration
 	refused  atomic.Bool
-}
 
-// A Member is one place in the consortium, as the hospital reaches it.
-type Member struct {
-	Card     func() *wire.Card // of whoever holds this place now
-	Hospital wireconnect.HospitalServiceClient
-	Link     *link.Link
+	mu      sync.Mutex
+	members map[*link.Link]*Member // those that it has met
 }
 
 // Open reads the key and the trust file. It asks no member anything.
@@ -62,7 +54,7 @@ func Open(cfg *settings.Config) (_ *Site, err error) {
 	if err := version.CheckFolder(cfg.Data, version.HospitalData); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	s := &Site{Name: cfg.Name, Data: cfg.Data, patience: cmp.Or(cfg.Patience, AskTimeout), KeptTrust: filepath.Join(cfg.Data, "trust.json")}
+	s := &Site{Name: cfg.Name, Data: cfg.Data, patience: cmp.Or(cfg.Patience, AskTimeout), members: map[*link.Link]*Member{}, KeptTrust: filepath.Join(cfg.Data, "trust.json")}
 	s.Key, err = identity.ReadKey(cfg.Key)
 	if err != nil {
 		return nil, err
@@ -80,23 +72,10 @@ func Open(cfg *settings.Config) (_ *Site, err error) {
 		return nil, err
 	}
 	s.Verifier = s.Client.Verifier()
-
-	for place := range s.Trust.Cards() {
-		card := func() *wire.Card { return s.Client.Trust().Cards()[place] }
-		l := s.Client.Link(place)
-		s.Members = append(s.Members, &Member{
-			Card:     card,
-			Link:     l,
-			Hospital: wireconnect.NewHospitalServiceClient(s.Client.Charged(place), l.URL, link.Calling(link.MaxRequest)),
-		})
-	}
-	s.Members = s.MembersFrom(int(binary.BigEndian.Uint16(s.Key.Public())))
 	return s, nil
 }
 
 func (s *Site) Close() { s.Client.Close() }
-
-func (s *Site) Faulty() int { return identity.Faulty(len(s.Members)) }
 
 // Limit returns a context that ends once the members have had time for so many questions.
 func (s *Site) Limit(ctx context.Context, questions int) (context.Context, context.CancelFunc) {
@@ -132,12 +111,6 @@ func (s *Site) ReadSelf(ctx context.Context) (*ledger.View, *wire.Hospital, erro
 		return nil, nil, ledger.Revoked(&wire.Party{Name: s.Name})
 	}
 	return view, record, nil
-}
-
-// MembersFrom returns all the members, beginning at one place and going round.
-func (s *Site) MembersFrom(first int) []*Member {
-	first %= len(s.Members)
-	return slices.Concat(s.Members[first:], s.Members[:first])
 }
 
 // NoticeRefusal notes an error for [Site.WasRefused], if it says that the ledger has forked or has moved to newer rules.

@@ -78,6 +78,13 @@ func (p *Pool) Claim(owner Owner, size int, evict func()) *Claim {
 	return c
 }
 
+// Enlarge raises the pool's size, if that is less.
+func (p *Pool) Enlarge(size int) {
+	p.budget.mu.Lock()
+	defer p.budget.mu.Unlock()
+	p.size = max(p.size, size)
+}
+
 // Held returns how much a party or a group holds.
 func (p *Pool) Held(owner Owner) int {
 	p.budget.mu.Lock()

@@ -29,7 +29,7 @@ func (c *Consortium) Newcomer(name string) (*Node, *wire.Card, error) {
 	return n, card, cfg.Write(n.Config())
 }
 
-// Dismiss lets a member's process end by itself, as it does once it is replaced, without that being a crash.
+// Dismiss lets a member's process end by itself, as it does once it has left, without that being a crash.
 func (n *Node) Dismiss() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -39,10 +39,10 @@ func (n *Node) Dismiss() {
 }
 
 // Change has a quorum approve a change of roster, and waits until the new roster has its own key.
-// Any newcomer must be running.
+// Any newcomers must be running.
 func (c *Consortium) Change(ctx context.Context, change *wire.Change) error {
-	if change.Retire != "" {
-		c.member(change.Retire).Dismiss()
+	for _, name := range identity.Leavers(change) {
+		c.member(name).Dismiss()
 	}
 	if err := c.Pass(ctx, &wire.Motion{To: &wire.Motion_ChangeRoster{ChangeRoster: change}}); err != nil {
 		return err

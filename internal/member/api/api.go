@@ -31,7 +31,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/member/standings"
 	"github.com/tallyboard/tallyboard/internal/member/submitter"
 	"github.com/tallyboard/tallyboard/internal/member/tallies"
-	"github.com/tallyboard/tallyboard/internal/protocol/fragments"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
@@ -63,18 +62,17 @@ type Server struct {
 	Config
 	limits    *limits
 	intake    *intake
-	code      *fragments.Code
 	shrunk    *shrunkModels
 	standings *standings.Keeper
 }
 
 // New returns a server. Until the member has caught up, it answers only what other members need in order to start.
 func New(c Config) *Server {
-	in, code := newIntake(), fragments.NewCode(len(c.Replica.Trust.Genesis.Members))
-	in.fragments = assembly.NewStore(code)
+	in := newIntake()
+	in.fragments = assembly.NewStore()
 	in.lanes[0].rush = fair.Memory.Room(fair.Memory.Stretched(rushBytes))
 	in.isSlow, in.scratch = c.Tallies.IsOnLargeCircuit, func() (*os.File, error) { return durable.Scratch(c.Blobs.Dir) }
-	return &Server{Config: c, limits: newLimits(len(c.Replica.Trust.Genesis.Members), c.Cores), shrunk: newShrunkModels(), intake: in, code: code, standings: standings.New(c.Replica)}
+	return &Server{Config: c, limits: newLimits(len(c.Replica.Trust.Genesis.Members), c.Cores), shrunk: newShrunkModels(), intake: in, standings: standings.New(c.Replica)}
 }
 
 // AwaitReadIndex returns nil once this member could answer a read, and otherwise says why it cannot.

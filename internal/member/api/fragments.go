@@ -13,8 +13,9 @@ func (api hospitalAPI) takeFragment(hospital string, data []byte) error {
 	if len(data) == 0 || len(data) > fragments.MaxBytes {
 		return wire.Refuse(wire.Reason_REASON_MALFORMED, "a fragment has from 1 to %d bytes", fragments.MaxBytes)
 	}
+	needed := fragments.CodeFor(len(api.Replica.Roster().Members)).Needed()
 	const leastReport = 8 << 10 // so that short ones cannot use up this member's rate of messages at its peers
-	if err := link.Throttle(api.limits.coded, []byte(hospital), max(len(data)*api.code.Needed(), leastReport), "this hospital has sent too many fragments"); err != nil {
+	if err := link.Throttle(api.limits.coded, []byte(hospital), max(len(data)*needed, leastReport), "this hospital has sent too many fragments"); err != nil {
 		return err
 	}
 	api.PassOn(&wire.Fragment{Hospital: hospital, Data: data})

@@ -64,9 +64,15 @@ const (
 	sparedToHospital, sparedToHospitals = 64 << 10, 16 << 20
 )
 
+// peerStreamBytes is for the two streams that each peer holds for good.
+var peerStreamBytes = budgetOf(link.GossipStream).answer + budgetOf(link.FragmentsStream).answer
+
+// allowFor makes room for so many peers. It takes none back, which would cut off those that are about to leave.
+func (l *limits) allowFor(peers int) { l.memory[members].Enlarge(peersBytes(peers)) }
+
+func peersBytes(peers int) int { return 96<<20 + peers*peerStreamBytes }
+
 func newLimits(peers, cores int) *limits {
-	// Each peer holds two streams for good.
-	streams := budgetOf(link.GossipStream).answer + budgetOf(link.FragmentsStream).answer
 	leaving := map[string]chan struct{}{}
 	for _, class := range []string{members, hospitals, teams, link.Strangers} {
 		leaving[class] = make(chan struct{}, maxLeaving)
@@ -75,7 +81,7 @@ func newLimits(peers, cores int) *limits {
 		leaving: leaving,
 		// Each pool fits the largest request, and that of hospitals two lasting ones from each of 2,000.
 		memory: map[string]*fair.Pool{
-			members:        fair.Memory.PoolSparing(96<<20+peers*streams, sparedBytes+streams),
+			members:        fair.Memory.PoolSparing(peersBytes(peers), sparedBytes+peerStreamBytes),
 			hospitals:      fair.Memory.CrowdedPool(208<<20, sparedToHospital, sparedToHospitals),
 			teams:          fair.Memory.Pool(112 << 20),
 			link.Strangers: fair.Memory.Pool(80 << 20),
@@ -154,6 +160,7 @@ func (s *Server) ownerOf(r *http.Request) fair.Owner {
 		return owner
 	}
 	if s.Membership.Member(key) != nil {
+		s.limits.allowFor(s.Membership.Count())
 		return fair.Owner{members, string(key)}
 	}
 	// A caller whom this member cannot look up is a stranger.

@@ -34,7 +34,6 @@ func errLacking() error {
 
 // A Store is safe for concurrent use.
 type Store struct {
-	code *fragments.Code
 	pool *fair.Pool
 
 	mu      sync.Mutex
@@ -63,8 +62,8 @@ type waiter struct {
 }
 
 // NewStore returns an empty store.
-func NewStore(code *fragments.Code) *Store {
-	return &Store{code: code, pool: fair.Memory.Pool(heldBytes), held: map[name][]*fragment{}, awaited: map[name][]*waiter{}}
+func NewStore() *Store {
+	return &Store{pool: fair.Memory.Pool(heldBytes), held: map[name][]*fragment{}, awaited: map[name][]*waiter{}}
 }
 
 // Add keeps what a sender says is a fragment from a hospital, if there is room.
@@ -127,10 +126,11 @@ func namesOf(hospital string, coded *wire.CodedReport) []name {
 
 // Await returns once enough fragments have come of a report that this hospital has named. It fails with [link.CodeUploadFirst] if they do not.
 func (s *Store) Await(ctx context.Context, hospital string, coded *wire.CodedReport) error {
-	if err := s.code.Check(coded); err != nil {
+	code, err := fragments.CodeOf(coded)
+	if err != nil {
 		return err
 	}
-	names, w := namesOf(hospital, coded), &waiter{s.code.Needed(), make(chan struct{}), time.Now()}
+	names, w := namesOf(hospital, coded), &waiter{code.Needed(), make(chan struct{}), time.Now()}
 	s.mu.Lock()
 	for _, n := range names {
 		if s.held[n] != nil {
@@ -168,6 +168,7 @@ func (s *Store) patienceLeft(w *waiter) time.Duration {
 
 // Join returns a report for which [Store.Await] has succeeded. It fails as that does if fragments have had to give way since.
 func (s *Store) Join(hospital string, coded *wire.CodedReport) ([]byte, error) {
+	code := fragments.CodeFor(len(coded.Hashes))
 	found, count := make([][]byte, len(coded.Hashes)), 0
 	s.mu.Lock()
 	for i, n := range namesOf(hospital, coded) {
@@ -176,11 +177,11 @@ func (s *Store) Join(hospital string, coded *wire.CodedReport) ([]byte, error) {
 		}
 	}
 	s.mu.Unlock()
-	if count < s.code.Needed() {
+	if count < code.Needed() {
 		return nil, errLacking()
 	}
 	s.Forget(hospital, coded)
-	return s.code.Join(coded, found)
+	return code.Join(coded, found)
 }
 
 // Forget drops the fragments of a report that has been joined, such as those that came too late to be needed.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -34,8 +35,8 @@ func TestTheHonestMembersFragmentsGiveTheReportAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		rng := rand.New(rand.NewPCG(4, 5))
 		for _, members := range []int{4, 7, 12, 13, identity.MaxMembers} {
-			code := fragments.NewCode(members)
-			s := NewStore(code)
+			code := fragments.CodeFor(members)
+			s := NewStore()
 			for range 20 {
 				report, began := reportOf(70_000+rng.IntN(100_000)), time.Now()
 				coded, pieces := code.Cut(report)
@@ -61,22 +62,24 @@ func TestTheHonestMembersFragmentsGiveTheReportAtOnce(t *testing.T) {
 }
 
 func TestWhatIsNoReportIsRefused(t *testing.T) {
-	code := fragments.NewCode(12)
+	code := fragments.CodeFor(12)
 	for name, c := range map[string]struct {
 		hospital  string
 		fragments int
 		bend      func(*wire.CodedReport)
 	}{
-		"a fragment too few":           {"h", 8, nil},
-		"another hospital's fragments": {"other", 12, nil},
-		"a hash too few":               {"h", 12, func(c *wire.CodedReport) { c.Hashes = c.Hashes[1:] }},
-		"a short hash":                 {"h", 12, func(c *wire.CodedReport) { c.Hashes[3] = c.Hashes[3][1:] }},
-		"more than its fragments hold": {"h", 12, func(c *wire.CodedReport) { c.ReportBytes += 9 }},
-		"less than they hold":          {"h", 12, func(c *wire.CodedReport) { c.ReportBytes /= 2 }},
-		"more than any report":         {"h", 12, func(c *wire.CodedReport) { c.ReportBytes = wire.MaxReportBytes + 1 }},
+		"a fragment too few":                      {"h", 8, nil},
+		"another hospital's fragments":            {"other", 12, nil},
+		"a hash too few":                          {"h", 12, func(c *wire.CodedReport) { c.Hashes = c.Hashes[1:] }},
+		"no hash":                                 {"h", 12, func(c *wire.CodedReport) { c.Hashes = nil }},
+		"more hashes than any roster has members": {"h", 12, func(c *wire.CodedReport) { c.Hashes = slices.Repeat(c.Hashes, 22) }},
+		"a short hash":                            {"h", 12, func(c *wire.CodedReport) { c.Hashes[3] = c.Hashes[3][1:] }},
+		"more than its fragments hold":            {"h", 12, func(c *wire.CodedReport) { c.ReportBytes += 9 }},
+		"less than they hold":                     {"h", 12, func(c *wire.CodedReport) { c.ReportBytes /= 2 }},
+		"more than any report":                    {"h", 12, func(c *wire.CodedReport) { c.ReportBytes = wire.MaxReportBytes + 1 }},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			s := NewStore(code)
+			s := NewStore()
 			coded, pieces := code.Cut(reportOf(100_000))
 			for _, piece := range pieces[:c.fragments] {
 				s.Add("peer", c.hospital, piece)
@@ -94,8 +97,8 @@ func TestWhatIsNoReportIsRefused(t *testing.T) {
 
 func TestAFloodOfFragmentsCrowdsOutOnlyItsOwn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		code, report := fragments.NewCode(12), reportOf(100_000)
-		s := NewStore(code)
+		code, report := fragments.CodeFor(12), reportOf(100_000)
+		s := NewStore()
 		coded, pieces := code.Cut(report)
 		flood := func(sender, hospital string) {
 			for i := range uint64(70) {
@@ -123,7 +126,7 @@ func TestAFloodOfFragmentsCrowdsOutOnlyItsOwn(t *testing.T) {
 }
 
 func FuzzACodedReportGivesItsSizeOrAnError(f *testing.F) {
-	code := fragments.NewCode(12)
+	code := fragments.CodeFor(12)
 	coded, pieces := code.Cut(reportOf(30_000))
 	f.Add(wire.Encode(coded))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
@@ -132,7 +135,7 @@ func FuzzACodedReportGivesItsSizeOrAnError(f *testing.F) {
 			return
 		}
 		synctest.Test(t, func(t *testing.T) {
-			s := NewStore(code)
+			s := NewStore()
 			for _, piece := range pieces {
 				s.Add("peer", "h", piece)
 			}

@@ -15,6 +15,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/member/mesh"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/receipt"
@@ -85,7 +86,8 @@ func sharingOf(set *wire.ShareSet) uint32 {
 // fetchShares stores a good set of shares: one that a peer holds, or else one that t members make again.
 func (k *Keeper) fetchShares(ctx context.Context, t *wire.Tally) error {
 	// The ledger names the sets of the first quorum to decrypt, but a member may hold any other.
-	set, err := link.Fetch(ctx, k.Peers.Line(), k.Peers.Sources(k.Replica.Roster()), sharesHedge, sharesTimeout, func(ctx context.Context, source mesh.Source) (*wire.ShareSet, error) {
+	sources := k.Peers.Sources(&wire.Roster{Members: identity.PastAndPresent(k.Replica.Roster())}) // one that has just left is still a peer
+	set, err := link.Fetch(ctx, k.Peers.Line(), sources, sharesHedge, sharesTimeout, func(ctx context.Context, source mesh.Source) (*wire.ShareSet, error) {
 		set, err := source.GetShares(ctx, &wire.Number{Tally: t.Number})
 		if err != nil {
 			return nil, err

@@ -36,11 +36,11 @@ const (
 // reactor takes the place of CometBFT's consensus reactor, which it wraps.
 type reactor struct {
 	p2p.Reactor
-	allLinked func() bool  // whether every member dials every other
-	conflicts *conflicts   // is given each precommit
-	tamper    Tamper       // or nil
-	voters    int          // how many members vote
-	decided   atomic.Int64 // the last block that this member has run
+	allLinked func() bool            // whether every member dials every other
+	conflicts *conflicts             // is given each precommit
+	tamper    Tamper                 // or nil
+	voters    func(height int64) int // how many members vote
+	decided   atomic.Int64           // the last block that this member has run
 
 	mu     sync.Mutex // held while early messages are handed over, so that later ones cannot pass them
 	height int64      // whose messages consensus takes now
@@ -55,7 +55,7 @@ func (n *Node) wrapReactor(tamper Tamper) error {
 		return errors.New("this version of CometBFT has no reactor named " + name)
 	}
 	r := newReactor(inner, int64(n.app.machine.Head().Height), func() bool { return len(n.app.links()) <= mostPeers })
-	r.voters, r.conflicts, r.tamper = len(n.app.machine.Roster().Members), &n.conflicts, tamper
+	r.voters, r.conflicts, r.tamper = n.app.votersAt, &n.conflicts, tamper
 	n.node.Switch().RemoveReactor(name, inner)
 	n.node.Switch().AddReactor(name, r)
 	n.app.committed = r.committed
@@ -91,7 +91,7 @@ func (r *reactor) InitPeer(peer p2p.Peer) p2p.Peer {
 // Receive is for CometBFT.
 func (r *reactor) Receive(e p2p.Envelope) {
 	// Gossip could never mark a vote as sent in a list that is too short, and would send it again without a pause.
-	if m, ok := e.Message.(*cmtproto.ProposalPOL); ok && m.ProposalPol.Bits != int64(r.voters) {
+	if m, ok := e.Message.(*cmtproto.ProposalPOL); ok && m.ProposalPol.Bits != int64(r.voters(m.Height)) {
 		return
 	}
 	if m, ok := e.Message.(*cmtproto.Vote); ok && m.GetVote().GetType() == cmttypes.PrecommitType {

@@ -3,7 +3,6 @@ package consensus
 import (
 	"bytes"
 	"errors"
-	"slices"
 
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/state"
@@ -24,7 +23,7 @@ type Proof struct {
 	Decision *wire.Decision
 	Height   uint64
 	TimeMs   int64
-	// ByFormer means that the votes are of the members before the last replacement, who vote for [Lag] more blocks.
+	// ByFormer means that the votes are of the members before their last change, who vote for [Lag] more blocks.
 	ByFormer bool
 
 	block *types.Block
@@ -63,8 +62,8 @@ func Prove(trust *identity.Trust, generation checkpoint.Generation, decision *wi
 		return err
 	}
 	err = checkBy(roster.Members)
-	if err != nil && len(roster.Retired) > 0 {
-		p.ByFormer, err = true, checkBy(slices.Concat(roster.Members[:len(roster.Members)-1], roster.Retired[len(roster.Retired)-1:]))
+	if former := trust.Former(); err != nil && former != nil {
+		p.ByFormer, err = true, checkBy(former.Members)
 	}
 	if err != nil {
 		return nil, err

@@ -54,31 +54,33 @@ func CheckTurns(roster *wire.Roster, bootstrapState *wire.BootstrapState) error 
 
 // votersAt returns the voters at a height with their turns, as CometBFT works them out block by block from its generation's first.
 func votersAt(roster *wire.Roster, first, height uint64) (*types.ValidatorSet, error) {
-	if len(roster.RetiredHeights) != len(roster.Retired) {
-		return nil, errors.New("the roster does not say when each member left")
+	joined := identity.JoinedHeights(roster)
+	if len(roster.RetiredHeights) != len(roster.Retired) || len(joined) != len(roster.Members)+len(roster.Retired) {
+		return nil, errors.New("the roster does not say when each member came and left")
 	}
-	everyone, size := identity.PastAndPresent(roster), len(roster.Members)
-	slices.SortFunc(everyone, func(a, b *wire.Member) int { return int(a.Id) - int(b.Id) })
-	before, _ := slices.BinarySearch(roster.RetiredHeights, first) // the replacements of earlier generations
-	hasLeft := func(m *wire.Member) bool { return slices.Contains(roster.Retired[:before], m) }
-	voters, at := votersOf(slices.DeleteFunc(slices.Clone(everyone[:size+before]), hasLeft)), first
-	for i := before; i < len(roster.Retired); i++ {
-		handover := roster.RetiredHeights[i]
-		if handover+Lag > height {
-			break
+	before := identity.InOffice(roster, first-1)
+	voters, at := votersOf(before), first
+	for _, handover := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(joined, roster.RetiredHeights)))) {
+		if handover < first || handover+Lag > height {
+			continue
 		}
 		passTurns(voters, handover+Lag-1-at)
 		at = handover + Lag - 1
-		left, came := ed25519.PubKey(roster.Retired[i].Card.VoteKey), ed25519.PubKey(everyone[size+i].Card.VoteKey)
-		if err := voters.UpdateWithChangeSet([]*types.Validator{types.NewValidator(left, 0), types.NewValidator(came, 1)}); err != nil {
+		after := identity.InOffice(roster, handover)
+		changes, err := types.PB2TM.ValidatorUpdates(updates(before, after))
+		if err == nil {
+			err = voters.UpdateWithChangeSet(changes)
+		}
+		if err != nil {
 			return nil, err
 		}
+		before = after
 	}
 	passTurns(voters, height-at)
 	return voters, nil
 }
 
-// passTurns moves the turns on by so many heights. Soon after a replacement they repeat once everyone has had one.
+// passTurns moves the turns on by so many heights. Soon after a change of members they repeat once everyone has had one.
 func passTurns(voters *types.ValidatorSet, heights uint64) {
 	size := uint64(voters.Size())
 	for heights > 0 {

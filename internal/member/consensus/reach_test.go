@@ -30,7 +30,7 @@ func TestAListOfVotesOfTheWrongLengthIsDropped(t *testing.T) {
 	for length, want := range map[int64]int{1: 0, 4: 1, 5: 0} {
 		inner := new(countingReactor)
 		r := newReactor(inner, 0, func() bool { return true })
-		r.voters = 4
+		r.voters = func(int64) int { return 4 }
 		r.Receive(p2p.Envelope{Message: &cmtwire.ProposalPOL{ProposalPol: bits.BitArray{Bits: length, Elems: []uint64{0}}}})
 		if inner.received != want {
 			t.Errorf("of a list of %d, consensus got %d", length, inner.received)

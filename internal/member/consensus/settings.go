@@ -75,7 +75,7 @@ func newSettings(c Config) (*config.Config, error) {
 	s.Mempool.Recheck = false
 	s.Mempool.Size = mostWaiting
 	s.Mempool.CacheSize = rememberedEntries
-	s.Mempool.MaxTxBytes = ledger.MaxDealBytes(len(c.Trust.Genesis.Members))
+	s.Mempool.MaxTxBytes = ledger.MaxDealBytes(identity.MaxMembers) // the rules hold a deal to its roster
 	s.Mempool.MaxTxsBytes = mostWaitingBytes
 
 	// CometBFT would panic on a decided block whose time is a minute ahead of this machine's clock.
@@ -94,7 +94,7 @@ func newSettings(c Config) (*config.Config, error) {
 	// Gossip polls, twice for each peer. It only makes up for a push that failed, and any peer's next poll does.
 	s.Consensus.PeerGossipSleepDuration = gossipPoll
 
-	crowding := Crowding(len(c.Trust.Genesis.Members))
+	crowding := Crowding(len(c.Trust.Latest().Members))
 	s.P2P.FlushThrottleTimeout += crowding / 8
 	s.Consensus.TimeoutCommit += 4 * crowding
 	s.Consensus.TimeoutPropose += 32 * crowding

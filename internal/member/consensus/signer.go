@@ -28,13 +28,14 @@ const signerKey = "consensus/signed"
 // Its last vote goes to disk with the [voteLog]. A member whose disk may lack votes must call [Signer.Withhold], and
 // [Signer.Resume] only after [Signer.VoteAbove] with a height beyond which it cannot have voted.
 type Signer struct {
-	db     *statedb.DB
-	key    ed25519.PrivKey
-	chain  string
-	voters int        // how many members vote; a handover never changes that
-	heard  *lastVotes // from every member
+	db    *statedb.DB
+	key   ed25519.PrivKey
+	chain string
+	heard *lastVotes // from every member
 
 	generation checkpoint.Generation
+	// voters returns how many members vote at a height. [Start] sets it to follow the ledger.
+	voters func(height int64) int
 	// cast hands consensus a vote that it did not ask for, without waiting. It is set before consensus starts.
 	cast func(*types.Vote)
 
@@ -79,7 +80,8 @@ func OpenSigner(db *statedb.DB, key *identity.Key, trust *identity.Trust) (*Sign
 	if err != nil {
 		return nil, err
 	}
-	s := &Signer{db: db, key: ed25519.PrivKey(key.VoteKey()), generation: generation, chain: ledger.ChainID(trust.ID, generation.ID()), voters: len(trust.Genesis.GetMembers())}
+	s := &Signer{db: db, key: ed25519.PrivKey(key.VoteKey()), generation: generation, chain: ledger.ChainID(trust.ID, generation.ID())}
+	s.voters = func(int64) int { return len(trust.Genesis.GetMembers()) }
 	last, err := db.Value(signerKey)
 	if last != nil {
 		err = json.Unmarshal(last, &s.last)
@@ -142,7 +144,7 @@ func (s *Signer) GetPubKey() (crypto.PubKey, error) { return s.key.PubKey(), nil
 func (s *Signer) SignProposal(chain string, proposal *cmtproto.Proposal) (err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.withholding || s.isSkip(proposal.Round) {
+	if s.withholding || s.isSkip(proposal.Height, proposal.Round) {
 		return errSpent
 	}
 	text := func() []byte { return types.ProposalSignBytes(chain, proposal) }
@@ -180,7 +182,7 @@ func (s *Signer) abstain(chain string, vote cmtproto.Vote) {
 }
 
 func (s *Signer) signVote(chain string, vote *cmtproto.Vote) (err error) {
-	if s.isSkip(vote.Round) {
+	if s.isSkip(vote.Height, vote.Round) {
 		return s.signSkip(chain, vote)
 	}
 	text := func() []byte { return types.VoteSignBytes(chain, vote) }

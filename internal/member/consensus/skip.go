@@ -51,9 +51,12 @@ func skipRound(voters int, round int32) int32 {
 	return round/every*every + every - 1
 }
 
-func (s *Signer) isSkip(round int32) bool {
-	return round%skipEvery(s.voters) == skipEvery(s.voters)-1
+func (s *Signer) isSkip(height int64, round int32) bool {
+	return round == skipRound(s.voters(height), round)
 }
+
+// skipTime is on every vote in a skip round. So a member knows those before it has the ledger that says how many voted.
+var skipTime = time.Unix(0, 0).UTC()
 
 // roundsTried counts the rounds before this one, less those that were skipped with no quorum's prevotes, early or late.
 // Those say nothing of how slow the members are. If timeouts grew with them, each skip at a height would lengthen the next wait.
@@ -80,7 +83,7 @@ func (s *Signer) signSkip(chain string, vote *cmtproto.Vote) (err error) {
 	if at := votePosition(vote.Height, vote.Round, vote.Type); at.after(s.last.Skip) {
 		s.last.Skip = at
 	}
-	vote.Timestamp = time.Unix(0, 0).UTC()
+	vote.Timestamp = skipTime
 	vote.Signature, err = s.key.Sign(types.VoteSignBytes(chain, vote))
 	return err
 }
@@ -122,7 +125,6 @@ func (n *Node) skipWhenStuck(ctx context.Context, signer *Signer, consensus *cmt
 	var (
 		at          position
 		since, sent time.Time
-		crowding    = Crowding(signer.voters)
 	)
 	for wait.For(ctx, skipPoll) {
 		now := consensus.GetRoundState()
@@ -133,8 +135,8 @@ func (n *Node) skipWhenStuck(ctx context.Context, signer *Signer, consensus *cmt
 		if step := (position{now.Height, now.Round, int8(now.Step)}); step != at || !waits {
 			at, since = step, time.Now()
 		}
-		stuck := time.Since(since) >= patienceIn(now, signer.voters)
-		if stuck && time.Since(sent) >= skipRepeat+8*crowding {
+		stuck := time.Since(since) >= patienceIn(now, now.Validators.Size())
+		if stuck && time.Since(sent) >= skipRepeat+8*Crowding(now.Validators.Size()) {
 			n.skip(signer, now, lacksBlock)
 			sent = time.Now()
 		}
@@ -149,9 +151,9 @@ func (n *Node) skip(signer *Signer, now *cstypes.RoundState, wanted bool) {
 	n.node.Switch().(*p2p.Switch).Peers().ForEach(func(peer p2p.Peer) {
 		if state, ok := peer.Get(types.PeerStateKey).(*cmtconsensus.PeerState); ok {
 			if its := state.GetRoundState(); its.Height == now.Height {
-				due := []int32{skipRound(signer.voters, min(its.Round, now.Round))}
+				due := []int32{skipRound(now.Validators.Size(), min(its.Round, now.Round))}
 				if its.Step == cstypes.RoundStepCommit { // see nextSkip
-					due = append(due, min(skipRound(signer.voters, min(its.Round, now.Round)+1), next))
+					due = append(due, min(skipRound(now.Validators.Size(), min(its.Round, now.Round)+1), next))
 				}
 				if now.Step == cstypes.RoundStepCommit {
 					due = append(due, next)

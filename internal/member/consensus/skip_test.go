@@ -74,9 +74,9 @@ func TestARestartKeepsALockThatWasTakenAfterManySkips(t *testing.T) {
 
 func TestSkipRoundsLeaveEachProposerBothKindsOfTurn(t *testing.T) {
 	for members := 1; members <= identity.MaxMembers; members++ {
-		s, turns := &Signer{voters: members}, map[[2]int]bool{}
+		s, turns := &Signer{voters: func(int64) int { return members }}, map[[2]int]bool{}
 		for round := range 4 * members {
-			if !s.isSkip(int32(round)) {
+			if !s.isSkip(1, int32(round)) {
 				turns[[2]int{round % members, (round/members + round%members) % 2}] = true
 			}
 		}

@@ -1,5 +1,5 @@
 // Package membership keeps a member in step with the roster: who its peers are, when it must sign a
-// handover, and when it has been replaced and must stop. It also reports members that sign twice.
+// handover, and when it has left and must stop. It also reports members that sign twice.
 package membership
 
 import (
@@ -22,21 +22,18 @@ import (
 	"github.com/tallyboard/tallyboard/internal/member/replica"
 	"github.com/tallyboard/tallyboard/internal/member/submitter"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
-	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 const (
 	// keptTrust is a copy of the trust file with every handover that this member has seen.
 	keptTrust = "trust.json"
-	// farewellBlocks is how long a retired member stays a peer. It votes for consensus.Lag of them.
+	// farewellBlocks is the least that a retired member stays a peer. It votes for consensus.Lag of them.
 	farewellBlocks = 16
-	// stillFor is how long a member's ledger stands still before it asks a peer whether it has been replaced.
-	stillFor = 10 * time.Second
 )
 
 // ErrRetired is why a member stops once the roster can do without it.
-var ErrRetired = errors.New("this member has been replaced, and stops; destroy its identity key, which still gives its old key shares")
+var ErrRetired = errors.New("this member has been replaced or removed, and stops; destroy its identity key, which still gives its old key shares")
 
 // Peers is the links to the other members, which a [mesh.Mesh] provides.
 type Peers interface {
@@ -64,6 +61,8 @@ type Tracker struct {
 	trust   *identity.Trust
 	members atomic.Pointer[[]*wire.Member] // who may call as a member, with their addresses
 	node    atomic.Pointer[consensus.Node] // nil until consensus runs
+	// independent is the newest epoch since whose handover this member has fetched what the members that left might alone have held.
+	independent atomic.Uint32
 }
 
 // Open adds the handovers on this member's disk to its trust file, and links the mesh to the newest roster.
@@ -77,6 +76,9 @@ func Open(c Config) (*Tracker, error) {
 		return nil, err
 	}
 	t := &Tracker{Config: c, trust: trust}
+	if roster := c.Replica.Roster(); c.Replica.Head().Height >= roster.SinceHeight+farewellBlocks {
+		t.independent.Store(roster.Epoch)
+	}
 	return t, t.meet(trust)
 }
 
@@ -94,6 +96,9 @@ func (t *Tracker) Trust() *identity.Trust { return t.trust }
 
 // Member returns the peer that has this key, or nil. Peers include whoever is joining or leaving.
 func (t *Tracker) Member(key []byte) *wire.Member { return identity.ByKey(*t.members.Load(), key) }
+
+// Count returns how many [Tracker.Member] knows.
+func (t *Tracker) Count() int { return len(*t.members.Load()) }
 
 // Learn saves a peer's handovers for the next start, and reports whether they lead to a newer roster.
 // False handovers are that peer's lie, and no error.
@@ -115,65 +120,11 @@ func (t *Tracker) OwnCard() (*wire.Card, error) {
 	switch {
 	case self == nil:
 		return nil, nil
-	case t.IsReleased(t.Key.Public()):
+	case t.votesNoMore(t.Key.Public()):
 		return nil, ErrRetired
 	default:
 		return t.trust.Card(self), nil // the ledger may be waiting for its last votes
 	}
-}
-
-// IsReleased reports whether this member's ledger has retired a key, and is past the last block that it votes for.
-func (t *Tracker) IsReleased(key []byte) bool {
-	roster := t.Replica.Roster()
-	return identity.ByKey(roster.Retired, key) != nil && t.Replica.Head().Height >= roster.SinceHeight+consensus.Lag
-}
-
-// AwaitRelease stops a member that was retired while it was away, once f+1 others say that they can do without it.
-// Its own ledger may never show that, since they do not stay linked to it.
-func (t *Tracker) AwaitRelease(ctx context.Context) {
-	trust := t.awaitRetirement(ctx)
-	if trust == nil {
-		return
-	}
-	_, err := link.Gather(ctx, t.Peers.Sources(trust.Latest()), t.Replica.Faulty()+1, nil, func(ctx context.Context, source mesh.Source) (struct{}, error) {
-		for ok := true; ok; ok = wait.For(ctx, time.Second) {
-			if answer, _ := source.GetLastVotes(ctx, new(wire.Empty)); answer.GetReleased() {
-				return struct{}{}, nil
-			}
-		}
-		return struct{}{}, ctx.Err()
-	})
-	if err == nil {
-		t.Fail(ErrRetired)
-	}
-}
-
-// awaitRetirement returns the handovers by which a quorum has retired this member, or nil if ctx ends first.
-// One that was paused or cut off for the whole farewell gets no more blocks. So while its ledger stands still, it asks its peers in turn.
-func (t *Tracker) awaitRetirement(ctx context.Context) *identity.Trust {
-	trust := t.trust
-	for turn, height := 0, t.Replica.Head().Height; identity.ByKey(trust.Latest().Retired, t.Key.Public()) == nil; turn++ {
-		if !wait.For(ctx, stillFor) {
-			return nil
-		}
-		before, sources := height, t.Peers.Sources(t.Replica.Roster())
-		height = t.Replica.Head().Height
-		if height > before || len(sources) == 0 {
-			continue
-		}
-		asking, cancel := context.WithTimeout(ctx, stillFor)
-		answer, _ := sources[turn%len(sources)].GetLastVotes(asking, new(wire.Empty))
-		cancel()
-		if newer, err := trust.Extend(answer.GetHandovers()); err == nil {
-			trust = newer
-		}
-	}
-	if trust != t.trust {
-		if err := t.meet(trust); err != nil { // too few of its own peers may be left to release it
-			t.Fail(err)
-		}
-	}
-	return trust
 }
 
 // Attach links a consensus node to the peers, now and whenever they change.
@@ -186,14 +137,12 @@ func (t *Tracker) Attach(node *consensus.Node) {
 func (t *Tracker) meet(trust *identity.Trust) error {
 	membership, members := t.Replica.Membership(), slices.Clone(trust.Latest().Members)
 	if roster := membership.Roster; roster.Epoch == trust.Epoch() {
-		if membership.Newcomer != nil {
-			members = append(members, membership.Newcomer)
+		members = append(members, membership.Newcomers...)
+		if t.Replica.Head().Height < roster.SinceHeight+farewellBlocks || t.independent.Load() < roster.Epoch {
+			members = append(members, trust.Left()...)
 		}
-		if roster.Epoch > 0 && membership.Handovers[roster.Epoch-1].Change.Admit != nil && t.Replica.Head().Height < roster.SinceHeight+farewellBlocks {
-			members = append(members, roster.Retired[len(roster.Retired)-1])
-		}
-	} else if retired := trust.Latest().Retired; roster.Epoch+1 == trust.Epoch() && membership.Newcomer != nil && len(retired) > len(roster.Retired) {
-		members = append(members, retired[len(retired)-1]) // a handover can be known before its block is decided, which may need this one
+	} else if roster.Epoch+1 == trust.Epoch() && membership.Reconfiguration != nil {
+		members = append(members, trust.Left()...) // a handover can be known before its block is decided, which may need these
 	}
 	for i, member := range members {
 		members[i] = &wire.Member{Id: member.Id, Card: trust.Card(member)}
@@ -205,34 +154,12 @@ func (t *Tracker) meet(trust *identity.Trust) error {
 	return t.Peers.Meet(t.peers())
 }
 
-// Replaced returns the member that left by the last handover known at this start, or nil if none did.
-func (t *Tracker) Replaced() *wire.Member {
-	epoch, retired := t.trust.Epoch(), t.trust.Latest().Retired
-	if epoch == 0 || t.trust.Genesis.Handovers[epoch-1].Change.Admit == nil {
-		return nil
-	}
-	return retired[len(retired)-1]
-}
-
-// MeetFormerVoters returns the peers from before the handover of [Tracker.Replaced]. It is for a start, whose own ledger may not have come so far.
-// The one that left can then be called until [Tracker.Follow] begins, and gains no right to call.
-func (t *Tracker) MeetFormerVoters() ([]mesh.Source, error) {
-	peers, left := t.peers(), t.Replaced()
-	if identity.ByKey(peers, left.Card.Key) == nil && !bytes.Equal(left.Card.Key, t.Key.Public()) {
-		peers = append(peers, &wire.Member{Id: left.Id, Card: t.trust.Card(left)})
-	}
-	if err := t.Peers.Meet(peers); err != nil {
-		return nil, err
-	}
-	return t.Peers.Sources(t.trust.RosterAt(t.trust.Epoch() - 1)), nil
-}
-
 func (t *Tracker) peers() []*wire.Member {
 	isSelf := func(member *wire.Member) bool { return bytes.Equal(member.Card.Key, t.Key.Public()) }
 	return slices.DeleteFunc(slices.Clone(*t.members.Load()), isSelf)
 }
 
-// Follow keeps this member's links in step with the ledger, and stops the member once it is replaced.
+// Follow keeps this member's links in step with the ledger.
 func (t *Tracker) Follow(ctx context.Context) {
 	for trust := t.trust; ctx.Err() == nil; {
 		advanced, membership := t.Replica.Advanced(), t.Replica.Membership()
@@ -246,10 +173,6 @@ func (t *Tracker) Follow(ctx context.Context) {
 		}
 		if err != nil {
 			t.Fail(err)
-		}
-		if t.IsReleased(t.Key.Public()) {
-			wait.For(ctx, time.Second) // so that its last votes reach everyone
-			t.Fail(ErrRetired)
 		}
 		select {
 		case <-advanced:

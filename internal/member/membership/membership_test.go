@@ -54,7 +54,8 @@ func handoversAfter(c *lt.Consortium, retired uint32) []*wire.Handover {
 func TestItSignsAHandoverAndItsLinksFollowTheRoster(t *testing.T) {
 	c := lt.New(4)
 	k := newTracker(t, c)
-	k.member.Go(k.member.Submitter.Run, k.Follow, k.HandOver)
+	fetched := make(chan struct{})
+	k.member.Go(k.member.Submitter.Run, k.Follow, k.HandOver, func(ctx context.Context) { k.Release(ctx, func(context.Context) { <-fetched }) })
 	change := c.Replacement(3, 4)
 	c.Accept(lt.Each(c.Quorum(), func(m uint32) []byte { return c.Approve(m, lt.ChangeMotion(change)) })...)
 	k.awaitPeers(1, 2, 3, 4)
@@ -70,6 +71,13 @@ func TestItSignsAHandoverAndItsLinksFollowTheRoster(t *testing.T) {
 	for range farewellBlocks {
 		c.Block()
 	}
+	leaver := c.Member(3).Public()
+	if k.IsReleased(leaver) || k.Member(leaver) == nil {
+		t.Error("it has let the one that leaves go, which may alone hold the last blobs")
+	}
+	close(fetched)
+	k.member.Await("it to release the one that leaves", func() bool { return k.IsReleased(leaver) })
+	c.Block()
 	k.awaitPeers(1, 2, 4)
 	if err := context.Cause(k.life); err != nil {
 		t.Errorf("a member that stays was stopped: %v", err)
@@ -79,7 +87,9 @@ func TestItSignsAHandoverAndItsLinksFollowTheRoster(t *testing.T) {
 func TestAReplacedMemberStopsAndDoesNotStartAgain(t *testing.T) {
 	c := lt.New(4)
 	k := newTracker(t, c)
-	k.member.Go(k.Follow)
+	k.peers.Answer(1, &wire.LastVotes{Released: true})
+	k.peers.Answer(4, &wire.LastVotes{Released: true})
+	k.member.Go(k.Follow, k.AwaitRelease)
 	c.Change(c.Replacement(0, 4))
 	k.member.Await("it to stop", func() bool { return k.life.Err() != nil })
 	if err := context.Cause(k.life); !errors.Is(err, ErrRetired) {
@@ -128,6 +138,24 @@ func TestOnePeerCannotMakeARetiredMemberStop(t *testing.T) {
 		time.Sleep(time.Minute)
 		if err := context.Cause(k.life); !errors.Is(err, ErrRetired) {
 			t.Errorf("once f+1 peers had released it, it stopped with %v", err)
+		}
+	})
+}
+
+// Its own ledger still has seven members, of whom three would have to answer.
+func TestARemovedMemberGoesByTheSizeOfTheNewRoster(t *testing.T) {
+	c := lt.New(7)
+	k, later := newTracker(t, c), c.Clone()
+	later.Change(later.Removal(0, 1, 2))
+	lt.Must(k.Learn(later.Certify(later.At).Handovers))
+	synctest.Test(t, func(t *testing.T) {
+		k.restart(t, k.Dir)
+		k.peers.Answer(3, &wire.LastVotes{Released: true})
+		k.peers.Answer(4, &wire.LastVotes{Released: true})
+		go k.AwaitRelease(k.life)
+		time.Sleep(time.Minute)
+		if err := context.Cause(k.life); !errors.Is(err, ErrRetired) {
+			t.Errorf("it stopped with %v", err)
 		}
 	})
 }

@@ -78,7 +78,7 @@ func (r *Recovery) followNewer(ctx context.Context, answers []*wire.LastVotes) e
 		return r.beginGeneration(next)
 	}
 	r.Log.Info("restoring a snapshot of a newer generation", "generation", len(newer))
-	assured := replica.Assured(heights, r.Replica.Faulty())
+	assured := replica.Assured(heights, r.faulty())
 	return r.restore(ctx, newer, max(assured, newer.BaseHeight()), assured)
 }
 

@@ -165,7 +165,7 @@ func (s *restoration) fromAny(ctx context.Context, kind snapshotKind) error {
 		}
 		if err := s.from(ctx, source, kind); err != nil {
 			s.Log.Info("a member gave no snapshot", "member", source.ID, "error", err)
-			if s.slow > s.Replica.Faulty() {
+			if s.slow > s.faulty() {
 				s.allowMore()
 			}
 			continue
@@ -322,7 +322,7 @@ func (r *Recovery) agreedBootstrapStates(ctx context.Context, _ mesh.Source, fir
 	ctx, cancel := context.WithTimeout(ctx, partTimeout/2)
 	defer cancel()
 	stateOf := func(answer *wire.BootstrapState) string { return string(answer.State) }
-	agreed, err := link.Gather(ctx, r.sources(), r.Replica.Faulty()+1, stateOf, func(ctx context.Context, source mesh.Source) (*wire.BootstrapState, error) {
+	agreed, err := link.Gather(ctx, r.sources(), r.faulty()+1, stateOf, func(ctx context.Context, source mesh.Source) (*wire.BootstrapState, error) {
 		answer, err := source.GetBootstrapState(ctx, &wire.Moment{Height: at.Height})
 		if err == nil && !proto.Equal(answer.Checkpoint, at) {
 			err = errors.New("a member has another checkpoint")

@@ -131,7 +131,7 @@ func (r *Recovery) Problem() string {
 	if problem, _ := r.problem.Load().(string); problem != "" {
 		return problem
 	}
-	if differing := r.differing(); len(differing) > r.Replica.Faulty() {
+	if differing := r.differing(); len(differing) > r.faulty() {
 		return differentHistories(differing)
 	}
 	return ""
@@ -191,7 +191,7 @@ func (r *Recovery) review(ctx context.Context, s *survey) error {
 	if recovery := r.signedRecovery(s); recovery != nil {
 		return r.beginGeneration(append(slices.Clone(r.Replica.Generation()), recovery))
 	}
-	if gone := s.names(r.isLeftBehindBy); len(gone) > r.Replica.Faulty() {
+	if gone := s.names(r.isLeftBehindBy); len(gone) > r.faulty() {
 		return fmt.Errorf("the members hold different histories: %s are in a newer generation, whose operators gave up blocks that this member holds. "+
 			"Its data folder, at height %d, is kept as it is: move that aside, and start this member on an empty one; %s", list(gone), s.own.Head.Height, seeTheGuide)
 	}

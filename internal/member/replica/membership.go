@@ -16,9 +16,9 @@ const nobody = math.MaxUint32
 // Membership is who runs the ledger in one state. It is immutable.
 type Membership struct {
 	Roster *wire.Roster
-	// Reconfiguration is the change of roster under way, and Newcomer is whom it admits. Either may be nil.
+	// Reconfiguration is the change of roster under way, or nil, and Newcomers are whom it admits.
 	Reconfiguration *wire.Reconfiguration
-	Newcomer        *wire.Member
+	Newcomers       []*wire.Member
 	// Handovers lead from the founders to Roster.
 	Handovers []*wire.Handover
 
@@ -35,7 +35,7 @@ func (r *Replica) readMembership(at *wire.Checkpoint, snapshot *statedb.Snapshot
 	if err != nil {
 		return nil, err
 	}
-	m.Newcomer = identity.Newcomer(m.Roster, m.Reconfiguration.GetChange())
+	m.Newcomers = identity.Newcomers(m.Roster, m.Reconfiguration.GetChange())
 	if self := identity.ByKey(ledger.Known(m.Roster, m.Reconfiguration), r.Key.Public()); self != nil {
 		m.self = self.Id
 	}

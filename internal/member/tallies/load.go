@@ -279,7 +279,7 @@ func (w *Worker) ease() {
 	windowGauge.Set(float64(w.load.windowNow()))
 	slackGauge.Set(own.Seconds())
 	w.EaseBlocks(own, most)
-	crowding := consensus.Crowding(len(w.trust.Genesis.Members))
+	crowding := consensus.Crowding(len(w.Replica.Roster().Members))
 	w.vouches.gap.Store(int64(max(own/2, 8*crowding)))
 	w.Peers.Ease(max(own/8, crowding))
 }

@@ -7,6 +7,7 @@ package fragments
 import (
 	"bytes"
 	"slices"
+	"sync"
 
 	"github.com/klauspost/reedsolomon"
 
@@ -30,8 +31,29 @@ type Code struct {
 	encoder         reedsolomon.Encoder
 }
 
-// NewCode returns the code for up to [identity.MaxMembers].
-func NewCode(members int) *Code {
+var codes [identity.MaxMembers + 1]struct {
+	once sync.Once
+	*Code
+}
+
+// CodeFor returns the code for from 1 to [identity.MaxMembers].
+func CodeFor(members int) *Code {
+	c := &codes[members]
+	c.once.Do(func() { c.Code = newCode(members) })
+	return c.Code
+}
+
+// CodeOf returns the code with which a report was cut, and refuses one that [Code.Cut] could not have returned.
+// It goes by the number of fragments, so a hospital and a member need not agree on who the members are.
+func CodeOf(coded *wire.CodedReport) (*Code, error) {
+	members, isNoHash := len(coded.GetHashes()), func(hash []byte) bool { return len(hash) != wire.HashSize }
+	if members < 1 || members > identity.MaxMembers || slices.ContainsFunc(coded.Hashes, isNoHash) || !CodeFor(members).Suits(int(coded.ReportBytes)) {
+		return nil, errMalformed
+	}
+	return CodeFor(members), nil
+}
+
+func newCode(members int) *Code {
 	faulty := identity.Faulty(members)
 	// The cache has a matrix for each set of missing fragments, and many members have too many sets.
 	encoder, err := reedsolomon.New(members-faulty, faulty, reedsolomon.WithMaxGoroutines(1), reedsolomon.WithInversionCache(faulty <= 4))
@@ -69,16 +91,7 @@ func (c *Code) Cut(report []byte) (*wire.CodedReport, [][]byte) {
 
 var errMalformed = wire.Refuse(wire.Reason_REASON_MALFORMED, "these are not the fragments of a report")
 
-// Check refuses a coded report that [Code.Cut] could not have returned.
-func (c *Code) Check(coded *wire.CodedReport) error {
-	isNoHash := func(hash []byte) bool { return len(hash) != wire.HashSize }
-	if len(coded.GetHashes()) != c.members || slices.ContainsFunc(coded.Hashes, isNoHash) || !c.Suits(int(coded.ReportBytes)) {
-		return errMalformed
-	}
-	return nil
-}
-
-// Join returns a report that has passed [Code.Check], from enough of its fragments. The caller has matched those to their hashes,
+// Join returns a report for which [CodeOf] gives this code, from enough of its fragments. The caller has matched those to their hashes,
 // and gives nil for the others. Join may fill those in.
 func (c *Code) Join(coded *wire.CodedReport, fragments [][]byte) ([]byte, error) {
 	size := c.fragmentBytes(int(coded.ReportBytes))

@@ -2,9 +2,8 @@ package identity
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -42,44 +41,28 @@ func ByID(members []*wire.Member, id uint32) *wire.Member {
 	return nil
 }
 
-// Newcomer returns the member that a change of roster admits, or nil. Its id is one more than the
-// last, so none is ever used twice.
-func Newcomer(roster *wire.Roster, change *wire.Change) *wire.Member {
-	if change.GetAdmit() == nil {
-		return nil
+// InOffice returns those who were members after the block at a height, by rising id. It takes a roster from the ledger's state,
+// since only that has the heights.
+func InOffice(roster *wire.Roster, height uint64) (members []*wire.Member) {
+	joined := JoinedHeights(roster)
+	for i, member := range roster.Retired {
+		if joined[member.Id] <= height && height < roster.RetiredHeights[i] {
+			members = append(members, member)
+		}
 	}
-	return &wire.Member{Id: roster.Members[len(roster.Members)-1].Id + 1, Card: change.Admit}
+	for _, member := range roster.Members {
+		if joined[member.Id] <= height {
+			members = append(members, member)
+		}
+	}
+	slices.SortFunc(members, func(a, b *wire.Member) int { return cmp.Compare(a.Id, b.Id) })
+	return members
 }
 
-// Succeed checks a change, and returns a new roster with it made.
-func Succeed(roster *wire.Roster, change *wire.Change) (*wire.Roster, error) {
-	if change.GetRoster() != roster.Epoch {
-		return nil, wire.Refuse(wire.Reason_REASON_CONFLICT, "this is a change to roster %d, and the members are roster %d; make it again", change.GetRoster(), roster.Epoch)
+// JoinedHeights returns the height of the handover by which each member came, by id. A founder's is 0.
+func JoinedHeights(roster *wire.Roster) []uint64 {
+	if len(roster.JoinedHeights) > 0 {
+		return roster.JoinedHeights
 	}
-	if err := checkThreshold(len(roster.Members), int(change.GetThreshold())); err != nil {
-		return nil, err
-	}
-	next := proto.CloneOf(roster)
-	next.Epoch, next.Threshold = roster.Epoch+1, change.Threshold
-	if change.Retire == "" && change.Admit == nil {
-		return next, nil
-	}
-	i := slices.IndexFunc(next.Members, func(m *wire.Member) bool { return m.Card.Name == change.Retire })
-	if i < 0 {
-		return nil, wire.Refuse(wire.Reason_REASON_NOT_FOUND, "no member is named %.60q; \"tallyboard consortium show\" lists them", change.Retire)
-	}
-	if err := CheckMemberCard(change.Admit); err != nil {
-		return nil, err
-	}
-	next.Retired = append(next.Retired, next.Members[i])
-	next.Members = append(slices.Delete(next.Members, i, i+1), Newcomer(roster, change))
-	// Names and keys are not used again either: old receipts and recorded lies go by them.
-	var cards []*wire.Card
-	for _, member := range PastAndPresent(next) {
-		cards = append(cards, member.Card)
-	}
-	if err := checkDistinct(cards); err != nil {
-		return nil, err
-	}
-	return next, nil
+	return append(make([]uint64, len(roster.Members)), roster.RetiredHeights...) // each came as another left
 }

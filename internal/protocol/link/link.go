@@ -32,7 +32,7 @@ const (
 	// the silence that makes a hospital absent.
 	pingAfter   = 2 * time.Second
 	pingTimeout = 3 * time.Second
-	// seldom is pingAfter for links of which there are thousands: see DialPlace.
+	// seldom is pingAfter for links of which there are thousands: see DialSeldom.
 	seldom = 30 * time.Second
 	// Calls share one connection, but while there is none each would dial its own, and a member
 	// that had gone silent would cost its callers thousands of sockets.
@@ -57,6 +57,18 @@ type Link struct {
 // Dial returns a link to member. A caller with no key of its own passes nil for self.
 func Dial(self *identity.Key, member *wire.Card, routes Routes) (*Link, error) {
 	return dialPinging(self, member, routes, pingAfter)
+}
+
+// IdlePing is the longest that a link to one of so many members stays quiet, if [DialSeldom] made it.
+func IdlePing(members int) time.Duration { return max(seldom, time.Duration(members)*time.Second) }
+
+// DialSeldom is [Dial] for one of so many members, to each of which every hospital keeps a link. A ping wakes both ends,
+// so these links are pinged seldom, and rely on the kernel to give up on bytes that are not acknowledged. A proxy would hide that.
+func DialSeldom(self *identity.Key, member *wire.Card, members int, routes Routes) (*Link, error) {
+	if routes.Proxy != "" {
+		return Dial(self, member, routes)
+	}
+	return dialPinging(self, member, routes, IdlePing(members))
 }
 
 // dialPinging is Dial for a link that is pinged once it has been quiet for so long.

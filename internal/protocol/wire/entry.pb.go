@@ -491,14 +491,16 @@ func (x *Genesis) GetRules() uint32 {
 	return 0
 }
 
-// Change leads from one roster to the next. The number of members stays the same.
+// Change leads from one roster to the next. It replaces one member, adds some, removes some, or only deals fresh shares.
 type Change struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Roster    uint32                 `protobuf:"varint,1,opt,name=roster,proto3" json:"roster,omitempty"`       // the epoch of the one that it changes; the founders' is 0
 	Threshold uint32                 `protobuf:"varint,2,opt,name=threshold,proto3" json:"threshold,omitempty"` // of the next
 	// Both or neither.
-	Retire        string `protobuf:"bytes,3,opt,name=retire,proto3" json:"retire,omitempty"`
-	Admit         *Card  `protobuf:"bytes,4,opt,name=admit,proto3" json:"admit,omitempty"`
+	Retire        string   `protobuf:"bytes,3,opt,name=retire,proto3" json:"retire,omitempty"`
+	Admit         *Card    `protobuf:"bytes,4,opt,name=admit,proto3" json:"admit,omitempty"`
+	Add           []*Card  `protobuf:"bytes,2150,rep,name=add,proto3" json:"add,omitempty"`       // by rising name
+	Remove        []string `protobuf:"bytes,2151,rep,name=remove,proto3" json:"remove,omitempty"` // rising
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -557,6 +559,20 @@ func (x *Change) GetRetire() string {
 func (x *Change) GetAdmit() *Card {
 	if x != nil {
 		return x.Admit
+	}
+	return nil
+}
+
+func (x *Change) GetAdd() []*Card {
+	if x != nil {
+		return x.Add
+	}
+	return nil
+}
+
+func (x *Change) GetRemove() []string {
+	if x != nil {
+		return x.Remove
 	}
 	return nil
 }
@@ -3318,7 +3334,7 @@ type Dealing_Deal struct {
 }
 
 type Dealing_Ready struct {
-	Ready bool `protobuf:"varint,4,opt,name=ready,proto3,oneof"` // by a newcomer, after the last resharing, which ceremony names: it holds its key shares and every blob
+	Ready bool `protobuf:"varint,4,opt,name=ready,proto3,oneof"` // by a member of the next roster, after the last resharing, which ceremony names: it holds every block and every blob
 }
 
 func (*Dealing_Deal) isDealing_Message() {}
@@ -5509,12 +5525,14 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\tthreshold\x18\x03 \x01(\rR\tthreshold\x12-\n" +
 	"\amembers\x18\x04 \x03(\v2\x13.tallyboard.v1.CardR\amembers\x125\n" +
 	"\thandovers\x18\x05 \x03(\v2\x17.tallyboard.v1.HandoverR\thandovers\x12\x14\n" +
-	"\x05rules\x18\x06 \x01(\rR\x05rules\"\x81\x01\n" +
+	"\x05rules\x18\x06 \x01(\rR\x05rules\"\xc2\x01\n" +
 	"\x06Change\x12\x16\n" +
 	"\x06roster\x18\x01 \x01(\rR\x06roster\x12\x1c\n" +
 	"\tthreshold\x18\x02 \x01(\rR\tthreshold\x12\x16\n" +
 	"\x06retire\x18\x03 \x01(\tR\x06retire\x12)\n" +
-	"\x05admit\x18\x04 \x01(\v2\x13.tallyboard.v1.CardR\x05admit\"y\n" +
+	"\x05admit\x18\x04 \x01(\v2\x13.tallyboard.v1.CardR\x05admit\x12&\n" +
+	"\x03add\x18\xe6\x10 \x03(\v2\x13.tallyboard.v1.CardR\x03add\x12\x17\n" +
+	"\x06remove\x18\xe7\x10 \x03(\tR\x06remove\"y\n" +
 	"\bHandover\x12-\n" +
 	"\x06change\x18\x01 \x01(\v2\x15.tallyboard.v1.ChangeR\x06change\x12>\n" +
 	"\fendorsements\x18\x02 \x03(\v2\x1a.tallyboard.v1.EndorsementR\fendorsements\"C\n" +
@@ -6048,81 +6066,82 @@ var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	5,  // 0: tallyboard.v1.Genesis.members:type_name -> tallyboard.v1.Card
 	8,  // 1: tallyboard.v1.Genesis.handovers:type_name -> tallyboard.v1.Handover
 	5,  // 2: tallyboard.v1.Change.admit:type_name -> tallyboard.v1.Card
-	7,  // 3: tallyboard.v1.Handover.change:type_name -> tallyboard.v1.Change
-	9,  // 4: tallyboard.v1.Handover.endorsements:type_name -> tallyboard.v1.Endorsement
-	11, // 5: tallyboard.v1.Entry.approve:type_name -> tallyboard.v1.Approval
-	11, // 6: tallyboard.v1.Entry.withdraw:type_name -> tallyboard.v1.Approval
-	36, // 7: tallyboard.v1.Entry.dealing:type_name -> tallyboard.v1.Dealing
-	37, // 8: tallyboard.v1.Entry.vouch:type_name -> tallyboard.v1.Vouch
-	48, // 9: tallyboard.v1.Entry.enrol:type_name -> tallyboard.v1.Enrol
-	49, // 10: tallyboard.v1.Entry.working:type_name -> tallyboard.v1.Working
-	52, // 11: tallyboard.v1.Entry.invite:type_name -> tallyboard.v1.Invite
-	53, // 12: tallyboard.v1.Entry.issue_codes:type_name -> tallyboard.v1.IssueCodes
-	54, // 13: tallyboard.v1.Entry.withdraw_codes:type_name -> tallyboard.v1.WithdrawCodes
-	4,  // 14: tallyboard.v1.Entry.redeem:type_name -> tallyboard.v1.Signed
-	56, // 15: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
-	59, // 16: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
-	61, // 17: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
-	62, // 18: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
-	18, // 19: tallyboard.v1.Entry.expose:type_name -> tallyboard.v1.DoubleSigning
-	14, // 20: tallyboard.v1.Entry.renounce:type_name -> tallyboard.v1.Empty
-	33, // 21: tallyboard.v1.Entry.tick:type_name -> tallyboard.v1.Tick
-	32, // 22: tallyboard.v1.Entry.sample_part:type_name -> tallyboard.v1.SamplePart
-	35, // 23: tallyboard.v1.Entry.choose:type_name -> tallyboard.v1.Choose
-	50, // 24: tallyboard.v1.Entry.unreachable:type_name -> tallyboard.v1.Unreachable
-	51, // 25: tallyboard.v1.Entry.no_report:type_name -> tallyboard.v1.NoReport
-	44, // 26: tallyboard.v1.Entry.two_commitments:type_name -> tallyboard.v1.TwoCommitments
-	4,  // 27: tallyboard.v1.Entry.false_coin_share:type_name -> tallyboard.v1.Signed
-	34, // 28: tallyboard.v1.Entry.note_restore:type_name -> tallyboard.v1.RestoreNote
-	12, // 29: tallyboard.v1.Approval.motion:type_name -> tallyboard.v1.Motion
-	5,  // 30: tallyboard.v1.Motion.admit_hospital:type_name -> tallyboard.v1.Card
-	21, // 31: tallyboard.v1.Motion.admit_challenge:type_name -> tallyboard.v1.ChallengeSpec
-	7,  // 32: tallyboard.v1.Motion.change_roster:type_name -> tallyboard.v1.Change
-	17, // 33: tallyboard.v1.Motion.revoke:type_name -> tallyboard.v1.Revocation
-	13, // 34: tallyboard.v1.Motion.set_aside:type_name -> tallyboard.v1.SetAside
-	16, // 35: tallyboard.v1.Motion.switch_rules:type_name -> tallyboard.v1.RulesSwitch
-	15, // 36: tallyboard.v1.Motion.amend_challenge:type_name -> tallyboard.v1.Amendment
-	0,  // 37: tallyboard.v1.SetAside.grounds:type_name -> tallyboard.v1.Grounds
-	19, // 38: tallyboard.v1.DoubleSigning.first:type_name -> tallyboard.v1.Statement
-	19, // 39: tallyboard.v1.DoubleSigning.second:type_name -> tallyboard.v1.Statement
-	29, // 40: tallyboard.v1.ChallengeSpec.columns:type_name -> tallyboard.v1.Column
-	22, // 41: tallyboard.v1.ChallengeSpec.inputs:type_name -> tallyboard.v1.Input
-	25, // 42: tallyboard.v1.ChallengeSpec.targets:type_name -> tallyboard.v1.Target
-	1,  // 43: tallyboard.v1.ChallengeSpec.inference:type_name -> tallyboard.v1.Inference
-	28, // 44: tallyboard.v1.ChallengeSpec.scales:type_name -> tallyboard.v1.Scale
-	31, // 45: tallyboard.v1.ChallengeSpec.sample:type_name -> tallyboard.v1.Sample
-	30, // 46: tallyboard.v1.ChallengeSpec.groupings:type_name -> tallyboard.v1.Grouping
-	27, // 47: tallyboard.v1.ChallengeSpec.noise:type_name -> tallyboard.v1.Noise
-	24, // 48: tallyboard.v1.Mask.regions:type_name -> tallyboard.v1.Region
-	28, // 49: tallyboard.v1.Target.error_scale:type_name -> tallyboard.v1.Scale
-	26, // 50: tallyboard.v1.Target.loss:type_name -> tallyboard.v1.Loss
-	23, // 51: tallyboard.v1.Target.mask:type_name -> tallyboard.v1.Mask
-	3,  // 52: tallyboard.v1.Loss.rule:type_name -> tallyboard.v1.Loss.Rule
-	38, // 53: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.OfferRef
-	45, // 54: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
-	45, // 55: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
-	47, // 56: tallyboard.v1.Vouch.decryptions:type_name -> tallyboard.v1.Decryption
-	46, // 57: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
-	4,  // 58: tallyboard.v1.Vouch.commitments:type_name -> tallyboard.v1.Signed
-	4,  // 59: tallyboard.v1.OfferRef.submission:type_name -> tallyboard.v1.Signed
-	39, // 60: tallyboard.v1.OfferRef.proof:type_name -> tallyboard.v1.ProofDue
-	4,  // 61: tallyboard.v1.TwoCommitments.first:type_name -> tallyboard.v1.Signed
-	4,  // 62: tallyboard.v1.TwoCommitments.second:type_name -> tallyboard.v1.Signed
-	59, // 63: tallyboard.v1.Enrol.consent:type_name -> tallyboard.v1.Consent
-	5,  // 64: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
-	5,  // 65: tallyboard.v1.Invite.more_teams:type_name -> tallyboard.v1.Card
-	5,  // 66: tallyboard.v1.Redemption.team:type_name -> tallyboard.v1.Card
-	58, // 67: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
-	58, // 68: tallyboard.v1.Bins.final:type_name -> tallyboard.v1.Bins
-	60, // 69: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
-	2,  // 70: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
-	43, // 71: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
-	4,  // 72: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
-	73, // [73:73] is the sub-list for method output_type
-	73, // [73:73] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	5,  // 3: tallyboard.v1.Change.add:type_name -> tallyboard.v1.Card
+	7,  // 4: tallyboard.v1.Handover.change:type_name -> tallyboard.v1.Change
+	9,  // 5: tallyboard.v1.Handover.endorsements:type_name -> tallyboard.v1.Endorsement
+	11, // 6: tallyboard.v1.Entry.approve:type_name -> tallyboard.v1.Approval
+	11, // 7: tallyboard.v1.Entry.withdraw:type_name -> tallyboard.v1.Approval
+	36, // 8: tallyboard.v1.Entry.dealing:type_name -> tallyboard.v1.Dealing
+	37, // 9: tallyboard.v1.Entry.vouch:type_name -> tallyboard.v1.Vouch
+	48, // 10: tallyboard.v1.Entry.enrol:type_name -> tallyboard.v1.Enrol
+	49, // 11: tallyboard.v1.Entry.working:type_name -> tallyboard.v1.Working
+	52, // 12: tallyboard.v1.Entry.invite:type_name -> tallyboard.v1.Invite
+	53, // 13: tallyboard.v1.Entry.issue_codes:type_name -> tallyboard.v1.IssueCodes
+	54, // 14: tallyboard.v1.Entry.withdraw_codes:type_name -> tallyboard.v1.WithdrawCodes
+	4,  // 15: tallyboard.v1.Entry.redeem:type_name -> tallyboard.v1.Signed
+	56, // 16: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
+	59, // 17: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
+	61, // 18: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
+	62, // 19: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
+	18, // 20: tallyboard.v1.Entry.expose:type_name -> tallyboard.v1.DoubleSigning
+	14, // 21: tallyboard.v1.Entry.renounce:type_name -> tallyboard.v1.Empty
+	33, // 22: tallyboard.v1.Entry.tick:type_name -> tallyboard.v1.Tick
+	32, // 23: tallyboard.v1.Entry.sample_part:type_name -> tallyboard.v1.SamplePart
+	35, // 24: tallyboard.v1.Entry.choose:type_name -> tallyboard.v1.Choose
+	50, // 25: tallyboard.v1.Entry.unreachable:type_name -> tallyboard.v1.Unreachable
+	51, // 26: tallyboard.v1.Entry.no_report:type_name -> tallyboard.v1.NoReport
+	44, // 27: tallyboard.v1.Entry.two_commitments:type_name -> tallyboard.v1.TwoCommitments
+	4,  // 28: tallyboard.v1.Entry.false_coin_share:type_name -> tallyboard.v1.Signed
+	34, // 29: tallyboard.v1.Entry.note_restore:type_name -> tallyboard.v1.RestoreNote
+	12, // 30: tallyboard.v1.Approval.motion:type_name -> tallyboard.v1.Motion
+	5,  // 31: tallyboard.v1.Motion.admit_hospital:type_name -> tallyboard.v1.Card
+	21, // 32: tallyboard.v1.Motion.admit_challenge:type_name -> tallyboard.v1.ChallengeSpec
+	7,  // 33: tallyboard.v1.Motion.change_roster:type_name -> tallyboard.v1.Change
+	17, // 34: tallyboard.v1.Motion.revoke:type_name -> tallyboard.v1.Revocation
+	13, // 35: tallyboard.v1.Motion.set_aside:type_name -> tallyboard.v1.SetAside
+	16, // 36: tallyboard.v1.Motion.switch_rules:type_name -> tallyboard.v1.RulesSwitch
+	15, // 37: tallyboard.v1.Motion.amend_challenge:type_name -> tallyboard.v1.Amendment
+	0,  // 38: tallyboard.v1.SetAside.grounds:type_name -> tallyboard.v1.Grounds
+	19, // 39: tallyboard.v1.DoubleSigning.first:type_name -> tallyboard.v1.Statement
+	19, // 40: tallyboard.v1.DoubleSigning.second:type_name -> tallyboard.v1.Statement
+	29, // 41: tallyboard.v1.ChallengeSpec.columns:type_name -> tallyboard.v1.Column
+	22, // 42: tallyboard.v1.ChallengeSpec.inputs:type_name -> tallyboard.v1.Input
+	25, // 43: tallyboard.v1.ChallengeSpec.targets:type_name -> tallyboard.v1.Target
+	1,  // 44: tallyboard.v1.ChallengeSpec.inference:type_name -> tallyboard.v1.Inference
+	28, // 45: tallyboard.v1.ChallengeSpec.scales:type_name -> tallyboard.v1.Scale
+	31, // 46: tallyboard.v1.ChallengeSpec.sample:type_name -> tallyboard.v1.Sample
+	30, // 47: tallyboard.v1.ChallengeSpec.groupings:type_name -> tallyboard.v1.Grouping
+	27, // 48: tallyboard.v1.ChallengeSpec.noise:type_name -> tallyboard.v1.Noise
+	24, // 49: tallyboard.v1.Mask.regions:type_name -> tallyboard.v1.Region
+	28, // 50: tallyboard.v1.Target.error_scale:type_name -> tallyboard.v1.Scale
+	26, // 51: tallyboard.v1.Target.loss:type_name -> tallyboard.v1.Loss
+	23, // 52: tallyboard.v1.Target.mask:type_name -> tallyboard.v1.Mask
+	3,  // 53: tallyboard.v1.Loss.rule:type_name -> tallyboard.v1.Loss.Rule
+	38, // 54: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.OfferRef
+	45, // 55: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
+	45, // 56: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
+	47, // 57: tallyboard.v1.Vouch.decryptions:type_name -> tallyboard.v1.Decryption
+	46, // 58: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
+	4,  // 59: tallyboard.v1.Vouch.commitments:type_name -> tallyboard.v1.Signed
+	4,  // 60: tallyboard.v1.OfferRef.submission:type_name -> tallyboard.v1.Signed
+	39, // 61: tallyboard.v1.OfferRef.proof:type_name -> tallyboard.v1.ProofDue
+	4,  // 62: tallyboard.v1.TwoCommitments.first:type_name -> tallyboard.v1.Signed
+	4,  // 63: tallyboard.v1.TwoCommitments.second:type_name -> tallyboard.v1.Signed
+	59, // 64: tallyboard.v1.Enrol.consent:type_name -> tallyboard.v1.Consent
+	5,  // 65: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
+	5,  // 66: tallyboard.v1.Invite.more_teams:type_name -> tallyboard.v1.Card
+	5,  // 67: tallyboard.v1.Redemption.team:type_name -> tallyboard.v1.Card
+	58, // 68: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
+	58, // 69: tallyboard.v1.Bins.final:type_name -> tallyboard.v1.Bins
+	60, // 70: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
+	2,  // 71: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
+	43, // 72: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
+	4,  // 73: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
+	74, // [74:74] is the sub-list for method output_type
+	74, // [74:74] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_entry_proto_init() }

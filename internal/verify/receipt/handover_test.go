@@ -89,7 +89,7 @@ func TestReceiptsOutliveTheirMembers(t *testing.T) {
 	verifier := checkpoint.NewVerifier(c.Trust)
 	founders.At = proto.CloneOf(founders.At)
 	founders.At.Height = c.At.Height + 1
-	if _, _, err := verifier.Fresh(c.StateProof(roster)); err != nil || verifier.Trust().Cards()[0].Name != "m4" {
+	if _, _, err := verifier.Fresh(c.StateProof(roster)); err != nil || verifier.Trust().Cards()[3].Name != "m4" {
 		t.Fatalf("the verifier did not follow the handover: %v", err)
 	}
 	if _, _, err := verifier.Fresh(founders.StateProof(roster)); err == nil {

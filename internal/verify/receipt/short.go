@@ -11,8 +11,8 @@ const ShortNotProved = "This is a short receipt. It proves the decryption, and t
 
 // quotedKey is the step for the key in a short receipt, which leaves out the record of its generation.
 func (c *check) quotedKey() (string, error) {
-	return fmt.Sprintf("the key is the one that a quorum has on the ledger, and takes %d of %d members to use. A short receipt does not hold the record of its generation",
-		c.key.Threshold(), len(c.key.Members())), c.checkRoster()
+	return fmt.Sprintf("the key is the one that a quorum has on the ledger, and %s. A short receipt does not hold the record of its generation",
+		c.whoCanDecrypt()), c.checkRoster()
 }
 
 // quotedSum takes the sum as it is given. Each share names it, so the next step finds t signatures on it.

@@ -1,0 +1,25 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// DescribeChange says in a few words what a change of roster does.
+func DescribeChange(change *wire.Change) string {
+	switch {
+	case change.Admit != nil:
+		return change.Admit.Name + " for " + change.Retire
+	case len(change.Remove) > 0:
+		return "removing " + strings.Join(change.Remove, ", ")
+	case len(change.Add) > 0:
+		var names []string
+		for _, card := range change.Add {
+			names = append(names, card.Name)
+		}
+		return "adding " + strings.Join(names, ", ")
+	}
+	return fmt.Sprint("fresh shares at threshold ", change.Threshold)
+}

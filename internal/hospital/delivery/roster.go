@@ -1,0 +1,85 @@
+package delivery
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/tallyboard/tallyboard/internal/hospital/site"
+	"github.com/tallyboard/tallyboard/internal/protocol/fragments"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+)
+
+// A roster is the routes to the members of one epoch. It is immutable.
+type roster struct {
+	members []*site.Member
+	routes  []*route        // in the order of members
+	code    *fragments.Code // nil if every report goes whole
+	changed <-chan struct{} // is closed once the hospital has seen a later handover
+}
+
+func (r *roster) routeTo(m *site.Member) *route {
+	if i := slices.Index(r.members, m); i >= 0 {
+		return r.routes[i]
+	}
+	return nil
+}
+
+func (r *roster) reachesQuorum() bool {
+	reached := 0
+	for _, route := range r.routes {
+		if route.isInReach() {
+			reached++
+		}
+	}
+	return reached >= identity.Quorum(len(r.routes))
+}
+
+func (b *Broadcaster) present() *roster {
+	present, _ := b.latest.Get()
+	return present
+}
+
+// followMembers makes the newest roster the present one. Members that stay keep their streams, and what waits for them.
+func (b *Broadcaster) followMembers() {
+	before, next := b.present(), new(roster)
+	next.members, next.changed = b.members()
+	for _, m := range next.members {
+		if before != nil && before.routeTo(m) != nil {
+			next.routes = append(next.routes, before.routeTo(m))
+			continue
+		}
+		next.routes = append(next.routes, newRoute(func(ctx context.Context) (stream, error) { return b.open(ctx, m) }))
+	}
+	if !b.whole {
+		next.code = fragments.CodeFor(len(next.members))
+	}
+	b.latest.Set(next)
+}
+
+// Run keeps a stream open to each present member until ctx ends.
+func (b *Broadcaster) Run(ctx context.Context) {
+	var routes sync.WaitGroup
+	defer routes.Wait()
+	for running := map[*route]context.CancelFunc{}; ; b.followMembers() {
+		present := b.present()
+		for r, stop := range running {
+			if !slices.Contains(present.routes, r) {
+				stop()
+				delete(running, r)
+			}
+		}
+		for _, r := range present.routes {
+			if running[r] == nil {
+				ctx, stop := context.WithCancel(ctx)
+				running[r] = stop
+				routes.Go(func() { r.run(ctx) })
+			}
+		}
+		select {
+		case <-present.changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}

@@ -58,8 +58,8 @@ func (w *writer) model(m *Model, putTerms func(*Unit)) {
 
 // Decode reads what [Model.Encode] wrote, and validates the model.
 func Decode(b []byte) (*Model, error) {
-	r := &reader{rest: b, room: 2 * MaxSize}
-	m := r.model(func() ([]int32, []int64) { return list(r, 1, r.int32), list(r, 1, r.int64) })
+	r := &reader{rest: b, room: 2 * MaxSize, termRoom: 2 * MaxSize}
+	m := r.model(func() ([]int32, []int64) { return terms(r, r.int32), terms(r, r.int64) })
 	if !bytes.Equal(m.Encode(), b) {
 		return nil, ErrEncoding
 	}
@@ -88,16 +88,17 @@ func putList[T int32 | int64](w *writer, values []T) {
 // reader reads zeros from the first fault on. Its callers notice, because they encode again.
 type reader struct {
 	rest []byte
-	room int // for what is still to be read, in the units of [Model.Size]
+	// These are for what is still to be read: the units' inputs and weights, and all else in the units of [Model.Size].
+	termRoom, room int
 }
 
 // take uses up some room. If there is not enough, that is a fault.
-func (r *reader) take(size int) bool {
-	r.room -= size
-	if r.room < 0 {
+func (r *reader) take(room *int, size int) bool {
+	*room -= size
+	if *room < 0 {
 		r.rest = nil
 	}
-	return r.room >= 0
+	return *room >= 0
 }
 
 func (r *reader) int64() int64 {
@@ -132,10 +133,14 @@ func (r *reader) tree() Tree {
 }
 
 // list reads items that each count so much in a model's size. Each takes a byte or more, whatever length the list claims.
-func list[T any](r *reader, size int, item func() T) []T {
+func list[T any](r *reader, size int, item func() T) []T { return listIn(r, &r.room, size, item) }
+
+func terms[T any](r *reader, item func() T) []T { return listIn(r, &r.termRoom, 1, item) }
+
+func listIn[T any](r *reader, room *int, size int, item func() T) []T {
 	claimed := r.int64()
 	n := min(claimed, int64(len(r.rest)))
-	if n <= 0 || !r.take(int(n)*size) {
+	if n <= 0 || !r.take(room, int(n)*size) {
 		return nil
 	}
 	items := make([]T, n)

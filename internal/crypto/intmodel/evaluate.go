@@ -104,11 +104,17 @@ func planLayer(l *Layer) layerPlan {
 		return layerPlan{forest: newForest(l)}
 	}
 	p := layerPlan{sums: make([]sum, len(l.Units)), pieces: l.Table.pieces()}
+	converted := map[memory[int64]][]float64{}
 	for j, u := range l.Units {
-		s := sum{u.Inputs, make([]float64, len(u.Weights)), float64(u.Bias), math.Ldexp(1, -u.Shift), -MaxValue, MaxValue, l.startsThree(j)}
-		for i, w := range u.Weights {
-			s.weights[i] = float64(w)
+		weights, known := converted[memoryOf(u.Weights)]
+		if !known {
+			weights = make([]float64, len(u.Weights))
+			for i, w := range u.Weights {
+				weights[i] = float64(w)
+			}
+			converted[memoryOf(u.Weights)] = weights
 		}
+		s := sum{u.Inputs, weights, float64(u.Bias), math.Ldexp(1, -u.Shift), -MaxValue, MaxValue, l.startsThree(j)}
 		switch l.Kind {
 		case ReLU:
 			s.least = 0
@@ -121,7 +127,7 @@ func planLayer(l *Layer) layerPlan {
 }
 
 func (l *Layer) startsThree(j int) bool {
-	return j+2 < len(l.Units) && slices.Equal(l.Units[j].Inputs, l.Units[j+1].Inputs) && slices.Equal(l.Units[j].Inputs, l.Units[j+2].Inputs)
+	return j+2 < len(l.Units) && isSame(l.Units[j].Inputs, l.Units[j+1].Inputs) && isSame(l.Units[j].Inputs, l.Units[j+2].Inputs)
 }
 
 func (t *Table) pieces() (pieces []piece) {

@@ -13,6 +13,8 @@ const MaxSize = 1 << 23
 const (
 	layerSize, unitSize, treeSize = 32, 16, 16
 	nodeSize, pieceSize           = 5, 5
+	// Beyond manyWeights, so many weights of the hidden layers count 1.
+	weightsTogether = 4
 )
 
 // ErrTooLarge means that a model has a greater [Model.Size] than was allowed.
@@ -41,7 +43,8 @@ func (m *Model) Size() int {
 			size += treeSize + len(t.Nodes)*(nodeSize+t.row(len(l.Units))/32) + len(t.Leaves)
 		}
 	}
-	return size
+	further := max(m.hiddenWeights()-manyWeights, 0)
+	return size - further + further/weightsTogether
 }
 
 // Pack returns the form in which a model travels: its size, and then [Model.Encode], but with each unit's inputs
@@ -49,7 +52,7 @@ func (m *Model) Size() int {
 // its number. A convolution's units share those, and would otherwise take hundreds of times its kernels' bytes.
 func (m *Model) Pack() []byte {
 	w, numbers := new(writer), map[string]int{}
-	share := func(putNew func()) {
+	share := func(putNew func()) (number int) {
 		start := len(*w)
 		w.put(0)
 		putNew()
@@ -57,21 +60,35 @@ func (m *Model) Pack() []byte {
 		if number, known := numbers[string((*w)[start:])]; known {
 			*w = (*w)[:start]
 			w.put(number)
-		} else {
-			numbers[string((*w)[start:])] = next
+			return number
 		}
+		numbers[string((*w)[start:])] = next
+		return next
 	}
+	// A list in the same memory as an earlier one is not read again.
+	ofGaps, ofWeights := map[memory[int32]]int{}, map[memory[int64]]int{}
 	var gaps []int64
 	w.put(m.Size())
 	w.model(m, func(u *Unit) {
 		first := 0
-		gaps = gaps[:0]
-		for i, input := range u.Inputs {
-			first, gaps = int(u.Inputs[0]), append(gaps, int64(input-u.Inputs[max(i-1, 0)]))
+		if len(u.Inputs) > 0 {
+			first = int(u.Inputs[0])
 		}
 		w.put(first)
-		share(func() { putList(w, gaps) })
-		share(func() { putList(w, u.Weights) })
+		if number, known := ofGaps[memoryOf(u.Inputs)]; known {
+			w.put(number)
+		} else {
+			gaps = gaps[:0]
+			for i, input := range u.Inputs {
+				gaps = append(gaps, int64(input-u.Inputs[max(i-1, 0)]))
+			}
+			ofGaps[memoryOf(u.Inputs)] = share(func() { putList(w, gaps) })
+		}
+		if number, known := ofWeights[memoryOf(u.Weights)]; known {
+			w.put(number)
+		} else {
+			ofWeights[memoryOf(u.Weights)] = share(func() { putList(w, u.Weights) })
+		}
 	})
 	return *w
 }
@@ -88,19 +105,28 @@ func Unpack(b []byte, maxSize int) (*Model, error) {
 	if StatedSize(b) > maxSize {
 		return nil, ErrTooLarge
 	}
-	r := &reader{rest: b, room: 3 * StatedSize(b)} // a weight may bring a gap and an input
-	r.int()                                        // the size
+	size := StatedSize(b)
+	weights := size + (weightsTogether-1)*max(size-manyWeights+1, 0)
+	r := &reader{rest: b, room: size, termRoom: 3 * weights} // a weight may bring a gap and an input
+	r.int()                                                  // the size
 	var lists [][]int64
 	shared := func() []int64 {
 		if number := r.int(); 1 <= number && number <= len(lists) {
 			return lists[number-1]
 		}
-		lists = append(lists, list(r, 1, r.int64))
+		lists = append(lists, terms(r, r.int64))
 		return lists[len(lists)-1]
 	}
-	m := r.model(func() (inputs []int32, weights []int64) {
+	// Neighbours with the same inputs share them.
+	var inputs []int32
+	var lastGaps memory[int64]
+	m := r.model(func() ([]int32, []int64) {
 		at, gaps, weights := r.int32(), shared(), shared()
-		if len(gaps) > 0 && r.take(len(gaps)) {
+		if len(inputs) > 0 && memoryOf(gaps) == lastGaps && inputs[0] == at+int32(gaps[0]) {
+			return inputs, weights
+		}
+		inputs, lastGaps = nil, memoryOf(gaps)
+		if len(gaps) > 0 && r.take(&r.termRoom, len(gaps)) {
 			inputs = make([]int32, len(gaps))
 		}
 		for i := range inputs {
@@ -109,7 +135,7 @@ func Unpack(b []byte, maxSize int) (*Model, error) {
 		}
 		return inputs, weights
 	})
-	// The size goes first, since packing reads a list once for each unit that shares it.
+	// The size goes first, since validating reads a list once for each unit that shares it.
 	if m.Size() != StatedSize(b) || !bytes.Equal(m.Pack(), b) {
 		return nil, ErrEncoding
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/inference"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/circuit"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/compile"
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
@@ -64,6 +65,16 @@ type limits int
 const anySize, medium, small limits = 1, 4, 16
 
 func (l limits) of(most int) int { return most / int(l) }
+
+// usualBits is what the narrower limits on a circuit are parts of, and all that version 1 allowed.
+const usualBits = 1 << 21
+
+func (l limits) compile(m *intmodel.Model) (*circuit.Program, error) {
+	if l == anySize {
+		return compile.Model(m)
+	}
+	return compile.ModelWithin(l.of(usualBits), m)
+}
 
 // verdict turns a refusal that wider limits might not give into [ErrLarge].
 func (l limits) verdict(err error) error {
@@ -144,7 +155,7 @@ func ofSubmission(within limits, spec *wire.ChallengeSpec, file []byte, bins *wi
 	if err != nil {
 		return nil, err
 	}
-	m, err := compiled(within, inference.NewModel, spec, layout, stepped)
+	m, err := compiled(within.compile, inference.NewModel, spec, layout, stepped)
 	if err != nil {
 		return nil, err
 	}

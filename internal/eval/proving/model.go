@@ -8,7 +8,6 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/inference"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/circuit"
-	"github.com/tallyboard/tallyboard/internal/crypto/inference/compile"
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 	"github.com/tallyboard/tallyboard/internal/eval/stepmodel"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -32,7 +31,10 @@ type Model struct {
 }
 
 // Bytes estimates the memory that the model takes.
-func (m *Model) Bytes() int { return 52*m.program.Terms() + 100*len(m.program.Wires) }
+func (m *Model) Bytes() int {
+	inFilters := m.program.FilterTerms()
+	return 52*(m.program.Terms()-inFilters) + 20*inFilters + 100*len(m.program.Wires)
+}
 
 // VerifierBytes is that once it has checked a batch of proofs.
 func (m *Model) VerifierBytes() int { return m.Bytes() + m.circuit.VerifierBytes() }
@@ -99,10 +101,10 @@ func modelOf(within limits, spec *wire.ChallengeSpec, t *wire.Tally, file []byte
 }
 
 // compiled returns a step model with its circuit. Its Due lacks the version and the digest.
-func compiled(within limits, newCircuit func(inference.Schema, *circuit.Program, []inference.Count) (*inference.Model, error), spec *wire.ChallengeSpec, layout counts.Layout, stepped *stepmodel.Model) (_ *Model, err error) {
+func compiled(program func(*intmodel.Model) (*circuit.Program, error), newCircuit func(inference.Schema, *circuit.Program, []inference.Count) (*inference.Model, error), spec *wire.ChallengeSpec, layout counts.Layout, stepped *stepmodel.Model) (_ *Model, err error) {
 	m, counts := &Model{Model: stepped, counted: stepped.Counted(), layout: layout}, countsOf(layout)
 	m.counts = len(counts)
-	m.program, err = compile.ModelWithin(within.of(circuit.MaxBits), m.counted)
+	m.program, err = program(m.counted)
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,9 @@ package proving
 
 import (
 	"github.com/tallyboard/tallyboard/internal/crypto/inference"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/circuit"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/compile"
+	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/stepmodel"
 	v1 "github.com/tallyboard/tallyboard/internal/eval/v1"
@@ -29,7 +32,8 @@ func ofVersion1(within limits, spec *wire.ChallengeSpec, file []byte, given *wir
 	if err != nil {
 		return nil, err
 	}
-	m, err := compiled(within, inference.NewVersion1Model, spec, layout, stepmodel.OfVersion1(converted.Integer, converted.Links, layout.Tables))
+	program := func(m *intmodel.Model) (*circuit.Program, error) { return compile.WrittenOut(within.of(usualBits), m) }
+	m, err := compiled(program, inference.NewVersion1Model, spec, layout, stepmodel.OfVersion1(converted.Integer, converted.Links, layout.Tables))
 	if err != nil {
 		return nil, err
 	}

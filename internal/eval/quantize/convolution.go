@@ -60,6 +60,7 @@ func conv(s step) (out []element) {
 	if !s.haveConstants(1) {
 		return nil
 	}
+	s.hasConvolution = true
 	image, weights := s.numbers(s.in[0]), s.in[1]
 	filters, channels, area := weights.shape[0], weights.shape[1], count(s.in[0].shape[2:])
 	windows, perGroup := s.windows(weights.shape[2:]), filters/(s.in[0].shape[1]/channels)

@@ -10,7 +10,7 @@ import (
 )
 
 // maxWork bounds tracing's time and memory. A multiplication counts 1, and things that are kept count about their bytes.
-const maxWork = 1 << 27
+const maxWork = 1 << 31
 
 const termWork, elementWork = 16, 256
 
@@ -27,6 +27,8 @@ type network struct {
 
 	// openShare is the share of a deep layer's units that are taken to be above 0 at once.
 	openShare float64
+
+	hasConvolution bool
 
 	work int
 	err  error

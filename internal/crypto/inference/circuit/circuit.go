@@ -22,7 +22,7 @@ import (
 )
 
 // The limits of a circuit that can be proved.
-const MaxBits, MaxTerms = 1 << 21, 1 << 23
+const MaxBits, MaxTerms = 1 << 22, 1 << 23
 
 // Wire is an index into a record's values.
 type Wire int32
@@ -73,7 +73,9 @@ type Circuit struct {
 	Wires       []Definition
 	Bits        int // the sum of the wires' widths
 	Gates       []Gate
-	Constraints []Sum // each comes to 0
+	Constraints []Sum // each comes to 0, with its part of the filters
+	Filters     []Filter
+	Operands    []Operand
 
 	Outcomes []Outcome // one for each table
 }
@@ -148,7 +150,7 @@ func (c *Circuit) Terms() (n int) {
 	for _, s := range c.Constraints {
 		n += len(s.Linear) + len(s.Products)
 	}
-	return n
+	return n + c.FilterTerms()
 }
 
 // Total returns the sum of the wires.

@@ -12,6 +12,10 @@ func (c *compiler) addLayer(l *intmodel.Layer) {
 		c.addForest(l)
 		return
 	}
+	first := len(c.Constraints)
+	if c.filtered {
+		c.addOperands()
+	}
 	for j := 0; j < len(l.Units) && c.Bits <= c.maxBits; j++ {
 		switch u := &l.Units[j]; l.Kind {
 		case intmodel.Linear:
@@ -23,6 +27,9 @@ func (c *compiler) addLayer(l *intmodel.Layer) {
 		case intmodel.Lookup:
 			c.addLookup(u, &l.Table)
 		}
+	}
+	if c.filtered && c.Bits <= c.maxBits {
+		c.addFilters(l, first)
 	}
 }
 
@@ -42,7 +49,7 @@ func (v value) takenFrom(s circuit.Sum, k int64) circuit.Sum {
 func (c *compiler) addLinear(u *intmodel.Unit) {
 	remainder := c.Number(u.Shift)
 	v, at := c.nextNumber()
-	c.Require(v.takenFrom(c.sum(u).Plus(-1, remainder), 1<<u.Shift))
+	c.Require(v.takenFrom(c.hiddenSum(u).Plus(-1, remainder), 1<<u.Shift))
 	c.then(func(r record) {
 		sum := u.Sum(r.values)
 		r.values[at] = sum >> u.Shift
@@ -56,7 +63,7 @@ func (c *compiler) addReLU(u *intmodel.Unit) {
 	at := len(c.values)
 	n := max(width(c.bounds.Sums[at].Max), width(-c.bounds.Sums[at].Min-1), u.Shift)
 	remainder, high, sign := c.Number(u.Shift), c.Number(n-u.Shift), c.Number(1)
-	c.Require(c.sum(u).Plus(1<<n, circuit.One).Plus(-1, remainder).Plus(-1<<u.Shift, high).Plus(-1<<n, sign))
+	c.Require(c.hiddenSum(u).Plus(1<<n, circuit.One).Plus(-1, remainder).Plus(-1<<u.Shift, high).Plus(-1<<n, sign))
 	c.values = append(c.values, value{product: c.Multiply(circuit.Total(high), circuit.Total(sign)).Products})
 	c.then(func(r record) {
 		sum := u.Sum(r.values) + 1<<n
@@ -71,7 +78,7 @@ func (c *compiler) addStep(u *intmodel.Unit) {
 	n := max(width(sums.Max-1), width(-sums.Min))
 	rest := c.Number(n)
 	v, at := c.nextNumber()
-	c.Require(v.takenFrom(c.sum(u).Plus(1<<n-1, circuit.One).Plus(-1, rest), 1<<n))
+	c.Require(v.takenFrom(c.hiddenSum(u).Plus(1<<n-1, circuit.One).Plus(-1, rest), 1<<n))
 	c.then(func(r record) {
 		sum := u.Sum(r.values) + 1<<n - 1
 		r.values[at] = sum >> n
@@ -83,7 +90,7 @@ func (c *compiler) addStep(u *intmodel.Unit) {
 // that at the piece's start, plus its slope times how far into the piece the sum lies.
 func (c *compiler) addLookup(u *intmodel.Unit, table *intmodel.Table) {
 	remainder, sums := c.Number(u.Shift), c.bounds.Sums[len(c.values)]
-	p := c.addPieces(c.sum(u).Plus(-1, remainder), u.Shift, intmodel.Interval{Min: sums.Min >> u.Shift, Max: sums.Max >> u.Shift}, table.Cuts)
+	p := c.addPieces(c.hiddenSum(u).Plus(-1, remainder), u.Shift, intmodel.Interval{Min: sums.Min >> u.Shift, Max: sums.Max >> u.Shift}, table.Cuts)
 	starts := p.form(func(k int, piece intmodel.Interval) int64 { return table.Intercepts[k] + table.Slopes[k]*piece.Min })
 	slopes := p.form(func(k int, _ intmodel.Interval) int64 { return table.Slopes[k] })
 	v, at := c.nextNumber()

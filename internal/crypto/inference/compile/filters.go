@@ -1,0 +1,44 @@
+package compile
+
+import (
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/circuit"
+	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
+)
+
+// hiddenSum is [compiler.sum] for the next unit of a hidden layer. It leaves all but the constant to the filters, if there are any.
+func (c *compiler) hiddenSum(u *intmodel.Unit) circuit.Sum {
+	if !c.filtered {
+		return c.sum(u)
+	}
+	constant := u.Bias
+	for i, input := range u.Inputs {
+		constant += u.Weights[i] * c.least[input]
+	}
+	return circuit.Sum{Linear: make(circuit.Form, 0, 6)}.Plus(constant, circuit.One)
+}
+
+// addFilters puts the units' sums in a layer's constraints, which are the last from first on. Each unit has equally many.
+func (c *compiler) addFilters(l *intmodel.Layer, first int) {
+	step := (len(c.Constraints) - first) / len(l.Units)
+	if l.Kind == intmodel.Lookup {
+		first++ // after that of its choice
+	}
+	for _, f := range l.Filters() {
+		windows := make([]circuit.Window, len(f.Windows))
+		for i, w := range f.Windows {
+			windows[i] = circuit.Window{First: first + w.First*step, Operands: w.Inputs}
+		}
+		c.Filters = append(c.Filters, circuit.Filter{Rows: f.Rows, Step: step, Windows: windows})
+	}
+}
+
+// addOperands makes an operand of each value that is none yet.
+func (c *compiler) addOperands() {
+	for _, v := range c.values[len(c.Operands):] {
+		operand := circuit.Operand{Number: int32(v.number)}
+		if v.product != nil {
+			operand = circuit.Operand{Number: int32(v.product[0].Gate), IsGate: true}
+		}
+		c.Operands, c.least = append(c.Operands, operand), append(c.least, v.least)
+	}
+}

@@ -1,0 +1,87 @@
+package intmodel
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+// manyWeights is the most that the hidden layers of a model have, unless it [Model.IsWide].
+const manyWeights = 1 << 20
+
+// IsWide reports whether the layers before the last have so many weights that they must be taken by their [Layer.Filters].
+// Multiplied out, a convolution of 32 to 64 channels on 28 × 28 pixels would take a circuit of 600 MB.
+func (m *Model) IsWide() bool { return m.hiddenWeights() > manyWeights }
+
+func (m *Model) hiddenWeights() (weights int) {
+	for i := range len(m.Layers) - 1 {
+		for _, u := range m.Layers[i].Units {
+			weights += max(len(u.Inputs), len(u.Weights))
+		}
+	}
+	return weights
+}
+
+// A Filter is a matrix that a layer applies to several windows of values. A dense layer has one, with one window.
+// A convolution whose channels vary fastest has one for its inside, and one for each way to overlap its padding.
+type Filter struct {
+	Rows    [][]int64
+	Windows []Window
+}
+
+// A Window says that unit First + j is the filter's row j on these inputs.
+type Window struct {
+	First  int
+	Inputs []int32
+}
+
+// Filters returns all of a valid layer's units that have inputs. Neighbours with the same inputs make a window.
+// Windows share a filter if their weights are in the same memory, as [Unpack] leaves equal ones.
+func (l *Layer) Filters() (filters []Filter) {
+	lists, places := numbering[int64]{}, map[string]int{}
+	var key []byte
+	for first, end := 0, 0; first < len(l.Units); first = end {
+		inputs := l.Units[first].Inputs
+		for key = key[:0]; end < len(l.Units) && isSame(l.Units[end].Inputs, inputs); end++ {
+			key = binary.AppendUvarint(key, uint64(lists.of(l.Units[end].Weights)))
+		}
+		if len(inputs) == 0 {
+			continue
+		}
+		place, known := places[string(key)]
+		if !known {
+			place, places[string(key)], filters = len(filters), len(filters), append(filters, Filter{})
+			for _, u := range l.Units[first:end] {
+				filters[place].Rows = append(filters[place].Rows, u.Weights)
+			}
+		}
+		filters[place].Windows = append(filters[place].Windows, Window{first, inputs})
+	}
+	return filters
+}
+
+// memory tells lists apart by where they are, without reading them.
+type memory[T any] struct {
+	first  *T
+	length int
+}
+
+func memoryOf[T any](list []T) memory[T] {
+	if len(list) == 0 {
+		return memory[T]{}
+	}
+	return memory[T]{&list[0], len(list)}
+}
+
+func isSame(a, b []int32) bool { return memoryOf(a) == memoryOf(b) || slices.Equal(a, b) }
+
+// A numbering gives each list's memory a number of its own.
+type numbering[T any] map[memory[T]]int
+
+func (n numbering[T]) of(list []T) int {
+	number, known := n[memoryOf(list)]
+	if !known {
+		number = len(n)
+		n[memoryOf(list)] = number
+	}
+	return number
+}

@@ -13,6 +13,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/host/durable"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -62,7 +63,7 @@ With --submission, it is checked against the ledger, and has that submission's b
 		if err != nil {
 			return err
 		}
-		if err := durable.WriteFile(out, m.ONNX(model.TaskOf(spec).Shape, spec.Scales), 0o644); err != nil {
+		if err := durable.WriteFile(out, m.ONNX(model.TaskOf(spec).Shape, ledger.Scales(spec)), 0o644); err != nil {
 			return fmt.Errorf("saving the integer model: %w", err)
 		}
 		report := &exportReport{File: out, Challenge: spec.Name, IntegerModel: hex.EncodeToString(m.Due.IntegerModel)}

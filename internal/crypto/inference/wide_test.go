@@ -19,7 +19,8 @@ func TestImagesAndSignalsOf100000RecordsFitInAnEnrolment(t *testing.T) {
 				t.Errorf("%d records of %s take %d bytes", records, name, size)
 			}
 		}
-		if schema.Wide = false; schema.Validate() == nil {
+		schema.Wide = false
+		if schema.Validate() == nil {
 			t.Errorf("version 1 would take %s", name)
 		}
 	}

@@ -28,35 +28,58 @@ type Filter struct {
 	Windows []Window
 }
 
-// A Window says that unit First + j is the filter's row j on these inputs.
+// A Window says that the sum of unit First + j begins with the filter's row j on these inputs.
 type Window struct {
 	First  int
 	Inputs []int32
 }
 
-// Filters returns all of a valid layer's units that have inputs. Neighbours with the same inputs make a window.
+// mostOwn is how many of a unit's last inputs may be outside its window. A max pool's units read a few earlier ones of their own channel.
+const mostOwn = 16
+
+// Filters returns those of a valid layer, and how many of each unit's inputs they take. Neighbours that begin with the same inputs make a window.
 // Windows share a filter if their weights are in the same memory, as [Unpack] leaves equal ones.
-func (l *Layer) Filters() (filters []Filter) {
+func (l *Layer) Filters() (filters []Filter, taken []int) {
 	lists, places := numbering[int64]{}, map[string]int{}
 	var key []byte
-	for first, end := 0, 0; first < len(l.Units); first = end {
-		inputs := l.Units[first].Inputs
-		for key = key[:0]; end < len(l.Units) && isSame(l.Units[end].Inputs, inputs); end++ {
-			key = binary.AppendUvarint(key, uint64(lists.of(l.Units[end].Weights)))
+	for first := 0; first < len(l.Units); first = len(taken) {
+		units, taps := window(l.Units[first:])
+		key = key[:0]
+		for _, u := range units {
+			key, taken = binary.AppendUvarint(key, uint64(lists.of(u.Weights[:taps]))), append(taken, taps)
 		}
-		if len(inputs) == 0 {
+		if taps == 0 {
 			continue
 		}
 		place, known := places[string(key)]
 		if !known {
 			place, places[string(key)], filters = len(filters), len(filters), append(filters, Filter{})
-			for _, u := range l.Units[first:end] {
-				filters[place].Rows = append(filters[place].Rows, u.Weights)
+			for _, u := range units {
+				filters[place].Rows = append(filters[place].Rows, u.Weights[:taps])
 			}
 		}
-		filters[place].Windows = append(filters[place].Windows, Window{first, inputs})
+		filters[place].Windows = append(filters[place].Windows, Window{first, units[0].Inputs[:taps]})
 	}
-	return filters
+	return filters, taken
+}
+
+// window returns the first units that make one, and how many inputs they share.
+func window(units []Unit) (_ []Unit, taps int) {
+	inputs, n := units[0].Inputs, 1
+	for taps = len(inputs); n < len(units); n++ {
+		other, same := units[n].Inputs, taps
+		if memoryOf(other) != memoryOf(inputs) {
+			for same = 0; same < min(taps, len(other)) && other[same] == inputs[same]; {
+				same++
+			}
+		}
+		// The second unit settles how many are shared.
+		if own := max(len(inputs), len(other)) - same; own > min(mostOwn, same/2) || (n > 1 && same < taps) {
+			break
+		}
+		taps = same
+	}
+	return units[:n], taps
 }
 
 // memory tells lists apart by where they are, without reading them.

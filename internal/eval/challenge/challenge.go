@@ -41,7 +41,7 @@ func SchemaOn(panel string, spec *wire.ChallengeSpec) records.Schema {
 	if panel == ledger.TrainingPanel(spec.Name) {
 		schema.Groupings = nil
 	}
-	if ledger.HasFeatureCommitments(panel, spec) {
+	if ledger.HasFeatureCommitments(panel, spec) && !schema.IsStored() {
 		schema.Scales = spec.Scales
 	}
 	return schema

@@ -286,6 +286,7 @@ func FileOf(spec *wire.ChallengeSpec) *File {
 		RareClasses:        rareClassesOf(spec),
 		RareShare:          float64(spec.RarePerMille) / 1000,
 		Scales:             scalesOf(spec),
+		DefaultScale:       defaultScaleOf(spec),
 	}
 	f.putTargets(spec.Targets)
 	return f

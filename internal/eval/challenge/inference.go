@@ -24,7 +24,8 @@ const (
 	InferenceOff      = "off"
 )
 
-// DefaultMaxProofCost leaves room for a thousand trees, and for small convolutional networks.
+// DefaultMaxProofCost leaves room for a thousand trees. A challenge on images or signals has the most that the ledger allows,
+// which leaves room for any convolutional network that a circuit does.
 const DefaultMaxProofCost = 25_000_000
 
 // Scale is the range of a feature, and how finely it is kept.
@@ -54,6 +55,10 @@ func (f *File) setInference(spec *wire.ChallengeSpec) error {
 	}
 	spec.Inference = wire.Inference(wire.Inference_value["INFERENCE_"+strings.ToUpper(setting)])
 	spec.MaxProofCost = cmp.Or(f.MaxProofCost, DefaultMaxProofCost)
+	if len(spec.Shape) > 1 {
+		spec.MaxProofCost = cmp.Or(f.MaxProofCost, ledger.MaxProofCost)
+		spec.MaxModelCost = cmp.Or(f.MaxModelCost, max(spec.MaxModelCost, largeCostPerValue*uint64(ledger.RecordWidth(spec))))
+	}
 	for _, name := range slices.Sorted(maps.Keys(f.Scales)) {
 		if !slices.Contains(spec.Features, name) {
 			return fmt.Errorf("there is a scale for %q, which is not one of the features", name)
@@ -71,7 +76,7 @@ func (f *File) setInference(spec *wire.ChallengeSpec) error {
 const imagesByDefault = 100_000
 
 func (f *File) provesByDefault(spec *wire.ChallengeSpec) bool {
-	if err := ledger.CanProve(spec); err != nil || len(spec.Shape) <= 1 {
+	if err := ledger.CanProve(spec); err != nil || (len(spec.Shape) <= 1 && !ledger.HasLargeRecords(spec)) {
 		return err == nil
 	}
 	scales, err := f.allScales(spec)
@@ -86,10 +91,14 @@ func (f *File) provesByDefault(spec *wire.ChallengeSpec) bool {
 // allScales gives the values of an image or a signal one scale, since a pixel that is dark throughout the sample need not be so at a hospital.
 func (f *File) allScales(spec *wire.ChallengeSpec) (scales []*wire.Scale, _ error) {
 	columns, shared := f.sampleColumns(spec), (*Scale)(nil)
-	if len(spec.Shape) > 1 {
+	if len(spec.Shape) > 1 || ledger.HasLargeRecords(spec) {
 		shared = pixelScale(slices.Concat(columns...))
 	}
-	for i, c := range ledger.Dictionary(spec) {
+	dictionary := ledger.Dictionary(spec)
+	if ledger.HasLargeRecords(spec) {
+		dictionary = []*wire.Column{{Name: ledger.FeatureName(spec, 0)}}
+	}
+	for i, c := range dictionary {
 		s, err := f.scaleOf(c, cmp.Or(shared, usualScale(c, columns[i])))
 		if err != nil {
 			return nil, fmt.Errorf("the scale of %q: %w", c.Name, err)
@@ -209,23 +218,24 @@ func (f *File) CoarseScales(spec *wire.ChallengeSpec) []string {
 func (f *File) featuresWhere(spec *wire.ChallengeSpec, holds func(*wire.Scale, []float32) bool) (features []string) {
 	for i, values := range f.sampleColumns(spec) {
 		if i < len(spec.Scales) && holds(spec.Scales[i], values) {
-			features = append(features, spec.Features[i])
+			features = append(features, ledger.FeatureName(spec, i))
 		}
 	}
 	return features
 }
 
-// sampleColumns returns the values that each feature has in the sample, if any. A bad sample is reported when it is hashed.
+// sampleColumns returns the values that each feature has in the sample, if any. A large record's are all one column. A bad sample is reported when it is hashed.
 func (f *File) sampleColumns(spec *wire.ChallengeSpec) [][]float32 {
-	columns := make([][]float32, len(spec.Features))
-	if f.Sample == "" || len(columns) == 0 {
+	columns := make([][]float32, max(len(spec.Features), 1))
+	if f.Sample == "" || ledger.RecordWidth(spec) == 0 || (ledger.HasLargeRecords(spec) && ledger.CanProve(spec) != nil) {
 		return columns
 	}
 	set, err := LoadSample(f.Sample, spec)
 	if err != nil {
 		return columns
 	}
-	for i, value := range set.Features {
+	values, _ := set.Values()
+	for i, value := range values {
 		if !math.IsNaN(float64(value)) {
 			columns[i%len(columns)] = append(columns[i%len(columns)], value)
 		}
@@ -246,14 +256,26 @@ func InferenceOf(spec *wire.ChallengeSpec) string {
 }
 
 func scalesOf(spec *wire.ChallengeSpec) map[string]*Scale {
-	if len(spec.Scales) == 0 {
+	if len(spec.Scales) == 0 || ledger.HasLargeRecords(spec) {
 		return nil
 	}
 	scales := map[string]*Scale{}
 	for i, c := range ledger.Dictionary(spec) {
 		if s := spec.Scales[i]; len(c.Categories) == 0 {
-			scales[c.Name] = &Scale{Min: scale.Value(s, s.Low), Max: scale.Value(s, s.High), Decimals: new(int(s.Decimals))}
+			scales[c.Name] = asInFile(s)
 		}
 	}
 	return scales
+}
+
+// defaultScaleOf returns that of a large record's values, or nil.
+func defaultScaleOf(spec *wire.ChallengeSpec) *Scale {
+	if len(spec.Scales) == 0 || !ledger.HasLargeRecords(spec) {
+		return nil
+	}
+	return asInFile(spec.Scales[0])
+}
+
+func asInFile(s *wire.Scale) *Scale {
+	return &Scale{Min: scale.Value(s, s.Low), Max: scale.Value(s, s.High), Decimals: new(int(s.Decimals))}
 }

@@ -69,15 +69,21 @@ func TestRecordsAreRoundedToTheirScalesOrRefused(t *testing.T) {
 func TestImagesAreProvedIfAHospitalCanEnrolEnough(t *testing.T) {
 	const bytes = "\ndefault_scale = {min = 0, max = 255, decimals = 0}"
 	for settings, want := range map[string]string{
-		"shape = [1, 28, 28]":         InferenceRequired,
-		"shape = [2, 1220]":           InferenceRequired,
-		"shape = [1, 2441]":           InferenceRequired,
-		"shape = [1, 64, 64]":         InferenceRequired,
-		"shape = [1, 64, 64]" + bytes: InferenceRequired,
-		"shape = [3, 64, 64]":         InferenceOff,
+		"shape = [1, 28, 28]":           InferenceRequired,
+		"shape = [2, 1220]":             InferenceRequired,
+		"shape = [1, 2441]":             InferenceRequired,
+		"shape = [1, 64, 64]":           InferenceRequired,
+		"shape = [1, 64, 64]" + bytes:   InferenceRequired,
+		"shape = [3, 64, 64]":           InferenceRequired,
+		"shape = [12, 1000]":            InferenceRequired,
+		"shape = [1, 128, 128]":         InferenceOff,
+		"shape = [1, 128, 128]" + bytes: InferenceRequired,
+		"shape = [1, 128, 129]" + bytes: InferenceOff,
 	} {
 		if spec, err := specWith("features = []\n" + settings); err != nil || InferenceOf(spec) != want {
 			t.Errorf("%q: want %s, got %v, %v", settings, want, spec.GetInference(), err)
+		} else if again, err := FileOf(spec).Spec(); err != nil || !proto.Equal(again, spec) {
+			t.Errorf("%q did not come back from its file: %v", settings, err)
 		}
 	}
 }

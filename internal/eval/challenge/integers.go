@@ -1,9 +1,11 @@
 package challenge
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -12,19 +14,34 @@ import (
 // Integers returns a set's features on the scales of a challenge that proves inference, record by record.
 // Values that are off their scales give a [*records.BadCells], which does not quote them.
 func Integers(spec *wire.ChallengeSpec, set *records.Set) ([]int32, error) {
-	integers, width := make([]int32, len(set.Features)), len(spec.Scales)
-	var bad records.BadCells
-	for i, value := range set.Features {
-		s, inside := spec.Scales[i%width], false
-		integers[i], inside = scale.Round(s, value)
-		if !inside {
-			bad.Add(&records.RowError{Row: i/width + 1, Column: spec.Features[i%width], Err: records.OffScale(s)})
-		}
-	}
-	if err := bad.Err(); err != nil {
+	integers := make([]int32, 0, len(set.Features))
+	if err := EachIntegers(spec, set, func(some []int32) { integers = append(integers, some...) }); err != nil {
 		return nil, err
 	}
 	return integers, nil
+}
+
+// EachIntegers is [Integers] for a set that need not fit in memory. It calls use with a few records at a time, which use must not keep.
+func EachIntegers(spec *wire.ChallengeSpec, set *records.Set, use func([]int32)) error {
+	var bad records.BadCells
+	var integers []int32
+	scales, row, lastBad := ledger.Scales(spec), 0, 0
+	err := set.EachValues(len(scales), func(values []float32) {
+		integers = integers[:0]
+		for record := range slices.Chunk(values, len(scales)) {
+			row++
+			for f, value := range record {
+				n, inside := scale.Round(scales[f], value)
+				integers = append(integers, n)
+				if !inside && (set.Stored == nil || lastBad != row) { // a large record is one cell
+					bad.Add(&records.RowError{Row: row, Column: ledger.FeatureName(spec, f), Err: records.OffScale(scales[f])})
+					lastBad = row
+				}
+			}
+		}
+		use(integers)
+	})
+	return cmp.Or(err, bad.Err())
 }
 
 // Values returns the features that those integers stand for, which are what a model sees if it is not proved.
@@ -49,7 +66,7 @@ func Committed(spec *wire.ChallengeSpec, set *records.Set) func(integers []int32
 			truths = append(truths, set.TruthsOf(place))
 		}
 	}
-	record, width := 0, len(spec.Scales)
+	record, width := 0, ledger.RecordWidth(spec)
 	return func(integers []int32) []int32 {
 		committed := make([]int32, 0, len(integers)/width*(width+len(scales)))
 		for features := range slices.Chunk(integers, width) {

@@ -148,7 +148,7 @@ func ofSubmission(within limits, spec *wire.ChallengeSpec, file []byte, bins *wi
 		return nil, err
 	}
 	tables := target.Tables(spec.Targets)
-	if err := parsed.Fits(spec.Scales, tables); err != nil {
+	if err := parsed.Fits(ledger.Scales(spec), tables); err != nil {
 		return nil, err
 	}
 	stepped, err := parsed.In(tables, layout.Binning)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/stepmodel"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -18,7 +19,7 @@ func For(spec *wire.ChallengeSpec, admitted *model.Model, file []byte) (*stepmod
 	for _, t := range spec.Targets {
 		errorScales = append(errorScales, t.ErrorScale)
 	}
-	integer, err := Convert(admitted, spec.Scales, errorScales...)
+	integer, err := Convert(admitted, ledger.Scales(spec), errorScales...)
 	if err != nil {
 		return nil, err
 	}

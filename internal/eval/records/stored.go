@@ -160,19 +160,41 @@ func (s *Set) Values() ([]float32, error) {
 	if s.Stored == nil {
 		return s.Features, nil
 	}
-	values, file := make([]float32, s.Len()*s.Schema.Width()), io.NewSectionReader(s.Stored.File, 0, math.MaxInt64)
-	if s.Stored.ValueBytes == 4 {
-		return values, binary.Read(file, binary.NativeEndian, values)
-	}
-	pixels := make([]byte, len(values))
-	_, err := io.ReadFull(file, pixels)
-	for i, pixel := range pixels {
-		values[i] = float32(pixel)
-	}
+	values := make([]float32, 0, s.Len()*s.Schema.Width())
+	err := s.EachValues(s.Schema.Width(), func(some []float32) { values = append(values, some...) })
 	return values, err
 }
 
 // StoredIn returns so many records' features in another set's file. Models can run on those, and they cannot be committed to or compared.
 func StoredIn(file *os.File, valueBytes, records int) *Stored {
 	return &Stored{File: file, ValueBytes: valueBytes, digests: make([]recordKey, records)}
+}
+
+// EachValues calls use with the features of a few records at a time, which have this width. use must not keep them.
+func (s *Set) EachValues(width int, use func([]float32)) error {
+	const valuesAtOnce = 1 << 18
+	step := (valuesAtOnce/width + 1) * width
+	if s.Stored == nil {
+		for some := range slices.Chunk(s.Features, step) {
+			use(some)
+		}
+		return nil
+	}
+	size, file := s.Stored.ValueBytes, io.NewSectionReader(s.Stored.File, 0, math.MaxInt64)
+	values, encoded := make([]float32, step), make([]byte, step*size)
+	for left := s.Len() * width; left > 0; left -= step {
+		some := values[:min(step, left)]
+		if _, err := io.ReadFull(file, encoded[:len(some)*size]); err != nil {
+			return err
+		}
+		for i := range some {
+			if size == 1 {
+				some[i] = float32(encoded[i])
+			} else {
+				some[i] = math.Float32frombits(binary.NativeEndian.Uint32(encoded[4*i:]))
+			}
+		}
+		use(some)
+	}
+	return nil
 }

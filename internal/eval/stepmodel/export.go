@@ -16,6 +16,7 @@ type exporter struct {
 	*onnx.Builder
 	values string // the model's list so far, as [N, count]
 	count  int
+	isWide bool
 }
 
 // ONNX returns the integer model as a file for any ONNX runtime. It takes the same float32 records as the
@@ -24,7 +25,7 @@ type exporter struct {
 // For any other targets than one class, they are "predictions", as the team's file gives them, and each table's "outcomes".
 // With fitted bins, a risk or a number is that of the record's bin, so the file has exactly the published figures.
 func (m *Model) ONNX(shape []int, scales []*wire.Scale) []byte {
-	e := &exporter{Builder: onnx.NewBuilder(), count: len(scales)}
+	e := &exporter{Builder: onnx.NewBuilder(), count: len(scales), isWide: m.Integer.IsWide()}
 	e.values = m.roundFeatures(e, scales, e.Input("features", onnx.DataType_FLOAT, shape...))
 	var made string
 	for i := range m.Integer.Layers {
@@ -127,7 +128,7 @@ func (e *exporter) layer(l *intmodel.Layer) string {
 	if l.Kind == intmodel.Forest {
 		return e.op("Add", e.leaves(l), e.list(biases))
 	}
-	t := e.op("Floor", e.op("Mul", e.op("Add", e.products(l.Units), e.list(biases)), e.list(scales)))
+	t := e.op("Floor", e.op("Mul", e.op("Add", e.sums(l), e.list(biases)), e.list(scales)))
 	switch l.Kind {
 	case intmodel.ReLU:
 		return e.op("Max", t, e.scalar(0))
@@ -139,6 +140,42 @@ func (e *exporter) layer(l *intmodel.Layer) string {
 		return e.op("Add", e.op("Mul", slope, t), intercept)
 	}
 	return t
+}
+
+// sums keeps a wide model's filters, each as one matrix. Written out, its file would take hundreds of megabytes.
+func (e *exporter) sums(l *intmodel.Layer) string {
+	if !e.isWide {
+		return e.products(l.Units)
+	}
+	filters, taken := l.Filters()
+	own := make([]intmodel.Unit, len(l.Units))
+	for j, u := range l.Units {
+		own[j] = intmodel.Unit{Inputs: u.Inputs[taken[j]:], Weights: u.Weights[taken[j]:]}
+	}
+	// The first part is a column of zeros, for the units that are in no filter.
+	parts, places, columns := []string{e.products(make([]intmodel.Unit, 1))}, make([]int64, len(l.Units)), int64(1)
+	for _, f := range filters {
+		var inputs []int64
+		for _, w := range f.Windows {
+			for _, input := range w.Inputs {
+				inputs = append(inputs, int64(input))
+			}
+			for j := range f.Rows {
+				places[w.First+j], columns = columns, columns+1
+			}
+		}
+		taps := len(f.Rows[0])
+		matrix := make([]float64, taps*len(f.Rows))
+		for j, row := range f.Rows {
+			for i, weight := range row {
+				matrix[i*len(f.Rows)+j] = float64(weight)
+			}
+		}
+		windows := e.Op("Gather", []string{e.values, e.integers(inputs, len(f.Windows), taps)}, onnx.Int("axis", 1))
+		parts = append(parts, e.op("Flatten", e.op("MatMul", windows, e.Constant(onnx.NewTensor(matrix, taps, len(f.Rows))))))
+	}
+	inOrder := e.Op("Gather", []string{e.Op("Concat", parts, onnx.Int("axis", 1)), e.integers(places, len(places))}, onnx.Int("axis", 1))
+	return e.op("Add", inOrder, e.products(own))
 }
 
 // products multiplies by a matrix if that would not be mostly zeros, and else gathers each unit's own inputs.

@@ -22,7 +22,9 @@ func beforeBins(ctx context.Context, m *prepare.Model, set *records.Set) (answer
 		if m.Integer != nil {
 			return integerAnswers(m, integers), nil
 		}
-		set = &records.Set{Schema: set.Schema, Features: challenge.Values(m.Spec, integers)}
+		if set.Stored == nil { // large records are run as they were read
+			set = &records.Set{Schema: set.Schema, Features: challenge.Values(m.Spec, integers)}
+		}
 	}
 	predictions, err := predict(ctx, m.Original, set)
 	if err != nil {

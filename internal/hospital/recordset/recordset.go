@@ -299,7 +299,7 @@ func (s *Set) Encrypt(form *ledger.Form, counts []uint64) ([]byte, auditlog.Reco
 // The records keep their own, by which an overlap with a set on other scales is found.
 func (l Loader) putOnScales(ctx context.Context, s *Set) ([]float32, error) {
 	asRead := len(s.tables)
-	integers, values, err := s.rounded(!l.enrolling)
+	integers, values, err := s.rounded(l.scratch, !l.enrolling)
 	if err != nil {
 		return nil, err
 	}

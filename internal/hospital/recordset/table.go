@@ -132,8 +132,18 @@ func (s *Set) Read() (done func()) {
 }
 
 // rounded returns the integers that the hospital commits to, and if asked, the values that those of the features stand for. Both are kept where the features are.
-func (s *Set) rounded(withValues bool) (integers []int32, values []float32, err error) {
+// Large records have no such values: a model that is not proved gets them as they were read.
+func (s *Set) rounded(folder string, withValues bool) (integers []int32, values []float32, err error) {
 	committed := challenge.Committed(s.Spec, s.Records)
+	if s.Records.Stored != nil {
+		f := &tableFile{folder: folder, claimed: 4 * s.Records.Len() * s.Records.Schema.Width()}
+		if err := challenge.EachIntegers(s.Spec, s.Records, func(some []int32) { addTo(f, committed(some)) }); err != nil {
+			return nil, nil, err
+		}
+		s.columns = append(s.columns, f)
+		integers, err = mapTable[int32](f)
+		return integers, nil, err
+	}
 	if s.tables == nil {
 		integers, err = challenge.Integers(s.Spec, s.Records)
 		if withValues {

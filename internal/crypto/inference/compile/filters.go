@@ -5,25 +5,25 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 )
 
-// hiddenSum is [compiler.sum] for the next unit of a hidden layer. It leaves all but the constant to the filters, if there are any.
+// hiddenSum is [compiler.sum] for the next unit of a hidden layer. It leaves to the filters what they take, but for the constant.
 func (c *compiler) hiddenSum(u *intmodel.Unit) circuit.Sum {
 	if !c.filtered {
 		return c.sum(u)
 	}
-	constant := u.Bias
-	for i, input := range u.Inputs {
-		constant += u.Weights[i] * c.least[input]
+	rest := intmodel.Unit{Inputs: u.Inputs[c.taken:], Weights: u.Weights[c.taken:], Bias: u.Bias}
+	for i, input := range u.Inputs[:c.taken] {
+		rest.Bias += u.Weights[i] * c.least[input]
 	}
-	return circuit.Sum{Linear: make(circuit.Form, 0, 6)}.Plus(constant, circuit.One)
+	return c.sum(&rest)
 }
 
 // addFilters puts the units' sums in a layer's constraints, which are the last from first on. Each unit has equally many.
-func (c *compiler) addFilters(l *intmodel.Layer, first int) {
+func (c *compiler) addFilters(filters []intmodel.Filter, l *intmodel.Layer, first int) {
 	step := (len(c.Constraints) - first) / len(l.Units)
 	if l.Kind == intmodel.Lookup {
 		first++ // after that of its choice
 	}
-	for _, f := range l.Filters() {
+	for _, f := range filters {
 		windows := make([]circuit.Window, len(f.Windows))
 		for i, w := range f.Windows {
 			windows[i] = circuit.Window{First: first + w.First*step, Operands: w.Inputs}

@@ -13,10 +13,13 @@ func (c *compiler) addLayer(l *intmodel.Layer) {
 		return
 	}
 	first := len(c.Constraints)
+	filters, taken := []intmodel.Filter(nil), make([]int, len(l.Units))
 	if c.filtered {
 		c.addOperands()
+		filters, taken = l.Filters()
 	}
 	for j := 0; j < len(l.Units) && c.Bits <= c.maxBits; j++ {
+		c.taken = taken[j]
 		switch u := &l.Units[j]; l.Kind {
 		case intmodel.Linear:
 			c.addLinear(u)
@@ -29,7 +32,7 @@ func (c *compiler) addLayer(l *intmodel.Layer) {
 		}
 	}
 	if c.filtered && c.Bits <= c.maxBits {
-		c.addFilters(l, first)
+		c.addFilters(filters, l, first)
 	}
 }
 

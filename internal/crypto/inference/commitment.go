@@ -96,9 +96,13 @@ func (t *TestSet) Commit(ctx context.Context, s Subject, workers int) (*Commitme
 	if err := t.check(&s); err != nil {
 		return nil, err
 	}
-	const recordsTogether = 1024
+	const least, most = 64, 1024
+	pool, recordsTogether := parallel.New(ctx, workers), most
+	if limit := s.Model.program.MostEvaluating; limit > 0 { // such a model takes long enough for fewer to be worth a task
+		pool, recordsTogether = pool.AtMost(limit), least
+	}
 	outcomes, n, tables := make([]uint16, len(t.rows)), len(t.schema.Features), t.tables()
-	if err := parallel.New(ctx, workers).Split(t.records, recordsTogether, func(from, to int) {
+	if err := pool.Split(t.records, recordsTogether, func(from, to int) {
 		s.Model.program.Evaluate(t.features[from*n:to*n], outcomes[from*tables:to*tables])
 	}); err != nil {
 		return nil, err

@@ -123,6 +123,19 @@ func (t *Tree) levels() (splits []int) {
 // Depth returns the most splits on the way to a leaf of a valid tree.
 func (t *Tree) Depth() int { return len(t.levels()) }
 
+// SummedTogether counts those of [Model.Operations] that a [Summer] does in whole vectors.
+func (m *Model) SummedTogether() (weights int) {
+	for i := range len(m.Layers) - 1 {
+		filters, _ := m.Layers[i].Filters()
+		for _, f := range filters {
+			if len(f.Rows) >= fewestRows {
+				weights += len(f.Windows) * len(f.Rows) * len(f.Rows[0])
+			}
+		}
+	}
+	return weights
+}
+
 // Operations counts about the multiplications and additions that one record takes by itself, as it does in a prover.
 // A circuit's size does not show them all: a weight of 0, or one on a constant, has no bits.
 func (m *Model) Operations() (operations int) {

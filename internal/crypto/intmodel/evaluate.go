@@ -32,11 +32,25 @@ func (m *Model) blocksTogether() int {
 	if !slices.ContainsFunc(m.Layers, func(l Layer) bool { return l.Kind == Forest }) {
 		return 1
 	}
+	return min(max(maxBlockValues/m.values(), 1), maxBlocks)
+}
+
+// MostEvaluators returns how many fit in 512 MB, or 0 if that is more than a machine has cores.
+func (m *Model) MostEvaluators() int {
+	const room, manyCores = 512 << 20 / (8 * walk.Block), 128
+	if most := room / m.values(); most < manyCores {
+		return most
+	}
+	return 0
+}
+
+// values returns the length of the model's list.
+func (m *Model) values() int {
 	values := len(m.Features)
 	for i := range m.Layers {
 		values += len(m.Layers[i].Units)
 	}
-	return min(max(maxBlockValues/values, 1), maxBlocks)
+	return values
 }
 
 // A plan is a model in the form that the kernels read. It is immutable.

@@ -19,6 +19,9 @@ func (m *Model) Time() time.Duration {
 				j += 2
 			}
 		}
+		if values > cachedValues {
+			saved += 2 * perWeight * l.cachedWeights()
+		}
 		if l.Kind == Forest {
 			saved, keys = saved+(perKey-perSetKey)*keys, 0
 		}
@@ -32,4 +35,15 @@ func (m *Model) Time() time.Duration {
 		values += len(l.Units)
 	}
 	return time.Duration(m.Cost() - saved/1000)
+}
+
+// cachedWeights counts those in windows that fit the second cache, and that are used often enough to be worth bringing there.
+func (l *Layer) cachedWeights() (weights int) {
+	filters, _ := l.Filters()
+	for _, f := range filters {
+		if taps := len(f.Rows[0]); len(f.Rows) >= fewestRows && taps <= cachedValues/4 {
+			weights += len(f.Windows) * len(f.Rows) * taps
+		}
+	}
+	return weights
 }

@@ -5,9 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"sync"
+	"time"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/inference"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/circuit"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/compile"
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 	"github.com/tallyboard/tallyboard/internal/eval/stepmodel"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -24,10 +27,13 @@ type Model struct {
 
 	counted    *intmodel.Model // what hospitals run
 	operations int             // of that, for each record
-	layout     counts.Layout
-	program    *circuit.Program
-	circuit    *inference.Model
-	counts     int // how many of a report's ciphertexts, from the first, the proof covers
+	// These are what one record takes a prover, in operations, and what it takes an evaluator.
+	assigning func() int
+	running   func() time.Duration
+	layout    counts.Layout
+	program   *circuit.Program
+	circuit   *inference.Model
+	counts    int // how many of a report's ciphertexts, from the first, the proof covers
 }
 
 // Bytes estimates the memory that the model takes.
@@ -41,6 +47,9 @@ func (m *Model) VerifierBytes() int { return m.Bytes() + m.circuit.VerifierBytes
 
 // ProverBytes estimates the memory that a hospital takes to prove it, with the model's own.
 func (m *Model) ProverBytes() int { return m.Bytes() + 256*m.program.Bits }
+
+// mostProverBytes is just above what the largest circuit of version 1 takes.
+const mostProverBytes = 1280 << 20
 
 // ErrOtherModel is [CheckFile]'s refusal.
 var ErrOtherModel = errors.New("this is not the submitted model")
@@ -112,7 +121,11 @@ func compiled(program func(*intmodel.Model) (*circuit.Program, error), newCircui
 	if err != nil {
 		return nil, err
 	}
-	m.operations = m.counted.Operations()
+	if m.ProverBytes() > mostProverBytes {
+		return nil, fmt.Errorf("its proof would take a hospital %d MiB of memory, and the limit is %d: %w", m.ProverBytes()>>20, mostProverBytes>>20, compile.ErrTooLarge)
+	}
+	m.operations, m.running = m.counted.Operations(), sync.OnceValue(m.counted.Time)
+	m.assigning = sync.OnceValue(func() int { return m.operations - m.counted.SummedTogether()/8*7 })
 	most := m.mostRecords()
 	if most == 0 {
 		return nil, errors.New("its proof would not fit in a report")

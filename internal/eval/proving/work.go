@@ -1,6 +1,7 @@
 package proving
 
 import (
+	"runtime"
 	"sort"
 	"time"
 
@@ -42,11 +43,15 @@ func (m *Model) Work(records int, sampling *wire.Sampling) (Work, error) {
 }
 
 func (m *Model) work(records int, sampling *wire.Sampling, accelerated bool) (Work, error) {
-	work, err := m.circuit.Work(records, ledger.Strides(sampling), m.operations, accelerated)
+	work, err := m.circuit.Work(records, ledger.Strides(sampling), m.assigning(), accelerated)
 	n := time.Duration(records)
 	work.Commit.Serial += n * time.Duration(len(m.layout.Tables)) * perCount
 	loading := time.Duration(max(len(m.counted.Features)-fittedFeatures, 0)) * perTenFeatures / 10
-	return Work{work, n * (m.counted.Time() + loading)}, err
+	evaluation := n * (m.running() + loading)
+	if most := m.program.MostEvaluating; most > 0 && most < runtime.GOMAXPROCS(0) { // the other cores are idle
+		evaluation = evaluation / time.Duration(most) * time.Duration(runtime.GOMAXPROCS(0))
+	}
+	return Work{work, evaluation}, err
 }
 
 // size is the circuit's, with the time to work out each sampled record's values.

@@ -140,7 +140,7 @@ func (s *Set) rounded(folder string, withValues bool) (integers []int32, values 
 		if err := challenge.EachIntegers(s.Spec, s.Records, func(some []int32) { addTo(f, committed(some)) }); err != nil {
 			return nil, nil, err
 		}
-		s.columns = append(s.columns, f)
+		s.tables = append(s.tables, f)
 		integers, err = mapTable[int32](f)
 		return integers, nil, err
 	}

@@ -23,7 +23,7 @@ func (c *compiler) addOutcomes(m *intmodel.Model) {
 // addBin returns the number of cuts that a score is above.
 func (c *compiler) addBin(score *intmodel.Unit, bounds intmodel.Interval, cuts []int64) circuit.Sum {
 	p := c.addPieces(c.sum(score), 0, bounds, cuts)
-	c.then(func(r record) { p.assign(r.wires, score.Sum(r.values)) })
+	c.then(func(r *record) { p.assign(r.wires, score.Sum(r.values)) })
 	return p.form(func(bin int, _ intmodel.Interval) int64 { return int64(bin) })
 }
 
@@ -47,7 +47,7 @@ func (c *compiler) addWinner(scores []intmodel.Unit, bounds []intmodel.Interval)
 		}
 	}
 	at := len(c.values)
-	c.then(func(r record) {
+	c.then(func(r *record) {
 		values := r.values[at:][:len(scores)]
 		for class := range scores {
 			values[class] = scores[class].Sum(r.values)

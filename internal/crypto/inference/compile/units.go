@@ -1,6 +1,8 @@
 package compile
 
 import (
+	"sync"
+
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/circuit"
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 )
@@ -12,7 +14,8 @@ func (c *compiler) addLayer(l *intmodel.Layer) {
 		c.addForest(l)
 		return
 	}
-	first := len(c.Constraints)
+	first, at, summer := len(c.Constraints), len(c.values), sync.OnceValue(l.Summer)
+	c.then(func(r *record) { summer().Set(r.sums[at:], r.values, r.scratch) })
 	filters, taken := []intmodel.Filter(nil), make([]int, len(l.Units))
 	if c.filtered {
 		c.addOperands()
@@ -53,8 +56,8 @@ func (c *compiler) addLinear(u *intmodel.Unit) {
 	remainder := c.Number(u.Shift)
 	v, at := c.nextNumber()
 	c.Require(v.takenFrom(c.hiddenSum(u).Plus(-1, remainder), 1<<u.Shift))
-	c.then(func(r record) {
-		sum := u.Sum(r.values)
+	c.then(func(r *record) {
+		sum := r.sums[at]
 		r.values[at] = sum >> u.Shift
 		r.wires[remainder], r.wires[v.number] = sum&(1<<u.Shift-1), r.values[at]-v.least
 	})
@@ -68,8 +71,8 @@ func (c *compiler) addReLU(u *intmodel.Unit) {
 	remainder, high, sign := c.Number(u.Shift), c.Number(n-u.Shift), c.Number(1)
 	c.Require(c.hiddenSum(u).Plus(1<<n, circuit.One).Plus(-1, remainder).Plus(-1<<u.Shift, high).Plus(-1<<n, sign))
 	c.values = append(c.values, value{product: c.Multiply(circuit.Total(high), circuit.Total(sign)).Products})
-	c.then(func(r record) {
-		sum := u.Sum(r.values) + 1<<n
+	c.then(func(r *record) {
+		sum := r.sums[at] + 1<<n
 		r.wires[remainder], r.wires[high], r.wires[sign] = sum&(1<<u.Shift-1), sum&(1<<n-1)>>u.Shift, sum>>n
 		r.values[at] = r.wires[high] * r.wires[sign]
 	})
@@ -82,8 +85,8 @@ func (c *compiler) addStep(u *intmodel.Unit) {
 	rest := c.Number(n)
 	v, at := c.nextNumber()
 	c.Require(v.takenFrom(c.hiddenSum(u).Plus(1<<n-1, circuit.One).Plus(-1, rest), 1<<n))
-	c.then(func(r record) {
-		sum := u.Sum(r.values) + 1<<n - 1
+	c.then(func(r *record) {
+		sum := r.sums[at] + 1<<n - 1
 		r.values[at] = sum >> n
 		r.wires[rest], r.wires[v.number] = sum&(1<<n-1), r.values[at]-v.least
 	})
@@ -98,8 +101,8 @@ func (c *compiler) addLookup(u *intmodel.Unit, table *intmodel.Table) {
 	slopes := p.form(func(k int, _ intmodel.Interval) int64 { return table.Slopes[k] })
 	v, at := c.nextNumber()
 	c.Require(v.takenFrom(c.Multiply(slopes, circuit.Total(p.above)).PlusSum(1, starts), 1))
-	c.then(func(r record) {
-		sum := u.Sum(r.values)
+	c.then(func(r *record) {
+		sum := r.sums[at]
 		p.assign(r.wires, sum>>u.Shift)
 		r.values[at] = starts.Linear.Value(r.wires) + slopes.Linear.Value(r.wires)*r.wires[p.above]
 		r.wires[remainder], r.wires[v.number] = sum&(1<<u.Shift-1), r.values[at]-v.least

@@ -37,7 +37,7 @@ func CheckSetSize(panel string, spec *wire.ChallengeSpec, records uint64) error 
 			admits = training.ErrTargets
 		}
 	} else if HasFeatureCommitments(panel, spec) {
-		most = mostProvedRecords(spec)
+		most = MostProvedRecords(spec)
 	}
 	if records < 1 || records > most {
 		return wire.Refuse(wire.Reason_REASON_MALFORMED, "an enrolment commits to a set of 1 to %d records", most)

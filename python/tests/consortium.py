@@ -60,6 +60,13 @@ def running(
     names = json.dumps(features or [name for name in records if name != "label"])
     target = f'label = "label"\nclasses = {json.dumps(classes)}\nlanes = 2\n' if classes else ""
     (folder / "challenge.toml").write_text(f'name = "trial"\nfeatures = {names}\n{target}noise = {noise}\n{settings}')
+    with started(folder, members) as (teams, about):
+        yield Consortium(records, teams, about, named(records, classes))
+
+
+@contextmanager
+def started(folder: Path, members: int) -> Iterator[tuple[list[tallyboard.Client], dict[str, Any]]]:
+    """Runs the folder's challenge.toml on the test sets in its records/, and gives two teams and what is running."""
     flags = ["--challenge-file=challenge.toml", "--records-dir=records", f"--members={members}", "--teams=2"]
     with subprocess.Popen([_program.find(), "up", "--json", *flags], cwd=folder, stdout=subprocess.PIPE) as up:
         try:
@@ -72,7 +79,7 @@ def running(
             about = json.loads(b"".join(lines))
             assert "error" not in about, about["error"]
             teams = [tallyboard.Client(trust=folder / about["trust"], key=folder / key) for key in about["team_keys"]]
-            yield Consortium(records, teams, about, named(records, classes))
+            yield teams, about
         finally:
             up.terminate()
 

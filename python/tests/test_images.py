@@ -5,6 +5,7 @@ operators are put together by hand. The test with PyTorch fails if its exporters
 """
 
 from collections.abc import Iterator
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -14,11 +15,12 @@ import pandas as pd
 import pytest
 from onnx.reference import ReferenceEvaluator
 from sklearn.datasets import load_digits
+from sklearn.metrics import confusion_matrix
 from sklearn.tree import DecisionTreeClassifier
 
 import tallyboard
 
-from consortium import Consortium, running
+from consortium import Consortium, running, started
 
 IMAGES, DIGITS = (array.astype("float32") for array in load_digits(return_X_y=True))
 IMAGES = IMAGES.reshape(-1, 1, 8, 8)
@@ -114,3 +116,64 @@ def test_a_network_from_pytorch(digits: Consortium, dynamo: bool) -> None:
     assert score.metrics["accuracy"] > 0.9 and score.inference_proved
     guarded = {node.op_type for node in onnx.parser.parse_model(BY_HAND).graph.node}
     assert {node.op_type for node in onnx.load("model.onnx").graph.node} <= guarded
+
+
+def _enlarged(kind: str) -> Any:
+    """Returns the digits as grey or colour images of bytes, or drawn out into twelve noisy signals."""
+    import torch
+
+    images, resize = torch.tensor(IMAGES) / 16, torch.nn.functional.interpolate
+    if kind == "signals":
+        leads = resize(images.reshape(-1, 1, 64), size=1000, mode="linear") * torch.linspace(-2, 2, 12).reshape(12, 1)
+        return ((leads + torch.randn(leads.shape) / 10) * 1000).round() / 1000
+    if kind == "colour":
+        return (resize(images, size=64, mode="bilinear") * 255 * (1 + torch.rand(len(images), 3, 1, 1)) / 2).round()
+    return (resize(images, size=28, mode="bilinear") * 255).round()
+
+
+def _two_layers(kind: str) -> Any:
+    from torch import nn
+
+    if kind == "signals":
+        first = [nn.Conv1d(12, 32, 7, padding=3), nn.BatchNorm1d(32), nn.ReLU(), nn.MaxPool1d(2)]
+        second = [nn.Conv1d(32, 64, 5, padding=2), nn.ReLU(), nn.AvgPool1d(25)]
+        return nn.Sequential(*first, *second, nn.Flatten(), nn.Linear(1280, 10))
+    if kind == "colour":
+        first = [nn.BatchNorm2d(3), nn.Conv2d(3, 16, 3), nn.ReLU(), nn.MaxPool2d(2)]
+        second = [nn.Conv2d(16, 32, 3, padding=1), nn.ReLU(), nn.MaxPool2d(2)]
+        return nn.Sequential(*first, *second, nn.Flatten(), nn.Linear(7200, 10))
+    # This is the network of PyTorch's own example for MNIST.
+    first = [nn.BatchNorm2d(1), nn.Conv2d(1, 32, 3), nn.ReLU(), nn.Conv2d(32, 64, 3), nn.ReLU(), nn.MaxPool2d(2)]
+    return nn.Sequential(*first, nn.Dropout(0.25), nn.Flatten(), nn.Linear(9216, 128), nn.ReLU(), nn.Linear(128, 10))
+
+
+@pytest.mark.pytorch
+@pytest.mark.parametrize("kind", ["grey", "colour", "signals"])
+def test_a_wide_network_is_proved_with_no_special_setting(tmp_path: Path, kind: str) -> None:
+    import torch
+
+    torch.manual_seed(0)
+    records, labels, network = _enlarged(kind), torch.tensor(DIGITS).long(), _two_layers(kind)
+    optimiser = torch.optim.Adam(network.parameters(), 0.002)
+    for batch in torch.randint(1200, (60, 32)):
+        optimiser.zero_grad()
+        torch.nn.functional.cross_entropy(network(records[batch]), labels[batch]).backward()
+        optimiser.step()
+    network.eval()
+    model = tmp_path / "model.onnx"
+    torch.onnx.export(network, (records[:2],), model, dynamic_shapes=({0: "N"},), external_data=False)
+
+    def save(path: Path, rows: slice) -> None:
+        np.savez(path, images=records[rows].numpy(), label=labels[rows].numpy())
+
+    (tmp_path / "records").mkdir()
+    save(tmp_path / "sample.npz", slice(50))
+    for h in range(5):
+        save(tmp_path / "records" / f"h{h}.npz", slice(1200 + h, None, 5))
+    terms = f'name = "trial"\nlabel = "label"\nclasses = {list("0123456789")}\nnoise = "off"\nsample = "sample.npz"\n'
+    (tmp_path / "challenge.toml").write_text(f"{terms}shape = {list(records.shape[1:])}")
+    with started(tmp_path, members=4) as (teams, _):
+        score = teams[0].submit(model)
+    predicted = network(records[TEST]).argmax(dim=1).numpy()
+    assert score.matrix.to_numpy().tolist() == confusion_matrix(DIGITS[TEST], predicted).tolist()
+    assert score.metrics["accuracy"] > 0.7 and score.inference_proved and score.inference_checked

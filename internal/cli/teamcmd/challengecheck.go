@@ -13,6 +13,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
+	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -55,6 +56,7 @@ Run it before you send the file, since its noise and its proofs cannot be change
 			return fmt.Errorf("%s: %w", args[0], err)
 		}
 		outlook := score.OutlookOf(spec, p.Records, file.ClassShares(spec))
+		outlook.Words += onImages(spec, p.Records)
 		for _, warning := range outlook.Warnings {
 			a.Note("warning: %s", warning)
 		}
@@ -99,6 +101,22 @@ Run it before you send the file, since its noise and its proofs cannot be change
 		return a.Print(c, c.write)
 	}
 	return cmd
+}
+
+// onImages says what limits the proofs on so many images or signals, or with 0 on any number. It is empty for a table.
+func onImages(spec *wire.ChallengeSpec, records uint64) string {
+	if len(spec.Shape) <= 1 || spec.Inference == wire.Inference_INFERENCE_OFF {
+		return ""
+	}
+	words := fmt.Sprintf(" A hospital can enrol %d records.", ledger.MostProvedRecords(spec))
+	if (records != 0 && records <= proving.RoomForLargest) || (spec.ProofSample != 0 && spec.ProofSample <= proving.RoomForLargest) {
+		return words
+	}
+	thinned := proto.CloneOf(spec)
+	thinned.ProofSample = proving.RoomForLargest
+	return words + fmt.Sprintf(" With the largest network that can be proved, one hospital's report has room for a sample of about %d of its records. "+
+		"A hospital whose part of the sample is larger proves only that many, and the score says so. If one had nearly all the records, up to %.1f%% could then be misreported.",
+		proving.RoomForLargest, 100*score.OutlookOf(thinned, records, nil).Misreported)
 }
 
 // noteOtherBins says if a file would give its targets other bins or losses, were it to expect so many records.

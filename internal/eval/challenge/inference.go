@@ -75,9 +75,12 @@ func (f *File) setInference(spec *wire.ChallengeSpec) error {
 // imagesByDefault is how many images or signals a hospital must be able to enrol, if proofs on them are to be the default.
 const imagesByDefault = 100_000
 
+// columnsByDefault is the most in a table that is proved by default. The scales of more might not fit in an entry, beside their names.
+const columnsByDefault = 4096
+
 func (f *File) provesByDefault(spec *wire.ChallengeSpec) bool {
 	if err := ledger.CanProve(spec); err != nil || (len(spec.Shape) <= 1 && !ledger.HasLargeRecords(spec)) {
-		return err == nil
+		return err == nil && len(spec.Features) <= columnsByDefault
 	}
 	scales, err := f.allScales(spec)
 	if err != nil {

@@ -76,9 +76,11 @@ func TestImagesAreProvedIfAHospitalCanEnrolEnough(t *testing.T) {
 		"shape = [1, 64, 64]" + bytes:   InferenceRequired,
 		"shape = [3, 64, 64]":           InferenceRequired,
 		"shape = [12, 1000]":            InferenceRequired,
+		"shape = [1, 15350]":            InferenceRequired,
+		"shape = [1, 15351]":            InferenceOff,
 		"shape = [1, 128, 128]":         InferenceOff,
 		"shape = [1, 128, 128]" + bytes: InferenceRequired,
-		"shape = [1, 128, 129]" + bytes: InferenceOff,
+		"shape = [1, 128, 129]":         InferenceOff,
 	} {
 		if spec, err := specWith("features = []\n" + settings); err != nil || InferenceOf(spec) != want {
 			t.Errorf("%q: want %s, got %v, %v", settings, want, spec.GetInference(), err)

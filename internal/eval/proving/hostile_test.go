@@ -94,7 +94,10 @@ func TestWeightsThatHaveNoBitsAreChargedFor(t *testing.T) {
 	plain := must(prepare.InBins(s.spec, s.Model(linear), nil))
 	m, idle := must(stepmodel.Parse(plain.File, intmodel.MaxSize)), sumOf(width)
 	clear(idle.Weights)
-	m.Integer.Layers = slices.Insert(m.Integer.Layers, 0, intmodel.Layer{Units: make([]intmodel.Unit, width)}, intmodel.Layer{Units: slices.Repeat([]intmodel.Unit{idle}, width)})
+	// Neighbours have other inputs, since those with the same are summed together, in an eighth of the time.
+	other := sumOf(width + 1)
+	other.Inputs, other.Weights = other.Inputs[1:], idle.Weights
+	m.Integer.Layers = slices.Insert(m.Integer.Layers, 0, intmodel.Layer{Units: make([]intmodel.Unit, width)}, intmodel.Layer{Units: slices.Repeat([]intmodel.Unit{idle, other}, width/2)})
 	padded := must(proving.Admit(s.spec, m.Bytes(), plain.Bins)).Proved
 	work := must(padded.Work(1000, &wire.Sampling{Stride: 1, RareStride: 1}))
 	if padded.Due.Cost < width*width || (work.Total()-work.Evaluation-work.Commit.Total()) < 1000*width*width {

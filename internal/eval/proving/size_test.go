@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sort"
 	"testing"
+	"time"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/coin"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference"
@@ -71,6 +72,13 @@ func rowProofSize(t *testing.T, spec *wire.ChallengeSpec, records int) int {
 	return size
 }
 
+func TestAReportHasRoomForTheRecordsThatOrganisersAreToldOf(t *testing.T) {
+	spec := &wire.ChallengeSpec{Targets: []*wire.Target{target.Numbered(10, 0)}, Features: []string{"a"}, Scales: []*wire.Scale{{Low: -scale.MaxInteger, High: scale.MaxInteger}}, Lanes: 20}
+	if most := modelOfSize(t, spec, circuit.MaxBits-100).mostRecords(); most < RoomForLargest || most > 2*RoomForLargest {
+		t.Errorf("it has room for %d records of the largest circuit", most)
+	}
+}
+
 // modelOfSize returns a model whose circuit has about so many bits beside the features, and a gate for each 50.
 func modelOfSize(t *testing.T, spec *wire.ChallengeSpec, bits int) *Model {
 	c := circuit.New(slices.Repeat([]int64{2 * scale.MaxInteger}, len(spec.Features)))
@@ -86,5 +94,7 @@ func modelOfSize(t *testing.T, spec *wire.ChallengeSpec, bits int) *Model {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &Model{layout: layout, circuit: compiled, counts: len(counts)}
+	m := &Model{layout: layout, program: &circuit.Program{Circuit: c}, circuit: compiled, counts: len(counts)}
+	m.assigning, m.running = func() int { return 0 }, func() time.Duration { return m.counted.Time() }
+	return m
 }

@@ -87,6 +87,9 @@ func (m *Model) costPerRecord(most int) uint64 {
 	return max(uint64(size.Commit+size.Prove)/uint64(records), 1)
 }
 
+// RoomForLargest is about the fewest records that one hospital's report has room for, whatever the model.
+const RoomForLargest = 1500
+
 // mostRecords returns on how many records one hospital's report can prove m, or 0 if on none. It leaves
 // room for what the largest test set adds to a proof whatever its sample, and for a sample that is rounded up.
 func (m *Model) mostRecords() int {

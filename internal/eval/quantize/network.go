@@ -10,7 +10,8 @@ import (
 )
 
 // maxWork bounds tracing's time and memory. A multiplication counts 1, and things that are kept count about their bytes.
-const maxWork = 1 << 31
+// A convolution is multiplied out here, though not in its circuit, so a network with one may take more.
+const maxWork, maxConvolvedWork = 1 << 27, 1<<31 - 1
 
 const termWork, elementWork = 16, 256
 
@@ -30,7 +31,7 @@ type network struct {
 
 	hasConvolution bool
 
-	work int
+	work int64
 	err  error
 	// combine adds weights up here, by unit.
 	totals  []float64
@@ -68,8 +69,12 @@ func constantForm(x float64) form { return form{bias: x, size: math.Abs(x)} }
 
 // spend counts work, and reports whether to go on.
 func (n *network) spend(work int) bool {
-	n.work += work
-	if work < 0 || work > maxWork || n.work > maxWork {
+	most := int64(maxWork)
+	if n.hasConvolution {
+		most = maxConvolvedWork
+	}
+	n.work += int64(work)
+	if work < 0 || int64(work) > most || n.work > most {
 		n.fail(ErrTooLarge)
 	}
 	return n.err == nil

@@ -142,7 +142,7 @@ func TestACircuitThatIsTooLargeIsRefusedEarly(t *testing.T) {
 		table.Cuts = append(table.Cuts, cut)
 	}
 	m := &intmodel.Model{Features: []intmodel.Range{{Max: 1000}}, Heads: []intmodel.Head{{Scores: 2}}, Layers: []intmodel.Layer{
-		{Kind: intmodel.Lookup, Table: table, Units: slices.Repeat([]intmodel.Unit{{Inputs: []int32{0}, Weights: []int64{1}}}, 9000)},
+		{Kind: intmodel.Lookup, Table: table, Units: slices.Repeat([]intmodel.Unit{{Inputs: []int32{0}, Weights: []int64{1}}}, 18_000)},
 		{Units: make([]intmodel.Unit, 2)},
 	}}
 	if _, err := Model(m); err == nil || !strings.Contains(err.Error(), "room") {

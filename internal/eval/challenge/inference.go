@@ -111,13 +111,25 @@ func (f *File) allScales(spec *wire.ChallengeSpec) (scales []*wire.Scale, _ erro
 	return scales, nil
 }
 
-// pixelScale is [usualScale], unless all values are bytes.
+// pixelScale is that of bytes, if all values are. Otherwise it is [usualScale], narrowed as long as it holds a hundred times
+// the greatest: a network's sums must allow for the whole scale, and lose the precision that it wastes.
 func pixelScale(values []float32) *Scale {
 	isOther := func(value float32) bool { return value < 0 || value > math.MaxUint8 || value != float32(int(value)) }
 	if len(values) > 0 && !slices.ContainsFunc(values, isOther) {
 		return &Scale{Max: math.MaxUint8, Decimals: new(0)}
 	}
-	return usualScale(new(wire.Column), values)
+	usual, size := usualScale(new(wire.Column), values), 0.0
+	for _, value := range values {
+		size = max(size, math.Abs(float64(value)))
+	}
+	for size > 0 && usual.Max >= 1000*size {
+		narrower := &Scale{Min: usual.Min / 10, Max: usual.Max / 10}
+		if _, err := narrower.spec(); err != nil {
+			break
+		}
+		usual = narrower
+	}
+	return usual
 }
 
 func (f *File) scaleOf(c *wire.Column, usual *Scale) (*wire.Scale, error) {

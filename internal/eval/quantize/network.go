@@ -49,8 +49,9 @@ type unit struct {
 	// A whole unit's sum has integer weights, which apply to its inputs' integers. Its value is an integer too.
 	whole bool
 
-	size  float64 // that its value usually stays within
-	depth int     // the most ReLUs and curves on the way from a feature, with its own
+	size       float64 // that its value usually stays within
+	depth      int     // the most ReLUs and curves on the way from a feature, with its own
+	longestSum int     // the most terms in one that reads it, once the layers are known
 }
 
 // A form is a weighted sum of units, plus a bias. It is never changed once made.

@@ -85,14 +85,3 @@ func (s *step) reschedule(challenge *wire.Challenge, spec *wire.ChallengeSpec, w
 		return next.Challenge == spec.Name && withdraw
 	})
 }
-
-// CloseAfter returns the earliest close that a challenge has had after a time, or 0 if it has none.
-// What a score says of the challenge's length goes by this, so that no extension changes a score.
-func CloseAfter(spec *wire.ChallengeSpec, timeMs int64) int64 {
-	for _, closesMs := range spec.EarlierClosesMs {
-		if closesMs > timeMs {
-			return closesMs
-		}
-	}
-	return spec.ClosesMs
-}

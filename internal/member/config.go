@@ -30,7 +30,7 @@ type Config struct {
 	// storage that the operator has mounted and marked. Set it before closed challenges fill the data disk. See journal/2027-01-04-archive.md.
 	Archive string `toml:"archive,omitempty"`
 
-	// MemoryMiB is the most memory that others can make the node take. Its budgets, and how often it collects garbage, follow from that.
+	// MemoryMiB is the most memory that others can make the node take. The sizes of its pools, and how often it collects garbage, follow from that.
 	// The default is half of the machine's or of its cgroup's, and the least is 1024.
 	MemoryMiB heap.Bound `toml:"memory_mib,omitzero"`
 

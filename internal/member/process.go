@@ -8,14 +8,14 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/heap"
 )
 
-// These are sixteenths of the bound on memory. The budget is for all that others can make a member hold. The ceiling is for that, the member's
+// These are sixteenths of the bound on memory. The capacity is for all that others can make a member hold. The ceiling is for that, the member's
 // own heap and the garbage. The rest is for the program and the database's caches: see internal/BOUNDS.md.
-const budgetParts, ceilingParts, garbageParts, mostGarbageParts = 11, 13, 4, 5
+const capacityParts, ceilingParts, garbageParts, mostGarbageParts = 11, 13, 4, 5
 
 // Pools and garbage grow with the bound up to mostStretch times the least. No honest load gains from more.
 const mostStretch = 8
 
-// leastForPools is what is left of the budget when its large and small rooms are full. The room for sums can take 16 MiB of that.
+// leastForPools is what is left of the capacity when its large and small rooms are full. The room for sums can take 16 MiB of that.
 const leastForPools = 80 << 20
 
 // cores is how many a member uses for each kind of work. More would only spin, and join in each collection.
@@ -30,7 +30,7 @@ func FitProcess(cfg *Config) {
 	}
 	part, leastPart := cfg.MemoryMiB.Bytes()/16, heap.LeastBound.Bytes()/16
 	useful := min(part, mostStretch*leastPart)
-	fair.Memory.Limit(int(budgetParts*part), leastForPools)
+	fair.Memory.Limit(int(capacityParts*part), leastForPools)
 	fair.Memory.Stretch(int(useful / leastPart))
 	heap.Pace(garbageParts*useful, mostGarbageParts*useful, 0.5, ceilingParts*part)
 }

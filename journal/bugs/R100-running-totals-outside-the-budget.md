@@ -17,7 +17,7 @@ They share a pool of 192 MiB in the budget. A total that gives way is made again
 Sums that lack reports take turns in a room of 16 MiB, since a whole queue can be sealed at once. A member now lands the noise's coin before it sums, so that nothing else holds the noise meanwhile.
 
 ## Tests
-`tallies.TestTheRunningTotalsOfABacklogStayWithinTheBudget` was seen to fail without the fix. With it the same tallies hold 0.9 MiB, and all 20 then decrypt to the right counts.
+`tallies.TestTheRunningTotalsOfABacklogStayWithinTheCapacity` was seen to fail without the fix. With it the same tallies hold 0.9 MiB, and all 20 then decrypt to the right counts.
 
 ## Cost
 The row proofs of a tally whose total gave way are checked twice. With 40 hospitals and 100 counts with noise, that begins at about 550 pending tallies, or sooner while the budget is full. It was not timed.

@@ -26,8 +26,8 @@ No turn waits for a peer. So a tally that cannot be decrypted keeps none, and ev
 In the same run no member then passed 816 MiB. That peak came while the reports arrived, as it had before, and no member's peak rose past 744 after the seal. Each run was made once.
 
 ## Tests
-`tallies.TestABacklogThatIsSealedAtOnceStaysWithinTheBudget` was seen to fail without the fix, and now holds 1.2 MiB. It has lost its mark, and keeps its limit and its workload.
-`tallies.TestALongerBacklogThatIsSealedAtOnceStaysWithinTheBudget` shows what is left, and is marked as expected to fail.
+`tallies.TestABacklogThatIsSealedAtOnceStaysWithinTheCapacity` was seen to fail without the fix, and now holds 1.2 MiB. It has lost its mark, and keeps its limit and its workload.
+`tallies.TestALongerBacklogThatIsSealedAtOnceStaysWithinTheCapacity` shows what is left, and is marked as expected to fail.
 `tallies.TestTalliesThatCannotBeDecryptedHoldUpNoOther` has one line of turns, with tallies that lack a report, lack shares, or have a false one. The run with 12 members takes 12 GiB, and is not kept as a test.
 
 ## Cost

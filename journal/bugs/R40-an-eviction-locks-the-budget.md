@@ -15,7 +15,7 @@ An eviction holds the budget's lock, and took the request's. Closing the connect
 Only the first abort of a request takes its lock, and nothing that waits can hold it before then. The other callbacks of evictions were read, and take no lock that is held while the budget's is awaited.
 
 ## Tests
-`api.TestEvictingARequestWhoseConnectionIsBeingClosedDoesNotLockTheBudget` forces that order, and failed without the fix. The race was not run against a member's process.
+`api.TestEvictingARequestWhoseConnectionIsBeingClosedDoesNotLockTheCapacity` forces that order, and failed without the fix. The race was not run against a member's process.
 
 ## Cost
 None.

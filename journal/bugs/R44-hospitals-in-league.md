@@ -22,7 +22,7 @@ By the arithmetic, which charges each connection the most that it could hold, th
 
 ## Tests
 `link.TestTheConnectionsOfManyHospitalsFitBesideAMembersBudget` lost only its mark. `e2e.TestHospitalsInLeagueCannotExhaustAMembersMemory` was seen to fail without the fix.
-`api.TestHospitalsInLeagueHoldNoMoreThanTheLanes`, `api.TestStalledAndSlowReportsHoldNoOtherUp` and `fair.TestWhatACrowdIsSparedLeavesThePoolsLessButNeverNothing` were not run without it.
+`api.TestHospitalsInLeagueHoldNoMoreThanTheBays`, `api.TestStalledAndSlowReportsHoldNoOtherUp` and `fair.TestWhatACrowdIsSparedLeavesThePoolsLessButNeverNothing` were not run without it.
 
 ## Tests that changed
 `api.TestWorkUnderWayIsBoundedHoweverMuchIsSent` asks for nearly as many requests under way as the bound allows. Two of its three bounds are now lower: 584 short reports for 4,096, and 2 of the largest for 16.

@@ -16,7 +16,7 @@ By reading, it was so before R73's fix too.
 The oldest claim that is not spared gives way.
 
 ## Tests
-`fair.TestALeagueThatFillsItsPoolEvictsNothingThatIsSpared` and `fair.TestNoComingsAndGoingsOfACrowdBreakTheBudget` were both seen to fail without the fix.
+`fair.TestALeagueThatFillsItsPoolEvictsNothingThatIsSpared` and `fair.TestNoComingsAndGoingsOfACrowdBreakTheCapacity` were both seen to fail without the fix.
 
 ## Cost
 In a full budget, a newcomer that is not spared can now evict the oldest of its like, where it was refused.

@@ -16,8 +16,8 @@ type cached[V any] struct {
 	claim *Claim
 }
 
-// NewCache returns a cache of this size within a budget.
-func NewCache[K comparable, V any](b *Budget, size int) *Cache[K, V] {
+// NewCache returns a cache of this size within a capacity.
+func NewCache[K comparable, V any](b *Capacity, size int) *Cache[K, V] {
 	values, _ := lru.NewWithEvict(cachedValues, func(_ K, c cached[V]) { c.claim.Release() }) // it refuses only a size below 1
 	return &Cache[K, V]{pool: b.Pool(size), values: values}
 }

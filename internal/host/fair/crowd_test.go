@@ -12,7 +12,7 @@ import (
 func TestALeagueThatFillsItsPoolEvictsNothingThatIsSpared(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const spared, each, league = 64, 208, 1000
-		crowd := NewBudget(1<<30).CrowdedPool(spared+league*each, spared, 0)
+		crowd := NewCapacity(1<<30).CrowdedPool(spared+league*each, spared, 0)
 		crowd.Claim(Owner{"honest"}, spared, func() { t.Error("what is spared gave way") })
 		for i := range league {
 			crowd.Claim(Owner{fmt.Sprint(i)}, each, func() {})
@@ -25,10 +25,10 @@ func TestALeagueThatFillsItsPoolEvictsNothingThatIsSpared(t *testing.T) {
 }
 
 // More parties than can be spared come, grow, change their names and go, while a room is entered and left.
-func TestNoComingsAndGoingsOfACrowdBreakTheBudget(t *testing.T) {
+func TestNoComingsAndGoingsOfACrowdBreakTheCapacity(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const spared, together, floor, size = 4, 50, 500, 12 * MostSpared
-		random, b := rand.New(rand.NewPCG(1, 2)), NewBudget(0)
+		random, b := rand.New(rand.NewPCG(1, 2)), NewCapacity(0)
 		b.Limit(size, floor)
 		crowd, room, leave := b.CrowdedPool(size*2/3, spared, together), b.Room(size-floor), func() {}
 		anyone := func() Owner { return Owner{fmt.Sprint(random.IntN(2 * MostSpared))} }

@@ -3,7 +3,7 @@
 // A party alone may use everything. Under pressure, whoever holds the most gives way, so there are
 // no per-party limits to tune. Parties that cost nothing to make, such as teams and addresses, are
 // grouped by something that does, and each group counts as one party among the groups: see [Owner].
-// Pools of memory also share one [Budget], so that filling them all gains nothing.
+// Pools of memory also share one [Capacity], so that filling them all gains nothing.
 // Everything here is safe for concurrent use, and bounded in memory.
 package fair
 
@@ -23,11 +23,11 @@ const patience = time.Second
 
 // Pool shares a fixed amount of something that is held for a while, such as connections or memory.
 type Pool struct {
-	budget  *Budget // whose lock is for the pool and its claims
-	size    int
-	spared  int // see PoolSparing
-	charged int // to the budget
-	root    holder
+	capacity *Capacity // whose lock is for the pool and its claims
+	size     int
+	spared   int // see PoolSparing
+	charged  int // to the capacity
+	root     holder
 
 	crowded        bool // see CrowdedPool
 	sparedTogether int
@@ -57,8 +57,8 @@ type Claim struct {
 	places  []*list.Element
 }
 
-// NewPool returns a pool of this size, which shares no [Budget].
-func NewPool(size int) *Pool { return NewBudget(math.MaxInt).Pool(size) }
+// NewPool returns a pool of this size, which shares no [Capacity].
+func NewPool(size int) *Pool { return NewCapacity(math.MaxInt).Pool(size) }
 
 // Claim takes a part of the pool, or returns nil if there is no room. To make room it evicts the oldest
 // claims of whoever holds more than owner would, comparing the widest groups first. If nobody does and owner
@@ -67,8 +67,8 @@ func NewPool(size int) *Pool { return NewBudget(math.MaxInt).Pool(size) }
 //
 // evict is called with the pool locked, never after Release has returned, and must not wait.
 func (p *Pool) Claim(owner Owner, size int, evict func()) *Claim {
-	p.budget.mu.Lock()
-	defer p.budget.mu.Unlock()
+	p.capacity.mu.Lock()
+	defer p.capacity.mu.Unlock()
 	c := &Claim{pool: p, since: time.Now(), evict: evict}
 	c.join(owner)
 	if !c.grow(size) {
@@ -80,15 +80,15 @@ func (p *Pool) Claim(owner Owner, size int, evict func()) *Claim {
 
 // Enlarge raises the pool's size, if that is less.
 func (p *Pool) Enlarge(size int) {
-	p.budget.mu.Lock()
-	defer p.budget.mu.Unlock()
-	p.size = max(p.size, size)
+	p.capacity.mu.Lock()
+	defer p.capacity.mu.Unlock()
+	p.size = max(p.size, p.capacity.Stretched(size))
 }
 
 // Held returns how much a party or a group holds.
 func (p *Pool) Held(owner Owner) int {
-	p.budget.mu.Lock()
-	defer p.budget.mu.Unlock()
+	p.capacity.mu.Lock()
+	defer p.capacity.mu.Unlock()
 	h := &p.root
 	for _, name := range owner {
 		h = h.members[name]
@@ -102,8 +102,8 @@ func (p *Pool) Held(owner Owner) int {
 // Grow adds to a claim by the rules of [Pool.Claim], and reports whether there was room.
 // A negative size gives some back. It is false for a claim that was evicted.
 func (c *Claim) Grow(size int) bool {
-	c.pool.budget.mu.Lock()
-	defer c.pool.budget.mu.Unlock()
+	c.pool.capacity.mu.Lock()
+	defer c.pool.capacity.mu.Unlock()
 	return c.holders != nil && c.grow(size)
 }
 
@@ -118,7 +118,7 @@ func (c *Claim) grow(size int) bool {
 		}
 		victim.giveWay()
 	}
-	for b := c.pool.budget; c.charge(size) > max(b.free(), 0); {
+	for b := c.pool.capacity; c.charge(size) > max(b.free(), 0); {
 		victim := b.victim(c.pool.charged + c.charge(size))
 		if victim == nil {
 			victim = c.victim(size)
@@ -130,11 +130,11 @@ func (c *Claim) grow(size int) bool {
 	}
 	c.size += size
 	c.count(size)
-	c.pool.budget.trim()
+	c.pool.capacity.trim()
 	return c.holders != nil
 }
 
-// charge returns how much of the budget it would take for the claim to grow by size.
+// charge returns how much of the capacity it would take for the claim to grow by size.
 func (c *Claim) charge(size int) int {
 	return max(c.pool.excess+c.excess(size)-c.pool.sparedTogether, 0) - c.pool.charged
 }
@@ -145,7 +145,7 @@ func (c *Claim) excess(size int) int {
 	return max(over+size, 0) - max(over, 0)
 }
 
-// isSpared reports whether the claim's party holds nothing of the budget.
+// isSpared reports whether the claim's party holds nothing of the capacity.
 func (c *Claim) isSpared() bool { return c.pool.spared > 0 && c.holders[1].over() <= 0 }
 
 // over returns how much the holder has beyond what it is spared, which is negative if it has less.
@@ -154,10 +154,10 @@ func (h *holder) over() int { return h.size - h.spared }
 // count adds to what the claim's holders hold.
 func (c *Claim) count(size int) {
 	p, excess := c.pool, c.excess(size)
-	p.budget.charge(p, c.charge(size))
+	p.capacity.charge(p, c.charge(size))
 	p.excess += excess
 	if p.crowded {
-		p.budget.crowds += size - excess
+		p.capacity.crowds += size - excess
 	}
 	for _, h := range c.holders {
 		h.size += size
@@ -220,15 +220,15 @@ func (h *holder) largest() (largest *holder) {
 
 // Release gives the claim back. It does nothing the second time, or after an eviction.
 func (c *Claim) Release() {
-	c.pool.budget.mu.Lock()
-	defer c.pool.budget.mu.Unlock()
+	c.pool.capacity.mu.Lock()
+	defer c.pool.capacity.mu.Unlock()
 	c.leave()
 }
 
 // Transfer puts the claim under another owner, for when its holder turns out to be known.
 func (c *Claim) Transfer(owner Owner) {
-	c.pool.budget.mu.Lock()
-	defer c.pool.budget.mu.Unlock()
+	c.pool.capacity.mu.Lock()
+	defer c.pool.capacity.mu.Unlock()
 	same := func(h *holder, name string) bool { return h.name == name }
 	if c.holders != nil && !slices.EqualFunc(c.holders[1:], owner, same) {
 		c.leave()

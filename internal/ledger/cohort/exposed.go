@@ -27,21 +27,21 @@ type Leak struct {
 // there is none. The arithmetic is exact, and it shares no argument or code with [Rule].
 func Exposed(cohorts [][]int, k int) (*Leak, error) { return exposed(cohorts, k, maxLeakWork) }
 
-func exposed(cohorts [][]int, k, budget int) (*Leak, error) {
+func exposed(cohorts [][]int, k, workLeft int) (*Leak, error) {
 	classes := classesOf(cohorts)
 	if len(classes) == 0 || len(classes[len(classes)-1].hospitals) >= k {
 		return nil, nil
 	}
 
-	s := leakSearch{classes: classes, budget: budget, settled: make([]bool, len(classes))}
+	s := leakSearch{classes: classes, workLeft: workLeft, settled: make([]bool, len(classes))}
 	basis, _ := s.eliminate(independentSums(classes, len(cohorts)), len(classes), nil)
 	checks := s.checksOf(basis)
-	for allowed := 1; allowed < k && s.budget >= 0; allowed++ {
+	for allowed := 1; allowed < k && s.workLeft >= 0; allowed++ {
 		if covered := s.find(checks, allowed); covered != nil {
 			return s.leakWithin(basis, covered), nil
 		}
 	}
-	if s.budget < 0 {
+	if s.workLeft < 0 {
 		return nil, ErrUndecided
 	}
 	return nil, nil
@@ -167,9 +167,9 @@ type combination struct{ covers, weights vector }
 // every cohort add up to zero. A combination of sums that covers one class of a check must
 // therefore cover another, which leaves few ways to go on.
 type leakSearch struct {
-	classes []class
-	budget  int    // the work that it may still do; negative once it has given up
-	settled []bool // the classes that the present branch covers, or has ruled out
+	classes  []class
+	workLeft int    // the work that it may still do; negative once it has given up
+	settled  []bool // the classes that the present branch covers, or has ruled out
 }
 
 // checksOf returns checks that span all the checks of some sums.
@@ -200,7 +200,7 @@ func (s *leakSearch) find(checks []combination, allowed int) []int {
 			continue
 		}
 		check, others := s.cancel(checks, c)
-		if s.budget < 0 {
+		if s.workLeft < 0 {
 			return nil
 		}
 		if check == nil {
@@ -224,8 +224,8 @@ func (s *leakSearch) extend(check combination, others []combination, allowed int
 		s.settled[c] = true
 		defer func() { s.settled[c] = false }()
 
-		s.budget -= len(others)
-		if s.budget < 0 {
+		s.workLeft -= len(others)
+		if s.workLeft < 0 {
 			return nil
 		}
 		if !slices.ContainsFunc(others, func(other combination) bool { return other.covers[c] != nil }) {
@@ -235,7 +235,7 @@ func (s *leakSearch) extend(check combination, others []combination, allowed int
 			continue
 		}
 		pivot, rest := s.cancel(others, c)
-		if s.budget < 0 {
+		if s.workLeft < 0 {
 			return nil
 		}
 		if more := s.extend(s.subtract(check, *pivot, c), rest, left); more != nil {
@@ -247,7 +247,7 @@ func (s *leakSearch) extend(check combination, others []combination, allowed int
 
 // leakWithin returns a combination of sums that covers only these classes. There must be one.
 func (s *leakSearch) leakWithin(basis []combination, covered []int) *Leak {
-	s.budget = math.MaxInt
+	s.workLeft = math.MaxInt
 	_, within := s.eliminate(basis, len(s.classes), covered)
 	leak := &Leak{Weights: within[0].weights}
 	for c := range within[0].covers {
@@ -282,8 +282,8 @@ func (s *leakSearch) cancel(rows []combination, c int) (pivot *combination, rest
 		}
 	}
 	for i, row := range rows {
-		s.budget--
-		if s.budget < 0 {
+		s.workLeft--
+		if s.workLeft < 0 {
 			return nil, nil
 		}
 		if row.covers[c] == nil {
@@ -299,6 +299,6 @@ func (s *leakSearch) cancel(rows []combination, c int) (pivot *combination, rest
 func (s *leakSearch) subtract(row, pivot combination, c int) combination {
 	factor := new(big.Rat).Quo(row.covers[c], pivot.covers[c])
 	row = combination{row.covers.minus(factor, pivot.covers), row.weights.minus(factor, pivot.weights)}
-	s.budget -= (len(row.covers) + len(row.weights)) * (1 + factor.Num().BitLen()/64)
+	s.workLeft -= (len(row.covers) + len(row.weights)) * (1 + factor.Num().BitLen()/64)
 	return row
 }

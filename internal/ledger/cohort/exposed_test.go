@@ -121,10 +121,10 @@ func TestKAloneLeaks(t *testing.T) {
 
 func TestUnfinishedSearchIsNeverCalledSafe(t *testing.T) {
 	cohorts := [][]int{{0, 1, 2}, {3, 4, 5}, upTo(7)}
-	for budget := range 100 {
-		leak, err := exposed(cohorts, 3, budget)
-		if (leak == nil) != errors.Is(err, ErrUndecided) || budget == 0 && leak != nil {
-			t.Fatalf("with a budget of %d: %v, %v", budget, leak, err)
+	for workLeft := range 100 {
+		leak, err := exposed(cohorts, 3, workLeft)
+		if (leak == nil) != errors.Is(err, ErrUndecided) || workLeft == 0 && leak != nil {
+			t.Fatalf("with work for %d: %v, %v", workLeft, leak, err)
 		}
 	}
 }

@@ -100,7 +100,7 @@ func (s *Server) metered(next http.Handler) http.Handler {
 		}
 		a.stall = time.AfterFunc(math.MaxInt64, a.abort)
 		defer a.close()
-		a.claim = s.limits.memory[owner[0]].Claim(owner[1:], requestBytes+budgetOf(r.URL.Path).answer, a.abort)
+		a.claim = s.limits.memory[owner[0]].Claim(owner[1:], requestBytes+sizesOf(r.URL.Path).answer, a.abort)
 		if a.claim == nil {
 			a.abort() // so that a caller who does not read the refusal cannot hold this goroutine
 			writeError(a, r, errNoRoom())
@@ -169,8 +169,8 @@ func whileUnread(r *http.Request, step func() error) error {
 	return step()
 }
 
-// abort ends the request. It never waits, since an eviction calls it with the budget locked. So only the first call
-// takes mu: after that, interrupt may hold mu while it closes the connection, which needs the budget's lock.
+// abort ends the request. It never waits, since an eviction calls it with the capacity locked. So only the first call
+// takes mu: after that, interrupt may hold mu while it closes the connection, which needs the capacity's lock.
 func (a *account) abort() {
 	if a.aborted.Swap(true) {
 		return
@@ -253,7 +253,7 @@ func gathering(path string, service http.Handler) (string, http.Handler) {
 	return path, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		const envelopeBytes = 5 // of gRPC, and of Connect's streams
 		if r.URL.Path != wireconnect.PublicServiceUploadProcedure {
-			r.Body = gather(r.Body, budgetOf(r.URL.Path).request+envelopeBytes+1)
+			r.Body = gather(r.Body, sizesOf(r.URL.Path).request+envelopeBytes+1)
 		}
 		service.ServeHTTP(w, r)
 	})

@@ -70,7 +70,7 @@ type Server struct {
 func New(c Config) *Server {
 	in := newIntake()
 	in.fragments = assembly.NewStore()
-	in.lanes[0].rush = fair.Memory.Room(fair.Memory.Stretched(rushBytes))
+	in.bays[0].rush = fair.Memory.Room(fair.Memory.Stretched(rushBytes))
 	in.isSlow, in.scratch = c.Tallies.IsOnLargeCircuit, func() (*os.File, error) { return durable.Scratch(c.Blobs.Dir) }
 	return &Server{Config: c, limits: newLimits(len(c.Replica.Trust.Genesis.Members), c.Cores), shrunk: newShrunkModels(), intake: in, standings: standings.New(c.Replica)}
 }
@@ -191,7 +191,7 @@ func (s *Server) streams(serve func(context.Context, messages) error, conditions
 		if refusal == nil {
 			refusal = s.Replica.CheckSeen(r.Context(), link.SeenBy(r)) // as in unforked
 		}
-		stream, err := link.Accept(w, r, budgetOf(r.URL.Path).message, withCode(refusal))
+		stream, err := link.Accept(w, r, sizesOf(r.URL.Path).message, withCode(refusal))
 		if err != nil {
 			return
 		}

@@ -35,8 +35,8 @@ func (api peerAPI) fragments(ctx context.Context, stream messages) error {
 	})
 }
 
-// assemble turns a request that has a coded report into one that has the report, with room in a lane. It has none while it
-// waits for fragments, since a full lane stops the reading of the streams that they come by.
+// assemble turns a request that has a coded report into one that has the report, with room in a bay. It has none while it
+// waits for fragments, since a full bay stops the reading of the streams that they come by.
 func (in *intake) assemble(ctx context.Context, from *sender, request *wire.Request) (leave func(), _ error) {
 	defer steps.Time("assemble")()
 	// Nothing is charged for the request meanwhile, so it must keep no unknown fields, which can have any size.
@@ -45,18 +45,18 @@ func (in *intake) assemble(ctx context.Context, from *sender, request *wire.Requ
 	if err := in.fragments.Await(ctx, from.name, coded); err != nil {
 		return nil, err
 	}
-	leaveLane, err := in.enterLane(ctx, from, int(coded.ReportBytes))
+	leaveBay, err := in.enterBay(ctx, from, int(coded.ReportBytes))
 	if err != nil {
 		return nil, err
 	}
 	report, err := in.fragments.Join(from.name, coded)
 	if err != nil {
-		leaveLane()
+		leaveBay()
 		return nil, err
 	}
 	request.Is = &wire.Request_Report{Report: report}
 	return func() {
-		leaveLane()
+		leaveBay()
 		in.fragments.Forget(from.name, coded)
 	}, nil
 }

@@ -9,10 +9,10 @@ import (
 )
 
 // A caller has stopped reading, and its request has run out of time. Just as its connection is closed, which gives memory
-// back to the budget, another caller evicts that request, which happens with the budget locked.
-func TestEvictingARequestWhoseConnectionIsBeingClosedDoesNotLockTheBudget(t *testing.T) {
-	budget := fair.NewBudget(100)
-	connection, calls := budget.Pool(10).Claim(fair.Owner{"stalled"}, 1, func() {}), budget.Pool(10)
+// back to the capacity, another caller evicts that request, which happens with the capacity locked.
+func TestEvictingARequestWhoseConnectionIsBeingClosedDoesNotLockTheCapacity(t *testing.T) {
+	capacity := fair.NewCapacity(100)
+	connection, calls := capacity.Pool(10).Claim(fair.Owner{"stalled"}, 1, func() {}), capacity.Pool(10)
 	closing, evicting, evicted := make(chan struct{}), make(chan struct{}), make(chan struct{})
 	a := &account{ResponseWriter: httptest.NewRecorder(), cancel: func() {}, leaving: make(chan struct{}, 1), writing: true}
 	a.hangUp = func() {
@@ -33,6 +33,6 @@ func TestEvictingARequestWhoseConnectionIsBeingClosedDoesNotLockTheBudget(t *tes
 	select {
 	case <-evicted:
 	case <-time.After(time.Minute):
-		t.Fatal("the budget is locked for good, so the member takes no connection and no call")
+		t.Fatal("the capacity is locked for good, so the member takes no connection and no call")
 	}
 }

@@ -22,14 +22,14 @@ const (
 	intakeSlots = 2048
 	// A hospital's share of those is at least enough to send one report while another is checked.
 	leastCredit, mostCredit = 2, 64
-	// Credit alone would let hospitals in league hold gigabytes. So a request is read only once it has room in a lane.
-	// Short and long ones have a lane each, whose halves have these sizes. It takes goroutineBytes beside its own size.
+	// Credit alone would let hospitals in league hold gigabytes. So a request is read only once it has room in a bay.
+	// Short and long ones have a bay each, whose halves have these sizes. It takes goroutineBytes beside its own size.
 	shortHalfBytes, longHalfBytes = 8 << 20, 12 << 20
 	goroutineBytes                = 8 << 10
-	// rushBytes is what short requests may have besides, from the member's budget. One holds its room for over half a second,
-	// until it is checked and synced with its tally's others, so the lane alone would take about seven scores a second from 40 hospitals.
+	// rushBytes is what short requests may have besides, from the member's capacity. One holds its room for over half a second,
+	// until it is checked and synced with its tally's others, so the bay alone would take about seven scores a second from 40 hospitals.
 	rushBytes = 48 << 20
-	// arrivingBytes is for the requests that go straight from the network to a lane. Any other arrives on
+	// arrivingBytes is for the requests that go straight from the network to a bay. Any other arrives on
 	// the disk, and only then takes its room. Otherwise a few that never came would hold up the rest.
 	arrivingBytes = 3 << 20
 	// slowBytes is for reports whose checks may have to wait for minutes: see setAside.
@@ -52,7 +52,7 @@ var intakeGauge = monitor.NewGauge("member", "intake_slots", "The slots that hos
 // a member holds a bounded amount, refuses none of it, and checks each hospital's reports at the same
 // rate. The rest waits at the hospitals. A hospital that sends more is not read until it has room again.
 type intake struct {
-	lanes          [2]lane // for requests of one slot, and for longer ones
+	bays           [2]bay // for requests of one slot, and for longer ones
 	arriving, slow *semaphore.Weighted
 	isSlow         func(report []byte) bool
 	scratch        func() (*os.File, error)
@@ -63,19 +63,19 @@ type intake struct {
 	senders map[string]*sender // by name: the hospitals with a stream or an unanswered request
 }
 
-// A lane is memory for requests that are being checked. Anyone may take what there is of its spare half. The other half
+// A bay is memory for requests that are being checked. Anyone may take what there is of its spare half. The other half
 // has one request of each hospital at most, in the order in which they came. So no flood keeps a hospital from its turn.
-type lane struct {
+type bay struct {
 	spare, inTurn *semaphore.Weighted
 	rush          *fair.Room // more that anyone may take, or nil
 }
 
-func newLane(halfBytes int64) lane {
-	return lane{spare: semaphore.NewWeighted(halfBytes), inTurn: semaphore.NewWeighted(halfBytes)}
+func newBay(halfBytes int64) bay {
+	return bay{spare: semaphore.NewWeighted(halfBytes), inTurn: semaphore.NewWeighted(halfBytes)}
 }
 
 // enter waits for room. The hospital's token is held while one of its requests has a turn, or waits for one.
-func (l lane) enter(ctx context.Context, token chan struct{}, size int64) (leave func(), _ error) {
+func (l bay) enter(ctx context.Context, token chan struct{}, size int64) (leave func(), _ error) {
 	for !l.spare.TryAcquire(size) {
 		if l.rush != nil {
 			if leave, entered := l.rush.TryEnter(int(size)); entered {
@@ -106,12 +106,12 @@ type sender struct {
 	streams, slots int
 	heard          func() time.Time // on its newest stream
 	freed          chan struct{}    // closed when slots next falls; nil if nobody waits for that
-	tokens         [2]chan struct{} // by lane; they need no lock
+	tokens         [2]chan struct{} // by bay; they need no lock
 }
 
 func newIntake() *intake {
 	return &intake{
-		lanes: [2]lane{newLane(shortHalfBytes), newLane(longHalfBytes)}, arriving: semaphore.NewWeighted(arrivingBytes), slow: semaphore.NewWeighted(slowBytes),
+		bays: [2]bay{newBay(shortHalfBytes), newBay(longHalfBytes)}, arriving: semaphore.NewWeighted(arrivingBytes), slow: semaphore.NewWeighted(slowBytes),
 		isSlow: func([]byte) bool { return false }, senders: map[string]*sender{},
 	}
 }
@@ -177,7 +177,7 @@ func (in *intake) serve(ctx context.Context, hospital string, stream messages, a
 	}
 }
 
-// receive waits until a lane has room for the next request, and only then reads it. An oversize one is larger than its sender's whole credit.
+// receive waits until a bay has room for the next request, and only then reads it. An oversize one is larger than its sender's whole credit.
 func (in *intake) receive(ctx context.Context, from *sender, stream messages, size int, oversize bool) (_ *wire.Request, leave func(), err error) {
 	room := int64(size + goroutineBytes)
 	if !oversize && in.arriving.TryAcquire(room) {
@@ -194,7 +194,7 @@ func (in *intake) receive(ctx context.Context, from *sender, stream messages, si
 		}
 		defer discard()
 	}
-	leave, err = in.enterLane(ctx, from, size)
+	leave, err = in.enterBay(ctx, from, size)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -206,12 +206,12 @@ func (in *intake) receive(ctx context.Context, from *sender, stream messages, si
 	return request, leave, nil
 }
 
-func (in *intake) enterLane(ctx context.Context, from *sender, size int) (leave func(), _ error) {
+func (in *intake) enterBay(ctx context.Context, from *sender, size int) (leave func(), _ error) {
 	which := min(wire.Slots(size)-1, 1)
-	return in.lanes[which].enter(ctx, from.tokens[which], int64(size+goroutineBytes))
+	return in.bays[which].enter(ctx, from.tokens[which], int64(size+goroutineBytes))
 }
 
-// check answers a request, and leaves its lane.
+// check answers a request, and leaves its bay.
 func (in *intake) check(ctx context.Context, from *sender, request *wire.Request, leave func(), answer func(context.Context, *wire.Request) (*wire.Answer, error)) (_ *wire.Answer, err error) {
 	if request.GetCodedReport() != nil {
 		leave()
@@ -230,11 +230,11 @@ func (in *intake) check(ctx context.Context, from *sender, request *wire.Request
 	return answer(ctx, request)
 }
 
-// setAside moves a report from its lane to the room for slow ones. Until that has space, it waits on the disk.
-// A backlog of one team's large circuits would otherwise fill a lane, and hold up every other score.
-func (in *intake) setAside(ctx context.Context, report *wire.Request_Report, leaveLane func()) (leave func(), _ error) {
-	leaveLane = sync.OnceFunc(leaveLane)
-	defer leaveLane()
+// setAside moves a report from its bay to the room for slow ones. Until that has space, it waits on the disk.
+// A backlog of one team's large circuits would otherwise fill a bay, and hold up every other score.
+func (in *intake) setAside(ctx context.Context, report *wire.Request_Report, leaveBay func()) (leave func(), _ error) {
+	leaveBay = sync.OnceFunc(leaveBay)
+	defer leaveBay()
 	size := len(report.Report)
 	room := int64(size + goroutineBytes)
 	leave = func() { in.slow.Release(room) }
@@ -250,7 +250,7 @@ func (in *intake) setAside(ctx context.Context, report *wire.Request_Report, lea
 		return nil, err
 	}
 	report.Report = nil
-	leaveLane()
+	leaveBay()
 	if err := in.slow.Acquire(ctx, room); err != nil {
 		return nil, err
 	}

@@ -131,7 +131,7 @@ func TestRefusedRequestsAreReadSlowly(t *testing.T) {
 }
 
 // Each hospital of the league has more to send than its credit, and the member never finishes a check.
-func TestHospitalsInLeagueHoldNoMoreThanTheLanes(t *testing.T) {
+func TestHospitalsInLeagueHoldNoMoreThanTheBays(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		in := newIntake()
 		var held atomic.Int64

@@ -58,14 +58,14 @@ type limits struct {
 }
 
 const (
-	// sparedBytes is how much of a peer's calls stays outside the budget, beside its stream.
+	// sparedBytes is how much of a peer's calls stays outside the capacity, beside its stream.
 	sparedBytes = 1 << 20
 	// Each hospital is spared its stream of duties. All of them together are spared some more, with which they fetch models.
 	sparedToHospital, sparedToHospitals = 64 << 10, 16 << 20
 )
 
 // peerStreamBytes is for the two streams that each peer holds for good.
-var peerStreamBytes = budgetOf(link.GossipStream).answer + budgetOf(link.FragmentsStream).answer
+var peerStreamBytes = sizesOf(link.GossipStream).answer + sizesOf(link.FragmentsStream).answer
 
 // allowFor makes room for so many peers. It takes none back, which would cut off those that are about to leave.
 func (l *limits) allowFor(peers int) { l.memory[members].Enlarge(peersBytes(peers)) }
@@ -113,41 +113,41 @@ func newLimits(peers, cores int) *limits {
 	}
 }
 
-// budget is the most that a call's request may have, in bytes. An answer that is not built in the caller's
+// callSizes has the most that a call's request may have, in bytes. An answer that is not built in the caller's
 // turn is charged before it is built, so that a thousand cannot be built at once.
 // A stream has a limit for each message instead.
-type budget struct{ request, answer, message int }
+type callSizes struct{ request, answer, message int }
 
 // uploadBuffers is what one upload holds before its handler has read it: a full receive window, and the frames around that.
 const uploadBuffers = 5 << 20
 
-func budgetOf(procedure string) budget {
+func sizesOf(procedure string) callSizes {
 	switch procedure {
 	case wireconnect.PublicServiceSubmitProcedure, wireconnect.PeerServiceRelayProcedure:
-		return budget{request: link.MaxRequest}
+		return callSizes{request: link.MaxRequest}
 	case wireconnect.PublicServiceUploadProcedure:
 		// The limit is for each message. An upload keeps its link's receive buffer full, which no read is charged for.
-		return budget{request: link.UploadPartBytes + 1<<10, answer: uploadBuffers}
+		return callSizes{request: link.UploadPartBytes + 1<<10, answer: uploadBuffers}
 	case wireconnect.PublicServicePostProcedure:
-		return budget{request: ledger.MaxEntryBytes}
+		return callSizes{request: ledger.MaxEntryBytes}
 	case wireconnect.RecoveryServiceIntroduceProcedure, wireconnect.RecoveryServiceRecoverProcedure:
-		return budget{request: recovery.MaxIntroductionBytes}
+		return callSizes{request: recovery.MaxIntroductionBytes}
 	case link.RequestsStream:
-		return budget{message: wire.MaxReportBytes} // the intake bounds how many are held
+		return callSizes{message: wire.MaxReportBytes} // the intake bounds how many are held
 	case link.FragmentsStream:
-		return budget{message: fragments.MaxBytes + 256<<10, answer: 2*fragments.MaxBytes + 512<<10}
+		return callSizes{message: fragments.MaxBytes + 256<<10, answer: 2*fragments.MaxBytes + 512<<10}
 	case link.GossipStream:
-		return budget{message: 2 << 20, answer: 4 << 20} // one is held at a time, as it came and parsed
+		return callSizes{message: 2 << 20, answer: 4 << 20} // one is held at a time, as it came and parsed
 	case wireconnect.RecoveryServiceGetSnapshotProcedure, wireconnect.RecoveryServiceGetBootstrapStateProcedure,
 		wireconnect.RecoveryServiceGetDecisionsProcedure, wireconnect.RecoveryServiceGetCertifiedSnapshotProcedure:
-		return budget{request: 1 << 10, answer: maxPageBytes}
+		return callSizes{request: 1 << 10, answer: maxPageBytes}
 	default:
-		return budget{request: 1 << 10}
+		return callSizes{request: 1 << 10}
 	}
 }
 
 func readLimit(call connect.Spec) []connect.HandlerOption {
-	return []connect.HandlerOption{link.Reading(budgetOf(call.Procedure).request)}
+	return []connect.HandlerOption{link.Reading(sizesOf(call.Procedure).request)}
 }
 
 // ownerOf returns whom to charge for a request. Its first name is the caller's class.

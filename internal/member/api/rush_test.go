@@ -10,12 +10,12 @@ import (
 )
 
 func TestASecondOfARushFitsUnlessTheLargeRoomIsInUse(t *testing.T) {
-	const hospitals, scores, size, budgetBytes = 40, 20, 45 << 10, 704 << 20
+	const hospitals, scores, size, capacityBytes = 40, 20, 45 << 10, 704 << 20
 	for _, largeRoom := range []int{0, 560 << 20} {
 		synctest.Test(t, func(t *testing.T) {
-			in, budget := newIntake(), fair.NewBudget(budgetBytes)
-			in.lanes[0].rush = budget.Room(rushBytes)
-			if _, err := budget.Room(largeRoom).EnterAfter(t.Context(), largeRoom, func() {}); err != nil {
+			in, capacity := newIntake(), fair.NewCapacity(capacityBytes)
+			in.bays[0].rush = capacity.Room(rushBytes)
+			if _, err := capacity.Room(largeRoom).EnterAfter(t.Context(), largeRoom, func() {}); err != nil {
 				t.Fatal(err)
 			}
 			var underWay atomic.Int64

@@ -53,7 +53,7 @@ func TestAnIdleMemberServesTheReceiptOfTheWidestPanel(t *testing.T) {
 	}
 }
 
-// An ordinary turn is outside the budget, and there are up to four. On a panel of 988, this proof would have 50 MiB.
+// An ordinary turn is outside the capacity, and there are up to four. On a panel of 988, this proof would have 50 MiB.
 func TestAProofThatIsWideForItsAnchorsIsBuiltInTheLargeRoom(t *testing.T) {
 	c := lt.New(4)
 	c.Launch(c.ManySubgroupsSpec("regions"), slices.Repeat([]uint64{7560}, 80), "ada")

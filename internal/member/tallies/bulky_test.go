@@ -42,7 +42,7 @@ func TestADeepForestIsCheckedInTheLargeRoom(t *testing.T) {
 	cache.add(tally.Id, admission.Proved)
 	cache.Remove(string(tally.Id))
 	if !cache.needsLargeRoom(tally) {
-		t.Errorf("each report can hold a model of %d MiB outside the budget", admission.Proved.Bytes()>>20)
+		t.Errorf("each report can hold a model of %d MiB outside the capacity", admission.Proved.Bytes()>>20)
 	}
 }
 

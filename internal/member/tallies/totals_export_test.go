@@ -7,7 +7,7 @@ func (w *Worker) MakeEveryTallyWide() {
 	w.totals.room, w.totals.narrow = fair.Memory.Room(1), w.totals.wide
 }
 
-// GiveUpTotals drops every running total, as a full budget would.
+// GiveUpTotals drops every running total, as a full capacity would.
 func (w *Worker) GiveUpTotals() {
 	w.tallyStates.mu.Lock()
 	defer w.tallyStates.mu.Unlock()

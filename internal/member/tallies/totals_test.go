@@ -15,8 +15,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// smallBudget stands for a member's, so that a short queue is several times as large.
-const smallBudget = 1 << 20
+// smallCapacity stands for a member's, so that a short queue is several times as large.
+const smallCapacity = 1 << 20
 
 // liveBytes counts for the whole process, so a test that uses it cannot be parallel.
 func liveBytes() int {
@@ -42,7 +42,7 @@ func backlogOf(t *testing.T, teams ...string) backlog {
 	spec := c.NoisySpec("sepsis", uint32(len(teams)), ledger.DailyQuota+1)
 	spec.Targets[0].Bins = 128
 	c.Launch(spec, slices.Repeat([]uint64{1000}, hospitals), teams...)
-	fair.Memory.Limit(smallBudget, 0)
+	fair.Memory.Limit(smallCapacity, 0)
 	t.Cleanup(func() { fair.Memory.Limit(math.MaxInt, 0) })
 	b := backlog{rig: startRig(t, c), reports: map[uint64][][]byte{}}
 	for i := range len(teams) * ledger.DailyQuota {
@@ -98,14 +98,14 @@ func (b backlog) learnOfSeals(numbers ...uint64) {
 }
 
 // One hospital is slow, so every tally stays pending. The totals that gave way must still come out right.
-func TestTheRunningTotalsOfABacklogStayWithinTheBudget(t *testing.T) {
+func TestTheRunningTotalsOfABacklogStayWithinTheCapacity(t *testing.T) {
 	b := newBacklog(t)
 	b.deliverAll(hospitals-1, b.numbers[0]) // for the tables that the first check builds
 	before := liveBytes()
 	b.deliverAll(hospitals-1, b.numbers[1:]...)
 	grown := liveBytes() - before
-	if grown > 3*smallBudget {
-		t.Errorf("the pending tallies hold %d KiB, with a budget of %d", grown>>10, smallBudget>>10)
+	if grown > 3*smallCapacity {
+		t.Errorf("the pending tallies hold %d KiB, with a capacity of %d", grown>>10, smallCapacity>>10)
 	}
 	b.seal(b.numbers...)
 	for _, number := range b.numbers {
@@ -132,24 +132,24 @@ func (b backlog) awaitShares() {
 	})
 }
 
-func TestABacklogThatIsSealedAtOnceStaysWithinTheBudget(t *testing.T) {
+func TestABacklogThatIsSealedAtOnceStaysWithinTheCapacity(t *testing.T) {
 	grown := newBacklog(t).sealAtOnce()
-	t.Logf("the sealed tallies hold %d KiB, with a budget of %d", grown>>10, smallBudget>>10)
-	if grown > 2*smallBudget {
+	t.Logf("the sealed tallies hold %d KiB, with a capacity of %d", grown>>10, smallCapacity>>10)
+	if grown > 2*smallCapacity {
 		t.Fail()
 	}
 }
 
-// A budget of an eighth stands for a queue that is eight times as long.
+// A capacity of an eighth stands for a queue that is eight times as long.
 // The test's own ledger and its record of what the member has sent are left out, since those alone pass the limit.
 // What is left is mostly the member's notes on each tally.
-func TestALongerBacklogThatIsSealedAtOnceStaysWithinTheBudget(t *testing.T) {
+func TestALongerBacklogThatIsSealedAtOnceStaysWithinTheCapacity(t *testing.T) {
 	if bugtest.StillOpen(t, "R101") {
 		return
 	}
-	const budget = smallBudget / 8
+	const capacity = smallCapacity / 8
 	b := backlogOf(t, "ada", "bob", "cat")
-	fair.Memory.Limit(budget, 0)
+	fair.Memory.Limit(capacity, 0)
 	b.deliverAll(hospitals-1, b.numbers[0])
 	b.sealElsewhere(b.numbers...)
 	before := liveBytes()
@@ -157,17 +157,17 @@ func TestALongerBacklogThatIsSealedAtOnceStaysWithinTheBudget(t *testing.T) {
 	b.awaitShares()
 	b.ForgetSent()
 	grown := liveBytes() - before
-	if grown > 2*budget {
-		t.Errorf("the sealed tallies hold %d KiB, with a budget of %d", grown>>10, budget>>10)
+	if grown > 2*capacity {
+		t.Errorf("the sealed tallies hold %d KiB, with a capacity of %d", grown>>10, capacity>>10)
 	}
 }
 
 // Each tally has the member's own share and one peer's, and lacks a third. Those and the sums take over 700 KiB.
 // The test's own record of what the member has sent is left out.
 func TestTheSumsAndSharesOfALongerBacklogWaitOnTheDisk(t *testing.T) {
-	const budget = smallBudget / 8
+	const capacity = smallCapacity / 8
 	b := newBacklog(t)
-	fair.Memory.Limit(budget, 0)
+	fair.Memory.Limit(capacity, 0)
 	b.deliverAll(hospitals-1, b.numbers[0])
 	b.sealElsewhere(b.numbers...)
 	shares := map[uint64][]byte{}
@@ -183,8 +183,8 @@ func TestTheSumsAndSharesOfALongerBacklogWaitOnTheDisk(t *testing.T) {
 	b.ForgetSent()
 	grown := liveBytes() - before
 	runtime.KeepAlive(shares)
-	t.Logf("the sealed tallies hold %d KiB, with a budget of %d", grown>>10, budget>>10)
-	if grown > 5*budget {
+	t.Logf("the sealed tallies hold %d KiB, with a capacity of %d", grown>>10, capacity>>10)
+	if grown > 5*capacity {
 		t.Fail()
 	}
 	for _, number := range b.numbers {

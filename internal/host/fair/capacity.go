@@ -9,12 +9,12 @@ import (
 	"golang.org/x/sync/semaphore"
 )
 
-// Memory is the budget of this process's memory, in bytes. It has no limit until the process sets one.
-var Memory = NewBudget(math.MaxInt)
+// Memory is the capacity of this process's memory, in bytes. It has no limit until the process sets one.
+var Memory = NewCapacity(math.MaxInt)
 
-// A Budget is shared by several pools and rooms, whose own sizes may add up to more. When it is full, the pool
+// A Capacity is shared by several pools and rooms, whose own sizes may add up to more. When it is full, the pool
 // that holds most of it gives way, and within that pool the party that holds most.
-type Budget struct {
+type Capacity struct {
 	mu    sync.Mutex // for all its pools too
 	size  int
 	used  int // by the rooms, and by what the pools are charged
@@ -25,52 +25,52 @@ type Budget struct {
 	pools         []*Pool // those that are charged for something
 }
 
-// NewBudget returns a budget of this size.
-func NewBudget(size int) *Budget { return &Budget{size: size, stretch: 1} }
+// NewCapacity returns a capacity of this size.
+func NewCapacity(size int) *Capacity { return &Capacity{size: size, stretch: 1} }
 
-// Limit sets the budget's size, and the least that is left for its pools. Its rooms must fit in the difference.
-func (b *Budget) Limit(size, floor int) {
+// Limit sets the capacity's size, and the least that is left for its pools. Its rooms must fit in the difference.
+func (b *Capacity) Limit(size, floor int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.size, b.floor = size, floor
 }
 
-// Stretch makes each later pool so many times the size that it asks for. Call it before any other goroutine uses the budget.
-func (b *Budget) Stretch(times int) { b.stretch = times }
+// Stretch makes each later pool so many times the size that it asks for. Call it before any other goroutine uses the capacity.
+func (b *Capacity) Stretch(times int) { b.stretch = times }
 
-// Stretched returns what a size that suits the least budget becomes in this one.
-func (b *Budget) Stretched(size int) int { return size * b.stretch }
+// Stretched returns what a size that suits the least capacity becomes in this one.
+func (b *Capacity) Stretched(size int) int { return size * b.stretch }
 
-// Pool returns a pool of this size within the budget.
-func (b *Budget) Pool(size int) *Pool { return b.PoolSparing(size, 0) }
+// Pool returns a pool of this size within the capacity.
+func (b *Capacity) Pool(size int) *Pool { return b.PoolSparing(size, 0) }
 
-// PoolSparing is [Budget.Pool] for parties that cannot be made up. What each holds, up to spared, is outside the budget.
+// PoolSparing is [Capacity.Pool] for parties that cannot be made up. What each holds, up to spared, is outside the capacity.
 // So nothing that happens in another pool can take that from it.
-func (b *Budget) PoolSparing(size, spared int) *Pool {
-	return &Pool{budget: b, size: b.Stretched(size), spared: spared}
+func (b *Capacity) PoolSparing(size, spared int) *Pool {
+	return &Pool{capacity: b, size: b.Stretched(size), spared: spared}
 }
 
 // MostSpared is how many parties a crowded pool spares at once. One that comes after those is charged for all that it holds, and can be evicted.
 const MostSpared = 1024
 
-// CrowdedPool is [Budget.PoolSparing] for parties that may be very many. What they are each spared cannot be evicted, but
-// it is taken from what the budget has for all its pools. Beyond that, they are spared so much more among them.
-func (b *Budget) CrowdedPool(size, sparedEach, sparedTogether int) *Pool {
-	return &Pool{budget: b, size: b.Stretched(size), spared: sparedEach, sparedTogether: sparedTogether, crowded: true}
+// CrowdedPool is [Capacity.PoolSparing] for parties that may be very many. What they are each spared cannot be evicted, but
+// it is taken from what the capacity has for all its pools. Beyond that, they are spared so much more among them.
+func (b *Capacity) CrowdedPool(size, sparedEach, sparedTogether int) *Pool {
+	return &Pool{capacity: b, size: b.Stretched(size), spared: sparedEach, sparedTogether: sparedTogether, crowded: true}
 }
 
 // free is negative if the pools must give something up.
-func (b *Budget) free() int {
+func (b *Capacity) free() int {
 	return b.size - b.used - min(b.crowds, max(b.size-b.rooms-b.floor, 0))
 }
 
-func (b *Budget) trim() {
+func (b *Capacity) trim() {
 	for b.free() < 0 && len(b.pools) > 0 {
 		b.victim(0).giveWay()
 	}
 }
 
-func (b *Budget) charge(p *Pool, size int) {
+func (b *Capacity) charge(p *Pool, size int) {
 	if size != 0 && p.charged == 0 {
 		b.pools = append(b.pools, p)
 	}
@@ -82,7 +82,7 @@ func (b *Budget) charge(p *Pool, size int) {
 }
 
 // victim returns the claim that must give way first, among the pools that are charged more than so much, or nil.
-func (b *Budget) victim(above int) *Claim {
+func (b *Capacity) victim(above int) *Claim {
 	var largest *Pool
 	for _, p := range b.pools {
 		if p.charged > above {
@@ -95,17 +95,17 @@ func (b *Budget) victim(above int) *Claim {
 	return largest.root.victim()
 }
 
-// A Room is a part of a budget for work that cannot be evicted. Whoever enters it waits for those who came before,
+// A Room is a part of a capacity for work that cannot be evicted. Whoever enters it waits for those who came before,
 // and then takes what it needs from the pools.
 type Room struct {
-	budget *Budget
-	size   int
-	free   *semaphore.Weighted
+	capacity *Capacity
+	size     int
+	free     *semaphore.Weighted
 }
 
 // Room returns a room of this size.
-func (b *Budget) Room(size int) *Room {
-	return &Room{budget: b, size: size, free: semaphore.NewWeighted(int64(size))}
+func (b *Capacity) Room(size int) *Room {
+	return &Room{capacity: b, size: size, free: semaphore.NewWeighted(int64(size))}
 }
 
 // EnterAfter takes so much of the room, or all of it if that is less, until leave is called.
@@ -119,12 +119,12 @@ func (r *Room) EnterAfter(ctx context.Context, size int, gather func()) (leave f
 	return r.take(size), nil
 }
 
-// TryEnter takes so much of the room if that needs no wait, and if all rooms together then have at most a quarter of the budget.
+// TryEnter takes so much of the room if that needs no wait, and if all rooms together then have at most a quarter of the capacity.
 // It is for work that can do without, so the room need not fit beside the pools' floor when the others are full.
 func (r *Room) TryEnter(size int) (leave func(), entered bool) {
-	r.budget.mu.Lock()
-	isQuiet := r.budget.rooms+size <= r.budget.size/4
-	r.budget.mu.Unlock()
+	r.capacity.mu.Lock()
+	isQuiet := r.capacity.rooms+size <= r.capacity.size/4
+	r.capacity.mu.Unlock()
 	if !isQuiet || !r.free.TryAcquire(int64(size)) {
 		return nil, false
 	}
@@ -133,9 +133,9 @@ func (r *Room) TryEnter(size int) (leave func(), entered bool) {
 
 // take is for one who has been let in.
 func (r *Room) take(size int) (leave func()) {
-	r.budget.reserve(size)
+	r.capacity.reserve(size)
 	return func() {
-		r.budget.reserve(-size)
+		r.capacity.reserve(-size)
 		r.free.Release(int64(size))
 	}
 }
@@ -150,7 +150,7 @@ func (r *Room) Do(ctx context.Context, size int, work func() error) error {
 	return work()
 }
 
-func (b *Budget) reserve(size int) {
+func (b *Capacity) reserve(size int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.used += size

@@ -16,8 +16,8 @@ func fill(p *Pool, owner string) (held *int) {
 	return held
 }
 
-func TestPoolsThatAreAllFilledShareTheirBudget(t *testing.T) {
-	b := NewBudget(90)
+func TestPoolsThatAreAllFilledShareTheirCapacity(t *testing.T) {
+	b := NewCapacity(90)
 	first := fill(b.Pool(80), "flood")
 	if *first != 80 {
 		t.Fatalf("a pool alone holds %d", *first)
@@ -29,7 +29,7 @@ func TestPoolsThatAreAllFilledShareTheirBudget(t *testing.T) {
 }
 
 func TestARoomTakesFromTheFloodAndNotFromWhatIsSpared(t *testing.T) {
-	b := NewBudget(100)
+	b := NewCapacity(100)
 	visitors, known := b.Pool(100), b.PoolSparing(100, 10)
 	visitors.Claim(Owner{"honest"}, 5, func() { t.Error("an honest visitor gave way") })
 	for _, name := range []string{"a", "b", "c", "d"} {
@@ -49,7 +49,7 @@ func TestARoomTakesFromTheFloodAndNotFromWhatIsSpared(t *testing.T) {
 
 func TestACacheGivesWayToARoom(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		b := NewBudget(100)
+		b := NewCapacity(100)
 		c := NewCache[int, bool](b, 50)
 		for key := range 6 {
 			c.Add(key, true, 10)
@@ -69,9 +69,9 @@ func TestACacheGivesWayToARoom(t *testing.T) {
 	})
 }
 
-func TestAFullBudgetLetsNoPartyEvictWhatAnotherIsSpared(t *testing.T) {
+func TestAFullCapacityLetsNoPartyEvictWhatAnotherIsSpared(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		b := NewBudget(10)
+		b := NewCapacity(10)
 		known := b.PoolSparing(100, 5)
 		known.Claim(Owner{"honest"}, 1, func() { t.Error("what is spared gave way") })
 		fill(b.Pool(10), "flood")
@@ -81,7 +81,7 @@ func TestAFullBudgetLetsNoPartyEvictWhatAnotherIsSpared(t *testing.T) {
 }
 
 func TestWhatACrowdIsSparedLeavesThePoolsLessButNeverNothing(t *testing.T) {
-	b := NewBudget(0)
+	b := NewCapacity(0)
 	b.Limit(100, 20)
 	crowd, flood := b.CrowdedPool(1000, 2, 5), fill(b.Pool(100), "flood")
 	join := func(from, to int) {
@@ -103,7 +103,7 @@ func TestWhatACrowdIsSparedLeavesThePoolsLessButNeverNothing(t *testing.T) {
 
 func TestOnlySoManyOfACrowdAreSparedAndTheOthersGiveWay(t *testing.T) {
 	const each, floor = 2, 20
-	b := NewBudget(0)
+	b := NewCapacity(0)
 	b.Limit(4*each*MostSpared, floor)
 	crowd, evicted := b.CrowdedPool(b.size, each, 0), 0
 	var claims []*Claim

@@ -13,8 +13,8 @@ import (
 
 const (
 	maxSeats = 4096
-	// MaxRecords bounds one hospital's set, so that any sum over a panel can be decrypted.
-	MaxRecords = tally.MaxCount / maxSeats
+	// MaxRecords bounds one hospital's set. [MostRecordsInAll] sees to it that any sum over a panel can be decrypted.
+	MaxRecords = MaxProvedRecords
 )
 
 // EnrolmentStatement returns what the class counts of an enrolment must prove.
@@ -108,7 +108,7 @@ func (s *step) enrol(hospital *wire.Hospital, enrol *wire.Enrol) error {
 		return wire.Refuse(wire.Reason_REASON_CONFLICT, "%s has room for %d records in all; enrol fewer", enrol.Panel, training.MaxPanelRecords)
 	}
 	if most := MostRecordsInAll(challenge.Spec, max(len(panel.Seats), int(e.Seat)+1)); enrol.Panel != TrainingPanel(panel.Challenge) && recordsOn(panel)-earlier.GetRecords()+e.Records > most {
-		return wire.Refuse(wire.Reason_REASON_CONFLICT, "%s has room for %d records in all, for the steps of its loss; enrol fewer", enrol.Panel, most)
+		return wire.Refuse(wire.Reason_REASON_CONFLICT, "%s has room for %d records in all, so that their sums can be decrypted; enrol fewer", enrol.Panel, most)
 	}
 	if err := checkFeatureCommitments(enrol, challenge.Spec); err != nil {
 		return err

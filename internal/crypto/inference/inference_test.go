@@ -17,7 +17,7 @@ func TestHonestProofsPass(t *testing.T) {
 		{records: 1, front: true},
 		{records: 2, front: true, strides: Strides{5, 9}},
 		{records: 64, rows: 1, outcomes: 1},
-		{records: 129, strides: Strides{MaxRecords, MaxRecords}},
+		{records: 129, strides: Strides{MaxStride, MaxStride}},
 		{records: 1024, front: true, strides: Strides{1, 7}},
 		{records: 3001, front: true},
 		{records: 5003, strides: Strides{64, 64}, spare: 3000},

@@ -9,7 +9,7 @@ import (
 )
 
 // Strides says how densely a test set is sampled: one record is drawn from each
-// run of this many places. Both are from 1 to [MaxRecords].
+// run of this many places. Both are from 1 to [MaxStride].
 type Strides struct{ Front, Rest int }
 
 // Exact reports whether every record is proved. The coin then plays no part.
@@ -19,7 +19,7 @@ func (s Strides) Exact() bool { return s == Strides{1, 1} }
 // has this many at all its hospitals, at most 2^44. The front gets half of the
 // sample, or all of its records if they are fewer. It is never the sparser.
 func (s Schema) Strides(records, sample uint64) Strides {
-	stride := func(records, sample uint64) int { return int(min(max(ceil(records, max(sample, 1)), 1), MaxRecords)) }
+	stride := func(records, sample uint64) int { return int(min(max(ceil(records, max(sample, 1)), 1), MaxStride)) }
 	if s.FrontPPM == 0 || sample >= records {
 		return Strides{stride(records, sample), stride(records, sample)}
 	}

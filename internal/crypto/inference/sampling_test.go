@@ -123,7 +123,7 @@ func TestBoundHoldsAndIsTight(t *testing.T) {
 func TestStridesDrawNoMoreThanTheSample(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		s := Schema{FrontPPM: rapid.IntRange(0, MaxFrontPPM).Draw(t, "front")}
-		records, sample := rapid.Uint64Range(1, MaxRecords).Draw(t, "records"), rapid.Uint64Range(2, 2*MaxRecords).Draw(t, "sample")
+		records, sample := rapid.Uint64Range(1, MaxStride).Draw(t, "records"), rapid.Uint64Range(2, 2*MaxStride).Draw(t, "sample")
 		strides, front := s.Strides(records, sample), uint64(s.Front(int(records)))
 		drawn := ceil(front, uint64(strides.Front)) + ceil(records-front, uint64(strides.Rest))
 		if drawn > sample || 4*drawn < min(sample, records) || strides.Front > strides.Rest || strides.Exact() != (sample >= records) {

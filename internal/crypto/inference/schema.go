@@ -13,7 +13,8 @@ import (
 
 // The limits of a schema and a test set.
 const (
-	MaxRecords  = 1 << 24
+	MaxRecords  = 1 << 25
+	MaxStride   = 1 << 24
 	MaxFeatures = intmodel.MaxFeatures
 	MaxTables   = intmodel.MaxHeads
 	// MaxCells bounds a table's rows times a model's outcomes in it.

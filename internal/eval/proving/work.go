@@ -72,6 +72,8 @@ func (m *Model) ciphertexts(records int) int {
 const (
 	// longestProof is the most that one report may take one core to prove.
 	longestProof = 10 * time.Minute
+	// mostInOneProof bounds the records that one report proves. No set has more pages than one of this size, so none adds more to a proof.
+	mostInOneProof = 1 << 22
 	// costRecords is the size of the exact proof from which the cost of one record is taken.
 	costRecords = 4096
 	// Beside its proof of inference, a report has its ciphertexts with their row proof, a coin and a signature.
@@ -93,12 +95,12 @@ const RoomForLargest = 1500
 // mostRecords returns on how many records one hospital's report can prove m, or 0 if on none. It leaves
 // room for what the largest test set adds to a proof whatever its sample, and for a sample that is rounded up.
 func (m *Model) mostRecords() int {
-	fixed, err := m.size(ledger.MaxProvedRecords, inference.Strides{Front: ledger.MaxProvedRecords, Rest: ledger.MaxProvedRecords})
+	fixed, err := m.size(mostInOneProof, inference.Strides{Front: mostInOneProof, Rest: mostInOneProof})
 	if err != nil {
 		return 0
 	}
-	room := (wire.MaxReportBytes - otherBytes - bytesPerCiphertext*m.ciphertexts(ledger.MaxProvedRecords) - fixed.Bytes) * 9 / 10
-	return sort.Search(ledger.MaxProvedRecords, func(records int) bool {
+	room := (wire.MaxReportBytes - otherBytes - bytesPerCiphertext*m.ciphertexts(mostInOneProof) - fixed.Bytes) * 9 / 10
+	return sort.Search(mostInOneProof, func(records int) bool {
 		size, err := m.size(records+1, exact)
 		return err != nil || size.Bytes > room || size.Prove > longestProof
 	})

@@ -245,6 +245,12 @@ SCORES ?= 100000
 bench-age: runtime
 	go test -count=1 -v -timeout 0 ./internal/lab/e2e -run OldLedger -aged-scores $(SCORES)
 
+# A final with as many teams as a challenge can have, on real nodes, with every score checked.
+FINALISTS ?= 10000
+.PHONY: test-finalists
+test-finalists: runtime
+	go test -count=1 -v -timeout 0 ./internal/lab/e2e -run ALargeFinal -finalists $(FINALISTS)
+
 # Makes the ledger and receipts that all later code must accept, once for each new version of the rules.
 .PHONY: golden
 golden: runtime

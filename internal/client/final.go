@@ -2,9 +2,11 @@ package client
 
 import (
 	"context"
+	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -35,6 +37,18 @@ func (c *Client) Final(ctx context.Context, challenge string) (*Final, error) {
 		end, err := v.Board(ledger.FinalPanel(challenge))
 		f.Published = int(end.GetRows())
 		return f, err
+	})
+}
+
+// Shortlist starts the final of a closed challenge that the client's key organises, for these teams. It cannot be undone.
+func (c *Client) Shortlist(ctx context.Context, challenge string, teams []string) error {
+	if err := identity.CheckName(challenge); err != nil {
+		return err
+	}
+	entry := &wire.Entry{Step: &wire.Entry_Shortlist{Shortlist: &wire.Shortlist{Challenge: challenge, Teams: teams}}}
+	return c.enact(ctx, entry, aboutChallenge(challenge), func(v *ledger.View) bool {
+		final, _ := v.Final(challenge)
+		return len(final.GetTallies()) > 0 && slices.Equal(slices.Sorted(slices.Values(final.Teams)), slices.Sorted(slices.Values(teams)))
 	})
 }
 

@@ -228,6 +228,8 @@ func (s *scenario) honestEntries(c command) (entries [][]byte) {
 		return who(s.Tick)
 	case "choose": // TEAM TALLY REVISION
 		return [][]byte{s.Choose(w[1], number(w[2]), uint32(number(w[3])))}
+	case "shortlist": // CHALLENGE TEAM...
+		return [][]byte{s.Shortlist(w[1], w[2:]...)}
 	case "enrol-final": // HOSPITALS CHALLENGE
 		return who(func(h uint32) []byte { return s.EnrolFinal(ledgertest.HospitalName(h), w[2], 10) })
 	case "sample": // PARTS CHALLENGE, with file= for another than the one admitted
@@ -292,12 +294,13 @@ func (s *scenario) vouch(c command) *wire.Vouch {
 	return v
 }
 
-// spec takes k=, silence=, stall=, final= for its patience, sample=LETTER, noise=TEAMSxSCORES with budget= and left=, records=FIRST, and opens= and closes= after the founding.
+// spec takes k=, silence=, stall=, final= for its patience, shortlist=, sample=LETTER, noise=TEAMSxSCORES with budget= and left=, records=FIRST, and opens= and closes= after the founding.
 func (s *scenario) spec(name string, c command) *wire.ChallengeSpec {
 	spec := s.Spec(name)
 	spec.MinHospitals = uint32(number(c.option("k", "5")))
 	spec.SilenceMs, spec.StallMs = uint32(millis(c.option("silence", "10s"))), uint32(millis(c.option("stall", "60s")))
 	spec.FinalPatienceMs = uint32(millis(c.option("final", "0s")))
+	spec.FinalShortlist = uint32(number(c.option("shortlist", "0")))
 	for name, timeMs := range map[string]*int64{"opens": &spec.OpensMs, "closes": &spec.ClosesMs} {
 		if after, ok := c.options[name]; ok {
 			*timeMs = ledgertest.Founded.UnixMilli() + millis(after)

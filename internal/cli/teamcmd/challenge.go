@@ -154,7 +154,11 @@ func (c *challengeInfo) writeTimes(w io.Writer) {
 		fmt.Fprintf(w, "amended\t%s\n", at.Format(cli.TimeFormat))
 	}
 	if c.HasFinal() && !c.admitted.GetWithdrawn() {
-		fmt.Fprintln(w, "final\tafter the close, on other records; see \"tallyboard final\"")
+		var whom string
+		if c.FinalShortlist > 0 {
+			whom = fmt.Sprintf(", for at most %d teams that the organiser names", c.FinalShortlist)
+		}
+		fmt.Fprintf(w, "final\tafter the close, on other records%s; see \"tallyboard final\"\n", whom)
 	}
 }
 

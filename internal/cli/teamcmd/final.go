@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyboard/tallyboard/internal/cli"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -13,7 +15,7 @@ import (
 )
 
 func (a *app) final() *cobra.Command {
-	return cli.Group("final", "Choose a model for a challenge's blind final, or see where that stands", a.finalChoose(), a.finalShow())
+	return cli.Group("final", "Choose a model for a challenge's blind final, or see where that stands", a.finalChoose(), a.finalShortlist(), a.finalShow())
 }
 
 func (a *app) finalChoose() *cobra.Command {
@@ -44,6 +46,9 @@ type finalInfo struct {
 	Challenge string       `json:"challenge"`
 	Phase     ledger.Phase `json:"phase"`
 	Hospitals []string     `json:"hospitals"`
+	// Shortlist is the most teams that the organiser may name, or 0 if all are in. Until it has, Finalists has all that have submitted.
+	Shortlist       uint32 `json:"shortlist,omitempty"`
+	AwaitsShortlist bool   `json:"awaits_shortlist,omitempty"`
 	// Cohort is empty until the finalists are sealed.
 	Cohort    []string   `json:"cohort"`
 	Finalists []finalist `json:"finalists"`
@@ -55,6 +60,8 @@ type finalInfo struct {
 	Chosen  bool   `json:"chosen,omitempty"`
 	// EnteredSetAside means that the members set that submission aside, so that it gets no score in the final.
 	EnteredSetAside bool `json:"entered_set_aside,omitempty"`
+	// NotShortlisted means that the final has begun without that team.
+	NotShortlisted bool `json:"not_shortlisted,omitempty"`
 }
 
 type finalist struct {
@@ -86,6 +93,7 @@ func readFinal(ctx context.Context, c *cli.Connection, challenge string) (*final
 	info := &finalInfo{
 		Challenge: challenge, Phase: ledger.PhaseOf(final.Challenge), Published: final.Published,
 		Hospitals: []string{}, Cohort: []string{}, Finalists: []finalist{},
+		Shortlist: final.Challenge.Spec.FinalShortlist, AwaitsShortlist: ledger.AwaitsShortlist(final.Challenge, final.Final),
 	}
 	for _, seat := range final.Panel.Seats {
 		info.Hospitals = append(info.Hospitals, seat.Hospital)
@@ -96,19 +104,8 @@ func readFinal(ctx context.Context, c *cli.Connection, challenge string) (*final
 	for _, team := range final.Teams {
 		info.Finalists = append(info.Finalists, finalist{Team: team})
 	}
-	for i, number := range final.Tallies {
-		info.Finalists[i].Tally = number
-		if final.Published == len(final.Tallies) {
-			continue
-		}
-		status, err := c.TallyStatus(ctx, number)
-		if err != nil {
-			return nil, err
-		}
-		if status.Stage == ledger.SetAside {
-			info.Finalists[i].SetAside = true
-			info.SetAside++
-		}
+	if err := info.readFinalists(ctx, c, final.Tallies); err != nil {
+		return nil, err
 	}
 	if c.Key == nil || info.Phase == ledger.Withdrawn {
 		return info, nil
@@ -122,12 +119,38 @@ func readFinal(ctx context.Context, c *cli.Connection, challenge string) (*final
 	if err != nil || info.Entered == 0 {
 		return info, err
 	}
+	info.NotShortlisted = !slices.Contains(final.Teams, team.Card.Name)
 	entered, err := c.TallyStatus(ctx, info.Entered)
 	if err != nil {
 		return nil, err
 	}
 	info.EnteredSetAside = entered.Stage == ledger.SetAside
 	return info, nil
+}
+
+// readFinalists finds those that were set aside.
+func (f *finalInfo) readFinalists(ctx context.Context, c *cli.Connection, tallies []uint64) error {
+	const atOnce = 32
+	reading, ctx := errgroup.WithContext(ctx)
+	reading.SetLimit(atOnce)
+	for i, number := range tallies {
+		f.Finalists[i].Tally = number
+		if f.Published == len(tallies) {
+			continue
+		}
+		reading.Go(func() error {
+			status, err := c.TallyStatus(ctx, number)
+			f.Finalists[i].SetAside = err == nil && status.Stage == ledger.SetAside
+			return err
+		})
+	}
+	err := reading.Wait()
+	for _, finalist := range f.Finalists {
+		if finalist.SetAside {
+			f.SetAside++
+		}
+	}
+	return err
 }
 
 func (f *finalInfo) stage() string {
@@ -138,6 +161,10 @@ func (f *finalInfo) stage() string {
 	switch {
 	case f.Phase == ledger.Withdrawn:
 		return "there is none, since the challenge was withdrawn"
+	case f.AwaitsShortlist:
+		return fmt.Sprintf("waits for the organiser to name at most %d teams, with \"tallyboard final shortlist\"", f.Shortlist)
+	case f.Phase != ledger.Closed && f.Shortlist > 0:
+		return fmt.Sprintf("starts after the close, for at most %d teams that the organiser names", f.Shortlist)
 	case f.Phase != ledger.Closed:
 		return "starts at the close"
 	case len(f.Finalists) == 0:
@@ -152,7 +179,9 @@ func (f *finalInfo) stage() string {
 
 func (f *finalInfo) write(w io.Writer) {
 	fmt.Fprintf(w, "final of\t%s\nstage\t%s\nhospitals\t%d: %s\nteams\t%d\n", f.Challenge, f.stage(), len(f.Hospitals), cli.Few(f.Hospitals), len(f.Finalists))
-	if f.Chosen {
+	if f.NotShortlisted {
+		fmt.Fprintln(w, "you send\tnothing, since the team is not on the shortlist")
+	} else if f.Chosen {
 		fmt.Fprintf(w, "you send\tsubmission %d, which you chose\n", f.Entered)
 	} else if f.Entered != 0 {
 		fmt.Fprintf(w, "you send\tsubmission %d, your latest, since you have not run \"tallyboard final choose\"\n", f.Entered)
@@ -160,7 +189,7 @@ func (f *finalInfo) write(w io.Writer) {
 	if f.EnteredSetAside && f.Phase != ledger.Closed {
 		fmt.Fprintln(w, "\nThat submission was set aside, and will get no score. Send another with \"tallyboard final choose\" before the close.")
 	}
-	if f.Phase != ledger.Closed || len(f.Finalists) == 0 {
+	if f.Phase != ledger.Closed || len(f.Finalists) == 0 || f.AwaitsShortlist {
 		return
 	}
 	fmt.Fprintln(w, "\nTEAM\tIN THE FINAL AS")

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyboard/tallyboard/internal/cli"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/verify/board"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
@@ -44,6 +45,8 @@ Once the hospitals are back, a score that left some out is scored again, and the
 		if *final {
 			if f, err := c.Final(ctx, challenge); err == nil && f.Challenge.Withdrawn {
 				a.Note("warning: %s was withdrawn, so its final will have no scores.", challenge)
+			} else if err == nil && ledger.AwaitsShortlist(f.Challenge, f.Final) {
+				a.Note("warning: the final waits for its organiser's shortlist.")
 			} else if err == nil && len(b.Scores) < len(f.Teams) {
 				a.Note("warning: %d of %d finalists have a score; \"tallyboard final show\" says more.", len(b.Scores), len(f.Teams))
 			}

@@ -46,6 +46,7 @@ func (r *Record) teamChanged(at *wire.Checkpoint, old, team *wire.Team) {
 func (r *Record) checkFinals(scores []*wire.Tally) Check {
 	c := Check{Name: "finals", Findings: slices.Clone(r.choices.Findings)}
 	due := map[string]*wire.Tally{} // the submission that each team sends, by panel and team
+	began := map[string][]uint64{}  // the height at which each finalist did, by challenge
 	cohorts, finalists := map[string][]uint32{}, 0
 	for _, t := range scores {
 		name := submissionOf(t).Challenge
@@ -62,6 +63,10 @@ func (r *Record) checkFinals(scores []*wire.Tally) Check {
 		}
 		delete(due, place)
 		finalists++
+		began[name] = append(began[name], t.Saved.GetHeight())
+		if most := int(challenge.GetSpec().GetFinalShortlist()); (most > 0 && len(began[name]) > most) || began[name][0] != t.Saved.GetHeight() {
+			c.find("tally %d joined the final of %s late, or beyond its shortlist", t.Number, name)
+		}
 		if cohorts[name] == nil {
 			cohorts[name] = t.Seal.GetCohort()
 		}
@@ -70,9 +75,11 @@ func (r *Record) checkFinals(scores []*wire.Tally) Check {
 		}
 	}
 	for _, place := range slices.Sorted(maps.Keys(due)) {
-		c.find("%s is missing from its final", due[place].Team)
+		if r.challenges[submissionOf(due[place]).Challenge].Spec.FinalShortlist == 0 {
+			c.find("%s is missing from its final", due[place].Team)
+		}
 	}
-	c.Claim = fmt.Sprintf("each of %d finalists is what its team had chosen by the close, or else its latest; no team is missing, and each final has one cohort", finalists)
+	c.Claim = fmt.Sprintf("each of %d finalists is what its team had chosen by the close, or else its latest; no team is missing, unless the terms have a shortlist, and each final has one cohort", finalists)
 	return c
 }
 

@@ -77,6 +77,8 @@ type File struct {
 	Closes        *Time  `toml:"closes" json:"closes"`
 	Final         *bool  `toml:"final" json:"final"` // by default, whether there is a close
 	FinalPatience string `toml:"final_patience,omitempty" json:"final_patience,omitempty"`
+	// FinalShortlist is the most teams that the organiser may name for the final. With 0, every team that has submitted is in it.
+	FinalShortlist uint32 `toml:"final_shortlist,omitzero" json:"final_shortlist,omitempty"`
 
 	// Sample is the path of a file. SampleHashes can stand in its place, once that is on the ledger.
 	Sample       string        `toml:"sample,omitempty" json:"-"`
@@ -270,6 +272,7 @@ func FileOf(spec *wire.ChallengeSpec) *File {
 		SameRecordsAs:      spec.SameRecordsAs,
 		Final:              new(ledger.HasFinal(spec)),
 		FinalPatience:      patienceOf(spec),
+		FinalShortlist:     spec.FinalShortlist,
 		SampleHashes:       hashesOf(spec.Sample),
 		Subgroups:          groupingsOf(spec),
 		MinSubgroupRecords: spec.MinSubgroupRecords,

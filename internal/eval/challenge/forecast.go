@@ -80,7 +80,7 @@ func NewForecast(spec *wire.ChallengeSpec, p Population) (*Forecast, error) {
 	}
 	clear, noisy := scoredWith(counts, 0, 0), scoredWith(counts, width, p.Hospitals)
 	exact := clear.Overall()
-	final := scoredWith(counts, ledger.SizeFinalNoise(spec, p.Hospitals, int(spec.Noise.Teams)).Width, p.Hospitals)
+	final := scoredWith(counts, ledger.SizeFinalNoise(spec, p.Hospitals, ledger.MostFinalists(spec)).Width, p.Hospitals)
 	for _, name := range forecastMetrics(spec) {
 		e := ExpectedError{Metric: name, Noise: noisy.NoiseError(name)}
 		if interval, ok := exact.Intervals[name]; ok {

@@ -54,7 +54,7 @@ func binsFor(rarer, sigma float64) uint32 {
 func (f *File) fitBinsToNoise(spec *wire.ChallengeSpec, given []Target) {
 	hospitals := max(UsualHospitals, int(spec.MinHospitals))
 	sigma := ledger.SizeNoise(spec, hospitals).Width.Sigma(hospitals)
-	finalSigma := ledger.SizeFinalNoise(spec, hospitals, int(spec.Noise.Teams)).Width.Sigma(hospitals)
+	finalSigma := ledger.SizeFinalNoise(spec, hospitals, ledger.MostFinalists(spec)).Width.Sigma(hospitals)
 	labels := f.sampleLabels(spec)
 	for i, t := range spec.Targets {
 		if given[i].Bins != nil || t.Bins == 0 || target.TypeOf(t) == target.Numeric {

@@ -55,7 +55,7 @@ func (f *File) HasFinal() bool {
 }
 
 func (f *File) setTimes(spec *wire.ChallengeSpec) (err error) {
-	spec.OpensMs, spec.ClosesMs = f.Opens.ms(), f.Closes.ms()
+	spec.OpensMs, spec.ClosesMs, spec.FinalShortlist = f.Opens.ms(), f.Closes.ms(), f.FinalShortlist
 	if f.HasFinal() {
 		spec.FinalPatienceMs, err = milliseconds("final_patience", f.FinalPatience, max(defaultFinalPatience, time.Duration(spec.StallMs)*time.Millisecond))
 		spec.FinalPatienceMs = max(spec.FinalPatienceMs, 1) // too short, where 0 would mean no final

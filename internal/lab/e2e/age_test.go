@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -81,8 +80,7 @@ func (c *cluster) timeStart(n *local.Node, lines ...string) (report string) {
 		})
 		report += fmt.Sprintf("%q after %.1f s, ", line, time.Since(began).Seconds())
 	}
-	status := lt.Must(os.ReadFile(fmt.Sprintf("/proc/%d/status", n.PID())))
-	return fmt.Sprintf("%speak memory %s", report, regexp.MustCompile(`VmHWM:\s*(.*)`).FindSubmatch(status)[1])
+	return fmt.Sprintf("%speak memory %s", report, peakMemoryOf(n))
 }
 
 func folderBytes(dir string) (size int64) {

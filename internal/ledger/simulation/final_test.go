@@ -25,6 +25,9 @@ func (k kind) setTimes(spec *wire.ChallengeSpec, nowMs int64) {
 	spec.ClosesMs = nowMs + closesAfterMs
 	if spec.Name == challenges[0] {
 		spec.FinalPatienceMs = spec.StallMs
+		if k.shortlist {
+			spec.FinalShortlist = uint32(len(teams) - 1)
+		}
 	} else if !k.changing { // hospitals here do not enrol again under a new key
 		spec.OpensMs = nowMs + opensAfterMs
 	}
@@ -53,6 +56,9 @@ func (w *world) timekeepersAct() {
 		if w.turn >= m.pausedTill && slices.ContainsFunc(w.agenda.Timetable, due) {
 			w.send(parcel{entry: w.Tick(m.id)})
 		}
+	}
+	if w.shortlist && w.chance(30) { // the organiser names any teams at any time, and some twice
+		w.send(parcel{entry: w.Shortlist(challenges[0], []string{pick(w, teams...), pick(w, teams...)}[w.rand.IntN(2):]...)})
 	}
 	if team := pick(w, teams...); w.agenda.Tallies > 0 && !w.healed() && w.chance(30) {
 		revision := ledger.EntrantOf(ledgertest.Must(w.view.TeamNamed(team)), challenges[0]).GetRevision()

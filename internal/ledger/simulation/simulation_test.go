@@ -50,6 +50,10 @@ func TestSchedulesWithChangesAndTraining(t *testing.T) {
 }
 
 // The seeds that are added once came to the case of [TestNeitherTheRuleNorItsTwinLeavesOutSetsThatOverlap].
+func TestSchedulesWithAShortlist(t *testing.T) {
+	playAll(t, seeds(20), kind{timed: true, noisy: true, shortlist: true}, "finalists sealed")
+}
+
 func TestSchedulesWithTimesAndFinals(t *testing.T) {
 	playAll(t, seeds(80, 3807082099331267042, 2436981740041556491), kind{timed: true}, "submissions that missed the close", "finalists that were not the latest",
 		"finals that left a hospital out", "finalists postponed, and sealed later")

@@ -27,6 +27,7 @@ type leaderboard struct {
 	Search    string
 	NotProved []string
 	Entrants  uint64 // how many scores a final is to have
+	Shortlist uint64 // the most teams in a final whose shortlist has yet to be named
 
 	request *http.Request
 }
@@ -104,6 +105,9 @@ func (s *Site) leaderboard(v *visit, c *summary) (*response, error) {
 			return nil, err
 		}
 		c.Tab, l.Entrants = "final", uint64(len(final.Teams))
+		if len(final.Tallies) == 0 {
+			l.Shortlist = uint64(c.FinalShortlist)
+		}
 	}
 	asked := l.Param("cohort")
 	if b.hasReplaced(asked) {

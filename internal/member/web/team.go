@@ -118,6 +118,8 @@ type entry struct {
 	Entered  uint64
 	SetAside bool        // that submission was
 	Finalist *submission // from the close
+	// Shortlist means that the final is for one, and LeftOut that it has begun without the team.
+	Shortlist, LeftOut bool
 }
 
 func entriesOf(v *ledger.View, team *wire.Team) (entries []entry, _ error) {
@@ -138,6 +140,7 @@ func entriesOf(v *ledger.View, team *wire.Team) (entries []entry, _ error) {
 			return nil, err
 		}
 		e := entry{Entrant: entrant, Entered: entered.Number, SetAside: entered.Dropped != nil}
+		e.Shortlist, e.LeftOut = admitted.Spec.FinalShortlist > 0, !slices.Contains(final.Teams, team.Card.Name)
 		if i := slices.Index(final.Teams, team.Card.Name); i >= 0 && i < len(final.Tallies) {
 			e.Finalist, err = submissionOf(v, final.Tallies[i])
 			if err != nil {

@@ -712,6 +712,7 @@ type Entry struct {
 	//	*Entry_Tick
 	//	*Entry_SamplePart
 	//	*Entry_Choose
+	//	*Entry_Shortlist
 	//	*Entry_Unreachable
 	//	*Entry_NoReport
 	//	*Entry_TwoCommitments
@@ -953,6 +954,15 @@ func (x *Entry) GetChoose() *Choose {
 	return nil
 }
 
+func (x *Entry) GetShortlist() *Shortlist {
+	if x != nil {
+		if x, ok := x.Step.(*Entry_Shortlist); ok {
+			return x.Shortlist
+		}
+	}
+	return nil
+}
+
 func (x *Entry) GetUnreachable() *Unreachable {
 	if x != nil {
 		if x, ok := x.Step.(*Entry_Unreachable); ok {
@@ -1082,6 +1092,10 @@ type Entry_Choose struct {
 	Choose *Choose `protobuf:"bytes,32,opt,name=choose,proto3,oneof"` // by a team
 }
 
+type Entry_Shortlist struct {
+	Shortlist *Shortlist `protobuf:"bytes,2700,opt,name=shortlist,proto3,oneof"` // by an organiser
+}
+
 type Entry_Unreachable struct {
 	Unreachable *Unreachable `protobuf:"bytes,100,opt,name=unreachable,proto3,oneof"` // by a member
 }
@@ -1141,6 +1155,8 @@ func (*Entry_Tick) isEntry_Step() {}
 func (*Entry_SamplePart) isEntry_Step() {}
 
 func (*Entry_Choose) isEntry_Step() {}
+
+func (*Entry_Shortlist) isEntry_Step() {}
 
 func (*Entry_Unreachable) isEntry_Step() {}
 
@@ -1915,6 +1931,7 @@ type ChallengeSpec struct {
 	Groupings          []*Grouping `protobuf:"bytes,33,rep,name=groupings,proto3" json:"groupings,omitempty"`
 	MinSubgroupRecords uint32      `protobuf:"varint,34,opt,name=min_subgroup_records,json=minSubgroupRecords,proto3" json:"min_subgroup_records,omitempty"` // that each hospital holds of each subgroup
 	FinalPatienceMs    uint32      `protobuf:"varint,35,opt,name=final_patience_ms,json=finalPatienceMs,proto3" json:"final_patience_ms,omitempty"`          // the stall time in its final; 0 if it has none
+	FinalShortlist     uint32      `protobuf:"varint,2701,opt,name=final_shortlist,json=finalShortlist,proto3" json:"final_shortlist,omitempty"`             // if not 0, the final waits for its organiser to name at most so many teams
 	Noise              *Noise      `protobuf:"bytes,80,opt,name=noise,proto3" json:"noise,omitempty"`                                                        // unset if scores are exact counts
 	SameRecordsAs      string      `protobuf:"bytes,220,opt,name=same_records_as,json=sameRecordsAs,proto3" json:"same_records_as,omitempty"`                // the first challenge on these records, if this is a later one
 	unknownFields      protoimpl.UnknownFields
@@ -2164,6 +2181,13 @@ func (x *ChallengeSpec) GetMinSubgroupRecords() uint32 {
 func (x *ChallengeSpec) GetFinalPatienceMs() uint32 {
 	if x != nil {
 		return x.FinalPatienceMs
+	}
+	return 0
+}
+
+func (x *ChallengeSpec) GetFinalShortlist() uint32 {
+	if x != nil {
+		return x.FinalShortlist
 	}
 	return 0
 }
@@ -3250,6 +3274,59 @@ func (x *Choose) GetRevision() uint32 {
 	return 0
 }
 
+// Shortlist names the teams that go to a final, and starts it.
+type Shortlist struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Challenge     string                 `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	Teams         []string               `protobuf:"bytes,2,rep,name=teams,proto3" json:"teams,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Shortlist) Reset() {
+	*x = Shortlist{}
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Shortlist) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Shortlist) ProtoMessage() {}
+
+func (x *Shortlist) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Shortlist.ProtoReflect.Descriptor instead.
+func (*Shortlist) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *Shortlist) GetChallenge() string {
+	if x != nil {
+		return x.Challenge
+	}
+	return ""
+}
+
+func (x *Shortlist) GetTeams() []string {
+	if x != nil {
+		return x.Teams
+	}
+	return nil
+}
+
 // Dealing is a member's message in key generation.
 type Dealing struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -3265,7 +3342,7 @@ type Dealing struct {
 
 func (x *Dealing) Reset() {
 	*x = Dealing{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3277,7 +3354,7 @@ func (x *Dealing) String() string {
 func (*Dealing) ProtoMessage() {}
 
 func (x *Dealing) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3290,7 +3367,7 @@ func (x *Dealing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dealing.ProtoReflect.Descriptor instead.
 func (*Dealing) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{32}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Dealing) GetCeremony() uint32 {
@@ -3359,7 +3436,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3371,7 +3448,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3384,7 +3461,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{33}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Vouch) GetOffers() []*OfferRef {
@@ -3461,7 +3538,7 @@ type OfferRef struct {
 
 func (x *OfferRef) Reset() {
 	*x = OfferRef{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3473,7 +3550,7 @@ func (x *OfferRef) String() string {
 func (*OfferRef) ProtoMessage() {}
 
 func (x *OfferRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3486,7 +3563,7 @@ func (x *OfferRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferRef.ProtoReflect.Descriptor instead.
 func (*OfferRef) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{34}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *OfferRef) GetSubmission() *Signed {
@@ -3517,7 +3594,7 @@ type ProofDue struct {
 
 func (x *ProofDue) Reset() {
 	*x = ProofDue{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3529,7 +3606,7 @@ func (x *ProofDue) String() string {
 func (*ProofDue) ProtoMessage() {}
 
 func (x *ProofDue) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3542,7 +3619,7 @@ func (x *ProofDue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofDue.ProtoReflect.Descriptor instead.
 func (*ProofDue) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{35}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ProofDue) GetIntegerModel() []byte {
@@ -3591,7 +3668,7 @@ type Sampling struct {
 
 func (x *Sampling) Reset() {
 	*x = Sampling{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3603,7 +3680,7 @@ func (x *Sampling) String() string {
 func (*Sampling) ProtoMessage() {}
 
 func (x *Sampling) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3616,7 +3693,7 @@ func (x *Sampling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sampling.ProtoReflect.Descriptor instead.
 func (*Sampling) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{36}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Sampling) GetStride() uint32 {
@@ -3646,7 +3723,7 @@ type ResultCommitment struct {
 
 func (x *ResultCommitment) Reset() {
 	*x = ResultCommitment{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3658,7 +3735,7 @@ func (x *ResultCommitment) String() string {
 func (*ResultCommitment) ProtoMessage() {}
 
 func (x *ResultCommitment) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3671,7 +3748,7 @@ func (x *ResultCommitment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultCommitment.ProtoReflect.Descriptor instead.
 func (*ResultCommitment) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{37}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ResultCommitment) GetTally() uint64 {
@@ -3720,7 +3797,7 @@ type CoinAnswer struct {
 
 func (x *CoinAnswer) Reset() {
 	*x = CoinAnswer{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3732,7 +3809,7 @@ func (x *CoinAnswer) String() string {
 func (*CoinAnswer) ProtoMessage() {}
 
 func (x *CoinAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3745,7 +3822,7 @@ func (x *CoinAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoinAnswer.ProtoReflect.Descriptor instead.
 func (*CoinAnswer) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{38}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CoinAnswer) GetRoot() []byte {
@@ -3810,7 +3887,7 @@ type Coin struct {
 
 func (x *Coin) Reset() {
 	*x = Coin{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3822,7 +3899,7 @@ func (x *Coin) String() string {
 func (*Coin) ProtoMessage() {}
 
 func (x *Coin) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3835,7 +3912,7 @@ func (x *Coin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coin.ProtoReflect.Descriptor instead.
 func (*Coin) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{39}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Coin) GetSharing() uint32 {
@@ -3877,7 +3954,7 @@ type TwoCommitments struct {
 
 func (x *TwoCommitments) Reset() {
 	*x = TwoCommitments{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3889,7 +3966,7 @@ func (x *TwoCommitments) String() string {
 func (*TwoCommitments) ProtoMessage() {}
 
 func (x *TwoCommitments) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3902,7 +3979,7 @@ func (x *TwoCommitments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TwoCommitments.ProtoReflect.Descriptor instead.
 func (*TwoCommitments) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{40}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *TwoCommitments) GetFirst() *Signed {
@@ -3933,7 +4010,7 @@ type ReportRef struct {
 
 func (x *ReportRef) Reset() {
 	*x = ReportRef{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[41]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3945,7 +4022,7 @@ func (x *ReportRef) String() string {
 func (*ReportRef) ProtoMessage() {}
 
 func (x *ReportRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[41]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3958,7 +4035,7 @@ func (x *ReportRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRef.ProtoReflect.Descriptor instead.
 func (*ReportRef) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{41}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ReportRef) GetTally() uint64 {
@@ -4014,7 +4091,7 @@ type ShareRef struct {
 
 func (x *ShareRef) Reset() {
 	*x = ShareRef{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[42]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4026,7 +4103,7 @@ func (x *ShareRef) String() string {
 func (*ShareRef) ProtoMessage() {}
 
 func (x *ShareRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[42]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4039,7 +4116,7 @@ func (x *ShareRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRef.ProtoReflect.Descriptor instead.
 func (*ShareRef) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{42}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ShareRef) GetTally() uint64 {
@@ -4078,7 +4155,7 @@ type Decryption struct {
 
 func (x *Decryption) Reset() {
 	*x = Decryption{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4090,7 +4167,7 @@ func (x *Decryption) String() string {
 func (*Decryption) ProtoMessage() {}
 
 func (x *Decryption) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4103,7 +4180,7 @@ func (x *Decryption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decryption.ProtoReflect.Descriptor instead.
 func (*Decryption) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{43}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Decryption) GetTally() uint64 {
@@ -4165,7 +4242,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4177,7 +4254,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4190,7 +4267,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{44}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Enrol) GetPanel() string {
@@ -4262,7 +4339,7 @@ type Working struct {
 
 func (x *Working) Reset() {
 	*x = Working{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4274,7 +4351,7 @@ func (x *Working) String() string {
 func (*Working) ProtoMessage() {}
 
 func (x *Working) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4287,7 +4364,7 @@ func (x *Working) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Working.ProtoReflect.Descriptor instead.
 func (*Working) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{45}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Working) GetSeenHeight() uint64 {
@@ -4329,7 +4406,7 @@ type Unreachable struct {
 
 func (x *Unreachable) Reset() {
 	*x = Unreachable{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4341,7 +4418,7 @@ func (x *Unreachable) String() string {
 func (*Unreachable) ProtoMessage() {}
 
 func (x *Unreachable) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4354,7 +4431,7 @@ func (x *Unreachable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unreachable.ProtoReflect.Descriptor instead.
 func (*Unreachable) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{46}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Unreachable) GetHospitals() []string {
@@ -4382,7 +4459,7 @@ type NoReport struct {
 
 func (x *NoReport) Reset() {
 	*x = NoReport{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4394,7 +4471,7 @@ func (x *NoReport) String() string {
 func (*NoReport) ProtoMessage() {}
 
 func (x *NoReport) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4407,7 +4484,7 @@ func (x *NoReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoReport.ProtoReflect.Descriptor instead.
 func (*NoReport) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{47}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *NoReport) GetHospital() string {
@@ -4435,7 +4512,7 @@ type Invite struct {
 
 func (x *Invite) Reset() {
 	*x = Invite{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4447,7 +4524,7 @@ func (x *Invite) String() string {
 func (*Invite) ProtoMessage() {}
 
 func (x *Invite) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4460,7 +4537,7 @@ func (x *Invite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invite.ProtoReflect.Descriptor instead.
 func (*Invite) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{48}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Invite) GetChallenge() string {
@@ -4497,7 +4574,7 @@ type IssueCodes struct {
 
 func (x *IssueCodes) Reset() {
 	*x = IssueCodes{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4509,7 +4586,7 @@ func (x *IssueCodes) String() string {
 func (*IssueCodes) ProtoMessage() {}
 
 func (x *IssueCodes) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4522,7 +4599,7 @@ func (x *IssueCodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueCodes.ProtoReflect.Descriptor instead.
 func (*IssueCodes) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{49}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *IssueCodes) GetChallenge() string {
@@ -4568,7 +4645,7 @@ type WithdrawCodes struct {
 
 func (x *WithdrawCodes) Reset() {
 	*x = WithdrawCodes{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4580,7 +4657,7 @@ func (x *WithdrawCodes) String() string {
 func (*WithdrawCodes) ProtoMessage() {}
 
 func (x *WithdrawCodes) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4593,7 +4670,7 @@ func (x *WithdrawCodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawCodes.ProtoReflect.Descriptor instead.
 func (*WithdrawCodes) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{50}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *WithdrawCodes) GetChallenge() string {
@@ -4655,7 +4732,7 @@ type Redemption struct {
 
 func (x *Redemption) Reset() {
 	*x = Redemption{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4667,7 +4744,7 @@ func (x *Redemption) String() string {
 func (*Redemption) ProtoMessage() {}
 
 func (x *Redemption) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4680,7 +4757,7 @@ func (x *Redemption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redemption.ProtoReflect.Descriptor instead.
 func (*Redemption) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{51}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Redemption) GetCode() []byte {
@@ -4706,7 +4783,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4718,7 +4795,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4731,7 +4808,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{52}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Open) GetChallenge() string {
@@ -4760,7 +4837,7 @@ type Submission struct {
 
 func (x *Submission) Reset() {
 	*x = Submission{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[53]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4772,7 +4849,7 @@ func (x *Submission) String() string {
 func (*Submission) ProtoMessage() {}
 
 func (x *Submission) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[53]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4785,7 +4862,7 @@ func (x *Submission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submission.ProtoReflect.Descriptor instead.
 func (*Submission) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{53}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Submission) GetChallenge() string {
@@ -4855,7 +4932,7 @@ type Bins struct {
 
 func (x *Bins) Reset() {
 	*x = Bins{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[54]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4867,7 +4944,7 @@ func (x *Bins) String() string {
 func (*Bins) ProtoMessage() {}
 
 func (x *Bins) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[54]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4880,7 +4957,7 @@ func (x *Bins) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bins.ProtoReflect.Descriptor instead.
 func (*Bins) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{54}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Bins) GetEdges() []float32 {
@@ -4930,7 +5007,7 @@ type Consent struct {
 
 func (x *Consent) Reset() {
 	*x = Consent{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[55]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4942,7 +5019,7 @@ func (x *Consent) String() string {
 func (*Consent) ProtoMessage() {}
 
 func (x *Consent) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[55]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4955,7 +5032,7 @@ func (x *Consent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consent.ProtoReflect.Descriptor instead.
 func (*Consent) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{55}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Consent) GetPanel() string {
@@ -4994,7 +5071,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[56]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5006,7 +5083,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[56]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5019,7 +5096,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{56}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Policy) GetAnyTeam() bool {
@@ -5090,7 +5167,7 @@ type JobSpec struct {
 
 func (x *JobSpec) Reset() {
 	*x = JobSpec{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[57]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5102,7 +5179,7 @@ func (x *JobSpec) String() string {
 func (*JobSpec) ProtoMessage() {}
 
 func (x *JobSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[57]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5115,7 +5192,7 @@ func (x *JobSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobSpec.ProtoReflect.Descriptor instead.
 func (*JobSpec) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{57}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *JobSpec) GetChallenge() string {
@@ -5225,7 +5302,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[58]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5237,7 +5314,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[58]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5250,7 +5327,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{58}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Stop) GetJob() []byte {
@@ -5276,7 +5353,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[59]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5288,7 +5365,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[59]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5301,7 +5378,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{59}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Report) GetTally() uint64 {
@@ -5368,7 +5445,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[60]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5380,7 +5457,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[60]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5393,7 +5470,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{60}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Share) GetTally() uint64 {
@@ -5450,7 +5527,7 @@ type ShareSet struct {
 
 func (x *ShareSet) Reset() {
 	*x = ShareSet{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[61]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5462,7 +5539,7 @@ func (x *ShareSet) String() string {
 func (*ShareSet) ProtoMessage() {}
 
 func (x *ShareSet) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[61]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5475,7 +5552,7 @@ func (x *ShareSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareSet.ProtoReflect.Descriptor instead.
 func (*ShareSet) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{61}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ShareSet) GetShares() []*Signed {
@@ -5538,7 +5615,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\fendorsements\x18\x02 \x03(\v2\x1a.tallyboard.v1.EndorsementR\fendorsements\"C\n" +
 	"\vEndorsement\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x84\v\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xbf\v\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1d\n" +
 	"\n" +
@@ -5565,7 +5642,8 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x04tick\x18\x1e \x01(\v2\x13.tallyboard.v1.TickH\x00R\x04tick\x12<\n" +
 	"\vsample_part\x18\x1f \x01(\v2\x19.tallyboard.v1.SamplePartH\x00R\n" +
 	"samplePart\x12/\n" +
-	"\x06choose\x18  \x01(\v2\x15.tallyboard.v1.ChooseH\x00R\x06choose\x12>\n" +
+	"\x06choose\x18  \x01(\v2\x15.tallyboard.v1.ChooseH\x00R\x06choose\x129\n" +
+	"\tshortlist\x18\x8c\x15 \x01(\v2\x18.tallyboard.v1.ShortlistH\x00R\tshortlist\x12>\n" +
 	"\vunreachable\x18d \x01(\v2\x1a.tallyboard.v1.UnreachableH\x00R\vunreachable\x127\n" +
 	"\tno_report\x18\xf0\x15 \x01(\v2\x17.tallyboard.v1.NoReportH\x00R\bnoReport\x12H\n" +
 	"\x0ftwo_commitments\x18F \x01(\v2\x1d.tallyboard.v1.TwoCommitmentsH\x00R\x0etwoCommitments\x12A\n" +
@@ -5625,7 +5703,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x05round\x18\x03 \x01(\x10R\x05round\x12\x14\n" +
 	"\x05block\x18\x04 \x01(\fR\x05block\x12\x12\n" +
 	"\x04time\x18\x05 \x01(\fR\x04time\x12\x14\n" +
-	"\x05chain\x18\x06 \x01(\fR\x05chain\"\xc8\t\n" +
+	"\x05chain\x18\x06 \x01(\fR\x05chain\"\xf2\t\n" +
 	"\rChallengeSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x12 \n" +
@@ -5660,7 +5738,8 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x06sample\x18  \x01(\v2\x15.tallyboard.v1.SampleR\x06sample\x125\n" +
 	"\tgroupings\x18! \x03(\v2\x17.tallyboard.v1.GroupingR\tgroupings\x120\n" +
 	"\x14min_subgroup_records\x18\" \x01(\rR\x12minSubgroupRecords\x12*\n" +
-	"\x11final_patience_ms\x18# \x01(\rR\x0ffinalPatienceMs\x12*\n" +
+	"\x11final_patience_ms\x18# \x01(\rR\x0ffinalPatienceMs\x12(\n" +
+	"\x0ffinal_shortlist\x18\x8d\x15 \x01(\rR\x0efinalShortlist\x12*\n" +
 	"\x05noise\x18P \x01(\v2\x14.tallyboard.v1.NoiseR\x05noise\x12'\n" +
 	"\x0fsame_records_as\x18\xdc\x01 \x01(\tR\rsameRecordsAs\"\xa6\x01\n" +
 	"\x05Input\x12\x12\n" +
@@ -5768,7 +5847,10 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\n" +
 	"submission\x18\x01 \x01(\fR\n" +
 	"submission\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\rR\brevision\"^\n" +
+	"\brevision\x18\x02 \x01(\rR\brevision\"?\n" +
+	"\tShortlist\x12\x1c\n" +
+	"\tchallenge\x18\x01 \x01(\tR\tchallenge\x12\x14\n" +
+	"\x05teams\x18\x02 \x03(\tR\x05teams\"^\n" +
 	"\aDealing\x12\x1a\n" +
 	"\bceremony\x18\x01 \x01(\rR\bceremony\x12\x14\n" +
 	"\x04deal\x18\x02 \x01(\fH\x00R\x04deal\x12\x16\n" +
@@ -5993,7 +6075,7 @@ func file_tallyboard_v1_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_tallyboard_v1_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
+var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
 var file_tallyboard_v1_entry_proto_goTypes = []any{
 	(Grounds)(0),             // 0: tallyboard.v1.Grounds
 	(Inference)(0),           // 1: tallyboard.v1.Inference
@@ -6031,36 +6113,37 @@ var file_tallyboard_v1_entry_proto_goTypes = []any{
 	(*Tick)(nil),             // 33: tallyboard.v1.Tick
 	(*RestoreNote)(nil),      // 34: tallyboard.v1.RestoreNote
 	(*Choose)(nil),           // 35: tallyboard.v1.Choose
-	(*Dealing)(nil),          // 36: tallyboard.v1.Dealing
-	(*Vouch)(nil),            // 37: tallyboard.v1.Vouch
-	(*OfferRef)(nil),         // 38: tallyboard.v1.OfferRef
-	(*ProofDue)(nil),         // 39: tallyboard.v1.ProofDue
-	(*Sampling)(nil),         // 40: tallyboard.v1.Sampling
-	(*ResultCommitment)(nil), // 41: tallyboard.v1.ResultCommitment
-	(*CoinAnswer)(nil),       // 42: tallyboard.v1.CoinAnswer
-	(*Coin)(nil),             // 43: tallyboard.v1.Coin
-	(*TwoCommitments)(nil),   // 44: tallyboard.v1.TwoCommitments
-	(*ReportRef)(nil),        // 45: tallyboard.v1.ReportRef
-	(*ShareRef)(nil),         // 46: tallyboard.v1.ShareRef
-	(*Decryption)(nil),       // 47: tallyboard.v1.Decryption
-	(*Enrol)(nil),            // 48: tallyboard.v1.Enrol
-	(*Working)(nil),          // 49: tallyboard.v1.Working
-	(*Unreachable)(nil),      // 50: tallyboard.v1.Unreachable
-	(*NoReport)(nil),         // 51: tallyboard.v1.NoReport
-	(*Invite)(nil),           // 52: tallyboard.v1.Invite
-	(*IssueCodes)(nil),       // 53: tallyboard.v1.IssueCodes
-	(*WithdrawCodes)(nil),    // 54: tallyboard.v1.WithdrawCodes
-	(*Redemption)(nil),       // 55: tallyboard.v1.Redemption
-	(*Open)(nil),             // 56: tallyboard.v1.Open
-	(*Submission)(nil),       // 57: tallyboard.v1.Submission
-	(*Bins)(nil),             // 58: tallyboard.v1.Bins
-	(*Consent)(nil),          // 59: tallyboard.v1.Consent
-	(*Policy)(nil),           // 60: tallyboard.v1.Policy
-	(*JobSpec)(nil),          // 61: tallyboard.v1.JobSpec
-	(*Stop)(nil),             // 62: tallyboard.v1.Stop
-	(*Report)(nil),           // 63: tallyboard.v1.Report
-	(*Share)(nil),            // 64: tallyboard.v1.Share
-	(*ShareSet)(nil),         // 65: tallyboard.v1.ShareSet
+	(*Shortlist)(nil),        // 36: tallyboard.v1.Shortlist
+	(*Dealing)(nil),          // 37: tallyboard.v1.Dealing
+	(*Vouch)(nil),            // 38: tallyboard.v1.Vouch
+	(*OfferRef)(nil),         // 39: tallyboard.v1.OfferRef
+	(*ProofDue)(nil),         // 40: tallyboard.v1.ProofDue
+	(*Sampling)(nil),         // 41: tallyboard.v1.Sampling
+	(*ResultCommitment)(nil), // 42: tallyboard.v1.ResultCommitment
+	(*CoinAnswer)(nil),       // 43: tallyboard.v1.CoinAnswer
+	(*Coin)(nil),             // 44: tallyboard.v1.Coin
+	(*TwoCommitments)(nil),   // 45: tallyboard.v1.TwoCommitments
+	(*ReportRef)(nil),        // 46: tallyboard.v1.ReportRef
+	(*ShareRef)(nil),         // 47: tallyboard.v1.ShareRef
+	(*Decryption)(nil),       // 48: tallyboard.v1.Decryption
+	(*Enrol)(nil),            // 49: tallyboard.v1.Enrol
+	(*Working)(nil),          // 50: tallyboard.v1.Working
+	(*Unreachable)(nil),      // 51: tallyboard.v1.Unreachable
+	(*NoReport)(nil),         // 52: tallyboard.v1.NoReport
+	(*Invite)(nil),           // 53: tallyboard.v1.Invite
+	(*IssueCodes)(nil),       // 54: tallyboard.v1.IssueCodes
+	(*WithdrawCodes)(nil),    // 55: tallyboard.v1.WithdrawCodes
+	(*Redemption)(nil),       // 56: tallyboard.v1.Redemption
+	(*Open)(nil),             // 57: tallyboard.v1.Open
+	(*Submission)(nil),       // 58: tallyboard.v1.Submission
+	(*Bins)(nil),             // 59: tallyboard.v1.Bins
+	(*Consent)(nil),          // 60: tallyboard.v1.Consent
+	(*Policy)(nil),           // 61: tallyboard.v1.Policy
+	(*JobSpec)(nil),          // 62: tallyboard.v1.JobSpec
+	(*Stop)(nil),             // 63: tallyboard.v1.Stop
+	(*Report)(nil),           // 64: tallyboard.v1.Report
+	(*Share)(nil),            // 65: tallyboard.v1.Share
+	(*ShareSet)(nil),         // 66: tallyboard.v1.ShareSet
 }
 var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	5,  // 0: tallyboard.v1.Genesis.members:type_name -> tallyboard.v1.Card
@@ -6071,77 +6154,78 @@ var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	9,  // 5: tallyboard.v1.Handover.endorsements:type_name -> tallyboard.v1.Endorsement
 	11, // 6: tallyboard.v1.Entry.approve:type_name -> tallyboard.v1.Approval
 	11, // 7: tallyboard.v1.Entry.withdraw:type_name -> tallyboard.v1.Approval
-	36, // 8: tallyboard.v1.Entry.dealing:type_name -> tallyboard.v1.Dealing
-	37, // 9: tallyboard.v1.Entry.vouch:type_name -> tallyboard.v1.Vouch
-	48, // 10: tallyboard.v1.Entry.enrol:type_name -> tallyboard.v1.Enrol
-	49, // 11: tallyboard.v1.Entry.working:type_name -> tallyboard.v1.Working
-	52, // 12: tallyboard.v1.Entry.invite:type_name -> tallyboard.v1.Invite
-	53, // 13: tallyboard.v1.Entry.issue_codes:type_name -> tallyboard.v1.IssueCodes
-	54, // 14: tallyboard.v1.Entry.withdraw_codes:type_name -> tallyboard.v1.WithdrawCodes
+	37, // 8: tallyboard.v1.Entry.dealing:type_name -> tallyboard.v1.Dealing
+	38, // 9: tallyboard.v1.Entry.vouch:type_name -> tallyboard.v1.Vouch
+	49, // 10: tallyboard.v1.Entry.enrol:type_name -> tallyboard.v1.Enrol
+	50, // 11: tallyboard.v1.Entry.working:type_name -> tallyboard.v1.Working
+	53, // 12: tallyboard.v1.Entry.invite:type_name -> tallyboard.v1.Invite
+	54, // 13: tallyboard.v1.Entry.issue_codes:type_name -> tallyboard.v1.IssueCodes
+	55, // 14: tallyboard.v1.Entry.withdraw_codes:type_name -> tallyboard.v1.WithdrawCodes
 	4,  // 15: tallyboard.v1.Entry.redeem:type_name -> tallyboard.v1.Signed
-	56, // 16: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
-	59, // 17: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
-	61, // 18: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
-	62, // 19: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
+	57, // 16: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
+	60, // 17: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
+	62, // 18: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
+	63, // 19: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
 	18, // 20: tallyboard.v1.Entry.expose:type_name -> tallyboard.v1.DoubleSigning
 	14, // 21: tallyboard.v1.Entry.renounce:type_name -> tallyboard.v1.Empty
 	33, // 22: tallyboard.v1.Entry.tick:type_name -> tallyboard.v1.Tick
 	32, // 23: tallyboard.v1.Entry.sample_part:type_name -> tallyboard.v1.SamplePart
 	35, // 24: tallyboard.v1.Entry.choose:type_name -> tallyboard.v1.Choose
-	50, // 25: tallyboard.v1.Entry.unreachable:type_name -> tallyboard.v1.Unreachable
-	51, // 26: tallyboard.v1.Entry.no_report:type_name -> tallyboard.v1.NoReport
-	44, // 27: tallyboard.v1.Entry.two_commitments:type_name -> tallyboard.v1.TwoCommitments
-	4,  // 28: tallyboard.v1.Entry.false_coin_share:type_name -> tallyboard.v1.Signed
-	34, // 29: tallyboard.v1.Entry.note_restore:type_name -> tallyboard.v1.RestoreNote
-	12, // 30: tallyboard.v1.Approval.motion:type_name -> tallyboard.v1.Motion
-	5,  // 31: tallyboard.v1.Motion.admit_hospital:type_name -> tallyboard.v1.Card
-	21, // 32: tallyboard.v1.Motion.admit_challenge:type_name -> tallyboard.v1.ChallengeSpec
-	7,  // 33: tallyboard.v1.Motion.change_roster:type_name -> tallyboard.v1.Change
-	17, // 34: tallyboard.v1.Motion.revoke:type_name -> tallyboard.v1.Revocation
-	13, // 35: tallyboard.v1.Motion.set_aside:type_name -> tallyboard.v1.SetAside
-	16, // 36: tallyboard.v1.Motion.switch_rules:type_name -> tallyboard.v1.RulesSwitch
-	15, // 37: tallyboard.v1.Motion.amend_challenge:type_name -> tallyboard.v1.Amendment
-	0,  // 38: tallyboard.v1.SetAside.grounds:type_name -> tallyboard.v1.Grounds
-	19, // 39: tallyboard.v1.DoubleSigning.first:type_name -> tallyboard.v1.Statement
-	19, // 40: tallyboard.v1.DoubleSigning.second:type_name -> tallyboard.v1.Statement
-	29, // 41: tallyboard.v1.ChallengeSpec.columns:type_name -> tallyboard.v1.Column
-	22, // 42: tallyboard.v1.ChallengeSpec.inputs:type_name -> tallyboard.v1.Input
-	25, // 43: tallyboard.v1.ChallengeSpec.targets:type_name -> tallyboard.v1.Target
-	1,  // 44: tallyboard.v1.ChallengeSpec.inference:type_name -> tallyboard.v1.Inference
-	28, // 45: tallyboard.v1.ChallengeSpec.scales:type_name -> tallyboard.v1.Scale
-	31, // 46: tallyboard.v1.ChallengeSpec.sample:type_name -> tallyboard.v1.Sample
-	30, // 47: tallyboard.v1.ChallengeSpec.groupings:type_name -> tallyboard.v1.Grouping
-	27, // 48: tallyboard.v1.ChallengeSpec.noise:type_name -> tallyboard.v1.Noise
-	24, // 49: tallyboard.v1.Mask.regions:type_name -> tallyboard.v1.Region
-	28, // 50: tallyboard.v1.Target.error_scale:type_name -> tallyboard.v1.Scale
-	26, // 51: tallyboard.v1.Target.loss:type_name -> tallyboard.v1.Loss
-	23, // 52: tallyboard.v1.Target.mask:type_name -> tallyboard.v1.Mask
-	3,  // 53: tallyboard.v1.Loss.rule:type_name -> tallyboard.v1.Loss.Rule
-	38, // 54: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.OfferRef
-	45, // 55: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
-	45, // 56: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
-	47, // 57: tallyboard.v1.Vouch.decryptions:type_name -> tallyboard.v1.Decryption
-	46, // 58: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
-	4,  // 59: tallyboard.v1.Vouch.commitments:type_name -> tallyboard.v1.Signed
-	4,  // 60: tallyboard.v1.OfferRef.submission:type_name -> tallyboard.v1.Signed
-	39, // 61: tallyboard.v1.OfferRef.proof:type_name -> tallyboard.v1.ProofDue
-	4,  // 62: tallyboard.v1.TwoCommitments.first:type_name -> tallyboard.v1.Signed
-	4,  // 63: tallyboard.v1.TwoCommitments.second:type_name -> tallyboard.v1.Signed
-	59, // 64: tallyboard.v1.Enrol.consent:type_name -> tallyboard.v1.Consent
-	5,  // 65: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
-	5,  // 66: tallyboard.v1.Invite.more_teams:type_name -> tallyboard.v1.Card
-	5,  // 67: tallyboard.v1.Redemption.team:type_name -> tallyboard.v1.Card
-	58, // 68: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
-	58, // 69: tallyboard.v1.Bins.final:type_name -> tallyboard.v1.Bins
-	60, // 70: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
-	2,  // 71: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
-	43, // 72: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
-	4,  // 73: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
-	74, // [74:74] is the sub-list for method output_type
-	74, // [74:74] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	36, // 25: tallyboard.v1.Entry.shortlist:type_name -> tallyboard.v1.Shortlist
+	51, // 26: tallyboard.v1.Entry.unreachable:type_name -> tallyboard.v1.Unreachable
+	52, // 27: tallyboard.v1.Entry.no_report:type_name -> tallyboard.v1.NoReport
+	45, // 28: tallyboard.v1.Entry.two_commitments:type_name -> tallyboard.v1.TwoCommitments
+	4,  // 29: tallyboard.v1.Entry.false_coin_share:type_name -> tallyboard.v1.Signed
+	34, // 30: tallyboard.v1.Entry.note_restore:type_name -> tallyboard.v1.RestoreNote
+	12, // 31: tallyboard.v1.Approval.motion:type_name -> tallyboard.v1.Motion
+	5,  // 32: tallyboard.v1.Motion.admit_hospital:type_name -> tallyboard.v1.Card
+	21, // 33: tallyboard.v1.Motion.admit_challenge:type_name -> tallyboard.v1.ChallengeSpec
+	7,  // 34: tallyboard.v1.Motion.change_roster:type_name -> tallyboard.v1.Change
+	17, // 35: tallyboard.v1.Motion.revoke:type_name -> tallyboard.v1.Revocation
+	13, // 36: tallyboard.v1.Motion.set_aside:type_name -> tallyboard.v1.SetAside
+	16, // 37: tallyboard.v1.Motion.switch_rules:type_name -> tallyboard.v1.RulesSwitch
+	15, // 38: tallyboard.v1.Motion.amend_challenge:type_name -> tallyboard.v1.Amendment
+	0,  // 39: tallyboard.v1.SetAside.grounds:type_name -> tallyboard.v1.Grounds
+	19, // 40: tallyboard.v1.DoubleSigning.first:type_name -> tallyboard.v1.Statement
+	19, // 41: tallyboard.v1.DoubleSigning.second:type_name -> tallyboard.v1.Statement
+	29, // 42: tallyboard.v1.ChallengeSpec.columns:type_name -> tallyboard.v1.Column
+	22, // 43: tallyboard.v1.ChallengeSpec.inputs:type_name -> tallyboard.v1.Input
+	25, // 44: tallyboard.v1.ChallengeSpec.targets:type_name -> tallyboard.v1.Target
+	1,  // 45: tallyboard.v1.ChallengeSpec.inference:type_name -> tallyboard.v1.Inference
+	28, // 46: tallyboard.v1.ChallengeSpec.scales:type_name -> tallyboard.v1.Scale
+	31, // 47: tallyboard.v1.ChallengeSpec.sample:type_name -> tallyboard.v1.Sample
+	30, // 48: tallyboard.v1.ChallengeSpec.groupings:type_name -> tallyboard.v1.Grouping
+	27, // 49: tallyboard.v1.ChallengeSpec.noise:type_name -> tallyboard.v1.Noise
+	24, // 50: tallyboard.v1.Mask.regions:type_name -> tallyboard.v1.Region
+	28, // 51: tallyboard.v1.Target.error_scale:type_name -> tallyboard.v1.Scale
+	26, // 52: tallyboard.v1.Target.loss:type_name -> tallyboard.v1.Loss
+	23, // 53: tallyboard.v1.Target.mask:type_name -> tallyboard.v1.Mask
+	3,  // 54: tallyboard.v1.Loss.rule:type_name -> tallyboard.v1.Loss.Rule
+	39, // 55: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.OfferRef
+	46, // 56: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
+	46, // 57: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
+	48, // 58: tallyboard.v1.Vouch.decryptions:type_name -> tallyboard.v1.Decryption
+	47, // 59: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
+	4,  // 60: tallyboard.v1.Vouch.commitments:type_name -> tallyboard.v1.Signed
+	4,  // 61: tallyboard.v1.OfferRef.submission:type_name -> tallyboard.v1.Signed
+	40, // 62: tallyboard.v1.OfferRef.proof:type_name -> tallyboard.v1.ProofDue
+	4,  // 63: tallyboard.v1.TwoCommitments.first:type_name -> tallyboard.v1.Signed
+	4,  // 64: tallyboard.v1.TwoCommitments.second:type_name -> tallyboard.v1.Signed
+	60, // 65: tallyboard.v1.Enrol.consent:type_name -> tallyboard.v1.Consent
+	5,  // 66: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
+	5,  // 67: tallyboard.v1.Invite.more_teams:type_name -> tallyboard.v1.Card
+	5,  // 68: tallyboard.v1.Redemption.team:type_name -> tallyboard.v1.Card
+	59, // 69: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
+	59, // 70: tallyboard.v1.Bins.final:type_name -> tallyboard.v1.Bins
+	61, // 71: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
+	2,  // 72: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
+	44, // 73: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
+	4,  // 74: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
+	75, // [75:75] is the sub-list for method output_type
+	75, // [75:75] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_entry_proto_init() }
@@ -6170,6 +6254,7 @@ func file_tallyboard_v1_entry_proto_init() {
 		(*Entry_Tick)(nil),
 		(*Entry_SamplePart)(nil),
 		(*Entry_Choose)(nil),
+		(*Entry_Shortlist)(nil),
 		(*Entry_Unreachable)(nil),
 		(*Entry_NoReport)(nil),
 		(*Entry_TwoCommitments)(nil),
@@ -6186,11 +6271,11 @@ func file_tallyboard_v1_entry_proto_init() {
 		(*Motion_AmendChallenge)(nil),
 	}
 	file_tallyboard_v1_entry_proto_msgTypes[11].OneofWrappers = []any{}
-	file_tallyboard_v1_entry_proto_msgTypes[32].OneofWrappers = []any{
+	file_tallyboard_v1_entry_proto_msgTypes[33].OneofWrappers = []any{
 		(*Dealing_Deal)(nil),
 		(*Dealing_Ready)(nil),
 	}
-	file_tallyboard_v1_entry_proto_msgTypes[50].OneofWrappers = []any{
+	file_tallyboard_v1_entry_proto_msgTypes[51].OneofWrappers = []any{
 		(*WithdrawCodes_Key)(nil),
 		(*WithdrawCodes_Below)(nil),
 	}
@@ -6200,7 +6285,7 @@ func file_tallyboard_v1_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyboard_v1_entry_proto_rawDesc), len(file_tallyboard_v1_entry_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   62,
+			NumMessages:   63,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -8,8 +8,10 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -27,6 +29,10 @@ type Report struct {
 	Height uint64    `json:"height"`
 	Time   time.Time `json:"time"`
 	Checks []Check   `json:"checks"`
+	// ResumedAt is the height up to which an earlier audit had replayed the ledger, and CheckedEarlier counts the
+	// scores, jobs and lies whose evidence it had found in order. Neither was fetched again.
+	ResumedAt      uint64 `json:"resumed_at,omitempty"`
+	CheckedEarlier int64  `json:"checked_earlier,omitempty"`
 }
 
 // Check is one thing that was checked. It passed if it has no findings.
@@ -48,6 +54,9 @@ type Config struct {
 	// Patience is how long to keep trying members for any one answer or piece of evidence.
 	// Evidence that nobody gives in that time is a finding, if the members are in reach. With 0 there is no limit.
 	Patience time.Duration
+	// Progress, unless it is empty, is a folder from which the audit goes on, and in which it keeps what it has done.
+	// Whoever can write there can make it skip checks.
+	Progress string
 }
 
 // Run audits the ledger as it is now. An error means that the audit could not be finished,
@@ -55,7 +64,17 @@ type Config struct {
 func Run(ctx context.Context, config Config) (*Report, error) {
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
-	a := &auditor{Config: config, store: new(merkle.Memory), record: NewRecord(), giveUp: giveUp}
+	a := &auditor{Config: config, store: new(merkle.Memory), record: NewRecord(), giveUp: giveUp, checkedEarlier: new(atomic.Int64)}
+	var err error
+	a.progress, err = openProgress(config.Progress, config.Trust.ID)
+	if err != nil {
+		return nil, err
+	}
+	defer a.progress.close()
+	if err := a.begin(); err != nil {
+		return nil, err
+	}
+	resumedAt := a.at.Height
 	asking, cancel := a.limit(ctx)
 	defer cancel()
 	current, err := a.Client.Consortium(asking)
@@ -67,12 +86,12 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	report := &Report{Height: signed.Height, Time: time.UnixMilli(signed.TimeMs).UTC(), Checks: []Check{replay}}
+	report := &Report{Height: signed.Height, Time: time.UnixMilli(signed.TimeMs).UTC(), Checks: []Check{replay}, ResumedAt: resumedAt}
 	if len(replay.Findings) > 0 {
 		return report, nil // the rest would be about a state that nobody signed
 	}
 	report.Checks = append(append(report.Checks, a.record.Check()...), a.scores(ctx), a.models(ctx), a.lies(ctx))
-	report.Passed = true
+	report.Passed, report.CheckedEarlier = true, a.checkedEarlier.Load()
 	for _, check := range report.Checks {
 		report.Passed = report.Passed && len(check.Findings) == 0
 	}
@@ -93,6 +112,9 @@ type auditor struct {
 	at     *wire.Checkpoint
 	record *Record
 	giveUp context.CancelCauseFunc // ends the audit with an error, and no verdict
+
+	progress       *progress
+	checkedEarlier *atomic.Int64
 }
 
 func (a *auditor) limit(ctx context.Context) (context.Context, context.CancelFunc) {
@@ -104,31 +126,78 @@ func (a *auditor) limit(ctx context.Context) (context.Context, context.CancelFun
 
 func (a *auditor) view() *ledger.View { return ledger.NewView(a.at, merkle.New(a.store)) }
 
+// begin puts the replay where an earlier audit left it, or else at the genesis.
+func (a *auditor) begin() error {
+	at, record, err := a.progress.loadReplay(a.store)
+	if err != nil {
+		return err
+	}
+	if at == nil {
+		return a.take(ledger.Genesis(a.Trust))
+	}
+	a.at, a.record = at, record
+	return nil
+}
+
+func (a *auditor) take(outcome *ledger.Outcome, err error) error {
+	if err != nil {
+		return err
+	}
+	a.store.Apply(outcome.Writes)
+	a.at = outcome.Checkpoint
+	return a.record.Observe(outcome.Checkpoint, outcome.Writes)
+}
+
 func (a *auditor) replay(ctx context.Context, signed *wire.Checkpoint) (Check, error) {
-	take := func(outcome *ledger.Outcome, err error) error {
-		if err != nil {
-			return err
-		}
-		a.store.Apply(outcome.Writes)
-		a.at = outcome.Checkpoint
-		return a.record.Observe(outcome.Checkpoint, outcome.Writes)
+	from, entries, saved := a.at.Height, 0, time.Now()
+	if signed.Height < from {
+		return Check{}, fmt.Errorf("the members are at height %d, and an earlier audit saw %d; %s", signed.Height, from, otherHistory)
 	}
-	if err := take(ledger.Genesis(a.Trust)); err != nil {
-		return Check{}, err
-	}
-	entries := 0
+	var broken error // after which the record may have half a block
 	err := a.Client.BlocksWithin(ctx, a.limit, a.at, signed, func(block *wire.Block) error {
 		entries += len(block.Entries)
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		return take(ledger.Apply(a.store, a.at, block))
+		broken = a.take(ledger.Apply(a.store, a.at, block))
+		if broken != nil || time.Since(saved) < saveEvery {
+			return broken
+		}
+		defer func() { saved = time.Now() }()
+		return a.progress.saveReplay(a.at, a.store, a.record.Past())
 	})
+	if broken == nil && a.at.Height > from {
+		err = errors.Join(err, a.progress.saveReplay(a.at, a.store, a.record.Past()))
+	}
+	if err != nil && from > 0 && a.at.Height == from && broken == nil {
+		err = fmt.Errorf("%w; if the members are in reach, %s", err, otherHistory)
+	}
 	check := Check{Name: "replay", Claim: fmt.Sprintf(
 		"%d blocks with %d entries, run again from the trust file, give exactly the history and the state that a quorum signed", signed.Height, entries)}
+	if from > 0 {
+		check.Claim = fmt.Sprintf("%d more blocks with %d entries, run from where an earlier audit stopped, give exactly the history and the state that a quorum signed", signed.Height-from, entries)
+	}
 	a.at.Generation = signed.Generation // which the certificate's recoveries prove, and no block holds
 	if !proto.Equal(a.at, signed) {
 		check.find("the blocks lead to the state %x, and a quorum signed %x: it broke the rules, or runs other rules than this version", a.at.Root, signed.Root)
 	}
 	return check, err
+}
+
+const otherHistory = "their ledger may not go on from the one that was audited; keep that audit's folder, ask them why, and audit afresh with another"
+
+// once runs a check of the evidence for a record, unless an earlier audit has seen it pass.
+func (a *auditor) once(kind string, record proto.Message, check func() error) error {
+	encoded := wire.Encode(record)
+	if a.progress.has(kind, encoded) {
+		a.checkedEarlier.Add(1)
+		return nil
+	}
+	if err := check(); err != nil {
+		return err
+	}
+	if err := a.progress.note(kind, encoded); err != nil {
+		a.giveUp(fmt.Errorf("keeping the audit's progress: %w", err))
+	}
+	return nil
 }

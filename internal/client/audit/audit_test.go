@@ -33,6 +33,8 @@ type member struct {
 	falsePages *atomic.Int32
 	// With lostReports, a receipt comes without them, and the call for them fails.
 	lostReports bool
+	// progress is the auditor's folder, if it has one.
+	progress string
 }
 
 func (m member) Read(_ context.Context, request *wire.ReadRequest) (*wire.StateProof, error) {
@@ -96,7 +98,7 @@ func (m member) auditThrough(ctx context.Context, patience time.Duration, carrie
 	}
 	outsider := ledgertest.Must(client.New(m.c.Trust, nil, routes))
 	defer outsider.Close()
-	return audit.Run(ctx, audit.Config{Trust: m.c.Trust, Client: outsider, Patience: patience})
+	return audit.Run(ctx, audit.Config{Trust: m.c.Trust, Client: outsider, Patience: patience, Progress: m.progress})
 }
 
 func failed(checks []audit.Check) (names []string, findings string) {

@@ -85,7 +85,11 @@ func (a *auditor) scores(ctx context.Context) Check {
 	c.Claim += a.inferenceClaim(published)
 	checkpoints := checkpoint.NewVerifier(a.Trust)
 	a.each(ctx, &c, len(published), func(ctx context.Context, i int) error {
-		if err := a.score(ctx, checkpoints, published[i]); err != nil {
+		kind := "score"
+		if published[i].Proof != nil && a.modelOf(published[i]) != nil {
+			kind = "score with its model"
+		}
+		if err := a.once(kind, published[i], func() error { return a.score(ctx, checkpoints, published[i]) }); err != nil {
 			return fmt.Errorf("the score of tally %d: %w", published[i].Number, err)
 		}
 		return nil
@@ -119,7 +123,7 @@ func (a *auditor) lies(ctx context.Context) Check {
 	var unchecked atomic.Int64
 	a.each(ctx, &c, n, func(ctx context.Context, i int) error {
 		lie := a.record.lies[fmt.Sprint(i+1)]
-		if err := a.lie(ctx, lie); err == errNoModel {
+		if err := a.once("lie", lie, func() error { return a.lie(ctx, lie) }); err == errNoModel {
 			unchecked.Add(1)
 		} else if err != nil {
 			return fmt.Errorf("lie %d, by %s: %w", i+1, lie.GetLiar().GetName(), err)

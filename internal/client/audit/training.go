@@ -74,7 +74,8 @@ func (a *auditor) models(ctx context.Context) Check {
 		}
 		patient := *a
 		patient.Patience *= time.Duration(job.Finished)
-		if err := a.insist(ctx, patient.limit, func(ctx context.Context) error { return a.model(ctx, job) }); err != nil {
+		check := func(ctx context.Context) error { return a.once("job", job, func() error { return a.model(ctx, job) }) }
+		if err := a.insist(ctx, patient.limit, check); err != nil {
 			c.find("the job %s: %v", id, err)
 		}
 	}

@@ -3,6 +3,7 @@ package merkle
 import (
 	"bytes"
 	"maps"
+	"strings"
 	"sync"
 )
 
@@ -57,6 +58,18 @@ func (m *Memory) Apply(writes []Write) {
 			m.entries[string(w.Key)] = bytes.Clone(w.Value)
 		}
 	}
+}
+
+// Values returns the map that a [Tree] on this store holds, in no order. The values are shared, and must not be changed.
+func (m *Memory) Values() (values []Write) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	for stored, value := range m.entries {
+		if key, isValue := strings.CutPrefix(stored, ValuePrefix); isValue {
+			values = append(values, Write{[]byte(key), value})
+		}
+	}
+	return values
 }
 
 // Clone returns a copy that later writes do not reach.

@@ -30,7 +30,7 @@ func openWithFinal(t *testing.T, patience time.Duration, shortlist uint32) (c *c
 	ok(t, c.Admit(c.ctx))
 	c.giveFinalRecords(public, blind)
 	file, closes := public.file, time.Now().Add(patience)
-	file.Closes, file.FinalShortlist = &challenge.Time{Time: closes}, shortlist
+	file.Closes, file.FinalShortlist, file.RankBy = &challenge.Time{Time: closes}, shortlist, "accuracy"
 	c.admitFile(file)
 	ok(t, c.Enrol(c.ctx, c.Hospitals...))
 	c.awaitFinal(func(f *client.Final) bool { return len(f.Panel.Seats) == 5 })
@@ -71,7 +71,9 @@ func TestAFinalForAShortlist(t *testing.T) {
 	if len(final.Tallies) != 2 || slices.Contains(final.Teams, ranked[2].Team) {
 		t.Errorf("the final is %v", final.Final)
 	}
-	c.expect("is in order", "audit")
+	for _, words := range []string{"is in order", "the evidence for 5 scores"} {
+		c.expect(words, "audit", "--progress", "audited")
+	}
 }
 
 // This is off because it scores each team twice, on real nodes. Run make test-finalists after a change to what a node keeps for a pending tally.

@@ -1,0 +1,51 @@
+package audit
+
+import (
+	"maps"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// Past is what a [Record] has learnt by watching the ledger, and its latest state does not show.
+type Past struct {
+	Budgets   map[string]uint64
+	Exact     map[string]bool
+	Standings map[string][][]uint32
+	Bests     map[uint64]bool
+	KeyMakers map[uint32]uint32
+
+	Seals, TestSets, Choices, Invitations []string
+}
+
+// Past shares its values with the record, so it lasts until that observes more.
+func (r *Record) Past() *Past {
+	p := &Past{
+		Budgets: map[string]uint64{}, Exact: map[string]bool{}, Standings: r.standings, Bests: r.bests, KeyMakers: r.keyMakers,
+		Seals: r.seals.Findings, TestSets: r.testSets.Findings, Choices: r.choices.Findings, Invitations: r.invitations.Findings,
+	}
+	for id, allowed := range r.allowances {
+		p.Budgets[id], p.Exact[id] = allowed.budget, allowed.exact
+	}
+	return p
+}
+
+// ResumeRecord returns the record that had this past when it had observed a checkpoint, whose state has these values.
+func ResumeRecord(at *wire.Checkpoint, state []merkle.Write, p *Past) (*Record, error) {
+	r, writes := NewRecord(), make([]merkle.Write, len(state))
+	for i, w := range state {
+		writes[i] = merkle.Write{Key: append([]byte(merkle.ValuePrefix), w.Key...), Value: w.Value}
+	}
+	if err := r.Observe(at, writes); err != nil {
+		return nil, err
+	}
+	// To that call everything seemed to happen in one block, so what it found is void.
+	r.seals, r.testSets, r.choices, r.invitations = Check{Findings: p.Seals}, Check{Findings: p.TestSets}, Check{Findings: p.Choices}, Check{Findings: p.Invitations}
+	maps.Copy(r.standings, p.Standings)
+	maps.Copy(r.bests, p.Bests)
+	maps.Copy(r.keyMakers, p.KeyMakers)
+	for id, budget := range p.Budgets {
+		r.allowances[id] = allowance{budget, p.Exact[id]}
+	}
+	return r, nil
+}

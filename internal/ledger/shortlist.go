@@ -12,7 +12,13 @@ import (
 // MaxShortlist keeps a shortlist within one entry, however long its names.
 const MaxShortlist = 2000
 
-// MostFinalists returns how many teams can be in the final of a challenge with noise.
+// ShortlistDueMs returns when a final that has had no shortlist begins for every team, since an organiser may lose its key or its interest.
+func ShortlistDueMs(spec *wire.ChallengeSpec) int64 {
+	const patienceMs = 30 * 24 * 3_600_000
+	return spec.ClosesMs + patienceMs
+}
+
+// MostFinalists returns how many teams the final of a challenge with noise is planned for.
 func MostFinalists(spec *wire.ChallengeSpec) int {
 	if spec.FinalShortlist > 0 {
 		return int(min(spec.FinalShortlist, spec.Noise.GetTeams()))
@@ -54,6 +60,7 @@ func (s *step) shortlist(author []byte, list *wire.Shortlist) error {
 		named[name] = true
 	}
 	final.Teams = slices.DeleteFunc(final.Teams, func(name string) bool { return !named[name] })
+	s.agenda.Timetable = slices.DeleteFunc(s.agenda.Timetable, func(next *wire.Appointment) bool { return next.Challenge == spec.Name })
 	s.beginFinal(spec)
 	return nil
 }

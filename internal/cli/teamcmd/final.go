@@ -162,7 +162,7 @@ func (f *finalInfo) stage() string {
 	case f.Phase == ledger.Withdrawn:
 		return "there is none, since the challenge was withdrawn"
 	case f.AwaitsShortlist:
-		return fmt.Sprintf("waits for the organiser to name at most %d teams, with \"tallyboard final shortlist\"", f.Shortlist)
+		return fmt.Sprintf("waits for the organiser to name at most %d teams, with \"tallyboard final shortlist\"; 30 days after the close it starts for all", f.Shortlist)
 	case f.Phase != ledger.Closed && f.Shortlist > 0:
 		return fmt.Sprintf("starts after the close, for at most %d teams that the organiser names", f.Shortlist)
 	case f.Phase != ledger.Closed:

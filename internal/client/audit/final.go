@@ -1,9 +1,11 @@
 package audit
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -45,8 +47,8 @@ func (r *Record) teamChanged(at *wire.Checkpoint, old, team *wire.Team) {
 // checkFinals works out from the submissions and the choices who should be in each final.
 func (r *Record) checkFinals(scores []*wire.Tally) Check {
 	c := Check{Name: "finals", Findings: slices.Clone(r.choices.Findings)}
-	due := map[string]*wire.Tally{} // the submission that each team sends, by panel and team
-	began := map[string][]uint64{}  // the height at which each finalist did, by challenge
+	due := map[string]*wire.Tally{}                                // the submission that each team sends, by panel and team
+	began, named := map[string]*wire.Moment{}, map[string]uint32{} // by challenge
 	cohorts, finalists := map[string][]uint32{}, 0
 	for _, t := range scores {
 		name := submissionOf(t).Challenge
@@ -63,8 +65,8 @@ func (r *Record) checkFinals(scores []*wire.Tally) Check {
 		}
 		delete(due, place)
 		finalists++
-		began[name] = append(began[name], t.Saved.GetHeight())
-		if most := int(challenge.GetSpec().GetFinalShortlist()); (most > 0 && len(began[name]) > most) || began[name][0] != t.Saved.GetHeight() {
+		began[name], named[name] = cmp.Or(began[name], t.Saved), named[name]+1
+		if most := mostFinalists(challenge.GetSpec(), began[name]); (most > 0 && named[name] > most) || !proto.Equal(began[name], t.Saved) {
 			c.find("tally %d joined the final of %s late, or beyond its shortlist", t.Number, name)
 		}
 		if cohorts[name] == nil {
@@ -75,12 +77,20 @@ func (r *Record) checkFinals(scores []*wire.Tally) Check {
 		}
 	}
 	for _, place := range slices.Sorted(maps.Keys(due)) {
-		if r.challenges[submissionOf(due[place]).Challenge].Spec.FinalShortlist == 0 {
+		if name := submissionOf(due[place]).Challenge; mostFinalists(r.challenges[name].Spec, began[name]) == 0 {
 			c.find("%s is missing from its final", due[place].Team)
 		}
 	}
 	c.Claim = fmt.Sprintf("each of %d finalists is what its team had chosen by the close, or else its latest; no team is missing, unless the terms have a shortlist, and each final has one cohort", finalists)
 	return c
+}
+
+// mostFinalists returns the length of the shortlist for a final that began at a moment, or has not begun. It is 0 if every team must be in it.
+func mostFinalists(spec *wire.ChallengeSpec, began *wire.Moment) uint32 {
+	if began != nil && began.TimeMs >= spec.GetClosesMs()+(30*24*time.Hour).Milliseconds() {
+		return 0
+	}
+	return spec.GetFinalShortlist()
 }
 
 // keepsTerms reports whether a challenge's terms are as they were, but for what an amendment on record may change before the close.

@@ -14,6 +14,7 @@ type Past struct {
 	Standings map[string][][]uint32
 	Bests     map[uint64]bool
 	KeyMakers map[uint32]uint32
+	Sizes     [][2]uint64 // of each roster: the height from which it judged, and its members
 
 	Seals, TestSets, Choices, Invitations []string
 }
@@ -23,6 +24,9 @@ func (r *Record) Past() *Past {
 	p := &Past{
 		Budgets: map[string]uint64{}, Exact: map[string]bool{}, Standings: r.standings, Bests: r.bests, KeyMakers: r.keyMakers,
 		Seals: r.seals.Findings, TestSets: r.testSets.Findings, Choices: r.choices.Findings, Invitations: r.invitations.Findings,
+	}
+	for _, size := range r.sizes {
+		p.Sizes = append(p.Sizes, [2]uint64{size.since, uint64(size.members)})
 	}
 	for id, allowed := range r.allowances {
 		p.Budgets[id], p.Exact[id] = allowed.budget, allowed.exact
@@ -44,6 +48,10 @@ func ResumeRecord(at *wire.Checkpoint, state []merkle.Write, p *Past) (*Record, 
 	maps.Copy(r.standings, p.Standings)
 	maps.Copy(r.bests, p.Bests)
 	maps.Copy(r.keyMakers, p.KeyMakers)
+	r.sizes = nil
+	for _, size := range p.Sizes {
+		r.sizes = append(r.sizes, rosterSize{size[0], int(size[1])})
+	}
 	for id, budget := range p.Budgets {
 		r.allowances[id] = allowance{budget, p.Exact[id]}
 	}

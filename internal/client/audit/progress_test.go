@@ -27,7 +27,7 @@ func auditedOnce(t *testing.T) member {
 
 func TestAnAuditGoesOnFromWhereItWasStopped(t *testing.T) {
 	m := auditedOnce(t)
-	m.c.Score("ada", "sepsis", "second")
+	m.c.Score("ada", "sepsis", "later")
 	accuseHospital(m.c, func(n uint64) []byte { return m.c.FalseReport(n, 0) })
 	ctx, stop := context.WithCancel(t.Context())
 	if report, err := m.auditThrough(ctx, time.Minute, func(call string) bool {

@@ -28,7 +28,7 @@ func EnrolmentStatement(consortium []byte, panel string, spec *wire.ChallengeSpe
 // CheckSetSize refuses a set of so many records on one of a challenge's panels.
 func CheckSetSize(panel string, spec *wire.ChallengeSpec, records uint64) error {
 	if panel == TrainingPanel(spec.Name) && HasLargeRecords(spec) {
-		return wire.Refuse(wire.Reason_REASON_MALFORMED, "joint training takes records of at most %d values; remove the training set from the settings", MaxFeatures)
+		return wire.Refuse(wire.Reason_REASON_MALFORMED, "joint training takes records of at most %d values, with no named inputs; remove the training set from the settings", MaxFeatures)
 	}
 	most, admits := uint64(MaxRecords), Layout(spec).Admits(records)
 	if panel == TrainingPanel(spec.Name) {

@@ -20,7 +20,7 @@ const (
 )
 
 // sampleNames are fixed, so that no organiser chooses where a download is written.
-var sampleNames = []string{"sample.csv", "sample.parquet", "sample.npz"}
+var sampleNames = []string{"sample.csv", "sample.parquet", "sample.npz", "sample.zip"}
 
 // SampleParts returns the entries' steps that put a file on the ledger as a challenge's sample.
 func SampleParts(challenge string, file []byte) (parts []*wire.SamplePart) {

@@ -16,7 +16,7 @@ func widestNoise(spec *wire.ChallengeSpec) privacy.Width { return SizeNoise(spec
 // MostRecordsInAll returns how many records so many hospitals may enrol together, for a challenge's leaderboard or for its final.
 func MostRecordsInAll(spec *wire.ChallengeSpec, hospitals int) uint64 {
 	if spec.Noise == nil {
-		return tally.MaxCount
+		return Layout(spec).MostSummed(tally.MaxCount, 0, hospitals)
 	}
 	return min(Layout(spec).MostSummed(tally.MaxCount, widestNoise(spec), hospitals), tally.MaxCount)
 }

@@ -72,12 +72,13 @@ func (l Layout) Count(kinds, predicted []int, risks []float32) ([]uint64, error)
 // CountFunc is [Layout.Count] for predictions that are kept in another form, and for a layout that may have tables of errors.
 // It calls predict with each place in a list that has one record after another, each with an entry for every table of [Layout.Predicted].
 // truthsOf gives each record's truth for the target at some place, and is called only for numbers whose errors are counted.
+// With masks, [Layout.AddRegions] must follow.
 func (l Layout) CountFunc(kinds []int, truthsOf func(target int) []float32, predict func(i int) (class int, risk float32)) ([]uint64, error) {
 	records, predicted := len(kinds)/max(len(l.Tables), 1), l.Predicted()
 	if err := l.admitsReport(uint64(records)); err != nil {
 		return nil, err
 	}
-	outcomes, ofErrors := make([]uint16, len(kinds)), len(predicted)
+	outcomes, ofErrors := make([]uint16, len(kinds)), len(l.shown())
 	for t, table := range predicted {
 		for record := range records {
 			class, risk := predict(record*len(predicted) + t)

@@ -4,7 +4,7 @@
 // A report's counts are, in order:
 //
 //   - for each of the challenge's tables (see package target), row by row: its confusion
-//     matrix if it has classes, and then its histogram if it has bins or errors;
+//     matrix if it has classes, and then its histogram if it has bins or errors, or for a region of a mask its records and totals;
 //   - the same again for each subgroup, if the challenge has any;
 //   - with noise, the sums of any losses: see sums.go;
 //   - the lanes. Record i is in lane i mod the number of lanes, and a lane counts
@@ -129,9 +129,14 @@ func (l Layout) admitsReport(records uint64) error {
 	return l.Admits(records)
 }
 
-// Predicted returns the tables for which a model gives a prediction. They come first, before those of errors.
-func (l Layout) Predicted() []target.Table {
-	if first := slices.IndexFunc(l.Tables, func(t target.Table) bool { return t.Kind == target.Error }); first >= 0 {
+// Predicted returns the tables for which a model gives a prediction. They come first, before those of regions and errors.
+func (l Layout) Predicted() []target.Table { return l.before(target.Region, target.Error) }
+
+// shown returns the tables that are decrypted with noise too.
+func (l Layout) shown() []target.Table { return l.before(target.Error) }
+
+func (l Layout) before(kinds ...target.Kind) []target.Table {
+	if first := slices.IndexFunc(l.Tables, func(t target.Table) bool { return slices.Contains(kinds, t.Kind) }); first >= 0 {
 		return l.Tables[:first:first]
 	}
 	return l.Tables
@@ -141,8 +146,11 @@ func (l Layout) Predicted() []target.Table {
 func (l Layout) Decrypted() int { return l.part() * (1 + l.Subgroups()) }
 
 // Part is one table's decrypted counts of all the records, or of one subgroup's, by row and then by column.
-// The matrix is nil if the table has no classes, and the histogram if it has only classes.
-type Part struct{ Matrix, Histogram [][]uint64 }
+// The matrix is nil if the table has no classes, and the histogram if it has only classes. Only a region has totals.
+type Part struct {
+	Matrix, Histogram [][]uint64
+	Totals            []uint64
+}
 
 // Split divides decrypted counts into the parts for all the records, and then those for each subgroup.
 // Each of these lists has a part for each table. They share decrypted's memory.
@@ -157,7 +165,10 @@ func (l Layout) Split(decrypted []uint64) (parts [][]Part, _ error) {
 	for counts := range slices.Chunk(decrypted, l.part()) {
 		byTable := make([]Part, len(sections))
 		for t, s := range sections {
-			byTable[t] = Part{rowsOf(counts[s.matrix:s.histogram], s.Rows), rowsOf(counts[s.histogram:s.end], s.Columns)}
+			byTable[t] = Part{rowsOf(counts[s.matrix:s.histogram], s.Rows), rowsOf(counts[s.histogram:s.totals], s.Columns), nil}
+			if s.Kind == target.Region {
+				byTable[t].Totals = counts[s.totals:s.end]
+			}
 		}
 		parts = append(parts, byTable)
 	}
@@ -171,8 +182,8 @@ func rowsOf[C any](cells []C, width int) [][]C { return slices.Collect(slices.Ch
 type section struct {
 	target.Table
 	bins *binning.Bins
-	// The matrix ends where the histogram begins. Either may be empty.
-	matrix, histogram, end int
+	// The matrix ends where the histogram begins, and that where the totals do. Any may be empty.
+	matrix, histogram, totals, end int
 	// firstRow is the place of its first row's count in an enrolment.
 	firstRow int
 }
@@ -181,7 +192,7 @@ func (l Layout) sections() []section {
 	sections, at, rows := make([]section, len(l.Tables)), 0, 0
 	for t, table := range l.Tables {
 		matrix, histogram := cellsOf(table)
-		sections[t] = section{Table: table, matrix: at, histogram: at + matrix, end: at + matrix + histogram, firstRow: rows}
+		sections[t] = section{Table: table, matrix: at, histogram: at + matrix, totals: at + matrix + histogram, end: at + matrix + histogram + totalsOf(table), firstRow: rows}
 		if t < len(l.Binning) {
 			sections[t].bins = l.Binning[t]
 		}
@@ -216,7 +227,7 @@ func (s *section) classOf(outcome int) int {
 func (l Layout) part() (counts int) {
 	for _, table := range l.Tables {
 		matrix, histogram := cellsOf(table)
-		counts += matrix + histogram
+		counts += matrix + histogram + totalsOf(table)
 	}
 	return counts
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 )
 
 // In a challenge with noise, a report ends with one more ciphertext for each noised count. The counts
@@ -21,7 +22,7 @@ const NoisyBins = 32
 // CountsPerRecord returns in how many of the noised counts each record is: one in each table, for all the records and for one
 // subgroup of each grouping. The noise's variance must grow with it. A loss is charged as so many tables as it has parts.
 func (l Layout) CountsPerRecord() int {
-	tables := len(l.Predicted())
+	tables := len(l.shown())
 	for _, table := range l.Tables {
 		if table.GivesLoss() {
 			tables += int(table.Loss.Parts)
@@ -39,7 +40,7 @@ func (l Layout) Noised() int {
 }
 
 func (l Layout) noisedInPart() (counts int) {
-	for _, table := range l.Predicted() {
+	for _, table := range l.shown() {
 		counts += table.Rows * table.Columns
 	}
 	return counts
@@ -50,10 +51,10 @@ func (l Layout) NoisedPlaces() (places []int) {
 	if !l.Noisy {
 		return nil
 	}
-	sections, part := l.sections()[:len(l.Predicted())], l.part()
+	sections, part := l.sections()[:len(l.shown())], l.part()
 	for first := 0; first < l.Decrypted(); first += part {
 		for _, s := range sections {
-			for place := s.end - s.Rows*s.Columns; place < s.end; place++ {
+			for place := s.totals - s.Rows*s.Columns; place < s.totals; place++ {
 				places = append(places, first+place)
 			}
 		}
@@ -97,7 +98,7 @@ func (l Layout) SplitNoisy(signed []int64) (parts [][]NoisyPart, _ error) {
 	if len(signed) != l.Noised() || !l.Noisy {
 		return nil, fmt.Errorf("a score in this challenge has %d counts with noise, not %d", l.Noised(), len(signed))
 	}
-	sections := l.sections()[:len(l.Predicted())]
+	sections := l.sections()[:len(l.shown())]
 	for counts := range slices.Chunk(signed[:len(signed)-len(l.Sums())], l.noisedInPart()) {
 		byTable := make([]NoisyPart, len(sections))
 		for t, s := range sections {
@@ -112,7 +113,7 @@ func (l Layout) SplitNoisy(signed []int64) (parts [][]NoisyPart, _ error) {
 // noisyPart works out the matrix of a table of risk from its histogram.
 func (s *section) noisyPart(rows [][]int64) NoisyPart {
 	switch {
-	case !s.HasBins():
+	case s.Kind == target.Class:
 		return NoisyPart{Matrix: rows}
 	case !s.HasClasses():
 		return NoisyPart{Histogram: rows}

@@ -51,6 +51,7 @@ func (l Layout) Statement(context []byte, records uint64, anchors []tally.Anchor
 	}
 	s := &tally.Statement{Context: context, Anchors: anchors, Bounds: slices.Repeat([]uint64{records}, l.Decrypted())}
 	sections := l.sections()
+	l.boundTotals(s, sections)
 	l.constrainRows(s, sections, records)
 	l.constrainHistograms(s, sections)
 	l.constrainGroupings(s, l.part())

@@ -1,8 +1,6 @@
 package counts
 
 import (
-	"math"
-
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/ledger/loss"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
@@ -19,6 +17,7 @@ type Sum struct {
 	loss.Loss
 	Part  int // 0 for all the records, and otherwise one more than the subgroup
 	Table int // whose cells it weighs
+	place int // among its table's losses
 }
 
 // Sums returns those of a report, in order.
@@ -28,8 +27,8 @@ func (l Layout) Sums() (sums []Sum) {
 			if !table.GivesLoss() {
 				continue
 			}
-			for _, own := range loss.Of(table.Target) {
-				sums = append(sums, Sum{own, part, t})
+			for place, own := range loss.Of(table.Target) {
+				sums = append(sums, Sum{own, part, t, place})
 			}
 		}
 	}
@@ -47,9 +46,9 @@ func (l Layout) SumWidths(ofCounts privacy.Width) (widths []privacy.Width) {
 	return widths
 }
 
-// MostSummed returns how many records so many hospitals may have together, if a sum and their noise must stay within a limit.
+// MostSummed returns how many records so many hospitals may have together, if any count or sum and their noise must stay within a limit.
 func (l Layout) MostSummed(limit uint64, ofCounts privacy.Width, hospitals int) uint64 {
-	most, widths := uint64(math.MaxUint64), l.SumWidths(ofCounts)
+	most, widths := limit/l.mostSteps(), l.SumWidths(ofCounts)
 	for i, sum := range l.Sums() {
 		most = min(most, (limit-min(uint64(hospitals)*(widths[i].Bound()+l.Withdrawals*sum.Steps), limit))/sum.Steps)
 	}
@@ -60,6 +59,8 @@ func (l Layout) MostSummed(limit uint64, ofCounts privacy.Width, hospitals int) 
 func (l Layout) termsOf(sum Sum, s *section) []tally.Term {
 	first, width, output := s.histogram, s.Columns, func(bin int) float64 { return float64(s.bins.Risks[bin]) }
 	switch s.Loss.Rule {
+	case wire.Loss_RULE_MASK:
+		return run(sum.Part*l.part()+s.totals+sum.place, 1)
 	case wire.Loss_RULE_COST:
 		first, width, output = s.matrix, s.Rows, func(class int) float64 { return float64(class) }
 	case wire.Loss_RULE_ERROR:
@@ -85,6 +86,7 @@ func (l Layout) addSums(s *tally.Statement, sections []section, records uint64) 
 func (l Layout) fillSums(counts []uint64, sections []section) {
 	for i, sum := range l.Sums() {
 		total := &counts[l.Decrypted()+i]
+		*total = 0
 		for _, term := range l.termsOf(sum, &sections[sum.Table]) {
 			*total += uint64(term.Coefficient) * counts[term.Index]
 		}

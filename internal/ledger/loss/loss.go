@@ -32,10 +32,13 @@ type Loss struct {
 	// Figure names the metric that its mean gives.
 	Figure string
 	// At takes a record's true class, and the risk or the class that was predicted. For a number it takes 0, and the prediction less the truth.
+	// For a region of a mask it takes 0, and the score itself.
 	At func(truth int, output float64) float64
 	// The integers from 0 to Steps stand for the values from Least to Most.
 	Least, Most float64
 	Steps       uint64
+	// IsGain means that more is better.
+	IsGain bool
 }
 
 // Of returns a target's losses, which are none unless its terms name a rule.
@@ -44,23 +47,25 @@ func Of(t *wire.Target) []Loss {
 	clip, weights, steps := terms.GetClip(), terms.GetWeights(), uint64(terms.GetSteps())
 	switch terms.GetRule() {
 	case wire.Loss_RULE_BRIER:
-		return []Loss{{"brier", func(truth int, risk float64) float64 { return square(risk - float64(truth)) }, 0, 1, steps}}
+		return []Loss{{"brier", func(truth int, risk float64) float64 { return square(risk - float64(truth)) }, 0, 1, steps, false}}
 	case wire.Loss_RULE_LOG_LOSS:
 		at := func(truth int, risk float64) float64 {
 			ofTruth := math.Abs(float64(1-truth) - risk)
 			return float64(weights[truth] * max(-binning.Log(min(max(ofTruth, clip), 1-clip)), 0))
 		}
-		return []Loss{{"log_loss", at, 0, max(at(0, 1), at(1, 0)), steps}}
+		return []Loss{{"log_loss", at, 0, max(at(0, 1), at(1, 0)), steps, false}}
 	case wire.Loss_RULE_COST:
 		at := func(truth int, class float64) float64 { return weights[truth*len(t.Classes)+int(class)] }
-		return []Loss{{"cost", at, 0, slices.Max(weights), steps}}
+		return []Loss{{"cost", at, 0, slices.Max(weights), steps, false}}
 	case wire.Loss_RULE_ERROR:
 		clipped := func(_ int, miss float64) float64 { return Clipped(t, miss) }
 		return []Loss{
-			{"clipped_mae", func(_ int, miss float64) float64 { return math.Abs(clipped(0, miss)) }, 0, clip, steps},
-			{"clipped_rmse", func(_ int, miss float64) float64 { return square(clipped(0, miss)) }, 0, square(clip), steps},
-			{"clipped_mean_error", clipped, -clip, clip, steps},
+			{"clipped_mae", func(_ int, miss float64) float64 { return math.Abs(clipped(0, miss)) }, 0, clip, steps, false},
+			{"clipped_rmse", func(_ int, miss float64) float64 { return square(clipped(0, miss)) }, 0, square(clip), steps, false},
+			{"clipped_mean_error", clipped, -clip, clip, steps, false},
 		}
+	case wire.Loss_RULE_MASK:
+		return ofRegion(t.Mask, steps)
 	}
 	return nil
 }
@@ -76,10 +81,13 @@ func Clipped(t *wire.Target, miss float64) float64 {
 }
 
 // Integer returns what a record adds to the sum. It is never above Steps, on which the noise relies.
-// It rounds up, or a team would choose risks whose losses all round down.
+// It rounds a loss up and a gain down, or a team would choose risks that all round in its favour.
 func (l Loss) Integer(truth int, output float64) uint64 {
 	const slack = 1.0 / (1 << 20) // so that an error in the last bit adds no step
 	share := (l.At(truth, output) - l.Least) / (l.Most - l.Least)
+	if l.IsGain {
+		return uint64(max(math.Floor(float64(min(share, 1)*float64(l.Steps))+slack), 0))
+	}
 	return uint64(max(math.Ceil(float64(min(share, 1)*float64(l.Steps))-slack), 0))
 }
 
@@ -118,6 +126,10 @@ func check(t *wire.Target) error {
 			return errors.New("an error needs a number that is clipped, and has error_decimals")
 		}
 		least, most = scale.Value(t.ErrorScale, 1), scale.Value(t.ErrorScale, t.ErrorScale.High-t.ErrorScale.Low)
+	case wire.Loss_RULE_MASK:
+		if t.Mask == nil {
+			return errors.New("its rule needs a mask")
+		}
 	default:
 		return errors.New("this version does not know its rule")
 	}

@@ -32,6 +32,14 @@ func (t Table) Rankings() (names []string) {
 		if t.Loss.GetRule() == wire.Loss_RULE_LOG_LOSS {
 			names = append(names, "log_loss")
 		}
+	case Region:
+		names = append(names, "dice")
+		if len(t.Mask.Tolerances) > 0 {
+			names = append(names, "surface_dice")
+		}
+		if t.Mask.Hd95Cap > 0 {
+			names = append(names, "hd95")
+		}
 	case Survival:
 		names = append(names, "c_index")
 	case Number:
@@ -44,6 +52,7 @@ const needsSpecificity = "; or for two classes, also give at_specificity, such a
 
 var hints = map[string]string{
 	"cost": `; or also give loss = { rule = "cost", costs = [...] }`, "partial_auroc": needsSpecificity, "sensitivity_at_specificity": needsSpecificity,
+	"surface_dice": "; or for a mask, also give a tolerance", "hd95": "; or for a mask, also give hd95_cap",
 }
 
 // CheckRanking says why a challenge with these tables cannot rank by the named figure, if it cannot.

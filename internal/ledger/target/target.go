@@ -38,11 +38,15 @@ const (
 	TimeToEvent
 	// Numeric is a number.
 	Numeric
+	// Mask is the outline of some regions in an image or a volume.
+	Mask
 )
 
 // TypeOf is the one place that reads a target's type from the fields that it sets.
 func TypeOf(t *wire.Target) Type {
 	switch {
+	case t.Mask != nil:
+		return Mask
 	case t.Event != "":
 		return TimeToEvent
 	case len(t.Grid) > 0:
@@ -67,6 +71,8 @@ const (
 	Number
 	// Error has one row. Its columns are ranges of a number's prediction, clipped to its error scale, less its truth: see [ErrorCuts].
 	Error
+	// Region has one cell, which counts the records. It stands for one region of a mask, whose scores are totalled beside it.
+	Region
 )
 
 // Table is one table of truth against prediction.
@@ -78,17 +84,23 @@ type Table struct {
 	// Positive is the class of row 1 in a table of [Risk]. AgainstRest means that row 0 holds several classes.
 	Positive    int
 	AgainstRest bool
+	// InMask is the place of a [Region] among its mask's.
+	InMask int
 
 	Rows, Columns int
 }
 
 // Tables returns the tables of some targets, in order. A target has one table, except that with bins
-// and more than two classes, its confusion matrix is followed by a table of risk for each class.
+// and more than two classes, its confusion matrix is followed by a table of risk for each class. A mask has one for each region.
 func Tables(targets []*wire.Target) []Table {
 	tables := make([]Table, 0, len(targets))
 	for of, t := range targets {
 		classes, bins := len(t.Classes), int(t.Bins)
 		switch {
+		case TypeOf(t) == Mask:
+			for region := range t.Mask.Regions {
+				tables = append(tables, Table{Target: t, Of: of, Kind: Region, InMask: region, Rows: 1, Columns: 1})
+			}
 		case TypeOf(t) == TimeToEvent:
 			tables = append(tables, Table{Target: t, Of: of, Kind: Survival, Rows: 2 * (len(t.Grid) + 1), Columns: bins})
 		case TypeOf(t) == Numeric:
@@ -134,6 +146,9 @@ func Columns(targets []*wire.Target) (names []string) {
 		if TypeOf(t) == TimeToEvent {
 			names = append(names, t.Event)
 		}
+		if HasDistances(t) {
+			names = append(names, SpacingColumn(t))
+		}
 	}
 	return names
 }
@@ -151,8 +166,11 @@ func WithBins(tables []Table) (n int) {
 // IsOneLabel reports whether these are the tables of a challenge whose only target is a class.
 func IsOneLabel(tables []Table) bool { return tables[0].HasClasses() && tables[len(tables)-1].Of == 0 }
 
-// Name returns the target's label, with the class if the table sets one against the rest.
+// Name returns the target's label, with the class if the table sets one against the rest, or with its region.
 func (t Table) Name() string {
+	if t.Kind == Region {
+		return t.Label + "=" + t.Mask.Regions[t.InMask].Name
+	}
 	if t.AgainstRest {
 		return t.Label + "=" + t.Classes[t.Positive]
 	}
@@ -179,12 +197,12 @@ func (t Table) Figure(plain string) string {
 }
 
 // HasBins reports whether the table's columns are bins, which each submission places.
-func (t Table) HasBins() bool { return t.Kind != Class && t.Kind != Error }
+func (t Table) HasBins() bool { return t.Kind != Class && t.Kind != Error && t.Kind != Region }
 
 // HasClasses reports whether each of the table's columns predicts one of its rows, so that it has a confusion matrix.
 func (t Table) HasClasses() bool { return t.Kind == Class || t.Kind == Risk }
 
-// GivesLoss reports whether its target has a loss, which follows from a record's cell in this table.
+// GivesLoss reports whether its target has a loss, which follows from a record's cell in this table, or is totalled beside it.
 func (t Table) GivesLoss() bool { return t.Loss != nil && t.Kind != Number && !t.AgainstRest }
 
 // Row returns the row of a record with this truth, which is its class, or comes from [Nearest] or [Outcome].
@@ -254,10 +272,15 @@ func Check(targets []*wire.Target) error {
 	if len(targets) < 1 || len(targets) > MaxTables {
 		return fmt.Errorf("give 1 to %d targets, not %d", MaxTables, len(targets))
 	}
-	for _, t := range targets {
-		check := checkClass
-		if TypeOf(t) != Categorical {
-			check = checkGrid
+	for i, t := range targets {
+		check := checkGrid
+		switch {
+		case TypeOf(t) == Mask:
+			check = checkMask
+		case i >= len(WithoutMasks(targets)):
+			return fmt.Errorf("the target %.64q follows a mask; put the masks last", t.Label)
+		case TypeOf(t) == Categorical:
+			check = checkClass
 		}
 		err := check(t, len(targets) == 1)
 		if err == nil {
@@ -268,7 +291,7 @@ func Check(targets []*wire.Target) error {
 		}
 	}
 	if tables := len(Counted(targets)); tables > MaxTables {
-		return fmt.Errorf("the targets make %d tables, and a challenge may have %d; with bins, each of more than two classes adds one, as does each number whose error is counted", tables, MaxTables)
+		return fmt.Errorf("the targets make %d tables, and a challenge may have %d; with bins, each of more than two classes adds one, as does each number whose error is counted, and each region of a mask", tables, MaxTables)
 	}
 	return nil
 }

@@ -1,0 +1,145 @@
+package segment
+
+import (
+	"io"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/eval/bundle"
+	"github.com/tallyboard/tallyboard/internal/ledger/loss"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// These bound the time for one region, on the machines that models' costs were fitted to. BenchmarkJudge has the worst masks that we know.
+const (
+	perRegion = 50 * time.Microsecond
+	perWord   = 40 * time.Nanosecond
+	perVoxel  = 100 * time.Nanosecond // if distances are scored
+)
+
+// A Judge scores one model's masks on one set of patients. A patient whom it is never shown gets the worst of every score.
+// It is safe for concurrent use, and takes one patient at a time.
+type Judge struct {
+	targets []Target
+	terms   []*wire.Target // of the same masks
+	truths  io.ReaderAt
+	worst   []uint32 // one patient's integers
+
+	mu       sync.Mutex // guards the rest
+	integers []uint32
+	truth    truth
+	ruler    ruler
+	// Each pair has the model's, and then the truth's.
+	regions, surfaces [2][]uint64
+	distances         []float32
+}
+
+// NewJudge takes a challenge's targets and inputs, and the file that has so many patients' truths. It returns nil if no target is a mask.
+func NewJudge(targets []*wire.Target, inputs []bundle.Input, truths io.ReaderAt, patients int) *Judge {
+	j := &Judge{targets: TargetsIn(targets, inputs), truths: truths}
+	if j.targets == nil {
+		return nil
+	}
+	j.terms = targets[len(targets)-len(j.targets):]
+	for _, t := range j.terms {
+		for range t.Mask.Regions {
+			j.worst = appendIntegers(j.worst, t, missed)
+		}
+	}
+	j.integers = slices.Repeat(j.worst, patients)
+	return j
+}
+
+// Cost bounds the processor time that [Judge.Score] takes for one patient. How much less it takes depends on the masks, and must be hidden.
+func (j *Judge) Cost() (cost time.Duration) {
+	if j == nil {
+		return 0
+	}
+	for i, t := range j.targets {
+		each := perRegion + perWord*time.Duration(gridOf(t.Most).words())
+		if target.HasDistances(j.terms[i]) {
+			each += perVoxel * time.Duration(bundle.Values(t.Most))
+		}
+		cost += each * time.Duration(len(t.Regions))
+	}
+	return cost
+}
+
+// Score takes a patient's masks as [Pack] wrote them, in place of any that it was shown before. One that is nil, or has the wrong size,
+// gets the worst scores. No mask can cause an error, which is always the machine's trouble.
+func (j *Judge) Score(patient int, masks [][]byte) error {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	truths, err := bundle.Section(j.truths, patient)
+	if err != nil {
+		return err
+	}
+	own := j.integers[patient*len(j.worst):][:0]
+	for i, t := range j.targets {
+		if err := j.truth.read(truths, t); err != nil {
+			return err
+		}
+		for region := range t.Regions {
+			s := missed
+			if i < len(masks) && len(masks[i]) == len(j.truth.packed) {
+				s = j.scoreRegion(j.terms[i], region, masks[i])
+			}
+			own = appendIntegers(own, j.terms[i], s)
+		}
+	}
+	return nil
+}
+
+// Integers returns each patient's in turn: for each region of each mask, one for each of [loss.Of]. It is nil if the judge is.
+// Call it once no more patients are being scored.
+func (j *Judge) Integers() []uint32 {
+	if j == nil {
+		return nil
+	}
+	return j.integers
+}
+
+type scores struct{ dice, surfaceDice, hd95 float64 }
+
+// missed is for a region that only one of the two masks has, or a model that failed.
+var missed = scores{hd95: math.Inf(1)}
+
+func appendIntegers(integers []uint32, t *wire.Target, s scores) []uint32 {
+	byFigure := map[string]float64{loss.Dice: s.dice, loss.SurfaceDice: s.surfaceDice, loss.HD95: s.hd95}
+	for _, l := range loss.Of(t) {
+		integers = append(integers, uint32(l.Integer(0, byFigure[l.Figure])))
+	}
+	return integers
+}
+
+func (j *Judge) scoreRegion(t *wire.Target, region int, drawn []byte) scores {
+	g := j.truth.grid
+	for side, packed := range [2][]byte{drawn, j.truth.packed} {
+		j.regions[side] = g.unpack(j.regions[side], packed[region*g.words()*wordBytes:])
+	}
+	s := scores{dice: dice(j.regions[0], j.regions[1])}
+	switch isDrawn, isTrue := count(j.regions[0]) > 0, count(j.regions[1]) > 0; {
+	case !isDrawn && !isTrue:
+		return scores{dice: 1, surfaceDice: 1}
+	case !isDrawn || !isTrue:
+		return missed
+	case !target.HasDistances(t):
+		return s
+	}
+	for side, voxels := range j.regions {
+		j.surfaces[side] = g.surface(j.surfaces[side], voxels)
+	}
+	around, near, all := g.boxAround(j.surfaces[0], j.surfaces[1]), 0, 0
+	for side := range j.surfaces {
+		j.distances = j.ruler.distances(j.distances, g, around, j.truth.spacing, j.surfaces[side], j.surfaces[1-side])
+		if len(t.Mask.Tolerances) > 0 {
+			near += within(j.distances, t.Mask.Tolerances[region])
+		}
+		all, s.hd95 = all+len(j.distances), max(s.hd95, percentile95(j.distances))
+	}
+	s.surfaceDice = float64(near) / float64(all)
+	return s
+}

@@ -1,0 +1,105 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// Bounds on a patient who is a bundle of named inputs.
+const (
+	maxInputs, maxSides = 16, 5
+	// maxPatientValues is for all the inputs together, at their greatest. Four sequences of 240 × 240 × 155 have 36 million.
+	maxPatientValues = 1 << 27
+)
+
+// HasBundles reports whether a challenge's patients are bundles of named inputs, and not rows or single images.
+func HasBundles(spec *wire.ChallengeSpec) bool { return len(spec.Inputs) > 0 }
+
+// valuesIn returns how many an array of this shape has, or just too many for a patient.
+func valuesIn(shape []uint32) int {
+	size := uint64(1)
+	for _, side := range shape {
+		size = min(size*uint64(side), maxPatientValues+1)
+	}
+	return int(size)
+}
+
+// bundleWidth returns the most values that a patient can have.
+func bundleWidth(spec *wire.ChallengeSpec) int {
+	values := len(spec.Features)
+	for _, in := range spec.Inputs {
+		values += valuesIn(in.GetShape())
+	}
+	return values
+}
+
+// checkInputs takes the place of the checks on the shape of a row or an image.
+func checkInputs(spec *wire.ChallengeSpec) error {
+	switch {
+	case len(spec.Shape) > 0:
+		return errors.New("give a shape or inputs, but not both; an image can be one of the inputs")
+	case len(spec.Inputs) > maxInputs || len(spec.Features) > MaxFeatures:
+		return fmt.Errorf("give at most %d inputs, and %d features", maxInputs, MaxFeatures)
+	case bundleWidth(spec) > maxPatientValues:
+		return fmt.Errorf("a patient may have %d values in all the inputs; scale them down, or allow fewer", maxPatientValues)
+	}
+	columns := slices.Concat(spec.Features, target.Columns(spec.Targets))
+	for _, in := range spec.Inputs {
+		if err := checkInput(in); err != nil {
+			return fmt.Errorf("the input %.64q: %w", in.GetName(), err)
+		}
+		columns = append(columns, in.Name)
+	}
+	for _, g := range spec.Groupings {
+		if !slices.Contains(spec.Features, g.Column) {
+			columns = append(columns, g.Column)
+		}
+	}
+	if err := checkDistinct("column", columns); err != nil {
+		return err
+	}
+	return Layout(spec).Validate()
+}
+
+func checkInput(in *wire.Input) error {
+	const letters = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789_"
+	switch {
+	case strings.Trim(in.GetName(), letters) != "" || in.GetName() == "features" || in.GetName() == "id":
+		return errors.New(`its name has only letters, digits and underscores, and is neither "features" nor "id"`)
+	case len(in.GetShape()) < 1 || len(in.Shape) > maxSides || slices.Contains(in.Shape, 0):
+		return fmt.Errorf("its shape has 1 to %d sides, each at least 1", maxSides)
+	case len(in.MinShape) != 0 && len(in.MinShape) != len(in.Shape):
+		return errors.New("min_shape has as many sides as shape")
+	case in.Integers && in.Missing:
+		return errors.New("integers cannot be missing; let one of them stand for a gap")
+	}
+	for i, least := range in.MinShape {
+		if least < 1 || least > in.Shape[i] {
+			return errors.New("each side of min_shape is from 1 to that of shape")
+		}
+	}
+	return CheckText("the description", in.Description, 400)
+}
+
+// checkMasks takes targets and inputs that are otherwise sound.
+func checkMasks(spec *wire.ChallengeSpec) error {
+	for _, t := range spec.Targets[len(target.WithoutMasks(spec.Targets)):] {
+		isOutlined := func(in *wire.Input) bool { return in.Name == t.Mask.Input && len(in.Shape) >= int(t.Mask.Axes) }
+		if !slices.ContainsFunc(spec.Inputs, isOutlined) {
+			return fmt.Errorf("the mask %q must name one of the inputs that has at least %d sides, and %.64q is not one", t.Label, t.Mask.Axes, t.Mask.Input)
+		}
+		var names []string
+		for _, region := range t.Mask.Regions {
+			names = append(names, region.Name)
+		}
+		if err := checkDistinct("region", names); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -38,9 +39,15 @@ func bundleWidth(spec *wire.ChallengeSpec) int {
 	return values
 }
 
-// checkInputs takes the place of the checks on the shape of a row or an image.
+// CheckBundles says what is wrong with the inputs and the masks of a challenge whose targets are otherwise sound. No records can be read by them until it passes.
+func CheckBundles(spec *wire.ChallengeSpec) error {
+	return cmp.Or(checkInputs(spec), checkMasks(spec))
+}
+
 func checkInputs(spec *wire.ChallengeSpec) error {
 	switch {
+	case !HasBundles(spec):
+		return nil
 	case len(spec.Shape) > 0:
 		return errors.New("give a shape or inputs, but not both; an image can be one of the inputs")
 	case len(spec.Inputs) > maxInputs || len(spec.Features) > MaxFeatures:
@@ -60,10 +67,7 @@ func checkInputs(spec *wire.ChallengeSpec) error {
 			columns = append(columns, g.Column)
 		}
 	}
-	if err := checkDistinct("column", columns); err != nil {
-		return err
-	}
-	return Layout(spec).Validate()
+	return checkDistinct("column", columns)
 }
 
 func checkInput(in *wire.Input) error {
@@ -86,10 +90,9 @@ func checkInput(in *wire.Input) error {
 	return CheckText("the description", in.Description, 400)
 }
 
-// checkMasks takes targets and inputs that are otherwise sound.
 func checkMasks(spec *wire.ChallengeSpec) error {
 	for _, t := range spec.Targets[len(target.WithoutMasks(spec.Targets)):] {
-		isOutlined := func(in *wire.Input) bool { return in.Name == t.Mask.Input && len(in.Shape) >= int(t.Mask.Axes) }
+		isOutlined := func(in *wire.Input) bool { return in.GetName() == t.Mask.Input && len(in.GetShape()) >= int(t.Mask.Axes) }
 		if !slices.ContainsFunc(spec.Inputs, isOutlined) {
 			return fmt.Errorf("the mask %q must name one of the inputs that has at least %d sides, and %.64q is not one", t.Label, t.Mask.Axes, t.Mask.Input)
 		}

@@ -219,21 +219,29 @@ func (c *challengeInfo) write(w io.Writer) {
 	if c.Threshold != 0 {
 		fmt.Fprintf(w, "threshold\t%s is predicted above a risk of %v, whatever a model's label\n", c.Classes[1], c.Threshold)
 	}
-	fmt.Fprintf(w, "a model\ttakes records of shape %v, in at most %d bytes and at a cost of at most %d\n",
-		model.TaskOf(c.spec).Shape, c.MaxModelBytes, c.MaxModelCost)
+	takes := fmt.Sprint("records of shape ", model.TaskOf(c.spec).Shape)
+	if ledger.HasBundles(c.spec) {
+		takes = "one patient, as the inputs below"
+	}
+	fmt.Fprintf(w, "a model\ttakes %s, in at most %d bytes and at a cost of at most %d\n", takes, c.MaxModelBytes, c.MaxModelCost)
 	c.writeNoise(w)
 	fmt.Fprintf(w, "inference\t%s\n", inferenceTerms[c.Inference])
 	features := strings.Join(c.Features, ", ")
 	if len(c.Shape) > 1 {
 		features = cli.Few(c.Features)
 	}
-	if ledger.HasLargeRecords(c.spec) {
+	if ledger.HasLargeRecords(c.spec) && !ledger.HasBundles(c.spec) {
 		features = fmt.Sprintf("%d values; those of a PNG or JPEG file run from 0 to 255", ledger.RecordWidth(c.spec))
 	}
 	if c.SameRecordsAs != "" {
 		fmt.Fprintf(w, "records\tare those of %s\n", c.SameRecordsAs)
 	}
-	fmt.Fprintf(w, "features\t%s\n", features)
+	if features != "" {
+		fmt.Fprintf(w, "features\t%s\n", features)
+	}
+	for _, e := range challenge.Given(c.spec) {
+		fmt.Fprintf(w, "input\t%s: %s\n", e.Name, strings.TrimSuffix(e.Values+". "+e.Description, ". "))
+	}
 	c.writeTargets(w)
 	for _, g := range c.Subgroups {
 		fmt.Fprintf(w, "subgroups\tby %s: %s\n", g.Column, strings.Join(g.Values, ", "))

@@ -12,7 +12,7 @@ import (
 
 // briefNames returns up to three figures that sum up some tables in a line. JSON has them all.
 func briefNames(tables []target.Table) (names []string) {
-	wanted := []string{"auroc", "c_index", "mae", "rmse", "r2", "clipped_mae", "clipped_rmse", "clipped_r2",
+	wanted := []string{"dice", "surface_dice", "hd95", "auroc", "c_index", "mae", "rmse", "r2", "clipped_mae", "clipped_rmse", "clipped_r2",
 		"average_precision", "brier", "accuracy", "balanced_accuracy", "macro_f1"}
 	switch {
 	case len(tables) == 1 && tables[0].Kind == target.Risk && !tables[0].AgainstRest:
@@ -63,6 +63,7 @@ func writeTables(w io.Writer, tables metrics.Tables) {
 	}
 	for _, t := range tables {
 		switch {
+		case t.Kind == target.Region:
 		case t.Kind == target.Survival:
 			writeSurvival(w, t.Table, t.Survival)
 		case t.Kind == target.Number:

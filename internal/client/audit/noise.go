@@ -67,10 +67,10 @@ func (r *Record) noise(scores []*wire.Tally) Check {
 func isSubmission(t *wire.Tally) bool { return !isFinalist(t) && !isRescore(t) }
 
 // tablesOf returns in how many noised counts a record is: one for each target and each part of its loss, and one for each class that is
-// set against the rest, both among all the records and in a subgroup of each grouping.
+// set against the rest, both among all the records and in a subgroup of each grouping. Each region of a mask counts as a target.
 func tablesOf(spec *wire.ChallengeSpec) (tables int) {
 	for _, t := range spec.Targets {
-		tables += 1 + int(t.Loss.GetParts())
+		tables += (1 + int(t.Loss.GetParts())) * max(len(t.Mask.GetRegions()), 1)
 		if len(t.Classes) > 2 && t.Bins > 0 {
 			tables += len(t.Classes)
 		}

@@ -7,6 +7,7 @@ package challenge
 import (
 	_ "embed"
 
+	"github.com/tallyboard/tallyboard/internal/eval/bundle"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -19,7 +20,7 @@ var Template string
 
 // Schema returns the columns that the challenge's records must have.
 func Schema(spec *wire.ChallengeSpec) records.Schema {
-	schema := records.Schema{Features: spec.Features, Targets: spec.Targets}
+	schema := records.Schema{Features: spec.Features, Targets: spec.Targets, Inputs: bundle.InputsOf(spec)}
 	for _, side := range spec.Shape {
 		schema.Shape = append(schema.Shape, int(side))
 	}

@@ -26,7 +26,9 @@ const (
 
 	// Large images and signals have defaults of their own, under which ResNet-50 is admitted on 3×224×224.
 	largeCostPerValue = 2000
-	largeStall        = 30 * time.Minute
+	// A bundle can have few values and still call for a large network, as a note's tokens do.
+	leastLargeCost = largeCostPerValue * ledger.MaxFeatures
+	largeStall     = 30 * time.Minute
 )
 
 // File is a challenge as its organiser writes it. [Template] explains each setting.
@@ -43,6 +45,8 @@ type File struct {
 	Features []string `toml:"features" json:"features"`
 	Shape    []uint32 `toml:"shape,omitempty" json:"shape,omitempty"`
 	RankBy   string   `toml:"rank_by,omitempty" json:"rank_by"`
+	// Inputs make each patient a bundle of named arrays, beside any features.
+	Inputs []Input `toml:"inputs,omitempty" json:"inputs,omitempty"`
 
 	// These describe one [Target] that is a class, or with Labels, several that are alike. Targets can stand in their place.
 	Label         string   `toml:"label,omitempty" json:"label,omitempty"`
@@ -158,6 +162,7 @@ func (f *File) Spec() (_ *wire.ChallengeSpec, err error) {
 		SameRecordsAs: f.SameRecordsAs,
 		Features:      f.Features,
 		Shape:         f.Shape,
+		Inputs:        f.inputs(),
 		MinHospitals:  cmp.Or(f.MinHospitals, ledger.MinHospitals),
 		PerRecord:     f.PerRecord,
 		MaxModelBytes: cmp.Or(f.MaxModelBytes, model.DefaultMaxBytes),
@@ -170,7 +175,7 @@ func (f *File) Spec() (_ *wire.ChallengeSpec, err error) {
 	stall := defaultStall
 	if ledger.HasLargeRecords(spec) {
 		spec.MaxModelBytes = cmp.Or(f.MaxModelBytes, ledger.MaxModelBytes)
-		spec.MaxModelCost = cmp.Or(f.MaxModelCost, largeCostPerValue*uint64(ledger.RecordWidth(spec)))
+		spec.MaxModelCost = cmp.Or(f.MaxModelCost, max(largeCostPerValue*uint64(ledger.RecordWidth(spec)), leastLargeCost))
 		stall = largeStall
 	}
 	spec.StallMs, err = milliseconds("stall", f.Stall, stall)
@@ -264,6 +269,7 @@ func FileOf(spec *wire.ChallengeSpec) *File {
 		OrganiserKey:       hex.EncodeToString(spec.Organiser),
 		Features:           append([]string{}, spec.Features...),
 		Shape:              spec.Shape,
+		Inputs:             inputsOf(spec),
 		Columns:            columnsOf(spec),
 		RankBy:             spec.RankBy,
 		Opens:              timeOf(spec.OpensMs),

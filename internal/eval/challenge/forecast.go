@@ -104,7 +104,7 @@ func NewForecast(spec *wire.ChallengeSpec, p Population) (*Forecast, error) {
 
 func forecastMetrics(spec *wire.ChallengeSpec) []string {
 	names := []string{spec.RankBy}
-	for _, name := range []string{"auroc", "accuracy", "balanced_accuracy", "sensitivity", "c_index", "clipped_mae", "clipped_rmse"} {
+	for _, name := range []string{"auroc", "accuracy", "balanced_accuracy", "sensitivity", "c_index", "clipped_mae", "clipped_rmse", "dice", "surface_dice", "hd95"} {
 		if metrics.Find(name).Applies(target.Tables(spec.Targets)...) && name != spec.RankBy {
 			names = append(names, name)
 		}

@@ -28,7 +28,7 @@ type Loss struct {
 	Parts uint32 `toml:"parts,omitzero" json:"parts"`
 }
 
-var ruleNames = []string{wire.Loss_RULE_BRIER: "brier", wire.Loss_RULE_LOG_LOSS: "log_loss", wire.Loss_RULE_COST: "cost", wire.Loss_RULE_ERROR: "error"}
+var ruleNames = []string{wire.Loss_RULE_BRIER: "brier", wire.Loss_RULE_LOG_LOSS: "log_loss", wire.Loss_RULE_COST: "cost", wire.Loss_RULE_ERROR: "error", wire.Loss_RULE_MASK: "mask"}
 
 // The defaults of a loss. journal/2027-01-08-summed-losses.md has the measurements.
 const (
@@ -66,6 +66,9 @@ func (t Target) setLoss(made *wire.Target, sample string, noisy bool) error {
 	given := t.Loss
 	if given == nil && made.Clipped && made.ErrorScale != nil {
 		given = &Loss{Rule: "error"}
+	}
+	if given == nil && made.Mask != nil {
+		given = &Loss{Rule: "mask"}
 	}
 	if given == nil {
 		return nil
@@ -125,11 +128,26 @@ func (f *File) fitLossesToNoise(spec *wire.ChallengeSpec, given []Target) {
 			if t.Loss != nil && stated.Parts == 0 && t.Loss.Rule != wire.Loss_RULE_ERROR {
 				t.Loss.Parts = parts
 			}
+			if t.Mask != nil && stated.Parts == 0 {
+				t.Loss.Parts = f.partsOfMask(spec, parts)
+			}
 		}
 		if sigma := ledger.SizeNoise(spec, hospitals).Width.Sigma(hospitals); sigma/math.Sqrt(float64(2*parts)) <= sharpEnough*float64(records) {
 			return
 		}
 	}
+}
+
+// partsOfMask takes the parts that a loss of classes would get. A region's table has only the number of records, which nothing but a subgroup needs.
+func (f *File) partsOfMask(spec *wire.ChallengeSpec, usual uint32) uint32 {
+	others := target.WithoutMasks(spec.Targets)
+	switch {
+	case len(others) == 0 && len(spec.Groupings) == 0:
+		return loss.MaxParts
+	case target.CheckRanking(ranking(spec.Targets, f.RankBy), target.Tables(others)) == nil:
+		return 1
+	}
+	return usual
 }
 
 func lossOf(t *wire.Target) *Loss {

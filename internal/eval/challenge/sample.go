@@ -23,6 +23,9 @@ type SampleHashes struct {
 
 // LoadSample reads records to try a model on. They need no subgroups, and are unlabelled if they have no label column.
 func LoadSample(path string, spec *wire.ChallengeSpec) (*records.Set, error) {
+	if err := ledger.CheckBundles(spec); err != nil { // a challenge's file reads its sample before it is checked
+		return nil, err
+	}
 	return loadSample(path, Schema(spec))
 }
 
@@ -39,7 +42,7 @@ func loadSample(path string, schema records.Schema) (*records.Set, error) {
 // under a header in another case, whatever they held. If it admitted a sample in that way, that sample is read without them.
 func LoadPublicSample(path string, spec *wire.ChallengeSpec) (*records.Set, error) {
 	set, err := LoadSample(path, spec)
-	if err == nil || errors.Is(err, records.ErrTooSlow) {
+	if err == nil || errors.Is(err, records.ErrTooSlow) || ledger.HasBundles(spec) {
 		return set, err
 	}
 	schema := Schema(spec)

@@ -20,7 +20,7 @@ type field struct {
 	} `json:"constraints"`
 
 	// These are our own.
-	Role      string    `json:"role"` // feature, label, event or subgroup
+	Role      string    `json:"role"` // feature, input, label, event, mask, spacing or subgroup
 	Unit      string    `json:"unit,omitempty"`
 	Subgroups []string  `json:"subgroups,omitempty"`
 	Cuts      []float32 `json:"cuts,omitempty"`
@@ -42,7 +42,22 @@ func TableSchema(spec *wire.ChallengeSpec) []byte {
 		add(c.Name, "feature", c.Categories)
 		fields[i].Constraints.Required, fields[i].Unit, fields[i].Description = !c.Missing, c.Unit, c.Description
 	}
+	addText := func(name, role, description string) {
+		add(name, role, nil)
+		fields[len(fields)-1].Type, fields[len(fields)-1].Description = "string", description
+	}
+	for _, in := range spec.Inputs {
+		addText(in.Name, "input", in.Description)
+		fields[len(fields)-1].Constraints.Required = !in.Missing
+	}
 	for _, t := range spec.Targets {
+		if t.Mask != nil {
+			addText(t.Label, "mask", "")
+			if target.HasDistances(t) {
+				addText(target.SpacingColumn(t), "spacing", "")
+			}
+			continue
+		}
 		add(t.Label, "label", t.Classes)
 		fields[len(fields)-1].Unit = t.Unit
 		if target.TypeOf(t) == target.TimeToEvent {
@@ -64,8 +79,9 @@ func TableSchema(spec *wire.ChallengeSpec) []byte {
 	data, err := json.MarshalIndent(struct {
 		Challenge string  `json:"challenge"`
 		Shape     []int   `json:"shape"` // of one record, as a model gets it
+		Inputs    []Input `json:"inputs,omitempty"`
 		Fields    []field `json:"fields"`
-	}{spec.Name, model.TaskOf(spec).Shape, fields}, "", "  ")
+	}{spec.Name, model.TaskOf(spec).Shape, inputsOf(spec), fields}, "", "  ")
 	if err != nil {
 		panic(err) // a checked spec has finite cuts
 	}

@@ -20,7 +20,7 @@ import (
 )
 
 // Target is one thing that models predict. It is a class if it has classes,
-// the time to an event if it has an event, and otherwise a number.
+// the time to an event if it has an event, a mask if it has one, and otherwise a number.
 type Target struct {
 	Label string `toml:"label" json:"label"`
 	// Bins can be set to zero for a class.
@@ -34,6 +34,8 @@ type Target struct {
 	// AtSpecificity asks for the sensitivity there and for partial AUROC, and Ordered for a quadratic kappa.
 	AtSpecificity float64 `toml:"at_specificity,omitzero" json:"at_specificity,omitempty"`
 	Ordered       bool    `toml:"ordered,omitempty" json:"ordered,omitempty"`
+
+	Mask *Mask `toml:"mask" json:"mask,omitempty"`
 
 	// Loss is by default the one that ranks, or for a number that is clipped, its error.
 	Loss *Loss `toml:"loss" json:"loss,omitempty"`
@@ -132,6 +134,9 @@ func (t Target) spec(sample string, noisy, isAlone bool, sizes defaultSizes) (*w
 		}
 		made.DefaultClass = uint32(class)
 	}
+	if t.Mask != nil {
+		return t.withMask(made)
+	}
 	var size tableSize
 	switch ranged := t.Min != nil || t.Max != nil || t.Steps != 0; {
 	case t.Classes != nil && (ranged || t.Resolution != nil):
@@ -149,7 +154,7 @@ func (t Target) spec(sample string, noisy, isAlone bool, sizes defaultSizes) (*w
 	case t.Event != "":
 		size = sizes.survival
 	case t.Classes == nil && !ranged && t.Grid == nil:
-		return nil, errors.New("give its classes; or for a number, min and max; or for the time to an event, the event's column")
+		return nil, errors.New("give its classes; or for a number, min and max; or for the time to an event, the event's column; or a mask")
 	case t.Classes == nil:
 		size = sizes.number
 	}
@@ -247,9 +252,12 @@ func (f *File) putTargets(targets []*wire.Target) {
 	for _, t := range targets {
 		written := Target{Label: t.Label, Bins: new(t.Bins), Classes: t.Classes, Threshold: t.Threshold, Event: t.Event, Unit: t.Unit, Grid: t.Grid, Heaped: t.Heaped, FinalBins: t.FinalBins}
 		written.Loss, written.AtSpecificity, written.Ordered = lossOf(t), t.AtSpecificity, t.Ordered
-		if len(t.Classes) > 0 {
+		switch {
+		case t.Mask != nil:
+			written.Mask = maskOf(t.Mask)
+		case len(t.Classes) > 0:
 			written.DefaultClass = t.Classes[t.DefaultClass]
-		} else {
+		default:
 			written.Resolution = new(t.Resolution)
 		}
 		if target.TypeOf(t) == target.TimeToEvent && !t.ClosedGrid {
@@ -277,6 +285,8 @@ func Asked(spec *wire.ChallengeSpec) (entries []Entry) {
 			unit = ", in " + t.Unit
 		}
 		switch {
+		case t.Mask != nil:
+			e = maskAsked(spec, t)
 		case t.Event != "":
 			e.Values = fmt.Sprintf("the time until %q or the end of follow-up%s", t.Event, unit)
 			e.Description = "A model gives a risk on any scale, where higher means sooner."
@@ -295,6 +305,8 @@ func Asked(spec *wire.ChallengeSpec) (entries []Entry) {
 // defaultRanking returns the usual figure for a challenge with this first target. MAE suffers less from noise than RMSE does.
 func defaultRanking(first *wire.Target) string {
 	switch {
+	case first.Mask != nil:
+		return loss.Dice
 	case first.Event != "":
 		return "c_index"
 	case len(first.Grid) > 0:

@@ -30,6 +30,8 @@ func typicalCounts(spec *wire.ChallengeSpec, p Population) (all []metrics.Counts
 			prevalence := classShares(len(t.Classes), p.Prevalence)[t.Positive]
 			c.Signed.Matrix = typicalMatrix(classShares(2, prevalence), p.Records)
 			c.Signed.Histogram, c.Bins, err = typicalRisks(t, prevalence, p.Records)
+		case target.Region:
+			c.Signed.Histogram = [][]int64{{int64(p.Records)}}
 		default:
 			c.Signed.Histogram, c.Bins, err = typicalValues(t, p)
 		}
@@ -46,7 +48,7 @@ func scoredWith(typical []metrics.Counts, width privacy.Width, hospitals int) me
 	typical = slices.Clone(typical)
 	for i, c := range typical {
 		typical[i].Signed = &metrics.Noisy{Matrix: c.Signed.Matrix, Histogram: c.Signed.Histogram, Records: c.Signed.Records, Sigma: width.Sigma(hospitals)}
-		if losses := loss.Of(c.Target); losses != nil && width > 0 && !c.AgainstRest {
+		if losses := loss.Of(c.Target); losses != nil && (width > 0 || c.Kind == target.Region) && !c.AgainstRest {
 			typical[i].Signed.Sums = c.ExpectedSums(width.ForSums(len(losses), uint64(c.Loss.Steps), int(c.Loss.Parts)).Sigma(hospitals))
 		}
 	}

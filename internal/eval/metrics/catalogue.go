@@ -33,7 +33,7 @@ type Metric struct {
 	field     func(*Metrics) **float64
 }
 
-// source is the counts that a metric is computed from. Those from riskHistogram on have bins.
+// source is the counts that a metric is computed from. Those from riskHistogram to clippedTable have bins.
 type source int
 
 const (
@@ -43,6 +43,7 @@ const (
 	survivalTable
 	numberTable
 	clippedTable
+	regionSums
 )
 
 func (s source) isIn(t target.Table) bool {
@@ -55,6 +56,8 @@ func (s source) isIn(t target.Table) bool {
 		return t.Kind == target.Risk
 	case survivalTable:
 		return t.Kind == target.Survival
+	case regionSums:
+		return t.Kind == target.Region
 	}
 	return t.Kind == target.Number && t.Clipped == (s == clippedTable)
 }
@@ -217,6 +220,18 @@ var All = []Metric{
 		Name: "clipped_mean_error", Title: "clipped mean error", HasUnit: true, least: -math.MaxFloat32, source: clippedTable,
 		Meaning: "The prediction less the truth, on average" + onceClipped,
 		formula: meanLoss(signed), enclose: encloseLoss(signed), field: func(m *Metrics) **float64 { return &m.ClippedMeanError },
+	}, {
+		Name: "dice", Title: "Dice", Ranks: true, source: regionSums,
+		Meaning: "The overlap of the drawn region and the true one, as a mean over the patients: 0 is none and 1 is perfect.",
+		formula: fromSums, field: func(m *Metrics) **float64 { return &m.Dice },
+	}, {
+		Name: "surface_dice", Title: "surface Dice", Ranks: true, source: regionSums, askedBy: hasTolerances,
+		Meaning: "The share of the drawn and the true surface that is within the challenge's tolerance of the other, as a mean over the patients.",
+		formula: fromSums, field: func(m *Metrics) **float64 { return &m.SurfaceDice },
+	}, {
+		Name: "hd95", Title: "HD95", Ranks: true, LowerIsBetter: true, HasUnit: true, source: regionSums, askedBy: hasCap,
+		Meaning: "The distance within which 95% of each surface lies from the other, capped as the challenge says, as a mean over the patients. Lower is better.",
+		formula: fromSums, field: func(m *Metrics) **float64 { return &m.HD95 },
 	},
 }
 

@@ -22,6 +22,8 @@ type Counts struct {
 	Matrix, Histogram [][]uint64
 	// Errors is the one row of a number's table of errors, if it has one.
 	Errors []uint64
+	// Totals are a region's, if they are exact. Its histogram has only the number of records.
+	Totals []Sum
 	// Signed is set if the counts have noise. Every figure then comes from it.
 	Signed *Noisy
 }
@@ -36,7 +38,7 @@ func Split(l counts.Layout, decrypted []uint64) (all [][]Counts, _ error) {
 			if table := l.Tables[t]; table.Kind == target.Error {
 				own[slices.IndexFunc(own, func(c Counts) bool { return c.Of == table.Of })].Errors = part.Histogram[0]
 			} else {
-				own = append(own, Counts{Table: table, Bins: l.Binning[t], Matrix: part.Matrix, Histogram: part.Histogram})
+				own = append(own, Counts{Table: table, Bins: l.Binning[t], Matrix: part.Matrix, Histogram: part.Histogram, Totals: exactSums(table, part.Totals)})
 			}
 		}
 		all = append(all, own)
@@ -63,6 +65,9 @@ func SplitNoisy(l counts.Layout, signed []int64, width privacy.Width, hospitals 
 	widths := l.SumWidths(width)
 	for i, sum := range l.Sums() {
 		first := slices.IndexFunc(l.Tables, func(t target.Table) bool { return t.Of == l.Tables[sum.Table].Of })
+		if l.Tables[sum.Table].Kind == target.Region {
+			first = sum.Table
+		}
 		own := all[sum.Part][first].Signed
 		own.Sums = append(own.Sums, Sum{sum.Figure, signed[len(signed)-len(widths)+i], widths[i].Sigma(hospitals)})
 	}
@@ -102,7 +107,7 @@ func (c Counts) Metrics() (Metrics, error) {
 
 func (c Counts) check() error {
 	switch {
-	case c.hasSums() && !c.sumsFit():
+	case (c.hasSums() || c.Kind == target.Region) && !c.sumsFit():
 		return fmt.Errorf("the sums of %s are not those of its loss", c.Name())
 	case c.HasClasses() && c.Signed != nil:
 		return checkShapes(c.Signed.Matrix, c.Signed.Histogram, c.Bins)
@@ -110,6 +115,8 @@ func (c Counts) check() error {
 		return checkShapes(c.Matrix, c.Histogram, c.Bins)
 	case c.Errors != nil && (c.ErrorScale == nil || len(c.Errors) != len(target.ErrorCuts(c.ErrorScale))+1):
 		return fmt.Errorf("the errors of %s do not fit its scale", c.Name())
+	case c.Kind == target.Region && (hasShape(c.Histogram, 1, 1) || (c.Signed != nil && hasShape(c.Signed.Histogram, 1, 1))):
+		return nil
 	case c.Bins.Len() == c.Columns && c.Signed != nil && hasShape(c.Signed.Histogram, c.Rows, c.Columns):
 		return nil
 	case c.Bins.Len() == c.Columns && c.Signed == nil && hasShape(c.Histogram, c.Rows, c.Columns):
@@ -232,6 +239,9 @@ func (c Counts) NoiseError(name string) *float64 {
 // Baseline returns the named figure of a model that ignores the patient, or nil if it has no such value. That model always
 // predicts the commonest class, with the prevalence as its risk, or else the median or the mean, whichever does better.
 func (c Counts) Baseline(name string) *float64 {
+	if c.Kind == target.Region { // a mask that suits most patients cannot be told from the counts
+		return nil
+	}
 	t := c.truths()
 	if figure, found := t.baselines()[name]; found && t.noise.variance > 0 && t.target == nil {
 		if _, deviation := c.bestBlind(name); deviation > min(MostNoise, mostNoiseShare*figure) {
@@ -258,6 +268,8 @@ func (c Counts) truths() (t *table) {
 // baselines returns each [Counts.Baseline] by name. They follow from the sums of the rows alone.
 func (t *table) baselines() map[string]float64 {
 	switch {
+	case t.target.GetMask() != nil:
+		return ofMissed(t.target)
 	case t.target.GetEvent() != "":
 		return map[string]float64{"c_index": 0.5}
 	case t.total <= 0:

@@ -39,6 +39,8 @@ func (m Metric) tolerating(t *table, value, deviation float64) doubt {
 	switch m.plain() {
 	case "brier", "log_loss", "cost", "mae", "rmse":
 		d.tolerated = mostNoiseShare * max(m.finish(value), t.baselines()[m.plain()])
+	case "hd95": // its noise grows with its cap, and a smaller share would leave out only the best models
+		d.tolerated = MostNoise * t.target.Mask.Hd95Cap
 	case "mean_error":
 		d.tolerated = mostNoiseShare * max(math.Abs(value), t.baselines()["rmse"])
 	case "r2":

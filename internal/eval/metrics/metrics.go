@@ -66,6 +66,11 @@ type Metrics struct {
 	ClippedR2        *float64 `json:"clipped_r2,omitempty"`
 	ClippedMeanError *float64 `json:"clipped_mean_error,omitempty"`
 
+	// These are for a mask.
+	Dice        *float64 `json:"dice,omitempty"`
+	SurfaceDice *float64 `json:"surface_dice,omitempty"`
+	HD95        *float64 `json:"hd95,omitempty"`
+
 	// Intervals are by name. Every defined figure has one, but for the calibration error.
 	Intervals map[string]Interval `json:"intervals"`
 	Classes   []Class             `json:"classes"`
@@ -226,7 +231,7 @@ func Headline(tables []target.Table, rankBy string, n int) []Metric {
 	names := []string{"auroc", "accuracy", "balanced_accuracy", "macro_f1", "mcc"}
 	switch {
 	case !target.IsOneLabel(tables) || tables[0].AgainstRest:
-		names = []string{"auroc", "c_index", "mae", "rmse", "r2", "clipped_mae", "clipped_rmse", "clipped_r2",
+		names = []string{"dice", "surface_dice", "hd95", "auroc", "c_index", "mae", "rmse", "r2", "clipped_mae", "clipped_rmse", "clipped_r2",
 			"average_precision", "brier", "mean_error", "clipped_mean_error", "accuracy", "balanced_accuracy", "macro_f1"}
 	case tables[0].Rows == 2:
 		names = []string{"sensitivity", "specificity", "auroc", "accuracy", "f1"}

@@ -12,7 +12,7 @@ import (
 
 // The figures of a target's losses. With exact counts they are means over a table, and with noise they come from sums of their own.
 
-// A Sum is the total of one loss's integers over the records, with noise.
+// A Sum is the total of one loss's integers over the records, with any noise.
 type Sum struct {
 	Figure string  `json:"figure"`
 	Total  int64   `json:"total"`
@@ -65,15 +65,15 @@ func (t *table) blindLoss(l loss.Loss) float64 {
 }
 
 // hasSums reports whether the table's losses come from sums.
-func (c Counts) hasSums() bool { return c.Signed != nil && c.Signed.Sums != nil }
+func (c Counts) hasSums() bool { return c.Sums() != nil }
 
 // isSummed reports whether the named figure does.
 func (c Counts) isSummed(name string) bool {
-	return c.hasSums() && (c.Kind == target.Number || c.Signed.Sums[0].Figure == name)
+	return c.hasSums() && (c.Kind == target.Number || c.Kind == target.Region || c.Sums()[0].Figure == name)
 }
 
 func (c Counts) sumsFit() bool {
-	return slices.EqualFunc(c.Signed.Sums, loss.Of(c.Target), func(s Sum, l loss.Loss) bool { return s.Figure == l.Figure })
+	return slices.EqualFunc(c.Sums(), loss.Of(c.Target), func(s Sum, l loss.Loss) bool { return s.Figure == l.Figure })
 }
 
 // An estimate is the mean of a loss, and the standard deviation that noise gives it.
@@ -87,7 +87,7 @@ func (c Counts) addSums(m *Metrics, doubts map[string]doubt) {
 		records, ofRecords = float64(c.Signed.Records), 0
 	}
 	for i, l := range loss.Of(c.Target) {
-		sum, perStep := c.Signed.Sums[i], stepOf(l)/records
+		sum, perStep := c.Sums()[i], stepOf(l)/records
 		estimates[l.Figure] = estimate{
 			l.Least + float64(perStep*float64(sum.Total)),
 			perStep * math.Sqrt(square(sum.Sigma)+float64(ofRecords*square(float64(sum.Total)/records))),
@@ -97,13 +97,16 @@ func (c Counts) addSums(m *Metrics, doubts map[string]doubt) {
 		metric, e := Find(l.Figure), estimates[l.Figure]
 		switch {
 		case m.LeftOut[l.Figure] == noBins:
+		case records == 0 && c.Signed == nil:
 		case math.IsNaN(records):
 			m.leaveOut(metric, TooNoisy)
 		default:
 			below, above := c.rounding(l, estimates)
 			reach, ofNoise := float64(z*math.Sqrt(square(e.deviation)+mostVariance(l, estimates)/records)), float64(z*e.deviation)
 			m.set(metric, e.mean, reach+below, reach+above)
-			doubts[l.Figure] = metric.doubtOfSum(t, e, stepOf(l))
+			if c.Signed != nil {
+				doubts[l.Figure] = metric.doubtOfSum(t, e, stepOf(l))
+			}
 			ends := metric.around(e.mean, ofNoise+below, ofNoise+above)
 			if ofTable, found := m.Enclosures[l.Figure]; found {
 				m.Enclosures[l.Figure] = ends.holding(ofTable)
@@ -153,11 +156,13 @@ func mostVariance(l loss.Loss, estimates map[string]estimate) float64 {
 	return max(most, 0)
 }
 
-// rounding bounds how far the records' own mean loss can lie below and above that of their integers, which are rounded up.
+// rounding bounds how far the records' own mean loss can lie below and above that of their integers, which round a loss up and a gain down.
 // An error is first rounded to its scale, and then to its column.
 func (c Counts) rounding(l loss.Loss, estimates map[string]estimate) (below, above float64) {
 	moved := func(size float64) float64 { return float64(columnShare*size) + scale.Value(c.ErrorScale, 1) }
 	switch {
+	case l.IsGain:
+		return 0, stepOf(l)
 	case l.Figure == "clipped_rmse":
 		size := root(estimates[l.Figure].mean)
 		above = square(size+moved(size)) - square(size)
@@ -190,6 +195,10 @@ func (m *Metrics) addSummedR2(t *table, squares estimate, doubts map[string]doub
 func (c Counts) ExpectedSums(sigma float64) (sums []Sum) {
 	from := c.samples()
 	for _, l := range loss.Of(c.Target) {
+		if c.Kind == target.Region {
+			sums = append(sums, Sum{l.Figure, int64(typicalShare(l) * float64(l.Steps) * c.values().total), sigma})
+			continue
+		}
 		metric := Find(l.Figure)
 		t := from[metric.source].seen
 		mean, _ := metric.formula(t)

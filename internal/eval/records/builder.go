@@ -37,6 +37,8 @@ type builder struct {
 	overflow  Overflow // or nil
 	overflows bool     // it takes this table, so the set has only the features that follow those flushed
 	flushed   int
+
+	cells cellsOfBundles
 }
 
 func newBuilder(schema Schema, labelled bool, fileBytes int64) *builder {
@@ -121,6 +123,9 @@ func (b *builder) columns(header []string) ([]column, error) {
 	var wanted []column
 	for i := range b.set.Schema.Features {
 		wanted = append(wanted, b.featureColumn(i))
+	}
+	for _, in := range b.set.Schema.arrays() {
+		wanted = append(wanted, b.filesColumn(in.Name, in.Missing))
 	}
 	return b.locate(append(wanted, b.textColumns(header)...), header)
 }

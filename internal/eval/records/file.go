@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
 )
 
 // Load reads a labelled set from a .csv, .parquet or .npz file, or from a folder of images or signals.
+// Bundles come in a folder or a .zip file.
 //
 // A label is a class's name, and never its index.
 // Features are rounded to float32. One that is infinite is refused, and so is one that is
@@ -31,7 +33,7 @@ func LoadWith(path string, schema Schema, overflow Overflow) (*Set, error) {
 // LoadUnlabelled is like [Load], but neither needs nor reads the label column.
 // Of the schema, only Features must be set.
 func LoadUnlabelled(path string, schema Schema) (*Set, error) {
-	if schema.Width() == 0 {
+	if schema.Width() == 0 && !schema.HasBundles() {
 		return nil, errors.New("the schema names no features")
 	}
 	return load(path, schema, false, nil)
@@ -50,7 +52,15 @@ func load(path string, schema Schema, labelled bool, overflow Overflow) (*Set, e
 	b := newBuilder(schema, labelled, info.Size())
 	b.path, b.overflow = path, overflow
 	read := func(*io.SectionReader, *builder) error { return readFolder(path, b) }
-	if !info.IsDir() {
+	switch isArchive := strings.EqualFold(filepath.Ext(path), archiveExtension); {
+	case info.IsDir() && schema.HasBundles():
+		b.room = math.MaxInt64 // nothing in a folder is compressed by a stranger
+		read = func(*io.SectionReader, *builder) error { return readBundles(os.DirFS(path), b) }
+	case isArchive && (schema.HasBundles() || schema.Targets == nil): // without targets, some columns of a sample are wanted
+		read = readArchive
+	case schema.HasBundles():
+		return nil, fmt.Errorf("%s: each patient has named inputs, so give a folder that has %s, or a .zip file of one", path, labelsFile)
+	case !info.IsDir():
 		codec, err := codecFor(path)
 		if err != nil {
 			return nil, err
@@ -70,6 +80,7 @@ func load(path string, schema Schema, labelled bool, overflow Overflow) (*Set, e
 	if err != nil {
 		if b.set.Stored != nil {
 			b.set.Stored.File.Close()
+			b.set.Stored.Masks.Close()
 		}
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}

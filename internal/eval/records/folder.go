@@ -44,13 +44,23 @@ func Files(path string) []string {
 	defer table.Close()
 	paths := []string{table.Name(), filepath.Join(path, arrayFile)}
 	r, header, err := openCSV(table, []string{fileColumn})
-	for column := slices.Index(header, fileColumn); column >= 0 && err == nil; {
+	for column := slices.Index(header, fileColumn); err == nil; {
 		var cells []string
 		cells, err = r.Read()
 		if errors.Is(err, csv.ErrFieldCount) {
 			err = nil
-		} else if err == nil && !isBlank(cells) {
-			paths = append(paths, filepath.Join(path, localName(path, strings.TrimSpace(cells[column]))))
+			continue
+		}
+		for i, cell := range cells {
+			if i == column && !isBlank(cells) && !strings.Contains(cell, fileSeparator) {
+				paths = append(paths, filepath.Join(path, localName(path, strings.TrimSpace(cell))))
+				continue
+			}
+			for _, name := range filesIn(cell) { // of a bundle, in any column
+				if isArrayFile(name) || isImageFile(name) {
+					paths = append(paths, filepath.Join(path, name))
+				}
+			}
 		}
 	}
 	return paths

@@ -30,6 +30,7 @@ type array struct {
 	r         *bufio.Reader
 	kind      byte // as NumPy has it: b, u, i, f, S or U
 	bigEndian bool
+	fortran   bool // its first side varies fastest
 	shape     []int
 	value     []byte
 
@@ -48,6 +49,15 @@ func openArray(entry *zip.File, name string) (*array, error) {
 
 // readHeader begins to read an .npy file. Errors call it the array with this name.
 func readHeader(r *bufio.Reader, name string) (*array, error) {
+	a, err := readAnyHeader(r, name)
+	if err == nil && a.fortran {
+		return nil, fmt.Errorf("the array %s is in Fortran order, and must be in C order; convert it with numpy.ascontiguousarray", name)
+	}
+	return a, err
+}
+
+// readAnyHeader is [readHeader] for a caller that takes the whole array at once, and so in either order.
+func readAnyHeader(r *bufio.Reader, name string) (*array, error) {
 	a := &array{r: r}
 	var start [10]byte
 	if _, err := io.ReadFull(a.r, start[:]); err != nil || string(start[:8]) != "\x93NUMPY\x01\x00" {
@@ -63,11 +73,9 @@ func readHeader(r *bufio.Reader, name string) (*array, error) {
 		return nil, fmt.Errorf("the array %s holds pickled Python objects, as pandas gives for text; convert it with astype(str) or astype(float)", name)
 	case match == nil:
 		return nil, fmt.Errorf("the array %s must hold plain numbers or text, along at least one axis; convert it with astype", name)
-	case match[3] == "True":
-		return nil, fmt.Errorf("the array %s is in Fortran order, and must be in C order; convert it with numpy.ascontiguousarray", name)
 	}
 	size, _ := strconv.Atoi(match[2][1:])
-	a.kind, a.bigEndian = match[2][0], match[1] == ">"
+	a.kind, a.bigEndian, a.fortran = match[2][0], match[1] == ">", match[3] == "True"
 	if a.kind == 'U' {
 		size *= 4
 	}

@@ -20,7 +20,7 @@ import (
 var (
 	errUnknownKind = errors.New("the file is not PNG, JPEG or .npy; convert it")
 	errBadImage    = errors.New("the image is damaged")
-	errDeep        = errors.New("the image has 16 bits for each value, and other hospitals' may have 8; convert it to 8, or give it as .npy if the challenge asks for such values")
+	errDeep        = errors.New("the image has 16 bits for each value, and other hospitals' may have 8; convert it to 8, or if the challenge asks for such values, to .npy with tallyboard.patients in the Python package")
 	errColour      = errors.New("the image is in colour, and the challenge's are grey; convert it")
 	errClear       = errors.New("the image is partly transparent; give it a background")
 )

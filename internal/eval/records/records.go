@@ -1,7 +1,7 @@
 // Package records reads and writes the tables that models are scored on.
 //
 // A [Schema] names the columns. [Load] reads a labelled test set from CSV, Parquet
-// or NumPy's .npz, or from a folder of images, and [LoadUnlabelled] reads sample data. Columns are found by name,
+// or NumPy's .npz, or from a folder of images or of bundles, and [LoadUnlabelled] reads sample data. Columns are found by name,
 // in any order, and other columns are ignored. A name may differ in case, spaces or Unicode form. All formats give the same
 // [Set] for the same table, and so the same [Set.Commitment].
 //
@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/eval/bundle"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -32,6 +33,8 @@ type Schema struct {
 	// Shape is that of an image, whose values are the features in order. It is nil for a table.
 	// With a shape and no Features, the records are kept on disk: see [Stored].
 	Shape []int
+	// Inputs are set in place of a shape if each patient is a bundle of them. Those are kept on disk, and any features in memory too.
+	Inputs []bundle.Input
 	// Scratch is the folder for those. A caller that names one trusts the files further, and lets them grow eight times as much.
 	// With an [Overflow], it also takes the large row groups of a Parquet file while they are read.
 	Scratch string
@@ -56,6 +59,9 @@ func (s Schema) idColumn() string { return cmp.Or(s.IDColumn, IDColumn) }
 // names returns those of all the columns that a file may spell in its own way.
 func (s Schema) names() []string {
 	names := slices.Concat(s.Features, target.Columns(s.Targets))
+	for _, in := range s.arrays() {
+		names = append(names, in.Name)
+	}
 	for _, g := range s.Groupings {
 		names = append(names, g.Column)
 	}
@@ -67,7 +73,7 @@ func (s Schema) names() []string {
 
 // holdsNumbers reports whether a column is a target's or a grouping's, and holds numbers and not names.
 func (s Schema) holdsNumbers(name string) bool {
-	return slices.ContainsFunc(s.Targets, func(t *wire.Target) bool { return t.Label == name && len(t.Classes) == 0 }) ||
+	return slices.ContainsFunc(s.Targets, func(t *wire.Target) bool { return t.Label == name && len(t.Grid) > 0 }) ||
 		slices.ContainsFunc(s.Groupings, func(g Grouping) bool { return g.Column == name && g.Cuts != nil })
 }
 
@@ -80,11 +86,11 @@ type Column struct {
 }
 
 // IsStored reports whether records with this schema are kept on disk.
-func (s Schema) IsStored() bool { return len(s.Features) == 0 && len(s.Shape) > 0 }
+func (s Schema) IsStored() bool { return s.HasBundles() || (len(s.Features) == 0 && len(s.Shape) > 0) }
 
-// Width returns the number of features in a record.
+// Width returns the number of features in a record. Of a bundle, it counts only the row.
 func (s Schema) Width() int {
-	if !s.IsStored() {
+	if !s.IsStored() || s.HasBundles() {
 		return len(s.Features)
 	}
 	width := 1
@@ -96,7 +102,7 @@ func (s Schema) Width() int {
 
 // Validate reports whether labelled records can be read with s.
 func (s Schema) Validate() error {
-	if s.Width() == 0 {
+	if s.Width() == 0 && !s.HasBundles() {
 		return errors.New("the schema names no features")
 	}
 	if err := target.Check(s.Targets); err != nil {
@@ -151,7 +157,7 @@ func (s *Set) Len() int {
 	if s.Stored != nil {
 		return len(s.Stored.digests)
 	}
-	return len(s.Features) / s.Schema.Width()
+	return len(s.Features) / max(s.Schema.Width(), 1)
 }
 
 // Row returns the features of record i, counted from 0, without copying them. They must not be stored.

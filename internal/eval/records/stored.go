@@ -21,6 +21,8 @@ type Stored struct {
 	// File has each record's values in turn. ValueBytes is 1 if those are bytes, and 4 if they are float32.
 	File       *os.File
 	ValueBytes int
+	// For bundles, File is as package bundle has it. Masks then has their true masks, if there are any. It must never reach a model.
+	Masks *os.File
 
 	digests  []recordKey // of each record's values
 	enrolled []recordKey // what a commitment takes for them: see [image]

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -22,6 +23,8 @@ var eventNames = []string{"0", "1", "false", "true"}
 // truthColumns returns the columns that add one target's truth to each record's labels.
 func (b *builder) truthColumns(t *wire.Target) []column {
 	switch {
+	case t.Mask != nil:
+		return b.maskColumns(t)
 	case t.Event != "":
 		return b.survivalColumns(t)
 	case len(t.Grid) > 0:
@@ -71,6 +74,34 @@ func (b *builder) survivalColumns(t *wire.Target) []column {
 		return nil
 	}
 	return []column{{name: t.Label, addText: addTime}, {name: t.Event, addText: addEvent}}
+}
+
+// maskColumns returns the column of a mask's files, and then that of its spacing if distances are scored. A mask's label is always 0.
+func (b *builder) maskColumns(t *wire.Target) []column {
+	files := b.filesColumn(t.Label, false)
+	columns := []column{{name: t.Label, addText: func(text string) error {
+		b.set.Labels = append(b.set.Labels, 0)
+		return files.addText(text)
+	}}}
+	if !target.HasDistances(t) {
+		return columns
+	}
+	wrong := fmt.Errorf(`give the distance between voxels along each of the mask's %d sides, above 0 and with spaces between, as in "%s"`, t.Mask.Axes, strings.Repeat("1 ", int(t.Mask.Axes)-1)+"2.5")
+	return append(columns, column{name: target.SpacingColumn(t), addText: func(text string) error {
+		var spacing []float64
+		for field := range strings.FieldsSeq(text) {
+			step, err := strconv.ParseFloat(field, 64)
+			if err != nil || !(target.MinDistance <= step && step <= target.MaxDistance) {
+				return wrong
+			}
+			spacing = append(spacing, step)
+		}
+		if len(spacing) != int(t.Mask.Axes) {
+			return wrong
+		}
+		b.cells.spacings[t.Label] = append(b.cells.spacings[t.Label], spacing)
+		return nil
+	}})
 }
 
 func parseFinite(text string) (float32, error) {

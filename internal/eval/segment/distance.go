@@ -146,7 +146,7 @@ func within(distances []float32, tolerance float64) (n int) {
 
 // percentile95 interpolates between neighbours, as PyTorch and NumPy do.
 func percentile95(distances []float32) float64 {
-	rank := float64(float32(0.95) * float32(len(distances)-1))
+	rank := 0.95 * float64(len(distances)-1)
 	lower, atMost, upper := ranked(distances, int(rank)), 0, float32(math.MaxFloat32)
 	for _, d := range distances {
 		atMost += int(bit(d <= lower))

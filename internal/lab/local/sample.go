@@ -186,7 +186,7 @@ func LayOutOwn(dir, binary string, sizes Sizes, challengeFile, recordsFolder str
 	var paths []string
 	for _, entry := range entries {
 		extension := filepath.Ext(entry.Name())
-		isImages := entry.IsDir() && len(file.Shape) > 0 && entry.Name() != "final" && entry.Name() != "training"
+		isImages := entry.IsDir() && len(file.Shape)+len(file.Inputs) > 0 && entry.Name() != "final" && entry.Name() != "training"
 		if isImages || records.IsTable(entry.Name()) {
 			plan.Hospitals = append(plan.Hospitals, strings.TrimSuffix(entry.Name(), extension))
 			paths = append(paths, filepath.Join(recordsFolder, entry.Name()))

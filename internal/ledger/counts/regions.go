@@ -18,6 +18,14 @@ func totalsOf(t target.Table) int {
 	return len(loss.Of(t.Target))
 }
 
+// TotalsInPart returns how many totals the regions have together, which is how many integers each record has.
+func (l Layout) TotalsInPart() (totals int) {
+	for _, t := range l.Tables {
+		totals += totalsOf(t)
+	}
+	return totals
+}
+
 // mostSteps returns the most that a record adds to any count of the tables.
 func (l Layout) mostSteps() uint64 {
 	most := uint64(1)
@@ -42,20 +50,19 @@ func (l Layout) boundTotals(s *tally.Statement, sections []section) {
 
 // AddRegions completes a report's counts with the scores of any masks. Those are each record's integers in turn, for each loss of each region.
 func (l Layout) AddRegions(counts []uint64, kinds []int, integers []uint32) error {
-	sections, width := l.sections(), 0
-	for _, s := range sections {
-		width += s.end - s.totals
-	}
-	records := len(kinds) / len(sections)
-	if len(integers) != records*width {
+	sections, records, part := l.sections(), len(kinds)/len(l.Tables), l.part()
+	if len(integers) != records*l.TotalsInPart() {
 		return errLengths
 	}
-	for record := 0; record < records && width > 0; record++ {
+	if len(integers) == 0 {
+		return nil
+	}
+	for record := range records {
 		parts := l.partsOf(kinds[(record+1)*len(sections)-1]) // the last table has one row, so its kind is the stratum
 		for _, s := range sections {
 			for place := s.totals; place < s.end; place++ {
-				for _, part := range parts {
-					counts[part*l.part()+place] += uint64(min(integers[0], s.Loss.Steps))
+				for _, in := range parts {
+					counts[in*part+place] += uint64(min(integers[0], s.Loss.Steps))
 				}
 				integers = integers[1:]
 			}

@@ -166,11 +166,11 @@ func (s *Site) about(v *visit, c *summary) (*response, error) {
 	c.Tab = "about"
 	data := struct {
 		*summary
-		Shown      []string
-		Dictionary []challenge.Entry
-		Asked      []challenge.Entry
-		Quota      int
-	}{c, c.Features[:min(len(c.Features), shownFeatures)], challenge.Dictionary(c.ChallengeSpec), challenge.Asked(c.ChallengeSpec), ledger.DailyQuota}
+		Shown        []string
+		Dictionary   []challenge.Entry
+		Given, Asked []challenge.Entry
+		Quota        int
+	}{c, c.Features[:min(len(c.Features), shownFeatures)], challenge.Dictionary(c.ChallengeSpec), challenge.Given(c.ChallengeSpec), challenge.Asked(c.ChallengeSpec), ledger.DailyQuota}
 	return s.render(v, page{Template: "about", Title: c.Heading(), Section: "challenges", Live: true, Data: data})
 }
 

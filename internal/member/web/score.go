@@ -91,7 +91,7 @@ func shownSigned(signed *metrics.Noisy) any {
 
 func shownTables(tables []score.Table) (shown []any) {
 	for _, t := range tables {
-		shown = append(shown, map[string]any{"name": t.Name, "kind": t.Kind, "classes": t.Classes, "grid": t.Grid, "matrix": t.Matrix, "histogram": t.Histogram, "errors": t.Errors, "signed": shownSigned(t.Signed)})
+		shown = append(shown, map[string]any{"name": t.Name, "kind": t.Kind, "classes": t.Classes, "grid": t.Grid, "matrix": t.Matrix, "histogram": t.Histogram, "errors": t.Errors, "totals": t.Totals, "signed": shownSigned(t.Signed)})
 	}
 	return shown
 }

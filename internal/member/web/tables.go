@@ -62,7 +62,7 @@ type comparison struct {
 
 // comparisons are nil if the figures of the whole say it all.
 func comparisons(tables metrics.Tables, rankBy string) (all []comparison) {
-	for kind := range target.Number + 1 {
+	for kind := range target.Region + 1 {
 		var alike metrics.Tables
 		for _, t := range tables {
 			if t.Kind == kind && !tables.IsAllOf(&t) {

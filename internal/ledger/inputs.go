@@ -92,7 +92,9 @@ func checkInput(in *wire.Input) error {
 
 func checkMasks(spec *wire.ChallengeSpec) error {
 	for _, t := range spec.Targets[len(target.WithoutMasks(spec.Targets)):] {
-		isOutlined := func(in *wire.Input) bool { return in.GetName() == t.Mask.Input && len(in.GetShape()) >= int(t.Mask.Axes) }
+		isOutlined := func(in *wire.Input) bool {
+			return in.GetName() == t.Mask.Input && len(in.GetShape()) >= int(t.Mask.Axes)
+		}
 		if !slices.ContainsFunc(spec.Inputs, isOutlined) {
 			return fmt.Errorf("the mask %q must name one of the inputs that has at least %d sides, and %.64q is not one", t.Label, t.Mask.Axes, t.Mask.Input)
 		}

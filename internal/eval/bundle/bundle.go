@@ -17,7 +17,7 @@ import (
 // RowName names the input that holds a patient's features, if the challenge has any. It is the last.
 const RowName = "features"
 
-// MaxInteger bounds the size of a value in an input of integers. A float32 holds each exactly.
+// MaxInteger is above the size of any value in an input of integers, so a float32 holds each exactly.
 const MaxInteger = 1 << 24
 
 // An Input is one array that each patient has. A model gets it with a further first side of 1, and without padding.

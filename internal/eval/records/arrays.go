@@ -22,7 +22,7 @@ const fileSeparator = "|"
 var (
 	errNeedsConverting = errors.New("the file is not .npy, PNG or JPEG; convert DICOM, NIfTI and WFDB with tallyboard.patients, in the Python package")
 	errGap             = errors.New("a value is NaN, and this input may have no gaps; fill it in")
-	errNotInteger      = fmt.Errorf("a value is not a whole number within ±%d, as this input's must be", bundle.MaxInteger)
+	errNotInteger      = fmt.Errorf("a value is not a whole number within ±%d, as this input's must be", bundle.MaxInteger-1)
 )
 
 func isArrayFile(name string) bool { return strings.EqualFold(path.Ext(name), ".npy") }
@@ -89,7 +89,7 @@ func (p *patient) readInput(folder fs.FS, cell string, in bundle.Input) (shape [
 			return nil, errNotFinite
 		case v != v && !in.Missing:
 			return nil, errGap
-		case in.Integers && (size > bundle.MaxInteger || v != float32(int32(v))):
+		case in.Integers && (size >= bundle.MaxInteger || v != float32(int32(v))):
 			return nil, errNotInteger
 		}
 	}

@@ -1,6 +1,8 @@
 """Records to try a model on, as DataFrames with a column for each feature."""
 
 import io
+import shutil
+import tempfile
 import unicodedata
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
@@ -9,6 +11,7 @@ from typing import Any
 import numpy as np
 import pandas as pd
 
+from tallyboard import _formats
 from tallyboard.errors import SetupError
 from tallyboard.results import Challenge
 
@@ -21,11 +24,33 @@ def from_program(table: str, path: Path, challenge: Challenge) -> pd.DataFrame:
     if table.strip():
         source = io.StringIO(table)
         records = pd.read_csv(source, keep_default_na=False, na_values=gaps, dtype=text, float_precision="round_trip")
+    if challenge.inputs:
+        return _with_arrays(records, path, challenge)
     if challenge.features or path.is_dir():
         return records
     with np.load(path, allow_pickle=False) as arrays:  # a large image has no names for its values, so it is one cell
         (name,) = matches(arrays, ["images"])
         return pd.concat([pd.DataFrame({"images": list(arrays[name])}), records], axis=1)
+
+
+def _with_arrays(records: pd.DataFrame, path: Path, challenge: Challenge) -> pd.DataFrame:
+    """Puts each patient's arrays in place of the names of their files, or None for an empty cell."""
+    with tempfile.TemporaryDirectory() as unpacked:
+        if not path.is_dir():
+            shutil.unpack_archive(path, unpacked, "zip")
+            path = min(Path(unpacked).rglob("labels.csv"), key=lambda table: len(table.parts)).parent
+        sides = {name: len(given["shape"]) for name, given in challenge.inputs.items()}
+        sides |= {t.label: t.mask["axes"] for t in challenge.targets if t.mask and t.label in records}
+        arrays = {name: [_joined(path, str(cell), sides[name]) for cell in records[name]] for name in sides}
+    return with_columns(records, {name: pd.Series(cells, dtype=object) for name, cells in arrays.items()})
+
+
+def _joined(folder: Path, cell: str, sides: int) -> _formats.Values | None:
+    files = [folder / name.strip().replace("\\", "/") for name in cell.split("|")]
+    if not all(file.resolve().is_relative_to(folder.resolve()) and file.is_file() for file in files):
+        return None
+    items = [_formats.read(file).values for file in files]
+    return np.concatenate([np.array(item, ndmin=sides) for item in items])
 
 
 def _fold(name: str) -> str:
@@ -101,6 +126,8 @@ def within_scales(sample: pd.DataFrame, challenge: Challenge) -> pd.DataFrame:
 
 
 def as_csv(sample: pd.DataFrame, challenge: Challenge) -> bytes:
+    if challenge.inputs:
+        raise SetupError("these patients have named inputs; give the path of a folder that tallyboard.patients made")
     if not challenge.features:
         raise SetupError("these records are too large for a table; give the path of an .npz file or of a folder")
     _require_columns(sample, challenge)

@@ -12,11 +12,12 @@ import pandas as pd
 Json = Mapping[str, Any]
 
 _BRIEF = ("auroc", "average_precision", "c_index", "mae", "rmse", "clipped_mae", "accuracy", "balanced_accuracy")
+_OF_REGIONS = ("dice", "hd95", "surface_dice")
 
 
 @dataclass(frozen=True)
 class Target:
-    """One thing to predict: a class if it has classes, the time to an event if it has an event, or else a number."""
+    """One thing to predict: a class if it has classes, the time to an event if it has an event, a mask, or a number."""
 
     label: str
     """The column that holds the truth."""
@@ -25,10 +26,13 @@ class Target:
     """The column that is 1 if the event happened at that time, and 0 if follow-up ended then."""
     unit: str
     bins: int
+    mask: Json | None = None
+    """The input that it outlines, with its labels and regions."""
 
     @classmethod
     def from_json(cls, raw: Json) -> Self:
-        return cls(raw["label"], tuple(raw.get("classes") or ()), raw.get("event"), raw.get("unit", ""), raw["bins"])
+        classes = tuple(raw.get("classes") or ())
+        return cls(raw["label"], classes, raw.get("event"), raw.get("unit", ""), raw["bins"], raw.get("mask"))
 
 
 @dataclass(frozen=True)
@@ -55,6 +59,11 @@ class Challenge:
         """Why it can give no score until more hospitals enrol, though its phase is open."""
         why: str | None = self.raw.get("suspended")
         return why
+
+    @property
+    def inputs(self) -> dict[str, Json]:
+        """Each patient's arrays by name, with their shape and any min_shape. It is empty for a table or one image."""
+        return {given["name"]: given for given in self.raw.get("inputs", [])}
 
     @property
     def is_one_label(self) -> bool:
@@ -204,11 +213,14 @@ class Figures:
 
 @dataclass(frozen=True, eq=False)
 class Table(Figures):
-    """The part of a score that is about one target, or about one class against the rest."""
+    """The part of a score that is about one target, one class against the rest, or one region of a mask."""
 
-    kind: Literal["class", "risk", "survival", "number"]
+    kind: Literal["class", "risk", "survival", "number", "region"]
     counts: pd.DataFrame
-    """Records by their truth, and by their predicted class or the prediction that stands for their bin."""
+    """Records by their truth, and by their predicted class or the prediction that stands for their bin.
+
+    A region has only its number of records.
+    """
     curve: pd.DataFrame | None
     """The points to plot, in these columns. It is None if noise or bins could put them far off.
 
@@ -323,7 +335,7 @@ class Score(Result):
             lines.append(f"  {name:<18} {value:7.4f}{interval}{leeway}{unbinned}")
         lines += [f"  {name:<18} left out, because {reason}" for name, reason in self.left_out.items()]
         for name, table in self.tables.items() if len(self.tables) > 1 else ():
-            shown = [f"{m} {table.metrics[m]:.4f}" for m in _BRIEF if m in table.metrics]
+            shown = [f"{m} {table.metrics[m]:.4f}" for m in _OF_REGIONS + _BRIEF if m in table.metrics]
             lines.append(f"  {name + ':':<18} {', '.join(shown[:2])}")
         if self.bins_could_hide and not self.enclosures:
             hidden = " and ".join(f"{most:.4f} of {name}" for name, most in self.bins_could_hide.items())
@@ -378,6 +390,9 @@ def _as_sent(values: list[float], name: str) -> "pd.Index[Any]":
 
 
 def _table(raw: Json) -> Table:
+    if raw["kind"] == "region":
+        records = pd.DataFrame(raw["histogram"], columns=["records"])
+        return Table(**vars(_figures_of(raw)), kind="region", counts=records, curve=None)
     truths: pd.Index[Any] = pd.Index(raw.get("classes") or raw["grid"], name="true")
     if raw["kind"] == "survival":
         truths = pd.MultiIndex.from_product([[*raw["grid"], np.inf], [False, True]], names=["until", "event"])

@@ -1,0 +1,75 @@
+package counts
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// withMask has two regions with three scores each, and two subgroups.
+func withMask(noisy bool) Layout {
+	mask := &wire.Mask{Regions: []*wire.Region{{}, {}}, Tolerances: []float64{1, 1}, Hd95Cap: 9}
+	t := &wire.Target{Mask: mask, Loss: &wire.Loss{Rule: wire.Loss_RULE_MASK, Steps: 1000, Parts: 9}}
+	return Layout{Tables: target.Counted([]*wire.Target{t}), Noisy: noisy, Groupings: []int{2}, LeastInSubgroup: 1}
+}
+
+// maskCounts gives each patient, who is in the subgroup given, the same integer for every score.
+func maskCounts(t *testing.T, l Layout, integer uint32, strata ...int) (kinds []int, counts []uint64) {
+	for _, stratum := range strata {
+		kinds = append(kinds, stratum, stratum)
+	}
+	counts = must(l.CountFunc(kinds, nil, nil))
+	if err := l.AddRegions(counts, kinds, slices.Repeat([]uint32{integer}, 6*len(strata))); err != nil {
+		t.Fatal(err)
+	}
+	return kinds, counts
+}
+
+func TestReplacingAPatientCostsNoMoreThanIsChargedForAMask(t *testing.T) {
+	const width = privacy.Width(7)
+	l, worst := withMask(true), 0.0
+	_, one := maskCounts(t, l, math.MaxUint32, 0)
+	var byPlace [2]float64 // the most for all the records, and for the subgroups
+	for _, other := range [][2]int{{0, 0}, {0, 1}, {1000, 1}} {
+		_, counts := maskCounts(t, l, uint32(other[0]), other[1])
+		var rho [2]float64
+		for i, place := range l.NoisedPlaces() {
+			part := place / l.part()
+			if place >= l.Decrypted() {
+				part = l.Sums()[place-l.Decrypted()].Part
+			}
+			rho[min(part, 1)] += math.Pow((float64(one[place])-float64(counts[place]))/l.NoiseWidths(width)[i].Sigma(1), 2) / 2
+		}
+		byPlace = [2]float64{max(byPlace[0], rho[0]), max(byPlace[1], rho[1])}
+		worst = max(worst, rho[0]+rho[1])
+	}
+	if charged := float64(l.CountsPerRecord()) / math.Pow(width.Sigma(1), 2); byPlace[0]+byPlace[1] > charged || worst < 0.7*charged {
+		t.Errorf("a patient can cost %g, and %g is charged", byPlace, charged)
+	}
+}
+
+func TestATotalIsBoundedByItsPatientsAndHeldToItsSubgroups(t *testing.T) {
+	for _, noisy := range []bool{false, true} {
+		l := withMask(noisy)
+		kinds, counts := maskCounts(t, l, 1000, 0, 1, 1)
+		s, enrolled := must(l.Statement(nil, 3, make([]tally.Anchor, l.Anchors()))), must(l.EnrolmentCounts(kinds))
+		if !holds(s, counts, enrolled) || !slices.Equal(s.Bounds[:l.part()], counts[:l.part()]) {
+			t.Fatalf("the counts %v do not hold, or are not at their bounds %v", counts, s.Bounds)
+		}
+		for place := range counts {
+			lie := slices.Clone(counts)
+			lie[place]--
+			if holds(s, lie, enrolled) {
+				t.Errorf("a false count at %d holds", place)
+			}
+		}
+		if l.Admits(tally.MaxBound/1000) != nil || l.Admits(tally.MaxBound/1000+1) == nil {
+			t.Error("a set is admitted whose total could pass a proof's bound, or one is refused whose total could not")
+		}
+	}
+}

@@ -4,6 +4,7 @@ import shutil
 import subprocess
 import sys
 from pathlib import Path
+from typing import Any
 
 import nibabel
 import numpy as np
@@ -21,7 +22,7 @@ from tallyboard import patients
 SERIES = Path(pydicom.__file__).parent / "data/test_files/dicomdirtests/98892001/CT5N"
 
 
-def converted(folder, cells, masks=None):
+def converted(folder: Path, cells: dict[str, Any], masks: dict[str, str] | None = None) -> dict[str, Any]:
     patients.convert(
         pd.DataFrame([cells]), folder / "out", [name for name in cells if name not in (masks or {})], masks
     )
@@ -29,7 +30,7 @@ def converted(folder, cells, masks=None):
     return {name: np.load(folder / "out" / cell) if cell.endswith(".npy") else cell for name, cell in row.items()}
 
 
-def test_each_format_has_its_librarys_values(tmp_path):
+def test_each_format_has_its_librarys_values(tmp_path: Path) -> None:
     random = np.random.default_rng(0)
     volume = nibabel.Nifti1Image(random.normal(size=(4, 5, 6)), np.diag([1, 2, 3, 1]), dtype="int16")  # with a slope
     nibabel.save(volume, tmp_path / "volume.nii.gz")
@@ -58,7 +59,7 @@ def test_each_format_has_its_librarys_values(tmp_path):
     assert got["none"] == "" and got["words"].tolist() == [5, 9] and got["ct"].min() < 0
 
 
-def test_a_mask_is_turned_to_lie_on_its_series(tmp_path):
+def test_a_mask_is_turned_to_lie_on_its_series(tmp_path: Path) -> None:
     first = min(map(pydicom.dcmread, SERIES.iterdir()), key=lambda s: s.ImagePositionPatient[2])
     (x, y, z), step, ct = first.ImagePositionPatient, float(first.PixelSpacing[0]), patients.read(SERIES).values
     mask = (ct > np.median(ct)).astype("uint8")
@@ -74,7 +75,7 @@ def test_a_mask_is_turned_to_lie_on_its_series(tmp_path):
         converted(tmp_path / "again", {"ct": SERIES, "lesion": tmp_path / "mask.nii"}, {"lesion": "ct"})
 
 
-def test_every_bad_patient_is_listed_and_nothing_is_left(tmp_path):
+def test_every_bad_patient_is_listed_and_nothing_is_left(tmp_path: Path) -> None:
     for name in ("gap", "twice", "mixed"):
         shutil.copytree(SERIES, tmp_path / name)
     sorted((tmp_path / "gap").iterdir())[2].unlink()

@@ -108,19 +108,17 @@ func TestARegionsFiguresAreItsPatientsMeans(t *testing.T) {
 	}
 	count := func(spec *wire.ChallengeSpec) (counts.Layout, []uint64) {
 		l := lt.Must(ledger.LayoutWith(spec, nil))
-		counted := lt.Must(l.CountFunc(kinds, nil, nil))
-		if err := l.AddRegions(counted, kinds, integers); err != nil {
-			t.Fatal(err)
-		}
-		return l, counted
+		l.Integers = integers
+		return l, lt.Must(l.CountFunc(kinds, nil, nil))
 	}
-	each(lt.Must(metrics.Split(count(exact))), func(figure *float64, _ metrics.Interval, want float64) {
+	l, counted := count(exact)
+	each(lt.Must(metrics.Split(l, counted[:l.Decrypted()])), func(figure *float64, _ metrics.Interval, want float64) {
 		if math.Abs(*figure-want) > 1e-9 {
 			t.Errorf("got %v, want %v", *figure, want)
 		}
 	})
 
-	l, counted := count(noisy)
+	l, counted = count(noisy)
 	width, given, missed := ledger.SizeNoise(noisy, hospitals).Width, 0, 0
 	for range draws {
 		var signed []int64

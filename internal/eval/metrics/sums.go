@@ -83,7 +83,7 @@ type estimate struct{ mean, deviation float64 }
 func (c Counts) addSums(m *Metrics, doubts map[string]doubt) {
 	t, estimates := c.truths(), map[string]estimate{}
 	records, ofRecords := t.inAll(), t.noiseVariance(func(int, int) float64 { return 1 }) // a subgroup's number has noise too
-	if c.Signed.Withdrawable > 0 {                                                        // a withdrawn record is in the sums, with no loss
+	if c.Signed != nil && c.Signed.Withdrawable > 0 {                                     // a withdrawn record is in the sums, with no loss
 		records, ofRecords = float64(c.Signed.Records), 0
 	}
 	for i, l := range loss.Of(c.Target) {

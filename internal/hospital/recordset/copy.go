@@ -20,13 +20,14 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
 	"github.com/tallyboard/tallyboard/internal/hospital/workerwire"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 )
 
 // A Copy is what another process needs of a set to run or prove a model on it, in files. It has the features and the outcomes, and the
 // secrets that open the commitments to those. It has no patient's id, and nothing from which the identity key or any noise follows.
 type Copy struct {
 	*workerwire.Set
-	// Data has the files that the description lists. The first has the features as a run reads them.
+	// Data has the files that the description lists. The first has the features as a run reads them, and the last any true masks.
 	Data []*os.File
 }
 
@@ -103,12 +104,15 @@ func (s *Set) Copy() (*Copy, error) {
 	if err := out.Flush(); err != nil {
 		return nil, err
 	}
+	if stored := s.Records.Stored; stored != nil && stored.Masks != nil {
+		files = append(files, stored.Masks)
+	}
 	for i, file := range files {
 		info, err := file.Stat()
 		if err != nil {
 			return nil, err
 		}
-		c.Files = append(c.Files, &workerwire.File{Bytes: uint64(info.Size()), IsOnDisk: i > 1 || (i == 0 && c.ValueBytes != 0)})
+		c.Files = append(c.Files, &workerwire.File{Bytes: uint64(info.Size()), IsOnDisk: i > 1 || (i == 0 && (c.ValueBytes != 0 || s.Records.Stored != nil))})
 		if err := c.Add(file); err != nil {
 			return nil, err
 		}
@@ -179,6 +183,9 @@ func (c *Copy) OpenToProve() (*Set, error) {
 	}
 	if s.Records.Schema.IsStored() {
 		s.Records.Stored = records.StoredIn(c.Data[0], int(c.ValueBytes), int(c.Records))
+		if len(target.WithoutMasks(c.Spec.Targets)) < len(c.Spec.Targets) {
+			s.Records.Stored.Masks = c.Data[len(c.Data)-1]
+		}
 	} else {
 		arrayOf(&s.Records.Features).replace(mappings[0])
 	}

@@ -72,7 +72,6 @@ func (l Layout) Count(kinds, predicted []int, risks []float32) ([]uint64, error)
 // CountFunc is [Layout.Count] for predictions that are kept in another form, and for a layout that may have tables of errors.
 // It calls predict with each place in a list that has one record after another, each with an entry for every table of [Layout.Predicted].
 // truthsOf gives each record's truth for the target at some place, and is called only for numbers whose errors are counted.
-// With masks, [Layout.AddRegions] must follow.
 func (l Layout) CountFunc(kinds []int, truthsOf func(target int) []float32, predict func(i int) (class int, risk float32)) ([]uint64, error) {
 	records, predicted := len(kinds)/max(len(l.Tables), 1), l.Predicted()
 	if err := l.admitsReport(uint64(records)); err != nil {
@@ -131,7 +130,7 @@ func (l Layout) CountOutcomes(kinds []int, outcomes []uint16) ([]uint64, error) 
 	if err := l.admitsReport(records); err != nil {
 		return nil, err
 	}
-	if len(outcomes) != len(kinds) || len(kinds)%tables != 0 {
+	if len(outcomes) != len(kinds) || len(kinds)%tables != 0 || len(l.Integers) != int(records)*l.TotalsInPart() {
 		return nil, errLengths
 	}
 	counts, sections := make([]uint64, l.lane(l.lanes(records))), l.sections()
@@ -149,6 +148,9 @@ func (l Layout) CountOutcomes(kinds []int, outcomes []uint16) ([]uint64, error) 
 				counts[place] += cell.records
 			}
 		}
+	}
+	for record := 0; l.Integers != nil && record < int(records); record++ {
+		l.addToTotals(counts, sections, kinds, record)
 	}
 	l.fillSums(counts, sections)
 	return l.withdraw(counts, kinds, outcomes)

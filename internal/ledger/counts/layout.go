@@ -57,6 +57,8 @@ type Layout struct {
 	// Binning has the submission's bins for each table, or nil for a table that has none.
 	// Only counting and a report's statement need them.
 	Binning []*binning.Bins
+	// Integers are the scores of a model's masks, which only counting needs: each record's in turn, for each loss of each region.
+	Integers []uint32
 }
 
 // Fit returns the layout for one label with exactly this many ciphertexts: the matrix, then for

@@ -48,26 +48,19 @@ func (l Layout) boundTotals(s *tally.Statement, sections []section) {
 	}
 }
 
-// AddRegions completes a report's counts with the scores of any masks. Those are each record's integers in turn, for each loss of each region.
-func (l Layout) AddRegions(counts []uint64, kinds []int, integers []uint32) error {
-	sections, records, part := l.sections(), len(kinds)/len(l.Tables), l.part()
-	if len(integers) != records*l.TotalsInPart() {
-		return errLengths
+// addToTotals adds one record's [Layout.Integers] to some counts.
+func (l Layout) addToTotals(counts []uint64, sections []section, kinds []int, record int) {
+	if len(l.Integers) == 0 {
+		return
 	}
-	if len(integers) == 0 {
-		return nil
-	}
-	for record := range records {
-		parts := l.partsOf(kinds[(record+1)*len(sections)-1]) // the last table has one row, so its kind is the stratum
-		for _, s := range sections {
-			for place := s.totals; place < s.end; place++ {
-				for _, in := range parts {
-					counts[in*part+place] += uint64(min(integers[0], s.Loss.Steps))
-				}
-				integers = integers[1:]
+	integers, part := l.Integers[record*l.TotalsInPart():], l.part()
+	parts := l.partsOf(kinds[(record+1)*len(sections)-1]) // the last table has one row, so its kind is the stratum
+	for _, s := range sections {
+		for place := s.totals; place < s.end; place++ {
+			for _, in := range parts {
+				counts[in*part+place] += uint64(min(integers[0], s.Loss.Steps))
 			}
+			integers = integers[1:]
 		}
 	}
-	l.fillSums(counts, sections)
-	return nil
 }

@@ -19,24 +19,21 @@ func withMask(noisy bool) Layout {
 }
 
 // maskCounts gives each patient, who is in the subgroup given, the same integer for every score.
-func maskCounts(t *testing.T, l Layout, integer uint32, strata ...int) (kinds []int, counts []uint64) {
+func maskCounts(l Layout, integer uint32, strata ...int) (kinds []int, counts []uint64) {
 	for _, stratum := range strata {
 		kinds = append(kinds, stratum, stratum)
 	}
-	counts = must(l.CountFunc(kinds, nil, nil))
-	if err := l.AddRegions(counts, kinds, slices.Repeat([]uint32{integer}, 6*len(strata))); err != nil {
-		t.Fatal(err)
-	}
-	return kinds, counts
+	l.Integers = slices.Repeat([]uint32{integer}, 6*len(strata))
+	return kinds, must(l.CountFunc(kinds, nil, nil))
 }
 
 func TestReplacingAPatientCostsNoMoreThanIsChargedForAMask(t *testing.T) {
 	const width = privacy.Width(7)
 	l, worst := withMask(true), 0.0
-	_, one := maskCounts(t, l, math.MaxUint32, 0)
+	_, one := maskCounts(l, math.MaxUint32, 0)
 	var byPlace [2]float64 // the most for all the records, and for the subgroups
 	for _, other := range [][2]int{{0, 0}, {0, 1}, {1000, 1}} {
-		_, counts := maskCounts(t, l, uint32(other[0]), other[1])
+		_, counts := maskCounts(l, uint32(other[0]), other[1])
 		var rho [2]float64
 		for i, place := range l.NoisedPlaces() {
 			part := place / l.part()
@@ -56,7 +53,7 @@ func TestReplacingAPatientCostsNoMoreThanIsChargedForAMask(t *testing.T) {
 func TestATotalIsBoundedByItsPatientsAndHeldToItsSubgroups(t *testing.T) {
 	for _, noisy := range []bool{false, true} {
 		l := withMask(noisy)
-		kinds, counts := maskCounts(t, l, 1000, 0, 1, 1)
+		kinds, counts := maskCounts(l, 1000, 0, 1, 1)
 		s, enrolled := must(l.Statement(nil, 3, make([]tally.Anchor, l.Anchors()))), must(l.EnrolmentCounts(kinds))
 		if !holds(s, counts, enrolled) || !slices.Equal(s.Bounds[:l.part()], counts[:l.part()]) {
 			t.Fatalf("the counts %v do not hold, or are not at their bounds %v", counts, s.Bounds)
@@ -71,5 +68,22 @@ func TestATotalIsBoundedByItsPatientsAndHeldToItsSubgroups(t *testing.T) {
 		if l.Admits(tally.MaxBound/1000) != nil || l.Admits(tally.MaxBound/1000+1) == nil {
 			t.Error("a set is admitted whose total could pass a proof's bound, or one is refused whose total could not")
 		}
+	}
+}
+
+func TestAWithdrawnPatientsMaskReachesNoScore(t *testing.T) {
+	l, kinds := withMask(true), []int{0, 0, 1, 1}
+	l.Withdrawals, l.Withdrawn = 2, []int{1}
+	remaining := func(ofWithdrawn uint32) []uint64 {
+		l.Integers = append(slices.Repeat([]uint32{700}, 6), slices.Repeat([]uint32{ofWithdrawn}, 6)...)
+		counts, s := must(l.CountFunc(kinds, nil, nil)), must(l.Statement(nil, 2, make([]tally.Anchor, l.Anchors())))
+		if !holds(s, counts, must(l.EnrolmentCounts(kinds))) || !slices.EqualFunc(counts, s.Bounds, func(count, bound uint64) bool { return count <= bound }) {
+			t.Errorf("the counts %v do not hold", counts)
+		}
+		return l.Remaining(counts)
+	}
+	want := slices.Concat([]uint64{1, 1, 1, 1, 0, 0}, slices.Repeat([]uint64{1700, 1700, 700}, 2), slices.Repeat([]uint64{700}, 6), make([]uint64, 6))
+	if !slices.Equal(remaining(0), want) || !slices.Equal(remaining(1000), want) {
+		t.Errorf("got %v and %v, want %v", remaining(0), remaining(1000), want)
 	}
 }

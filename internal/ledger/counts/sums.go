@@ -86,7 +86,6 @@ func (l Layout) addSums(s *tally.Statement, sections []section, records uint64) 
 func (l Layout) fillSums(counts []uint64, sections []section) {
 	for i, sum := range l.Sums() {
 		total := &counts[l.Decrypted()+i]
-		*total = 0
 		for _, term := range l.termsOf(sum, &sections[sum.Table]) {
 			*total += uint64(term.Coefficient) * counts[term.Index]
 		}

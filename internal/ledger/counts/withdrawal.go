@@ -21,7 +21,7 @@ func (l Layout) Adjustments() int {
 	if l.Withdrawals == 0 {
 		return 0
 	}
-	return l.Noised() + len(l.Predicted())*(1+l.Subgroups())
+	return l.Noised() + len(l.shown())*(1+l.Subgroups())
 }
 
 // AfterLanes returns how many ciphertexts follow a report's lanes.
@@ -46,10 +46,13 @@ func (l Layout) Offsets() []uint64 {
 }
 
 // blank returns what a withdrawn record adds to a sum. Readers divide a sum over all the records by the number that was enrolled,
-// so there it is the integer that stands for no loss, which for a signed error is not 0. A subgroup's number is that of its table.
+// so there it is the integer that stands for no loss, which for a signed error or a gain is not 0. A subgroup's number is that of its table.
 func (s Sum) blank() uint64 {
 	if s.Part > 0 {
 		return 0
+	}
+	if s.IsGain {
+		return s.Steps
 	}
 	return loss.Loss{At: func(int, float64) float64 { return 0 }, Least: s.Least, Most: s.Most, Steps: s.Steps}.Integer(0, 0)
 }
@@ -58,7 +61,7 @@ func (s Sum) blank() uint64 {
 func (l Layout) eachNoisedTable(visit func(first, cells int)) {
 	first := 0
 	for range 1 + l.Subgroups() {
-		for _, t := range l.Predicted() {
+		for _, t := range l.shown() {
 			visit(first, t.Rows*t.Columns)
 			first += t.Rows * t.Columns
 		}
@@ -92,6 +95,7 @@ func (l Layout) withdraw(counts []uint64, kinds []int, outcomes []uint16) ([]uin
 	}
 	gone, sections := make([]uint64, l.BeforeLanes()), l.sections()
 	for _, record := range l.Withdrawn {
+		l.addToTotals(gone, sections, kinds, record)
 		for t := range sections {
 			i := record*len(sections) + t
 			for _, place := range l.places(&sections[t], kinds[i], int(outcomes[i])) {

@@ -83,18 +83,13 @@ func (c *Consortium) Counts(number uint64, seat uint32) []uint64 {
 	layout := Must(form.Layout())
 	tables := layout.Predicted()
 	truths := func(int) []float32 { return make([]float32, form.Enrolment.Records) }
-	counts := Must(layout.CountFunc(kinds(form.Enrolment.Records, layout), truths, func(i int) (int, float32) {
+	for i := range int(form.Enrolment.Records) * layout.TotalsInPart() {
+		layout.Integers = append(layout.Integers, uint32(i*37+int(number))%(loss.MinSteps+1))
+	}
+	return Must(layout.CountFunc(kinds(form.Enrolment.Records, layout), truths, func(i int) (int, float32) {
 		class := (i + int(number) + int(seat)) / 3 % tables[i%len(tables)].Rows
 		return class, 0.1 + 0.8*float32(min(class, 1))
 	}))
-	var integers []uint32
-	for i := range int(form.Enrolment.Records) * layout.TotalsInPart() {
-		integers = append(integers, uint32(i*37+int(number))%(loss.MinSteps+1))
-	}
-	if err := layout.AddRegions(counts, kinds(form.Enrolment.Records, layout), integers); err != nil {
-		panic(err)
-	}
-	return counts
 }
 
 // Report returns the blob of a good report. Each call gives a different one.

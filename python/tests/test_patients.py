@@ -30,6 +30,7 @@ def converted(folder: Path, cells: dict[str, Any], masks: dict[str, str] | None 
     return {name: np.load(folder / "out" / cell) if cell.endswith(".npy") else cell for name, cell in row.items()}
 
 
+@pytest.mark.filterwarnings("ignore:rdrecord is deprecated")
 def test_each_format_has_its_librarys_values(tmp_path: Path) -> None:
     random = np.random.default_rng(0)
     volume = nibabel.Nifti1Image(random.normal(size=(4, 5, 6)), np.diag([1, 2, 3, 1]), dtype="int16")  # with a slope
@@ -84,7 +85,15 @@ def test_every_bad_patient_is_listed_and_nothing_is_left(tmp_path: Path) -> None
     (tmp_path / "cut.nii.gz").write_bytes(b"\x1f\x8b")
     (tmp_path / "table.csv").write_text(f"id,ct\n007,{SERIES}\n2,gap\n3,twice\n4,mixed\n5,cut.nii.gz\n6,absent\n")
     before = set(tmp_path.iterdir())
-    command = [sys.executable, "-m", "tallyboard.patients", tmp_path / "table.csv", tmp_path / "out", "--inputs", "ct"]
+    command: list[Any] = [
+        sys.executable,
+        "-m",
+        "tallyboard.patients",
+        tmp_path / "table.csv",
+        tmp_path / "out",
+        "--inputs",
+        "ct",
+    ]
     lines = subprocess.run(command, capture_output=True, text=True).stderr.splitlines()
     causes = ["5 of 6 patients", "unevenly", "unevenly", "has 2 series", "row 5, column ct", "no such file"]
     assert [cause in line for cause, line in zip(causes, lines, strict=True)] == [True] * 6

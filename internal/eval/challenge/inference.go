@@ -53,6 +53,9 @@ func (f *File) setInference(spec *wire.ChallengeSpec) error {
 		}
 		return nil
 	}
+	if ledger.HasBundles(spec) {
+		return errors.New("inference cannot be proved on named inputs; leave that setting out")
+	}
 	spec.Inference = wire.Inference(wire.Inference_value["INFERENCE_"+strings.ToUpper(setting)])
 	spec.MaxProofCost = cmp.Or(f.MaxProofCost, DefaultMaxProofCost)
 	if len(spec.Shape) > 1 {

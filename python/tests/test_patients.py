@@ -26,7 +26,7 @@ def converted(folder: Path, cells: dict[str, Any], masks: dict[str, str] | None 
     patients.convert(
         pd.DataFrame([cells]), folder / "out", [name for name in cells if name not in (masks or {})], masks
     )
-    row = pd.read_csv(folder / "out/labels.csv", dtype=str, keep_default_na=False).iloc[0]
+    row: Any = pd.read_csv(folder / "out/labels.csv", dtype=str, keep_default_na=False).iloc[0]
     return {name: np.load(folder / "out" / cell) if cell.endswith(".npy") else cell for name, cell in row.items()}
 
 

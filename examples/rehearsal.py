@@ -1,0 +1,31 @@
+"""What several examples share. Their make targets put this folder on Python's path."""
+
+import json
+import re
+import subprocess
+import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import tallyboard
+
+
+@contextmanager
+def rehearsal(folder: Path, challenge: Path, *, exact: bool = False) -> Iterator[tallyboard.Client]:
+    """Runs four members, and a hospital for each test set in the folder's "records", and gives a team's client.
+
+    With exact, the challenge has no noise, so that its figures can be held against another library's.
+    """
+    terms = challenge.read_text()
+    (folder / "challenge.toml").write_text(re.sub("(?m)^noise = .*", 'noise = "off"', terms) if exact else terms)
+    command = "tallyboard up --json --challenge-file challenge.toml --records-dir records"
+    with subprocess.Popen([sys.executable, "-m", *command.split()], cwd=folder, stdout=subprocess.PIPE) as up:
+        try:
+            assert up.stdout
+            about = json.loads(b"".join(iter(up.stdout.readline, b"}\n")) + b"}")
+            if "error" in about:
+                raise tallyboard.TallyboardError(about["error"])
+            yield tallyboard.Client(trust=folder / about["trust"], key=folder / about["team_keys"][0])
+        finally:
+            up.terminate()

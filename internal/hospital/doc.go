@@ -4,7 +4,9 @@
 // and round of training that the ledger then asks it to. [Audit] shows, on the hospital's own
 // premises, that a past report was true, and [OwnResults] how a model did there.
 //
-// A hospital only dials out, and takes no member's word for anything. What it has enrolled and
+// [RunWorker] is the same program on another of the hospital's machines, which [AddWorker] gives a share of the work.
+//
+// A hospital's node only dials out, and takes no member's word for anything. What it has enrolled and
 // what it owes are read from the ledger with proof, so a restart needs nothing from its disk.
 // Its only output is its reports: no count, and no failure of a model, is logged or sent.
 //
@@ -17,7 +19,10 @@
 //	enrolment    which sets are on the ledger, under what policy: the seats
 //	duties       the newest proved statement of what is owed
 //	coordinator  starts a task for each owed report; draws its noise, signs it, logs it and delivers it
-//	worker       runs and proves a task, with no key and no link
+//	fleet        places tasks on the node's machine and on workers on others
+//	worker       takes a task through its steps on one machine, with no key and no link
+//	prover       compiles and proves integer models, in confined processes
+//	workerwire   what those processes say to each other
 //	schedule     which task gets memory and cores next, and the time slots that hide how long a model took
 //	delivery     takes reports to every member, and fetches models
 //	auditlog     keeps on disk what an audit needs

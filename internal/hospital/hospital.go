@@ -12,6 +12,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/delivery"
 	"github.com/tallyboard/tallyboard/internal/hospital/duties"
 	"github.com/tallyboard/tallyboard/internal/hospital/enrolment"
+	"github.com/tallyboard/tallyboard/internal/hospital/fleet"
 	"github.com/tallyboard/tallyboard/internal/hospital/history"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/hospital/site"
@@ -77,13 +78,15 @@ func Run(ctx context.Context, cfg *settings.Config, log *slog.Logger, with ...Op
 	follower := duties.NewFollower(s, log)
 	keeper := enrolment.NewKeeper(s, m, cfg, &follower.Duties, log, fail)
 	health.Ask(keeper.IsReady)
+	machines := fleet.New(s.Key, w, log)
 	var parts sync.WaitGroup
+	parts.Go(func() { machines.Run(ctx, cfg.ReadWorkers) })
 	parts.Go(func() { keeper.Run(ctx) })
 	parts.Go(func() { keeper.ConfirmWhileOwing(ctx) })
 	parts.Go(func() { m.Guard(ctx, log, fail) })
 	parts.Go(func() { b.Run(ctx) })
 	parts.Go(func() {
-		coordinator.Run(ctx, coordinator.Parts{Site: s, Worker: w, Broadcaster: b, AuditLog: kept,
+		coordinator.Run(ctx, coordinator.Parts{Site: s, Fleet: machines, Broadcaster: b, AuditLog: kept,
 			Duties: &follower.Duties, Window: &follower.Window, Announced: follower.Announced, Seats: keeper.Seats, ConfirmConsent: keeper.ConfirmConsent, Log: log, Fail: fail})
 	})
 	parts.Go(func() {
@@ -93,9 +96,7 @@ func Run(ctx context.Context, cfg *settings.Config, log *slog.Logger, with ...Op
 	})
 	parts.Go(func() {
 		keeper.Seats.Await(ctx, func(found enrolment.Seats) bool {
-			for _, seat := range found {
-				w.Expect(seat.Set)
-			}
+			machines.Share(found.TestSets())
 			return false
 		})
 	})

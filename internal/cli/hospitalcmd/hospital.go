@@ -20,7 +20,7 @@ import (
 )
 
 func (a *app) hospital() *cobra.Command {
-	return cli.Group("hospital", "Score models on a hospital's own records", a.hospitalInit(), a.hospitalCheck(), a.hospitalRun(), a.hospitalEnrol(), a.hospitalWithdraw(), a.hospitalResults(), a.hospitalAudit())
+	return cli.Group("hospital", "Score models on a hospital's own records", a.hospitalInit(), a.hospitalCheck(), a.hospitalRun(), a.hospitalEnrol(), a.hospitalWithdraw(), a.hospitalResults(), a.hospitalAudit(), a.worker())
 }
 
 // configFlag adds --config, and --proxy, which replaces the proxy in that file.

@@ -15,7 +15,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// An assignment is one owed report that the worker has been given. It is that task's [worker.Coordinator].
+// An assignment is one owed report that the worker has been given. It is that task's [worker.KeyHolder].
 // The dispatcher ends it when the ledger no longer asks.
 type assignment struct {
 	coordinator *coordinator
@@ -29,6 +29,8 @@ type assignment struct {
 	logging     atomic.Pointer[time.Time]  // since when its report has been going into the audit log, or nil
 	early       atomic.Pointer[assignment] // where a task that was started early shows its stage, until it takes this one up
 }
+
+var _ worker.KeyHolder = (*assignment)(nil)
 
 func (a *assignment) reached() worker.Stage { return worker.Stage(a.stage.Load()) }
 

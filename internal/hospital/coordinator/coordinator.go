@@ -13,15 +13,15 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/delivery"
 	"github.com/tallyboard/tallyboard/internal/hospital/duties"
 	"github.com/tallyboard/tallyboard/internal/hospital/enrolment"
+	"github.com/tallyboard/tallyboard/internal/hospital/fleet"
 	"github.com/tallyboard/tallyboard/internal/hospital/site"
-	"github.com/tallyboard/tallyboard/internal/hospital/worker"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 )
 
 // Parts are what a coordinator works with. Each is safe for concurrent use.
 type Parts struct {
 	Site        *site.Site
-	Worker      *worker.Worker
+	Fleet       *fleet.Fleet
 	Broadcaster *delivery.Broadcaster
 	AuditLog    *auditlog.Log
 	Duties      *wait.Latest[*duties.State]

@@ -75,7 +75,7 @@ func (d *dispatcher) startEarly(ctx context.Context, a duties.Announcement) {
 	}
 	ctx, e.cancel = context.WithCancel(ctx)
 	d.early[string(a.Tally.Id)], e.lapse = e, a.Lapse
-	run := d.coordinator.Worker.QueueEarly(e, e.form, e.set, e.turn)
+	run := d.coordinator.Fleet.Queue(worker.Job{Coordinator: e, Form: e.form, Set: e.set, Turn: e.turn})
 	d.running.Go(func() { run(ctx) })
 }
 

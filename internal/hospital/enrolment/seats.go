@@ -80,3 +80,13 @@ func (s Seats) MayProve() bool {
 	}
 	return false
 }
+
+// TestSets returns the sets on which models are scored.
+func (s Seats) TestSets() (sets []*recordset.Set) {
+	for panel, seat := range s {
+		if panel != ledger.TrainingPanel(seat.Form.Spec.Name) {
+			sets = append(sets, seat.Set)
+		}
+	}
+	return sets
+}

@@ -72,14 +72,14 @@ type Turn struct {
 	Due time.Time
 	// The ledger takes a delivery for no progress if it passes over work that is older by the
 	// stall time. No task is set back by more than a third of that.
-	latest time.Time
+	Latest time.Time
 }
 
 // These places are behind those of all ordinary tasks.
 var (
 	afterOrdinaryWork = time.Unix(1<<40, 0)
 	whilePassed       = afterOrdinaryWork.Add(time.Millisecond)
-	LastTurn          = Turn{Due: afterOrdinaryWork.Add(time.Second), latest: afterOrdinaryWork.Add(time.Second)}
+	LastTurn          = Turn{Due: afterOrdinaryWork.Add(time.Second), Latest: afterOrdinaryWork.Add(time.Second)}
 )
 
 // FirstTurn places a tally whose team has so many tasks here already.
@@ -93,11 +93,11 @@ func FirstTurn(t *wire.Tally, spec *wire.ChallengeSpec, teamTasks int) Turn {
 	if t.Rescores != 0 {
 		saved = time.Now()
 	}
-	return Turn{Due: saved, latest: saved.Add(allowance)}.setBack(allowance / ledger.DailyQuota * time.Duration(teamTasks))
+	return Turn{Due: saved, Latest: saved.Add(allowance)}.setBack(allowance / ledger.DailyQuota * time.Duration(teamTasks))
 }
 
 func (t Turn) setBack(d time.Duration) Turn {
-	t.Due = t.Due.Add(min(d, t.latest.Sub(t.Due)))
+	t.Due = t.Due.Add(min(d, t.Latest.Sub(t.Due)))
 	return t
 }
 

@@ -72,7 +72,7 @@ func beside(t *testing.T, l Tier, takes, every time.Duration) (ended, longestWai
 			time.Sleep(ms / 2) // so that no arrival ties with a look
 			for range cap(waits) {
 				came := time.Now()
-				permit := s.QueueToRun(Turn{Due: came, latest: came}, 50*ms)
+				permit := s.QueueToRun(Turn{Due: came, Latest: came}, 50*ms)
 				go func() {
 					defer permit.Release()
 					lt.Must(permit.Wait(context.Background()))

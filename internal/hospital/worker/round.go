@@ -26,7 +26,7 @@ func (t *task) train(ctx context.Context, modelMemory schedule.Room) error {
 	if _, err := core.Wait(ctx); err != nil {
 		return err
 	}
-	if err := t.coordinator.CheckRound(); err != nil {
+	if err := t.coordinator.(KeyHolder).CheckRound(); err != nil {
 		return err
 	}
 	t.coordinator.Reach(Running)
@@ -50,7 +50,7 @@ func (t *task) countRound(ctx context.Context, plan *training.Plan) (counts []ui
 	defer t.set.Read()()
 	round, records := t.form.Tally, training.Records{Features: t.set.Records.Features, Labels: t.set.Records.Labels, Withdrawn: t.set.Withdrawn, Stop: ctx.Done()}
 	err = schedule.Padded(ctx, t.roundSlot(plan.Work(round.Round, len(records.Labels))), func() {
-		counts = plan.Counts(round.Round, t.form.Job.Weights, records, t.coordinator.RoundSecret())
+		counts = plan.Counts(round.Round, t.form.Job.Weights, records, t.coordinator.(KeyHolder).RoundSecret())
 	})
 	return counts, err
 }

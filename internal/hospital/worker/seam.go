@@ -11,7 +11,7 @@ import (
 )
 
 // A Coordinator is all that one task needs of the rest of the hospital, which keeps the identity key, the audit log and the links
-// to the members. Its methods are safe for concurrent use, and take and return only plain data.
+// to the members. Its methods are safe for concurrent use, and take and return only plain data. Each is a [KeyHolder] or a [Lender].
 type Coordinator interface {
 	// Model returns the tally's model, checked against its hash on the ledger.
 	Model(ctx context.Context) ([]byte, error)
@@ -20,14 +20,8 @@ type Coordinator interface {
 	// Duty returns what the ledger last showed of the hospital on the tally's panel, or nil.
 	Duty() *wire.Duty
 
-	// Noise draws the noise for the true counts. It is empty if the tally has none.
-	Noise(counts []uint64) []uint64
 	// TossCoin returns the coin that picks the sample of some committed results, with its proof, or [ErrNoCoin].
 	TossCoin(ctx context.Context, digest []byte) (coin.Value, *wire.Coin, error)
-	// CheckRound says why the hospital stays out of a round of training, if it does.
-	CheckRound() error
-	// RoundSecret returns the secret from which this one round's noise follows.
-	RoundSecret() [32]byte
 	// Deliver signs a report, logs it and sends it. It returns once the ledger no longer asks for it, or the members refuse it.
 	Deliver(ctx context.Context, report *Report) error
 
@@ -37,6 +31,17 @@ type Coordinator interface {
 	Claim(inSandbox bool)
 	// SuspectsTeam reports whether there has been a claim on any of the team's models since the hospital started.
 	SuspectsTeam() bool
+}
+
+// A KeyHolder is the [Coordinator] of a task in the node's own process.
+type KeyHolder interface {
+	Coordinator
+	// Noise draws the noise for the true counts. It is empty if the tally has none.
+	Noise(counts []uint64) []uint64
+	// CheckRound says why the hospital stays out of a round of training, if it does.
+	CheckRound() error
+	// RoundSecret returns the secret from which this one round's noise follows.
+	RoundSecret() [32]byte
 }
 
 // ErrNoCoin means that the members have answered for other results, so every record must be proved.

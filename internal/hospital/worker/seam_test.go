@@ -8,7 +8,7 @@ import (
 
 // A fakeCoordinator notes what a task tells it. It has no members to ask, and no key.
 type fakeCoordinator struct {
-	Coordinator
+	KeyHolder
 	duty               atomic.Pointer[wire.Duty]
 	stage              atomic.Int32
 	inSandbox, outside atomic.Int32 // claims
@@ -27,6 +27,5 @@ func (c *fakeCoordinator) Claim(inSandbox bool) {
 }
 
 func (t *task) told() *fakeCoordinator { return t.coordinator.(*fakeCoordinator) }
-func (t *task) reached() Stage         { return Stage(t.told().stage.Load()) }
 
 func (c *fakeCoordinator) RoundSecret() [32]byte { return [32]byte{1} }

@@ -22,6 +22,7 @@ type task struct {
 	coordinator Coordinator
 	form        ledger.Form
 	set         *recordset.Set
+	place       Place // or nil
 
 	// Once the task has started, only its own goroutine uses these.
 	turn         schedule.Turn
@@ -41,14 +42,6 @@ type task struct {
 	lastNeed     int              // the bytes that it last reserved
 }
 
-func (t *task) run(ctx context.Context, modelMemory schedule.Room) {
-	attempt := t.score
-	if t.form.Job != nil {
-		attempt = t.train
-	}
-	t.persist(ctx, modelMemory, attempt)
-}
-
 // persist starts over after any trouble with the machine, so that such trouble never becomes a count.
 func (t *task) persist(ctx context.Context, modelMemory schedule.Room, attempt func(context.Context, schedule.Room) error) {
 	for failures := 0; ; {
@@ -63,8 +56,7 @@ func (t *task) persist(ctx context.Context, modelMemory schedule.Room, attempt f
 			t.coordinator.Reach(Finished)
 			return
 		}
-		t.coordinator.Reach(Waiting)
-		t.noteLoss(err)
+		t.startOver(err)
 		if errors.Is(err, schedule.ErrChangedTier) || errors.Is(err, sandbox.ErrStarved) {
 			modelMemory = t.queue()
 			continue
@@ -79,6 +71,15 @@ func (t *task) persist(ctx context.Context, modelMemory schedule.Room, attempt f
 		}
 		failures++
 		modelMemory = t.queue()
+	}
+}
+
+// startOver follows an attempt that has not delivered. A large run that has only moved to its tier keeps its place, since a machine has one for those.
+func (t *task) startOver(err error) {
+	t.coordinator.Reach(Waiting)
+	t.noteLoss(err)
+	if t.place != nil && (t.tier != schedule.Large || !errors.Is(err, schedule.ErrChangedTier)) {
+		t.place.SetAside()
 	}
 }
 
@@ -112,6 +113,9 @@ func (t *task) score(ctx context.Context, modelMemory schedule.Room) error {
 		return err
 	}
 	t.leaveRoom()
+	if t.place != nil {
+		t.place.Leave()
+	}
 	return t.failedHere(ctx, t.coordinator.Deliver(ctx, report))
 }
 
@@ -199,6 +203,13 @@ func (t *task) compute(ctx context.Context, m recordset.Subject) (*Report, error
 // That takes the same time whatever the counts are, so it needs no time slot.
 func (t *task) encrypt(ctx context.Context, counts []uint64) (*Report, error) {
 	defer steps.Time("prove")()
+	if lender, isLent := t.coordinator.(Lender); isLent {
+		form, report, err := lender.Encrypt(ctx, counts)
+		if err == nil {
+			t.form = form
+		}
+		return report, err
+	}
 	layout, err := t.form.Layout()
 	if err != nil || len(counts) < layout.BeforeLanes() {
 		return nil, errors.Join(errors.New("the counts do not fit the report"), err)
@@ -208,7 +219,7 @@ func (t *task) encrypt(ctx context.Context, counts []uint64) (*Report, error) {
 	if _, err := turn.Wait(ctx); err != nil {
 		return nil, err
 	}
-	noise := t.coordinator.Noise(counts)
+	noise := t.coordinator.(KeyHolder).Noise(counts)
 	t.alterNoise(noise)
 	encrypted, kept, err := t.set.Encrypt(&t.form, slices.Concat(counts, noise))
 	return &Report{Encrypted: encrypted, Kept: &kept}, err

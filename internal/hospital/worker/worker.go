@@ -1,6 +1,7 @@
 // Package worker runs models on a hospital's records, counts and encrypts the results, and proves them.
 //
-// It has no identity key, no link to a member and no state on disk. Each task asks its [Coordinator] for what needs those.
+// A team's model runs only in a confined child process: an unproved one in a sandbox, and an integer model in a prover.
+// A worker has no identity key, no link to a member and no state on disk. Each task asks its [Coordinator] for what needs those.
 package worker
 
 import (
@@ -89,14 +90,6 @@ func (w *Worker) ownProverFor(set *recordset.Set) prover.Options {
 	o := w.prover.Options
 	o.UsualBytes, o.MostBytes = largeCircuitBytes, prover.MostBytes+4*int64(set.PredictionsBytes())
 	return o
-}
-
-// Queue gives a report its place in the order of work, at once. The caller must then call run, which keeps trying
-// until the report is delivered, the model is given up or ctx ends.
-func (w *Worker) Queue(c Coordinator, form ledger.Form, set *recordset.Set, place schedule.Turn) (run func(ctx context.Context)) {
-	t := &task{worker: w, coordinator: c, form: form, set: set, turn: place}
-	modelMemory := t.queue()
-	return func(ctx context.Context) { t.run(ctx, modelMemory) }
 }
 
 // NewPool returns the sandboxes that the settings ask for.

@@ -1,0 +1,63 @@
+package worker
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
+	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+)
+
+// A Job is one report for a worker to make. Its coordinator may be an [EarlyCoordinator].
+type Job struct {
+	Coordinator Coordinator
+	Form        ledger.Form
+	Set         *recordset.Set
+	Turn        schedule.Turn
+	Place       Place // may be nil
+}
+
+// A Place is a job's share of its machine, among several. Either method may be called again.
+type Place interface {
+	// SetAside says that the job waits in a later tier or for another attempt, and so keeps no core busy.
+	SetAside()
+	// Leave says that it is computed.
+	Leave()
+}
+
+func (w *Worker) newTask(job Job) *task {
+	return &task{worker: w, coordinator: job.Coordinator, form: job.Form, set: job.Set, turn: job.Turn, place: job.Place}
+}
+
+// Queue gives a job its place in this machine's order of work, at once. The caller must then call run, which keeps trying
+// until the report is delivered, the model is given up or ctx ends.
+//
+// A job whose submission is only announced commits to its results and asks for its coin.
+// It draws no noise, encrypts nothing and tries nothing again before the ledger asks for its report.
+func (w *Worker) Queue(job Job) (run func(ctx context.Context)) {
+	t := w.newTask(job)
+	modelMemory, attempt := t.queue(), t.score
+	if job.Form.Job != nil {
+		attempt = t.train
+	}
+	return func(ctx context.Context) {
+		t.persist(ctx, modelMemory, func(ctx context.Context, modelMemory schedule.Room) error {
+			err := attempt(ctx, modelMemory)
+			return cmp.Or(t.awaitSaved(ctx), err)
+		})
+	}
+}
+
+// IsLarge reports whether the job belongs in the large tier.
+func (j Job) IsLarge() bool { return (&task{form: j.Form}).isLarge() }
+
+// IsClaimed reports whether the ledger remembers that its model has overrun or failed here.
+func (j Job) IsClaimed() bool { return (&task{form: j.Form, coordinator: j.Coordinator}).isClaimed() }
+
+// ExpectedWork estimates its time on one core from the ledger alone, which does not have an unproved model's cost.
+func (j Job) ExpectedWork() time.Duration {
+	const forAny, forEachRecord = 20 * time.Millisecond, time.Microsecond
+	return forAny + forEachRecord*time.Duration(j.Set.Records.Len()) + (&task{form: j.Form, set: j.Set}).expectedProof()
+}

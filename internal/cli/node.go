@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -37,6 +38,36 @@ func (a *App) LogFlag(cmd *cobra.Command) func() *slog.Logger {
 	}
 }
 
+// RunFlag adds --run to a command that sets a node up. The function that it returns takes that command's outcome.
+// After a success it turns the process into the node, which so holds nothing of what went before.
+func (a *App) RunFlag(cmd *cobra.Command) (thenRun func(error) error) {
+	run := cmd.Flags().Bool("run", false, `then start the node, as "run" does; a service should use "run" itself`)
+	return func(err error) error {
+		if err != nil || !*run {
+			return err
+		}
+		self, err := os.Executable()
+		if err != nil {
+			return err
+		}
+		line := []string{os.Args[0], cmd.Parent().Name(), "run"}
+		for _, name := range []string{"config", "json", "proxy"} {
+			if flag := cmd.Flags().Lookup(name); flag != nil && flag.Changed {
+				value := flag.Value.String()
+				if name == "proxy" { // it may hold a password, which any user could read among the arguments
+					value, err = "env", os.Setenv(VariableFor(name), value)
+				}
+				line = append(line, "--"+name+"="+value)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		os.Args = line
+		return become(self)
+	}
+}
+
 // Address is a flag's HOST:PORT.
 type Address string
 
@@ -60,9 +91,15 @@ type NodeFiles struct {
 }
 
 func NodeFlags(cmd *cobra.Command, party string) *NodeFiles {
-	f := &NodeFiles{party: party, Config: ConfigFlag(cmd, party)}
+	f := NewNodeFlags(cmd, party)
 	RequiredFlag(cmd, &f.Key, "key", "the "+party+"'s key `FILE`")
 	RequiredFlag(cmd, &f.Trust, "trust", TrustUsage)
+	return f
+}
+
+// NewNodeFlags is [NodeFlags] for a command that makes the key and fetches the trust file.
+func NewNodeFlags(cmd *cobra.Command, party string) *NodeFiles {
+	f := &NodeFiles{party: party, Config: ConfigFlag(cmd, party)}
 	cmd.Flags().StringVar(&f.Data, "data", party+"-data", "the `FOLDER` for what the "+party+" keeps")
 	// See Monitor in the Config of package member or hospital.
 	cmd.Flags().Var((*Address)(&f.Monitor), "monitor", "a private `HOST:PORT` at which to serve health and metrics")

@@ -46,7 +46,7 @@ func FetchTrust(ctx context.Context, code *invitation.Code, routes link.Routes) 
 			trouble = err
 		}
 		if !wait.For(ctx, backoff(failures)) {
-			return nil, fmt.Errorf("%w with the code's trust file; try again, or ask the organiser for a new code if these members have moved:\n%v", ErrNoAnswer, trouble)
+			return nil, fmt.Errorf("%w with the code's trust file; try again, or ask for a new code if these members have moved:\n%v", ErrNoAnswer, trouble)
 		}
 	}
 }

@@ -38,6 +38,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/member/blobs"
 	"github.com/tallyboard/tallyboard/internal/member/clock"
 	"github.com/tallyboard/tallyboard/internal/member/consensus"
+	"github.com/tallyboard/tallyboard/internal/member/inbox"
 	"github.com/tallyboard/tallyboard/internal/member/membership"
 	"github.com/tallyboard/tallyboard/internal/member/mesh"
 	"github.com/tallyboard/tallyboard/internal/member/recovery"
@@ -206,10 +207,14 @@ func (m *member) connectParts() (err error) {
 	if err != nil {
 		return err
 	}
+	requests, err := inbox.Open(m.config.Data)
+	if err != nil {
+		return err
+	}
 	m.api = api.New(api.Config{
 		Replica: m.replica, Submitter: m.submitter, Membership: m.membership,
 		Blobs: m.blobs, Tallies: m.tallies, Recovery: m.recovery, Clock: m.clock, Cores: cores, Calls: m.calls, Life: m.life,
-		PassOn: m.mesh.PassOn,
+		PassOn: m.mesh.PassOn, Inbox: requests,
 	})
 	m.health.Ask(func(ctx context.Context) error { return cmp.Or(context.Cause(m.life), m.api.AwaitReadIndex(ctx)) })
 	return nil

@@ -6,21 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tallyboard/tallyboard/internal/cli"
 	"github.com/tallyboard/tallyboard/internal/cli/doctor"
-	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
 	"github.com/tallyboard/tallyboard/internal/hospital"
 )
 
 func (a *app) hospital() *cobra.Command {
-	return cli.Group("hospital", "Score models on a hospital's own records", a.hospitalInit(), a.hospitalCheck(), a.hospitalRun(), a.hospitalEnrol(), a.hospitalWithdraw(), a.hospitalResults(), a.hospitalAudit(), a.worker())
+	return cli.Group("hospital", "Score models on a hospital's own records", a.hospitalAsk(), a.hospitalInit(), a.hospitalCheck(), a.hospitalRun(), a.hospitalEnrol(), a.hospitalWithdraw(), a.hospitalResults(), a.hospitalAudit(), a.worker())
 }
 
 // configFlag adds --config, and --proxy, which replaces the proxy in that file.
@@ -66,78 +62,6 @@ func withConfig(path *string, run func(*cobra.Command, []string, *hospital.Confi
 func (a *app) connectAs(cfg *hospital.Config, cmd *cobra.Command, r *cli.Remote, use func(context.Context, *cli.Connection) error) error {
 	r.TrustFile, r.Routes = cfg.Trust, cfg.Routes
 	return a.Connect(cmd, r, use)
-}
-
-func (a *app) hospitalInit() *cobra.Command {
-	cfg := new(hospital.Config)
-	cmd := &cobra.Command{
-		Use:   "init NAME",
-		Short: "Write a hospital's settings",
-		Long: `Write the settings of the hospital that has NAME on its card. To join another challenge later,
-add a [[challenge]] table, with name and records, to that file, and run "tallyboard hospital enrol".`,
-		Args: cobra.ExactArgs(1),
-	}
-	files := cli.NodeFlags(cmd, "hospital")
-	joins := cmd.Flags().StringArray("join", nil, "join a challenge with a .csv, .parquet or .npz test set, or a folder of images, as `CHALLENGE=FILE`; may be repeated")
-	finals := cmd.Flags().StringArray("final", nil, "enrol a test set for a challenge's final, apart from the others, as `CHALLENGE=FILE`; may be repeated")
-	// See Training in [hospital.Challenge].
-	trains := cmd.Flags().StringArray("train", nil, "enrol a training set, apart from the test set, as `CHALLENGE=FILE`; may be repeated")
-	var policy hospital.Training
-	cmd.Flags().StringSliceVar(&policy.Teams, "train-for", nil, "the `TEAMS` whose training jobs the hospital joins, or * for all")
-	cmd.Flags().Float64Var(&policy.Epsilon, "epsilon", 0, "each training set's privacy budget, over all jobs")
-	cmd.Flags().Float64Var(&policy.Delta, "delta", 0, "the delta of that budget, such as 1e-6")
-	cmd.MarkFlagsRequiredTogether("train", "train-for", "epsilon", "delta")
-	// For what the next eight gain, why they are off and when to set them, see their fields in [settings.Limits].
-	cmd.Flags().BoolVar(&cfg.AllowExactCounts, "allow-exact-counts", false, "also join challenges without noise, from whose scores a team can read patients' records")
-	cmd.Flags().BoolVar(&cfg.AllowUnprovedModels, "allow-unproved-models", false, "also join challenges that admit models with no proof of inference, which could signal past the noise what records are here")
-	cmd.Flags().BoolVar(&cfg.AllowRecognisableRecords, "allow-recognisable-records", false, "also enrol records that can be told from the public sample, or cannot be compared with one, so that a model could read this hospital's overall result")
-	cmd.Flags().BoolVar(&cfg.AllowLookAlikeRecords, "allow-look-alike-records", false, "also enrol a set that seems to hold patients of another under other ids")
-	cmd.Flags().Float64Var(&cfg.MaxEpsilon, "max-epsilon", 0, "enrol no test or training set with a larger privacy budget (default 8)")
-	cmd.Flags().Float64Var(&cfg.MaxDelta, "max-delta", 0, "nor with a larger delta (default 1e-6)")
-	cmd.Flags().StringVar(&cfg.IDColumn, "id-column", "", "the `NAME` of the column of patients' ids (default: id)")
-	cmd.Flags().BoolVar(&cfg.OneRowPerPatient, "one-row-per-patient", false, "also enrol sets with no ids: you state that every row, in all sets, is another patient")
-	cmd.Flags().IntVar(&cfg.Cores, "cores", 0, "how many cores to use (default: all)")
-	// For when to use a proxy, see Proxy in [link.Routes].
-	cmd.Flags().StringVar(&cfg.Routes.Proxy, "proxy", "", cli.ProxyUsage)
-	cmd.RunE = func(_ *cobra.Command, args []string) error {
-		for flag, limit := range map[string]float64{"max-epsilon": cfg.MaxEpsilon, "max-delta": cfg.MaxDelta} {
-			if cmd.Flags().Changed(flag) && limit == 0 {
-				return fmt.Errorf("--%s must be above 0; leave it out for the default", flag)
-			}
-		}
-		_, trust, err := files.Read()
-		if err != nil {
-			return err
-		}
-		cfg.Name, cfg.Key, cfg.Trust, cfg.Data = args[0], files.FromConfig(files.Key), files.FromConfig(files.Trust), files.FromConfig(files.Data)
-		cfg.Monitor = files.Monitor
-		for i, set := range slices.Concat(*joins, *finals, *trains) {
-			name, path, ok := strings.Cut(set, "=")
-			if !ok {
-				return fmt.Errorf("--join, --final and --train take CHALLENGE=FILE, not %q", set)
-			}
-			if _, err := os.Stat(path); err != nil {
-				return fmt.Errorf("the records for %s: %w", name, err)
-			}
-			path = files.FromConfig(path)
-			if i < len(*joins) {
-				cfg.Challenges = append(cfg.Challenges, hospital.Challenge{Name: name, Records: path})
-			} else if i < len(*joins)+len(*finals) {
-				cfg.AddFinal(name, path)
-			} else {
-				policy.Records = path
-				cfg.AddTraining(name, policy)
-			}
-		}
-		if err := cfg.Write(*files.Config); err != nil {
-			return err
-		}
-		if !sandbox.Probe().Sufficient() {
-			a.Note("warning: the hospital will not start here: %v", sandbox.ErrUnsupported)
-		}
-		return a.PrintInit(files, cfg.Name, trust)
-	}
-	return cmd
 }
 
 func (a *app) hospitalRun() *cobra.Command {
@@ -191,6 +115,7 @@ has everything, and is safe to run again.`,
 		Args: cobra.NoArgs,
 	}
 	config, patience := configFlag(cmd), patienceFlag(cmd)
+	thenRun := a.RunFlag(cmd)
 	cmd.RunE = withConfig(config, func(cmd *cobra.Command, _ []string, cfg *hospital.Config) error {
 		if len(cfg.Challenges) == 0 {
 			return fmt.Errorf("%s lists no challenge; add a [[challenge]] table with name and records", *config)
@@ -207,7 +132,7 @@ has everything, and is safe to run again.`,
 		if len(enrolments) == 0 || (a.JSON && err != nil) { // as in hospitalCheck
 			return err
 		}
-		return errors.Join(err, a.Print(enrolments, func(w io.Writer) {
+		return thenRun(errors.Join(err, a.Print(enrolments, func(w io.Writer) {
 			fmt.Fprintln(w, "CHALLENGE\tRECORDS\tUSE\tFROZEN\tEPSILON SPENT\tCOMMITMENT")
 			for _, e := range enrolments {
 				spent := "-"
@@ -216,7 +141,7 @@ has everything, and is safe to run again.`,
 				}
 				fmt.Fprintf(w, "%s\t%d\t%s\t%t\t%s\t%s\n", e.Challenge, e.Records, e.Use, e.Open, spent, e.Commitment)
 			}
-		}))
+		})))
 	})
 	return cmd
 }

@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"os"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -25,8 +24,8 @@ import (
 )
 
 func (a *app) member() *cobra.Command {
-	admit := cli.Group("admit", "Approve a hospital or a challenge; it takes f+1 members", a.admitHospitals(), a.admitChallenge())
-	return cli.Group("member", "Run one of the consortium's members", a.memberInit(), a.memberFound(), a.memberRun(), a.memberRecover(), a.memberBackup(), a.memberCheckBackup(), a.memberMarkArchive(), admit, a.memberAdd(), a.memberRemove(), a.memberReplace(), a.memberReshare(), a.memberThreshold(), a.memberRules(), a.memberAmend(), a.memberRevoke(), a.memberSetAside())
+	admit := cli.Group("admit", "Approve a hospital or a challenge; it takes f+1 members", a.admitRequests(), a.admitHospitals(), a.admitChallenge())
+	return cli.Group("member", "Run one of the consortium's members", a.memberInit(), a.memberFound(), a.memberRun(), a.memberRecover(), a.memberBackup(), a.memberCheckBackup(), a.memberMarkArchive(), a.memberInvite(), a.memberRequests(), admit, a.memberAdd(), a.memberRemove(), a.memberReplace(), a.memberReshare(), a.memberThreshold(), a.memberRules(), a.memberAmend(), a.memberRevoke(), a.memberSetAside())
 }
 
 func (a *app) memberInit() *cobra.Command {
@@ -39,6 +38,7 @@ func (a *app) memberInit() *cobra.Command {
 	cmd.Flags().Var((*cli.Address)(&cfg.Web.Listen), "web-listen", "the `HOST:PORT` to serve the web pages on (default: none)")
 	archive := cmd.Flags().String("archive", "", "move the evidence of closed challenges to this `FOLDER`, on cheaper storage (default: keep it with the data)")
 	join := cmd.Flags().String("join", "", "be a newcomer, with the card in this `FILE`: the node waits until a quorum runs \"member add\" or \"member replace\"")
+	thenRun := a.RunFlag(cmd)
 	cmd.RunE = func(*cobra.Command, []string) error {
 		key, trust, err := files.Read()
 		if err != nil {
@@ -83,7 +83,7 @@ func (a *app) memberInit() *cobra.Command {
 				return err
 			}
 		}
-		return a.PrintInit(files, card.Name, trust)
+		return thenRun(a.PrintInit(files, card.Name, trust))
 	}
 	return cmd
 }
@@ -152,30 +152,29 @@ func (a *app) admitChallenge() *cobra.Command {
 	cmd.Long = `Approve a challenge. Members must approve the same file. If it names sample data, first make sure
 that this holds no patient's record: it becomes public, and can never be taken back.`
 	return a.admitting(cmd, func(paths []string) ([]*approval, error) {
-		file, err := challenge.ReadFile(paths[0])
-		if err != nil {
-			return nil, err
-		}
-		spec, err := file.Spec()
-		if err == nil {
-			err = challenge.CheckAdmissible(spec)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", paths[0], err)
-		}
-		for _, warning := range score.OutlookOf(spec, 0, file.ClassShares(spec)).Warnings {
-			a.Note("warning: %s", warning)
-		}
-		a.Note("%s", challenge.Caution(spec))
-		motion := &wire.Motion{To: &wire.Motion_AdmitChallenge{AdmitChallenge: spec}}
-		return []*approval{{motion: motion, sample: file.Sample, Name: spec.Name, Fingerprint: identity.Fingerprint(ledger.MotionID(motion))}}, nil
+		p, err := a.readChallenge(paths[0])
+		return []*approval{p}, err
 	})
+}
+
+// readChallenge also tells the operator what the challenge would commit the consortium to.
+func (a *app) readChallenge(path string) (*approval, error) {
+	p, err := challenge.ReadProposed(path)
+	if err != nil {
+		return nil, err
+	}
+	for _, warning := range score.OutlookOf(p.Spec, 0, p.File.ClassShares(p.Spec)).Warnings {
+		a.Note("warning: %s", warning)
+	}
+	a.Note("%s", challenge.Caution(p.Spec))
+	motion := &wire.Motion{To: &wire.Motion_AdmitChallenge{AdmitChallenge: p.Spec}}
+	return &approval{motion: motion, sample: p.Sample, Name: p.Spec.Name, Fingerprint: identity.Fingerprint(ledger.MotionID(motion))}, nil
 }
 
 // approval is a motion, and where it stands once this member has approved it.
 type approval struct {
 	motion      *wire.Motion
-	sample      string // the path of a challenge's sample data, which goes on the ledger once the motion has passed
+	sample      []byte // a challenge's sample data, which goes on the ledger once the motion has passed
 	Name        string `json:"name"`
 	Fingerprint string `json:"fingerprint"`
 	Approvals   int    `json:"approvals"`
@@ -228,14 +227,10 @@ func (a *app) approve(ctx context.Context, c *cli.Connection, approvals []*appro
 			if !p.Passed {
 				return nil
 			}
-			if err := checkStillAdmitted(ctx, c, p.motion); err != nil || p.sample == "" {
+			if err := checkStillAdmitted(ctx, c, p.motion); err != nil || p.sample == nil {
 				return err
 			}
-			file, err := os.ReadFile(p.sample)
-			if err == nil {
-				err = c.PublishSample(ctx, p.Name, file)
-			}
-			if err != nil {
+			if err := c.PublishSample(ctx, p.Name, p.sample); err != nil {
 				return fmt.Errorf("%s is admitted, but its sample is not on the ledger; run this again: %w", p.Name, err)
 			}
 			return nil

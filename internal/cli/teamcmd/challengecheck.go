@@ -44,17 +44,11 @@ Run it before you send the file, since its noise and its proofs cannot be change
 	cmd.Flags().Float64Var(&p.Prevalence, "prevalence", 0, "the `SHARE` of them that are positive, or of the rarest class, or that have the event (default: as in the sample, or else 0.1)")
 	cmd.Flags().IntVar(&p.Hospitals, "hospitals", challenge.UsualHospitals, "how many hospitals you expect")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		file, err := challenge.ReadFile(args[0])
+		proposal, err := challenge.ReadProposed(args[0])
 		if err != nil {
 			return err
 		}
-		spec, err := file.Spec()
-		if err == nil {
-			err = challenge.CheckAdmissible(spec)
-		}
-		if err != nil {
-			return fmt.Errorf("%s: %w", args[0], err)
-		}
+		file, spec := proposal.File, proposal.Spec
 		outlook := score.OutlookOf(spec, p.Records, file.ClassShares(spec))
 		outlook.Words += onImages(spec, p.Records)
 		for _, warning := range outlook.Warnings {

@@ -1,7 +1,6 @@
 package teamcmd
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"context"
@@ -51,7 +50,7 @@ Put a code of several lines in quotes, or give - to read it from the standard in
 	remote := new(cli.Remote)
 	remote.LinkFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		code, err := readCode(cmd.Context(), args)
+		code, err := invitation.Parse(cli.CodeText(cmd.Context(), args))
 		if err != nil {
 			return cli.SetupError{Err: err}
 		}
@@ -99,38 +98,15 @@ func (a *app) warnOfVariables(j *joined) {
 	}
 }
 
-func readCode(ctx context.Context, args []string) (*invitation.Code, error) {
-	text := strings.Join(args, " ")
-	if text == "-" {
-		text = readInput(ctx, 0)
-	}
-	return invitation.Parse(text)
-}
-
 func (a *app) teamName(ctx context.Context, name string) (string, error) {
 	if input, err := os.Stdin.Stat(); name == "" && !a.JSON && err == nil && input.Mode()&os.ModeCharDevice != 0 {
 		a.Note("What is your team's name? It is public, and cannot be changed.")
-		name = strings.TrimSpace(readInput(ctx, '\n'))
+		name = strings.TrimSpace(cli.ReadInput(ctx, '\n'))
 	}
 	if name == "" {
 		return "", errors.New("give your team's name with --name")
 	}
 	return name, identity.CheckName(name)
-}
-
-// readInput returns the standard input up to a byte or its end, and nothing after Ctrl-C.
-func readInput(ctx context.Context, end byte) string {
-	read := make(chan string, 1)
-	go func() {
-		text, _ := bufio.NewReader(io.LimitReader(os.Stdin, invitation.MaxTextBytes+1)).ReadString(end) // the caller checks what came
-		read <- text
-	}()
-	select {
-	case text := <-read:
-		return text
-	case <-ctx.Done():
-		return ""
-	}
 }
 
 // saveFiles puts the trust file and the key on disk, before the code is used. Their place depends
@@ -140,6 +116,25 @@ func (j *joined) saveFiles(trust *identity.Trust, pin []byte) error {
 	if err != nil {
 		return err
 	}
+	if err := j.saveTrust(file, trust, pin); err != nil {
+		return err
+	}
+	if p := file.Profiles[j.Profile]; p != nil && p.Key != "" {
+		j.Key = p.Key
+		return nil
+	}
+	folder := filepath.Dir(j.Trust)
+	j.Key = identity.KeyPath(folder, j.Team)
+	key := identity.NewKey()
+	err = key.WriteWithCard(folder, key.TeamCard(j.Team))
+	if errors.Is(err, identity.ErrKeyExists) {
+		return durable.SyncDir(folder) // the run that wrote it may not have come so far
+	}
+	return err
+}
+
+// saveTrust also chooses the profile's name.
+func (j *joined) saveTrust(file *profile.File, trust *identity.Trust, pin []byte) error {
 	settings, err := file.Folder()
 	if err != nil {
 		return err
@@ -157,20 +152,7 @@ func (j *joined) saveFiles(trust *identity.Trust, pin []byte) error {
 	}
 	// Each pin has a file of its own, so that no code changes the addresses that another profile uses.
 	j.Trust = filepath.Join(folder, "trust-"+identity.Fingerprint(pin)+".json")
-	if err := trust.Write(j.Trust); err != nil {
-		return err
-	}
-	if p := file.Profiles[j.Profile]; p != nil && p.Key != "" {
-		j.Key = p.Key
-		return nil
-	}
-	j.Key = identity.KeyPath(folder, j.Team)
-	key := identity.NewKey()
-	err = key.WriteWithCard(folder, key.TeamCard(j.Team))
-	if errors.Is(err, identity.ErrKeyExists) {
-		return durable.SyncDir(folder) // the run that wrote it may not have come so far
-	}
-	return err
+	return trust.Write(j.Trust)
 }
 
 // isForAnother reports whether a profile has the trust file of another consortium.

@@ -31,7 +31,7 @@ func (a *app) keygen() *cobra.Command {
 	team := func(key *identity.Key, name string) (*wire.Card, error) { return key.TeamCard(name), nil }
 	return cli.Group("keygen", "Make a private key, and the public card that goes with it",
 		member,
-		a.keygenFor("hospital", `Send the card to the members, who run "tallyboard member admit hospital".`, plain),
+		a.keygenFor("hospital", `Send the card to the members, who run "tallyboard member admit hospital". With a member's code, "tallyboard hospital ask" does that.`, plain),
 		a.keygenFor("team", `Send the card to a challenge's organiser, who runs "tallyboard challenge invite".`, team),
 		a.keygenFor("organiser", `Name the card in a challenge file; "tallyboard challenge template" prints one.`, plain),
 	)

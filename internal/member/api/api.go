@@ -25,6 +25,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/member/assembly"
 	"github.com/tallyboard/tallyboard/internal/member/blobs"
 	"github.com/tallyboard/tallyboard/internal/member/clock"
+	"github.com/tallyboard/tallyboard/internal/member/inbox"
 	"github.com/tallyboard/tallyboard/internal/member/membership"
 	"github.com/tallyboard/tallyboard/internal/member/recovery"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
@@ -47,6 +48,7 @@ type Config struct {
 	Tallies    *tallies.Worker
 	Recovery   *recovery.Recovery
 	Clock      *clock.Clock
+	Inbox      *inbox.Inbox
 	// PassOn hands a fragment to every peer, without waiting.
 	PassOn func(*wire.Fragment)
 	// Cores is how many the member may use. Requests get half of them.

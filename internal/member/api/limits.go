@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/host/fair"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/member/inbox"
 	"github.com/tallyboard/tallyboard/internal/member/recovery"
 	"github.com/tallyboard/tallyboard/internal/protocol/fragments"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
@@ -44,6 +45,7 @@ type limits struct {
 	// Each of these is by the key that signed the thing, whoever brings it.
 	posts *fair.Rates // entries by members and organisers
 	beats *fair.Rates // entries by hospitals
+	asks  *fair.Rates // requests to join, by the member whose code they bear; each 64 KiB of a sample counts as one more
 
 	// For all uploads together, in bytes. On a fast network they would otherwise take a core, and fill the heap with garbage.
 	uploaded *fair.Rates
@@ -97,6 +99,7 @@ func newLimits(peers, cores int) *limits {
 
 		posts: fair.NewRates(50, 2000),
 		beats: fair.NewRates(4, 20),
+		asks:  fair.NewRates(4, 200),
 
 		uploaded: fair.NewRates(64<<20, 8<<20),
 		probes:   fair.NewRates(512<<10, 32<<20),
@@ -128,6 +131,9 @@ func sizesOf(procedure string) callSizes {
 	case wireconnect.PublicServiceUploadProcedure:
 		// The limit is for each message. An upload keeps its link's receive buffer full, which no read is charged for.
 		return callSizes{request: link.UploadPartBytes + 1<<10, answer: uploadBuffers}
+		return budget{request: link.UploadPartBytes + 1<<10, answer: uploadBuffers}
+	case wireconnect.PublicServiceAskProcedure:
+		return budget{request: inbox.MaxBytes}
 	case wireconnect.PublicServicePostProcedure:
 		return callSizes{request: ledger.MaxEntryBytes}
 	case wireconnect.RecoveryServiceIntroduceProcedure, wireconnect.RecoveryServiceRecoverProcedure:

@@ -1,7 +1,8 @@
-// Package invitation makes and reads the codes with which teams join a challenge.
+// Package invitation makes and reads the codes with which teams join a challenge, and those with which hospitals and organisers ask to join.
 //
 // An organiser makes each with [New], puts its public key on the ledger, and sends [Code.Text] to one team.
 // The team reads that with [Parse]. "Invitation codes" in docs/reference/protocol.md gives the format.
+// A member makes the other kind with [NewToAsk]. That is on no ledger, and admits nobody.
 package invitation
 
 import (
@@ -36,7 +37,7 @@ var encoding = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPaddin
 // Neither quotes the text, which may hold most of a secret.
 var (
 	errNoCode  = errors.New("this is not an invitation code, which starts with " + prefix + "; copy all of it, and nothing else, from the organiser's message")
-	errDamaged = errors.New("this invitation code is damaged or cut short; copy all of it, and nothing else, from the organiser's message")
+	errDamaged = errors.New("this invitation code is damaged or cut short; copy all of it, and nothing else, from the message that it came in")
 )
 
 // Code lets one team into a challenge.
@@ -47,6 +48,7 @@ type Code struct {
 	Addresses []string
 
 	secret [secretBytes]byte
+	grant  []byte // in a code to ask with: see ask.go
 }
 
 // New returns a fresh code that pins a trust file. It names f+1 members, so that one of them is sound, but never more than eight.
@@ -74,37 +76,43 @@ func (c *Code) Key() *identity.Key {
 
 // Text returns the code as it is sent to a team.
 func (c *Code) Text() string {
-	body := slices.Concat(c.secret[:], c.Pin)
+	body := slices.Concat(c.secret[:], c.Pin, c.grant)
 	for _, address := range c.Addresses {
 		body = append(append(body, byte(len(address))), address...)
 	}
-	return textOf(body)
+	if c.grant != nil {
+		return textOf(askPrefix, body)
+	}
+	return textOf(prefix, body)
 }
 
-func textOf(body []byte) string {
+func textOf(prefix string, body []byte) string {
 	return prefix + encoding.EncodeToString(slices.Concat(body, wire.Digest("code", body)[:checkBytes]))
 }
 
 // Parse reads a code, however it was wrapped, quoted, padded or capitalised on its way.
 func Parse(text string) (*Code, error) {
-	if len(text) > MaxTextBytes {
+	switch text = unwrap(text); {
+	case strings.HasPrefix(text, askPrefix):
+		return nil, errors.New(`this is a member's code, for "tallyboard hospital ask" or "tallyboard challenge propose"; a team gets its own from the organiser`)
+	case !strings.HasPrefix(text, prefix):
 		return nil, errNoCode
 	}
-	text = unwrap(text)
-	encoded, isCode := strings.CutPrefix(text, prefix)
-	if !isCode {
-		return nil, errNoCode
-	}
-	data, err := encoding.DecodeString(encoded)
-	if err != nil || len(data) <= secretBytes+wire.HashSize+checkBytes {
+	return parse(text, prefix, 0)
+}
+
+func parse(text, prefix string, grantBytes int) (*Code, error) {
+	data, err := encoding.DecodeString(text[len(prefix):])
+	if err != nil || len(data) <= secretBytes+wire.HashSize+grantBytes+checkBytes {
 		return nil, errDamaged
 	}
 	body := data[:len(data)-checkBytes]
-	if textOf(body) != text {
+	if textOf(prefix, body) != text {
 		return nil, errDamaged
 	}
 	rest := bytes.NewBuffer(body)
 	c := &Code{secret: [secretBytes]byte(rest.Next(secretBytes)), Pin: rest.Next(wire.HashSize)}
+	c.grant = append(c.grant, rest.Next(grantBytes)...)
 	for rest.Len() > 0 {
 		length := int(rest.Next(1)[0])
 		address := string(rest.Next(length))
@@ -116,8 +124,11 @@ func Parse(text string) (*Code, error) {
 	return c, nil
 }
 
-// unwrap keeps only letters and digits. "=20" is how raw e-mail writes a space at the end of a line.
+// unwrap keeps only letters and digits. "=20" is how raw e-mail writes a space at the end of a line. It keeps nothing of a text that is too long.
 func unwrap(text string) string {
+	if len(text) > MaxTextBytes {
+		return ""
+	}
 	return strings.Map(func(r rune) rune {
 		if r > unicode.MaxASCII || !(unicode.IsLetter(r) || unicode.IsDigit(r)) {
 			return -1

@@ -50,9 +50,13 @@ func FuzzParse(f *testing.F) {
 	f.Add([]byte(example().Text()))
 	f.Add(append(make([]byte, 52), "\x03a:1\x03b:2"...))
 	f.Add(append(make([]byte, 52), strings.Repeat("\x03a:1", maxAddresses+1)...))
+	f.Add(append(make([]byte, 52+grantBytes), "\x03a:1"...))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		for _, text := range []string{string(data), textOf(data)} {
+		for _, text := range []string{string(data), textOf(prefix, data), textOf(askPrefix, data)} {
 			code, err := Parse(text)
+			if err != nil {
+				code, err = ParseToAsk(text)
+			}
 			if err == nil && (code.Text() != unwrap(text) || len(code.Addresses) == 0 || len(code.Addresses) > maxAddresses) {
 				t.Fatalf("%q was read as %q", text, code.Text())
 			}

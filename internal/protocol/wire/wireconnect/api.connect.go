@@ -76,6 +76,8 @@ const (
 	PublicServiceGetEvidenceProcedure = "/tallyboard.v1.PublicService/GetEvidence"
 	// PublicServiceGetTrustProcedure is the fully-qualified name of the PublicService's GetTrust RPC.
 	PublicServiceGetTrustProcedure = "/tallyboard.v1.PublicService/GetTrust"
+	// PublicServiceAskProcedure is the fully-qualified name of the PublicService's Ask RPC.
+	PublicServiceAskProcedure = "/tallyboard.v1.PublicService/Ask"
 	// HospitalServiceDutiesProcedure is the fully-qualified name of the HospitalService's Duties RPC.
 	HospitalServiceDutiesProcedure = "/tallyboard.v1.HospitalService/Duties"
 	// HospitalServiceGetModelProcedure is the fully-qualified name of the HospitalService's GetModel
@@ -157,6 +159,8 @@ type PublicServiceClient interface {
 	GetEvidence(context.Context, *wire.EvidenceRequest) (*wire.Blob, error)
 	// GetTrust returns the trust file whose hash is in an invitation code.
 	GetTrust(context.Context, *wire.TrustRequest) (*wire.TrustFile, error)
+	// Ask returns once a request to join is on this member's disk, for its operator to see. The caller's key must be the one that the grant names.
+	Ask(context.Context, *wire.AskRequest) (*wire.Empty, error)
 }
 
 // NewPublicServiceClient constructs a client for the tallyboard.v1.PublicService service. By
@@ -254,6 +258,12 @@ func NewPublicServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(publicServiceMethods.ByName("GetTrust")),
 			connect.WithClientOptions(opts...),
 		),
+		ask: connect.NewClient[wire.AskRequest, wire.Empty](
+			httpClient,
+			baseURL+PublicServiceAskProcedure,
+			connect.WithSchema(publicServiceMethods.ByName("Ask")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -273,6 +283,7 @@ type publicServiceClient struct {
 	getBlocks       *connect.Client[wire.BlocksRequest, wire.Blocks]
 	getEvidence     *connect.Client[wire.EvidenceRequest, wire.Blob]
 	getTrust        *connect.Client[wire.TrustRequest, wire.TrustFile]
+	ask             *connect.Client[wire.AskRequest, wire.Empty]
 }
 
 // Read calls tallyboard.v1.PublicService.Read.
@@ -393,6 +404,15 @@ func (c *publicServiceClient) GetTrust(ctx context.Context, req *wire.TrustReque
 	return nil, err
 }
 
+// Ask calls tallyboard.v1.PublicService.Ask.
+func (c *publicServiceClient) Ask(ctx context.Context, req *wire.AskRequest) (*wire.Empty, error) {
+	response, err := c.ask.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // PublicServiceHandler is an implementation of the tallyboard.v1.PublicService service.
 type PublicServiceHandler interface {
 	// Read answers a query, once a quorum has confirmed that this member is current.
@@ -428,6 +448,8 @@ type PublicServiceHandler interface {
 	GetEvidence(context.Context, *wire.EvidenceRequest) (*wire.Blob, error)
 	// GetTrust returns the trust file whose hash is in an invitation code.
 	GetTrust(context.Context, *wire.TrustRequest) (*wire.TrustFile, error)
+	// Ask returns once a request to join is on this member's disk, for its operator to see. The caller's key must be the one that the grant names.
+	Ask(context.Context, *wire.AskRequest) (*wire.Empty, error)
 }
 
 // NewPublicServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -521,6 +543,12 @@ func NewPublicServiceHandler(svc PublicServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(publicServiceMethods.ByName("GetTrust")),
 		connect.WithHandlerOptions(opts...),
 	)
+	publicServiceAskHandler := connect.NewUnaryHandlerSimple(
+		PublicServiceAskProcedure,
+		svc.Ask,
+		connect.WithSchema(publicServiceMethods.ByName("Ask")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/tallyboard.v1.PublicService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case PublicServiceReadProcedure:
@@ -551,6 +579,8 @@ func NewPublicServiceHandler(svc PublicServiceHandler, opts ...connect.HandlerOp
 			publicServiceGetEvidenceHandler.ServeHTTP(w, r)
 		case PublicServiceGetTrustProcedure:
 			publicServiceGetTrustHandler.ServeHTTP(w, r)
+		case PublicServiceAskProcedure:
+			publicServiceAskHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -614,6 +644,10 @@ func (UnimplementedPublicServiceHandler) GetEvidence(context.Context, *wire.Evid
 
 func (UnimplementedPublicServiceHandler) GetTrust(context.Context, *wire.TrustRequest) (*wire.TrustFile, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.PublicService.GetTrust is not implemented"))
+}
+
+func (UnimplementedPublicServiceHandler) Ask(context.Context, *wire.AskRequest) (*wire.Empty, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.PublicService.Ask is not implemented"))
 }
 
 // HospitalServiceClient is a client for the tallyboard.v1.HospitalService service.

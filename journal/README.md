@@ -167,3 +167,4 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [invitation-codes](2027-01-08-invitation-codes.md) | what a code holds, who signs its use, and which trust file it pins |
 | [a-short-manual](2027-01-08-a-short-manual.md) | what was cut from the documents, and the one numbering of promises, with the old B and D ids |
 | [a-patient-withdraws](2027-01-08-a-patient-withdraws.md) | bounded adjustments in each report, what subtraction shows, and why a row cannot be erased |
+| [requests-to-join](2027-01-08-requests-to-join.md) | why hospitals' and organisers' requests wait off the ledger, and the count of commands |

@@ -44,20 +44,30 @@ func TestGuides(t *testing.T) {
 	// So few are proved exactly in any case.
 	organiser.shell(`sed -i 's/^# proof_sample = .*/proof_sample = "all"/' challenge.toml`)
 	g.run("organiser#Check the sample", organiser)
-	g.send(filepath.Join(organiser.dir, "challenge.toml"))
-	g.send(filepath.Join(organiser.dir, "sample.csv"))
-	g.run("member#Admit a challenge", members[:2]...)
-	g.run("hospital#Make a key", hospitals...)
+	g.run("member#Admit hospitals and challenges", first)
+	codes := strings.Fields(first.shell("cat invitations.txt"))
+	overruling := func(h *party) *party {
+		return h.saying("--join", "--one-row-per-patient --allow-exact-counts --allow-recognisable-records --join")
+	}
 	for i, h := range hospitals {
 		h.write("test.csv", readmissions(i+1))
 		h.write("final.csv", readmissions(i+11))
+	}
+	told := fingerprintLine.FindStringSubmatch(g.run("organiser#Propose it", organiser.saying("CODE", codes[0]))[0])[1] + " " +
+		fingerprintLine.FindStringSubmatch(g.run("hospital#Ask to join", overruling(riverside).saying("CODE", codes[1]))[0])[1]
+	g.expect("member#Admit hospitals and challenges 2", first, `challenge +readmission +0 of 2`, `hospital +riverside`)
+	g.run("member#Admit hospitals and challenges 3", first.saying("FINGERPRINT", told))
+	// A request and a file give the same motion, so the second member approves from files.
+	g.send(filepath.Join(organiser.dir, "challenge.toml"))
+	g.send(filepath.Join(organiser.dir, "sample.csv"))
+	g.expect("member#Admit from files", members[1], `riverside .* admitted`, `readmission .* admitted`)
+	for _, h := range hospitals[1:] {
+		g.run("hospital#Without a code", overruling(h))
 		for _, m := range members[:2] {
-			g.run("member#Admit a hospital", m.saying("riverside", h.name))
+			g.run("member#Admit from files", m.saying("riverside", h.name))
 		}
 	}
-	for _, h := range hospitals {
-		g.run("hospital#Enrol your records", h.saying("--join", "--one-row-per-patient --allow-exact-counts --allow-recognisable-records --join"))
-	}
+	g.run("hospital#Enrol your records", hospitals...)
 	g.run("hospital#Start", hospitals...)
 	riverside.awaitHealth("ready", http.StatusOK)
 

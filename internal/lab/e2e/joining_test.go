@@ -58,6 +58,7 @@ func TestAConsortiumGetsToItsFirstScoresIn35Commands(t *testing.T) {
 		m.write("trust.json", read(members[0], "trust.json"))
 		ok(t, m.start(typed(m, "member init --key %s.key --trust trust.json --monitor 127.0.0.1:7402 --run", m.name)))
 	}
+	members[0].awaitHealth("live", http.StatusOK)
 	say(members[0], "member invite --count 7")
 	codes := strings.Fields(string(read(members[0], "invitations.txt")))
 

@@ -131,9 +131,8 @@ func sizesOf(procedure string) callSizes {
 	case wireconnect.PublicServiceUploadProcedure:
 		// The limit is for each message. An upload keeps its link's receive buffer full, which no read is charged for.
 		return callSizes{request: link.UploadPartBytes + 1<<10, answer: uploadBuffers}
-		return budget{request: link.UploadPartBytes + 1<<10, answer: uploadBuffers}
 	case wireconnect.PublicServiceAskProcedure:
-		return budget{request: inbox.MaxBytes}
+		return callSizes{request: inbox.MaxBytes}
 	case wireconnect.PublicServicePostProcedure:
 		return callSizes{request: ledger.MaxEntryBytes}
 	case wireconnect.RecoveryServiceIntroduceProcedure, wireconnect.RecoveryServiceRecoverProcedure:

@@ -47,7 +47,8 @@ type Keeper struct {
 	asked     map[string]bool   // panels on which a report has been owed
 	said      map[string]string // the last news on each subject, so that none is repeated
 
-	mu         sync.Mutex           // guards these five, and is held while the seats are set from them
+	mu         sync.Mutex // guards these, and is held while the seats are set from them
+	rereader   settings.Rereader
 	joined     []settings.Challenge // in the last settings that could be read
 	listed     []settings.Listing   // their sets
 	mistake    string               // why the latest settings cannot be read, or ""
@@ -147,7 +148,7 @@ func (k *Keeper) readSettings() ([]settings.Listing, error) {
 		return k.listed, nil
 	}
 	var withdrawn []string
-	cfg, err := settings.ReadConfig(k.configPath)
+	cfg, err := k.rereader.Read(k.configPath)
 	if err == nil {
 		cfg.Data = k.registrar.site.Data // another takes a restart
 		withdrawn, err = cfg.ReadWithdrawn()

@@ -99,11 +99,23 @@ type Challenge struct {
 }
 
 // ReadConfig reads and checks a hospital's file.
-func ReadConfig(path string) (*Config, error) {
+func ReadConfig(path string) (*Config, error) { return new(Rereader).Read(path) }
+
+// A Rereader is for settings that are read before every report. It parses them only when their text has changed, and is for one goroutine.
+type Rereader struct {
+	text string
+	last *Config
+}
+
+// Read is [ReadConfig], but may return what it returned before.
+func (r *Rereader) Read(path string) (*Config, error) {
 	// It is read only once, since a second reading could find it empty, in the middle of a save.
 	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
+	}
+	if r.last != nil && r.last.Path == path && r.text == string(text) {
+		return r.last, nil
 	}
 	cfg := &Config{Path: path}
 	if err := config.Decode(path, string(text), cfg); err != nil {
@@ -126,6 +138,7 @@ func ReadConfig(path string) (*Config, error) {
 			}
 		}
 	}
+	r.text, r.last = string(text), cfg
 	return cfg, nil
 }
 

@@ -54,8 +54,8 @@ func TestAdmits(t *testing.T) {
 			if o := m.Outputs; (o.Label != "") != c.label || o.Width != c.width || (o.Scores != "") != (c.width > 0) {
 				t.Errorf("outputs are %+v, want label %v and width %d", o, c.label, c.width)
 			}
-			if m.InputName != "x" || m.InputType != f32 {
-				t.Errorf("input is %q of type %v", m.InputName, m.InputType)
+			if m.InputName != "x" || m.Inputs[0].Type != f32 {
+				t.Errorf("input is %q of type %v", m.InputName, m.Inputs[0].Type)
 			}
 			checkRunnable(t, m, c.task)
 		})
@@ -70,18 +70,19 @@ func checkRunnable(t *testing.T, m *Model, task Task) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	record, _ := task.record()
-	g, err := infer(runnable, record)
-	if err != nil {
+	g, _ := newGraph(runnable)
+	g.addInputs(runnable.Graph.Input, task)
+	g.addNodes(runnable.Graph.Node)
+	if err := g.found.refusal(); err != nil {
 		t.Fatalf("the runnable file is refused: %v", err)
 	}
 	if len(g.zipMaps) > 0 {
 		t.Error("the runnable file has a ZipMap")
 	}
 	for _, output := range runnable.Graph.Output {
-		want := value{elem: f64, shape: shape{batch, int64(m.Outputs.Width)}}
+		want := value{elem: f64, shape: shape{1, int64(m.Outputs.Width)}}
 		if output.Name == m.Outputs.Label {
-			want = value{elem: i64, shape: shape{batch, 1}}
+			want = value{elem: i64, shape: shape{1, 1}}
 		}
 		if got := g.values[output.Name]; got.elem != want.elem || !slices.Equal(got.shape, want.shape) {
 			t.Errorf("output %q is %v %v, want %v %v", output.Name, got.elem, got.shape, want.elem, want.shape)
@@ -144,7 +145,7 @@ func TestLimitsAreExact(t *testing.T) {
 		}
 	}
 	// The weights are 256×256 floats, and a record has four tensors of 256.
-	if fixed, each := m.Memory(0), m.Memory(1)-m.Memory(0); fixed < 4*256*256 || each < 4*4*256 {
+	if fixed, each := m.LoadedMemory(), m.BatchMemory()/uint64(m.Batch); fixed < 4*256*256 || each < 4*4*256 {
 		t.Errorf("memory is %d bytes and %d for each record, which is less than the tensors", fixed, each)
 	}
 }
@@ -152,7 +153,7 @@ func TestLimitsAreExact(t *testing.T) {
 // A change here makes members of different versions disagree about models near
 // the limit, so it has to be made on purpose.
 func TestCostsAreFrozen(t *testing.T) {
-	for i, want := range []uint64{11, 44, 2227, 64595, 73} {
+	for i, want := range []uint64{17, 50, 2267, 126548, 79} {
 		c := admitted[i]
 		if m, err := Admit(draw(c.task, c.steps).Bytes(), c.task); err != nil || m.Cost != want {
 			t.Errorf("%s: got %.200s and %v, want a cost of %d", c.name, fmt.Sprint(m), err, want)

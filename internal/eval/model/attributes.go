@@ -127,7 +127,9 @@ func (n *node) tensor(name string) (v value, ok bool) {
 		n.failf("its attribute %q: %w", name, err)
 		return value{}, false
 	}
-	a.T.Name = ""
+	if a.T.Name != "" {
+		a.T.Name = ""
+	}
 	n.keep(onnx.TensorValue(name, a.T))
 	return v, true
 }

@@ -9,8 +9,8 @@ import (
 // features returns the width of a node's input, which must be a table of records.
 func (n *node) features() int64 {
 	s := n.in[0].shape
-	if len(s) != 2 || s[0] != batch {
-		n.failf("its input has shape %v and must have one row for each record", s)
+	if len(s) != 2 || s[0] != 1 {
+		n.failf("its input has shape %v and must be one row", s)
 		return 1
 	}
 	return s[1]
@@ -37,7 +37,7 @@ func (n *node) scores(width int64) value {
 	if n.choice("post_transform", "NONE", "LOGISTIC", "SOFTMAX") != "NONE" {
 		n.work += product(width, scattering.narrow)
 	}
-	return value{elem: f32, shape: shape{batch, width}}
+	return value{elem: f32, shape: shape{1, width}}
 }
 
 // perFeature requires a list to hold one number, or one for each feature.
@@ -86,7 +86,7 @@ func normalizer(n *node) (value, error) {
 	if n.choice("norm", "MAX", "L1", "L2") == "L2" { // it takes a root for each element
 		n.work = branching.over(n.in[0])
 	}
-	return value{elem: f32, shape: shape{batch, n.features()}}, nil
+	return value{elem: f32, shape: shape{1, n.features()}}, nil
 }
 
 func oneHot(n *node) (value, error) {
@@ -111,16 +111,11 @@ func extractFeatures(n *node) (value, error) {
 	if last < 0 || indices.elem != i64 {
 		return value{}, errors.New("it must pick from a tensor with at least one axis, by INT64 indices")
 	}
-	if err := checkIndices(indices, 0, in.shape[last]); err != nil {
+	if err := n.keepIndices(span{0, in.shape[last] - 1}); err != nil {
 		return value{}, err
 	}
 	count := indices.shape.elements()
-	if indices.shape.batched() {
-		if count != 1 {
-			return value{}, errMixes
-		}
-		count = batch
-	}
+	n.alongRecords = last == 0
 	if last == 0 {
 		return in.part(shape{1, count}), nil
 	}

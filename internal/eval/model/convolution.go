@@ -24,7 +24,7 @@ func conv(n *node) (value, error) {
 		return value{}, err
 	}
 	groups := n.int("group", 1)
-	if weights.batched() || len(weights) != len(in) || groups < 1 || weights[0]%groups != 0 || product(weights[1], groups) != in[1] {
+	if len(weights) != len(in) || groups < 1 || weights[0]%groups != 0 || product(weights[1], groups) != in[1] {
 		return value{}, fmt.Errorf("weights of shape %v in %d groups do not fit an input of shape %v", weights, groups, in)
 	}
 	if n.has(2) && !slices.Equal(n.in[2].shape, weights[:1]) {
@@ -37,7 +37,7 @@ func conv(n *node) (value, error) {
 	if err != nil {
 		return value{}, err
 	}
-	out := slices.Concat(shape{batch, weights[0]}, sides)
+	out := slices.Concat(shape{in[0], weights[0]}, sides)
 	filters := product(groups, wholeVectors(weights[0]/groups))
 	if depthwise := weights[1] == 1 && weights[0] == groups; depthwise {
 		filters = 2 * wholeVectors(groups)
@@ -45,12 +45,39 @@ func conv(n *node) (value, error) {
 	n.work = product(sides.elements(), weights[1:].elements(), filters, perMultiply) + groups*perMatrix + blockedWork(out)
 	// The runtime first copies out what each weight meets, one row of the result at a time.
 	n.work += product(in[1], weights[2:].elements(), sides[:len(sides)-1].elements(), perRow+sides[len(sides)-1]*perCopied)
-	n.scratchBytes = blockedBytes(in) + blockedBytes(out)
-	// The runtime may unfold one image at a time, and widens the weights to whole vectors.
-	n.unfoldedBytes = product(4, sides.elements(), weights[1:].elements())
-	n.storedBytes += product(sides.elements(), weights[1:].elements()) +
-		product(4, wholeVectors(weights[0]), wholeVectors(weights[1]), weights[2:].elements())
+	n.work = product(in[0], n.work-blockedWork(out)) + blockedWork(out)
+	if weights[0]/groups > sides.elements() { // only then does it unfold a whole image
+		n.scratchBytes = product(4, sides.elements(), weights[1:].elements())
+	}
 	return value{elem: f32, shape: out}, nil
+}
+
+func convTranspose(n *node) (value, error) {
+	n.sameTypes(0)
+	in, weights := n.in[0].shape, n.in[1].shape
+	if err := checkImage(in); err != nil {
+		return value{}, err
+	}
+	groups := n.int("group", 1)
+	if len(weights) != len(in) || groups < 1 || in[1]%groups != 0 || weights[0] != in[1] {
+		return value{}, fmt.Errorf("weights of shape %v in %d groups do not fit an input of shape %v", weights, groups, in)
+	}
+	out := shape{in[0], product(weights[1], groups)}
+	if n.has(2) && !slices.Equal(n.in[2].shape, out[1:]) {
+		return value{}, fmt.Errorf("a bias of shape %v does not fit weights of shape %v", n.in[2].shape, weights)
+	}
+	if kernel := n.ints("kernel_shape"); kernel != nil && !slices.Equal(kernel, weights[2:]) {
+		return value{}, fmt.Errorf("its kernel_shape does not fit weights of shape %v", weights)
+	}
+	sides, err := readWindow(n, weights[2:], minOpset).spread(in[2:], n.ints("output_padding"), n.ints("output_shape"))
+	if err != nil {
+		return value{}, err
+	}
+	// The runtime multiplies into a column for each weight and place, and then adds each to the result by itself.
+	columns := product(weights[1:].elements(), in[2:].elements())
+	n.work = product(in[0], groups, product(columns, product(in[1]/groups, perMultiply)+perScattered*int64(len(sides)))+perMatrix)
+	n.scratchBytes = product(4, columns)
+	return value{elem: f32, shape: slices.Concat(out, sides)}, nil
 }
 
 func maxPool(n *node) (value, error) {
@@ -85,8 +112,7 @@ func pool(n *node, dilationsSince int64, perElement picoseconds) (value, error) 
 	}
 	out := slices.Concat(in[:2], sides)
 	n.work = product(out.elements(), shape(w.kernel).elements(), perElement) + blockedWork(in)
-	n.work += product(out[:len(out)-1].elements()+in[1], perRow) + simple.over(n.in[0])
-	n.scratchBytes = blockedBytes(in) + blockedBytes(out)
+	n.work += product(out[:len(out)-1].elements()+in[0]*in[1], perRow) + simple.over(n.in[0])
 	return value{elem: f32, shape: out}, nil
 }
 
@@ -95,27 +121,23 @@ func globalPool(n *node) (value, error) {
 	if err := checkImage(in); err != nil {
 		return value{}, err
 	}
-	n.scratchBytes = blockedBytes(in)
 	return value{elem: f32, shape: slices.Concat(in[:2], slices.Repeat(shape{1}, len(in)-2))}, nil
 }
 
 func checkImage(s shape) error {
-	if len(s) < 3 || len(s) > 5 || s[0] != batch {
+	if len(s) < 3 || len(s) > 5 {
 		return fmt.Errorf("its input has shape %v and must have the batch, the channels and one to three more axes, in that order", s)
 	}
 	return nil
 }
 
-// blockedBytes is the size of the copy that the runtime may make of an image,
-// with its channels in whole vectors.
-func blockedBytes(image shape) int64 {
+// blockedWork is for a pass over an image with its channels in whole vectors.
+func blockedWork(image shape) picoseconds {
 	if len(image) != 4 {
 		return 0
 	}
-	return product(4, wholeVectors(image[1]), image[2:].elements())
+	return product(image[0], wholeVectors(image[1]), image[2:].elements(), copying.narrow)
 }
-
-func blockedWork(image shape) picoseconds { return product(blockedBytes(image)/4, copying.narrow) }
 
 func readWindow(n *node, kernel []int64, dilationsSince int64) window {
 	axes := len(n.in[0].shape) - 2
@@ -140,15 +162,53 @@ func readWindow(n *node, kernel []int64, dilationsSince int64) window {
 	return w
 }
 
-// slide returns the number of the window's positions along each axis.
-func (w window) slide(sides shape) (shape, error) {
-	valid := func(list []int64, length int, least int64) bool {
-		return len(list) == length && slices.Min(list) >= least && slices.Max(list) <= maxExtent
+func inRange(list []int64, length int, least int64) bool {
+	return len(list) == length && slices.Min(list) >= least && slices.Max(list) <= maxExtent
+}
+
+func (w window) check(sides shape) error {
+	if axes := len(sides); !inRange(w.kernel, axes, 1) || !inRange(w.strides, axes, 1) || !inRange(w.dilations, axes, 1) || !inRange(w.pads, 2*axes, 0) {
+		return fmt.Errorf("its kernel, strides, dilations or pads are out of range or do not fit an image of %v", sides)
+	}
+	return nil
+}
+
+// spread returns the sides of a transposed convolution's result, which has so much extra at its ends, or else the sides that it asks for.
+func (w window) spread(sides shape, extra, asked []int64) (shape, error) {
+	if err := w.check(sides); err != nil {
+		return nil, err
 	}
 	axes := len(sides)
-	if !valid(w.kernel, axes, 1) || !valid(w.strides, axes, 1) || !valid(w.dilations, axes, 1) || !valid(w.pads, 2*axes, 0) {
-		return nil, fmt.Errorf("its kernel, strides, dilations or pads are out of range or do not fit an image of %v", sides)
+	if extra == nil {
+		extra = make([]int64, axes)
 	}
+	if !inRange(extra, axes, 0) || (asked != nil && len(asked) != axes) {
+		return nil, fmt.Errorf("its output_padding or output_shape does not fit an image of %v", sides)
+	}
+	out := make(shape, axes)
+	for i, side := range sides {
+		whole := (side-1)*w.strides[i] + extra[i] + (w.kernel[i]-1)*w.dilations[i] + 1
+		switch {
+		case asked != nil:
+			out[i] = asked[i]
+		case w.same:
+			out[i] = side * w.strides[i]
+		default:
+			out[i] = whole - w.pads[i] - w.pads[axes+i]
+		}
+		if extra[i] >= w.strides[i] || (w.same && (extra[i] > 0 || asked != nil)) || out[i] < side || out[i] > whole {
+			return nil, fmt.Errorf("its padding does not fit its kernel and strides on an image of %v", sides)
+		}
+	}
+	return out, nil
+}
+
+// slide returns the number of the window's positions along each axis.
+func (w window) slide(sides shape) (shape, error) {
+	if err := w.check(sides); err != nil {
+		return nil, err
+	}
+	axes := len(sides)
 	out := make(shape, axes)
 	for i, side := range sides {
 		stride := w.strides[i]

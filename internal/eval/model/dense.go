@@ -14,6 +14,7 @@ func matMul(n *node) (value, error) {
 	if len(a) < 2 || len(b) < 1 {
 		return value{}, fmt.Errorf("it multiplies %v by %v; make the first a matrix", a, b)
 	}
+	n.alongRecords = len(b) > 2
 	vector := len(b) == 1
 	if vector {
 		b = shape{b[0], 1}
@@ -34,7 +35,7 @@ func gemm(n *node) (value, error) {
 		return value{}, fmt.Errorf("it multiplies %v by %v; both must be matrices", a, b)
 	}
 	if n.flag("transA", minOpset, 0) {
-		a = shape{a[1], a[0]}
+		a, n.alongRecords = shape{a[1], a[0]}, true
 	}
 	if n.flag("transB", minOpset, 0) {
 		b = shape{b[1], b[0]}
@@ -56,9 +57,6 @@ func gemm(n *node) (value, error) {
 // multiply is the product of two stacks of matrices.
 func multiply(n *node, a, b shape) (value, error) {
 	rows, inner, columns := a[len(a)-2], a[len(a)-1], b[len(b)-1]
-	if inner == batch || b[len(b)-2] == batch {
-		return value{}, errMixes
-	}
 	if inner != b[len(b)-2] {
 		return value{}, fmt.Errorf("a matrix of shape %v cannot be multiplied by one of shape %v", a, b)
 	}
@@ -76,22 +74,17 @@ func multiply(n *node, a, b shape) (value, error) {
 }
 
 func multiplyWork(elem onnx.DataType, rows, inner, columns int64) picoseconds {
-	if columns == batch {
-		columns = 1
-	} else {
-		columns = wholeVectors(columns)
-	}
-	return product(rows, inner, columns, perMultiply*elementBytes[elem]/4)
+	return product(rows, inner, wholeVectors(columns), perMultiply*elementBytes[elem]/4)
 }
 
 func batchNorm(n *node) (value, error) {
 	n.sameTypes(0)
 	n.allowFloats("epsilon", "momentum")
 	if n.flag("training_mode", 14, 0) {
-		return value{}, errors.New("it mixes records by normalising over the batch; export the model in evaluation mode")
+		return value{}, errors.New("it is in training mode; export the model in evaluation mode")
 	}
 	in := n.in[0].shape
-	if len(in) < 2 || in[0] != batch {
+	if len(in) < 2 {
 		return value{}, fmt.Errorf("its input has shape %v and must start with the batch and the channels", in)
 	}
 	for _, parameter := range n.in[1:] {
@@ -99,7 +92,6 @@ func batchNorm(n *node) (value, error) {
 			return value{}, fmt.Errorf("a parameter of shape %v does not fit an input of shape %v", parameter.shape, in)
 		}
 	}
-	n.scratchBytes = blockedBytes(in)
 	return unary()(n)
 }
 
@@ -114,13 +106,20 @@ func layerNorm(n *node) (value, error) {
 	if err != nil {
 		return value{}, err
 	}
-	if in[axis:].batched() {
-		return value{}, errMixes
-	}
 	for i := 1; i < len(n.in); i++ {
 		if n.has(i) && !slices.Equal(n.in[i].shape, in[axis:]) {
 			return value{}, fmt.Errorf("a parameter of shape %v does not fit an input of shape %v", n.in[i].shape, in)
 		}
 	}
 	return unary()(n)
+}
+
+func instanceNorm(n *node) (value, error) {
+	n.sameTypes(0)
+	in := n.in[0].shape
+	if len(in) < 3 || !slices.Equal(n.in[1].shape, in[1:2]) || !slices.Equal(n.in[2].shape, in[1:2]) {
+		return value{}, fmt.Errorf("parameters of shapes %v and %v do not fit an input of shape %v", n.in[1].shape, n.in[2].shape, in)
+	}
+	n.work = product(in[0], in[1], 2*normalising.row)
+	return unary("epsilon")(n)
 }

@@ -22,6 +22,23 @@ func gelu(n *node) (value, error) {
 	return unary()(n)
 }
 
+// dropout admits the operator as exporters leave it in evaluation mode, where it changes nothing.
+func dropout(n *node) (value, error) {
+	if n.opset < 12 && len(n.in) == 1 {
+		n.allowFloats("ratio")
+		return n.in[0], nil
+	}
+	n.since(12, "giving the ratio as an input")
+	n.int("seed", 0)
+	if n.has(2) && (n.in[2].elem != boolean || !slices.Equal(n.in[2].known, []int64{0}) || len(n.in[2].shape) > 0) {
+		return value{}, errors.New("random operators are not allowed; export the model in evaluation mode")
+	}
+	if n.has(1) && (n.in[1].elem != f32 || n.in[1].known == nil || len(n.in[1].shape) > 0 || !(number(n.in[1].known[0]) >= 0 && number(n.in[1].known[0]) < 1)) {
+		return value{}, errors.New("its ratio must be one constant from 0 to below 1")
+	}
+	return n.in[0], nil
+}
+
 func isNaN(n *node) (value, error) {
 	return value{elem: boolean, shape: n.in[0].shape}, nil
 }
@@ -40,6 +57,9 @@ func clip(n *node) (value, error) {
 			return value{}, fmt.Errorf("its min is %v and its max %v, so the runtime would not load it; put them in order", low, high)
 		}
 	}
+	if n.in[0].elem != f32 {
+		n.since(12, "clipping anything but FLOAT")
+	}
 	n.sameTypes(0)
 	for _, bound := range n.in[1:] {
 		if len(bound.shape) > 0 {
@@ -56,15 +76,12 @@ func cast(n *node) (value, error) {
 	if to != int64(int32(to)) || !anyType.has(onnx.DataType(to)) {
 		return value{}, fmt.Errorf("it casts to %v; use one of %v", onnx.DataType(to), anyType)
 	}
-	in := n.in[0]
-	out := value{elem: onnx.DataType(to), shape: in.shape}
-	// TensorFlow keeps sizes in INT32, which holds that of any batch.
-	fits := in.span.within(math.MinInt32, math.MaxInt32) ||
-		(in.known != nil && !slices.ContainsFunc(in.known, func(i integer) bool { return i.n != int64(int32(i.n)) }))
-	if out.elem == i64 || (out.elem == i32 && fits) {
-		out.known, out.span = in.known, in.span
-	}
-	return out, nil
+	return n.in[0].as(onnx.DataType(to)), nil
+}
+
+func castLike(n *node) (value, error) {
+	n.flag("saturate", 19, 1)
+	return n.in[0].as(n.in[1].elem), nil
 }
 
 // elementwise is the rule of a function of several tensors of one type.
@@ -92,6 +109,13 @@ func broadcastInputs(n *node, elem onnx.DataType) (value, error) {
 	return out, nil
 }
 
+func extreme(n *node) (value, error) {
+	if integers.has(n.in[0].elem) {
+		n.since(12, "comparing integers")
+	}
+	return elementwise(n)
+}
+
 func compare(n *node) (value, error) {
 	n.sameTypes(0)
 	return broadcastInputs(n, boolean)
@@ -101,18 +125,7 @@ func equal(n *node) (value, error) {
 	if reals.has(n.in[0].elem) {
 		n.since(11, "testing floating-point numbers for equality")
 	}
-	out, err := compare(n)
-	// PyTorch looks for -1 among the sizes that it expands to. No batch has such a size, so the answer says nothing of the batch.
-	sizes, wanted := n.in[0], n.in[1]
-	if err != nil || sizes.known == nil || wanted.known == nil || !wanted.span.within(-1, -1) {
-		return out, err
-	}
-	return folded(boolean, out.shape, func(i int) integer {
-		if sizes.knownAt(i) == (integer{n: -1}) {
-			return integer{n: 1}
-		}
-		return integer{}
-	}), nil
+	return compare(n)
 }
 
 func where(n *node) (value, error) {
@@ -120,16 +133,29 @@ func where(n *node) (value, error) {
 	if !numbers.has(n.in[1].elem) {
 		return value{}, fmt.Errorf("it chooses between values of type %v; cast them to one of %v", n.in[1].elem, numbers)
 	}
-	out, err := broadcastInputs(n, n.in[1].elem)
-	if err != nil || slices.ContainsFunc(n.in, func(in value) bool { return in.known == nil }) {
-		return out, err
+	if !n.in[0].varies { // it branches on the condition alone
+		n.rate = &repeating
 	}
-	return folded(out.elem, out.shape, func(i int) integer {
-		if n.in[0].knownAt(i).n != 0 {
-			return n.in[1].knownAt(i)
-		}
-		return n.in[2].knownAt(i)
-	}), nil
+	out, err := broadcastInputs(n, n.in[1].elem)
+	if n.rate != nil {
+		n.work += scattering.over(out)
+	}
+	return out, err
+}
+
+func power(n *node) (value, error) {
+	exponent := n.in[1]
+	if exponent.elem != n.in[0].elem {
+		n.since(12, "an exponent of another type")
+	}
+	if !numbers.has(exponent.elem) {
+		return value{}, errors.New("its exponent must be a number")
+	}
+	// The runtime multiplies out a square or a cube, unless the base is one number too.
+	if len(exponent.known) == 1 && n.in[0].shape.elements() > 1 && slices.Contains([]float64{2, 3}, exponent.asNumber(exponent.known[0])) {
+		n.rate = &simple
+	}
+	return broadcastInputs(n, n.in[0].elem)
 }
 
 func pRelu(n *node) (value, error) {
@@ -140,34 +166,23 @@ func pRelu(n *node) (value, error) {
 	return out, err
 }
 
-// maxFolded bounds the operands of folded arithmetic, so that no result
-// overflows an int64.
-const maxFolded = math.MaxInt32
-
-func addIntegers(a, b int64) int64      { return a + b }
-func subtractIntegers(a, b int64) int64 { return a - b }
-func multiplyIntegers(a, b int64) int64 { return a * b }
-func divideIntegers(a, b int64) int64   { return a / b }
-
-// foldable is elementwise, but also follows arithmetic on sizes, as exporters
-// write for x.view(-1, channels*height*width).
-func foldable(apply func(a, b int64) int64) func(*node) (value, error) {
-	return func(n *node) (value, error) {
-		out, err := elementwise(n)
-		a, b := n.in[0], n.in[1]
-		if err != nil || out.elem != i64 || a.known == nil || b.known == nil ||
-			!a.span.within(-maxFolded, maxFolded) || !b.span.within(-maxFolded, maxFolded) {
-			return out, err
-		}
-		return folded(i64, out.shape, func(i int) integer {
-			return integer{n: apply(a.knownAt(i).n, b.knownAt(i).n)}
-		}), nil
-	}
-}
-
+// divide refuses what could stop the runtime on some records only, since such a record would take less time than the others.
 func divide(n *node) (value, error) {
 	if integers.has(n.in[0].elem) && !n.in[1].span.within(1, math.MaxInt64) {
 		return value{}, errors.New("it divides by an integer that may not be positive, which could stop the runtime; cast to FLOAT first")
 	}
-	return foldable(divideIntegers)(n)
+	if integers.has(n.in[0].elem) {
+		n.rate = &hashing
+	}
+	return elementwise(n)
+}
+
+func modulo(n *node) (value, error) {
+	if truncates := n.flag("fmod", 10, 0); truncates == integers.has(n.in[0].elem) {
+		return value{}, errors.New("its fmod must be 0 for integers, and 1 for floating-point numbers")
+	}
+	if reals.has(n.in[0].elem) {
+		n.rate = &reducing
+	}
+	return divide(n)
 }

@@ -25,8 +25,8 @@ const (
 
 // These keep the runtime's time to load a model short.
 const (
-	maxNodes     = 2000
-	maxConstants = 32 * maxNodes
+	maxNodes     = 10_000
+	maxConstants = 64_000
 	maxOperands  = 1024 // inputs of one node
 	maxNameBytes = 1024
 )
@@ -39,60 +39,91 @@ type graph struct {
 	opsets   map[string]int64  // by domain
 	values   map[string]value  // by name
 	zipMaps  map[string]string // from the output of each ZipMap to its input
+	stored   map[string]bool   // the values that are in the file
+	sideways map[string]bool   // those that would have stacked records on their last axis
+	hidden   map[string]bool   // the names whose values an obstacle hides
+	taken    map[string]bool   // the names in the file, which admission must not give to values of its own
+	fresh    int               // the next number for one of those
+	found    obstacles
 	usage    usage
 	runnable *onnx.Graph
-	nodes    []Node // of the runnable graph
+	// These have an entry for each node of the runnable graph.
+	nodes        []Node
+	scratchBytes []int64
 }
 
-// infer checks everything in a model but its outputs.
-func infer(source *onnx.Model, input shape) (*graph, error) {
-	if err := checkContainer(source); err != nil {
-		return nil, err
+func emptyGraph() *graph {
+	return &graph{
+		values: map[string]value{}, zipMaps: map[string]string{}, runnable: &onnx.Graph{Name: "admitted"},
+		stored: map[string]bool{}, sideways: map[string]bool{}, hidden: map[string]bool{}, taken: map[string]bool{},
 	}
-	opsets, err := readOpsets(source.OpsetImport)
-	if err != nil {
-		return nil, err
-	}
-	g := &graph{
-		opsets:   opsets,
-		values:   make(map[string]value),
-		zipMaps:  make(map[string]string),
-		runnable: &onnx.Graph{Name: "admitted"},
+}
+
+// newGraph checks a model's container and initialisers. It returns false if nothing more can be checked.
+func newGraph(source *onnx.Model) (*graph, bool) {
+	g := emptyGraph()
+	checkContainer(source, &g.found)
+	g.opsets = readOpsets(source.OpsetImport, &g.found)
+	if len(source.Graph.Initializer) > maxConstants {
+		g.found.add(errTooFine)
+		return g, false
 	}
 	for _, t := range source.Graph.Initializer {
 		if err := g.addInitializer(t); err != nil {
-			return nil, fmt.Errorf("initialiser %.60q: %w", t.Name, err)
+			g.found.addAt("initialiser", fmt.Sprintf("initialiser %.60q", t.Name), err)
+			g.hidden[t.Name] = true
 		}
 	}
-	if err := g.addInput(source.Graph.Input, input); err != nil {
-		return nil, err
-	}
-	for i, n := range source.Graph.Node {
-		if err := g.addNode(n); err != nil {
-			return nil, fmt.Errorf("node %d (%.60q, named %.60q): %w", i, n.OpType, n.Name, err)
-		}
-	}
-	return g, nil
+	return g, true
 }
 
-func checkContainer(m *onnx.Model) error {
-	switch {
-	case m.IrVersion < minIRVersion || m.IrVersion > maxIRVersion:
-		return fmt.Errorf("IR version %d is not supported; set the model's ir_version to one from %d to %d", m.IrVersion, minIRVersion, maxIRVersion)
-	case len(m.Functions) > 0:
-		return errors.New("the model defines functions; expand them with onnx.inliner.inline_local_functions")
-	case len(m.Graph.SparseInitializer) > 0:
-		return errors.New("the model has sparse initialisers; store them as ordinary tensors")
-	case len(m.Graph.Initializer) > maxConstants:
-		return errTooFine
-	case len(m.Graph.Node) > maxNodes:
-		return fmt.Errorf("the model is too large: it has %d nodes and the limit is %d", len(m.Graph.Node), maxNodes)
+// addNodes goes on after an obstacle, with all that it does not hide.
+func (g *graph) addNodes(nodes []*onnx.Node) {
+	isHidden := func(name string) bool { return g.hidden[name] }
+	for _, n := range nodes {
+		for _, name := range n.Output {
+			g.taken[name] = true
+		}
 	}
-	return nil
+	for i, n := range nodes {
+		var err error
+		hidden := i >= maxNodes || slices.ContainsFunc(n.Input, isHidden)
+		if domain := canonicalDomain(n.Domain); !hidden {
+			err = g.addNode(n)
+		} else if !isErfc(n) {
+			_, err = lookUp(domain, n.OpType, g.opsets[domain])
+		}
+		switch {
+		case err != nil:
+			g.found.addAt(n.OpType, fmt.Sprintf("node %d (%.60q, named %.60q)", i, n.OpType, n.Name), err)
+		case hidden:
+			g.found.unchecked++
+		default:
+			continue
+		}
+		for _, name := range n.Output {
+			g.hidden[name] = name != ""
+		}
+	}
+}
+
+func checkContainer(m *onnx.Model, found *obstacles) {
+	if m.IrVersion < minIRVersion || m.IrVersion > maxIRVersion {
+		found.add(fmt.Errorf("IR version %d is not supported; set the model's ir_version to one from %d to %d", m.IrVersion, minIRVersion, maxIRVersion))
+	}
+	if len(m.Functions) > 0 {
+		found.add(errors.New("the model defines functions; expand them with onnx.inliner.inline_local_functions"))
+	}
+	if len(m.Graph.SparseInitializer) > 0 {
+		found.add(errors.New("the model has sparse initialisers; store them as ordinary tensors"))
+	}
+	if len(m.Graph.Node) > maxNodes {
+		found.add(fmt.Errorf("the model is too large: it has %d nodes and the limit is %d", len(m.Graph.Node), maxNodes))
+	}
 }
 
 // readOpsets ignores other domains, which exporters often list and never use.
-func readOpsets(imports []*onnx.Opset) (map[string]int64, error) {
+func readOpsets(imports []*onnx.Opset, found *obstacles) map[string]int64 {
 	opsets := make(map[string]int64)
 	for _, o := range imports {
 		domain := canonicalDomain(o.Domain)
@@ -104,14 +135,14 @@ func readOpsets(imports []*onnx.Opset) (map[string]int64, error) {
 		}
 		name := cmp.Or(domain, "ai.onnx")
 		if o.Version < low || o.Version > high {
-			return nil, fmt.Errorf("opset %d of %s is not supported; export with one from %d to %d", o.Version, name, low, high)
+			found.add(fmt.Errorf("opset %d of %s is not supported; export with one from %d to %d", o.Version, name, low, high))
 		}
 		if earlier, ok := opsets[domain]; ok && earlier != o.Version {
-			return nil, fmt.Errorf("the model imports both opset %d and opset %d of %s; keep one", earlier, o.Version, name)
+			found.add(fmt.Errorf("the model imports both opset %d and opset %d of %s; keep one", earlier, o.Version, name))
 		}
 		opsets[domain] = o.Version
 	}
-	return opsets, nil
+	return opsets
 }
 
 func canonicalDomain(domain string) string {
@@ -127,59 +158,76 @@ func (g *graph) addInitializer(t *onnx.Tensor) error {
 		return err
 	}
 	g.runnable.Initializer = append(g.runnable.Initializer, t)
-	g.usage.tensorBytes += v.bytes()
+	g.usage.addConstant(v)
+	g.stored[t.Name] = true
 	return g.define(t.Name, v)
 }
 
-func (g *graph) addInput(declared []*onnx.Value, want shape) error {
-	// Old files list their initialisers among the inputs.
-	declared = slices.DeleteFunc(declared, func(v *onnx.Value) bool { return g.defined(v.Name) })
-	if len(declared) != 1 {
-		return fmt.Errorf("the model has %d inputs; it must have one, of shape %v, that holds all the features. "+
-			"Keras on TensorFlow turns a Normalization layer's numbers into inputs: export such a model from the PyTorch backend", len(declared), want)
-	}
-	name, tensor := declared[0].Name, declared[0].GetType().GetTensorType()
-	if !reals.has(tensor.GetElemType()) {
-		return fmt.Errorf("the input's type is %v; it must be a tensor of FLOAT or DOUBLE", tensor.GetElemType())
-	}
-	dims := tensor.GetShape().GetDim()
-	if len(dims) != len(want) {
-		return fmt.Errorf("the input has %d axes; its shape must be %v", len(dims), want)
-	}
-	for axis, dim := range dims {
-		switch size := dim.GetDimValue(); {
-		case size <= 0 || size == want[axis]: // an open size takes the task's
-		case axis == 0:
-			return fmt.Errorf("the input takes exactly %d records; export it with a dynamic first axis, as %v", size, want)
-		default:
-			return fmt.Errorf("axis %d of the input has size %d; its shape must be %v", axis, size, want)
-		}
-	}
-	input := value{elem: tensor.ElemType, shape: want}
-	g.runnable.Input = []*onnx.Value{declare(name, input)}
-	return g.define(name, input)
+// addConstant adds an initialiser of admission's own, and returns its name.
+func (g *graph) addConstant(t *onnx.Tensor) (string, error) {
+	t.Name = g.freshName()
+	return t.Name, g.addInitializer(t)
 }
 
+// apply adds a node of admission's own, and returns the name of its result.
+func (g *graph) apply(opType string, inputs []string, attributes ...*onnx.Attribute) (string, error) {
+	g.opsets[""] = cmp.Or(g.opsets[""], fallbackOpset)
+	name := g.freshName()
+	return name, g.addNode(&onnx.Node{OpType: opType, Input: inputs, Output: []string{name}, Attribute: attributes})
+}
+
+func (g *graph) freshName() string {
+	for ; ; g.fresh++ {
+		if name := fmt.Sprintf("output_%d", g.fresh); !g.defined(name) && !g.taken[name] {
+			return name
+		}
+	}
+}
+
+func isErfc(n *onnx.Node) bool {
+	return n.OpType == "Erfc" && canonicalDomain(n.Domain) == "" && len(n.Input) == 1 && len(n.Attribute) == 0
+}
+
+// addErfc writes out the operator that TensorFlow leaves in an exact GELU, and that ONNX lacks.
+func (g *graph) addErfc(source *onnx.Node) error {
+	erf, err := g.apply("Erf", source.Input)
+	if err != nil {
+		return err
+	}
+	one, err := g.addConstant(onnx.NewTensor([]float32{1}))
+	if err != nil {
+		return err
+	}
+	return g.addNode(&onnx.Node{OpType: "Sub", Input: []string{one, erf}, Output: source.Output})
+}
+
+// addNode changes nothing in source, so that threads can follow one graph at once.
 func (g *graph) addNode(source *onnx.Node) error {
+	if isErfc(source) {
+		return g.addErfc(source)
+	}
 	domain := canonicalDomain(source.Domain)
 	op, err := lookUp(domain, source.OpType, g.opsets[domain])
 	if err != nil {
 		return err
 	}
-	// Omitted inputs at the end mean nothing, but crash the runtime's LayerNormalization.
-	for len(source.Input) > 0 && source.Input[len(source.Input)-1] == "" {
-		source.Input = source.Input[:len(source.Input)-1]
+	// Omitted inputs at the end mean nothing, but crash the runtime's LayerNormalization. Nodes lose their names, which it would require to be distinct.
+	checked := &onnx.Node{Domain: domain, OpType: source.OpType, Input: slices.Clone(source.Input), Output: slices.Clone(source.Output), Attribute: source.Attribute}
+	for len(checked.Input) > 0 && checked.Input[len(checked.Input)-1] == "" {
+		checked.Input = checked.Input[:len(checked.Input)-1]
 	}
-	n, err := g.bind(source, op, g.opsets[domain])
+	n, err := g.bind(checked, op, g.opsets[domain])
 	if err != nil {
 		return err
 	}
-	outputs, err := n.run(op)
+	results, err := n.run(source.OpType, op)
 	if err != nil {
 		return err
 	}
-	if len(source.Output) != len(outputs) {
-		return fmt.Errorf("it has %d outputs and must have %d", len(source.Output), len(outputs))
+	if n.clamp != nil {
+		if checked.Input[1], err = g.clamped(checked.Input[1], n.clamp); err != nil {
+			return err
+		}
 	}
 	if source.OpType == "ZipMap" {
 		// It only turns rows of scores into dictionaries, slowly, so it is left out.
@@ -189,17 +237,23 @@ func (g *graph) addNode(source *onnx.Node) error {
 		g.zipMaps[source.Output[0]] = source.Input[0]
 		return nil
 	}
-	for i, v := range outputs {
-		if err := g.define(source.Output[i], v); err != nil {
+	for i, name := range checked.Output {
+		if name == "" && len(n.others) > 0 { // a recurrent layer works out all its results, wanted or not
+			name = g.freshName()
+		}
+		if err := g.define(name, results[i]); err != nil {
 			return err
 		}
+		checked.Output[i], g.stored[name], g.sideways[name] = name, len(n.in) == 0, looksUpLabel(source.OpType, n)
 	}
-	g.usage.addNode(n, op, outputs[len(outputs)-1])
-	// Nodes lose their names, which the runtime would require to be distinct.
-	checked := &onnx.Node{Domain: domain, OpType: source.OpType, Input: source.Input, Output: source.Output, Attribute: n.understood}
-	g.runnable.Node = append(g.runnable.Node, checked)
+	if slices.ContainsFunc(n.in, func(in value) bool { return in.varies }) && !g.keepsApart(source.OpType, checked.Input, n, op, results) {
+		g.usage.alone = true
+	}
+	g.usage.addNode(n, op, results)
+	checked.Attribute = n.understood
+	g.runnable.Node, g.scratchBytes = append(g.runnable.Node, checked), append(g.scratchBytes, n.scratchBytes)
 	if n.ensemble != nil { // its lists take several times the memory of its trees
-		checked = &onnx.Node{Domain: domain, OpType: source.OpType, Input: source.Input, Output: source.Output}
+		checked = &onnx.Node{Domain: domain, OpType: source.OpType, Input: checked.Input, Output: checked.Output}
 	}
 	g.nodes = append(g.nodes, Node{checked, n.ensemble})
 	return nil
@@ -216,11 +270,17 @@ func (g *graph) bind(source *onnx.Node, op operator, opset int64) (*node, error)
 			return nil, fmt.Errorf("its attribute %.60q is too long: the limit is %d items, or %d floats", a.Name, maxListed, maxListedFloats)
 		}
 	}
-	n := &node{opset: opset, unread: source.Attribute}
+	if len(source.Output) > maxOperands {
+		return nil, fmt.Errorf("it has %d outputs and the limit is %d", len(source.Output), maxOperands)
+	}
+	n := &node{opset: opset, unread: slices.Clone(source.Attribute), outputs: len(source.Output)}
 	for i, name := range source.Input {
 		v, ok := g.values[name]
 		if omitted := name == "" && i >= op.inputs.least && op.inputs != variadic; !ok && !omitted {
 			return nil, fmt.Errorf("its input %.60q is not a tensor that an earlier node makes; sort the nodes, and put ZipMap last", name)
+		}
+		if ok && v.shape.elements() == 0 && (!op.takesEmpty || (i == 0 && op.inputs != one && op.inputs != variadic)) {
+			return nil, fmt.Errorf("its input %.60q is empty; remove it from the model", name)
 		}
 		n.in = append(n.in, v)
 	}
@@ -235,7 +295,6 @@ func (g *graph) define(name string, v value) error {
 		return err
 	}
 	g.values[name] = v
-	g.usage.addValue(v)
 	return nil
 }
 
@@ -264,11 +323,5 @@ func (g *graph) model() *onnx.Model {
 	return m
 }
 
-// declare describes a value whose first axis is the batch.
-func declare(name string, v value) *onnx.Value {
-	var record []int
-	for _, size := range v.shape[1:] {
-		record = append(record, int(size))
-	}
-	return onnx.Batched(name, v.elem, record...)
-}
+// declare describes a matrix with a row for each record.
+func declare(name string, v value) *onnx.Value { return onnx.Batched(name, v.elem, int(v.shape[1])) }

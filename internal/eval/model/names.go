@@ -12,7 +12,7 @@ import (
 // scoreNames returns the names of the floating-point outputs, in their order. The outputs must have been admitted.
 func (g *graph) scoreNames(declared []*onnx.Value) (names []string) {
 	for _, output := range declared {
-		if reals.has(g.values[cmp.Or(g.zipMaps[output.Name], output.Name)].elem) {
+		if v := g.values[cmp.Or(g.zipMaps[output.Name], output.Name)]; reals.has(v.elem) && v.shape.isRow() {
 			names = append(names, output.Name)
 		}
 	}
@@ -35,7 +35,7 @@ func (m *Model) NamesItsTargets(stated []string) (bool, error) {
 	switch {
 	case given != "" && given != wanted:
 		return false, otherOrder(given)
-	case len(labels) == 1 || own == wanted:
+	case len(labels) <= 1 || own == wanted:
 		return true, nil
 	}
 	var places []int

@@ -7,11 +7,55 @@ import (
 	"strings"
 
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+	"github.com/tallyboard/tallyboard/internal/eval/segment"
 )
 
-// addOutputs sorts the declared outputs into a label and scores. It goes by
+// addOutputs sorts the declared outputs into masks, a label and scores. It goes by
 // their inferred types and shapes, because exporters often declare wrong ones.
-func (g *graph) addOutputs(declared []*onnx.Value, heads []Head) (Outputs, error) {
+func (g *graph) addOutputs(declared []*onnx.Value, task Task) (outputs Outputs) {
+	masks, rest, errMasks := g.addMasks(declared, task.Masks)
+	var errHeads error
+	if len(task.Heads) > 0 {
+		outputs, errHeads = g.addHeads(rest, task.Heads)
+	}
+	outputs.Masks = masks
+	g.found.add(errMasks)
+	g.found.add(errHeads)
+	return outputs
+}
+
+// addMasks takes the outputs of three axes or more as the masks, in order, and returns the others.
+func (g *graph) addMasks(declared []*onnx.Value, targets []segment.Target) (masks []Mask, rest []*onnx.Value, err error) {
+	var drawn []string
+	for _, output := range declared {
+		if len(targets) > 0 && len(g.values[output.Name].shape) >= 3 {
+			drawn = append(drawn, output.Name)
+		} else {
+			rest = append(rest, output)
+		}
+	}
+	if len(drawn) != len(targets) {
+		return nil, rest, fmt.Errorf("the model has %d outputs of three axes or more, and the challenge has %d masks; for the first, %s", len(drawn), len(targets), targets[0].Wanted())
+	}
+	for i, t := range targets {
+		v, elem := g.values[drawn[i]], i32
+		if reals.has(v.elem) {
+			elem = f32
+		}
+		if err := t.CheckOutput(elem == f32, v.shape); err != nil {
+			return nil, rest, err
+		}
+		name, err := g.apply("Cast", drawn[i:i+1], onnx.Int("to", int64(elem)))
+		if err != nil {
+			return nil, rest, err
+		}
+		g.runnable.Output = append(g.runnable.Output, &onnx.Value{Name: name, Type: &onnx.ValueType{TensorType: &onnx.TensorType{ElemType: elem}}})
+		masks = append(masks, Mask{Target: t, Output: name, Type: elem, Shape: v.shape})
+	}
+	return masks, rest, nil
+}
+
+func (g *graph) addHeads(declared []*onnx.Value, heads []Head) (Outputs, error) {
 	if len(heads) > 1 || heads[0].Classes == 0 {
 		return g.addScores(declared, heads)
 	}
@@ -42,7 +86,7 @@ func (g *graph) addScores(declared []*onnx.Value, heads []Head) (Outputs, error)
 			return Outputs{}, fmt.Errorf("no node makes the output %.60q; export the model again", name)
 		case !reals.has(v.elem):
 			continue
-		case len(v.shape) == 0 || len(v.shape) > 2 || v.shape[0] != batch:
+		case !v.shape.isRow():
 			return Outputs{}, fmt.Errorf("the output %.60q has the shape %v; %s", output.Name, v.shape, want)
 		}
 		width += v.shape.elements()
@@ -60,8 +104,8 @@ func (g *graph) addScores(declared []*onnx.Value, heads []Head) (Outputs, error)
 	}
 	outputs.Scores = names[0]
 	if len(names) > 1 {
-		outputs.Scores = g.freshName()
-		if err := g.addNode(&onnx.Node{OpType: "Concat", Input: names, Output: []string{outputs.Scores}, Attribute: []*onnx.Attribute{onnx.Int("axis", 1)}}); err != nil {
+		var err error
+		if outputs.Scores, err = g.apply("Concat", names, onnx.Int("axis", 1)); err != nil {
 			return Outputs{}, err
 		}
 	}
@@ -96,8 +140,8 @@ func (g *graph) addClassifier(declared []*onnx.Value, classes int) (Outputs, err
 		if !ok {
 			return Outputs{}, fmt.Errorf("no node makes the output %.60q; export the model again", name)
 		}
-		single := slices.Equal(v.shape, shape{batch}) || slices.Equal(v.shape, shape{batch, 1})
-		isScores := reals.has(v.elem) && (single && classes == 2 || slices.Equal(v.shape, shape{batch, int64(classes)}))
+		single := v.shape.isRow() && v.shape.elements() == 1
+		isScores := reals.has(v.elem) && ((single && classes == 2) || (v.shape.isRow() && v.shape.elements() == int64(classes)))
 		var err error
 		switch isLabel := !reals.has(v.elem) && single; {
 		case isLabel && outputs.Label == "":
@@ -129,7 +173,7 @@ func (g *graph) comesFromExp(scores string, widths ...int) (heads []bool) {
 		return slices.Repeat([]bool{whole[name]}, int(g.values[name].shape.elements()))
 	}
 	isWhole := func(name string) bool { return whole[name] }
-	isWeight := func(name string) bool { return !g.values[name].shape.batched() && g.values[name].shape.elements() == 1 }
+	isWeight := func(name string) bool { return !g.values[name].varies && g.values[name].shape.elements() == 1 }
 	for _, node := range g.runnable.Node {
 		in, name := node.Input, node.Output[0]
 		switch made := g.values[name].shape; node.OpType {
@@ -148,7 +192,7 @@ func (g *graph) comesFromExp(scores string, widths ...int) (heads []bool) {
 			whole[name] = slices.ContainsFunc(in, isWhole)
 		case "Concat":
 			whole[name] = !slices.ContainsFunc(in, func(part string) bool { return !whole[part] })
-			if len(made) == 2 && made[0] == batch && made[1] <= g.values[scores].shape.elements() {
+			if len(made) == 2 && made[0] == 1 && made[1] <= g.values[scores].shape.elements() {
 				for _, part := range in {
 					joined[name] = append(joined[name], columnsOf(part)...)
 				}
@@ -172,27 +216,16 @@ func (g *graph) expose(name string, elem onnx.DataType) (string, error) {
 	return name, nil
 }
 
-// asMatrix returns a value as a matrix of the given type, so that hospitals meet one form only. Both conversions are exact.
+// asMatrix returns a value as one row of the given type, so that hospitals meet one form only. Both conversions are exact.
 func (g *graph) asMatrix(name string, elem onnx.DataType) (string, error) {
-	g.opsets[""] = cmp.Or(g.opsets[""], fallbackOpset)
-	for _, n := range []*onnx.Node{
-		{OpType: "Cast", Attribute: []*onnx.Attribute{onnx.Int("to", int64(elem))}},
-		{OpType: "Flatten"},
-	} {
-		n.Input = []string{name}
-		name = g.freshName()
-		n.Output = []string{name}
-		if err := g.addNode(n); err != nil {
-			return "", err
-		}
+	v, flat := g.values[name], []*onnx.Attribute(nil)
+	if len(v.shape) == 0 || v.shape[0] != 1 {
+		flat = append(flat, onnx.Int("axis", 0))
 	}
-	return name, nil
-}
-
-func (g *graph) freshName() string {
-	for i := 0; ; i++ {
-		if name := fmt.Sprintf("output_%d", i); !g.defined(name) {
-			return name
-		}
+	g.usage.alone = g.usage.alone || !v.varies
+	name, err := g.apply("Cast", []string{name}, onnx.Int("to", int64(elem)))
+	if err != nil {
+		return "", err
 	}
+	return g.apply("Flatten", []string{name}, flat...)
 }

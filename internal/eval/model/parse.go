@@ -46,14 +46,14 @@ func parse(file []byte) (*onnx.Model, error) {
 	return m, nil
 }
 
-// AdmissionBytes estimates the most memory that [Admit] takes beside the file: for what is parsed, for its trees, and for the copy to run.
+// AdmissionBytes estimates the most memory that [Check] takes beside the file: for what is parsed, and for its trees.
 func AdmissionBytes(file []byte) int {
 	most := min(maxExpansion*len(file)+parseAllowance, maxParsedBytes)
 	left := most
 	if scan(file, new(onnx.Model).ProtoReflect().Descriptor(), &left) != nil {
 		return 0 // it is refused before anything is parsed
 	}
-	return (most-left)*3/2 + len(file)
+	return (most-left)*3/2 + min(len(file), most-left)
 }
 
 // scan walks an encoded message without allocating, and refuses it if decoding
@@ -108,7 +108,10 @@ func scanContents(contents []byte, field protoreflect.FieldDescriptor, budget *i
 		*budget -= messageBytes
 		return scan(contents, field.Message(), budget)
 	case protoreflect.StringKind, protoreflect.BytesKind:
-		*budget -= stringBytes + len(contents)
+		*budget -= stringBytes
+		if field != rawData || len(contents) < longMessage {
+			*budget -= len(contents)
+		}
 	case protoreflect.FloatKind, protoreflect.DoubleKind:
 		*budget -= len(contents)
 	default:

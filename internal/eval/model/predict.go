@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"math"
 	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+	"github.com/tallyboard/tallyboard/internal/eval/segment"
 )
 
 // Outputs describes the outputs of [Model.Runnable]. There is at least one.
@@ -17,6 +20,24 @@ type Outputs struct {
 	Heads []Head
 	// Rounded says which heads' scores come from an Exp, and so are no logits: see [RoundedSlack]. If it is empty, none do.
 	Rounded []bool
+	Masks   []Mask
+}
+
+// A Mask is an output that outlines part of a patient's image.
+type Mask struct {
+	Target segment.Target
+	Output string
+	Type   onnx.DataType // FLOAT or INT32
+	Shape  []int64       // for a patient with the greatest sides
+}
+
+// Names returns those of the label, the scores and the masks, as far as the model has them.
+func (o Outputs) Names() []string {
+	names := slices.DeleteFunc([]string{o.Label, o.Scores}, func(name string) bool { return name == "" })
+	for _, m := range o.Masks {
+		names = append(names, m.Output)
+	}
+	return names
 }
 
 // Tables returns, for each of a record's predictions, how many classes it tells apart, or 0 if it is a number.
@@ -70,6 +91,9 @@ func (o Outputs) slack(head int) float64 {
 // and none is negative, and else their softmax.
 func (o Outputs) Predict(predictions []Prediction, labels []int64, scores []float64) error {
 	tables := len(o.Tables())
+	if tables == 0 { // the model draws masks alone
+		return nil
+	}
 	records, wantLabels := len(predictions)/tables, 0
 	if o.Label != "" {
 		wantLabels = records

@@ -1,6 +1,10 @@
 package model
 
-import "slices"
+import (
+	"fmt"
+	"math/bits"
+	"slices"
+)
 
 // reduce is the rule of a reduction whose axes became an input at the given opset.
 func reduce(inputSince int64) func(*node) (value, error) { return reduceAt(inputSince, 0) }
@@ -17,6 +21,16 @@ func norm(n *node) (value, error) {
 	return out, err
 }
 
+// multiplyOut is reduce for a product, which TensorFlow takes of sizes.
+func multiplyOut(n *node) (value, error) {
+	out, err := norm(n)
+	in := n.in[0]
+	if err != nil || in.known == nil || out.shape.elements() != 1 || !in.span.within(0, maxFolded) || product(in.known...) > maxFolded {
+		return out, err
+	}
+	return folded(in.elem, out.shape, func(int) int64 { return product(in.known...) }), nil
+}
+
 func reduceAt(inputSince int64, perBlock picoseconds) func(*node) (value, error) {
 	return func(n *node) (value, error) {
 		in := n.in[0]
@@ -30,6 +44,7 @@ func reduceAt(inputSince int64, perBlock picoseconds) func(*node) (value, error)
 			n.failf("it reduces no axes; remove it")
 		}
 		if len(axes) == 0 {
+			n.alongRecords = true
 			for axis := range in.shape {
 				axes = append(axes, axis)
 			}
@@ -78,13 +93,36 @@ func softmax(n *node) (value, error) {
 	if err != nil {
 		return value{}, err
 	}
-	// Before opset 13 it runs over all the axes from this one on.
-	if in.shape[axis] == batch || n.opset < 13 && in.shape[axis:].batched() {
-		return value{}, errMixes
-	}
 	if axis != len(in.shape)-1 { // the runtime moves the axis to the end and back
 		n.work = in.shape.with(axis, 1).elements()*normalising.row + 2*simple.over(in)
 		n.scratchBytes = 2 * in.bytes()
 	}
 	return unary()(n)
+}
+
+func cumSum(n *node) (value, error) {
+	n.flag("exclusive", 11, 0)
+	n.flag("reverse", 11, 0)
+	if _, err := n.axis(n.knownInteger(1), len(n.in[0].shape)); err != nil {
+		return value{}, err
+	}
+	return unary()(n)
+}
+
+func topK(n *node) (value, error) {
+	in, k := n.in[0], n.knownList(1)
+	n.flag("largest", 11, 1)
+	n.flag("sorted", 11, 1)
+	axis, err := n.axis(n.int("axis", -1), len(in.shape))
+	if err != nil {
+		return value{}, err
+	}
+	if len(k) != 1 || k[0] < 1 || k[0] > in.shape[axis] || n.outputs != 2 {
+		return value{}, fmt.Errorf("it must give the values and the places of 1 to %d elements", in.shape[axis])
+	}
+	out := in.shape.with(axis, k[0])
+	n.work = product(in.shape.elements(), int64(bits.Len64(uint64(in.shape[axis]))), 2*perBranch)
+	n.scratchBytes = 8 * in.shape[axis]
+	n.others = []value{{elem: i64, shape: out}}
+	return in.part(out), nil
 }

@@ -1,7 +1,6 @@
 package model
 
 import (
-	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -44,7 +43,7 @@ func (s sketch) asIntegers(x string) string { return s.Op("Cast", in(x), onnx.In
 func (s sketch) asFloats(x string) string   { return s.Op("Cast", in(x), onnx.Int("to", int64(f32))) }
 func (s sketch) asImage() string            { return s.op("Reshape", s.x, s.list(0, 1, 2, 2)) }
 
-var flaws = slices.Concat(fileFlaws, interfaceFlaws, nodeFlaws, mixingFlaws, treeFlaws, costFlaws)
+var flaws = slices.Concat(fileFlaws, interfaceFlaws, nodeFlaws, failingFlaws, treeFlaws, costFlaws)
 
 var fileFlaws = []flaw{
 	{"no graph", "not an ONNX model", edited(func(m *onnx.Model) { m.Graph = nil })},
@@ -64,9 +63,9 @@ var fileFlaws = []flaw{
 	{"short raw data", "does not fit", weights(func(t *onnx.Tensor) { t.FloatData, t.RawData = nil, make([]byte, 31) })},
 	{"data twice", "does not fit", weights(func(t *onnx.Tensor) { t.RawData = make([]byte, 32) })},
 	{"data of another type", "does not fit", weights(func(t *onnx.Tensor) { t.DataType = i64 })},
-	{"size like the batch", "does not fit", weights(func(t *onnx.Tensor) { t.Dims = []int64{-1, 8} })},
+	{"negative size", "is empty", weights(func(t *onnx.Tensor) { t.Dims = []int64{-1, 8} })},
 	{"sizes that overflow", "too large", weights(func(t *onnx.Tensor) { t.Dims = []int64{1<<61 + 1, 8} })},
-	{"empty tensor", "is empty", weights(func(t *onnx.Tensor) { t.Dims, t.FloatData = []int64{0}, nil })},
+	{"empty tensor", "is empty", weights(func(t *onnx.Tensor) { t.Dims, t.FloatData = []int64{0, 2}, nil })},
 	{"half precision", "FLOAT16", weights(func(t *onnx.Tensor) { t.DataType = onnx.DataType_FLOAT16 })},
 	{"third truth value", "truth value", beside(func(s sketch) { s.Constant(&onnx.Tensor{DataType: boolean, RawData: []byte{2}}) })},
 	{"name twice", "already taken", beside(func(s sketch) { s.Constant(named("a")); s.Constant(named("a")) })},
@@ -81,13 +80,12 @@ var interfaceFlaws = []flaw{
 	{"wrong features", "has size 5", input(f32, 5)},
 	{"wrong rank", "has 3 axes", input(f32, 4, 1)},
 	{"fixed batch", "dynamic first axis", edited(func(m *onnx.Model) {
-		m.Graph.Input[0].Type.TensorType.Shape.Dim[0].Value = &onnx.Dimension_DimValue{DimValue: 1}
+		m.Graph.Input[0].Type.TensorType.Shape.Dim[0].Value = &onnx.Dimension_DimValue{DimValue: 2}
 	})},
 	{"no output", "no outputs", func(sketch) {}},
 	{"unmade output", "no node makes", func(s sketch) { s.out("y") }},
-	{"wrong classes", "shape [N, 3]", func(s sketch) { s.Output(s.dense(s.x, 4, 3), f32, 2) }},
-	{"constant output", "shape [1, 2]", func(s sketch) { s.out(s.zeros(1, 2)) }},
-	{"two labels for a record", "INT64 and shape [N, 2]", func(s sketch) { s.out(s.asIntegers(s.dense(s.x, 4, 2))) }},
+	{"wrong classes", "shape [1, 3]", func(s sketch) { s.Output(s.dense(s.x, 4, 3), f32, 2) }},
+	{"two labels for a record", "INT64 and shape [1, 2]", func(s sketch) { s.out(s.asIntegers(s.dense(s.x, 4, 2))) }},
 	{"two sets of scores", "second of its kind", beside(linear)},
 	{"classes from one", "integers 0, 1", func(s sketch) { s.out(s.zipMap(s.dense(s.x, 4, 2), 1, 2)) }},
 	{"classes swapped", "integers 0, 1", stump(onnx.Ints("classlabels_int64s", 1, 0))},
@@ -95,12 +93,18 @@ var interfaceFlaws = []flaw{
 }
 
 var nodeFlaws = []flaw{
-	{"unknown operator", "not allowed", applied("Einsum")},
+	{"unknown operator", "not allowed", applied("Det")},
 	{"other domain", "com.microsoft", applied("com.microsoft.Relu")},
 	{"loop", "control flow", applied("Loop")},
 	{"choice", "control flow", applied("If")},
 	{"noise", "random", applied("RandomNormalLike")},
-	{"dropout", "random", applied("Dropout")},
+	{"batch norm in training", "training mode", beside(func(s sketch) {
+		p := s.zeros(4)
+		s.Op("BatchNormalization", in(s.x, p, p, p, p), onnx.Int("training_mode", 1))
+	})},
+	{"dropout", "random", beside(func(s sketch) {
+		s.op("Dropout", s.x, "", s.Constant(&onnx.Tensor{DataType: boolean, RawData: []byte{1}}))
+	})},
 	{"mask", "depend on data", applied("NonZero")},
 	{"shape from data", "depend on data", beside(func(s sketch) {
 		s.op("ConstantOfShape", s.Op("ArgMax", in(s.x), onnx.Int("axis", 1), onnx.Int("keepdims", 0)))
@@ -117,9 +121,6 @@ var nodeFlaws = []flaw{
 	{"cast to text", "casts to STRING", applied("Cast", onnx.Int("to", int64(onnx.DataType_STRING)))},
 	{"mixed types", "one type", beside(func(s sketch) { s.op("Add", s.x, s.list(1)) })},
 	{"no kernel for the type", "type is INT64", beside(func(s sketch) { s.op("Sigmoid", s.asIntegers(s.x)) })},
-	{"clip that the runtime cannot fuse", "type is DOUBLE", beside(func(s sketch) {
-		s.op("Clip", s.op("Relu", s.Op("Cast", in(s.x), onnx.Int("to", int64(f64)))))
-	})},
 	{"no broadcast", "do not broadcast", beside(func(s sketch) { s.op("Add", s.x, s.zeros(3)) })},
 	{"wrong inner size", "cannot be multiplied", func(s sketch) { s.out(s.dense(s.x, 5, 2)) }},
 	{"wrong bias", "bias", func(s sketch) { s.out(s.op("Gemm", s.x, s.zeros(4, 2), s.zeros(3))) }},
@@ -131,67 +132,24 @@ var nodeFlaws = []flaw{
 		s.Op("MaxPool", in(s.asImage()), onnx.Ints("kernel_shape", 1, 1), onnx.Ints("strides", 0, 1))
 	})},
 	{"slice that stands still", "step", beside(func(s sketch) { s.op("Slice", s.x, s.list(3), s.list(0), s.list(1), s.list(0)) })},
-	{"records reversed", mixes, beside(func(s sketch) { s.op("Slice", s.x, s.list(-1), s.list(math.MinInt64), s.list(0), s.list(-1)) })},
-	{"records padded", mixes, beside(func(s sketch) { s.op("Pad", s.x, s.list(1, 0, -1, 0)) })},
-	{"records repeated", mixes, beside(func(s sketch) { s.op("Tile", s.x, s.list(2, 1)) })},
-	{"each record for each record", mixes, beside(func(s sketch) { s.op("Expand", s.x, s.join(0, s.size(s.x, 0), s.list(1, 1))) })},
-	{"padded by the batch's size", mixes, beside(func(s sketch) { s.op("Pad", s.x, s.join(0, s.list(0, 0, 0), s.size(s.x, 0))) })},
-	{"the batch's size tested", mixes, beside(func(s sketch) { s.op("Equal", s.size(s.x, 0), s.list(1)) })},
-	{"the batch's size in INT32, added", mixes, beside(func(s sketch) {
-		size := s.Op("Cast", in(s.size(s.x, 0)), onnx.Int("to", int64(i32)))
-		s.op("Add", size, size)
-	})},
-	{"padded with a record", "one number", beside(func(s sketch) { s.op("Pad", s.x, s.list(0, 1, 0, 0), s.op("MatMul", s.x, s.zeros(4))) })},
+	{"padded with a record", "one number", beside(func(s sketch) { s.op("Pad", s.x, s.list(0, 1, 0, 0), s.x) })},
 	{"reflected too far", "reflects more", beside(func(s sketch) { s.Op("Pad", in(s.x, s.list(0, 4, 0, 0)), onnx.String("mode", "reflect")) })},
 	{"cropped by Pad", "Slice to crop", beside(func(s sketch) { s.op("Pad", s.x, s.list(0, -1, 0, 0)) })},
 	{"repeated axis", "perm", applied("Transpose", onnx.Ints("perm", 0, 0))},
 }
 
-const mixes = "mixes records"
-
-// Each of these would let one record, or their number, change another's result.
-var mixingFlaws = []flaw{
-	{"mean of the batch", mixes, applied("ReduceMean", onnx.Ints("axes", 0))},
-	{"maximum of everything", mixes, applied("ReduceMax")},
-	{"best record", mixes, applied("ArgMax")},
-	{"softmax down the batch", mixes, applied("Softmax", onnx.Int("axis", 0))},
-	{"old softmax over later axes", mixes, beside(func(s sketch) {
-		s.opset(12)
-		s.Op("Softmax", in(s.op("Transpose", s.x)), onnx.Int("axis", 0))
+var failingFlaws = []flaw{
+	// With these, one record could make the runtime fail, and so end early.
+	{"index too large", "outside an axis of size 4", beside(func(s sketch) { s.Op("Gather", in(s.x, s.list(4)), onnx.Int("axis", 1)) })},
+	{"index from data in an old opset", "opset 12", beside(func(s sketch) { s.opset(11); s.op("Gather", s.zeros(9), s.asIntegers(s.x)) })},
+	{"length from data", "sequence_lens", beside(func(s sketch) {
+		length := s.Op("Cast", in(s.Op("ReduceMax", in(s.x), onnx.Ints("axes", 1), onnx.Int("keepdims", 0))), onnx.Int("to", int64(i32)))
+		s.Op("RNN", in(s.op("Reshape", s.x, s.list(4, 1, 1)), s.zeros(1, 1, 1), s.zeros(1, 1, 1), "", length), onnx.Int("hidden_size", 1))
 	})},
-	{"layer norm over the batch", mixes, beside(func(s sketch) { s.op("LayerNormalization", s.op("Transpose", s.x), s.zeros(1)) })},
-	{"batch norm in training", mixes, beside(func(s sketch) {
-		p := s.zeros(4)
-		s.Op("BatchNormalization", in(s.x, p, p, p, p), onnx.Int("training_mode", 1))
+	{"range from data", "depend on data", beside(func(s sketch) {
+		s.op("Range", s.zeros(), s.Op("ReduceMax", in(s.x), onnx.Int("keepdims", 0)), s.zeros())
 	})},
-	{"attention between records", mixes, beside(func(s sketch) { s.op("MatMul", s.x, s.op("Transpose", s.x)) })},
-	{"covariance", mixes, beside(func(s sketch) { s.Op("Gemm", in(s.x, s.x), onnx.Int("transA", 1)) })},
-	{"differences of pairs", mixes, beside(func(s sketch) { s.op("Sub", s.op("Unsqueeze", s.x, s.list(1)), s.x) })},
-	{"constant for each position", mixes, beside(func(s sketch) { s.op("Add", s.x, s.zeros(1024, 4)) })},
-	{"first record", mixes, beside(func(s sketch) { s.op("Gather", s.x, s.list(0)) })},
-	{"all but the first record", mixes, beside(func(s sketch) { s.op("Slice", s.x, s.list(1), s.list(math.MaxInt64)) })},
-	{"first thousand records", mixes, beside(func(s sketch) { s.op("Slice", s.x, s.list(0), s.list(1000)) })},
-	{"two batches", mixes, beside(func(s sketch) { s.join(0, s.x, s.x) })},
-	{"reshape that deals records out", mixes, beside(func(s sketch) { s.op("Reshape", s.x, s.list(4, -1)) })},
-	{"reshape to one record", mixes, beside(func(s sketch) { s.op("Reshape", s.x, s.list(1, 4)) })},
-	{"reshape into halves", "records alone", beside(func(s sketch) { s.op("Reshape", s.x, s.list(-1, 2)) })},
-	{"flatten everything", mixes, applied("Flatten", onnx.Int("axis", 0))},
-	{"squeeze a batch of one", "batch axis", applied("Squeeze")},
-	{"pool over the batch", "must have the batch", beside(func(s sketch) { s.op("GlobalMaxPool", s.op("Transpose", s.asImage())) })},
-	{"records as filters", "do not fit", beside(func(s sketch) { s.op("Conv", s.asImage(), s.asImage()) })},
-	{"records as features", "one row for each record", beside(func(s sketch) {
-		s.Op("ai.onnx.ml.Normalizer", in(s.op("Transpose", s.x)), onnx.String("norm", "L1"))
-	})},
-	{"size of the batch as a number", mixes, beside(func(s sketch) { s.asFloats(s.size(s.x, 0)) })},
-	{"arithmetic on that size", mixes, beside(func(s sketch) { s.op("Add", s.size(s.x, 0), s.list(0)) })},
-	{"that size in a matrix", mixes, beside(func(s sketch) { s.op("Reshape", s.size(s.x, 0), s.list(1, 1)) })},
-	{"that size in a long list", mixes, beside(func(s sketch) { s.join(0, s.size(s.x, 0), s.list(make([]int64, maxKnown)...)) })},
-	{"that size as a bound", mixes, beside(func(s sketch) { s.op("Slice", s.x, s.list(0), s.size(s.x, 0), s.list(1)) })},
-	// With these, one record could make the runtime fail for its whole batch.
-	{"index from data", "may fall outside", beside(func(s sketch) { s.op("Gather", s.zeros(9), s.asIntegers(s.x)) })},
-	{"index one too large", "may fall outside", beside(func(s sketch) {
-		s.op("ai.onnx.ml.ArrayFeatureExtractor", s.zeros(3), s.Op("ArgMax", in(s.x), onnx.Int("axis", 1)))
-	})},
+	{"scales from data", "depend on data", beside(func(s sketch) { s.op("Resize", s.asImage(), "", s.op("Reshape", s.x, s.list(4))) })},
 	{"integer division by data", "divides", beside(func(s sketch) { s.op("Div", s.list(1), s.asIntegers(s.x)) })},
 	{"integer division by zero", "divides", beside(func(s sketch) { s.op("Div", s.list(1), s.list(0)) })},
 	{"bounds out of order", "would not load", beside(func(s sketch) { s.opset(10); s.Op("Clip", in(s.x), onnx.Float("min", 1), onnx.Float("max", -1)) })},
@@ -262,5 +220,21 @@ func TestRefuses(t *testing.T) {
 				t.Errorf("got %v, want an error with %q", err, f.want)
 			}
 		})
+	}
+}
+
+func TestARefusalListsEveryObstacle(t *testing.T) {
+	file := draw(table, func(s sketch) {
+		s.head(s.op("NonZero", s.op("Det", s.op("Det", s.x))))
+		s.op("Add", s.x, s.zeros(3))
+		s.op("ConstantOfShape", s.list(maxElements))
+		s.Constant(&onnx.Tensor{DataType: onnx.DataType_FLOAT16})
+		s.Model().IrVersion = 14
+	}).Bytes()
+	_, err := Admit(file, Task{Shape: table.Shape, Heads: table.Heads, MaxBytes: 100})
+	for _, want := range []string{"8 obstacles", "IR version 14", "FLOAT16", "too large", `"Det", named ""), and 1 more`, "NonZero", "do not broadcast", "too costly", "too much memory", "Of 1 later"} {
+		if err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want an error with %q", err, want)
+		}
 	}
 }

@@ -3,6 +3,7 @@ package model
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
@@ -20,33 +21,34 @@ func constantNode(n *node) (value, error) {
 	n.since(12, "a constant that is not a tensor")
 	switch name := n.unread[0].Name; name {
 	case "value_float":
-		n.allowFloats(name)
-		return value{elem: f32}, nil
+		return constant(onnx.NewTensor([]float32{n.float(name, 0)}))
 	case "value_floats":
-		return value{elem: f32, shape: shape{int64(len(n.floats(name)))}}, nil
+		list := n.floats(name)
+		if len(list) == 0 {
+			break
+		}
+		return constant(onnx.NewTensor(list, len(list)))
 	case "value_int":
 		return constant(onnx.NewTensor([]int64{n.int(name, 0)}))
 	case "value_ints":
 		list := n.ints(name)
+		if len(list) == 0 {
+			n.keep(onnx.Ints(name))
+		}
 		return constant(onnx.NewTensor(list, len(list)))
 	}
 	return value{}, errors.New("its value must be a dense tensor of numbers")
 }
 
 func constantOfShape(n *node) (value, error) {
-	out := value{elem: f32}
-	if fill, ok := n.tensor("value"); ok {
-		if !slices.Equal(fill.shape, shape{1}) {
-			return value{}, fmt.Errorf("its value has shape %v and must have shape [1]", fill.shape)
-		}
-		out = fill.part(nil)
+	fill, ok := n.tensor("value")
+	if !ok {
+		fill = value{elem: f32, shape: shape{1}, known: []int64{0}}
 	}
-	var err error
-	out.shape, err = n.askedShape(0)
-	if out.span != nil && len(out.shape) == 1 && !out.shape.batched() && out.shape[0] <= maxKnown {
-		return folded(out.elem, out.shape, func(int) integer { return integer{n: out.span.low} }), nil
+	if !slices.Equal(fill.shape, shape{1}) {
+		return value{}, fmt.Errorf("its value has shape %v and must have shape [1]", fill.shape)
 	}
-	return out, err
+	return fill.expanded(slices.Clone(n.knownList(0))), nil
 }
 
 func shapeOf(n *node) (value, error) {
@@ -55,9 +57,37 @@ func shapeOf(n *node) (value, error) {
 		start, end := clamp(n.int("start", 0), rank), clamp(n.int("end", rank), rank)
 		s = s[start:max(start, end)]
 	}
-	return folded(i64, shape{int64(len(s))}, func(i int) integer {
-		return integer{n: s[i], batchSize: s[i] == batch}
-	}), nil
+	return folded(i64, shape{int64(len(s))}, func(i int) int64 { return s[i] }), nil
+}
+
+func sizeOf(n *node) (value, error) {
+	return folded(i64, nil, func(int) int64 { return n.in[0].shape.elements() }), nil
+}
+
+// count is the rule of Range, whose length must be known.
+func count(n *node) (value, error) {
+	n.sameTypes(0)
+	elem := n.in[0].elem
+	if !n.allKnown() || slices.ContainsFunc(n.in, func(in value) bool { return len(in.shape) > 0 || !in.isModest() }) {
+		return value{}, errors.New("its start, limit and step must be small scalars that are fixed in the file or taken from a shape: no shape may depend on data")
+	}
+	var at [3]float64
+	for i, in := range n.in {
+		at[i] = in.asNumber(in.known[0])
+		if at[i] != math.Trunc(at[i]) || (elem == f32 && math.Abs(at[i]) > 1<<22) {
+			return value{}, errors.New("it must count in whole numbers; scale them afterwards")
+		}
+	}
+	if at[2] == 0 {
+		return value{}, errors.New("its step is 0")
+	}
+	start, step, length := int64(at[0]), int64(at[2]), int64(max(math.Ceil((at[1]-at[0])/at[2]), 0))
+	if reals.has(elem) {
+		return value{elem: elem, shape: shape{length}}, nil
+	}
+	out, last := folded(elem, shape{length}, func(i int) int64 { return start + int64(i)*step }), start+(length-1)*step
+	out.span = &span{min(start, last), max(start, last)}
+	return out, nil
 }
 
 // clamp turns a position that may count from the end into one from 0 to size.
@@ -73,39 +103,25 @@ func reshape(n *node) (value, error) {
 	literalZero := n.flag("allowzero", 14, 0)
 	var out shape
 	open := -1 // the axis that takes what is left
-	for axis, size := range n.knownList(1) {
+	asked := n.knownList(1)
+	for axis, size := range asked {
 		switch {
-		case size.batchSize:
-			size.n = batch
-		case size.n == 0 && !literalZero && axis < len(in.shape):
-			size.n = in.shape[axis]
-		case size.n == -1 && open < 0:
-			open, size.n = axis, 1
-		case size.n < 1:
-			return value{}, fmt.Errorf("it asks for size %d on axis %d", size.n, axis)
+		case size == 0 && !literalZero && axis < len(in.shape):
+			size = in.shape[axis]
+		case size == -1 && open < 0:
+			open, size = axis, 1
+		case size < 1:
+			return value{}, fmt.Errorf("it asks for size %d on axis %d", size, axis)
 		}
-		out = append(out, size.n)
+		out = append(out, size)
 	}
-	if open >= 0 && in.shape.batched() && !out.batched() {
-		out[open] = batch
-	} else if open >= 0 {
-		out[open] = max(in.shape.elements()/out.elements(), 1)
+	if open >= 0 {
+		out[open] = max(in.shape.elements()/max(out.elements(), 1), 1)
 	}
-	return regroup(in, out)
-}
-
-// regroup gives a tensor's elements another shape. Each stays with its record
-// if as many come before the batch axis, and after it, as did before.
-func regroup(in value, out shape) (value, error) {
-	if in.shape.batched() && !out.batched() {
-		return value{}, fmt.Errorf("it mixes records by reshaping %v to a fixed %v; export with a dynamic batch axis", in.shape, out)
+	if in.shape.elements() != out.elements() {
+		return value{}, fmt.Errorf("it cannot reshape %v to %v; export it for one record, or with a dynamic first axis", in.shape, out)
 	}
-	if in.shape.batched() != out.batched() || in.shape.elements() != out.elements() {
-		return value{}, fmt.Errorf("it cannot reshape %v to %v; keep one axis for the records alone", in.shape, out)
-	}
-	if out.batched() && in.shape[:slices.Index(in.shape, batch)].elements() != out[:slices.Index(out, batch)].elements() {
-		return value{}, errMixes
-	}
+	n.alongRecords = len(asked) == 0 || asked[0] > 0
 	return in.reshaped(out), nil
 }
 
@@ -119,18 +135,8 @@ func flatten(n *node) (value, error) {
 			return value{}, err
 		}
 	}
-	var out shape
-	for _, half := range []shape{in.shape[:axis], in.shape[axis:]} {
-		switch {
-		case !half.batched():
-			out = append(out, half.elements())
-		case half.elements() == 1:
-			out = append(out, batch)
-		default:
-			return value{}, errMixes
-		}
-	}
-	return in.reshaped(out), nil
+	n.alongRecords = axis == 0
+	return in.reshaped(shape{in.shape[:axis].elements(), in.shape[axis:].elements()}), nil
 }
 
 func squeeze(n *node) (value, error) {
@@ -139,10 +145,8 @@ func squeeze(n *node) (value, error) {
 	if err != nil {
 		return value{}, err
 	}
-	if len(axes) == 0 && in.shape.batched() {
-		return value{}, errors.New("it would remove the batch axis from a batch of one record; name the axes to squeeze")
-	}
 	if len(axes) == 0 {
+		n.alongRecords = true
 		return in.reshaped(slices.DeleteFunc(slices.Clone(in.shape), func(size int64) bool { return size == 1 })), nil
 	}
 	for _, axis := range axes {

@@ -1,7 +1,6 @@
 package model
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -9,38 +8,32 @@ import (
 )
 
 const (
-	maxRank     = 6
-	maxElements = 1 << 26 // in one tensor, for one record
+	maxRank     = 8
+	maxElements = 1 << 30 // in one tensor
 
 	// saturated is where products stop growing. It is over every limit, and
 	// several for each node of a graph can be added without overflow.
 	saturated = 1 << 48
 )
 
-// batch stands in a shape for the number of records.
-const batch = -1
-
-var errMixes = errors.New("it mixes records: a prediction must depend on its own record alone, so keep the batch axis out of this operation")
-
-// A shape lists the sizes of a tensor's axes. Once checked, each is positive,
-// except that one may be batch.
+// A shape lists the sizes of a tensor's axes. Once checked, each is positive, except in an empty list.
 type shape []int64
 
-// batched reports whether the tensor has an axis that runs over the records.
-func (s shape) batched() bool { return slices.Contains(s, batch) }
+func (s shape) elements() int64 { return product(s...) }
 
-// elements counts the elements for one record, or in all if s is not batched.
-func (s shape) elements() int64 {
-	count := int64(1)
-	for _, size := range s {
-		if size != batch {
-			count = product(count, size)
-		}
+// shapeFor returns the shape in which a model gets one record's array.
+func shapeFor(sides []int) shape {
+	s := shape{1}
+	for _, side := range sides {
+		s = append(s, int64(side))
 	}
-	return count
+	return s
 }
 
-// strides returns the distance between neighbours along each axis, in one record.
+// isRow reports whether s is that of one record's scores, with or without a first axis for the record.
+func (s shape) isRow() bool { return s.elements() > 0 && (len(s) < 2 || (len(s) == 2 && s[0] == 1)) }
+
+// strides returns the distance between neighbours along each axis.
 func (s shape) strides() (strides []int64) {
 	for axis := range s {
 		strides = append(strides, s[axis+1:].elements())
@@ -48,14 +41,20 @@ func (s shape) strides() (strides []int64) {
 	return strides
 }
 
+// offset returns how far these strides lead to the element at a place.
+func (s shape) offset(place int, strides []int64) (offset int64) {
+	left := int64(place)
+	for axis, size := range slices.Backward(s) {
+		offset, left = offset+left%size*strides[axis], left/size
+	}
+	return offset
+}
+
 func (s shape) check() error {
 	if len(s) > maxRank {
 		return fmt.Errorf("a tensor has %d axes and the limit is %d", len(s), maxRank)
 	}
-	if first := slices.Index(s, batch); first >= 0 && s[first+1:].batched() {
-		return errMixes
-	}
-	if slices.ContainsFunc(s, func(size int64) bool { return size < 1 && size != batch }) {
+	if slices.ContainsFunc(s, func(size int64) bool { return size < 1 }) && !slices.Equal(s, shape{0}) {
 		return fmt.Errorf("a tensor of shape %v is empty; remove it from the model", s)
 	}
 	if s.elements() > maxElements {
@@ -75,9 +74,6 @@ func (s shape) String() string {
 	sizes := make([]string, len(s))
 	for i, size := range s {
 		sizes[i] = strconv.FormatInt(size, 10)
-		if size == batch {
-			sizes[i] = "N"
-		}
 	}
 	return "[" + strings.Join(sizes, ", ") + "]"
 }
@@ -93,8 +89,6 @@ func broadcast(a, b shape) (shape, error) {
 		case size == 1 || size == out[axis]:
 		case out[axis] == 1:
 			out[axis] = size
-		case size == batch || out[axis] == batch:
-			return nil, errMixes
 		default:
 			return nil, fmt.Errorf("the shapes %v and %v do not broadcast", a, b)
 		}

@@ -34,27 +34,21 @@ var (
 
 func (t types) has(elem onnx.DataType) bool { return slices.Contains(t, elem) }
 
-// maxKnown is the length of the longest integer vector whose contents admission
-// follows. It is enough for any list of sizes or axes.
-const maxKnown = 16
+// maxKnown is the size of the largest tensor whose contents admission
+// follows. It is enough for any list of sizes, axes or pads.
+const maxKnown = 32
 
 // A value is what admission knows about a tensor.
 type value struct {
 	elem  onnx.DataType
 	shape shape
-	// known holds the elements of a small integer scalar or vector that does
-	// not depend on what the records hold. Otherwise it is nil.
-	known []integer
-	// matrix holds them, row by row, while such a vector of fixed numbers has two axes. PyTorch reorders its pads in that form.
-	matrix []integer
+	// varies means that the elements depend on what the record holds.
+	varies bool
+	// known holds the elements of a small tensor that does not vary, in order. A floating-point number
+	// is there as the bits of a float64. It is nil if admission has not worked them out.
+	known []int64
 	// span bounds the elements of an integer tensor, or is nil.
 	span *span
-}
-
-// An integer is a fixed number, or the number of records in the batch.
-type integer struct {
-	n         int64
-	batchSize bool
 }
 
 // A span includes both its ends.
@@ -65,23 +59,30 @@ func (s *span) within(low, high int64) bool { return s != nil && s.low >= low &&
 
 func (v value) bytes() int64 { return v.shape.elements() * elementBytes[v.elem] }
 
-func (v value) holdsBatchSize() bool {
-	return slices.ContainsFunc(v.known, func(i integer) bool { return i.batchSize })
+// knownAt returns the known element at a place in the shape to which v is broadcast.
+func (v value) knownAt(s shape, place int) int64 {
+	strides := make([]int64, len(s))
+	for axis, stride := range v.shape.strides() {
+		if v.shape[axis] > 1 {
+			strides[len(s)-len(v.shape)+axis] = stride
+		}
+	}
+	return v.known[s.offset(place, strides)]
 }
 
-// knownAt returns a known element, of a vector that may be broadcast.
-func (v value) knownAt(i int) integer { return v.known[i%len(v.known)] }
+// number returns the floating-point number that a known element stands for, and bitsOf does the opposite.
+func number(known int64) float64 { return math.Float64frombits(uint64(known)) }
+
+func bitsOf(elem onnx.DataType, x float64) int64 {
+	if elem == f32 {
+		x = float64(float32(x))
+	}
+	return int64(math.Float64bits(x))
+}
 
 // reshaped returns the same elements, in the same order, in another shape.
 func (v value) reshaped(s shape) value {
-	known := slices.Concat(v.known, v.matrix)
-	isFixed := !v.holdsBatchSize()
-	v.shape, v.known, v.matrix = s, nil, nil
-	if len(s) <= 1 {
-		v.known = known
-	} else if len(s) == 2 && isFixed {
-		v.matrix = known
-	}
+	v.shape = s
 	return v
 }
 
@@ -89,35 +90,25 @@ func (v value) reshaped(s shape) value {
 func (v value) part(s shape) value { return value{elem: v.elem, shape: s, span: v.span} }
 
 // strided returns the part of v that begins at the element first, and goes along each axis by these strides.
-// Admission follows no tensor of more than two axes, and for those the places do not matter.
 func (v value) strided(s shape, first int64, strides []int64) value {
-	out := v.part(s)
-	switch {
-	case v.known != nil && len(s) == 1:
-		return folded(v.elem, s, func(i int) integer { return v.known[first+int64(i)*strides[0]] })
-	case v.matrix != nil:
-		for i := range s.elements() {
-			out.matrix = append(out.matrix, v.matrix[first+i/s[1]*strides[0]+i%s[1]*strides[1]])
-		}
+	if v.known == nil {
+		return v.part(s)
 	}
-	return out
+	return folded(v.elem, s, func(i int) int64 { return v.known[first+s.offset(i, strides)] })
 }
 
-// folded returns an integer tensor whose elements admission has worked out.
-func folded(elem onnx.DataType, s shape, at func(i int) integer) value {
+// folded returns a tensor with the elements that at gives, if it is small enough for admission to follow.
+func folded(elem onnx.DataType, s shape, at func(i int) int64) value {
 	v := value{elem: elem, shape: s}
-	bounds, bounded := span{math.MaxInt64, math.MinInt64}, true
-	count := int(s.elements())
-	for i := range count {
-		e := at(i)
-		bounds = span{min(bounds.low, e.n), max(bounds.high, e.n)}
-		bounded = bounded && !e.batchSize
-		if len(s) <= 1 && count <= maxKnown {
-			v.known = append(v.known, e)
-		}
+	if s.check() != nil || s.elements() > maxKnown {
+		return v
 	}
-	if bounded {
-		v.span = &bounds
+	v.known = make([]int64, s.elements())
+	for i := range v.known {
+		v.known[i] = at(i)
+	}
+	if integers.has(elem) && len(v.known) > 0 {
+		v.span = &span{slices.Min(v.known), slices.Max(v.known)}
 	}
 	return v
 }
@@ -134,15 +125,29 @@ func constant(t *onnx.Tensor) (value, error) {
 	if err := v.shape.check(); err != nil {
 		return value{}, err
 	}
-	if v.shape.batched() || !holdsItsShape(t, v) {
+	if !holdsItsShape(t, v) {
 		return value{}, fmt.Errorf("its data does not fit its shape %d; export the model again", t.Dims)
-	}
-	if integers.has(v.elem) {
-		return folded(v.elem, v.shape, func(i int) integer { return integer{n: storedInteger(t, i)} }), nil
 	}
 	if v.elem == boolean && (slices.ContainsFunc(t.RawData, func(b byte) bool { return b > 1 }) ||
 		slices.ContainsFunc(t.Int32Data, func(b int32) bool { return b != 0 && b != 1 })) {
 		return value{}, errors.New("it holds a truth value other than 0 or 1; export the model again")
+	}
+	switch count := int(v.shape.elements()); {
+	case count <= maxKnown && !integers.has(v.elem):
+		numbers := t.Numbers()
+		return folded(v.elem, v.shape, func(i int) int64 {
+			if v.elem == boolean {
+				return int64(numbers[i])
+			}
+			return bitsOf(v.elem, numbers[i])
+		}), nil
+	case count <= maxKnown:
+		return folded(v.elem, v.shape, func(i int) int64 { return storedInteger(t, i) }), nil
+	case integers.has(v.elem):
+		v.span = &span{math.MaxInt64, math.MinInt64}
+		for i := range count {
+			v.span.low, v.span.high = min(v.span.low, storedInteger(t, i)), max(v.span.high, storedInteger(t, i))
+		}
 	}
 	return v, nil
 }

@@ -1,6 +1,8 @@
 package proving
 
 import (
+	"math"
+
 	"github.com/tallyboard/tallyboard/internal/crypto/inference"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/circuit"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/compile"
@@ -24,7 +26,9 @@ func ofVersion1(within limits, spec *wire.ChallengeSpec, file []byte, given *wir
 	if err != nil {
 		return nil, err
 	}
-	admitted, err := model.Admit(file, model.TaskOf(spec))
+	task := model.TaskOf(spec)
+	task.MaxCost = math.MaxUint64 // it was held to the limit by the costs of version 1, and never runs in the runtime
+	admitted, err := model.Admit(file, task)
 	if err != nil {
 		return nil, err
 	}

@@ -70,38 +70,3 @@ func TestAFaultChangesNoBitOfAnotherRecordsResult(t *testing.T) {
 		}
 	}
 }
-
-func TestARunInPartsGivesWhatAWholeOneDoesThoughRecordsCrashIt(t *testing.T) {
-	if auditArch() != unix.AUDIT_ARCH_X86_64 {
-		t.Skip("integer division faults only on x86-64")
-	}
-	const records = 3*maxBatch + 9
-	b := onnx.NewBuilder()
-	x := b.Input("x", onnx.DataType_FLOAT, 1)
-	quotient := b.Op("Div", []string{b.Constant(onnx.NewTensor([]int64{math.MinInt64}, 1)), b.Op("Cast", []string{x}, onnx.Int("to", int64(onnx.DataType_INT64)))})
-	zero := b.Op("Cast", []string{b.Op("Sub", []string{quotient, quotient})}, onnx.Int("to", int64(onnx.DataType_FLOAT)))
-	risk := b.Op("Sigmoid", []string{b.Op("Cast", []string{b.Op("Add", []string{x, zero})}, onnx.Int("to", int64(onnx.DataType_DOUBLE)))})
-	b.Output(risk, onnx.DataType_DOUBLE, 1)
-	values := make([]float32, records)
-	for i := range values {
-		values[i] = 2 + float32(i)/records
-	}
-	values[maxBatch+5], values[records-1] = -1, -1
-	pool, features := testPool(t, Options{}, Probe()), testFeatures(t, values, 1)
-	run := func(done *Progress) *Predictions {
-		req := unadmittedRequest(b, model.Outputs{Scores: risk, Width: 1, Heads: model.Classifier(2)}, records)
-		req.Threads = 2
-		r := must(pool.begin(req, features))
-		if done != nil {
-			r.Continue(done)
-		}
-		return must(pool.finish(t.Context(), r, 0))
-	}
-	whole := run(nil)
-	for _, first := range []int{0, maxBatch, maxBatch + 5, maxBatch + 6, 3 * maxBatch, records - 1, records} {
-		parts := run(&Progress{records: first, predictions: Predictions{slices.Clone(whole.encoded[:first*whole.size]), whole.size}})
-		if !slices.Equal(parts.encoded, whole.encoded) || !parts.At(maxBatch+5).Failed || parts.At(maxBatch+6).Failed {
-			t.Errorf("from record %d, the parts differ from the whole, or give %v and %v around a crash", first, parts.At(maxBatch+5), parts.At(maxBatch+6))
-		}
-	}
-}

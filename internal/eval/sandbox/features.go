@@ -7,6 +7,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tallyboard/tallyboard/internal/eval/bundle"
 )
 
 // Features holds a set's features in sealed memory, which every child maps and
@@ -19,6 +21,7 @@ type Features struct {
 
 	// These are for a file, which has no mapping.
 	records, valueBytes int
+	areBundles          bool
 }
 
 // NewFeatures copies row-major values, width for each record, out of the heap.
@@ -49,6 +52,15 @@ func OpenFeatures(stored *os.File, records, width, valueBytes int) (*Features, e
 		return nil, fmt.Errorf("cannot open the features for reading: %w", err)
 	}
 	return &Features{file: file, width: width, records: records, valueBytes: valueBytes}, nil
+}
+
+// OpenBundles is OpenFeatures for so many patients in a file that package bundle wrote.
+func OpenBundles(stored *os.File, patients int) (*Features, error) {
+	f, err := OpenFeatures(stored, patients, 0, 0)
+	if err == nil {
+		f.areBundles = true
+	}
+	return f, err
 }
 
 // Len returns the number of records.
@@ -112,30 +124,48 @@ func asFloats(mapping []byte) []float32 {
 }
 
 // A source gives a child the values of some records, from the first of them on. It may use space to hold them.
-type source func(space *workspace, first, values int) ([]float32, error)
+// If records are bundles it is asked for one, which it leaves in space.patient.
+type source func(space *workspace, first, records int) ([]float32, error)
 
-func inMemory(features []float32) source {
-	return func(_ *workspace, first, values int) ([]float32, error) { return features[first:][:values], nil }
+func inMemory(features []float32, width int) source {
+	return func(_ *workspace, first, records int) ([]float32, error) {
+		return features[first*width:][:records*width], nil
+	}
 }
 
-// inFile reads, and does not map: a failing disk would then end the child by a signal, which counts as the model's doing.
-func inFile(fd, valueBytes int) source {
-	return func(space *workspace, first, values int) ([]float32, error) {
-		features := sized(&space.features, values)
-		stored := unsafe.Slice((*byte)(unsafe.Pointer(&features[0])), values*featureBytes)
+func inFile(fd, width, valueBytes int) source {
+	return func(space *workspace, first, records int) ([]float32, error) {
+		features := sized(&space.features, records*width)
+		stored := unsafe.Slice((*byte)(unsafe.Pointer(&features[0])), len(features)*featureBytes)
 		if valueBytes == 1 {
-			stored = sized(&space.pixels, values)
+			stored = sized(&space.pixels, len(features))
 		}
-		for read := 0; read < len(stored); {
-			n, err := unix.Pread(fd, stored[read:], int64(first*valueBytes+read))
-			if n == 0 || (err != nil && err != unix.EINTR) {
-				return nil, errors.Join(errors.New("cannot read the features"), err)
-			}
-			read += max(n, 0)
+		if _, err := descriptor(fd).ReadAt(stored, int64(first*width*valueBytes)); err != nil {
+			return nil, err
 		}
-		for i, pixel := range space.pixels[:min(len(space.pixels), values)] {
+		for i, pixel := range space.pixels[:min(len(space.pixels), len(features))] {
 			features[i] = float32(pixel)
 		}
 		return features, nil
 	}
+}
+
+func inBundles(fd int, inputs []bundle.Input) source {
+	return func(space *workspace, patient, _ int) ([]float32, error) {
+		return nil, bundle.Reader{File: descriptor(fd), Inputs: inputs}.Read(patient, &space.patient)
+	}
+}
+
+// A descriptor is a file that a child reads, and does not map: a failing disk would then end the child by a signal, which counts as the model's doing.
+type descriptor int
+
+func (fd descriptor) ReadAt(into []byte, offset int64) (read int, _ error) {
+	for read < len(into) {
+		n, err := unix.Pread(int(fd), into[read:], offset+int64(read))
+		if n == 0 || (err != nil && err != unix.EINTR) {
+			return read, errors.Join(errors.New("cannot read the features"), err)
+		}
+		read += max(n, 0)
+	}
+	return read, nil
 }

@@ -37,7 +37,7 @@ func predictOrMisbehave(req *request, loaded func() (source, error)) ([]byte, er
 	if err != nil {
 		return nil, err
 	}
-	features, err := read(new(workspace), 0, req.Records*req.width())
+	features, err := read(new(workspace), 0, req.Records)
 	if err != nil {
 		return nil, err
 	}
@@ -64,7 +64,7 @@ func hostileRequest(name, argument string) *request {
 func unadmittedRequest(b *onnx.Builder, outputs model.Outputs, records int) *request {
 	input := b.Model().Graph.Input[0]
 	return &request{
-		Model: b.Model().Bytes(), InputName: input.Name, InputType: input.Type.TensorType.ElemType, Shape: []int{1}, Outputs: outputs,
+		Model: b.Model().Bytes(), Inputs: []model.Input{{Name: input.Name, Type: input.Type.TensorType.ElemType}}, Shape: []int{1}, Outputs: outputs,
 		Records: records, Batch: maxBatch, Threads: 1, memoryBytes: hostileBytes,
 	}
 }

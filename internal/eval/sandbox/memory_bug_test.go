@@ -36,7 +36,7 @@ func packedColumns(features, columns int) []byte {
 // An error from Run means "the machine's trouble; try again". So no admitted model may cause one every time.
 func TestAnAdmittedModelFitsTheMemoryThatItIsGiven(t *testing.T) {
 	file := packedColumns(4, 16)
-	m, err := model.Admit(file, model.Task{Shape: []int{4}, Heads: model.Classifier(2)})
+	m, err := model.Admit(file, model.Task{Shape: []int{4}, Heads: model.Classifier(2), MaxCost: 20_000_000})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -62,7 +62,7 @@ func TestThreadsThatComputeLargeConstantsKeepToTheMemoryOfARun(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if threads := requestFor(m, 500_000, 64).Threads; threads*constants*each > batchesBytes {
+	if threads := requestFor(m, 500_000, 64).Threads; threads*constants*each > model.MaxResident {
 		t.Errorf("a file of %d bytes gets %d threads, whose constants take %d MiB", len(m.Runnable()), threads, threads*constants*each>>20)
 	}
 }

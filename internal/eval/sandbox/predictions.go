@@ -26,7 +26,7 @@ const (
 var errInvalidPrediction = errors.New("the child sent an impossible prediction")
 
 func predictionBytes(tables []int) int {
-	if slices.Min(tables) <= 2 {
+	if len(tables) > 0 && slices.Min(tables) <= 2 {
 		return 1 + riskBytes
 	}
 	return 1

@@ -15,15 +15,18 @@ import (
 //
 //	child:  an empty frame and the size of its writable memory, or else a frame that says why it is not ready
 //	parent: a frame with the request, and a frame with the model
-//	child:  an empty frame, once it has loaded the model
+//	child:  a frame that says how it will run the model, once it has loaded that
 //	parent: a byte that carries the features' descriptor, and the processor time to pad the run to
-//	child:  a prediction for each record, at its end unless it was asked to stream them
+//	child:  any masks, patient by patient, and then a prediction for each record
 //
 // The first comes before the child has met a model or a record, so its text may
 // be shown. From then on the child may be in a model's power: the parent reads a
 // size that it chose itself, checks every value, and repeats none in an error.
 
-const maxReadyBytes = 4 << 10
+const (
+	maxReadyBytes = 4 << 10
+	loadedBytes   = 1 + 8 // whether package forest has taken the trees, and the time of a rehearsal
+)
 
 func writeFrame(w io.Writer, content []byte) error {
 	if err := binary.Write(w, binary.LittleEndian, uint32(len(content))); err != nil || len(content) == 0 {
@@ -91,15 +94,18 @@ func receiveFeatures(parent *os.File, req *request) (source, error) {
 	if err := binary.Read(parent, binary.LittleEndian, &req.least); err != nil {
 		return nil, err
 	}
+	if req.Bundle != nil {
+		return inBundles(fd, req.Bundle), nil
+	}
 	if req.ValueBytes != 0 {
-		return inFile(fd, req.ValueBytes), nil
+		return inFile(fd, req.width(), req.ValueBytes), nil
 	}
 	defer unix.Close(fd)
 	mapping, _, err := mapFeatures(fd, req.Records*req.width())
 	if err != nil {
 		return nil, err
 	}
-	return inMemory(asFloats(mapping)), nil
+	return inMemory(asFloats(mapping), req.width()), nil
 }
 
 // sendDescriptor never has to wait, since the socket holds at most one small message.

@@ -4,7 +4,7 @@
 //
 // So each run happens in a process of its own: a fresh copy of this program, with the runtime loaded, which gives
 // up its rights before it is sent a model. It can then compute, and talk to its parent, and nothing else.
-// It is never sent labels or a second model, and whatever it prints is discarded.
+// It is never sent labels, true masks or a second model, and whatever it prints is discarded.
 //
 //  1. Make one [Pool] for the process, and one [Features] for each set.
 //  2. Call [Pool.Run] for each model that package model has admitted. A caller that must
@@ -114,11 +114,19 @@ func (p *Pool) startFirst() error {
 // cannot load the model. An error from Run says nothing about the
 // records and must never be counted: try again.
 func (p *Pool) Run(ctx context.Context, m *model.Model, features *Features, cores int) (*Predictions, error) {
-	for plan := p.Plan(m); ; {
+	return p.RunJudged(ctx, m, features, cores, nil)
+}
+
+// RunJudged is Run with [Run.Judge].
+func (p *Pool) RunJudged(ctx context.Context, m *model.Model, features *Features, cores int, judge Judge) (*Predictions, error) {
+	plan := p.Plan(m)
+	plan.Uneven = false // nothing is padded, so nothing is rehearsed
+	for {
 		r, err := p.Start(plan, features, cores)
 		if err != nil {
 			return nil, err
 		}
+		r.Judge(judge)
 		if predictions, err := p.finish(ctx, r, time.Duration(plan.Cost)*time.Duration(features.Len())); !errors.Is(err, ErrStarved) {
 			return predictions, err
 		}

@@ -28,7 +28,7 @@ func selfTest(child *process, trial *model.Model) error {
 	if err := child.load(req); err != nil {
 		return err
 	}
-	var done Progress
+	var done progress
 	err = child.predict(req, features, &done)
 	if got, _ := done.get(); err == nil && got.At(0) != (model.Prediction{Class: 1, Risk: 0.75}) {
 		return errors.New("ONNX Runtime does not work inside the sandbox: a known model gave the wrong answer")

@@ -29,6 +29,9 @@ func predict(ctx context.Context, m *model.Model, set *records.Set) ([]model.Pre
 	if _, absent := err.(noSandbox); !absent {
 		return predictions, err
 	}
+	if m.Bundle != nil {
+		return nil, fmt.Errorf("%w: %w, and only the sandbox runs a model on named inputs", ErrNoRuntime, err)
+	}
 	pythons := []string{"python3", "python"}
 	if named := os.Getenv(PythonVariable); named != "" {
 		pythons = []string{named}

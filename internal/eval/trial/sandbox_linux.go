@@ -13,7 +13,7 @@ import (
 )
 
 func predictInSandbox(ctx context.Context, m *model.Model, set *records.Set) ([]model.Prediction, error) {
-	features, err := featuresOf(set)
+	features, err := featuresOf(m, set)
 	if err != nil {
 		return nil, err
 	}
@@ -46,9 +46,12 @@ func startPool(start func(sandbox.Options) (*sandbox.Pool, error)) (pool *sandbo
 	return pool, err
 }
 
-func featuresOf(set *records.Set) (*sandbox.Features, error) {
+func featuresOf(m *model.Model, set *records.Set) (*sandbox.Features, error) {
 	if stored := set.Stored; stored != nil {
 		defer runtime.KeepAlive(stored)
+		if m.Bundle != nil {
+			return sandbox.OpenBundles(stored.File, set.Len())
+		}
 		return sandbox.OpenFeatures(stored.File, set.Len(), set.Schema.Width(), stored.ValueBytes)
 	}
 	return sandbox.NewFeatures(set.Features, set.Schema.Width())

@@ -1,0 +1,111 @@
+package sandbox
+
+import (
+	"encoding/binary"
+	"io"
+	"math"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+	"github.com/tallyboard/tallyboard/internal/eval/segment"
+)
+
+// A set's masks would fill a hospital's memory, so a child sends each patient's as it has them: the patient's number,
+// and a frame for each mask, which is empty if the model gave none that is usable. After the last it sends noMoreMasks.
+
+const noMoreMasks = math.MaxUint32
+
+// A Judge is given one patient's packed masks, of which any is nil if the model has failed on it. It must check their lengths, and be
+// safe for concurrent use. It may be given a patient more than once, and is not given one on whom the whole model has failed.
+type Judge func(patient int, masks [][]byte) error
+
+// A drawnMask is one of a call's.
+type drawnMask struct {
+	shape  []int64
+	scores []float32
+	labels []int32
+	packed []byte
+}
+
+func (s *session) lendMasks(outputs *tensors, space *workspace, shapes [][]int64) {
+	for i := range sized(&space.masks, len(shapes)) {
+		drawn := &space.masks[i]
+		drawn.shape = shapes[i]
+		if s.Outputs.Masks[i].Type == onnx.DataType_FLOAT {
+			lendShaped(outputs, cleared(&drawn.scores, elements(drawn.shape)), drawn.shape)
+		} else {
+			lendShaped(outputs, cleared(&drawn.labels, elements(drawn.shape)), drawn.shape)
+		}
+	}
+}
+
+func (s *session) packMasks(space *workspace) {
+	for i, m := range s.Outputs.Masks {
+		drawn, sides := &space.masks[i], m.Target.Sides(space.patient.Tensors[m.Target.Input].Shape)
+		var usable bool
+		if into := sized(&drawn.packed, m.Target.Bytes(sides)); m.Type == onnx.DataType_FLOAT {
+			usable = segment.Pack(m.Target, sides, drawn.shape, drawn.scores, into)
+		} else {
+			usable = segment.Pack(m.Target, sides, drawn.shape, drawn.labels, into)
+		}
+		if !usable {
+			drawn.packed = drawn.packed[:0]
+		}
+		space.hasMasks = true
+	}
+}
+
+func (s *session) sendMasks(space *workspace, patient int) error {
+	if !space.hasMasks {
+		return nil
+	}
+	s.sending.Lock()
+	defer s.sending.Unlock()
+	err := binary.Write(s.parent, binary.LittleEndian, uint32(patient))
+	for i := 0; i < len(space.masks) && err == nil; i++ {
+		err = writeFrame(s.parent, space.masks[i].packed)
+	}
+	return err
+}
+
+func endMasks(req *request) error {
+	if len(req.Outputs.Masks) == 0 {
+		return nil
+	}
+	return binary.Write(req.parent, binary.LittleEndian, uint32(noMoreMasks))
+}
+
+// judgeMasks reads a child's masks, and reports whether it came to their end. It returns only once every judge has.
+func judgeMasks(child io.Reader, req *request) (whole bool, _ error) {
+	if len(req.Outputs.Masks) == 0 {
+		return true, nil
+	}
+	var judges errgroup.Group
+	judges.SetLimit(req.Threads)
+	for asked, seen := req.asked(), map[int]bool{}; ; {
+		var number uint32
+		if err := binary.Read(child, binary.LittleEndian, &number); err != nil || number == noMoreMasks {
+			return err == nil, judges.Wait()
+		}
+		patient := int(number)
+		if patient < asked.From || patient >= asked.To || seen[patient] {
+			_ = judges.Wait() // the child's fault is the first
+			return false, errInvalidPrediction
+		}
+		seen[patient] = true
+		masks := make([][]byte, len(req.Outputs.Masks))
+		for i, m := range req.Outputs.Masks {
+			packed, err := readFrame(child, uint32(m.Target.MostBytes()))
+			if err != nil {
+				return false, judges.Wait()
+			}
+			if len(packed) > 0 {
+				masks[i] = packed
+			}
+		}
+		if req.judge != nil {
+			judges.Go(func() error { return req.judge(patient, masks) })
+		}
+	}
+}

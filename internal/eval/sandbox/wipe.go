@@ -1,0 +1,20 @@
+package sandbox
+
+/*
+#include <malloc.h>
+
+static void wipe_allocations(void) {
+	mallopt(M_PERTURB, 0xff);
+	// Fresh pages cost more than wiping used ones, so the library keeps what it can.
+	mallopt(M_MMAP_THRESHOLD, 32 << 20);
+	mallopt(M_TRIM_THRESHOLD, 256 << 20);
+	mallopt(M_TOP_PAD, 16 << 20);
+}
+*/
+import "C"
+
+// wipeAllocations has the C library fill every block with zeros as it hands it out. The runtime's own arena must then be off.
+//
+// One record for each call keeps records apart only if nothing lasts from one call to the next. But a kernel that leaves part of its
+// result unwritten, as some do for odd options, would show a model what the last patient had left in that memory.
+func wipeAllocations() { C.wipe_allocations() }

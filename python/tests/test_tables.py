@@ -520,7 +520,6 @@ ADVICE: dict[str, Callable[[], Any]] = {
     "use a StandardScaler": lambda: after(
         one_hot(), make_pipeline(SimpleImputer(), QuantileTransformer(n_quantiles=4)), LogisticRegression(), ["sex"]
     ),
-    'method="sigmoid"': lambda: text_first(CalibratedClassifierCV(LogisticRegression(), method="isotonic", cv=2)),
     "inside a CalibratedClassifierCV": lambda: CalibratedClassifierCV(text_first(LogisticRegression()), cv=2),
     "LightGBM model without calibration": lambda: text_first(CalibratedClassifierCV(small_lightgbm(), cv=2)),
     "Calibrate only the last step": lambda: text_first(

@@ -52,7 +52,8 @@ def onnx_file(model):
         if name in ("outcome", "second"):
             nodes.append(helper.make_node("Sigmoid", [f"{name}_sums"], [f"{name}_risk"]))
         if model["kind"] == "product" and name == list(model["heads"])[-1]:
-            nodes += [helper.make_node("MatMul", ["x", "first"], ["f0"]), helper.make_node("Sqrt", ["f0"], ["root"]),
+            nodes += [helper.make_node("MatMul", ["x", "first"], ["f0"]), helper.make_node("Sqrt", ["f0"], ["plain_root"]),
+                      helper.make_node("Floor", ["plain_root"], ["root"]),  # which no proof covers
                       helper.make_node("Mul", ["root", "zero"], ["zero_or_nan"]), helper.make_node("Add", [nodes[-1].output[0], "zero_or_nan"], ["spoilt"])]
         outputs.append(helper.make_tensor_value_info(nodes[-1].output[0], TensorProto.FLOAT, ["N", len(head["bias"])]))
     used = {name for node in nodes for name in node.input}

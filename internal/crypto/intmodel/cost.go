@@ -12,6 +12,7 @@ const (
 	perUnit    = 500
 	perWeight  = 60
 	perPiece   = 120
+	perProduct = 600
 	perKey     = 4000 // for each feature, in a model with trees
 	perTree    = 1000
 	perLevel   = 500  // of a tree's deepest path
@@ -45,6 +46,9 @@ func (m *Model) cost(lean bool) int {
 		}
 		if l.Kind == Forest {
 			work, lean = work+perKey*keys, true // only the first is charged for all
+		}
+		if l.Kind == Product {
+			work += perProduct * len(l.Units)
 		}
 		values += len(l.Units)
 		for j := range l.Units {

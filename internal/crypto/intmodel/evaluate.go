@@ -66,9 +66,10 @@ type headPlan struct {
 }
 
 type layerPlan struct {
-	sums   []sum
-	pieces []piece
-	forest *forest
+	sums       []sum
+	pieces     []piece
+	forest     *forest
+	multiplies bool // each sum is that of a Product
 }
 
 // A sum gives ⌊scale·(bias + Σ weight·value)⌋, held between least and most.
@@ -117,7 +118,7 @@ func planLayer(l *Layer) layerPlan {
 	if l.Kind == Forest {
 		return layerPlan{forest: newForest(l)}
 	}
-	p := layerPlan{sums: make([]sum, len(l.Units)), pieces: l.Table.pieces()}
+	p := layerPlan{sums: make([]sum, len(l.Units)), pieces: l.Table.pieces(), multiplies: l.Kind == Product}
 	converted := map[memory[int64]][]float64{}
 	for j, u := range l.Units {
 		weights, known := converted[memoryOf(u.Weights)]
@@ -141,7 +142,7 @@ func planLayer(l *Layer) layerPlan {
 }
 
 func (l *Layer) startsThree(j int) bool {
-	return j+2 < len(l.Units) && isSame(l.Units[j].Inputs, l.Units[j+1].Inputs) && isSame(l.Units[j].Inputs, l.Units[j+2].Inputs)
+	return l.Kind != Product && j+2 < len(l.Units) && isSame(l.Units[j].Inputs, l.Units[j+1].Inputs) && isSame(l.Units[j].Inputs, l.Units[j+2].Inputs)
 }
 
 func (t *Table) pieces() (pieces []piece) {
@@ -221,10 +222,13 @@ func (l *layerPlan) run(scratch []forestScratch, blocks [][]column, first int) i
 	}
 	for _, values := range blocks {
 		for j := 0; j < len(l.sums); j++ {
-			if l.sums[j].startsThree {
+			switch {
+			case l.multiplies:
+				multiply(&values[first+j], values, &l.sums[j])
+			case l.sums[j].startsThree:
 				addUpThree((*[3]column)(values[first+j:]), values, (*[3]sum)(l.sums[j:]))
 				j += 2
-			} else {
+			default:
 				addUp(&values[first+j], values, &l.sums[j])
 			}
 		}

@@ -40,6 +40,9 @@ const mostOwn = 16
 // Filters returns those of a valid layer, and how many of each unit's inputs they take. Neighbours that begin with the same inputs make a window.
 // Windows share a filter if their weights are in the same memory, as [Unpack] leaves equal ones.
 func (l *Layer) Filters() (filters []Filter, taken []int) {
+	if l.Kind == Product {
+		return nil, make([]int, len(l.Units))
+	}
 	lists, places := numbering[int64]{}, map[string]int{}
 	var key []byte
 	for first := 0; first < len(l.Units); first = len(taken) {

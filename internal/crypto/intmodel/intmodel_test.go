@@ -90,6 +90,11 @@ func TestBounds(t *testing.T) {
 	}
 }
 
+func squared() *Model {
+	of := func(input int32) []Unit { return []Unit{{Inputs: []int32{input}, Weights: []int64{1}}} }
+	return &Model{Features: []Range{{0, 128}, {0, 1}}, Layers: []Layer{{Units: of(0)}, {Kind: Product, Units: of(2)}, {Units: of(3)}}, Heads: []Head{{Scores: 1, Cuts: []int64{0}}}}
+}
+
 func TestBadModelsAreRefused(t *testing.T) {
 	deep := Tree{Nodes: append(make([]Node, MaxDepth+1), slices.Repeat([]Node{Leaf}, MaxDepth+2)...), Width: 1, Leaves: make([]int32, MaxDepth+2)}
 	unit := func(m *Model) *Unit { return &m.Layers[0].Units[0] }
@@ -118,7 +123,13 @@ func TestBadModelsAreRefused(t *testing.T) {
 		"cuts on classes":          {network(), func(m *Model) { m.Heads[0].Cuts = []int64{0} }},
 		"a large hidden sum":       {network(), func(m *Model) { unit(m).Bias = MaxValue }},
 		"an input from its layer":  {network(), func(m *Model) { m.Layers[0].Units[1].Inputs[0] = 2 }},
-		"an unknown kind":          {network(), func(m *Model) { m.Layers[0].Kind = Forest + 1 }},
+		"an unknown kind":          {network(), func(m *Model) { m.Layers[0].Kind = Product + 1 }},
+		"a product with a weight":  {squared(), func(m *Model) { m.Layers[1].Units[0].Weights[0] = 2 }},
+		"a product of nothing":     {squared(), func(m *Model) { m.Layers[1].Units[0] = Unit{} }},
+		"a product of three":       {squared(), func(m *Model) { m.Layers[1].Units[0] = Unit{Inputs: []int32{0, 1, 2}, Weights: []int64{1, 1, 1}} }},
+		"a product of a ReLU":      {squared(), func(m *Model) { m.Layers[0].Kind = ReLU }},
+		"a large product":          {squared(), func(m *Model) { unit(m).Weights[0] = 1 << 20 }},
+		"a product that wraps":     {squared(), func(m *Model) { unit(m).Weights[0] = 1 << 25 }},
 		"a table on a ReLU":        {network(), func(m *Model) { m.Layers[0].Table = curve().Layers[0].Table }},
 		"a table out of order":     {curve(), func(m *Model) { m.Layers[0].Table.Cuts[0] = 1 }},
 		"a steep table":            {curve(), func(m *Model) { m.Layers[0].Table.Slopes[0] = MaxValue / 4 }},

@@ -22,6 +22,15 @@ func addUpPortable(out *column, values []column, s *sum) {
 	}
 }
 
+// multiply is addUp for a unit of a Product layer. It has no twin, and uses integers, since math.Floor may branch.
+func multiply(out *column, values []column, s *sum) {
+	x, y := &values[s.inputs[0]], &values[s.inputs[len(s.inputs)-1]]
+	bias, shift := int64(s.bias), uint(-math.Ilogb(s.scale))&63
+	for lane := range out {
+		out[lane] = float64((bias + int64(x[lane]*y[lane])) >> shift)
+	}
+}
+
 func lookUpPortable(values *column, pieces []piece) {
 	for lane, t := range values {
 		var slope, intercept int64

@@ -72,6 +72,9 @@ const (
 	Step               // it is 1 if the sum is above 0, and else 0; there is no shift
 	Lookup             // it is what the layer's table gives for t
 	Forest             // it is the unit's bias, plus what the layer's trees add; there are no inputs and no shift
+	// Product is like Linear, but a unit's sum is its bias plus its first input times its last. It has one or two,
+	// with weights of 1, and each is a value that a tree could test.
+	Product
 )
 
 // Layer makes one value for each of its units.
@@ -99,6 +102,9 @@ func (u *Unit) Sum(values []int64) int64 {
 	}
 	return sum
 }
+
+// Factors returns the two values that a unit of a Product layer multiplies.
+func (u *Unit) Factors() (first, last int32) { return u.Inputs[0], u.Inputs[len(u.Inputs)-1] }
 
 // Table is a piecewise-linear function. Its value at t is Intercepts[k] + Slopes[k]·t,
 // where k is the number of Cuts that t is strictly above. The cuts are in order.

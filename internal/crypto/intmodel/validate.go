@@ -104,6 +104,9 @@ func (b *Bounds) Add(l *Layer) (err error) {
 	sums := make([]Interval, len(l.Units))
 	for j := range l.Units {
 		sums[j], err = b.sum(&l.Units[j])
+		if err == nil && l.Kind == Product {
+			sums[j], err = b.product(&l.Units[j])
+		}
 		if err != nil {
 			return fmt.Errorf("unit %d: %w", j, err)
 		}
@@ -135,7 +138,7 @@ func (l *Layer) checkShape(room int) error {
 		pieces = len(t.Cuts) + 1
 	}
 	switch {
-	case l.Kind < Linear || l.Kind > Forest:
+	case l.Kind < Linear || l.Kind > Product:
 		return errors.New("its kind is unknown")
 	case len(l.Units) < 1 || len(l.Units) > room:
 		return fmt.Errorf("a layer has at least one unit, and a model at most %d features and units", MaxValues)
@@ -173,6 +176,21 @@ func (b *Bounds) sum(u *Unit) (Interval, error) {
 		return Interval{}, errTooLarge
 	}
 	return sum, nil
+}
+
+// product is the bounds of a unit of a Product layer, whose inputs have been checked.
+func (b *Bounds) product(u *Unit) (Interval, error) {
+	isFactor := func(i int) bool { return u.Weights[i] == 1 && b.testable[u.Inputs[i]] }
+	if n := len(u.Inputs); n < 1 || n > 2 || !isFactor(0) || !isFactor(n-1) {
+		return Interval{}, errors.New("a product has one or two features or linear units, which stay below 2^30, with weights of 1")
+	}
+	first, last := u.Factors()
+	x, y := b.Values[first], b.Values[last]
+	if max(u.Bias, -u.Bias)+x.Size()*y.Size() > MaxValue {
+		return Interval{}, errTooLarge
+	}
+	corners := []int64{x.Min * y.Min, x.Min * y.Max, x.Max * y.Min, x.Max * y.Max}
+	return Interval{u.Bias + slices.Min(corners), u.Bias + slices.Max(corners)}, nil
 }
 
 // sizeOf returns the greatest size of a weight times an input. It is a float64 so that it

@@ -24,11 +24,21 @@ var (
 	tanhGELUCurve = interpolate(func(x float64) float64 { return tanhGELU(x) - max(x, 0) }, knots(), 10, 12, 0.171, 0.5)
 	// bumpCurve is what log(1 + exp(x)) adds to a ReLU.
 	bumpCurve = interpolate(bump, bumpKnots(), 12, 14, 0.694, 0.5)
-	// rampCurve holds a number between 0 and 1.
-	rampCurve = &curve{clampTable(1 << rampBits), rampBits, rampBits, 1, 1, 0}
+	// rampCurves hold a number between 0 and 1, in so many binary places.
+	rampCurves = func() (curves [rampBits + 1]*curve) {
+		for places := range curves {
+			curves[places] = &curve{clampTable(1 << places), places, places, 1, 1, 0}
+		}
+		return curves
+	}()
 )
 
-const rampBits = 22
+const rampBits, leastRampBits = 22, 4
+
+// ramp has fewer places if it is very steep, as those of an isotonic calibration are. Its sum would not fit otherwise.
+func (n *network) ramp(f form) form {
+	return n.curved(rampCurves[min(max(exponentBelow(f.size, mostSumBits-1), leastRampBits), rampBits)], f)
+}
 
 // saturated makes a tanh exactly ±1 from where a float64's sigmoid is 1, and no sooner. A soft vote of a very
 // steep curve and a tree then ties where its library does, and nowhere else.
@@ -202,7 +212,7 @@ func clip(s step) []element {
 		f := s.number(e)
 		switch hasLow, hasHigh := low > -math.MaxFloat32, high < math.MaxFloat32; {
 		case hasLow && hasHigh:
-			f = s.line(s.curved(rampCurve, s.times(s.line(f, 1, -low), 1/(high-low))), high-low, low)
+			f = s.line(s.ramp(s.times(s.line(f, 1, -low), 1/(high-low))), high-low, low)
 			f.size = max(-low, high)
 		case hasLow:
 			f = s.line(s.relu(s.line(f, 1, -low)), 1, low)

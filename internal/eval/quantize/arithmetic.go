@@ -129,8 +129,7 @@ func multiply(s step, a, b element) element {
 	case a.kind == erf:
 		return s.geluOfErf(a, s.number(b))
 	case b.kind != constant:
-		s.fail(errNotLinear)
-		return a
+		return element{form: s.product(s.number(a), s.number(b))}
 	default:
 		return s.derive(a, func(f form) form { return s.times(f, c) }, func(x float64) float64 { return float64(x * c) })
 	}

@@ -22,7 +22,7 @@ var errMissing = errors.New("it computes with a feature that may be missing; put
 // takesMissing has the operators whose rules follow a NaN. What others make of one may depend on the runtime.
 var takesMissing = []string{
 	"Identity", "Flatten", "Reshape", "Squeeze", "Unsqueeze", "Transpose", "Slice", "Gather", "ArrayFeatureExtractor", "Concat", "Cast",
-	"Add", "Sub", "Mul", "Div", "Neg", "Scaler", "Imputer", "LabelEncoder", "IsNaN", "IsInf", "Where", "Expand", "Tile", "Pad",
+	"Add", "Sub", "Mul", "Div", "Neg", "Log", "Sqrt", "Scaler", "Imputer", "LabelEncoder", "IsNaN", "IsInf", "Where", "Expand", "Tile", "Pad",
 	"Greater", "GreaterOrEqual", "Less", "LessOrEqual", "Equal", ensemble.ClassifierOp, ensemble.RegressorOp,
 }
 

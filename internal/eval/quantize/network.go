@@ -48,10 +48,31 @@ type unit struct {
 	bits   int     // that a Linear unit keeps, unless it is whole or a score
 	// A whole unit's sum has integer weights, which apply to its inputs' integers. Its value is an integer too.
 	whole bool
+	// A unit that copies has one term with a weight above 0, and no bias. That weight goes into its step, and is not rounded.
+	copies bool
 
-	size       float64 // that its value usually stays within
-	depth      int     // the most ReLUs and curves on the way from a feature, with its own
-	longestSum int     // the most terms in one that reads it, once the layers are known
+	size    float64 // that its value usually stays within
+	depth   int     // the most ReLUs and curves on the way from a feature, with its own
+	readers readers // once the layers are known
+}
+
+// readers describes the sums that read a unit.
+type readers struct {
+	longest   int // in terms
+	leastSize float64
+	share     float64 // the most of any one's size that comes from this unit
+}
+
+// noteReader is for a sum that the model needs.
+func (n *network) noteReader(sum form) {
+	for _, t := range sum.terms {
+		u := &n.units[t.unit]
+		r := &u.readers
+		if sum.size > 0 {
+			r.leastSize, r.share = min(cmp.Or(r.leastSize, sum.size), sum.size), max(r.share, min(float64(math.Abs(t.weight)*u.size)/sum.size, 1))
+		}
+		r.longest = max(r.longest, len(sum.terms))
+	}
 }
 
 // A form is a weighted sum of units, plus a bias. It is never changed once made.

@@ -50,6 +50,7 @@ var operators = map[string]operator{
 	"Sub":                {2, pairwise(subtract), nil},
 	"Mul":                {2, pairwise(multiply), nil},
 	"Div":                {2, pairwise(divide), nil},
+	"Pow":                {2, pairwise(power), nil},
 	"Neg":                {1, negate, nil},
 	"Scaler":             {1, scaler, nil},
 	"Imputer":            {1, imputer, nil},
@@ -66,6 +67,7 @@ var operators = map[string]operator{
 	"GlobalAveragePool": {1, reduce(mean), nil},
 	"GlobalMaxPool":     {1, reduce(maximum), nil},
 	"ReduceMean":        {2, reduce(mean), nil},
+	"ReduceProd":        {2, reduceProd, nil},
 	"ReduceSum":         {2, reduce(total), nil},
 
 	"Relu":      {1, relu, nil},
@@ -77,6 +79,8 @@ var operators = map[string]operator{
 	"Tanh":      {1, tanh, nil},
 	"Gelu":      {1, gelu, nil},
 	"Exp":       {1, exponentials, nil},
+	"Log":       {1, applying(logarithm), nil},
+	"Sqrt":      {1, applying(squareRoot), nil},
 	"Erf":       {1, errorFunction, nil},
 
 	"Greater":        {2, pairwise(compare(ensemble.Above)), nil},

@@ -230,7 +230,7 @@ func TestIntegerModelsAgreeWithTheRuntime(t *testing.T) {
 
 var unprovable = map[string]func(graph) string{
 	"the operator Exp":      func(g graph) string { return g.two(g.op("Exp", g.two(g.x))) },
-	"depends on the record": func(g graph) string { return g.op("Mul", g.x, g.x) },
+	"depends on the record": func(g graph) string { return g.op("Div", g.x, g.x) },
 	"computing with a softmax": func(g graph) string {
 		return g.op("MatMul", g.op("Softmax", g.op("MatMul", g.x, g.matrix(2, wave(6)...))), g.matrix(3, wave(6)...))
 	},

@@ -142,8 +142,16 @@ func (e *exporter) layer(l *intmodel.Layer) string {
 	return t
 }
 
-// sums keeps a wide model's filters, each as one matrix. Written out, its file would take hundreds of megabytes.
+// sums leaves out the biases. It keeps a wide model's filters, each as one matrix. Written out, its file would take hundreds of megabytes.
 func (e *exporter) sums(l *intmodel.Layer) string {
+	if l.Kind == intmodel.Product {
+		firsts, lasts := make([]int64, len(l.Units)), make([]int64, len(l.Units))
+		for j := range l.Units {
+			first, last := l.Units[j].Factors()
+			firsts[j], lasts[j] = int64(first), int64(last)
+		}
+		return e.op("Mul", e.gather(firsts, len(firsts)), e.gather(lasts, len(lasts)))
+	}
 	if !e.isWide {
 		return e.products(l.Units)
 	}
@@ -171,11 +179,16 @@ func (e *exporter) sums(l *intmodel.Layer) string {
 				matrix[i*len(f.Rows)+j] = float64(weight)
 			}
 		}
-		windows := e.Op("Gather", []string{e.values, e.integers(inputs, len(f.Windows), taps)}, onnx.Int("axis", 1))
+		windows := e.gather(inputs, len(f.Windows), taps)
 		parts = append(parts, e.op("Flatten", e.op("MatMul", windows, e.Constant(onnx.NewTensor(matrix, taps, len(f.Rows))))))
 	}
 	inOrder := e.Op("Gather", []string{e.Op("Concat", parts, onnx.Int("axis", 1)), e.integers(places, len(places))}, onnx.Int("axis", 1))
 	return e.op("Add", inOrder, e.products(own))
+}
+
+// gather returns some of the values, in a shape.
+func (e *exporter) gather(places []int64, dims ...int) string {
+	return e.Op("Gather", []string{e.values, e.integers(places, dims...)}, onnx.Int("axis", 1))
 }
 
 // products multiplies by a matrix if that would not be mostly zeros, and else gathers each unit's own inputs.
@@ -199,7 +212,7 @@ func (e *exporter) products(units []intmodel.Unit) string {
 			inputs[j*widest+i], weights[j*widest+i] = int64(input), float64(u.Weights[i])
 		}
 	}
-	gathered := e.Op("Gather", []string{e.values, e.integers(inputs, len(units), widest)}, onnx.Int("axis", 1))
+	gathered := e.gather(inputs, len(units), widest)
 	return e.sum(e.op("Mul", gathered, e.Constant(onnx.NewTensor(weights, len(units), widest))), -1)
 }
 

@@ -91,11 +91,11 @@ func TestWithoutARuntimeTheIntegerModelGivesTheBins(t *testing.T) {
 	}
 }
 
-// So it is on macOS and Windows. Squaring keeps this model from being proved, and its risks are all close together.
+// So it is on macOS and Windows. Max keeps this model from being proved, and its risks are all close together.
 func TestWithoutASandboxPythonRunsTheTrial(t *testing.T) {
 	spec, b := defaultTerms(64, "x"), onnx.NewBuilder()
 	x := b.Op("Mul", []string{b.Input("x", onnx.DataType_FLOAT, 1), b.Constant(onnx.NewTensor([]float32{0.01}))})
-	risk := b.Op("Sigmoid", []string{b.Op("Add", []string{x, b.Op("Mul", []string{x, x})})})
+	risk := b.Op("Sigmoid", []string{b.Op("Add", []string{x, b.Op("Max", []string{b.Op("Mul", []string{x, x})})})})
 	flagged := b.Op("Greater", []string{risk, b.Constant(onnx.NewTensor([]float32{0.5}))})
 	b.Output(b.Op("Cast", []string{flagged}, onnx.Int("to", int64(onnx.DataType_INT64))), onnx.DataType_INT64, 1)
 	b.Output(risk, onnx.DataType_FLOAT, 1)

@@ -67,7 +67,11 @@ func (p *program) run() {
 	for i := range p.Layers {
 		l := &p.Layers[i]
 		for j := range l.Units {
-			made[j] = p.sum(&l.Units[j])
+			if l.Kind == intmodel.Product {
+				made[j] = p.product(&l.Units[j])
+			} else {
+				made[j] = p.sum(&l.Units[j])
+			}
 			activate(l, l.Units[j].Shift, &made[j])
 		}
 		for t := range l.Trees {
@@ -86,6 +90,14 @@ func (p *program) sum(u *intmodel.Unit) (sums [lanes]int64) {
 			a, b, c, d = a+w*x[0], b+w*x[1], c+w*x[2], d+w*x[3]
 		}
 		sums[lane], sums[lane+1], sums[lane+2], sums[lane+3] = a, b, c, d
+	}
+	return sums
+}
+
+func (p *program) product(u *intmodel.Unit) (sums [lanes]int64) {
+	first, last := u.Factors()
+	for lane := range sums {
+		sums[lane] = u.Bias + p.values[first][lane]*p.values[last][lane]
 	}
 	return sums
 }

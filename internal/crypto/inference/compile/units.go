@@ -32,6 +32,8 @@ func (c *compiler) addLayer(l *intmodel.Layer) {
 			c.addStep(u)
 		case intmodel.Lookup:
 			c.addLookup(u, &l.Table)
+		case intmodel.Product:
+			c.addProduct(u)
 		}
 	}
 	if c.filtered && c.Bits <= c.maxBits {
@@ -58,6 +60,20 @@ func (c *compiler) addLinear(u *intmodel.Unit) {
 	c.Require(v.takenFrom(c.hiddenSum(u).Plus(-1, remainder), 1<<u.Shift))
 	c.then(func(r *record) {
 		sum := r.sums[at]
+		r.values[at] = sum >> u.Shift
+		r.wires[remainder], r.wires[v.number] = sum&(1<<u.Shift-1), r.values[at]-v.least
+	})
+}
+
+// addProduct is addLinear for the product of two numbers, each with its least value.
+func (c *compiler) addProduct(u *intmodel.Unit) {
+	first, last := u.Factors()
+	x, y, remainder := c.values[first], c.values[last], c.Number(u.Shift)
+	v, at := c.nextNumber()
+	sum := c.Multiply(circuit.Total(x.number), circuit.Total(y.number)).Plus(y.least, x.number).Plus(x.least, y.number)
+	c.Require(v.takenFrom(sum.Plus(x.least*y.least+u.Bias, circuit.One).Plus(-1, remainder), 1<<u.Shift))
+	c.then(func(r *record) {
+		sum := u.Bias + r.values[first]*r.values[last]
 		r.values[at] = sum >> u.Shift
 		r.wires[remainder], r.wires[v.number] = sum&(1<<u.Shift-1), r.values[at]-v.least
 	})

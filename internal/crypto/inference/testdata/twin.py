@@ -348,6 +348,8 @@ class ModelCircuit(Circuit):
         return each, above
 
     def unit(self, kind: int, unit: Any, cuts: list[int], slopes: list[int], intercepts: list[int]) -> Value:
+        if kind == 5:
+            return self.product(unit)
         (a, lo, hi), s = self.sum_of(unit), unit[3]
         if kind == 0:
             rest, y = self.number(s), self.value(lo >> s, hi >> s)
@@ -366,6 +368,15 @@ class ModelCircuit(Circuit):
             ends = [intercepts[k] + slopes[k] * t for _, k, *span in each for t in span]
             y, rise = self.value(min(ends), max(ends)), self.gate(mix(*((slopes[k], e) for e, k, _, _ in each)), above)
             self.require((1, rise), *((intercepts[k] + slopes[k] * start, e) for e, k, start, _ in each), (-1, y[0]))
+        return y
+
+    def product(self, unit: Any) -> Value:
+        inputs, _, bias, s = unit
+        (x, p, p_hi), (z, q, q_hi) = self.values[inputs[0]], self.values[inputs[-1]]
+        u, v = mix((1, x), (-p, ONE)), mix((1, z), (-q, ONE))
+        corners = [bias + a * b for a in (p, p_hi) for b in (q, q_hi)]
+        rest, y = self.number(s), self.value(min(corners) >> s, max(corners) >> s)
+        self.require((1, self.gate(u, v)), (q, u), (p, v), (p * q + bias, ONE), (-1, rest), (-(2**s), y[0]))
         return y
 
     def tree(self, nodes: list[tuple[int, int]]) -> list[Expression]:

@@ -98,7 +98,7 @@ func Draw(t *rapid.T, features []intmodel.Range, number *rapid.Generator[int64],
 	}
 	m := &intmodel.Model{Features: features}
 	for range d.upTo(maxLayers) {
-		m.Layers = append(m.Layers, d.layer(intmodel.Kind(d.upTo(int(intmodel.Forest))), 1+d.upTo(maxUnits-1), 2))
+		m.Layers = append(m.Layers, d.layer(intmodel.Kind(d.upTo(int(intmodel.Product))), 1+d.upTo(maxUnits-1), 2))
 	}
 	scores := 0
 	for range 1 + d.upTo(2) {
@@ -126,10 +126,15 @@ func (d *drawer) layer(kind intmodel.Kind, units, maxShift int) intmodel.Layer {
 	l := intmodel.Layer{Kind: kind}
 	for j := range units {
 		u := intmodel.Unit{Bias: d.list(1)[0]}
-		for input := 0; input < d.values && kind != intmodel.Forest; input++ {
+		for input := 0; input < d.values && kind != intmodel.Forest && kind != intmodel.Product; input++ {
 			if d.upTo(2) > 0 {
 				u.Inputs, u.Weights = append(u.Inputs, int32(input)), append(u.Weights, d.list(1)[0])
 			}
+		}
+		if kind == intmodel.Product {
+			x, y := d.testable[d.upTo(len(d.testable)-1)], d.testable[d.upTo(len(d.testable)-1)]
+			u.Inputs = slices.Compact([]int32{min(x, y), max(x, y)})
+			u.Weights = slices.Repeat([]int64{1}, len(u.Inputs))
 		}
 		if kind != intmodel.Forest && kind != intmodel.Step {
 			u.Shift = d.upTo(maxShift)
@@ -189,6 +194,8 @@ func Values(m *intmodel.Model, record []int32) (values []int64) {
 				t = max(t, 0)
 			case intmodel.Step:
 				t = min(max(t, 0), 1)
+			case intmodel.Product:
+				t = (u.Bias + values[u.Inputs[0]]*values[u.Inputs[len(u.Inputs)-1]]) >> u.Shift
 			case intmodel.Lookup:
 				k, _ := slices.BinarySearch(l.Table.Cuts, t)
 				t = l.Table.Intercepts[k] + l.Table.Slopes[k]*t

@@ -25,8 +25,6 @@ func DeriveOpenings(key *Key, context []byte, counts []uint64, seed *[32]byte) [
 	openings := make([]Opening, len(counts))
 	for j, r := range t.Challenges("r", len(counts)) {
 		openings[j] = Opening{counts[j], r}
-		// A TRIAL OF COST, WHICH HIDES NOTHING: four ciphertexts share r under one key, where they need four.
-		openings[j].Randomness = openings[j&^3].Randomness
 	}
 	return openings
 }

@@ -80,3 +80,7 @@ All four now need fewer points in a report. Sharing randomness under four keys w
 
 `standing.json` invites 3,000 teams to each of 30 challenges. With one entry for each, and a tenth of its records, that took 121 s under a load of 150. With lists of 24 it took 91 s under a load of 250.
 Those are single runs. Lists of 128 hung, because the read that confirms them passed the limit of 1 KiB on a request.
+
+## Three members at fault, at the peak
+
+The question for the target's machines: what do the other nine spend on the faults themselves, and what else makes the slowest of them fall behind?

@@ -53,7 +53,7 @@ func (e *exchange) newDispersal() *dispersal {
 }
 
 // noteNamed follows the sending of the coded report to one member.
-func (d *dispersal) noteNamed() {
+func (d *dispersal) noteNamed(*route) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.named++

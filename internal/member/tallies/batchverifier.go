@@ -2,6 +2,7 @@ package tallies
 
 import (
 	"context"
+	"errors"
 	"runtime"
 	"slices"
 	"sync"
@@ -23,6 +24,8 @@ const (
 	smallBatch = 8
 	// batchLinger is long enough to gather a few when scores come one by one.
 	batchLinger = 35 * time.Millisecond
+	// Checking is behind once a batch has waited longestWait for a core, and for behindFor after that.
+	longestWait, behindFor = 200 * time.Millisecond, 3 * time.Second
 )
 
 // batchVerifier verifies reports' proofs in batches, on every core, away from consensus.
@@ -35,13 +38,14 @@ type batchVerifier struct {
 	mu      sync.Mutex
 	byTally map[uint64]*gathering
 	due     []*gathering // in the order in which they fell due
+	lateAt  time.Time    // when a batch that had waited too long was last taken
 }
 
 // A gathering is the checks of one tally that no core has begun. It is under the batch verifier's lock.
 type gathering struct {
 	tally  uint64
 	checks []*check
-	dueAt  time.Time
+	dueAt  time.Time   // when it will fall due, or did
 	timer  *time.Timer // for that time, or nil
 	isDue  bool
 }
@@ -51,9 +55,10 @@ type check struct {
 	key       *tally.Key
 	sent      tally.SentReport
 	inference *proving.Sent
-	tally     uint64        // with whose others it waits; 0 if any others will do
-	linger    time.Duration // how long it can wait for them
-	putsOff   bool          // its remainder is left to the caller
+	tally     uint64          // with whose others it waits; 0 if any others will do
+	linger    time.Duration   // how long it can wait for them
+	putsOff   bool            // its remainder is left to the caller
+	moot      <-chan struct{} // if this is closed before a core begins it, it ends with errMoot; may be nil
 	done      chan struct{}
 
 	report    *tally.Report
@@ -68,18 +73,40 @@ func newBatchVerifier(load *load, cores int, verify func([]*check)) *batchVerifi
 	return &batchVerifier{load: load, cores: cores, verify: verify, wake: make(chan struct{}, 1), byTally: map[uint64]*gathering{}}
 }
 
+var errMoot = errors.New("this check is no longer needed")
+
 func (c *batchVerifier) check(ctx context.Context, job *check) (*tally.Report, error) {
 	job.done = make(chan struct{})
 	g := c.join(job)
-	select {
-	case <-job.done:
-		return job.report, job.err
-	case <-ctx.Done():
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		g.checks = slices.DeleteFunc(g.checks, func(other *check) bool { return other == job })
-		return nil, ctx.Err()
+	for moot := job.moot; ; moot = nil {
+		select {
+		case <-job.done:
+			return job.report, job.err
+		case <-moot:
+			if c.withdraw(g, job) {
+				return nil, errMoot
+			}
+		case <-ctx.Done():
+			c.withdraw(g, job)
+			return nil, ctx.Err()
+		}
 	}
+}
+
+// withdraw reports whether no core had begun a check. None then will.
+func (c *batchVerifier) withdraw(g *gathering, job *check) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	waiting := len(g.checks)
+	g.checks = slices.DeleteFunc(g.checks, func(other *check) bool { return other == job })
+	return len(g.checks) < waiting
+}
+
+// isBehind reports whether checks have lately had to wait for a core.
+func (c *batchVerifier) isBehind() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return time.Since(c.lateAt) < behindFor
 }
 
 // join adds a check to its tally's gathering, which falls due when the least patient of its checks does.
@@ -117,7 +144,7 @@ func (c *batchVerifier) fallDue(g *gathering) {
 		g.timer.Stop()
 	}
 	if !g.isDue {
-		g.isDue, c.due = true, append(c.due, g)
+		g.isDue, g.dueAt, c.due = true, time.Now(), append(c.due, g)
 		wait.Nudge(c.wake)
 	}
 }
@@ -128,6 +155,9 @@ func (c *batchVerifier) take() (batch []*check) {
 	defer c.mu.Unlock()
 	for len(c.due) > 0 && len(batch) < smallBatch {
 		g := c.due[0]
+		if time.Since(g.dueAt) > longestWait {
+			c.lateAt = time.Now()
+		}
 		n := min(len(g.checks), maxBatch-len(batch))
 		batch = append(batch, g.checks[:n]...)
 		g.checks, c.due = slices.Delete(g.checks, 0, n), slices.Delete(c.due, 0, 1)

@@ -57,3 +57,47 @@ func TestChecksGatherByTally(t *testing.T) {
 		}
 	})
 }
+
+func TestAMootCheckEndsOnlyIfNoCoreHasBegunIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newBatchVerifier(new(load), 1, nil)
+		moot, verdicts := make(chan struct{}), make(chan error, 2)
+		ask := func() {
+			_, err := c.check(t.Context(), &check{tally: 1, moot: moot})
+			verdicts <- err
+		}
+		go ask()
+		synctest.Wait()
+		begun := c.take()[0]
+		go ask()
+		synctest.Wait()
+		close(moot)
+		synctest.Wait()
+		if len(verdicts) != 1 || <-verdicts != errMoot || len(c.take()) > 0 {
+			t.Fatal("only the check that waited should have ended")
+		}
+		begun.err = falseProof{}
+		close(begun.done)
+		if err := <-verdicts; err != (falseProof{}) {
+			t.Fatal("the check that had begun lost its verdict")
+		}
+	})
+}
+
+func TestCheckingIsBehindForAWhileAfterABatchHasWaited(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newBatchVerifier(new(load), 1, nil)
+		for _, step := range []struct {
+			waited, since time.Duration
+			want          bool
+		}{{longestWait / 2, 0, false}, {2 * longestWait, 0, true}, {2 * longestWait, behindFor, false}} {
+			c.join(&check{tally: 1, linger: time.Second})
+			time.Sleep(time.Second + step.waited)
+			c.take()
+			time.Sleep(step.since)
+			if c.isBehind() != step.want {
+				t.Errorf("%+v does not hold", step)
+			}
+		}
+	})
+}

@@ -76,6 +76,7 @@ func (w *Worker) startDecrypters(v *ledger.View, agenda *wire.Agenda) error {
 			return err
 		}
 		d.decrypting = true
+		d.sealed.Set(t)
 		go w.decrypt(d, t)
 	}
 	return nil

@@ -228,7 +228,11 @@ func (w *Worker) unaccumulate(ctx context.Context, d *tallyState, seat uint32, h
 	if !d.settled(seat, hash) {
 		return nil // it has proved false. Otherwise it is on the disk now
 	}
-	_, report, err := w.recheck(ctx, d.tallyRef, seat, hash)
+	a, err := w.reread(ctx, d.tallyRef, seat, hash)
+	if err != nil {
+		return err
+	}
+	report, err := w.checkRow(ctx, a) // only for its points
 	if err != nil {
 		return err
 	}
@@ -243,21 +247,27 @@ func (w *Worker) unaccumulate(ctx context.Context, d *tallyState, seat uint32, h
 
 // recheck finds a report by its hash, and checks it as that of this seat and tally.
 func (w *Worker) recheck(ctx context.Context, t tallyRef, seat uint32, hash blobs.Hash) (*arrival, *tally.Report, error) {
-	blob, err := w.Blobs.Find(ctx, blobs.Evidence(t.id, hash[:]))
+	a, err := w.reread(ctx, t, seat, hash)
 	if err != nil {
-		return nil, nil, err
-	}
-	a, err := w.identify(ctx, blob)
-	if err != nil {
-		return nil, nil, err
-	}
-	if a.form.Tally.Number != t.number || a.seat() != seat {
-		return nil, nil, errors.New("the ledger names a report from another seat or tally")
-	}
-	if err := w.authenticate(a); err != nil {
 		return nil, nil, err
 	}
 	a.mayRepeat = true
 	report, err := w.checkReport(ctx, a)
 	return a, report, err
+}
+
+// reread is recheck without the proofs.
+func (w *Worker) reread(ctx context.Context, t tallyRef, seat uint32, hash blobs.Hash) (*arrival, error) {
+	blob, err := w.Blobs.Find(ctx, blobs.Evidence(t.id, hash[:]))
+	if err != nil {
+		return nil, err
+	}
+	a, err := w.identify(ctx, blob)
+	if err != nil {
+		return nil, err
+	}
+	if a.form.Tally.Number != t.number || a.seat() != seat {
+		return nil, errors.New("the ledger names a report from another seat or tally")
+	}
+	return a, w.authenticate(a)
 }

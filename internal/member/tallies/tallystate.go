@@ -36,6 +36,8 @@ type tallyState struct {
 	needed  context.Context
 	publish context.CancelFunc
 	changed chan struct{} // nudged for each share
+	// sealed is set once, to the tally as its seal left it.
+	sealed wait.Latest[*wire.Tally]
 
 	summing sync.Mutex // held by withSum
 	shelf   *shelf     // nil for a state that lasts only as long as one sum

@@ -1,6 +1,9 @@
 package tallies
 
-import "time"
+import (
+	"context"
+	"time"
+)
 
 // MakeBusy puts a worker in the state that a rush of proofs of inference does.
 func (w *Worker) MakeBusy() { w.load.checked(24*time.Hour, 24*time.Hour) }
@@ -10,4 +13,31 @@ func (w *Worker) PutInDebt(key []byte) {
 	for range 720 {
 		w.limits.badInferences.Charge(string(key))
 	}
+}
+
+// RunRowVerifier is RunVerifiers for a member that never finds a core for proofs of inference.
+func (w *Worker) RunRowVerifier(ctx context.Context) { w.batchVerifier.run(ctx) }
+
+// WaitingInferences returns how many proofs of inference wait for a core.
+func (w *Worker) WaitingInferences() (n int) {
+	c := w.inference.batchVerifier
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, g := range c.byTally {
+		n += len(g.checks)
+	}
+	return n
+}
+
+// HasVouchedForAReport goes by what the worker sent, since the ledger keeps no vouch that comes after the seal.
+func (w *Worker) HasVouchedForAReport(number uint64) bool {
+	d := w.tallyStates.find(number)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, held := range d.reports {
+		if held.batchHandle != nil {
+			return true
+		}
+	}
+	return false
 }

@@ -28,6 +28,12 @@ type provingRig struct {
 }
 
 func newProvingRig(t *testing.T) provingRig {
+	r := stoppedProvingRig(t)
+	r.start()
+	return r
+}
+
+func stoppedProvingRig(t *testing.T) provingRig {
 	t.Parallel()
 	const records = 10
 	c := lt.New(4)
@@ -60,7 +66,6 @@ func newProvingRig(t *testing.T) provingRig {
 	r.Hold(request.Model)
 	c.Accept(c.Vouches([]uint32{1, 2, 3}, &wire.Vouch{Offers: []*wire.OfferRef{{Submission: request.Submission, Proof: admitted.Due()}}, ClockMs: c.At.TimeMs})...)
 	r.CatchUp()
-	r.start()
 	return r
 }
 
@@ -227,4 +232,25 @@ func TestALargeShareIsKeptOnlyOnceItsTallyIsSealed(t *testing.T) {
 	r.sealWithout(number)
 	r.CatchUp()
 	r.decryptWith(number, 1, 2)
+}
+
+func TestAMemberThatIsBehindSharesWithoutTheChecksThatASealHasMadeMoot(t *testing.T) {
+	r := stoppedProvingRig(t)
+	r.Go(r.RunRowVerifier, r.Worker.Run)
+	vouch, verdicts := new(wire.Vouch), make(chan error, hospitals)
+	for seat := range uint32(hospitals) {
+		report := r.proved(seat, true)
+		vouch.Reports = append(vouch.Reports, r.Keep(r.number, seat, report))
+		go func() { verdicts <- r.deliver(seat, report) }()
+	}
+	r.Await("the reports to wait for a core", func() bool { return r.WaitingInferences() == hospitals })
+	r.Consortium.Accept(r.Vouches([]uint32{1, 2, 3}, vouch)...)
+	r.CatchUp()
+	r.decryptWith(r.number, 1, 2)
+	for range hospitals {
+		lt.Must(0, <-verdicts)
+	}
+	if r.HasVouchedForAReport(r.number) {
+		t.Error("it vouched for a report whose proof of inference it had not checked")
+	}
 }

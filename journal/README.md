@@ -168,3 +168,4 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [a-short-manual](2027-01-08-a-short-manual.md) | what was cut from the documents, and the one numbering of promises, with the old B and D ids |
 | [a-patient-withdraws](2027-01-08-a-patient-withdraws.md) | bounded adjustments in each report, what subtraction shows, and why a row cannot be erased |
 | [requests-to-join](2027-01-08-requests-to-join.md) | why hospitals' and organisers' requests wait off the ledger, and the count of commands |
+| [rehearsed-refusals](2027-01-08-rehearsed-refusals.md) | which hospitals would refuse a challenge, and the search for coarser scales |

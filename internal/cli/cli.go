@@ -31,6 +31,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyboard/tallyboard/internal/client"
+	"github.com/tallyboard/tallyboard/internal/host/progress"
 	"github.com/tallyboard/tallyboard/internal/protocol/version"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -185,6 +186,9 @@ func (a *App) prepare(cmd *cobra.Command, args []string) error {
 		return err
 	}
 	a.Ran = !cmd.HasSubCommands() || len(args) > 0
+	if !a.JSON && cmd.Flags().Lookup("verbose") == nil { // a node has its log
+		cmd.SetContext(progress.Watch(cmd.Context(), func(line string) { a.Note("%s", line) }))
+	}
 	return nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/host/progress"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -30,6 +31,7 @@ func FetchTrust(ctx context.Context, code *invitation.Code, routes link.Routes) 
 		defer l.CloseIdleConnections()
 		links[address] = l
 	}
+	defer progress.Begin(ctx, "fetching the trust file from the code's members", 0).End()
 	var trouble error
 	for failures := 0; ; failures++ {
 		genesis, err := link.Hedge(ctx, code.Addresses, readDelay, func(ctx context.Context, address string) (*wire.Genesis, error) {

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/host/progress"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -122,6 +123,8 @@ func (c *Client) leaveWithAll(ctx context.Context, sent *wire.AskRequest, enough
 	defer cancel()
 	members := c.present().members
 	began, verdicts, answered := time.Now(), make([]error, len(members)), make(chan struct{}, len(members))
+	sending := progress.Begin(ctx, "sending the request to the members", 0)
+	defer sending.End()
 	var calls sync.WaitGroup
 	for place, m := range members {
 		calls.Go(func() {

@@ -16,6 +16,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/hospital/site"
 	"github.com/tallyboard/tallyboard/internal/hospital/worker"
+	"github.com/tallyboard/tallyboard/internal/host/progress"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -48,6 +49,7 @@ func Audit(ctx context.Context, cfg *settings.Config, submissionID []byte) (*Fin
 		return nil, err
 	}
 	defer r.close()
+	defer progress.Begin(ctx, "running the model again", 0).End()
 	form, err := r.readForm(ctx, submissionID)
 	if err != nil {
 		return nil, err

@@ -3,8 +3,10 @@ package hospital
 import (
 	"context"
 
+	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/hospital/enrolment"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // Other areas use a hospital through this package alone.
@@ -40,4 +42,9 @@ func Assess(ctx context.Context, cfg *Config) ([]*Exposure, error) { return enro
 // Withdraw is [enrolment.Withdraw].
 func Withdraw(ctx context.Context, cfg *Config, ids []string) ([]Withdrawal, error) {
 	return enrolment.Withdraw(ctx, cfg, ids)
+}
+
+// Foresee is [enrolment.Foresee].
+func Foresee(ctx context.Context, spec *wire.ChallengeSpec, sample *records.Set, joined Challenge) (*enrolment.Foresight, error) {
+	return enrolment.Foresee(ctx, spec, sample, joined)
 }

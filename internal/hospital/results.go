@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
+	"github.com/tallyboard/tallyboard/internal/host/progress"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
@@ -34,11 +35,14 @@ func OwnResults(ctx context.Context, cfg *settings.Config, submissionIDs [][]byt
 	}
 	defer r.close()
 	results := make([]*OwnResult, len(submissionIDs))
+	running := progress.Begin(ctx, "running models", len(submissionIDs))
+	defer running.End()
 	for i, id := range submissionIDs {
 		results[i], err = r.ownResult(ctx, id)
 		if err != nil {
 			return nil, err
 		}
+		running.Add(1)
 	}
 	return results, nil
 }

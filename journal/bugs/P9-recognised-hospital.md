@@ -15,6 +15,8 @@ moves the score by that hospital's result. Noise that hid a whole hospital would
 None is possible. But a hospital used to enrol such records with only a warning. It now refuses, unless `allow_recognisable_records` is set, and also waits while it cannot fetch the sample.
 The check is a simple classifier. It can miss a difference, and needs the challenge to have a sample. The privacy officer's page has the argument.
 
+A rehearsal now says which hospitals would refuse, and which coarser scales would cure that: see [the journal](../2027-01-08-rehearsed-refusals.md).
+
 ## Tests
 `e2e.TestAModelThatRecognisesAHospitalCannotReadItsAccuracy` is expected to fail. `e2e.TestAHospitalIsToldItsExposureAndKeepsToItsLimits` covers the refusal.
 

@@ -33,7 +33,8 @@ For a challenge of your own, give its file and a folder with a .csv, .parquet or
 or a folder of images.
 Training sets go in its subfolder "training", and the test sets of a final in "final", under the same names.
 Hospitals here enrol any records, even with no ids or no public sample, and join any training job. They allow any
-privacy budget, exact counts and unproved models where the challenge asks for them. Real ones refuse those by default.`,
+privacy budget, exact counts and unproved models where the challenge asks for them. Real ones refuse those by default,
+so it first says which would, and why, and which coarser scales would hide them among the sample. --check stops there.`,
 		Args: cobra.NoArgs,
 	}
 	var dir string
@@ -48,16 +49,21 @@ privacy budget, exact counts and unproved models where the challenge asks for th
 	flags.IntVar(&sizes.Records, "records", 2000, "how many synthetic records a hospital has, on average")
 	flags.StringVar(&challengeFile, "challenge-file", "", "a challenge's `FILE`, in place of the synthetic ones")
 	flags.StringVar(&recordsFolder, "records-dir", "", "the `FOLDER` of that challenge's test sets, each named for its hospital")
+	onlyCheck := flags.Bool("check", false, "only say which of those hospitals would refuse to enrol, and start nothing")
 	cmd.MarkFlagsRequiredTogether("challenge-file", "records-dir")
 	cmd.MarkFlagsMutuallyExclusive("challenge-file", "hospitals")
 	cmd.MarkFlagsMutuallyExclusive("challenge-file", "records")
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if *onlyCheck {
+			return a.checkRehearsal(cmd.Context(), challengeFile, recordsFolder)
+		}
 		binary, err := a.FrontProgram()
 		if err != nil {
 			return err
 		}
 		var c *local.Consortium
+		var refusals *local.Refusals
 		switch {
 		case local.LaidOut(dir):
 			if slices.ContainsFunc([]string{"members", "threshold", "teams", "hospitals", "records", "challenge-file"}, flags.Changed) {
@@ -65,7 +71,7 @@ privacy budget, exact counts and unproved models where the challenge asks for th
 			}
 			c, err = local.Load(dir, binary)
 		case challengeFile != "":
-			c, err = local.LayOutOwn(dir, binary, sizes, challengeFile, recordsFolder)
+			c, refusals, err = layOutRehearsal(cmd.Context(), dir, binary, sizes, challengeFile, recordsFolder)
 		default:
 			c, err = local.LayOutSample(dir, binary, sizes)
 		}
@@ -73,12 +79,12 @@ privacy budget, exact counts and unproved models where the challenge asks for th
 			return err
 		}
 		defer c.Close()
-		return a.keepUp(cmd.Context(), c)
+		return a.keepUp(cmd.Context(), c, refusals)
 	}
 	return cmd
 }
 
-func (a *app) keepUp(ctx context.Context, c *local.Consortium) error {
+func (a *app) keepUp(ctx context.Context, c *local.Consortium, refusals *local.Refusals) error {
 	a.WarnOfWeakness(len(c.Members))
 	pages, err := c.ServePages()
 	if err != nil {
@@ -92,7 +98,7 @@ func (a *app) keepUp(ctx context.Context, c *local.Consortium) error {
 		return err
 	}
 	running := runningOf(c)
-	running.Pages = pages
+	running.Pages, running.Refusals = pages, refusals
 	if err := a.Print(running, running.write); err != nil {
 		return err
 	}
@@ -117,6 +123,8 @@ type running struct {
 	Challenges []sampleFiles `json:"challenges"`
 	Members    []process     `json:"members"`
 	Hospitals  []process     `json:"hospitals"`
+	// Refusals is set for a new rehearsal.
+	Refusals *local.Refusals `json:"refusals,omitempty"`
 }
 
 type sampleFiles struct {
@@ -159,6 +167,10 @@ func (r *running) write(w io.Writer) {
 	model, sample := "MODEL.onnx", ""
 	if len(first.Models) > 0 {
 		model, sample = inside(first.Models[0]), " --sample "+inside(first.Sample)
+	}
+	if r.Refusals != nil {
+		writeRefusals(w, r.Refusals)
+		fmt.Fprintln(w)
 	}
 	fmt.Fprintf(w, "%d members and %d hospitals are running from %s.\n", len(r.Members), len(r.Hospitals), r.Dir)
 	fmt.Fprintf(w, "Open %s in a browser to watch the board. In another terminal, try:\n\n", r.Pages[0])

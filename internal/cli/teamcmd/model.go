@@ -17,7 +17,6 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/cli"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
-	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/eval/trial"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -69,7 +68,7 @@ The model does not leave this machine, and no quota is used.`,
 		if err != nil {
 			return err
 		}
-		m, err := prepare.Convert(spec, file)
+		m, err := convert(cmd.Context(), spec, file)
 		if err != nil {
 			return wire.Refuse(wire.Reason_REASON_BAD_MODEL, "%s would be refused: %v", args[0], err)
 		}

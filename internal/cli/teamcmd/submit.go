@@ -15,6 +15,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/eval/stepmodel"
 	"github.com/tallyboard/tallyboard/internal/host/durable"
+	"github.com/tallyboard/tallyboard/internal/host/progress"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -71,7 +72,9 @@ That is saved beside the receipt, as CHALLENGE-NUMBER.model. Keep the two togeth
 			ctx, cancel = remote.LimitUpload(cmd.Context(), len(model), c.LastProgress)
 			defer cancel()
 		}
+		sending := progress.Begin(ctx, "sending the model, until a quorum has saved it", 0)
 		status, err := c.Send(ctx, c.Key, challenge, model, bins, title)
+		sending.End()
 		if err != nil && ctx.Err() != nil {
 			return fmt.Errorf("%w\nThe submission may yet be saved. Send it again to find out; it counts only once", err)
 		}

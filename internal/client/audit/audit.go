@@ -18,6 +18,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
+	longwork "github.com/tallyboard/tallyboard/internal/host/progress"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -153,9 +154,12 @@ func (a *auditor) replay(ctx context.Context, signed *wire.Checkpoint) (Check, e
 	if signed.Height < from {
 		return Check{}, fmt.Errorf("the members are at height %d, and an earlier audit saw %d; %s", signed.Height, from, otherHistory)
 	}
+	replaying := longwork.Begin(ctx, "replaying blocks", int(signed.Height-from))
+	defer replaying.End()
 	var broken error // after which the record may have half a block
 	err := a.Client.BlocksWithin(ctx, a.limit, a.at, signed, func(block *wire.Block) error {
 		entries += len(block.Entries)
+		replaying.Add(1)
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}

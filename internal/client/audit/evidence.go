@@ -14,6 +14,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	longwork "github.com/tallyboard/tallyboard/internal/host/progress"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -26,11 +27,14 @@ const maxFetches = 8
 // each runs a check of evidence n times, a few at once, and adds its errors to the findings in order.
 func (a *auditor) each(ctx context.Context, c *Check, n int, check func(ctx context.Context, i int) error) {
 	errs := make([]error, n)
+	checking := longwork.Begin(ctx, "checking "+c.Name, n)
+	defer checking.End()
 	var group errgroup.Group
 	group.SetLimit(min(runtime.GOMAXPROCS(0), maxFetches))
 	for i := 0; i < n && ctx.Err() == nil; i++ {
 		group.Go(func() error {
 			errs[i] = a.insist(ctx, a.limit, func(ctx context.Context) error { return check(ctx, i) })
+			checking.Add(1)
 			return nil
 		})
 	}

@@ -5,6 +5,9 @@ import (
 	"maps"
 	"math"
 	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/ledger/scale"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 const (
@@ -35,13 +38,11 @@ type Difference struct {
 // It sees each value's quantile, whether that is missing, and whether it is a whole number. So it finds other
 // units, ranges and rounding, and stand-ins for a test that is not run. It misses what only columns together show.
 // Of large images and signals it sees only the mean, the least and the greatest value.
+// If a has scales, it sees both sets as a model would, rounded to those.
 func Distinguish(a, b *Set) *Difference {
-	if a.Stored != nil && b.Stored != nil {
-		a, b = a.Stored.summary, b.Stored.summary
-	}
+	a, b = Compared(a), Compared(b)
 	names := a.Schema.Features
-	most := min(mostCompared, mostValues/len(names))
-	rows := [2][][]float32{spread(a, most), spread(b, most)}
+	rows := [2][][]float32{rounded(a, a.Schema.Scales), rounded(b, a.Schema.Scales)}
 	if min(len(rows[0]), len(rows[1])) < fewestCompared {
 		return nil
 	}
@@ -89,13 +90,29 @@ func marksAPart(evidence [2][]float64) bool {
 	return shares[0] >= max(tellingPart, rarerBy*shares[1]) && shares[0]*float64(fewest) >= fewestInPart
 }
 
-// spread returns at most so many rows, from all through the set.
-func spread(s *Set, most int) (rows [][]float32) {
-	n := min(s.Len(), most)
-	for i := range n {
-		rows = append(rows, slices.Clone(s.Row(i*s.Len()/n))) // each is read once for every column, and the set may be on disk
+// Compared returns a copy of all that [Distinguish] reads of a set, which gives the same answers: some of its rows, from all through it.
+func Compared(s *Set) *Set {
+	if s.Stored != nil {
+		s = s.Stored.summary
 	}
-	return rows
+	part := &Set{Schema: Schema{Features: s.Schema.Features, Scales: s.Schema.Scales}}
+	n := min(s.Len(), mostCompared, mostValues/len(s.Schema.Features))
+	for i := range n {
+		part.Features = append(part.Features, s.Row(i*s.Len()/n)...)
+	}
+	return part
+}
+
+// rounded returns the rows of a set that it may change.
+func rounded(s *Set, scales []*wire.Scale) [][]float32 {
+	for i := 0; len(scales) == len(s.Schema.Features) && i < len(s.Features); i++ {
+		if own := scales[i%len(scales)]; own != nil {
+			if n, inside := scale.Round(own, s.Features[i]); inside {
+				s.Features[i] = float32(scale.Value(own, n))
+			}
+		}
+	}
+	return slices.Collect(slices.Chunk(s.Features, len(s.Schema.Features)))
 }
 
 // evidenceOf learns one column from the even rows, and returns each odd row's log-odds of being in the first set.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
@@ -81,12 +82,7 @@ func (r *registrar) exposure(ctx context.Context, st *standing, all []*standing)
 	}
 	sample, err := r.publicSample(ctx, spec)
 	if err == nil && sample != nil {
-		done := st.set.Read()
-		e.FromSample = records.Distinguish(st.set.Records, sample)
-		done()
-		if d := e.FromSample; d != nil && !d.Telling && sample.Len() < fewestInSample {
-			e.FromSample = nil
-		}
+		e.FromSample = differenceOf(st.set, sample)
 	}
 	e.describeFeatures(err)
 	e.refusal = allowFeatures(st.Limits, e.FromSample, err)
@@ -96,6 +92,15 @@ func (r *registrar) exposure(ctx context.Context, st *standing, all []*standing)
 		e.say(true, "the challenge has a final, and the settings list no final_records, which cannot be added once it has opened")
 	}
 	return e, nil
+}
+
+// differenceOf returns nil if there are too few records to say.
+func differenceOf(set *recordset.Set, sample *records.Set) *records.Difference {
+	defer set.Read()()
+	if d := records.Distinguish(set.Records, sample); d != nil && (d.Telling || sample.Len() >= fewestInSample) {
+		return d
+	}
+	return nil
 }
 
 // allowFeatures refuses a set that stands out from the public sample, or that cannot be compared with one.
@@ -125,13 +130,16 @@ func (e *Exposure) describeFeatures(trouble error) {
 	case !d.Telling:
 		e.say(false, "a simple classifier does not tell the features from the public sample's (AUROC %.2f)", d.AUROC)
 	default:
-		columns := "many columns together"
-		if len(d.Columns) > 0 {
-			columns = strings.Join(d.Columns[:min(len(d.Columns), 8)], ", ")
-		}
-		e.say(true, "the features can be told from the public sample's (AUROC %.2f), by %s; %s. Check those columns' units, rounding and stand-ins for missing values",
-			d.AUROC, columns, risk)
+		e.say(true, "%s; %s. Check those columns' units, rounding and stand-ins for missing values", describeDifference(d), risk)
 	}
+}
+
+func describeDifference(d *records.Difference) string {
+	columns := "many columns together"
+	if len(d.Columns) > 0 {
+		columns = strings.Join(d.Columns[:min(len(d.Columns), 8)], ", ")
+	}
+	return fmt.Sprintf("the features can be told from the public sample's (AUROC %.2f), by %s", d.AUROC, columns)
 }
 
 // describeLookAlikes warns of patients who seem to be in another set too, even if the operator has allowed that.

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/host/progress"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -68,6 +69,7 @@ func (r *registrar) read(ctx context.Context, readings []*reading) {
 			if next.err != nil {
 				return
 			}
+			defer progress.Begin(ctx, "reading and committing to "+st.Path, 0).End()
 			next.file.set, next.err = r.loader.WithIDColumn(st.Limits.IDColumn).LoadEnrolled(ctx, st.Path, st.Panel, next.spec, next.committed)
 			if _, inRow := errors.AsType[*records.RowError](next.err); inRow && ledger.HasLargeRecords(next.spec) {
 				next.file.fault = next.err

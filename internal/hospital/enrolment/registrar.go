@@ -11,6 +11,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/hospital/site"
+	"github.com/tallyboard/tallyboard/internal/host/progress"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -69,6 +70,8 @@ func (r *registrar) settle(ctx context.Context, listed []settings.Listing, seen 
 	clear(r.unjoined)
 	// Enrolments go in one at a time, each judged against a ledger that has the one before.
 	tried := map[string]error{}
+	var enrolling *progress.Task
+	defer func() { enrolling.End() }()
 	for first := true; ; first = false {
 		standings, err := r.survey(ctx, listed, first)
 		// Large images take a while to read, and the hospital reports on its other challenges meanwhile.
@@ -84,7 +87,12 @@ func (r *registrar) settle(ctx context.Context, listed []settings.Listing, seen 
 		if next == nil {
 			return standings, nil
 		}
+		if enrolling == nil {
+			due := slices.DeleteFunc(slices.Clone(standings), func(st *standing) bool { return st.problem != errUnenrolled && st.problem != errFinalFirst })
+			enrolling = progress.Begin(ctx, "enrolling sets", len(due))
+		}
 		tried[next.Panel] = r.enrol(ctx, next, standings)
+		enrolling.Add(1)
 	}
 }
 

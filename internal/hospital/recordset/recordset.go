@@ -232,6 +232,11 @@ func explainThin(err error, spec *wire.ChallengeSpec) error {
 		spec.MinSubgroupRecords, ledger.SubgroupNames(spec)[thin.Subgroup])
 }
 
+// AsEnrolled returns as much of an enrolment as [Set.Matches] reads.
+func (s *Set) AsEnrolled() *wire.Enrolment {
+	return &wire.Enrolment{Commitment: s.Commitment, FeatureCommitments: s.featuresHash}
+}
+
 // Matches reports whether these are the records that were enrolled. Either may be nil.
 func (s *Set) Matches(e *wire.Enrolment) bool {
 	return s != nil && e != nil && bytes.Equal(s.Commitment, e.Commitment) &&

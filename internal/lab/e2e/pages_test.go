@@ -198,6 +198,9 @@ func (v *visitor) useAPhone() {
 	v.Await("#score-2", "Inference not proved")
 	v.open("/teams/team-1")
 	v.Await("#submission-2", "Inference not proved")
+	v.open("/challenges/mortality/about")
+	v.Await("#model", "One float32 input of shape [N, ")
+	v.want(`[...document.querySelectorAll("pre")].every(block => block.scrollWidth <= block.clientWidth)`)
 	for _, path := range strings.Fields("/ /challenges/mortality /challenges/mortality/about /submissions/1 /teams /teams/team-1 /jobs /consortium /verify") {
 		v.open(path)
 		v.want(fmt.Sprintf(`location.pathname === %q && !document.querySelector(".problem") && document.documentElement.scrollWidth <= 320`, path))

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/lab/local"
 )
 
 // withWithdrawals lets three patients withdraw at each hospital, and gives the first enough records for that.
@@ -96,4 +97,30 @@ func TestAWithdrawnPatientIsEnrolledInNoNewChallenge(t *testing.T) {
 	ok(t, later.sets[0].Save(path))
 	c.editSettings(n, func(cfg *hospital.Config) { cfg.AddTraining("sepsis", hospital.Training{Records: path}) })
 	c.fail("has 1 patients who have withdrawn, the first in row 8", "hospital", "enrol", "--config", n.Config())
+}
+
+// A score that was under way may have the patient or not. Either way it is exactly the others' counts with their noise, and none waits for ever.
+func TestPatientsWithdrawWhileScoresAreUnderWayAndNodesDie(t *testing.T) {
+	k := newTask("sepsis", 5).withDefaults().withWithdrawals()
+	c := start(t, setup{tasks: []*task{k}})
+	n := c.Hospitals[0]
+	for round, victim := range []*local.Node{c.Members[1], n, c.Hospitals[2]} {
+		id := fmt.Sprint(700 + round)
+		underWay := c.submitAll(k.linears(20*round, 12)...)
+		victim.Kill()
+		c.succeed("sepsis", "hospital", "withdraw", id, "--config", n.Config())
+		later := c.submitAll(k.linears(20*round+12, 3)...)
+		c.restart(victim)
+		withPatient := func(s submission) bool {
+			r, err := c.Client.Wait(c.ctx, s.id, nil)
+			ok(t, err)
+			want := c.withTheirNoise(r.Score, func(h int) []uint64 { return slices.Concat(s.model.histogram(h)...) })
+			return slices.Equal(slices.Concat(r.Score.Signed.Histogram...), want)
+		}
+		without := slices.DeleteFunc(underWay, withPatient)
+		t.Logf("%d of 12 scores under way left the patient out", len(without))
+		k.forget(0, id)
+		c.scoreOver(5, append(without, later...)...)
+	}
+	c.expect("keep to the privacy budget", "audit")
 }

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/host/progress"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -31,11 +32,16 @@ func (c *Consortium) Enrol(ctx context.Context, hospitals ...*Node) error {
 		return !slices.Contains(admitted.Challenges, listed.Name) &&
 			slices.ContainsFunc(c.Challenges, func(spec *wire.ChallengeSpec) bool { return spec.Name == listed.Name && isLater(spec) })
 	}
-	work, ctx := errgroup.WithContext(ctx)
+	enrolling := progress.Begin(ctx, "enrolling hospitals", len(hospitals))
+	defer enrolling.End()
+	work, ctx := errgroup.WithContext(progress.Watch(ctx, nil))
 	work.SetLimit(max(fewestEnrolling, 2*runtime.GOMAXPROCS(0)))
 	for _, n := range hospitals {
 		if !n.Elsewhere {
-			work.Go(func() error { return n.enrol(ctx, isAwaited) })
+			work.Go(func() error {
+				defer enrolling.Add(1)
+				return n.enrol(ctx, isAwaited)
+			})
 		}
 	}
 	return work.Wait()

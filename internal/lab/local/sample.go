@@ -2,18 +2,12 @@ package local
 
 import (
 	"cmp"
-	"encoding/hex"
 	"errors"
-	"fmt"
-	"io/fs"
-	"math"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/jobfile"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/hospital"
@@ -160,83 +154,4 @@ func (c *Consortium) SampleJob(challenge string) string {
 		return ""
 	}
 	return path
-}
-
-// LayOutOwn lays out a consortium for one challenge file, with a hospital for each
-// .csv, .parquet or .npz file in a folder. The hospitals read the files where they are.
-// One that has a file of the same name in the subfolder "training" joins any training job with it,
-// and the subfolder "final" likewise holds the test sets of a final.
-func LayOutOwn(dir, binary string, sizes Sizes, challengeFile, recordsFolder string) (*Consortium, error) {
-	if sizes.Teams < 1 {
-		return nil, errors.New("there must be at least one team")
-	}
-	file, err := challenge.ReadFile(challengeFile)
-	if err != nil {
-		return nil, err
-	}
-	recordsFolder, err = filepath.Abs(recordsFolder)
-	if err != nil {
-		return nil, err
-	}
-	entries, err := os.ReadDir(recordsFolder)
-	if err != nil {
-		return nil, err
-	}
-	plan := Plan{Members: sizes.Members, Threshold: sizes.Threshold, Teams: Names("team", sizes.Teams)}
-	var paths []string
-	for _, entry := range entries {
-		extension := filepath.Ext(entry.Name())
-		isImages := entry.IsDir() && len(file.Shape)+len(file.Inputs) > 0 && entry.Name() != "final" && entry.Name() != "training"
-		if isImages || records.IsTable(entry.Name()) {
-			plan.Hospitals = append(plan.Hospitals, strings.TrimSuffix(entry.Name(), extension))
-			paths = append(paths, filepath.Join(recordsFolder, entry.Name()))
-		}
-	}
-	if least := max(int(file.MinHospitals), ledger.MinHospitals); len(paths) < least {
-		return nil, fmt.Errorf("a score takes %d hospitals, so %s needs that many .csv, .parquet or .npz files, or folders of images, not %d", least, recordsFolder, len(paths))
-	}
-	// The consortium's own organiser takes the place of the file's.
-	file.Organiser, file.OrganiserKey = "", hex.EncodeToString(identity.NewKey().Public())
-	// A later challenge is rehearsed alone, with the same part of the budget.
-	if file.SameRecordsAs != "" && file.Noise != nil && file.Noise.Takes != 0 {
-		file.Noise.Leaves, file.Noise.Takes = math.Round(1000-1000*file.Noise.Takes)/1000, 0
-	}
-	file.SameRecordsAs = ""
-	spec, err := file.Spec()
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", challengeFile, err)
-	}
-	// A bad row is better named before anything is laid out.
-	checked := func(hospital int, subfolder, panel string) (string, error) {
-		path := filepath.Join(recordsFolder, subfolder, filepath.Base(paths[hospital]))
-		if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
-			return "", nil
-		}
-		schema := challenge.SchemaOn(panel, spec)
-		schema.Scratch = os.TempDir()
-		set, err := records.Load(path, schema)
-		if err != nil {
-			return "", err
-		}
-		if err := set.CheckIDs(); err != nil {
-			return "", fmt.Errorf("%s: %w", path, err)
-		}
-		return path, nil
-	}
-	own := Challenge{
-		File:    file,
-		Records: func(index int, _ string) (string, error) { return checked(index, "", ledger.TestPanel(spec.Name)) },
-		Training: func(index int, _ string) (hospital.Training, error) {
-			path, err := checked(index, "training", ledger.TrainingPanel(spec.Name))
-			return generous(path), err
-		},
-	}
-	if file.HasFinal() {
-		own.FinalRecords = func(index int, _ string) (string, error) {
-			return checked(index, "final", ledger.FinalPanel(spec.Name))
-		}
-	}
-	plan.Challenges = []Challenge{own}
-	plan.ConfigureHospital = enrolAnyRecords
-	return LayOut(dir, binary, plan)
 }

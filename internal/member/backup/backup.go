@@ -24,6 +24,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/host/original"
+	"github.com/tallyboard/tallyboard/internal/host/progress"
 	"github.com/tallyboard/tallyboard/internal/member/blobs"
 	"github.com/tallyboard/tallyboard/internal/member/recovery"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
@@ -96,6 +97,8 @@ func copyFiles(ctx context.Context, from, to string, inUse bool) error {
 	if err := durable.MkdirAll(to, 0o700); err != nil {
 		return err
 	}
+	copying := progress.Begin(ctx, "copying the files in "+filepath.Base(to), len(entries))
+	defer copying.End()
 	work, working := errgroup.WithContext(ctx)
 	work.SetLimit(filesAtOnce)
 	for _, entry := range entries {
@@ -103,6 +106,7 @@ func copyFiles(ctx context.Context, from, to string, inUse bool) error {
 			continue
 		}
 		work.Go(func() error {
+			defer copying.Add(1)
 			file, err := os.Open(filepath.Join(from, entry.Name()))
 			if inUse && errors.Is(err, fs.ErrNotExist) {
 				return nil
@@ -121,6 +125,7 @@ func copyFiles(ctx context.Context, from, to string, inUse bool) error {
 
 // inspect hashes a copy's blocks and state, and reads every blob that its ledger names.
 func (s Source) inspect(ctx context.Context, draft string) (*Manifest, error) {
+	defer progress.Begin(ctx, "reading the copy back", 0).End()
 	db, err := statedb.Open(recovery.StateDir(draft))
 	if err != nil {
 		return nil, err

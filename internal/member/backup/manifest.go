@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyboard/tallyboard/internal/host/durable"
+	"github.com/tallyboard/tallyboard/internal/host/progress"
 	"github.com/tallyboard/tallyboard/internal/member/blobs"
 )
 
@@ -106,6 +107,8 @@ func hashFiles(ctx context.Context, folder string) (map[string]string, error) {
 		mu     sync.Mutex
 		hashes = map[string]string{}
 	)
+	hashing := progress.Begin(ctx, "hashing files", 0)
+	defer hashing.End()
 	work, working := errgroup.WithContext(ctx)
 	work.SetLimit(filesAtOnce)
 	err := fs.WalkDir(files, ".", func(path string, entry fs.DirEntry, err error) error {
@@ -113,6 +116,7 @@ func hashFiles(ctx context.Context, folder string) (map[string]string, error) {
 			return err
 		}
 		work.Go(func() error {
+			defer hashing.Add(1)
 			file, err := files.Open(path)
 			if err != nil {
 				return err

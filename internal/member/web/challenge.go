@@ -166,11 +166,13 @@ func (s *Site) about(v *visit, c *summary) (*response, error) {
 	c.Tab = "about"
 	data := struct {
 		*summary
-		Shown        []string
-		Dictionary   []challenge.Entry
-		Given, Asked []challenge.Entry
-		Quota        int
-	}{c, c.Features[:min(len(c.Features), shownFeatures)], challenge.Dictionary(c.ChallengeSpec), challenge.Given(c.ChallengeSpec), challenge.Asked(c.ChallengeSpec), ledger.DailyQuota}
+		Shown                   []string
+		Dictionary              []challenge.Entry
+		Given, Asked            []challenge.Entry
+		Quota                   int
+		Takes, Gives, Downloads string
+	}{c, c.Features[:min(len(c.Features), shownFeatures)], challenge.Dictionary(c.ChallengeSpec), challenge.Given(c.ChallengeSpec), challenge.Asked(c.ChallengeSpec), ledger.DailyQuota,
+		challenge.Takes(c.ChallengeSpec), challenge.Gives(c.ChallengeSpec), s.downloads}
 	return s.render(v, page{Template: "about", Title: c.Heading(), Section: "challenges", Live: true, Data: data})
 }
 

@@ -98,7 +98,7 @@ func TestAnOverviewKeepsItsListsAndStopsInvitingAtTheClose(t *testing.T) {
 	spec.Description, spec.ClosesMs = "One\nparagraph.\n\nAnother:\n- <b>\n  wrapped\n- second\n\n2. numbered", lt.Founded.Add(time.Hour).UnixMilli()
 	m.Launch(spec, slices.Repeat([]uint64{10}, 5), "ada")
 	page := m.get("/challenges/flu/about", http.StatusOK).body
-	for _, want := range []string{"<p>One paragraph.</p>", "<p>Another:</p>", "<ul><li>&lt;b&gt; wrapped</li><li>second</li></ul>", `<ol start="2"><li>numbered</li></ol>`, "tallyboard submit"} {
+	for _, want := range []string{"<p>One paragraph.</p>", "<p>Another:</p>", "<ul><li>&lt;b&gt; wrapped</li><li>second</li></ul>", `<ol start="2"><li>numbered</li></ol>`, "pip install", "tallyboard join", "One float32 input of shape [N, ", "tallyboard submit"} {
 		if !strings.Contains(page, want) {
 			t.Errorf("the page lacks %s", want)
 		}

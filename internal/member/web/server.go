@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"net/url"
 	"sync"
 	"time"
 
@@ -22,6 +23,9 @@ type Config struct {
 	// and no journal entry covers it.
 	Certificate string `toml:"certificate,omitempty"`
 	Key         string `toml:"key,omitempty"`
+	// Downloads is the URL at which the consortium offers the files of "make release". It has no default, since the project has no site of its own,
+	// and the pages then tell newcomers to ask the organiser.
+	Downloads string `toml:"downloads,omitempty"`
 }
 
 // URL returns the site's address.
@@ -34,6 +38,10 @@ func (c Config) URL() string {
 
 // Serve serves a site until stop is called.
 func Serve(c Config, site *Site) (stop func(), err error) {
+	if address, err := url.Parse(c.Downloads); c.Downloads != "" && (err != nil || address.Scheme != "https" || address.Host == "") {
+		return nil, fmt.Errorf("the web pages' downloads must be a URL that starts with https://, not %q", c.Downloads)
+	}
+	site.downloads = c.Downloads
 	// With HTTP/1 a connection carries one request at a time, so the listener's bound on connections is one on requests too.
 	protocols := new(http.Protocols)
 	protocols.SetHTTP1(true)

@@ -44,10 +44,11 @@ type Member interface {
 
 // Site is one member's pages.
 type Site struct {
-	name   string // the member's
-	trust  *identity.Trust
-	member Member
-	log    *slog.Logger
+	name      string // the member's
+	trust     *identity.Trust
+	member    Member
+	log       *slog.Logger
+	downloads string // see [Config]
 
 	mux       *http.ServeMux
 	limits    *limits

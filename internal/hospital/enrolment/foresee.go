@@ -1,0 +1,79 @@
+package enrolment
+
+import (
+	"context"
+	"errors"
+	"os"
+	"runtime"
+	"strings"
+	"sync/atomic"
+
+	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// A Foresight is what a hospital on its default settings would make of its records for one challenge.
+type Foresight struct {
+	// Refusals are its reasons not to enrol them.
+	Refusals []string
+	// Compared has what was held against the sample, of each test set.
+	Compared []*records.Set
+}
+
+// Foresee makes every check of [Enrol] that needs neither a ledger nor the hospital's other challenges. It is for a rehearsal, in which
+// the organiser holds the records. The sample may be nil.
+func Foresee(ctx context.Context, spec *wire.ChallengeSpec, sample *records.Set, joined settings.Challenge) (*Foresight, error) {
+	listed, err := settings.Listings([]settings.Challenge{joined})
+	if err != nil {
+		return nil, err
+	}
+	loader := recordset.NewLoader(identity.NewKey(), nil, runtime.GOMAXPROCS(0), os.TempDir(), new(atomic.Int64)).ForEnrolling()
+	f, problems := new(Foresight), settings.Limits{}.Allow(spec)
+	var enrolled []*standing
+	for _, l := range listed {
+		st := &standing{Listing: l}
+		st.set, err = loader.Load(ctx, l.Path, l.Panel, spec)
+		if ctx.Err() != nil {
+			return nil, context.Cause(ctx)
+		}
+		if err != nil {
+			problems = errors.Join(problems, err)
+			continue
+		}
+		problems = errors.Join(problems, st.mayEnrol(append(enrolled, st)), st.checkProtection(), st.set.CheckSize(0))
+		st.enrolment, enrolled = st.set.AsEnrolled(), append(enrolled, st)
+		if l.IsScored() {
+			problems = errors.Join(problems, f.compare(st, sample))
+		}
+	}
+	if problems != nil {
+		f.Refusals = uniqueLines(problems.Error())
+	}
+	return f, nil
+}
+
+func (f *Foresight) compare(st *standing, sample *records.Set) error {
+	if sample == nil {
+		return allowFeatures(st.Limits, nil, nil)
+	}
+	defer st.set.Read()()
+	f.Compared = append(f.Compared, records.Compared(st.set.Records))
+	d := differenceOf(st.set, sample)
+	if d != nil && d.Telling {
+		return errors.New(describeDifference(d) + ", so a model could read this hospital's overall results")
+	}
+	return allowFeatures(st.Limits, d, nil)
+}
+
+func uniqueLines(text string) (lines []string) {
+	seen := map[string]bool{}
+	for line := range strings.SplitSeq(text, "\n") {
+		if !seen[line] {
+			seen[line], lines = true, append(lines, line)
+		}
+	}
+	return lines
+}

@@ -1,9 +1,7 @@
 package consensus
 
 import (
-	"errors"
 	"fmt"
-	"reflect"
 	"runtime/debug"
 )
 
@@ -13,7 +11,7 @@ import (
 //
 // These could break silently, and a member could then sign twice or forget a block:
 //
-//  1. Its write-ahead log is the private field "wal", which it leaves alone if that is set (votelog.go).
+//  1. Its write-ahead log is the private field "wal", which it leaves alone if that is set (patch.go).
 //     TestARestartReplaysEveryMessageSinceTheLastBlockAndNoOther
 //  2. A signature leaves the process only after it has been passed to that log's WriteSync (votelog.go).
 //     TestAllLosePowerAndForgetNothingThatTheyHaveSaid
@@ -24,8 +22,7 @@ import (
 //     TestALockEndsOnAProofWhoseRoundIsSkipped, TestALiarAndALostDiskDoNotForkTheLedger
 //  5. It asks for each vote once, and takes a late one through AddVote (withhold.go).
 //     TestWithheldVotesAreCastLaterIfTheyMayBe
-//  6. With its experimental adaptive sync, consensus starts at once and takes decided blocks from us, so
-//     every reactor but the one named CONSENSUS can be removed (settings.go, decided.go).
+//  6. Consensus takes decided blocks from us while it runs, by the call that serves its experimental adaptive sync (decided.go).
 //     TestADecidedBlockIsTakenHoweverItsProposerEncodedIt
 //  7. It holds its state's lock while it asks for a vote, and lets the signer set that vote's time (stamp.go).
 //     TestWildClocksNeitherStopTheLedgerNorMoveItsTime
@@ -43,30 +40,22 @@ import (
 //     TestTimeoutsFollowTheUsualStep
 //  12. After a panic it stops voting, and says so only in a log line that begins "CONSENSUS FAILURE" (log.go).
 //     TestAPanicInConsensusStopsTheMember
-//  13. Setting up its RPC serves nothing, and gives the state of consensus (consensus.go).
-//     TestAllLosePowerAndForgetNothingThatTheyHaveSaid
-//  14. The private type in which it logs a message has the fields of [logged] (push.go).
+//  13. The private type in which it logs a message has the fields of [logged] (patch.go).
 //     TestOnlyOwnVotesArePushedAndOnlyOnceTheyAreStored
-//  15. It dials nobody by itself if it is given no peers, and lets us dial and hang up (links.go).
-//     TestAllLosePowerAndForgetNothingThatTheyHaveSaid
-//  16. The bytes that a vote signs have the layout of wire.Vote, by which the ledger proves double signing.
+//  14. The bytes that a vote signs have the layout of wire.Vote, by which the ledger proves double signing.
 //     TestTheLedgerReadsTheVotesThatConsensusSigns
-//  17. Its reactor named CONSENSUS can be wrapped, and so can each peer. Gossip sends with Send, and tries again if that fails (gossip.go).
+//  15. Its reactor can be wrapped, and so can each peer. Gossip sends with Send, and tries again if that fails (gossip.go).
 //     TestGossipRepairsWhatNoPushDelivered
-//  18. It reports double votes to the private field "evpool", and to nothing else (conflicts.go).
-//     TestRandomLinksWithstandLiarsInConsensus
-//  19. It holds its state's lock while it asks about a proposal (prevote.go).
+//  16. It holds its state's lock while it asks about a proposal (prevote.go).
 //     TestABlockThatWasLockedBeforeACloseIsDecidedAfterIt
-//  20. A quorum's precommits take it to any later round. It opens such a round for a new sender before it checks the vote (skip.go).
+//  17. A quorum's precommits take it to any later round. It opens such a round for a new sender before it checks the vote (skip.go).
 //     TestARestartKeepsALockThatWasTakenAfterManySkips
-//  21. A chain may begin at any height, if the application says that it has no block. Only gossip can bring its first (app.go, decided.go).
+//  18. A chain may begin at any height, if the application says that it has no block. Only gossip can bring its first (app.go, decided.go).
 //     TestAGenerationBeginsAfterItsBaseAndCountsNoEarlierVote, TestAMemberThatIsKilledInAGenerationsFirstBlockStartsAgain
-//  22. Once a node is made, it uses the time in its genesis only to sleep until then (consensus.go).
-//     TestAMemberWhoseClockIsBeforeTheFoundingStartsAndVotes
-//  23. It asks about each connection's address before the handshake, and about its peer afterwards, even once it has stopped.
-//     It closes one that is refused, and gives each half of a handshake 3 s whatever its settings say (app.go, arrivals.go).
+//  19. It asks about each connection's address before the handshake, and about its peer afterwards, even once it has stopped.
+//     It closes one that is refused, and gives each half of a handshake 3 s whatever its settings say (engine.go, arrivals.go).
 //     TestALiarsSilentConnectionsKeepNobodyUnlinked, TestANodeThatStopsWhileItDialsLeavesNoLinkOpen
-//  24. An entry may be taken out of its mempool under that pool's lock, which it does not hold while a block is proposed or run (consensus.go).
+//  20. An entry may be taken out of its mempool under that pool's lock, which it does not hold while a block is proposed or run (consensus.go).
 //     TestAnEntryThatIsOrderedWhileItIsOfferedStopsNoMember
 
 // reviewedVersion is the version of CometBFT whose source was read for those assumptions.
@@ -82,9 +71,6 @@ func checkAssumptions() error {
 				return fmt.Errorf("this program is safe only with CometBFT %s, and was built with another; build it with the go.mod that it came with", reviewedVersion)
 			}
 		}
-	}
-	if loggedType == nil || !loggedType.ConvertibleTo(reflect.TypeFor[logged]()) {
-		return errors.New("this version of CometBFT logs its messages in another form")
 	}
 	return nil
 }

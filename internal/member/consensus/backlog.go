@@ -37,13 +37,13 @@ func (p *packer) inRotation(entries [][]byte, bringerOf func([]byte) string) [][
 
 // nextBlock returns the entries that get the next block, of all that wait.
 func (n *Node) nextBlock(bringerOf func([]byte) string) [][]byte {
-	entries := n.app.inRotation(n.node.Mempool().ReapMaxTxs(-1).ToSliceOfBytes(), bringerOf)
+	entries := n.app.inRotation(n.waiting.ReapMaxTxs(-1).ToSliceOfBytes(), bringerOf)
 	return entries[:n.app.fitting(entries)]
 }
 
 // dropIfNearlyFull takes the mempool's lock, which CometBFT holds during the application's Commit.
 func (n *Node) dropIfNearlyFull() {
-	if waiting := n.node.Mempool(); waiting.Size() > mostWaiting*3/4 || waiting.SizeBytes() > mostWaitingBytes*3/4 {
+	if waiting := n.waiting; waiting.Size() > mostWaiting*3/4 || waiting.SizeBytes() > mostWaitingBytes*3/4 {
 		waiting.Flush()
 	}
 }

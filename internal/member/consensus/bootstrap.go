@@ -15,7 +15,7 @@ import (
 // BootstrapState returns what another member needs to start consensus after the block at this height.
 // CometBFT's own state sync would need its RPC server, and takes proposers' turns on one peer's word.
 func (n *Node) BootstrapState(height uint64) (*wire.BootstrapState, error) {
-	h, blocks, states := int64(height), n.node.BlockStore(), statesIn(n.db)
+	h, blocks, states := int64(height), n.blocks, statesIn(n.db)
 	s, err := states.Load()
 	if err != nil {
 		return nil, err

@@ -81,7 +81,7 @@ func (n *Node) compare(precommit *cmtproto.Vote, commit *types.Commit) {
 
 // DoubleVotes returns one pair of conflicting votes for each member that this node has seen cast any.
 func (n *Node) DoubleVotes() (caught []*wire.DoubleSigning) {
-	blocks := n.node.BlockStore()
+	blocks := n.blocks
 	for height, precommits := range n.conflicts.takeBefore(blocks.Height()) {
 		if commit := blocks.LoadBlockCommit(height); commit != nil {
 			for _, precommit := range precommits {

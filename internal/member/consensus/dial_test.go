@@ -48,7 +48,7 @@ func TestTheLedgerAndItsProbeTryEveryAddressOfAName(t *testing.T) {
 	peer.Meet([]*wire.Member{at(n, freeAddress())})
 	n.Meet([]*wire.Member{named})
 
-	for began := time.Now(); !n.node.Switch().Peers().Has(linkID(named.Card)); time.Sleep(20 * time.Millisecond) {
+	for began := time.Now(); !n.links.Peers().Has(linkID(named.Card)); time.Sleep(20 * time.Millisecond) {
 		if time.Since(began) > time.Minute {
 			t.Fatal("the ledger has made no link")
 		}

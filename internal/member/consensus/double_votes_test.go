@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/vfs"
+	"github.com/cometbft/cometbft/p2p"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
@@ -71,8 +72,11 @@ func TestOneMembersManyDoubleVotesDoNotStopTheOthers(t *testing.T) {
 	}
 	for round := range int32(doubleVotes) {
 		evidence := ledgertest.Must(types.NewDuplicateVoteEvidence(prevote(round, 1), prevote(round, 2), blocksIn(db).LoadBlockMeta(height).Header.Time, voters))
-		if err := g.sites[liar].node.node.EvidencePool().AddEvidence(evidence); err != nil {
-			t.Fatal(err)
+		list := &cmtproto.EvidenceList{Evidence: []cmtproto.Evidence{*ledgertest.Must(types.EvidenceToProto(evidence))}}
+		const evidenceChannel = 0x38
+		g.sites[liar].node.links.Peers().ForEach(func(peer p2p.Peer) { peer.TrySend(p2p.Envelope{ChannelID: evidenceChannel, Message: list}) })
+		for _, s := range g.sites {
+			s.node.conflicts.ReportConflictingVotes(evidence.VoteA, evidence.VoteB)
 		}
 	}
 	time.Sleep(2 * time.Second) // for the gossip

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -47,19 +46,11 @@ type reactor struct {
 	early  map[p2p.ID][]p2p.Envelope
 }
 
-// wrapReactor is for a node that has not started.
-func (n *Node) wrapReactor(tamper Tamper) error {
-	const name = "CONSENSUS"
-	inner, ok := n.node.Switch().Reactor(name)
-	if !ok {
-		return errors.New("this version of CometBFT has no reactor named " + name)
-	}
-	r := newReactor(inner, int64(n.app.machine.Head().Height), func() bool { return len(n.app.links()) <= mostPeers })
+func (n *Node) wrapReactor(tamper Tamper) *reactor {
+	r := newReactor(n.inner, int64(n.app.machine.Head().Height), func() bool { return len(n.app.links()) <= mostPeers })
 	r.voters, r.conflicts, r.tamper = n.app.votersAt, &n.conflicts, tamper
-	n.node.Switch().RemoveReactor(name, inner)
-	n.node.Switch().AddReactor(name, r)
 	n.app.committed = r.committed
-	return nil
+	return r
 }
 
 func newReactor(inner p2p.Reactor, decided int64, allLinked func() bool) *reactor {

@@ -187,7 +187,7 @@ func (w *network) start(id uint32, wrap func(p2p.Peer) p2p.Peer) *networkNode {
 	n.replica = ledgertest.Must(replica.Open(replica.Config{DB: db, Key: key, Trust: w.Trust, Peers: n, Committed: func(*wire.Block, []error) {}}))
 	n.open(db)
 	if wrap != nil { // it has no peers yet
-		own, _ := n.node.Switch().Reactor("CONSENSUS")
+		own, _ := n.links.Reactor("CONSENSUS")
 		own.(*reactor).Reactor = tampering{own.(*reactor).Reactor, wrap}
 	}
 	w.nodes = append(w.nodes, n)

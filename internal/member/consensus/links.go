@@ -40,8 +40,8 @@ func (n *Node) dead(peer p2p.Peer) bool {
 // keepLinks dials the peers that it should be connected to, and hangs up on others. CometBFT's own redialling backs off
 // from five seconds to hours, which would make every outage that much longer.
 func (n *Node) keepLinks(ctx context.Context) {
-	network := n.node.Switch().(*p2p.Switch)
-	self := n.node.NodeInfo().ID()
+	network := n.links
+	self := n.links.NodeInfo().ID()
 	var dialling atomic.Int32
 	for pass := 0; ctx.Err() == nil; pass++ {
 		peers := n.app.links()

@@ -69,7 +69,7 @@ func (n *Node) spreadProofs(ctx context.Context, consensus *cmtconsensus.State) 
 		}
 		first, before := proof[0], given
 		given = map[p2p.Peer]gift{}
-		n.node.Switch().(*p2p.Switch).Peers().ForEach(func(peer p2p.Peer) {
+		n.links.Peers().ForEach(func(peer p2p.Peer) {
 			state, ok := peer.Get(types.PeerStateKey).(*cmtconsensus.PeerState)
 			if !ok {
 				return

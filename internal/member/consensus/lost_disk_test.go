@@ -38,7 +38,7 @@ func onStage(t *testing.T, script func(*stage) (inTime bool)) {
 }
 
 func (n *networkNode) state() *cmtconsensus.State {
-	return lt.Must(n.node.ConfigureRPC()).ConsensusState.(*cmtconsensus.State)
+	return n.consensus
 }
 
 func (n *networkNode) give(votes ...*types.Vote) {
@@ -135,7 +135,7 @@ func (s *stage) tryToFork() (inTime bool) {
 				}
 			}
 		}
-		commit := unaware.node.BlockStore().LoadSeenCommit(1)
+		commit := unaware.blocks.LoadSeenCommit(1)
 		if commit != nil && !commit.BlockID.Equals(block) {
 			s.t.Errorf("another block was decided in round %d", commit.Round)
 		}

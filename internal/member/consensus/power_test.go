@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/vfs"
-	cmtconsensus "github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/types"
 	"google.golang.org/protobuf/proto"
 
@@ -138,7 +137,7 @@ func (s *site) start(id uint32) *wire.Member {
 // checkLock wants consensus, which has heard from nobody yet, to be locked as its last precommit said.
 func (s *site) checkLock(id uint32) {
 	// This takes consensus's lock, so it comes before ours: consensus holds that one while it commits a block, which takes ours.
-	round := ledgertest.Must(s.node.node.ConfigureRPC()).ConsensusState.(*cmtconsensus.State).GetRoundState()
+	round := s.node.consensus.GetRoundState()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.locked == nil || s.locked.Height != round.Height {

@@ -10,7 +10,7 @@ import (
 )
 
 func TestAPeerReachesOnlyConsensusAndOnlyWithSmallMessages(t *testing.T) {
-	for name, r := range startAlone(t).node.Switch().(*p2p.Switch).Reactors() {
+	for name, r := range startAlone(t).links.Reactors() {
 		for _, channel := range r.GetChannels() {
 			if name != "CONSENSUS" || channel.RecvMessageCapacity > int(types.BlockPartSizeBytes)+maxMessageBytes {
 				t.Errorf("%s takes messages of %d bytes", name, channel.RecvMessageCapacity)

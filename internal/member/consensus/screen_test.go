@@ -54,7 +54,6 @@ func (a *alone) start() {
 		DB: a.disk, Dir: a.t.TempDir(), Listen: "127.0.0.1:0", Key: key, Signer: signer, Trust: a.Trust,
 		Log: slog.New(slog.DiscardHandler), Now: time.Now, Fail: func(err error) { a.t.Error(err) },
 	}, a.replica))
-	a.consensus = ledgertest.Must(a.node.ConfigureRPC()).ConsensusState.(*cmtconsensus.State)
 }
 
 func (a *alone) keyOf(id int) ed25519.PrivKey { return ed25519.PrivKey(a.Member(uint32(id)).VoteKey()) }

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"net"
-	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/cometbft/cometbft/config"
@@ -45,12 +43,6 @@ func Crowding(members int) time.Duration { return time.Duration(max(members-12, 
 
 func newSettings(c Config) (*config.Config, error) {
 	s := config.DefaultConfig().SetRoot(c.Dir)
-	s.Moniker = identity.Fingerprint(c.Key.Public())
-	s.FilterPeers = true // see app.Query
-	s.RPC.ListenAddress = ""
-	s.TxIndex.Indexer = "null"
-	s.Storage.DiscardABCIResponses = true
-	s.BlockSync.AdaptiveSync = true // so that consensus starts at once; see decided.go
 
 	// Of a name's addresses this picks the one on which the API listens too. CometBFT would pick the first.
 	listen, err := net.ResolveTCPAddr("tcp", c.Listen)
@@ -61,8 +53,6 @@ func newSettings(c Config) (*config.Config, error) {
 		listen.IP = net.IPv4zero
 	}
 	s.P2P.ListenAddress = "tcp://" + listen.String()
-	s.P2P.PexReactor = false
-	s.P2P.AddrBookStrict = false
 	s.P2P.AllowDuplicateIP = true
 	s.P2P.MaxNumInboundPeers = maxIncoming
 	s.P2P.HandshakeTimeout = handshakeTimeout
@@ -70,8 +60,6 @@ func newSettings(c Config) (*config.Config, error) {
 	s.P2P.MaxPacketMsgPayloadSize = 64 << 10
 	s.P2P.SendRate, s.P2P.RecvRate = 100<<20, 100<<20
 
-	// Members send each entry straight to each other: n messages, where flooding takes n².
-	s.Mempool.Broadcast = false
 	s.Mempool.Recheck = false
 	s.Mempool.Size = mostWaiting
 	s.Mempool.CacheSize = rememberedEntries
@@ -99,8 +87,5 @@ func newSettings(c Config) (*config.Config, error) {
 	s.Consensus.TimeoutCommit += 4 * crowding
 	s.Consensus.TimeoutPropose += 32 * crowding
 
-	if err := os.MkdirAll(filepath.Dir(s.P2P.AddrBookFile()), 0o700); err != nil {
-		return nil, err
-	}
 	return s, s.ValidateBasic()
 }

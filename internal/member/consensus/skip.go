@@ -148,7 +148,7 @@ func (n *Node) skipWhenStuck(ctx context.Context, signer *Signer, consensus *cmt
 func (n *Node) skip(signer *Signer, now *cstypes.RoundState, wanted bool) {
 	next, self := nextSkip(now), signer.key.PubKey().Address()
 	rounds := map[int32][]p2p.Peer{next: nil}
-	n.node.Switch().(*p2p.Switch).Peers().ForEach(func(peer p2p.Peer) {
+	n.links.Peers().ForEach(func(peer p2p.Peer) {
 		if state, ok := peer.Get(types.PeerStateKey).(*cmtconsensus.PeerState); ok {
 			if its := state.GetRoundState(); its.Height == now.Height {
 				due := []int32{skipRound(now.Validators.Size(), min(its.Round, now.Round))}

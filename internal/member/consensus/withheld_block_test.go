@@ -44,7 +44,7 @@ func (w *withheld) endRound(n *networkNode, round int32) {
 // goOnWithoutTheLiar wants that block decided, and one more.
 func (w *withheld) goOnWithoutTheLiar() {
 	w.run(func() bool {
-		if commit := w.waiting.node.BlockStore().LoadSeenCommit(1); commit != nil && !commit.BlockID.Equals(w.block) {
+		if commit := w.waiting.blocks.LoadSeenCommit(1); commit != nil && !commit.BlockID.Equals(w.block) {
 			w.t.Errorf("another block was decided in round %d", commit.Round)
 		}
 		return w.leastHeight() > 1

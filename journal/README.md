@@ -165,6 +165,8 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [a-blocks-roofline](2027-01-08-a-blocks-roofline.md) | how near a block is to three one-way trips, and what did not bring it nearer |
 | [long-boards](2027-01-08-long-boards.md) | merging new rows in, and the top of a board from a quorum |
 | [invitation-codes](2027-01-08-invitation-codes.md) | what a code holds, who signs its use, and which trust file it pins |
+| [growing-and-shrinking](2027-01-08-growing-and-shrinking.md) | adding and removing members, what assumed a fixed count, and what old shares can still open |
+| [cometbft-parts](2027-01-08-cometbft-parts.md) | why there is no patched copy, and the two lines that reflection still stands for |
 | [a-short-manual](2027-01-08-a-short-manual.md) | what was cut from the documents, and the one numbering of promises, with the old B and D ids |
 | [a-patient-withdraws](2027-01-08-a-patient-withdraws.md) | bounded adjustments in each report, what subtraction shows, and why a row cannot be erased |
 | [requests-to-join](2027-01-08-requests-to-join.md) | why hospitals' and organisers' requests wait off the ledger, and the count of commands |

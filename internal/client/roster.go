@@ -73,13 +73,7 @@ func (c *Client) Ways() (ways []Way) {
 	return ways
 }
 
-// LeastThreshold returns [ledger.View.LeastThreshold] for the key of a challenge.
-func (c *Client) LeastThreshold(ctx context.Context, challenge string) (int, error) {
-	return lookUp(ctx, c, aboutChallenge(challenge), func(v *ledger.View) (int, error) {
-		admitted, err := v.Challenge(challenge)
-		if err != nil {
-			return 0, err
-		}
-		return v.LeastThreshold(admitted.KeyEpoch)
-	})
+// OutgrownThreshold returns what [ledger.View.OutgrownThreshold] finds.
+func (c *Client) OutgrownThreshold(ctx context.Context, challenge string) (int, error) {
+	return lookUp(ctx, c, aboutChallenge(challenge), func(v *ledger.View) (int, error) { return v.OutgrownThreshold(challenge) })
 }

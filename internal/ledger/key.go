@@ -73,6 +73,23 @@ func (v *View) LeastThreshold(epoch uint32) (int, error) {
 	return key.Threshold(), nil
 }
 
+// OutgrownThreshold returns [View.LeastThreshold] for the key of a challenge, or 0 if that is no less than the roster's.
+func (v *View) OutgrownThreshold(challenge string) (int, error) {
+	admitted, err := v.Challenge(challenge)
+	if err != nil {
+		return 0, err
+	}
+	least, err := v.LeastThreshold(admitted.KeyEpoch)
+	if err != nil {
+		return 0, err
+	}
+	key, err := v.Key(admitted.KeyEpoch)
+	if err != nil || least >= key.Threshold() {
+		return 0, err
+	}
+	return least, nil
+}
+
 // noteThreshold is for the start of a resharing, since deals can be opened even if their change is overruled.
 func (v *View) noteThreshold(epoch uint32, present *tally.Key, threshold int) {
 	if threshold != present.Threshold() {

@@ -66,7 +66,7 @@ func readChallenge(ctx context.Context, c *cli.Connection, name string) (*challe
 	readSuspension := sync.OnceValues(func() (ledger.Suspension, error) { return c.Suspension(ctx, name) })
 	reads.Go(func() { readAccount() })
 	reads.Go(func() { readSuspension() })
-	readLeast := sync.OnceValues(func() (int, error) { return c.LeastThreshold(ctx, name) })
+	readLeast := sync.OnceValues(func() (int, error) { return c.OutgrownThreshold(ctx, name) })
 	if c.Trust().Epoch() > 0 {
 		reads.Go(func() { readLeast() })
 	}
@@ -82,13 +82,10 @@ func readChallenge(ctx context.Context, c *cli.Connection, name string) (*challe
 		}
 		info.Budget = new(score.BudgetOf(info.spec, account.Spent))
 	}
-	if roster := c.Trust().Latest(); roster.Epoch > 0 {
-		least, err := readLeast()
+	if c.Trust().Epoch() > 0 {
+		info.LeastThreshold, err = readLeast()
 		if err != nil {
 			return nil, err
-		}
-		if least < int(roster.Threshold) {
-			info.LeastThreshold = least
 		}
 	}
 	info.Approvers, info.Amended = cli.OrEmpty(admitted.Approvers), []time.Time{}

@@ -19,14 +19,15 @@ import (
 type standing struct {
 	settings.Listing // with no path and no policy if the operator does not list the records
 
-	open       bool
-	neverOpens bool // it was closed or withdrawn first, so its records are free
-	key        *tally.Key
-	keyEpoch   uint32
-	enrolment  *wire.Enrolment     // nil if the ledger has none
-	consent    *wire.Consent       // likewise
-	terms      *wire.ChallengeSpec // likewise
-	duty       *wire.Duty          // likewise
+	open           bool
+	neverOpens     bool // it was closed or withdrawn first, so its records are free
+	key            *tally.Key
+	keyEpoch       uint32
+	leastThreshold int                 // of that key
+	enrolment      *wire.Enrolment     // nil if the ledger has none
+	consent        *wire.Consent       // likewise
+	terms          *wire.ChallengeSpec // likewise
+	duty           *wire.Duty          // likewise
 
 	set     *recordset.Set // nil if the records cannot be read
 	problem error          // why the hospital will not report, or nil

@@ -126,7 +126,7 @@ func (r *registrar) checkNew(st *standing, all []*standing) error {
 	if !r.onCommand {
 		return errAwaitsCommand
 	}
-	return cmp.Or(r.checkServed(st, all), st.checkProtection(), r.checkNobodyWithdrew(st))
+	return cmp.Or(r.checkServed(st, all), st.checkProtection(), st.checkKey(r.site.Faulty()), r.checkNobodyWithdrew(st))
 }
 
 // termsOf returns the terms by which a set is read and any commitment to it, and completes its standing from the ledger.
@@ -146,6 +146,10 @@ func (r *registrar) termsOf(st *standing, view *ledger.View) (_ *wire.ChallengeS
 		return nil, nil, fmt.Errorf("%s has no final; remove final_records from the settings", st.Challenge)
 	}
 	st.open, st.keyEpoch = challenge.Open, challenge.KeyEpoch
+	st.leastThreshold, err = view.LeastThreshold(challenge.KeyEpoch)
+	if err != nil {
+		return nil, nil, err
+	}
 	st.key, err = view.Key(challenge.KeyEpoch)
 	return challenge.Spec, st.enrolment.GetCommitment(), err
 }

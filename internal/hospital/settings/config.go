@@ -149,6 +149,7 @@ func (c *Config) readFalses(text string) error {
 			RecognisableRecords *bool  `toml:"allow_recognisable_records"`
 			LookAlikeRecords    *bool  `toml:"allow_look_alike_records"`
 			OtherSubgroups      *bool  `toml:"allow_other_subgroups"`
+			OutgrownKey         *bool  `toml:"allow_outgrown_key"`
 			OneRowPerPatient    *bool  `toml:"one_row_per_patient"`
 		} `toml:"challenge"`
 	}
@@ -165,6 +166,7 @@ func (c *Config) readFalses(text string) error {
 				AllowRecognisableRecords: isFalse(s.RecognisableRecords),
 				AllowLookAlikeRecords:    isFalse(s.LookAlikeRecords),
 				AllowOtherSubgroups:      isFalse(s.OtherSubgroups),
+				AllowOutgrownKey:         isFalse(s.OutgrownKey),
 				OneRowPerPatient:         isFalse(s.OneRowPerPatient),
 			}
 		}
@@ -226,6 +228,7 @@ func (c *Config) Joined() []Challenge {
 			AllowRecognisableRecords: own.AllowRecognisableRecords || (c.AllowRecognisableRecords && !own.ruledOut.AllowRecognisableRecords),
 			AllowLookAlikeRecords:    own.AllowLookAlikeRecords || (c.AllowLookAlikeRecords && !own.ruledOut.AllowLookAlikeRecords),
 			AllowOtherSubgroups:      own.AllowOtherSubgroups || (c.AllowOtherSubgroups && !own.ruledOut.AllowOtherSubgroups),
+			AllowOutgrownKey:         own.AllowOutgrownKey || (c.AllowOutgrownKey && !own.ruledOut.AllowOutgrownKey),
 			MaxEpsilon:               cmp.Or(own.MaxEpsilon, c.MaxEpsilon),
 			MaxDelta:                 cmp.Or(own.MaxDelta, c.MaxDelta),
 			IDColumn:                 cmp.Or(own.IDColumn, c.IDColumn),

@@ -33,6 +33,9 @@ type Limits struct {
 	// gain was not measured. It is off because the two statements together can, rarely, show an exact size. Set it if the hospital accepts that, as when
 	// an organiser has withdrawn a challenge to correct its subgroups. See journal/bugs/P52-renamed-subgroups.md.
 	AllowOtherSubgroups bool `toml:"allow_other_subgroups,omitempty"`
+	// AllowOutgrownKey also joins a challenge that opened when the consortium was far smaller, which gains a latecomer its place there. It is off because
+	// no more members than may now lie could decrypt the hospital's reports. Set it if you trust those members. See journal/bugs/P480-an-outgrown-key.md.
+	AllowOutgrownKey bool `toml:"allow_outgrown_key,omitempty"`
 	// MaxEpsilon and MaxDelta are the greatest privacy budget with which the hospital enrols a test set or a training set. Left out, they are 8 and
 	// one in a million. More gives sharper scores, but a team could guess 77% of outcomes at those, and 99.8% at 32 and 0.01. Raise them only if the
 	// hospital accepts that. One that is written also stops reports on a test set that is enrolled with more. See journal/2027-01-08-hospital-defaults.md.

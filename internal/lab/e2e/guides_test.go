@@ -112,14 +112,18 @@ func TestGuides(t *testing.T) {
 		t.Errorf("Tab gave %q", got)
 	}
 
-	g.run("member#Deal fresh shares", first.saying("9", "3"), members[2].saying("9", "3"), members[3].saying("9", "3"))
+	g.run("member#Deal fresh shares", first, members[2], members[3])
 	for !strings.Contains(first.shell("tallyboard consortium show --trust trust.json --json"), `"roster": 1`) {
 		g.pause()
 	}
-	g.run("member#Replace a member", newcomer)
-	g.run("member#Replace a member 2", first, members[2], members[3])
+	g.run("member#Add, remove or replace members", newcomer)
+	g.run("member#Add, remove or replace members 2", first, members[2], members[3])
+	for !strings.Contains(first.shell("tallyboard consortium show --trust trust.json --json"), `"roster": 2`) {
+		g.pause()
+	}
+	g.run("member#Add, remove or replace members 3", members...)
 	<-members[1].node.done
-	g.expect("member#Replace a member 3", first, `east`)
+	g.expect("member#Add, remove or replace members 4", first, `east`)
 
 	g.expect("team#Backup and recovery", team, `quorum`)
 	g.run("team#Backup and recovery 2", team)

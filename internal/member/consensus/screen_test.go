@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	cmtconsensus "github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
@@ -23,12 +22,11 @@ import (
 type alone struct {
 	*ledgertest.Consortium
 	*Node
-	t         *testing.T
-	disk      *statedb.DB
-	self      uint32
-	others    []int
-	replica   *replica.Replica
-	consensus *cmtconsensus.State
+	t       *testing.T
+	disk    *statedb.DB
+	self    uint32
+	others  []int
+	replica *replica.Replica
 }
 
 func (*alone) Send(uint32, *wire.GossipMessage) {}

@@ -22,9 +22,10 @@ const (
 	introduceEvery       = 3 * time.Second
 )
 
-// Waiting returns an error once consensus runs. The member then learns of handovers from its ledger.
+// Waiting returns an error once this member has caught up, and learns of handovers from its ledger. That consensus runs is not enough:
+// a quorum of the founders, on empty disks, starts that among itself, though it may be no more than f of the present members.
 func (r *Recovery) Waiting(context.Context) error {
-	if r.Node() != nil {
+	if r.caughtUp.Load() {
 		return errors.New("this member has found its peers")
 	}
 	return nil

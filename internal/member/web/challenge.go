@@ -31,9 +31,11 @@ type summary struct {
 	Hospitals []string
 	Records   uint64
 	Scores    uint64
-	Budget    *score.Budget // nil if scores are exact counts
-	panel     *wire.Panel
-	tables    []target.Table
+	// LeastThreshold is how few members could decrypt, if that is fewer than the present threshold, and otherwise 0.
+	LeastThreshold int
+	Budget         *score.Budget // nil if scores are exact counts
+	panel          *wire.Panel
+	tables         []target.Table
 }
 
 func summarise(v *ledger.View, name string, final bool) (*summary, error) {
@@ -78,6 +80,10 @@ func summarise(v *ledger.View, name string, final bool) (*summary, error) {
 			return nil, err
 		}
 		c.Budget = new(score.BudgetOf(spec, account.Spent))
+	}
+	c.LeastThreshold, err = v.OutgrownThreshold(name)
+	if err != nil {
+		return nil, err
 	}
 	end, err := v.Board(ledger.BoardName(name, final))
 	c.Scores = end.GetRows()

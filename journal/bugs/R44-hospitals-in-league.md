@@ -5,7 +5,7 @@
 **Found by:** an attempt to break the fix of R26.
 
 ## How it showed
-By the arithmetic of [bounds.md](../../internal/BOUNDS.md#a-members-budget). Then 64 hospitals kept 4,000 connections to one member, with unfinished requests and reports on them, and took it to 1,770 MiB.
+By the arithmetic of [bounds.md](../../internal/BOUNDS.md#a-members-capacity). Then 64 hospitals kept 4,000 connections to one member, with unfinished requests and reports on them, and took it to 1,770 MiB.
 
 ## Cause
 What hospitals and members need is kept outside the budget, so that no flood evicts it ([R26](R26-bounds-do-not-add-up.md)). Each could keep far more there than an honest one needs:

@@ -15,7 +15,8 @@ func FitProcess(cfg *settings.Config) {
 	if os.Getenv("GOMAXPROCS") == "" && cfg.UsableCores() < runtime.GOMAXPROCS(0) {
 		runtime.GOMAXPROCS(cfg.UsableCores() + 1)
 	}
-	bound, garbage := cfg.MemoryMiB.Bytes(), cfg.GarbageBytes()
+	bound := cfg.MemoryMiB.Bytes()
+	garbage, mostGarbage := cfg.GarbageBytes()
 	// Three thirty-seconds are for all of the heap but heavy models. Beyond both, the collector leaves only a tenth to garbage.
-	heap.Pace(garbage, garbage, 0.25, int64(cfg.HeavyBytes())+bound/32*3)
+	heap.Pace(garbage, mostGarbage, 0.25, int64(cfg.HeavyBytes())+bound/32*3)
 }

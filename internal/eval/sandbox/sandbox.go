@@ -97,7 +97,7 @@ func newPool(options Options, support Support) (*Pool, error) {
 func (p *Pool) startFirst() error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.idle = time.AfterFunc(p.options.IdleTimeout, p.release)
+	p.idle = time.AfterFunc(p.options.IdleTimeout, p.Release)
 	forker, err := p.testedForker(firstForkTimeout)
 	if err != nil {
 		return err
@@ -247,8 +247,8 @@ func (p *Pool) testedForker(timeout time.Duration) (*forker, error) {
 	return f, nil
 }
 
-// release lets the waiting children go. The next run starts new ones.
-func (p *Pool) release() {
+// Release lets the waiting children go. The next run starts new ones.
+func (p *Pool) Release() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.idle.Stop()
@@ -262,6 +262,6 @@ func (p *Pool) release() {
 // Close ends every child and waits for it. Runs under way return an error.
 func (p *Pool) Close() {
 	p.cancel()
-	p.release()
+	p.Release()
 	p.running.Wait()
 }

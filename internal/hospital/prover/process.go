@@ -38,8 +38,8 @@ var ErrLost = errors.New("a prover was lost")
 // Options say what a prover may take.
 type Options struct {
 	Cores int
-	// GarbageBytes gather between collections, while the heap is under UsualBytes. The kernel ends the process at MostBytes.
-	GarbageBytes, UsualBytes, MostBytes int64
+	// The first three are for [heap.Pace]. The kernel ends the process at MostBytes.
+	GarbageBytes, MostGarbageBytes, UsualBytes, MostBytes int64
 }
 
 // On the control socket, each message brings a descriptor: a file for the next conversation, or that conversation's socket.
@@ -83,7 +83,7 @@ func Start(o Options) (*Process, error) {
 		// Pdeathsig fires when the thread that started the child ends, so that thread is kept from other goroutines.
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
-		child, err := os.StartProcess("/proc/self/exe", []string{processName, fmt.Sprint(o.GarbageBytes, o.UsualBytes, o.MostBytes)}, &os.ProcAttr{
+		child, err := os.StartProcess("/proc/self/exe", []string{processName, fmt.Sprint(o.GarbageBytes, o.MostGarbageBytes, o.UsualBytes, o.MostBytes)}, &os.ProcAttr{
 			Dir: "/", Env: []string{"GOMAXPROCS=" + strconv.Itoa(o.Cores), "MALLOC_ARENA_MAX=1"}, Files: []*os.File{null, null, null, controlFD: theirs},
 			Sys: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true},
 		})

@@ -39,8 +39,8 @@ func init() {
 		return
 	}
 	var o Options
-	_, err := fmt.Sscan(os.Args[1], &o.GarbageBytes, &o.UsualBytes, &o.MostBytes)
-	heap.Pace(o.GarbageBytes, o.GarbageBytes, 0.25, o.UsualBytes)
+	_, err := fmt.Sscan(os.Args[1], &o.GarbageBytes, &o.MostGarbageBytes, &o.UsualBytes, &o.MostBytes)
+	heap.Pace(o.GarbageBytes, o.MostGarbageBytes, 0.2, o.UsualBytes)
 	s := &server{unfit: errors.Join(err, sandbox.Confine(uint64(o.MostBytes)+threadBytes*uint64(runtime.GOMAXPROCS(0))))}
 	s.listen()
 	unix.Exit(0)

@@ -63,6 +63,7 @@ func New(ctx context.Context, cfg *settings.Config, log *slog.Logger, hooks Hook
 		pool.Close()
 		return nil, err
 	}
+	pool.Release() // most hospitals run only integer models
 	return w, nil
 }
 
@@ -80,14 +81,15 @@ func (w *Worker) Close() {
 
 // NewProver returns the shared prover that the settings ask for.
 func NewProver(cfg *settings.Config) *prover.Shared {
-	return &prover.Shared{Options: prover.Options{
-		Cores: cfg.UsableCores() + 1, GarbageBytes: cfg.GarbageBytes(), UsualBytes: int64(cfg.HeavyBytes()), MostBytes: max(prover.MostBytes, cfg.MemoryMiB.Bytes()),
-	}}
+	o := prover.Options{Cores: cfg.UsableCores() + 1, UsualBytes: int64(cfg.HeavyBytes()), MostBytes: max(prover.MostBytes, cfg.MemoryMiB.Bytes())}
+	o.GarbageBytes, o.MostGarbageBytes = cfg.GarbageBytes()
+	return &prover.Shared{Options: o}
 }
 
 // ownProverFor returns the limits of a prover that has one task.
 func (w *Worker) ownProverFor(set *recordset.Set) prover.Options {
 	o := w.prover.Options
+	o.GarbageBytes = o.MostGarbageBytes
 	o.UsualBytes, o.MostBytes = largeCircuitBytes, prover.MostBytes+4*int64(set.PredictionsBytes())
 	return o
 }

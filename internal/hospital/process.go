@@ -17,6 +17,7 @@ func FitProcess(cfg *settings.Config) {
 	}
 	bound := cfg.MemoryMiB.Bytes()
 	garbage, mostGarbage := cfg.GarbageBytes()
+	// A prover has garbage of its own.
 	// Three thirty-seconds are for all of the heap but heavy models. Beyond both, the collector leaves only a tenth to garbage.
-	heap.Pace(garbage, mostGarbage, 0.25, int64(cfg.HeavyBytes())+bound/32*3)
+	heap.Pace(garbage/2, mostGarbage, 0.25, int64(cfg.HeavyBytes())+bound/32*3)
 }

@@ -19,12 +19,14 @@ import (
 // These estimate the steps that a [proving.Work] leaves out, for the watchdog.
 const toAdmitSmall, toAdmitAny, toPrepare = 500 * time.Millisecond, 15 * time.Second, 2 * time.Second
 
-// A Proof is one model on one set, in a prover. Call Commit, Prepare, Begin, and then Stage for each of the stages.
+// A Proof is one model on one set, in a prover. Call Commit, Begin, and then Stage for each of the stages.
 // One goroutine at a time may do so, and one other may call Pause and Resume. It is closed by any context that ends during a step.
 type Proof struct {
 	// Bytes is [proving.Model.ProverBytes].
 	Bytes int
 
+	sampling         *wire.Sampling // the tally's, for which it has the work
+	work             []byte
 	process          *Process
 	set              *recordset.Set
 	conn             *ww.Conn
@@ -61,7 +63,7 @@ func (p *Process) Admit(ctx context.Context, set *recordset.Set, a Admission) (*
 		estimate = toAdmitSmall
 	}
 	request := &ww.Admit{Set: copied.Id, Spec: a.Spec, Tally: a.Tally, OnlySmall: a.OnlySmall}
-	answer, _, err := f.ask(ctx, &ww.Message{Is: &ww.Message_Admit{Admit: request}}, a.File, 1, estimate)
+	answer, work, err := f.ask(ctx, &ww.Message{Is: &ww.Message_Admit{Admit: request}}, a.File, 1, estimate)
 	if answer.GetFailure().GetIsLarge() {
 		err = proving.ErrLarge
 	}
@@ -69,6 +71,7 @@ func (p *Process) Admit(ctx context.Context, set *recordset.Set, a Admission) (*
 		f.Close()
 		return nil, err
 	}
+	f.sampling, f.work = a.Tally.Sampling, work
 	f.set, f.Bytes = set, int(min(answer.GetProverBytes(), MostBytes))
 	return f, nil
 }
@@ -127,12 +130,15 @@ func (f *Proof) ask(ctx context.Context, request *ww.Message, follows []byte, co
 }
 
 // Work is [proving.Model.Work], with a form's strides.
-func (f *Proof) Work(ctx context.Context, form *ledger.Form) (work proving.Work, _ error) {
-	_, encoded, err := f.ask(ctx, &ww.Message{Is: &ww.Message_Estimate{Estimate: ww.FormOf(form)}}, nil, 1, toAdmitSmall)
-	if err != nil {
-		return work, err
+func (f *Proof) Work(ctx context.Context, form *ledger.Form) (work proving.Work, err error) {
+	encoded := f.work
+	if form.Tally.Sampling != f.sampling {
+		_, encoded, err = f.ask(ctx, &ww.Message{Is: &ww.Message_Estimate{Estimate: ww.FormOf(form)}}, nil, 1, toAdmitSmall)
 	}
-	return work, json.Unmarshal(encoded, &work)
+	if err == nil {
+		err = json.Unmarshal(encoded, &work)
+	}
+	return work, err
 }
 
 // Commit is [proving.TestSet.Commit]. Only a test's lying hospital has a falsifyEvery other than 0.
@@ -142,16 +148,11 @@ func (f *Proof) Commit(ctx context.Context, form *ledger.Form, cores int, estima
 	return answer.GetDigest(), ww.Counts(encoded), err
 }
 
-// Prepare is [proving.Results.Prepare].
-func (f *Proof) Prepare(ctx context.Context) error {
-	_, _, err := f.ask(ctx, &ww.Message{Is: &ww.Message_Prepare{Prepare: new(ww.Empty)}}, nil, 1, toPrepare)
-	return err
-}
-
 // Begin takes the arguments of [proving.Results.Prove]. The form may be newer than the commitment's.
+// It returns once the tables are made, which the prover starts on as soon as it has committed.
 func (f *Proof) Begin(ctx context.Context, form *ledger.Form, sample coin.Value, encrypted []byte, counts []uint64, seed []byte) error {
 	request := &ww.Prove{Form: ww.FormOf(form), Coin: sample[:], Encrypted: encrypted, Seed: seed}
-	_, _, err := f.ask(ctx, &ww.Message{Is: &ww.Message_Prove{Prove: request}}, ww.CountBytes(counts), 1, toAdmitSmall)
+	_, _, err := f.ask(ctx, &ww.Message{Is: &ww.Message_Prove{Prove: request}}, ww.CountBytes(counts), 1, toPrepare)
 	return err
 }
 

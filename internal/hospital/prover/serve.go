@@ -23,6 +23,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/cputime"
 	"github.com/tallyboard/tallyboard/internal/host/heap"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 const (
@@ -130,6 +131,9 @@ func (c *conversation) serve() {
 			answer.GetFailure().IsLarge = errors.Is(err, proving.ErrLarge)
 		}
 		_ = c.conn.Send(answer, follows) // the parent may have hung up
+		if answer.GetDigest() != nil {
+			_ = c.results.Prepare() // while the parent waits for the coin; proving would meet the same error
+		}
 	}
 }
 
@@ -151,18 +155,14 @@ func (c *conversation) answer(ctx context.Context, r request) (_ *ww.Message, fo
 		if err := c.admit(is.Admit, r.follows); err != nil {
 			return nil, nil, err
 		}
-		return &ww.Message{Is: &ww.Message_ProverBytes{ProverBytes: uint64(c.model.ProverBytes())}}, nil, nil
+		return c.estimate(is.Admit.Tally)
 	case *ww.Message_Estimate:
-		work, err := c.model.Work(c.set.Records.Len(), is.Estimate.Tally.Sampling)
-		follows, _ = json.Marshal(work) // it has only numbers
-		return ww.Done(), follows, err
+		return c.estimate(is.Estimate.Tally)
 	case *ww.Message_Commit:
 		if err := c.commit(ctx, is.Commit); err != nil {
 			return nil, nil, err
 		}
 		return &ww.Message{Is: &ww.Message_Digest{Digest: c.results.Digest()}}, ww.CountBytes(c.results.Counts), nil
-	case *ww.Message_Prepare:
-		return ww.Done(), nil, c.results.Prepare()
 	case *ww.Message_Prove:
 		follows, err = c.prove(ctx, is.Prove, ww.Counts(r.follows))
 		return ww.Done(), follows, err
@@ -196,6 +196,12 @@ func (c *conversation) admit(a *ww.Admit, file []byte) (err error) {
 		return fmt.Errorf("refusing a model that the members admitted; check that all run the same version: %w", err)
 	}
 	return nil
+}
+
+func (c *conversation) estimate(t *wire.Tally) (*ww.Message, []byte, error) {
+	work, err := c.model.Work(c.set.Records.Len(), t.Sampling)
+	encoded, _ := json.Marshal(work) // it has only numbers
+	return &ww.Message{Is: &ww.Message_ProverBytes{ProverBytes: uint64(c.model.ProverBytes())}}, encoded, err
 }
 
 func (c *conversation) commit(ctx context.Context, request *ww.Commit) (err error) {

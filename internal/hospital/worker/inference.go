@@ -103,7 +103,6 @@ func (t *task) proveFor(ctx context.Context, form *ledger.Form) (_ *Report, err 
 		tossed *wire.Coin
 	)
 	both, either := errgroup.WithContext(ctx)
-	both.Go(func() error { return t.proof.Prepare(ctx) })
 	if asker := t.coordinator; isSampled {
 		both.Go(func() (err error) {
 			sample, tossed, err = asker.TossCoin(either, digest)

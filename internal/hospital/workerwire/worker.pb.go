@@ -40,7 +40,6 @@ type Message struct {
 	//	*Message_Admit
 	//	*Message_Estimate
 	//	*Message_Commit
-	//	*Message_Prepare
 	//	*Message_Prove
 	//	*Message_Stage
 	//	*Message_Paused
@@ -167,15 +166,6 @@ func (x *Message) GetCommit() *Commit {
 	if x != nil {
 		if x, ok := x.Is.(*Message_Commit); ok {
 			return x.Commit
-		}
-	}
-	return nil
-}
-
-func (x *Message) GetPrepare() *Empty {
-	if x != nil {
-		if x, ok := x.Is.(*Message_Prepare); ok {
-			return x.Prepare
 		}
 	}
 	return nil
@@ -400,10 +390,6 @@ type Message_Commit struct {
 	Commit *Commit `protobuf:"bytes,12,opt,name=commit,proto3,oneof"`
 }
 
-type Message_Prepare struct {
-	Prepare *Empty `protobuf:"bytes,13,opt,name=prepare,proto3,oneof"`
-}
-
 type Message_Prove struct {
 	Prove *Prove `protobuf:"bytes,14,opt,name=prove,proto3,oneof"`
 }
@@ -423,6 +409,7 @@ type Message_Rehearse struct {
 
 type Message_ProverBytes struct {
 	// These are its answers.
+	// This answers an admission or an estimate, and a proving.Work follows it in JSON.
 	ProverBytes uint64 `protobuf:"varint,20,opt,name=prover_bytes,json=proverBytes,proto3,oneof"`
 }
 
@@ -504,8 +491,6 @@ func (*Message_Admit) isMessage_Is() {}
 func (*Message_Estimate) isMessage_Is() {}
 
 func (*Message_Commit) isMessage_Is() {}
-
-func (*Message_Prepare) isMessage_Is() {}
 
 func (*Message_Prove) isMessage_Is() {}
 
@@ -1556,7 +1541,7 @@ var File_tallyboard_worker_worker_proto protoreflect.FileDescriptor
 
 const file_tallyboard_worker_worker_proto_rawDesc = "" +
 	"\n" +
-	"\x1etallyboard/worker/worker.proto\x12\x11tallyboard.worker\x1a\x19tallyboard/v1/entry.proto\x1a\x19tallyboard/v1/state.proto\"\xf7\n" +
+	"\x1etallyboard/worker/worker.proto\x12\x11tallyboard.worker\x1a\x19tallyboard/v1/entry.proto\x1a\x19tallyboard/v1/state.proto\"\xc1\n" +
 	"\n" +
 	"\aMessage\x12\x18\n" +
 	"\afollows\x18\x01 \x01(\x04R\afollows\x12\x12\n" +
@@ -1567,8 +1552,7 @@ const file_tallyboard_worker_worker_proto_rawDesc = "" +
 	"\x05admit\x18\n" +
 	" \x01(\v2\x18.tallyboard.worker.AdmitH\x00R\x05admit\x125\n" +
 	"\bestimate\x18\v \x01(\v2\x17.tallyboard.worker.FormH\x00R\bestimate\x123\n" +
-	"\x06commit\x18\f \x01(\v2\x19.tallyboard.worker.CommitH\x00R\x06commit\x124\n" +
-	"\aprepare\x18\r \x01(\v2\x18.tallyboard.worker.EmptyH\x00R\aprepare\x120\n" +
+	"\x06commit\x18\f \x01(\v2\x19.tallyboard.worker.CommitH\x00R\x06commit\x120\n" +
 	"\x05prove\x18\x0e \x01(\v2\x18.tallyboard.worker.ProveH\x00R\x05prove\x12\x16\n" +
 	"\x05stage\x18\x0f \x01(\rH\x00R\x05stage\x12\x18\n" +
 	"\x06paused\x18\x10 \x01(\bH\x00R\x06paused\x126\n" +
@@ -1716,39 +1700,38 @@ var file_tallyboard_worker_worker_proto_depIdxs = []int32{
 	7,  // 3: tallyboard.worker.Message.admit:type_name -> tallyboard.worker.Admit
 	3,  // 4: tallyboard.worker.Message.estimate:type_name -> tallyboard.worker.Form
 	8,  // 5: tallyboard.worker.Message.commit:type_name -> tallyboard.worker.Commit
-	1,  // 6: tallyboard.worker.Message.prepare:type_name -> tallyboard.worker.Empty
-	9,  // 7: tallyboard.worker.Message.prove:type_name -> tallyboard.worker.Prove
-	1,  // 8: tallyboard.worker.Message.rehearse:type_name -> tallyboard.worker.Empty
-	10, // 9: tallyboard.worker.Message.speed:type_name -> tallyboard.worker.Speed
-	11, // 10: tallyboard.worker.Message.hello:type_name -> tallyboard.worker.Hello
-	12, // 11: tallyboard.worker.Message.sets:type_name -> tallyboard.worker.SetList
-	13, // 12: tallyboard.worker.Message.task:type_name -> tallyboard.worker.Task
-	14, // 13: tallyboard.worker.Message.standing:type_name -> tallyboard.worker.Standing
-	1,  // 14: tallyboard.worker.Message.set_aside:type_name -> tallyboard.worker.Empty
-	1,  // 15: tallyboard.worker.Message.want_model:type_name -> tallyboard.worker.Empty
-	1,  // 16: tallyboard.worker.Message.want_terms:type_name -> tallyboard.worker.Empty
-	17, // 17: tallyboard.worker.Message.terms:type_name -> tallyboard.v1.ChallengeSpec
-	1,  // 18: tallyboard.worker.Message.want_encryption:type_name -> tallyboard.worker.Empty
-	15, // 19: tallyboard.worker.Message.encryption:type_name -> tallyboard.worker.Encryption
-	16, // 20: tallyboard.worker.Message.computed:type_name -> tallyboard.worker.Computed
-	18, // 21: tallyboard.worker.Form.tally:type_name -> tallyboard.v1.Tally
-	17, // 22: tallyboard.worker.Form.spec:type_name -> tallyboard.v1.ChallengeSpec
-	19, // 23: tallyboard.worker.Form.enrolment:type_name -> tallyboard.v1.Enrolment
-	17, // 24: tallyboard.worker.Set.spec:type_name -> tallyboard.v1.ChallengeSpec
-	5,  // 25: tallyboard.worker.Set.files:type_name -> tallyboard.worker.File
-	6,  // 26: tallyboard.worker.Set.arrays:type_name -> tallyboard.worker.Array
-	17, // 27: tallyboard.worker.Admit.spec:type_name -> tallyboard.v1.ChallengeSpec
-	18, // 28: tallyboard.worker.Admit.tally:type_name -> tallyboard.v1.Tally
-	3,  // 29: tallyboard.worker.Commit.form:type_name -> tallyboard.worker.Form
-	3,  // 30: tallyboard.worker.Prove.form:type_name -> tallyboard.worker.Form
-	3,  // 31: tallyboard.worker.Task.form:type_name -> tallyboard.worker.Form
-	14, // 32: tallyboard.worker.Task.standing:type_name -> tallyboard.worker.Standing
-	3,  // 33: tallyboard.worker.Encryption.form:type_name -> tallyboard.worker.Form
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	9,  // 6: tallyboard.worker.Message.prove:type_name -> tallyboard.worker.Prove
+	1,  // 7: tallyboard.worker.Message.rehearse:type_name -> tallyboard.worker.Empty
+	10, // 8: tallyboard.worker.Message.speed:type_name -> tallyboard.worker.Speed
+	11, // 9: tallyboard.worker.Message.hello:type_name -> tallyboard.worker.Hello
+	12, // 10: tallyboard.worker.Message.sets:type_name -> tallyboard.worker.SetList
+	13, // 11: tallyboard.worker.Message.task:type_name -> tallyboard.worker.Task
+	14, // 12: tallyboard.worker.Message.standing:type_name -> tallyboard.worker.Standing
+	1,  // 13: tallyboard.worker.Message.set_aside:type_name -> tallyboard.worker.Empty
+	1,  // 14: tallyboard.worker.Message.want_model:type_name -> tallyboard.worker.Empty
+	1,  // 15: tallyboard.worker.Message.want_terms:type_name -> tallyboard.worker.Empty
+	17, // 16: tallyboard.worker.Message.terms:type_name -> tallyboard.v1.ChallengeSpec
+	1,  // 17: tallyboard.worker.Message.want_encryption:type_name -> tallyboard.worker.Empty
+	15, // 18: tallyboard.worker.Message.encryption:type_name -> tallyboard.worker.Encryption
+	16, // 19: tallyboard.worker.Message.computed:type_name -> tallyboard.worker.Computed
+	18, // 20: tallyboard.worker.Form.tally:type_name -> tallyboard.v1.Tally
+	17, // 21: tallyboard.worker.Form.spec:type_name -> tallyboard.v1.ChallengeSpec
+	19, // 22: tallyboard.worker.Form.enrolment:type_name -> tallyboard.v1.Enrolment
+	17, // 23: tallyboard.worker.Set.spec:type_name -> tallyboard.v1.ChallengeSpec
+	5,  // 24: tallyboard.worker.Set.files:type_name -> tallyboard.worker.File
+	6,  // 25: tallyboard.worker.Set.arrays:type_name -> tallyboard.worker.Array
+	17, // 26: tallyboard.worker.Admit.spec:type_name -> tallyboard.v1.ChallengeSpec
+	18, // 27: tallyboard.worker.Admit.tally:type_name -> tallyboard.v1.Tally
+	3,  // 28: tallyboard.worker.Commit.form:type_name -> tallyboard.worker.Form
+	3,  // 29: tallyboard.worker.Prove.form:type_name -> tallyboard.worker.Form
+	3,  // 30: tallyboard.worker.Task.form:type_name -> tallyboard.worker.Form
+	14, // 31: tallyboard.worker.Task.standing:type_name -> tallyboard.worker.Standing
+	3,  // 32: tallyboard.worker.Encryption.form:type_name -> tallyboard.worker.Form
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_worker_worker_proto_init() }
@@ -1763,7 +1746,6 @@ func file_tallyboard_worker_worker_proto_init() {
 		(*Message_Admit)(nil),
 		(*Message_Estimate)(nil),
 		(*Message_Commit)(nil),
-		(*Message_Prepare)(nil),
 		(*Message_Prove)(nil),
 		(*Message_Stage)(nil),
 		(*Message_Paused)(nil),

@@ -84,3 +84,28 @@ Those are single runs. Lists of 128 hung, because the read that confirms them pa
 ## Three members at fault, at the peak
 
 The question for the target's machines: what do the other nine spend on the faults themselves, and what else makes the slowest of them fall behind?
+
+The workload was 15 s at 3.3 a second, 25 s at 7.1 and 60 s at 11.7. From 20 s the proposer was dead, one member paused and one cheating, and two hospitals were cut off from 50 to 90 s.
+That is harsher than `rush-default-faults.json`, where the cut is at the very end. Every score was right in every run.
+
+The faults themselves cost little: a false share has the others checked twice, which is 1% of a member. But the slowest member got only one core for its checks, and three things then showed.
+
+1. Three hospitals left the cohort with the two that were cut off. To take their reports out of its sum, a member checked their proofs of inference again, behind its whole queue.
+2. A report that was sealed while it waited for a core still had that proof checked.
+3. Fragments double a member's traffic, and the tunnels' work with it.
+
+`35ec4a66` answered all three. For the third, hospitals sent whole reports while a needed member said that it was behind, in up to half of their line, which they timed with echoes.
+
+| machines | code | p50; p99, s | from the seal to the receipt, p99, s | a member, s | the largest hospital sends, MB |
+| --- | --- | --- | --- | --- | --- |
+| D, whose host took a quarter of two members | `57e8cb1d` | 6.96; 14.1 | 7.6 | 0.193 | 0.12 |
+| E | before | 2.15; 7.80 | 4.0 | 0.176 | 0.12 |
+| E | all three | 1.91; 8.54 | 1.1 | 0.168 | 0.81 |
+| E, with 30% of two members' machines taken on purpose | before | 2.81; 8.88 | | | |
+| the same | all three | 4.43; 10.6 | 3.1 | 0.160 | 0.91 |
+| E, 80 s at 18 a second with no faults | all three | 11.6; 22.8 | 0.9 | 0.165 | 1.13 |
+
+These are single runs. After the second machines' first run we took the third change for a large gain, by comparing it with D. The old code on the same machines showed that the gain was the machines'.
+**Whole reports on demand won no pair, for seven times the hospitals' bytes, so they were taken back.** The first two changes only remove work, and stay. They were not run alone.
+
+A member could also skip a proof of inference once six others had vouched for it, which would save the slowest 30%. It was not built: six liars could then pass a false proof, and we promise that it takes nine.

@@ -33,7 +33,6 @@ type Broadcaster struct {
 	change  RequestSwap // nil but in tests
 	whole   bool        // no report goes in fragments, as none may for a change to see it
 	coded   *fair.Rates // of the bytes of reports that go in fragments
-	relief  relief
 }
 
 // A RequestSwap returns what to send to one member in place of a request, or the failure that the hospital
@@ -41,9 +40,9 @@ type Broadcaster struct {
 type RequestSwap func(ctx context.Context, member int, request *wire.Request) (*wire.Request, error)
 
 // NewBroadcaster returns a broadcaster that opens no stream until it runs. Only tests give a change.
-func NewBroadcaster(s *site.Site, change RequestSwap) *Broadcaster {
+func NewBroadcaster(s *site.Site, wholeReports bool, change RequestSwap) *Broadcaster {
 	// It keeps well within the members' limit, which fragments reach later and in bunches.
-	b := &Broadcaster{members: s.Members, change: change, whole: change != nil, coded: fair.NewRates(fragments.ReportBytesPerSecond, fragments.ReportBytesAtOnce/2)}
+	b := &Broadcaster{members: s.Members, change: change, whole: wholeReports || change != nil, coded: fair.NewRates(fragments.ReportBytesPerSecond, fragments.ReportBytesAtOnce/2)}
 	b.open = func(ctx context.Context, m *site.Member) (stream, error) {
 		opened, err := m.Link.Open(ctx, link.RequestsStream)
 		s.NoticeRefusal(err)
@@ -212,7 +211,8 @@ func (b *Broadcaster) deliverToRoster(ctx context.Context, tally uint64, blob []
 	defer cancel()
 	request := &wire.Request{Is: &wire.Request_Report{Report: blob}}
 	d := &delivery{exchange: b.newExchange(ctx, tally, request), holders: map[int]context.Context{}, lacking: map[int]bool{}}
-	d.begin()
+	d.dispersal = d.newDispersal()
+	d.sendAll(d.firstParcel())
 	for reviews := time.Tick(reviewEvery); ; {
 		select {
 		case <-ctx.Done():
@@ -238,22 +238,6 @@ func (b *Broadcaster) deliverToRoster(ctx context.Context, tally uint64, blob []
 			d.review()
 		}
 	}
-}
-
-// begin sends the report for the first time.
-func (d *delivery) begin() {
-	var whole, isTimed bool
-	if needsRelief(d.routes) {
-		whole, isTimed = d.relief.take()
-	}
-	if !whole {
-		d.dispersal = d.newDispersal()
-	}
-	p := d.firstParcel()
-	if isTimed && d.change == nil {
-		p.sent = d.relief.timer(p.needed, p.tally, len(d.routes))
-	}
-	d.sendAll(p)
 }
 
 // firstParcel returns what each member is sent at first. One that has failed may have missed the fragments, and is sent the whole report.

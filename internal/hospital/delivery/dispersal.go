@@ -53,7 +53,7 @@ func (e *exchange) newDispersal() *dispersal {
 }
 
 // noteNamed follows the sending of the coded report to one member.
-func (d *dispersal) noteNamed(*route) {
+func (d *dispersal) noteNamed() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.named++

@@ -73,7 +73,6 @@ func New(c Config) *Server {
 	in := newIntake()
 	in.fragments = assembly.NewStore()
 	in.bays[0].rush = fair.Memory.Room(fair.Memory.Stretched(rushBytes))
-	in.isBehind = c.Tallies.IsBehind
 	in.isSlow, in.scratch = c.Tallies.IsOnLargeCircuit, func() (*os.File, error) { return durable.Scratch(c.Blobs.Dir) }
 	return &Server{Config: c, limits: newLimits(len(c.Replica.Trust.Genesis.Members), c.Cores), shrunk: newShrunkModels(), intake: in, standings: standings.New(c.Replica)}
 }

@@ -55,7 +55,6 @@ type intake struct {
 	bays           [2]bay // for requests of one slot, and for longer ones
 	arriving, slow *semaphore.Weighted
 	isSlow         func(report []byte) bool
-	isBehind       func() bool
 	scratch        func() (*os.File, error)
 	reports        arrivals
 	fragments      *assembly.Store
@@ -113,7 +112,7 @@ type sender struct {
 func newIntake() *intake {
 	return &intake{
 		bays: [2]bay{newBay(shortHalfBytes), newBay(longHalfBytes)}, arriving: semaphore.NewWeighted(arrivingBytes), slow: semaphore.NewWeighted(slowBytes),
-		isSlow: func([]byte) bool { return false }, isBehind: func() bool { return false }, senders: map[string]*sender{},
+		isSlow: func([]byte) bool { return false }, senders: map[string]*sender{},
 	}
 }
 
@@ -162,7 +161,7 @@ func (in *intake) serve(ctx context.Context, hospital string, stream messages, a
 			if request.GetCodedReport() != nil {
 				defer in.reports.begin(hospital)() // it can be as short as a commitment
 			}
-			isAwaited := request.GetCommitment() != nil || request.GetEcho() != nil
+			isAwaited := request.GetCommitment() != nil
 			slots = max(slots, wire.Slots(int(request.GetCodedReport().GetReportBytes()))) // as the hospital counts them
 			a, err := in.check(ctx, from, request, leave, answer)
 			if err == nil {
@@ -372,7 +371,7 @@ func (a *answerer) add(answer *wire.Answer, slots int, urgent bool) {
 // run starts with a message that has no answers, which grants the first credit.
 func (a *answerer) run(ctx context.Context) {
 	defer a.stream.close()
-	for answers := []*wire.Answer(nil); a.stream.Send(&wire.Answers{Credit: uint32(a.intake.credit()), Answers: answers, Behind: a.intake.isBehind()}) == nil; {
+	for answers := []*wire.Answer(nil); a.stream.Send(&wire.Answers{Credit: uint32(a.intake.credit()), Answers: answers}) == nil; {
 		select {
 		case <-a.wake:
 		case <-ctx.Done():

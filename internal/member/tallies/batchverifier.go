@@ -24,8 +24,6 @@ const (
 	smallBatch = 8
 	// batchLinger is long enough to gather a few when scores come one by one.
 	batchLinger = 35 * time.Millisecond
-	// Checking is behind once a batch has waited longestWait for a core, and for behindFor after that.
-	longestWait, behindFor = 200 * time.Millisecond, 3 * time.Second
 )
 
 // batchVerifier verifies reports' proofs in batches, on every core, away from consensus.
@@ -38,14 +36,13 @@ type batchVerifier struct {
 	mu      sync.Mutex
 	byTally map[uint64]*gathering
 	due     []*gathering // in the order in which they fell due
-	lateAt  time.Time    // when a batch that had waited too long was last taken
 }
 
 // A gathering is the checks of one tally that no core has begun. It is under the batch verifier's lock.
 type gathering struct {
 	tally  uint64
 	checks []*check
-	dueAt  time.Time   // when it will fall due, or did
+	dueAt  time.Time
 	timer  *time.Timer // for that time, or nil
 	isDue  bool
 }
@@ -102,13 +99,6 @@ func (c *batchVerifier) withdraw(g *gathering, job *check) bool {
 	return len(g.checks) < waiting
 }
 
-// isBehind reports whether checks have lately had to wait for a core.
-func (c *batchVerifier) isBehind() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return time.Since(c.lateAt) < behindFor
-}
-
 // join adds a check to its tally's gathering, which falls due when the least patient of its checks does.
 func (c *batchVerifier) join(job *check) *gathering {
 	slack, _ := c.load.slack()
@@ -144,7 +134,7 @@ func (c *batchVerifier) fallDue(g *gathering) {
 		g.timer.Stop()
 	}
 	if !g.isDue {
-		g.isDue, g.dueAt, c.due = true, time.Now(), append(c.due, g)
+		g.isDue, c.due = true, append(c.due, g)
 		wait.Nudge(c.wake)
 	}
 }
@@ -155,9 +145,6 @@ func (c *batchVerifier) take() (batch []*check) {
 	defer c.mu.Unlock()
 	for len(c.due) > 0 && len(batch) < smallBatch {
 		g := c.due[0]
-		if time.Since(g.dueAt) > longestWait {
-			c.lateAt = time.Now()
-		}
 		n := min(len(g.checks), maxBatch-len(batch))
 		batch = append(batch, g.checks[:n]...)
 		g.checks, c.due = slices.Delete(g.checks, 0, n), slices.Delete(c.due, 0, 1)

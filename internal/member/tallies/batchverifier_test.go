@@ -83,21 +83,3 @@ func TestAMootCheckEndsOnlyIfNoCoreHasBegunIt(t *testing.T) {
 		}
 	})
 }
-
-func TestCheckingIsBehindForAWhileAfterABatchHasWaited(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newBatchVerifier(new(load), 1, nil)
-		for _, step := range []struct {
-			waited, since time.Duration
-			want          bool
-		}{{longestWait / 2, 0, false}, {2 * longestWait, 0, true}, {2 * longestWait, behindFor, false}} {
-			c.join(&check{tally: 1, linger: time.Second})
-			time.Sleep(time.Second + step.waited)
-			c.take()
-			time.Sleep(step.since)
-			if c.isBehind() != step.want {
-				t.Errorf("%+v does not hold", step)
-			}
-		}
-	})
-}

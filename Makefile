@@ -157,6 +157,25 @@ example-resnet: package
 	$(TORCH_VENV)/bin/pip install --quiet --disable-pip-version-check --no-deps mlxtend==0.25.0
 	PYTHONPATH=$(abspath $(PACKAGE)) $(TORCH_VENV)/bin/python examples/resnet/digits.py
 
+# These two download a pretrained model of about 90 MB from Hugging Face.
+# A vision transformer on several images and an age for each patient, held against PyTorch and scikit-learn.
+.PHONY: example-views example-notes transformers networks
+example-views: transformers
+	PYTHONPATH=$(abspath $(PACKAGE)):examples $(TORCH_VENV)/bin/python examples/views/lesions.py
+
+# A proved head on a frozen text encoder, held against transformers and scikit-learn.
+example-notes: transformers
+	PYTHONPATH=$(abspath $(PACKAGE)):examples $(TORCH_VENV)/bin/python examples/notes/discharge.py
+
+transformers: package
+	$(PYTHON) -m venv $(TORCH_VENV)
+	$(TORCH_VENV)/bin/pip install --quiet --disable-pip-version-check -r tools/requirements.txt torch==2.16.0 torchvision==0.29.2 onnxscript==0.7.2 transformers==5.27.1
+
+# Today's networks in the sandbox, held against ONNX Runtime alone for their results and their time.
+networks: transformers
+	$(TORCH_VENV)/bin/python internal/eval/sandbox/testdata/networks.py .cache/networks
+	go test -v -timeout 30m ./internal/eval/sandbox -run ExportedNetworks -networks '$(abspath .cache/networks)/*.onnx'
+
 # Which of 34 usual entries can be proved, with CatBoost, PyTorch and images. It takes about ten minutes.
 .PHONY: provable
 provable: runtime

@@ -61,6 +61,9 @@ func Amended(old *wire.ChallengeSpec, a *wire.Amendment) (*wire.ChallengeSpec, e
 	if (a.MaxModelBytes != 0 && a.MaxModelBytes < old.MaxModelBytes) || (a.MaxModelCost != 0 && a.MaxModelCost < old.MaxModelCost) {
 		return refuse("a limit can only be raised, since models that are saved must still be scored")
 	}
+	if a.MaxModelBytes > max(old.MaxModelBytes, UsualModelBytes) {
+		return refuse("its hospitals have not agreed to models of over 128 MiB, or over its present limit")
+	}
 	spec.MaxModelBytes, spec.MaxModelCost = max(old.MaxModelBytes, a.MaxModelBytes), max(old.MaxModelCost, a.MaxModelCost)
 	if proto.Equal(spec, old) && !a.Withdraw {
 		return refuse("nothing would change")

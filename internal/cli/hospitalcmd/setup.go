@@ -41,9 +41,10 @@ func settingsFlags(cmd *cobra.Command, files *cli.NodeFiles) func(name string) (
 	cmd.Flags().Float64Var(&policy.Epsilon, "epsilon", 0, "each training set's privacy budget, over all jobs")
 	cmd.Flags().Float64Var(&policy.Delta, "delta", 0, "the delta of that budget, such as 1e-6")
 	cmd.MarkFlagsRequiredTogether("train", "train-for", "epsilon", "delta")
-	// For what the next eight gain, why they are off and when to set them, see their fields in [settings.Limits].
+	// For what the next nine gain, why they are off and when to set them, see their fields in [settings.Limits].
 	cmd.Flags().BoolVar(&cfg.AllowExactCounts, "allow-exact-counts", false, "also join challenges without noise, from whose scores a team can read patients' records")
 	cmd.Flags().BoolVar(&cfg.AllowUnprovedModels, "allow-unproved-models", false, "also join challenges that admit models with no proof of inference, which could signal past the noise what records are here")
+	cmd.Flags().BoolVar(&cfg.AllowLargeModels, "allow-large-models", false, "also join challenges whose models can take gigabytes of memory: files of over 128 MiB, or scans")
 	cmd.Flags().BoolVar(&cfg.AllowRecognisableRecords, "allow-recognisable-records", false, "also enrol records that can be told from the public sample, or cannot be compared with one, so that a model could read this hospital's overall result")
 	cmd.Flags().BoolVar(&cfg.AllowLookAlikeRecords, "allow-look-alike-records", false, "also enrol a set that seems to hold patients of another under other ids")
 	cmd.Flags().Float64Var(&cfg.MaxEpsilon, "max-epsilon", 0, "enrol no test or training set with a larger privacy budget (default 8)")

@@ -224,6 +224,11 @@ func (c *challengeInfo) write(w io.Writer) {
 	c.writeNoise(w)
 	fmt.Fprintf(w, "inference\t%s\n", inferenceTerms[c.Inference])
 	features := strings.Join(c.Features, ", ")
+	if e := c.Encoder; e != nil {
+		fmt.Fprintf(w, "encoder\t%s, with the digest %s; heads are proved on its embeddings, which are the last %d features\n", e.Name, e.SHA256, e.Width)
+		own := len(c.Features) - int(e.Width)
+		features = strings.Join(c.Features[:own+1], ", ") + " to " + c.Features[len(c.Features)-1]
+	}
 	if len(c.Shape) > 1 {
 		features = cli.Few(c.Features)
 	}

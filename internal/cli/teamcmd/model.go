@@ -22,7 +22,7 @@ import (
 )
 
 func (a *app) model() *cobra.Command {
-	return cli.Group("model", "Try a model before submitting it, or export its integer form", a.modelCheck(), a.modelPredict(), a.modelExport())
+	return cli.Group("model", "Try a model before submitting it, or export its integer form", a.modelCheck(), a.modelPredict(), a.modelEmbed(), a.modelExport())
 }
 
 // modelReport is the result of a check that passed.
@@ -102,6 +102,8 @@ The model does not leave this machine, and no quota is used.`,
 	return cmd
 }
 
+var errNoTrustForName = errors.New("give --trust to find a challenge by its name, or give its .toml file as --challenge")
+
 // findSpec returns a challenge's terms, and the records to try a model on.
 func (a *app) findSpec(cmd *cobra.Command, r *cli.Remote, nameOrFile, samplePath string) (spec *wire.ChallengeSpec, s sample, err error) {
 	if strings.ContainsAny(nameOrFile, "./") { // which no name does
@@ -115,7 +117,7 @@ func (a *app) findSpec(cmd *cobra.Command, r *cli.Remote, nameOrFile, samplePath
 		return spec, s, err
 	}
 	if r.TrustFile == "" {
-		return nil, s, errors.New("give --trust to find a challenge by its name, or give its .toml file as --challenge")
+		return nil, s, errNoTrustForName
 	}
 	err = a.Connect(cmd, r, func(ctx context.Context, c *cli.Connection) error {
 		admitted, _, err := c.Challenge(ctx, nameOrFile)

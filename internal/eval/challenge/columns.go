@@ -34,7 +34,7 @@ func (f *File) setColumns(spec *wire.ChallengeSpec) error {
 	if !f.Missing && len(f.Columns) == 0 {
 		return nil
 	}
-	for _, name := range spec.Features {
+	for _, name := range spec.Features[:max(len(spec.Features)-int(spec.Encoder.GetWidth()), 0)] {
 		given := cmp.Or(f.Columns[name], new(Column))
 		missing := f.Missing && !slices.ContainsFunc(f.Subgroups, func(g Grouping) bool { return g.Column == name })
 		c := &wire.Column{Name: name, Missing: *cmp.Or(given.Missing, &missing), Categories: given.Categories, Unit: given.Unit, Description: given.Description}

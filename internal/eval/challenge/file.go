@@ -24,8 +24,10 @@ const (
 	defaultCiphertexts = 200
 	fewestLanes        = 16
 
-	// Large images and signals have defaults of their own, under which ResNet-50 is admitted on 3×224×224.
-	largeCostPerValue = 2000
+	// Large images and signals have defaults of their own, under which ViT-Base is cheap enough on 3×224×224.
+	largeCostPerValue = 8000
+	// provedCostPerValue is for a smaller image on which inference is proved.
+	provedCostPerValue = 2000
 	// A bundle can have few values and still call for a large network, as a note's tokens do.
 	leastLargeCost = largeCostPerValue * ledger.MaxFeatures
 	largeStall     = 30 * time.Minute
@@ -47,6 +49,8 @@ type File struct {
 	RankBy   string   `toml:"rank_by,omitempty" json:"rank_by"`
 	// Inputs make each patient a bundle of named arrays, beside any features.
 	Inputs []Input `toml:"inputs,omitempty" json:"inputs,omitempty"`
+	// Encoder adds its embedding's columns to the features.
+	Encoder *Encoder `toml:"encoder" json:"encoder,omitempty"`
 
 	// These describe one [Target] that is a class, or with Labels, several that are alike. Targets can stand in their place.
 	Label         string   `toml:"label,omitempty" json:"label,omitempty"`
@@ -174,7 +178,7 @@ func (f *File) Spec() (_ *wire.ChallengeSpec, err error) {
 	}
 	stall := defaultStall
 	if ledger.HasLargeRecords(spec) {
-		spec.MaxModelBytes = cmp.Or(f.MaxModelBytes, ledger.MaxModelBytes)
+		spec.MaxModelBytes = cmp.Or(f.MaxModelBytes, ledger.UsualModelBytes)
 		spec.MaxModelCost = cmp.Or(f.MaxModelCost, max(largeCostPerValue*uint64(ledger.RecordWidth(spec)), leastLargeCost))
 		stall = largeStall
 	}
@@ -186,6 +190,9 @@ func (f *File) Spec() (_ *wire.ChallengeSpec, err error) {
 		return nil, err
 	}
 	if err := f.setNoise(spec); err != nil {
+		return nil, err
+	}
+	if err := f.setEncoder(spec); err != nil {
 		return nil, err
 	}
 	nameThePixels(spec)
@@ -270,6 +277,7 @@ func FileOf(spec *wire.ChallengeSpec) *File {
 		Features:           append([]string{}, spec.Features...),
 		Shape:              spec.Shape,
 		Inputs:             inputsOf(spec),
+		Encoder:            encoderOf(spec.Encoder),
 		Columns:            columnsOf(spec),
 		RankBy:             spec.RankBy,
 		Opens:              timeOf(spec.OpensMs),

@@ -60,7 +60,7 @@ func (f *File) setInference(spec *wire.ChallengeSpec) error {
 	spec.MaxProofCost = cmp.Or(f.MaxProofCost, DefaultMaxProofCost)
 	if len(spec.Shape) > 1 {
 		spec.MaxProofCost = cmp.Or(f.MaxProofCost, ledger.MaxProofCost)
-		spec.MaxModelCost = cmp.Or(f.MaxModelCost, max(spec.MaxModelCost, largeCostPerValue*uint64(ledger.RecordWidth(spec))))
+		spec.MaxModelCost = cmp.Or(f.MaxModelCost, max(spec.MaxModelCost, provedCostPerValue*uint64(ledger.RecordWidth(spec))))
 	}
 	for _, name := range slices.Sorted(maps.Keys(f.Scales)) {
 		if !slices.Contains(spec.Features, name) {
@@ -105,6 +105,10 @@ func (f *File) allScales(spec *wire.ChallengeSpec) (scales []*wire.Scale, _ erro
 		dictionary = []*wire.Column{{Name: ledger.FeatureName(spec, 0)}}
 	}
 	for i, c := range dictionary {
+		if i >= len(dictionary)-int(spec.Encoder.GetWidth()) {
+			scales = append(scales, ledger.EmbeddingScale())
+			continue
+		}
 		s, err := f.scaleOf(c, cmp.Or(shared, usualScale(c, columns[i])))
 		if err != nil {
 			return nil, fmt.Errorf("the scale of %q: %w", c.Name, err)

@@ -111,7 +111,7 @@ func (c *conversation) serve() {
 		defer close(c.requests)
 		defer hangUp()
 		for {
-			m, follows, err := c.conn.Receive(ledger.MaxModelBytes)
+			m, follows, err := c.conn.Receive(ledger.UsualModelBytes)
 			switch pause, isPause := m.GetIs().(*ww.Message_Paused); {
 			case err != nil:
 				return

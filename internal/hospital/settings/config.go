@@ -150,6 +150,7 @@ func (c *Config) readFalses(text string) error {
 			RequireApproval     *bool  `toml:"require_approval"`
 			ExactCounts         *bool  `toml:"allow_exact_counts"`
 			UnprovedModels      *bool  `toml:"allow_unproved_models"`
+			LargeModels         *bool  `toml:"allow_large_models"`
 			RecognisableRecords *bool  `toml:"allow_recognisable_records"`
 			LookAlikeRecords    *bool  `toml:"allow_look_alike_records"`
 			OtherSubgroups      *bool  `toml:"allow_other_subgroups"`
@@ -167,6 +168,7 @@ func (c *Config) readFalses(text string) error {
 			c.Challenges[i].ruledOut = Limits{
 				AllowExactCounts:         isFalse(s.ExactCounts),
 				AllowUnprovedModels:      isFalse(s.UnprovedModels),
+				AllowLargeModels:         isFalse(s.LargeModels),
 				AllowRecognisableRecords: isFalse(s.RecognisableRecords),
 				AllowLookAlikeRecords:    isFalse(s.LookAlikeRecords),
 				AllowOtherSubgroups:      isFalse(s.OtherSubgroups),
@@ -235,6 +237,7 @@ func (c *Config) Joined() []Challenge {
 		joined[i].Limits = Limits{
 			AllowExactCounts:         own.AllowExactCounts || (c.AllowExactCounts && !own.ruledOut.AllowExactCounts),
 			AllowUnprovedModels:      own.AllowUnprovedModels || (c.AllowUnprovedModels && !own.ruledOut.AllowUnprovedModels),
+			AllowLargeModels:         own.AllowLargeModels || (c.AllowLargeModels && !own.ruledOut.AllowLargeModels),
 			AllowRecognisableRecords: own.AllowRecognisableRecords || (c.AllowRecognisableRecords && !own.ruledOut.AllowRecognisableRecords),
 			AllowLookAlikeRecords:    own.AllowLookAlikeRecords || (c.AllowLookAlikeRecords && !own.ruledOut.AllowLookAlikeRecords),
 			AllowOtherSubgroups:      own.AllowOtherSubgroups || (c.AllowOtherSubgroups && !own.ruledOut.AllowOtherSubgroups),

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
+	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -21,6 +22,10 @@ type Limits struct {
 	// measured. It is off because their models run in ONNX Runtime, and one that finds a flaw there or in the cost model can signal past the noise: see
 	// [UnprovedRisk]. Set it to join such a challenge, if the hospital accepts that risk. See journal/bugs/W6-unproved-scores-win.md.
 	AllowUnprovedModels bool `toml:"allow_unproved_models,omitempty"`
+	// AllowLargeModels also joins challenges that allow files of over 128 MiB, such as ViT-Base's, or whose records have over 2²⁰ values, as scans do. It is
+	// off because one run can then take up to 16 GiB, beyond memory_mib. Set it if the machine has the memory that the refusal states. See
+	// journal/2027-01-08-one-record-a-call.md.
+	AllowLargeModels bool `toml:"allow_large_models,omitempty"`
 	// AllowRecognisableRecords also enrols a test set whose features can be told from the public sample's, or cannot be compared with one, so an
 	// unusual hospital can take part. It is off because a model can then recognise the hospital's records, and read its overall result whatever the noise: among
 	// five hospitals, one score gave an accuracy of 0.600 as 0.596. Set it only if that result may be known. See journal/bugs/P9-recognised-hospital.md.
@@ -67,7 +72,16 @@ const UnprovedRisk = "such a model runs in ONNX Runtime, and one that finds a fl
 
 // Allow says why the hospital stays out of a challenge's scores, even if it has enrolled. A new set needs [Limits.AllowBudget] too.
 func (l Limits) Allow(spec *wire.ChallengeSpec) error {
-	return errors.Join(l.allowNoise(spec), l.allowModels(spec))
+	return errors.Join(l.allowNoise(spec), l.allowModels(spec), l.allowMemory(spec))
+}
+
+func (l Limits) allowMemory(spec *wire.ChallengeSpec) error {
+	most := model.TaskOf(spec).MaxResident()
+	if l.AllowLargeModels || most <= model.MaxResident || spec.Inference == wire.Inference_INFERENCE_REQUIRED {
+		return nil
+	}
+	return fmt.Errorf("%s admits files of %d MiB, and models that take %d MiB of memory to run; stay out, or if this machine has that to spare, set allow_large_models = true",
+		spec.Name, spec.MaxModelBytes>>20, most>>20)
 }
 
 func (l Limits) allowModels(spec *wire.ChallengeSpec) error {

@@ -81,7 +81,7 @@ func (w *World) convert(challenge int, model []byte) (*prepare.Model, error) {
 	if err != nil {
 		return nil, err
 	}
-	file.OrganiserKey, file.MaxModelBytes, file.MaxModelCost = strings.Repeat("00", 32), ledger.MaxModelBytes, math.MaxInt64
+	file.OrganiserKey, file.MaxModelBytes, file.MaxModelCost = strings.Repeat("00", 32), ledger.UsualModelBytes, math.MaxInt64
 	spec, err := file.Spec()
 	if err != nil {
 		return nil, err

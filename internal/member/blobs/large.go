@@ -8,9 +8,12 @@ import (
 	"io"
 	"os"
 
+	"github.com/edsrzf/mmap-go"
+
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/host/fair"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -28,6 +31,23 @@ func (s *Scratch) Read() ([]byte, error) {
 	model := make([]byte, s.ref.pulledBytes)
 	_, err := s.file.ReadAt(model, 0)
 	return model, err
+}
+
+// Lend gives use the model, which it must not keep. One that is too large for the heap is read by the page, as use comes to it.
+func (s *Scratch) Lend(use func(model []byte) error) error {
+	if s.ref.pulledBytes <= ledger.UsualModelBytes {
+		model, err := s.Read()
+		if err != nil {
+			return err
+		}
+		return use(model)
+	}
+	model, err := mmap.MapRegion(s.file, s.ref.pulledBytes, mmap.RDONLY, 0, 0)
+	if err != nil {
+		return err
+	}
+	defer model.Unmap()
+	return use(model)
 }
 
 // ErrOtherModel is [Keeper.Receive]'s refusal.

@@ -29,7 +29,7 @@ import (
 
 const (
 	// uploadBytes bounds the disk that uploads take while they are under way.
-	uploadBytes = 2 << 30
+	uploadBytes = 4 * ledger.MaxModelBytes
 	// admissionBytes is about what the admission of the costliest file takes.
 	admissionBytes = 560 << 20
 	// fetchedBytes bounds the offered models that are being fetched, or wait to be admitted.
@@ -118,11 +118,10 @@ func (w *Worker) admitScratch(ctx context.Context, request *ledger.Request, mode
 	var proof *wire.ProofDue
 	err := w.inference.inLargeTurn(ctx, request.Submission.Challenge, request.Team.Card.Name, func() error {
 		return heap.Within(admissionBytes, func() error {
-			file, err := model.Read()
-			if err == nil {
+			return model.Lend(func(file []byte) (err error) {
 				proof, err = w.admit(proving.Admit, request, file)
-			}
-			return err
+				return err
+			})
 		})
 	})
 	if err == nil {

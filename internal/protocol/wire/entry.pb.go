@@ -183,6 +183,56 @@ func (Architecture) EnumDescriptor() ([]byte, []int) {
 	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{2}
 }
 
+// Pooling says how the vectors of several tokens or patches become one.
+type Encoder_Pooling int32
+
+const (
+	Encoder_POOLING_NONE  Encoder_Pooling = 0
+	Encoder_POOLING_MEAN  Encoder_Pooling = 1
+	Encoder_POOLING_FIRST Encoder_Pooling = 2
+)
+
+// Enum value maps for Encoder_Pooling.
+var (
+	Encoder_Pooling_name = map[int32]string{
+		0: "POOLING_NONE",
+		1: "POOLING_MEAN",
+		2: "POOLING_FIRST",
+	}
+	Encoder_Pooling_value = map[string]int32{
+		"POOLING_NONE":  0,
+		"POOLING_MEAN":  1,
+		"POOLING_FIRST": 2,
+	}
+)
+
+func (x Encoder_Pooling) Enum() *Encoder_Pooling {
+	p := new(Encoder_Pooling)
+	*p = x
+	return p
+}
+
+func (x Encoder_Pooling) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Encoder_Pooling) Descriptor() protoreflect.EnumDescriptor {
+	return file_tallyboard_v1_entry_proto_enumTypes[3].Descriptor()
+}
+
+func (Encoder_Pooling) Type() protoreflect.EnumType {
+	return &file_tallyboard_v1_entry_proto_enumTypes[3]
+}
+
+func (x Encoder_Pooling) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Encoder_Pooling.Descriptor instead.
+func (Encoder_Pooling) EnumDescriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{18, 0}
+}
+
 type Loss_Rule int32
 
 const (
@@ -225,11 +275,11 @@ func (x Loss_Rule) String() string {
 }
 
 func (Loss_Rule) Descriptor() protoreflect.EnumDescriptor {
-	return file_tallyboard_v1_entry_proto_enumTypes[3].Descriptor()
+	return file_tallyboard_v1_entry_proto_enumTypes[4].Descriptor()
 }
 
 func (Loss_Rule) Type() protoreflect.EnumType {
-	return &file_tallyboard_v1_entry_proto_enumTypes[3]
+	return &file_tallyboard_v1_entry_proto_enumTypes[4]
 }
 
 func (x Loss_Rule) Number() protoreflect.EnumNumber {
@@ -238,7 +288,7 @@ func (x Loss_Rule) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Loss_Rule.Descriptor instead.
 func (Loss_Rule) EnumDescriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{22, 0}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{23, 0}
 }
 
 // Signed is the envelope of every entry, report and share.
@@ -1907,6 +1957,7 @@ type ChallengeSpec struct {
 	Shape         []uint32               `protobuf:"varint,6,rep,packed,name=shape,proto3" json:"shape,omitempty"`                             // of one record; empty for a table
 	Columns       []*Column              `protobuf:"bytes,130,rep,name=columns,proto3" json:"columns,omitempty"`                               // of those features that have one, in their order
 	Inputs        []*Input               `protobuf:"bytes,4700,rep,name=inputs,proto3" json:"inputs,omitempty"`                                // if a patient is a bundle of these, and of any features
+	Encoder       *Encoder               `protobuf:"bytes,4200,opt,name=encoder,proto3" json:"encoder,omitempty"`                              // if the last features are its embedding
 	Targets       []*Target              `protobuf:"bytes,190,rep,name=targets,proto3" json:"targets,omitempty"`                               // in the order of a model's outputs
 	MinHospitals  uint32                 `protobuf:"varint,10,opt,name=min_hospitals,json=minHospitals,proto3" json:"min_hospitals,omitempty"` // K
 	Lanes         uint32                 `protobuf:"varint,12,opt,name=lanes,proto3" json:"lanes,omitempty"`
@@ -2027,6 +2078,13 @@ func (x *ChallengeSpec) GetColumns() []*Column {
 func (x *ChallengeSpec) GetInputs() []*Input {
 	if x != nil {
 		return x.Inputs
+	}
+	return nil
+}
+
+func (x *ChallengeSpec) GetEncoder() *Encoder {
+	if x != nil {
+		return x.Encoder
 	}
 	return nil
 }
@@ -2206,6 +2264,100 @@ func (x *ChallengeSpec) GetSameRecordsAs() string {
 	return ""
 }
 
+// Encoder is a frozen network that turns a note or an image into an embedding, of length 1. Hospitals enrol those, and teams' models read them.
+type Encoder struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`     // by which to find its files
+	Sha256  []byte                 `protobuf:"bytes,2,opt,name=sha256,proto3" json:"sha256,omitempty"` // of its ONNX file
+	Width   uint32                 `protobuf:"varint,3,opt,name=width,proto3" json:"width,omitempty"`  // of the embedding
+	Pooling Encoder_Pooling        `protobuf:"varint,4,opt,name=pooling,proto3,enum=tallyboard.v1.Encoder_Pooling" json:"pooling,omitempty"`
+	Shape   []uint32               `protobuf:"varint,5,rep,packed,name=shape,proto3" json:"shape,omitempty"` // of an image
+	// These two are for notes.
+	TokenizerSha256 []byte `protobuf:"bytes,6,opt,name=tokenizer_sha256,json=tokenizerSha256,proto3" json:"tokenizer_sha256,omitempty"`
+	MaxTokens       uint32 `protobuf:"varint,7,opt,name=max_tokens,json=maxTokens,proto3" json:"max_tokens,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Encoder) Reset() {
+	*x = Encoder{}
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Encoder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Encoder) ProtoMessage() {}
+
+func (x *Encoder) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Encoder.ProtoReflect.Descriptor instead.
+func (*Encoder) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Encoder) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Encoder) GetSha256() []byte {
+	if x != nil {
+		return x.Sha256
+	}
+	return nil
+}
+
+func (x *Encoder) GetWidth() uint32 {
+	if x != nil {
+		return x.Width
+	}
+	return 0
+}
+
+func (x *Encoder) GetPooling() Encoder_Pooling {
+	if x != nil {
+		return x.Pooling
+	}
+	return Encoder_POOLING_NONE
+}
+
+func (x *Encoder) GetShape() []uint32 {
+	if x != nil {
+		return x.Shape
+	}
+	return nil
+}
+
+func (x *Encoder) GetTokenizerSha256() []byte {
+	if x != nil {
+		return x.TokenizerSha256
+	}
+	return nil
+}
+
+func (x *Encoder) GetMaxTokens() uint32 {
+	if x != nil {
+		return x.MaxTokens
+	}
+	return 0
+}
+
 // Input is one named array that each patient has: an image, a volume, a series, or several alike.
 type Input struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2221,7 +2373,7 @@ type Input struct {
 
 func (x *Input) Reset() {
 	*x = Input{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[18]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2233,7 +2385,7 @@ func (x *Input) String() string {
 func (*Input) ProtoMessage() {}
 
 func (x *Input) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[18]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2246,7 +2398,7 @@ func (x *Input) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Input.ProtoReflect.Descriptor instead.
 func (*Input) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{18}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Input) GetName() string {
@@ -2307,7 +2459,7 @@ type Mask struct {
 
 func (x *Mask) Reset() {
 	*x = Mask{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2319,7 +2471,7 @@ func (x *Mask) String() string {
 func (*Mask) ProtoMessage() {}
 
 func (x *Mask) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2332,7 +2484,7 @@ func (x *Mask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mask.ProtoReflect.Descriptor instead.
 func (*Mask) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{19}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Mask) GetInput() string {
@@ -2388,7 +2540,7 @@ type Region struct {
 
 func (x *Region) Reset() {
 	*x = Region{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2400,7 +2552,7 @@ func (x *Region) String() string {
 func (*Region) ProtoMessage() {}
 
 func (x *Region) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2413,7 +2565,7 @@ func (x *Region) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Region.ProtoReflect.Descriptor instead.
 func (*Region) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{20}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Region) GetName() string {
@@ -2468,7 +2620,7 @@ type Target struct {
 
 func (x *Target) Reset() {
 	*x = Target{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2480,7 +2632,7 @@ func (x *Target) String() string {
 func (*Target) ProtoMessage() {}
 
 func (x *Target) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2493,7 +2645,7 @@ func (x *Target) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Target.ProtoReflect.Descriptor instead.
 func (*Target) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{21}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Target) GetLabel() string {
@@ -2637,7 +2789,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2649,7 +2801,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2662,7 +2814,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{22}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Loss) GetRule() Loss_Rule {
@@ -2716,7 +2868,7 @@ type Noise struct {
 
 func (x *Noise) Reset() {
 	*x = Noise{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2728,7 +2880,7 @@ func (x *Noise) String() string {
 func (*Noise) ProtoMessage() {}
 
 func (x *Noise) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2741,7 +2893,7 @@ func (x *Noise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Noise.ProtoReflect.Descriptor instead.
 func (*Noise) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{23}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Noise) GetBudget() uint64 {
@@ -2800,7 +2952,7 @@ type Scale struct {
 
 func (x *Scale) Reset() {
 	*x = Scale{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2812,7 +2964,7 @@ func (x *Scale) String() string {
 func (*Scale) ProtoMessage() {}
 
 func (x *Scale) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2825,7 +2977,7 @@ func (x *Scale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scale.ProtoReflect.Descriptor instead.
 func (*Scale) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{24}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Scale) GetDecimals() int32 {
@@ -2870,7 +3022,7 @@ type Column struct {
 
 func (x *Column) Reset() {
 	*x = Column{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2882,7 +3034,7 @@ func (x *Column) String() string {
 func (*Column) ProtoMessage() {}
 
 func (x *Column) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2895,7 +3047,7 @@ func (x *Column) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Column.ProtoReflect.Descriptor instead.
 func (*Column) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{25}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Column) GetName() string {
@@ -2945,7 +3097,7 @@ type Grouping struct {
 
 func (x *Grouping) Reset() {
 	*x = Grouping{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2957,7 +3109,7 @@ func (x *Grouping) String() string {
 func (*Grouping) ProtoMessage() {}
 
 func (x *Grouping) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2970,7 +3122,7 @@ func (x *Grouping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grouping.ProtoReflect.Descriptor instead.
 func (*Grouping) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{26}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Grouping) GetColumn() string {
@@ -3007,7 +3159,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3019,7 +3171,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3032,7 +3184,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{27}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Sample) GetName() string {
@@ -3074,7 +3226,7 @@ type SamplePart struct {
 
 func (x *SamplePart) Reset() {
 	*x = SamplePart{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3086,7 +3238,7 @@ func (x *SamplePart) String() string {
 func (*SamplePart) ProtoMessage() {}
 
 func (x *SamplePart) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3099,7 +3251,7 @@ func (x *SamplePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SamplePart.ProtoReflect.Descriptor instead.
 func (*SamplePart) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{28}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SamplePart) GetChallenge() string {
@@ -3133,7 +3285,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3145,7 +3297,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3158,7 +3310,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{29}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Tick) GetSeenHeight() uint64 {
@@ -3179,7 +3331,7 @@ type RestoreNote struct {
 
 func (x *RestoreNote) Reset() {
 	*x = RestoreNote{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3191,7 +3343,7 @@ func (x *RestoreNote) String() string {
 func (*RestoreNote) ProtoMessage() {}
 
 func (x *RestoreNote) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3204,7 +3356,7 @@ func (x *RestoreNote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreNote.ProtoReflect.Descriptor instead.
 func (*RestoreNote) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{30}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RestoreNote) GetHeight() uint64 {
@@ -3232,7 +3384,7 @@ type Choose struct {
 
 func (x *Choose) Reset() {
 	*x = Choose{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3244,7 +3396,7 @@ func (x *Choose) String() string {
 func (*Choose) ProtoMessage() {}
 
 func (x *Choose) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3257,7 +3409,7 @@ func (x *Choose) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Choose.ProtoReflect.Descriptor instead.
 func (*Choose) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{31}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Choose) GetSubmission() []byte {
@@ -3285,7 +3437,7 @@ type Shortlist struct {
 
 func (x *Shortlist) Reset() {
 	*x = Shortlist{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3297,7 +3449,7 @@ func (x *Shortlist) String() string {
 func (*Shortlist) ProtoMessage() {}
 
 func (x *Shortlist) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3310,7 +3462,7 @@ func (x *Shortlist) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shortlist.ProtoReflect.Descriptor instead.
 func (*Shortlist) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{32}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Shortlist) GetChallenge() string {
@@ -3342,7 +3494,7 @@ type Dealing struct {
 
 func (x *Dealing) Reset() {
 	*x = Dealing{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3354,7 +3506,7 @@ func (x *Dealing) String() string {
 func (*Dealing) ProtoMessage() {}
 
 func (x *Dealing) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3367,7 +3519,7 @@ func (x *Dealing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dealing.ProtoReflect.Descriptor instead.
 func (*Dealing) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{33}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Dealing) GetCeremony() uint32 {
@@ -3436,7 +3588,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3448,7 +3600,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3461,7 +3613,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{34}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Vouch) GetOffers() []*OfferRef {
@@ -3538,7 +3690,7 @@ type OfferRef struct {
 
 func (x *OfferRef) Reset() {
 	*x = OfferRef{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3550,7 +3702,7 @@ func (x *OfferRef) String() string {
 func (*OfferRef) ProtoMessage() {}
 
 func (x *OfferRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3563,7 +3715,7 @@ func (x *OfferRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferRef.ProtoReflect.Descriptor instead.
 func (*OfferRef) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{35}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *OfferRef) GetSubmission() *Signed {
@@ -3594,7 +3746,7 @@ type ProofDue struct {
 
 func (x *ProofDue) Reset() {
 	*x = ProofDue{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3606,7 +3758,7 @@ func (x *ProofDue) String() string {
 func (*ProofDue) ProtoMessage() {}
 
 func (x *ProofDue) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3619,7 +3771,7 @@ func (x *ProofDue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofDue.ProtoReflect.Descriptor instead.
 func (*ProofDue) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{36}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ProofDue) GetIntegerModel() []byte {
@@ -3668,7 +3820,7 @@ type Sampling struct {
 
 func (x *Sampling) Reset() {
 	*x = Sampling{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3680,7 +3832,7 @@ func (x *Sampling) String() string {
 func (*Sampling) ProtoMessage() {}
 
 func (x *Sampling) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3693,7 +3845,7 @@ func (x *Sampling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sampling.ProtoReflect.Descriptor instead.
 func (*Sampling) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{37}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Sampling) GetStride() uint32 {
@@ -3723,7 +3875,7 @@ type ResultCommitment struct {
 
 func (x *ResultCommitment) Reset() {
 	*x = ResultCommitment{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3735,7 +3887,7 @@ func (x *ResultCommitment) String() string {
 func (*ResultCommitment) ProtoMessage() {}
 
 func (x *ResultCommitment) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3748,7 +3900,7 @@ func (x *ResultCommitment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultCommitment.ProtoReflect.Descriptor instead.
 func (*ResultCommitment) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{38}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ResultCommitment) GetTally() uint64 {
@@ -3797,7 +3949,7 @@ type CoinAnswer struct {
 
 func (x *CoinAnswer) Reset() {
 	*x = CoinAnswer{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3809,7 +3961,7 @@ func (x *CoinAnswer) String() string {
 func (*CoinAnswer) ProtoMessage() {}
 
 func (x *CoinAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3822,7 +3974,7 @@ func (x *CoinAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoinAnswer.ProtoReflect.Descriptor instead.
 func (*CoinAnswer) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{39}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CoinAnswer) GetRoot() []byte {
@@ -3887,7 +4039,7 @@ type Coin struct {
 
 func (x *Coin) Reset() {
 	*x = Coin{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3899,7 +4051,7 @@ func (x *Coin) String() string {
 func (*Coin) ProtoMessage() {}
 
 func (x *Coin) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3912,7 +4064,7 @@ func (x *Coin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coin.ProtoReflect.Descriptor instead.
 func (*Coin) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{40}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Coin) GetSharing() uint32 {
@@ -3954,7 +4106,7 @@ type TwoCommitments struct {
 
 func (x *TwoCommitments) Reset() {
 	*x = TwoCommitments{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[41]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3966,7 +4118,7 @@ func (x *TwoCommitments) String() string {
 func (*TwoCommitments) ProtoMessage() {}
 
 func (x *TwoCommitments) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[41]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3979,7 +4131,7 @@ func (x *TwoCommitments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TwoCommitments.ProtoReflect.Descriptor instead.
 func (*TwoCommitments) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{41}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *TwoCommitments) GetFirst() *Signed {
@@ -4010,7 +4162,7 @@ type ReportRef struct {
 
 func (x *ReportRef) Reset() {
 	*x = ReportRef{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[42]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4022,7 +4174,7 @@ func (x *ReportRef) String() string {
 func (*ReportRef) ProtoMessage() {}
 
 func (x *ReportRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[42]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4035,7 +4187,7 @@ func (x *ReportRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRef.ProtoReflect.Descriptor instead.
 func (*ReportRef) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{42}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReportRef) GetTally() uint64 {
@@ -4091,7 +4243,7 @@ type ShareRef struct {
 
 func (x *ShareRef) Reset() {
 	*x = ShareRef{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4103,7 +4255,7 @@ func (x *ShareRef) String() string {
 func (*ShareRef) ProtoMessage() {}
 
 func (x *ShareRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4116,7 +4268,7 @@ func (x *ShareRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRef.ProtoReflect.Descriptor instead.
 func (*ShareRef) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{43}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ShareRef) GetTally() uint64 {
@@ -4155,7 +4307,7 @@ type Decryption struct {
 
 func (x *Decryption) Reset() {
 	*x = Decryption{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4167,7 +4319,7 @@ func (x *Decryption) String() string {
 func (*Decryption) ProtoMessage() {}
 
 func (x *Decryption) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4180,7 +4332,7 @@ func (x *Decryption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decryption.ProtoReflect.Descriptor instead.
 func (*Decryption) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{44}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Decryption) GetTally() uint64 {
@@ -4242,7 +4394,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4254,7 +4406,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4267,7 +4419,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{45}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Enrol) GetPanel() string {
@@ -4339,7 +4491,7 @@ type Working struct {
 
 func (x *Working) Reset() {
 	*x = Working{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4351,7 +4503,7 @@ func (x *Working) String() string {
 func (*Working) ProtoMessage() {}
 
 func (x *Working) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4364,7 +4516,7 @@ func (x *Working) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Working.ProtoReflect.Descriptor instead.
 func (*Working) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{46}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Working) GetSeenHeight() uint64 {
@@ -4406,7 +4558,7 @@ type Unreachable struct {
 
 func (x *Unreachable) Reset() {
 	*x = Unreachable{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4418,7 +4570,7 @@ func (x *Unreachable) String() string {
 func (*Unreachable) ProtoMessage() {}
 
 func (x *Unreachable) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4431,7 +4583,7 @@ func (x *Unreachable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unreachable.ProtoReflect.Descriptor instead.
 func (*Unreachable) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{47}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Unreachable) GetHospitals() []string {
@@ -4459,7 +4611,7 @@ type NoReport struct {
 
 func (x *NoReport) Reset() {
 	*x = NoReport{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4471,7 +4623,7 @@ func (x *NoReport) String() string {
 func (*NoReport) ProtoMessage() {}
 
 func (x *NoReport) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4484,7 +4636,7 @@ func (x *NoReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoReport.ProtoReflect.Descriptor instead.
 func (*NoReport) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{48}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *NoReport) GetHospital() string {
@@ -4512,7 +4664,7 @@ type Invite struct {
 
 func (x *Invite) Reset() {
 	*x = Invite{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4524,7 +4676,7 @@ func (x *Invite) String() string {
 func (*Invite) ProtoMessage() {}
 
 func (x *Invite) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4537,7 +4689,7 @@ func (x *Invite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invite.ProtoReflect.Descriptor instead.
 func (*Invite) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{49}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Invite) GetChallenge() string {
@@ -4574,7 +4726,7 @@ type IssueCodes struct {
 
 func (x *IssueCodes) Reset() {
 	*x = IssueCodes{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4586,7 +4738,7 @@ func (x *IssueCodes) String() string {
 func (*IssueCodes) ProtoMessage() {}
 
 func (x *IssueCodes) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4599,7 +4751,7 @@ func (x *IssueCodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueCodes.ProtoReflect.Descriptor instead.
 func (*IssueCodes) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{50}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *IssueCodes) GetChallenge() string {
@@ -4645,7 +4797,7 @@ type WithdrawCodes struct {
 
 func (x *WithdrawCodes) Reset() {
 	*x = WithdrawCodes{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4657,7 +4809,7 @@ func (x *WithdrawCodes) String() string {
 func (*WithdrawCodes) ProtoMessage() {}
 
 func (x *WithdrawCodes) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4670,7 +4822,7 @@ func (x *WithdrawCodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawCodes.ProtoReflect.Descriptor instead.
 func (*WithdrawCodes) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{51}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *WithdrawCodes) GetChallenge() string {
@@ -4732,7 +4884,7 @@ type Redemption struct {
 
 func (x *Redemption) Reset() {
 	*x = Redemption{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4744,7 +4896,7 @@ func (x *Redemption) String() string {
 func (*Redemption) ProtoMessage() {}
 
 func (x *Redemption) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4757,7 +4909,7 @@ func (x *Redemption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redemption.ProtoReflect.Descriptor instead.
 func (*Redemption) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{52}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Redemption) GetCode() []byte {
@@ -4783,7 +4935,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[53]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4795,7 +4947,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[53]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4808,7 +4960,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{53}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Open) GetChallenge() string {
@@ -4837,7 +4989,7 @@ type Submission struct {
 
 func (x *Submission) Reset() {
 	*x = Submission{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[54]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4849,7 +5001,7 @@ func (x *Submission) String() string {
 func (*Submission) ProtoMessage() {}
 
 func (x *Submission) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[54]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4862,7 +5014,7 @@ func (x *Submission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submission.ProtoReflect.Descriptor instead.
 func (*Submission) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{54}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Submission) GetChallenge() string {
@@ -4932,7 +5084,7 @@ type Bins struct {
 
 func (x *Bins) Reset() {
 	*x = Bins{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[55]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4944,7 +5096,7 @@ func (x *Bins) String() string {
 func (*Bins) ProtoMessage() {}
 
 func (x *Bins) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[55]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4957,7 +5109,7 @@ func (x *Bins) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bins.ProtoReflect.Descriptor instead.
 func (*Bins) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{55}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Bins) GetEdges() []float32 {
@@ -5007,7 +5159,7 @@ type Consent struct {
 
 func (x *Consent) Reset() {
 	*x = Consent{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[56]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5019,7 +5171,7 @@ func (x *Consent) String() string {
 func (*Consent) ProtoMessage() {}
 
 func (x *Consent) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[56]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5032,7 +5184,7 @@ func (x *Consent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consent.ProtoReflect.Descriptor instead.
 func (*Consent) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{56}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Consent) GetPanel() string {
@@ -5071,7 +5223,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[57]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5083,7 +5235,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[57]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5096,7 +5248,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{57}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Policy) GetAnyTeam() bool {
@@ -5167,7 +5319,7 @@ type JobSpec struct {
 
 func (x *JobSpec) Reset() {
 	*x = JobSpec{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[58]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5179,7 +5331,7 @@ func (x *JobSpec) String() string {
 func (*JobSpec) ProtoMessage() {}
 
 func (x *JobSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[58]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5192,7 +5344,7 @@ func (x *JobSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobSpec.ProtoReflect.Descriptor instead.
 func (*JobSpec) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{58}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *JobSpec) GetChallenge() string {
@@ -5302,7 +5454,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[59]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5314,7 +5466,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[59]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5327,7 +5479,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{59}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Stop) GetJob() []byte {
@@ -5353,7 +5505,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[60]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5365,7 +5517,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[60]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5378,7 +5530,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{60}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Report) GetTally() uint64 {
@@ -5445,7 +5597,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[61]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5457,7 +5609,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[61]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5470,7 +5622,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{61}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Share) GetTally() uint64 {
@@ -5527,7 +5679,7 @@ type ShareSet struct {
 
 func (x *ShareSet) Reset() {
 	*x = ShareSet{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[62]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5539,7 +5691,7 @@ func (x *ShareSet) String() string {
 func (*ShareSet) ProtoMessage() {}
 
 func (x *ShareSet) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[62]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5552,7 +5704,7 @@ func (x *ShareSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareSet.ProtoReflect.Descriptor instead.
 func (*ShareSet) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{62}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ShareSet) GetShares() []*Signed {
@@ -5703,7 +5855,8 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x05round\x18\x03 \x01(\x10R\x05round\x12\x14\n" +
 	"\x05block\x18\x04 \x01(\fR\x05block\x12\x12\n" +
 	"\x04time\x18\x05 \x01(\fR\x04time\x12\x14\n" +
-	"\x05chain\x18\x06 \x01(\fR\x05chain\"\xf2\t\n" +
+	"\x05chain\x18\x06 \x01(\fR\x05chain\"\xa5\n" +
+	"\n" +
 	"\rChallengeSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x12 \n" +
@@ -5713,7 +5866,8 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\bfeatures\x18\x05 \x03(\tR\bfeatures\x12\x14\n" +
 	"\x05shape\x18\x06 \x03(\rR\x05shape\x120\n" +
 	"\acolumns\x18\x82\x01 \x03(\v2\x15.tallyboard.v1.ColumnR\acolumns\x12-\n" +
-	"\x06inputs\x18\xdc$ \x03(\v2\x14.tallyboard.v1.InputR\x06inputs\x120\n" +
+	"\x06inputs\x18\xdc$ \x03(\v2\x14.tallyboard.v1.InputR\x06inputs\x121\n" +
+	"\aencoder\x18\xe8  \x01(\v2\x16.tallyboard.v1.EncoderR\aencoder\x120\n" +
 	"\atargets\x18\xbe\x01 \x03(\v2\x15.tallyboard.v1.TargetR\atargets\x12#\n" +
 	"\rmin_hospitals\x18\n" +
 	" \x01(\rR\fminHospitals\x12\x14\n" +
@@ -5741,7 +5895,20 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x11final_patience_ms\x18# \x01(\rR\x0ffinalPatienceMs\x12(\n" +
 	"\x0ffinal_shortlist\x18\x8d\x15 \x01(\rR\x0efinalShortlist\x12*\n" +
 	"\x05noise\x18P \x01(\v2\x14.tallyboard.v1.NoiseR\x05noise\x12'\n" +
-	"\x0fsame_records_as\x18\xdc\x01 \x01(\tR\rsameRecordsAs\"\xa6\x01\n" +
+	"\x0fsame_records_as\x18\xdc\x01 \x01(\tR\rsameRecordsAs\"\xa7\x02\n" +
+	"\aEncoder\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06sha256\x18\x02 \x01(\fR\x06sha256\x12\x14\n" +
+	"\x05width\x18\x03 \x01(\rR\x05width\x128\n" +
+	"\apooling\x18\x04 \x01(\x0e2\x1e.tallyboard.v1.Encoder.PoolingR\apooling\x12\x14\n" +
+	"\x05shape\x18\x05 \x03(\rR\x05shape\x12)\n" +
+	"\x10tokenizer_sha256\x18\x06 \x01(\fR\x0ftokenizerSha256\x12\x1d\n" +
+	"\n" +
+	"max_tokens\x18\a \x01(\rR\tmaxTokens\"@\n" +
+	"\aPooling\x12\x10\n" +
+	"\fPOOLING_NONE\x10\x00\x12\x10\n" +
+	"\fPOOLING_MEAN\x10\x01\x12\x11\n" +
+	"\rPOOLING_FIRST\x10\x02\"\xa6\x01\n" +
 	"\x05Input\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05shape\x18\x02 \x03(\rR\x05shape\x12\x1b\n" +
@@ -6074,158 +6241,162 @@ func file_tallyboard_v1_entry_proto_rawDescGZIP() []byte {
 	return file_tallyboard_v1_entry_proto_rawDescData
 }
 
-var file_tallyboard_v1_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
+var file_tallyboard_v1_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
 var file_tallyboard_v1_entry_proto_goTypes = []any{
 	(Grounds)(0),             // 0: tallyboard.v1.Grounds
 	(Inference)(0),           // 1: tallyboard.v1.Inference
 	(Architecture)(0),        // 2: tallyboard.v1.Architecture
-	(Loss_Rule)(0),           // 3: tallyboard.v1.Loss.Rule
-	(*Signed)(nil),           // 4: tallyboard.v1.Signed
-	(*Card)(nil),             // 5: tallyboard.v1.Card
-	(*Genesis)(nil),          // 6: tallyboard.v1.Genesis
-	(*Change)(nil),           // 7: tallyboard.v1.Change
-	(*Handover)(nil),         // 8: tallyboard.v1.Handover
-	(*Endorsement)(nil),      // 9: tallyboard.v1.Endorsement
-	(*Entry)(nil),            // 10: tallyboard.v1.Entry
-	(*Approval)(nil),         // 11: tallyboard.v1.Approval
-	(*Motion)(nil),           // 12: tallyboard.v1.Motion
-	(*SetAside)(nil),         // 13: tallyboard.v1.SetAside
-	(*Empty)(nil),            // 14: tallyboard.v1.Empty
-	(*Amendment)(nil),        // 15: tallyboard.v1.Amendment
-	(*RulesSwitch)(nil),      // 16: tallyboard.v1.RulesSwitch
-	(*Revocation)(nil),       // 17: tallyboard.v1.Revocation
-	(*DoubleSigning)(nil),    // 18: tallyboard.v1.DoubleSigning
-	(*Statement)(nil),        // 19: tallyboard.v1.Statement
-	(*Vote)(nil),             // 20: tallyboard.v1.Vote
-	(*ChallengeSpec)(nil),    // 21: tallyboard.v1.ChallengeSpec
-	(*Input)(nil),            // 22: tallyboard.v1.Input
-	(*Mask)(nil),             // 23: tallyboard.v1.Mask
-	(*Region)(nil),           // 24: tallyboard.v1.Region
-	(*Target)(nil),           // 25: tallyboard.v1.Target
-	(*Loss)(nil),             // 26: tallyboard.v1.Loss
-	(*Noise)(nil),            // 27: tallyboard.v1.Noise
-	(*Scale)(nil),            // 28: tallyboard.v1.Scale
-	(*Column)(nil),           // 29: tallyboard.v1.Column
-	(*Grouping)(nil),         // 30: tallyboard.v1.Grouping
-	(*Sample)(nil),           // 31: tallyboard.v1.Sample
-	(*SamplePart)(nil),       // 32: tallyboard.v1.SamplePart
-	(*Tick)(nil),             // 33: tallyboard.v1.Tick
-	(*RestoreNote)(nil),      // 34: tallyboard.v1.RestoreNote
-	(*Choose)(nil),           // 35: tallyboard.v1.Choose
-	(*Shortlist)(nil),        // 36: tallyboard.v1.Shortlist
-	(*Dealing)(nil),          // 37: tallyboard.v1.Dealing
-	(*Vouch)(nil),            // 38: tallyboard.v1.Vouch
-	(*OfferRef)(nil),         // 39: tallyboard.v1.OfferRef
-	(*ProofDue)(nil),         // 40: tallyboard.v1.ProofDue
-	(*Sampling)(nil),         // 41: tallyboard.v1.Sampling
-	(*ResultCommitment)(nil), // 42: tallyboard.v1.ResultCommitment
-	(*CoinAnswer)(nil),       // 43: tallyboard.v1.CoinAnswer
-	(*Coin)(nil),             // 44: tallyboard.v1.Coin
-	(*TwoCommitments)(nil),   // 45: tallyboard.v1.TwoCommitments
-	(*ReportRef)(nil),        // 46: tallyboard.v1.ReportRef
-	(*ShareRef)(nil),         // 47: tallyboard.v1.ShareRef
-	(*Decryption)(nil),       // 48: tallyboard.v1.Decryption
-	(*Enrol)(nil),            // 49: tallyboard.v1.Enrol
-	(*Working)(nil),          // 50: tallyboard.v1.Working
-	(*Unreachable)(nil),      // 51: tallyboard.v1.Unreachable
-	(*NoReport)(nil),         // 52: tallyboard.v1.NoReport
-	(*Invite)(nil),           // 53: tallyboard.v1.Invite
-	(*IssueCodes)(nil),       // 54: tallyboard.v1.IssueCodes
-	(*WithdrawCodes)(nil),    // 55: tallyboard.v1.WithdrawCodes
-	(*Redemption)(nil),       // 56: tallyboard.v1.Redemption
-	(*Open)(nil),             // 57: tallyboard.v1.Open
-	(*Submission)(nil),       // 58: tallyboard.v1.Submission
-	(*Bins)(nil),             // 59: tallyboard.v1.Bins
-	(*Consent)(nil),          // 60: tallyboard.v1.Consent
-	(*Policy)(nil),           // 61: tallyboard.v1.Policy
-	(*JobSpec)(nil),          // 62: tallyboard.v1.JobSpec
-	(*Stop)(nil),             // 63: tallyboard.v1.Stop
-	(*Report)(nil),           // 64: tallyboard.v1.Report
-	(*Share)(nil),            // 65: tallyboard.v1.Share
-	(*ShareSet)(nil),         // 66: tallyboard.v1.ShareSet
+	(Encoder_Pooling)(0),     // 3: tallyboard.v1.Encoder.Pooling
+	(Loss_Rule)(0),           // 4: tallyboard.v1.Loss.Rule
+	(*Signed)(nil),           // 5: tallyboard.v1.Signed
+	(*Card)(nil),             // 6: tallyboard.v1.Card
+	(*Genesis)(nil),          // 7: tallyboard.v1.Genesis
+	(*Change)(nil),           // 8: tallyboard.v1.Change
+	(*Handover)(nil),         // 9: tallyboard.v1.Handover
+	(*Endorsement)(nil),      // 10: tallyboard.v1.Endorsement
+	(*Entry)(nil),            // 11: tallyboard.v1.Entry
+	(*Approval)(nil),         // 12: tallyboard.v1.Approval
+	(*Motion)(nil),           // 13: tallyboard.v1.Motion
+	(*SetAside)(nil),         // 14: tallyboard.v1.SetAside
+	(*Empty)(nil),            // 15: tallyboard.v1.Empty
+	(*Amendment)(nil),        // 16: tallyboard.v1.Amendment
+	(*RulesSwitch)(nil),      // 17: tallyboard.v1.RulesSwitch
+	(*Revocation)(nil),       // 18: tallyboard.v1.Revocation
+	(*DoubleSigning)(nil),    // 19: tallyboard.v1.DoubleSigning
+	(*Statement)(nil),        // 20: tallyboard.v1.Statement
+	(*Vote)(nil),             // 21: tallyboard.v1.Vote
+	(*ChallengeSpec)(nil),    // 22: tallyboard.v1.ChallengeSpec
+	(*Encoder)(nil),          // 23: tallyboard.v1.Encoder
+	(*Input)(nil),            // 24: tallyboard.v1.Input
+	(*Mask)(nil),             // 25: tallyboard.v1.Mask
+	(*Region)(nil),           // 26: tallyboard.v1.Region
+	(*Target)(nil),           // 27: tallyboard.v1.Target
+	(*Loss)(nil),             // 28: tallyboard.v1.Loss
+	(*Noise)(nil),            // 29: tallyboard.v1.Noise
+	(*Scale)(nil),            // 30: tallyboard.v1.Scale
+	(*Column)(nil),           // 31: tallyboard.v1.Column
+	(*Grouping)(nil),         // 32: tallyboard.v1.Grouping
+	(*Sample)(nil),           // 33: tallyboard.v1.Sample
+	(*SamplePart)(nil),       // 34: tallyboard.v1.SamplePart
+	(*Tick)(nil),             // 35: tallyboard.v1.Tick
+	(*RestoreNote)(nil),      // 36: tallyboard.v1.RestoreNote
+	(*Choose)(nil),           // 37: tallyboard.v1.Choose
+	(*Shortlist)(nil),        // 38: tallyboard.v1.Shortlist
+	(*Dealing)(nil),          // 39: tallyboard.v1.Dealing
+	(*Vouch)(nil),            // 40: tallyboard.v1.Vouch
+	(*OfferRef)(nil),         // 41: tallyboard.v1.OfferRef
+	(*ProofDue)(nil),         // 42: tallyboard.v1.ProofDue
+	(*Sampling)(nil),         // 43: tallyboard.v1.Sampling
+	(*ResultCommitment)(nil), // 44: tallyboard.v1.ResultCommitment
+	(*CoinAnswer)(nil),       // 45: tallyboard.v1.CoinAnswer
+	(*Coin)(nil),             // 46: tallyboard.v1.Coin
+	(*TwoCommitments)(nil),   // 47: tallyboard.v1.TwoCommitments
+	(*ReportRef)(nil),        // 48: tallyboard.v1.ReportRef
+	(*ShareRef)(nil),         // 49: tallyboard.v1.ShareRef
+	(*Decryption)(nil),       // 50: tallyboard.v1.Decryption
+	(*Enrol)(nil),            // 51: tallyboard.v1.Enrol
+	(*Working)(nil),          // 52: tallyboard.v1.Working
+	(*Unreachable)(nil),      // 53: tallyboard.v1.Unreachable
+	(*NoReport)(nil),         // 54: tallyboard.v1.NoReport
+	(*Invite)(nil),           // 55: tallyboard.v1.Invite
+	(*IssueCodes)(nil),       // 56: tallyboard.v1.IssueCodes
+	(*WithdrawCodes)(nil),    // 57: tallyboard.v1.WithdrawCodes
+	(*Redemption)(nil),       // 58: tallyboard.v1.Redemption
+	(*Open)(nil),             // 59: tallyboard.v1.Open
+	(*Submission)(nil),       // 60: tallyboard.v1.Submission
+	(*Bins)(nil),             // 61: tallyboard.v1.Bins
+	(*Consent)(nil),          // 62: tallyboard.v1.Consent
+	(*Policy)(nil),           // 63: tallyboard.v1.Policy
+	(*JobSpec)(nil),          // 64: tallyboard.v1.JobSpec
+	(*Stop)(nil),             // 65: tallyboard.v1.Stop
+	(*Report)(nil),           // 66: tallyboard.v1.Report
+	(*Share)(nil),            // 67: tallyboard.v1.Share
+	(*ShareSet)(nil),         // 68: tallyboard.v1.ShareSet
 }
 var file_tallyboard_v1_entry_proto_depIdxs = []int32{
-	5,  // 0: tallyboard.v1.Genesis.members:type_name -> tallyboard.v1.Card
-	8,  // 1: tallyboard.v1.Genesis.handovers:type_name -> tallyboard.v1.Handover
-	5,  // 2: tallyboard.v1.Change.admit:type_name -> tallyboard.v1.Card
-	5,  // 3: tallyboard.v1.Change.add:type_name -> tallyboard.v1.Card
-	7,  // 4: tallyboard.v1.Handover.change:type_name -> tallyboard.v1.Change
-	9,  // 5: tallyboard.v1.Handover.endorsements:type_name -> tallyboard.v1.Endorsement
-	11, // 6: tallyboard.v1.Entry.approve:type_name -> tallyboard.v1.Approval
-	11, // 7: tallyboard.v1.Entry.withdraw:type_name -> tallyboard.v1.Approval
-	37, // 8: tallyboard.v1.Entry.dealing:type_name -> tallyboard.v1.Dealing
-	38, // 9: tallyboard.v1.Entry.vouch:type_name -> tallyboard.v1.Vouch
-	49, // 10: tallyboard.v1.Entry.enrol:type_name -> tallyboard.v1.Enrol
-	50, // 11: tallyboard.v1.Entry.working:type_name -> tallyboard.v1.Working
-	53, // 12: tallyboard.v1.Entry.invite:type_name -> tallyboard.v1.Invite
-	54, // 13: tallyboard.v1.Entry.issue_codes:type_name -> tallyboard.v1.IssueCodes
-	55, // 14: tallyboard.v1.Entry.withdraw_codes:type_name -> tallyboard.v1.WithdrawCodes
-	4,  // 15: tallyboard.v1.Entry.redeem:type_name -> tallyboard.v1.Signed
-	57, // 16: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
-	60, // 17: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
-	62, // 18: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
-	63, // 19: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
-	18, // 20: tallyboard.v1.Entry.expose:type_name -> tallyboard.v1.DoubleSigning
-	14, // 21: tallyboard.v1.Entry.renounce:type_name -> tallyboard.v1.Empty
-	33, // 22: tallyboard.v1.Entry.tick:type_name -> tallyboard.v1.Tick
-	32, // 23: tallyboard.v1.Entry.sample_part:type_name -> tallyboard.v1.SamplePart
-	35, // 24: tallyboard.v1.Entry.choose:type_name -> tallyboard.v1.Choose
-	36, // 25: tallyboard.v1.Entry.shortlist:type_name -> tallyboard.v1.Shortlist
-	51, // 26: tallyboard.v1.Entry.unreachable:type_name -> tallyboard.v1.Unreachable
-	52, // 27: tallyboard.v1.Entry.no_report:type_name -> tallyboard.v1.NoReport
-	45, // 28: tallyboard.v1.Entry.two_commitments:type_name -> tallyboard.v1.TwoCommitments
-	4,  // 29: tallyboard.v1.Entry.false_coin_share:type_name -> tallyboard.v1.Signed
-	34, // 30: tallyboard.v1.Entry.note_restore:type_name -> tallyboard.v1.RestoreNote
-	12, // 31: tallyboard.v1.Approval.motion:type_name -> tallyboard.v1.Motion
-	5,  // 32: tallyboard.v1.Motion.admit_hospital:type_name -> tallyboard.v1.Card
-	21, // 33: tallyboard.v1.Motion.admit_challenge:type_name -> tallyboard.v1.ChallengeSpec
-	7,  // 34: tallyboard.v1.Motion.change_roster:type_name -> tallyboard.v1.Change
-	17, // 35: tallyboard.v1.Motion.revoke:type_name -> tallyboard.v1.Revocation
-	13, // 36: tallyboard.v1.Motion.set_aside:type_name -> tallyboard.v1.SetAside
-	16, // 37: tallyboard.v1.Motion.switch_rules:type_name -> tallyboard.v1.RulesSwitch
-	15, // 38: tallyboard.v1.Motion.amend_challenge:type_name -> tallyboard.v1.Amendment
+	6,  // 0: tallyboard.v1.Genesis.members:type_name -> tallyboard.v1.Card
+	9,  // 1: tallyboard.v1.Genesis.handovers:type_name -> tallyboard.v1.Handover
+	6,  // 2: tallyboard.v1.Change.admit:type_name -> tallyboard.v1.Card
+	6,  // 3: tallyboard.v1.Change.add:type_name -> tallyboard.v1.Card
+	8,  // 4: tallyboard.v1.Handover.change:type_name -> tallyboard.v1.Change
+	10, // 5: tallyboard.v1.Handover.endorsements:type_name -> tallyboard.v1.Endorsement
+	12, // 6: tallyboard.v1.Entry.approve:type_name -> tallyboard.v1.Approval
+	12, // 7: tallyboard.v1.Entry.withdraw:type_name -> tallyboard.v1.Approval
+	39, // 8: tallyboard.v1.Entry.dealing:type_name -> tallyboard.v1.Dealing
+	40, // 9: tallyboard.v1.Entry.vouch:type_name -> tallyboard.v1.Vouch
+	51, // 10: tallyboard.v1.Entry.enrol:type_name -> tallyboard.v1.Enrol
+	52, // 11: tallyboard.v1.Entry.working:type_name -> tallyboard.v1.Working
+	55, // 12: tallyboard.v1.Entry.invite:type_name -> tallyboard.v1.Invite
+	56, // 13: tallyboard.v1.Entry.issue_codes:type_name -> tallyboard.v1.IssueCodes
+	57, // 14: tallyboard.v1.Entry.withdraw_codes:type_name -> tallyboard.v1.WithdrawCodes
+	5,  // 15: tallyboard.v1.Entry.redeem:type_name -> tallyboard.v1.Signed
+	59, // 16: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
+	62, // 17: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
+	64, // 18: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
+	65, // 19: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
+	19, // 20: tallyboard.v1.Entry.expose:type_name -> tallyboard.v1.DoubleSigning
+	15, // 21: tallyboard.v1.Entry.renounce:type_name -> tallyboard.v1.Empty
+	35, // 22: tallyboard.v1.Entry.tick:type_name -> tallyboard.v1.Tick
+	34, // 23: tallyboard.v1.Entry.sample_part:type_name -> tallyboard.v1.SamplePart
+	37, // 24: tallyboard.v1.Entry.choose:type_name -> tallyboard.v1.Choose
+	38, // 25: tallyboard.v1.Entry.shortlist:type_name -> tallyboard.v1.Shortlist
+	53, // 26: tallyboard.v1.Entry.unreachable:type_name -> tallyboard.v1.Unreachable
+	54, // 27: tallyboard.v1.Entry.no_report:type_name -> tallyboard.v1.NoReport
+	47, // 28: tallyboard.v1.Entry.two_commitments:type_name -> tallyboard.v1.TwoCommitments
+	5,  // 29: tallyboard.v1.Entry.false_coin_share:type_name -> tallyboard.v1.Signed
+	36, // 30: tallyboard.v1.Entry.note_restore:type_name -> tallyboard.v1.RestoreNote
+	13, // 31: tallyboard.v1.Approval.motion:type_name -> tallyboard.v1.Motion
+	6,  // 32: tallyboard.v1.Motion.admit_hospital:type_name -> tallyboard.v1.Card
+	22, // 33: tallyboard.v1.Motion.admit_challenge:type_name -> tallyboard.v1.ChallengeSpec
+	8,  // 34: tallyboard.v1.Motion.change_roster:type_name -> tallyboard.v1.Change
+	18, // 35: tallyboard.v1.Motion.revoke:type_name -> tallyboard.v1.Revocation
+	14, // 36: tallyboard.v1.Motion.set_aside:type_name -> tallyboard.v1.SetAside
+	17, // 37: tallyboard.v1.Motion.switch_rules:type_name -> tallyboard.v1.RulesSwitch
+	16, // 38: tallyboard.v1.Motion.amend_challenge:type_name -> tallyboard.v1.Amendment
 	0,  // 39: tallyboard.v1.SetAside.grounds:type_name -> tallyboard.v1.Grounds
-	19, // 40: tallyboard.v1.DoubleSigning.first:type_name -> tallyboard.v1.Statement
-	19, // 41: tallyboard.v1.DoubleSigning.second:type_name -> tallyboard.v1.Statement
-	29, // 42: tallyboard.v1.ChallengeSpec.columns:type_name -> tallyboard.v1.Column
-	22, // 43: tallyboard.v1.ChallengeSpec.inputs:type_name -> tallyboard.v1.Input
-	25, // 44: tallyboard.v1.ChallengeSpec.targets:type_name -> tallyboard.v1.Target
-	1,  // 45: tallyboard.v1.ChallengeSpec.inference:type_name -> tallyboard.v1.Inference
-	28, // 46: tallyboard.v1.ChallengeSpec.scales:type_name -> tallyboard.v1.Scale
-	31, // 47: tallyboard.v1.ChallengeSpec.sample:type_name -> tallyboard.v1.Sample
-	30, // 48: tallyboard.v1.ChallengeSpec.groupings:type_name -> tallyboard.v1.Grouping
-	27, // 49: tallyboard.v1.ChallengeSpec.noise:type_name -> tallyboard.v1.Noise
-	24, // 50: tallyboard.v1.Mask.regions:type_name -> tallyboard.v1.Region
-	28, // 51: tallyboard.v1.Target.error_scale:type_name -> tallyboard.v1.Scale
-	26, // 52: tallyboard.v1.Target.loss:type_name -> tallyboard.v1.Loss
-	23, // 53: tallyboard.v1.Target.mask:type_name -> tallyboard.v1.Mask
-	3,  // 54: tallyboard.v1.Loss.rule:type_name -> tallyboard.v1.Loss.Rule
-	39, // 55: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.OfferRef
-	46, // 56: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
-	46, // 57: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
-	48, // 58: tallyboard.v1.Vouch.decryptions:type_name -> tallyboard.v1.Decryption
-	47, // 59: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
-	4,  // 60: tallyboard.v1.Vouch.commitments:type_name -> tallyboard.v1.Signed
-	4,  // 61: tallyboard.v1.OfferRef.submission:type_name -> tallyboard.v1.Signed
-	40, // 62: tallyboard.v1.OfferRef.proof:type_name -> tallyboard.v1.ProofDue
-	4,  // 63: tallyboard.v1.TwoCommitments.first:type_name -> tallyboard.v1.Signed
-	4,  // 64: tallyboard.v1.TwoCommitments.second:type_name -> tallyboard.v1.Signed
-	60, // 65: tallyboard.v1.Enrol.consent:type_name -> tallyboard.v1.Consent
-	5,  // 66: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
-	5,  // 67: tallyboard.v1.Invite.more_teams:type_name -> tallyboard.v1.Card
-	5,  // 68: tallyboard.v1.Redemption.team:type_name -> tallyboard.v1.Card
-	59, // 69: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
-	59, // 70: tallyboard.v1.Bins.final:type_name -> tallyboard.v1.Bins
-	61, // 71: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
-	2,  // 72: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
-	44, // 73: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
-	4,  // 74: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
-	75, // [75:75] is the sub-list for method output_type
-	75, // [75:75] is the sub-list for method input_type
-	75, // [75:75] is the sub-list for extension type_name
-	75, // [75:75] is the sub-list for extension extendee
-	0,  // [0:75] is the sub-list for field type_name
+	20, // 40: tallyboard.v1.DoubleSigning.first:type_name -> tallyboard.v1.Statement
+	20, // 41: tallyboard.v1.DoubleSigning.second:type_name -> tallyboard.v1.Statement
+	31, // 42: tallyboard.v1.ChallengeSpec.columns:type_name -> tallyboard.v1.Column
+	24, // 43: tallyboard.v1.ChallengeSpec.inputs:type_name -> tallyboard.v1.Input
+	23, // 44: tallyboard.v1.ChallengeSpec.encoder:type_name -> tallyboard.v1.Encoder
+	27, // 45: tallyboard.v1.ChallengeSpec.targets:type_name -> tallyboard.v1.Target
+	1,  // 46: tallyboard.v1.ChallengeSpec.inference:type_name -> tallyboard.v1.Inference
+	30, // 47: tallyboard.v1.ChallengeSpec.scales:type_name -> tallyboard.v1.Scale
+	33, // 48: tallyboard.v1.ChallengeSpec.sample:type_name -> tallyboard.v1.Sample
+	32, // 49: tallyboard.v1.ChallengeSpec.groupings:type_name -> tallyboard.v1.Grouping
+	29, // 50: tallyboard.v1.ChallengeSpec.noise:type_name -> tallyboard.v1.Noise
+	3,  // 51: tallyboard.v1.Encoder.pooling:type_name -> tallyboard.v1.Encoder.Pooling
+	26, // 52: tallyboard.v1.Mask.regions:type_name -> tallyboard.v1.Region
+	30, // 53: tallyboard.v1.Target.error_scale:type_name -> tallyboard.v1.Scale
+	28, // 54: tallyboard.v1.Target.loss:type_name -> tallyboard.v1.Loss
+	25, // 55: tallyboard.v1.Target.mask:type_name -> tallyboard.v1.Mask
+	4,  // 56: tallyboard.v1.Loss.rule:type_name -> tallyboard.v1.Loss.Rule
+	41, // 57: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.OfferRef
+	48, // 58: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
+	48, // 59: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
+	50, // 60: tallyboard.v1.Vouch.decryptions:type_name -> tallyboard.v1.Decryption
+	49, // 61: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
+	5,  // 62: tallyboard.v1.Vouch.commitments:type_name -> tallyboard.v1.Signed
+	5,  // 63: tallyboard.v1.OfferRef.submission:type_name -> tallyboard.v1.Signed
+	42, // 64: tallyboard.v1.OfferRef.proof:type_name -> tallyboard.v1.ProofDue
+	5,  // 65: tallyboard.v1.TwoCommitments.first:type_name -> tallyboard.v1.Signed
+	5,  // 66: tallyboard.v1.TwoCommitments.second:type_name -> tallyboard.v1.Signed
+	62, // 67: tallyboard.v1.Enrol.consent:type_name -> tallyboard.v1.Consent
+	6,  // 68: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
+	6,  // 69: tallyboard.v1.Invite.more_teams:type_name -> tallyboard.v1.Card
+	6,  // 70: tallyboard.v1.Redemption.team:type_name -> tallyboard.v1.Card
+	61, // 71: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
+	61, // 72: tallyboard.v1.Bins.final:type_name -> tallyboard.v1.Bins
+	63, // 73: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
+	2,  // 74: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
+	46, // 75: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
+	5,  // 76: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
+	77, // [77:77] is the sub-list for method output_type
+	77, // [77:77] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_entry_proto_init() }
@@ -6271,11 +6442,11 @@ func file_tallyboard_v1_entry_proto_init() {
 		(*Motion_AmendChallenge)(nil),
 	}
 	file_tallyboard_v1_entry_proto_msgTypes[11].OneofWrappers = []any{}
-	file_tallyboard_v1_entry_proto_msgTypes[33].OneofWrappers = []any{
+	file_tallyboard_v1_entry_proto_msgTypes[34].OneofWrappers = []any{
 		(*Dealing_Deal)(nil),
 		(*Dealing_Ready)(nil),
 	}
-	file_tallyboard_v1_entry_proto_msgTypes[51].OneofWrappers = []any{
+	file_tallyboard_v1_entry_proto_msgTypes[52].OneofWrappers = []any{
 		(*WithdrawCodes_Key)(nil),
 		(*WithdrawCodes_Below)(nil),
 	}
@@ -6284,8 +6455,8 @@ func file_tallyboard_v1_entry_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyboard_v1_entry_proto_rawDesc), len(file_tallyboard_v1_entry_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   63,
+			NumEnums:      5,
+			NumMessages:   64,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

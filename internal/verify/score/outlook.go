@@ -37,7 +37,7 @@ func OutlookOf(spec *wire.ChallengeSpec, records uint64, shares []float64) Outlo
 	case spec.Inference == wire.Inference_INFERENCE_OFF:
 		return Outlook{Misreported: 1, Words: "Inference is not proved, so a hospital could report any counts that are possible."}
 	case sample == 0 || sample >= records:
-		return Outlook{Words: "Inference is proved exactly, on every record, wherever such a proof fits in a report."}
+		return Outlook{Words: "Inference is proved exactly, on every record, wherever such a proof fits in a report." + EncoderWords(spec)}
 	}
 	sampling, tries := ledger.SamplingFor(spec, records, sample), triesIn(spec, 1)
 	shareAt := func(stride uint32) float64 {
@@ -55,6 +55,7 @@ func OutlookOf(spec *wire.ChallengeSpec, records uint64, shares []float64) Outlo
 	if hasClasses && shares == nil && len(spec.RareClasses) == 0 {
 		o.Words += fmt.Sprintf(" For a class that is a tenth of the records, sensitivity and AUROC could move by %.3f, and for a hundredth by %.2f.", min(10*o.Misreported, 1), min(100*o.Misreported, 1))
 	}
+	o.Words += EncoderWords(spec)
 	if ledger.HasFinal(spec) {
 		o.Words += " The final is exact wherever its proofs fit."
 	}

@@ -257,10 +257,12 @@ class Proof:
     misreported_at_most: int
     """More false results than this pass with a chance below 2**-20, allowing for absences and retries."""
     words: str
+    encoder: str | None = None
+    """The frozen encoder whose embeddings the model read. No proof covers its work."""
 
     @classmethod
     def from_json(cls, raw: Json) -> Self:
-        return cls(raw["extent"], raw["records"], raw["misreported_at_most"], raw["words"])
+        return cls(raw["extent"], raw["records"], raw["misreported_at_most"], raw["words"], raw.get("encoder"))
 
 
 @dataclass(frozen=True, eq=False)

@@ -1,0 +1,38 @@
+package trial
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// Embed runs a challenge's frozen encoder, which [model.AdmitEncoder] has admitted, on records that have its [model.EncoderInputs].
+// It is the organiser's file, so it runs in the sandbox. Each embedding is scaled to a length of 1, and rounded to its scale.
+func Embed(ctx context.Context, e *wire.Encoder, m *model.Model, set *records.Set) (*Predictions, error) {
+	values, err := predict(ctx, m, set)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrCannotRun, err)
+	}
+	embedded, steps := &Predictions{Columns: ledger.EmbeddingColumns(e)}, math.Pow10(int(ledger.EmbeddingScale().Decimals))
+	for vector := range slices.Chunk(values, int(e.Width)) {
+		var squares float64
+		for _, value := range vector {
+			squares += value.Risk * value.Risk
+		}
+		if squares == 0 || slices.ContainsFunc(vector, func(p model.Prediction) bool { return p.Failed || math.Abs(p.Risk) == math.MaxFloat32 }) {
+			return nil, fmt.Errorf("the encoder gives no usable embedding for record %d", len(embedded.Rows)+1)
+		}
+		row := make([]float32, len(vector))
+		for i, value := range vector {
+			row[i] = float32(math.RoundToEven(value.Risk/math.Sqrt(squares)*steps) / steps)
+		}
+		embedded.Rows = append(embedded.Rows, row)
+	}
+	return embedded, nil
+}

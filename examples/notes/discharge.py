@@ -82,7 +82,7 @@ def main() -> None:
                 score = team.submit(head, "readmission", receipt=folder / "receipt", progress=None)
         auroc = score.metrics["auroc"]
         print(f"{'With exact counts' if exact else 'With noise'}, AUROC is {auroc:.4f}; scikit-learn gives {truth:.4f}.")
-        assert score.inference_checked and score.proof.encoder == PINNED and score.privacy.has_noise != exact
+        assert score.inference_checked and score.proof.encoder == PINNED and (score.privacy.kind == "exact") == exact
         if exact:
             assert abs(auroc - truth) <= MOST_GAP
             print(score.proof.words)

@@ -89,10 +89,10 @@ def main() -> None:
                 score = team.submit(folder / "model.onnx", "lesions", receipt=run / "receipt", progress=None)
             auroc = score.metrics["auroc"]
             print(f"{'With exact counts' if exact else 'With noise'}, AUROC is {auroc:.4f}; PyTorch's is {truth:.4f}.")
-            assert score.records == TEST and score.privacy.has_noise != exact
-    print(score.confusion, score.proof.words, sep="\n")
+            assert score.records == TEST and (score.privacy.kind == "exact") == exact
+    print(score.matrix, score.proof.words, sep="\n")
     assert abs(auroc - truth) <= MOST_GAP
-    assert np.array_equal(score.confusion, confusion_matrix(test.malignant == "yes", risks > 0.5))
+    assert np.array_equal(score.matrix, confusion_matrix(test.malignant == "yes", risks > 0.5))
 
 
 if __name__ == "__main__":

@@ -123,3 +123,13 @@ func instanceNorm(n *node) (value, error) {
 	n.work = product(in[0], in[1], 2*normalising.row)
 	return unary("epsilon")(n)
 }
+
+func lpNorm(n *node) (value, error) {
+	if p := n.int("p", 2); p != 1 && p != 2 {
+		return value{}, errors.New("its p must be 1 or 2")
+	}
+	if _, err := n.axis(n.int("axis", -1), len(n.in[0].shape)); err != nil {
+		return value{}, err
+	}
+	return unary()(n)
+}

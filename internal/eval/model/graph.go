@@ -40,10 +40,10 @@ type graph struct {
 	values   map[string]value  // by name
 	zipMaps  map[string]string // from the output of each ZipMap to its input
 	stored   map[string]bool   // the values that are in the file
-	sideways map[string]bool   // those that would have stacked records on their last axis
-	hidden   map[string]bool   // the names whose values an obstacle hides
-	taken    map[string]bool   // the names in the file, which admission must not give to values of its own
-	fresh    int               // the next number for one of those
+	placings map[string]placing
+	hidden   map[string]bool // the names whose values an obstacle hides
+	taken    map[string]bool // the names in the file, which admission must not give to values of its own
+	fresh    int             // the next number for one of those
 	found    obstacles
 	usage    usage
 	runnable *onnx.Graph
@@ -55,7 +55,7 @@ type graph struct {
 func emptyGraph() *graph {
 	return &graph{
 		values: map[string]value{}, zipMaps: map[string]string{}, runnable: &onnx.Graph{Name: "admitted"},
-		stored: map[string]bool{}, sideways: map[string]bool{}, hidden: map[string]bool{}, taken: map[string]bool{},
+		stored: map[string]bool{}, placings: map[string]placing{}, hidden: map[string]bool{}, taken: map[string]bool{},
 	}
 }
 
@@ -237,6 +237,7 @@ func (g *graph) addNode(source *onnx.Node) error {
 		g.zipMaps[source.Output[0]] = source.Input[0]
 		return nil
 	}
+	g.stack(checked, n, op, results)
 	for i, name := range checked.Output {
 		if name == "" && len(n.others) > 0 { // a recurrent layer works out all its results, wanted or not
 			name = g.freshName()
@@ -244,10 +245,7 @@ func (g *graph) addNode(source *onnx.Node) error {
 		if err := g.define(name, results[i]); err != nil {
 			return err
 		}
-		checked.Output[i], g.stored[name], g.sideways[name] = name, len(n.in) == 0, looksUpLabel(source.OpType, n)
-	}
-	if slices.ContainsFunc(n.in, func(in value) bool { return in.varies }) && !g.keepsApart(source.OpType, checked.Input, n, op, results) {
-		g.usage.alone = true
+		checked.Output[i], g.stored[name] = name, len(n.in) == 0
 	}
 	g.usage.addNode(n, op, results)
 	checked.Attribute = n.understood

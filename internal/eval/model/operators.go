@@ -119,6 +119,7 @@ var operators = map[string]map[string]operator{
 		"GlobalMaxPool":         {rule: globalPool, inputs: one, types: singles, rate: pairing, stacking: byRow},
 		"BatchNormalization":    {rule: batchNorm, inputs: arity{5, 5}, types: reals, rate: pairing, stacking: byRow},
 		"LayerNormalization":    {rule: layerNorm, inputs: arity{2, 3}, types: singles, rate: normalising, since: 17, stacking: byRow},
+		"LpNormalization":       {rule: lpNorm, inputs: one, types: reals, rate: scattering, stacking: byRow},
 		"InstanceNormalization": {rule: instanceNorm, inputs: arity{3, 3}, types: singles, rate: normalising},
 		"RNN":                   {rule: recurrent(1, 1), inputs: arity{3, 6}, types: singles, rate: exponential},
 		"GRU":                   {rule: recurrent(3, 2), inputs: arity{3, 6}, types: singles, rate: simple},

@@ -1,5 +1,11 @@
 package model
 
+import (
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+)
+
 // A model runs on one record for each call. On a table that call can take forty times as long as the model's own work, so the
 // records of a plain model are stacked along the first axis, and run together. This file says what is plain, and refuses nothing.
 //
@@ -17,31 +23,48 @@ const (
 	sideBySide
 )
 
-// keepsApart reports whether a node that reads the record would keep several apart.
-func (g *graph) keepsApart(opType string, inputs []string, n *node, op operator, results []value) bool {
-	out := results[len(results)-1]
-	if len(out.shape) == 0 || out.shape[0] != 1 || n.clamp != nil {
-		return false
+// A placing says where a value would have stacked records, if not on its first axis. scikit-learn's files need both.
+type placing int
+
+const (
+	onLastAxis placing = iota + 1 // labels that were looked up in a list, until a Reshape to [-1]
+	amongSizes                    // a record's shape, until a ConstantOfShape
+)
+
+// stack notes whether a node keeps the graph plain. It may mark the node's result as one that varies.
+func (g *graph) stack(source *onnx.Node, n *node, op operator, results []value) {
+	readsRecords := slices.ContainsFunc(n.in, func(in value) bool { return in.varies }) ||
+		slices.ContainsFunc(source.Input, func(name string) bool { return g.placings[name] != 0 })
+	if g.usage.alone || !readsRecords {
+		return
 	}
-	// scikit-learn looks its labels up in a list, which puts the records on the last axis until a Reshape to [-1].
-	if looksUpLabel(opType, n) {
-		return len(n.in[1].shape) > 0
+	out, first, placed := &results[len(results)-1], n.in[0], g.placings[source.Input[0]]
+	isOneRow := len(out.shape) > 0 && out.shape[0] == 1 && n.clamp == nil
+	switch opType := source.OpType; {
+	case opType == "Shape" && placed == 0 && slices.Equal(out.known, first.shape):
+		g.placings[source.Output[0]] = amongSizes
+	case opType == "ConstantOfShape" && placed == amongSizes:
+		out.varies, out.known = true, nil
+	case !isOneRow:
+		g.usage.alone = true
+	case opType == "ArrayFeatureExtractor" && !first.varies && placed == 0 && len(first.shape) == 1 && n.in[1].varies && out.shape.elements() == 1,
+		opType == "Cast" && placed == onLastAxis:
+		g.placings[source.Output[0]] = onLastAxis
+	case opType == "Reshape" && placed == onLastAxis && g.placings[source.Input[1]] == 0:
+		g.usage.alone = n.in[1].known[0] != -1
+	default:
+		g.usage.alone = !g.keepsApart(source.Input, n, op, *out)
 	}
-	if g.sideways[inputs[0]] && opType == "Reshape" {
-		return n.in[1].known[0] == -1
-	}
+}
+
+func (g *graph) keepsApart(inputs []string, n *node, op operator, out value) bool {
 	for i, in := range n.in {
 		switch {
-		case !in.varies && op.stacking != sideBySide:
-		case !in.varies, g.sideways[inputs[i]], len(in.shape) == 0, in.shape[0] != 1:
+		case g.placings[inputs[i]] != 0, !in.varies && op.stacking == sideBySide:
 			return false
-		case op.stacking == byElement && len(in.shape) != len(out.shape), op.stacking == byRow && i > 0:
+		case in.varies && ((op.stacking == byElement && len(in.shape) != len(out.shape)) || (op.stacking == byRow && i > 0)):
 			return false
 		}
 	}
 	return op.stacking != 0 && !n.alongRecords
-}
-
-func looksUpLabel(opType string, n *node) bool {
-	return opType == "ArrayFeatureExtractor" && !n.in[0].varies && n.in[1].varies && len(n.in[0].shape) == 1 && n.in[1].shape.elements() == 1
 }

@@ -22,6 +22,9 @@ func TestScikitLearnModelsPredictAsInPython(t *testing.T) {
 					t.Fatal(err)
 				}
 				m, right := admit(t, file, width, classes), 0
+				if m.Batch == 1 {
+					t.Error("its records are not stacked")
+				}
 				for i, got := range mustRun(t, pool, m, features, 2) {
 					runtime, sklearn := exported.ONNXRuntime, exported.Sklearn
 					if got.Failed || got.Class != runtime.Classes[i] || got.Class != sklearn.Classes[i] {

@@ -1,0 +1,145 @@
+package sandbox
+
+import (
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/eval/bundle"
+	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+	"github.com/tallyboard/tallyboard/internal/eval/segment"
+)
+
+const longestStay = 40
+
+var stays = []bundle.Input{
+	{Name: "series", Least: []int{1, 2}, Most: []int{longestStay, 2}},
+	{Name: "codes", Least: []int{1}, Most: []int{1}, Integers: true},
+}
+
+// staysOfEachLength has patient i stay for i+1 steps, in each of which both values are the step's number. The code is i too.
+func staysOfEachLength(t *testing.T) *Features {
+	file := must(os.Create(filepath.Join(t.TempDir(), "patients")))
+	defer file.Close()
+	w, series := bundle.NewWriter(file, longestStay), []float32(nil)
+	for i := range longestStay {
+		series = append(series, float32(i), float32(i))
+		must(0, w.Add(bundle.AppendTensor(bundle.AppendTensor(nil, []int{i + 1, 2}, series), []int{1}, []float32{float32(i)})))
+	}
+	must(0, w.Finish())
+	features := must(OpenBundles(file, longestStay))
+	t.Cleanup(func() { features.Close() })
+	return features
+}
+
+type stayModel struct {
+	*onnx.Builder
+	series string
+}
+
+func newStayModel() stayModel {
+	b := onnx.NewBuilder()
+	return stayModel{b, b.Input("series", onnx.DataType_FLOAT, 0, 2)}
+}
+
+func (b stayModel) op(name string, inputs ...string) string { return b.Op(name, inputs) }
+func (b stayModel) list(values ...int64) string {
+	return b.Constant(onnx.NewTensor(values, len(values)))
+}
+
+func (b stayModel) admit(result string) (*model.Model, error) {
+	b.Output(result, onnx.DataType_FLOAT)
+	return model.Admit(b.Model().Bytes(), model.Task{Inputs: stays, Heads: []model.Head{{}}, MaxCost: 1e6})
+}
+
+func TestAModelGetsEachPatientsOwnSidesAndIndicesAreClamped(t *testing.T) {
+	b := newStayModel()
+	lookedUp := b.op("Gather", b.Constant(onnx.NewTensor([]float32{1000, 2000, 3000}, 3)), b.Input("codes", onnx.DataType_INT32, 1))
+	m := must(b.admit(b.op("Add", lookedUp, b.Op("ReduceMean", []string{b.series}, onnx.Int("keepdims", 0)))))
+	if !m.Uneven || m.Batch != 1 || (&Pool{}).Plan(m).rehearses() {
+		t.Errorf("its time would show the sides: %+v", m)
+	}
+	for i, got := range mustRun(t, testPool(t, Options{}, Probe()), m, staysOfEachLength(t), 3) {
+		if want := float64(1000*min(i+1, 3)) + float64(i)/2; got.Risk != want {
+			t.Errorf("patient %d gets %+v, and should get %v", i, got, want)
+		}
+	}
+}
+
+// Such a patient would make the child run out of memory, and so keep the hospital from reporting.
+func TestAModelIsNotRunAtSidesThatWouldCostMoreThanTheGreatest(t *testing.T) {
+	hungryAt := func(length int64) (*model.Model, error) {
+		b := newStayModel()
+		isChosen := b.Op("Cast", []string{b.op("Equal", b.op("Gather", b.op("Shape", b.series), b.list(1)), b.list(length))}, onnx.Int("to", int64(onnx.DataType_INT64)))
+		waste := b.op("ConstantOfShape", b.op("Add", b.op("Mul", isChosen, b.list(1e9)), b.list(1)))
+		return b.admit(b.op("Add", b.op("ReduceMax", waste), b.Op("ReduceMax", []string{b.series}, onnx.Int("keepdims", 0))))
+	}
+	for i, got := range mustRun(t, testPool(t, Options{}, Probe()), must(hungryAt(17)), staysOfEachLength(t), 2) {
+		if got.Failed != (i+1 == 17) || (!got.Failed && got.Risk != float64(i)) {
+			t.Errorf("patient %d gets %+v", i, got)
+		}
+	}
+	if _, err := hungryAt(1); err == nil || !strings.Contains(err.Error(), "series [1, 1, 2]") {
+		t.Errorf("a model that fails on the shortest stay got: %v", err)
+	}
+}
+
+func TestEachPatientsMaskIsJudgedOnce(t *testing.T) {
+	b, target := newStayModel(), segment.Target{Name: "late", Most: stays[0].Most, Labels: []int{0, 1}, Regions: [][]int{{1}}}
+	b.Output(b.op("Greater", b.series, b.Constant(onnx.NewTensor([]float32{9.5}))), onnx.DataType_BOOL)
+	m := must(model.Admit(b.Model().Bytes(), model.Task{Inputs: stays, Masks: []segment.Target{target}, MaxCost: 1e6}))
+	var mu sync.Mutex
+	judged := map[int][]byte{}
+	must(testPool(t, Options{}, Probe()).RunJudged(t.Context(), m, staysOfEachLength(t), 3, func(patient int, masks [][]byte) error {
+		mu.Lock()
+		defer mu.Unlock()
+		judged[patient] = append(judged[patient], masks[0]...)
+		return nil
+	}))
+	for i := range longestStay {
+		sides, labels := []int{i + 1, 2}, append(make([]int32, 20), slices.Repeat([]int32{1}, 2*longestStay)...)
+		want := make([]byte, target.Bytes(sides))
+		if !segment.Pack(target, sides, []int64{1, int64(i + 1), 2}, labels[:2*(i+1)], want) || !slices.Equal(judged[i], want) {
+			t.Errorf("patient %d has the mask %v, and should have %v", i, judged[i], want)
+		}
+	}
+}
+
+// Admission refuses this transform, which leaves its second score unwritten. Wiping is for such kernels as it does not know.
+func TestAnUnwrittenResultShowsNothingOfEarlierRecords(t *testing.T) {
+	b := onnx.NewBuilder()
+	x := b.Input("x", onnx.DataType_FLOAT, 1)
+	_, scores := b.Forest(x, []onnx.Tree{{{Weights: []float32{0.7}}}}, 2, "PROBIT")
+	unwritten := b.Op("Gather", []string{scores, b.Constant(onnx.NewTensor([]int64{1}, 1))}, onnx.Int("axis", 1))
+	// These leave the record's value in memory of the same size, which the next call takes again.
+	litter := b.Op("Concat", []string{b.Op("Add", []string{x, b.Op("Min", []string{unwritten, x})}), x}, onnx.Int("axis", 1))
+	shown := b.Op("Concat", []string{unwritten, b.Op("Neg", []string{b.Op("Abs", []string{litter})})}, onnx.Int("axis", 1))
+	out := b.Op("Cast", []string{shown}, onnx.Int("to", int64(onnx.DataType_DOUBLE)))
+	b.Output(out, onnx.DataType_DOUBLE, 3)
+	const records = 200
+	req := unadmittedRequest(b, model.Outputs{Scores: out, Width: 3, Heads: make([]model.Head, 3)}, records)
+	req.Batch = 1
+	got := must(listed(testPool(t, Options{}, Probe()).run(t.Context(), req, testFeatures(t, normals(records), 1))))
+	for i := range records {
+		if got[3*i] != got[0] || got[3*i].Failed {
+			t.Fatalf("record %d reads %+v, and the first read %+v", i, got[3*i], got[0])
+		}
+	}
+}
+
+func TestPaddingFollowsTheRehearsalAndTheUnevenSteps(t *testing.T) {
+	const records, bound = 10, time.Second
+	for rehearsed, want := range map[time.Duration]time.Duration{0: bound, 20 * time.Millisecond: 270 * time.Millisecond, 900 * time.Millisecond: bound, math.MaxInt64: bound, -1: bound} {
+		m := &model.Model{Cost: 60e6, UnevenCost: 5e6}
+		r := &Run{request: &request{Records: records, Batch: 1, rehearsed: rehearsed}, plan: Plan{Model: m, Cost: m.Cost}}
+		if r.PadTo(bound); r.request.least.Round(time.Millisecond) != want {
+			t.Errorf("after a rehearsal of %v, it pads to %v", rehearsed, r.request.least)
+		}
+	}
+}

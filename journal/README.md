@@ -171,3 +171,5 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [a-patient-withdraws](2027-01-08-a-patient-withdraws.md) | bounded adjustments in each report, what subtraction shows, and why a row cannot be erased |
 | [requests-to-join](2027-01-08-requests-to-join.md) | why hospitals' and organisers' requests wait off the ledger, and the count of commands |
 | [rehearsed-refusals](2027-01-08-rehearsed-refusals.md) | which hospitals would refuse a challenge, and the search for coarser scales |
+| [one-record-a-call](2027-01-08-one-record-a-call.md) | admission without a batch axis, why plain models are still stacked, wiping, and padding a transformer |
+| [frozen-encoders](2027-01-08-frozen-encoders.md) | why embeddings are an ordinary table, and how the encoder is pinned |

@@ -61,7 +61,10 @@ def in_transformers(notes: list[str]) -> torch.Tensor:
 def main() -> None:
     everyone = patients(PUBLIC + TEST)
     # The organiser does this to the sample, each hospital to its test set, and each team to its training records.
-    files = {"encoder": hf_hub_download(PINNED, "onnx/model.onnx"), "tokenizer": hf_hub_download(PINNED, "tokenizer.json")}
+    files = {
+        "encoder": hf_hub_download(PINNED, "onnx/model.onnx"),
+        "tokenizer": hf_hub_download(PINNED, "tokenizer.json"),
+    }
     embedded = encoders.embed(everyone, "note", challenge=CHALLENGE, **files)
     embedding = [name for name in embedded if name not in everyone]
     gap = np.abs(embedded[embedding][:200].to_numpy() - in_transformers(list(everyone.note[:200])).numpy()).max()
@@ -81,7 +84,9 @@ def main() -> None:
             with rehearsal(folder, CHALLENGE, exact=exact) as team:
                 score = team.submit(head, "readmission", receipt=folder / "receipt", progress=None)
         auroc = score.metrics["auroc"]
-        print(f"{'With exact counts' if exact else 'With noise'}, AUROC is {auroc:.4f}; scikit-learn gives {truth:.4f}.")
+        print(
+            f"{'With exact counts' if exact else 'With noise'}, AUROC is {auroc:.4f}; scikit-learn gives {truth:.4f}."
+        )
         assert score.inference_checked and score.proof.encoder == PINNED and (score.privacy.kind == "exact") == exact
         if exact:
             assert abs(auroc - truth) <= MOST_GAP

@@ -25,7 +25,9 @@ MOST_GAP = 0.003
 def photograph(random: np.random.Generator, raggedness: float) -> npt.NDArray[np.uint8]:
     """Draws a dark spot on skin, with an edge that is more or less ragged."""
     y, x = np.mgrid[:SIDE, :SIDE] - random.uniform(40, 58, (2, 1, 1))
-    edge = random.uniform(18, 28) * (1 + raggedness * np.sin(random.integers(5, 9) * np.arctan2(y, x) + random.random()))
+    edge = random.uniform(18, 28) * (
+        1 + raggedness * np.sin(random.integers(5, 9) * np.arctan2(y, x) + random.random())
+    )
     colours = np.where(np.hypot(y, x) < edge, [[[95]], [[60]], [[45]]], [[[225]], [[180]], [[150]]])
     return np.asarray((colours + random.normal(0, 8, colours.shape)).clip(0, 255), np.uint8)
 
@@ -55,11 +57,15 @@ class Network(torch.nn.Module):  # type: ignore[misc]
 
 def one_by_one(table: pd.DataFrame) -> list[tuple[torch.Tensor, torch.Tensor]]:
     """Returns each patient as a hospital gives it to a model: with a first side of 1, and with no padding."""
-    return [(torch.tensor(v[None]).float(), torch.tensor([[a]]).float()) for v, a in zip(table.views, table.age, strict=True)]
+    return [
+        (torch.tensor(v[None]).float(), torch.tensor([[a]]).float())
+        for v, a in zip(table.views, table.age, strict=True)
+    ]
 
 
 def train(table: pd.DataFrame, path: Path) -> Network:
-    network = Network().eval()
+    network = Network()
+    network.eval()
     described = torch.cat([network.describe(*patient) for patient in one_by_one(table)])
     fitted = LogisticRegression(C=0.003, max_iter=1000).fit(described, table.malignant)
     network.head.weight.copy_(torch.tensor(fitted.coef_))

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -37,9 +38,6 @@ func (n *node) keepIndices(bounds ...span) error {
 
 // clamped adds the nodes that hold some indices within bounds, and returns their result.
 func (g *graph) clamped(indices string, bounds []span) (string, error) {
-	if g.opsets[""] < 12 {
-		return "", errors.New("indices that may fall outside their axis need opset 12 or later; export with a newer opset")
-	}
 	var lows, highs []int64
 	for _, b := range bounds {
 		lows, highs = append(lows, b.low), append(highs, b.high)
@@ -51,9 +49,11 @@ func (g *graph) clamped(indices string, bounds []span) (string, error) {
 	low, errLow := g.addConstant(onnx.NewTensor(lows, dims...))
 	high, errHigh := g.addConstant(onnx.NewTensor(highs, dims...))
 	wide, errWide := g.apply("Cast", []string{indices}, onnx.Int("to", int64(i64)))
-	above, errAbove := g.apply("Max", []string{wide, low})
-	within, errWithin := g.apply("Min", []string{above, high})
-	return within, errors.Join(errLow, errHigh, errWide, errAbove, errWithin)
+	tooLow, errTooLow := g.apply("Less", []string{wide, low}) // Max and Min take integers only from opset 12
+	tooHigh, errTooHigh := g.apply("Greater", []string{wide, high})
+	raised, errRaised := g.apply("Where", []string{tooLow, low, wide})
+	within, errWithin := g.apply("Where", []string{tooHigh, high, raised})
+	return within, cmp.Or(errLow, errHigh, errWide, errTooLow, errTooHigh, errRaised, errWithin)
 }
 
 func gather(n *node) (value, error) {

@@ -141,7 +141,6 @@ var nodeFlaws = []flaw{
 var failingFlaws = []flaw{
 	// With these, one record could make the runtime fail, and so end early.
 	{"index too large", "outside an axis of size 4", beside(func(s sketch) { s.Op("Gather", in(s.x, s.list(4)), onnx.Int("axis", 1)) })},
-	{"index from data in an old opset", "opset 12", beside(func(s sketch) { s.opset(11); s.op("Gather", s.zeros(9), s.asIntegers(s.x)) })},
 	{"length from data", "sequence_lens", beside(func(s sketch) {
 		length := s.Op("Cast", in(s.Op("ReduceMax", in(s.x), onnx.Ints("axes", 1), onnx.Int("keepdims", 0))), onnx.Int("to", int64(i32)))
 		s.Op("RNN", in(s.op("Reshape", s.x, s.list(4, 1, 1)), s.zeros(1, 1, 1), s.zeros(1, 1, 1), "", length), onnx.Int("hidden_size", 1))

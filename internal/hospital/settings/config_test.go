@@ -107,3 +107,23 @@ func TestUnprovedModelsNeedTheOperatorsConsent(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeModelsNeedTheOperatorsConsent(t *testing.T) {
+	for name, c := range map[string]struct {
+		spec    *wire.ChallengeSpec
+		refused bool
+	}{
+		"usual images":   {&wire.ChallengeSpec{Shape: []uint32{3, 512, 512}, MaxModelBytes: 128 << 20}, false},
+		"a byte more":    {&wire.ChallengeSpec{Shape: []uint32{3, 224, 224}, MaxModelBytes: 128<<20 + 1}, true},
+		"scans":          {&wire.ChallengeSpec{Inputs: []*wire.Input{{Name: "mri", Shape: []uint32{4, 240, 240, 155}}}, MaxModelBytes: 1 << 20}, true},
+		"only if proved": {&wire.ChallengeSpec{Features: []string{"age"}, MaxModelBytes: 1 << 30, Inference: wire.Inference_INFERENCE_REQUIRED}, false},
+	} {
+		cfg := &Config{Limits: Limits{AllowExactCounts: true, AllowUnprovedModels: true}, Challenges: []Challenge{{}, {Limits: Limits{AllowLargeModels: true}}}}
+		if err := cfg.Joined()[0].Allow(c.spec); (err != nil) != c.refused || (c.refused && !strings.Contains(err.Error(), "allow_large_models")) {
+			t.Errorf("%s, with no consent: %v", name, err)
+		}
+		if err := cfg.Joined()[1].Allow(c.spec); err != nil {
+			t.Errorf("%s, with consent: %v", name, err)
+		}
+	}
+}

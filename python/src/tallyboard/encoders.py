@@ -40,7 +40,14 @@ def embed(
     """
     if list(table.columns).count(column) != 1 or table.empty:
         raise SetupError(f"the table must have rows, and one column named {column}")
-    command = ["model", "embed", f"--challenge={challenge}", *([f"--trust={trust}"] if trust else []), "--", str(encoder)]
+    command = [
+        "model",
+        "embed",
+        f"--challenge={challenge}",
+        *([f"--trust={trust}"] if trust else []),
+        "--",
+        str(encoder),
+    ]
     terms = _program.run(command)
     if "shape" in terms:
         inputs = table[[column]].set_axis(["image"], axis=1)
@@ -49,7 +56,7 @@ def embed(
     parts = []
     for first in range(0, len(inputs), _AT_ONCE):
         with tempfile.TemporaryDirectory() as folder:
-            patients.convert(inputs.iloc[first : first + _AT_ONCE], Path(folder, "records"), list(inputs))
+            patients.convert(inputs.iloc[first : first + _AT_ONCE], Path(folder, "records"), list(inputs.columns))
             answer = _program.run([*command, str(Path(folder, "records"))])
         parts.append(pd.DataFrame(answer["rows"], columns=answer["columns"], dtype=float))
     embedded = pd.concat(parts).set_axis(table.index)
@@ -81,7 +88,9 @@ def _main() -> None:
     parser = argparse.ArgumentParser("python -m tallyboard.encoders", description=(__doc__ or "").splitlines()[0])
     parser.add_argument("table", type=Path, help="a CSV file with a row for each patient")
     parser.add_argument("out", type=Path, help="the CSV file to make")
-    parser.add_argument("--column", required=True, help="the column of notes, or of images' paths from the table's folder")
+    parser.add_argument(
+        "--column", required=True, help="the column of notes, or of images' paths from the table's folder"
+    )
     parser.add_argument("--challenge", required=True, help="the challenge's name, or its .toml file")
     parser.add_argument("--encoder", required=True, help="the ONNX file that it pins")
     parser.add_argument("--tokenizer", help="the tokenizer.json that it pins, for notes")

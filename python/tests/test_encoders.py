@@ -1,0 +1,61 @@
+"""A frozen encoder of images, from the hospitals' embeddings to a proved score on real nodes."""
+
+import hashlib
+from pathlib import Path
+
+import numpy as np
+import onnx
+import pandas as pd
+import pytest
+from sklearn.linear_model import LogisticRegression
+from sklearn.metrics import confusion_matrix
+
+import tallyboard
+from tallyboard import encoders
+
+from consortium import started
+
+pytestmark = pytest.mark.filterwarnings("ignore::tallyboard.TallyboardWarning")
+
+ENCODER = """<ir_version: 8, opset_import: ["": 17]>
+means (float[1, 3, 8, 8] x) => (float[1, 3] y) { pooled = GlobalAveragePool(x)\n y = Flatten(pooled) }"""
+TERMS = """name = "trial"
+features = ["age"]
+label = "red"
+classes = ["no", "yes"]
+noise = "off"
+encoder = {{ name = "mean colour", sha256 = "{}", width = 3, shape = [3, 8, 8] }}
+"""
+
+
+def test_a_head_is_proved_on_the_pinned_encoders_embeddings(tmp_path: Path) -> None:
+    encoder, challenge = tmp_path / "encoder.onnx", tmp_path / "challenge.toml"
+    onnx.save(onnx.parser.parse_model(ENCODER), encoder)
+    challenge.write_text(TERMS.format(hashlib.sha256(encoder.read_bytes()).hexdigest()))
+    random = np.random.default_rng(0)
+    images = random.integers(1, 128, (500, 3, 1, 1)) + random.integers(0, 128, (500, 3, 8, 8))
+    colours = images.mean((2, 3))
+    red = np.where(colours[:, 0] + random.normal(0, 20, 500) > colours[:, 1], "yes", "no")
+    table = pd.DataFrame({"id": range(500), "age": 50, "photo": list(images), "red": red}, index=range(500, 0, -1))
+
+    embedded = encoders.embed(table, "photo", challenge=challenge, encoder=encoder)
+    embedding = [name for name in embedded if name not in table]
+    assert np.abs(embedded[embedding] - colours / np.linalg.norm(colours, axis=1, keepdims=True)).max(axis=None) < 6e-5
+
+    (tmp_path / "records").mkdir()
+    for i in range(5):
+        embedded[i::5].to_csv(tmp_path / f"records/h{i}.csv", index=False)
+    head = LogisticRegression(C=100).fit(embedded[embedding], red)
+    with started(tmp_path, 1) as (teams, about):
+        score = teams[0].submit(head, sample=embedded, receipt=tmp_path / "receipt", progress=None)
+        by_name = encoders.embed(
+            table[:2], "photo", challenge="trial", encoder=encoder, trust=tmp_path / about["trust"]
+        )
+    assert by_name.equals(embedded[:2])
+    assert np.array_equal(score.matrix, confusion_matrix(red, head.predict(embedded[embedding])))
+    assert score.inference_checked and score.proof.encoder == "mean colour"
+    assert "not proved that those came from the encoder mean colour" in score.proof.words
+
+    encoder.write_bytes(encoder.read_bytes().replace(b"means", b"other"))
+    with pytest.raises(tallyboard.BadModel, match="pins mean colour"):
+        encoders.embed(table, "photo", challenge=challenge, encoder=encoder)

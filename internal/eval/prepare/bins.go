@@ -16,11 +16,11 @@ import (
 // mixedRecords is how many records [mixed] adds at least.
 const mixedRecords = 4000
 
-// mixed returns the records to fit a model's bins to. Of images, that is the sample itself. Of a table, it adds copies of those with a quarter
+// mixed returns the records to fit a model's bins to. Of images and bundles, that is the sample itself. Of a table, it adds copies of those with a quarter
 // of their values taken from others, since a forest that was fitted on the sample knows it by heart. No value is made up.
 func mixed(spec *wire.ChallengeSpec, sample *records.Set) *records.Set {
 	width, size := len(spec.Features), sample.Len()
-	if len(spec.Shape) > 0 || size == 0 {
+	if len(spec.Shape) > 0 || len(spec.Inputs) > 0 || size == 0 {
 		return sample
 	}
 	rng, set := rand.New(rand.NewPCG(0, 0)), &records.Set{Schema: sample.Schema}

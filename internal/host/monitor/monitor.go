@@ -67,8 +67,3 @@ func (s Steps) Time(step string) (end func()) {
 func NewGauge(node, name, help string) prometheus.Gauge {
 	return promauto.NewGauge(prometheus.GaugeOpts{Namespace: "tallyboard", Subsystem: node, Name: name, Help: help})
 }
-
-// NewCounter registers tallyboard_NODE_NAME.
-func NewCounter(node, name, help string) prometheus.Counter {
-	return promauto.NewCounter(prometheus.CounterOpts{Namespace: "tallyboard", Subsystem: node, Name: name, Help: help})
-}

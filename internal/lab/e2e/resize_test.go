@@ -12,6 +12,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/member/web/webtest"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -243,4 +244,25 @@ func TestARemovalWaitsForAQuorumOfThoseWhoStay(t *testing.T) {
 	r.scoreOne()
 	r.succeed("needs 1 of "+r.Members[0].Name+", "+r.Members[1].Name, "consortium", "show", "--trust", r.TrustFile())
 	r.underLoad(4, func() { r.restart(r.Members[0]) })
+}
+
+func TestABrowserChecksReceiptsFromBeforeAndAfterAnAddition(t *testing.T) {
+	k := newTask("sepsis", 5)
+	r := &resizing{cluster: layOut(t, setup{tasks: []*task{k}}), task: k}
+	sites, err := r.ServePages()
+	ok(t, err)
+	ok(t, r.Up(r.ctx, nil))
+	v, first := &visitor{r.cluster, webtest.Start(t), sites[0]}, r.next()
+	r.growTo(7)
+	last := r.next()
+	for _, s := range []submission{first, last} {
+		r.score(s)
+		v.open(fmt.Sprint("/submissions/", s.tally))
+		v.check("The receipt is valid")
+	}
+	v.Await(".steps", "or only 3 of a smaller roster")
+	v.open("/consortium")
+	v.Await("main", "7 of 7")
+	v.open("/challenges/sepsis/about")
+	v.Await("main", "Could be used by 3 members")
 }

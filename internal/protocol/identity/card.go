@@ -78,7 +78,7 @@ func CheckTeamCard(card *wire.Card) error {
 		return err
 	}
 	signed.TeamSignature = card.TeamSignature
-	if !proto.Equal(card, signed) || !ed25519.Verify(card.Key, teamDigest(card), card.TeamSignature) {
+	if !proto.Equal(card, signed) || !isSigned(card.Key, teamDigest(card), card.TeamSignature) {
 		return wire.Refuse(wire.Reason_REASON_BAD_SIGNATURE, "the card of %s is not a team's; its owner makes one with \"tallyboard keygen team\"", card.Name)
 	}
 	return nil

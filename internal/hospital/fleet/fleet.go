@@ -29,6 +29,8 @@ const (
 	// A machine has places for so many jobs, which keep its cores busy while some wait for their coins. The others wait at the node,
 	// for whichever machine is free first. It has one more for a large run.
 	placesForEachCore, leastPlaces = 4, 8
+	// A node that has no worker now takes more than its memory for models would admit, so that it never waits for a place.
+	placesAlone = 64
 	// A worker on which a job has failed gets no other for so long.
 	restAfterFailure = 5 * time.Second
 )
@@ -132,7 +134,7 @@ func (f *Fleet) change(apply func()) {
 func (f *Fleet) bestFor(t *ticket) (best *machine) {
 	finish := func(m *machine) time.Duration { return (m.load + t.work) / time.Duration(m.cores) }
 	for _, m := range f.machines {
-		isFree := m.places[false] < max(leastPlaces, placesForEachCore*m.cores) || len(f.machines) == 1
+		isFree := m.places[false] < max(leastPlaces, placesForEachCore*m.cores) || (len(f.machines) == 1 && m.places[false] < placesAlone)
 		if t.isLarge {
 			isFree = m.places[true] == 0
 		}

@@ -1,10 +1,12 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -15,13 +17,23 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// standingEvery is how often a job on a worker is told of a change in the ledger's stall timer.
-const standingEvery = time.Second
+const (
+	// lookEvery is how often a job on a worker is told of a change in the ledger's stall timer.
+	lookEvery = time.Second
+	// No step of an ordinary job takes over a second. A worker that has such a job, and begins no step of any in so many looks,
+	// is stuck or far too slow, even if it still answers.
+	stuckLooks = 5
+)
+
+var errStuck = errors.New("the worker answers, and gets nothing done")
 
 // A lending is the node's end of one job on a worker.
 type lending struct {
 	*worker.Loan
 	conn call
+	// isLong is set unless the job is ordinary, and questions counts those that the node has yet to answer.
+	isLong    atomic.Bool
+	questions atomic.Int32
 
 	mu     sync.Mutex // guards the node's latest answers, of which the report is made
 	report *worker.Report
@@ -37,8 +49,8 @@ func (s *session) lend(ctx context.Context, loan *worker.Loan) (*worker.Report, 
 	}
 	var helpers sync.WaitGroup
 	defer helpers.Wait()
-	ctx, end := context.WithCancel(ctx)
-	defer end()
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
 	conn, err := s.dial(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errLinkLost, err)
@@ -49,12 +61,14 @@ func (s *session) lend(ctx context.Context, loan *worker.Loan) (*worker.Report, 
 	if err := conn.Send(&ww.Message{Is: &ww.Message_Task{Task: task}}, nil); err != nil {
 		return nil, fmt.Errorf("%w: %w", errLinkLost, err)
 	}
-	helpers.Go(func() { l.keepTold(ctx, task.Standing) })
+	l.isLong.Store(job.IsLarge())
+	helpers.Go(func() { end(l.watch(ctx, &s.progress, task.Standing)) })
 	for {
 		m, follows, err := conn.Receive(ww.MaxResultBytes)
 		if err != nil {
-			return nil, fmt.Errorf("%w: %w", errLinkLost, err)
+			return nil, cmp.Or(context.Cause(ctx), fmt.Errorf("%w: %w", errLinkLost, err))
 		}
+		s.progress.Add(1)
 		switch is := m.Is.(type) {
 		case *ww.Message_Failure:
 			return nil, m.Err()
@@ -63,6 +77,7 @@ func (s *session) lend(ctx context.Context, loan *worker.Loan) (*worker.Report, 
 		case *ww.Message_Reached:
 			l.Job().Coordinator.Reach(worker.Stage(min(is.Reached, uint32(worker.Running))))
 		case *ww.Message_SetAside:
+			l.isLong.Store(true)
 			job.Place.SetAside()
 		default:
 			helpers.Go(func() { l.reply(ctx, m, follows) })
@@ -76,17 +91,28 @@ func (l *lending) standing() *ww.Standing {
 	return &ww.Standing{IdleMs: duty.GetIdleMs(), GraceMs: duty.GetGraceMs(), SuspectsTeam: c.SuspectsTeam()}
 }
 
-func (l *lending) keepTold(ctx context.Context, told *ww.Standing) {
-	for wait.For(ctx, standingEvery) {
+// watch keeps the job told, until ctx ends or the worker is stuck.
+func (l *lending) watch(ctx context.Context, progress *atomic.Uint64, told *ww.Standing) error {
+	for seen, still := progress.Load(), 0; wait.For(ctx, lookEvery); {
+		still++
+		if now := progress.Load(); now != seen || l.isLong.Load() || l.questions.Load() > 0 {
+			seen, still = now, 0
+		}
+		if still >= stuckLooks {
+			return errStuck
+		}
 		if now := l.standing(); !proto.Equal(now, told) {
 			told = now
 			_ = l.conn.Send(&ww.Message{Is: &ww.Message_Standing{Standing: now}}, nil) // lend finds out
 		}
 	}
+	return nil
 }
 
 func (l *lending) reply(ctx context.Context, question *ww.Message, follows []byte) {
+	l.questions.Add(1)
 	answer, follows, err := l.answer(ctx, question, follows)
+	l.questions.Add(-1)
 	if err != nil {
 		answer, follows = ww.Failed(err), nil
 		answer.GetFailure().HasNoCoin = errors.Is(err, worker.ErrNoCoin)

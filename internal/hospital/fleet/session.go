@@ -11,6 +11,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/cpu"
@@ -79,6 +80,8 @@ type session struct {
 	ctx         context.Context
 	cores       int
 	roundsAlike bool // its processor is of the node's kind
+	// progress counts the messages of all its jobs, of which each step sends one.
+	progress atomic.Uint64
 }
 
 // dial returns a conversation that is closed when ctx or the session ends. The caller must end ctx.

@@ -177,7 +177,10 @@ func (c *conversation) hold(ctx context.Context, described *ww.Set) error {
 		return err
 	}
 	c.sets.Store(described.Id, set)
-	context.AfterFunc(ctx, func() { c.sets.Delete(described.Id) })
+	context.AfterFunc(ctx, func() {
+		c.sets.Delete(described.Id)
+		time.AfterFunc(time.Second, debug.FreeOSMemory) // its files go when it is collected
+	})
 	return nil
 }
 

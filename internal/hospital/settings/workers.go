@@ -56,7 +56,7 @@ func (c *Config) ReadWorkers() ([]Worker, error) {
 	}
 	for i, w := range file.Workers {
 		err := w.Check()
-		if slices.ContainsFunc(file.Workers[:i], w.IsSame) {
+		if err == nil && slices.ContainsFunc(file.Workers[:i], w.IsSame) {
 			err = fmt.Errorf("the worker at %s is listed twice", w.Address)
 		}
 		if err != nil {

@@ -7,13 +7,10 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
-
-	"github.com/prometheus/procfs"
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/hospital"
@@ -63,19 +60,6 @@ func (c *cluster) scoreUntilItHelps(w *local.Worker, next func() *model) submiss
 	}
 }
 
-// signalProvers returns how many of a process's children it has sent a signal.
-func (c *cluster) signalProvers(parent *local.Node, signal syscall.Signal) (signalled int) {
-	all, err := procfs.AllProcs()
-	ok(c.t, err)
-	for _, process := range all {
-		stat, _ := process.Stat() // it may have ended
-		if words, _ := process.CmdLine(); stat.PPID == parent.PID() && slices.Contains(words, "tallyboard-prover") && syscall.Kill(process.PID, signal) == nil {
-			signalled++
-		}
-	}
-	return signalled
-}
-
 // withOneCore has a hospital send its workers all that they can take.
 func withOneCore(t *testing.T, s setup) *cluster {
 	c := layOut(t, s)
@@ -106,7 +90,7 @@ func TestAWorkerOrAProverThatDiesOrHangsCostsOnlyTime(t *testing.T) {
 		t.Logf("%s: three scores took %v", fault, time.Since(began).Round(time.Millisecond))
 	}
 	provers := func(of *local.Node, signal syscall.Signal) func() {
-		return func() { c.await(func() error { return atLeast(1, c.signalProvers(of, signal), "provers run") }) }
+		return func() { c.await(func() error { return atLeast(1, of.SignalProvers(signal), "provers run") }) }
 	}
 	during("no fault", func() {})
 	during("the node's prover hangs", provers(n, syscall.SIGSTOP))
@@ -190,7 +174,7 @@ func (k *task) enlarge(records int) *task {
 	for h, many := range k.sets[:2] {
 		for i, few := many.Len(), many.Len(); i < records; i++ {
 			from := random.IntN(few)
-			many.Features, many.Labels, many.IDs = append(many.Features, many.Row(from)...), append(many.Labels, many.Labels[from]), append(many.IDs, fmt.Sprint("more-", h, "-", i))
+			many.Features, many.Labels, many.IDs = append(many.Features, many.Row(from)...), append(many.Labels, many.Labels[from]), append(many.IDs, fmt.Sprint(k.file.Name, "-more-", h, "-", i))
 		}
 	}
 	return k

@@ -7,8 +7,12 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
+	"syscall"
 	"time"
+
+	"github.com/prometheus/procfs"
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -55,4 +59,19 @@ func (w *Worker) Join(ctx context.Context) error {
 		return fmt.Errorf("adding %s: %w: %s", w.Name, err, out)
 	}
 	return nil
+}
+
+// SignalProvers sends a signal to each of a hospital's or a worker's provers, and returns how many there were.
+func (n *Node) SignalProvers(signal syscall.Signal) (signalled int) {
+	parent := n.PID()
+	all, _ := procfs.AllProcs() // without which there are none
+	for _, process := range all {
+		if stat, err := process.Stat(); err != nil || parent == 0 || stat.PPID != parent {
+			continue
+		}
+		if words, _ := process.CmdLine(); slices.Contains(words, "tallyboard-prover") && syscall.Kill(process.PID, signal) == nil {
+			signalled++
+		}
+	}
+	return signalled
 }

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/lab/checker"
+	"github.com/tallyboard/tallyboard/internal/lab/draw"
 	"github.com/tallyboard/tallyboard/internal/lab/rogue"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
 )
@@ -20,6 +22,10 @@ import (
 func (p *player) playFaults(life, running context.Context, start time.Time) error {
 	work, running := errgroup.WithContext(running)
 	status, _, _ := p.status.get()
+	work.Go(func() error {
+		p.hangProvers(running, start)
+		return nil
+	})
 	for i, f := range p.Plan.Faults {
 		work.Go(func() error {
 			// A player that is only late still plays every fault, however little of its time is left.
@@ -35,6 +41,17 @@ func (p *player) playFaults(life, running context.Context, start time.Time) erro
 		})
 	}
 	return work.Wait()
+}
+
+// hangProvers goes on for as long as submissions arrive.
+func (p *player) hangProvers(running context.Context, start time.Time) {
+	every, random := p.Plan.ProversHangEvery.Duration(), draw.Stream(p.Plan.Seed, "hung provers")
+	hospitals := p.nodesOf(workload.Fault{Who: workload.Hospital})
+	for at := every; every > 0 && at < p.Plan.PhasesEnd() && wait.Until(running, start.Add(at)); at += every {
+		if n := hospitals[random.IntN(len(hospitals))]; n.own {
+			n.SignalProvers(syscall.SIGSTOP)
+		}
+	}
 }
 
 // victims waits, for a fault on members, until the driver has said who led at each earlier one on the proposer.

@@ -70,6 +70,7 @@ func Generate(seed int64) *Workload {
 	}
 	w.addSampling(draw.Stream(seed, "generated samples"))
 	w.addShapes(draw.Stream(seed, "generated tables, reuse and large models"))
+	w.ProversHangEvery = pick(draw.Stream(seed, "generated hangs"), Seconds(0), 4)
 	slices.SortStableFunc(w.Faults, func(a, b Fault) int { return int(10 * (a.At - b.At)) })
 	return w
 }

@@ -52,6 +52,7 @@ func (w *Workload) validate() error {
 	within(p, "teams.over_quota_share", w.Teams.OverQuotaShare, 0, 1)
 	within(p, "reads_per_second", w.ReadsPerSecond, 0, maxRate)
 	within(p, "drain_seconds", w.Drain, 0, maxSeconds)
+	within(p, "provers_hang_every", w.ProversHangEvery, 0, maxSeconds)
 	within(p, "outside_faults_until", w.OutsideFaultsUntil, 0, maxSeconds)
 	w.Network.validate(p)
 	w.validateChallenges(p)

@@ -30,6 +30,8 @@ type Workload struct {
 	Faults         []Fault     `json:"faults,omitempty"`
 	Network        Network     `json:"network,omitempty"`
 	Drain          Seconds     `json:"drain_seconds"`
+	// ProversHangEvery is how often one hospital's provers are stopped for good. That is no fault by which the checker excuses anything.
+	ProversHangEvery Seconds `json:"provers_hang_every,omitempty"`
 	// OutsideFaultsUntil is when the last of the faults ends that someone else plays.
 	OutsideFaultsUntil Seconds `json:"outside_faults_until,omitempty"`
 }

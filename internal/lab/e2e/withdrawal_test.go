@@ -124,3 +124,21 @@ func TestPatientsWithdrawWhileScoresAreUnderWayAndNodesDie(t *testing.T) {
 	}
 	c.expect("keep to the privacy budget", "audit")
 }
+
+func TestAWorkerLeavesOutAPatientWhoHasWithdrawn(t *testing.T) {
+	t.Parallel()
+	for name, k := range map[string]*task{"proved": newTask("sepsis", 5).withDefaults(), "sandboxed": newTask("sepsis", 5).withNoise(3, 100)} {
+		t.Run(name, func(t *testing.T) {
+			c, models := withOneCore(t, setup{tasks: []*task{k.withWithdrawals()}}), 0
+			next := func() *model { models++; return k.linear(models) }
+			n := c.Hospitals[0]
+			w := c.addWorker(n, "annex", 2, 1)
+			c.scoreUntilItHelps(w, next)
+			c.succeed("sepsis", "hospital", "withdraw", "700", "--config", n.Config())
+			k.forget(0, "700")
+			c.scoreOver(5, c.submit(next()))
+			c.awaitSets(n, w, 2)
+			c.scoreUntilItHelps(w, next)
+		})
+	}
+}

@@ -41,6 +41,17 @@ It seemed that readers needed no change. But they made the counts add up to the 
 with 1% positives, withdrawing 0.1% of the records adds 5% false ones. Where withdrawals are allowed, tables are now read as a subgroup's are, and their intervals allow for that.
 A summed loss is still divided by the enrolled records, since its table is too noisy to count them. It is then low by the withdrawn share, for every model alike.
 
+## What it costs
+
+The adjustments take the place of lanes, so the template's report still has 200 ciphertexts. With 32 bins it has 213, and if the lanes are kept, 65 more than without.
+On `BenchmarkTally`'s linear model with two classes, three alternate runs on a machine under a load of over 100 showed no difference beyond their scatter. These are processor times for one score, in ms:
+
+| | all 40 hospitals | one member |
+| --- | --- | --- |
+| no withdrawals | 914, 1,014, 1,044 | 96, 86, 73 |
+| 10, with the lanes kept | 1,057, 1,110, 898 | 76, 101, 93 |
+| 10, with 16 lanes | 1,026, 896, 882 | 105, 79, 80 |
+
 ## The list
 
 The ledger cannot keep it, so it is in two places, beside the settings and in the data folder. The settings name the first, and without it the node reports nothing.

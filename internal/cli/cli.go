@@ -45,6 +45,7 @@ const (
 // App is one run of a program.
 type App struct {
 	Stdout, Stderr io.Writer
+	willRun        bool         // see [App.RunFlag]
 	JSON           bool         // --json was given
 	Ran            bool         // the command line was understood
 	Printed        bool         // stdout has had its one result

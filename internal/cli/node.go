@@ -41,9 +41,9 @@ func (a *App) LogFlag(cmd *cobra.Command) func() *slog.Logger {
 // RunFlag adds --run to a command that sets a node up. The function that it returns takes that command's outcome.
 // After a success it turns the process into the node, which so holds nothing of what went before.
 func (a *App) RunFlag(cmd *cobra.Command) (thenRun func(error) error) {
-	run := cmd.Flags().Bool("run", false, `then start the node, as "run" does; a service should use "run" itself`)
+	cmd.Flags().BoolVar(&a.willRun, "run", false, `then start the node, as "run" does; a service should use "run" itself`)
 	return func(err error) error {
-		if err != nil || !*run {
+		if err != nil || !a.willRun {
 			return err
 		}
 		self, err := os.Executable()
@@ -144,7 +144,9 @@ func (a *App) PrintInit(f *NodeFiles, name string, trust *identity.Trust) error 
 	if f.party == "hospital" {
 		enrol = fmt.Sprintf("enrol its records with \"tallyboard hospital enrol --config %s\", ", made.Config)
 	}
-	defer a.Note("Check it with \"tallyboard doctor %s --config %s\", %sand start it with \"tallyboard %[1]s run --config %[2]s\".", f.party, made.Config, enrol)
+	if !a.willRun {
+		defer a.Note("Check it with \"tallyboard doctor %s --config %s\", %sand start it with \"tallyboard %[1]s run --config %[2]s\".", f.party, made.Config, enrol)
+	}
 	return a.Print(made, func(w io.Writer) {
 		fmt.Fprintf(w, "settings\t%s\n%s\t%s\nconsortium\t%s\nfingerprint\t%s\n", made.Config, f.party, made.Name, made.Consortium, made.Fingerprint)
 	})

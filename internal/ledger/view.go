@@ -81,7 +81,7 @@ func (v *View) Ballot(motionID []byte) (_ *wire.Ballot, err error) {
 
 // Hospital returns an admitted hospital.
 func (v *View) Hospital(name string) (*wire.Hospital, error) {
-	return hospitals.find(v, name, "no hospital named %.60q has been admitted; send its card to the members", name)
+	return hospitals.find(v, name, "no hospital named %.60q has been admitted; ask the members, or if that is done, wait for them", name)
 }
 
 // Team returns the team that owns a key.

@@ -43,7 +43,8 @@ func NewToAsk(trust *identity.Trust, inviter *identity.Key, expires time.Time) (
 
 // ParseToAsk is [Parse] for such a code.
 func ParseToAsk(text string) (*Code, error) {
-	switch text = unwrap(text); {
+	text = unwrap(text)
+	switch {
 	case strings.HasPrefix(text, prefix):
 		return nil, errors.New(`this is a team's code, for "tallyboard join"; ask a member of the consortium for one that starts with ` + askPrefix)
 	case !strings.HasPrefix(text, askPrefix):

@@ -92,7 +92,8 @@ func textOf(prefix string, body []byte) string {
 
 // Parse reads a code, however it was wrapped, quoted, padded or capitalised on its way.
 func Parse(text string) (*Code, error) {
-	switch text = unwrap(text); {
+	text = unwrap(text)
+	switch {
 	case strings.HasPrefix(text, askPrefix):
 		return nil, errors.New(`this is a member's code, for "tallyboard hospital ask" or "tallyboard challenge propose"; a team gets its own from the organiser`)
 	case !strings.HasPrefix(text, prefix):

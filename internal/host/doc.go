@@ -10,5 +10,6 @@
 //	monitor   serves health, metrics and profiles
 //	original  tells the data folder that a node left from a copy of it
 //	textfile  reads text that may begin with a byte order mark
+//	progress  lets long work say how far it has come
 //	wait      rests, backs off and wakes goroutines
 package host

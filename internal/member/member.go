@@ -15,6 +15,7 @@
 //	mesh       links to the other members
 //	clock      the time that a quorum's clocks have reached
 //	submitter  repeats an entry until a block holds it
+//	inbox      keeps requests to join for the operator
 //	membership follows changes of the roster
 //
 // Package web serves the pages that browsers see.

@@ -176,6 +176,16 @@ networks: transformers
 	$(TORCH_VENV)/bin/python internal/eval/sandbox/testdata/networks.py .cache/networks
 	go test -v -timeout 30m ./internal/eval/sandbox -run ExportedNetworks -networks '$(abspath .cache/networks)/*.onnx'
 
+# A 3-D U-Net on 32 sites, held against MONAI, and an LSTM on stays of varying length, held against scikit-learn.
+# For volumes of 240 × 240 × 155: make example-fets OPTIONS=--full-size
+.PHONY: example-fets example-stays
+example-fets: SCRIPT := examples/fets/unet.py
+example-stays: SCRIPT := examples/stays/lstm.py
+example-fets example-stays: package
+	$(PYTHON) -m venv $(TORCH_VENV)
+	$(TORCH_VENV)/bin/pip install --quiet --disable-pip-version-check -r tools/requirements.txt torch==2.16.0 onnxscript==0.7.2 monai==1.6.2
+	PYTHONPATH=$(abspath $(PACKAGE)):$(abspath examples) $(TORCH_VENV)/bin/python $(SCRIPT) $(OPTIONS)
+
 # Which of 34 usual entries can be proved, with CatBoost, PyTorch and images. It takes about ten minutes.
 .PHONY: provable
 provable: runtime

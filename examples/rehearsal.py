@@ -4,6 +4,7 @@ import json
 import re
 import subprocess
 import sys
+import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -19,7 +20,8 @@ def rehearsal(folder: Path, challenge: Path, *, exact: bool = False) -> Iterator
     """
     terms = challenge.read_text()
     (folder / "challenge.toml").write_text(re.sub("(?m)^noise = .*", 'noise = "off"', terms) if exact else terms)
-    command = "tallyboard up --json --challenge-file challenge.toml --records-dir records"
+    nodes = Path(tempfile.mkdtemp(prefix="nodes-", dir=folder)).name  # a used folder would keep its challenge
+    command = f"tallyboard up --json --dir {nodes} --challenge-file challenge.toml --records-dir records"
     with subprocess.Popen([sys.executable, "-m", *command.split()], cwd=folder, stdout=subprocess.PIPE) as up:
         try:
             assert up.stdout

@@ -119,7 +119,7 @@ def main() -> None:
     # Each patient's score is rounded to a step, and two runtimes can break a near tie between labels differently.
     steps = (by_region(exact) - expected).abs() / RANGES * STEPS
     print(f"Published, with exact counts:\n{by_region(exact)}\nMONAI:\n{expected.loc[list(REGIONS)]}")
-    print(f"They differ by at most {steps.max(axis=None):.2f} of a step.")
+    print(f"They differ by at most {steps.to_numpy().max():.2f} of a step.")
     assert (exact.records, len(exact.hospitals)) == (total, sites) and (steps < 1.1).all(axis=None)
     if noisy:
         print(f"With noise:\n{by_region(noisy)}")

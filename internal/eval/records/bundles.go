@@ -18,6 +18,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/bundle"
 	"github.com/tallyboard/tallyboard/internal/eval/segment"
 	"github.com/tallyboard/tallyboard/internal/host/durable"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 )
 
 // Patients who are bundles come in a folder, or a .zip file of one. Its table has a row for each patient, with the features, the labels,
@@ -232,4 +233,25 @@ func appendSummary(figures, values []float32) []float32 {
 		sum, given = sum+float64(v), given+1
 	}
 	return append(figures, float32(sum/given), least, most, float32(len(values)), float32(1-given/float64(len(values))))
+}
+
+// NewJudge returns one for a single model's masks, or nil if the set has no true ones.
+func (s *Set) NewJudge() *segment.Judge {
+	if s.Stored == nil || s.Stored.Masks == nil {
+		return nil
+	}
+	return segment.NewJudge(s.Schema.Targets, s.Schema.Inputs, s.Stored.Masks, s.Len())
+}
+
+// WithoutMasks returns the same records as if no target were a mask. It is nil if s is.
+func (s *Set) WithoutMasks() *Set {
+	if s == nil {
+		return nil
+	}
+	others := *s
+	others.Schema.Targets, others.Labels = target.WithoutMasks(s.Schema.Targets), nil
+	for labels := range slices.Chunk(s.Labels, len(s.Schema.Targets)) {
+		others.Labels = append(others.Labels, labels[:len(others.Schema.Targets)]...)
+	}
+	return &others
 }

@@ -17,7 +17,7 @@ import (
 const noMoreMasks = math.MaxUint32
 
 // A Judge is given one patient's packed masks, of which any is nil if the model has failed on it. It must check their lengths, and be
-// safe for concurrent use. It may be given a patient more than once, and is not given one on whom the whole model has failed.
+// safe for concurrent use. It may be given a patient more than once, and is not given one on whom the runtime has crashed.
 type Judge func(patient int, masks [][]byte) error
 
 // A drawnMask is one of a call's.
@@ -56,15 +56,20 @@ func (s *session) packMasks(space *workspace) {
 	}
 }
 
+// sendMasks sends frames for a patient on whom the model has failed too, so that the judge takes its time over every one.
 func (s *session) sendMasks(space *workspace, patient int) error {
-	if !space.hasMasks {
+	if len(s.Outputs.Masks) == 0 {
 		return nil
 	}
 	s.sending.Lock()
 	defer s.sending.Unlock()
 	err := binary.Write(s.parent, binary.LittleEndian, uint32(patient))
-	for i := 0; i < len(space.masks) && err == nil; i++ {
-		err = writeFrame(s.parent, space.masks[i].packed)
+	for i := 0; i < len(s.Outputs.Masks) && err == nil; i++ {
+		var packed []byte
+		if space.hasMasks {
+			packed = space.masks[i].packed
+		}
+		err = writeFrame(s.parent, packed)
 	}
 	return err
 }

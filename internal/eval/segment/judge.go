@@ -21,17 +21,21 @@ const (
 )
 
 // A Judge scores one model's masks on one set of patients. A patient whom it is never shown gets the worst of every score.
-// It is safe for concurrent use, and takes one patient at a time.
+// It can score different patients at once.
 type Judge struct {
 	targets []Target
 	terms   []*wire.Target // of the same masks
 	truths  io.ReaderAt
 	worst   []uint32 // one patient's integers
 
-	mu       sync.Mutex // guards the rest
-	integers []uint32
-	truth    truth
-	ruler    ruler
+	integers   []uint32 // whoever scores a patient owns that patient's
+	workspaces sync.Pool
+}
+
+// A workspace is the memory for scoring one patient, which is used again.
+type workspace struct {
+	truth truth
+	ruler ruler
 	// Each pair has the model's, and then the truth's.
 	regions, surfaces [2][]uint64
 	distances         []float32
@@ -43,6 +47,7 @@ func NewJudge(targets []*wire.Target, inputs []bundle.Input, truths io.ReaderAt,
 	if j.targets == nil {
 		return nil
 	}
+	j.workspaces.New = func() any { return new(workspace) }
 	j.terms = targets[len(targets)-len(j.targets):]
 	for _, t := range j.terms {
 		for range t.Mask.Regions {
@@ -68,24 +73,39 @@ func (j *Judge) Cost() (cost time.Duration) {
 	return cost
 }
 
+// Bytes bounds the memory that scoring one patient takes, with the masks that are given.
+func (j *Judge) Bytes() (bytes int) {
+	if j == nil {
+		return 0
+	}
+	for i, t := range j.targets {
+		g := gridOf(t.Most)
+		bytes += 3*t.MostBytes() + 4*g.words()*wordBytes
+		if target.HasDistances(j.terms[i]) {
+			bytes += 4*bundle.Values(t.Most) + 16*g.rows*g.columns + 24*max(g.rows, g.columns)
+		}
+	}
+	return bytes
+}
+
 // Score takes a patient's masks as [Pack] wrote them, in place of any that it was shown before. One that is nil, or has the wrong size,
 // gets the worst scores. No mask can cause an error, which is always the machine's trouble.
 func (j *Judge) Score(patient int, masks [][]byte) error {
-	j.mu.Lock()
-	defer j.mu.Unlock()
+	w := j.workspaces.Get().(*workspace)
+	defer j.workspaces.Put(w)
 	truths, err := bundle.Section(j.truths, patient)
 	if err != nil {
 		return err
 	}
 	own := j.integers[patient*len(j.worst):][:0]
 	for i, t := range j.targets {
-		if err := j.truth.read(truths, t); err != nil {
+		if err := w.truth.read(truths, t); err != nil {
 			return err
 		}
 		for region := range t.Regions {
 			s := missed
-			if i < len(masks) && len(masks[i]) == len(j.truth.packed) {
-				s = j.scoreRegion(j.terms[i], region, masks[i])
+			if i < len(masks) && len(masks[i]) == len(w.truth.packed) {
+				s = w.scoreRegion(j.terms[i], region, masks[i])
 			}
 			own = appendIntegers(own, j.terms[i], s)
 		}
@@ -115,13 +135,13 @@ func appendIntegers(integers []uint32, t *wire.Target, s scores) []uint32 {
 	return integers
 }
 
-func (j *Judge) scoreRegion(t *wire.Target, region int, drawn []byte) scores {
-	g := j.truth.grid
-	for side, packed := range [2][]byte{drawn, j.truth.packed} {
-		j.regions[side] = g.unpack(j.regions[side], packed[region*g.words()*wordBytes:])
+func (w *workspace) scoreRegion(t *wire.Target, region int, drawn []byte) scores {
+	g := w.truth.grid
+	for side, packed := range [2][]byte{drawn, w.truth.packed} {
+		w.regions[side] = g.unpack(w.regions[side], packed[region*g.words()*wordBytes:])
 	}
-	s := scores{dice: dice(j.regions[0], j.regions[1])}
-	switch isDrawn, isTrue := count(j.regions[0]) > 0, count(j.regions[1]) > 0; {
+	s := scores{dice: dice(w.regions[0], w.regions[1])}
+	switch isDrawn, isTrue := count(w.regions[0]) > 0, count(w.regions[1]) > 0; {
 	case !isDrawn && !isTrue:
 		return scores{dice: 1, surfaceDice: 1}
 	case !isDrawn || !isTrue:
@@ -129,16 +149,16 @@ func (j *Judge) scoreRegion(t *wire.Target, region int, drawn []byte) scores {
 	case !target.HasDistances(t):
 		return s
 	}
-	for side, voxels := range j.regions {
-		j.surfaces[side] = g.surface(j.surfaces[side], voxels)
+	for side, voxels := range w.regions {
+		w.surfaces[side] = g.surface(w.surfaces[side], voxels)
 	}
-	around, near, all := g.boxAround(j.surfaces[0], j.surfaces[1]), 0, 0
-	for side := range j.surfaces {
-		j.distances = j.ruler.distances(j.distances, g, around, j.truth.spacing, j.surfaces[side], j.surfaces[1-side])
+	around, near, all := g.boxAround(w.surfaces[0], w.surfaces[1]), 0, 0
+	for side := range w.surfaces {
+		w.distances = w.ruler.distances(w.distances, g, around, w.truth.spacing, w.surfaces[side], w.surfaces[1-side])
 		if len(t.Mask.Tolerances) > 0 {
-			near += within(j.distances, t.Mask.Tolerances[region])
+			near += within(w.distances, t.Mask.Tolerances[region])
 		}
-		all, s.hd95 = all+len(j.distances), max(s.hd95, percentile95(j.distances))
+		all, s.hd95 = all+len(w.distances), max(s.hd95, percentile95(w.distances))
 	}
 	s.surfaceDice = float64(near) / float64(all)
 	return s

@@ -57,7 +57,7 @@ func Misordered(ctx context.Context, spec *wire.ChallengeSpec, m *model.Model, l
 	if err != nil {
 		return nil
 	}
-	return misordered(counts.Layout{Tables: target.Tables(spec.Targets)}, labelled.Rows(), new(Result).read(spec, predictions))
+	return misordered(counts.Layout{Tables: target.Tables(target.WithoutMasks(spec.Targets))}, labelled.WithoutMasks().Rows(), new(Result).read(spec, predictions))
 }
 
 // betterOutput returns the table whose risks best predict the label of table t, if they beat its own by more than chance would.

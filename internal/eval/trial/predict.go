@@ -25,7 +25,7 @@ var predictScript string
 // predict runs a model in the sandbox that hospitals use. Where that cannot start, as on macOS and Windows,
 // it uses the onnxruntime of the team's own Python. The model is the team's own, and so needs no confining.
 func predict(ctx context.Context, m *model.Model, set *records.Set) ([]model.Prediction, error) {
-	predictions, err := predictInSandbox(ctx, m, set)
+	predictions, err := predictInSandbox(ctx, m, set, nil)
 	if _, absent := err.(noSandbox); !absent {
 		return predictions, err
 	}

@@ -28,7 +28,7 @@ func Predict(ctx context.Context, spec *wire.ChallengeSpec, file []byte, set *re
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrCannotRun, err)
 	}
-	own, tables := new(Result).read(spec, predictions), target.Tables(spec.Targets)
+	own, tables := new(Result).read(spec, predictions), target.Tables(target.WithoutMasks(spec.Targets))
 	p := &Predictions{Rows: make([][]float32, set.Len())}
 	for t, table := range tables {
 		add := func(name string, value func(i int) float32) {

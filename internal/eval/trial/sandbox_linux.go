@@ -12,7 +12,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
 )
 
-func predictInSandbox(ctx context.Context, m *model.Model, set *records.Set) ([]model.Prediction, error) {
+func predictInSandbox(ctx context.Context, m *model.Model, set *records.Set, judge func(patient int, masks [][]byte) error) ([]model.Prediction, error) {
 	features, err := featuresOf(m, set)
 	if err != nil {
 		return nil, err
@@ -23,7 +23,7 @@ func predictInSandbox(ctx context.Context, m *model.Model, set *records.Set) ([]
 		return nil, noSandbox{err, errors.Is(err, sandbox.ErrNoStart)}
 	}
 	defer pool.Close()
-	result, err := pool.Run(ctx, m, features, runtime.GOMAXPROCS(0))
+	result, err := pool.RunJudged(ctx, m, features, runtime.GOMAXPROCS(0), judge)
 	if err != nil {
 		return nil, err
 	}

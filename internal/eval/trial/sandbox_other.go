@@ -10,6 +10,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 )
 
-func predictInSandbox(context.Context, *model.Model, *records.Set) ([]model.Prediction, error) {
+func predictInSandbox(context.Context, *model.Model, *records.Set, func(int, [][]byte) error) ([]model.Prediction, error) {
 	return nil, noSandbox{error: errors.New("the hospitals' sandbox exists only on Linux")}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
+	"github.com/tallyboard/tallyboard/internal/eval/segment"
 	"github.com/tallyboard/tallyboard/internal/hospital/auditlog"
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -193,6 +194,8 @@ func bytesPerValue(panel string, spec *wire.ChallengeSpec) int64 {
 func (s *Set) share(values []float32) (err error) {
 	loaded, width := s.Records, s.Records.Schema.Width()
 	switch {
+	case loaded.Schema.HasBundles():
+		s.Features, err = sandbox.OpenBundles(loaded.Stored.File, loaded.Len())
 	case loaded.Stored != nil:
 		s.Features, err = sandbox.OpenFeatures(loaded.Stored.File, loaded.Len(), width, loaded.Stored.ValueBytes)
 	case s.tables != nil:
@@ -263,19 +266,20 @@ func (s *Set) Enrolment(key *tally.Key, revision uint32) (*wire.Enrol, error) {
 // Count runs m and returns the counts of a report. It is for an audit, whose time nobody outside sees.
 func (s *Set) Count(ctx context.Context, pool *sandbox.Pool, m Subject, cores int) ([]uint64, error) {
 	defer s.Read()()
-	predictions, err := pool.Run(ctx, m.Sandboxed, s.Features, cores)
+	judge := s.Records.NewJudge()
+	predictions, err := pool.RunJudged(ctx, m.Sandboxed, s.Features, cores, Padded(judge, 0))
 	if err != nil {
 		return nil, err
 	}
-	return s.CountPredictions(m.Layout, predictions)
+	return s.CountPredictions(m.Layout, predictions, judge)
 }
 
 // CountPredictions gives the default class to the records on which the model failed. Nobody is told,
-// since a visible failure would be a message from the model.
-func (s *Set) CountPredictions(layout counts.Layout, predictions *sandbox.Predictions) ([]uint64, error) {
+// since a visible failure would be a message from the model. The judge is that of the same run, or nil without masks.
+func (s *Set) CountPredictions(layout counts.Layout, predictions *sandbox.Predictions, judge *segment.Judge) ([]uint64, error) {
 	defer s.Read()()
 	tables := layout.Predicted()
-	layout.Withdrawn, layout.Private = s.Withdrawn, s.private
+	layout.Withdrawn, layout.Private, layout.Integers = s.Withdrawn, s.private, judge.Integers()
 	return layout.CountFunc(s.kinds, s.Records.TruthsOf, func(i int) (int, float32) {
 		if p := predictions.At(i); !p.Failed {
 			return p.Class, float32(p.Risk)

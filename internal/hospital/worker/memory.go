@@ -97,5 +97,5 @@ func (t *task) toCompute(m recordset.Subject) int {
 		plan := t.worker.pool.Plan(m.Sandboxed)
 		threads = min(t.worker.scheduler.Cores.Capacity, plan.MostCores, schedule.CeilDiv(t.set.Records.Len(), plan.Batch))
 	}
-	return m.Sandboxed.Resident(threads) + t.set.PredictionsBytes()
+	return m.Sandboxed.Resident(threads) + threads*t.set.Records.NewJudge().Bytes() + t.set.PredictionsBytes()
 }

@@ -57,6 +57,8 @@ type budget struct {
 	sandbox.Plan
 	records  int
 	slowness float64 // of this machine
+	// judging is for scoring one patient's masks, which the hospital does beside the run, on the same cores.
+	judging time.Duration
 }
 
 func (b budget) scaled(d time.Duration) time.Duration { return time.Duration(float64(d) * b.slowness) }
@@ -75,7 +77,7 @@ func (b budget) onOneOf(cores int) int {
 
 // slot bounds the run on so many cores, and its counting on one.
 func (b budget) slot(cores int) time.Duration {
-	return b.scaled(b.perRecord()*time.Duration(b.onOneOf(cores))) + b.counting()
+	return b.scaled((b.perRecord()+b.judging)*time.Duration(b.onOneOf(cores))) + b.counting()
 }
 
 // counting bounds all of a run but the model's own work.
@@ -130,6 +132,7 @@ func (t *task) count(ctx context.Context, m recordset.Subject) (counts []uint64,
 		change(m.Sandboxed)
 	}
 	b := budget{Plan: t.worker.pool.Plan(m.Sandboxed), records: t.set.Records.Len(), slowness: t.worker.slowness}
+	b.judging = t.set.Records.NewJudge().Cost()
 	if t.inRuntime {
 		b.Plan = b.InRuntime()
 	}
@@ -322,11 +325,13 @@ func (t *task) predict(ctx context.Context, run *sandbox.Run, b budget) (*sandbo
 }
 
 func (t *task) predictAndCount(ctx context.Context, run *sandbox.Run, m recordset.Subject, b budget) ([]uint64, error) {
+	judge := t.set.Records.NewJudge()
+	run.Judge(recordset.Padded(judge, b.scaled(b.judging)))
 	predictions, err := t.predict(ctx, run, b)
 	if err != nil {
 		return nil, err
 	}
-	return t.set.CountPredictions(m.Layout, predictions)
+	return t.set.CountPredictions(m.Layout, predictions, judge)
 }
 
 // nearlyStalled reports whether the ledger has seen no progress from this hospital for a quarter of the

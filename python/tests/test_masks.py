@@ -112,7 +112,7 @@ def test_exact_figures_are_scipys_in_the_trial_the_score_and_each_subgroup(tmp_p
         for page, words in {
             "challenges/trial/about": "[1, 2 to 6, 8, 8]",
             "challenges/trial": "Dice",
-            f"scores/{score.number}": "spot=2",
+            f"submissions/{score.number}": "spot=2",
         }.items():
             with urllib.request.urlopen(f"{about['pages'][0].rstrip('/')}/{page}") as answer:
                 assert words in answer.read().decode()

@@ -173,3 +173,6 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [rehearsed-refusals](2027-01-08-rehearsed-refusals.md) | which hospitals would refuse a challenge, and the search for coarser scales |
 | [one-record-a-call](2027-01-08-one-record-a-call.md) | admission without a batch axis, why plain models are still stacked, wiping, and padding a transformer |
 | [frozen-encoders](2027-01-08-frozen-encoders.md) | why embeddings are an ordinary table, and how the encoder is pinned |
+| [wide-networks](2027-01-08-wide-networks.md) | longer pages in place of a Merkle root, and convolutions kept as filters in the same circuit |
+| [products-and-curves](2027-01-08-products-and-curves.md) | splines, interactions, logarithms and isotonic calibration in 52 bits |
+| [four-keys](2027-01-08-four-keys.md) | what shared randomness would save a member, and each target for proofs against its roofline |

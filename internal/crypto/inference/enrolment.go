@@ -193,17 +193,18 @@ func byPlace[T int | uint16](t *TestSet, byRecord []T) []uint16 {
 	return column
 }
 
-// pack returns one pack of each place in a page of the first table.
-func (t *TestSet) pack(pack int, page page) []scalars.Limbs {
+// pack returns some packs, from first on, of each place in a page of the first table.
+func (t *TestSet) pack(first, count int, page page) [][]scalars.Limbs {
 	firstOf := func(pack int) int {
 		return sort.Search(len(t.positions), func(f int) bool { return t.positions[f].pack >= pack })
 	}
-	from, to := firstOf(pack), firstOf(pack+1)
-	positions, ranges, packed := t.positions[from:to], t.schema.Features[from:to], make([]scalars.Limbs, page.filled)
+	from, to := firstOf(first), firstOf(first+count)
+	positions, ranges := t.positions[from:to], t.schema.Features[from:to]
+	packed := slices.Collect(slices.Chunk(make([]scalars.Limbs, count*page.filled), page.filled))
 	for i, record := range t.recordAt[page.first:][:page.filled] {
 		for f, v := range t.record(int(record))[from:to] {
-			bit, u := positions[f].bit, uint64(int64(v)-int64(ranges[f].Min))
-			limbs, shift := packed[i][bit/64:], bit%64
+			at, u := positions[f], uint64(int64(v)-int64(ranges[f].Min))
+			limbs, shift := packed[at.pack-first][i][at.bit/64:], at.bit%64
 			limbs[0] |= u << shift
 			if len(limbs) > 1 {
 				limbs[1] |= u >> (64 - shift)
@@ -235,11 +236,17 @@ func (t *TestSet) deriveBlinders(context []byte, rows []int) []group.Scalar {
 func (t *TestSet) commit(workers parallel.Pool, store PackStore) ([]group.Point, error) {
 	points := make([]group.Point, t.packs()*t.tablePages())
 	// The packs of one page are made together, so that the features are read once.
-	if err := workers.Each(len(points), func(task int) {
-		pack, k := task%t.packs(), task/t.packs()
-		packed, n := t.pack(pack, t.pages[k]), pack*t.tablePages()+k
-		points[n] = *pedersen.Commit(packed, max(t.packWidth[pack], 1), &t.blinders[n])
-		store.Put(pack*t.records+t.pages[k].first, packed)
+	// Each pass over a page of images takes a fault for every record, so a task makes several packs.
+	together := min(ceil(t.packs(), 32), 12)
+	tasks := ceil(t.packs(), together)
+	if err := workers.Each(tasks*t.tablePages(), func(task int) {
+		first, k := task%tasks*together, task/tasks
+		for i, packed := range t.pack(first, min(together, t.packs()-first), t.pages[k]) {
+			pack := first + i
+			n := pack*t.tablePages() + k
+			points[n] = *pedersen.Commit(packed, max(t.packWidth[pack], 1), &t.blinders[n])
+			store.Put(pack*t.records+t.pages[k].first, packed)
+		}
 	}); err != nil {
 		return nil, err
 	}

@@ -21,6 +21,19 @@ func (m *Model) hiddenWeights() (weights int) {
 	return weights
 }
 
+// InputBytes counts the memory of the units' inputs. A max pool's units each have a list of their own, though they share a window.
+func (m *Model) InputBytes() (bytes int) {
+	var last memory[int32]
+	for i := range m.Layers {
+		for _, u := range m.Layers[i].Units {
+			if own := memoryOf(u.Inputs); own != last {
+				bytes, last = bytes+4*own.length, own
+			}
+		}
+	}
+	return bytes
+}
+
 // A Filter is a matrix that a layer applies to several windows of values. A dense layer has one, with one window.
 // A convolution whose channels vary fastest has one for its inside, and one for each way to overlap its padding.
 type Filter struct {

@@ -26,7 +26,7 @@ Two other ways need no new key, and fail. With the keys x·G, x²·G and so on, 
 
 ## Each target against its roofline
 
-The ratios are against `821eeec`, with IFMA and then without, from [the faster prover](2027-01-08-faster-prover.md). Wide networks and products changed none beyond the noise, in three runs side by side. All five are missed.
+The ratios are against `821eeec`, with IFMA and then without, from [the faster prover](2027-01-08-faster-prover.md). Wide networks and products changed none beyond the noise, in three runs side by side. All five are missed. The counts of operations are estimates.
 
 | target | measured | why |
 | --- | --- | --- |
@@ -34,7 +34,7 @@ The ratios are against `821eeec`, with IFMA and then without, from [the faster p
 | 500 trees on 8 cores: a third | about 0.5; 0.81 | A third of 2.6 s is 0.87. The fold alone takes 0.9 s, on one core, since each chunk's challenge depends on the last. It moves 48 bytes of limbs in and out for each of 265 million bits, and both ways of sharing it were slower |
 | a small hospital's CPU: 0.4 | 0.45; 0.41 | It is 9 ms. Encrypting and the row proof are a fixed 2.5 of those, and its check of its own proof about 1, which we keep since a faulty proof shows records. The target is 1 ms away |
 | its bytes: 0.75 | 1.0 to 1.05 | Of 26.8 kB for the network, the challenge's 220 ciphertexts are 14.1, the row proof 4.5, the coin 1.2 and the proof of inference 6.8. Four keys would give 0.81, and no coin as well 0.76. So no step that keeps the ciphertexts and both proofs reaches it |
-| a member's arithmetic: 0.6 | 0.65 for forests, 0.95 to 1 for others; 0.79, and 0.84 to 1 | The roofline is 28 ms of 85, for about 38,000 decodings and 1.8 million additions. The two kernels take 49, so with nothing else a member would be at 0.58. Four keys would give 0.87 |
+| a member's arithmetic: 0.6 | 0.65 for forests, 0.95 to 1 for others; 0.79, and 0.84 to 1 | The roofline is 28 ms of 85, for about 38,000 decodings and 1.8 million additions. The two kernels take about 47, so a member that did nothing else would only just meet it. Four keys would give about 0.88 |
 
 So a member needs fewer proofs to check, and not cheaper ones. Within three faults, four members who vouch for a proof of inference include an honest one, and a receipt's reader checks it anyway.
 Each member would then check about half of them, and save some 25 ms. That changes what a vouch means, and was not built.

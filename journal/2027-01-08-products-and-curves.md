@@ -17,7 +17,7 @@ Clinical models often use these, and none could be proved. skl2onnx cannot conve
 
 The default scale lets a standardised feature reach 2^14, so a product can be 2^28 times its usual size, and a sum has 52 bits.
 
-- **The same bits for every product.** With squares scaled afterwards, the weight of a heart rate's square kept one bit, and 16 of 4,000 records changed class. Each product now keeps bits by its share of the sum that reads it. The test allows 4.
+- **The same bits for every product.** With squares scaled afterwards, the weight of a heart rate's square kept about one bit by our count, and 16 of 4,000 records changed class. Each product now keeps bits by its share of the sum that reads it. The test allows 4.
 - **Rounding the weight that shortens a table's value.** With 50 bits in the value it had two, and a square root moved records past 4.6% of the others. That weight now goes into the step.
 - **Lowering an isotonic curve by a factor,** so that a plateau at one half goes to the first class as in scikit-learn. A risk of 1 then failed the check against the library. The odds are lowered instead.
 - **Three factors on the default scales** have no bits left. That is refused with the reason, since a team without a sample would not find out.

@@ -32,7 +32,7 @@ Each row is one step by itself, for PyTorch's example unless it says otherwise.
 | a sampled record's sums in vectors, by the evaluator's kernel turned round | 53 ms a record | 30 ms |
 | an activation's bits balanced against the weights that read it, and a narrower default scale (ECG) | logits off by 0.09 | 0.002 |
 
-**Fewer bits everywhere lost.** Six fewer in each weight and activation saved 23% of the example's bits, and took its worst logit from 0.0002 off to 0.013. On ECGs that changed the class of some records.
+**Fewer bits everywhere lost.** Six fewer in each weight and activation saved 23% of the example's bits, and took its worst logit from 0.0002 off to 0.013.
 So a network gives up bits only if it would not fit.
 
 ## Where it stands

@@ -91,7 +91,14 @@ func (l *load) checking() float64 {
 // isBusy reports whether about three quarters of the machine are in use. Checking is two fifths of a member's work.
 func (l *load) isBusy(cores int) bool { return l.checking() > float64(cores)*2/5 }
 
+// starved needs mu.
 func (l *load) starved() bool { return l.lackNow() > toleratedLack }
+
+func (l *load) isStarved() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.starved()
+}
 
 // follow notes the queue's length, and how long it makes a tally wait. It is for each review.
 func (l *load) follow(v *ledger.View, agenda *wire.Agenda) error {

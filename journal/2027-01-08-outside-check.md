@@ -410,3 +410,150 @@ Under seed 4007, three separate consortia stalled for the same 44 s, which point
 | ac93060b | 6001 | calm | 39, 39 | held |
 | 821df0d4 | 6002 | withdrawn-in-a-blink | 20, 20 | held |
 | 821df0d4 | 6002 | withdrawn-backlog | 20, 20 | held |
+
+## A whole run, with seed 59179
+
+All 123 scenarios ran on 57e8cb1d, eight at a time for most of an hour, at a load between 60 and 450. The first few had three cores. Load explains none of the five that did not hold.
+Two runners shared the list. Where they met, two scenarios ran twice, and four more repeats were ended unjudged. From here on, promises go by [their one numbering](2027-01-08-a-short-manual.md).
+
+| finding | seen in | outcome |
+| --- | --- | --- |
+| **One hospital held every score of a challenge,** for as long as it lied. | *drawn-together-of-12* | [S540](bugs/S540-a-miss-and-a-claim.md) |
+| Hospitals that had served nothing refused a new challenge after a fork. | *signed-loss*, *lost-first-score* | [S310](bugs/S310-nothing-served-and-retired.md), which was known |
+| Five exact scores, of three very confident networks, seemed to differ from the clear. | *full-disks*, *twins*, *default-bins* | The judge's mistake. Each histogram equals an independent count at the step model's cuts. Edges that were moved apart began below 1 − 10⁻⁶, where the judge did not look for them. The three histories hold under the mended judge. |
+
+The last six rows try the [restored edits](2027-01-08-replaced-tests.md#the-outside-checks-own-last-edits) and the new numbers.
+
+| commit | seed | scenario | counts | result |
+| --- | --- | --- | --- | --- |
+| 57e8cb1d | 59179 | calm | 39, 39 | held |
+| 57e8cb1d | 59179 | any-nine | 9, 9 | held |
+| 57e8cb1d | 59179 | churn-of-4 | 74, 102 | held |
+| 57e8cb1d | 59179 | churn-of-12 | 38, 38 | held |
+| 57e8cb1d | 59179 | sick-hospitals | 91, 92 | held |
+| 57e8cb1d | 59179 | sick-sandboxes | 78, 78 | held |
+| 57e8cb1d | 59179 | bad-links | 92, 92 | held |
+| 57e8cb1d | 59179 | outages | 113, 113 | held |
+| 57e8cb1d | 59179 | quiet-ledger | 6, 6 | held |
+| 57e8cb1d | 59179 | mayhem-of-4 | 101, 101 | held |
+| 57e8cb1d | 59179 | long-partition | 16, 16 | held |
+| 57e8cb1d | 59179 | mayhem-of-7 | 68, 68 | held |
+| 57e8cb1d | 59179 | lost-disks | 72, 72 | held |
+| 57e8cb1d | 59179 | lost-disks-of-12 | 26, 26 | held |
+| 57e8cb1d | 59179 | most-disks-old | 36, 36 | held |
+| 57e8cb1d | 59179 | most-disks-lost | 45, 45 | held |
+| 57e8cb1d | 59179 | most-disks-very-old | 72, 72 | held |
+| 57e8cb1d | 59179 | survivor-hiccups | 84, 84 | held |
+| 57e8cb1d | 59179 | most-disks-old-of-12 | 63, 63 | held |
+| 57e8cb1d | 59179 | full-disks | 125, 131 | **broken:** 4 112 |
+| 57e8cb1d | 59179 | power-cuts | 94, 94 | held |
+| 57e8cb1d | 59179 | dying-disks | 137, 137 | held |
+| 57e8cb1d | 59179 | crashes-in-recovery | 121, 121 | held |
+| 57e8cb1d | 59179 | twins | 132, 132 | **broken:** 4 112 |
+| 57e8cb1d | 59179 | long-absence | 159, 159 | held |
+| 57e8cb1d | 59179 | twins-from-the-start | 103, 103 | held |
+| 57e8cb1d | 59179 | twins-that-fall-silent | 190, 190 | held |
+| 57e8cb1d | 59179 | gone-for-good | 32, 33 | held |
+| 57e8cb1d | 59179 | latecomers | 27, 47 | held |
+| 57e8cb1d | 59179 | dropouts | 65, 109 | held |
+| 57e8cb1d | 59179 | tight-budget | 80, 106 | held |
+| 57e8cb1d | 59179 | large-models | 16, 16 | held |
+| 57e8cb1d | 59179 | backlog | 2060, 2060 | held |
+| 57e8cb1d | 59179 | quota-race | 60, 60 | held |
+| 57e8cb1d | 59179 | burst | 288, 288 | held |
+| 57e8cb1d | 59179 | awkward-final | 15, 23 | held |
+| 57e8cb1d | 59179 | close-in-an-outage | 14, 20 | held |
+| 57e8cb1d | 59179 | default-bins | 27, 35 | **broken:** 4 |
+| 57e8cb1d | 59179 | final | 57, 76 | held |
+| 57e8cb1d | 59179 | low-threshold | 4, 8 | held |
+| 57e8cb1d | 59179 | new-key | 20, 20 | held |
+| 57e8cb1d | 59179 | replace-of-4 | 38, 38 | held |
+| 57e8cb1d | 59179 | lost-disks-in-handovers | 8, 8 | held |
+| 57e8cb1d | 59179 | replace-of-12 | 18, 18 | held |
+| 57e8cb1d | 59179 | replace-with-one-down | 9, 9 | held |
+| 57e8cb1d | 59179 | newcomer-never-comes | 16, 16 | held |
+| 57e8cb1d | 59179 | resharing-of-4 | 147, 147 | held |
+| 57e8cb1d | 59179 | resharing-of-7 | 88, 88 | held |
+| 57e8cb1d | 59179 | two-handovers | 80, 94 | held |
+| 57e8cb1d | 59179 | motions | 22, 21 | held |
+| 57e8cb1d | 59179 | handover-at-the-close | 38, 66 | held |
+| 57e8cb1d | 59179 | lying-member | 42, 42 | held |
+| 57e8cb1d | 59179 | lying-members-of-7 | 42, 42 | held |
+| 57e8cb1d | 59179 | lying-hospitals | 33, 64 | held |
+| 57e8cb1d | 59179 | swapped-records | 33, 46 | held |
+| 57e8cb1d | 59179 | two-sets-under-one-key | 26, 26 | held |
+| 57e8cb1d | 59179 | revoked-under-noise | 74, 82 | held |
+| 57e8cb1d | 59179 | images | 32, 32 | held |
+| 57e8cb1d | 59179 | hostile-models | 42, 42 | held |
+| 57e8cb1d | 59179 | time-and-number | 24, 24 | held |
+| 57e8cb1d | 59179 | revoked-before-a-final | 48, 57 | held |
+| 57e8cb1d | 59179 | same-records | 54, 73 | held |
+| 57e8cb1d | 59179 | several-targets | 26, 39 | held |
+| 57e8cb1d | 59179 | time-and-number | 24, 24 | held |
+| 57e8cb1d | 59179 | same-records | 54, 74 | held |
+| 57e8cb1d | 59179 | lies-in-consensus-of-7 | 29, 29 | held |
+| 57e8cb1d | 59179 | lies-in-consensus | 80, 80 | held |
+| 57e8cb1d | 59179 | forged-proofs | 20, 34 | held |
+| 57e8cb1d | 59179 | a-day-behind | 4, 4 | held |
+| 57e8cb1d | 59179 | wrong-clocks | 94, 102 | held |
+| 57e8cb1d | 59179 | wrong-clocks-of-7 | 45, 53 | held |
+| 57e8cb1d | 59179 | slow-at-the-close | 13, 13 | held |
+| 57e8cb1d | 59179 | wrong-clocks-years-on | 93, 101 | held |
+| 57e8cb1d | 59179 | midnight | 117, 117 | held |
+| 57e8cb1d | 59179 | stepped-clock | 24, 24 | held |
+| 57e8cb1d | 59179 | training-with-dropouts | 11, 15 | held |
+| 57e8cb1d | 59179 | training-budgets | 1, 1 | held |
+| 57e8cb1d | 59179 | uneven-subgroups | 42, 74 | held |
+| 57e8cb1d | 59179 | damaged-disks | 37, 37 | held |
+| 57e8cb1d | 59179 | prying | 6, 6 | held |
+| 57e8cb1d | 59179 | a-fork | 9, 9 | held |
+| 57e8cb1d | 59179 | flood | 11, 11 | held |
+| 57e8cb1d | 59179 | approvals | 13, 13 | held |
+| 57e8cb1d | 59179 | own-results | 9, 12 | held |
+| 57e8cb1d | 59179 | training-through-changes | 5, 6 | held |
+| 57e8cb1d | 59179 | rotten-ledger | 77, 77 | held |
+| 57e8cb1d | 59179 | false-deals | 19, 19 | held |
+| 57e8cb1d | 59179 | aimed-noise | 70, 70 | held |
+| 57e8cb1d | 59179 | reformed-forger | 144, 201 | held |
+| 57e8cb1d | 59179 | all-at-once | 34, 43 | held |
+| 57e8cb1d | 59179 | self-test | 35, 56 | held |
+| 57e8cb1d | 59179 | busy-downlink | 16, 16 | held |
+| 57e8cb1d | 59179 | busy-members | 32, 32 | held |
+| 57e8cb1d | 59179 | narrow-rebuild | 176, 176 | held |
+| 57e8cb1d | 59179 | team-on-dsl | 10, 10 | held |
+| 57e8cb1d | 59179 | lost-fragments | 32, 32 | held |
+| 57e8cb1d | 59179 | broken-transfers | 15, 15 | held |
+| 57e8cb1d | 59179 | missed-deadlines | 11, 13 | held |
+| 57e8cb1d | 59179 | enrolment | 7, 10 | held |
+| 57e8cb1d | 59179 | half-cut-hospital | 11, 17 | held |
+| 57e8cb1d | 59179 | withdrawn-backlog | 20, 20 | held |
+| 57e8cb1d | 59179 | withdrawn-in-a-blink | 20, 20 | held |
+| 57e8cb1d | 59179 | withdrawn-backlog-of-12 | 20, 20 | held |
+| 57e8cb1d | 59179 | withdrawals | 15, 25 | held |
+| 57e8cb1d | 59179 | l220 | 9, 9 | held |
+| 57e8cb1d | 59179 | l220-no-backups | 9, 9 | held |
+| 57e8cb1d | 59179 | l220-of-12 | 9, 9 | held |
+| 57e8cb1d | 59179 | signed-loss |  | **broken:** RUN |
+| 57e8cb1d | 59179 | lost-score | 8, 2 | held |
+| 57e8cb1d | 59179 | l220-no-backups-of-12 | 9, 9 | held |
+| 57e8cb1d | 59179 | lost-score-hidden | 8, 2 | held |
+| 57e8cb1d | 59179 | signed-loss-after-a-false-start | 9, 5 | held |
+| 57e8cb1d | 59179 | lost-score-signed-twice | 8, 2 | held |
+| 57e8cb1d | 59179 | overtaken-recovery | 9, 9 | held |
+| 57e8cb1d | 59179 | disaster-after-a-handover | 19, 19 | held |
+| 57e8cb1d | 59179 | repeated-disasters-of-4 | 80, 80 | held |
+| 57e8cb1d | 59179 | repeated-disasters-of-7 | 42, 42 | held |
+| 57e8cb1d | 59179 | hot-backups | 39, 39 | held |
+| 57e8cb1d | 59179 | crashes-at-new-generations | 23, 23 | held |
+| 57e8cb1d | 59179 | drawn-disasters | 113, 101 | held |
+| 57e8cb1d | 59179 | upgrade | 28, 34 | held |
+| 57e8cb1d | 59179 | upgrade-on-copies | 28, 40 | held |
+| 57e8cb1d | 59179 | drawn-together | 33, 65 | held |
+| 57e8cb1d | 59179 | upgrade-drawn-together | 50, 78 | held |
+| 57e8cb1d | 59179 | drawn-together-of-12 | 48, 84 | **broken:** 7 |
+| 8679b163 | 59179 | lost-first-score |  | **broken:** RUN |
+| 8679b163 | 59179 | self-test | 35, 56 | held |
+| 8679b163 | 59179 | tight-budget | 80, 106 | held |
+| 8679b163 | 59179 | gone-for-good | 32, 33 | held |
+| 8679b163 | 59179 | dropouts | 65, 109 | held |
+| 8679b163 | 59179 | drawn-disasters | 114, 102 | held |

@@ -65,3 +65,5 @@ Their author made these after a run had failed, and this is their first other re
 | d8a75304 | Liars must be whole only once they have stopped lying | **Weaker than its reason,** which holds only for `bluff`, and the wait put in its place judged nothing. Restored for the other four lies. |
 | d8a75304 | A number's sums cost one more table; the first roster is read before a resharing | Stricter, since the cost is only ever bounded from above; and sound. |
 | 795fadaa | *calm* sends the team's file again, and not a file named for its integer model | As strict: the same file goes four times, as before. |
+
+Those restorations, and the judge's later change for crowded edges, were read independently in turn (1dc006ab and b04328a1). Both are at least as strict as what they replace.

@@ -82,7 +82,7 @@ func TestATableWithGapsAndCategories(t *testing.T) {
 			t.Errorf("%s holds other records: %v", name, err)
 		}
 	}
-	if _, err := training.NewPlan(new(wire.JobSpec), spec); !strings.Contains(fmt.Sprint(err), "needs complete records") {
+	if _, err := training.NewPlan(new(wire.JobSpec), spec); !strings.Contains(fmt.Sprint(err), "must be coded") {
 		t.Errorf("training gives %v", err)
 	}
 }

@@ -1,6 +1,6 @@
 // Package export writes a trained model as an ONNX file that "tallyboard submit" accepts.
 //
-// The file takes the challenge's features as they are recorded, scales them as the job did, and
+// The file takes the challenge's features as they are recorded, codes and scales them as the job did, and
 // gives a probability for each class. The same job and weights give the same bytes, which is
 // how a job's receipt vouches for the file.
 package export
@@ -34,10 +34,8 @@ func Ordinary(plan *training.Plan, challenge *wire.ChallengeSpec) []byte {
 }
 
 func write(plan *training.Plan, challenge *wire.ChallengeSpec, weights []int64, divisor float64) []byte {
-	b, features := onnx.NewBuilder(), len(challenge.Features)
-	x := input(b, challenge)
-	x = b.Op("Sub", []string{x, b.Constant(onnx.NewTensor(plan.Spec.Centres, features))})
-	x = b.Op("Div", []string{x, b.Constant(onnx.NewTensor(plan.Spec.Scales, features))})
+	b := onnx.NewBuilder()
+	x := coded(b, input(b, challenge), plan)
 	floor := float32(-training.MaxActivation)
 	for i, layer := range plan.Layers {
 		one, shift := float64(training.One), 0.0

@@ -93,9 +93,6 @@ func Read(path string) (*File, error) {
 
 // Plan fills in the defaults, and checks the result against the challenge as the ledger will.
 func (f *File) Plan(c *wire.ChallengeSpec) (_ *training.Plan, err error) {
-	if err := training.CheckComplete(c); err != nil {
-		return nil, err
-	}
 	for _, x := range []float64{f.LearningRate, f.Clip} {
 		if kept := math.Round(1000*x) / 1000; math.Abs(kept-x) > mostRounding*math.Abs(x) {
 			return nil, fmt.Errorf("a job keeps learning_rate and clip in thousandths, and would take %g for %g; give three decimals at most", kept, x)
@@ -109,6 +106,7 @@ func (f *File) Plan(c *wire.ChallengeSpec) (_ *training.Plan, err error) {
 		Rounds:        cmp.Or(f.Rounds, defaultRounds),
 		MomentumMilli: thousandths(*cmp.Or(f.Momentum, new(defaultMomentum))),
 		Delta:         f.Delta,
+		Coded:         training.NeedsCoding(c),
 	}
 	if err := f.setMethod(spec, len(target.OnlyClasses(c.Targets))); err != nil {
 		return nil, err
@@ -125,6 +123,9 @@ func (f *File) Plan(c *wire.ChallengeSpec) (_ *training.Plan, err error) {
 		pair, given := scaling[name]
 		if !given {
 			pair, given = scaling[Others]
+		}
+		if slices.ContainsFunc(c.Columns, func(column *wire.Column) bool { return column.Name == name && len(column.Categories) > 0 }) {
+			pair, given = [2]float32{0, 1}, true // it is not scaled
 		}
 		if !given {
 			return nil, fmt.Errorf("give the feature %q a centre and a scale under [scaling], or set scale_like", name)
@@ -195,20 +196,28 @@ func (f *File) scaling(c *wire.ChallengeSpec) (map[string][2]float32, error) {
 	return scaling, nil
 }
 
-// ScalingOf returns each feature's mean and standard deviation in a public sample.
-// A feature that never varies gets the scale 1.
+// ScalingOf returns each feature's mean and standard deviation in a public sample, without its gaps.
+// A feature that never varies gets the scale 1, and one that has only gaps gets nothing.
 func ScalingOf(sample *records.Set) map[string][2]float32 {
-	scaling, n := map[string][2]float32{}, float64(sample.Len())
+	scaling := map[string][2]float32{}
 	for column, name := range sample.Schema.Features {
-		var sum, squares float64
+		var (
+			values       []float64
+			sum, squares float64
+		)
 		for i := range sample.Len() {
-			sum += float64(sample.Row(i)[column])
+			if value := float64(sample.Row(i)[column]); !math.IsNaN(value) {
+				values, sum = append(values, value), sum+value
+			}
 		}
-		for i := range sample.Len() {
-			gap := float64(sample.Row(i)[column]) - sum/n
+		n := float64(len(values))
+		for _, value := range values {
+			gap := value - sum/n
 			squares += float64(gap * gap) // never fused, so every machine makes the same job of one file
 		}
-		scaling[name] = [2]float32{float32(sum / n), cmp.Or(float32(math.Sqrt(squares/n)), 1)}
+		if n > 0 {
+			scaling[name] = [2]float32{float32(sum / n), cmp.Or(float32(math.Sqrt(squares/n)), 1)}
+		}
 	}
 	return scaling
 }

@@ -9,7 +9,7 @@ import (
 // clipUnits is the clipping norm, in the units of a count.
 const clipUnits = 1 << 10
 
-// Records is a labelled set that fits a job's challenge, with every feature finite.
+// Records is a labelled set that fits a job's challenge, with every feature finite or a gap that the challenge allows.
 type Records struct {
 	Features []float32 // one record after another
 	Labels   []int
@@ -22,7 +22,7 @@ type Records struct {
 // gradient returns the sum of the records' clipped gradients of the cross-entropy, in the units of
 // a count. The sum is exact and is rounded once, so the order of the records does not matter. It is nil if it was stopped.
 func (p *Plan) gradient(weights []int64, records Records) []int64 {
-	sum, pass, width := make([]int64, p.Parameters), p.newPass(weights), p.Layers[0].Inputs
+	sum, pass, width := make([]int64, p.Parameters), p.newPass(weights), p.features
 	for i, label := range records.Labels {
 		select {
 		case <-records.Stop:
@@ -73,7 +73,7 @@ func (p *Plan) Work(round uint32, records int) time.Duration {
 // Predict returns the class that the weights give each record.
 func (p *Plan) Predict(weights []int64, features []float32) (classes []int) {
 	pass := p.newPass(weights)
-	for record := range slices.Chunk(features, p.Layers[0].Inputs) {
+	for record := range slices.Chunk(features, p.features) {
 		pass.forward(record)
 		classes = append(classes, slices.Index(pass.logits, slices.Max(pass.logits)))
 	}
@@ -111,9 +111,7 @@ func (p *Plan) newPass(weights []int64) *pass {
 }
 
 func (s *pass) forward(record []float32) {
-	for i, value := range record {
-		s.inputs[0][i] = scaled(value, s.Spec.Centres[i], s.Spec.Scales[i])
-	}
+	s.code(s.inputs[0], record)
 	for n, l := range s.Layers {
 		for j := range l.Outputs {
 			z := dot(l.Row(s.weights, j), s.inputs[n]) >> fractionBits

@@ -5311,8 +5311,10 @@ type JobSpec struct {
 	RoundCost uint64  `protobuf:"varint,11,opt,name=round_cost,json=roundCost,proto3" json:"round_cost,omitempty"`
 	Delta     float64 `protobuf:"fixed64,12,opt,name=delta,proto3" json:"delta,omitempty"` // at which the job's epsilon is stated
 	// These came with version 2. A job that is not calibrated takes plain steps, and has no ridge.
-	Calibrated    bool   `protobuf:"varint,2500,opt,name=calibrated,proto3" json:"calibrated,omitempty"`
-	RidgeMilli    uint32 `protobuf:"varint,2501,opt,name=ridge_milli,json=ridgeMilli,proto3" json:"ridge_milli,omitempty"`
+	Calibrated bool   `protobuf:"varint,2500,opt,name=calibrated,proto3" json:"calibrated,omitempty"`
+	RidgeMilli uint32 `protobuf:"varint,2501,opt,name=ridge_milli,json=ridgeMilli,proto3" json:"ridge_milli,omitempty"`
+	// Each category is an input of its own, and so is each number's gap. Otherwise a category is a number, and no feature may have gaps.
+	Coded         bool `protobuf:"varint,2502,opt,name=coded,proto3" json:"coded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5443,6 +5445,13 @@ func (x *JobSpec) GetRidgeMilli() uint32 {
 		return x.RidgeMilli
 	}
 	return 0
+}
+
+func (x *JobSpec) GetCoded() bool {
+	if x != nil {
+		return x.Coded
+	}
+	return false
 }
 
 type Stop struct {
@@ -6168,7 +6177,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x06budget\x18\x04 \x01(\x04R\x06budget\x12\x1d\n" +
 	"\n" +
 	"exact_sums\x18\x05 \x01(\bR\texactSums\x12+\n" +
-	"\x11requires_approval\x18x \x01(\bR\x10requiresApproval\"\xce\x03\n" +
+	"\x11requires_approval\x18x \x01(\bR\x10requiresApproval\"\xe5\x03\n" +
 	"\aJobSpec\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\tR\tchallenge\x12\x14\n" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x12?\n" +
@@ -6189,7 +6198,8 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"calibrated\x18\xc4\x13 \x01(\bR\n" +
 	"calibrated\x12 \n" +
 	"\vridge_milli\x18\xc5\x13 \x01(\rR\n" +
-	"ridgeMilli\"\x18\n" +
+	"ridgeMilli\x12\x15\n" +
+	"\x05coded\x18\xc6\x13 \x01(\bR\x05coded\"\x18\n" +
 	"\x04Stop\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\fR\x03job\"\xdb\x01\n" +
 	"\x06Report\x12\x14\n" +

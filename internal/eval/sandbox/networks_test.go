@@ -72,6 +72,7 @@ func padded(t *testing.T, pool *Pool, m *model.Model, features *Features) (*Pred
 	run := must(pool.Start(plan, features, 1))
 	defer run.Close()
 	must(0, run.Load(t.Context(), 0))
+	t.Logf("loading took %v", run.child.cpuTime())
 	if plan.Uneven {
 		run.PadTo(time.Duration(plan.Cost) * 3 / 2 * time.Duration(features.Len()))
 	}
@@ -101,4 +102,14 @@ func inTheRuntime(t *testing.T, file []byte, source *onnx.Model, values []float3
 		scores = append(scores, [2]float64{float64(out[0]), float64(out[1])})
 	}
 	return scores, cputime.Thread() - began
+}
+
+func TestTensorFlowsErfcIsWrittenOut(t *testing.T) {
+	b, values := onnx.NewBuilder(), []float32{0, 0.3, 1, 2.5}
+	b.Output(b.Op("Erfc", []string{b.Input("x", onnx.DataType_FLOAT, 1)}), onnx.DataType_FLOAT, 1)
+	for i, got := range mustRun(t, testPool(t, Options{}, Probe()), admit(t, b.Model().Bytes(), 1, 2), testFeatures(t, values, 1), 1) {
+		if want := math.Erfc(float64(values[i])); math.Abs(got.Risk-want) > 1e-6 {
+			t.Errorf("at %v it gives %+v, and should give %v", values[i], got, want)
+		}
+	}
 }

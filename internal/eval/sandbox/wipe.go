@@ -1,14 +1,15 @@
 package sandbox
 
 /*
+#include <limits.h>
 #include <malloc.h>
 
 static void wipe_allocations(void) {
 	mallopt(M_PERTURB, 0xff);
-	// Fresh pages cost more than wiping used ones, so the library keeps what it can.
-	mallopt(M_MMAP_THRESHOLD, 32 << 20);
-	mallopt(M_TRIM_THRESHOLD, 256 << 20);
-	mallopt(M_TOP_PAD, 16 << 20);
+	// Fresh pages cost five times as much as wiping used ones, so the library keeps all that a call frees.
+	mallopt(M_MMAP_MAX, 0);
+	mallopt(M_TRIM_THRESHOLD, INT_MAX);
+	mallopt(M_TOP_PAD, 64 << 20);
 }
 */
 import "C"

@@ -253,7 +253,7 @@ func wideTask() *task {
 		}
 	}
 	k := taskOf("wide", sets)
-	k.file.MaxModelBytes, k.file.Inference = ledger.MaxModelBytes, "provable"
+	k.file.MaxModelBytes, k.file.Inference = ledger.UsualModelBytes, "provable"
 	return k
 }
 

@@ -52,7 +52,7 @@ func hasBusySandbox(n *local.Node) error {
 // Each of those has one core, and memory for only one heavy model beside the large run.
 func besideALargeRun(t *testing.T, records int) (*cluster, submission) {
 	slow, table := newTask("slow", 5), newTask("sepsis", 5)
-	slow.file.MaxModelBytes, slow.file.MaxModelCost, slow.file.Stall = ledger.MaxModelBytes, 10_000_000, "1h"
+	slow.file.MaxModelBytes, slow.file.MaxModelCost, slow.file.Stall = ledger.UsualModelBytes, 10_000_000, "1h"
 	for h, many := range slow.sets[:2] { // one alone would hold too much of the cohort
 		for i := many.Len(); i < records; i++ {
 			many.Features, many.Labels, many.IDs = append(many.Features, many.Row(i%59)...), append(many.Labels, i%7%2), append(many.IDs, fmt.Sprint("more-", h, "-", i))

@@ -95,7 +95,7 @@ var folds = map[string]func(x []float64) float64{
 // fold returns a node's result with its elements, if it can work them out.
 func (n *node) fold(opType string, out value) value {
 	apply := folds[opType]
-	if apply == nil || slices.ContainsFunc(n.in, func(in value) bool { return !in.isModest() }) || (opType == "Mod" && reals.has(out.elem)) {
+	if apply == nil || len(n.in) > 3 || slices.ContainsFunc(n.in, func(in value) bool { return !in.isModest() }) || (opType == "Mod" && reals.has(out.elem)) {
 		return out
 	}
 	operands := make([]float64, len(n.in))

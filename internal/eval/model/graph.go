@@ -27,7 +27,8 @@ const (
 const (
 	maxNodes     = 10_000
 	maxConstants = 64_000
-	maxOperands  = 1024 // inputs of one node
+	maxResults   = 2 * maxNodes // of all nodes together
+	maxOperands  = 1024         // inputs of one node
 	maxNameBytes = 1024
 )
 
@@ -64,7 +65,11 @@ func newGraph(source *onnx.Model) (*graph, bool) {
 	g := emptyGraph()
 	checkContainer(source, &g.found)
 	g.opsets = readOpsets(source.OpsetImport, &g.found)
-	if len(source.Graph.Initializer) > maxConstants {
+	results := 0
+	for _, n := range source.Graph.Node {
+		results += max(len(n.Output), 1)
+	}
+	if len(source.Graph.Initializer) > maxConstants || results > maxResults || len(source.Graph.Input)+len(source.Graph.Output) > 2*maxConstants {
 		g.found.add(errTooFine)
 		return g, false
 	}
@@ -225,7 +230,8 @@ func (g *graph) addNode(source *onnx.Node) error {
 		return err
 	}
 	if n.clamp != nil {
-		if checked.Input[1], err = g.clamped(checked.Input[1], n.clamp); err != nil {
+		checked.Input[1], err = g.clamped(checked.Input[1], n.clamp)
+		if err != nil {
 			return err
 		}
 	}

@@ -95,7 +95,6 @@ var operators = map[string]map[string]operator{
 		"ArgMax":          {rule: argMax, inputs: one, types: numbers, rate: scanning, stacking: byRow},
 		"ArgMin":          {rule: argMax, inputs: one, types: numbers, rate: scanning, stacking: byRow},
 		"CumSum":          {rule: cumSum, inputs: two, types: numbers, rate: repeating, since: 11},
-		"TopK":            {rule: topK, inputs: two, types: numbers, rate: scanning, since: 11},
 		"LogSoftmax":      {rule: softmax, inputs: one, types: singles, rate: normalising, stacking: byRow},
 		"Softmax":         {rule: softmax, inputs: one, types: reals, rate: normalising, stacking: byRow},
 		"ReduceL1":        {rule: norm, inputs: arity{1, 2}, types: reals, rate: summing, stacking: byRow},
@@ -193,6 +192,8 @@ func forbidden(name string) error {
 		return errors.New("the operator is not allowed: no shape may depend on data; use a mask instead")
 	case name == "StatefulPartitionedCall":
 		return errors.New("it is TensorFlow's, and no ONNX runtime has it; export from Keras's PyTorch backend")
+	case name == "TopK":
+		return errors.New("the operator is not allowed, since NaN has no place in its order; use ReduceMax or a softmax")
 	case strings.HasPrefix(name, "Random") || name == "Bernoulli" || name == "Multinomial":
 		return errors.New("random operators are not allowed; export the model in evaluation mode")
 	}

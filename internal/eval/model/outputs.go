@@ -105,7 +105,8 @@ func (g *graph) addScores(declared []*onnx.Value, heads []Head) (Outputs, error)
 	outputs.Scores = names[0]
 	if len(names) > 1 {
 		var err error
-		if outputs.Scores, err = g.apply("Concat", names, onnx.Int("axis", 1)); err != nil {
+		outputs.Scores, err = g.apply("Concat", names, onnx.Int("axis", 1))
+		if err != nil {
 			return Outputs{}, err
 		}
 	}

@@ -1,10 +1,6 @@
 package model
 
-import (
-	"fmt"
-	"math/bits"
-	"slices"
-)
+import "slices"
 
 // reduce is the rule of a reduction whose axes became an input at the given opset.
 func reduce(inputSince int64) func(*node) (value, error) { return reduceAt(inputSince, 0) }
@@ -107,22 +103,4 @@ func cumSum(n *node) (value, error) {
 		return value{}, err
 	}
 	return unary()(n)
-}
-
-func topK(n *node) (value, error) {
-	in, k := n.in[0], n.knownList(1)
-	n.flag("largest", 11, 1)
-	n.flag("sorted", 11, 1)
-	axis, err := n.axis(n.int("axis", -1), len(in.shape))
-	if err != nil {
-		return value{}, err
-	}
-	if len(k) != 1 || k[0] < 1 || k[0] > in.shape[axis] || n.outputs != 2 {
-		return value{}, fmt.Errorf("it must give the values and the places of 1 to %d elements", in.shape[axis])
-	}
-	out := in.shape.with(axis, k[0])
-	n.work = product(in.shape.elements(), int64(bits.Len64(uint64(in.shape[axis]))), 2*perBranch)
-	n.scratchBytes = 8 * in.shape[axis]
-	n.others = []value{{elem: i64, shape: out}}
-	return in.part(out), nil
 }

@@ -204,6 +204,11 @@ var costFlaws = []flaw{
 	})},
 	{"large constant", "too much memory", beside(func(s sketch) { s.op("ConstantOfShape", s.list(maxElements)) })},
 	{"huge constant", "too large", beside(func(s sketch) { s.op("ConstantOfShape", s.list(1<<32, 1<<32)) })},
+	{"many results", "too many small parts", beside(func(s sketch) {
+		for range maxResults/maxOperands + 1 {
+			s.Ops("Split", in(s.zeros(maxOperands)), maxOperands)
+		}
+	})},
 	{"many nodes", "nodes and the limit", beside(func(s sketch) {
 		for range maxNodes {
 			s.op("Relu", s.x)

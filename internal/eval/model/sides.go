@@ -53,7 +53,7 @@ func (g *graph) gauge(nodes []*onnx.Node, offered []bundle.Input, inputs []Input
 
 func (gauge *Gauge) follow(sides func(input int) []int) (*graph, error) {
 	g := emptyGraph()
-	g.opsets, g.values = maps.Clone(gauge.opsets), maps.Clone(gauge.constants)
+	g.opsets, g.values, g.usage.alone = maps.Clone(gauge.opsets), maps.Clone(gauge.constants), true
 	for name := range gauge.constants {
 		g.stored[name] = true
 	}

@@ -138,7 +138,8 @@ func TestPaddingFollowsTheRehearsalAndTheUnevenSteps(t *testing.T) {
 	for rehearsed, want := range map[time.Duration]time.Duration{0: bound, 20 * time.Millisecond: 270 * time.Millisecond, 900 * time.Millisecond: bound, math.MaxInt64: bound, -1: bound} {
 		m := &model.Model{Cost: 60e6, UnevenCost: 5e6}
 		r := &Run{request: &request{Records: records, Batch: 1, rehearsed: rehearsed}, plan: Plan{Model: m, Cost: m.Cost}}
-		if r.PadTo(bound); r.request.least.Round(time.Millisecond) != want {
+		r.PadTo(bound)
+		if r.request.least.Round(time.Millisecond) != want {
 			t.Errorf("after a rehearsal of %v, it pads to %v", rehearsed, r.request.least)
 		}
 	}

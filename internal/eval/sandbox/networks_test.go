@@ -41,7 +41,7 @@ func TestExportedNetworksAgreeWithTheRuntimeAlone(t *testing.T) {
 				t.Fatal(err)
 			}
 			width := bundle.Values(shape)
-			records := int(min(max(3e9/m.Cost, 16), 1e8/uint64(width), 20_000))
+			records := int(min(max(3e9/m.Cost, 64), 1e8/uint64(width), 20_000))
 			values, random := make([]float32, records*width), rand.New(rand.NewPCG(1, 2))
 			for i := range values {
 				values[i] = float32(random.IntN(255))
@@ -72,7 +72,6 @@ func padded(t *testing.T, pool *Pool, m *model.Model, features *Features) (*Pred
 	run := must(pool.Start(plan, features, 1))
 	defer run.Close()
 	must(0, run.Load(t.Context(), 0))
-	t.Logf("loading took %v", run.child.cpuTime())
 	if plan.Uneven {
 		run.PadTo(time.Duration(plan.Cost) * 3 / 2 * time.Duration(features.Len()))
 	}

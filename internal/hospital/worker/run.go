@@ -87,7 +87,7 @@ func (b budget) counting() time.Duration {
 
 // limits returns the processor time after which loading and predicting have overrun, if they have so often before.
 func (b budget) limits(overruns int) (load, predict time.Duration) {
-	load = b.scaled(overrunAllowance + perByte*time.Duration(len(b.Model.Runnable())))
+	load = b.scaled(overrunAllowance + 2*time.Duration(b.Model.Loading) + perByte*time.Duration(len(b.Model.Runnable())))
 	predict = b.scaled(overrunAllowance) + 2*b.work()
 	for ; overruns > 0 && max(load, predict) < 24*time.Hour; overruns-- {
 		load, predict = load*overrunGrowth, predict*overrunGrowth
@@ -139,7 +139,7 @@ func (t *task) count(ctx context.Context, m recordset.Subject) (counts []uint64,
 	if t.set.IsOnDisk() {
 		b.Cost += uint64(t.set.Records.Schema.Width()) // for reading them, as the plan allows for large images
 	}
-	if t.moveTo(t.tierFor(b.work())) || (m.Sandboxed.BatchMemory() > mostOrdinaryBytes && t.moveTo(schedule.Long)) {
+	if t.moveTo(t.tierFor(b.work()+b.scaled(time.Duration(b.Model.Loading)))) || (m.Sandboxed.BatchMemory() > mostOrdinaryBytes && t.moveTo(schedule.Long)) {
 		return nil, schedule.ErrChangedTier
 	}
 	if t.tier == schedule.Ordinary {

@@ -119,7 +119,7 @@ func (w *Worker) admitScratch(ctx context.Context, request *ledger.Request, mode
 	err := w.inference.inLargeTurn(ctx, request.Submission.Challenge, request.Team.Card.Name, func() error {
 		return heap.Within(admissionBytes, func() error {
 			return model.Lend(func(file []byte) (err error) {
-				proof, err = w.admit(proving.Admit, request, file)
+				proof, err = w.admitNamed(proving.Admit, request, file)
 				return err
 			})
 		})

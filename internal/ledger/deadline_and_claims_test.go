@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -39,9 +38,6 @@ func TestAClaimOfAFailureCostsOneStallTime(t *testing.T) {
 
 // S540. Among fewer than 3K hospitals a miss may split no cell, and a claim stops the stall timer that would end the miss.
 func TestAClaimAfterAMissedDeadlineCostsOneStallTime(t *testing.T) {
-	if bugtest.StillOpen(t, "S540") {
-		return
-	}
 	if waited := waitAfterAClaim(t, func(s *stage) []uint32 { return s.Quorum() }); waited > 62*time.Second {
 		t.Errorf("the score waited %v", waited)
 	}

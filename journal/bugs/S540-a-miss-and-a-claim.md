@@ -1,6 +1,6 @@
 # S540: a hospital that misses its deadline and then claims a failure holds every score
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** the outside check, in *drawn-together-of-12* with seed 59179.
 
@@ -14,7 +14,7 @@ which is none among fewer than 3K. Such a seal waits for the stall. But claimed 
 A larger panel should be exposed too, once misses have used their half, which was not tried.
 
 ## Fix
-None yet. `progress.Missed` in `ledger/seal.go` could leave out a hospital whose claim on that tally has had its wait.
+A tally that the hospital has claimed no longer counts as missed once the claim has had its wait. It is then sealed as if there had been no miss, so this gives a liar nothing that a claim alone does not.
 
 ## Tests
-`ledger.TestAClaimAfterAMissedDeadlineCostsOneStallTime` is marked, and was seen to wait for the whole hour that it allows. Without the miss, the same claim costs one stall time.
+`ledger.TestAClaimAfterAMissedDeadlineCostsOneStallTime` was seen to wait for the whole hour that it allows, without the fix. Without the miss, the same claim costs one stall time.

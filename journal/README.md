@@ -177,3 +177,4 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [wide-networks](2027-01-08-wide-networks.md) | longer pages in place of a Merkle root, and convolutions kept as filters in the same circuit |
 | [products-and-curves](2027-01-08-products-and-curves.md) | splines, interactions, logarithms and isotonic calibration in 52 bits |
 | [four-keys](2027-01-08-four-keys.md) | what shared randomness would save a member, and each target for proofs against its roofline |
+| [workers](2027-01-08-workers.md) | provers in child processes, workers on other machines, what replaced ending runs for their memory, and what it all costs |

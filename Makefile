@@ -333,7 +333,7 @@ test-timed: runtime
 # What three more machines gain a hospital, on proved tables and on large images. It needs twelve idle cores.
 .PHONY: test-workers
 test-workers: runtime
-	go test -count=1 -v -timeout 60m ./internal/lab/e2e -run TestFourMachines -workers
+	go test -count=1 -v -parallel 1 -timeout 60m ./internal/lab/e2e -run TestFourMachines -workers
 
 # Every fault workload that has ever failed, and then some from fresh seeds. Each takes about a minute.
 RUNS ?= 30

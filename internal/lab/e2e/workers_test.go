@@ -7,14 +7,17 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/hospital"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
+	"github.com/tallyboard/tallyboard/internal/lab/rogue"
+	"github.com/tallyboard/tallyboard/internal/lab/workload"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 )
 
@@ -155,6 +158,48 @@ func TestAWorkerRunsUnprovedModelsOnTablesAndImages(t *testing.T) {
 	}
 }
 
+// The hospital asks for a coin on other results first, so it gets none for the worker's. It keeps the exact proof to itself until it is told to stop lying.
+func TestAWorkerThatGetsNoCoinProvesEveryRecord(t *testing.T) {
+	k, given := sampledTask(5)
+	c := layOut(t, setup{tasks: []*task{given}})
+	n := c.Hospitals[0]
+	n.Wrapper = rogue.Command
+	c.editSettings(n, func(cfg *hospital.Config) { cfg.Cores = 1 })
+	ok(t, c.Up(c.ctx, nil))
+	w := c.addWorker(n, "worker", 8, 1)
+	number := 0
+	c.scoreUntilItHelps(w, func() *model {
+		number++
+		return k.linear(number)
+	})
+	ok(t, rogue.Tell(n.Folder, workload.Recommit))
+	pending := c.submit(k.linear(0))
+	c.awaitLog(w.Node, "proving every record")
+	ok(t, rogue.Tell(n.Folder, ""))
+	if proof := c.scoreOnASample(pending, "").Proof; proof.WithoutCoin != 1 {
+		t.Error(proof.Words)
+	}
+}
+
+// The hospital has so many records that their labels and packs are on disk.
+func TestAWorkerProvesALargeSetWithoutThePatientsWhoHaveWithdrawn(t *testing.T) {
+	k := newTask("sepsis", 5).withDefaults().withWithdrawals().enlarge(150_000)
+	c := withOneCore(t, setup{tasks: []*task{k}})
+	n, number := c.Hospitals[0], 0
+	next := func() *model {
+		number++
+		return k.linear(number)
+	}
+	w := c.addWorker(n, "worker", 4, 1)
+	c.scoreUntilItHelps(w, next)
+	c.succeed("sepsis", "hospital", "withdraw", "700", "--config", n.Config())
+	k.forget(0, "700")
+	c.succeed("whose patients had withdrawn", "hospital", "audit", fmt.Sprint(c.scoreUntilItHelps(w, next).tally), "--config", n.Config())
+	c.await(func() error {
+		return atLeast(1, c.countInLogs("dropped test sets", []*local.Node{w.Node}), "sets were dropped")
+	})
+}
+
 func writePictures(k *task) func(h int, folder string) (bool, error) {
 	return func(h int, folder string) (_ bool, err error) {
 		for i := range k.sets[h].Len() {
@@ -180,61 +225,57 @@ func (k *task) enlarge(records int) *task {
 	return k
 }
 
-// Each machine is a process with one core.
+// Each machine of the two large hospitals is a process with one core. The others have all that they can use.
 func TestFourMachinesScoreOverThreeTimesAsMuchAsOne(t *testing.T) {
 	if !*timeWorkers {
 		t.Skip("make test-workers runs this")
 	}
-	tables, pictures := newTask("sepsis", 5).enlarge(200_000), newTask("pictures", 5).enlarge(400)
-	tables.file.Inference, tables.file.DefaultScale = challenge.InferenceRequired, &challenge.Scale{Min: -8, Max: 8, Decimals: new(0)}
-	for _, few := range pictures.sets[2:] {
-		few.Features, few.Labels, few.IDs = few.Features[:40*features], few.Labels[:40], few.IDs[:40]
-	}
-	plan := pictures.inFolders([]uint32{3, side, side}, writePictures(pictures))
-	c := layOut(t, setup{tasks: []*task{tables}, challenges: []local.Challenge{plan}, patience: time.Hour})
-	for i, n := range c.Hospitals {
-		c.editSettings(n, func(cfg *hospital.Config) { cfg.Cores = 1 + i/2 })
+	t.Run("tables", func(t *testing.T) {
+		k := newTask("sepsis", 5).withDefaults().enlarge(1_000_000)
+		compareMachines(t, setup{tasks: []*task{k}}, k.file.Name, 12, func(i int) []byte { return multipliedOut(96, i) })
+	})
+	t.Run("images", func(t *testing.T) {
+		k := newTask("pictures", 5).enlarge(300)
+		plan := k.inFolders([]uint32{3, side, side}, writePictures(k))
+		compareMachines(t, setup{challenges: []local.Challenge{plan}}, k.file.Name, 3, func(i int) []byte { return resNet18(uint64(i)) })
+	})
+}
+
+// compareMachines times a burst of so many scores for each machine, from the first submission to the last receipt.
+func compareMachines(t *testing.T, s setup, name string, scores int, build func(int) []byte) {
+	s.patience = time.Hour
+	c := layOut(t, s)
+	for _, n := range c.Hospitals[:2] {
+		c.editSettings(n, func(cfg *hospital.Config) { cfg.Cores = 1 })
 	}
 	ok(t, c.Up(c.ctx, nil))
 	made := 0
-	perHour := func(name string, scores int, build func(int) []byte) float64 {
-		var files [][]byte
+	perHour := func(scores int) float64 {
+		var burst []func() error
 		for range scores {
 			made++
-			files = append(files, build(made))
-		}
-		for i := range files {
-			team := local.Team{Name: fmt.Sprint("team-", made, "-", i), Key: identity.NewKey()}
+			team, file := local.Team{Name: fmt.Sprint("rival-", made), Key: identity.NewKey()}, build(made)
 			ok(t, c.Client.Invite(c.ctx, name, team.Key.TeamCard(team.Name)))
-			c.Teams = append(c.Teams, team)
+			burst = append(burst, func() error { return c.scoreOverAll(team, name, file) })
 		}
-		began, done := time.Now(), make(chan error, scores)
-		for i, team := range c.Teams[len(c.Teams)-scores:] {
-			go func() { done <- c.scoreOverAll(team, name, files[i]) }()
+		var all errgroup.Group
+		began := time.Now()
+		for _, score := range burst {
+			all.Go(score)
 		}
-		for range files {
-			ok(t, <-done)
-		}
+		ok(t, all.Wait())
 		return float64(scores) / time.Since(began).Hours()
 	}
-	measure := func(times int) [2]float64 {
-		return [2]float64{
-			perHour("sepsis", 40*times, func(i int) []byte { return multipliedOut(24, i) }),
-			perHour("pictures", 4*times, func(i int) []byte { return resNet18(uint64(i)) }),
-		}
-	}
-	one := measure(1)
+	one := perHour(scores)
 	for _, n := range c.Hospitals[:2] {
 		for _, name := range local.Names("worker", 3) {
-			c.addWorker(n, name, 1, 2)
+			c.addWorker(n, name, 1, 1)
 		}
 	}
-	four := measure(4)
-	for i, name := range strings.Fields("tables images") {
-		t.Logf("%s: %.0f scores an hour with one machine, and %.0f with four: %.2f times", name, one[i], four[i], four[i]/one[i])
-		if four[i] < 3.2*one[i] {
-			t.Fail()
-		}
+	four := perHour(4 * scores)
+	t.Logf("%.0f scores an hour with one machine, and %.0f with four: %.2f times", one, four, four/one)
+	if four < 3.2*one {
+		t.Fail()
 	}
 }
 

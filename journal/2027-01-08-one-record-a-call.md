@@ -22,7 +22,8 @@ Each rule is held against the runtime on random graphs. Of 8,000, that found two
 ## One record a call is not enough by itself
 
 The runtime's arena hands the last call's memory to the next, and some kernels leave part of a result unwritten. With one that admission refuses, a record read the value of the record before it.
-So the arena is off, and the C library fills each block as it hands it out. `TestAnUnwrittenResultShowsNothingOfEarlierRecords` fails without that. It costs large networks 1 to 30%.
+So the arena is off, and the C library fills each block as it hands it out. `TestAnUnwrittenResultShowsNothingOfEarlierRecords` fails without that. It costs large networks up to 30%.
+At first the library gave large blocks back to the kernel after each use, and fresh pages took a Keras U-Net to 2.3 times the runtime's time. Keeping them brought that to 1.3, and three of MONAI's 3-D networks to between 1.0 and 1.2.
 
 ## Plain models are still stacked
 
@@ -43,6 +44,7 @@ Bagging, voting and stacking from scikit-learn put the records on a middle axis,
 Padding each series to the greatest length would make every shape fixed, but `out[:, -1]` would then read padding, silently. So a model gets the true sides.
 Its cost at the greatest sides is then no bound: a graph can compute a size from the length, and ask for gigabytes on a stay of exactly 17 steps, which would silence the hospital that has one.
 So the child follows the graph again at each patient's sides, and fails a patient who would cost more. The run is padded to the cost at the greatest.
+A rehearsal, as below, would save half of that, but a graph could be quick at the greatest sides and use its whole cost at one length.
 
 ## Padding a transformer
 
@@ -58,7 +60,12 @@ PyTorch's attention has a Where on NaN in each layer, which is 6% of ViT-Base's 
 
 The slot is unchanged, at 1.5 times the cost. What is left: if the machine slows after the rehearsal by more than the margin, and so far that the slot is missed, the uneven steps' time can decide an extension.
 
+## Also found
+
+The runtime's time to load grows with the square of the nodes: 8 s for a Keras LSTM unrolled into 5,644. The limit on loading allows for that, and such a model counts as long.
+TopK was admitted for an hour, and taken out: NaN breaks the order that its sort relies on.
+
 ## Files of 1 GiB
 
-Parsing no longer copies long tensors, and a member maps such a file where it lies, so admission takes it little heap. A hospital and its child hold about five copies, which no default can assume,
+Parsing no longer copies long tensors, and a member maps such a file where it lies, so admission takes it little heap. Hashing it a second time had still made 1.1 GiB resident. A hospital and its child hold about five copies, which no default can assume,
 so it needs `allow_large_models`. So do records of over 2²⁰ values, whose activations are as large. An amendment cannot cross that line, since enrolled hospitals have not agreed to it.

@@ -8,14 +8,12 @@ import (
 
 // A ruler measures exact Euclidean distances between surfaces, one axis after another (Felzenszwalb and Huttenlocher, 2012).
 // It takes time in proportion to the grid whatever the surfaces are, where a search for neighbours could be made to take far more.
-// It avoids branches on the voxels where it can, since the worst masks set every patient's time. It uses its memory again.
+// It holds only one plane at a time, and uses its memory again.
 type ruler struct {
-	// These count planes to the surface: from each voxel onwards, and from each of the present plane's either way.
-	ahead, nearest []int32
-	byGap          []float64 // the square of each such count's distance
-	squares        []float64 // the present plane's squared distances so far, by column and then by row
-	envelope       []parabola
-	owners         []int32
+	// For each voxel of a plane, the nearest planes before and from it on in which the surface has that voxel.
+	before, after []int32
+	squares       []float64 // the squared distances so far, by column and then by row
+	envelope      []parabola
 }
 
 // A parabola is the squared distance to one point, along a line. It is the lowest from some place on.
@@ -43,25 +41,20 @@ func (g grid) boxAround(a, b []uint64) box {
 func (r *ruler) distances(into []float32, g grid, in box, spacing [3]float64, from, to []uint64) []float32 {
 	into = slices.Grow(into[:0], count(from))
 	rows, columns := in[1].end-in[1].first, in[2].end-in[2].first
-	r.lookAhead(g, in, spacing[0], to)
+	r.before, r.after, r.squares = sized(r.before, rows*columns), sized(r.after, rows*columns), sized(r.squares, rows*columns)
+	for i := range r.after {
+		r.before[i], r.after[i] = none, none
+	}
 	for plane := in[0].first; plane < in[0].end; plane++ {
-		ahead := r.ahead[(plane-in[0].first)*rows*columns:]
-		for i := range r.nearest {
-			r.nearest[i] = min(r.nearest[i]+1, ahead[i])
-		}
 		asked := from[plane*g.planeWords():][:g.planeWords()]
 		if count(asked) == 0 {
 			continue
 		}
-		for column := range columns {
-			squares := r.squares[column*rows:][:rows]
-			for row := range squares {
-				squares[row] = r.byGap[min(int(r.nearest[row*columns+column]), g.planes)]
-			}
-			if r.findLowest(squares, 1, rows, spacing[1]) {
-				for row := range squares {
-					squares[row] = r.heightAt(row, spacing[1])
-				}
+		r.acrossPlanes(g, in, spacing[0], to, plane)
+		for column := range slices.Chunk(r.squares, rows) {
+			lowest := r.lowest(column, 1, spacing[1])
+			for row := 0; row < rows && len(lowest) > 0; row++ {
+				column[row], lowest = heightAt(lowest, float64(row)*spacing[1])
 			}
 		}
 		for row := range rows {
@@ -69,10 +62,12 @@ func (r *ruler) distances(into []float32, g grid, in box, spacing [3]float64, fr
 			if count(words) == 0 {
 				continue
 			}
-			r.findLowest(r.squares[row:], rows, columns, spacing[2])
+			lowest := r.lowest(r.squares[row:], rows, spacing[2])
 			for i, word := range words {
 				for ; word != 0; word &= word - 1 {
-					into = append(into, float32(math.Sqrt(r.heightAt(i*wordBits+bits.TrailingZeros64(word)-in[2].first, spacing[2]))))
+					var square float64
+					square, lowest = heightAt(lowest, float64(i*wordBits+bits.TrailingZeros64(word)-in[2].first)*spacing[2])
+					into = append(into, float32(math.Sqrt(square)))
 				}
 			}
 		}
@@ -80,37 +75,43 @@ func (r *ruler) distances(into []float32, g grid, in box, spacing [3]float64, fr
 	return into
 }
 
-// lookAhead makes the ruler ready for the box's first plane. A count of the grid's planes or more means that the surface is not there.
-func (r *ruler) lookAhead(g grid, in box, step float64, to []uint64) {
-	planes, rows, columns := in[0].end-in[0].first, in[1].end-in[1].first, in[2].end-in[2].first
-	r.ahead, r.nearest, r.squares = sized(r.ahead, (planes+1)*rows*columns), sized(r.nearest, rows*columns), sized(r.squares, rows*columns)
-	for i := range r.nearest {
-		r.nearest[i], r.ahead[planes*rows*columns+i] = int32(g.planes), int32(g.planes)
-	}
-	for line := planes*rows - 1; line >= 0; line-- {
-		words := to[(in[0].first+line/rows)*g.planeWords()+(in[1].first+line%rows)*g.rowWords():]
-		own, next := r.ahead[line*columns:][:columns], r.ahead[(line+rows)*columns:][:columns]
-		for i := range own {
-			column := uint(in[2].first + i)
-			own[i] = (next[i] + 1) & (int32(words[column/wordBits]>>(column%wordBits)&1) - 1)
+// none is so far before the first plane, and -none so far after the last, that no real one is as far from any other.
+const none = -1 << 29
+
+// acrossPlanes sets the squares to those along the first axis alone. Call it with rising planes.
+func (r *ruler) acrossPlanes(g grid, in box, step float64, to []uint64, plane int) {
+	area, rows, i := g.planeWords(), in[1].end-in[1].first, 0
+	for row := range rows {
+		for column := in[2].first; column < in[2].end; column++ {
+			before, after := int(r.before[i]), int(r.after[i])
+			for word := (in[1].first+row)*g.rowWords() + column/wordBits; after < plane; {
+				before, after = after, max(after+1, in[0].first)
+				for after < in[0].end && to[after*area+word]>>(column&63)&1 == 0 {
+					after++
+				}
+				if after == in[0].end {
+					after = -none
+				}
+				r.before[i], r.after[i] = int32(before), int32(after)
+			}
+			square := math.Inf(1)
+			if gap := min(plane-before, after-plane); gap < g.planes {
+				square = float64(gap) * step * (float64(gap) * step)
+			}
+			r.squares[(column-in[2].first)*rows+row] = square
+			i++
 		}
 	}
-	r.byGap = r.byGap[:0]
-	for gap := range g.planes {
-		r.byGap = append(r.byGap, float64(gap)*step*(float64(gap)*step))
-	}
-	r.byGap = append(r.byGap, math.Inf(1))
 }
 
-// findLowest finds, for each of so many places that are a step apart, the lowest of the parabolas that stand on every stride-th square.
-// It returns false if all the squares are infinite.
-func (r *ruler) findLowest(squares []float64, stride, places int, step float64) bool {
+// lowest returns the lower envelope of the parabolas that stand on every stride-th square, which are a step apart. It is good until the next call.
+func (r *ruler) lowest(squares []float64, stride int, step float64) []parabola {
 	envelope := r.envelope[:0]
-	for place := range places {
-		next := parabola{float64(place) * step, squares[place*stride], math.Inf(-1)}
-		if next.height > math.MaxFloat64 {
+	for place, i := 0, 0; i < len(squares); place, i = place+1, i+stride {
+		if squares[i] > math.MaxFloat64 {
 			continue
 		}
+		next := parabola{float64(place) * step, squares[i], math.Inf(-1)}
 		for ; len(envelope) > 0; envelope = envelope[:len(envelope)-1] {
 			last := &envelope[len(envelope)-1]
 			next.from = ((next.height-last.height)/(next.vertex-last.vertex) + next.vertex + last.vertex) / 2
@@ -120,24 +121,17 @@ func (r *ruler) findLowest(squares []float64, stride, places int, step float64) 
 		}
 		envelope = append(envelope, next)
 	}
-	owners, perStep, owner := sized(r.owners, places+1), 1/step, int32(0)
-	clear(owners)
-	for i := 1; i < len(envelope); i++ {
-		owners[int(min(max(envelope[i].from*perStep+1, 0), float64(places)))] = int32(i)
-	}
-	for place, first := range owners {
-		owner = max(owner, first)
-		owners[place] = owner
-	}
-	r.envelope, r.owners = envelope, owners
-	return len(envelope) > 0
+	r.envelope = envelope
+	return envelope
 }
 
-// heightAt returns that of the lowest parabola at a place.
-func (r *ruler) heightAt(place int, step float64) float64 {
-	lowest := &r.envelope[r.owners[place]]
-	gap := float64(float64(place)*step) - lowest.vertex
-	return float64(gap*gap) + lowest.height
+// heightAt returns an envelope's height at a place, and the part of it that later places need.
+func heightAt(envelope []parabola, place float64) (float64, []parabola) {
+	for len(envelope) > 1 && envelope[1].from < place {
+		envelope = envelope[1:]
+	}
+	gap := place - envelope[0].vertex
+	return float64(gap*gap) + envelope[0].height, envelope
 }
 
 func sized[T any](buffer []T, length int) []T { return slices.Grow(buffer[:0], length)[:length] }

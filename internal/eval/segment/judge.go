@@ -82,7 +82,7 @@ func (j *Judge) Bytes() (bytes int) {
 		g := gridOf(t.Most)
 		bytes += 3*t.MostBytes() + 4*g.words()*wordBytes
 		if target.HasDistances(j.terms[i]) {
-			bytes += 8*bundle.Values(t.Most) + 16*g.rows*g.columns + 28*max(g.planes, g.rows, g.columns)
+			bytes += 4*bundle.Values(t.Most) + 16*g.rows*g.columns + 24*max(g.rows, g.columns)
 		}
 	}
 	return bytes

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import nibabel
 import numpy as np
+import onnxruntime
 import pandas as pd
 import torch
 
@@ -53,13 +54,17 @@ def train(steps: int) -> Network:
     return network
 
 
-def by_monai(network: Network, table: Path) -> list[pd.DataFrame]:
+def by_monai(model: Path, table: Path) -> list[pd.DataFrame]:
     """Returns each patient's scores by region, from the NIfTI files themselves."""
-    scores = []
+    # The file is what is scored. PyTorch normalises a large volume more precisely, and labels a few voxels otherwise.
+    options = onnxruntime.SessionOptions()
+    options.graph_optimization_level = onnxruntime.GraphOptimizationLevel.ORT_DISABLE_ALL
+    options.intra_op_num_threads = 1
+    session, scores = onnxruntime.InferenceSession(model, options), []
     for _, row in pd.read_csv(table).iterrows():
         *scans, mask = (nibabel.load(table.parent / row[name]) for name in [*SEQUENCES, "tumour"])
-        with torch.no_grad():
-            drawn = LABELS[network(*(torch.tensor(scan.get_fdata())[None].float() for scan in scans))[0].argmax(0)]
+        given = {name: scan.get_fdata(dtype=np.float32)[None] for name, scan in zip(SEQUENCES, scans, strict=True)}
+        drawn = LABELS[session.run(None, given)[0][0].argmax(0)]
         both = [torch.tensor(np.stack([np.isin(m, r) for r in REGIONS.values()]))[None] for m in (drawn, mask.dataobj)]
         how = {"include_background": True, "spacing": list(map(float, mask.header.get_zooms()))}
         # MONAI has no distance to an empty mask. A region that both lack is perfect, and one that one lacks is worst.
@@ -114,13 +119,15 @@ def main() -> None:
         tables = lay_out(folder, sites, total, sides)
         noisy = submit(folder, exact=False) if sides == COARSE else None  # noise would swamp 10 patients
         exact = submit(folder, exact=True)
-        expected = pd.concat(own for table in tables for own in by_monai(network, table)).groupby(level=0).mean()
+        expected = (
+            pd.concat(own for table in tables for own in by_monai(folder / "unet.onnx", table)).groupby(level=0).mean()
+        )
 
-    # Each patient's score is rounded to a step, and two runtimes can break a near tie between labels differently.
+    # Each patient's score is rounded to a step, and MONAI's to 32 bits.
     steps = (by_region(exact) - expected).abs() / RANGES * STEPS
     print(f"Published, with exact counts:\n{by_region(exact)}\nMONAI:\n{expected.loc[list(REGIONS)]}")
     print(f"They differ by at most {steps.to_numpy().max():.2f} of a step.")
-    assert (exact.records, len(exact.hospitals)) == (total, sites) and (steps < 1.1).all(axis=None)
+    assert (exact.records, len(exact.hospitals)) == (total, sites) and (steps < 1.01).all(axis=None)
     if noisy:
         print(f"With noise:\n{by_region(noisy)}")
         assert noisy.privacy.kind == "noisy" and ((by_region(noisy) - expected).abs() < 0.04 * RANGES).all(axis=None)

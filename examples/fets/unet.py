@@ -9,7 +9,7 @@ from pathlib import Path
 
 import nibabel
 import numpy as np
-import onnxruntime
+import onnxruntime  # type: ignore[import-untyped]
 import pandas as pd
 import torch
 

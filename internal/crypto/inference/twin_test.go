@@ -14,7 +14,7 @@ var twin []byte
 // A change of format must go into the specification, and from there into the twin.
 func TestAVerifierFromTheSpecificationGivesEveryVectorsResult(t *testing.T) {
 	if testing.Short() {
-		t.Skip("it takes some fifteen seconds")
+		t.Skip("it takes some thirty seconds")
 	}
 	const path = "testdata/vectors-2.json"
 	var set struct {

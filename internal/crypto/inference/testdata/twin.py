@@ -7,6 +7,7 @@ Usage: twin.py VECTORS.json. It prints its result for each proof, as a JSON list
 
 import functools
 import hashlib
+import itertools
 import json
 import sys
 from collections.abc import Callable, Iterable, Sequence
@@ -286,7 +287,8 @@ def listed_circuit(listed: Json) -> Circuit:
 
 
 def decode_model(data: bytes) -> Any:
-    stream = iter(data)
+    """Reads an encoding, or else a byte 0, a size and a packed model."""
+    stream, is_packed, lists = iter(data), data[0] == 0, list[list[int]]()
 
     def n() -> int:
         value, shift = 0, 0
@@ -302,16 +304,30 @@ def decode_model(data: bytes) -> Any:
     def pairs() -> list[Any]:
         return many(lambda: (n(), n()))
 
+    def shared() -> list[int]:
+        number = n()
+        if not number:
+            lists.append(many())
+        return lists[number - 1]
+
+    def unit() -> Any:
+        if not is_packed:
+            return many(), many(), n(), n()
+        first = n()
+        return [first + offset for offset in itertools.accumulate(shared())], shared(), n(), n()
+
     def layer() -> Any:
         return (
             n(),
-            many(lambda: (many(), many(), n(), n())),
+            many(unit),
             many(),
             many(),
             many(),
             many(lambda: (pairs(), n(), n(), many())),
         )
 
+    if is_packed:
+        n(), n()
     return pairs(), many(layer), many(lambda: (n(), many(), n()))
 
 
@@ -439,6 +455,15 @@ class ModelCircuit(Circuit):
 Receive = Callable[[str, int, int], list[Any]]  # takes a message's label, and how many points and scalars it has
 
 
+def page_size(N: int, front: int, E: int, tables: int) -> int:
+    P = 64
+    while P < 4096 and 32 * tables * N > P**2:
+        P *= 2
+    while P < 2**15 and (N > 1024 * P or 32 * (E + tables) * (ceil(front, P) + ceil(N - front, P)) > 196_608):
+        P *= 2
+    return P
+
+
 class Verifier:
     def __init__(self, statement: Json, circuit: Circuit, encoding: bytes) -> None:
         self.s, self.circuit, self.encoding = statement, circuit, encoding
@@ -456,7 +481,8 @@ class Verifier:
             return not values or (values == sorted(set(values)) and values[0] >= 0 and values[-1] < below)
 
         s, outcomes = self.s, self.circuit.outcomes
-        require(all(1 <= n <= 2**24 for n in (self.N, *self.strides)) and any(self.field("key")), "statement")
+        require(1 <= self.N <= 2**25 and all(1 <= n <= 2**24 for n in self.strides), "statement")
+        require(any(self.field("key")), "statement")
         require(bool(self.rare) == bool(s["front_ppm"]) and ascend(self.rare, self.rows[0]), "statement")
         require([hi - lo for lo, hi in s["features"]] == self.circuit.wires[1 : 1 + len(s["features"])], "statement")
         for c in s["counts"]:
@@ -473,12 +499,7 @@ class Verifier:
             self.packed.append((self.E - 1, free))
             free += length(hi - lo)
         front, tables = ceil(self.N * self.s["front_ppm"], 10**6), len(self.rows)
-        parts, self.P = (range(front), range(front, self.N)), 64
-        while self.P < 2**15:
-            size = 32 * (self.E + tables) * sum(ceil(len(part), self.P) for part in parts)
-            if (self.P >= 4096 or 32 * tables * self.N <= self.P**2) and size <= 196_608:
-                break
-            self.P *= 2
+        parts, self.P = (range(front), range(front, self.N)), page_size(self.N, front, self.E, tables)
         self.zones = [(m, behind, part) for m in range(tables) for behind, part in enumerate(parts) if part]
         self.pages = [(m, z, places) for z, (m, _, part) in enumerate(self.zones) for places in cut(part, self.P)]
         self.sample, t = list[int](), Transcript("inference/sample").append("coin", self.field("coin"))
@@ -732,8 +753,8 @@ class Verifier:
 
 
 def verifier_of(statement: Json, circuits: list[Json]) -> Verifier:
-    if statement.get("model"):
-        encoding = bytes.fromhex(statement["model"])
+    if statement.get("model") or statement.get("packed"):
+        encoding = bytes.fromhex(statement.get("model") or "00" + statement["packed"])
         return Verifier(statement, ModelCircuit(encoding), encoding)
     (listed,) = (c for c in circuits if c["name"] == statement["circuit"])
     return Verifier(statement, listed_circuit(listed), bytes.fromhex(listed["encoding"]))
@@ -755,6 +776,10 @@ def result_of(vector: Json, circuits: list[Json]) -> str:
 def main() -> None:
     with open(sys.argv[1], encoding="utf-8") as file:
         vectors = json.load(file)
+    for v in vectors["pages"]:
+        front, packs = ceil(v["records"] * v["front_ppm"], 10**6), ceil(v["features"], 252 // 32)
+        if page_size(v["records"], front, packs, v["tables"]) != v["page_size"]:
+            sys.exit(f"another size of page for {v}")
     json.dump([result_of(vector, vectors["circuits"]) for vector in vectors["proofs"]], sys.stdout)
 
 

@@ -29,14 +29,14 @@ func (f *Form) Noise(hospital *identity.Key, counts []uint64) []uint64 {
 	if f.Tally.NoiseWidth == 0 || f.Job != nil {
 		return nil
 	}
-	layout, width := Layout(InPhase(f.Spec, f.Tally.Entered != 0)), privacy.Width(f.Tally.NoiseWidth)
+	layout, width := Layout(InPhase(f.Spec, f.Tally.Entered != 0)), WidthOf(f.Spec, f.Tally.NoiseWidth)
 	return DrawNoise(hospital, f.Consortium, f.Tally.Id, width, layout.Remaining(counts), layout.SumWidths(width)...)
 }
 
 // CheckWidth refuses a score's tally that lacks the noise which its challenge calls for, or has noise which that does not.
 func CheckWidth(spec *wire.ChallengeSpec, width uint32) error {
-	if noisy := spec.Noise != nil; noisy && privacy.Width(width) < privacy.MinWidth || !noisy && width != 0 {
-		return wire.Refuse(wire.Reason_REASON_MALFORMED, "a tally has noise exactly if its challenge does, and then a width of at least %d", privacy.MinWidth)
+	if noisy := spec.Noise != nil; noisy && width < leastWidth(spec) || !noisy && width != 0 {
+		return wire.Refuse(wire.Reason_REASON_MALFORMED, "a tally has noise exactly if its challenge does, and then a width of at least %d", leastWidth(spec))
 	}
 	return nil
 }
@@ -69,13 +69,13 @@ func CheckCoin(consortium []byte, key *tally.Key, t *wire.Tally, proof []byte) e
 // SignedCounts returns the counts of a score with noise: each plaintext, less the mean of the cohort's noise and the offsets of any adjustments.
 // It is nil if the row does not fit the layout.
 func SignedCounts(layout counts.Layout, row *wire.Row) []int64 {
-	widths := layout.NoiseWidths(privacy.Width(row.NoiseWidth))
+	widths := layout.NoiseWidths(layout.Width(row.NoiseWidth))
 	if len(widths) != len(row.Counts) {
 		return nil
 	}
 	signed, offsets := make([]int64, len(row.Counts)), layout.Offsets()
 	for i, count := range row.Counts {
-		signed[i] = int64(count) - int64(widths[i].Mean()+offsets[i])*int64(len(row.Cohort))
+		signed[i] = widths[i].Signed(count, len(row.Cohort)) - int64(offsets[i])*int64(len(row.Cohort))
 	}
 	return signed
 }

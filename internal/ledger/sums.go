@@ -18,7 +18,8 @@ func MostRecordsInAll(spec *wire.ChallengeSpec, hospitals int) uint64 {
 	if spec.Noise == nil {
 		return Layout(spec).MostSummed(tally.MaxCount, 0, hospitals)
 	}
-	return min(Layout(spec).MostSummed(tally.MaxCount, widestNoise(spec), hospitals), tally.MaxCount)
+	layout, width := Layout(spec), widestNoise(spec)
+	return min(layout.MostSummed(tally.MaxCount, width, hospitals), layout.MostCounted(tally.MaxCount, width, hospitals))
 }
 
 // checkSums leaves at least half of what can be decrypted to the records, in the smallest cohort.
@@ -29,6 +30,9 @@ func checkSums(spec *wire.ChallengeSpec) error {
 	layout, width := Layout(spec), widestNoise(spec)
 	if layout.MostSummed(tally.MaxBound, width, 1) == 0 || layout.MostSummed(tally.MaxCount/2, width, int(spec.MinHospitals)) == 0 {
 		return errors.New("the noise is too wide for the steps of a loss; give that fewer steps, or allow fewer scores")
+	}
+	if layout.MostCounted(tally.MaxBound, width, 1) == 0 || layout.MostCounted(tally.MaxCount/2, width, int(spec.MinHospitals)) == 0 {
+		return errors.New("the noise is too wide to decrypt; raise its epsilon, or allow fewer scores")
 	}
 	return nil
 }

@@ -181,7 +181,7 @@ def test_a_submission_that_is_set_aside_ends_its_wait(tmp_path: Path) -> None:
 
 def test_a_class_that_noise_swamps_gives_a_warning_and_no_balanced_accuracy(tmp_path: Path) -> None:
     records = patients(20_000, 2, seed=5).assign(label=lambda table: (table.index < 2).astype(int))
-    noise = "{ epsilon = 8, teams = 2, scores_per_team = 4 }"
+    noise = "{ epsilon = 8, teams = 2, scores_per_team = 4, uniform = true }"
     with running(tmp_path, records, ["well", "ill"], AS_FLOATS, noise=noise) as consortium:
         with pytest.warns(tallyboard.TallyboardWarning, match='swamps the records whose label is "ill"'):
             scores = [consortium.teams[0].submit(tree(0, depth), progress=None) for depth in range(1, 5)]
@@ -189,9 +189,20 @@ def test_a_class_that_noise_swamps_gives_a_warning_and_no_balanced_accuracy(tmp_
         assert swamped and all(figures["balanced_accuracy"] is None for figures in swamped)
 
 
+@pytest.mark.filterwarnings("ignore::tallyboard.TallyboardWarning")
+def test_a_study_of_one_model_spends_its_whole_budget_and_gets_its_auroc(tmp_path: Path) -> None:
+    records = patients(2000, 2, seed=5)
+    features = records.drop(columns="label")
+    model = LogisticRegression(max_iter=1000).fit(features, records.label)
+    with running(tmp_path, records, ["well", "ill"], "", noise="{ epsilon = 8, teams = 1, scores_per_team = 1 }") as consortium:
+        score = consortium.teams[0].submit(model, receipt=tmp_path / "receipt", progress=None)
+    assert 0.98 < score.privacy.budget_spent <= 1 and 7.9 < score.privacy.epsilon_spent <= 8 and score.privacy.sigma < 1.2
+    assert score.metrics["auroc"] == pytest.approx(roc_auc_score(records.label, model.predict_proba(features)[:, 1]), abs=0.015)
+
+
 def test_a_score_with_noise_says_so(tmp_path: Path) -> None:
     records = patients(1000, 2, seed=5)
-    noise = "{ epsilon = 8, teams = 2, scores_per_team = 1 }"
+    noise = "{ epsilon = 8, teams = 2, scores_per_team = 1, uniform = true }"
     model = LogisticRegression(max_iter=1000).fit(records.drop(columns="label"), records.label)
     with running(tmp_path, records, ["well", "ill"], "", noise=noise) as consortium:
         team = consortium.teams[0]

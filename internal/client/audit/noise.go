@@ -34,14 +34,14 @@ func (r *Record) noise(scores []*wire.Tally) Check {
 			}
 		}
 		switch hospitals := len(t.Seal.GetCohort()); {
-		case t.NoiseWidth < 2:
+		case t.NoiseWidth < 2 || (spec.Noise.Study && t.NoiseWidth < 32):
 			c.find("tally %d lacks the noise that its challenge calls for", t.Number)
 		case t.Seal == nil && t.Dropped != nil:
 		case t.Seal == nil:
 			accounts[t.Panel].Reserved += t.Reserved
-		case hospitals < 2 || t.Seal.Cost != noiseCost(tablesOf(spec), hospitals, t.NoiseWidth):
+		case hospitals < 2 || t.Seal.Cost != noiseCost(tablesOf(spec), hospitals, t.NoiseWidth, spec.Noise.Study):
 			c.find("tally %d was not charged what its noise and its cohort cost", t.Number)
-		case t.Seal.Cost > ownBudget(spec)/fewestScores:
+		case !spec.Noise.Study && t.Seal.Cost > ownBudget(spec)/fewestScores:
 			c.find("tally %d takes more of the privacy budget than one score may", t.Number)
 		default:
 			accounts[t.Panel].Spent += t.Seal.Cost
@@ -78,11 +78,15 @@ func tablesOf(spec *wire.ChallengeSpec) (tables int) {
 	return tables * (1 + len(spec.Groupings))
 }
 
-// noiseCost is 1.02·tables / ((hospitals − 1)·4a(a + 1)/3), in billionths and rounded up.
-func noiseCost(tables, hospitals int, width uint32) uint64 {
+// noiseCost is 1.02·tables / ((hospitals − 1)·4a(a + 1)/3), in billionths and rounded up. In a study it is tables / ((hospitals − 1)·(a/1024)²).
+func noiseCost(tables, hospitals int, width uint32, study bool) uint64 {
 	a := int64(width)
 	cost := big.NewRat(1_020_000_000*int64(tables), int64(hospitals-1))
 	cost.Mul(cost, big.NewRat(3, 4*a)).Mul(cost, big.NewRat(1, a+1))
+	if study {
+		cost.SetFrac64(1_000_000_000*int64(tables), int64(hospitals-1))
+		cost.Mul(cost, big.NewRat(1024, a)).Mul(cost, big.NewRat(1024, a))
+	}
 	whole, rest := new(big.Int).QuoRem(cost.Num(), cost.Denom(), new(big.Int))
 	return whole.Uint64() + uint64(rest.Sign())
 }

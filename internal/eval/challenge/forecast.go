@@ -69,6 +69,8 @@ func NewForecast(spec *wire.ChallengeSpec, p Population) (*Forecast, error) {
 		return nil, errors.New("give the prevalence as a share between 0 and 1, such as 0.05")
 	case p.Hospitals < int(spec.MinHospitals) || p.Hospitals > 1<<20:
 		return nil, fmt.Errorf("a score takes at least %d hospitals; give how many you expect", spec.MinHospitals)
+	case spec.Noise.Study && p.Records > ledger.MostRecordsInAll(spec, p.Hospitals) && len(ledger.Layout(spec).Sums()) == 0:
+		return nil, fmt.Errorf("a study has at most %d records; allow %d scores or more", ledger.MostRecordsInAll(spec, p.Hospitals), privacy.FewestScores)
 	case p.Records > ledger.MostRecordsInAll(spec, p.Hospitals):
 		return nil, fmt.Errorf("its losses can be summed over at most %d records; put expected_records = %d in the file, or give them fewer steps", ledger.MostRecordsInAll(spec, p.Hospitals), p.Records)
 	}
@@ -113,7 +115,7 @@ func forecastMetrics(spec *wire.ChallengeSpec) []string {
 }
 
 // remedies tries each change by itself, and returns those that lower the present error, which is nil if noise swamps the figure.
-// With few scores, several changes do nothing, since no one score may take more than a fixed share of the budget.
+// With few scores, several changes do nothing, since each hospital's noise has a least width.
 func remedies(spec *wire.ChallengeSpec, p Population, present *float64) []Remedy {
 	all := []Remedy{}
 	try := func(applies bool, change string, edit func(*wire.ChallengeSpec, *Population)) {
@@ -122,6 +124,7 @@ func remedies(spec *wire.ChallengeSpec, p Population, present *float64) []Remedy
 		}
 		changed, population := proto.CloneOf(spec), p
 		edit(changed, &population)
+		changed.Noise.Study = ledger.MayBeStudy(changed.Noise) && !noiseOf(spec).Uniform
 		counts, err := typicalCounts(changed, population)
 		if err != nil {
 			return

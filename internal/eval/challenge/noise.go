@@ -48,6 +48,10 @@ type Noise struct {
 	// Withdrawals is how many patients each hospital may leave out of later scores. Without it, a patient's withdrawal takes the whole hospital out. The template
 	// sets it. A file that leaves it out allows none, since a hospital could spend them on a rival's best results. See journal/2027-01-08-a-patient-withdraws.md.
 	Withdrawals uint32 `json:"withdrawals,omitempty"`
+	// Uniform gives a challenge of under 16 scores the noise of a larger one, where by default it is a study. A hospital that cheats can then push a count
+	// by 3.5 of its own deviations, and not 14. It is off, since a score then spends a sixteenth of the budget at most, and has up to 15 times the noise on 30 hospitals.
+	// Set it only to repeat the terms of a challenge from version 1. See journal/2027-01-08-studies.md.
+	Uniform bool `json:"uniform,omitempty"`
 	// Where challenges have the same records, epsilon is for them all. The first says what share
 	// of that budget it Leaves, and each later one what share it Takes.
 	// By default it leaves nothing, since a smaller share means more noise. Set Leaves if a later challenge may need these patients, as it cannot be set
@@ -97,6 +101,9 @@ func (n Noise) MarshalTOML() ([]byte, error) {
 	if n.Withdrawals != 0 {
 		text = fmt.Appendf(text, ", withdrawals = %d", n.Withdrawals)
 	}
+	if n.Uniform {
+		text = append(text, ", uniform = true"...)
+	}
 	if n.Leaves != 0 {
 		text = fmt.Appendf(text, ", leaves = %v", n.Leaves)
 	}
@@ -136,6 +143,7 @@ func (f *File) setNoise(spec *wire.ChallengeSpec) error {
 		budget -= budget % budgetStep
 	}
 	spec.Noise = &wire.Noise{Budget: budget, Delta: delta, Teams: n.Teams, ScoresPerTeam: cmp.Or(n.ScoresPerTeam, usualScores(spec)), Withdrawals: n.Withdrawals}
+	spec.Noise.Study = ledger.MayBeStudy(spec.Noise) && !n.Uniform
 	spec.Noise.LeftPerMille, err = n.leftPerMille(f.SameRecordsAs)
 	return err
 }
@@ -172,6 +180,7 @@ func noiseOf(spec *wire.ChallengeSpec) *Noise {
 		return NoNoise()
 	}
 	noise := &Noise{Epsilon: privacy.RoundEpsilon(privacy.Epsilon(n.Budget, n.Delta)), Delta: n.Delta, Teams: n.Teams, ScoresPerTeam: n.ScoresPerTeam, Withdrawals: n.Withdrawals}
+	noise.Uniform = ledger.MayBeStudy(n) && !n.Study
 	if spec.SameRecordsAs == "" {
 		noise.Leaves = float64(n.LeftPerMille) / 1000
 	} else {

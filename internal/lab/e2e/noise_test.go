@@ -29,9 +29,9 @@ import (
 	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
 
-// withNoise gives a task noise, on as many bins as it has without.
+// withNoise gives a task noise, on as many bins as it has without. It is no study, however few its scores.
 func (k *task) withNoise(teams, scoresPerTeam uint32) *task {
-	k.file.Noise, k.file.Bins = &challenge.Noise{Epsilon: 8, Teams: teams, ScoresPerTeam: scoresPerTeam}, new(uint32(64))
+	k.file.Noise, k.file.Bins = &challenge.Noise{Epsilon: 8, Teams: teams, ScoresPerTeam: scoresPerTeam, Uniform: teams*scoresPerTeam < privacy.FewestScores}, new(uint32(64))
 	return k
 }
 
@@ -49,7 +49,7 @@ func (c *cluster) checkNoisyCounts(m *model, s *score.Score) {
 func (c *cluster) withTheirNoise(s *score.Score, countsOf func(hospital int) []uint64, ofSums ...privacy.Width) (sum []int64) {
 	id, _ := hex.DecodeString(s.Submission)
 	coin, _ := hex.DecodeString(s.Privacy.Coin)
-	width := privacy.Width(s.Privacy.Width)
+	width := s.Privacy.Noise()
 	for _, h := range c.cohort(s) {
 		counts := countsOf(h)
 		sum = append(sum, make([]int64, len(counts)-len(sum))...)
@@ -57,11 +57,17 @@ func (c *cluster) withTheirNoise(s *score.Score, countsOf func(hospital int) []u
 		widths := append(slices.Repeat([]privacy.Width{width}, len(counts)-len(ofSums)), ofSums...)
 		for i, drawn := range ledger.DrawNoise(c.keyOf(c.Hospitals[h]), c.Trust.ID, id, width, counts, ofSums...) {
 			noise := int64(drawn) - 4*int64(widths[i])
+			if s.Privacy.Study {
+				noise = int64(drawn) - 14*int64(widths[i].Stated())
+			}
 			if mirrored[i] {
 				noise = -noise
 			}
-			sum[i] += int64(counts[i]) + noise
+			sum[i] += int64(counts[i]*widths[i].Unit()) + noise
 		}
+	}
+	for i := 0; s.Privacy.Study && i < len(sum)-len(ofSums); i++ {
+		sum[i] = int64(math.Floor(float64(sum[i])/1024 + 0.5))
 	}
 	return sum
 }

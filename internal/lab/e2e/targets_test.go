@@ -171,6 +171,10 @@ func resultsOf(all score.Result, subgroups []score.Subgroup) []score.Result {
 func errorWidths(s *score.Score) (widths []privacy.Width) {
 	for part := range 1 + len(s.Subgroups) {
 		a, b := int(s.Privacy.Width), 0
+		if s.Privacy.Study {
+			widths = append(widths, slices.Repeat([]privacy.Width{s.Privacy.Noise().ForSums(3*min(1+part, 2), 1e4, 1)}, 3)...)
+			continue
+		}
 		for 2*b*(b+1) < 3*min(1+part, 2)*1e8*a*(a+1) {
 			b++
 		}
@@ -252,7 +256,7 @@ func challengeOn(t *testing.T, name, lines string) *challenge.File {
 	path := filepath.Join(t.TempDir(), "challenge.toml")
 	ok(t, os.WriteFile(path, fmt.Appendf(nil, `name = %q
 		features = ["a", "b", "c", "d"]
-		noise = { epsilon = 8, teams = 3, scores_per_team = 4 }
+		noise = { epsilon = 8, teams = 3, scores_per_team = 4, uniform = true }
 		proof_sample = 300
 		default_scale = { min = -8, max = 8, decimals = 0 }
 		%s`, name, lines), 0o600))
@@ -283,7 +287,11 @@ func (c *cluster) scoreIn(name string, file []byte, bins *wire.Bins) ([]byte, *c
 	return status.ID, r
 }
 
-func TestEveryKindOfTargetIsScoredWithProofsAndNoise(t *testing.T) {
+func TestEveryKindOfTargetIsScoredWithProofsAndNoise(t *testing.T) { scoreEveryKind(t, false) }
+
+func TestEveryKindOfTargetIsScoredInAStudy(t *testing.T) { scoreEveryKind(t, true) }
+
+func scoreEveryKind(t *testing.T, study bool) {
 	kinds := []struct {
 		name, lines    string
 		labels         []string
@@ -302,13 +310,14 @@ func TestEveryKindOfTargetIsScoredWithProofsAndNoise(t *testing.T) {
 		challenges = append(challenges, local.Challenge{File: challengeOn(t, kind.name, "inference = 'provable'\n"+kind.lines), Records: func(h int, folder string) (string, error) {
 			return kind.name + ".csv", os.WriteFile(filepath.Join(folder, kind.name+".csv"), csvOf(kind.name, h), 0o600)
 		}})
+		challenges[len(challenges)-1].File.Noise.Uniform = !study
 	}
 	c := start(t, setup{challenges: challenges, hospitals: ledger.MinHospitals})
 	for _, kind := range kinds {
 		file := modelFor(kind.labels, 0).Model().Bytes()
 		id, r := c.scoreOf(kind.name, file)
 		s := r.Score
-		if figure := s.Metric(kind.metric); s.Proof.Extent != score.Sampled || !r.InferenceChecked || len(s.Tables) != kind.tables || figure == nil || *figure < kind.least || *figure > kind.most {
+		if figure := s.Metric(kind.metric); s.Proof.Extent != score.Sampled || s.Privacy.Study != study || !r.InferenceChecked || len(s.Tables) != kind.tables || figure == nil || *figure < kind.least || *figure > kind.most {
 			t.Errorf("%s has %d tables, and %+v. %s", kind.name, len(s.Tables), s.Metrics, s.Proof.Words)
 		}
 		c.checkTables(kind.name, id, s)

@@ -99,8 +99,15 @@ func (c *cluster) replay(old []oldReport, liar *local.Node, width uint32) {
 // The budget is for so few scores that it can pay for no cohort of five. One hospital holds three tallies open until the other
 // nine reports count, and then lies, so that they are widened. Another holds them open again while the old reports come back.
 func TestWidenedNoiseIsSummedOnlyFromNewReportsWhileNodesFail(t *testing.T) {
+	widenWhileNodesFail(t, false)
+}
+
+func TestAStudysNoiseIsWidenedWhileNodesFail(t *testing.T) { widenWhileNodesFail(t, true) }
+
+func widenWhileNodesFail(t *testing.T, study bool) {
 	const hospitals = 10
 	k := newTask("sepsis", hospitals).withNoise(3, 4)
+	k.file.Noise.Uniform = !study
 	k.file.Inference, k.file.ProofSample = challenge.InferenceRequired, new(challenge.ProofSample(ledger.MinProofSample))
 	k.file.Noise.Epsilon, k.file.Silence, k.file.Stall = 1, "30m", "1h"
 	c := layOut(t, setup{tasks: []*task{k}})

@@ -166,7 +166,7 @@ func (h *rogueHospital) skew(form *ledger.Form, noise []uint64) {
 	}
 	clear(noise)
 	for cell := 0; cell < len(noise); cell += len(form.Spec.Targets[0].Classes) + 1 {
-		noise[cell] = privacy.Width(form.Tally.NoiseWidth).Bound()
+		noise[cell] = ledger.WidthOf(form.Spec, form.Tally.NoiseWidth).Bound()
 	}
 }
 

@@ -39,6 +39,7 @@ type Layout struct {
 	Lanes     int  // may be 0, and must be if PerRecord is set
 	PerRecord bool // a lane for each record, so a report's size follows the hospital's
 	Noisy     bool // reports carry noise, and no count is decrypted without it
+	Study     bool // that noise is Gaussian: see [privacy.StudyWidth]
 
 	// Withdrawals is how many records each hospital may leave out, which takes noise. Withdrawn has the places
 	// of one hospital's among its records, and only counting needs them.

@@ -79,6 +79,25 @@ func (l Layout) NoiseWidths(width privacy.Width) []privacy.Width {
 	return append(slices.Repeat([]privacy.Width{width}, l.Noised()-len(ofSums)), ofSums...)
 }
 
+// Width returns the noise of a tally that states this width.
+func (l Layout) Width(stated uint32) privacy.Width {
+	if l.Study {
+		return privacy.StudyWidth(stated)
+	}
+	return privacy.Width(stated)
+}
+
+// Units returns by how much each noised count is multiplied before its noise is added, or nil if none is.
+func (l Layout) Units(width privacy.Width) (units []uint64) {
+	if !l.Study {
+		return nil
+	}
+	for _, own := range l.NoiseWidths(width) {
+		units = append(units, own.Unit())
+	}
+	return units
+}
+
 // AddNoise extends a report's statement to its noise, in a tally that has this width.
 func (l Layout) AddNoise(s *tally.Statement, width privacy.Width) {
 	for _, own := range l.NoiseWidths(width) {

@@ -55,6 +55,14 @@ func (l Layout) MostSummed(limit uint64, ofCounts privacy.Width, hospitals int) 
 	return most
 }
 
+// MostCounted is [Layout.MostSummed] for the counts of the tables, which a study multiplies by their unit.
+func (l Layout) MostCounted(limit uint64, width privacy.Width, hospitals int) uint64 {
+	if !l.Study {
+		return limit
+	}
+	return (limit - min(uint64(hospitals)*(width.Bound()+l.Withdrawals*width.Unit()), limit)) / width.Unit()
+}
+
 // termsOf returns the cells of a sum, each with the loss of its records.
 func (l Layout) termsOf(sum Sum, s *section) []tally.Term {
 	first, width, output := s.histogram, s.Columns, func(bin int) float64 { return float64(s.bins.Risks[bin]) }

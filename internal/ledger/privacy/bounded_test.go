@@ -43,8 +43,13 @@ func newLosses(step, low, high, infinite float64) *losses {
 
 func (l *losses) at(i int) float64 { return float64(l.first+i) * l.step }
 
-func (l *losses) coarser() *losses {
-	c := newLosses(2*l.step, l.at(0), l.at(len(l.mass)), l.infinite)
+func (l *losses) coarser() *losses { return l.onGrid(2 * l.step) }
+
+func (l *losses) onGrid(step float64) *losses {
+	if step == l.step {
+		return l
+	}
+	c := newLosses(step, l.at(0), l.at(len(l.mass)), l.infinite)
 	for i, mass := range l.mass {
 		c.put(l.at(i), mass)
 	}
@@ -54,12 +59,8 @@ func (l *losses) coarser() *losses {
 const negligible, gridPoints = 1e-22, 1500
 
 func (l *losses) plus(other *losses) *losses {
-	for l.step < other.step {
-		l = l.coarser()
-	}
-	for other.step < l.step {
-		other = other.coarser()
-	}
+	step := max(l.step, other.step)
+	l, other = l.onGrid(step), other.onGrid(step)
 	sum := &losses{l.step, l.first + other.first, make([]float64, len(l.mass)+len(other.mass)), l.infinite + other.infinite}
 	for i, p := range l.mass {
 		for j, q := range other.mass {
@@ -85,9 +86,14 @@ func exactDelta(noise []float64, counts uint64, epsilon float64) float64 {
 
 // lossesOf returns the privacy loss of so many counts together, each moved by shift under this noise.
 func lossesOf(noise []float64, shift int, counts uint64) *losses {
+	return lossesDownTo(negligible, noise, shift, counts)
+}
+
+// lossesDownTo counts as infinite the loss of any output whose chance on the other records is below least.
+func lossesDownTo(least float64, noise []float64, shift int, counts uint64) *losses {
 	lossAt := func(i int) float64 { return math.Log(noise[i] / noise[i-shift]) }
 	first, infinite := 0, 0.0
-	for ; first < shift || noise[first-shift] < negligible; first++ {
+	for ; first < shift || noise[first-shift] < least; first++ {
 		infinite += noise[first]
 	}
 	// The noise is symmetric, so the losses run from -highest to highest.
@@ -119,6 +125,17 @@ func gaussianDelta(sigma float64, counts uint64, epsilon float64) float64 {
 	mu := math.Sqrt(float64(counts)) / sigma
 	normal := func(x float64) float64 { return math.Erfc(-x/math.Sqrt2) / 2 }
 	return normal(mu/2-epsilon/mu) - math.Exp(epsilon)*normal(-mu/2-epsilon/mu)
+}
+
+// Two Gaussians of different widths lose as much together as one whose precision is the sum of theirs.
+func TestLossesOnDifferentGridsAddUp(t *testing.T) {
+	for _, shift := range []int{40, 70, 90, 130} {
+		noise := gaussianMass(100|gaussian, 1)
+		exact := lossesOf(noise, shift, 1).plus(lossesOf(noise, 50, 2)).delta(3)
+		if want := gaussianDelta(100, uint64(shift*shift+2*50*50), 3); math.Abs(exact/want-1) > 0.01 {
+			t.Errorf("a shift of %d gives a delta of %g, and not %g", shift, exact, want)
+		}
+	}
 }
 
 // Bounded noise is charged as if it were Gaussian. This spends whole budgets, from the narrowest noise over

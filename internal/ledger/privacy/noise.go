@@ -9,7 +9,7 @@ const (
 	// Tail is where noise is cut off, in standard deviations, so that a report can prove a bound.
 	// Whether a draw is cut does not depend on any record, and happens once in 10^42.
 	Tail = 14
-	// MaxSigma keeps the sampler's arithmetic within 64 bits.
+	// MaxSigma is the most in training. The sampler's arithmetic stays within 64 bits for any σ whose 2·Tail·σ is within 32.
 	MaxSigma = 1 << 18
 	// From minSigma up, a sum of discrete Gaussians is a discrete Gaussian to within e^-9000
 	// (Kairouz, Liu and Steinke, 2021, theorem 11).

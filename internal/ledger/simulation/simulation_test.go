@@ -62,6 +62,10 @@ func TestSchedulesWithTimesAndFinals(t *testing.T) {
 		"teams revoked while their tallies collect")
 }
 
+func TestSchedulesOfStudies(t *testing.T) {
+	playAll(t, seeds(30), kind{noisy: true, study: true}, "submissions refused for the budget", "seals with widened noise")
+}
+
 // The audit's own account of each budget is checked at the end of every schedule.
 func TestSchedulesWithNoise(t *testing.T) {
 	playAll(t, seeds(60), kind{noisy: true}, "submissions refused for the budget", "submissions scored again", "seals with widened noise")

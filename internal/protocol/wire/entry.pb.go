@@ -2862,6 +2862,7 @@ type Noise struct {
 	ScoresPerTeam uint32                 `protobuf:"varint,4,opt,name=scores_per_team,json=scoresPerTeam,proto3" json:"scores_per_team,omitempty"`
 	LeftPerMille  uint32                 `protobuf:"varint,220,opt,name=left_per_mille,json=leftPerMille,proto3" json:"left_per_mille,omitempty"` // the thousandths of the budget that it leaves to other challenges on the same records
 	Withdrawals   uint32                 `protobuf:"varint,2480,opt,name=withdrawals,proto3" json:"withdrawals,omitempty"`                        // how many of its records each hospital may leave out of a score, unseen
+	Study         bool                   `protobuf:"varint,2560,opt,name=study,proto3" json:"study,omitempty"`                                    // it has under 16 scores, whose noise is Gaussian, so that one may take the whole budget
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2936,6 +2937,13 @@ func (x *Noise) GetWithdrawals() uint32 {
 		return x.Withdrawals
 	}
 	return 0
+}
+
+func (x *Noise) GetStudy() bool {
+	if x != nil {
+		return x.Study
+	}
+	return false
 }
 
 // Scale makes a feature an integer: its value times 10^decimals, rounded.
@@ -5976,14 +5984,15 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\tRULE_COST\x10\x03\x12\x0e\n" +
 	"\n" +
 	"RULE_ERROR\x10\x04\x12\r\n" +
-	"\tRULE_MASK\x10\x05\"\xbd\x01\n" +
+	"\tRULE_MASK\x10\x05\"\xd4\x01\n" +
 	"\x05Noise\x12\x16\n" +
 	"\x06budget\x18\x01 \x01(\x04R\x06budget\x12\x14\n" +
 	"\x05delta\x18\x02 \x01(\x01R\x05delta\x12\x14\n" +
 	"\x05teams\x18\x03 \x01(\rR\x05teams\x12&\n" +
 	"\x0fscores_per_team\x18\x04 \x01(\rR\rscoresPerTeam\x12%\n" +
 	"\x0eleft_per_mille\x18\xdc\x01 \x01(\rR\fleftPerMille\x12!\n" +
-	"\vwithdrawals\x18\xb0\x13 \x01(\rR\vwithdrawals\"d\n" +
+	"\vwithdrawals\x18\xb0\x13 \x01(\rR\vwithdrawals\x12\x15\n" +
+	"\x05study\x18\x80\x14 \x01(\bR\x05study\"d\n" +
 	"\x05Scale\x12\x1a\n" +
 	"\bdecimals\x18\x01 \x01(\x11R\bdecimals\x12\x10\n" +
 	"\x03low\x18\x02 \x01(\x11R\x03low\x12\x12\n" +

@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
 
@@ -21,7 +20,7 @@ func (c *check) noise() (string, error) {
 	if seal.Cost != ledger.SealCost(c.spec, t, len(seal.Cohort)) || seal.Spent < seal.Cost {
 		return "", errors.New("the score was not charged what its noise and its cohort cost")
 	}
-	if budget := ledger.OwnBudget(c.spec.Noise); seal.Spent > budget || seal.Cost > budget/privacy.FewestScores {
+	if seal.Spent > ledger.OwnBudget(c.spec.Noise) || seal.Cost > ledger.MostForOneScore(c.spec.Noise) {
 		return "", errors.New("the score has too little noise for the privacy budget")
 	}
 	row, err := ledger.RowOf(t)

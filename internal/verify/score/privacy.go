@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -28,6 +30,8 @@ type Privacy struct {
 	// Width and Coin are what the noise was made with: see docs/reference/protocol.md.
 	Width uint32 `json:"width,omitempty"`
 	Coin  string `json:"coin,omitempty"`
+	// Study means that the noise is Gaussian, and Width is its sigma at each hospital, in 1,024ths of a record.
+	Study bool `json:"study,omitempty"`
 }
 
 // Budget is the privacy that all scores on a set of records keep to together, and how much of it has been used.
@@ -45,9 +49,13 @@ type Budget struct {
 // BudgetOf describes the budget of a challenge with noise, of which so much has been spent.
 func BudgetOf(spec *wire.ChallengeSpec, spent uint64) Budget {
 	noise, withSums := spec.Noise, slices.ContainsFunc(spec.Targets, func(t *wire.Target) bool { return t.Loss != nil })
+	epsilon := privacy.EpsilonOfScores(spent, noise.Budget, noise.Delta, withSums)
+	if noise.Study {
+		epsilon = privacy.Epsilon(spent, noise.Delta)
+	}
 	return Budget{
 		Epsilon: privacy.RoundEpsilon(privacy.Epsilon(noise.Budget, noise.Delta)), Delta: noise.Delta,
-		EpsilonSpent: privacy.EpsilonOfScores(spent, noise.Budget, noise.Delta, withSums), ShareSpent: float64(spent) / float64(max(noise.Budget, 1)),
+		EpsilonSpent: epsilon, ShareSpent: float64(spent) / float64(max(noise.Budget, 1)),
 		ShareLeft: float64(noise.LeftPerMille) / 1000,
 	}
 }
@@ -69,10 +77,13 @@ func PrivacyOf(spec *wire.ChallengeSpec, row *wire.Row) Privacy {
 		return Privacy{Kind: ExactCounts}
 	}
 	return Privacy{
-		Kind: NoisyCounts, Sigma: privacy.Width(row.NoiseWidth).Sigma(len(row.Cohort)), Budget: BudgetOf(spec, row.Spent),
-		Width: row.NoiseWidth, Coin: hex.EncodeToString(row.Coin),
+		Kind: NoisyCounts, Sigma: ledger.WidthOf(spec, row.NoiseWidth).Sigma(len(row.Cohort)), Budget: BudgetOf(spec, row.Spent),
+		Width: row.NoiseWidth, Study: spec.Noise.Study, Coin: hex.EncodeToString(row.Coin),
 	}
 }
+
+// Noise returns what each hospital added to each count.
+func (p Privacy) Noise() privacy.Width { return counts.Layout{Study: p.Study}.Width(p.Width) }
 
 // HasNoise reports whether the counts have noise.
 func (p Privacy) HasNoise() bool { return p.Kind == NoisyCounts }

@@ -53,7 +53,7 @@ func TestAStudyHasFewScoresAndSumsThatCanBeDecrypted(t *testing.T) {
 		return spec
 	}
 	good := study(c, 15, 1e9)
-	if ledger.CheckSpec(good) != nil || ledger.CheckSpec(study(c, 16, 1e9)) == nil || ledger.CheckSpec(study(c, 1, 10)) == nil {
+	if ledger.CheckSpec(good) != nil || ledger.CheckSpec(study(c, 16, 1e9)) == nil || ledger.CheckSpec(withCosts(study(c, 1, 10))) == nil {
 		t.Error("it must take 15 scores, and refuse 16, and noise that no report could prove")
 	}
 	if most := ledger.MostRecordsInAll(good, 100); most*1024+100*ledger.SizeNoise(good, 0).Width.Bound() > tally.MaxCount || most < 67e6 {

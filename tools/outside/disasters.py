@@ -120,7 +120,7 @@ def start_with_a_tight_budget(c, clients, members, teams):
     c.found(members, hospitals=6, teams=teams)
     c.admit("noisy", noise=SHARP_NOISE)
     c.admit("exact")
-    c.admit("tight", noise={"epsilon": 8, "teams": teams, "scores_per_team": 1, "uniform": True})
+    c.admit("tight", noise={"epsilon": 8, "teams": teams, "scores_per_team": 1, "uniform": "true"})
     c.open()
     clients.start_reading()
 

@@ -46,6 +46,7 @@ def running(
     noise: str = '"off"',
     features: Sequence[str] = (),
     sample: bool = True,
+    teams: int = 2,
 ) -> Iterator[Consortium]:
     """Without classes, the settings give the targets, and the features must be named.
 
@@ -60,14 +61,14 @@ def running(
     names = json.dumps(features or [name for name in records if name != "label"])
     target = f'label = "label"\nclasses = {json.dumps(classes)}\nlanes = 2\n' if classes else ""
     (folder / "challenge.toml").write_text(f'name = "trial"\nfeatures = {names}\n{target}noise = {noise}\n{settings}')
-    with started(folder, members) as (teams, about):
-        yield Consortium(records, teams, about, named(records, classes))
+    with started(folder, members, teams) as (clients, about):
+        yield Consortium(records, clients, about, named(records, classes))
 
 
 @contextmanager
-def started(folder: Path, members: int) -> Iterator[tuple[list[tallyboard.Client], dict[str, Any]]]:
-    """Runs the folder's challenge.toml on the test sets in its records/, and gives two teams and what is running."""
-    flags = ["--challenge-file=challenge.toml", "--records-dir=records", f"--members={members}", "--teams=2"]
+def started(folder: Path, members: int, teams: int = 2) -> Iterator[tuple[list[tallyboard.Client], dict[str, Any]]]:
+    """Runs the folder's challenge.toml on the test sets in its records/, and gives its teams and what is running."""
+    flags = ["--challenge-file=challenge.toml", "--records-dir=records", f"--members={members}", f"--teams={teams}"]
     with subprocess.Popen([_program.find(), "up", "--json", *flags], cwd=folder, stdout=subprocess.PIPE) as up:
         try:
             assert up.stdout
@@ -78,8 +79,8 @@ def started(folder: Path, members: int) -> Iterator[tuple[list[tallyboard.Client
                     break
             about = json.loads(b"".join(lines))
             assert "error" not in about, about["error"]
-            teams = [tallyboard.Client(trust=folder / about["trust"], key=folder / key) for key in about["team_keys"]]
-            yield teams, about
+            clients = [tallyboard.Client(trust=folder / about["trust"], key=folder / key) for key in about["team_keys"]]
+            yield clients, about
         finally:
             up.terminate()
 

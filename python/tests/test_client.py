@@ -194,10 +194,13 @@ def test_a_study_of_one_model_spends_its_whole_budget_and_gets_its_auroc(tmp_pat
     records = patients(2000, 2, seed=5)
     features = records.drop(columns="label")
     model = LogisticRegression(max_iter=1000).fit(features, records.label)
-    with running(tmp_path, records, ["well", "ill"], "", noise="{ epsilon = 8, teams = 1, scores_per_team = 1 }") as consortium:
+    noise = "{ epsilon = 8, teams = 1, scores_per_team = 1 }"
+    with running(tmp_path, records, ["well", "ill"], "", hospitals=30, noise=noise, teams=1) as consortium:
         score = consortium.teams[0].submit(model, receipt=tmp_path / "receipt", progress=None)
-    assert 0.98 < score.privacy.budget_spent <= 1 and 7.9 < score.privacy.epsilon_spent <= 8 and score.privacy.sigma < 1.2
-    assert score.metrics["auroc"] == pytest.approx(roc_auc_score(records.label, model.predict_proba(features)[:, 1]), abs=0.015)
+    assert 0.98 < (score.privacy.budget_spent or 0) <= 1 and 7.9 < (score.privacy.epsilon_spent or 0) <= 8
+    assert score.privacy.sigma < 1.2
+    exact = roc_auc_score(records.label, model.predict_proba(features)[:, 1])
+    assert score.metrics["auroc"] == pytest.approx(exact, abs=0.015)
 
 
 def test_a_score_with_noise_says_so(tmp_path: Path) -> None:

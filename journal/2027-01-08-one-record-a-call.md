@@ -44,7 +44,8 @@ Bagging, voting and stacking from scikit-learn put the records on a middle axis,
 Padding each series to the greatest length would make every shape fixed, but `out[:, -1]` would then read padding, silently. So a model gets the true sides.
 Its cost at the greatest sides is then no bound: a graph can compute a size from the length, and ask for gigabytes on a stay of exactly 17 steps, which would silence the hospital that has one.
 So the child follows the graph again at each patient's sides, and fails a patient who would cost more. The run is padded to the cost at the greatest.
-A rehearsal, as below, would save half of that, but a graph could be quick at the greatest sides and use its whole cost at one length.
+Admission's reckoning alone [was not enough](bugs/P580-a-stays-length-exhausts-memory.md), so the child also measures a blank patient of the greatest sides.
+Padding only to that, as below, would save half of that, but a graph could be quick at the greatest sides and use its whole cost at one length.
 
 ## Padding a transformer
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/tallyboard/tallyboard/internal/eval/bundle"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
@@ -80,6 +81,16 @@ func (gauge *Gauge) Fit(sides func(input int) []int) (masks [][]int64, _ error) 
 	if own.recordWork+own.callWork > (most.recordWork+most.callWork)/slack*(slack+1) || own.peakBytes > most.peakBytes*3/2+(1<<20) {
 		return nil, errors.New("it takes more time or memory than at the greatest sides")
 	}
+	// The runtime has its own order of nodes, so only a bound on each tensor carries over from a rehearsal at the greatest sides.
+	var excess int64
+	for _, n := range gauge.nodes {
+		for _, name := range n.Output {
+			excess += max(g.values[name].bytes()-gauge.greatest.values[name].bytes(), 0)
+		}
+	}
+	if excess > most.peakBytes/slack+(1<<20) {
+		return nil, errors.New("it has larger tensors than at the greatest sides")
+	}
 	for _, name := range []string{gauge.outputs.Label, gauge.outputs.Scores} {
 		if !slices.Equal(g.values[name].shape, gauge.greatest.values[name].shape) {
 			return nil, errors.New("its outputs have other shapes than at the greatest sides")
@@ -98,8 +109,13 @@ func (gauge *Gauge) Fit(sides func(input int) []int) (masks [][]int64, _ error) 
 // allowForSides charges for following the graph at each patient's sides, and tries the least and two others, so that a team hears
 // of the usual mistakes: a size that the exporter has fixed, and a network that needs multiples of some number.
 func (g *graph) allowForSides(task Task, m *Model) {
-	g.usage.callWork += picoseconds(len(g.nodes)+len(g.runnable.Initializer)/8)*perRecheck + g.usage.listedBytes*30*nanosecond
+	g.usage.callWork += picoseconds(len(g.runnable.Initializer))*perOperand + g.usage.listedBytes*30*nanosecond
 	for _, n := range g.nodes {
+		// At other sides, any node may have results that are worked out, and any indices may need clamping.
+		g.usage.callWork += picoseconds(len(n.Input))*perOperand + picoseconds(len(n.Output))*perRecheck
+		if strings.HasPrefix(n.OpType, "Gather") || strings.HasPrefix(n.OpType, "Scatter") || n.OpType == "ArrayFeatureExtractor" {
+			g.usage.callWork += 6 * perRecheck
+		}
 		if n.OpType == "Constant" && integers.has(g.values[n.Output[0]].elem) {
 			g.usage.callWork += 4 * scanning.over(g.values[n.Output[0]])
 		}

@@ -1,15 +1,38 @@
 package sandbox
 
 /*
-#include <limits.h>
 #include <malloc.h>
+#include <stdint.h>
+#include <stdlib.h>
+#include <unistd.h>
 
 static void wipe_allocations(void) {
 	mallopt(M_PERTURB, 0xff);
 	// Fresh pages cost five times as much as wiping used ones, so the library keeps all that a call frees.
 	mallopt(M_MMAP_MAX, 0);
-	mallopt(M_TRIM_THRESHOLD, INT_MAX);
+	mallopt(M_TRIM_THRESHOLD, -1);
 	mallopt(M_TOP_PAD, 64 << 20);
+}
+
+static uintptr_t heap_end(void) { return (uintptr_t)sbrk(0); }
+
+// Takes the heap's free blocks, as a list, so that whatever is allocated next makes it grow.
+static void *take_free_blocks(void) {
+	void *list = NULL, **block;
+	mallopt(M_PERTURB, 0);
+	mallopt(M_TOP_PAD, 0);
+	for (uintptr_t end = heap_end(); end == heap_end() && (block = malloc(64 << 10)); list = block) *block = list;
+	mallopt(M_PERTURB, 0xff);
+	return list;
+}
+
+static void give_back(void *list) {
+	mallopt(M_PERTURB, 0);
+	for (void *next; list; list = next) {
+		next = *(void **)list;
+		free(list);
+	}
+	wipe_allocations();
 }
 */
 import "C"
@@ -19,3 +42,12 @@ import "C"
 // One record for each call keeps records apart only if nothing lasts from one call to the next. But a kernel that leaves part of its
 // result unwritten, as some do for odd options, would show a model what the last patient had left in that memory.
 func wipeAllocations() { C.wipe_allocations() }
+
+// heapNeeded returns the most of the C heap that work has in use at once. Call it on the main thread, after [wipeAllocations].
+func heapNeeded(work func()) uint64 {
+	taken := C.take_free_blocks()
+	defer C.give_back(taken)
+	before := C.heap_end()
+	work()
+	return uint64(C.heap_end() - before)
+}

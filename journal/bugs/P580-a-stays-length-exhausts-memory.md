@@ -1,0 +1,17 @@
+# P580: a stay's length makes a model run out of memory
+
+**Status:** fixed.
+
+**Found by:** an attack as a team, on inputs whose sides vary.
+
+## How it showed
+Admission frees each tensor after its last reader in the file's order, and the runtime has an order of its own. A graph kept 60 tensors of 8 MB at once, which were large only on the longest stay and on one of 17 steps.
+It passed as no costlier there than at the greatest sides. A hospital with such a stay failed, in public, and one without did not.
+
+## Fix
+No tensor may be larger at a patient's sides than at the greatest. Before it sees a record, the child runs a blank patient of the greatest sides and measures the heap that this takes.
+If that is over five eighths of a thread's share it gives up, alike at every hospital. The run is padded to that patient's time too, if it is over the cost.
+A model that fragments the heap far more at some sides than at the greatest is not ruled out.
+
+## Tests
+`sandbox.TestAStaysLengthCannotExhaustMemory` fails without the fix.

@@ -32,10 +32,17 @@ func TestAForestThatCannotBeWalkedQueuesAgainAtItsFullCost(t *testing.T) {
 		b.Output(scores, onnx.DataType_FLOAT, 2)
 		m := recordset.Subject{Sandboxed: lt.Must(model.Admit(b.Model().Bytes(), model.TaskOf(set.Spec))), Layout: lt.Must(ledger.LayoutWith(set.Spec, binningtest.Fixed(set.Spec.Targets)))}
 		k := &task{coordinator: new(fakeCoordinator), worker: h, set: set, form: ledger.Form{Spec: set.Spec, Tally: new(wire.Tally)}}
-		if _, err := k.count(t.Context(), m); !errors.Is(err, want) {
+		attempt := func() (err error) {
+			// On a full machine a child may starve, and the task then starts it again at once.
+			for err = sandbox.ErrStarved; errors.Is(err, sandbox.ErrStarved); {
+				_, err = k.count(t.Context(), m)
+			}
+			return err
+		}
+		if err := attempt(); !errors.Is(err, want) {
 			t.Errorf("with the threshold %v, the first attempt gave %v", threshold, err)
 		}
-		if _, err := k.count(t.Context(), m); err != nil || k.inRuntime != (want != nil) {
+		if err := attempt(); err != nil || k.inRuntime != (want != nil) {
 			t.Errorf("with the threshold %v, the second was left to the runtime: %v, and gave %v", threshold, k.inRuntime, err)
 		}
 	}

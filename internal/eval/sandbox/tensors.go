@@ -1,6 +1,8 @@
 package sandbox
 
 import (
+	"unsafe"
+
 	onnxruntime "github.com/yalue/onnxruntime_go"
 
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
@@ -57,14 +59,26 @@ func lendAs[T float32 | int64](to *tensors, elem onnx.DataType, values []T, room
 	}
 }
 
+// vectorBytes is the size of the widest vector, on whose boundaries the runtime puts its own tensors.
+const vectorBytes = 64
+
+// converted returns the values in a type, starting on such a boundary. The runtime adds up a tensor in an order that goes by its address,
+// and a buffer moves when a longer series comes. By the rounding, a model could otherwise tell on every later patient that one had come.
 func converted[From, To float32 | float64 | int32 | int64](values []From, room *[]To) []To {
-	if same, ok := any(values).([]To); ok {
+	if same, ok := any(values).([]To); ok && beforeBoundary(same) == 0 {
 		return same
 	}
-	for i := range sized(room, len(values)) {
-		(*room)[i] = To(values[i])
+	spare := sized(room, len(values)+vectorBytes)
+	aligned := spare[beforeBoundary(spare):][:len(values)]
+	for i, value := range values {
+		aligned[i] = To(value)
 	}
-	return *room
+	return aligned
+}
+
+// beforeBoundary returns how many of the values lie before the first boundary of a vector.
+func beforeBoundary[T any](values []T) int {
+	return int(-uintptr(unsafe.Pointer(unsafe.SliceData(values))) % vectorBytes / unsafe.Sizeof(values[0]))
 }
 
 // cleared is sized for a buffer that must hold zeros.

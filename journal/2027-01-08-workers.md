@@ -28,6 +28,7 @@ Old and new code ran side by side on one machine, at a load of 80 to 200, with a
 | the same, with two round trips fewer, overloaded | 319 → 340 | 42.9 → 46.8 | 13.8 → 12.6 | 20.0 → 22.2 |
 | 60 hospitals with the least bound, 40 scores, 4 MiB of garbage | 108 → 44 | 33.8 → 52.2 | 1.02 → 1.02 | 5.1 → 6.9 |
 | the same, with 12 MiB | 108 → 59 | 40.8 → 48.9 | 1.21 → 1.22 | 8.7 → 10.1 |
+| the same, with 10 MiB, as it ships | 108 → 54 | 30.2 → 37.0 | 0.79 → 0.82 | 3.1 → 3.6 |
 
 With the old pace of collection, the child took a small hospital from 111 MiB to 126. Most of both was garbage: a prover's live heap is about 25 MB of tables. With 4 MiB of room, collecting took 14% of it and page faults 6%.
 The least bound now starts with 10 MiB. The p99 of those short runs is the first score, for which every hospital makes its tables at once.
@@ -47,6 +48,9 @@ The last row was the first try, and another like it gave 1.99. The workers of bo
 ## Hangs
 A limit by the clock would end honest work on a crowded machine, so a prover is judged by its processor time. With `SIGSTOP` on a node's prover, on a worker's, or on a whole worker, three scores took 2.4 to 3.0 s, against 0.8 to 1.3.
 With a prover stopped every 3 s among 12 hospitals, all 60 scores covered every hospital, with a p99 of 5.0 s.
+
+## Time slots
+`e2e.TestTheCoinsRequestNamesNoHospital` passed with provers in children, at a load of about 100: at most 11 of 30 guesses were right, where chance gives 6, and 30 with the slots taken away. It was not run through a worker.
 
 ## What it does not do
 - ONNX files are still admitted, in Go, by the process that has the key.

@@ -64,6 +64,7 @@ The slot is unchanged, at 1.5 times the cost. What is left: if the machine slows
 ## Also found
 
 The runtime's time to load grows with the square of the nodes: 8 s for a Keras LSTM unrolled into 5,644. The limit on loading allows for that, and such a model counts as long.
+An attack found kernels that took up to 30 times their cost on odd shapes (cubic Resize, narrow recurrent layers, a softmax across rows), and three whose time depends on the values (Sign, LogSoftmax, sums of integers). Their rates were raised from its figures, and not timed again.
 TopK was admitted for an hour, and taken out: NaN breaks the order that its sort relies on.
 
 ## Files of 1 GiB

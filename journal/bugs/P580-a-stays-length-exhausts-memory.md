@@ -9,7 +9,7 @@ Admission frees each tensor after its last reader in the file's order, and the r
 It passed as no costlier there than at the greatest sides. A hospital with such a stay failed, in public, and one without did not.
 
 ## Fix
-No tensor may be larger at a patient's sides than at the greatest. Before it sees a record, the child runs a blank patient of the greatest sides and measures the heap that this takes.
+No side of a tensor may be longer at a patient's sides than at the greatest. Before it sees a record, the child runs a blank patient of the greatest sides and measures the heap that this takes.
 If that is over five eighths of a thread's share it gives up, alike at every hospital. The run is padded to that patient's time too, if it is over the cost.
 A model that fragments the heap far more at some sides than at the greatest is not ruled out.
 

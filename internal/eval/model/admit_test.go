@@ -153,7 +153,7 @@ func TestLimitsAreExact(t *testing.T) {
 // A change here makes members of different versions disagree about models near
 // the limit, so it has to be made on purpose.
 func TestCostsAreFrozen(t *testing.T) {
-	for i, want := range []uint64{17, 50, 2267, 126548, 79} {
+	for i, want := range []uint64{17, 50, 2267, 126592, 79} {
 		c := admitted[i]
 		if m, err := Admit(draw(c.task, c.steps).Bytes(), c.task); err != nil || m.Cost != want {
 			t.Errorf("%s: got %.200s and %v, want a cost of %d", c.name, fmt.Sprint(m), err, want)

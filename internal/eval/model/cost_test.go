@@ -27,10 +27,12 @@ func TestWhichModelsAreUneven(t *testing.T) {
 		file   []byte
 		uneven bool
 	}{
-		"a network": {trait.Gated("Relu", 256, 1), false},
-		"branches":  {trait.Gated("PRelu", 256, 1), true},
-		"a library": {trait.Gated("Pow", 256, 1), true},
-		"trees":     {trait.Unbalanced(1, 2), true},
+		"a network":  {trait.Gated("Relu", 256, 1), false},
+		"branches":   {trait.Gated("PRelu", 256, 1), true},
+		"a library":  {trait.Gated("Pow", 256, 1), true},
+		"signs":      {trait.Gated("Sign", 256, 1), true},
+		"logarithms": {trait.Gated("LogSoftmax", 256, 1), true},
+		"trees":      {trait.Unbalanced(1, 2), true},
 	} {
 		m, err := model.Admit(c.file, model.Task{Shape: []int{modeltest.Features}, Heads: model.Classifier(2)})
 		if err != nil || m.Uneven != c.uneven {

@@ -15,7 +15,7 @@ func einsum(n *node) (value, error) {
 	operands, result, hasResult := strings.Cut(equation, "->")
 	left, right, _ := strings.Cut(operands, ",")
 	terms := []string{left, right}
-	if !hasResult || left == "" || right == "" || strings.ContainsFunc(left+right+result, func(r rune) bool { return r < 'a' || r > 'z' }) {
+	if !hasResult || result == "" || left == "" || right == "" || strings.ContainsFunc(left+right+result, func(r rune) bool { return r < 'a' || r > 'z' }) {
 		return value{}, errors.New(`its equation must name each axis by a small letter, as in "abc,cd->abd"`)
 	}
 	n.keep(onnx.String("equation", equation))

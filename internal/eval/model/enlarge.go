@@ -72,6 +72,9 @@ func pad(n *node) (value, error) {
 			out[axis] += before + after
 		}
 	}
+	if mode != "constant" { // it copies along each axis in turn
+		n.work = product(int64(len(out)), padding.over(value{elem: in.elem, shape: out}))
+	}
 	return value{elem: in.elem, shape: out}, nil
 }
 
@@ -108,7 +111,7 @@ func resize(n *node) (value, error) {
 		n.work += product(size, 10*perRow)
 		n.scratchBytes += product(64, max(size, in.shape[axis]))
 	}
-	if smoothed {
+	if smoothed || mode == "cubic" { // these go along one axis first, and keep that result
 		n.work, n.scratchBytes = n.work+product(largest, taps, perTap), n.scratchBytes+product(8, largest)
 	}
 	n.work += product(out.elements(), taps, perTap)

@@ -78,7 +78,10 @@ func checkInput(tensor *onnx.TensorType, offered bundle.Input) error {
 		case axis == 0 && size != 1:
 			return fmt.Errorf("it takes exactly %d records; export it for one record, or with a dynamic first axis", size)
 		case size != shapeFor(offered.Least)[axis] || size != shapeFor(offered.Most)[axis]:
-			return fmt.Errorf("its axis %d has size %d; its shape must be %s, with a dynamic axis for each side that varies", axis, size, wanted)
+			if offered.Varies() {
+				wanted += ", with a dynamic axis for each side that varies"
+			}
+			return fmt.Errorf("axis %d of the input has size %d; its shape must be %s", axis, size, wanted)
 		}
 	}
 	return nil

@@ -32,7 +32,7 @@ func recurrent(gates int64, activations int) func(*node) (value, error) {
 			return value{}, errors.New("its sequence_lens must be the whole length; a series of varying length comes without padding, so do not pack it")
 		}
 		steps, width := product(directions, x[0]), gates*units
-		n.work = multiplyWork(f32, product(steps, x[1]), x[2]+units, width) + product(steps, x[1], width, 3*smooth.narrow) +
+		n.work = multiplyWork(f32, product(steps, x[1]), x[2]+units, width) + product(steps, x[1], perStep+width*3*smooth.narrow) +
 			product(steps, 4*perMatrix+product(width, units, 3*copying.narrow)) // each step lays out the recurrent weights again
 		n.scratchBytes = product(4, x[1], x[0]+4, 2*width+x[2]+2*units)
 		n.others = []value{state}

@@ -30,6 +30,9 @@ func multiplyOut(n *node) (value, error) {
 func reduceAt(inputSince int64, perBlock picoseconds) func(*node) (value, error) {
 	return func(n *node) (value, error) {
 		in := n.in[0]
+		if integers.has(in.elem) { // the runtime tests for overflow
+			n.rate = &scattering
+		}
 		keep := n.flag("keepdims", minOpset, 1)
 		skipIfNone := n.flag("noop_with_empty_axes", inputSince, 0)
 		axes, err := n.axes(n.listedAxes(inputSince), len(in.shape))
@@ -90,7 +93,7 @@ func softmax(n *node) (value, error) {
 		return value{}, err
 	}
 	if axis != len(in.shape)-1 { // the runtime moves the axis to the end and back
-		n.work = in.shape.with(axis, 1).elements()*normalising.row + 2*simple.over(in)
+		n.work = in.shape.with(axis, 1).elements()*normalising.row + 2*scattering.over(in)
 		n.scratchBytes = 2 * in.bytes()
 	}
 	return unary()(n)

@@ -81,14 +81,17 @@ func (gauge *Gauge) Fit(sides func(input int) []int) (masks [][]int64, _ error) 
 	if own.recordWork+own.callWork > (most.recordWork+most.callWork)/slack*(slack+1) || own.peakBytes > most.peakBytes*3/2+(1<<20) {
 		return nil, errors.New("it takes more time or memory than at the greatest sides")
 	}
-	// The runtime has its own order of nodes, so only a bound on each tensor carries over from a rehearsal at the greatest sides.
+	// The runtime has its own order of nodes, and kernels that are slow on odd shapes. So a rehearsal at the greatest sides
+	// carries over only if each side of each tensor is within what it was there.
 	var excess int64
 	for _, n := range gauge.nodes {
 		for _, name := range n.Output {
-			excess += max(g.values[name].bytes()-gauge.greatest.values[name].bytes(), 0)
+			if v := g.values[name]; !v.shape.isWithin(gauge.greatest.values[name].shape) {
+				excess += v.bytes()
+			}
 		}
 	}
-	if excess > most.peakBytes/slack+(1<<20) {
+	if excess > most.peakBytes/(4*slack)+(16<<10) {
 		return nil, errors.New("it has larger tensors than at the greatest sides")
 	}
 	for _, name := range []string{gauge.outputs.Label, gauge.outputs.Scores} {

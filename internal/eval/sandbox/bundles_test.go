@@ -90,6 +90,18 @@ func TestAModelIsNotRunAtSidesThatWouldCostMoreThanTheGreatest(t *testing.T) {
 	}
 }
 
+// Some kernels take thirty times as long on the same elements in another shape.
+func TestAModelIsNotRunWhereATensorHasALongerSideThanAtTheGreatest(t *testing.T) {
+	b := newStayModel()
+	waste := b.op("ConstantOfShape", b.sizesBy([]int64{soughtStay}, []int64{1, 1 << 16}, []int64{1 << 4, 1 << 12}))
+	m := must(b.admitWithin(1e8, b.Op("ReduceMax", []string{waste}, onnx.Int("keepdims", 0))))
+	for i, got := range mustRun(t, testPool(t, Options{}, Probe()), m, staysOfEachLength(t), 2) {
+		if got.Failed != (i+1 == soughtStay) {
+			t.Errorf("patient %d gets %+v", i, got)
+		}
+	}
+}
+
 func TestEachPatientsMaskIsJudgedOnce(t *testing.T) {
 	b, target := newStayModel(), segment.Target{Name: "late", Most: stays[0].Most, Labels: []int{0, 1}, Regions: [][]int{{1}}}
 	b.Output(b.op("Greater", b.series, b.Constant(onnx.NewTensor([]float32{9.5}))), onnx.DataType_BOOL)

@@ -36,11 +36,12 @@ func packedColumns(features, columns int) []byte {
 	return b.Model().Bytes()
 }
 
-// The terms are the defaults, with noise, but for admitting unproved models. No hospital has any fault.
+// The terms are the defaults, with noise, but for admitting unproved models and their cost. No hospital has any fault.
 func TestAModelThatOutgrowsItsSandboxMakesNoHospitalAbsent(t *testing.T) {
 	const hospitals = 12
 	k := newTask("sepsis", hospitals).withNoise(300, 600)
 	k.file.Inference, k.file.DefaultScale = challenge.InferenceProvable, &challenge.Scale{Min: -8, Max: 8, Decimals: new(0)}
+	k.file.MaxModelCost = 10_000_000 // the model computes its columns again for each record
 	c := start(t, setup{tasks: []*task{k}})
 	cohortOf := func(number int) []int {
 		// One hospital is a second slower than the rest, as a larger one would be.

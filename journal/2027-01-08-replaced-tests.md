@@ -67,3 +67,19 @@ Their author made these after a run had failed, and this is their first other re
 | 795fadaa | *calm* sends the team's file again, and not a file named for its integer model | As strict: the same file goes four times, as before. |
 
 Those restorations, and the judge's later change for crowded edges, were read independently in turn (1dc006ab and b04328a1). Both are at least as strict as what they replace.
+
+## Changes of size, provers in child processes, and one record a call
+The reader wrote none of these. A *plant* is a fault that was put into the code, to see whether a test fails.
+
+| commit | edit | verdict |
+| --- | --- | --- |
+| 3a5a28a2 | `OneMembersManyDoubleVotesDoNotStopTheOthers` sends its evidence on the channel itself, and hands it to each member's store | As strict: the same 100 pairs and limits. It now also wants each honest member to hold just one pair. |
+| 9d7bc027 | `ItSignsAHandoverAndItsLinksFollowTheRoster` wants the leaver kept until its blobs are fetched | **That could not fail,** since the member had not run the blocks: a plant that releases at once passed. It catches up first now, and the plant fails. |
+| 9d7bc027 | `AReplacedMemberStopsAndDoesNotStartAgain` has two peers release the member | The design changed: one that no peer answers now runs on. The test did not show that it waits, and passed a plant that stops on one word. It fails that now. |
+| 9d7bc027 | The simulation accepts a blob that had a quorum of an earlier roster | As strict. Such a blob kept its vouchers before too, and a leaver's word still goes from every other. A plant that keeps leavers' words on reports fails it. One that keeps them on submissions passes the 16 seeds with changes of size, and fails `SchedulesWithChangesAndTraining` and `replacement.txt`. |
+| 9d7bc027 | The broadcaster's tests follow a roster | The same calls, times and counts. |
+| 1bcf48ee | Three tests of tables and proofs reach the prover by its new interface | The same limits. Tables are also compared with their copies. None was deleted. |
+| 518a89ff | Ten tests of runs that give way in parts are deleted | Their code went with them: no run is ended for memory any more. |
+| 518a89ff | The tests of large circuits allow two in memory, and not one | The design, as [S16](bugs/S16-large-circuits-wait.md) says. A wait is held to a stricter bound. |
+| 518a89ff | `TheHeaviestModelsOfEveryKindAtOnce…` allows 1,856 MiB, and not 1,024 | **A weaker promise:** a large run now comes on top of `memory_mib`, as the reference says. With a bound of 1,024 it reached 1,232. That left 832 MiB unguarded, so a second test sends all but the large run, and keeps to 1,024. It reached 612. |
+| 2e1f45e5 | Admission takes nine models of *hostile-models*, which would mix a batch or look a value up, and the scenario was left to fail | They are replaced by the same steps before a real model, whose counts must be those of each record alone. The limit on nodes rose to 10,000, and the scenario's with it. This edit has had no other reader. |

@@ -42,3 +42,48 @@ func TestAClaimAfterAMissedDeadlineCostsOneStallTime(t *testing.T) {
 		t.Errorf("the score waited %v", waited)
 	}
 }
+
+// longestWaitAmidClaims saves a submission every 20 s, eight in all. One hospital reports on none, and claims a failure on
+// those that it chooses, each at the given age. It returns the longest that any waited for its seal, up to a quarter of an hour.
+func longestWaitAmidClaims(hospitals uint32, members func(*stage) []uint32, age time.Duration, chooses func(nth int) bool) (longest time.Duration) {
+	const submissions, step = 8, 500 * time.Millisecond
+	s, seat := newStage(int(hospitals), nil), hospitals-1
+	var numbers []uint64
+	for now, open := time.Duration(0), 1; (open > 0 || len(numbers) < submissions) && longest < 15*time.Minute; now += step {
+		if len(numbers) < submissions && now%(20*time.Second) == 0 {
+			numbers = append(numbers, s.saveWithout(hospitals, seat))
+		}
+		entries := s.noReport(members(s), seat, s.At.Height)
+		open = 0
+		for nth, number := range numbers {
+			if waited := now - time.Duration(nth)*20*time.Second; !s.sealed(number)() {
+				open, longest = open+1, max(longest, waited)
+				if waited == age && chooses(nth) {
+					s.Accept(s.Entry(lt.HospitalName(seat), &wire.Entry{Step: &wire.Entry_Working{Working: &wire.Working{SeenHeight: s.At.Height, NeedsNoTime: true, Failures: []uint64{number}}}}))
+				}
+			}
+		}
+		s.BlockAt(s.At.TimeMs+step.Milliseconds(), s.NextProposer(), append(entries, s.signOfLife(seat, s.At.Height, false))...)
+	}
+	return longest
+}
+
+// S540 under a stream of submissions, of which the hospital claims all or some, early or late.
+func TestAMissedDeadlineAddsNothingToWhatClaimsCost(t *testing.T) {
+	choices := map[string]func(int) bool{
+		"all": func(int) bool { return true }, "the first": func(n int) bool { return n == 0 },
+		"all but the first": func(n int) bool { return n > 0 }, "every other": func(n int) bool { return n%2 == 0 },
+	}
+	for name, chooses := range choices {
+		for _, age := range []time.Duration{time.Second, 15 * time.Second, 55 * time.Second} {
+			t.Run(name+" at "+age.String(), func(t *testing.T) {
+				t.Parallel()
+				with := longestWaitAmidClaims(10, func(s *stage) []uint32 { return s.Quorum() }, age, chooses)
+				without := longestWaitAmidClaims(10, func(*stage) []uint32 { return nil }, age, chooses)
+				if with > without+2*time.Second || with > 3*time.Minute {
+					t.Errorf("a score waited %v, and %v with no miss", with, without)
+				}
+			})
+		}
+	}
+}

@@ -53,13 +53,20 @@ func denseForest(trees int) []byte {
 
 // Each tier has a bound of its own. One team sends nearly the largest forest that is admitted, some that are ordinary, and a large circuit.
 func TestTheHeaviestModelsOfEveryKindAtOnceLeaveAHospitalWithinItsMemory(t *testing.T) {
+	heaviestAtOnce(t, 1<<10+admission.MaxResident>>20, 212, 89, 88, 87) // the large run has a place of its own
+}
+
+func TestWithNoLargeRunTheHeaviestModelsLeaveAHospitalWithinItsBound(t *testing.T) {
+	heaviestAtOnce(t, 1<<10, 89, 88, 87)
+}
+
+func heaviestAtOnce(t *testing.T, limitMiB int, sizes ...int) {
 	forests, circuits := wideTask(), newTask("sepsis", 5)
 	forests.file.Inference, circuits.file.Inference = challenge.InferenceOff, challenge.InferenceRequired
 	c := start(t, setup{tasks: []*task{forests, circuits}, patience: 8 * time.Minute})
 	each(c.Hospitals, (*local.Node).Kill) // so that all is owed at once
 	_, err := c.Client.Submit(c.ctx, c.Teams[0].Key, circuits.file.Name, modeltest.ManyUnits(features, 128, 118), "")
 	ok(t, err)
-	sizes := []int{212, 89, 88, 87}
 	for _, trees := range sizes {
 		_, err := c.Client.Submit(c.ctx, c.Teams[0].Key, forests.file.Name, denseForest(trees), "")
 		ok(t, err)
@@ -71,7 +78,7 @@ func TestTheHeaviestModelsOfEveryKindAtOnceLeaveAHospitalWithinItsMemory(t *test
 		return atLeast(1+len(sizes), int(record.Duties[0].Delivered+record.Duties[1].Delivered), "reports are delivered")
 	})
 	t.Logf("the hospital reached %d MiB", peak())
-	if peak() >= 1<<10+admission.MaxResident>>20 { // the large run has a place of its own
+	if peak() >= limitMiB {
 		t.Fail()
 	}
 }

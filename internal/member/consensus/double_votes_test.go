@@ -85,6 +85,11 @@ func TestOneMembersManyDoubleVotesDoNotStopTheOthers(t *testing.T) {
 		reach(heights()[0]+2*evidenceBlocks, 0, 1, 2)
 		time.Sleep(time.Second)
 	}
+	for id, s := range g.sites[:liar] {
+		if caught := s.node.DoubleVotes(); len(caught) != 1 || caught[0].Member != liar {
+			t.Errorf("member %d holds %d pairs of votes, and not the liar's first", id, len(caught))
+		}
+	}
 	close(g.dark)
 	for _, s := range g.sites {
 		s.stop()

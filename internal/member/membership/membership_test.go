@@ -71,6 +71,7 @@ func TestItSignsAHandoverAndItsLinksFollowTheRoster(t *testing.T) {
 	for range farewellBlocks {
 		c.Block()
 	}
+	k.member.CatchUp()
 	leaver := c.Member(3).Public()
 	if k.IsReleased(leaver) || k.Member(leaver) == nil {
 		t.Error("it has let the one that leaves go, which may alone hold the last blobs")
@@ -88,9 +89,17 @@ func TestAReplacedMemberStopsAndDoesNotStartAgain(t *testing.T) {
 	c := lt.New(4)
 	k := newTracker(t, c)
 	k.peers.Answer(1, &wire.LastVotes{Released: true})
-	k.peers.Answer(4, &wire.LastVotes{Released: true})
 	k.member.Go(k.Follow, k.AwaitRelease)
 	c.Change(c.Replacement(0, 4))
+	for range 2 * farewellBlocks {
+		c.Block()
+	}
+	k.member.CatchUp()
+	time.Sleep(600 * time.Millisecond) // in which it asks twice
+	if k.life.Err() != nil {
+		t.Fatal("it stopped on its own ledger and one peer's word, though it may alone hold the last blobs")
+	}
+	k.peers.Answer(4, &wire.LastVotes{Released: true})
 	k.member.Await("it to stop", func() bool { return k.life.Err() != nil })
 	if err := context.Cause(k.life); !errors.Is(err, ErrRetired) {
 		t.Errorf("it stopped with %v", err)

@@ -6,7 +6,7 @@ from consortium import each
 from disasters import LIES, LOSSES, draw_strike, recover_with_everyone
 from lines import narrow
 from scenarios import BRIEF_FAULTS, churn, expect, hand_over, scenario, usual_start
-from upgrades import upgrade_with_work_pending
+from upgrades import start_all, upgrade_with_work_pending
 
 HOSPITAL_LIES = ["stall", "favour", "recommit", "split", "cheat", "copy"]
 
@@ -60,12 +60,8 @@ def drawn_together_of_12(c, clients, rng):
 @scenario
 def upgrade_drawn_together(c, clients, rng):
     """Likewise among four that began under version 1."""
-    def start_members(others, ends):
-        each(c.start, others + c.hospitals[6:])
-        for end in ends:
-            end()
     c.serves_pages = True
     c.rogues |= {"m1", "h1"}
-    upgrade_with_work_pending(c, clients, rng, 4, start_members)
+    upgrade_with_work_pending(c, clients, rng, 4, start_all(c))
     clients.load_over.set()
     draw_rounds(c, clients, rng, "m1", "h1")

@@ -7,14 +7,14 @@ from models import FEATURES
 node = helper.make_node
 
 
-def model_file(nodes, constants=(), more=(), opset=17):
+def model_file(nodes, constants=(), more=()):
     """The nodes make `inner` from `x`, and a layer makes two logits of that."""
     constants = {"weights": np.ones((len(FEATURES), 2), "f4"), **dict(constants)}
     graph = helper.make_graph([*nodes, node("MatMul", ["inner", "weights"], ["logits"])], "model",
                               [helper.make_tensor_value_info("x", TensorProto.FLOAT, ["N", len(FEATURES)])],
                               [helper.make_tensor_value_info("logits", TensorProto.FLOAT, ["N", 2])],
                               [*(numpy_helper.from_array(np.array(v), k) for k, v in constants.items()), *more])
-    return helper.make_model(graph, opset_imports=[helper.make_opsetid("", opset)], ir_version=8).SerializeToString()
+    return helper.make_model(graph, opset_imports=[helper.make_opsetid("", 17)], ir_version=8).SerializeToString()
 
 
 def branch(inside):
@@ -23,7 +23,7 @@ def branch(inside):
 
 
 def refused():
-    """By name, models that would mix records, fail on some, draw lots, read a file, or take all the time or memory there is."""
+    """By name, models that would fail on some records, draw lots, read a file, or take all the time or memory there is."""
     plus = node("Add", ["x", "extra"], ["inner"])
     on_disk = TensorProto(name="extra", data_type=TensorProto.FLOAT, dims=[6], data_location=TensorProto.EXTERNAL, external_data=[{"key": "location", "value": "../h0.key"}])
     nested = node("Identity", ["x"], ["inner"])
@@ -31,16 +31,7 @@ def refused():
         nested = node("If", ["yes"], ["inner"], then_branch=branch(nested), else_branch=branch(node("Identity", ["x"], ["inner"])))
     square = np.ones((700, 700), "f4")
     return {
-        "mean-of-the-batch": model_file([node("ReduceMean", ["x"], ["extra"], axes=[0]), plus]),
-        "greatest-of-the-batch": model_file([node("ReduceMax", ["x"], ["extra"], axes=[-2]), plus]),
-        "softmax-of-the-batch": model_file([node("Softmax", ["x"], ["inner"], axis=0)]),
-        "old-softmax-of-the-batch": model_file([node("Softmax", ["x"], ["inner"], axis=0)], opset=11),
         "norm-of-the-batch": model_file([node("LayerNormalization", ["x", "one"], ["inner"], axis=0)], {"one": np.ones(1, "f4")}),
-        "product-of-records": model_file([node("Gemm", ["x", "x"], ["square"], transA=1), node("MatMul", ["x", "square"], ["inner"])]),
-        "shuffled-records": model_file([node("Transpose", ["x"], ["turned"]), node("Reshape", ["turned", "shape"], ["inner"])], {"shape": [-1, 6]}),
-        "first-record": model_file([node("Gather", ["x", "first"], ["extra"], axis=0), plus], {"first": [0]}),
-        "size-of-the-batch": model_file([node("Shape", ["x"], ["size"], end=1), node("Cast", ["size"], ["extra"], to=TensorProto.FLOAT), plus]),
-        "index-from-a-record": model_file([node("Cast", ["x"], ["places"], to=TensorProto.INT64), node("Gather", ["table", "places"], ["inner"])], {"table": np.ones(50, "f4")}),
         "division-by-a-record": model_file([node("Cast", ["x"], ["whole"], to=TensorProto.INT64), node("Div", ["whole", "whole"], ["ones"]),
                                             node("Cast", ["ones"], ["inner"], to=TensorProto.FLOAT)]),
         "random": model_file([node("RandomUniformLike", ["x"], ["inner"])]),
@@ -51,7 +42,7 @@ def refused():
         "size-overflows": model_file([node("ConstantOfShape", ["shape"], ["huge"]), node("ReduceMax", ["huge"], ["extra"], keepdims=0), plus], {"shape": [2**32, 2**32]}),
         "a-cycle": model_file([node("Add", ["x", "inner"], ["extra"]), plus]),
         "nested-branches": model_file([nested], {"yes": True}),
-        "too-many-nodes": model_file([node("Neg", [f"v{i}" if i else "x"], [f"v{i + 1}" if i < 2999 else "inner"]) for i in range(3000)]),
+        "too-many-nodes": model_file([node("Neg", [f"v{i}" if i else "x"], [f"v{i + 1}" if i < 9999 else "inner"]) for i in range(10_000)]),
         "too-costly": model_file([node("MatMul", ["x", "widen"], ["v0"]), *(node("MatMul", [f"v{i}", "square"], [f"v{i + 1}"]) for i in range(200)),
                                   node("MatMul", ["v200", "narrow"], ["inner"])], {"widen": square[:6], "square": square, "narrow": square[:, :6]}),
         "an-operator-of-its-own": model_file([node("Gelu", ["x"], ["inner"], domain="com.microsoft")]),

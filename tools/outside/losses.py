@@ -18,7 +18,8 @@ def only_what_was_signed_away(h):
     liars = {e["node"] for e in h.of["lie"]}
     for plan in h.of["plan"]:
         name = f"the plan of {h.when(plan['at'])}, for height {plan['height']},"
-        heard = set(h.members) - set(plan["unheard"]) - liars
+        era = h.eras_in(plan["at"])[0]
+        heard = set(era.members) - set(plan["unheard"]) - liars
         yield set(plan["without"]) <= set(plan["unheard"]), f"{name} names {plan['unheard']} as not heard, and {plan['without']} were out of reach"
         yield set(plan["unheard"]) <= {*plan["without"], *liars}, f"{name} has not heard {plan['unheard']}, though only {plan['without']} were out of reach"
         yield not plan["ready_too_soon"], f"{name} lacked a quorum's signatures, and {plan['ready_too_soon']} were ready"
@@ -27,7 +28,7 @@ def only_what_was_signed_away(h):
                 yield read["height"] <= plan["height"], f"{name} heard {read['member']}, which had shown height {read['height']}"
         for c in (c for c in h.signed_away["call"] if c["command"] == "submit" and c["at"] < plan["at"] and plan["without"]):
             intact = sorted(m for m in heard if kept_its_disk(h, m, c["sent"], plan["began"]))
-            yield len(intact) <= len(h.members) - h.setup["quorum"], f"{name} gives up {describe(h, c)}, which one of {intact} must hold"
+            yield len(intact) <= len(era.members) - era.quorum, f"{name} gives up {describe(h, c)}, which one of {intact} must hold"
     for c in h.confirmed if h.of["disks lost"] else []:
         yield c["answer"]["submission"] in h.last_statuses, f"{describe(h, c)}; in the end nobody shows it, and no plan gave it up"
 
@@ -37,7 +38,8 @@ def nothing_is_signed(h):
     sent = first_sent(h)
     for e in h.of["disks lost"]:
         period, meanwhile = (e["began"], e["at"]), f"with the disks of {e['lost']} lost, and of the rest only {e['intact_in_reach']} in reach"
-        yield len(e["intact_in_reach"]) <= len(h.members) - h.setup["quorum"], f"{meanwhile}, nothing can be missing, so the scenario shows nothing"
+        era = h.eras_in(e["at"])[0]
+        yield len(e["intact_in_reach"]) <= len(era.members) - era.quorum, f"{meanwhile}, nothing can be missing, so the scenario shows nothing"
         answered = [f"{r['member']} at {h.when(r['sent'])}" for r in h.reads + h.signed_away["read"] if within(period, r)]
         yield not answered, f"{meanwhile}, answers came from {answered[:3]}"
         saved = [describe(h, c) for c in h.confirmed + h.signed_away["call"]

@@ -104,10 +104,39 @@ def closing_time(h, challenge):
     return max(filter(None, times), default=math.inf)
 
 
-def cohort_columns(h, score, columns, site=None):
-    tables = [h.panel(score)[name] for name in set(score["hospitals"])]
+def withdrawals_in(h, score):
+    """The withdrawals of patients that a score must leave out, and those that it may, since their hospital's report may have left before them."""
+    ours = [e for e in h.of["withdrew"] if (e["challenge"], e["final"]) == (score["challenge"], score["final"]) and e["node"] in score["hospitals"]]
+    if not ours:
+        return [], []
+    asked = max(first_sent(h)[whose(score)], closing_time(h, score["challenge"]) if score["final"] else 0)
+    shown = min(c["at"] for c, s in h.sightings if s["tally"] == score["tally"])
+    def in_time(e):
+        return e["at"] <= asked or score["tally"] in e["queued"] or any(f["node"] == e["node"] and f["surely_from"] <= asked and e["at"] <= f["surely_until"] for f in h.faults)
+    return [e for e in ours if in_time(e)], [e for e in ours if not in_time(e) and e["began"] < shown]
+
+
+def distance_from_the_clear(h, score, without):
+    records = cohort_columns(h, score, ["x", "y"], without=without)
+    return np.abs(score["signed"]["matrix"] - models.matrix(h.models[score["model_sha256"]], *records.values())).max()
+
+
+def left_out(h, score):
+    """The withdrawals that a score must leave out, and of those that it may, the ones that fit it best."""
+    if score["tally"] not in h.left_out:
+        must, may = withdrawals_in(h, score)
+        choices = [[*must, *some] for count in range(len(may) + 1) for some in itertools.combinations(may, count)]
+        h.left_out[score["tally"]] = min(choices, key=lambda choice: distance_from_the_clear(h, score, choice)) if may else must
+    return h.left_out[score["tally"]]
+
+
+def cohort_columns(h, score, columns, site=None, without=None):
+    names = list(set(score["hospitals"]))
+    tables = [h.panel(score)[name] for name in names]
     sites = np.concatenate([t["site"] for t in tables])
     keep = sites == site if site is not None else sites >= 0
+    for e in left_out(h, score) if without is None else without:
+        keep[sum(len(t["site"]) for t in tables[:names.index(e["node"])]) + np.array(e["rows"])] = False
     return {column: np.concatenate([t[column] for t in tables])[keep] for column in columns}
 
 
@@ -196,9 +225,9 @@ def saved_by_a_quorum(h):
         early = [c for c in h.confirmed if start <= sent[c["team"], c["challenge"], c["model"]] and c["at"] <= end]
         yield not early, f"with no quorum up: {[describe(h, c) for c in early]}"
     for read in h.reads:
-        yield read["signers"] >= h.setup["quorum"], f"{read['member']} gave a state with {read['signers']} signers"
+        yield read["signers"] >= min(era.quorum for era in h.eras_in(read["sent"], read["at"])), f"{read['member']} gave a state with {read['signers']} signers"
     for e in h.of["receipt"]:
-        yield is_a_quorum(h, e["certifiers"]), f"the receipt of tally {e['tally']} has the signatures of {e['certifiers']}"
+        yield is_a_quorum(h, e["certifiers"], e["at"]), f"the receipt of tally {e['tally']} has the signatures of {e['certifiers']}"
 
 
 @promise("2", "A saved submission is never lost.")
@@ -232,7 +261,8 @@ def exactly_the_sum(h):
     along, length = 0, 0
     for score, true, noise, doubtful in noisy_scores(h):
         bound = 4 * score["privacy"]["width"] * len(score["hospitals"]) + doubtful
-        yield np.abs(noise).max() <= bound and score["records"] == true.sum(), f"tally {score['tally']} is {np.abs(noise).max()} from the clear; noise can add {bound}"
+        enrolled = true.sum() + sum(len(e["rows"]) for e in left_out(h, score))
+        yield np.abs(noise).max() <= bound and score["records"] == enrolled, f"tally {score['tally']} is {np.abs(noise).max()} from the clear; noise can add {bound}"
         if not doubtful:
             along, length = along + noise @ true / spread(h, score), length + true @ true
     if length:
@@ -385,14 +415,15 @@ def training_cohorts(h):
     return panels
 
 
-def is_a_quorum(h, names):
-    return set(names) <= set(h.members) and len(set(names)) >= h.setup["quorum"]
+def is_a_quorum(h, names, since):
+    return any(set(names) <= set(era.members) and len(set(names)) >= era.quorum for era in h.eras_in(since))
 
 
 @promise("27", "Each score is decrypted with the signed shares of t members, and any t will do.")
 def t_shares(h):
     for e in h.of["receipt"]:
-        yield is_a_quorum(h, e["sharers"]), f"tally {e['tally']} was decrypted by {e['sharers']}"
+        saved = seconds(h.last_scores[e["tally"]]["saved"]) if e["tally"] in h.last_scores else h.start
+        yield is_a_quorum(h, e["sharers"], saved), f"tally {e['tally']} was decrypted by {e['sharers']}"
 
 
 @promise("26", "A training job ends through faults, with the model that the records give.")
@@ -761,6 +792,8 @@ def final(h):
         for e in h.of["no_finalist"]:
             yield all(s["team"] != e["team"] for s in finalists), f"{e['team']} has a finalist that was set aside"
             del due[e["team"]]
+        for e in (e for e in h.of["shortlist"] if e["challenge"] == name):  # promise 460 shows that it has no others
+            due = {team: due[team] for team in e["teams"]}
         for team, allowed in due.items():
             entered = [s for s in finalists if s["team"] == team]
             yield len(entered) == 1 and entered[0]["model_sha256"] in allowed, f"{team} has the finalists {[s['tally'] for s in entered]} in {name}, and not its choice"
@@ -772,7 +805,7 @@ def change_of_members(h):
     for c in (c for c in h.closing("consortium") if "answer" in c):
         names = {m["name"] for m in c["answer"]["members"]}
         for e in h.of["newcomer"]:
-            stays = not any(later["replaces"] == e["node"] for later in h.of["newcomer"])
+            stays = e["node"] in h.eras[-1].members and not any(later["replaces"] == e["node"] for later in h.of["newcomer"])
             yield (e["node"] in names) == stays and e["replaces"] not in names, f"in the end the members are {sorted(names)}"
         for e in h.of["threshold"]:
             yield c["answer"]["threshold"] == e["threshold"], f"in the end t is {c['answer']['threshold']}"
@@ -1043,7 +1076,8 @@ TITLES["290"] = "A hospital's restore lifts no approval of teams."
 TITLES["291"] = "After a fork, a hospital that has kept its data folder reports on no old challenge."
 TITLES["315"] = "A hospital can show on its premises that its report was true."
 TITLES["30"] = "A hospital with other records than it enrolled holds no score up. Promises 4 and 306 show that it is in none."
-TITLES["44"] = "A model that could mix records, signal by failing or reach outside is refused."
+TITLES["44"] = "A model that could signal by failing or reach outside is refused."
+TITLES["421"] = "A model that would mix records is scored. Promise 4 shows that it got each record alone."
 TITLES["101"] = "Heavy models do not hold up an honest one."
 
 

@@ -25,6 +25,14 @@ def provide(checkout, built, work):
     os.symlink(checkout / "bin/lib", folder / "bin/lib")
 
 
+def start_all(c):
+    def start_members(others, ends):
+        each(c.start, others + c.hospitals[6:])
+        for end in ends:
+            end()
+    return start_members
+
+
 def upgrade_with_work_pending(c, clients, rng, members, start_members, recovered=False):
     new, c.program = c.program, os.path.abspath("../version-1/bin/tallyboard")
     usual_start(c, clients, members=members, hospitals=10, teams=6)

@@ -83,11 +83,13 @@ func Run(ctx context.Context, cfg *settings.Config, log *slog.Logger, with ...Op
 	parts.Go(func() { machines.Run(ctx, cfg.ReadWorkers) })
 	parts.Go(func() { keeper.Run(ctx) })
 	parts.Go(func() { keeper.ConfirmWhileOwing(ctx) })
+	recalls := make(chan chan struct{})
+	parts.Go(func() { keeper.AnswerRecalls(ctx, recalls) })
 	parts.Go(func() { m.Guard(ctx, log, fail) })
 	parts.Go(func() { b.Run(ctx) })
 	parts.Go(func() {
 		coordinator.Run(ctx, coordinator.Parts{Site: s, Fleet: machines, Broadcaster: b, AuditLog: kept,
-			Duties: &follower.Duties, Window: &follower.Window, Announced: follower.Announced, Seats: keeper.Seats, ConfirmConsent: keeper.ConfirmConsent, Log: log, Fail: fail})
+			Duties: &follower.Duties, Window: &follower.Window, Announced: follower.Announced, Seats: keeper.Seats, ConfirmConsent: keeper.ConfirmConsent, Recalls: recalls, Log: log, Fail: fail})
 	})
 	parts.Go(func() {
 		if keeper.Seats.Await(ctx, enrolment.Seats.MayProve) {

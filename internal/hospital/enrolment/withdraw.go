@@ -22,7 +22,7 @@ type Withdrawal struct {
 }
 
 // Withdraw leaves some patients out of every later report on any of the hospital's sets, for good. It takes all of them or none.
-// It tells the members nothing. With no ids it only says how the sets stand.
+// It returns once a running node has called its queued reports back. It tells the members nothing. With no ids it only says how the sets stand.
 func Withdraw(ctx context.Context, cfg *settings.Config, ids []string) ([]Withdrawal, error) {
 	r, err := openRegistrar(cfg, nil)
 	if err != nil {
@@ -39,6 +39,7 @@ func Withdraw(ctx context.Context, cfg *settings.Config, ids []string) ([]Withdr
 	}
 	// The lists are read again in this turn, or two commands at once would each drop the other's patients.
 	defer durable.TakeTurn(filepath.Dir(cfg.Path))()
+	patience := cfg.Patience
 	cfg, err = settings.ReadConfig(cfg.Path)
 	if err != nil {
 		return nil, err
@@ -55,7 +56,13 @@ func Withdraw(ctx context.Context, cfg *settings.Config, ids []string) ([]Withdr
 	if err := errors.Join(err, checkKnown(standings, ids, earlier)); err != nil {
 		return nil, fmt.Errorf("nobody was withdrawn: %w", err)
 	}
-	return withdrawals, cfg.WriteWithdrawn(all)
+	if err := cfg.WriteWithdrawn(all); err != nil {
+		return nil, err
+	}
+	if err := awaitRecall(ctx, cfg.Data, patience); err != nil {
+		return nil, fmt.Errorf("the patients are withdrawn, but the running node may still send reports that it has queued: %w; stop it, or run this again", err)
+	}
+	return withdrawals, nil
 }
 
 // planWithdrawals refuses withdrawals that would stop the reports on any set.

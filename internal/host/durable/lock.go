@@ -38,6 +38,14 @@ func Lock(dir string) (io.Closer, error) {
 	return lock, nil
 }
 
+// IsLocked reports whether a process holds the [Lock] of a folder, or may.
+func IsLocked(dir string) bool {
+	lock := flock.New(filepath.Join(dir, lockFile), flock.SetFlag(os.O_RDONLY))
+	defer lock.Close()
+	free, err := lock.TryRLock()
+	return !free && !errors.Is(err, os.ErrNotExist)
+}
+
 // Probe writes and syncs one byte in a folder that this process has locked. On a disk that hangs, so does the call.
 func Probe(dir string) error {
 	file, err := os.OpenFile(filepath.Join(dir, lockFile), os.O_WRONLY, 0) // whose content nothing reads

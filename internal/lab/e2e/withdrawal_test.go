@@ -142,3 +142,21 @@ func TestAWorkerLeavesOutAPatientWhoHasWithdrawn(t *testing.T) {
 		})
 	}
 }
+
+// P600: reports that are queued on a node's line go on leaving until it has noticed.
+func TestAWithdrawalSucceedsOnlyOnceARunningNodeHasHeededIt(t *testing.T) {
+	k := newTask("sepsis", 5).withDefaults().withWithdrawals()
+	c := start(t, setup{tasks: []*task{k}})
+	n := c.Hospitals[0]
+	withdraw := []string{"hospital", "withdraw", "--config", n.Config()}
+	n.Pause()
+	c.fail("the patients are withdrawn, but the running node", append(withdraw, "700", "--timeout", "10s")...)
+	n.Resume()
+	c.succeed("sepsis", append(withdraw, "700")...)
+	n.Kill()
+	c.succeed("sepsis", append(withdraw, "701")...)
+	c.restart(n)
+	k.forget(0, "700")
+	k.forget(0, "701")
+	c.scoreOver(5, c.submit(k.linear(0)))
+}

@@ -1,0 +1,67 @@
+package enrolment
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/host/durable"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
+)
+
+// A node finds a withdrawal only at its next look, and reports that are queued on its line go on leaving until then.
+// So a command asks for a recall with a file in the data folder. The node renames that before it reads the settings, and removes it
+// once it has called back what they rule out. Neither step is synced, since a node that starts has nothing to call back.
+const (
+	recallAsked = "recall"
+	recallBegun = "recall.begun"
+)
+
+// awaitRecall returns once no node on this folder can send a report that the settings now rule out.
+func awaitRecall(ctx context.Context, data string, patience time.Duration) error {
+	if !durable.IsLocked(data) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(patience, time.Minute))
+	defer cancel()
+	if err := os.WriteFile(filepath.Join(data, recallAsked), nil, 0o600); err != nil {
+		return err
+	}
+	mayExist := func(name string) bool {
+		_, err := os.Stat(filepath.Join(data, name))
+		return !errors.Is(err, fs.ErrNotExist)
+	}
+	for (mayExist(recallAsked) || mayExist(recallBegun)) && durable.IsLocked(data) {
+		if !wait.For(ctx, lookEvery/10) {
+			return errors.New("it gave no answer")
+		}
+	}
+	return nil
+}
+
+// AnswerRecalls runs until ctx ends. Whoever takes a channel from recalls must close it, once no report can leave that the seats then rule out.
+func (k *Keeper) AnswerRecalls(ctx context.Context, recalls chan<- chan struct{}) {
+	asked, begun := filepath.Join(k.registrar.site.Data, recallAsked), filepath.Join(k.registrar.site.Data, recallBegun)
+	_ = os.Remove(begun) // which a node that died may have left, and a command may be waiting for
+	for wait.For(ctx, lookEvery) {
+		if os.Rename(asked, begun) != nil {
+			continue
+		}
+		k.ConfirmConsent()
+		done := make(chan struct{})
+		select {
+		case recalls <- done:
+		case <-ctx.Done():
+			return
+		}
+		select {
+		case <-done:
+			_ = os.Remove(begun) // the command otherwise says that it has had no answer
+		case <-ctx.Done():
+		}
+	}
+}

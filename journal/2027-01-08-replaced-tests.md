@@ -82,4 +82,5 @@ The reader wrote none of these. A *plant* is a fault that was put into the code,
 | 518a89ff | Ten tests of runs that give way in parts are deleted | Their code went with them: no run is ended for memory any more. |
 | 518a89ff | The tests of large circuits allow two in memory, and not one | The design, as [S16](bugs/S16-large-circuits-wait.md) says. A wait is held to a stricter bound. |
 | 518a89ff | `TheHeaviestModelsOfEveryKindAtOnce…` allows 1,856 MiB, and not 1,024 | **A weaker promise:** a large run now comes on top of `memory_mib`, as the reference says. With a bound of 1,024 it reached 1,232. That left 832 MiB unguarded, so a second test sends all but the large run, and keeps to 1,024. It reached 612. |
+| 5f56eefc | `ABacklogOfSmallFilesFitsAHospitalsMemory` counts the provers too | Stricter: the same limit, on the node's own peak and on the sum. |
 | 2e1f45e5 | Admission takes nine models of *hostile-models*, which would mix a batch or look a value up, and the scenario was left to fail | They are replaced by the same steps before a real model, whose counts must be those of each record alone. The limit on nodes rose to 10,000, and the scenario's with it. This edit has had no other reader. |

@@ -1,5 +1,6 @@
 """Scenarios in which members are added and removed under load and faults, and the judge's checks of that."""
 import glob
+import os
 import time
 from time import sleep
 
@@ -31,7 +32,7 @@ def change_size(c, clients, rng, after, words, meanwhile):
     until(lambda: shown.append(show(clients)) or {m["name"] for m in shown[-1].get("members", [])} == set(after), 120, step=1)
     c.members[:] = after
     c.f, c.quorum = (len(after) - 1) // 3, 2 * len(after) // 3 + 1
-    c.await_wholeness(after)
+    c.await_wholeness([m for m in after if not os.path.exists(f"{m}/lie")])
     c.history.write("resize", began=began, members=after, shown=[m["name"] for m in shown[-1].get("members", [])], threshold=shown[-1].get("threshold"))
     until(lambda: not leavers & set(c.processes), 60)
     c.history.write("removed", still_running=sorted(leavers & set(c.processes)))

@@ -69,4 +69,4 @@ def follow_advice(c, clients):
 
 def doctor(c, member):
     done = subprocess.run([*c.network.enter(member), c.program, "doctor", "member"], cwd=member, env=c.environment(member), capture_output=True, text=True, timeout=180)
-    return done.stdout + done.stderr
+    return " ".join((done.stdout + done.stderr).split())  # it wraps its lines anywhere

@@ -25,10 +25,14 @@ def admit_with_withdrawals(c, **terms):
     c.admit("patients", classes=3, noise=FAINT_NOISE, hospitals=c.hospitals[:5], sites=dict.fromkeys(c.hospitals, (5000, 5000)), edit=make_alike, **terms)
 
 
-def withdraw(c, clients, hospital, panel="test", queued=()):
-    """The command is given again until it succeeds, as the guide says. queued has the tallies whose reports surely have not left."""
+def withdraw(c, clients, hospital, panel="test", queued=(), paused=False):
+    """The command is given again until it succeeds, as the guide says. queued has the tallies whose reports surely have not left.
+    A node that is paused cannot confirm it, and has nothing queued."""
     began, ids = time.time(), [f"patient-{hospital}-patients-{panel}-{row}" for row in ROWS]
-    if not until(lambda: "error" not in clients.call("withdraw", "hospital", "withdraw", *ids, folder=hospital, party=hospital, timeout=20), 90, step=1):
+    def is_done():
+        error = clients.call("withdraw", "hospital", "withdraw", *ids, folder=hospital, party=hospital, timeout=20).get("error")
+        return not error or (paused and error.startswith("the patients are withdrawn"))
+    if not until(is_done, 90, step=1):
         raise RuntimeError(f"the patients of {hospital} could not withdraw")
     c.history.write("withdrew", node=hospital, challenge="patients", final=panel == "final", rows=list(ROWS), began=began, queued=list(queued))
 
@@ -58,7 +62,7 @@ def patients_withdraw(c, clients, rng):
     for hospital, how in zip(["h1", "h2", "h3"], rng.sample(["killed", "paused", "cut_off"], 3)):
         with c.fault(how, [hospital]), c.fault("killed", rng.sample(c.members, 1)):
             score_some(c, clients, rng, wait=False)
-            withdraw(c, clients, hospital)
+            withdraw(c, clients, hospital, paused=how == "paused")
         score_some(c, clients, rng)
     for hospital, how in zip(rng.sample(c.hospitals[:4], 4), ["emptied", "rolled_back", "killed", "paused"]):
         with c.fault(how, [hospital]):

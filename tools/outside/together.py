@@ -43,6 +43,7 @@ def draw(c, clients, rng, sizes):
                 if size > len(c.members):
                     with c.fault("lying", ["m1"], rng.choice([*LIES, "discard"])):
                         grow(c, clients, rng, size)
+                    c.await_wholeness(["m1"])
                 else:
                     shrink(c, clients, rng, size, keep=["m1"])
             each(lambda thread: thread.join(), beside)

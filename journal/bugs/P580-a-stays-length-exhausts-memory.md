@@ -10,8 +10,8 @@ It passed as no costlier there than at the greatest sides. A hospital with such 
 
 ## Fix
 No side of a tensor may be longer at a patient's sides than at the greatest. Before it sees a record, the child runs a blank patient of the greatest sides and measures the heap that this takes.
-If that is over five eighths of a thread's share it gives up, alike at every hospital. The run is padded to that patient's time too, if it is over the cost.
-A model that fragments the heap far more at some sides than at the greatest is not ruled out.
+If that is over its bound it gives up, alike at every hospital. The run is padded to that patient's time too, if it is over the cost.
+That left [the heap's gaps](P583-a-stays-length-fragments-the-heap.md).
 
 ## Tests
 `sandbox.TestAStaysLengthCannotExhaustMemory` fails without the fix.

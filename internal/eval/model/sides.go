@@ -123,6 +123,7 @@ func (g *graph) allowForSides(task Task, m *Model) {
 			g.usage.callWork += 4 * scanning.over(g.values[n.Output[0]])
 		}
 	}
+	g.usage.recordWork += product(g.usage.recordBytes+g.usage.computedBytes, perFreshByte)
 	g.usage.unevenWork = g.usage.recordWork + g.usage.callWork
 	if g.found.refusal() != nil {
 		return

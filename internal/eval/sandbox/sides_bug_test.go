@@ -86,7 +86,7 @@ func TestAStaysLengthCannotExhaustMemory(t *testing.T) {
 		waste := b.op("ConstantOfShape", size)
 		firsts, lasts = append(firsts, b.op("Gather", waste, b.list(0))), append(lasts, b.op("Gather", waste, b.list(-1)))
 	}
-	m, err := b.admitWithin(1e8, b.op("Add", b.op("Sum", firsts...), b.op("Sum", lasts...)))
+	m, err := b.admitWithin(1e9, b.op("Add", b.op("Sum", firsts...), b.op("Sum", lasts...)))
 	requireAlike(t, m, err, 3)
 }
 

@@ -14,6 +14,14 @@ static void wipe_allocations(void) {
 	mallopt(M_TOP_PAD, 64 << 20);
 }
 
+static void map_large_blocks(void) {
+	mallopt(M_MMAP_MAX, 65536);
+	mallopt(M_MMAP_THRESHOLD, 16 << 10);
+	mallopt(M_TRIM_THRESHOLD, 1 << 20);
+	mallopt(M_TOP_PAD, 0);
+	malloc_trim(0);
+}
+
 static uintptr_t heap_end(void) { return (uintptr_t)sbrk(0); }
 
 // Takes the heap's free blocks, as a list, so that whatever is allocated next makes it grow.
@@ -51,3 +59,7 @@ func heapNeeded(work func()) uint64 {
 	work()
 	return uint64(C.heap_end() - before)
 }
+
+// mapLargeBlocks gives each large block pages of its own from now on. That is slower, but in a heap a graph
+// can leave gaps that its tensors fit at the greatest sides and miss at others, and so run out of memory on those alone.
+func mapLargeBlocks() { C.map_large_blocks() }

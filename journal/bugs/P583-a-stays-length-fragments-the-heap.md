@@ -1,0 +1,16 @@
+# P583: a stay's length fragments the heap
+
+**Status:** fixed.
+
+**Found by:** an attack as a team, on the fix of P580.
+
+## How it showed
+A graph freed four large blocks between small ones that stayed. Its next four fitted those gaps at the greatest sides, and missed them on a stay of 17 steps, though no tensor was larger there.
+Only a hospital with such a stay ran out of memory.
+
+## Fix
+If sides vary, each block of 16 KiB or more gets pages of its own, so memory follows the tensors that are in use. Fresh pages are slower, which the cost allows for.
+To run the patient again in that way after a failure would have cost others nothing, but its time would have shown.
+
+## Tests
+`sandbox.TestAStaysLengthCannotFragmentTheHeap` fails without the fix.

@@ -158,6 +158,7 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [the-rush](2027-01-08-the-rush.md) | the rush on the shipped defaults: each run on many machines, and where its limit lay |
 | [one-coin-for-a-block](2027-01-08-one-coin-for-a-block.md) | who brings commitments, what names their toss, and how entries grow with hospitals |
 | [a-members-cpu](2027-01-08-a-members-cpu.md) | batches, vouches and signatures: what each gained, and where a member's time still goes |
+| [pairs](2027-01-08-pairs.md) | comparing two models on the same patients, as one submission |
 | [studies](2027-01-08-studies.md) | Gaussian noise in finer units, so that one score can spend a whole budget |
 | [summed-losses](2027-01-08-summed-losses.md) | one noised sum of a bounded loss for each record, and how well it ranks a small challenge |
 | [round-trips](2027-01-08-round-trips.md) | receipts at the seal, hospitals that start before the save, and where a real command spends its time |

@@ -64,7 +64,7 @@ func CheckBins(spec *wire.ChallengeSpec, bins *wire.Bins) error {
 	switch {
 	case final == nil && (!HasFinalBins(spec) || proto.Equal(bins, binning.Waived())):
 		return nil
-	case final == nil || !HasFinalBins(spec) || final.Final != nil:
+	case final == nil || !HasFinalBins(spec) || final.Final != nil || final.Pair:
 		return errors.New("a submission brings bins for the final exactly if the final has another number of them")
 	case (len(final.Cuts) == 0) != (len(bins.Cuts) == 0):
 		return errors.New("an integer model needs cuts for the leaderboard and for the final")

@@ -36,6 +36,10 @@ func writeScore(w io.Writer, s *score.Score) {
 			fmt.Fprintf(w, "threshold\t%s is predicted above a risk of %v\n", positiveName(t.Table, len(s.Scored())), t.Threshold)
 		}
 	}
+	if s.Comparison != nil {
+		writeComparison(w, s)
+		return
+	}
 	writeMetrics(w, s.Scored().Kinds(), &s.Metrics, s.CouldMove)
 	writeTables(w, s.Scored())
 	if s.Privacy.HasNoise() {

@@ -21,7 +21,7 @@ import (
 )
 
 func (a *app) submit() *cobra.Command {
-	var challenge, title, keep string
+	var challenge, title, keep, against string
 	cmd := &cobra.Command{
 		Use:   "submit MODEL.onnx --challenge NAME",
 		Short: "Submit a model to a challenge",
@@ -48,6 +48,10 @@ That is saved beside the receipt, as CHALLENGE-NUMBER.model. Keep the two togeth
 	// if a score's figure lies low within its bounds without bins. See journal/2027-01-08-the-team-submits-the-step-model.md.
 	cmd.Flags().StringVar(&options.refit, "refit", "", "move the cuts between the bins to where the score of submission `NUMBER` shows that they are needed")
 	cmd.MarkFlagsMutuallyExclusive("refit", "bins")
+	cmd.Flags().StringVar(&against, "against", "", "compare the model with the one in this `FILE`, patient by patient; that takes one submission, which is not ranked")
+	for _, ofBins := range []string{"bins", "risks", "refit"} {
+		cmd.MarkFlagsMutuallyExclusive("against", ofBins)
+	}
 	wait := waitFlags(cmd)
 	var remote *cli.Remote
 	remote = a.Online(cmd, "team", func(ctx context.Context, c *cli.Connection, args []string) error {
@@ -63,7 +67,12 @@ That is saved beside the receipt, as CHALLENGE-NUMBER.model. Keep the two togeth
 			ctx, cancel = remote.Limit(cmd.Context())
 			defer cancel()
 		}
-		model, bins, err := a.prepare(ctx, c, challenge, model, options)
+		var bins *wire.Bins
+		if cmd.Flags().Changed("against") {
+			model, bins, err = a.preparePair(ctx, c, challenge, model, against, options)
+		} else {
+			model, bins, err = a.prepare(ctx, c, challenge, model, options)
+		}
 		if err != nil {
 			return err
 		}
@@ -81,7 +90,9 @@ That is saved beside the receipt, as CHALLENGE-NUMBER.model. Keep the two togeth
 		if err != nil {
 			return err
 		}
-		a.warnIfNotEntered(ctx, c, status)
+		if !bins.GetPair() {
+			a.warnIfNotEntered(ctx, c, status)
+		}
 		if keep == "" && wait.receipt != "" {
 			keep = strings.TrimSuffix(wait.receipt, ".receipt") + ".model"
 		}

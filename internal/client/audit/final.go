@@ -53,6 +53,9 @@ func (r *Record) checkFinals(scores []*wire.Tally) Check {
 	for _, t := range scores {
 		name := submissionOf(t).Challenge
 		challenge, place := r.challenges[name], name+"/final/"+t.Team
+		if !isFinalist(t) && submissionOf(t).Bins.GetPair() { // which no team can send to a final
+			continue
+		}
 		if !isFinalist(t) {
 			chosen := choiceOf(r.teams[t.Team], name)
 			if challenge.GetClosed() && !challenge.Withdrawn && challenge.Spec.GetFinalPatienceMs() != 0 && (chosen == 0 || chosen == t.Number) {

@@ -5086,6 +5086,7 @@ type Bins struct {
 	// None is less than the one before. These then decide a record's bin, and the edges only describe it.
 	Cuts          []int64 `protobuf:"zigzag64,2200,rep,packed,name=cuts,proto3" json:"cuts,omitempty"`
 	Final         *Bins   `protobuf:"bytes,2201,opt,name=final,proto3" json:"final,omitempty"` // for the challenge's final, exactly if a target has final_bins
+	Pair          bool    `protobuf:"varint,2561,opt,name=pair,proto3" json:"pair,omitempty"`  // the model is two that are compared, and its bins are the classes that they give
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5153,6 +5154,13 @@ func (x *Bins) GetFinal() *Bins {
 		return x.Final
 	}
 	return nil
+}
+
+func (x *Bins) GetPair() bool {
+	if x != nil {
+		return x.Pair
+	}
+	return false
 }
 
 // Consent says which training jobs a hospital joins or, on a test panel, which teams it has approved.
@@ -6168,13 +6176,14 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"modelBytes\x12\x1d\n" +
 	"\n" +
 	"expires_ms\x18\x06 \x01(\x03R\texpiresMs\x12'\n" +
-	"\x04bins\x18Z \x01(\v2\x13.tallyboard.v1.BinsR\x04bins\"\x87\x01\n" +
+	"\x04bins\x18Z \x01(\v2\x13.tallyboard.v1.BinsR\x04bins\"\x9c\x01\n" +
 	"\x04Bins\x12\x14\n" +
 	"\x05edges\x18\x01 \x03(\x02R\x05edges\x12\x14\n" +
 	"\x05risks\x18\x02 \x03(\x02R\x05risks\x12\x12\n" +
 	"\x04tied\x18\x03 \x03(\rR\x04tied\x12\x13\n" +
 	"\x04cuts\x18\x98\x11 \x03(\x12R\x04cuts\x12*\n" +
-	"\x05final\x18\x99\x11 \x01(\v2\x13.tallyboard.v1.BinsR\x05final\"j\n" +
+	"\x05final\x18\x99\x11 \x01(\v2\x13.tallyboard.v1.BinsR\x05final\x12\x13\n" +
+	"\x04pair\x18\x81\x14 \x01(\bR\x04pair\"j\n" +
 	"\aConsent\x12\x14\n" +
 	"\x05panel\x18\x01 \x01(\tR\x05panel\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\rR\brevision\x12-\n" +

@@ -102,6 +102,9 @@ func (s *Score) ClassNoise() float64 {
 
 // NoiseWarning says which figures noise or bins have put in doubt, and is empty if there are none. Say this wherever the figures are shown.
 func (s *Score) NoiseWarning() string {
+	if s.Comparison != nil { // which names what it leaves out
+		return ""
+	}
 	sentences := []string{s.largeNoise()}
 	var reasons []string
 	titles := map[string][]string{}

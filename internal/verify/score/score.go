@@ -64,6 +64,7 @@ type Score struct {
 	merit    metrics.Merit // by that figure, which a board would otherwise work out again for each new score
 	margin   float64
 	unranked string
+	isPair   bool // which a score that is kept only for ranking must still know
 }
 
 // Of returns the score in a row of a board, given the panel that it was scored on.
@@ -154,6 +155,10 @@ func (s *Score) addMerit(spec *wire.ChallengeSpec) {
 	if s.Final {
 		tries = 1
 	}
+	if s.Comparison != nil {
+		s.isPair = true
+		return
+	}
 	s.unranked = s.WhyUnranked(spec.RankBy)
 	s.rankBy, s.merit, s.margin = spec.RankBy, s.formulas.Merit(spec.RankBy), metrics.Margin(tries)
 	if s.Privacy.HasNoise() && s.FiguresVersion > 1 && s.merit.Figure != nil {
@@ -164,6 +169,8 @@ func (s *Score) addMerit(spec *wire.ChallengeSpec) {
 // Merit returns what a board needs to know of the named figure, and how many standard deviations of noise it takes off.
 func (s *Score) Merit(name string) (_ metrics.Merit, margin float64) {
 	switch {
+	case s.isPair || s.Comparison != nil:
+		return metrics.Merit{Standing: metrics.Unclear}, 0
 	case name == s.rankBy:
 		return s.merit, s.margin
 	case s.formulas != nil:
@@ -177,6 +184,8 @@ func (s *Score) Merit(name string) (_ metrics.Merit, margin float64) {
 // WhyUnranked says why the named figure can give the score no rank, or returns "" if it can give one.
 func (s *Score) WhyUnranked(name string) string {
 	switch {
+	case s.isPair || s.Comparison != nil:
+		return "it compares two models"
 	case name == s.rankBy:
 		return s.unranked
 	case s.Metric(name) == nil:

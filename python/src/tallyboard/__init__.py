@@ -39,6 +39,7 @@ _default = Client()
 challenge = _default.challenge
 check = _default.check
 choose = _default.choose
+compare = _default.compare
 final = _default.final
 integer_model = _default.integer_model
 join = _default.join
@@ -77,6 +78,7 @@ __all__ = [
     "challenge",
     "check",
     "choose",
+    "compare",
     "final",
     "integer_model",
     "join",

@@ -245,6 +245,11 @@ class Result(Figures):
     """For two classes, counts by true class and by the upper edge of a bin of predicted risk."""
     tables: Mapping[str, Table]
     """Each table by its target's label, or such as "grade=high". It is empty if the fields above say it all."""
+    comparison: pd.DataFrame | None
+    """For a pair of models, by metric: first, second, their difference, and its 95% interval from low to high.
+
+    The other fields are then about the first model. A metric is missing if it has too few records beside the noise.
+    """
 
 
 @dataclass(frozen=True)
@@ -330,6 +335,9 @@ class Score(Result):
             f"Submission {self.number} of {self.team} to {self.challenge}, over {len(self.hospitals)} hospitals "
             f"with {self.records} records"
         ]
+        if self.comparison is not None:
+            words = "It compares two models, and is not ranked. A difference is the first less the second."
+            return "\n".join([*lines, self.comparison.round(4).to_string(), words, str(self.privacy), self.proof.words])
         for name, value in self.metrics.items():
             interval = "  ({:.4f} to {:.4f})".format(*self.intervals[name]) if name in self.intervals else ""
             leeway = f"  ±{self.could_move[name]:.4f} if misreported" if name in self.could_move else ""
@@ -383,7 +391,14 @@ def _result(raw: Json, score: Json) -> Result:
         matrix=pd.DataFrame(raw.get("matrix"), classes, classes.rename("predicted")),
         histogram=histogram,
         tables={table["name"]: _table(table) for table in raw.get("tables", [])},
+        comparison=_comparison(raw["comparison"]) if "comparison" in raw else None,
     )
+
+
+def _comparison(raw: Json) -> pd.DataFrame:
+    rows = {d["metric"]: [d["first"], d["second"], d["difference"], *d["interval"]] for d in raw["differences"]}
+    columns = ["first", "second", "difference", "low", "high"]
+    return pd.DataFrame(list(rows.values()), pd.Index(rows, name="metric"), columns, dtype=float)
 
 
 def _as_sent(values: list[float], name: str) -> "pd.Index[Any]":

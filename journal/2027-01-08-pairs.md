@@ -1,0 +1,26 @@
+# Pairs
+
+## The problem
+Two scores say nothing of how the models' errors go together, so their difference has the interval of two unrelated samples. Of 28 pairs of models on SUPPORT, a paired test of AUROC separated 17, and an unpaired one 6.
+
+## The choice
+The team's program joins two integer models into one, whose bin is the two classes that they give. The usual table then is McNemar's, for each outcome.
+Reports, proofs, noise and the budget did not change. The ledger has one new flag, which keeps a pair out of the final, and readers give it no rank. The team needs both files, so nothing of another team's model is touched.
+
+That gives exact differences in accuracy, sensitivity and specificity. **It does not give the paired test of AUROC that showed the problem,** nor one of the Brier score.
+
+These options were judged by arithmetic, and not built.
+
+| option | why not |
+| --- | --- |
+| An interval from two scores that exist | Their histograms bound the covariance only by the worst coupling, which is wider than no pairing at all |
+| A joint table of risks in the usual bins | 32 bins leave five levels for each model. What those hide of AUROC differs between models, by about as much as the differences that matter |
+| Bins that cluster the pair of risks | The difference in the Brier score is then biased within each bin, and on a large set the bias passes the interval |
+| Round at random, by a hash of the features | It is unbiased only if records seldom repeat, and categorical ones do |
+| Two tallies, one for the difference in loss under each outcome | It is sound to the width of a bin, but takes two scores, and a reader must join two rows |
+| A pair has a layout of its own, with all 32 × 32 joint bins proved, and only sums of the difference and its square decrypted | This is the way to Brier and log loss, and with exact counts to DeLong's test. It makes a report's shape depend on the submission, which members, hospitals and the audit all take from the challenge |
+
+Unproved models are refused, since joining two ONNX graphs would need a merge of their operator sets, inputs and forms of output.
+
+## What we nearly missed
+With free cuts, a team could have put chosen records in a fifth bin, which the comparison does not read. The cuts are fixed by the rules, and no score can pass the fourth.

@@ -48,6 +48,7 @@ func runAsAHospital(t *testing.T, m *model.Model, features *Features) (time.Dura
 	plan := pool.Plan(m)
 	run := must(pool.Start(plan, features, 1))
 	defer run.Close()
+	run.request.memoryBytes -= run.request.CallBytes // spare room would only call for a larger attack
 	if err := run.Load(t.Context(), 0); err != nil {
 		return 0, err
 	}

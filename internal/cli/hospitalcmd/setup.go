@@ -197,11 +197,7 @@ func saveIdentity(files *cli.NodeFiles, name string, trust *identity.Trust, isNe
 		return err
 	}
 	key := identity.NewKey()
-	err = key.WriteWithCard(folder, key.Card(name))
-	if errors.Is(err, identity.ErrKeyExists) {
-		return durable.SyncDir(folder) // the run that wrote it may not have come so far
-	}
-	return err
+	return key.WriteUnlessKept(folder, key.Card(name))
 }
 
 // writeUnlessKept never replaces settings, which their operator may have edited.

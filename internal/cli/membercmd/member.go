@@ -189,22 +189,27 @@ func (a *app) admitting(cmd *cobra.Command, read func(paths []string) ([]*approv
 
 // approving makes cmd approve motions, as the member in the settings. outcome describes one that has passed.
 func (a *app) approving(cmd *cobra.Command, outcome string, motions func(context.Context, *cli.Connection, []string) ([]*approval, error)) *cobra.Command {
+	withdraw := cmd.Flags().Bool("withdraw", false, "take this member's approval back, if the motion has not passed")
+	return a.asMember(cmd, func(ctx context.Context, c *cli.Connection, _ *member.Config, args []string) error {
+		approvals, err := motions(ctx, c, args)
+		if err != nil {
+			return err
+		}
+		return a.approve(ctx, c, approvals, outcome, *withdraw)
+	})
+}
+
+// asMember makes cmd connect with the key of the member in the settings.
+func (a *app) asMember(cmd *cobra.Command, run func(ctx context.Context, c *cli.Connection, cfg *member.Config, args []string) error) *cobra.Command {
 	config, r := cli.ConfigFlag(cmd, "member"), new(cli.Remote)
 	r.TimeoutFlag(cmd)
-	withdraw := cmd.Flags().Bool("withdraw", false, "take this member's approval back, if the motion has not passed")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		cfg, err := member.ReadConfig(*config)
 		if err != nil {
 			return err
 		}
 		r.TrustFile, r.KeyFile, r.Routes = cfg.Trust, cfg.Key, cfg.Routes
-		return a.Connect(cmd, r, func(ctx context.Context, c *cli.Connection) error {
-			approvals, err := motions(ctx, c, args)
-			if err != nil {
-				return err
-			}
-			return a.approve(ctx, c, approvals, outcome, *withdraw)
-		})
+		return a.Connect(cmd, r, func(ctx context.Context, c *cli.Connection) error { return run(ctx, c, cfg, args) })
 	}
 	return cmd
 }

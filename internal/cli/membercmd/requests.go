@@ -30,22 +30,12 @@ import (
 
 // besideNode makes cmd run as the member in the settings, with its data folder, once it has learnt who the members are now.
 func (a *app) besideNode(cmd *cobra.Command, run func(ctx context.Context, c *cli.Connection, data string) error) *cobra.Command {
-	config, r := cli.ConfigFlag(cmd, "member"), new(cli.Remote)
-	r.TimeoutFlag(cmd)
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		cfg, err := member.ReadConfig(*config)
-		if err != nil {
+	return a.asMember(cmd, func(ctx context.Context, c *cli.Connection, cfg *member.Config, _ []string) error {
+		if err := c.CatchUp(ctx); err != nil {
 			return err
 		}
-		r.TrustFile, r.KeyFile, r.Routes = cfg.Trust, cfg.Key, cfg.Routes
-		return a.Connect(cmd, r, func(ctx context.Context, c *cli.Connection) error {
-			if err := c.CatchUp(ctx); err != nil {
-				return err
-			}
-			return run(ctx, c, cfg.Data)
-		})
-	}
-	return cmd
+		return run(ctx, c, cfg.Data)
+	})
 }
 
 func (a *app) memberInvite() *cobra.Command {

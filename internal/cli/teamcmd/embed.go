@@ -30,10 +30,7 @@ RECORDS is a folder whose labels.csv names a file for each record, in the column
 in Python, which also joins the embeddings to your table. With no records, this only checks the file. Nothing leaves this machine.`,
 		Args: cobra.RangeArgs(1, 2),
 	}
-	r := new(cli.Remote)
-	cli.RequiredFlag(cmd, &nameOrFile, "challenge", "the challenge's `NAME`, or its .toml file to work offline")
-	cmd.Flags().StringVar(&r.TrustFile, "trust", "", cli.TrustUsage+", to find a challenge by name")
-	r.LinkFlags(cmd)
+	r := challengeFlags(cmd, &nameOrFile)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		terms, err := a.findEncoder(cmd, r, nameOrFile)
 		if err != nil {

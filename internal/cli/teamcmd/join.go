@@ -126,11 +126,7 @@ func (j *joined) saveFiles(trust *identity.Trust, pin []byte) error {
 	folder := filepath.Dir(j.Trust)
 	j.Key = identity.KeyPath(folder, j.Team)
 	key := identity.NewKey()
-	err = key.WriteWithCard(folder, key.TeamCard(j.Team))
-	if errors.Is(err, identity.ErrKeyExists) {
-		return durable.SyncDir(folder) // the run that wrote it may not have come so far
-	}
-	return err
+	return key.WriteUnlessKept(folder, key.TeamCard(j.Team))
 }
 
 // saveTrust also chooses the profile's name.

@@ -50,11 +50,8 @@ The check fails on a mistake such as a raw logit, or if the scored model is far 
 The model does not leave this machine, and no quota is used.`,
 		Args: cobra.ExactArgs(1),
 	}
-	r := new(cli.Remote)
-	cli.RequiredFlag(cmd, &nameOrFile, "challenge", "the challenge's `NAME`, or its .toml file to work offline")
+	r := challengeFlags(cmd, &nameOrFile)
 	options := binFlags(cmd)
-	cmd.Flags().StringVar(&r.TrustFile, "trust", "", cli.TrustUsage+", to find a challenge by name")
-	r.LinkFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		file, err := readModel(args[0])
 		if err != nil {
@@ -100,6 +97,15 @@ The model does not leave this machine, and no quota is used.`,
 		return a.Print(report, report.write)
 	}
 	return cmd
+}
+
+// challengeFlags adds the flags by which [app.findSpec] finds a challenge.
+func challengeFlags(cmd *cobra.Command, nameOrFile *string) *cli.Remote {
+	r := new(cli.Remote)
+	cli.RequiredFlag(cmd, nameOrFile, "challenge", "the challenge's `NAME`, or its .toml file to work offline")
+	cmd.Flags().StringVar(&r.TrustFile, "trust", "", cli.TrustUsage+", to find a challenge by name")
+	r.LinkFlags(cmd)
+	return r
 }
 
 var errNoTrustForName = errors.New("give --trust to find a challenge by its name, or give its .toml file as --challenge")

@@ -7,7 +7,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallyboard/tallyboard/internal/cli"
 	"github.com/tallyboard/tallyboard/internal/eval/trial"
 )
 
@@ -21,11 +20,8 @@ A column such as "grade:class" has the number of the predicted class, and the ot
 These are the file's own outputs, and not those of its integer model.`,
 		Args: cobra.ExactArgs(1),
 	}
-	r := new(cli.Remote)
-	cli.RequiredFlag(cmd, &nameOrFile, "challenge", "the challenge's `NAME`, or its .toml file to work offline")
+	r := challengeFlags(cmd, &nameOrFile)
 	cmd.Flags().StringVar(&samplePath, "sample", "", "a .csv, .parquet or .npz `FILE` of records (default: the challenge's sample)")
-	cmd.Flags().StringVar(&r.TrustFile, "trust", "", cli.TrustUsage+", to find a challenge by name")
-	r.LinkFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		file, err := readModel(args[0])
 		if err != nil {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallyboard/tallyboard/internal/cli"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 )
@@ -21,10 +20,7 @@ Columns, classes and categories get the challenge's spelling, numbers a decimal 
 The file does not leave this machine.`,
 		Args: cobra.ExactArgs(1),
 	}
-	r := new(cli.Remote)
-	cli.RequiredFlag(cmd, &nameOrFile, "challenge", "the challenge's `NAME`, or its .toml file to work offline")
-	cmd.Flags().StringVar(&r.TrustFile, "trust", "", cli.TrustUsage+", to find a challenge by name")
-	r.LinkFlags(cmd)
+	r := challengeFlags(cmd, &nameOrFile)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		spec, _, err := a.findSpec(cmd, r, nameOrFile, args[0]) // which checks any labels
 		if err != nil {

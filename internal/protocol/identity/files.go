@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"errors"
 	"path/filepath"
 
 	"github.com/tallyboard/tallyboard/internal/host/durable"
@@ -31,4 +32,13 @@ func (k *Key) WriteWithCard(folder string, card *wire.Card) error {
 		return err
 	}
 	return k.Write(KeyPath(folder, card.Name))
+}
+
+// WriteUnlessKept is [Key.WriteWithCard] for a command that may be run again. A key that an earlier run has left stays, and k is then not saved.
+func (k *Key) WriteUnlessKept(folder string, card *wire.Card) error {
+	err := k.WriteWithCard(folder, card)
+	if errors.Is(err, ErrKeyExists) {
+		return durable.SyncDir(folder) // the run that wrote it may not have come so far
+	}
+	return err
 }

@@ -16,7 +16,7 @@ func TestAVerifierFromTheSpecificationGivesEveryVectorsResult(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes some thirty seconds")
 	}
-	const path = "testdata/vectors-2.json"
+	const path = "testdata/vectors-2.json.gz"
 	var set struct {
 		Proofs []struct{ Name, Result string }
 	}

@@ -3,12 +3,17 @@
 package vectors
 
 import (
+	"bytes"
+	"compress/gzip"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"flag"
+	"io"
 	"math/big"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -30,10 +35,13 @@ func (h *Hex) UnmarshalText(text []byte) (err error) {
 	return err
 }
 
-// Read fills v from a file of vectors.
+// Read fills v from a file of vectors, which is compressed if its name ends in .gz.
 func Read(tb testing.TB, path string, v any) {
 	tb.Helper()
 	b, err := os.ReadFile(path)
+	if err == nil && strings.HasSuffix(path, ".gz") {
+		b, err = decompress(b)
+	}
 	if err == nil {
 		err = json.Unmarshal(b, v)
 	}
@@ -46,12 +54,32 @@ func Read(tb testing.TB, path string, v any) {
 func Write(tb testing.TB, path string, v any) {
 	tb.Helper()
 	b, err := json.MarshalIndent(v, "", " ")
+	b = append(b, '\n')
+	if err == nil && strings.HasSuffix(path, ".gz") {
+		b, err = compress(b)
+	}
 	if err == nil {
-		err = os.WriteFile(path, append(b, '\n'), 0o644)
+		err = os.WriteFile(path, b, 0o644)
 	}
 	if err != nil {
 		tb.Fatal(err)
 	}
+}
+
+func compress(b []byte) ([]byte, error) {
+	var packed bytes.Buffer
+	w := gzip.NewWriter(&packed)
+	_, err := w.Write(b)
+	err = errors.Join(err, w.Close())
+	return packed.Bytes(), err
+}
+
+func decompress(b []byte) ([]byte, error) {
+	r, err := gzip.NewReader(bytes.NewReader(b))
+	if err != nil {
+		return nil, err
+	}
+	return io.ReadAll(r)
 }
 
 // Replace returns a copy of b with other bytes at an offset.

@@ -2,10 +2,11 @@
 
 It writes every vector out, and shares nothing with the product. It takes an integer model to be valid,
 and checks only some of a statement's limits.
-Usage: twin.py VECTORS.json. It prints its result for each proof, as a JSON list.
+Usage: twin.py VECTORS.json.gz. It prints its result for each proof, as a JSON list.
 """
 
 import functools
+import gzip
 import hashlib
 import itertools
 import json
@@ -774,7 +775,7 @@ def result_of(vector: Json, circuits: list[Json]) -> str:
 
 
 def main() -> None:
-    with open(sys.argv[1], encoding="utf-8") as file:
+    with gzip.open(sys.argv[1], "rt", encoding="utf-8") as file:
         vectors = json.load(file)
     for v in vectors["pages"]:
         front, packs = ceil(v["records"] * v["front_ppm"], 10**6), ceil(v["features"], 252 // 32)

@@ -101,3 +101,19 @@ The queue's limit is looked at once in each review, so what arrives together can
 
 ## In pass 4
 A member reached 1,087 MiB in `wide-burst.json`, with 988 hospitals and no attack. No profile was taken, so how much of that is this bug's is not known.
+
+## Tried again with version 2
+It still shows. The marked test's 60 sealed tallies held 835, 923 and 1,134 KiB in three runs, against its limit of 256. No member was run as a process for this.
+
+A profile of every allocation was taken before and after the seal, in the hope of one large part that could go on the shelf. There is none. The two profiles differ by 1,403 KiB, which is more than the test's own figure in that run, 1,095. The parts that can be named:
+
+| held by | KiB |
+| --- | --- |
+| reading and checking the reports again, of which 128 are the cache of checked signatures | 417 |
+| the decrypters: coins, shelves' indexes, scratch files and timers | 261 |
+| starting them: each tally's state, and its record from the ledger | 180 |
+| the runtime's records of goroutines | 153 |
+| the database, as it follows the block | 156 |
+
+No single line of the member's own code holds over 53 KiB. With no decrypters at all, the rest would still be several times the limit, and some of it is caches that have bounds of their own.
+So nothing was changed. A fix must stop keeping a state and a goroutine for each sealed tally, and yet let no tally that cannot be decrypted hold up another. That is a new design for decryption.

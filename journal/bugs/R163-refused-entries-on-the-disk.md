@@ -41,3 +41,17 @@ Since no block then tells a sender that its entry is refused, a member tried eac
 The marked test passed with it, but that has no lying proposer. With those, a folder still grew 49 times as much as without. By reading, a proposal is logged as it arrives, before it is judged, and the database frees that only later.
 So the promise was not kept, and the price was high. Every vote waited for a block to run, with whatever a liar had put in it. And a refusal was no longer the ledger's: another proposer could still get the entry accepted.
 A further attempt must also keep proposals out of the database until they have passed.
+
+## Tried again with version 2
+It still shows. Members still order a peer's entries without trying them until it owes 1 MiB, and consensus still keeps 500 blocks whole.
+The one small change is to trust a peer for less. Each row is three runs of the marked test, on four cores of a machine with a load of about 40.
+
+| `trustedDebt` | the marked test |
+| --- | --- |
+| 1 MiB, as it is | fails: a folder grew by 6,625 to 6,643 KiB, against 596 to 634 without the liar |
+| 64 KiB | passes |
+| 0, so that every entry is tried | passes |
+
+Neither was kept, since they mend the test and not the bug. The test's junk comes in pieces of 200 KiB, from a member that proposes nothing. By reading, smaller pieces still pass untried at 128 KiB a second
+under any trust but 0, copies of a good entry pass every try, and a lying proposer fills its own blocks whatever the others try. So the bound of 1.5 GiB would stand.
+Honest members would also try more of each other's vouches in a rush, or all of them, which was not timed. Whoever fixes this needs a test with a lying proposer beside the marked one.

@@ -1,15 +1,8 @@
 """Trains ResNet-18 on real images, has five hospitals score it, and compares the published counts with PyTorch's."""
 
-import json
-import shutil
-import subprocess
-import sys
 import tempfile
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager
 from pathlib import Path
-from typing import Any
 
 import numpy as np
 import pandas as pd
@@ -20,6 +13,8 @@ from sklearn.metrics import confusion_matrix
 from torchvision.models import resnet18
 
 import tallyboard
+
+from rehearsal import rehearsal
 
 SIDE, TRAINING, EACH_HOSPITAL = 224, 1600, 200
 # Each hospital holds its images in another way.
@@ -79,19 +74,6 @@ def save(path: Path, kind: str, images: list[Image.Image], labels: pd.DataFrame)
     return images
 
 
-@contextmanager
-def consortium(folder: Path) -> Iterator[dict[str, Any]]:
-    command = "tallyboard up --json --challenge-file challenge.toml --records-dir records"
-    with subprocess.Popen([sys.executable, "-m", *command.split()], cwd=folder, stdout=subprocess.PIPE) as up:
-        try:
-            assert up.stdout
-            about = json.loads(b"".join(iter(up.stdout.readline, b"}\n")) + b"}")
-            assert "error" not in about, about["error"]
-            yield about
-        finally:
-            up.terminate()
-
-
 def compare(score: tallyboard.Score, network: Network, images: list[Image.Image], digits: np.ndarray) -> None:
     """Only a near tie may differ, since two JPEG decoders, or two runtimes, round differently."""
     with torch.no_grad():
@@ -116,7 +98,6 @@ def main() -> None:
 
     with tempfile.TemporaryDirectory() as name:
         folder, held = Path(name), []
-        shutil.copy(Path(__file__).with_name("challenge.toml"), folder)
         np.savez_compressed(folder / "sample.npz", images=as_array(images[:100]), digit=digits[:100])
         (folder / "records").mkdir()
         for i, (hospital, kind) in enumerate(HOSPITALS.items()):
@@ -126,8 +107,7 @@ def main() -> None:
 
         model, example = folder / "resnet18.onnx", torch.zeros(2, 3, SIDE, SIDE)
         torch.onnx.export(network, (example,), model, dynamic_shapes=({0: "N"},), external_data=False, verbose=False)
-        with consortium(folder) as about:
-            team = tallyboard.Client(trust=folder / about["trust"], key=folder / about["team_keys"][0])
+        with rehearsal(folder, Path(__file__).with_name("challenge.toml")) as team:
             assert len(team.sample("digits")) == 100
             team.check(model, "digits", sample=folder / "records/north")
             began = time.monotonic()

@@ -115,5 +115,5 @@ A profile of every allocation was taken before and after the seal, in the hope o
 | the runtime's records of goroutines | 153 |
 | the database, as it follows the block | 156 |
 
-No single line of the member's own code holds over 53 KiB. With no decrypters at all, the rest would still be several times the limit, and some of it is caches that have bounds of their own.
+No single line of the member's own code holds over 53 KiB. If the decrypters' own 261 were all on the shelf, the rest would still be about three times the limit, and some of it is caches that have bounds of their own.
 So nothing was changed. A fix must stop keeping a state and a goroutine for each sealed tally, and yet let no tally that cannot be decrypted hold up another. That is a new design for decryption.

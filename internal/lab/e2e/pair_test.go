@@ -4,34 +4,19 @@ import (
 	"fmt"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
-	"github.com/tallyboard/tallyboard/internal/lab/local"
-	"github.com/tallyboard/tallyboard/internal/lab/rogue"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 )
 
 // The first team's latest submission is a pair, and the second has sent nothing else.
 func TestAPairIsComparedInEachSubgroupAndNeverGoesToTheFinal(t *testing.T) {
-	public, blind := newTask("sepsis", 5), newTask("sepsis-final", 5)
-	c := layOut(t, setup{hospitals: 5})
-	each(c.Members, func(n *local.Node) { n.Wrapper = rogue.Command })
-	ok(t, c.StartMembers(c.ctx))
-	ok(t, c.Admit(c.ctx))
-	c.giveFinalRecords(public, blind)
-	closes, file := time.Now().Add(patience), public.file
-	file.Closes, file.Final = &challenge.Time{Time: closes}, new(true)
-	file.Inference, file.DefaultScale = challenge.InferenceRequired, &challenge.Scale{Min: -8, Max: 8, Decimals: new(0)}
-	file.Subgroups = []challenge.Grouping{{Column: "b", Cuts: []float32{0}}}
-	c.admitFile(file)
-	ok(t, c.Enrol(c.ctx, c.Hospitals...))
-	c.awaitFinal(func(f *client.Final) bool { return len(f.Panel.Seats) == 5 })
-	for _, team := range c.Teams {
-		ok(t, c.Client.Invite(c.ctx, "sepsis", team.Key.TeamCard(team.Name)))
-	}
-	ok(t, c.Client.Open(c.ctx, "sepsis"))
+	c, public, _, closes := openWithFinal(t, patience, func(file *challenge.File) {
+		file.Final = new(true)
+		file.Inference, file.DefaultScale = challenge.InferenceRequired, &challenge.Scale{Min: -8, Max: 8, Decimals: new(0)}
+		file.Subgroups = []challenge.Grouping{{Column: "b", Cuts: []float32{0}}}
+	})
 	alone := c.submitAll(public.linear(1))[0]
 	c.scoreOver(5, alone)
 

@@ -22,7 +22,7 @@ import (
 )
 
 // openWithFinal opens a challenge on five hospitals. Its close comes when the test calls [cluster.skipToward].
-func openWithFinal(t *testing.T, patience time.Duration, shortlist uint32) (c *cluster, public, blind *task, closes time.Time) {
+func openWithFinal(t *testing.T, patience time.Duration, terms func(*challenge.File)) (c *cluster, public, blind *task, closes time.Time) {
 	public, blind = newTask("sepsis", 5), newTask("sepsis-final", 5)
 	c = layOut(t, setup{hospitals: 5, patience: patience})
 	each(c.Members, func(n *local.Node) { n.Wrapper = rogue.Command })
@@ -30,7 +30,8 @@ func openWithFinal(t *testing.T, patience time.Duration, shortlist uint32) (c *c
 	ok(t, c.Admit(c.ctx))
 	c.giveFinalRecords(public, blind)
 	file, closes := public.file, time.Now().Add(patience)
-	file.Closes, file.FinalShortlist, file.RankBy = &challenge.Time{Time: closes}, shortlist, "accuracy"
+	file.Closes = &challenge.Time{Time: closes}
+	terms(file)
 	c.admitFile(file)
 	ok(t, c.Enrol(c.ctx, c.Hospitals...))
 	c.awaitFinal(func(f *client.Final) bool { return len(f.Panel.Seats) == 5 })
@@ -41,8 +42,12 @@ func openWithFinal(t *testing.T, patience time.Duration, shortlist uint32) (c *c
 	return c, public, blind, closes
 }
 
+func withShortlist(teams uint32) func(*challenge.File) {
+	return func(file *challenge.File) { file.FinalShortlist, file.RankBy = teams, "accuracy" }
+}
+
 func TestAFinalForAShortlist(t *testing.T) {
-	c, public, blind, closes := openWithFinal(t, patience, 2)
+	c, public, blind, closes := openWithFinal(t, patience, withShortlist(2))
 	sent := []submission{c.submitAs(0, public.linear(1)), c.submitAs(1, public.linear(2)), c.submitAs(2, public.linear(3))}
 	c.scoreOver(5, sent...)
 	shortlist := []string{"final", "shortlist", "--challenge", "sepsis", "--key", c.OrganiserKey()}
@@ -85,7 +90,7 @@ func TestALargeFinal(t *testing.T) {
 		t.Skip("run make test-finalists")
 	}
 	const models = 7
-	c, public, blind, closes := openWithFinal(t, 2*time.Hour, 0)
+	c, public, blind, closes := openWithFinal(t, 2*time.Hour, withShortlist(0))
 	keys, cards, ids := make([]*identity.Key, *finalists-len(c.Teams)), []*wire.Card(nil), make([][]byte, *finalists)
 	for i := range keys {
 		keys[i] = identity.NewKey()

@@ -1,6 +1,8 @@
 """A frozen encoder of images, from the hospitals' embeddings to a proved score on real nodes."""
 
 import hashlib
+import subprocess
+import sys
 from pathlib import Path
 
 import numpy as np
@@ -41,6 +43,12 @@ def test_a_head_is_proved_on_the_pinned_encoders_embeddings(tmp_path: Path) -> N
     embedded = encoders.embed(table, "photo", challenge=challenge, encoder=encoder)
     embedding = [name for name in embedded if name not in table]
     assert np.abs(embedded[embedding] - colours / np.linalg.norm(colours, axis=1, keepdims=True)).max(axis=None) < 6e-5
+
+    np.save(tmp_path / "0.npy", images[0])
+    (tmp_path / "saved.csv").write_text("id;age;Photo\n007;50,5;0.npy\n")
+    files = ["saved.csv", "out.csv", "--column=photo", f"--challenge={challenge}", f"--encoder={encoder}"]
+    subprocess.run([sys.executable, "-m", "tallyboard.encoders", *files], check=True)
+    assert pd.read_csv("out.csv").iloc[0].tolist() == [7, 50.5, *embedded[embedding].iloc[0]]
 
     (tmp_path / "records").mkdir()
     for i in range(5):

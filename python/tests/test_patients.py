@@ -102,3 +102,17 @@ def test_every_bad_patient_is_listed_and_nothing_is_left(tmp_path: Path) -> None
     (tmp_path / "table.csv").write_text(f"\ufeffid,ct,ward\r\n007,{SERIES},NA\r\n")
     subprocess.run(command, check=True)
     assert (tmp_path / "out/labels.csv").read_text() == "id,ct,ward\n007,1-0.npy,NA\n"
+
+
+def test_a_table_is_read_as_a_spreadsheet_on_windows_saves_it(tmp_path: Path) -> None:
+    (tmp_path / "ecgs").mkdir()
+    wfdb.wrsamp("one", 500, ["mV"], ["I"], np.arange(9.0)[:, None], fmt=["16"], write_dir=str(tmp_path / "ecgs"))
+    (tmp_path / "table.csv").write_text("id;ECG ;age\r\n007;ecgs\\one;50,5\r\n;;\r\n", encoding="utf-16")
+    patients.convert(tmp_path / "table.csv", tmp_path / "out", ["ecg"])
+    assert (tmp_path / "out/labels.csv").read_text() == "id,ecg,age\n007,1-0.npy,50.5\n"
+    np.testing.assert_allclose(np.load(tmp_path / "out/1-0.npy")[:, 0], range(9), atol=1e-3)
+
+    # pandas would take the first column for an index, and move every other one to the left.
+    (tmp_path / "table.csv").write_text("id,site,ecg\n007,north,ecgs/one.hea,\n")
+    with pytest.raises(tallyboard.TallyboardError, match="it has 4, and the header has 3"):
+        patients.convert(tmp_path / "table.csv", tmp_path / "again", ["ecg"])

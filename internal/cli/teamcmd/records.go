@@ -1,6 +1,7 @@
 package teamcmd
 
 import (
+	"fmt"
 	"io"
 	"strings"
 
@@ -33,4 +34,21 @@ The file does not leave this machine.`,
 		return a.Print(map[string]string{"csv": table.String()}, func(w io.Writer) { io.WriteString(w, table.String()) })
 	}
 	return cmd
+}
+
+// challengeCells is for the Python package's converters, so that they have no reader of tables of their own.
+func (a *app) challengeCells() *cobra.Command {
+	return &cobra.Command{
+		Use:    "cells FILE COLUMN... --json",
+		Short:  "Show the cells of a CSV file, of which these columns hold free text",
+		Hidden: true,
+		Args:   cobra.MinimumNArgs(2),
+		RunE: func(_ *cobra.Command, args []string) error {
+			header, rows, err := records.Cells(args[0], args[1:])
+			if err != nil {
+				return err
+			}
+			return a.Print(map[string]any{"columns": header, "rows": rows}, func(w io.Writer) { fmt.Fprintf(w, "%q\n%q\n", header, rows) })
+		},
+	}
 }

@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 import pandas as pd
 
-from tallyboard import _formats
+from tallyboard import _formats, _program
 from tallyboard.errors import SetupError
 from tallyboard.results import Challenge
 
@@ -31,6 +31,12 @@ def from_program(table: str, path: Path, challenge: Challenge) -> pd.DataFrame:
     with np.load(path, allow_pickle=False) as arrays:  # a large image has no names for its values, so it is one cell
         (name,) = matches(arrays, ["images"])
         return pd.concat([pd.DataFrame({"images": list(arrays[name])}), records], axis=1)
+
+
+def cells(path: Path, names: Sequence[str]) -> pd.DataFrame:
+    """Returns the text of a CSV file, however it was saved. The names are of columns that hold notes or paths."""
+    table = _program.run(["challenge", "cells", "--", str(path), *names])
+    return pd.DataFrame(table["rows"] or [], columns=table["columns"], dtype=str)
 
 
 def _with_arrays(records: pd.DataFrame, path: Path, challenge: Challenge) -> pd.DataFrame:

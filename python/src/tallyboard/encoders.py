@@ -16,7 +16,7 @@ from typing import Any
 import numpy as np
 import pandas as pd
 
-from tallyboard import _program, patients
+from tallyboard import _program, _samples, patients
 from tallyboard.errors import SetupError, TallyboardError
 
 __all__ = ["embed"]
@@ -99,7 +99,7 @@ def _main() -> None:
     try:
         if given.out.exists():
             raise SetupError(f"{given.out} exists; name a new file")
-        table = pd.read_csv(given.table, dtype=str, keep_default_na=False)
+        table = _samples.cells(given.table, [given.column])
         if not given.tokenizer and given.column in table:
             table[given.column] = [str(given.table.parent / name) for name in table[given.column]]
         files = {name: getattr(given, name) for name in ("challenge", "encoder", "tokenizer", "trust")}

@@ -66,6 +66,7 @@ var operators = map[string]operator{
 	"MaxPool":           {1, pool(maximum), nil},
 	"GlobalAveragePool": {1, reduce(mean), nil},
 	"GlobalMaxPool":     {1, reduce(maximum), nil},
+	"ReduceMax":         {2, reduce(maximum), nil},
 	"ReduceMean":        {2, reduce(mean), nil},
 	"ReduceProd":        {2, reduceProd, nil},
 	"ReduceSum":         {2, reduce(total), nil},

@@ -175,6 +175,11 @@ var provable = map[string]func(graph) string{
 		cut := g.op("Slice", image, g.Constant(onnx.NewTensor([]int64{-3}, 1)), g.Constant(onnx.NewTensor([]int64{9}, 1)), g.Constant(onnx.NewTensor([]int64{-1}, 1)), g.Constant(onnx.NewTensor([]int64{2}, 1)))
 		return g.risks(g.op("Add", g.op("MatMul", g.op("Flatten", g.op("GlobalMaxPool", cut)), g.matrix(3, 0.9, -0.4, -0.35)), g.list(0.013)))
 	},
+	"PyTorch's adaptive max pool": func(g graph) string {
+		image := g.op("Reshape", g.op("MatMul", g.x, g.matrix(2, wave(2*3*2*4)...)), g.Constant(onnx.NewTensor([]int64{0, 3, 2, 4}, 4)))
+		pooled := g.Op("ReduceMax", []string{g.op("Relu", image)}, onnx.Ints("axes", -1, -2))
+		return g.risks(g.op("Add", g.op("MatMul", g.op("Flatten", pooled), g.matrix(3, 0.9, -0.4, -0.35)), g.list(0.013)))
+	},
 	"trees on sums": func(g graph) string {
 		leaf := func(logit float32) onnx.TreeNode { return onnx.TreeNode{Weights: []float32{logit}} }
 		_, scores := g.Forest(g.two(g.x), []onnx.Tree{

@@ -1,6 +1,7 @@
 package teamcmd
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -40,7 +41,7 @@ Run it before you send the file, since its noise and its proofs cannot be change
 		Args: cobra.ExactArgs(1),
 	}
 	var p challenge.Population
-	cmd.Flags().Uint64Var(&p.Records, "records", 0, "how many test records you expect, over all hospitals (default: show three sizes)")
+	cmd.Flags().Uint64Var(&p.Records, "records", 0, "how many test records you expect, over all hospitals (default: its expected_records, or else three sizes)")
 	cmd.Flags().Float64Var(&p.Prevalence, "prevalence", 0, "the `SHARE` of them that are positive, or of the rarest class, or that have the event (default: as in the sample, or else 0.1)")
 	cmd.Flags().IntVar(&p.Hospitals, "hospitals", challenge.UsualHospitals, "how many hospitals you expect")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -49,8 +50,9 @@ Run it before you send the file, since its noise and its proofs cannot be change
 			return err
 		}
 		file, spec := proposal.File, proposal.Spec
-		outlook := score.OutlookOf(spec, p.Records, file.ClassShares(spec))
-		outlook.Words += onImages(spec, p.Records)
+		expected := cmp.Or(p.Records, file.ExpectedRecords)
+		outlook := score.OutlookOf(spec, expected, file.ClassShares(spec))
+		outlook.Words += onImages(spec, expected)
 		for _, warning := range outlook.Warnings {
 			a.Note("warning: %s", warning)
 		}

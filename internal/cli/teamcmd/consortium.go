@@ -78,7 +78,7 @@ type memberInfo struct {
 
 func foundingOf(trust *identity.Trust) founding {
 	g := trust.Genesis
-	f := founding{Name: g.Name, Fingerprint: identity.Fingerprint(trust.ID), Quorum: identity.Quorum(len(g.Members)), Threshold: trust.Latest().Threshold, Roster: trust.Epoch()}
+	f := founding{Name: g.Name, Fingerprint: identity.Fingerprint(trust.ID), Quorum: identity.Quorum(len(trust.Cards())), Threshold: trust.Latest().Threshold, Roster: trust.Epoch()}
 	for _, card := range trust.Cards() {
 		f.Members = append(f.Members, memberInfo{card.Name, identity.Fingerprint(card.Key), card.ApiAddress})
 	}

@@ -16,7 +16,7 @@ import (
 
 func (a *app) keygen() *cobra.Command {
 	var api, ledger string
-	member := a.keygenFor("member", `Send the card to whoever runs "tallyboard consortium create".`,
+	member := a.keygenFor("member", `Send the card to whoever runs "tallyboard consortium create", or to join a running consortium, to its members for "tallyboard member add".`,
 		func(key *identity.Key, name string) (*wire.Card, error) {
 			if api == ledger {
 				return nil, errors.New("--api and --ledger are the same; give each a port of its own")

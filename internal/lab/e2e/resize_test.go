@@ -86,6 +86,7 @@ func (r *resizing) underLoad(size int, change func()) {
 	if len(roster.Members) != size || int(roster.Threshold) != identity.Quorum(size) {
 		r.t.Fatalf("there are %d members, with a threshold of %d", len(roster.Members), roster.Threshold)
 	}
+	r.succeed(fmt.Sprintf("%d; the ledger needs %d,", size, identity.Quorum(size)), "consortium", "show", "--trust", r.TrustFile())
 	for _, s := range load {
 		view, err := r.Client.Read(r.ctx, about(s))
 		ok(r.t, err)

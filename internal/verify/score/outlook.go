@@ -49,6 +49,10 @@ func OutlookOf(spec *wire.ChallengeSpec, records uint64, shares []float64) Outlo
 	if hasClasses {
 		effect = ", and accuracy could move as far"
 	}
+	// A stride is a whole number, so a set that is little larger than the sample has far fewer of its records drawn.
+	if records != manyRecords && len(spec.RareClasses) == 0 {
+		sample = records / uint64(sampling.Stride)
+	}
 	o.Words = fmt.Sprintf("Inference is proved on a sample of about %s records of each score. Up to %s of its records could be misreported%s. "+
 		"More would pass with a chance below one in a million, in the best of %s tries by all teams; absent hospitals raise the bound.",
 		grouped(sample), percent(o.Misreported), effect, grouped(uint64(tries)))
@@ -60,7 +64,7 @@ func OutlookOf(spec *wire.ChallengeSpec, records uint64, shares []float64) Outlo
 		o.Words += " The final is exact wherever its proofs fit."
 	}
 	if o.Misreported > tolerableOfAll {
-		o.Warnings = append(o.Warnings, fmt.Sprintf("a proof_sample of %d is too small to mean much: %s of the records could be misreported; raise it", sample, percent(o.Misreported)))
+		o.Warnings = append(o.Warnings, fmt.Sprintf("a proof_sample of %d is too small to mean much: %s of the records could be misreported; raise it", spec.ProofSample, percent(o.Misreported)))
 	}
 	strides := make([]uint32, len(spec.Targets[0].Classes))
 	for _, class := range spec.RareClasses {

@@ -1,6 +1,7 @@
 package score_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
@@ -16,6 +17,15 @@ func TestTheDefaultSampleLetsUnderThreeInAThousandThrough(t *testing.T) {
 		records := multiple*uint64(spec.ProofSample) + 1
 		if share := score.OutlookOf(spec, records, nil).Misreported; share >= 0.003 {
 			t.Errorf("of %d records, %.4f could be misreported", records, share)
+		}
+	}
+}
+
+func TestTheOutlookGivesTheSampleThatIsDrawn(t *testing.T) {
+	spec := &wire.ChallengeSpec{Targets: []*wire.Target{target.Numbered(2, 0)}, Inference: wire.Inference_INFERENCE_REQUIRED, ProofSample: 14000}
+	for records, want := range map[uint64]string{0: "about 14,000 records", 3000: "exactly", 15200: "about 7,600 records"} {
+		if words := score.OutlookOf(spec, records, nil).Words; !strings.Contains(words, want) {
+			t.Errorf("of %d records: %s", records, words)
 		}
 	}
 }

@@ -1,7 +1,7 @@
 # The manual, tried as a new user would
 
 The question was whether the shortened manual is enough by itself. The trial used the README, `docs/`, the READMEs of the package and the examples, and the commands' own help, and no code.
-It ran on three cores of a machine whose load was from 110 to 230, so its times are only upper bounds.
+It ran on three cores of a machine whose load was from 30 to 230, so its times are only upper bounds.
 
 ## Setting up
 
@@ -16,7 +16,7 @@ with semicolons and decimal commas, with every cell quoted and `NA`, and as UTF-
 | files edited | 6 | 1, the challenge's |
 
 The 34 take the short forms, `member init --run` and `hospital enrol --run`. They leave out what the guides advise and nothing requires: `doctor`, `challenge check`, `hospital check` and `challenge show`, which would make 52.
-Nor do they count confirming fingerprints by another channel. No step failed.
+Nor do they count a team's first submission, or confirming fingerprints by another channel. No step failed.
 
 ## What was tried
 
@@ -32,10 +32,11 @@ Nor do they count confirming fingerprints by another channel. No step failed.
 | a hospital adds a worker, which is then killed | The worker joined and got both sets, and a score came before and after. Nothing showed which machine had run the first. |
 | the close, the final and the audit | Both finalists were published within 12 s of the close, over all six hospitals. The audit passed. |
 | the pages in Chromium, 390 and 1,200 pixels wide | Nothing was cut off or overlapped. |
+| the offline checker in Chromium | It passed a receipt of the seven members, with its model, against the first trust file, in 1.3 s. |
 | DICOM series, NIfTI masks and WFDB records of 20 patients | Every converted value was the source's, with slices shuffled and half of the masks stored flipped. |
 | their Dice, surface Dice and HD95 | The score gave 0.6805, 0.7272 and 13.532, and MONAI 0.68055, 0.72724 and 13.531. For one patient, `model check` gave 0.8992, 0.9661 and 1.065, and MONAI 0.89926, 0.96617 and 1.063. |
 | a head on MiniLM's embeddings of notes, with noise | It was proved, and scored 0.892 (0.868 to 0.917), against scikit-learn's 0.891. |
-| a PyTorch network of two convolutions on 3,000 PNG files, with noise | Once it was admitted, it was proved exactly in 21 s, and scored 0.991 (0.979 to 1) in its bins, against PyTorch's 0.999 without them. |
+| a PyTorch network of two convolutions on 3,000 PNG files, with noise | After the fix of W622, it was proved exactly in 21 s, and scored 0.991 (0.979 to 1) in its bins, against PyTorch's 0.999 without them. |
 
 ## What was wrong
 

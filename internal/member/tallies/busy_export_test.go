@@ -41,3 +41,12 @@ func (w *Worker) HasVouchedForAReport(number uint64) bool {
 	}
 	return false
 }
+
+// CheckDueInferences verifies one batch of proofs of inference, and reports whether any was due.
+func (w *Worker) CheckDueInferences() bool {
+	batch := w.inference.batchVerifier.take()
+	if len(batch) > 0 {
+		w.inference.batchVerifier.verify(batch)
+	}
+	return len(batch) > 0
+}

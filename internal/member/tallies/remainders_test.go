@@ -82,3 +82,34 @@ func TestASealLeavesOutAFalseReportThatWaitsForItsGroup(t *testing.T) {
 		t.Errorf("the false report gets %v", err)
 	}
 }
+
+// P662: the doubt of the first check outlived a second that the seal had made moot.
+func TestAReportInDoubtIsKeptIfASealNamesItMeanwhile(t *testing.T) {
+	r := stoppedProvingRig(t)
+	r.Go(r.RunRowVerifier, r.Worker.Run)
+	vouch, verdicts, bad := new(wire.Vouch), make(chan error, hospitals), r.falseInItsRemainder(0)
+	go func() { _ = r.deliver(0, bad) }()
+	for seat := range uint32(hospitals) {
+		report := r.proved(seat, true)
+		vouch.Reports = append(vouch.Reports, r.Keep(r.number, seat, report))
+		if seat == 0 {
+			r.Hold(report)
+		} else {
+			go func() { verdicts <- r.deliver(seat, report) }()
+		}
+	}
+	allWait := func() bool { return r.WaitingInferences() == hospitals }
+	r.Await("the first checks", allWait)
+	r.Await("those to be due", r.CheckDueInferences)
+	r.Await("the second checks", allWait)
+	r.Consortium.Accept(r.Vouches([]uint32{1, 2, 3}, vouch)...)
+	r.CatchUp()
+	for range hospitals - 1 {
+		if err := <-verdicts; err != nil {
+			t.Errorf("a sealed report gets %v", err)
+		}
+	}
+	if r.HasVouchedForAReport(r.number) {
+		t.Error("it vouched for a report whose proof of inference it had not checked")
+	}
+}

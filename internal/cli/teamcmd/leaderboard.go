@@ -92,11 +92,11 @@ func writeLeaderboard(w io.Writer, b *board.Board) {
 		columns = slices.Insert(columns, 0, "ranked as", "tied for")
 		fmt.Fprintln(w, "Each is ranked as its figure made worse by what noise is likely to have added, and is tied for the places that noise cannot tell from its own.")
 	}
-	for i, group := range b.Groups {
+	for _, group := range b.Groups {
 		fmt.Fprintf(w, "\nOver %s", coverage(group.Hospitals, group.Records, group.Coverage))
-		if group.Proved != b.Groups[0].Proved {
+		if !group.Proved && b.Groups[0].Proved {
 			fmt.Fprint(w, " (inference not proved, so ranked apart from the proved scores above)")
-		} else if i > 0 {
+		} else if !slices.Equal(group.Hospitals, b.Groups[0].Hospitals) {
 			fmt.Fprint(w, " (other patients, so not comparable with the scores above)")
 		}
 		fmt.Fprintf(w, ":\nRANK\tTEAM\t%s\t95%% INTERVAL\t%s\tSUBMISSION\tTITLE\n", strings.ToUpper(b.RankBy), strings.ToUpper(strings.Join(columns, "\t")))

@@ -130,7 +130,7 @@ func (s *Site) leaderboard(v *visit, c *summary) (*response, error) {
 
 func (l *leaderboard) fill() {
 	scores := l.Cohort.best
-	if l.All || l.Search != "" {
+	if l.All || l.Search != "" || len(scores) == 0 { // only pairs have no best
 		scores = l.Cohort.Scores
 	}
 	scores, l.Pager = paginate(l.request, l.matching(scores))

@@ -56,7 +56,7 @@ func (s *Site) standingsOf(v *ledger.View, c *summary, subgroups bool) (_ *stand
 	b.Height, b.Provisional = v.At().Height, provisional
 	for _, group := range b.Groups {
 		next := cohortOf(group, c.Hospitals)
-		next.Apart = group.Proved != b.Groups[0].Proved
+		next.Apart = !group.Proved && b.Groups[0].Proved
 		b.cohorts = append(b.cohorts, next)
 	}
 	s.boards[key] = b

@@ -19,8 +19,9 @@ import (
 const enoughTeamsPercent = 95
 
 // leader returns a score of the group that goes first. It is nil for a board that has only version 1's scores, which keeps its order, widest first.
+// Pairs have no say in it.
 func leader(spec *wire.ChallengeSpec, scores []*score.Score) *score.Score {
-	if !slices.ContainsFunc(scores, func(s *score.Score) bool { return s.FiguresVersion > 1 }) {
+	if !slices.ContainsFunc(scores, func(s *score.Score) bool { return s.FiguresVersion > 1 && !s.IsPair() }) {
 		return nil
 	}
 	return leadOf(scores, time.Duration(ledger.LastingMs(spec))*time.Millisecond)
@@ -49,10 +50,10 @@ type contender struct {
 // leadOf returns a score of the group that goes first: the widest that has enough teams, unless the board has moved on to another that has.
 func leadOf(scores []*score.Score, lasting time.Duration) *score.Score {
 	var contenders []contender
-	proved := slices.ContainsFunc(scores, func(s *score.Score) bool { return s.InferenceProved })
+	proved := slices.ContainsFunc(scores, func(s *score.Score) bool { return s.InferenceProved && !s.IsPair() })
 	teams, most := map[string]bool{}, 0
 	for _, s := range slices.SortedStableFunc(slices.Values(scores), func(a, b *score.Score) int { return a.Published.Compare(b.Published) }) {
-		if s.InferenceProved != proved {
+		if s.InferenceProved != proved || s.IsPair() {
 			continue
 		}
 		i := slices.IndexFunc(contenders, func(c contender) bool { return isRankedWith(s, c.scores[0]) })

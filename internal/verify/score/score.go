@@ -166,10 +166,13 @@ func (s *Score) addMerit(spec *wire.ChallengeSpec) {
 	}
 }
 
+// IsPair reports whether the score compares two models.
+func (s *Score) IsPair() bool { return s.isPair || s.Comparison != nil }
+
 // Merit returns what a board needs to know of the named figure, and how many standard deviations of noise it takes off.
 func (s *Score) Merit(name string) (_ metrics.Merit, margin float64) {
 	switch {
-	case s.isPair || s.Comparison != nil:
+	case s.IsPair():
 		return metrics.Merit{Standing: metrics.Unclear}, 0
 	case name == s.rankBy:
 		return s.merit, s.margin
@@ -184,7 +187,7 @@ func (s *Score) Merit(name string) (_ metrics.Merit, margin float64) {
 // WhyUnranked says why the named figure can give the score no rank, or returns "" if it can give one.
 func (s *Score) WhyUnranked(name string) string {
 	switch {
-	case s.isPair || s.Comparison != nil:
+	case s.IsPair():
 		return "it compares two models"
 	case name == s.rankBy:
 		return s.unranked

@@ -1,0 +1,50 @@
+package board
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/verify/score"
+)
+
+// P660: a pair took the ranks of weak models, stood for its team, and put its own group first.
+func TestAPairChangesNothingElseOnABoard(t *testing.T) {
+	spec := &wire.ChallengeSpec{
+		Targets: []*wire.Target{target.Numbered(2, 4)}, RankBy: "accuracy", MinHospitals: 5, Noise: &wire.Noise{Budget: 1e9, Delta: 1e-6, Teams: 3, ScoresPerTeam: 10},
+	}
+	panel, width := &wire.Panel{Seats: []*wire.Seat{{Hospital: "h0", Records: 20_000}}}, ledger.SizeNoise(spec, 1).Width
+	scoreOf := func(team string, version uint32, bins *wire.Bins, right uint64, isProved bool) *score.Score {
+		row := &wire.Row{Team: team, Figures: version, Cohort: []uint32{0}, Bins: bins, NoiseWidth: uint32(width)}
+		for _, count := range []uint64{right, 0, 0, 10_000 - right, 10_000 - right, 0, 0, right} {
+			row.Counts = append(row.Counts, width.Mean()+count)
+		}
+		s := lt.Must(score.Of(spec, panel, row))
+		s.InferenceProved = isProved
+		return s
+	}
+	top := func(b *Board) (words string) {
+		for _, s := range b.Groups[0].Scores {
+			if s.Rank > 0 || s.IsTeamsBest {
+				words += fmt.Sprintf("%s %d %d; ", s.Team, s.Rank, s.TeamRank)
+			}
+		}
+		return words
+	}
+	bins := binning.Between(0.25, 0.5, 0.75)
+	for _, version := range []uint32{1, 2} {
+		for _, isProved := range []bool{true, false} {
+			models := []*score.Score{scoreOf("ada", version, bins, 9000, isProved), scoreOf("bob", version, bins, 2000, isProved)}
+			pairs, want := []*score.Score{scoreOf("cat", 2, binning.OfPair(4), 9500, true)}, top(New(spec, models, false))
+			for _, b := range []*Board{New(spec, append(models, pairs...), false), New(spec, models, false).With(spec, pairs), New(spec, pairs, false).With(spec, models)} {
+				if got := top(b); got != want || want != "ada 1 1; bob 2 2; " {
+					t.Errorf("version %d, proved %v: the board begins %q, and without the pair %q", version, isProved, got, want)
+				}
+			}
+		}
+	}
+}

@@ -69,13 +69,19 @@ func convTranspose(n *node) (value, error) {
 	if kernel := n.ints("kernel_shape"); kernel != nil && !slices.Equal(kernel, weights[2:]) {
 		return value{}, fmt.Errorf("its kernel_shape does not fit weights of shape %v", weights)
 	}
-	sides, err := readWindow(n, weights[2:], minOpset).spread(in[2:], n.ints("output_padding"), n.ints("output_shape"))
+	w := readWindow(n, weights[2:], minOpset)
+	sides, err := w.spread(in[2:], n.ints("output_padding"), n.ints("output_shape"))
 	if err != nil {
 		return value{}, err
 	}
 	// The runtime multiplies into a column for each weight and place, and then adds each to the result by itself.
 	columns := product(weights[1:].elements(), in[2:].elements())
-	n.work = product(in[0], groups, product(columns, product(in[1]/groups, perMultiply)+perScattered*int64(len(sides)))+perMatrix)
+	each := perScattered * int64(len(sides))
+	// Except on an image, windows that may overlap take it 6 to 16 times as long if a value is not finite.
+	if len(sides) != 2 && (!slices.Equal(w.kernel, w.strides) || slices.Max(w.dilations) > 1) {
+		each, n.rate = 2*each, &rate{narrow: simple.narrow, uneven: true}
+	}
+	n.work = product(in[0], groups, product(columns, product(in[1]/groups, perMultiply)+each)+perMatrix)
 	n.scratchBytes = product(4, columns)
 	return value{elem: f32, shape: slices.Concat(out, sides)}, nil
 }

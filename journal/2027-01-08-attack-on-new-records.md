@@ -7,12 +7,12 @@ It was made without the authors, on four cores at a load of 30 to 440, in proces
 | tried | how | found |
 | --- | --- | --- |
 | memory that goes by a stay's length | A real child, on two sets that differ in one length | One exact bit, by the runtime's order of nodes ([P580](bugs/P580-a-stays-length-exhausts-memory.md)), and after that fix by the heap's gaps ([P583](bugs/P583-a-stays-length-fragments-the-heap.md)) |
-| time that goes by a length | The same, with a graph that is slow to follow | 304 ms against 82 for 40 patients (P581) |
+| time that goes by a length | The same, with a graph that is slow to follow | 304 ms against 82 for 40 patients ([P581](bugs/P581-a-stays-length-slows-the-gauge.md)) |
 | state between calls | 17,122 random graphs of 43 operators, each on one record after five kinds of other, compared bit for bit | Three sums that went by their input's address ([P582](bugs/P582-a-buffers-address.md)) |
 | time that goes by shapes and values | 65 operators, on up to 100 shapes each, with seven kinds of value | A cubic Resize at 30 times its cost, and recurrent layers and softmax at about 10. Sign, LogSoftmax and integer sums were 3 times as slow on NaN, and a transposed convolution 16 ([P584](bugs/P584-nan-slows-a-transposed-convolution.md)) |
 | one patient's share of a mask's totals | Six hospitals with exact counts, and images of varying sides. Four models met one marked patient, or none: one found her, one gave infinity and an unknown label, one asked for 4 GB, and one was P580's in small | Nothing. Dice and surface Dice moved by at most 1/600, HD95 by at most its cap over 600, and every hospital reported |
 | withdrawal | The same with noise. A model marked ten patients, who then withdrew | Nothing. Sensitivity went from 0.025 to 0, and Dice from 0.993 to 1 |
-| the judge's time | Speckled masks of 12 shapes, up to 4,096² and 256³ | At most 1.06 of what it is padded to |
+| the judge's time | Speckled masks of 14 shapes, up to 4,096² and 256³ | At most 1.06 of what it is padded to |
 
 The lesson of the first rows: with fixed sides, a mistake in the model of time or memory is the same on every record, and harmless. Once sides vary, each such mistake is a channel.
 

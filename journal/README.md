@@ -182,3 +182,4 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [workers](2027-01-08-workers.md) | provers in child processes, workers on other machines, what replaced ending runs for their memory, and what it all costs |
 | [bundles-and-masks](2027-01-08-bundles-and-masks.md) | a patient as named inputs, totals beside a table, and what hiding the time of a distance transform costs |
 | [a-newcomers-trial](2027-01-08-a-newcomers-trial.md) | the manual tried as a new user would: 34 commands to an open challenge, and the four faults that it met |
+| [attack-on-new-records](2027-01-08-attack-on-new-records.md) | an independent attack on bundles, masks, withdrawal, products, filters and studies: five leaks, and what held |

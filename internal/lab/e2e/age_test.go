@@ -33,6 +33,8 @@ const (
 	agedHospitals = 40
 	// agedBlobs is how many of the newest scores have blobs: those that a member fetches before it votes.
 	agedBlobs = 5000
+	// scoresInAChallenge keeps each within its 10,000 teams, since all scores are on one day's quota.
+	scoresInAChallenge = 9000 * ledger.DailyQuota
 )
 
 // The ledger is made by the real rules, so its state has the real size, and four real members take it over.
@@ -104,6 +106,9 @@ func (c *cluster) age(scores int) {
 	l, dir := lt.NewWith(c.Trust, keys), c.Members[0].Data()
 	l.Launch(l.Spec("sepsis"), slices.Repeat([]uint64{10}, agedHospitals), "ada")
 	l.Score("ada", "sepsis", "1")
+	for number := 2 + scoresInAChallenge; number <= scores; number += scoresInAChallenge {
+		l.Launch(l.Spec(agedChallenge(number)), slices.Repeat([]uint64{10}, agedHospitals), "ada")
+	}
 
 	ok(c.t, version.MarkFolder(dir, version.MemberData))
 	db := lt.Must(recovery.OpenLedger(dir))
@@ -140,6 +145,14 @@ func (c *cluster) age(scores int) {
 	}
 }
 
+// agedChallenge returns the challenge of a tally after the first.
+func agedChallenge(number int) string {
+	if later := (number - 2) / scoresInAChallenge; later > 0 {
+		return fmt.Sprint("study-", later)
+	}
+	return "sepsis"
+}
+
 // pretendScores is [lt.Consortium.Pretend] for many tallies in three blocks. Each model's bytes are its tally's number.
 func pretendScores(l *lt.Consortium, first, count int) {
 	accept := func(entries ...[]byte) { // a millisecond apart, so that the ledger's time stays behind the clock
@@ -153,9 +166,9 @@ func pretendScores(l *lt.Consortium, first, count int) {
 	for number := first; number < first+count; number++ {
 		team := fmt.Sprint("team", (number-2)/ledger.DailyQuota)
 		if (number-2)%ledger.DailyQuota == 0 {
-			invitations = append(invitations, l.Invite("sepsis", team))
+			invitations = append(invitations, l.Invite(agedChallenge(number), team))
 		}
-		offers.Offers = append(offers.Offers, &wire.OfferRef{Submission: l.Submission(team, "sepsis", fmt.Sprint(number), ledger.Day(l.At.TimeMs))})
+		offers.Offers = append(offers.Offers, &wire.OfferRef{Submission: l.Submission(team, agedChallenge(number), fmt.Sprint(number), ledger.Day(l.At.TimeMs))})
 		for seat := range uint32(agedHospitals) {
 			reports.Reports = append(reports.Reports, lt.MadeUp(uint64(number), seat, ""))
 		}

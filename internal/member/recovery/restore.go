@@ -44,7 +44,7 @@ const (
 )
 
 const (
-	// partTimeout is how long a peer has for a page of blocks, and at first for a whole snapshot.
+	// partTimeout is how long a peer has for a page of blocks, and at first how far it may fall behind with a snapshot.
 	partTimeout = 10 * time.Second
 	// restorePatience is how long a member goes on asking for a snapshot. Its peers may be starting too.
 	restorePatience = 30 * time.Second
@@ -105,7 +105,7 @@ func adoptRestored(dir string) error {
 type restoration struct {
 	*Recovery
 	generation checkpoint.Generation // this member's, or a newer one that it can follow
-	// A liar could send a part now and then for hours. So each source has a time for the whole,
+	// A liar could send a part now and then for hours. So each source has a time by which it may fall behind (see [earning]),
 	// which doubles once an honest one may have needed more.
 	allowed time.Duration
 	slow    int // sources that have run out of time since then
@@ -224,7 +224,7 @@ func (s *restoration) from(ctx context.Context, source mesh.Source, kind snapsho
 		return err
 	}
 	stall.Reset(s.allowed)
-	err = s.fill(db, at, checked, next)
+	err = s.fill(db, at, checked, earning(stall, s.allowed, next))
 	if !stall.Stop() {
 		s.slow++
 	}
@@ -232,6 +232,20 @@ func (s *restoration) from(ctx context.Context, source mesh.Source, kind snapsho
 		err = replica.KeepCertificate(db, &wire.Certificate{Checkpoint: at, Endorsements: first.Endorsements})
 	}
 	return errors.Join(err, db.Close())
+}
+
+// earning returns a next that puts the stall off by a hundredth of the allowed time for each part, but never to more than all of it from now.
+// A part is asked for only once the last was full and true. So a source that keeps to 10 MiB a second at first is never cut off, however large the state.
+func earning[T any](stall *time.Timer, allowed time.Duration, next func() (T, error)) func() (T, error) {
+	due := time.Now().Add(allowed)
+	return func() (T, error) {
+		left := min(time.Until(due)+allowed/100, allowed)
+		if stall.Stop() {
+			due = time.Now().Add(left)
+			stall.Reset(left)
+		}
+		return next()
+	}
 }
 
 // check returns what consensus needs to start at a snapshot's checkpoint, if that is true.

@@ -1,0 +1,39 @@
+package recovery
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/host/wait"
+)
+
+func TestOnlyASourceThatFallsBehindIsCutOff(t *testing.T) {
+	const parts = 4000 // a year's state
+	for name, c := range map[string]struct {
+		pause func(part int) time.Duration
+		ends  time.Duration
+		whole bool
+	}{
+		"steady":          {func(int) time.Duration { return 10 * time.Millisecond }, 40 * time.Second, true},
+		"dripping":        {func(int) time.Duration { return time.Second }, 12 * time.Second, false},
+		"quick, then not": {func(part int) time.Duration { return time.Duration(part/(parts-1)) * time.Hour }, partTimeout, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			stall, began, sent := time.AfterFunc(partTimeout, cancel), time.Now(), 0
+			defer stall.Stop()
+			next := earning(stall, partTimeout, func() (bool, error) { return wait.For(ctx, c.pause(sent)), nil })
+			for ; sent < parts; sent++ {
+				if came, _ := next(); !came {
+					break
+				}
+			}
+			if took := time.Since(began); (sent == parts) != c.whole || took > c.ends {
+				t.Errorf("%s: %d parts came in %v", name, sent, took)
+			}
+		})
+	}
+}

@@ -237,7 +237,7 @@ func TestFourMachinesScoreOverThreeTimesAsMuchAsOne(t *testing.T) {
 	t.Run("images", func(t *testing.T) {
 		k := newTask("pictures", 5).enlarge(300)
 		plan := k.inFolders([]uint32{3, side, side}, writePictures(k))
-		compareMachines(t, setup{challenges: []local.Challenge{plan}}, k.file.Name, 3, func(i int) []byte { return resNet18(uint64(i)) })
+		compareMachines(t, setup{hospitals: 5, challenges: []local.Challenge{plan}}, k.file.Name, 3, func(i int) []byte { return resNet18(uint64(i)) })
 	})
 }
 

@@ -25,6 +25,7 @@ func TestAPairIsComparedInEachSubgroupAndNeverGoesToTheFinal(t *testing.T) {
 		key, number := identity.KeyPath(filepath.Join(c.Dir, "teams"), team.Name), alone.tally+1+uint64(i)
 		c.expect("b: 0 and over", "submit", first, "--against", second, "--challenge", "sepsis", "--key", key, "--force", "--wait")
 		c.expect("cannot go to the final", "final", "choose", fmt.Sprint(number), "--key", key)
+		c.expect("say nothing of risk", "submit", first, "--refit", fmt.Sprint(number), "--challenge", "sepsis", "--key", key, "--force")
 		status, err := c.Client.TallyStatus(c.ctx, number)
 		ok(t, err)
 		for g, own := range c.score(alone).Score.Subgroups {

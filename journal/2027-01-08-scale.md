@@ -50,6 +50,6 @@ A run that was starved of cores showed what grows with the wait itself. A hospit
 Heartbeats were 6% of a member or more, and commitments were asked for four times each. Those two stay. That run broke promise 7, by sealing nothing for two minutes.
 
 ## An old ledger
-The benchmark could not pass 200,000 scores, since its one challenge was full. At 500,000 a lost disk took 108 and 101 s, of which 60 were [a bug](bugs/W460-a-large-snapshot-is-begun-five-times.md).
+The benchmark could not pass 200,000 scores, since its one challenge was full. At 500,000 a lost disk took 108 and 101 s, of which 60 were [a bug](bugs/W469-a-large-snapshot-is-begun-five-times.md).
 After the fix there was time only for 250,000. The snapshot that was kept at 500,000 took 23 to 30 s and the blobs 17, so about 45 s is to be expected.
 The soak's samples each forced a collection, so that member held 1.1 GiB, and another 1.8, nearly all of it garbage within their bound.

@@ -1,4 +1,4 @@
-# W460: a large snapshot was begun five times
+# W469: a large snapshot was begun five times
 
 **Status:** fixed.
 

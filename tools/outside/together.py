@@ -40,12 +40,14 @@ def draw(c, clients, rng, sizes):
                 sleep(max(0, closes + 2 - time.time()))
                 beside.append(clients.in_background(race_shortlists, c, clients, random.Random(rng.random()), "closing", 3))
             with c.fault(*rng.choice([("lying", ["h6"], rng.choice(HOSPITAL_LIES)), (rng.choice(BRIEF_FAULTS), c.hospitals[-1:])])):
+                proved = clients.in_background(clients.submit, "t0", "exact", clients.new_model("exact", "network"), deadline=("7", 120))  # so that a liar has a report to make
                 if size > len(c.members):
                     with c.fault("lying", ["m1"], rng.choice([*LIES, "discard"])):
                         grow(c, clients, rng, size)
                     c.await_wholeness(["m1"])
                 else:
                     shrink(c, clients, rng, size, keep=["m1"])
+                proved.join(120)
             each(lambda thread: thread.join(), beside)
             unlucky = [rng.choice([m for m in c.members if m != "m1"])]
             c.back_up(unlucky)

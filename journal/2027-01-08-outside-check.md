@@ -557,3 +557,88 @@ The last six rows try the [restored edits](2027-01-08-replaced-tests.md#the-outs
 | 8679b163 | 59179 | gone-for-good | 32, 33 | held |
 | 8679b163 | 59179 | dropouts | 65, 109 | held |
 | 8679b163 | 59179 | drawn-disasters | 114, 102 | held |
+
+## Changes of size, workers, withdrawals, codes and shortlists
+
+Sixteen scenarios were written for those from the guides, by a tester who wrote none of their code, and an audit that is killed and goes on runs beside five of them. The load was between 40 and 270.
+
+| what is promised | how it is seen from outside |
+| --- | --- |
+| 480 to 482: changes of size | Each quorum, outage and stall is judged by the rosters that may have been in office then. Every receipt is verified again at the end, against the first trust file and a current one. |
+| 441, 442: workers | A worker's fault excuses nothing, so scores must stay exact, prompt and over every hospital. |
+| 520, 521: withdrawals | A hundred patients who are alike withdraw together, and the noise can add at most 40 to their count. So each score shows for certain whether it has them. |
+| 460, 461, 523: shortlists, audits and codes | Two lists race, audits are killed, and members are added between two approvals of a request. |
+| 421: one record a call | Nine steps that would mix a batch come before a real model, whose counts are worked out record by record. |
+
+| finding | seen in | outcome |
+| --- | --- | --- |
+| **Eighteen scores counted patients whose withdrawal had succeeded.** | *patients-in-fragments* | [P600](bugs/P600-a-withdrawal-before-the-node-knows.md), fixed by the tester. |
+| A thief's use of a code was refused, but stayed with the two members of four that lacked the rightful request: one had been away, and one had lost its disk. The rightful hospital's next `ask` was then refused, and told to get a new code. | *joining-by-code* | Kept. Nobody is admitted, and the protocol has that rule for each member. Promise 523 said more, and now says that. The scenario's thief comes while only one member lacks it. |
+| During a disaster after changes of size, `doctor member` counts the founders in its checks of reach: "0 of 12, and it takes 9", among ten. Its check on recovery is right. | *drawn-changes-from-12* | Not fixed. No member gives a proved answer then, from which it would learn the roster. |
+| The fix of S540 held. Over twelve ways of claiming under a stream of submissions, a missed deadline added nothing to the wait. | `ledger.AMissedDeadlineAddsNothingToWhatClaimsCost`, and its seed | |
+
+These breaches were the check's own.
+
+- *hostile-models* still expected [nine models](2027-01-08-replaced-tests.md#changes-of-size-provers-in-child-processes-and-one-record-a-call) to be refused.
+- 482: a least threshold is shown only if it is below the present one. 480: a removal from five is allowed.
+- 3: blocks that were read early were compared with those at the end. 344: the doctor had wrapped its cure over two lines.
+- 19: a member was asked to be whole while it discarded blobs. It must now be whole once it stops.
+- 28: a hospital that lied for 8 s was asked for no report, and was then missed on the record. It now has one to make.
+
+| commit | seed | scenario | counts | result |
+| --- | --- | --- | --- | --- |
+| a6e54049 | 7001 | sick-sandboxes | 90, 90 | held |
+| a6e54049 | 7001 | hostile-models |  | **broken:** RUN |
+| a6e54049 | 7001 | self-test | 40, 65 | held |
+| a6e54049 | 7001 | sick-hospitals | 91, 92 | held |
+| a6e54049 | 7001 | joining-by-code |  | **broken:** RUN |
+| a6e54049 | 7001 | withdrawals-and-two-losses | 10, 10 | held |
+| a6e54049 | 7001 | removal-with-stayers-down | 18, 18 | held |
+| a6e54049 | 7001 | four-seven-twelve-and-back | 13, 13 | **broken:** 482 |
+| a6e54049 | 7001 | patients-withdraw | 47, 47 | held |
+| a6e54049 | 7001 | shortlist | 36, 41 | held |
+| a6e54049 | 7001 | sick-workers | 122, 122 | held |
+| a6e54049 | 7001 | growth-and-disasters | 61, 61 | held |
+| a6e54049 | 7001 | hostile-models | 61, 61 | held |
+| a6e54049 | 7001 | restores-across-changes | 21, 30 | held |
+| a6e54049 | 7001 | upgrade-and-growth | 51, 57 | held |
+| a6e54049 | 7001 | workers-and-sick-nodes | 102, 106 | held |
+| a6e54049 | 7001 | drawn-changes | 82, 102 | **broken:** 19 |
+| a6e54049 | 7001 | four-seven-twelve-and-back | 49, 49 | **broken:** 480 |
+| a6e54049 | 7001 | joining-by-code | 21, 25 | **broken:** 3 |
+| a6e54049 | 7001 | drawn-changes-from-12 | 76, 81 | **broken:** 344 |
+| 55aae86c | 7001 | patients-in-a-backlog | 48, 48 | held |
+| 55aae86c | 7001 | patients-in-fragments | 48, 48 | **broken:** 4 520 82 |
+| 55aae86c | 7001 | patients-leave-a-final | 6, 10 | held |
+| 55aae86c | 7001 | four-seven-twelve-and-back | 53, 53 | held |
+| 55aae86c | 7001 | joining-by-code | 21, 24 | held |
+| P600, draft | 7001 | patients-in-a-backlog | 48, 48 | held |
+| P600, draft | 7001 | patients-in-fragments | 48, 48 | held |
+| P600, draft | 7001 | patients-withdraw | 53, 53 | held |
+| P600, draft | 7001 | drawn-changes | 69, 74 | held |
+| P600, draft | 7002 | patients-in-a-backlog | 48, 48 | held |
+| P600, draft | 7002 | patients-in-fragments | 48, 48 | held |
+| 1239d427 | 59179 | withdrawn-in-a-blink | 20, 20 | held |
+| 1239d427 | 59179 | training-budgets | 1, 1 | held |
+| 1239d427 | 59179 | large-models | 17, 17 | held |
+| 1239d427 | 59179 | calm | 39, 39 | held |
+| 1239d427 | 59179 | images | 34, 34 | held |
+| 1239d427 | 59179 | forged-proofs | 21, 35 | held |
+| 1239d427 | 59179 | lying-hospitals | 33, 64 | held |
+| 1239d427 | 59179 | team-on-dsl | 10, 10 | held |
+| 1239d427 | 59179 | busy-downlink | 16, 16 | held |
+| 1239d427 | 59179 | prying | 7, 9 | held |
+| 1239d427 | 59179 | lost-fragments | 32, 32 | held |
+| 1239d427 | 59179 | missed-deadlines | 11, 13 | held |
+| 1239d427 | 59179 | several-targets | 26, 38 | held |
+| 1239d427 | 59179 | enrolment | 7, 10 | held |
+| 1239d427 | 59179 | own-results | 9, 12 | held |
+| 1239d427 | 59179 | low-threshold | 4, 8 | held |
+| 1239d427 | 59179 | motions | 22, 21 | held |
+| 1239d427 | 59179 | false-deals | 19, 19 | held |
+| 1239d427 | 59179 | newcomer-never-comes | 14, 14 | held |
+| 1239d427 | 59179 | upgrade-drawn-together | 55, 77 | held |
+| 1239d427 | 59179 | drawn-together-of-12 | 36, 67 | held |
+| 1239d427 | 59179 | drawn-changes-from-12 | 64, 72 | held |
+| 1239d427 | 59179 | lying-member | 42, 42 | held |
+| 1239d427 | 59179 | a-day-behind | 4, 4 | held |

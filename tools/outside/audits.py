@@ -32,7 +32,7 @@ def auditing(c, clients):
     audit(clients, must_work="461", last=True)
 
 
-@promise("461", "An audit that goes on from an earlier one passes what a new one would, and refuses a ledger that does not go on from that.")
+@promise("461", "An audit goes on from where an earlier one ended, though others were killed in between, and passes an honest history.")
 def audits_go_on(h):
     reached = 0
     for c in (c for c in h.calls if c["command"] == "audit that goes on" and "answer" in c):

@@ -61,3 +61,12 @@ With a prover stopped every 3 s among 12 hospitals, all 60 scores covered every 
 ## Tests that changed
 The tests of holds and of runs in parts went with that code. `e2e.TestTheHeaviestModelsOfEveryKindAtOnceLeaveAHospitalWithinItsMemory` now allows one large run on top of 1 GiB.
 `e2e.TestABacklogOfSmallFilesFitsAHospitalsMemory` counts the node's children too.
+
+## A new prover for each large circuit
+
+Timing `desk-default.json` against version 1 showed no gain in hospitals' CPU where a seed drew several forests of 500 trees. Those count as large, so each got a new process, which made its tables again.
+No timing of the change itself had had such a model. The prover of the last large circuit is now kept for ten minutes, without its garbage.
+
+| three such forests on 20 hospitals and 200,000 records; single runs with IFMA, at a load of about 80 | `821eeec` | before provers were processes | a new prover each time | with a spare one |
+| --- | --- | --- | --- | --- |
+| hospitals' CPU in all, s | 111 | 83, 87 | 158, 165 | 85 |

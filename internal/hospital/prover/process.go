@@ -50,6 +50,7 @@ const (
 
 // A Process is the parent's hold on a prover. It is safe for concurrent use.
 type Process struct {
+	options Options
 	// life ends with the process, and has the reason.
 	life   context.Context
 	end    context.CancelCauseFunc
@@ -74,7 +75,7 @@ func Start(o Options) (*Process, error) {
 	}
 	defer null.Close()
 
-	p := &Process{exited: make(chan struct{}), control: ours, sets: map[weak.Pointer[recordset.Set]]bool{}}
+	p := &Process{options: o, exited: make(chan struct{}), control: ours, sets: map[weak.Pointer[recordset.Set]]bool{}}
 	p.life, p.end = context.WithCancelCause(context.Background())
 	started := make(chan error)
 	go func() {

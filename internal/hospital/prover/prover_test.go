@@ -147,3 +147,35 @@ func TestOnlyAProverThatRestsOrSpinsHasHung(t *testing.T) {
 		}
 	}
 }
+
+func TestASpareProverServesOnlyOneTaskAtATimeAndOnlyWhileItIsFit(t *testing.T) {
+	var spare Spare
+	s, o := newScene(t, 8, 1), newShared(t, MostBytes).Options
+	first := lt.Must(spare.Take(o))
+	for range 2 {
+		lt.Must(s.admit(t, first, false)).Close()
+		spare.Keep(first)
+		if lt.Must(spare.Take(o)) != first {
+			t.Fatal("the next task gets a new prover")
+		}
+	}
+	second := lt.Must(spare.Take(o))
+	spare.Keep(first)
+	spare.Keep(second)
+	if second == first || first.life.Err() == nil {
+		t.Fatal("two tasks have shared a prover, or two are kept")
+	}
+	second.Close()
+	third := lt.Must(spare.Take(o))
+	spare.Keep(third)
+	o.MostBytes *= 2
+	fourth := lt.Must(spare.Take(o))
+	if third == second || fourth == third || third.life.Err() == nil {
+		t.Fatal("a prover was taken that had ended, or had other limits")
+	}
+	spare.Close()
+	spare.Keep(fourth)
+	if fourth.life.Err() == nil {
+		t.Error("a prover outlives its worker")
+	}
+}

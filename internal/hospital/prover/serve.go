@@ -78,9 +78,20 @@ func (s *server) listen() {
 			files = append(files, file)
 			continue
 		}
-		go (&conversation{server: s, conn: ww.NewConn(file), files: files}).serve()
+		go s.converse(ww.NewConn(file), files)
 		files = nil
 		idle.Reset(idleAfter)
+	}
+}
+
+// converse gives back what a large circuit took, since its parent may keep this prover for the next.
+func (s *server) converse(conn *ww.Conn, files []*os.File) {
+	c := &conversation{server: s, conn: conn, files: files}
+	c.serve()
+	if c.isLarge {
+		c.model, c.results = nil, nil
+		runtime.GC() // pools last for one collection
+		debug.FreeOSMemory()
 	}
 }
 
@@ -93,6 +104,7 @@ type conversation struct {
 
 	set     *recordset.Set
 	model   *proving.Model
+	isLarge bool
 	form    ledger.Form // which the results point to
 	results *proving.Results
 }
@@ -190,6 +202,7 @@ func (c *conversation) admit(a *ww.Admit, file []byte) (err error) {
 	if c.set == nil || c.set.Integers == nil {
 		return errors.New("no model can be proved on these records")
 	}
+	c.isLarge = !a.OnlySmall
 	modelOf := proving.ModelOf
 	if a.OnlySmall {
 		modelOf = proving.SmallModelOf

@@ -26,7 +26,7 @@ func (t *task) compile(ctx context.Context, spec *wire.ChallengeSpec, file []byt
 	switch {
 	case process != nil:
 	case t.largeCircuit || t.losses >= mostSharedLosses:
-		t.ownProver, err = prover.Start(t.worker.ownProverFor(t.set))
+		t.ownProver, err = t.worker.spare.Take(t.worker.ownProverFor(t.set))
 		process = t.ownProver
 	default:
 		process, err = t.worker.prover.Get()
@@ -123,7 +123,7 @@ func (t *task) proveFor(ctx context.Context, form *ledger.Form) (_ *Report, err 
 		return nil, err
 	}
 	report.Inference, err = t.runStages(ctx, work)
-	report.Coin = tossed
+	report.Coin, t.hasProved = tossed, err == nil
 	return report, err
 }
 

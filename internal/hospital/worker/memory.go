@@ -5,6 +5,7 @@ import (
 	"runtime/debug"
 
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	"github.com/tallyboard/tallyboard/internal/hospital/prover"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
 )
@@ -55,14 +56,18 @@ func (t *task) leaveRoom() {
 	}
 	if own, memory := t.ownProver, t.memory; own != nil {
 		t.memory = nil
+		finish := (*prover.Process).Close
+		if t.hasProved && t.proof.Bytes <= largeCircuitBytes { // a wider circuit leaves larger tables
+			finish = t.worker.spare.Keep
+		}
 		go func() { // the report need not wait for the prover's end
-			own.Close()
+			finish(own)
 			if memory != nil {
 				memory.Release()
 			}
 		}()
 	}
-	t.proof, t.ownProver = nil, nil
+	t.proof, t.ownProver, t.hasProved = nil, nil, false
 	t.returnGarbage()
 	t.releaseMemory()
 	t.room.Release()

@@ -38,6 +38,7 @@ type task struct {
 	memory       *schedule.Permit // the same, if its model is heavy
 	proof        *prover.Proof    // of the attempt under way, once its integer model is compiled
 	ownProver    *prover.Process  // the same, if it does not share one
+	hasProved    bool             // the same
 	losses       int              // how many attempts have lost their prover
 	lastNeed     int              // the bytes that it last reserved
 }

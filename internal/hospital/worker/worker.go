@@ -34,6 +34,7 @@ type Worker struct {
 	hooks       Hooks
 	pool        *sandbox.Pool
 	prover      *prover.Shared
+	spare       prover.Spare
 	slowness    float64 // of this machine, against the costs of models
 	proverSpeed proverSpeed
 	scheduler   *schedule.Scheduler
@@ -73,10 +74,11 @@ func (w *Worker) Slowness() float64 { return w.slowness }
 // Cores returns how many cores it runs models on.
 func (w *Worker) Cores() int { return w.scheduler.Cores.Capacity }
 
-// Close ends the sandboxes and the shared prover.
+// Close ends the sandboxes and the provers that no task has to itself.
 func (w *Worker) Close() {
 	w.pool.Close()
 	w.prover.Close()
+	w.spare.Close()
 }
 
 // NewProver returns the shared prover that the settings ask for.

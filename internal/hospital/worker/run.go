@@ -51,9 +51,9 @@ const (
 	overrunGrowth    = 8
 )
 
-// A budget is what a model's run on a set of records may take. It follows from public facts and from the
+// A timeBound is what a model's run on a set of records may take. It follows from public facts and from the
 // speed of the machine, and never from what the records hold.
-type budget struct {
+type timeBound struct {
 	sandbox.Plan
 	records  int
 	slowness float64 // of this machine
@@ -61,32 +61,32 @@ type budget struct {
 	judging time.Duration
 }
 
-func (b budget) scaled(d time.Duration) time.Duration { return time.Duration(float64(d) * b.slowness) }
+func (b timeBound) scaled(d time.Duration) time.Duration { return time.Duration(float64(d) * b.slowness) }
 
-func (b budget) perRecord() time.Duration {
+func (b timeBound) perRecord() time.Duration {
 	return time.Duration(float64(b.Cost)*costMargin) + perPrediction
 }
 
 // work bounds the run on one core.
-func (b budget) work() time.Duration { return b.scaled(b.perRecord() * time.Duration(b.onOneOf(1))) }
+func (b timeBound) work() time.Duration { return b.scaled(b.perRecord() * time.Duration(b.onOneOf(1))) }
 
 // onOneOf returns how many records the busiest of so many cores runs. They take whole batches, and the last is filled up.
-func (b budget) onOneOf(cores int) int {
+func (b timeBound) onOneOf(cores int) int {
 	return schedule.CeilDiv(b.records, b.Batch*min(cores, b.MostCores)) * b.Batch
 }
 
 // slot bounds the run on so many cores, and its counting on one.
-func (b budget) slot(cores int) time.Duration {
+func (b timeBound) slot(cores int) time.Duration {
 	return b.scaled((b.perRecord()+b.judging)*time.Duration(b.onOneOf(cores))) + b.counting()
 }
 
 // counting bounds all of a run but the model's own work.
-func (b budget) counting() time.Duration {
+func (b timeBound) counting() time.Duration {
 	return b.scaled(perRun + perCount*time.Duration(b.records*len(b.Model.Outputs.Tables())))
 }
 
 // limits returns the processor time after which loading and predicting have overrun, if they have so often before.
-func (b budget) limits(overruns int) (load, predict time.Duration) {
+func (b timeBound) limits(overruns int) (load, predict time.Duration) {
 	load = b.scaled(overrunAllowance + 2*time.Duration(b.Model.Loading) + perByte*time.Duration(len(b.Model.Runnable())))
 	predict = b.scaled(overrunAllowance) + 2*b.work()
 	for ; overruns > 0 && max(load, predict) < 24*time.Hour; overruns-- {
@@ -131,7 +131,7 @@ func (t *task) count(ctx context.Context, m recordset.Subject) (counts []uint64,
 	if change := t.worker.hooks.Cost; change != nil {
 		change(m.Sandboxed)
 	}
-	b := budget{Plan: t.worker.pool.Plan(m.Sandboxed), records: t.set.Records.Len(), slowness: t.worker.slowness}
+	b := timeBound{Plan: t.worker.pool.Plan(m.Sandboxed), records: t.set.Records.Len(), slowness: t.worker.slowness}
 	b.judging = t.set.Records.NewJudge().Cost()
 	if t.inRuntime {
 		b.Plan = b.InRuntime()
@@ -254,7 +254,7 @@ func (t *task) blame(now time.Time) error {
 // the machine, which cannot be told from the model's own. When that passes, the score waits only a tenth as long again.
 func restAfter(failing time.Duration) time.Duration { return max(shortestRest, failing/10) }
 
-func (t *task) countAtOnce(ctx context.Context, m recordset.Subject, b budget) (counts []uint64, err error) {
+func (t *task) countAtOnce(ctx context.Context, m recordset.Subject, b timeBound) (counts []uint64, err error) {
 	permit := t.worker.scheduler.QueueToRun(t.turn, b.work())
 	defer permit.Release()
 	queued := steps.Time("queue")
@@ -283,7 +283,7 @@ func (t *task) countAtOnce(ctx context.Context, m recordset.Subject, b budget) (
 }
 
 // countYielding is for a run in a later tier, which takes all the cores and pauses whenever other work waits for them.
-func (t *task) countYielding(ctx context.Context, m recordset.Subject, b budget) (counts []uint64, err error) {
+func (t *task) countYielding(ctx context.Context, m recordset.Subject, b timeBound) (counts []uint64, err error) {
 	cores := t.worker.scheduler.Cores.Capacity
 	run, err := t.worker.pool.Start(b.Plan, t.set.Features, cores)
 	if err != nil {
@@ -304,7 +304,7 @@ func (t *task) countYielding(ctx context.Context, m recordset.Subject, b budget)
 	return counts, err
 }
 
-func (t *task) load(ctx context.Context, run *sandbox.Run, b budget) error {
+func (t *task) load(ctx context.Context, run *sandbox.Run, b timeBound) error {
 	defer steps.Time("load")()
 	t.coordinator.Reach(Running)
 	limit, _ := b.limits(t.overruns)
@@ -315,7 +315,7 @@ func (t *task) load(ctx context.Context, run *sandbox.Run, b budget) error {
 	return schedule.ErrChangedTier
 }
 
-func (t *task) predict(ctx context.Context, run *sandbox.Run, b budget) (*sandbox.Predictions, error) {
+func (t *task) predict(ctx context.Context, run *sandbox.Run, b timeBound) (*sandbox.Predictions, error) {
 	defer steps.Time("predict")()
 	_, limit := b.limits(t.overruns)
 	if b.Uneven {
@@ -324,7 +324,7 @@ func (t *task) predict(ctx context.Context, run *sandbox.Run, b budget) (*sandbo
 	return run.Predict(ctx, limit)
 }
 
-func (t *task) predictAndCount(ctx context.Context, run *sandbox.Run, m recordset.Subject, b budget) ([]uint64, error) {
+func (t *task) predictAndCount(ctx context.Context, run *sandbox.Run, m recordset.Subject, b timeBound) ([]uint64, error) {
 	judge := t.set.Records.NewJudge()
 	run.Judge(recordset.Padded(judge, b.scaled(b.judging)))
 	predictions, err := t.predict(ctx, run, b)

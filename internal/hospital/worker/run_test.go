@@ -15,7 +15,7 @@ import (
 func TestASlotAllowsForCountingEveryTable(t *testing.T) {
 	const records, classes, cores = 100_000, 31, 32
 	m := &model.Model{Outputs: model.Outputs{Heads: []model.Head{{Classes: classes, AgainstRest: true}}}}
-	b := budget{Plan: sandbox.Plan{Model: m, Cost: m.Outputs.ReadingCost(), Batch: model.MaxBatch, MostCores: cores}, records: records, slowness: 1}
+	b := timeBound{Plan: sandbox.Plan{Model: m, Cost: m.Outputs.ReadingCost(), Batch: model.MaxBatch, MostCores: cores}, records: records, slowness: 1}
 	if counting := perCount * time.Duration(records*(1+classes)); b.slot(cores) < counting {
 		t.Errorf("the slot is %v, and counting alone may take %v", b.slot(cores), counting)
 	}

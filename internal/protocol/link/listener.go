@@ -23,11 +23,11 @@ const (
 	// A visitor's connection is charged for the most that it can hold. Most of that is the parsed headers of
 	// HTTP/1, which it may speak until its handshake has chosen HTTP/2.
 	connBytes, http2ConnBytes = 288 << 10, 160 << 10
-	// visitorsBytes has room for all visitors on HTTP/2, and for a quarter of them in their handshakes. It stays well below the budget, since
+	// visitorsBytes has room for all visitors on HTTP/2, and for a quarter of them in their handshakes. It stays well below the capacity, since
 	// the collector takes an evicted connection for live until its next round, and a flood replaces them all within a few of those.
 	visitorsBytes = maxVisitors * (3*http2ConnBytes + connBytes) / 4
 	// maxKeptByOne is for one member or hospital. It needs a link and a stream, and nothing can evict those: see sparedConnBytes and [fair.MostSpared].
-	// Its further connections are charged to the budget, as a visitor's are.
+	// Its further connections are charged to the capacity, as a visitor's are.
 	maxKeptByOne    = 128
 	sparedConnBytes = 2 * http2ConnBytes
 	// maxStreamHeaders is for the request that opens a stream, which is held for as long as that lasts.

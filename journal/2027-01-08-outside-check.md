@@ -642,3 +642,172 @@ These breaches were the check's own.
 | 1239d427 | 59179 | drawn-changes-from-12 | 64, 72 | held |
 | 1239d427 | 59179 | lying-member | 42, 42 | held |
 | 1239d427 | 59179 | a-day-behind | 4, 4 | held |
+
+## A whole run, with seed 77807
+
+All 140 scenarios ran on 763fca57, fourteen at a time for 28 minutes, at a load between 40 and 100 when it was read. Of those, 138 held, and no score was wrong, lost or leaked. Load explains neither of the other two.
+
+- *lost-first-score* stopped at [S310](bugs/S310-nothing-served-and-retired.md), which is open.
+- *drawn-changes-from-12* had the liar with no report to make, as above. The mended scenario held with the same seed.
+
+`bench faults` broke no promise on that commit, with seed 675749636 (54 scores) and with `--derail` and seed 969939004 (56 scores). Both drew four members.
+A change to provers came afterwards, so the last fourteen rows try that. No scenario has the large circuits that it is for.
+
+| commit | seed | scenario | counts | result |
+| --- | --- | --- | --- | --- |
+| 763fca57 | 77807 | withdrawals-and-two-losses | 10, 10 | held |
+| 763fca57 | 77807 | patients-in-a-backlog | 48, 48 | held |
+| 763fca57 | 77807 | patients-in-fragments | 48, 48 | held |
+| 763fca57 | 77807 | removal-with-stayers-down | 37, 37 | held |
+| 763fca57 | 77807 | restores-across-changes | 37, 50 | held |
+| 763fca57 | 77807 | patients-leave-a-final | 6, 10 | held |
+| 763fca57 | 77807 | four-seven-twelve-and-back | 56, 56 | held |
+| 763fca57 | 77807 | patients-withdraw | 56, 56 | held |
+| 763fca57 | 77807 | upgrade-and-growth | 51, 57 | held |
+| 763fca57 | 77807 | hostile-models | 58, 58 | held |
+| 763fca57 | 77807 | workers-and-sick-nodes | 101, 101 | held |
+| 763fca57 | 77807 | joining-by-code | 21, 27 | held |
+| 763fca57 | 77807 | sick-workers | 122, 122 | held |
+| 763fca57 | 77807 | upgrade | 35, 41 | held |
+| 763fca57 | 77807 | upgrade-on-copies | 36, 48 | held |
+| 763fca57 | 77807 | drawn-changes | 66, 69 | held |
+| 763fca57 | 77807 | shortlist | 36, 41 | held |
+| 763fca57 | 77807 | l220 | 9, 9 | held |
+| 763fca57 | 77807 | lost-first-score |  | **broken:** RUN |
+| 763fca57 | 77807 | growth-and-disasters | 64, 64 | held |
+| 763fca57 | 77807 | lost-score | 8, 2 | held |
+| 763fca57 | 77807 | drawn-together | 40, 56 | held |
+| 763fca57 | 77807 | lost-score-hidden | 8, 2 | held |
+| 763fca57 | 77807 | l220-no-backups | 9, 9 | held |
+| 763fca57 | 77807 | signed-loss | 9, 5 | held |
+| 763fca57 | 77807 | drawn-together-of-12 | 41, 59 | held |
+| 763fca57 | 77807 | drawn-changes-from-12 | 82, 85 | **broken:** 28 |
+| 763fca57 | 77807 | l220-of-12 | 9, 9 | held |
+| 763fca57 | 77807 | l220-no-backups-of-12 | 9, 9 | held |
+| 763fca57 | 77807 | signed-loss-after-a-false-start | 9, 5 | held |
+| 763fca57 | 77807 | lost-score-signed-twice | 8, 2 | held |
+| 763fca57 | 77807 | upgrade-drawn-together | 55, 78 | held |
+| 763fca57 | 77807 | overtaken-recovery | 9, 9 | held |
+| 763fca57 | 77807 | withdrawn-backlog | 20, 20 | held |
+| 763fca57 | 77807 | hot-backups | 41, 41 | held |
+| 763fca57 | 77807 | withdrawn-in-a-blink | 20, 20 | held |
+| 763fca57 | 77807 | enrolment | 14, 19 | held |
+| 763fca57 | 77807 | withdrawn-backlog-of-12 | 20, 20 | held |
+| 763fca57 | 77807 | disaster-after-a-handover | 26, 26 | held |
+| 763fca57 | 77807 | busy-downlink | 16, 16 | held |
+| 763fca57 | 77807 | repeated-disasters-of-7 | 40, 40 | held |
+| 763fca57 | 77807 | lost-fragments | 32, 32 | held |
+| 763fca57 | 77807 | narrow-rebuild | 172, 172 | held |
+| 763fca57 | 77807 | busy-members | 32, 32 | held |
+| 763fca57 | 77807 | repeated-disasters-of-4 | 80, 80 | held |
+| 763fca57 | 77807 | missed-deadlines | 11, 13 | held |
+| 763fca57 | 77807 | crashes-at-new-generations | 22, 22 | held |
+| 763fca57 | 77807 | half-cut-hospital | 19, 29 | held |
+| 763fca57 | 77807 | team-on-dsl | 10, 10 | held |
+| 763fca57 | 77807 | broken-transfers | 15, 15 | held |
+| 763fca57 | 77807 | backlog | 2060, 2060 | held |
+| 763fca57 | 77807 | withdrawals | 15, 25 | held |
+| 763fca57 | 77807 | self-test | 38, 59 | held |
+| 763fca57 | 77807 | aimed-noise | 70, 70 | held |
+| 763fca57 | 77807 | false-deals | 26, 26 | held |
+| 763fca57 | 77807 | gone-for-good | 41, 46 | held |
+| 763fca57 | 77807 | training-through-changes | 12, 13 | held |
+| 763fca57 | 77807 | own-results | 9, 12 | held |
+| 763fca57 | 77807 | drawn-disasters | 100, 88 | held |
+| 763fca57 | 77807 | long-partition | 16, 16 | held |
+| 763fca57 | 77807 | flood | 18, 18 | held |
+| 763fca57 | 77807 | approvals | 18, 18 | held |
+| 763fca57 | 77807 | prying | 13, 20 | held |
+| 763fca57 | 77807 | reformed-forger | 134, 182 | held |
+| 763fca57 | 77807 | a-fork | 9, 9 | held |
+| 763fca57 | 77807 | rotten-ledger | 62, 62 | held |
+| 763fca57 | 77807 | training-budgets | 1, 1 | held |
+| 763fca57 | 77807 | all-at-once | 38, 52 | held |
+| 763fca57 | 77807 | a-day-behind | 11, 11 | held |
+| 763fca57 | 77807 | damaged-disks | 40, 40 | held |
+| 763fca57 | 77807 | midnight | 120, 120 | held |
+| 763fca57 | 77807 | slow-at-the-close | 21, 21 | held |
+| 763fca57 | 77807 | training-with-dropouts | 18, 29 | held |
+| 763fca57 | 77807 | stepped-clock | 27, 27 | held |
+| 763fca57 | 77807 | time-and-number | 24, 24 | held |
+| 763fca57 | 77807 | uneven-subgroups | 49, 88 | held |
+| 763fca57 | 77807 | same-records | 54, 74 | held |
+| 763fca57 | 77807 | lies-in-consensus-of-7 | 31, 31 | held |
+| 763fca57 | 77807 | lies-in-consensus | 80, 80 | held |
+| 763fca57 | 77807 | revoked-under-noise | 74, 81 | held |
+| 763fca57 | 77807 | forged-proofs | 45, 73 | held |
+| 763fca57 | 77807 | images | 35, 35 | held |
+| 763fca57 | 77807 | wrong-clocks-of-7 | 49, 57 | held |
+| 763fca57 | 77807 | wrong-clocks-years-on | 84, 92 | held |
+| 763fca57 | 77807 | two-sets-under-one-key | 33, 33 | held |
+| 763fca57 | 77807 | wrong-clocks | 87, 95 | held |
+| 763fca57 | 77807 | revoked-before-a-final | 48, 59 | held |
+| 763fca57 | 77807 | swapped-records | 39, 50 | held |
+| 763fca57 | 77807 | lying-hospitals | 33, 64 | held |
+| 763fca57 | 77807 | several-targets | 29, 43 | held |
+| 763fca57 | 77807 | lying-members-of-7 | 43, 43 | held |
+| 763fca57 | 77807 | lying-member | 44, 44 | held |
+| 763fca57 | 77807 | motions | 31, 30 | held |
+| 763fca57 | 77807 | newcomer-never-comes | 23, 23 | held |
+| 763fca57 | 77807 | lost-disks-in-handovers | 15, 15 | held |
+| 763fca57 | 77807 | low-threshold | 4, 8 | held |
+| 763fca57 | 77807 | new-key | 20, 20 | held |
+| 763fca57 | 77807 | replace-with-one-down | 16, 16 | held |
+| 763fca57 | 77807 | replace-of-4 | 42, 42 | held |
+| 763fca57 | 77807 | replace-of-12 | 24, 24 | held |
+| 763fca57 | 77807 | quota-race | 60, 60 | held |
+| 763fca57 | 77807 | handover-at-the-close | 41, 67 | held |
+| 763fca57 | 77807 | resharing-of-7 | 83, 83 | held |
+| 763fca57 | 77807 | resharing-of-4 | 148, 148 | held |
+| 763fca57 | 77807 | awkward-final | 15, 23 | held |
+| 763fca57 | 77807 | two-handovers | 80, 100 | held |
+| 763fca57 | 77807 | close-in-an-outage | 23, 29 | held |
+| 763fca57 | 77807 | large-models | 25, 25 | held |
+| 763fca57 | 77807 | default-bins | 34, 42 | held |
+| 763fca57 | 77807 | tight-budget | 80, 106 | held |
+| 763fca57 | 77807 | final | 56, 74 | held |
+| 763fca57 | 77807 | burst | 288, 288 | held |
+| 763fca57 | 77807 | latecomers | 37, 80 | held |
+| 763fca57 | 77807 | crashes-in-recovery | 105, 105 | held |
+| 763fca57 | 77807 | power-cuts | 80, 80 | held |
+| 763fca57 | 77807 | dropouts | 60, 95 | held |
+| 763fca57 | 77807 | dying-disks | 134, 134 | held |
+| 763fca57 | 77807 | twins-from-the-start | 105, 105 | held |
+| 763fca57 | 77807 | twins | 122, 122 | held |
+| 763fca57 | 77807 | most-disks-old | 39, 39 | held |
+| 763fca57 | 77807 | twins-that-fall-silent | 176, 176 | held |
+| 763fca57 | 77807 | most-disks-old-of-12 | 69, 69 | held |
+| 763fca57 | 77807 | survivor-hiccups | 77, 77 | held |
+| 763fca57 | 77807 | full-disks | 118, 127 | held |
+| 763fca57 | 77807 | long-absence | 149, 149 | held |
+| 763fca57 | 77807 | most-disks-lost | 45, 45 | held |
+| 763fca57 | 77807 | most-disks-very-old | 77, 77 | held |
+| 763fca57 | 77807 | sick-sandboxes | 89, 89 | held |
+| 763fca57 | 77807 | lost-disks-of-12 | 29, 29 | held |
+| 763fca57 | 77807 | quiet-ledger | 6, 6 | held |
+| 763fca57 | 77807 | lost-disks | 69, 69 | held |
+| 763fca57 | 77807 | any-nine | 9, 9 | held |
+| 763fca57 | 77807 | calm | 39, 39 | held |
+| 763fca57 | 77807 | mayhem-of-4 | 107, 107 | held |
+| 763fca57 | 77807 | sick-hospitals | 91, 92 | held |
+| 763fca57 | 77807 | mayhem-of-7 | 65, 65 | held |
+| 763fca57 | 77807 | churn-of-4 | 107, 107 | held |
+| 763fca57 | 77807 | bad-links | 94, 94 | held |
+| 763fca57 | 77807 | churn-of-12 | 53, 53 | held |
+| 763fca57 | 77807 | outages | 112, 112 | held |
+| 763fca57, with the check of d4d98e8d | 77807 | drawn-changes | 68, 72 | held |
+| 763fca57, with the check of d4d98e8d | 77807 | drawn-changes-from-12 | 84, 89 | held |
+| e900cc5a | 73488 | patients-in-fragments | 48, 48 | held |
+| e900cc5a | 73488 | calm | 39, 39 | held |
+| e900cc5a | 73488 | self-test | 49, 80 | held |
+| e900cc5a | 73488 | hostile-models | 65, 65 | held |
+| e900cc5a | 73488 | patients-withdraw | 56, 56 | held |
+| e900cc5a | 73488 | sick-hospitals | 91, 92 | held |
+| e900cc5a | 73488 | burst | 288, 346 | held |
+| e900cc5a | 73488 | churn-of-4 | 103, 103 | held |
+| e900cc5a | 73488 | workers-and-sick-nodes | 102, 102 | held |
+| e900cc5a | 73488 | forged-proofs | 57, 82 | held |
+| e900cc5a | 73488 | drawn-together | 43, 77 | held |
+| e900cc5a | 73488 | sick-workers | 122, 122 | held |
+| e900cc5a | 73488 | drawn-changes-from-12 | 70, 78 | held |
+| e900cc5a | 73488 | drawn-changes | 75, 91 | held |

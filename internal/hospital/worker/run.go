@@ -61,7 +61,9 @@ type timeBound struct {
 	judging time.Duration
 }
 
-func (b timeBound) scaled(d time.Duration) time.Duration { return time.Duration(float64(d) * b.slowness) }
+func (b timeBound) scaled(d time.Duration) time.Duration {
+	return time.Duration(float64(d) * b.slowness)
+}
 
 func (b timeBound) perRecord() time.Duration {
 	return time.Duration(float64(b.Cost)*costMargin) + perPrediction

@@ -38,3 +38,9 @@ The ratios are against `821eeec`, with IFMA and then without, from [the faster p
 
 So a member needs fewer proofs to check, and not cheaper ones. Within three faults, four members who vouch for a proof of inference include an honest one, and a receipt's reader checks it anyway.
 Each member would then check about half of them, and save some 25 ms. That changes what a vouch means, and was not built.
+
+## Whole consortia
+
+`desk-default.json` ran three times against `821eeec`, in turn, on an idle machine without IFMA. A hospital's CPU for a report went from 0.442, 0.344 and 0.376 s to 0.450, 0.269 and 0.449 at `763452ce`, which is no gain.
+The p99 went from 46.9, 24.9 and 37.5 s to 36.5, 14.9 and 49.9. The two bad seeds drew heavier models, and [each large circuit then had a new prover](2027-01-08-workers.md#a-new-prover-for-each-large-circuit), which doubled its cost.
+That is mended, and the desk was not timed again. `burst-default.json`, which has no such model, gave 0.66, 0.69 and 0.65 of version 1's.

@@ -109,3 +109,21 @@ These are single runs. After the second machines' first run we took the third ch
 **Whole reports on demand won no pair, for seven times the hospitals' bytes, so they were taken back.** The first two changes only remove work, and stay. They were not run alone.
 
 A member could also skip a proof of inference once six others had vouched for it, which would save the slowest 30%. It was not built: six liars could then pass a false proof, and we promise that it takes nine.
+
+## With provers in child processes
+
+The question for the target's machines: do the rush, its faults and 1,000 nodes hold on the code that has workers, changes of size and withdrawals? Every score was right, and no promise was broken.
+
+| workload | commit | seed | machines | p50; p99, s |
+| --- | --- | --- | --- | --- |
+| the rush | `58045c2a` | 71501 | F | 1.23; 3.51 |
+| the rush, with 50 Mbit/s for each hospital on a machine | `58045c2a` | 71501 | H | 1.20; 2.98 |
+| the rush | `e900cc5a` | 71501 | H | 1.21; 2.29 |
+| the rush with faults | `58045c2a` | 71502 | G | 1.33; 6.96, with coverage 0.967 |
+| `wide-default.json` | `e900cc5a` | 71503 | F | 4.26; 17.7, with 187 CPU-s a score |
+
+Of the first run's fifty longest waits, 49 came between 877 and 890 s, for every kind of model. No hospital's machine was half full, and members were at up to 82%, with 8% to 18% more taken by the host on several.
+So the target holds only while members keep about a quarter of their four cores spare. The third run was made to compare with the second on the same machines. It was 0.7 s faster, but the host took
+up to 41% of a member in the second, so we still cannot say what the narrow line costs.
+
+In the run with faults one hospital sent 0.62 MB a score. We did not look which; the benchmark's lying hospitals send whole reports.

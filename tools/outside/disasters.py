@@ -115,12 +115,12 @@ def l220_no_backups_of_12(c, clients, rng):
     survivors_out_of_reach(c, clients, 12, "emptied", "cut_off")
 
 
-def start_with_a_tight_budget(c, clients, members, teams):
+def start_with_a_tight_budget(c, clients, members, teams, study=False):
     c.serves_pages = True
     c.found(members, hospitals=6, teams=teams)
     c.admit("noisy", noise=SHARP_NOISE)
     c.admit("exact")
-    c.admit("tight", noise={"epsilon": 8, "teams": teams, "scores_per_team": 1, "uniform": "true"})
+    c.admit("tight", noise={"epsilon": 8, "teams": teams, "scores_per_team": 1} | ({} if study else {"uniform": "true"}))
     c.open()
     clients.start_reading()
 

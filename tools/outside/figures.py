@@ -5,7 +5,7 @@ import numpy as np
 
 import models
 import targets
-from promises import cohort_columns, predicts, promise
+from promises import cohort_columns, is_pair, predicts, promise
 from selftest import caught_by, exact_score
 
 
@@ -43,7 +43,7 @@ def true_figures(h, score):
 @promise("111", "Exact figures are the step model's, MAE and RMSE are within 2%, and the model without bins lies in each enclosure.")
 def figures_of_the_step_model(h):
     for score in h.scores.values():
-        has_one_table = predicts(h, score) in (["time"], ["stay"]) or (not predicts(h, score) and "bins" in score)
+        has_one_table = predicts(h, score) in (["time"], ["stay"]) or (not predicts(h, score) and "bins" in score and not is_pair(h, score))
         if has_one_table and score["privacy"]["kind"] == "exact" and score.get("figures_version", 1) > 1:
             (due, tolerance, without_bins), shown = true_figures(h, score), score["metrics"]
             for figure, value in due.items():

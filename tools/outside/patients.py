@@ -15,26 +15,32 @@ ROWS = range(100, 10_000, 99)  # a hundred
 FAINT_NOISE = {"epsilon": 30, "teams": 12, "scores_per_team": 12, "withdrawals": len(ROWS)}
 
 
-def admit_with_withdrawals(c, **terms):
-    def make_alike(table, hospital):
-        number = int(hospital[1:])
-        for row in ROWS:
-            table["x"][row], table["y"][row] = [90 - 45 * number, 7, -7, 3, 2, 1], number % 3
+def make_alike(table, hospital, classes=3):
+    number = int(hospital[1:])
+    for row in ROWS:
+        table["x"][row], table["y"][row] = [90 - 45 * number, 7, -7, 3, 2, 1], number % classes
+
+
+def allow_faint_noise(c):
     for hospital in c.hospitals[:5]:
         write(f"{hospital}/hospital.toml", "max_epsilon = 30\nallow_recognisable_records = true\nallow_look_alike_records = true\n" + read(f"{hospital}/hospital.toml"))
+
+
+def admit_with_withdrawals(c, **terms):
+    allow_faint_noise(c)
     c.admit("patients", classes=3, noise=FAINT_NOISE, hospitals=c.hospitals[:5], sites=dict.fromkeys(c.hospitals, (5000, 5000)), edit=make_alike, **terms)
 
 
-def withdraw(c, clients, hospital, panel="test", queued=(), paused=False):
+def withdraw(c, clients, hospital, panel="test", queued=(), paused=False, challenge="patients", rows=ROWS):
     """The command is given again until it succeeds, as the guide says. queued has the tallies whose reports surely have not left.
     A node that is paused cannot confirm it, and has nothing queued."""
-    began, ids = time.time(), [f"patient-{hospital}-patients-{panel}-{row}" for row in ROWS]
+    began, ids = time.time(), [f"patient-{hospital}-{challenge}-{panel}-{row}" for row in rows]
     def is_done():
         error = clients.call("withdraw", "hospital", "withdraw", *ids, folder=hospital, party=hospital, timeout=20).get("error")
         return not error or (paused and error.startswith("the patients are withdrawn"))
     if not until(is_done, 90, step=1):
         raise RuntimeError(f"the patients of {hospital} could not withdraw")
-    c.history.write("withdrew", node=hospital, challenge="patients", final=panel == "final", rows=list(ROWS), began=began, queued=list(queued))
+    c.history.write("withdrew", node=hospital, challenge=challenge, final=panel == "final", rows=list(rows), began=began, queued=list(queued))
 
 
 def score_some(c, clients, rng, count=2, **options):
@@ -147,7 +153,7 @@ def withdrawn_patients(h):
         yield 2 * bound < len(ROWS), f"noise can add {bound} to a count, so the scenario shows nothing"
         yield distance <= bound, f"tally {score['tally']} is {distance} from the clear, without those who withdrew at {[e['node'] for e in left_out(h, score)]}"
     for e in h.of["withdrew"]:
-        yield any(e in withdrawals_in(h, score)[0] for score in scores), f"no score came after the withdrawal at {e['node']}, so the scenario shows nothing"
+        yield any(e in withdrawals_in(h, score)[0] for score in h.scores.values()), f"no score came after the withdrawal at {e['node']}, so the scenario shows nothing"
 
 
 @promise("521", "No hospital leaves out more records than the terms allow, and each score says how many those are.")

@@ -5,6 +5,7 @@ import bisect
 import collections
 import itertools
 import math
+from collections.abc import Iterable
 
 import numpy as np
 
@@ -14,6 +15,7 @@ import targets
 from history import History, references, seconds
 
 Finding = collections.namedtuple("Finding", "promise held detail")
+Findings = Iterable[tuple[object, str]]
 TITLES, CHECKS = {}, []
 QUOTA = 20
 STALL = 30  # seconds for which work may wait with nothing done, while a quorum and every hospital are up
@@ -84,6 +86,10 @@ def whose(status):
 
 def is_first(score):
     return not score["final"] and not score.get("rescores")
+
+
+def is_pair(h, shown):
+    return "against" in h.models.get(shown["model_sha256"], {})
 
 
 def revoked(h):
@@ -185,6 +191,12 @@ def noisy_scores(h):
                 yield score, true.ravel(), (score["signed"]["matrix"] - true).ravel(), 0
 
 
+def most_noise(score):
+    """The most that noise can add to a count. A study's is counted in 1,024ths of a record, and rounded."""
+    widths = score["privacy"]["width"] * len(score["hospitals"])
+    return 14 * widths / 1024 + 0.5 if score["privacy"].get("study") else 4 * widths
+
+
 def aimers(h, score):
     """The hospitals in a score that aim their noise. They do so from the opening until all is published."""
     return {e["node"] for e in h.of["lie"] if e["how"] == "skew"} & set(score["hospitals"])
@@ -260,7 +272,7 @@ def exactly_the_sum(h):
             yield counts_are_exact(h, score, score), f"tally {score['tally']} ({h.models[score['model_sha256']]['kind']}) differs from the clear"
     along, length = 0, 0
     for score, true, noise, doubtful in noisy_scores(h):
-        bound = 4 * score["privacy"]["width"] * len(score["hospitals"]) + doubtful
+        bound = most_noise(score) + doubtful
         enrolled = true.sum() + sum(len(e["rows"]) for e in left_out(h, score))
         yield np.abs(noise).max() <= bound and score["records"] == enrolled, f"tally {score['tally']} is {np.abs(noise).max()} from the clear; noise can add {bound}"
         if not doubtful:
@@ -607,9 +619,9 @@ def part_of_the_budget(noise):
 def noise_is_as_stated(h):
     for score in h.scores.values():
         privacy, noisy = score["privacy"], bool(h.challenges[score["challenge"]]["noise"])
-        width = privacy.get("width", 0)
-        yield (privacy["kind"] == "noisy") == noisy and math.isclose(privacy["sigma"] ** 2, len(score["hospitals"]) * 4 * width * (width + 1) / 3), \
-            f"tally {score['tally']} states {privacy}"
+        width, cohort = privacy.get("width", 0), len(score["hospitals"])
+        variance = cohort * (width / 1024) ** 2 + 1 / 12 if privacy.get("study") else cohort * 4 * width * (width + 1) / 3
+        yield (privacy["kind"] == "noisy") == noisy and math.isclose(privacy["sigma"] ** 2, variance), f"tally {score['tally']} states {privacy}"
     z = np.concatenate([[]] + [noise / spread(h, score) for score, _, noise, doubtful in noisy_scores(h) if not doubtful])
     if len(z) >= 200:
         yield abs(z.mean()) < 6 / math.sqrt(len(z)), f"the mean of {len(z)} draws of noise is {z.mean():.3f} standard deviations"
@@ -620,7 +632,7 @@ def noise_is_as_stated(h):
 def noise_is_fresh(h):
     owners = {}
     for score, _, noise, _ in noisy_scores(h):
-        for what, key in [("coin", score["privacy"]["coin"]), ("noise", tuple(np.abs(noise)))]:
+        for what, key in [("coin", score["privacy"]["coin"]), ("noise", tuple(np.abs(noise)))][:len(noise)]:  # a table of one count can be alike by chance
             yield owners.setdefault(key, score["tally"]) == score["tally"], f"tallies {owners[key]} and {score['tally']} have the same {what}"
 
 
@@ -633,7 +645,12 @@ def share_spent(terms, scores):
     """What some scores of one challenge cost, as a share of the whole budget of their records."""
     rho = rho_of(terms["noise"]["epsilon"])
     counts = (1 + terms["subgroups"]) * (max(1, len(terms.get("predicts", []))) + ("stay" in terms.get("predicts", [])))  # a number's sums cost a table
-    return sum(counts * 1.02 * len(s["hospitals"]) / (len(s["hospitals"]) - 1) / s["privacy"]["sigma"] ** 2 for s in scores) / rho
+    def cost(score):
+        cohort, variance, study = len(score["hospitals"]), score["privacy"]["sigma"] ** 2, score["privacy"].get("study", False)
+        regions = [table for part in [score, *(score.get("subgroups") or [])] for table in part.get("tables") or [] if table.get("kind") == "region"]
+        of_masks = sum((10_000 / total["sigma"]) ** 2 / 2 for table in regions for total in table["signed"]["sums"])  # a patient can move each by all its steps
+        return (counts / (variance - study / 12) + of_masks) * (1 if study else 1.02) * cohort / (cohort - 1)
+    return sum(map(cost, scores)) / rho
 
 
 @promise("85", "A privacy budget is never passed, nor a team's number of scores.")
@@ -668,6 +685,8 @@ def extent_of_proofs(h):
 def best_by_luck(h, score, figure):
     """The most that noise could make of a model that ignores the patient. The documents say five standard deviations of at most 0.04.
     This estimate of one is rough, so it allows six, within that limit."""
+    if is_pair(h, score):  # which never has a rank
+        return math.inf
     if score["privacy"]["kind"] == "exact":
         return -math.inf
     if predicts(h, score) and "tables" in score:  # the noise in these is not worked out, so only that limit is held, and none for an error
@@ -688,11 +707,11 @@ def best_by_luck(h, score, figure):
 @promise("61", "Metrics follow from the counts, and a board ranks each cohort by itself, best first.")
 def metrics(h):
     for score in h.scores.values():
-        tables = [t for t in score.get("tables", [score]) if t.get("kind") not in ("survival", "number")] if predicts(h, score) else [score]
+        tables = [t for t in score.get("tables", [score]) if t.get("kind") not in ("survival", "number", "region")] if predicts(h, score) else [score]
         for table in tables if score["privacy"]["kind"] == "exact" else []:
             counts = np.array(table["matrix"])
             wanted = {"accuracy": counts.trace() / counts.sum(), "balanced_accuracy": (counts.diagonal() / counts.sum(1)).mean()}
-            if "histogram" in table:
+            if "histogram" in table and not is_pair(h, score):
                 negative, positive = np.array(table["histogram"])
                 wanted["auroc"] = positive @ (negative.cumsum() - negative / 2) / positive.sum() / negative.sum()
             yield all(math.isclose(table["metrics"][k], v, abs_tol=1e-9) for k, v in wanted.items()), f"tally {score['tally']} should have {wanted}"
@@ -784,7 +803,7 @@ def final(h):
     for board in (b for b in h.last_boards if b["final"]):
         name, closes = board["challenge"], closing_time(h, board["challenge"])
         finalists = [h.scores[ref] for ref in references(board["answer"])]
-        due = {s["team"]: {s["model_sha256"]} for s in sorted(h.last_statuses.values(), key=lambda s: s["tally"]) if s["challenge"] == name}
+        due = {s["team"]: {s["model_sha256"]} for s in sorted(h.last_statuses.values(), key=lambda s: s["tally"]) if s["challenge"] == name and not is_pair(h, s)}
         for c in h.calls:
             if c["command"] == "choose" and c["challenge"] == name and ("answer" in c or c["reason"] in UNKNOWN):
                 yield "error" in c or c["sent"] < closes, f"after the close: {describe(h, c)}"
@@ -851,9 +870,12 @@ def bins_and_subgroups(h):
     for score in (s for s in h.scores.values() if h.challenges[s["challenge"]]["subgroups"] and h.challenges[s["challenge"]]["noise"]):
         parts = {part["value"]: part for part in score["subgroups"]}
         for site, value in enumerate(models.SUBGROUPS):
-            true, other = models.histograms(h.models[score["model_sha256"]], *cohort_records(h, score, site), score["bins"]["edges"])
-            noise, doubtful = parts[value]["signed"]["histogram"] - true, np.abs(true - other).sum()
-            yield np.abs(noise).max() <= 4 * score["privacy"]["width"] * len(score["hospitals"]) + doubtful, f"{value} in tally {score['tally']} is {np.abs(noise).max()} from the clear"
+            if predicts(h, score):
+                _, table, _, true, other = next(target_tables(h, score, parts[value], site))
+            else:
+                table, (true, other) = parts[value], models.histograms(h.models[score["model_sha256"]], *cohort_records(h, score, site), score["bins"]["edges"])
+            noise, doubtful = table["signed"]["histogram"] - true, np.abs(true - other).sum()
+            yield np.abs(noise).max() <= most_noise(score) + doubtful, f"{value} in tally {score['tally']} is {np.abs(noise).max()} from the clear"
             z += [] if doubtful else list(noise.ravel() / score["privacy"]["sigma"])
             sizes_shown.append(parts[value]["records"] == true.sum())
     yield from standard_noise(z)

@@ -11,7 +11,10 @@ TARGETS = {"outcome": 'label = "outcome", classes = ["c0", "c1"], bins = 32',
            "second": 'label = "second", classes = ["c0", "c1"], bins = 32',
            "grade": 'label = "grade", classes = ["c0", "c1", "c2"]',
            "time": 'label = "time", event = "died", bins = 24',
-           "stay": 'label = "stay", min = 0, max = 40, bins = 16'}
+           "stay": 'label = "stay", min = 0, max = 40, bins = 16',
+           "whole": 'label = "tumour", mask = { input = "scan", axes = 3, tolerance = 2, hd95_cap = 6, regions = ['
+                    '{ name = "whole", labels = [1, 2, 4] }, { name = "core", labels = [4], tolerance = 1 }] }'}
+REGIONS = ["whole", "core"]  # of scans.py's mask. Each has a table, which only counts the patients.
 DIRECTIONS = {"outcome": [[-1, 1, 0, 0, 0, 0]], "second": [[0, 0, 1, 0, 0, -1]], "grade": [[0, 0, 0, 1, 0, 0], [0, 0, 0, 0, 1, 0], [0, 0, 0, 0, 0, 1]],
               "time": [[1, 0, 1, 0, 0, 0]], "stay": [[0, 4, 0, 4, 0, 0]]}  # of a good model's weights, in 64ths
 
@@ -36,7 +39,7 @@ def csv(table, id_prefix):
 def random_model(rng, kind, names):
     """kind is "linear", which can be proved, or "product", whose last target is NaN wherever the first feature is negative."""
     heads = {}
-    for name in names:
+    for name in (name for name in names if name not in REGIONS):
         weights = np.array(DIRECTIONS[name]).T + rng.choice([-1, 0, 0, 0, 0, 1], np.shape(DIRECTIONS[name])[::-1]) * (np.array(DIRECTIONS[name]).T == 0)
         columns = weights.shape[1]
         bias = rng.integers(-20, 21, columns) / 64 + (np.arange(columns) + 1) / 256 + 16 * (name == "stay")
@@ -68,7 +71,7 @@ def own_bins(names):
     for name in names:
         if name in ("outcome", "second"):
             part = models.even_bins(32)
-        elif name != "grade":
+        elif name in ("time", "stay"):
             count = {"time": 24, "stay": 16}[name]
             steps = (np.arange(count + 1) - count / 2) * (1 / 4 if name == "time" else 32 / count) + 16 * (name == "stay")
             part = {"edges": steps[1:-1].tolist(), "risks": ((steps[1:] + steps[:-1]) / 2).tolist()}
@@ -94,6 +97,8 @@ def places(grid, records):
 
 def tables(model, name, records, shown):
     """A target's table as protocol.md has it, twice: with each record that is near an edge of the shown bins put above it, and below it."""
+    if name in REGIONS:
+        return [np.array([[len(records["x"])]])] * 2
     sums = outputs(model, name, records["x"])
     if name == "grade":
         counts = np.zeros((3, 3), int)

@@ -39,7 +39,21 @@ and is taken twice for figures that depend on the classes' sizes, which misrepor
 
 It seemed that readers needed no change. But they made the counts add up to the enrolled records, by sharing the difference among all cells. Each withdrawn patient would have come back as half a positive record of any risk:
 with 1% positives, withdrawing 0.1% of the records adds 5% false ones. Where withdrawals are allowed, tables are now read as a subgroup's are, and their intervals allow for that.
-A summed loss is still divided by the enrolled records, since its table is too noisy to count them. It is then low by the withdrawn share, for every model alike.
+
+## The divisor of a sum
+
+A summed loss was at first divided by the enrolled records, which was [W720](bugs/W720-a-withdrawn-patient-counts-as-perfect.md). The number that remain is secret, so it needs noise.
+These are the factors on a figure's noise, by arithmetic, for one sum with nine parts beside 16 cells:
+
+| divisor | at a mean of 0 | 0.2 | 0.5 | 1 |
+| --- | --- | --- | --- | --- |
+| the table's total | 1 | 3.5 | 8.5 | 17 |
+| the sum of the loss plus that of its complement | 1.41 | 1.17 | 1 | 1.41 |
+| a sum of its own, with a withdrawn record at the middle of the range | 1.15 | 1.06 | 1 | 1.15 |
+| **the same, with it at a fifth** | 1.05 | 1 | 1.12 | 1.67 |
+
+The last two cost no budget. Replacing a record moves the loss by its whole range and the number not at all, so a withdrawal that moves the loss by less has room to move the number.
+Holding the number between its possible ends would bias every score in which nobody has withdrawn, so it is used as it is.
 
 ## What it costs
 

@@ -80,9 +80,9 @@ func NewForecast(spec *wire.ChallengeSpec, p Population) (*Forecast, error) {
 	if err != nil {
 		return nil, err
 	}
-	clear, noisy := scoredWith(counts, 0, 0), scoredWith(counts, width, p.Hospitals)
+	clear, noisy := scoredWith(spec, counts, 0, 0), scoredWith(spec, counts, width, p.Hospitals)
 	exact := clear.Overall()
-	final := scoredWith(counts, ledger.SizeFinalNoise(spec, p.Hospitals, ledger.MostFinalists(spec)).Width, p.Hospitals)
+	final := scoredWith(spec, counts, ledger.SizeFinalNoise(spec, p.Hospitals, ledger.MostFinalists(spec)).Width, p.Hospitals)
 	for _, name := range forecastMetrics(spec) {
 		e := ExpectedError{Metric: name, Noise: noisy.NoiseError(name)}
 		if interval, ok := exact.Intervals[name]; ok {
@@ -130,7 +130,7 @@ func remedies(spec *wire.ChallengeSpec, p Population, present *float64) []Remedy
 			return
 		}
 		width := ledger.SizeNoise(changed, population.Hospitals).Width
-		if after := scoredWith(counts, width, population.Hospitals).NoiseError(spec.RankBy); after != nil && (present == nil || *after < *present) {
+		if after := scoredWith(spec, counts, width, population.Hospitals).NoiseError(spec.RankBy); after != nil && (present == nil || *after < *present) {
 			all = append(all, Remedy{change, after})
 		}
 	}

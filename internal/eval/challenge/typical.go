@@ -44,12 +44,15 @@ func typicalCounts(spec *wire.ChallengeSpec, p Population) (all []metrics.Counts
 }
 
 // scoredWith scores typical counts as if so many hospitals had added noise of this width, or with 0 none.
-func scoredWith(typical []metrics.Counts, width privacy.Width, hospitals int) metrics.Tables {
+func scoredWith(spec *wire.ChallengeSpec, typical []metrics.Counts, width privacy.Width, hospitals int) metrics.Tables {
 	typical = slices.Clone(typical)
 	for i, c := range typical {
 		typical[i].Signed = &metrics.Noisy{Matrix: c.Signed.Matrix, Histogram: c.Signed.Histogram, Records: c.Signed.Records, Sigma: width.Sigma(hospitals)}
 		if losses := loss.Of(c.Target); losses != nil && (width > 0 || c.Kind == target.Region) && !c.AgainstRest {
 			typical[i].Signed.Sums = c.ExpectedSums(width.ForSums(len(losses), uint64(c.Loss.Steps), int(c.Loss.Parts)).Sigma(hospitals))
+			if spec.Noise.GetWithdrawals() > 0 {
+				typical[i].Signed.Remaining = c.ExpectedRemaining(typical[i].Signed.Sums[0].Sigma)
+			}
 		}
 	}
 	tables, err := metrics.Score(typical...)

@@ -69,7 +69,12 @@ func SplitNoisy(l counts.Layout, signed []int64, width privacy.Width, hospitals 
 			first = sum.Table
 		}
 		own := all[sum.Part][first].Signed
-		own.Sums = append(own.Sums, Sum{sum.Figure, signed[len(signed)-len(widths)+i], widths[i].Sigma(hospitals)})
+		read := Sum{sum.Figure, signed[len(signed)-len(widths)+i], widths[i].Sigma(hospitals)}
+		if sum.Figure == loss.Remaining {
+			own.Remaining = &read
+		} else {
+			own.Sums = append(own.Sums, read)
+		}
 	}
 	return all, nil
 }

@@ -79,19 +79,43 @@ func (c Counts) sumsFit() bool {
 // An estimate is the mean of a loss, and the standard deviation that noise gives it.
 type estimate struct{ mean, deviation float64 }
 
+// A divisor is the number of records that some sums are over, which is NaN if noise hides it.
+type divisor struct {
+	records, variance float64
+	// missing is how many of those that were enrolled have withdrawn. Noise can make it negative.
+	missing   float64
+	hasBlanks bool // the sums hold [loss.Loss.Blank] for each of those
+}
+
+// divisorOf takes a table of the same records, and what each adds to the sum that counts those who remain.
+func (n *Noisy) divisorOf(t *table, each uint64) divisor {
+	if n == nil || n.Remaining == nil {
+		return divisor{records: t.inAll(), variance: t.noiseVariance(func(int, int) float64 { return 1 })} // a subgroup's number has noise too
+	}
+	records, deviation := float64(n.Remaining.Total)/float64(each), n.Remaining.Sigma/float64(each)
+	if records <= swampedWithin*deviation {
+		records = math.NaN()
+	}
+	return divisor{records, square(deviation), float64(n.Records) - records, true}
+}
+
+// mean returns that of a loss over the records that remain.
+func (d divisor) mean(l loss.Loss, sum Sum) estimate {
+	blank := 0.0
+	if d.hasBlanks {
+		blank = float64(l.Blank())
+	}
+	steps := (float64(sum.Total) - float64(blank*d.missing)) / d.records
+	return estimate{l.Least + float64(stepOf(l)*steps), stepOf(l) / d.records * math.Sqrt(square(sum.Sigma)+float64(d.variance*square(steps-blank)))}
+}
+
 // addSums puts the figures of the sums in place of any that the table gave.
 func (c Counts) addSums(m *Metrics, doubts map[string]doubt) {
 	t, estimates := c.truths(), map[string]estimate{}
-	records, ofRecords := t.inAll(), t.noiseVariance(func(int, int) float64 { return 1 }) // a subgroup's number has noise too
-	if c.Signed != nil && c.Signed.Withdrawable > 0 {                                     // a withdrawn record is in the sums, with no loss
-		records, ofRecords = float64(c.Signed.Records), 0
-	}
+	over := c.Signed.divisorOf(t, c.ofRemaining().Steps)
+	records := over.records
 	for i, l := range loss.Of(c.Target) {
-		sum, perStep := c.Sums()[i], stepOf(l)/records
-		estimates[l.Figure] = estimate{
-			l.Least + float64(perStep*float64(sum.Total)),
-			perStep * math.Sqrt(square(sum.Sigma)+float64(ofRecords*square(float64(sum.Total)/records))),
-		}
+		estimates[l.Figure] = over.mean(l, c.Sums()[i])
 	}
 	for _, l := range loss.Of(c.Target) {
 		metric, e := Find(l.Figure), estimates[l.Figure]
@@ -118,6 +142,15 @@ func (c Counts) addSums(m *Metrics, doubts map[string]doubt) {
 	if c.Kind == target.Number {
 		m.addSummedR2(t, estimates["clipped_rmse"], doubts)
 	}
+}
+
+func (c Counts) ofRemaining() loss.Loss {
+	return loss.OfRemaining(len(loss.Of(c.Target)), uint64(c.Loss.Steps))
+}
+
+// ExpectedRemaining goes with [Counts.ExpectedSums] where patients may withdraw, and none has.
+func (c Counts) ExpectedRemaining(sigma float64) *Sum {
+	return &Sum{loss.Remaining, int64(c.Signed.Records * c.ofRemaining().Steps), sigma}
 }
 
 func stepOf(l loss.Loss) float64 { return (l.Most - l.Least) / float64(l.Steps) }

@@ -32,7 +32,7 @@ func (t *Scored) leewayOfMissing(records uint64) map[string]float64 {
 		}
 	}
 	if t.hasSums() && t.Signed.Records > 0 {
-		t.addLeewayOfSums(leeway, min(float64(records)/float64(t.Signed.Records), 1))
+		t.addLeewayOfSums(leeway, min(float64(records)/float64(max(t.Signed.Records-t.Signed.Withdrawable, 1)), 1))
 	}
 	if bound, found := leeway["clipped_r2"]; found && t.Kind == target.Number {
 		// A missing record also changes the spread of the truths, by its own distance and by moving their mean.
@@ -48,7 +48,7 @@ func (t *Scored) leewayOfMissing(records uint64) map[string]float64 {
 	return leeway
 }
 
-// addLeewayOfSums goes by the enrolled number of records, as the figures of sums do. Their tables can be far too noisy to give it.
+// addLeewayOfSums takes a share of the fewest records that can remain. The tables of sums can be far too noisy to give their number.
 func (t *Scored) addLeewayOfSums(leeway map[string]float64, share float64) {
 	for _, l := range loss.Of(t.Target) {
 		switch figure := t.rough.Named(l.Figure); {

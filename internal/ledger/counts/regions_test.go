@@ -82,7 +82,7 @@ func TestAWithdrawnPatientsMaskReachesNoScore(t *testing.T) {
 		}
 		return l.Remaining(counts)
 	}
-	want := slices.Concat([]uint64{1, 1, 1, 1, 0, 0}, slices.Repeat([]uint64{1700, 1700, 700}, 2), slices.Repeat([]uint64{700}, 6), make([]uint64, 6))
+	want := slices.Concat([]uint64{1, 1, 1, 1, 0, 0}, slices.Repeat([]uint64{1500, 1500, 900, 1000}, 2), slices.Repeat([]uint64{700}, 6), make([]uint64, 6))
 	if !slices.Equal(remaining(0), want) || !slices.Equal(remaining(1000), want) {
 		t.Errorf("got %v and %v, want %v", remaining(0), remaining(1000), want)
 	}

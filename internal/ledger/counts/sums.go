@@ -27,7 +27,11 @@ func (l Layout) Sums() (sums []Sum) {
 			if !table.GivesLoss() {
 				continue
 			}
-			for place, own := range loss.Of(table.Target) {
+			losses := loss.Of(table.Target)
+			if part == 0 && l.Withdrawals > 0 {
+				losses = append(losses, loss.OfRemaining(len(losses), losses[0].Steps))
+			}
+			for place, own := range losses {
 				sums = append(sums, Sum{own, part, t, place})
 			}
 		}
@@ -41,7 +45,7 @@ func (l Layout) SumWidths(ofCounts privacy.Width) (widths []privacy.Width) {
 		t := l.Tables[sum.Table].Target
 		// A record that is replaced can leave one subgroup for another, which moves the sums of both.
 		moved := len(loss.Of(t)) * min(1+sum.Part, 2)
-		widths = append(widths, ofCounts.ForSums(moved, sum.Steps, int(t.Loss.Parts)))
+		widths = append(widths, ofCounts.ForSums(moved, uint64(t.Loss.Steps), int(t.Loss.Parts)))
 	}
 	return widths
 }
@@ -68,7 +72,10 @@ func (l Layout) termsOf(sum Sum, s *section) []tally.Term {
 	first, width, output := s.histogram, s.Columns, func(bin int) float64 { return float64(s.bins.Risks[bin]) }
 	switch s.Loss.Rule {
 	case wire.Loss_RULE_MASK:
-		return run(sum.Part*l.part()+s.totals+sum.place, 1)
+		if sum.Figure != loss.Remaining {
+			return run(sum.Part*l.part()+s.totals+sum.place, 1)
+		}
+		output = func(int) float64 { return 0 }
 	case wire.Loss_RULE_COST:
 		first, width, output = s.matrix, s.Rows, func(class int) float64 { return float64(class) }
 	case wire.Loss_RULE_ERROR:

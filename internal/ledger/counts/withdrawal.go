@@ -45,16 +45,12 @@ func (l Layout) Offsets() []uint64 {
 	return offsets
 }
 
-// blank returns what a withdrawn record adds to a sum. Readers divide a sum over all the records by the number that was enrolled,
-// so there it is the integer that stands for no loss, which for a signed error or a gain is not 0. A subgroup's number is that of its table.
+// blank returns what a withdrawn record adds to a sum. A subgroup's sums are divided by the records in its table, which lacks that one too.
 func (s Sum) blank() uint64 {
-	if s.Part > 0 {
+	if s.Part > 0 || s.Figure == loss.Remaining {
 		return 0
 	}
-	if s.IsGain {
-		return s.Steps
-	}
-	return loss.Loss{At: func(int, float64) float64 { return 0 }, Least: s.Least, Most: s.Most, Steps: s.Steps}.Integer(0, 0)
+	return s.Blank()
 }
 
 // eachNoisedTable calls visit with where each table of each part lies among the noised counts.

@@ -24,9 +24,14 @@ func TestWhatRemainsIsTheCountsOfTheOtherRecords(t *testing.T) {
 			kinds, outcomes := drawRecords(r, l, records)
 			counts, others := must(l.CountOutcomes(kinds, outcomes)), must(plain.CountOutcomes(kinds[withdrawn*tables:], outcomes[withdrawn*tables:]))
 			want := plain.Remaining(others)
-			if len(l.Sums()) == 9 { // of a number, whose third is the signed error of all the records
-				want[len(want)-7] += uint64(withdrawn) * 500
+			first, blanks, each := len(want)-len(plain.Sums()), []uint64{200}, 600
+			if len(plain.Sums()) == 9 { // of a number, whose third is the signed error
+				blanks, each = []uint64{200, 200, 500}, 1000
 			}
+			for i, blank := range blanks {
+				want[first+i] += uint64(withdrawn) * blank
+			}
+			want = slices.Insert(want, first+len(blanks), uint64((records-withdrawn)*each))
 			if got := l.Remaining(counts); !slices.Equal(got, want) {
 				t.Errorf("%v: %v remain, and the others count %v", l.Tables[0].Loss, got, want)
 			}
@@ -34,7 +39,7 @@ func TestWhatRemainsIsTheCountsOfTheOtherRecords(t *testing.T) {
 				t.Errorf("%v: an honest report with %d withdrawn does not hold", l.Tables[0].Loss, withdrawn)
 			}
 			l.Private = true
-			if own := must(l.CountOutcomes(kinds, outcomes)); !slices.Equal(own[:l.BeforeLanes()], others[:l.BeforeLanes()]) {
+			if own := must(l.CountOutcomes(kinds, outcomes)); !slices.Equal(own[:l.Decrypted()], others[:l.Decrypted()]) {
 				t.Errorf("%v: a hospital's own results are %v, and not %v", l.Tables[0].Loss, own, others)
 			}
 		}

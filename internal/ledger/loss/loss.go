@@ -91,6 +91,29 @@ func (l Loss) Integer(truth int, output float64) uint64 {
 	return uint64(max(math.Ceil(float64(min(share, 1)*float64(l.Steps))-slack), 0))
 }
 
+// Remaining names the sum that counts the patients who have not withdrawn, by which readers divide the others.
+const Remaining = "remaining"
+
+// Blank returns what a withdrawn record adds to the sum over all the records, and what readers take off again for each that is missing.
+// It lies a fifth of the way from the best value, so a withdrawal moves the sum by at most four fifths of what a replacement can.
+// Useful models have their means near there, and so get little noise from the number that remain.
+func (l Loss) Blank() uint64 {
+	fifth := (l.Steps + 4) / 5
+	switch {
+	case l.Least < 0:
+		return l.Steps / 2
+	case l.IsGain:
+		return l.Steps - fifth
+	}
+	return fifth
+}
+
+// OfRemaining returns the loss of [Remaining] that goes with so many sums. Each record adds all of its steps, which are
+// as many as [Loss.Blank] leaves room for at no cost in privacy: for one sum, (4/5)² + (3/5)² = 1.
+func OfRemaining(sums int, steps uint64) Loss {
+	return Loss{Figure: Remaining, At: func(int, float64) float64 { return 1 }, Most: 1, Steps: steps * uint64(min(2+sums, 5)) / 5}
+}
+
 // Check says what is wrong with the losses of targets that are otherwise sound.
 func Check(targets []*wire.Target) error {
 	for _, t := range targets {

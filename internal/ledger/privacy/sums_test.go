@@ -21,6 +21,10 @@ func TestABudgetThatIsSpentOnSumsKeepsItsDelta(t *testing.T) {
 				steps, scores := max(1000/int(w), 1), budget/w.Cost(1+c.parts, 5)
 				ofSums := lossesOf(massOf(w.ForSums(1, uint64(steps), c.parts), 4), steps, scores)
 				exact := ofSums.plus(lossesOf(massOf(w, 4), 1, 2*scores)).delta(epsilon)
+				// A withdrawal moves that sum by four fifths, the number that remain by three, and one cell.
+				fifth := max(steps/5, 1)
+				mass := massOf(w.ForSums(1, uint64(5*fifth), c.parts), 4)
+				exact = max(exact, lossesOf(mass, 4*fifth, scores).plus(lossesOf(mass, 3*fifth, scores)).plus(lossesOf(massOf(w, 4), 1, scores)).delta(epsilon))
 				worst = max(worst, exact/delta)
 				if exact > delta {
 					t.Errorf("epsilon %g, %+v: delta is %g, and %g was promised", epsilon, c, exact, delta)

@@ -86,7 +86,7 @@ func shownSigned(signed *metrics.Noisy) any {
 	if signed == nil {
 		return nil
 	}
-	return map[string]any{"matrix": signed.Matrix, "histogram": signed.Histogram, "sums": signed.Sums}
+	return map[string]any{"matrix": signed.Matrix, "histogram": signed.Histogram, "sums": signed.Sums, "remaining": signed.Remaining}
 }
 
 func shownTables(tables []score.Table) (shown []any) {

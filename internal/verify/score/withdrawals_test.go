@@ -12,6 +12,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/ledger/loss"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
@@ -23,10 +24,14 @@ const withdrawals, withdrawingHospitals = 10, 5
 func scoreWithout(spec *wire.ChallengeSpec, bins *wire.Bins, kinds []int, outcomes []uint16, withdrawn []int) *score.Score {
 	layout := lt.Must(ledger.LayoutWith(spec, bins))
 	layout.Withdrawn = withdrawn
+	layout.Integers = slices.Repeat([]uint32{3000}, layout.TotalsInPart()*len(kinds)/len(layout.Tables))
 	all := layout
 	all.Withdrawals *= withdrawingHospitals
 	row := &wire.Row{Tally: 1, Figures: 2, Bins: bins, NoiseWidth: uint32(privacy.MinWidth), Sampling: &wire.Sampling{Stride: 1, RareStride: 1},
 		Counts: all.Remaining(lt.Must(all.CountOutcomes(kinds, outcomes)))}
+	if len(layout.Integers) > 0 {
+		row.Sampling = nil
+	}
 	for j, width := range layout.NoiseWidths(privacy.MinWidth) {
 		row.Counts[j] += withdrawingHospitals * (width.Mean() + layout.Offsets()[j])
 	}
@@ -140,5 +145,35 @@ func TestOrdinaryWithdrawalsDoNotBlurARareClass(t *testing.T) {
 	}
 	if words := after.Proof.Words; !strings.Contains(words, "up to 10 records") || !strings.Contains(words, "50 in all (0.10%)") || !strings.Contains(words, "one hospital could move AUROC by 0.0") {
 		t.Error(words)
+	}
+}
+
+// Each of these once counted a withdrawn patient as one on whom the model was perfect.
+func TestASummedFigureIsThatOfThePatientsWhoRemain(t *testing.T) {
+	const records, gone = 2000, withdrawals * withdrawingHospitals
+	two, withdrawn := []string{"no", "yes"}, rand.New(rand.NewPCG(1, 2)).Perm(gone)
+	var specs []*wire.ChallengeSpec
+	var allBins []*wire.Bins
+	for _, target := range []challenge.Target{
+		{Label: "y", Classes: two, Bins: new(uint32(8)), Loss: &challenge.Loss{Rule: "brier"}},
+		{Label: "y", Classes: two, Bins: new(uint32(8)), Loss: &challenge.Loss{Rule: "log_loss", Clip: 0.01}},
+		{Label: "y", Classes: two, Loss: &challenge.Loss{Rule: "cost", Costs: [][]float64{{0, 1}, {3, 0}}}},
+		{Label: "y", Grid: []float32{0, 1, 2, 3, 4, 5, 6, 7, 8}, Bins: new(uint32(8))},
+	} {
+		spec, bins := specWithWithdrawals(target)
+		specs, allBins = append(specs, spec), append(allBins, bins)
+	}
+	mask := &wire.Mask{Regions: []*wire.Region{{Name: "core"}}, Tolerances: []float64{1}, Hd95Cap: 50}
+	specs, allBins = append(specs, &wire.ChallengeSpec{Noise: specs[0].Noise, RankBy: "dice",
+		Targets: []*wire.Target{{Mask: mask, Loss: &wire.Loss{Rule: wire.Loss_RULE_MASK, Steps: 10_000, Parts: 19}}}}), append(allBins, nil)
+	for i, spec := range specs {
+		kinds, outcomes := drawOutcomes(rand.New(rand.NewPCG(5, 6)), spec, records, 0.5, 0.1)
+		first := gone * len(kinds) / records
+		got, want := scoreWithout(spec, allBins[i], kinds, outcomes, withdrawn), scoreWithout(spec, allBins[i], kinds[first:], outcomes[first:], nil)
+		for _, l := range loss.Of(spec.Targets[0]) {
+			if a, b := *got.Metric(l.Figure), *want.Metric(l.Figure); math.Abs(a-b) > 1e-9 || (l.IsGain && math.Abs(a-0.3) > 1e-9) {
+				t.Errorf("%s is %v, and that of the patients who remain is %v", l.Figure, a, b)
+			}
+		}
 	}
 }

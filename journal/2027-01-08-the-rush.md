@@ -127,3 +127,8 @@ So the target holds only while members keep about a quarter of their four cores 
 up to 41% of a member in the second, so we still cannot say what the narrow line costs.
 
 In the run with faults one hospital sent 0.62 MB a score. We did not look which; the benchmark's lying hospitals send whole reports.
+
+## A member's work beside the proofs
+
+The question for the target's machines: on what does a member spend the 135 ms of a score that are not proofs? One machine cannot carry the rate, and its members share caches and have no distance between them,
+so their batches and wake-ups differ. The run is 60 s at 3.3 a second, 40 s at 7.1 and 30 s at 11.7, under the profiler.

@@ -8,7 +8,11 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"time"
 )
+
+// cachedFor is how long a pack stays in the kernel's cache after it has last grown.
+const cachedFor = 15 * time.Second
 
 // A pack is one open file of frames.
 type pack struct {
@@ -23,6 +27,8 @@ type pack struct {
 	size   int64
 	kept   int64 // no blob beyond this offset has been reported as held
 	closed bool
+	// cooling is for [pack.coolLater], and nil before the first write.
+	cooling *time.Timer
 }
 
 func (p *pack) load() (err error) {
@@ -48,6 +54,9 @@ func (p *pack) close() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.closed = true
+	if p.cooling != nil {
+		p.cooling.Stop()
+	}
 	p.file.Close()
 }
 
@@ -154,7 +163,24 @@ func (p *pack) add(blobs [][]byte) (end int64, _ error) {
 	}
 	maps.Copy(p.frames, added)
 	p.size += int64(len(stored))
+	p.coolLater()
 	return end, nil
+}
+
+// coolLater takes the pack out of the kernel's cache once it has not grown for a while, by when its readers have come.
+// A rush would otherwise push gigabytes through that cache, and each write would wait for memory. It needs the lock.
+func (p *pack) coolLater() {
+	if p.cooling != nil {
+		p.cooling.Reset(cachedFor)
+		return
+	}
+	p.cooling = time.AfterFunc(cachedFor, func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if !p.closed {
+			dropCachedPages(p.file)
+		}
+	})
 }
 
 // syncTo returns once the file is synced up to end.

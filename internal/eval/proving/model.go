@@ -28,20 +28,17 @@ type Model struct {
 	counted    *intmodel.Model // what hospitals run
 	operations int             // of that, for each record
 	// These are what one record takes a prover, in operations, and what it takes an evaluator.
-	assigning  func() int
-	running    func() time.Duration
-	inputBytes int // that its circuit's terms do not account for
-	layout     counts.Layout
-	program    *circuit.Program
-	circuit    *inference.Model
-	counts     int // how many of a report's ciphertexts, from the first, the proof covers
+	assigning func() int
+	running   func() time.Duration
+	bytes     int
+	layout    counts.Layout
+	program   *circuit.Program
+	circuit   *inference.Model
+	counts    int // how many of a report's ciphertexts, from the first, the proof covers
 }
 
 // Bytes estimates the memory that the model takes.
-func (m *Model) Bytes() int {
-	inFilters := m.program.FilterTerms()
-	return 52*(m.program.Terms()-inFilters) + 20*inFilters + 100*len(m.program.Wires) + m.inputBytes
-}
+func (m *Model) Bytes() int { return m.bytes }
 
 // VerifierBytes is that once it has checked a batch of proofs.
 func (m *Model) VerifierBytes() int { return m.Bytes() + m.circuit.VerifierBytes() }
@@ -122,8 +119,10 @@ func compiled(program func(*intmodel.Model) (*circuit.Program, error), newCircui
 	if err != nil {
 		return nil, err
 	}
+	inFilters := m.program.FilterTerms()
+	m.bytes = 52*(m.program.Terms()-inFilters) + 20*inFilters + 100*len(m.program.Wires)
 	if m.program.Filters != nil {
-		m.inputBytes = m.counted.InputBytes()
+		m.bytes += m.counted.InputBytes() // which its circuit's terms do not account for
 	}
 	if m.ProverBytes() > mostProverBytes {
 		return nil, fmt.Errorf("its proof would take a hospital %d MiB of memory, and the limit is %d: %w", m.ProverBytes()>>20, mostProverBytes>>20, compile.ErrTooLarge)

@@ -139,7 +139,7 @@ func (all *announcements) count(a *announcement, from uint32, s *wire.Announceme
 		return
 	}
 	a.heard = append(a.heard, from)
-	if ed25519.Verify(member.Card.Key, a.digest, s.Signature) {
+	if identity.VerifyDigest(member.Card.Key, a.digest, s.Signature) {
 		a.good = append(a.good, &wire.Endorsement{Member: from, Signature: s.Signature})
 	}
 	if len(a.good) == identity.Quorum(len(a.roster.Members)) {

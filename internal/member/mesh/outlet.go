@@ -29,7 +29,7 @@ type traffic struct {
 var (
 	gossip = traffic{path: link.GossipStream, batchBytes: 512 << 10}
 	// A rush brings 500 fragments a second for each peer, and a sending costs both ends more than its bytes do.
-	fragments = traffic{path: link.FragmentsStream, batchBytes: 128 << 10, leastGap: 10 * time.Millisecond}
+	fragments = traffic{path: link.FragmentsStream, batchBytes: 128 << 10, leastGap: 25 * time.Millisecond}
 )
 
 // An outlet is one stream to one peer, and the messages that wait for it.

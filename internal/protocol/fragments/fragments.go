@@ -5,7 +5,6 @@
 package fragments
 
 import (
-	"bytes"
 	"slices"
 	"sync"
 
@@ -98,8 +97,14 @@ func (c *Code) Join(coded *wire.CodedReport, fragments [][]byte) ([]byte, error)
 	if slices.ContainsFunc(fragments, func(fragment []byte) bool { return fragment != nil && len(fragment) != size }) {
 		return nil, errMalformed
 	}
+	// The library rebuilds a missing fragment in an empty slice that has the room, so each is written where it belongs.
+	report := make([]byte, size*c.needed)
+	for i, fragment := range fragments[:c.needed] {
+		place := report[i*size : (i+1)*size : (i+1)*size]
+		fragments[i] = place[:copy(place, fragment)]
+	}
 	if err := c.encoder.ReconstructData(fragments); err != nil {
 		return nil, errMalformed
 	}
-	return bytes.Join(fragments[:c.needed], nil)[:coded.ReportBytes], nil
+	return report[:coded.ReportBytes], nil
 }

@@ -55,6 +55,9 @@ type Claim struct {
 	// Both are nil once it is released or evicted.
 	holders []*holder
 	places  []*list.Element
+	// Room for those two with the usual owners, since a member makes thousands of claims a second.
+	holderRoom [3]*holder
+	placeRoom  [3]*list.Element
 }
 
 // NewPool returns a pool of this size, which shares no [Capacity].
@@ -237,20 +240,22 @@ func (c *Claim) Transfer(owner Owner) {
 }
 
 func (c *Claim) join(owner Owner) {
-	c.holders = append(make([]*holder, 0, 1+len(owner)), &c.pool.root)
+	c.holders, c.places = append(c.holderRoom[:0], &c.pool.root), c.placeRoom[:0]
 	for i, name := range owner {
 		group := c.holders[i]
 		if group.members == nil {
 			group.members = map[string]*holder{}
 		}
-		if group.members[name] == nil {
-			group.members[name] = &holder{name: name}
+		member := group.members[name]
+		if member == nil {
+			member = &holder{name: name}
+			group.members[name] = member
 			if p := c.pool; i == 0 && p.spared > 0 && (!p.crowded || p.sparedParties < MostSpared) {
-				group.members[name].spared = p.spared
+				member.spared = p.spared
 				p.sparedParties++
 			}
 		}
-		c.holders = append(c.holders, group.members[name])
+		c.holders = append(c.holders, member)
 	}
 	c.count(c.size)
 	for _, h := range c.holders {
@@ -271,5 +276,7 @@ func (c *Claim) leave() {
 			}
 		}
 	}
+	clear(c.holderRoom[:])
+	clear(c.placeRoom[:])
 	c.holders, c.places = nil, nil
 }

@@ -32,5 +32,6 @@ func FitProcess(cfg *Config) {
 	useful := min(part, mostStretch*leastPart)
 	fair.Memory.Limit(int(capacityParts*part), leastForPools)
 	fair.Memory.Stretch(int(useful / leastPart))
+	heap.UseHugePages(ceilingParts * useful)
 	heap.Pace(garbageParts*useful, mostGarbageParts*useful, 0.5, ceilingParts*part)
 }

@@ -18,21 +18,36 @@ import (
 // when they agree in every feature that both schemas name, in whatever order.
 // That errs towards finding an overlap: sets that share only a few coarse
 // columns need ids to show that their patients differ.
-func Overlap(a, b *Set) int { return overlap(a, b, partsFor(a, b)) }
+func Overlap(a, b *Set) int { return Overlaps([]Pair{{a, b}}, InTurn)[0] }
 
-func overlap(a, b *Set, parts int) (most int) {
-	for _, m := range identify(a, b) {
-		count := func() (n int) {
-			m.eachKey(a, b, parts, func(inA, inB int) {
-				if inA > 0 {
-					n += inB
-				}
-			})
-			return n
+// Overlaps is [Overlap] for each of some pairs.
+func Overlaps(pairs []Pair, run Runner) []int { return comparer{run, KeysAtOnce}.overlaps(pairs) }
+
+func (c comparer) overlaps(pairs []Pair) []int {
+	ofBInA := func(found agreement) int { return found.ofBInA }
+	counts := mostOf(c.agreements(pairs, identify), ofBInA)
+	// Two sets of 20 million have hashes that collide once in 50,000 tries, which would keep a hospital out. That does not happen twice.
+	var doubted []Pair
+	for i, n := range counts {
+		if n > 0 {
+			doubted = append(doubted, pairs[i])
 		}
-		// Two sets of 20 million have hashes that collide once in 50,000 tries, which would keep a hospital out. That does not happen twice.
-		if n := count(); n > 0 {
-			most = max(most, min(n, count()))
+	}
+	again := mostOf(c.agreements(doubted, identify), ofBInA)
+	for i, n := range counts {
+		if n > 0 {
+			counts[i], again = min(n, again[0]), again[1:]
+		}
+	}
+	return counts
+}
+
+// mostOf returns, for each pair, the most that is counted by any of its matchings.
+func mostOf(agreements [][]agreement, count func(agreement) int) []int {
+	most := make([]int, len(agreements))
+	for i, ofPair := range agreements {
+		for _, found := range ofPair {
+			most[i] = max(most[i], count(found))
 		}
 	}
 	return most
@@ -40,20 +55,16 @@ func overlap(a, b *Set, parts int) (most int) {
 
 // SamePatients reports whether a and b hold the same records, in any order, and each as often. It tells them as [Overlap] does,
 // so it is false for sets that have neither ids nor a feature in common.
-func SamePatients(a, b *Set) bool { return samePatients(a, b, partsFor(a, b)) }
+func SamePatients(a, b *Set) bool { return comparer{InTurn, KeysAtOnce}.samePatients(a, b) }
 
-func samePatients(a, b *Set, parts int) bool {
-	return a.Len() == b.Len() && slices.ContainsFunc(identify(a, b), func(m matching) bool {
-		same := true
-		m.eachKey(a, b, parts, func(inA, inB int) { same = same && inA == inB })
-		return same
-	})
+func (c comparer) samePatients(a, b *Set) bool {
+	return a.Len() == b.Len() && slices.ContainsFunc(c.agreements([]Pair{{a, b}}, identify)[0], func(found agreement) bool { return found.asOften == a.Len() })
 }
 
 // identify returns the ways in which two sets can be compared, which may be none.
 func identify(a, b *Set) []matching {
 	if a.hasIDs() && b.hasIDs() {
-		return []matching{{a.idKey(), b.idKey()}}
+		return []matching{{"ids", (*Set).idKey}}
 	}
 	return identifyByFeatures(a, b)
 }
@@ -62,18 +73,27 @@ func identify(a, b *Set) []matching {
 // One challenge may give the same categories other names, and another may put the same names in another order.
 func identifyByFeatures(a, b *Set) []matching {
 	if a.Stored != nil && b.Stored != nil {
-		return []matching{{func(i int) []byte { return a.Stored.digests[i][:] }, func(i int) []byte { return b.Stored.digests[i][:] }}}
+		return []matching{{"digests", (*Set).digestKey}}
 	}
 	shared := sharedFeatures(a, b)
 	if len(shared) == 0 {
 		return nil
 	}
-	ways := []matching{{a.featureKey(shared, nil), b.featureKey(shared, nil)}}
+	ways := []matching{byFeatures(shared, nil)}
 	unlike := slices.DeleteFunc(slices.Clone(shared), func(name string) bool { return !listedUnlike(a, b, name) })
 	if len(unlike) > 0 {
-		ways = append(ways, matching{a.featureKey(shared, unlike), b.featureKey(shared, unlike)})
+		ways = append(ways, byFeatures(shared, unlike))
 	}
 	return ways
+}
+
+// byFeatures returns the matching that has [Set.featureKey].
+func byFeatures(names, byName []string) matching {
+	return matching{fmt.Sprintf("%q %q", names, byName), func(s *Set) func(int) []byte { return s.featureKey(names, byName) }}
+}
+
+func (s *Set) digestKey() func(int) []byte {
+	return func(i int) []byte { return s.Stored.digests[i][:] }
 }
 
 func listedUnlike(a, b *Set, feature string) bool {
@@ -85,46 +105,41 @@ func listedUnlike(a, b *Set, feature string) bool {
 //
 // It counts only rows that are unique in their own set. If the sets hold different patients, the number of those to
 // expect is at most twice the geometric mean of how many rows occur exactly twice in each, however coarse the columns.
-func LookAlikes(a, b *Set) int { return lookAlikes(a, b, partsFor(a, b)) }
+func LookAlikes(a, b *Set) int { return AllLookAlikes([]Pair{{a, b}}, InTurn)[0] }
 
-func lookAlikes(a, b *Set, parts int) (most int) {
+// AllLookAlikes is [LookAlikes] for each of some pairs.
+func AllLookAlikes(pairs []Pair, run Runner) []int {
+	return comparer{run, KeysAtOnce}.lookAlikes(pairs)
+}
+
+func (c comparer) lookAlikes(pairs []Pair) []int {
+	return mostOf(c.agreements(pairs, likenesses), agreement.beyondChance)
+}
+
+// likenesses returns the ways in which two sets' records can look alike.
+func likenesses(a, b *Set) []matching {
 	ways := identifyByFeatures(a, b)
 	// One feature's categories may have other names, and another's another order. So the rest are also compared alone, which
 	// is safe only here, where chance is allowed for.
 	if len(ways) > 1 {
 		rest := slices.DeleteFunc(sharedFeatures(a, b), func(name string) bool { return listedUnlike(a, b, name) })
-		ways = append(ways, matching{a.featureKey(rest, nil), b.featureKey(rest, nil)})
+		ways = append(ways, byFeatures(rest, nil))
 	}
-	for _, m := range ways {
-		most = max(most, m.lookAlikes(a, b, parts))
-	}
-	return most
+	return ways
 }
 
-func (m matching) lookAlikes(a, b *Set, parts int) int {
-	var alike, twiceInA, twiceInB int
-	m.eachKey(a, b, parts, func(inA, inB int) {
-		if inA == 1 && inB == 1 {
-			alike++
-		}
-		if inA == 2 {
-			twiceInA++
-		}
-		if inB == 2 {
-			twiceInB++
-		}
-	})
+func (found agreement) beyondChance() int {
 	// Doubling that bound, and adding to each count, leaves room for luck in small sets.
 	const slack = 5
-	if float64(alike) <= 4*math.Sqrt(float64(twiceInA+slack)*float64(twiceInB+slack)) {
+	if float64(found.onceInEach) <= 4*math.Sqrt(float64(found.twiceInA+slack)*float64(found.twiceInB+slack)) {
 		return 0
 	}
-	return alike
+	return found.onceInEach
 }
 
 func sharedFeatures(a, b *Set) []string {
 	inB := b.featurePlaces()
-	return slices.DeleteFunc(slices.Clone(a.Schema.Features), func(name string) bool {
+	return slices.DeleteFunc(slices.Sorted(slices.Values(a.Schema.Features)), func(name string) bool {
 		_, shared := inB[name]
 		return !shared
 	})

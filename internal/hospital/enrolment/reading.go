@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/host/progress"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -97,22 +98,31 @@ func (r *registrar) fill(done *reading) error {
 	return nil
 }
 
-// compareAhead makes, side by side, the comparisons that [judge] is likely to ask for one by one. The sets remember the outcomes.
+// compareAhead makes, all together, the comparisons that [judge] is likely to ask for one by one. The sets remember the outcomes.
 func (r *registrar) compareAhead(standings []*standing) {
-	crew := r.newCrew(records.KeysAtOnce)
-	defer crew.Wait()
+	var forOverlap, forLikeness []recordset.Pair
 	for i, st := range standings {
 		for _, earlier := range standings[:i] {
 			if st.problem != nil || earlier.problem != nil || st.neverOpens || earlier.neverOpens ||
 				ledger.MayShareRecords(st.Panel, st.set.Spec, earlier.Panel, earlier.set.Spec) {
 				continue
 			}
-			crew.start(int64(max(st.set.Records.Len(), earlier.set.Records.Len())), func() {
-				if st.set.Overlap(earlier.set) == 0 && (r.onCommand || !(st.Limits.AllowLookAlikeRecords || earlier.Limits.AllowLookAlikeRecords)) {
-					st.set.LookAlikes(earlier.set)
-				}
-			})
+			pair := recordset.Pair{Set: st.set, Other: earlier.set}
+			forOverlap = append(forOverlap, pair, recordset.Pair{Set: earlier.set, Other: st.set})
+			if r.onCommand || !(st.Limits.AllowLookAlikeRecords || earlier.Limits.AllowLookAlikeRecords) {
+				forLikeness = append(forLikeness, pair)
+			}
 		}
+	}
+	recordset.FindOverlaps(forOverlap, r.runSideBySide)
+	recordset.FindLookAlikes(forLikeness, r.runSideBySide)
+}
+
+func (r *registrar) runSideBySide(tasks []records.Task) {
+	crew := r.newCrew(records.KeysAtOnce)
+	defer crew.Wait()
+	for _, task := range tasks {
+		crew.start(int64(task.Records), task.Run)
 	}
 }
 

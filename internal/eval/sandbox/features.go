@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallyboard/tallyboard/internal/eval/bundle"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // Features holds a set's features in sealed memory, which every child maps and
@@ -22,6 +23,7 @@ type Features struct {
 	// These are for a file, which has no mapping.
 	records, valueBytes int
 	areBundles          bool
+	scales              []*wire.Scale // see [OpenIntegers]
 }
 
 // NewFeatures copies row-major values, width for each record, out of the heap.

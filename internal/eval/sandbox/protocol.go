@@ -97,6 +97,9 @@ func receiveFeatures(parent *os.File, req *request) (source, error) {
 	if req.Bundle != nil {
 		return inBundles(fd, req.Bundle), nil
 	}
+	if req.Scales != nil {
+		return offScales(inFile(fd, req.width(), req.ValueBytes), req.Scales), nil
+	}
 	if req.ValueBytes != 0 {
 		return inFile(fd, req.width(), req.ValueBytes), nil
 	}

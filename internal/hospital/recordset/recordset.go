@@ -23,6 +23,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -185,9 +186,15 @@ func (l Loader) prepare(ctx context.Context, path string, s *Set) (_ *Set, err e
 
 func bytesPerValue(panel string, spec *wire.ChallengeSpec) int64 {
 	if ledger.HasFeatureCommitments(panel, spec) {
-		return 3 * 4 // as read, as integers, and as the values that those stand for
+		return 3 * 4 // as read, as integers, and as the values that those stand for or, on disk, their packs
 	}
 	return 4
+}
+
+// runsReadIntegers reports whether a table on disk has one file for both proofs and sandboxes. It cannot if its integers include truths,
+// which no sandbox may be able to read.
+func runsReadIntegers(panel string, spec *wire.ChallengeSpec) bool {
+	return ledger.HasFeatureCommitments(panel, spec) && target.ErrorScales(spec.Targets) == nil
 }
 
 // share puts the values that models see where a sandbox can read them. If they are on disk, they are the last of the tables.
@@ -198,6 +205,8 @@ func (s *Set) share(values []float32) (err error) {
 		s.Features, err = sandbox.OpenBundles(loaded.Stored.File, loaded.Len())
 	case loaded.Stored != nil:
 		s.Features, err = sandbox.OpenFeatures(loaded.Stored.File, loaded.Len(), width, loaded.Stored.ValueBytes)
+	case s.tables != nil && runsReadIntegers(s.panel, s.Spec):
+		s.Features, err = sandbox.OpenIntegers(s.tables[len(s.tables)-1].file, loaded.Len(), s.Spec.Scales)
 	case s.tables != nil:
 		s.Features, err = sandbox.OpenFeatures(s.tables[len(s.tables)-1].file, loaded.Len(), width, 4)
 	default:

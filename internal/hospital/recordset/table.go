@@ -99,7 +99,7 @@ func mapTable[T plain](f *tableFile) ([]T, error) {
 		f.mapping, f.err = unix.Mmap(int(f.file.Fd()), 0, f.bytes, unix.PROT_READ, unix.MAP_SHARED)
 	}
 	if f.err != nil {
-		return nil, fmt.Errorf("keeping a copy of the records in the data folder, which takes 4 bytes for each value, or about 14 with proofs, and about 50 for each record; make room on that disk: %w", f.err)
+		return nil, fmt.Errorf("keeping a copy of the records in the data folder, which takes 4 bytes for each value, or about 10 with proofs, and about 50 for each record; make room on that disk: %w", f.err)
 	}
 	runtime.AddCleanup(f, func(mapping []byte) { _ = unix.Munmap(mapping) }, f.mapping)
 	return unsafe.Slice((*T)(unsafe.Pointer(&f.mapping[0])), f.bytes/int(unsafe.Sizeof(*new(T)))), nil
@@ -152,6 +152,7 @@ func (s *Set) rounded(folder string, withValues bool) (integers []int32, values 
 		return committed(integers), values, err
 	}
 	const rowsAtOnce = 256
+	withValues = withValues && !runsReadIntegers(s.panel, s.Spec)
 	ofIntegers, ofValues := &tableFile{folder: s.tables[0].folder}, &tableFile{folder: s.tables[0].folder}
 	for rows := range slices.Chunk(s.Records.Features, rowsAtOnce*len(s.Spec.Scales)) {
 		integers, err = challenge.Integers(s.Spec, &records.Set{Features: rows}) // reading has refused any that is off its scale

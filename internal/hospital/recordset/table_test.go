@@ -2,6 +2,7 @@ package recordset
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -60,8 +61,8 @@ func TestATableOnDiskEnrolsAndCountsAsOneInMemoryDoes(t *testing.T) {
 				defer s.Read()()
 				return s.Integers.Count(lt.Must(prepare.InBins(spec, file, bins)).Proved)
 			})
-			if !slices.Equal(lt.Must(onDisk.tables[2].Values()), inMemory.Features.Values()) {
-				t.Error("a model that is not proved sees other values")
+			if len(onDisk.tables) != 2 {
+				t.Errorf("it keeps its features in %d files", len(onDisk.tables))
 			}
 		}
 		for _, count := range counters {
@@ -71,6 +72,24 @@ func TestATableOnDiskEnrolsAndCountsAsOneInMemoryDoes(t *testing.T) {
 					t.Errorf("it counts %v, and not %v", got, want)
 				}
 			}
+		}
+	}
+}
+
+// A proof of a number's errors has the truths among its integers.
+func TestTheFileThatASandboxGetsHasNoTruths(t *testing.T) {
+	spec := lt.Must((&challenge.File{
+		Name: "stay", OrganiserKey: strings.Repeat("00", 32), Features: []string{"x"}, Targets: []challenge.Target{{Label: "y", Min: new(0.0), Max: new(90.0)}},
+		Noise: challenge.NoNoise(), DefaultScale: &challenge.Scale{Max: 1},
+	}).Spec())
+	loader := testLoader(ht.Key)
+	loader.scratch = t.TempDir()
+	loader.inMemory.Add(mostTableBytes)
+	set := lt.Must(loader.Load(t.Context(), ht.WriteFile(t, "records.csv", "x,y\n0.25,17\n0.5,80\n"), ledger.TestPanel("stay"), spec))
+	want := lt.Must(binary.Append(nil, binary.NativeEndian, []float32{0.25, 0.5}))
+	for _, s := range []*Set{set, lt.Must(lt.Must(set.Copy()).Open())} {
+		if got := lt.Must(os.ReadFile(fmt.Sprint("/proc/self/fd/", s.Features.File().Fd()))); !bytes.Equal(got, want) || s.Integers == nil {
+			t.Errorf("it has %x, and not %x", got, want)
 		}
 	}
 }

@@ -139,7 +139,7 @@ func (t *task) count(ctx context.Context, m recordset.Subject) (counts []uint64,
 		b.Plan = b.InRuntime()
 	}
 	if t.set.IsOnDisk() {
-		b.Cost += uint64(t.set.Records.Schema.Width()) // for reading them, as the plan allows for large images
+		b.Cost += t.set.Features.ReadingCost() // as the plan allows for large images
 	}
 	if t.moveTo(t.tierFor(b.work()+b.scaled(time.Duration(b.Model.Loading)))) || (m.Sandboxed.BatchMemory() > mostOrdinaryBytes && t.moveTo(schedule.Long)) {
 		return nil, schedule.ErrChangedTier

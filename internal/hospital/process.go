@@ -11,9 +11,11 @@ import (
 // FitProcess sets Go's runtime up for a process that is only this hospital. Call it before [Run].
 // Go's own variables in the environment take precedence.
 func FitProcess(cfg *settings.Config) {
-	// Threads beyond the provers, and one for the network, would only spin and join in each collection.
 	if os.Getenv("GOMAXPROCS") == "" && cfg.UsableCores() < runtime.GOMAXPROCS(0) {
-		runtime.GOMAXPROCS(cfg.UsableCores() + 1)
+		runtime.GOMAXPROCS(cfg.Threads())
+	}
+	if cfg.Monitor == "" {
+		runtime.MemProfileRate = 0 // nobody could fetch the profile, whose tables take 2 MB
 	}
 	bound := cfg.MemoryMiB.Bytes()
 	garbage, mostGarbage := cfg.GarbageBytes()

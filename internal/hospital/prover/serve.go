@@ -39,6 +39,7 @@ func init() {
 	if len(os.Args) != 2 || os.Args[0] != processName {
 		return
 	}
+	runtime.MemProfileRate = 0 // nobody could fetch the profile, whose tables take 2 MB
 	var o Options
 	_, err := fmt.Sscan(os.Args[1], &o.GarbageBytes, &o.MostGarbageBytes, &o.UsualBytes, &o.MostBytes)
 	heap.Pace(o.GarbageBytes, o.MostGarbageBytes, 0.2, o.UsualBytes)
@@ -49,14 +50,13 @@ func init() {
 
 // A server is the prover's own end.
 type server struct {
-	unfit     error    // why it could not confine itself, and so refuses all work
-	sets      sync.Map // by id, each *recordset.Set
-	rehearsal func() (*proving.Rehearsal, error)
+	unfit      error     // why it could not confine itself, and so refuses all work
+	sets       sync.Map  // by id, each *recordset.Set
+	rehearsals sync.Pool // of *proving.Rehearsal, which takes 2 MB and is needed only for the first minutes
 }
 
 // listen returns once the parent has gone.
 func (s *server) listen() {
-	s.rehearsal = sync.OnceValues(func() (*proving.Rehearsal, error) { return proving.NewRehearsal(context.Background()) })
 	idle := time.AfterFunc(idleAfter, debug.FreeOSMemory)
 	var files []*os.File
 	for {
@@ -249,11 +249,15 @@ func (c *conversation) prove(ctx context.Context, p *ww.Prove, counts []uint64) 
 	}, coin.Value(p.Coin), p.Encrypted, counts, [32]byte(p.Seed))
 }
 
-func (s *server) rehearse(ctx context.Context) (*ww.Speed, error) {
-	rehearsal, err := s.rehearsal()
+func (s *server) rehearse(ctx context.Context) (_ *ww.Speed, err error) {
+	rehearsal, isKept := s.rehearsals.Get().(*proving.Rehearsal)
+	if !isKept {
+		rehearsal, err = proving.NewRehearsal(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
+	defer s.rehearsals.Put(rehearsal)
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	began := cputime.Thread()

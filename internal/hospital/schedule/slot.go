@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"runtime"
+	"sync"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/host/cputime"
@@ -36,6 +37,7 @@ func InSlot(ctx context.Context, length time.Duration, work func() error) error 
 // Padded is [InSlot] in processor time, for work that needs only the calling goroutine. It keeps the core busy
 // until the slot ends, so other programs stretch the slot alike on any records. The work must return at once if ctx ends.
 func Padded(ctx context.Context, length time.Duration, work func()) error {
+	haveSecondThread()
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	s, began := NewSlot(length), cputime.Thread()
@@ -48,11 +50,20 @@ func Padded(ctx context.Context, length time.Duration, work func()) error {
 	return ctx.Err()
 }
 
+// haveSecondThread precedes a slot whose work is partly in this process. On the only thread, that work would hold up
+// the slot's own timer and every answer to a member, and those would show when it ended.
+var haveSecondThread = sync.OnceFunc(func() {
+	if runtime.GOMAXPROCS(0) == 1 {
+		runtime.GOMAXPROCS(2)
+	}
+})
+
 // A Clock lets up to so much of a slot pass, and returns how much did.
 type Clock func(context.Context, time.Duration) time.Duration
 
 // RunSlot is InSlot on a clock of the caller's. Nothing but the slot's end depends on when work returns.
 func RunSlot(ctx context.Context, length time.Duration, work func() error, advance Clock) error {
+	haveSecondThread()
 	return NewSlot(length).Run(ctx, work, advance)
 }
 

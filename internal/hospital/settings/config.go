@@ -180,6 +180,15 @@ func (c *Config) readFalses(text string) error {
 	return nil
 }
 
+// Threads is for Go's scheduler: one for each core, and one for the network. More would only spin, and join in each collection.
+// A hospital of one core saves an eighth of its time by having no second thread to wake.
+func (c *Config) Threads() int {
+	if cores := c.UsableCores(); cores > 1 {
+		return cores + 1
+	}
+	return 1
+}
+
 // GarbageBytes is how much may gather between collections, at first and when collecting gets costly. More than the garbage
 // of many proofs would save no time. A hospital with the least bound starts with little, since a thousand may share one machine.
 func (c *Config) GarbageBytes() (least, most int64) {

@@ -83,7 +83,7 @@ func (w *Worker) Close() {
 
 // NewProver returns the shared prover that the settings ask for.
 func NewProver(cfg *settings.Config) *prover.Shared {
-	o := prover.Options{Cores: cfg.UsableCores() + 1, UsualBytes: int64(cfg.HeavyBytes()), MostBytes: max(prover.MostBytes, cfg.MemoryMiB.Bytes())}
+	o := prover.Options{Cores: cfg.Threads(), UsualBytes: int64(cfg.HeavyBytes()), MostBytes: max(prover.MostBytes, cfg.MemoryMiB.Bytes())}
 	o.GarbageBytes, o.MostGarbageBytes = cfg.GarbageBytes()
 	return &prover.Shared{Options: o}
 }

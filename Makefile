@@ -343,7 +343,8 @@ test-workers: runtime
 # Every fault workload that has ever failed, and then some from fresh seeds. Each takes about a minute.
 RUNS ?= 30
 DERAILED ?= 10
+CHANGING ?= 10
 AT_ONCE ?= 2
 .PHONY: test-faults
 test-faults: build
-	@printf '%s\n' $(wildcard internal/lab/e2e/testdata/faults/*.json) $$(yes fresh | head -n $(RUNS)) $$(yes derail | head -n $(DERAILED)) | xargs -r -n 1 -P $(AT_ONCE) tools/faults.sh
+	@printf '%s\n' $(wildcard internal/lab/e2e/testdata/faults/*.json) $$(yes fresh | head -n $(RUNS)) $$(yes derail | head -n $(DERAILED)) $$(yes changing | head -n $(CHANGING)) | xargs -r -n 1 -P $(AT_ONCE) tools/faults.sh

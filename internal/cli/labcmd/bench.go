@@ -106,6 +106,10 @@ workload to the same.`,
 	// This has f of 4, 12 or 22 members attack consensus under load. The gain was not measured. It is off because it is another family, in which a seed
 	// gives another workload. Give it after a change to consensus, as make test-faults does. See journal/bugs/L37-floods-in-consensus.md.
 	derail := cmd.Flags().Bool("derail", false, "draw from the family of seeds in which members attack consensus")
+	// This resizes the consortium, withdraws patients and fails workers among the faults. It is off because it is another family too.
+	// Give it after a change to any of those, as make test-faults does. See journal/2027-01-08-changes-among-faults.md.
+	changing := cmd.Flags().Bool("changing", false, "draw from the family of seeds in which members come and go, patients withdraw and workers fail")
+	cmd.MarkFlagsMutuallyExclusive("derail", "changing")
 	show := cmd.Flags().Bool("show", false, "print the workload's file, and run nothing")
 	options := a.benchOptions()
 	tapFlag(cmd, options)
@@ -116,6 +120,8 @@ workload to the same.`,
 		w := workload.Generate(*seed)
 		if *derail {
 			w = workload.GenerateDerailing(*seed)
+		} else if *changing {
+			w = workload.GenerateChanging(*seed)
 		}
 		if len(args) > 0 {
 			w, err = workload.Load(args[0])

@@ -213,6 +213,9 @@ func (r *run) play(ctx context.Context, c *local.Consortium, models []modelFile)
 	if err := d.readBack(ctx, append(d.allSeen(), reads.Seen...)); err != nil {
 		return nil, nil, err
 	}
+	for _, s := range statuses {
+		h.withdrawals = append(h.withdrawals, s.Withdrawals...)
+	}
 	schedule, err := r.schedule(c, start, statuses)
 	if err != nil {
 		return nil, nil, err

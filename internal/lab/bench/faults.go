@@ -26,8 +26,12 @@ func (d *driver) followFaults(ctx context.Context, c *client.Client) {
 			if f.At.Duration() <= d.plan.Calm() && wait.Until(ctx, d.start.Add(f.At.Duration())) {
 				asking, cancel := context.WithTimeout(ctx, leaderPatience)
 				defer cancel()
-				c.Consortium(asking) // only for its height
-				d.agents.NameLeaders(i, consensus.Proposers(d.trust, d.greatestHeight()+1))
+				c.Consortium(asking)                                          // only for its height
+				leaders := consensus.Proposers(d.trust, d.greatestHeight()+1) // the founders' turns, which a resize makes a guess
+				for newcomer := len(leaders); newcomer < d.plan.AllMembers(); newcomer++ {
+					leaders = append(leaders, newcomer)
+				}
+				d.agents.NameLeaders(i, leaders)
 			}
 		})
 	}

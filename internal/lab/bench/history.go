@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/lab/checker"
+	"github.com/tallyboard/tallyboard/internal/lab/player"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
@@ -17,10 +18,13 @@ import (
 
 // A history is what the clients sent and got back. Its times count from the start of the run.
 type history struct {
-	hospitals []string   // their names, by the plan's index
-	attempts  []*attempt // by arrival
-	reads     []*read
-	jobs      []*trainingRun
+	hospitals   []string   // their names, by the plan's index
+	attempts    []*attempt // by arrival
+	reads       []*read
+	jobs        []*trainingRun
+	withdrawals []player.Withdrawal
+	// unresized says why a change in the number of members has not come about.
+	unresized error
 	// shown holds every score that a client was shown, by any call.
 	shown sightings
 	// board holds the scores on the leaderboards after the run, by submission.
@@ -33,7 +37,9 @@ type history struct {
 type attempt struct {
 	workload.Arrival
 	submission, team, challenge, modelHash string
-	noisy                                  bool // its challenge has noise
+	noisy                                  bool          // its challenge has noise
+	records                                int           // the first challenge on its records
+	loss                                   workload.Loss // of its challenge
 	bins                                   *wire.Bins
 
 	sent      time.Duration

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/eval/metrics"
 	"github.com/tallyboard/tallyboard/internal/lab/clear"
 	"github.com/tallyboard/tallyboard/internal/lab/player"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
@@ -72,6 +73,7 @@ func (v *verdict) compare(h *history, count counter) error {
 	var questions []player.Question
 	var owners []*attempt
 	var scores []*score.Score
+	var ends []int // of each score's questions
 	for i, a := range h.attempts {
 		for _, s := range h.shownOf(a) {
 			cohort, err := h.cohortOf(s)
@@ -80,19 +82,27 @@ func (v *verdict) compare(h *history, count counter) error {
 				v.wrong = append(v.wrong, fmt.Sprintf("%v: %v", a, err))
 				continue
 			}
-			questions = append(questions, player.Question{Arrival: i, Hospitals: cohort, Bins: a.bins, Noise: noiseQuestion(s)})
-			owners, scores = append(owners, a), append(scores, s)
+			for _, without := range h.mayLeaveOut(a, s) {
+				questions = append(questions, player.Question{Arrival: i, Hospitals: cohort, Bins: a.bins, Noise: noiseQuestion(s), Without: without})
+			}
+			owners, scores, ends = append(owners, a), append(scores, s), append(ends, len(questions))
 		}
 	}
 	answers, err := count(questions)
 	if err != nil {
 		return err
 	}
-	for i := range questions {
+	next := 0
+	for i, end := range ends {
 		var result clear.Result
-		for _, machine := range answers {
-			result.Add(machine[i])
+		for fits := false; next < end && !fits; next++ {
+			result = clear.Result{}
+			for _, machine := range answers {
+				result.Add(machine[next])
+			}
+			fits = checkCounts(scores[i], result) == nil
 		}
+		next = end
 		v.clearCPU += result.CPU
 		v.floorCPU += result.Floor
 		v.clearScores++
@@ -133,6 +143,9 @@ func checkKind(a *attempt, s *score.Score) error {
 	if s.Privacy.HasNoise() != a.noisy || a.noisy != (s.Signed != nil) {
 		return fmt.Errorf("its score is of the kind %q; noise was due: %t", s.Privacy.Kind, a.noisy)
 	}
+	if sums := sumsOf(s); (a.loss == "") != (len(sums) == 0) || len(sums) > 1 || (len(sums) == 1 && sums[0].Figure != string(a.loss)) {
+		return fmt.Errorf("its score has the sums %v, and its challenge the loss %q", sums, a.loss)
+	}
 	return nil
 }
 
@@ -160,6 +173,13 @@ func decryptedTable(s *score.Counted) (counts []int64) {
 	return slices.Concat(s.Signed.Matrix...)
 }
 
+func sumsOf(s *score.Score) []metrics.Sum {
+	if s.Signed == nil {
+		return nil
+	}
+	return s.Signed.Sums
+}
+
 func noiseQuestion(s *score.Score) *player.NoiseQuestion {
 	if !s.Privacy.HasNoise() {
 		return nil
@@ -168,6 +188,9 @@ func noiseQuestion(s *score.Score) *player.NoiseQuestion {
 	coin, _ := hex.DecodeString(s.Privacy.Coin) // expected refuses a bad one
 	q := &player.NoiseQuestion{TallyID: id, Width: privacy.Width(s.Privacy.Width), Counts: len(decrypted(s))}
 	copy(q.Coin[:], coin)
+	for range sumsOf(s) {
+		q.Counts, q.OfSums = q.Counts+1, append(q.OfSums, privacy.Width(clear.SumWidth(uint64(s.Privacy.Width))))
+	}
 	return q
 }
 
@@ -190,15 +213,17 @@ func expected(s *score.Score, result clear.Result) ([]int64, error) {
 	if len(counts) != len(result.Noise) {
 		return nil, fmt.Errorf("its score has noise on %d counts, and should on %d", len(decrypted(s)), len(counts))
 	}
-	mean := 4 * int64(s.Privacy.Width) * int64(len(s.Hospitals))
-	for i := range counts {
-		counts[i] += int64(result.Noise[i]) - mean
+	for i, width := range noiseQuestion(s).Widths() {
+		counts[i] += int64(result.Noise[i]) - 4*int64(width)*int64(len(s.Hospitals))
 	}
 	return counts, nil
 }
 
 func checkCounts(s *score.Score, result clear.Result) error {
 	got := decrypted(s)
+	for _, sum := range sumsOf(s) {
+		got = append(got, sum.Total)
+	}
 	want, err := expected(s, result)
 	if err != nil {
 		return err

@@ -92,6 +92,10 @@ func (r *run) layOut(dir string, layout *player.Layout, driver string, models []
 	}
 	layout.Run, layout.Workload, layout.Tap = hex.EncodeToString(c.Trust.ID[:6]), r.plan.Workload, r.Tap
 	layout.Driver, err = address(c, driver)
+	for i, name := range local.Names("newcomer", r.plan.AllMembers()-r.plan.Members) {
+		card, failure := c.LayOutNewcomer(name, func() (string, error) { return parties.Elsewhere(c, r.plan.Members+i) })
+		layout.Newcomers, err = append(layout.Newcomers, card), errors.Join(err, failure)
+	}
 	for i := 0; i < len(layout.Machines) && err == nil; i++ {
 		layout.Machines[i].Address, err = address(c, layout.Machines[i].Host)
 	}

@@ -22,7 +22,7 @@ import (
 
 // watch starts the checker. It runs in this process, so it counts in the clients' CPU time.
 func (r *run) watch(ctx context.Context, c *local.Consortium, models []modelFile, start time.Time) (*checker.Watcher, error) {
-	setting := checker.Setting{Trust: c.Trust, Plan: r.plan, World: r.world, Model: func(hash []byte) []byte {
+	setting := checker.Setting{Trust: c.Trust, Newcomers: r.layout.Newcomers, Plan: r.plan, World: r.world, Model: func(hash []byte) []byte {
 		if i := slices.IndexFunc(models, func(m modelFile) bool { return bytes.Equal(m.hash[:], hash) }); i >= 0 {
 			file, _ := os.ReadFile(models[i].path) // without it, the checker says that the proofs went unchecked
 			return file
@@ -85,6 +85,9 @@ func (h *history) found(p checker.Promise, evidence string) {
 // brokenPromises has the checker judge its own record together with what the teams and readers saw.
 func (h *history) brokenPromises() (broken []string) {
 	record := *h.record
+	if h.unresized != nil {
+		broken = append(broken, checker.Finding{Promise: checker.MembersChange, Evidence: h.unresized.Error()}.String())
+	}
 	at := func(since time.Duration) (t time.Time) {
 		if since != 0 {
 			t = record.Start.Add(since)

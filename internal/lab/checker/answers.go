@@ -156,7 +156,7 @@ func (q *inquiry) cameAfterTop(row *wire.Row, p *Panel) bool {
 func (q *inquiry) checkScores() {
 	for _, s := range q.Shown {
 		t := q.tallies[s.Submission]
-		if t.GetResult() == nil || !slices.Equal(s.Counts, t.Result.Counts) ||
+		if t.GetResult() == nil || !slices.Equal(s.Counts, q.Ledger.tableCounts(t)) ||
 			!slices.Equal(slices.Sorted(slices.Values(s.Hospitals)), slices.Sorted(slices.Values(q.Ledger.cohortOf(t)))) {
 			q.broken(ScoresStay, "a client showed a score for submission %.12s that the ledger does not hold", s.Submission)
 		}
@@ -165,7 +165,7 @@ func (q *inquiry) checkScores() {
 		if t.Result == nil || q.Clear[idOf(t)] == nil {
 			continue
 		}
-		if !isSumWithNoise(t, q.sumInTheClear(t)) {
+		if !isSumWithNoise(t, q.Ledger.tableCounts(t), q.sumInTheClear(t)) {
 			q.broken(ExactSum, "the counts of tally %d are not the sum, in the clear, over the hospitals that it names", t.Number)
 		}
 	}
@@ -196,8 +196,8 @@ func (q *inquiry) checkRow(row *wire.Row, t *wire.Tally) {
 
 // isSumWithNoise reports whether a tally's counts are these, or with noise, whether they are within its bounds of the
 // last so many. The benchmark's judge has the hospitals' keys, and compares counts with noise exactly.
-func isSumWithNoise(t *wire.Tally, sum []uint64) bool {
-	counts, most := t.Result.Counts, 8*uint64(t.NoiseWidth)*uint64(len(t.Seal.Cohort))
+func isSumWithNoise(t *wire.Tally, counts, sum []uint64) bool {
+	most := 8 * uint64(t.NoiseWidth) * uint64(len(t.Seal.Cohort))
 	if most > 0 && len(counts) <= len(sum) {
 		sum = sum[len(sum)-len(counts):]
 	}

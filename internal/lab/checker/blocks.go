@@ -17,6 +17,8 @@ type voices struct{ set big.Int }
 
 func (v *voices) add(member int) { v.set.SetBit(&v.set, member, 1) }
 
+func (v *voices) has(m *wire.Member) bool { return v.set.Bit(int(m.Id)) == 1 }
+
 func (v *voices) count() (n int) {
 	for _, word := range v.set.Bits() {
 		n += bits.OnesCount(uint(word))
@@ -36,35 +38,37 @@ func (q *inquiry) checkVouchers() {
 	for i, t := range q.Ledger.Tallies {
 		backings[i].reports = make([]voices, len(t.Seal.GetCohort()))
 	}
+	everyone := everyoneOn(q.byEpoch)
 	for _, b := range q.Ledger.Blocks {
 		for _, data := range b.Entries {
 			signed, entry := new(wire.Signed), new(wire.Entry)
 			if proto.Unmarshal(data, signed) != nil {
 				continue
 			}
-			member := slices.IndexFunc(q.Genesis.Members, func(m *wire.Card) bool { return bytes.Equal(m.Key, signed.Author) })
-			if member >= 0 && open(q.Consortium, signed, entry) && entry.GetVouch() != nil {
+			member := everyone.byKey(signed.Author)
+			if member != nil && open(q.Consortium, signed, entry) && entry.GetVouch() != nil {
 				q.countVouch(backings, b.Height, member, entry.GetVouch())
 			}
 		}
 	}
-	need := quorum(q.Genesis)
 	for i, t := range q.Ledger.Tallies {
-		if n := backings[i].saved.count(); n < need && !isRound(t) && !isRescore(t) {
-			q.broken(SavedByQuorum, "tally %d was saved on the word of %d members, and the quorum is %d", t.Number, n, need)
+		saved, sealed, published := t.Saved.GetHeight(), t.Seal.GetAt().GetHeight(), t.Result.GetAt().GetHeight()
+		if v := &backings[i].saved; !q.isQuorum(v, saved, saved) && !isRound(t) && !isRescore(t) {
+			q.broken(SavedByQuorum, "tally %d was saved on the word of %d members, who are no quorum", t.Number, v.count())
 		}
 		for j := range backings[i].reports {
-			if n := backings[i].reports[j].count(); n < need {
-				q.broken(ValidProofs, "tally %d sums a report of seat %d that only %d members had checked", t.Number, t.Seal.Cohort[j], n)
+			if v := &backings[i].reports[j]; !q.isQuorum(v, saved, sealed) {
+				q.broken(ValidProofs, "tally %d sums a report of seat %d that only %d members had checked", t.Number, t.Seal.Cohort[j], v.count())
 			}
 		}
-		if n := backings[i].decrypted.count(); t.Result != nil && n < need {
-			q.broken(WaitsWhileDown, "tally %d was published when only %d members had decrypted it to those counts", t.Number, n)
+		if v := &backings[i].decrypted; t.Result != nil && !q.isQuorum(v, published, published) {
+			q.broken(WaitsWhileDown, "tally %d was published when only %d members had decrypted it to those counts", t.Number, v.count())
 		}
 	}
 }
 
-func (q *inquiry) countVouch(backings []backing, height uint64, member int, v *wire.Vouch) {
+func (q *inquiry) countVouch(backings []backing, height uint64, author *wire.Member, v *wire.Vouch) {
+	member, name := int(author.Id), author.Card.Name
 	tally := func(number uint64) *wire.Tally {
 		if number == 0 || number > uint64(len(backings)) {
 			return new(wire.Tally)
@@ -94,7 +98,6 @@ func (q *inquiry) countVouch(backings []backing, height uint64, member int, v *w
 			backings[o.Tally-1].decrypted.add(member)
 		}
 	}
-	name := q.Genesis.Members[member].Name
 	for _, number := range shared {
 		if seal := tally(number).Seal; (seal == nil || height <= seal.At.GetHeight()) && !q.Schedule.lied(name, q.Start, q.End) {
 			q.broken(NoEarlyShare, "%s says at height %d that it has shared tally %d, which was not sealed", name, height, number)

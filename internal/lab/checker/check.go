@@ -18,11 +18,12 @@ type inquiry struct {
 	*History
 	findings []Finding
 	tallies  map[string]*wire.Tally // the ledger's, by submission
+	byEpoch  []Roster
 }
 
 // Check returns the breaches that the history shows, in order of promise.
 func (h *History) Check() []Finding {
-	q := &inquiry{History: h, findings: slices.Clone(h.Findings), tallies: map[string]*wire.Tally{}}
+	q := &inquiry{History: h, findings: slices.Clone(h.Findings), tallies: map[string]*wire.Tally{}, byEpoch: h.rosters()}
 	q.checkFlaws()
 	q.checkRealTime()
 	q.checkOutages()

@@ -38,6 +38,7 @@ func (w *Watcher) Finish(ctx context.Context, schedule Schedule) (*History, erro
 	reading, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	ledger, err := w.readLedger(reading)
+	h.LaterRosters = w.members.known()[1:]
 	if err != nil {
 		w.found(Finding{NeverLost, fmt.Sprintf("the ledger cannot be read after the run: %v", err)})
 		return h, ctx.Err()
@@ -95,7 +96,7 @@ func (w *Watcher) readAny(ctx context.Context, first int, q *wire.Query, look fu
 		if err != nil {
 			return err
 		}
-		s := verifyStateProof(w.Trust.Genesis, w.Trust.ID, stateProof)
+		s := verifyStateProof(w.members, stateProof)
 		if s.err == nil && s.at.Height < height {
 			return fmt.Errorf("it answers from height %d, below %d", s.at.Height, height)
 		}
@@ -106,7 +107,9 @@ func (w *Watcher) readAny(ctx context.Context, first int, q *wire.Query, look fu
 
 func (w *Watcher) readLedger(ctx context.Context) (*Ledger, error) {
 	l, agenda, directory := &Ledger{Panels: map[string]*Panel{}, Jobs: map[string]*wire.Job{}}, new(wire.Agenda), new(wire.Directory)
+	roster := new(wire.Roster)
 	err := w.readAny(ctx, 0, consortiumQuery, func(s *state) {
+		s.read(roster, "roster")
 		l.Top = s.at
 		s.read(agenda, "agenda")
 		s.read(directory, "directory")
@@ -115,6 +118,9 @@ func (w *Watcher) readLedger(ctx context.Context) (*Ledger, error) {
 		return nil, err
 	}
 	raise(&w.height, l.Top.Height)
+	rosters := w.members.known()
+	l.Handovers = handoverHeights(rosters, roster)
+	w.observers = slices.DeleteFunc(w.observers, func(o *observer) bool { return !rosters[l.Top.Roster].has(o.member) })
 
 	var work errgroup.Group
 	work.SetLimit(readsAtOnce)
@@ -239,7 +245,7 @@ func (o *observer) readChallenge(ctx context.Context, name string, p *Panel) err
 		if err != nil {
 			return err
 		}
-		s, challenge, panel, board := verifyStateProof(o.Trust.Genesis, o.Trust.ID, page.StateProof), new(wire.Challenge), new(wire.Panel), new(wire.Board)
+		s, challenge, panel, board := verifyStateProof(o.members, page.StateProof), new(wire.Challenge), new(wire.Panel), new(wire.Board)
 		s.read(challenge, "challenge/%s", name)
 		s.read(panel, "panel/%s", testPanel(name))
 		s.read(board, "board/%s", name)

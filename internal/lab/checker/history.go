@@ -10,10 +10,11 @@ import (
 
 // A History is all that is known of one run.
 type History struct {
-	Genesis    *wire.Genesis
-	Consortium []byte
-	Start, End time.Time
-	Schedule   Schedule
+	Genesis      *wire.Genesis
+	Consortium   []byte
+	LaterRosters []Roster // by epoch, from 1
+	Start, End   time.Time
+	Schedule     Schedule
 
 	Calls []Call
 	Jobs  []JobCall
@@ -105,6 +106,8 @@ type Ledger struct {
 	Blocks  []*wire.Block // from height 1
 	Tallies []*wire.Tally // from number 1, rounds of training among them
 	Lies    []*wire.Lie
+	// Handovers has the height of each.
+	Handovers []uint64
 	// Panels are by name.
 	Panels map[string]*Panel
 	// Jobs are by id, and may be as they stood after the top.
@@ -166,17 +169,18 @@ const (
 	JobsGoOn
 )
 
-// The promises about noise, samples, bins, second scores, shared records and large models, which it guards too.
+// The promises about noise, samples, bins, second scores, shared records, large models and changes of members, which it guards too.
 const (
-	NoiseAsSaid  Promise = 82
-	FreshCoin    Promise = 83
-	BudgetHolds  Promise = 85
-	FreshNoise   Promise = 88
-	SampleAsSaid Promise = 90
-	OneCoin      Promise = 91
-	RescoredOnce Promise = 110
-	OwnBins      Promise = 112
-	RescoredSoon Promise = 114
-	OneHistory   Promise = 220
-	OwnFile      Promise = 222
+	NoiseAsSaid   Promise = 82
+	FreshCoin     Promise = 83
+	BudgetHolds   Promise = 85
+	FreshNoise    Promise = 88
+	SampleAsSaid  Promise = 90
+	OneCoin       Promise = 91
+	RescoredOnce  Promise = 110
+	OwnBins       Promise = 112
+	RescoredSoon  Promise = 114
+	OneHistory    Promise = 220
+	OwnFile       Promise = 222
+	MembersChange Promise = 480
 )

@@ -103,7 +103,7 @@ func (q *inquiry) decided(m *wire.Moment) time.Time {
 
 // checkInference looks at the proofs of inference in a receipt that is otherwise good.
 func (o *observer) checkInference(r *wire.Receipt, t *wire.Tally, panel *wire.Panel, data []byte) {
-	without, err := checkCoinsIn(r, t, panel, len(r.StateProof.GetCertificate().GetEndorsements()))
+	without, err := checkCoinsIn(r, t, panel, o.members.known())
 	if err != nil {
 		o.found(Finding{OneCoin, fmt.Sprintf("%s gave a receipt of tally %d that verifies, and %v", o.member, t.Number, err)})
 	}

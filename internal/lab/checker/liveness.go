@@ -26,7 +26,7 @@ func (q *inquiry) checkOutages() {
 		certain[i].From = f.From.Add(max(f.Took-faultSlack, 0)) // the slack is added below
 	}
 	outages := q.spans(certain, func(faults []Fault) bool {
-		return q.membersUp(faults, true) < quorum(q.Genesis)
+		return q.quorumsUp(faults, true) == 0
 	})
 	firstSent := q.firstSent()
 	for _, outage := range outages {
@@ -67,7 +67,7 @@ func (q *inquiry) reached(m *wire.Moment) time.Time {
 // checkProgress finds standstills while a quorum of honest members was up. By the quorum rule that is what
 // "t members are up" asks for, since below the quorum the ledger stops first.
 func (q *inquiry) checkProgress() {
-	up := func(faults []Fault) bool { return q.membersUp(faults, false) >= quorum(q.Genesis) }
+	up := func(faults []Fault) bool { return q.quorumsUp(faults, false) == len(q.byEpoch) }
 	var saving, decrypting []span
 	for _, c := range q.Calls {
 		if c.Kind == Submit && c.Member == AnyMember && c.Refused == 0 && c.MustRefuse == 0 {

@@ -9,7 +9,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// This file follows "Noise in a score" in docs/reference/protocol.md. No workload has subgroups, losses, latecomers or a final.
+// This file follows "Noise in a score" in docs/reference/protocol.md. No workload has subgroups, latecomers or a final.
 
 // falseAlarm is the chance, at most, that honest noise looks too narrow or too wide in one run.
 const falseAlarm = 1e-10
@@ -20,15 +20,29 @@ func (p *Panel) noiseCost(width uint32, hospitals int) uint64 {
 	return (3_060_000_000*p.tables() + divisor - 1) / divisor
 }
 
-// tables returns in how many of a report's tables each record is counted.
+// tables returns in how many of a report's tables each record is counted. A loss counts as its parts.
 func (p *Panel) tables() (n uint64) {
 	for _, target := range p.Spec.GetTargets() {
-		n++
+		n += 1 + uint64(target.Loss.GetParts())
 		if len(target.Classes) > 2 && target.Bins > 0 {
 			n += uint64(len(target.Classes))
 		}
 	}
 	return max(n, 1)
+}
+
+// tableCounts returns a published tally's counts without the sums of losses, and without the offsets that make room for withdrawals.
+func (l *Ledger) tableCounts(t *wire.Tally) []uint64 {
+	spec, counts := l.Panels[t.Panel].Spec, slices.Clone(t.Result.Counts)
+	for _, target := range spec.GetTargets() {
+		if target.Loss != nil && spec.Noise != nil {
+			counts = counts[:max(len(counts)-1, 0)]
+		}
+	}
+	for i := range counts {
+		counts[i] -= uint64(spec.GetNoise().GetWithdrawals()) * uint64(len(t.Seal.GetCohort()))
+	}
+	return counts
 }
 
 // noiseSize returns the share of the budget that each submission reserves, and the width of its noise.
@@ -114,7 +128,7 @@ func (q *inquiry) checkDraws(p *Panel, published []*wire.Tally) {
 	var squares, draws float64
 	drawnFor, alike := map[string]uint64{}, map[string][]uint64{}
 	for _, t := range published {
-		sum, counts := q.sumInTheClear(t), t.Result.Counts
+		sum, counts := q.sumInTheClear(t), q.Ledger.tableCounts(t)
 		if len(sum) < len(counts) {
 			continue
 		}

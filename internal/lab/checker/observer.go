@@ -36,7 +36,7 @@ func (o *observer) call(ctx context.Context, c Call, ask func(context.Context) (
 	stateProof, err := ask(ctx)
 	if err == nil {
 		c.Returned = time.Now()
-		s := verifyStateProof(o.Trust.Genesis, o.Trust.ID, stateProof)
+		s := verifyStateProof(o.members, stateProof)
 		look(&c, s)
 		if s.err != nil {
 			c.Flaw = s.err.Error()
@@ -174,23 +174,13 @@ func (w *Watcher) checkReceipt(r *wire.Receipt, t *wire.Tally, data []byte) erro
 	sharers := map[string]bool{}
 	for _, signed := range r.GetShares().GetShares() {
 		if share := new(wire.Share); open(w.Trust.ID, signed, share) && bytes.Equal(share.TallyId, t.GetId()) {
-			sharers[memberName(w.Trust.Genesis, signed.Author)] = true
+			sharers[string(signed.Author)] = true
 		}
 	}
-	delete(sharers, "")
-	if len(sharers) != int(w.Trust.Genesis.Threshold) {
-		return fmt.Errorf("it has shares from %d members, and t is %d", len(sharers), w.Trust.Genesis.Threshold)
+	hasShared := func(m *wire.Member) bool { return sharers[string(m.Card.Key)] }
+	if !slices.ContainsFunc(w.members.known(), func(r Roster) bool { return r.count(hasShared) == r.quorum() && len(sharers) == r.quorum() }) {
+		return fmt.Errorf("it has shares from %d parties, who are not t members of any roster", len(sharers))
 	}
 	_, err := w.verifier.Verify(data)
 	return err
-}
-
-// memberName returns "" for a key that is no member's.
-func memberName(g *wire.Genesis, key []byte) string {
-	for _, m := range g.Members {
-		if bytes.Equal(m.Key, key) {
-			return m.Name
-		}
-	}
-	return ""
 }

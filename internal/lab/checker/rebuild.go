@@ -27,9 +27,10 @@ const (
 // A Rebuild follows a member whose disk was emptied, or put back to an old copy. Its answers cannot show
 // what it holds, since it fetches whatever a request needs. So this looks at its disk.
 type Rebuild struct {
-	Trust  *identity.Trust
-	Member int
-	Folder string
+	Trust     *identity.Trust
+	Newcomers []*wire.Card
+	Member    int
+	Folder    string
 	// Lost is when it stopped.
 	Lost time.Time
 }
@@ -37,7 +38,7 @@ type Rebuild struct {
 // Check takes some reports from the other members, asks this one until it answers, and then looks for them in its folder.
 // Call it while the member is down, and end ctx before it loses its disk again or is made to lie: there is then no verdict.
 func (r Rebuild) Check(ctx context.Context) (findings []Finding, sampled int, err error) {
-	w, err := newWatcher(Setting{Trust: r.Trust}, r.Lost)
+	w, err := newWatcher(Setting{Trust: r.Trust, Newcomers: r.Newcomers}, r.Lost)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -67,7 +68,7 @@ func (o *observer) answers(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	stateProof, err := o.api.Read(ctx, &wire.ReadRequest{Query: consortiumQuery})
-	return err == nil && verifyStateProof(o.Trust.Genesis, o.Trust.ID, stateProof).err == nil
+	return err == nil && verifyStateProof(o.members, stateProof).err == nil
 }
 
 // sampleReports returns a piece of one report for each of a few tallies that were sealed before a time, the newest first,
@@ -85,7 +86,7 @@ func (w *Watcher) sampleReports(ctx context.Context, before time.Time) map[uint6
 	read := func(q *wire.Query, look func(*state)) error {
 		return ask(func(ctx context.Context, o *observer) error {
 			stateProof, err := o.api.Read(ctx, &wire.ReadRequest{Query: q})
-			s := verifyStateProof(w.Trust.Genesis, w.Trust.ID, stateProof)
+			s := verifyStateProof(w.members, stateProof)
 			look(s)
 			return errors.Join(err, s.err)
 		})

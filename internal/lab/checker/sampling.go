@@ -123,20 +123,23 @@ func (q *inquiry) checkReportsWithoutCoins() {
 // checkCoinsIn wants a quorum's shares in each report on a sampled tally, and returns the places of those that have no coin at all.
 // Those must prove every record, which is checked with the receipt.
 // Whatever the tally's strides, a seat is sampled if its whole proof would not fit.
-func checkCoinsIn(r *wire.Receipt, t *wire.Tally, panel *wire.Panel, quorum int) (without []int, _ error) {
+func checkCoinsIn(r *wire.Receipt, t *wire.Tally, panel *wire.Panel, rosters []Roster) (without []int, _ error) {
 	for i, blob := range r.Reports {
-		want := 0
+		want := []int{0}
 		if t.Sampling.GetStride() > 1 || (t.Proof != nil && panel.Seats[t.Seal.Cohort[i]].Records > uint64(t.Proof.MostRecords)) {
-			want = 32 + 132*quorum
+			want = nil
+			for _, roster := range rosters {
+				want = append(want, 32+132*roster.quorum())
+			}
 		}
 		report, err := reportIn(blob)
 		if err != nil {
 			return nil, err
 		}
-		if want > 0 && report.Coin == nil {
+		if want[0] > 0 && report.Coin == nil {
 			without = append(without, i)
-		} else if size := len(report.Coin.GetProof()); size != want {
-			return nil, fmt.Errorf("the coin of report %d has %d bytes, where it should have %d", i, size, want)
+		} else if size := len(report.Coin.GetProof()); !slices.Contains(want, size) {
+			return nil, fmt.Errorf("the coin of report %d has %d bytes, where it should have one of %d", i, size, want)
 		}
 	}
 	return without, nil

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // A Schedule is the harm that was done during a run.
@@ -54,11 +55,12 @@ func (h *History) harm() []Fault {
 func (h *History) untilJoined() []Fault {
 	faults := slices.Clone(h.Schedule.Faults)
 	var (
-		edges  = []time.Time{h.End}
-		losses []*Fault
+		edges    = []time.Time{h.End}
+		losses   []*Fault
+		everyone = everyoneOn(h.rosters())
 	)
 	for i, f := range faults {
-		if h.membersUp([]Fault{f}, false) == len(h.Genesis.Members) {
+		if everyone.up([]Fault{f}, false) == len(everyone) {
 			continue
 		}
 		edges = append(edges, f.From, f.To)
@@ -70,12 +72,12 @@ func (h *History) untilJoined() []Fault {
 	for i, to := range edges[1:] {
 		from := edges[i]
 		inForce := slices.DeleteFunc(slices.Clone(h.Schedule.Faults), func(f Fault) bool { return !f.overlaps(from, to) })
-		allUp := h.membersUp(inForce, true) == len(h.Genesis.Members)
+		allUp := everyone.up(inForce, true) == len(everyone)
 		waiting := slices.DeleteFunc(slices.Clone(losses), func(f *Fault) bool { return !f.To.Equal(from) })
 		for _, f := range waiting {
 			inForce = append(inForce, *f)
 		}
-		if to.Sub(from) > faultSlack && (allUp || h.membersUp(inForce, false) >= quorum(h.Genesis)) {
+		if to.Sub(from) > faultSlack && (allUp || h.quorumsUp(inForce, false) == len(h.rosters())) {
 			continue
 		}
 		for _, f := range waiting {
@@ -131,10 +133,19 @@ func (h *History) spans(faults []Fault, condition func(inForce []Fault) bool) (s
 	return spans
 }
 
-// membersUp counts the members that take part despite these faults. A slow one does, and a liar may.
-func (h *History) membersUp(faults []Fault, withLiars bool) (n int) {
-	for _, m := range h.Genesis.Members {
-		if !slices.ContainsFunc(faults, func(f Fault) bool { return f.Node == m.Name && f.Do != workload.Slow && !(withLiars && f.Do.IsLie()) }) {
+// up counts the members that take part despite these faults. A slow one does, and a liar may.
+func (r Roster) up(faults []Fault, withLiars bool) int {
+	return r.count(func(m *wire.Member) bool {
+		return !slices.ContainsFunc(faults, func(f Fault) bool {
+			return f.Node == m.Card.Name && f.Do != workload.Slow && !(withLiars && f.Do.IsLie())
+		})
+	})
+}
+
+// quorumsUp counts the rosters that have one. A handover has no one time, so the ledger must go on only if all have, and must stop only if none has.
+func (h *History) quorumsUp(faults []Fault, withLiars bool) (n int) {
+	for _, r := range h.rosters() {
+		if r.up(faults, withLiars) >= r.quorum() {
 			n++
 		}
 	}

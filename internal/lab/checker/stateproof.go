@@ -15,8 +15,6 @@ import (
 
 // This file follows "The state tree", "Digests and signatures" and "Checkpoints and state proofs" in docs/reference/protocol.md.
 
-func quorum(g *wire.Genesis) int { return 2*len(g.Members)/3 + 1 }
-
 func digest(label string, parts ...[]byte) []byte {
 	h := sha256.New()
 	for _, part := range append([][]byte{[]byte("tallyboard/v1/" + label)}, parts...) {
@@ -47,23 +45,6 @@ func submissionID(consortium, team []byte, s *wire.Submission) []byte {
 	return digest("submission", consortium, team, []byte(s.Challenge), s.Model, encode(s.Bins))
 }
 
-func checkCertificate(g *wire.Genesis, consortium []byte, c *wire.Certificate) error {
-	if !bytes.Equal(c.GetCheckpoint().GetConsortium(), consortium) {
-		return errors.New("its checkpoint is not this consortium's")
-	}
-	if len(c.Endorsements) != quorum(g) {
-		return fmt.Errorf("it has %d endorsements, and the quorum is %d", len(c.Endorsements), quorum(g))
-	}
-	signed := digest("checkpoint", encode(c.Checkpoint))
-	for i, e := range c.Endorsements {
-		rising := i == 0 || e.Member > c.Endorsements[i-1].Member
-		if !rising || int(e.Member) >= len(g.Members) || !ed25519.Verify(g.Members[e.Member].Key, signed, e.Signature) {
-			return fmt.Errorf("the endorsement of member %d is not good", e.Member)
-		}
-	}
-	return nil
-}
-
 // A state is what a state proof proves. Its first error sticks, so read all that is needed and then look at err.
 type state struct {
 	at   *wire.Checkpoint
@@ -71,8 +52,8 @@ type state struct {
 	err  error
 }
 
-func verifyStateProof(g *wire.Genesis, consortium []byte, w *wire.StateProof) *state {
-	s := &state{at: w.GetCertificate().GetCheckpoint(), err: checkCertificate(g, consortium, w.GetCertificate())}
+func verifyStateProof(members *succession, w *wire.StateProof) *state {
+	s := &state{at: w.GetCertificate().GetCheckpoint(), err: members.checkCertificate(w.GetCertificate())}
 	if s.err != nil {
 		return s
 	}

@@ -3,6 +3,7 @@ package checker
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,8 +30,10 @@ const (
 // A Setting is what the checker knows before a run.
 type Setting struct {
 	Trust *identity.Trust
-	Plan  *workload.Plan
-	World *synth.World
+	// Newcomers are the members that may join.
+	Newcomers []*wire.Card
+	Plan      *workload.Plan
+	World     *synth.World
 	// Team is the key of [TeamName], which must be invited to every challenge. It is nil unless [NeedsTeam].
 	Team *identity.Key
 	// Model returns the workload's model that has a hash, or nil.
@@ -41,6 +44,7 @@ type Setting struct {
 type Watcher struct {
 	Setting
 	observers []*observer
+	members   *succession
 	verifier  *receipt.Verifier
 	stop      context.CancelFunc
 	watching  sync.WaitGroup
@@ -57,9 +61,10 @@ type Watcher struct {
 func newWatcher(s Setting, start time.Time) (*Watcher, error) {
 	w := &Watcher{
 		Setting: s, verifier: receipt.NewVerifier(s.Trust),
+		members: &succession{consortium: s.Trust.ID, rosters: []Roster{founders(s.Trust.Genesis)}},
 		history: History{Genesis: s.Trust.Genesis, Consortium: s.Trust.ID, Start: start, WithoutCoin: map[string][]int{}},
 	}
-	for _, card := range s.Trust.Genesis.Members {
+	for _, card := range slices.Concat(s.Trust.Genesis.Members, s.Newcomers) {
 		l, err := link.Dial(nil, card, link.Routes{})
 		if err != nil {
 			return nil, err

@@ -27,7 +27,7 @@ import (
 // A Result is one score worked out in the clear.
 type Result struct {
 	// Counts is the confusion matrix, row-major by true label, then the histogram of risk: label 0's bins, then label 1's.
-	// With ClassBins, each class's table against the rest follows the matrix.
+	// With ClassBins, each class's table against the rest follows the matrix. The sum of any loss comes last.
 	Counts []uint64 `json:"counts,omitempty"`
 	// CPU is the time that the runtime took to create one session and run it on all the records. It leaves out counting.
 	CPU time.Duration `json:"cpu_ns,omitempty"`
@@ -85,6 +85,9 @@ type Job struct {
 	// With Noise, those tables have no matrices of their own, since only their histograms are decrypted.
 	ClassBins int
 	Noise     bool
+	// Loss, unless it is nil, is summed over the records, each of which has its bin's value in Risks.
+	Loss  Loss
+	Risks []float32
 	// These are for a challenge that proves inference. Integer returns nil for a model that is not proved.
 	Decimals []int // of each feature
 	Integer  func(model []byte) (*intmodel.Model, error)

@@ -18,6 +18,9 @@ func (j Job) count() (_ Result, err error) {
 	}
 	result, err := j.countWith(model, integer)
 	result.Floor = result.CPU - result.Loading
+	if err == nil {
+		j.addSums(&result)
+	}
 	if err == nil && j.Others != nil {
 		result.Floor = min(result.Floor, j.Others(model, integer, j.Sets))
 	}

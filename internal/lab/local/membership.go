@@ -15,18 +15,33 @@ import (
 
 // Newcomer lays out a member that is on no roster yet, and adds it to Members. It starts nothing.
 func (c *Consortium) Newcomer(name string) (*Node, *wire.Card, error) {
-	n := c.node(memberRole, name)
-	card, err := c.newMember(name, c.ClaimAddress)
+	card, err := c.LayOutNewcomer(name, c.ClaimAddress)
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := c.Trust.Write(filepath.Join(n.Folder, trustFile)); err != nil {
-		return nil, nil, err
-	}
+	return c.AddNewcomer(name), card, nil
+}
+
+// AddNewcomer adds a member to Members that [Consortium.LayOutNewcomer] has laid out, in this process or another.
+func (c *Consortium) AddNewcomer(name string) *Node {
+	n := c.node(memberRole, name)
 	c.Members = append(c.Members, n)
+	return n
+}
+
+// LayOutNewcomer writes the folder of a member that is on no roster yet.
+func (c *Consortium) LayOutNewcomer(name string, address func() (string, error)) (*wire.Card, error) {
+	n := c.node(memberRole, name)
+	card, err := c.newMember(name, address)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.Trust.Write(filepath.Join(n.Folder, trustFile)); err != nil {
+		return nil, err
+	}
 	cfg := &member.Config{Key: identity.KeyPath("", name), Trust: trustFile, Data: dataFolder, APIListen: card.ApiAddress, LedgerListen: card.LedgerAddress}
 	cfg.MemoryMiB = heap.LeastBound // the founders have shared the machine out
-	return n, card, cfg.Write(n.Config())
+	return card, cfg.Write(n.Config())
 }
 
 // Dismiss lets a member's process end by itself, as it does once it has left, without that being a crash.

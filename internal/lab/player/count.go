@@ -23,6 +23,8 @@ type Question struct {
 	Noise     *NoiseQuestion `json:"noise,omitempty"`
 	// Bins are those that the team sent, and not those that the score shows.
 	Bins *wire.Bins `json:"bins,omitempty"`
+	// Without has the indexes of the withdrawals whose patients are left out.
+	Without []int `json:"without,omitempty"`
 }
 
 // A NoiseQuestion also asks for the noise that those hospitals added to a score.
@@ -31,6 +33,13 @@ type NoiseQuestion struct {
 	Width   privacy.Width        `json:"width"`
 	Coin    [tally.CoinSize]byte `json:"coin"`
 	Counts  int                  `json:"counts"` // how many have noise: the last so many
+	// OfSums has the width for the sum of a loss, which is the last of those.
+	OfSums []privacy.Width `json:"of_sums,omitempty"`
+}
+
+// Widths returns that of each count's noise.
+func (q *NoiseQuestion) Widths() []privacy.Width {
+	return append(slices.Repeat([]privacy.Width{q.Width}, q.Counts-len(q.OfSums)), q.OfSums...)
 }
 
 // RebuildNoise adds to the results of [Answer] the noise that the hospitals with these identity keys
@@ -42,12 +51,13 @@ func RebuildNoise(consortium []byte, keys map[int]*identity.Key, questions []Que
 			continue
 		}
 		answers[i].Noise = make([]uint64, q.Noise.Counts)
+		widths := q.Noise.Widths()
 		for place, counts := range answers[i].BySet {
 			key := keys[q.Hospitals[place]]
 			mirrored := mirroredBy(q.Noise.Coin, key.Public(), q.Noise.Counts)
-			for j, noise := range ledger.DrawNoise(key, consortium, q.Noise.TallyID, q.Noise.Width, counts[len(counts)-q.Noise.Counts:]) {
+			for j, noise := range ledger.DrawNoise(key, consortium, q.Noise.TallyID, q.Noise.Width, counts[len(counts)-q.Noise.Counts:], q.Noise.OfSums...) {
 				if mirrored[j] {
-					noise = q.Noise.Width.Bound() - noise
+					noise = widths[j].Bound() - noise
 				}
 				answers[i].Noise[j] += noise
 			}
@@ -102,12 +112,18 @@ func Answer(ctx context.Context, plan *workload.Plan, world *synth.World, questi
 		if err != nil {
 			return nil, err
 		}
+		job.Loss, job.Risks = clear.Losses[string(plan.Challenges[challenge].Loss)], q.Bins.GetRisks()
+		withdrawn := map[int][]int{}
+		for _, w := range q.Without {
+			hospital := plan.Withdrawals[w].Hospital
+			withdrawn[hospital] = append(withdrawn[hospital], plan.Withdrawn(w))
+		}
 		for _, hospital := range q.Hospitals {
 			h := holding{challenge, hospital}
 			if sets[h] == nil {
 				sets[h] = world.TestSet(challenge, hospital)
 			}
-			job.Sets = append(job.Sets, sets[h])
+			job.Sets = append(job.Sets, without(sets[h], withdrawn[hospital]))
 		}
 		jobs, places = append(jobs, job), append(places, i)
 	}

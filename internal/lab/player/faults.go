@@ -26,6 +26,10 @@ func (p *player) playFaults(life, running context.Context, start time.Time) erro
 		p.hangProvers(running, start)
 		return nil
 	})
+	work.Go(func() error { return p.failWorkers(running, start) })
+	for i := range p.Plan.Withdrawals {
+		work.Go(func() error { return p.withdraw(running, start, i) })
+	}
 	for i, f := range p.Plan.Faults {
 		work.Go(func() error {
 			// A player that is only late still plays every fault, however little of its time is left.
@@ -150,6 +154,10 @@ func losesDisk(f workload.Fault) bool { return f.Do == workload.Wipe || f.Do == 
 
 // spoilDisk empties a killed node's data folder, or puts its backup there, if the fault asks for that.
 func spoilDisk(f workload.Fault, n *node) error {
+	if losesDisk(f) {
+		n.disk.Lock()
+		defer n.disk.Unlock()
+	}
 	switch f.Do {
 	case workload.Wipe:
 		return os.RemoveAll(n.Data())

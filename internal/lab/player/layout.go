@@ -12,6 +12,8 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 const (
@@ -28,6 +30,8 @@ type Layout struct {
 	// Driver is the address of the driver's notices.
 	Driver   string    `json:"driver"`
 	Machines []Machine `json:"machines"`
+	// Newcomers are the members that join during the run.
+	Newcomers []*wire.Card `json:"newcomers,omitempty"`
 	// Gateway is where the driver's clients enter the workload's network, if it has one. The player on the driver's machine serves it.
 	Gateway string `json:"gateway,omitempty"`
 	// Listen is the interface on which everything listens.
@@ -64,7 +68,7 @@ func Place(plan *workload.Plan, memberHosts, hospitalHosts []Host) []Machine {
 		}
 		return &machines[i]
 	}
-	for member := range plan.Members {
+	for member := range plan.AllMembers() {
 		m := machine(memberHosts[member%len(memberHosts)])
 		m.Members = append(m.Members, member)
 	}
@@ -101,6 +105,11 @@ func ReadLayout(dir string) (*Layout, error) {
 
 // Write saves the layout in a run's folder.
 func (l *Layout) Write(dir string) error { return writeJSON(filepath.Join(dir, layoutFile), l) }
+
+// Cards returns those of the founders and the newcomers, by index.
+func (l *Layout) Cards(trust *identity.Trust) []*wire.Card {
+	return slices.Concat(trust.Genesis.Members, l.Newcomers)
+}
 
 // DriverHost returns the name of the driver's machine.
 func (l *Layout) DriverHost() string {

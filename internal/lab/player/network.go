@@ -40,7 +40,7 @@ func (p *player) routes(ctx context.Context, from *node, ledger bool) (_ link.Ro
 		if to == from || (!mayFail && path == relay.Path{}) {
 			continue
 		}
-		card := p.consortium.Trust.Genesis.Members[i]
+		card := p.cards[i]
 		way := relay.Way{Target: card.ApiAddress, Path: path, Cuts: []*relay.End{&from.network, &to.network}, Caller: &from.network}
 		routes.API[to.Name], err = relay.Open(ctx, loopback, way)
 		if err == nil && ledger {
@@ -92,7 +92,7 @@ func (p *player) openNetwork(ctx context.Context) error {
 		if client < p.Plan.Teams.Count {
 			line = relay.NewDuplex(network.TeamMbit)
 		}
-		for i, card := range p.consortium.Trust.Genesis.Members {
+		for i, card := range p.cards {
 			ways = append(ways, relay.Way{Target: card.ApiAddress, Path: p.pathTo(p.members[i], client, line)})
 		}
 	}

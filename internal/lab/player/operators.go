@@ -23,7 +23,7 @@ func (p *player) playOperators(ctx context.Context) {
 			lost += f.Count
 		}
 	}
-	if lost <= identity.Faulty(len(p.members)) {
+	if lost <= identity.Faulty(p.Plan.FewestMembers()) {
 		return
 	}
 	for _, i := range p.machine.Members {
@@ -44,7 +44,7 @@ func (p *player) attend(ctx context.Context, n *node) {
 	}
 	// Up to f lost disks must heal without operators. Those on other machines are not known here.
 	lost := slices.DeleteFunc(slices.Clone(p.members), func(m *node) bool { return m.own && !m.lostDisk.Load() })
-	if health != http.StatusServiceUnavailable || len(lost) <= identity.Faulty(len(p.members)) {
+	if health != http.StatusServiceUnavailable || len(lost) <= identity.Faulty(p.Plan.FewestMembers()) {
 		return
 	}
 	if status, err := n.SignRecovery(ctx, &wire.RecoverRequest{NothingLost: true}); err == nil {

@@ -15,7 +15,7 @@ func (p *player) followRebuild(ctx context.Context, n *node, lost time.Time) {
 	n.endRebuild = func() { cancel(); <-ended }
 	go func() {
 		defer close(ended)
-		findings, sampled, err := checker.Rebuild{Trust: p.consortium.Trust, Member: n.index, Folder: n.Data(), Lost: lost}.Check(ctx)
+		findings, sampled, err := checker.Rebuild{Trust: p.consortium.Trust, Newcomers: p.Layout.Newcomers, Member: n.index, Folder: n.Data(), Lost: lost}.Check(ctx)
 		if err != nil {
 			findings = []checker.Finding{{Promise: checker.RebuildsFirst, Evidence: "it could not be checked: " + err.Error()}}
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/lab/clear"
 	"github.com/tallyboard/tallyboard/internal/lab/floor"
+	"github.com/tallyboard/tallyboard/internal/lab/workload"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
@@ -50,7 +51,17 @@ func (w *World) Challenge(challenge int) (*challengefile.File, error) {
 	if c.Noise {
 		// The history checker has a team of its own.
 		file.Noise = &challengefile.Noise{Epsilon: epsilon, Teams: uint32(w.plan.Teams.Count) + 1, ScoresPerTeam: challengefile.DefaultScoresPerTeam}
+		file.Noise.Withdrawals = uint32(c.Withdrawals)
 		w.divideBudget(challenge, file.Noise)
+	}
+	if c.Loss != "" {
+		file.Loss = &challengefile.Loss{Rule: string(c.Loss), Steps: clear.LossSteps, Parts: clear.LossParts}
+	}
+	switch c.Loss {
+	case workload.LogLoss:
+		file.Loss.Clip, file.Loss.Weights = clear.LossClip, clear.LossWeights
+	case workload.Cost:
+		file.Loss.Costs = clear.LossCosts
 	}
 	if c.ProveInference {
 		file.Inference = challengefile.InferenceProvable

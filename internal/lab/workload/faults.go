@@ -144,7 +144,7 @@ func (p *Plan) Suspects() [][]int {
 	suspects, _ := p.Victims(nil) // Draw has checked that they suffice
 	for i := range p.Faults {
 		if !p.Decided(i, nil) {
-			suspects[i] = indexes(p.Members)
+			suspects[i] = indexes(p.AllMembers())
 		}
 	}
 	return suspects
@@ -167,7 +167,7 @@ func (w *Workload) choosingOrder() []int {
 func checkVictimsSuffice(w *Workload) error {
 	leaders := map[int][]int{}
 	for i := range w.Faults {
-		leaders[i] = indexes(w.Members)
+		leaders[i] = indexes(w.AllMembers())
 	}
 	_, err := w.Victims(leaders)
 	return err
@@ -177,7 +177,7 @@ func (w *Workload) nodes(who Who) int {
 	if who.IsHospital() {
 		return w.Hospitals.Count
 	}
-	return w.Members
+	return w.AllMembers()
 }
 
 func indexes(n int) []int {

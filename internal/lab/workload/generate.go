@@ -53,10 +53,7 @@ func Generate(seed int64) *Workload {
 		outage := timed(rng, Fault{Who: Member, Count: pick(rng, faulty+1, members), Do: pick(rng, Kill, Kill, Pause, Cut)})
 		w.Faults = append(w.Faults, outage)
 	}
-	for range 12 * faulty {
-		f := Fault{Who: pick(rng, Member, Proposer), Count: 1 + rng.IntN(faulty), Do: pick(rng, slices.Concat(anyNode, memberLies)...)}
-		w.addWithin(faulty, timed(rng, f))
-	}
+	w.addMemberFaults(rng)
 	for range 5 {
 		f := Fault{Who: pick(rng, Hospital, Hospital, LargestHospital), Count: 1 + rng.IntN(2), Do: pick(rng, slices.Concat(anyNode, hospitalLies)...)}
 		w.addWithin(hospitalsAtOnce, timed(rng, f))
@@ -97,6 +94,15 @@ func GenerateDerailing(seed int64) *Workload {
 	}
 	slices.SortStableFunc(w.Faults, func(a, b Fault) int { return int(10 * (a.At - b.At)) })
 	return w
+}
+
+// addMemberFaults keeps to the f of the smallest roster.
+func (w *Workload) addMemberFaults(rng *rand.Rand) {
+	faulty := (w.FewestMembers() - 1) / 3
+	for range 12 * faulty {
+		f := Fault{Who: pick(rng, Member, Proposer), Count: 1 + rng.IntN(faulty), Do: pick(rng, slices.Concat(anyNode, memberLies)...)}
+		w.addWithin(faulty, timed(rng, f))
+	}
 }
 
 // prove has a challenge prove inference. A proof costs more than all else in a report,

@@ -29,12 +29,13 @@ func Draw(w *Workload) (*Plan, error) {
 		return nil, err
 	}
 	sizes := draw.Zipf(w.Hospitals.Count, w.Hospitals.SizeSkew)
-	return &Plan{
+	plan := &Plan{
 		Workload:        w,
 		TestRecords:     apportion(w.Hospitals.Records, sizes),
 		TrainingRecords: apportion(max(w.Hospitals.Records/10, w.Hospitals.Count), sizes),
 		Arrivals:        arrivals,
-	}, nil
+	}
+	return plan, plan.checkWithdrawals()
 }
 
 // apportion splits total into parts of at least 1, and otherwise in proportion to weights, which must not rise.

@@ -58,6 +58,7 @@ func (w *Workload) validate() error {
 	w.validateChallenges(p)
 	w.validateModels(p)
 	w.validatePhases(p)
+	w.validateChanges(p)
 	for i, job := range w.Training {
 		key := fmt.Sprintf("training[%d].", i)
 		within(p, key+"at", job.At, 0, maxSeconds)
@@ -92,6 +93,10 @@ func (w *Workload) validateChallenges(p *problems) {
 		within(p, key+"min_hospitals", c.MinHospitals, 1, maxNodes)
 		p.require(c.Sample == 0 || c.ProveInference, key+"sample", "goes with prove_inference")
 		within(p, key+"sample", c.Sample, 0, maxRecords)
+		within(p, key+"withdrawals", c.Withdrawals, 0, maxRecords)
+		oneOf(p, key+"loss", c.Loss, "", Brier, LogLoss, Cost)
+		p.require(c.Withdrawals == 0 || c.Noise, key+"withdrawals", "goes with noise")
+		p.require(c.Loss == "" || (c.Noise && c.Classes == 2 && c.Ciphertexts >= 12), key+"loss", "goes with noise, two classes and at least 12 ciphertexts")
 		names[c.Name] = true
 		shares += c.Share
 	}

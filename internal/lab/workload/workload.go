@@ -15,21 +15,24 @@ import (
 
 // A Workload is one workload file. A key is required unless its tag says omitempty.
 type Workload struct {
-	Name           string      `json:"name"`
-	About          string      `json:"about,omitempty"`
-	Seed           int64       `json:"seed"`
-	Members        int         `json:"members"`
-	Threshold      int         `json:"threshold"`
-	Hospitals      Hospitals   `json:"hospitals"`
-	Teams          Teams       `json:"teams"`
-	Challenges     []Challenge `json:"challenges"`
-	Models         []Model     `json:"models"`
-	Phases         []Phase     `json:"phases"`
-	ReadsPerSecond float64     `json:"reads_per_second,omitempty"`
-	Training       []Training  `json:"training,omitempty"`
-	Faults         []Fault     `json:"faults,omitempty"`
-	Network        Network     `json:"network,omitempty"`
-	Drain          Seconds     `json:"drain_seconds"`
+	Name           string       `json:"name"`
+	About          string       `json:"about,omitempty"`
+	Seed           int64        `json:"seed"`
+	Members        int          `json:"members"`
+	Threshold      int          `json:"threshold"`
+	Hospitals      Hospitals    `json:"hospitals"`
+	Teams          Teams        `json:"teams"`
+	Challenges     []Challenge  `json:"challenges"`
+	Models         []Model      `json:"models"`
+	Phases         []Phase      `json:"phases"`
+	ReadsPerSecond float64      `json:"reads_per_second,omitempty"`
+	Training       []Training   `json:"training,omitempty"`
+	Faults         []Fault      `json:"faults,omitempty"`
+	Network        Network      `json:"network,omitempty"`
+	Drain          Seconds      `json:"drain_seconds"`
+	Resizes        []Resize     `json:"resizes,omitempty"`
+	Withdrawals    []Withdrawal `json:"withdrawals,omitempty"`
+	Workers        *Workers     `json:"workers,omitempty"`
 	// ProversHangEvery is how often one hospital's provers are stopped for good. That is no fault by which the checker excuses anything.
 	ProversHangEvery Seconds `json:"provers_hang_every,omitempty"`
 	// OutsideFaultsUntil is when the last of the faults ends that someone else plays.
@@ -71,6 +74,9 @@ type Challenge struct {
 	ClassBins int `json:"class_bins,omitempty"`
 	// SameRecordsAs names an earlier challenge, whose records this one uses.
 	SameRecordsAs string `json:"same_records_as,omitempty"`
+	// Withdrawals is how many each hospital may have. It needs noise, as Loss does, and the ciphertexts of both come on top.
+	Withdrawals int  `json:"withdrawals,omitempty"`
+	Loss        Loss `json:"loss,omitempty"`
 }
 
 // FewestCiphertexts returns the size of a report that has no lanes, and no histogram but those of ClassBins.
@@ -184,11 +190,14 @@ func (w *Workload) FaultsEnd() time.Duration {
 	return end
 }
 
-// Calm returns when the phases are over, and every fault that ends, and every job is due.
+// Calm returns when the phases are over, and every fault that ends, and every job and resize is due.
 func (w *Workload) Calm() time.Duration {
 	calm := max(w.PhasesEnd(), w.FaultsEnd())
 	for _, job := range w.Training {
 		calm = max(calm, job.At.Duration())
+	}
+	for _, resize := range w.Resizes {
+		calm = max(calm, resize.At.Duration())
 	}
 	return calm
 }

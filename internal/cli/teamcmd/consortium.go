@@ -163,7 +163,7 @@ func readOverview(ctx context.Context, c *cli.Connection) (*overview, error) {
 		return nil, err
 	}
 	nextRules := ""
-	if next := agenda.NextRules; next != nil {
+	if next := agenda.NextRules; next.GetVersion() > view.At().Rules { // a switch to the present version calls one off
 		nextRules = fmt.Sprintf("version %d from height %d", next.Version, next.Height)
 	}
 	return &overview{

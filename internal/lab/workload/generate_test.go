@@ -77,3 +77,37 @@ func TestGeneratedAttacksOnConsensusArePlayableAndWithinF(t *testing.T) {
 		t.Errorf("consensus is attacked among %v members", sizes)
 	}
 }
+
+func TestGeneratedChangesArePlayableAndMeetEveryFault(t *testing.T) {
+	seen, losses, recoveries := map[Action]bool{}, map[Loss]bool{}, 0
+	for seed := range int64(200) {
+		file, _ := json.Marshal(GenerateChanging(seed))
+		w, err := Parse(file)
+		if err == nil {
+			_, err = Draw(w)
+		}
+		if err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+		for i, roster := range w.Rosters()[1:] {
+			if len(roster) != w.Resizes[i].To || slices.Max(roster) >= w.AllMembers() {
+				t.Errorf("seed %d: %v gives the roster %v", seed, w.Resizes[i], roster)
+			}
+		}
+		losses[w.Challenges[1].Loss] = true
+		for _, f := range w.Faults {
+			seen[f.Do] = seen[f.Do] || (w.Challenges[1].Sample > 0 && w.Challenges[1].Loss != "" && w.Network != Network{})
+			if f.Who == Member && f.Do == Wipe && f.Count > (w.FewestMembers()-1)/3 {
+				recoveries++
+			}
+		}
+	}
+	if len(losses) != 4 || recoveries == 0 {
+		t.Errorf("the losses are %v, and %d seeds may need a recovery", losses, recoveries)
+	}
+	for _, action := range slices.Concat(anyNode, memberLies, hospitalLies, inferenceLies) {
+		if !seen[action] {
+			t.Errorf("no seed has %s together with a loss, narrow lines and proofs on a sample", action)
+		}
+	}
+}

@@ -23,9 +23,8 @@ func TestOnlyASourceThatFallsBehindIsCutOff(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
-			stall, began, sent := time.AfterFunc(partTimeout, cancel), time.Now(), 0
-			defer stall.Stop()
-			next := earning(stall, partTimeout, func() (bool, error) { return wait.For(ctx, c.pause(sent)), nil })
+			began, sent := time.Now(), 0
+			next := earning(partTimeout, cancel, func() (bool, error) { return wait.For(ctx, c.pause(sent)), nil })
 			for ; sent < parts; sent++ {
 				if came, _ := next(); !came {
 					break
@@ -36,4 +35,14 @@ func TestOnlyASourceThatFallsBehindIsCutOff(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAMemberWithASlowDiskCutsNoSourceOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		next := earning(partTimeout, func() { t.Error("it cut a prompt source off") }, func() (bool, error) { return wait.For(t.Context(), time.Millisecond), nil })
+		for range 100 {
+			_, _ = next()
+			time.Sleep(time.Second)
+		}
+	})
 }

@@ -223,9 +223,8 @@ func (s *restoration) from(ctx context.Context, source mesh.Source, kind snapsho
 	if err != nil {
 		return err
 	}
-	stall.Reset(s.allowed)
-	err = s.fill(db, at, checked, earning(stall, s.allowed, next))
-	if !stall.Stop() {
+	err = s.fill(db, at, checked, earning(s.allowed, cancel, next))
+	if ctx.Err() != nil {
 		s.slow++
 	}
 	if err == nil && s.isCertified(first) {
@@ -234,17 +233,17 @@ func (s *restoration) from(ctx context.Context, source mesh.Source, kind snapsho
 	return errors.Join(err, db.Close())
 }
 
-// earning returns a next that puts the stall off by a hundredth of the allowed time for each part, but never to more than all of it from now.
-// A part is asked for only once the last was full and true. So a source that keeps to 10 MiB a second at first is never cut off, however large the state.
-func earning[T any](stall *time.Timer, allowed time.Duration, next func() (T, error)) func() (T, error) {
-	due := time.Now().Add(allowed)
+// earning returns a next that cuts its source off once that has used up its time. Each part earns a hundredth of the allowed time, and no more than
+// all of it can be saved up. A part is asked for only once the last was full and true. So a source that keeps to 10 MiB a second at first is
+// never cut off, however large the state. The time that this member takes to store a part is not the source's.
+func earning[T any](allowed time.Duration, cutOff func(), next func() (T, error)) func() (T, error) {
+	left := allowed
 	return func() (T, error) {
-		left := min(time.Until(due)+allowed/100, allowed)
-		if stall.Stop() {
-			due = time.Now().Add(left)
-			stall.Reset(left)
-		}
-		return next()
+		asked, stall := time.Now(), time.AfterFunc(left, cutOff)
+		defer stall.Stop()
+		part, err := next()
+		left = min(left-time.Since(asked)+allowed/100, allowed)
+		return part, err
 	}
 }
 

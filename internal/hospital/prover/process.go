@@ -69,6 +69,10 @@ func Start(o Options) (*Process, error) {
 		return nil, err
 	}
 	defer theirs.Close()
+	// The prover then waits in Go's poller. A system call that blocks would keep its only thread from the work that has just come.
+	if err := unix.SetNonblock(int(theirs.Fd()), true); err != nil {
+		return nil, errors.Join(err, ours.Close())
+	}
 	null, err := os.OpenFile(os.DevNull, os.O_RDWR, 0) // a panic could print records
 	if err != nil {
 		return nil, errors.Join(err, ours.Close())

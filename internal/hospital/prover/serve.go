@@ -58,13 +58,16 @@ type server struct {
 // listen returns once the parent has gone.
 func (s *server) listen() {
 	idle := time.AfterFunc(idleAfter, debug.FreeOSMemory)
+	parent, _ := os.NewFile(controlFD, "control").SyscallConn() // it fails only for a nil file
 	var files []*os.File
 	for {
 		kind, control := make([]byte, 1), make([]byte, unix.CmsgSpace(4))
-		_, size, _, _, err := unix.Recvmsg(controlFD, kind, control, 0)
-		if err == unix.EINTR {
-			continue
-		}
+		size := 0 // as after any failure
+		_ = parent.Read(func(uintptr) (done bool) {
+			var err error
+			_, size, _, _, err = unix.Recvmsg(controlFD, kind, control, 0)
+			return err != unix.EAGAIN
+		})
 		messages, _ := unix.ParseSocketControlMessage(control[:size])
 		if len(messages) != 1 {
 			return

@@ -169,7 +169,7 @@ example-notes: transformers
 
 transformers: package
 	$(PYTHON) -m venv $(TORCH_VENV)
-	$(TORCH_VENV)/bin/pip install --quiet --disable-pip-version-check -r tools/requirements.txt torch==2.16.0 torchvision==0.29.2 onnxscript==0.7.2 transformers==5.27.1
+	$(TORCH_VENV)/bin/pip install --quiet --disable-pip-version-check -r tools/requirements.txt torch==2.16.0 torchvision==0.29.2 onnxscript==0.7.2 transformers==5.27.1 monai==1.6.2
 
 # Today's networks in the sandbox, held against ONNX Runtime alone for their results and their time.
 networks: transformers

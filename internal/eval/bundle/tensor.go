@@ -87,15 +87,35 @@ func (r Reader) Read(patient int, into *Patient) error {
 	if err != nil {
 		return err
 	}
-	if len(into.Tensors) != len(r.Inputs) {
-		*into = Patient{make([]Tensor, len(r.Inputs)), make([]byte, chunkBytes)}
-	}
+	into.prepare(r.Inputs)
 	for i, in := range r.Inputs {
 		if err := into.Tensors[i].read(from, in, into.chunk); err != nil {
 			return errors.Join(ErrDamaged, err)
 		}
 	}
 	return nil
+}
+
+func (p *Patient) prepare(inputs []Input) {
+	if len(p.Tensors) != len(inputs) {
+		*p = Patient{make([]Tensor, len(inputs)), make([]byte, chunkBytes)}
+	}
+}
+
+// Blank writes zeros at the greatest sides, so that no patient who is read into p later takes more memory.
+func (p *Patient) Blank(inputs []Input) {
+	p.prepare(inputs)
+	for i, in := range inputs {
+		t, count := &p.Tensors[i], Values(in.Most)
+		t.Shape = append(t.Shape[:0], in.Most...)
+		if in.Integers {
+			t.Ints = slices.Grow(t.Ints[:0], count)[:count]
+		} else {
+			t.Floats = slices.Grow(t.Floats[:0], count)[:count]
+		}
+		clear(t.Ints)
+		clear(t.Floats)
+	}
 }
 
 func (t *Tensor) read(from io.Reader, in Input, chunk []byte) (err error) {

@@ -112,6 +112,13 @@ func (gauge *Gauge) Fit(sides func(input int) []int) (masks [][]int64, _ error) 
 // allowForSides charges for following the graph at each patient's sides, and tries the least and two others, so that a team hears
 // of the usual mistakes: a size that the exporter has fixed, and a network that needs multiples of some number.
 func (g *graph) allowForSides(task Task, m *Model) {
+	g.usage.sidesVary = true
+	for _, in := range task.Inputs {
+		g.usage.lentBytes += 8 * shapeFor(in.Most).elements()
+	}
+	for _, name := range m.Outputs.Names() {
+		g.usage.lentBytes += g.values[name].bytes()
+	}
 	g.usage.callWork += picoseconds(len(g.runnable.Initializer))*perOperand + g.usage.listedBytes*30*nanosecond
 	for _, n := range g.nodes {
 		// At other sides, any node may have results that are worked out, and any indices may need clamping.
@@ -123,7 +130,6 @@ func (g *graph) allowForSides(task Task, m *Model) {
 			g.usage.callWork += 4 * scanning.over(g.values[n.Output[0]])
 		}
 	}
-	g.usage.recordWork += product(g.usage.recordBytes+g.usage.computedBytes, perFreshByte)
 	g.usage.unevenWork = g.usage.recordWork + g.usage.callWork
 	if g.found.refusal() != nil {
 		return

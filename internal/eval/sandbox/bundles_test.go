@@ -136,7 +136,7 @@ func TestAnUnwrittenResultShowsNothingOfEarlierRecords(t *testing.T) {
 	b.Output(out, onnx.DataType_DOUBLE, 3)
 	const records = 200
 	req := unadmittedRequest(b, model.Outputs{Scores: out, Width: 3, Heads: make([]model.Head, 3)}, records)
-	req.Batch = 1
+	req.Batch, req.ArenaBytes = 1, 1<<20
 	got := must(listed(testPool(t, Options{}, Probe()).run(t.Context(), req, testFeatures(t, normals(records), 1))))
 	for i := range records {
 		if got[3*i] != got[0] || got[3*i].Failed {

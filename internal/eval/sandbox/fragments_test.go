@@ -6,9 +6,9 @@ import "testing"
 // next four fit those gaps. On the stay that is sought no tensor is larger, but the gaps are a little too small.
 func TestAStaysLengthCannotFragmentTheHeap(t *testing.T) {
 	if testing.Short() {
-		t.Skip("it takes 3 GiB")
+		t.Skip("it takes some seconds")
 	}
-	const block, pin = 90 << 20, 1 << 18
+	const block, pin = 20 << 20, 1 << 16
 	b := newStayModel()
 	chain, pins := b.op("Reshape", b.op("ReduceMax", b.series), b.list(1)), []string(nil)
 	for _, sizes := range [][2]int64{{block - 8*pin, block}, {block - 4*pin, block - 4*pin}} {

@@ -1,12 +1,14 @@
 package sandbox
 
 import (
+	"encoding/json"
 	"flag"
 	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -17,12 +19,96 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/ort"
+	"github.com/tallyboard/tallyboard/internal/eval/segment"
 	"github.com/tallyboard/tallyboard/internal/host/cputime"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-var networks = flag.String("networks", "", "a pattern for exported networks of two classes, to hold against ONNX Runtime alone")
+var networks = flag.String("networks", "", "a pattern for the networks of testdata/networks.py, to hold against ONNX Runtime alone")
 
-// Each must be admitted, and give the risks that the runtime gives for the file as it was exported. The times are only logged.
+// An exported network has two classes, or draws a mask that is scored by Dice, surface Dice and HD95 in three regions.
+type exported struct {
+	Least, Most []int
+	Draws       bool
+
+	file     []byte
+	graph    *onnx.Graph
+	admitted *model.Model
+}
+
+var tumour = []*wire.Target{{Label: "tumour", Loss: &wire.Loss{Rule: wire.Loss_RULE_MASK, Steps: 10_000, Parts: 1}, Mask: &wire.Mask{
+	Input: "x", Axes: 3, Labels: []uint32{0, 1, 2, 3}, Tolerances: []float64{2, 2, 2}, Hd95Cap: 100,
+	Regions: []*wire.Region{{Labels: []uint32{1, 2, 3}}, {Labels: []uint32{1, 3}}, {Labels: []uint32{3}}},
+}}}
+
+func readExported(t *testing.T, path string) (n exported) {
+	source := new(onnx.Model)
+	n.file = must(os.ReadFile(path))
+	must(0, proto.Unmarshal(n.file, source))
+	n.graph = source.Graph
+	task := model.Task{Heads: model.Classifier(2), MaxBytes: 1 << 30, MaxCost: 1e11}
+	about, err := os.ReadFile(path + ".json")
+	if err == nil {
+		must(0, json.Unmarshal(about, &n))
+		task.Inputs = []bundle.Input{{Name: "x", Least: n.Least, Most: n.Most}}
+	} else {
+		for _, dim := range n.graph.Input[0].Type.TensorType.Shape.Dim[1:] {
+			task.Shape = append(task.Shape, int(dim.GetDimValue()))
+		}
+		n.Least, n.Most = task.Shape, task.Shape
+	}
+	if n.Draws {
+		task.Heads, task.Masks = nil, segment.TargetsIn(tumour, task.Inputs)
+	}
+	n.admitted, err = model.Admit(n.file, task)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return n
+}
+
+// madeUpFor returns some seconds' worth of records, whose sides are drawn evenly.
+func madeUpFor(n exported) (records []bundle.Tensor) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range min(max(6e9/n.admitted.Cost, 64), 6e8/uint64(bundle.Values(n.Most)), 2e11/n.admitted.Cost, 20_000) {
+		var record bundle.Tensor
+		for axis, least := range n.Least {
+			record.Shape = append(record.Shape, least+random.IntN(n.Most[axis]-least+1))
+		}
+		for i := range sized(&record.Floats, bundle.Values(record.Shape)) {
+			record.Floats[i] = float32(random.IntN(255))
+		}
+		records = append(records, record)
+	}
+	return records
+}
+
+func (n exported) features(t *testing.T, records []bundle.Tensor) *Features {
+	if n.admitted.Bundle != nil {
+		return bundlesOf(t, len(records), func(i int) []byte { return bundle.AppendTensor(nil, records[i].Shape, records[i].Floats) })
+	}
+	var values []float32
+	for _, record := range records {
+		values = append(values, record.Floats...)
+	}
+	return testFeatures(t, values, bundle.Values(n.Most))
+}
+
+// judge returns one for so many patients with the same speckled truth, or nil if the network draws no mask.
+func (n exported) judge(t *testing.T, patients int) *segment.Judge {
+	if !n.Draws {
+		return nil
+	}
+	target, random := n.admitted.Outputs.Masks[0].Target, rand.New(rand.NewPCG(3, 4))
+	labels := make([]float32, bundle.Values(target.Most))
+	for i := range labels {
+		labels[i] = float32(random.IntN(4))
+	}
+	truth, _ := target.AppendTruth(nil, target.Most, []float64{1, 0.9, 1.3}, labels)
+	return segment.NewJudge(tumour, n.admitted.Bundle, patientsFile(t, patients, func(int) []byte { return truth }), patients)
+}
+
+// Each must be admitted, and give the risks or the masks that the runtime gives for the file as it was exported. The times are only logged.
 func TestExportedNetworksAgreeWithTheRuntimeAlone(t *testing.T) {
 	if *networks == "" {
 		t.Skip("run make networks")
@@ -31,43 +117,39 @@ func TestExportedNetworksAgreeWithTheRuntimeAlone(t *testing.T) {
 	pool := testPool(t, Options{}, Probe())
 	for _, path := range must(filepath.Glob(*networks)) {
 		t.Run(filepath.Base(path), func(t *testing.T) {
-			file, source, shape := must(os.ReadFile(path)), new(onnx.Model), []int(nil)
-			must(0, proto.Unmarshal(file, source))
-			for _, dim := range source.Graph.Input[0].Type.TensorType.Shape.Dim[1:] {
-				shape = append(shape, int(dim.GetDimValue()))
-			}
-			m, err := model.Admit(file, model.Task{Shape: shape, Heads: model.Classifier(2), MaxBytes: 1 << 30, MaxCost: 4e9})
-			if err != nil {
-				t.Fatal(err)
-			}
-			width := bundle.Values(shape)
-			records := int(min(max(3e9/m.Cost, 64), 1e8/uint64(width), 20_000))
-			values, random := make([]float32, records*width), rand.New(rand.NewPCG(1, 2))
-			for i := range values {
-				values[i] = float32(random.IntN(255))
-			}
-			got, sandboxed := padded(t, pool, m, testFeatures(t, values, width))
-			want, alone := inTheRuntime(t, file, source, values, shape)
-			for i, scores := range want {
-				if risk := riskOf(scores); got.At(i).Failed || math.Abs(got.At(i).Risk-risk) > 1e-4 {
+			n := readExported(t, path)
+			records := madeUpFor(n)
+			got, masks, sandboxed := padded(t, pool, n.admitted, n.features(t, records), n.judge(t, len(records)))
+			alone := n.inTheRuntime(t, records, func(i int, shape []int64, scores []float32) {
+				if n.Draws {
+					target := n.admitted.Outputs.Masks[0].Target
+					if want := make([]byte, target.MostBytes()); !segment.Pack(target, target.Most, shape, scores, want) || !slices.Equal(masks[i], want) {
+						t.Fatalf("record %d gets another mask from the runtime alone", i)
+					}
+				} else if risk := riskOf(float64(scores[0]), float64(scores[1])); got.At(i).Failed || math.Abs(got.At(i).Risk-risk) > 1e-4 {
 					t.Fatalf("record %d gets %+v, and from the runtime alone %v", i, got.At(i), risk)
 				}
+			})
+			each := float64(alone) / float64(len(records))
+			t.Logf("%d records; alone %.3f ms each, %.2f of its cost; sandboxed and padded %.2f times that", len(records), each/1e6, each/float64(n.admitted.Cost), float64(sandboxed)/float64(alone))
+			if n.admitted.SidesVary() {
+				greatest := bundle.Tensor{Shape: n.Most, Floats: slices.Repeat([]float32{100}, bundle.Values(n.Most))}
+				alone = n.inTheRuntime(t, slices.Repeat([]bundle.Tensor{greatest}, len(records)), func(int, []int64, []float32) {})
+				t.Logf("and %.2f times the runtime's on as many of the greatest sides", float64(sandboxed)/float64(alone))
 			}
-			each := float64(alone) / float64(records)
-			t.Logf("%d records; alone %.3f ms each, %.2f of its cost; sandboxed and padded %.2f times that", records, each/1e6, each/float64(m.Cost), float64(sandboxed)/float64(alone))
 		})
 	}
 }
 
-func riskOf(scores [2]float64) float64 {
-	if math.Abs(scores[0]+scores[1]-1) <= 1e-4 {
-		return scores[1]
+func riskOf(no, yes float64) float64 {
+	if math.Abs(no+yes-1) <= 1e-4 {
+		return yes
 	}
-	return 1 / (1 + math.Exp(scores[0]-scores[1]))
+	return 1 / (1 + math.Exp(no-yes))
 }
 
-// padded runs a model as a hospital does, and returns all of its child's processor time.
-func padded(t *testing.T, pool *Pool, m *model.Model, features *Features) (*Predictions, time.Duration) {
+// padded runs a model as a hospital does. It returns all of its child's processor time, and what the judge takes or is padded to.
+func padded(t *testing.T, pool *Pool, m *model.Model, features *Features, judge *segment.Judge) (_ *Predictions, masks [][]byte, spent time.Duration) {
 	plan := pool.Plan(m)
 	run := must(pool.Start(plan, features, 1))
 	defer run.Close()
@@ -75,32 +157,48 @@ func padded(t *testing.T, pool *Pool, m *model.Model, features *Features) (*Pred
 	if plan.Uneven {
 		run.PadTo(time.Duration(plan.Cost) * 3 / 2 * time.Duration(features.Len()))
 	}
+	run.Judge(func(patient int, drawn [][]byte) error {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		began := cputime.Thread()
+		err := judge.Score(patient, drawn)
+		masks, spent = append(masks, drawn[0]), spent+max(cputime.Thread()-began, judge.Cost())
+		return err
+	})
 	predictions := must(run.Predict(t.Context(), 0))
 	state := run.child.outcome()
-	return predictions, state.UserTime() + state.SystemTime()
+	t.Logf("a record costs %v, of which %v is uneven, and %v to judge; a blank one took %v", time.Duration(plan.Cost), time.Duration(m.UnevenCost), judge.Cost(), run.request.rehearsed)
+	return predictions, masks, spent + state.UserTime() + state.SystemTime()
 }
 
-// inTheRuntime loads a file with a hospital's options, and runs it on each record. It skips one that the runtime refuses.
-func inTheRuntime(t *testing.T, file []byte, source *onnx.Model, values []float32, shape []int) (scores [][2]float64, _ time.Duration) {
+// inTheRuntime loads the file with a hospital's options, and runs it on each record. It skips one that the runtime refuses.
+func (n exported) inTheRuntime(t *testing.T, records []bundle.Tensor, check func(record int, shape []int64, scores []float32)) time.Duration {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	options, began := must(ort.NewOptions()), cputime.Thread()
 	defer options.Destroy()
-	session, err := onnxruntime.NewDynamicAdvancedSessionWithONNXData(file, []string{source.Graph.Input[0].Name}, []string{source.Graph.Output[0].Name}, options)
+	session, err := onnxruntime.NewDynamicAdvancedSessionWithONNXData(n.file, []string{n.graph.Input[0].Name}, []string{n.graph.Output[0].Name}, options)
 	if err != nil {
 		t.Skip(err)
 	}
 	defer session.Destroy()
-	for width, out := bundle.Values(shape), make([]float32, 2); len(values) > 0; values = values[width:] {
+	shape := []int64{1, 2}
+	if n.Draws {
+		shape = n.admitted.Outputs.Masks[0].Shape
+	}
+	out, spent := make([]float32, elements(shape)), cputime.Thread()-began
+	for i, record := range records {
+		began = cputime.Thread()
 		var inputs, outputs tensors
-		lend(&inputs, values[:width], append([]int{1}, shape...)...)
-		lend(&outputs, out, 1, 2)
+		lend(&inputs, record.Floats, append([]int{1}, record.Shape...)...)
+		lendShaped(&outputs, out, shape)
 		must(0, session.Run(inputs.values, outputs.values))
 		inputs.destroy()
 		outputs.destroy()
-		scores = append(scores, [2]float64{float64(out[0]), float64(out[1])})
+		spent += cputime.Thread() - began
+		check(i, shape, out)
 	}
-	return scores, cputime.Thread() - began
+	return spent
 }
 
 func TestTensorFlowsErfcIsWrittenOut(t *testing.T) {

@@ -14,18 +14,28 @@ import (
 
 const soughtStay = 17
 
-// staysOf has one patient for each of these lengths.
-func staysOf(t *testing.T, lengths ...int) *Features {
+func patientsFile(t *testing.T, patients int, each func(int) []byte) *os.File {
 	file := must(os.Create(filepath.Join(t.TempDir(), "patients")))
-	defer file.Close()
-	w := bundle.NewWriter(file, len(lengths))
-	for _, length := range lengths {
-		must(0, w.Add(bundle.AppendTensor(bundle.AppendTensor(nil, []int{length, 2}, make([]float32, 2*length)), []int{1}, []float32{0})))
+	t.Cleanup(func() { file.Close() })
+	w := bundle.NewWriter(file, patients)
+	for i := range patients {
+		must(0, w.Add(each(i)))
 	}
 	must(0, w.Finish())
-	features := must(OpenBundles(file, len(lengths)))
+	return file
+}
+
+func bundlesOf(t *testing.T, patients int, each func(int) []byte) *Features {
+	features := must(OpenBundles(patientsFile(t, patients, each), patients))
 	t.Cleanup(func() { features.Close() })
 	return features
+}
+
+// staysOf has one patient for each of these lengths.
+func staysOf(t *testing.T, lengths ...int) *Features {
+	return bundlesOf(t, len(lengths), func(i int) []byte {
+		return bundle.AppendTensor(bundle.AppendTensor(nil, []int{lengths[i], 2}, make([]float32, 2*lengths[i])), []int{1}, []float32{0})
+	})
 }
 
 // sizesBy returns the list there on a stay of one of some lengths, and the list elsewhere on any other.
@@ -48,7 +58,6 @@ func runAsAHospital(t *testing.T, m *model.Model, features *Features) (time.Dura
 	plan := pool.Plan(m)
 	run := must(pool.Start(plan, features, 1))
 	defer run.Close()
-	run.request.memoryBytes -= run.request.CallBytes // spare room would only call for a larger attack
 	if err := run.Load(t.Context(), 0); err != nil {
 		return 0, err
 	}

@@ -1,5 +1,6 @@
-"""Exports untrained networks of two classes into a folder, for networks_test.go."""
+"""Exports untrained networks into a folder, for networks_test.go. Further arguments choose some by name."""
 
+import json
 import sys
 from collections.abc import Callable
 from pathlib import Path
@@ -8,6 +9,9 @@ import torch
 import transformers
 from torch import nn
 from torchvision import models
+
+torch.jit.interface = lambda kind: kind  # one of MONAI 1.6's networks names this, which PyTorch 2.16 has dropped
+from monai.networks import nets  # noqa: E402
 
 IMAGE, SERIES, TOKENS = (3, 224, 224), (48, 17), (128,)
 
@@ -49,7 +53,50 @@ NETWORKS: dict[str, tuple[tuple[int, ...], Callable[[], nn.Module]]] = {
     "gru": (SERIES, lambda: recurrent(nn.GRU(17, 64, batch_first=True))),
 }  # fmt: skip
 
+
+
+def unet() -> nn.Module:
+    """That of examples/fets."""
+    inner = nets.UNet(3, 4, 4, (16, 32, 64), (2, 2), num_res_units=1)
+    return Wrapped(inner, lambda inner, x: inner(nn.functional.pad(x / 255, (0, 1)))[..., :-1])
+
+
+def nnunet() -> nn.Module:
+    return on_pixels(nets.DynUNet(3, 4, 4, [3] * 4, [1, 2, 2, 2], [2] * 3, (16, 32, 64, 128)))
+
+
+def lstm(units: int, layers: int) -> nn.Module:
+    last = Wrapped(nn.LSTM(17, units, layers, batch_first=True), lambda inner, x: inner(x / 255)[0][:, -1])
+    return nn.Sequential(last, nn.Linear(units, 2))
+
+
+def attention() -> nn.Module:
+    config = transformers.BertConfig(hidden_size=256, num_hidden_layers=4, num_attention_heads=4, intermediate_size=1024)
+    return Wrapped(transformers.BertForSequenceClassification(config), lambda inner, x: inner(x.long()).logits)
+
+
+# These take a named input. Each has its least and its greatest sides, and says whether it draws a mask of four labels.
+NAMED: dict[str, tuple[tuple[int, ...], tuple[int, ...], bool, Callable[[], nn.Module]]] = {
+    "unet-3d": ((4, 240, 240, 155), (4, 240, 240, 155), True, unet),
+    "nnunet-3d": ((4, 128, 128, 128), (4, 128, 128, 128), True, nnunet),
+    "varying-lstm": ((4, 17), (168, 17), False, lambda: lstm(256, 2)),
+    "varying-small-lstm": ((4, 17), (168, 17), False, lambda: lstm(32, 1)),
+    "varying-bert": ((8,), (256,), False, attention),
+    "varying-resnet18": ((3, 128, 128), (3, 320, 320), False, lambda: on_pixels(models.resnet18(num_classes=2))),
+}
+
+
+def export(name: str, least: tuple[int, ...], most: tuple[int, ...], make: Callable[[], nn.Module]) -> None:
+    if name in sys.argv[2:] or not sys.argv[2:]:
+        varying = {axis + 1: f"side{axis}" for axis in range(len(most)) if least[axis] != most[axis]}
+        how = {"dynamic_shapes": (varying,) if varying else None, "external_data": False, "verbose": False}
+        torch.onnx.export(make().eval(), (torch.rand(1, *most),), folder / f"{name}.onnx", **how)
+
+
 folder = Path(sys.argv[1])
 folder.mkdir(parents=True, exist_ok=True)
+for name, (least, most, draws, make) in NAMED.items():
+    export(name, least, most, make)
+    (folder / f"{name}.onnx.json").write_text(json.dumps({"Least": least, "Most": most, "Draws": draws}))
 for name, (shape, make) in NETWORKS.items():
-    torch.onnx.export(make().eval(), (torch.rand(1, *shape),), folder / f"{name}.onnx", external_data=False, verbose=False)
+    export(name, shape, shape, make)

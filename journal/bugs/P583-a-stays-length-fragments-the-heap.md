@@ -11,6 +11,7 @@ Only a hospital with such a stay ran out of memory.
 ## Fix
 If sides vary, each block of 16 KiB or more gets pages of its own, so memory follows the tensors that are in use. Fresh pages are slower, which the cost allows for.
 To run the patient again in that way after a failure would have cost others nothing, but its time would have shown.
+[A fixed arena](../2027-01-08-a-fixed-arena.md) has since replaced this.
 
 ## Tests
 `sandbox.TestAStaysLengthCannotFragmentTheHeap` fails without the fix.

@@ -109,7 +109,7 @@ func TestAModelThatNoHospitalFinishesDoesNotEndTheWaitForOthers(t *testing.T) {
 	}
 }
 
-// A new claim earns a new wait, but not for the model that has had its own.
+// Reports on a model earn it a new wait for the rest, and claims on other models do not.
 func TestNewClaimsDoNotHoldAModelThatHasHadItsWait(t *testing.T) {
 	s := newStage(10, nil)
 	first := s.save("bob")
@@ -119,6 +119,17 @@ func TestNewClaimsDoNotHoldAModelThatHasHadItsWait(t *testing.T) {
 	hopeless := afterAHopelessModel(s, 10)
 	s.claim(9, s.save("bob"))
 	s.report(hopeless, firstSeats(9)...)
+
+	finishes := &stage{Consortium: s.Clone()}
+	finishes.wait(55*time.Second, nil, 9)
+	finishes.report(hopeless, 9)
+	if cohort := finishes.Tally(hopeless).GetSeal().GetCohort(); len(cohort) != 10 {
+		t.Errorf("the last hospital finished within the stall time, and the cohort is %v", cohort)
+	}
+	for range 2 {
+		s.wait(30500*time.Millisecond, nil, 9)
+		s.claim(9, s.save("bob"))
+	}
 	if s.Tally(hopeless).Seal == nil {
 		t.Errorf("a whole cell has finished, and it waits: %s", whyItWaits(s.Consortium, hopeless))
 	}
@@ -147,7 +158,7 @@ func TestAHospitalThatHasCaughtUpHasItsWholeStallTimeAgain(t *testing.T) {
 	}
 }
 
-// Ada's model fails for good at one hospital of each cell, so it has no cohort, and their timers stay run out. Promises 102 and 114.
+// Ada's model fails for good at one hospital of each cell, so it has no cohort, and its claims lapse. Promises 102 and 114.
 func TestAnOverrunBesideAClaimThatHasLapsedSplitsNoCellAndIsScoredAgain(t *testing.T) {
 	s, all := newStage(10, shortTimers), firstSeats(10)
 	first := s.save("bob")
@@ -166,6 +177,7 @@ func TestAnOverrunBesideAClaimThatHasLapsedSplitsNoCellAndIsScoredAgain(t *testi
 	number := s.save("bob")
 	s.claim(one, number)
 	s.report(number, firstSeats(10, one)...)
+	s.wait(4500*time.Millisecond, s.sealed(number), one)
 	if cohort := s.Tally(number).GetSeal().GetCohort(); !slices.Equal(cohort, cells[1].Seats) || s.sealed(hopeless)() || s.isAbsent(one, "sepsis/test") {
 		t.Fatalf("the cohort is %v, or the failing model was sealed, or the hospital is absent", cohort)
 	}

@@ -15,7 +15,7 @@ func (s *stage) signOfLife(seat uint32, seenHeight uint64, needsTime bool) []byt
 }
 
 func (s *stage) noReport(members []uint32, seat uint32, seenHeight uint64) [][]byte {
-	word := &wire.Entry{Step: &wire.Entry_NoReport{NoReport: &wire.NoReport{Hospital: lt.HospitalName(seat), SeenHeight: seenHeight}}}
+	word := &wire.Entry{Step: &wire.Entry_Unreachable{Unreachable: &wire.Unreachable{Hospitals: []string{lt.HospitalName(seat)}, SeenHeight: seenHeight}}}
 	return lt.Each(members, func(member uint32) []byte { return s.Entry(lt.MemberName(member), word) })
 }
 

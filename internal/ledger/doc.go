@@ -21,7 +21,7 @@
 //	offered     a member vouches for a submission's model            submit.go
 //	saved       a quorum has, and the team has quota left
 //	collecting  a report counts once a quorum vouches for it         reports.go
-//	sealed      nobody more is awaited, and a safe cohort exists     presence.go, seal.go
+//	sealed      nobody more is awaited, and a safe cohort exists     lease.go, seal.go
 //	published   a quorum decrypted the sum to the same counts        publish.go
 //
 // budget.go pays for a score's noise, and widen.go asks for the reports again if a cohort has too little of it.

@@ -16,7 +16,15 @@ func fromVersion1(o *v1.Outcome, err error) (*Outcome, error) {
 }
 
 // takeOver runs in the first block after version 1, which kept no count of second scores, and gave each submission at most one.
+// It timed all of a hospital's claims together, so each tally's lease goes on from there.
 func (s *step) takeOver() {
+	for _, name := range s.agenda.Owing {
+		for _, duty := range hospitals.must(s.View, name).Duties {
+			for _, number := range duty.Overruns {
+				s.leaseClaim(duty, tallies.must(s.View, numberID(number)))
+			}
+		}
+	}
 	for _, name := range directories.get(s.View, only).GetChallenges() {
 		if account := accounts.get(s.View, TestPanel(name)); account != nil {
 			account.Rescores = account.Submissions

@@ -39,6 +39,9 @@ func (s *step) forget(member uint32) {
 			}
 		}
 	}
+	for _, claim := range s.agenda.Claimed {
+		remove(&claim.Proposers, member)
+	}
 	for _, name := range directories.edit(s.View, only).Hospitals {
 		hospital := hospitals.must(s.View, name)
 		remove(&hospital.SilentProposers, member)
@@ -70,7 +73,7 @@ func (s *step) recount() {
 	// Members repeat these words for as long as they hold.
 	for _, name := range directories.edit(s.View, only).Hospitals {
 		hospital := hospitals.must(s.View, name)
-		hospital.LostBy, hospital.OverdueAt = nil, nil
+		hospital.LostBy = nil
 		for _, duty := range hospital.Duties {
 			duty.LateVouchers = nil
 		}

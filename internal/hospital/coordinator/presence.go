@@ -25,7 +25,7 @@ func (c *coordinator) stayPresent(ctx context.Context) {
 		working, newClaims := c.claims.unheard(d)
 		if !c.needsTimeAgain() && len(working.Overruns)+len(working.Failures) == 0 && (patience == 0 || time.Duration(d.Record.GetSilentMs())*time.Millisecond < patience) {
 			var reconsider <-chan time.Time
-			if d.Record.GetUnexcusedHeight() != 0 {
+			if d.Record.GetNeedsNoTime() {
 				reconsider = time.After(reconsiderEvery)
 			}
 			select {
@@ -57,7 +57,7 @@ const reconsiderEvery = 50 * time.Millisecond
 // needsTimeAgain reports whether the ledger holds this hospital's word that it needs no time, and that is no longer true.
 func (c *coordinator) needsTimeAgain() bool {
 	d, _ := c.Duties.Get()
-	return d.Record.GetUnexcusedHeight() != 0 && c.needsTime(d)
+	return d.Record.GetNeedsNoTime() && c.needsTime(d)
 }
 
 // hungAfter is how long one write to the audit log may take before the hospital stops asking for time.

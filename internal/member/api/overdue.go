@@ -1,12 +1,10 @@
 package api
 
 import (
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 const (
@@ -96,28 +94,27 @@ func (in *intake) lacksReports(hospital string) bool {
 	return !in.heard(hospital).IsZero() && time.Since(in.reports.last(hospital)) >= noReportAfter
 }
 
-// findOverdue returns this member's words on the hospitals that are about to miss their deadlines.
-// It speaks of those that it has lost too, or one that reached only some members would have a quorum for neither word.
-func (s *Server) findOverdue(v *ledger.View, owing, lost []string, l *lookout) (words []*wire.Entry, _ error) {
-	var unexcused []string
+// findOverdue returns the hospitals that need no time and keep a submission waiting, and from which no report is arriving.
+func (s *Server) findOverdue(v *ledger.View, owing []string, l *lookout) (overdue []string, _ error) {
+	var ready []string
 	for _, name := range owing {
 		hospital, err := v.Hospital(name)
 		if err != nil {
 			return nil, err
 		}
-		if hospital.UnexcusedHeight != 0 && !slices.Contains(hospital.OverdueAt, s.Replica.Self()) {
-			unexcused = append(unexcused, name)
+		if hospital.NeedsNoTime {
+			ready = append(ready, name)
 		}
 	}
-	for _, name := range l.quietFor(lastBytesWithin, time.Now(), unexcused, s.intake.reports.last) {
+	for _, name := range l.quietFor(lastBytesWithin, time.Now(), ready, s.intake.reports.last) {
 		isOverdue, err := v.IsOverdue(name)
 		if err != nil {
 			return nil, err
 		}
 		// If this member's entries are slow to be ordered, its vouch for the report may be among them or behind them.
-		if isOverdue && (s.intake.lacksReports(name) || slices.Contains(lost, name)) && s.Submitter.LongestWait() < noReportAfter/2 {
-			words = append(words, &wire.Entry{Step: &wire.Entry_NoReport{NoReport: &wire.NoReport{Hospital: name, SeenHeight: v.At().Height}}})
+		if isOverdue && s.intake.lacksReports(name) && s.Submitter.LongestWait() < noReportAfter/2 {
+			overdue = append(overdue, name)
 		}
 	}
-	return words, nil
+	return overdue, nil
 }

@@ -61,7 +61,6 @@ func (s *Server) WatchHospitals(ctx context.Context) {
 		nextWord   time.Time
 	)
 	for wait.For(ctx, lookEvery) {
-		var words []*wire.Entry
 		word := new(wire.Unreachable)
 		err := s.Replica.ReadCached(func(v *ledger.View) error {
 			agenda, err := v.Agenda()
@@ -69,29 +68,26 @@ func (s *Server) WatchHospitals(ctx context.Context) {
 				return err
 			}
 			word.SeenHeight = v.At().Height
-			lost := l.look(time.Now(), agenda.Owing, s.intake.heard)
-			for _, name := range lost {
+			late, err := s.findOverdue(v, agenda.Owing, &overdue)
+			if err != nil {
+				return err
+			}
+			for _, name := range append(late, l.look(time.Now(), agenda.Owing, s.intake.heard)...) {
 				hospital, err := v.Hospital(name)
 				if err != nil {
 					return err
 				}
-				if hospital.SilentMs > 0 && !hospital.Unreachable && !slices.Contains(hospital.LostBy, s.Replica.Self()) {
+				if ledger.WantsWordOf(hospital, s.Replica.Self()) && !slices.Contains(word.Hospitals, name) {
 					word.Hospitals = append(word.Hospitals, name)
 				}
 			}
-			words, err = s.findOverdue(v, agenda.Owing, lost, &overdue)
-			return err
+			return nil
 		})
-		if len(word.Hospitals) > 0 {
-			words = append(words, &wire.Entry{Step: &wire.Entry_Unreachable{Unreachable: word}})
-		}
-		if err != nil || len(words) == 0 || time.Now().Before(nextWord) {
+		if err != nil || len(word.Hospitals) == 0 || time.Now().Before(nextWord) {
 			continue
 		}
 		nextWord = time.Now().Add(time.Second)
-		for _, entry := range words {
-			go s.Submitter.Post(entry).Wait(ctx) // the state shows what counted
-		}
+		go s.Submitter.Post(&wire.Entry{Step: &wire.Entry_Unreachable{Unreachable: word}}).Wait(ctx) // the state shows what counted
 	}
 }
 

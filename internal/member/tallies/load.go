@@ -218,19 +218,18 @@ func findStuck(v *ledger.View, agenda *wire.Agenda, queue []uint64) (map[uint64]
 			return nil, err
 		}
 		for _, duty := range hospital.Duties {
-			if len(duty.Overruns) == 0 {
-				continue
-			}
-			lapsed, err := v.ClaimsLapsed(duty)
-			if err != nil {
-				return nil, err
-			}
 			for _, number := range duty.Overruns {
 				claims[number]++
-				if _, atWork := slices.BinarySearch(queue, number); claims[number] >= ledger.MinHospitals || (lapsed && !atWork) {
-					stuck[number] = true
-				}
 			}
+		}
+	}
+	for number, claimants := range claims {
+		lapsed, err := v.ClaimsLapsed(number)
+		if err != nil {
+			return nil, err
+		}
+		if _, atWork := slices.BinarySearch(queue, number); claimants >= ledger.MinHospitals || (lapsed && !atWork) {
+			stuck[number] = true
 		}
 	}
 	return stuck, nil

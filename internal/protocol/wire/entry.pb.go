@@ -764,7 +764,6 @@ type Entry struct {
 	//	*Entry_Choose
 	//	*Entry_Shortlist
 	//	*Entry_Unreachable
-	//	*Entry_NoReport
 	//	*Entry_TwoCommitments
 	//	*Entry_FalseCoinShare
 	//	*Entry_NoteRestore
@@ -1022,15 +1021,6 @@ func (x *Entry) GetUnreachable() *Unreachable {
 	return nil
 }
 
-func (x *Entry) GetNoReport() *NoReport {
-	if x != nil {
-		if x, ok := x.Step.(*Entry_NoReport); ok {
-			return x.NoReport
-		}
-	}
-	return nil
-}
-
 func (x *Entry) GetTwoCommitments() *TwoCommitments {
 	if x != nil {
 		if x, ok := x.Step.(*Entry_TwoCommitments); ok {
@@ -1150,10 +1140,6 @@ type Entry_Unreachable struct {
 	Unreachable *Unreachable `protobuf:"bytes,100,opt,name=unreachable,proto3,oneof"` // by a member
 }
 
-type Entry_NoReport struct {
-	NoReport *NoReport `protobuf:"bytes,2800,opt,name=no_report,json=noReport,proto3,oneof"` // by a member
-}
-
 type Entry_TwoCommitments struct {
 	TwoCommitments *TwoCommitments `protobuf:"bytes,70,opt,name=two_commitments,json=twoCommitments,proto3,oneof"` // by a member
 }
@@ -1209,8 +1195,6 @@ func (*Entry_Choose) isEntry_Step() {}
 func (*Entry_Shortlist) isEntry_Step() {}
 
 func (*Entry_Unreachable) isEntry_Step() {}
-
-func (*Entry_NoReport) isEntry_Step() {}
 
 func (*Entry_TwoCommitments) isEntry_Step() {}
 
@@ -4555,7 +4539,7 @@ func (x *Working) GetNeedsNoTime() bool {
 	return false
 }
 
-// Unreachable names hospitals that owe a report, and have sent a member nothing for a while.
+// Unreachable names hospitals that owe a report, and have sent a member nothing for a while, or no report though they need no time.
 type Unreachable struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hospitals     []string               `protobuf:"bytes,1,rep,name=hospitals,proto3" json:"hospitals,omitempty"`
@@ -4608,59 +4592,6 @@ func (x *Unreachable) GetSeenHeight() uint64 {
 	return 0
 }
 
-// NoReport is a member's word that a hospital has a stream to it, and that no report is arriving there.
-type NoReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hospital      string                 `protobuf:"bytes,1,opt,name=hospital,proto3" json:"hospital,omitempty"`
-	SeenHeight    uint64                 `protobuf:"varint,2,opt,name=seen_height,json=seenHeight,proto3" json:"seen_height,omitempty"` // proves that it is no replay
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *NoReport) Reset() {
-	*x = NoReport{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *NoReport) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*NoReport) ProtoMessage() {}
-
-func (x *NoReport) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use NoReport.ProtoReflect.Descriptor instead.
-func (*NoReport) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{49}
-}
-
-func (x *NoReport) GetHospital() string {
-	if x != nil {
-		return x.Hospital
-	}
-	return ""
-}
-
-func (x *NoReport) GetSeenHeight() uint64 {
-	if x != nil {
-		return x.SeenHeight
-	}
-	return 0
-}
-
 type Invite struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Challenge     string                 `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
@@ -4672,7 +4603,7 @@ type Invite struct {
 
 func (x *Invite) Reset() {
 	*x = Invite{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4684,7 +4615,7 @@ func (x *Invite) String() string {
 func (*Invite) ProtoMessage() {}
 
 func (x *Invite) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4697,7 +4628,7 @@ func (x *Invite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invite.ProtoReflect.Descriptor instead.
 func (*Invite) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{50}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Invite) GetChallenge() string {
@@ -4734,7 +4665,7 @@ type IssueCodes struct {
 
 func (x *IssueCodes) Reset() {
 	*x = IssueCodes{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4746,7 +4677,7 @@ func (x *IssueCodes) String() string {
 func (*IssueCodes) ProtoMessage() {}
 
 func (x *IssueCodes) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4759,7 +4690,7 @@ func (x *IssueCodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueCodes.ProtoReflect.Descriptor instead.
 func (*IssueCodes) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{51}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *IssueCodes) GetChallenge() string {
@@ -4805,7 +4736,7 @@ type WithdrawCodes struct {
 
 func (x *WithdrawCodes) Reset() {
 	*x = WithdrawCodes{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4817,7 +4748,7 @@ func (x *WithdrawCodes) String() string {
 func (*WithdrawCodes) ProtoMessage() {}
 
 func (x *WithdrawCodes) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4830,7 +4761,7 @@ func (x *WithdrawCodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawCodes.ProtoReflect.Descriptor instead.
 func (*WithdrawCodes) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{52}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *WithdrawCodes) GetChallenge() string {
@@ -4892,7 +4823,7 @@ type Redemption struct {
 
 func (x *Redemption) Reset() {
 	*x = Redemption{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[53]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4904,7 +4835,7 @@ func (x *Redemption) String() string {
 func (*Redemption) ProtoMessage() {}
 
 func (x *Redemption) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[53]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4917,7 +4848,7 @@ func (x *Redemption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redemption.ProtoReflect.Descriptor instead.
 func (*Redemption) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{53}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Redemption) GetCode() []byte {
@@ -4943,7 +4874,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[54]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4955,7 +4886,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[54]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4968,7 +4899,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{54}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Open) GetChallenge() string {
@@ -4997,7 +4928,7 @@ type Submission struct {
 
 func (x *Submission) Reset() {
 	*x = Submission{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[55]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5009,7 +4940,7 @@ func (x *Submission) String() string {
 func (*Submission) ProtoMessage() {}
 
 func (x *Submission) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[55]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5022,7 +4953,7 @@ func (x *Submission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submission.ProtoReflect.Descriptor instead.
 func (*Submission) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{55}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Submission) GetChallenge() string {
@@ -5093,7 +5024,7 @@ type Bins struct {
 
 func (x *Bins) Reset() {
 	*x = Bins{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[56]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5105,7 +5036,7 @@ func (x *Bins) String() string {
 func (*Bins) ProtoMessage() {}
 
 func (x *Bins) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[56]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5118,7 +5049,7 @@ func (x *Bins) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bins.ProtoReflect.Descriptor instead.
 func (*Bins) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{56}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Bins) GetEdges() []float32 {
@@ -5175,7 +5106,7 @@ type Consent struct {
 
 func (x *Consent) Reset() {
 	*x = Consent{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[57]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5187,7 +5118,7 @@ func (x *Consent) String() string {
 func (*Consent) ProtoMessage() {}
 
 func (x *Consent) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[57]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5200,7 +5131,7 @@ func (x *Consent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consent.ProtoReflect.Descriptor instead.
 func (*Consent) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{57}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Consent) GetPanel() string {
@@ -5239,7 +5170,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[58]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5251,7 +5182,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[58]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5264,7 +5195,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{58}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Policy) GetAnyTeam() bool {
@@ -5337,7 +5268,7 @@ type JobSpec struct {
 
 func (x *JobSpec) Reset() {
 	*x = JobSpec{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[59]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5349,7 +5280,7 @@ func (x *JobSpec) String() string {
 func (*JobSpec) ProtoMessage() {}
 
 func (x *JobSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[59]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5362,7 +5293,7 @@ func (x *JobSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobSpec.ProtoReflect.Descriptor instead.
 func (*JobSpec) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{59}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *JobSpec) GetChallenge() string {
@@ -5479,7 +5410,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[60]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5491,7 +5422,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[60]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5504,7 +5435,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{60}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Stop) GetJob() []byte {
@@ -5530,7 +5461,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[61]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5542,7 +5473,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[61]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5555,7 +5486,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{61}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Report) GetTally() uint64 {
@@ -5622,7 +5553,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[62]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5634,7 +5565,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[62]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5647,7 +5578,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{62}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Share) GetTally() uint64 {
@@ -5704,7 +5635,7 @@ type ShareSet struct {
 
 func (x *ShareSet) Reset() {
 	*x = ShareSet{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[63]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5716,7 +5647,7 @@ func (x *ShareSet) String() string {
 func (*ShareSet) ProtoMessage() {}
 
 func (x *ShareSet) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[63]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5729,7 +5660,7 @@ func (x *ShareSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareSet.ProtoReflect.Descriptor instead.
 func (*ShareSet) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{63}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ShareSet) GetShares() []*Signed {
@@ -5792,7 +5723,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\fendorsements\x18\x02 \x03(\v2\x1a.tallyboard.v1.EndorsementR\fendorsements\"C\n" +
 	"\vEndorsement\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xbf\v\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x86\v\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1d\n" +
 	"\n" +
@@ -5821,8 +5752,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"samplePart\x12/\n" +
 	"\x06choose\x18  \x01(\v2\x15.tallyboard.v1.ChooseH\x00R\x06choose\x129\n" +
 	"\tshortlist\x18\x8c\x15 \x01(\v2\x18.tallyboard.v1.ShortlistH\x00R\tshortlist\x12>\n" +
-	"\vunreachable\x18d \x01(\v2\x1a.tallyboard.v1.UnreachableH\x00R\vunreachable\x127\n" +
-	"\tno_report\x18\xf0\x15 \x01(\v2\x17.tallyboard.v1.NoReportH\x00R\bnoReport\x12H\n" +
+	"\vunreachable\x18d \x01(\v2\x1a.tallyboard.v1.UnreachableH\x00R\vunreachable\x12H\n" +
 	"\x0ftwo_commitments\x18F \x01(\v2\x1d.tallyboard.v1.TwoCommitmentsH\x00R\x0etwoCommitments\x12A\n" +
 	"\x10false_coin_share\x18G \x01(\v2\x15.tallyboard.v1.SignedH\x00R\x0efalseCoinShare\x12?\n" +
 	"\fnote_restore\x18P \x01(\v2\x1a.tallyboard.v1.RestoreNoteH\x00R\vnoteRestoreB\x06\n" +
@@ -6137,10 +6067,6 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\vUnreachable\x12\x1c\n" +
 	"\thospitals\x18\x01 \x03(\tR\thospitals\x12\x1f\n" +
 	"\vseen_height\x18\x02 \x01(\x04R\n" +
-	"seenHeight\"G\n" +
-	"\bNoReport\x12\x1a\n" +
-	"\bhospital\x18\x01 \x01(\tR\bhospital\x12\x1f\n" +
-	"\vseen_height\x18\x02 \x01(\x04R\n" +
 	"seenHeight\"\x84\x01\n" +
 	"\x06Invite\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\tR\tchallenge\x12'\n" +
@@ -6270,7 +6196,7 @@ func file_tallyboard_v1_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_tallyboard_v1_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
+var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
 var file_tallyboard_v1_entry_proto_goTypes = []any{
 	(Grounds)(0),             // 0: tallyboard.v1.Grounds
 	(Inference)(0),           // 1: tallyboard.v1.Inference
@@ -6326,21 +6252,20 @@ var file_tallyboard_v1_entry_proto_goTypes = []any{
 	(*Enrol)(nil),            // 51: tallyboard.v1.Enrol
 	(*Working)(nil),          // 52: tallyboard.v1.Working
 	(*Unreachable)(nil),      // 53: tallyboard.v1.Unreachable
-	(*NoReport)(nil),         // 54: tallyboard.v1.NoReport
-	(*Invite)(nil),           // 55: tallyboard.v1.Invite
-	(*IssueCodes)(nil),       // 56: tallyboard.v1.IssueCodes
-	(*WithdrawCodes)(nil),    // 57: tallyboard.v1.WithdrawCodes
-	(*Redemption)(nil),       // 58: tallyboard.v1.Redemption
-	(*Open)(nil),             // 59: tallyboard.v1.Open
-	(*Submission)(nil),       // 60: tallyboard.v1.Submission
-	(*Bins)(nil),             // 61: tallyboard.v1.Bins
-	(*Consent)(nil),          // 62: tallyboard.v1.Consent
-	(*Policy)(nil),           // 63: tallyboard.v1.Policy
-	(*JobSpec)(nil),          // 64: tallyboard.v1.JobSpec
-	(*Stop)(nil),             // 65: tallyboard.v1.Stop
-	(*Report)(nil),           // 66: tallyboard.v1.Report
-	(*Share)(nil),            // 67: tallyboard.v1.Share
-	(*ShareSet)(nil),         // 68: tallyboard.v1.ShareSet
+	(*Invite)(nil),           // 54: tallyboard.v1.Invite
+	(*IssueCodes)(nil),       // 55: tallyboard.v1.IssueCodes
+	(*WithdrawCodes)(nil),    // 56: tallyboard.v1.WithdrawCodes
+	(*Redemption)(nil),       // 57: tallyboard.v1.Redemption
+	(*Open)(nil),             // 58: tallyboard.v1.Open
+	(*Submission)(nil),       // 59: tallyboard.v1.Submission
+	(*Bins)(nil),             // 60: tallyboard.v1.Bins
+	(*Consent)(nil),          // 61: tallyboard.v1.Consent
+	(*Policy)(nil),           // 62: tallyboard.v1.Policy
+	(*JobSpec)(nil),          // 63: tallyboard.v1.JobSpec
+	(*Stop)(nil),             // 64: tallyboard.v1.Stop
+	(*Report)(nil),           // 65: tallyboard.v1.Report
+	(*Share)(nil),            // 66: tallyboard.v1.Share
+	(*ShareSet)(nil),         // 67: tallyboard.v1.ShareSet
 }
 var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	6,  // 0: tallyboard.v1.Genesis.members:type_name -> tallyboard.v1.Card
@@ -6355,14 +6280,14 @@ var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	40, // 9: tallyboard.v1.Entry.vouch:type_name -> tallyboard.v1.Vouch
 	51, // 10: tallyboard.v1.Entry.enrol:type_name -> tallyboard.v1.Enrol
 	52, // 11: tallyboard.v1.Entry.working:type_name -> tallyboard.v1.Working
-	55, // 12: tallyboard.v1.Entry.invite:type_name -> tallyboard.v1.Invite
-	56, // 13: tallyboard.v1.Entry.issue_codes:type_name -> tallyboard.v1.IssueCodes
-	57, // 14: tallyboard.v1.Entry.withdraw_codes:type_name -> tallyboard.v1.WithdrawCodes
+	54, // 12: tallyboard.v1.Entry.invite:type_name -> tallyboard.v1.Invite
+	55, // 13: tallyboard.v1.Entry.issue_codes:type_name -> tallyboard.v1.IssueCodes
+	56, // 14: tallyboard.v1.Entry.withdraw_codes:type_name -> tallyboard.v1.WithdrawCodes
 	5,  // 15: tallyboard.v1.Entry.redeem:type_name -> tallyboard.v1.Signed
-	59, // 16: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
-	62, // 17: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
-	64, // 18: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
-	65, // 19: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
+	58, // 16: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
+	61, // 17: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
+	63, // 18: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
+	64, // 19: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
 	19, // 20: tallyboard.v1.Entry.expose:type_name -> tallyboard.v1.DoubleSigning
 	15, // 21: tallyboard.v1.Entry.renounce:type_name -> tallyboard.v1.Empty
 	35, // 22: tallyboard.v1.Entry.tick:type_name -> tallyboard.v1.Tick
@@ -6370,61 +6295,60 @@ var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	37, // 24: tallyboard.v1.Entry.choose:type_name -> tallyboard.v1.Choose
 	38, // 25: tallyboard.v1.Entry.shortlist:type_name -> tallyboard.v1.Shortlist
 	53, // 26: tallyboard.v1.Entry.unreachable:type_name -> tallyboard.v1.Unreachable
-	54, // 27: tallyboard.v1.Entry.no_report:type_name -> tallyboard.v1.NoReport
-	47, // 28: tallyboard.v1.Entry.two_commitments:type_name -> tallyboard.v1.TwoCommitments
-	5,  // 29: tallyboard.v1.Entry.false_coin_share:type_name -> tallyboard.v1.Signed
-	36, // 30: tallyboard.v1.Entry.note_restore:type_name -> tallyboard.v1.RestoreNote
-	13, // 31: tallyboard.v1.Approval.motion:type_name -> tallyboard.v1.Motion
-	6,  // 32: tallyboard.v1.Motion.admit_hospital:type_name -> tallyboard.v1.Card
-	22, // 33: tallyboard.v1.Motion.admit_challenge:type_name -> tallyboard.v1.ChallengeSpec
-	8,  // 34: tallyboard.v1.Motion.change_roster:type_name -> tallyboard.v1.Change
-	18, // 35: tallyboard.v1.Motion.revoke:type_name -> tallyboard.v1.Revocation
-	14, // 36: tallyboard.v1.Motion.set_aside:type_name -> tallyboard.v1.SetAside
-	17, // 37: tallyboard.v1.Motion.switch_rules:type_name -> tallyboard.v1.RulesSwitch
-	16, // 38: tallyboard.v1.Motion.amend_challenge:type_name -> tallyboard.v1.Amendment
-	0,  // 39: tallyboard.v1.SetAside.grounds:type_name -> tallyboard.v1.Grounds
-	20, // 40: tallyboard.v1.DoubleSigning.first:type_name -> tallyboard.v1.Statement
-	20, // 41: tallyboard.v1.DoubleSigning.second:type_name -> tallyboard.v1.Statement
-	31, // 42: tallyboard.v1.ChallengeSpec.columns:type_name -> tallyboard.v1.Column
-	24, // 43: tallyboard.v1.ChallengeSpec.inputs:type_name -> tallyboard.v1.Input
-	23, // 44: tallyboard.v1.ChallengeSpec.encoder:type_name -> tallyboard.v1.Encoder
-	27, // 45: tallyboard.v1.ChallengeSpec.targets:type_name -> tallyboard.v1.Target
-	1,  // 46: tallyboard.v1.ChallengeSpec.inference:type_name -> tallyboard.v1.Inference
-	30, // 47: tallyboard.v1.ChallengeSpec.scales:type_name -> tallyboard.v1.Scale
-	33, // 48: tallyboard.v1.ChallengeSpec.sample:type_name -> tallyboard.v1.Sample
-	32, // 49: tallyboard.v1.ChallengeSpec.groupings:type_name -> tallyboard.v1.Grouping
-	29, // 50: tallyboard.v1.ChallengeSpec.noise:type_name -> tallyboard.v1.Noise
-	3,  // 51: tallyboard.v1.Encoder.pooling:type_name -> tallyboard.v1.Encoder.Pooling
-	26, // 52: tallyboard.v1.Mask.regions:type_name -> tallyboard.v1.Region
-	30, // 53: tallyboard.v1.Target.error_scale:type_name -> tallyboard.v1.Scale
-	28, // 54: tallyboard.v1.Target.loss:type_name -> tallyboard.v1.Loss
-	25, // 55: tallyboard.v1.Target.mask:type_name -> tallyboard.v1.Mask
-	4,  // 56: tallyboard.v1.Loss.rule:type_name -> tallyboard.v1.Loss.Rule
-	41, // 57: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.OfferRef
-	48, // 58: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
-	48, // 59: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
-	50, // 60: tallyboard.v1.Vouch.decryptions:type_name -> tallyboard.v1.Decryption
-	49, // 61: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
-	5,  // 62: tallyboard.v1.Vouch.commitments:type_name -> tallyboard.v1.Signed
-	5,  // 63: tallyboard.v1.OfferRef.submission:type_name -> tallyboard.v1.Signed
-	42, // 64: tallyboard.v1.OfferRef.proof:type_name -> tallyboard.v1.ProofDue
-	5,  // 65: tallyboard.v1.TwoCommitments.first:type_name -> tallyboard.v1.Signed
-	5,  // 66: tallyboard.v1.TwoCommitments.second:type_name -> tallyboard.v1.Signed
-	62, // 67: tallyboard.v1.Enrol.consent:type_name -> tallyboard.v1.Consent
-	6,  // 68: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
-	6,  // 69: tallyboard.v1.Invite.more_teams:type_name -> tallyboard.v1.Card
-	6,  // 70: tallyboard.v1.Redemption.team:type_name -> tallyboard.v1.Card
-	61, // 71: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
-	61, // 72: tallyboard.v1.Bins.final:type_name -> tallyboard.v1.Bins
-	63, // 73: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
-	2,  // 74: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
-	46, // 75: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
-	5,  // 76: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
-	77, // [77:77] is the sub-list for method output_type
-	77, // [77:77] is the sub-list for method input_type
-	77, // [77:77] is the sub-list for extension type_name
-	77, // [77:77] is the sub-list for extension extendee
-	0,  // [0:77] is the sub-list for field type_name
+	47, // 27: tallyboard.v1.Entry.two_commitments:type_name -> tallyboard.v1.TwoCommitments
+	5,  // 28: tallyboard.v1.Entry.false_coin_share:type_name -> tallyboard.v1.Signed
+	36, // 29: tallyboard.v1.Entry.note_restore:type_name -> tallyboard.v1.RestoreNote
+	13, // 30: tallyboard.v1.Approval.motion:type_name -> tallyboard.v1.Motion
+	6,  // 31: tallyboard.v1.Motion.admit_hospital:type_name -> tallyboard.v1.Card
+	22, // 32: tallyboard.v1.Motion.admit_challenge:type_name -> tallyboard.v1.ChallengeSpec
+	8,  // 33: tallyboard.v1.Motion.change_roster:type_name -> tallyboard.v1.Change
+	18, // 34: tallyboard.v1.Motion.revoke:type_name -> tallyboard.v1.Revocation
+	14, // 35: tallyboard.v1.Motion.set_aside:type_name -> tallyboard.v1.SetAside
+	17, // 36: tallyboard.v1.Motion.switch_rules:type_name -> tallyboard.v1.RulesSwitch
+	16, // 37: tallyboard.v1.Motion.amend_challenge:type_name -> tallyboard.v1.Amendment
+	0,  // 38: tallyboard.v1.SetAside.grounds:type_name -> tallyboard.v1.Grounds
+	20, // 39: tallyboard.v1.DoubleSigning.first:type_name -> tallyboard.v1.Statement
+	20, // 40: tallyboard.v1.DoubleSigning.second:type_name -> tallyboard.v1.Statement
+	31, // 41: tallyboard.v1.ChallengeSpec.columns:type_name -> tallyboard.v1.Column
+	24, // 42: tallyboard.v1.ChallengeSpec.inputs:type_name -> tallyboard.v1.Input
+	23, // 43: tallyboard.v1.ChallengeSpec.encoder:type_name -> tallyboard.v1.Encoder
+	27, // 44: tallyboard.v1.ChallengeSpec.targets:type_name -> tallyboard.v1.Target
+	1,  // 45: tallyboard.v1.ChallengeSpec.inference:type_name -> tallyboard.v1.Inference
+	30, // 46: tallyboard.v1.ChallengeSpec.scales:type_name -> tallyboard.v1.Scale
+	33, // 47: tallyboard.v1.ChallengeSpec.sample:type_name -> tallyboard.v1.Sample
+	32, // 48: tallyboard.v1.ChallengeSpec.groupings:type_name -> tallyboard.v1.Grouping
+	29, // 49: tallyboard.v1.ChallengeSpec.noise:type_name -> tallyboard.v1.Noise
+	3,  // 50: tallyboard.v1.Encoder.pooling:type_name -> tallyboard.v1.Encoder.Pooling
+	26, // 51: tallyboard.v1.Mask.regions:type_name -> tallyboard.v1.Region
+	30, // 52: tallyboard.v1.Target.error_scale:type_name -> tallyboard.v1.Scale
+	28, // 53: tallyboard.v1.Target.loss:type_name -> tallyboard.v1.Loss
+	25, // 54: tallyboard.v1.Target.mask:type_name -> tallyboard.v1.Mask
+	4,  // 55: tallyboard.v1.Loss.rule:type_name -> tallyboard.v1.Loss.Rule
+	41, // 56: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.OfferRef
+	48, // 57: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
+	48, // 58: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
+	50, // 59: tallyboard.v1.Vouch.decryptions:type_name -> tallyboard.v1.Decryption
+	49, // 60: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
+	5,  // 61: tallyboard.v1.Vouch.commitments:type_name -> tallyboard.v1.Signed
+	5,  // 62: tallyboard.v1.OfferRef.submission:type_name -> tallyboard.v1.Signed
+	42, // 63: tallyboard.v1.OfferRef.proof:type_name -> tallyboard.v1.ProofDue
+	5,  // 64: tallyboard.v1.TwoCommitments.first:type_name -> tallyboard.v1.Signed
+	5,  // 65: tallyboard.v1.TwoCommitments.second:type_name -> tallyboard.v1.Signed
+	61, // 66: tallyboard.v1.Enrol.consent:type_name -> tallyboard.v1.Consent
+	6,  // 67: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
+	6,  // 68: tallyboard.v1.Invite.more_teams:type_name -> tallyboard.v1.Card
+	6,  // 69: tallyboard.v1.Redemption.team:type_name -> tallyboard.v1.Card
+	60, // 70: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
+	60, // 71: tallyboard.v1.Bins.final:type_name -> tallyboard.v1.Bins
+	62, // 72: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
+	2,  // 73: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
+	46, // 74: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
+	5,  // 75: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
+	76, // [76:76] is the sub-list for method output_type
+	76, // [76:76] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_entry_proto_init() }
@@ -6455,7 +6379,6 @@ func file_tallyboard_v1_entry_proto_init() {
 		(*Entry_Choose)(nil),
 		(*Entry_Shortlist)(nil),
 		(*Entry_Unreachable)(nil),
-		(*Entry_NoReport)(nil),
 		(*Entry_TwoCommitments)(nil),
 		(*Entry_FalseCoinShare)(nil),
 		(*Entry_NoteRestore)(nil),
@@ -6474,7 +6397,7 @@ func file_tallyboard_v1_entry_proto_init() {
 		(*Dealing_Deal)(nil),
 		(*Dealing_Ready)(nil),
 	}
-	file_tallyboard_v1_entry_proto_msgTypes[52].OneofWrappers = []any{
+	file_tallyboard_v1_entry_proto_msgTypes[51].OneofWrappers = []any{
 		(*WithdrawCodes_Key)(nil),
 		(*WithdrawCodes_Below)(nil),
 	}
@@ -6484,7 +6407,7 @@ func file_tallyboard_v1_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyboard_v1_entry_proto_rawDesc), len(file_tallyboard_v1_entry_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   64,
+			NumMessages:   63,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,118 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// A duty is what one hospital owes on one panel. lease.go says how long tallies wait for that.
+
+// DutyOn returns a hospital's duty on a panel, or nil.
+func DutyOn(hospital *wire.Hospital, panel string) *wire.Duty {
+	for _, duty := range hospital.Duties {
+		if duty.Panel == panel {
+			return duty
+		}
+	}
+	return nil
+}
+
+func (v *View) specOf(panel string) *wire.ChallengeSpec {
+	return challenges.must(v, ChallengeOf(panel)).Spec
+}
+
+// seated returns the hospital in a seat and its duty there, or nils if there is no such seat.
+func (v *View) seated(panel string, seat uint32) (*wire.Hospital, *wire.Duty) {
+	seats := panels.must(v, panel).Seats
+	if uint64(seat) >= uint64(len(seats)) {
+		return nil, nil
+	}
+	hospital := hospitals.must(v, seats[seat].Hospital)
+	return hospital, DutyOn(hospital, panel)
+}
+
+// oblige makes the hospital in a seat owe a report on a tally, if it does not already.
+func (s *step) oblige(panel string, seat uint32, number uint64) {
+	hospital, duty := s.seated(panel, seat)
+	if hospital.Revoked {
+		return
+	}
+	if !owes(hospital) {
+		s.agenda.Owing = append(s.agenda.Owing, hospital.Card.Name)
+	}
+	t := tallies.must(s.View, numberID(number))
+	if t.Widenings > 0 || t.AskedAgain > 0 {
+		forgetWidth(duty, number)
+		duty.Widened = append(duty.Widened, &wire.Widened{Tally: number, NoiseWidth: t.NoiseWidth, AskedAgain: t.AskedAgain})
+	}
+	if i, owed := slices.BinarySearch(duty.Owed, number); !owed {
+		duty.Owed = slices.Insert(duty.Owed, i, number)
+		duty.GraceMs = max(duty.GraceMs, provingMs(s.specOf(panel), t, panels.must(s.View, panel).Seats[seat].Records))
+	}
+}
+
+func (s *step) release(hospital *wire.Hospital, duty *wire.Duty, number uint64) {
+	if !slices.Contains(duty.Owed, number) {
+		return
+	}
+	s.forgetNeedsNoTime(hospital)
+	remove(&duty.Owed, number)
+	remove(&duty.Overruns, number)
+	forgetWidth(duty, number)
+	if len(duty.Owed) == 0 {
+		duty.GraceMs = 0
+	}
+	if !owes(hospital) {
+		remove(&s.agenda.Owing, hospital.Card.Name)
+	}
+	s.stirredTallies[number] = true
+}
+
+// excuse releases a hospital from a tally that it can no longer deliver on, and forgets the wait for it.
+// Otherwise teams could make a healthy hospital absent, by starting jobs and stopping them.
+func (s *step) excuse(hospital *wire.Hospital, duty *wire.Duty, number uint64) {
+	s.release(hospital, duty, number)
+	s.forgetWait(duty)
+}
+
+func owes(hospital *wire.Hospital) bool {
+	return slices.ContainsFunc(hospital.Duties, func(duty *wire.Duty) bool { return len(duty.Owed) > 0 })
+}
+
+// oldestDue returns the oldest tally that a hospital owes and has claimed no overrun on, or nil.
+// It leaves out second scores, which hospitals put behind newer work, and which are never sealed without them.
+func (v *View) oldestDue(duty *wire.Duty) *wire.Tally {
+	for _, number := range duty.Owed {
+		if Overruns(duty, number) {
+			continue
+		}
+		if t := tallies.must(v, numberID(number)); t.Rescores == 0 {
+			return t
+		}
+	}
+	return nil
+}
+
+// isMostlyReported reports whether K hospitals have reported on a tally, and three for each that it still waits for.
+// It looks only once in a block, since on a wide panel each of a thousand deliveries may ask.
+func (s *step) isMostlyReported(t *wire.Tally) bool {
+	if mostly, known := s.mostlyReported[t.Number]; known {
+		return mostly
+	}
+	s.mostlyReported[t.Number] = s.countsMostReports(t)
+	return s.mostlyReported[t.Number]
+}
+
+// countsMostReports is isMostlyReported as of now. It remembers nothing, so an entry that may yet be refused can ask.
+func (s *step) countsMostReports(t *wire.Tally) bool {
+	progress, reported, awaited := progresses.edit(s.View, numberID(t.Number)), 0, 0
+	for _, seat := range s.asked(t) {
+		if Counted(progress, seat) != nil {
+			reported++
+		} else if !s.absent(s.seated(t.Panel, seat)) {
+			awaited++
+		}
+	}
+	return reported >= max(3*awaited, int(s.specOf(t.Panel).MinHospitals))
+}

@@ -49,6 +49,7 @@ So a challenge that opened among four can be read by three founders for good, an
 | Refuse to grow while a challenge is open | A consortium always has one. |
 | Move open challenges to the new key | The whole fix, for later reports. Each hospital must enrol its anchors again, with a proof that they hold the same counts under two keys, and tallies and receipts must name their enrolment. Not built. |
 | **State each key's least threshold, and have new hospitals refuse it at f** | Chosen, with [P480](bugs/P480-an-outgrown-key.md) left open. Nobody has less than when they enrolled. |
+| **Refuse only the growth that takes f to a running challenge's threshold** | Added later, which closes P480. Four can still become nine at once, and seven fifteen. |
 
 The least threshold is set when a resharing begins, since the deals of a removal that is then overruled can be opened all the same.
 A removal does lower what hospitals were told, for past reports too. No design avoids that for an open challenge, since three of four must be able to decrypt it.

@@ -19,6 +19,9 @@ func DescribeChange(change *wire.Change) string {
 		for _, card := range change.Add {
 			names = append(names, card.Name)
 		}
+		if len(change.Exposed) > 0 {
+			names = append(names, "which exposes "+strings.Join(change.Exposed, " and "))
+		}
 		return "adding " + strings.Join(names, ", ")
 	}
 	return fmt.Sprint("fresh shares at threshold ", change.Threshold)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/client/audit"
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -265,16 +264,5 @@ func TestReceiptsAndTheAuditOutlastChangesOfSize(t *testing.T) {
 		if got := identity.InOffice(roster, height); !slices.EqualFunc(got, want, func(m *wire.Member, id uint32) bool { return m.Id == id }) {
 			t.Errorf("at height %d, %d are in office, and they are not %v", height, len(got), want)
 		}
-	}
-}
-
-func TestNoLiarsOfALargerRosterCanUseAnOpenChallengesKey(t *testing.T) {
-	if bugtest.StillOpen(t, "P480") {
-		return
-	}
-	c := openAmongFour().Clone()
-	c.Change(c.Addition(6))
-	if least := lt.Must(c.View().LeastThreshold(lt.Must(c.View().Challenge("sepsis")).KeyEpoch)); least <= c.Faulty() {
-		t.Errorf("%d founders can decrypt a new report, and %d members may lie", least, c.Faulty())
 	}
 }

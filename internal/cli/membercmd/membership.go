@@ -28,16 +28,20 @@ func (a *app) memberAdd() *cobra.Command {
 Each newcomer runs "member init --join" and "member run". Once a quorum has approved the same cards, the members
 reshare their keys with them and hand over, while scoring goes on. The quorum and the threshold rise with their number.
 
-Old shares cannot be taken back, so a challenge that is open keeps the threshold that it opened with.`,
+Old shares cannot be taken back, so a challenge that is open keeps the threshold that it opened with. While it runs, the
+consortium cannot grow so far that as many members may lie: from four, not beyond nine.`,
 		Args: cobra.MinimumNArgs(1),
 	}
+	// This lets a consortium grow at once. It is off because f members could then read single hospitals' reports. Give it if those
+	// hospitals still trust the earlier members. See journal/bugs/P480-an-outgrown-key.md.
+	exposed := cmd.Flags().StringSlice("expose", nil, "grow all the same, though the earlier members who may now lie could decrypt these running `CHALLENGES`")
 	return a.approving(cmd, changePassed, func(ctx context.Context, c *cli.Connection, paths []string) ([]*approval, error) {
 		cards, err := cli.ReadCards(paths, identity.CheckMemberCard)
 		if err != nil {
 			return nil, err
 		}
 		slices.SortFunc(cards, func(a, b *wire.Card) int { return strings.Compare(a.Name, b.Name) })
-		change := &wire.Change{Add: cards}
+		change := &wire.Change{Add: cards, Exposed: slices.Compact(slices.Sorted(slices.Values(*exposed)))}
 		return changeRoster(ctx, c, cli.DescribeChange(change), change)
 	})
 }

@@ -95,7 +95,10 @@ func TestAConsortiumGrowsInOneStepAndComesBackFromABackup(t *testing.T) {
 	ok(t, c.Up(c.ctx, nil))
 	first := r.next()
 	r.scoreOne()
-	r.growTo(10)
+	newcomers, cards := r.layOutNewcomers(6)
+	r.restart(newcomers...)
+	c.fail("add --expose sepsis", slices.Concat([]string{"member", "add", "--config", c.Members[0].Config()}, cards)...)
+	r.underLoad(10, func() { r.approve(slices.Concat([]string{"add", "--expose", "sepsis"}, cards)...) })
 
 	// Three founders could decrypt, and three members may now lie.
 	c.Hospitals = append(c.Hospitals, latecomer)

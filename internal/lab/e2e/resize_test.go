@@ -109,12 +109,12 @@ func (r *resizing) layOutNewcomers(count int) (nodes []*local.Node, cards []stri
 	return nodes, cards
 }
 
-func (r *resizing) growTo(size int) {
+func (r *resizing) growTo(size int, flags ...string) {
 	nodes, cards := r.layOutNewcomers(size - len(r.roster().Members))
 	for _, n := range nodes {
 		r.restart(n)
 	}
-	r.underLoad(size, func() { r.approve(append([]string{"add"}, cards...)...) })
+	r.underLoad(size, func() { r.approve(slices.Concat([]string{"add"}, cards, flags)...) })
 }
 
 func (r *resizing) remove(leavers ...*local.Node) {
@@ -149,7 +149,7 @@ func TestTheConsortiumGoesFromFourToSevenToTwelveAndBack(t *testing.T) {
 		first := r.next()
 		r.scoreOne()
 		r.growTo(7)
-		r.growTo(12)
+		r.growTo(12, "--expose", k.file.Name)
 
 		// Three founders may now fail, so every step needs every newcomer.
 		for _, founder := range r.Members[1:4] {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -23,7 +24,7 @@ func (w *world) resize(underWay *wire.Reconfiguration) {
 	switch more := pick(w, 4, 4, 5, 7, 7, 10) - len(members); {
 	case more > 0:
 		w.events["additions"]++
-		w.move(lt.ChangeMotion(w.Addition(more)))
+		w.move(lt.ChangeMotion(w.Exposing(w.Addition(more))))
 	case more < 0:
 		w.events["removals"]++
 		w.move(lt.ChangeMotion(w.Removal(members[:-more]...)))
@@ -42,4 +43,17 @@ func (w *world) unhurried(voters []uint32) []uint32 {
 	return slices.DeleteFunc(voters, func(id uint32) bool {
 		return slices.Contains(change.Change.Remove, identity.MemberByID(w.Roster(), id).Card.Name)
 	})
+}
+
+// checkKeys wants f members to be too few for the key of any open challenge, unless a handover has named that.
+func (w *world) checkKeys() {
+	for _, spec := range w.specs {
+		challenge := w.challenge(spec.Name)
+		if ledger.PhaseOf(challenge) != ledger.Open || lt.Must(w.view.LeastThreshold(challenge.KeyEpoch)) > w.Faulty() {
+			continue
+		}
+		if !slices.ContainsFunc(lt.Must(w.view.Handovers()), func(h *wire.Handover) bool { return slices.Contains(h.Change.Exposed, spec.Name) }) {
+			w.fail("f members could decrypt an open challenge", "%s", spec.Name)
+		}
+	}
 }

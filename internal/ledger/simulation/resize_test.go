@@ -28,7 +28,7 @@ func (w *world) resize() *wire.Change {
 		return w.Removal(leavers...)
 	}
 	w.events["additions"]++
-	change := w.Addition(size - len(members))
+	change := w.Exposing(w.Addition(size - len(members)))
 	for i, newcomer := range identity.Newcomers(w.roster, change) {
 		if len(liars)+i < room {
 			w.liars = append(w.liars, newcomer.Id)

@@ -549,8 +549,9 @@ type Change struct {
 	// Both or neither.
 	Retire        string   `protobuf:"bytes,3,opt,name=retire,proto3" json:"retire,omitempty"`
 	Admit         *Card    `protobuf:"bytes,4,opt,name=admit,proto3" json:"admit,omitempty"`
-	Add           []*Card  `protobuf:"bytes,2150,rep,name=add,proto3" json:"add,omitempty"`       // by rising name
-	Remove        []string `protobuf:"bytes,2151,rep,name=remove,proto3" json:"remove,omitempty"` // rising
+	Add           []*Card  `protobuf:"bytes,2150,rep,name=add,proto3" json:"add,omitempty"`         // by rising name
+	Remove        []string `protobuf:"bytes,2151,rep,name=remove,proto3" json:"remove,omitempty"`   // rising
+	Exposed       []string `protobuf:"bytes,2152,rep,name=exposed,proto3" json:"exposed,omitempty"` // rising: the running challenges whose keys no more members could use than may then lie
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -623,6 +624,13 @@ func (x *Change) GetAdd() []*Card {
 func (x *Change) GetRemove() []string {
 	if x != nil {
 		return x.Remove
+	}
+	return nil
+}
+
+func (x *Change) GetExposed() []string {
+	if x != nil {
+		return x.Exposed
 	}
 	return nil
 }
@@ -5710,14 +5718,15 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\tthreshold\x18\x03 \x01(\rR\tthreshold\x12-\n" +
 	"\amembers\x18\x04 \x03(\v2\x13.tallyboard.v1.CardR\amembers\x125\n" +
 	"\thandovers\x18\x05 \x03(\v2\x17.tallyboard.v1.HandoverR\thandovers\x12\x14\n" +
-	"\x05rules\x18\x06 \x01(\rR\x05rules\"\xc2\x01\n" +
+	"\x05rules\x18\x06 \x01(\rR\x05rules\"\xdd\x01\n" +
 	"\x06Change\x12\x16\n" +
 	"\x06roster\x18\x01 \x01(\rR\x06roster\x12\x1c\n" +
 	"\tthreshold\x18\x02 \x01(\rR\tthreshold\x12\x16\n" +
 	"\x06retire\x18\x03 \x01(\tR\x06retire\x12)\n" +
 	"\x05admit\x18\x04 \x01(\v2\x13.tallyboard.v1.CardR\x05admit\x12&\n" +
 	"\x03add\x18\xe6\x10 \x03(\v2\x13.tallyboard.v1.CardR\x03add\x12\x17\n" +
-	"\x06remove\x18\xe7\x10 \x03(\tR\x06remove\"y\n" +
+	"\x06remove\x18\xe7\x10 \x03(\tR\x06remove\x12\x19\n" +
+	"\aexposed\x18\xe8\x10 \x03(\tR\aexposed\"y\n" +
 	"\bHandover\x12-\n" +
 	"\x06change\x18\x01 \x01(\v2\x15.tallyboard.v1.ChangeR\x06change\x12>\n" +
 	"\fendorsements\x18\x02 \x03(\v2\x1a.tallyboard.v1.EndorsementR\fendorsements\"C\n" +

@@ -1,0 +1,61 @@
+package ledger_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+func tryAdding(c *lt.Consortium, members int, exposed ...string) error {
+	change := c.Addition(members)
+	change.Exposed = exposed
+	return ledger.Try(c.Store, c.At, c.Approve(0, lt.ChangeMotion(change)))
+}
+
+// P480.
+func TestNoLiarsOfALargerRosterCanUseAnOpenChallengesKey(t *testing.T) {
+	c := openAmongFour().Clone()
+	if err := tryAdding(c, 6); err == nil || !strings.Contains(err.Error(), "over 9 members") || !strings.Contains(err.Error(), "--expose sepsis") {
+		t.Errorf("from four to ten: %v", err)
+	}
+	if tryAdding(c, 6, "stroke") == nil || tryAdding(c, 6, "sepsis", "stroke") == nil || tryAdding(c, 5, "sepsis") == nil {
+		t.Error("a change may name what it does not expose")
+	}
+	if err := tryAdding(c, 6, "sepsis"); err != nil {
+		t.Errorf("with the challenge named: %v", err)
+	}
+	c.Change(c.Addition(5))
+	if least := lt.Must(c.View().LeastThreshold(lt.Must(c.View().Challenge("sepsis")).KeyEpoch)); least <= c.Faulty() || tryAdding(c, 1) == nil {
+		t.Errorf("%d founders can decrypt a new report, and %d members may lie, or a tenth can join", least, c.Faulty())
+	}
+}
+
+func TestGrowthWaitsForTheLastScoreOfAClosedChallenge(t *testing.T) {
+	s := newStage(5, closesInAnHour)
+	s.save("ada")
+	s.close()
+	if tryAdding(s.Consortium, 6) == nil {
+		t.Error("ten members can take over a tally that is collecting")
+	}
+	s.serve(nil, firstSeats(5)...)
+	if err := tryAdding(s.Consortium, 6); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestNoChallengeOpensOnAKeyThatIsBeingOutgrown(t *testing.T) {
+	c := lt.New(4)
+	timed := c.Spec("stroke")
+	timed.OpensMs = c.At.TimeMs + time.Hour.Milliseconds()
+	c.Pass(lt.ChallengeMotion(c.Spec("sepsis")))
+	c.Pass(lt.ChallengeMotion(timed))
+	c.Accept(lt.Each(c.Quorum(), func(m uint32) []byte { return c.Approve(m, lt.ChangeMotion(c.Addition(6))) })...)
+	err := c.BlockAt(timed.OpensMs, c.NextProposer(), c.Open("sepsis")).Verdicts[0]
+	if wire.ReasonOf(err) != wire.Reason_REASON_NOT_OPEN || lt.Must(c.View().Challenge("stroke")).Open {
+		t.Errorf("a challenge has opened on the founders' key: %v", err)
+	}
+}

@@ -17,9 +17,10 @@ The ledger also keeps each key's least threshold, receipts and `challenge show` 
 
 ## What it does not do
 The key keeps its threshold. Three founders can always read what was stored under it, which no design undoes. A challenge that has ended can still get a second score, if a hospital returns.
+A removal deals shares to those who stay before it takes effect, and they keep those if it is overruled. From ten members to four, three of those four can then decrypt among ten.
 To move an open challenge to a new key would lift the wait, and is not built: see [growing and shrinking](../2027-01-08-growing-and-shrinking.md#old-shares).
 
 ## Tests
 `ledger.TestNoLiarsOfALargerRosterCanUseAnOpenChallengesKey` wanted the growth to pass and the key to be safe. It now wants the growth refused, and the key safe at the largest size allowed.
-`TestGrowthWaitsForTheLastScoreOfAClosedChallenge` and `TestNoChallengeOpensOnAKeyThatIsBeingOutgrown` are new, and the mixed simulation checks every open challenge's key in each block of a world that grows.
+`TestGrowthWaitsForTheLastScoreOfAClosedChallenge` and `TestNoChallengeOpensOnAKeyThatIsBeingOutgrown` are new, and the mixed simulation checks every open challenge's key at each addition.
 `e2e.TestAConsortiumGrowsInOneStepAndComesBackFromABackup` has both refusals.

@@ -21,7 +21,9 @@ func (w *world) resize(underWay *wire.Reconfiguration) {
 	}
 	members := w.Everyone()
 	w.rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
-	switch more := pick(w, 4, 4, 5, 7, 7, 10) - len(members); {
+	more := pick(w, 4, 4, 5, 7, 7, 10) - len(members)
+	w.trace("from %d members to %d, overruling another: %t", len(members), len(members)+more, underWay != nil)
+	switch {
 	case more > 0:
 		w.events["additions"]++
 		w.move(lt.ChangeMotion(w.Exposing(w.Addition(more))))
@@ -45,14 +47,17 @@ func (w *world) unhurried(voters []uint32) []uint32 {
 	})
 }
 
-// checkKeys wants f members to be too few for the key of any open challenge, unless a handover has named that.
+// checkKeys wants no addition to make f members enough for the key of an open challenge that it does not name.
 func (w *world) checkKeys() {
+	handovers := lt.Must(w.view.Handovers())
+	if len(handovers) == 0 || w.Roster().SinceHeight != w.At.Height {
+		return
+	}
+	change := handovers[len(handovers)-1].Change
 	for _, spec := range w.specs {
 		challenge := w.challenge(spec.Name)
-		if ledger.PhaseOf(challenge) != ledger.Open || lt.Must(w.view.LeastThreshold(challenge.KeyEpoch)) > w.Faulty() {
-			continue
-		}
-		if !slices.ContainsFunc(lt.Must(w.view.Handovers()), func(h *wire.Handover) bool { return slices.Contains(h.Change.Exposed, spec.Name) }) {
+		isExposed := ledger.PhaseOf(challenge) == ledger.Open && lt.Must(w.view.LeastThreshold(challenge.KeyEpoch)) <= w.Faulty()
+		if len(change.Add) > 0 && isExposed && !slices.Contains(change.Exposed, spec.Name) {
 			w.fail("f members could decrypt an open challenge", "%s", spec.Name)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/cohort"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -85,8 +86,22 @@ func (w *world) checkBoards() {
 			return true
 		}
 		w.events["boards"]++
-		if !slices.ContainsFunc(scores, hasEveryTeam) {
+		switch {
+		case slices.ContainsFunc(scores, hasEveryTeam):
+		case w.hasNoCohortLeft(name):
+			w.events["split boards that revocations have left without any safe cohort"]++
+		default:
 			w.fail("no cohort has every team's best", "%s", name)
 		}
 	}
+}
+
+// hasNoCohortLeft reports whether the rule against subtraction forbids every sum over a panel's hospitals that are not revoked.
+func (w *world) hasNoCohortLeft(name string) bool {
+	panel, rule := lt.Must(w.view.Panel(name)), cohort.Rule{K: int(w.challenge(name).Spec.MinHospitals)}
+	for _, seat := range panel.Seats {
+		rule.Records = append(rule.Records, seat.Records)
+	}
+	_, _, err := rule.Choose(ledger.CohortHistory(panel), func(seat int) bool { return !w.isRevoked(panel, uint32(seat)) })
+	return err != nil && !w.shared
 }

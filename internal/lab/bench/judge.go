@@ -143,7 +143,7 @@ func checkKind(a *attempt, s *score.Score) error {
 	if s.Privacy.HasNoise() != a.noisy || a.noisy != (s.Signed != nil) {
 		return fmt.Errorf("its score is of the kind %q; noise was due: %t", s.Privacy.Kind, a.noisy)
 	}
-	if sums := sumsOf(s); (a.loss == "") != (len(sums) == 0) || len(sums) > 1 || (len(sums) == 1 && sums[0].Figure != string(a.loss)) {
+	if sums := sumsOf(s); (a.loss == "") != (len(sums) == 0) || (len(sums) > 0 && sums[0].Figure != string(a.loss)) {
 		return fmt.Errorf("its score has the sums %v, and its challenge the loss %q", sums, a.loss)
 	}
 	return nil
@@ -176,6 +176,9 @@ func decryptedTable(s *score.Counted) (counts []int64) {
 func sumsOf(s *score.Score) []metrics.Sum {
 	if s.Signed == nil {
 		return nil
+	}
+	if s.Signed.Remaining != nil {
+		return append(slices.Clip(s.Signed.Sums), *s.Signed.Remaining)
 	}
 	return s.Signed.Sums
 }

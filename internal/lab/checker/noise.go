@@ -36,7 +36,7 @@ func (l *Ledger) tableCounts(t *wire.Tally) []uint64 {
 	spec, counts := l.Panels[t.Panel].Spec, slices.Clone(t.Result.Counts)
 	for _, target := range spec.GetTargets() {
 		if target.Loss != nil && spec.Noise != nil {
-			counts = counts[:max(len(counts)-1, 0)]
+			counts = counts[:max(len(counts)-1-int(min(spec.Noise.Withdrawals, 1)), 0)] // those who remain have a sum too
 		}
 	}
 	for i := range counts {

@@ -27,7 +27,7 @@ import (
 // A Result is one score worked out in the clear.
 type Result struct {
 	// Counts is the confusion matrix, row-major by true label, then the histogram of risk: label 0's bins, then label 1's.
-	// With ClassBins, each class's table against the rest follows the matrix. The sum of any loss comes last.
+	// With ClassBins, each class's table against the rest follows the matrix. The sums of any loss come last.
 	Counts []uint64 `json:"counts,omitempty"`
 	// CPU is the time that the runtime took to create one session and run it on all the records. It leaves out counting.
 	CPU time.Duration `json:"cpu_ns,omitempty"`
@@ -88,6 +88,8 @@ type Job struct {
 	// Loss, unless it is nil, is summed over the records, each of which has its bin's value in Risks.
 	Loss  Loss
 	Risks []float32
+	// Withdrawn is how many records each set has lost. It is nil if the challenge lets none withdraw.
+	Withdrawn []int
 	// These are for a challenge that proves inference. Integer returns nil for a model that is not proved.
 	Decimals []int // of each feature
 	Integer  func(model []byte) (*intmodel.Model, error)

@@ -28,23 +28,26 @@ var Losses = map[string]Loss{
 	},
 }
 
-// addSums ends the counts of each set, and of all, with the sum of their records' integers.
+// addSums ends the counts of each set, and of all, with the sum of their records' integers. Where patients may withdraw, that of those who remain follows.
 func (j Job) addSums(r *Result) {
 	if j.Loss == nil {
 		return
 	}
-	withSum := func(counts []uint64) []uint64 {
-		var sum uint64
+	const ofWithdrawn, ofRemaining = LossSteps / 5, 3 * LossSteps / 5
+	var totals Result
+	for i, counts := range r.BySet {
+		sums := []uint64{0}
 		for cell, records := range counts[4:] {
 			share := j.Loss(cell/j.Bins, float64(j.Risks[cell%j.Bins]))
-			sum += records * uint64(max(math.Ceil(share*LossSteps-0x1p-20), 0))
+			sums[0] += records * uint64(max(math.Ceil(share*LossSteps-0x1p-20), 0))
 		}
-		return append(counts, sum)
+		if j.Withdrawn != nil {
+			sums = []uint64{sums[0] + ofWithdrawn*uint64(j.Withdrawn[i]), ofRemaining * uint64(len(j.Sets[i].Labels))}
+		}
+		r.BySet[i] = append(counts, sums...)
+		totals.Add(Result{Counts: sums})
 	}
-	r.Counts = withSum(r.Counts)
-	for i, counts := range r.BySet {
-		r.BySet[i] = withSum(counts)
-	}
+	r.Counts = append(r.Counts, totals.Counts...)
 }
 
 // SumWidth returns the width of the noise on the sum of a loss, where each count's has this one.

@@ -33,7 +33,7 @@ type NoiseQuestion struct {
 	Width   privacy.Width        `json:"width"`
 	Coin    [tally.CoinSize]byte `json:"coin"`
 	Counts  int                  `json:"counts"` // how many have noise: the last so many
-	// OfSums has the width for the sum of a loss, which is the last of those.
+	// OfSums has the widths for the sums of a loss, which are the last of those.
 	OfSums []privacy.Width `json:"of_sums,omitempty"`
 }
 
@@ -124,6 +124,9 @@ func Answer(ctx context.Context, plan *workload.Plan, world *synth.World, questi
 				sets[h] = world.TestSet(challenge, hospital)
 			}
 			job.Sets = append(job.Sets, without(sets[h], withdrawn[hospital]))
+			if plan.Challenges[challenge].Withdrawals > 0 {
+				job.Withdrawn = append(job.Withdrawn, len(withdrawn[hospital]))
+			}
 		}
 		jobs, places = append(jobs, job), append(places, i)
 	}

@@ -18,7 +18,7 @@ Layers = tuple[str, str, dict]  # a graph's inputs and its steps, in ONNX's text
 
 def graph_of(layers: Layers, outputs: str) -> onnx.ModelProto:
     inputs, steps, constants = layers
-    model = onnx.parser.parse_model(f'<ir_version: 8, opset_import: ["" : 17]> model ({inputs}) => ({outputs}) {{ {steps} }}')
+    model = onnx.parser.parse_model(f'<ir_version: 8, opset_import: ["" : 17, "ai.onnx.ml" : 3]> model ({inputs}) => ({outputs}) {{ {steps} }}')
     arrays = {name: np.array(value) for name, value in constants.items()}
     used = {name for node in model.graph.node for name in node.input}
     model.graph.initializer.extend(numpy_helper.from_array(a.astype("f4") if a.dtype.kind == "f" else a, name) for name, a in arrays.items() if name in used)
@@ -40,6 +40,11 @@ def store(folder: str, name: str, values: np.ndarray) -> str:
 def write_text(path: str, text: str) -> None:
     with open(path, "w") as file:
         file.write(text)
+
+
+def relabel(rng: np.random.Generator, table: dict, x: np.ndarray) -> None:
+    """Gives the records those features, and outcomes that go with them."""
+    table["x"], table["y"] = x.tolist(), (x[:, :2] - x[:, :2].mean(0) + rng.normal(0, 50, (len(x), 2))).argmax(1).tolist()
 
 
 class Form:
@@ -163,8 +168,7 @@ class Digits(Form):
         store(folder, "images", values)
         for weights in (self.first, self.second):
             values = np.maximum(np.einsum("nchwij,ocij->nohw", np.lib.stride_tricks.sliding_window_view(values, (3, 3), (2, 3)), weights, optimize=True), 0)
-        x = np.tensordot(values, self.dense, 3) + self.SHIFT
-        table["x"], table["y"] = x.tolist(), (x[:, :2] - x[:, :2].mean(0) + rng.normal(0, 50, (len(x), 2))).argmax(1).tolist()
+        relabel(rng, table, np.tensordot(values, self.dense, 3) + self.SHIFT)
         write_text(f"{folder}/labels.csv", with_columns(csv(), {}, features=0))
         return ""
 
@@ -174,3 +178,47 @@ class Digits(Form):
         return "float[N, 1, 12, 12] image", """
             c1 = Conv (image, w1)    r1 = Relu (c1)    c2 = Conv (r1, w2)    r2 = Relu (c2)    flat = Flatten (r2)    x = Gemm (flat, w3, shift)
             """, dict(w1=self.first[a], w2=self.second[b][:, a], w3=self.dense[b].reshape(-1, 6), shift=self.SHIFT)
+
+
+class Wards(Form):
+    """A table with gaps and a column of categories, whose features are what a forest makes of it. Many values are on a threshold. Each model has the trees in an order of its own."""
+    CATEGORIES = ["medical", "surgical", "intensive care", "0"]
+    TESTS = {"BRANCH_LEQ": np.less_equal, "BRANCH_LT": np.less, "BRANCH_GTE": np.greater_equal, "BRANCH_GT": np.greater, "BRANCH_EQ": np.equal}
+    TREES, FORKS = 20, 15  # in each tree, node n leads to 2n + 1 if its test holds, and else to 2n + 2
+
+    def __init__(self, seed: int):
+        rng, shape = np.random.default_rng(seed), (self.TREES, self.FORKS)
+        self.columns, self.tests, self.gap_holds = rng.integers(0, 3, shape), rng.choice(list(self.TESTS), shape), rng.integers(0, 2, shape)
+        self.thresholds = np.where(self.columns == 2, rng.integers(0, 4, shape), rng.integers(-8, 9, shape) / 10).astype("f4")
+        self.leaves = rng.integers(-20, 21, (self.TREES, self.FORKS + 1, 6))
+
+    def settings(self) -> list[str]:
+        return ['features = ["dose", "level", "ward"]', "missing = true", f"columns.ward = {{ categories = {json.dumps(self.CATEGORIES)} }}"]
+
+    def leaf(self, tree: int, row: np.ndarray) -> np.ndarray:
+        node = 0
+        while node < self.FORKS:
+            value = row[self.columns[tree, node]]
+            node = 2 * node + 2 - int(self.gap_holds[tree, node] if np.isnan(value) else self.TESTS[self.tests[tree, node]](value, self.thresholds[tree, node]))
+        return self.leaves[tree, node - self.FORKS]
+
+    def save(self, rng: np.random.Generator, folder: str, table: dict, csv: Callable[[], str]) -> str:
+        values = rng.integers([-10, -10, 0], [11, 11, 4], (len(table["x"]), 3)) / [10, 10, 1]
+        values[rng.random(values.shape) < 0.15] = np.nan
+        def cell(column: int, value: float) -> str:
+            return rng.choice(["", "NA", "NaN", "null"]) if np.isnan(value) else self.CATEGORIES[int(value)] if column == 2 else str(value)
+        relabel(rng, table, np.array([sum(self.leaf(tree, row) for tree in range(self.TREES)) for row in values.astype("f4")]))
+        write_text(f"{folder}.csv", with_columns(csv(), {name: [cell(i, v) for v in values[:, i]] for i, name in enumerate(["dose", "level", "ward"])}, features=0))
+        return ".csv"
+
+    def first_layers(self, model: dict) -> Layers:
+        order, nodes = np.random.default_rng(model["seed"]).permutation(self.TREES), np.indices((self.TREES, 2 * self.FORKS + 1))
+        def of_nodes(forks: np.ndarray, leaf: object = 0) -> np.ndarray:
+            return np.column_stack([forks[order], np.full((self.TREES, self.FORKS + 1), leaf)])
+        forks, (tree, leaf, target) = nodes[1, :, :self.FORKS], np.indices(self.leaves.shape)
+        lists = dict(nodes_treeids=nodes[0], nodes_nodeids=nodes[1], nodes_featureids=of_nodes(self.columns), nodes_modes=of_nodes(self.tests, "LEAF"),
+                     nodes_values=of_nodes(self.thresholds), nodes_truenodeids=of_nodes(2 * forks + 1), nodes_falsenodeids=of_nodes(2 * forks + 2),
+                     nodes_missing_value_tracks_true=of_nodes(self.gap_holds), target_treeids=tree, target_nodeids=leaf + self.FORKS, target_ids=target,
+                     target_weights=self.leaves[order].astype(float))
+        attributes = ", ".join(f"{name} = {json.dumps(values.ravel().tolist())}" for name, values in lists.items())
+        return "float[N, 3] row", f"x = ai.onnx.ml.TreeEnsembleRegressor <n_targets = 6, {attributes}> (row)", {}

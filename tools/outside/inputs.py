@@ -1,4 +1,4 @@
-"""Scenarios on bundles, embeddings and wide networks, and the judge's checks of those. Promise 4 holds their counts to the records."""
+"""Scenarios on bundles, embeddings, wide networks and forests, and the judge's checks of those. Promise 4 holds their counts to the records."""
 import functools
 import random
 import signal
@@ -9,7 +9,7 @@ from time import sleep
 import numpy as np
 
 from consortium import Consortium, each, read, write
-from forms import Bundles, Digits, Embeddings
+from forms import Bundles, Digits, Embeddings, Wards
 from history import History
 from promises import Findings, counts_are_exact, promise
 from scenarios import SHARP_NOISE, Clients, churn, hand_over, scenario
@@ -95,6 +95,15 @@ def wide_networks(c: Consortium, clients: Clients, rng: random.Random) -> None:
     c.history.write("sizes", sizes=[stated_size(path) for path in list(clients.kept.values())])
 
 
+@scenario
+def forests(c: Consortium, clients: Clients, rng: random.Random) -> None:
+    """Likewise with forests, proved and not, on tables with gaps and categories."""
+    c.found(hospitals=10, teams=6)
+    c.admit("exact", subgroups=True, form=Wards(c.seed))
+    c.admit("noisy", noise=SHARP_NOISE, classes=3, form=Wards(c.seed + 1))
+    weather(c, clients, rng, 0.7)
+
+
 def exact_scores_on(h: History, form: str) -> Findings:
     """The first finding is whether there are any."""
     names = [name for name, terms in h.challenges.items() if terms.get("form") == form and not terms["noise"]]
@@ -116,6 +125,11 @@ def wide_networks_are_exact(h: History) -> Findings:
         yield min(e["sizes"]) > 2 ** 20 + 16 * Digits.UNITS, f"a model has the size {min(e['sizes'])} and is not wide, so the scenario shows nothing"
 
 
+@promise("150", "A forest treats gaps and categories as its file does, whether or not it is proved.")
+def gaps_and_categories(h: History) -> Findings:
+    return exact_scores_on(h, "Wards")
+
+
 @promise("422", "Only the pinned file is run as an encoder, it gives the right embeddings, and only a score on those names an encoder.")
 def encoders(h: History) -> Findings:
     for table in (table for table in h.of["records"] if "embeddings" in table):
@@ -127,6 +141,7 @@ def encoders(h: History) -> Findings:
         yield score["proof"].get("encoder") == due, f"tally {score['tally']} names the encoder {score['proof'].get('encoder')}"
 
 
+@caught_by("150", "forests")
 @caught_by("400", "bundles")
 @caught_by("500", "wide-networks")
 def patients_get_their_neighbours_values(h: History) -> None:

@@ -21,6 +21,7 @@ QUOTA = 20
 STALL = 30  # seconds for which work may wait with nothing done, while a quorum and every hospital are up
 GONE = 300  # seconds of absence, which are five stall times, after which a hospital is gone
 TWO_TURNS = 10  # seconds; members take one report in 5 s from a hospital that has sent many false ones
+LOSSES = {"mae", "clipped_mae", "brier", "log_loss", "cost"}  # of which less is better
 UNKNOWN = {"unreachable", "hung", "crashed"}  # outcomes of a call that are no refusal
 
 
@@ -647,9 +648,9 @@ def share_spent(terms, scores):
     counts = (1 + terms["subgroups"]) * (max(1, len(terms.get("predicts", []))) + ("stay" in terms.get("predicts", [])))  # a number's sums cost a table
     def cost(score):
         cohort, variance, study = len(score["hospitals"]), score["privacy"]["sigma"] ** 2, score["privacy"].get("study", False)
-        regions = [table for part in [score, *(score.get("subgroups") or [])] for table in part.get("tables") or [] if table.get("kind") == "region"]
-        of_masks = sum((10_000 / total["sigma"]) ** 2 / 2 for table in regions for total in table["signed"]["sums"])  # a patient can move each by all its steps
-        return (counts / (variance - study / 12) + of_masks) * (1 if study else 1.02) * cohort / (cohort - 1)
+        tables = [table for part in [score, *(score.get("subgroups") or [])] for table in part.get("tables") or [part] if table.get("kind") != "number"]
+        of_losses = sum((10_000 / total["sigma"]) ** 2 / 2 for table in tables for total in table.get("signed", {}).get("sums", []))  # a patient can move each by all its steps
+        return (counts / (variance - study / 12) + of_losses) * (1 if study else 1.02) * cohort / (cohort - 1)
     return sum(map(cost, scores)) / rho
 
 
@@ -689,8 +690,10 @@ def best_by_luck(h, score, figure):
         return math.inf
     if score["privacy"]["kind"] == "exact":
         return -math.inf
-    if predicts(h, score) and "tables" in score:  # the noise in these is not worked out, so only that limit is held, and none for an error
-        return math.inf if figure in ("mae", "clipped_mae") else 0.5 + 5 * 0.04
+    if figure in LOSSES:  # whose baseline is not worked out
+        return math.inf
+    if predicts(h, score) and "tables" in score:  # nor is the noise in these, so only that limit is held
+        return 0.5 + 5 * 0.04
     value = score["metrics"][figure]
     counts = np.array(score["signed"]["histogram" if figure == "auroc" else "matrix"])
     counts = counts - (counts.sum() - score["records"]) / counts.size  # as privacy.md has it, which takes the noise's mean off too
@@ -718,7 +721,7 @@ def metrics(h):
     for board in h.last_boards:
         for group in board["answer"]["groups"]:
             scores = [h.scores[ref] for ref in references(group["scores"])]
-            sign = -1 if board["answer"]["rank_by"] in ("mae", "clipped_mae") else 1
+            sign = -1 if board["answer"]["rank_by"] in LOSSES else 1
             figure = board["answer"]["rank_by"]
             figures = [s["metrics"].get(figure) if predicts(h, s) else s["metrics"][figure] for s in scores]
             values = [-math.inf if v is None else sign * v for v in figures]

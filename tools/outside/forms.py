@@ -89,9 +89,9 @@ class Bundles(Form):
             vitals = rng.choice([np.nan, -1, 0, 2], (rng.integers(1, 13), 2))
             vitals[0, 0] = 0
             vitals[0, 0] = x[4] - np.nan_to_num(vitals, nan=5).sum()
-            if row % 7 == 0:  # an empty cell stands for two gaps
+            if row % 7 == 6:  # an empty cell stands for two gaps
                 x[4] = 10
-            columns["vitals"].append(store(folder, f"vitals-{row}", vitals) if row % 7 else "")
+            columns["vitals"].append(store(folder, f"vitals-{row}", vitals) if row % 7 < 6 else "")
             note = rng.integers(900, 1101, rng.integers(1, 10))
             note[0] += x[5] - (note - 1000).sum()
             columns["note"].append(store(folder, f"note-{row}", note))

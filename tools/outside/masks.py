@@ -13,6 +13,7 @@ from history import History
 from inputs import weather
 from patients import allow_faint_noise, withdraw
 from promises import Findings, cohort_columns, promise, standard_noise
+from rankings import is_the_mean_of_its_sum
 from scenarios import SHARP_NOISE, Clients, churn, scenario
 from selftest import caught_by
 from targets import REGIONS
@@ -74,10 +75,9 @@ def regions(h: History) -> Iterator[tuple[dict, dict, np.ndarray, int, bool]]:
         for score in (s for s in h.scores.values() if s["challenge"] == e["challenge"]):
             for site, part in [(None, score), *enumerate(score.get("subgroups", []))]:
                 records = cohort_columns(h, score, ["x", "scan"], site)
-                withdrawn = score["records"] - len(records["x"]) if site is None else 0  # who count as perfect, but not in a subgroup
                 for region, table in zip(REGIONS, part["tables"][-2:]):
-                    totals = scans.integers(h.models[score["model_sha256"]], e["scans"], region, records).sum(0) + withdrawn * np.array([scans.STEPS, scans.STEPS, 0])
-                    yield score, table, totals, len(records["x"]) + withdrawn, site is None
+                    totals = scans.integers(h.models[score["model_sha256"]], e["scans"], region, records).sum(0)
+                    yield score, table, totals, len(records["x"]), site is None
 
 
 @promise("401", "Dice, surface Dice and HD95 are the patients' own, rounded against the model, without those who withdrew, and with the noise that they state.")
@@ -86,13 +86,15 @@ def figures_of_masks(h: History) -> Findings:
     for score, table, totals, patients, whole in regions(h):
         name, sums = f"{table['name']} in tally {score['tally']}", table["signed"]["sums"] if h.challenges[score["challenge"]]["noise"] else table["totals"]
         yield [s["figure"] for s in sums] == scans.FIGURES, f"{name} has the sums {sums}"
-        for shown, total, top in zip(sums, totals, [1, 1, scans.CAP]):
+        for shown, total, top, stand_in in zip(sums, totals, [1, 1, scans.CAP], [8000, 8000, 2000]):
             figure, per_step = table["metrics"].get(shown["figure"]), top / scans.STEPS / patients
-            if shown["sigma"]:
-                z.append((shown["total"] - total) / shown["sigma"])
-            yield abs(shown["total"] - total) <= 6 * shown["sigma"], f"{name} has {shown}, and {total} in the clear"
-            if not shown["sigma"] or (whole and figure is not None):
-                yield figure is not None and math.isclose(figure, np.clip(shown["total"] * per_step, 0, top)), f"{name} shows {figure} for {shown} over {patients} patients"
+            noise = shown["total"] - total - whole * stand_in * (score["records"] - patients)
+            z += [noise / shown["sigma"]] if shown["sigma"] else []
+            yield abs(noise) <= 6 * shown["sigma"], f"{name} has {shown}, which is {noise} from the clear"
+            if not shown["sigma"]:
+                yield figure is not None and math.isclose(figure, total * per_step), f"{name} shows {figure} for {shown} over {patients} patients"
+            elif whole:
+                yield from is_the_mean_of_its_sum(score, table["signed"], shown, None if figure is None else figure / top, stand_in, patients)
             elif figure is not None:
                 yield abs(figure - total * per_step) <= 6 * 0.04 * top, f"a subgroup's {name} shows {figure}, and has {total * per_step} in the clear"
     if z:

@@ -17,6 +17,7 @@ from selftest import caught_by
 STEPS, CLIP, WEIGHTS, COSTS = 10_000, 0.05, [1, 4], [[0, 1, 3], [5, 0, 2], [9, 4, 0.5]]
 LOSSES = {"brier": "", "log_loss": f", clip = {CLIP}, weights = {WEIGHTS}", "cost": f", costs = {COSTS}"}
 SPECIFICITY = 0.9
+STAND_IN = 2000  # the steps that a patient who has withdrawn adds to a sum over everyone
 
 
 def admit_with_a_loss(c: Consortium, name: str, rule: str, settings: str = "", **terms) -> None:
@@ -79,6 +80,18 @@ def parts_with_losses(h: History) -> Iterator[tuple[str, dict, dict, list[np.nda
                 yield e["rule"], score, part, [models.matrix(*given)] * 2 if e["rule"] == "cost" else models.histograms(*given, score["bins"]["edges"], score["bins"].get("cuts"))
 
 
+def is_the_mean_of_its_sum(score: dict, signed: dict, summed: dict, share: float | None, stand_in: int, patients: int) -> Findings:
+    """share is the figure, if it is shown, as a share of its range. It must be over the patients who remain, whose number has noise too."""
+    divisor = score["records"]
+    if "withdrawals" in score:
+        weight = STEPS * (2 + len(signed["sums"])) // 5
+        divisor = signed["remaining"]["total"] / weight
+        yield abs(divisor - patients) <= 6 * summed["sigma"] / weight, f"tally {score['tally']} counts {divisor:.1f} patients, and {patients} remain"
+        yield signed["remaining"]["sigma"] == summed["sigma"], f"tally {score['tally']} has {signed['remaining']} beside {summed}"
+    due = np.clip((summed["total"] - stand_in * (score["records"] - divisor)) / divisor / STEPS, 0, 1)
+    yield share is None or math.isclose(share, due, rel_tol=1e-6), f"tally {score['tally']} shows {share} of the range for {summed}, and not {due}"
+
+
 @promise("351", "A loss is that of the records, without those who withdrew, and with the noise that it states.")
 def chosen_losses(h: History) -> Findings:
     z = []
@@ -89,10 +102,11 @@ def chosen_losses(h: History) -> Findings:
             yield shown is not None and abs(shown - due) <= 1e-6 + greatest * doubtful / table.sum(), f"tally {score['tally']} has the {rule} {shown}, and not {due}"
             continue
         (summed,), due = part["signed"]["sums"], (np.ceil(losses / greatest * STEPS - 2 ** -20) * table).sum()
+        due += STAND_IN * (score["records"] - table.sum()) if part is score else 0
         yield abs(summed["total"] - due) <= 6 * summed["sigma"] + STEPS * doubtful, f"tally {score['tally']} has {summed}, and {due} in the clear"
         z += [] if doubtful else [(summed["total"] - due) / summed["sigma"]]
-        if part is score and shown is not None:
-            yield math.isclose(shown, np.clip(summed["total"] / STEPS / score["records"], 0, 1) * greatest, rel_tol=1e-6), f"tally {score['tally']} shows {shown} for {summed}"
+        if part is score:
+            yield from is_the_mean_of_its_sum(score, score["signed"], summed, None if shown is None else shown / greatest, STAND_IN, table.sum())
     yield from standard_noise(z)
     if len(z) >= 30:
         yield 0.4 < np.sqrt(np.mean(np.square(z))) < 1.8, f"{len(z)} sums are {np.sqrt(np.mean(np.square(z))):.2f} standard deviations from the clear"

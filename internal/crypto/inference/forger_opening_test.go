@@ -125,7 +125,30 @@ func (f *forger) openStrip(a, b []group.Scalar, short *group.Scalar) {
 		f.resend("P", 0, sumOf([]group.Scalar{*scalar(1), *by}, []group.Point{sent[0], *pedersen.U}).Bytes())
 	}
 	block, _ := at(x)
-	f.sendScalars("answer", append(block, group.Scalar{})...)
+	f.sendScalars("blinder", group.Scalar{})
+	// commit returns ⟨v, g⟩ + ξ·⟨v, b⟩·U, for what the rounds so far have left of g(x) and b(x).
+	var challenges []group.Scalar
+	commit := func(v []group.Scalar) group.Point {
+		whole, powers, by := make([]group.Scalar, f.width), scalars.Powers(x, k), scalars.ProductsOf(challenges).Expand(1<<len(challenges))
+		for c := range whole {
+			entry := c/64/k*64 + c%64
+			whole[c] = *scalars.Product(scalars.Product(&v[entry%len(v)], &by[entry/len(v)]), &powers[c/64%k])
+		}
+		return *sumOf(append(whole, *scalars.Product(xi, scalars.Dot(whole, b))), append(pedersen.Generators(f.width), *pedersen.U))
+	}
+	for half := len(block) / 2; half >= 8; half /= 2 {
+		cross := commit(slices.Concat(block[half:], block[:half]))
+		f.sendPoints("halves", cross, commit(slices.Concat(make([]group.Scalar, half), block[half:])))
+		h := f.out.Challenge("h")
+		if f.does("late halves") && half == 8 {
+			ofStatement, _ := firstWeights(k, x)
+			by := over(scalars.Product(ofStatement, scalars.Product(xi, short)), h)
+			f.resend("halves", 0, sumOf([]group.Scalar{*scalar(1), *by}, []group.Point{cross, *pedersen.U}).Bytes())
+		}
+		scalars.AddScaled(block[:half], h, block[half:])
+		block, challenges = block[:half], append(challenges, *h)
+	}
+	f.sendScalars("answer", block...)
 }
 
 // placesOf returns where the polynomial of an opening with k blocks has its values.
@@ -185,5 +208,6 @@ var openingAttacks = []attack{
 		},
 	})},
 	{name: "a value of the last polynomial chosen after its challenge", want: ErrSumcheck, fools: mistake{unhashed: "P"}, cheats: falseReciprocal.and(cheats{"late P": nil})},
+	{name: "a point of the answer's halving chosen after its challenge", want: ErrSumcheck, fools: mistake{unhashed: "halves"}, cheats: falseOutcome.and(cheats{"late halves": nil})},
 	{name: "a last challenge at which a value was sent", want: ErrSumcheck, fools: mistake{fixed: "x", at: 2}, cheats: falseCounts},
 }

@@ -45,6 +45,8 @@ type Schema struct {
 	// Wide lifts two limits by which the rules of version 1 refuse a challenge or a set: on the features, and on the
 	// length of a page. It changes no enrolment that those rules take.
 	Wide bool
+	// LongPages doubles most pages, and so halves the points of an enrolment and those that a proof has for it.
+	LongPages bool
 }
 
 func (s Schema) limits() (features, pageSize int) {
@@ -88,7 +90,8 @@ func (s Schema) EnrolmentSize(records int) (int, error) {
 }
 
 func (s Schema) equal(t Schema) bool {
-	return slices.Equal(s.Features, t.Features) && slices.Equal(s.Rows, t.Rows) && slices.Equal(s.Rare, t.Rare) && s.FrontPPM == t.FrontPPM && s.Wide == t.Wide
+	return slices.Equal(s.Features, t.Features) && slices.Equal(s.Rows, t.Rows) && slices.Equal(s.Rare, t.Rare) && s.FrontPPM == t.FrontPPM &&
+		s.Wide == t.Wide && s.LongPages == t.LongPages
 }
 
 func (s Schema) appendTo(t *transcript.Transcript) {
@@ -100,6 +103,9 @@ func (s Schema) appendTo(t *transcript.Transcript) {
 	appendInts(t, "rows", s.Rows...)
 	appendInts(t, "front", s.FrontPPM)
 	appendInts(t, "rare", s.Rare...)
+	if s.LongPages {
+		t.Append("long-pages", nil)
+	}
 }
 
 // A pack is a scalar that holds the bits of several features of one record.

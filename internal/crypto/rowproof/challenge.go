@@ -16,6 +16,8 @@ type challenges struct {
 	y     []group.Scalar // one for each column: forces bits
 	e     []group.Scalar // one for each slot: ties plaintexts to the bits
 	gamma []group.Scalar // one for each constraint
+	// In a halved proof, these are the square roots of y, and their inverses.
+	k, overK []group.Scalar
 
 	// From the second hash.
 	u     []group.Scalar // u_0 = 1 and u_i = 1/(x − i)
@@ -25,7 +27,11 @@ type challenges struct {
 
 // firstChallenges hashes the whole statement and the prover's first message.
 func firstChallenges(key *Key, s *Statement, l *layout, ciphertexts, commitments []byte) *challenges {
-	t := transcript.New("row-proof")
+	name := "row-proof"
+	if l.halved {
+		name = "row-proof/2"
+	}
+	t := transcript.New(name)
 	t.Append("key", key.encoded)
 	t.Append("context", s.Context)
 	t.AppendUint64("bounds", s.Bounds...)
@@ -40,7 +46,11 @@ func firstChallenges(key *Key, s *Statement, l *layout, ciphertexts, commitments
 	t.Append("ciphertexts", ciphertexts)
 	t.Append("commitments", commitments)
 	c := &challenges{statement: s, layout: l, transcript: t}
-	c.y = t.Challenges128("y", l.columns)
+	if l.halved {
+		c.setRoots(t.Challenge("lambda"))
+	} else {
+		c.y = t.Challenges128("y", l.columns)
+	}
 	c.e = t.Challenges128("e", len(l.slots))
 	c.gamma = t.Challenges128("gamma", len(s.Constraints))
 	return c
@@ -74,6 +84,9 @@ func (c *challenges) evaluateAt(x *group.Scalar) error {
 	c.u = make([]group.Scalar, c.layout.rows+1)
 	c.u[0] = *one
 	var zero group.Scalar
+	if c.layout.halved && c.k[0].Equal(&zero) == 1 {
+		return ErrChallenge
+	}
 	for i, difference := 1, *x; i < len(c.u); i++ {
 		if difference.Subtract(&difference, one).Equal(&zero) == 1 {
 			return ErrChallenge

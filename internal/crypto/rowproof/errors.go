@@ -10,7 +10,7 @@ var (
 	ErrLength      = errors.New("the report has the wrong length")
 	ErrPoint       = errors.New("the report holds a malformed point")
 	ErrScalar      = errors.New("the report holds a malformed scalar")
-	ErrChallenge   = errors.New("the proof's challenge is a row number")
+	ErrChallenge   = errors.New("one of the proof's challenges would divide by zero")
 	ErrCommitments = errors.New("the proof does not commit to bits, or was made for another statement or other ciphertexts")
 	ErrRandomness  = errors.New("the proof does not show that its maker knows the ciphertexts' randomness")
 	ErrCounts      = errors.New("the encrypted counts are out of bounds or break a constraint")

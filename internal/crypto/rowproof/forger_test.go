@@ -23,8 +23,10 @@ type forger struct {
 
 	// rewrite may change each part before it is hashed or sent.
 	rewrite func(part string, b []byte)
-	// c holds the challenges of the last report.
-	c *challenges
+	// These hold the challenges of the last report.
+	c  *challenges
+	xi group.Scalar
+	h  []group.Scalar
 }
 
 func scalar(v int64) group.Scalar { return *group.ScalarFromInt64(v) }
@@ -36,7 +38,7 @@ func over(a, b group.Scalar) group.Scalar  { return times(a, *b.Invert(&b)) }
 
 // newForger starts honest. Change its fields to make it cheat.
 func newForger(s *Statement, w Witness) *forger {
-	return newForgerOn(newLayout(s.Bounds), s, w)
+	return newForgerOn(must(s.layout()), s, w)
 }
 
 func newForgerOn(l *layout, s *Statement, w Witness) *forger {
@@ -116,7 +118,11 @@ func (f *forger) report() []byte {
 			response[c] = plus(response[c], times(f.c.u[i], row[c]))
 		}
 	}
-	last := appendScalars(nil, append(response, *scalars.Dot(f.c.u, f.beta), plus(f.rStar, *scalars.Dot(f.c.w, f.r)))...)
+	beta, rho := *scalars.Dot(f.c.u, f.beta), plus(f.rStar, *scalars.Dot(f.c.w, f.r))
+	if f.layout.halved {
+		return slices.Concat(ciphertexts, commitments, mask, q, f.halve(response, beta, rho))
+	}
+	last := appendScalars(nil, append(response, beta, rho)...)
 	f.rewrite("response", last)
 	return slices.Concat(ciphertexts, commitments, mask, q, last)
 }

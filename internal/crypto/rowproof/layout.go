@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
+	"github.com/tallyboard/tallyboard/internal/crypto/halving"
 )
 
 // layout places the counts in rows. Every row has the same slots, and a slot
@@ -16,6 +17,7 @@ type layout struct {
 	rows, columns int
 	slots         []slot
 	places        []place // one for each ciphertext
+	halved        bool
 }
 
 type slot struct {
@@ -48,9 +50,20 @@ type class struct {
 	members []int
 }
 
-func newLayout(bounds []uint64) *layout {
+// newLayout gives the shortest proof. A row costs a point and a scalar, and a column costs a scalar.
+func newLayout(bounds []uint64) *layout { return layOut(bounds, 2) }
+
+// newHalvedLayout takes more columns, since they cost only the prover's time. Those that fill it up are in no slot.
+func newHalvedLayout(bounds []uint64) *layout {
+	l := layOut(bounds, 8)
+	rounds, left := halving.Shape(l.columns)
+	l.columns, l.halved = left<<rounds, true
+	return l
+}
+
+func layOut(bounds []uint64, rowCost int) *layout {
 	classes := classify(bounds)
-	l := &layout{rows: bestRows(classes), places: make([]place, len(bounds))}
+	l := &layout{rows: bestRows(classes, rowCost), places: make([]place, len(bounds))}
 	for _, c := range classes {
 		for members := range slices.Chunk(c.members, l.rows) {
 			for k, j := range members {
@@ -82,9 +95,8 @@ func classify(bounds []uint64) []class {
 	return classes
 }
 
-// bestRows returns the least number of rows that gives the shortest proof. A row
-// costs a point and a scalar, and a column costs a scalar.
-func bestRows(classes []class) int {
+// bestRows returns the least number of rows with the lowest cost, if a column costs 1.
+func bestRows(classes []class, rowCost int) int {
 	columns := func(rows int) (n int) {
 		for _, c := range classes {
 			n += (len(c.members) + rows - 1) / rows * bits.Len64(c.bound)
@@ -93,8 +105,8 @@ func bestRows(classes []class) int {
 	}
 	fewestColumns := columns(MaxCiphertexts)
 	best, bestCost := 0, math.MaxInt
-	for rows := 1; 2*rows+fewestColumns < bestCost; rows++ {
-		if cost := 2*rows + columns(rows); cost < bestCost {
+	for rows := 1; rowCost*rows+fewestColumns < bestCost; rows++ {
+		if cost := rowCost*rows + columns(rows); cost < bestCost {
 			best, bestCost = rows, cost
 		}
 	}
@@ -107,13 +119,23 @@ type parts struct {
 	commitments []byte // C_0..C_R
 	mask        []byte // A*, B*
 	q           []byte // q_0..q_R
-	response    []byte // f, β, ρ
+	response    []byte // f, or in a halved proof val(f), and then β, ρ
+	halves      []byte // the two points of each halving
+	left        []byte // the scalars that those leave
+}
+
+// tail returns how many values are in each of the last three parts.
+func (l *layout) tail() (response, halves, left int) {
+	if !l.halved {
+		return l.columns + 2, 0, 0
+	}
+	rounds, left := halving.Shape(l.columns)
+	return 3, 2 * rounds, left
 }
 
 func (l *layout) reportSize() int {
-	return (len(l.places)+1)*group.CiphertextSize +
-		(l.rows+1)*(group.PointSize+group.ScalarSize) +
-		(l.columns+2)*group.ScalarSize
+	response, halves, left := l.tail()
+	return (len(l.places)+1)*group.CiphertextSize + (l.rows+1+halves)*group.PointSize + (l.rows+1+response+left)*group.ScalarSize
 }
 
 func (l *layout) split(report []byte) (parts, error) {
@@ -124,11 +146,14 @@ func (l *layout) split(report []byte) (parts, error) {
 		head, report = report[:n:n], report[n:]
 		return head
 	}
+	response, halves, left := l.tail()
 	return parts{
 		ciphertexts: next(len(l.places) * group.CiphertextSize),
 		commitments: next((l.rows + 1) * group.PointSize),
 		mask:        next(group.CiphertextSize),
 		q:           next((l.rows + 1) * group.ScalarSize),
-		response:    next((l.columns + 2) * group.ScalarSize),
+		response:    next(response * group.ScalarSize),
+		halves:      next(halves * group.PointSize),
+		left:        next(left * group.ScalarSize),
 	}, nil
 }

@@ -110,7 +110,7 @@ func (p *prover) commit() []byte {
 		rows[i] = p.b[i]
 	}
 	c := group.SubsetSums(rows, generators.Basis(len(p.s)))
-	c[0].MultiScalarMult(p.s, generators.Points(len(p.s)))
+	c[0] = group.BasisSums(generators.Basis(len(p.s)), p.s)[0]
 	group.AddTableMults(c, p.p, tableJ())
 	group.AddTableMults(c, p.beta, tableH())
 	return group.AppendPoints(nil, c)
@@ -159,7 +159,7 @@ func reciprocals(n int) []group.Scalar {
 	return r
 }
 
-// respond returns f, β and ρ.
+// respond returns f, β and ρ, or what stands for them.
 func (p *prover) respond(c *challenges, openings []Opening) []byte {
 	u := newSummands(c.u)
 	f := make([]group.Scalar, len(p.s))
@@ -169,6 +169,9 @@ func (p *prover) respond(c *challenges, openings []Opening) []byte {
 	rho := p.rStar
 	for j := range openings {
 		scalars.AddProduct(&rho, &c.w[j], &openings[j].Randomness)
+	}
+	if c.layout.halved {
+		return c.halve(f, *scalars.Dot(c.u, p.beta), rho)
 	}
 	return appendScalars(appendScalars(nil, f...), *scalars.Dot(c.u, p.beta), rho)
 }

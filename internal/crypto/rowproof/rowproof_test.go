@@ -103,6 +103,7 @@ var anyBound = rapid.OneOf(rapid.Uint64Range(1, MaxBound), rapid.SampledFrom([]u
 func drawTrue(t *rapid.T, key *Key) (*Statement, Witness) {
 	bounds := rapid.SampledFrom(rapid.SliceOfN(anyBound, 1, 2).Draw(t, "different bounds"))
 	s := &Statement{Context: rapid.SliceOf(rapid.Byte()).Draw(t, "context"), Bounds: rapid.SliceOfN(bounds, 1, 8).Draw(t, "bounds")}
+	s.Halved = rapid.Bool().Draw(t, "halved")
 	var w Witness
 	for _, bound := range s.Bounds {
 		w.Counts = append(w.Counts, rapid.Uint64Range(0, bound).Draw(t, "count"))

@@ -25,6 +25,8 @@ type Statement struct {
 	Bounds      []uint64
 	Constraints []Constraint
 	Anchors     []Anchor
+	// Halved asks for the proof that halves its response. For 220 counts that is 3 kB shorter.
+	Halved bool
 }
 
 // Constraint says that its terms add up to Total, as integers.
@@ -78,6 +80,9 @@ func (s *Statement) ReportSize() (int, error) {
 func (s *Statement) layout() (*layout, error) {
 	if err := s.validate(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrStatement, err)
+	}
+	if s.Halved {
+		return newHalvedLayout(s.Bounds), nil
 	}
 	return newLayout(s.Bounds), nil
 }

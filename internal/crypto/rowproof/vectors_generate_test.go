@@ -10,11 +10,12 @@ import (
 )
 
 func generateVectors() []vector {
-	return slices.Concat(validVectors(), statementVectors(), encodingVectors(), cheatingVectors(), attackVectors())
+	return slices.Concat(validVectors(false), statementVectors(), encodingVectors(), cheatingVectors(sampleForger), attackVectors())
 }
 
-func validVectors() (vectors []vector) {
+func validVectors(halved bool) (vectors []vector) {
 	add := func(name, hunts string, s *Statement, w Witness, changes ...func(*forger)) {
+		s.Halved = halved
 		f := newForger(s, w)
 		for _, change := range changes {
 			change(f)
@@ -166,9 +167,9 @@ func encodingVectors() (vectors []vector) {
 }
 
 // cheatingVectors follow the protocol on a false witness.
-func cheatingVectors() (vectors []vector) {
+func cheatingVectors(honest func() *forger) (vectors []vector) {
 	add := func(name, result, hunts string, cheat func(*forger)) {
-		f := sampleForger()
+		f := honest()
 		cheat(f)
 		vectors = append(vectors, newVector(name, result, hunts, f.item(f.report())))
 	}
@@ -183,7 +184,13 @@ func cheatingVectors() (vectors []vector) {
 	})
 	add("errors that cancel between rows", "counts", "one weight for all rows", func(f *forger) { f.m[0], f.m[1] = scalar(101), scalar(-1) })
 	add("error that cancels in another slot", "counts", "one weight for all slots", func(f *forger) { f.m[0], *f.bit(3, 0) = scalar(99), scalar(0) })
-	add("a bit in an unused slot", "counts", "skipping unused slots", func(f *forger) { f.b[3][0] = *one })
+	add("a bit in an unused slot", "counts", "skipping unused slots", func(f *forger) {
+		for t, slot := range f.layout.slots {
+			if !slices.Contains(f.layout.places, place{f.layout.rows, t}) {
+				f.b[f.layout.rows][slot.first] = *one
+			}
+		}
+	})
 	add("a bit of 2", "commitments", unbits, func(f *forger) { f.stuff(1, scalar(2)) })
 	add("a bit of −1", "commitments", unbits, func(f *forger) { f.stuff(1, scalar(-1)) })
 	add("a bit of a billion", "commitments", unbits, func(f *forger) { f.stuff(0, scalar(billion)) })
@@ -198,7 +205,7 @@ func cheatingVectors() (vectors []vector) {
 		f.statement.Constraints[1] = Constraint{Terms: []Term{{4, false, math.MinInt64}}}
 	})
 	add("empty constraint with a total", "counts", "skipping empty constraints", func(f *forger) { f.statement.Constraints[1].Terms = nil })
-	add("anchor with unknown randomness", "randomness", "leaving anchors out of the second equation", func(f *forger) { f.r[5] = scalar(0) })
+	add("anchor with unknown randomness", "randomness", "leaving anchors out of the second equation", func(f *forger) { f.r[len(f.m)] = scalar(0) })
 	return vectors
 }
 

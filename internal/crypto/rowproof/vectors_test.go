@@ -14,9 +14,9 @@ import (
 
 // This saves writing vectors by hand. It is off because they are frozen, so give it only to add cases, or for a new version of the protocol. No gain
 // was measured, and no journal entry covers it.
-var update = flag.Bool("update", false, "rewrite testdata/vectors.json")
+var update = flag.Bool("update", false, "rewrite the vectors in testdata")
 
-const vectorPath = "testdata/vectors.json"
+const vectorPath, halvedPath = "testdata/vectors.json", "testdata/vectors-2.json"
 
 // docs/reference/protocol.md describes this format.
 type vector struct {
@@ -28,6 +28,7 @@ type vector struct {
 	Bounds      []uint64           `json:"bounds"`
 	Constraints []vectorConstraint `json:"constraints,omitempty"`
 	Anchors     []vectorAnchor     `json:"anchors,omitempty"`
+	Halved      bool               `json:"halved,omitempty"`
 	Report      hexBytes           `json:"report"`
 	Steps       *vectorSteps       `json:"steps,omitempty"`
 }
@@ -74,7 +75,7 @@ var results = map[string]error{
 
 func newVector(name, result, hunts string, item Item) vector {
 	s := item.Statement
-	v := vector{Name: name, Hunts: hunts, Result: result, Key: item.Key.encoded, Context: s.Context, Bounds: s.Bounds, Report: item.Report}
+	v := vector{Name: name, Hunts: hunts, Result: result, Key: item.Key.encoded, Context: s.Context, Bounds: s.Bounds, Halved: s.Halved, Report: item.Report}
 	for _, c := range s.Constraints {
 		vc := vectorConstraint{Total: c.Total}
 		for _, term := range c.Terms {
@@ -93,7 +94,7 @@ func (v vector) item() (Item, error) {
 	if err := pk.Decode(v.Key); err != nil {
 		return Item{}, err
 	}
-	s := &Statement{Context: v.Context, Bounds: v.Bounds}
+	s := &Statement{Context: v.Context, Bounds: v.Bounds, Halved: v.Halved}
 	for _, vc := range v.Constraints {
 		c := Constraint{Total: vc.Total}
 		for _, term := range vc.Terms {
@@ -108,25 +109,33 @@ func (v vector) item() (Item, error) {
 	return Item{Key: key, Statement: s, Report: v.Report}, err
 }
 
-func readVectors() []vector {
-	var file struct{ Vectors []vector }
-	return must(&file, json.Unmarshal(must(os.ReadFile(vectorPath)), &file)).Vectors
+func readVectors() (all []vector) {
+	for _, path := range []string{vectorPath, halvedPath} {
+		var file struct{ Vectors []vector }
+		all = append(all, must(&file, json.Unmarshal(must(os.ReadFile(path)), &file)).Vectors...)
+	}
+	return all
 }
 
 // Reports on a ledger must pass for ever: if this fails, the protocol has changed.
 func TestVectorsAreCurrent(t *testing.T) {
+	mustBeCurrent(t, vectorPath, generateVectors())
+	mustBeCurrent(t, halvedPath, halvedVectors())
+}
+
+func mustBeCurrent(t *testing.T, path string, vectors []vector) {
 	lines := [][]byte{}
-	for _, v := range generateVectors() {
+	for _, v := range vectors {
 		lines = append(lines, must(json.Marshal(v)))
 	}
 	file := []byte(`{"secret_key":"` + hex.EncodeToString(testSecret.Bytes()) + `","vectors":[` + "\n")
 	file = append(append(file, bytes.Join(lines, []byte(",\n"))...), "\n]}\n"...)
 	if *update {
-		if err := os.WriteFile(vectorPath, file, 0o644); err != nil {
+		if err := os.WriteFile(path, file, 0o644); err != nil {
 			t.Fatal(err)
 		}
 	}
-	if !bytes.Equal(file, must(os.ReadFile(vectorPath))) {
+	if !bytes.Equal(file, must(os.ReadFile(path))) {
 		t.Fatal("the generator no longer gives the stored vectors; to add new ones, run with -update")
 	}
 }

@@ -29,7 +29,7 @@ func TestAMemberThatIsBehindCallsNoGoodReportFalse(t *testing.T) {
 	file := lt.Must(world.Challenge(0))
 	file.OrganiserKey = strings.Repeat("00", 32)
 	spec := lt.Must(file.Spec())
-	spec.Organiser, spec.ProofSample = c.Key(lt.Organiser).Public(), 100
+	spec.Organiser, spec.ProofSample, spec.LongPages = c.Key(lt.Organiser).Public(), 100, true
 	model := lt.Must(prepare.InBins(spec, world.Model(0), nil)).Proved
 
 	// Seat 0 enrols real records.

@@ -24,6 +24,7 @@ func TestAMemberThatIsOneBlockBehindAccusesNoHonestHospital(t *testing.T) {
 	c := lt.New(4)
 	spec := c.Spec("sepsis")
 	spec.Inference, spec.Scales, spec.MaxProofCost, spec.ProofSample = wire.Inference_INFERENCE_PROVABLE, []*wire.Scale{{High: 100}}, 25_000_000, 100
+	spec.LongPages = true // as the rules admit it
 
 	// Hospital h0 enrols real feature commitments.
 	motions := []*wire.Motion{lt.ChallengeMotion(spec)}

@@ -39,6 +39,7 @@ func stoppedProvingRig(t *testing.T) provingRig {
 	c := lt.New(4)
 	spec := c.Spec("sepsis")
 	spec.Inference, spec.Scales, spec.MaxProofCost = wire.Inference_INFERENCE_PROVABLE, []*wire.Scale{{High: 100}}, 2_000_000
+	spec.LongPages = true // as the rules admit it
 	c.Pass(lt.ChallengeMotion(spec))
 	var (
 		r        provingRig

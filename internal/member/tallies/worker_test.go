@@ -152,6 +152,7 @@ func TestALargeCircuitIsNotBuiltInAnOrdinaryTurn(t *testing.T) {
 	c := lt.New(4)
 	spec := c.Spec("sepsis")
 	spec.Inference, spec.Scales, spec.MaxProofCost, spec.MaxModelCost = wire.Inference_INFERENCE_PROVABLE, []*wire.Scale{{High: 100}}, 25e6, 150_000
+	spec.LongPages = true // as the rules admit it
 	c.Launch(spec, slices.Repeat([]uint64{10}, hospitals), "ada")
 	entry := lt.Must(prepare.InBins(spec, modeltest.ManyUnits(1, 120, 1), nil))
 	before := allocated()

@@ -10,8 +10,8 @@ type Format struct {
 }
 
 var (
-	// Reports are hospitals' ciphertexts and row proofs.
-	Reports = Format{"reports", []uint32{1}}
+	// Reports are hospitals' ciphertexts and row proofs. In 2, the row proof halves its response.
+	Reports = Format{"reports", []uint32{1, 2}}
 	// IntegerModels are the ways from a submitted file to the integer model that is proved.
 	// In 1, everyone converts an ONNX file. In 2, the file is the integer model, and the submission has its cuts.
 	// Each has its own proof of inference, since a model's room in a report is worked out for that when it is submitted.

@@ -1967,6 +1967,7 @@ type ChallengeSpec struct {
 	// These classes of the only target get half of that sample. At no hospital may they make up more than so many thousandths of the records.
 	RareClasses        []uint32    `protobuf:"varint,71,rep,packed,name=rare_classes,json=rareClasses,proto3" json:"rare_classes,omitempty"`
 	RarePerMille       uint32      `protobuf:"varint,72,opt,name=rare_per_mille,json=rarePerMille,proto3" json:"rare_per_mille,omitempty"`
+	LongPages          bool        `protobuf:"varint,2950,opt,name=long_pages,json=longPages,proto3" json:"long_pages,omitempty"`                           // in its feature commitments; the rules set it as they admit a challenge, and those of version 1 did not
 	OpensMs            int64       `protobuf:"varint,30,opt,name=opens_ms,json=opensMs,proto3" json:"opens_ms,omitempty"`                                   // 0 if the organiser opens it
 	ClosesMs           int64       `protobuf:"varint,31,opt,name=closes_ms,json=closesMs,proto3" json:"closes_ms,omitempty"`                                // 0 if it never closes
 	EarlierClosesMs    []int64     `protobuf:"varint,121,rep,packed,name=earlier_closes_ms,json=earlierClosesMs,proto3" json:"earlier_closes_ms,omitempty"` // those that amendments have put off, in order
@@ -2184,6 +2185,13 @@ func (x *ChallengeSpec) GetRarePerMille() uint32 {
 		return x.RarePerMille
 	}
 	return 0
+}
+
+func (x *ChallengeSpec) GetLongPages() bool {
+	if x != nil {
+		return x.LongPages
+	}
+	return false
 }
 
 func (x *ChallengeSpec) GetOpensMs() int64 {
@@ -5819,7 +5827,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x05round\x18\x03 \x01(\x10R\x05round\x12\x14\n" +
 	"\x05block\x18\x04 \x01(\fR\x05block\x12\x12\n" +
 	"\x04time\x18\x05 \x01(\fR\x04time\x12\x14\n" +
-	"\x05chain\x18\x06 \x01(\fR\x05chain\"\xa5\n" +
+	"\x05chain\x18\x06 \x01(\fR\x05chain\"\xc5\n" +
 	"\n" +
 	"\rChallengeSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
@@ -5849,7 +5857,9 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x0emax_proof_cost\x18* \x01(\rR\fmaxProofCost\x12!\n" +
 	"\fproof_sample\x18F \x01(\rR\vproofSample\x12!\n" +
 	"\frare_classes\x18G \x03(\rR\vrareClasses\x12$\n" +
-	"\x0erare_per_mille\x18H \x01(\rR\frarePerMille\x12\x19\n" +
+	"\x0erare_per_mille\x18H \x01(\rR\frarePerMille\x12\x1e\n" +
+	"\n" +
+	"long_pages\x18\x86\x17 \x01(\bR\tlongPages\x12\x19\n" +
 	"\bopens_ms\x18\x1e \x01(\x03R\aopensMs\x12\x1b\n" +
 	"\tcloses_ms\x18\x1f \x01(\x03R\bclosesMs\x12*\n" +
 	"\x11earlier_closes_ms\x18y \x03(\x03R\x0fearlierClosesMs\x12-\n" +

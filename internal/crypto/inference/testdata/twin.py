@@ -456,9 +456,11 @@ class ModelCircuit(Circuit):
 Receive = Callable[[str, int, int], list[Any]]  # takes a message's label, and how many points and scalars it has
 
 
-def page_size(N: int, front: int, E: int, tables: int) -> int:
+def page_size(N: int, front: int, E: int, tables: int, long_pages: bool = False) -> int:
     P = 64
     while P < 4096 and 32 * tables * N > P**2:
+        P *= 2
+    if long_pages:
         P *= 2
     while P < 2**15 and (N > 1024 * P or 32 * (E + tables) * (ceil(front, P) + ceil(N - front, P)) > 196_608):
         P *= 2
@@ -500,7 +502,8 @@ class Verifier:
             self.packed.append((self.E - 1, free))
             free += length(hi - lo)
         front, tables = ceil(self.N * self.s["front_ppm"], 10**6), len(self.rows)
-        parts, self.P = (range(front), range(front, self.N)), page_size(self.N, front, self.E, tables)
+        parts = range(front), range(front, self.N)
+        self.P = page_size(self.N, front, self.E, tables, self.s.get("long_pages", False))
         self.zones = [(m, behind, part) for m in range(tables) for behind, part in enumerate(parts) if part]
         self.pages = [(m, z, places) for z, (m, _, part) in enumerate(self.zones) for places in cut(part, self.P)]
         self.sample, t = list[int](), Transcript("inference/sample").append("coin", self.field("coin"))
@@ -521,21 +524,24 @@ class Verifier:
         ]
         words, choices = ceil(len(self.circuit.bits()), 64), []
         for log in range(length(max(self.P, 256) - 1), 16):
-            W, kappa = 2**log, min(2**log // 64, 2 ** ((log - 1) // 2))
+            W, kappa = 2**log, 2 ** ((log - 3) // 2)
             for R in (2**i for i in range(length(kappa)) if i == 0 or 64 * words * 2**i <= 2**19):
                 L, K = 64 * words * R, ceil(len(self.sample), R)
                 V, V1 = ceil(L, W), ceil(len(self.joint), W)
-                sent = max(30000, 110 * words) * (K * (V + 1) + V1 + 2 * kappa + W // kappa)
+                sent = max(30000, 110 * words) * (K * (V + 1) + V1 + 2 * kappa + 2 * length(W // kappa // 8 - 1))
                 choices.append(
                     (1400 * W + 2000 * max(W - 8192, 0) + 200 * L + sent + 3 * K * L, W, R, kappa, L, K, V, V1)
                 )
         _, self.W, self.R, self.kappa, self.L, self.K, self.V, self.V1 = min(choices)
         self.rounds = [length(n - 1) for n in (self.L, len(self.circuit.second_sides()) * self.R, 2 * self.P)]
+        self.answer_rounds = length(self.W // self.kappa // 8 - 1)
         self.halvings = length(self.V + 3 + self.V1)
 
     def begin(self, commitment: bytes) -> Transcript:
         t = Transcript("inference/enrolment").append("features", b"".join(u64(*f) for f in self.s["features"]))
         t.append("rows", u64(*self.rows)).append("front", u64(self.s["front_ppm"])).append("rare", u64(*self.rare))
+        if self.s.get("long_pages"):
+            t.append("long-pages", b"")
         enrolment = t.append("records", u64(self.N)).append("enrolment", self.field("enrolment")).draw()
         t = Transcript("inference/commitment").append("context", self.field("context")).append("enrolment", enrolment)
         self.digest = t.append("strides", u64(*self.strides)).append("outcomes", commitment).draw()
@@ -554,8 +560,8 @@ class Verifier:
         pages = len(self.pages)
         enrolment = points_of(self.field("enrolment"), self.E * pages // len(self.rows) + pages, "enrolment")
         ciphertexts = points_of(self.field("ciphertexts"), 2 * len(self.s["counts"]), "ciphertexts")
-        n = 3 * pages + self.K * self.V + self.V1 + 7 + 2 * self.halvings + 2 * self.kappa
-        require(len(proof) == 32 * (n + self.K + pages + 18 + 2 * sum(self.rounds) + self.W // self.kappa), "length")
+        n = 3 * pages + self.K * self.V + self.V1 + 7 + 2 * self.halvings + 2 * self.kappa + 2 * self.answer_rounds
+        require(len(proof) == 32 * (n + self.K + pages + 26 + 2 * sum(self.rounds)), "length")
         points = points_of(proof[: 32 * n], n, "point")
         scalars = [int.from_bytes(each, "little") for each in cut(proof[32 * n :], 32)]
         require(max(scalars) < ORDER, "scalar")
@@ -599,7 +605,9 @@ class Verifier:
         for label, points, scalars, then in [
             *steps,
             ("P", 2 * self.kappa - 1, 0, "x"),
-            ("answer", 0, self.W // self.kappa + 1, ""),
+            ("blinder", 0, 1, ""),
+            *[("halves", 2, 0, "h")] * self.answer_rounds,
+            ("answer", 0, 8, ""),
         ]:
             self.read(label, points, scalars)
             if then:
@@ -729,7 +737,10 @@ class Verifier:
         on_gamma = dot(first, xs) * pow(first[kappa], -1, ORDER)
         terms = [(on_gamma * k, p) for k, p in Gamma]
         terms += [(dot(n, xs) - on_gamma * n[kappa], p) for n, p in zip(others, self.sent["P"], strict=True)]
-        *a, epsilon = self.sent["answer"]
+        for h, (X, Y) in zip(self.drawn["h"], cut(self.sent["halves"], 2), strict=True):
+            terms += [(h, X), (h * h - 1, Y)]
+        (epsilon,) = self.sent["blinder"]
+        a = [w * entry % ORDER for w in tensor((1, h) for h in self.drawn["h"]) for entry in self.sent["answer"]]
         spread = [a[c // 64 // kappa * 64 + c % 64] * xs[c // 64 % kappa] for c in range(self.W)]
         product = dot(spread, (dot(of_strips, phi[c :: self.W]) for c in range(self.W)))
         return [*terms, *((-k, generator(c)) for c, k in enumerate(spread)), (-xi * product, U), (-epsilon, H)]

@@ -28,6 +28,7 @@ const (
 	frameStart = iota
 	frameAppend
 	frameDraw
+	frameDirect
 )
 
 // Transcript is a running hash of a protocol's messages. It is not safe for
@@ -101,6 +102,15 @@ func (t *Transcript) Challenge(label string) *group.Scalar {
 	t.draw(label, len(uniform))
 	*(*[sha256.Size]byte)(uniform[:]), *(*[sha256.Size]byte)(uniform[sha256.Size:]) = t.block(0), t.block(1)
 	return new(scalars.FromUniform(&uniform))
+}
+
+// Direct is a transcript for a proof of hundreds of rounds. Its challenges take one hash in place of three.
+type Direct struct{ *Transcript }
+
+// Challenge draws one scalar below 2^252.
+func (t Direct) Challenge(label string) *group.Scalar {
+	t.frame(frameDirect, label, nil)
+	return new(scalars.FromLowBits((*[sha256.Size]byte)(t.hash.Sum(t.input[:0]))))
 }
 
 // Challenges draws n scalars, uniform modulo ℓ.

@@ -153,7 +153,8 @@ class Transcript:
         return b"".join(hashlib.sha256(seed + u64(i)).digest() for i in range(ceil(n, 32)))[:n]
 
     def challenge(self, label: str) -> int:
-        return int.from_bytes(self.draw(label, 64), "little") % ORDER
+        self.frame(3, label, b"")
+        return int.from_bytes(self.hash.digest(), "little") % (1 << 252)
 
 
 # Scalars

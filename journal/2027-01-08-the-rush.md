@@ -132,3 +132,5 @@ In the run with faults one hospital sent 0.62 MB a score. We did not look which;
 
 The question for the target's machines: on what does a member spend the 135 ms of a score that are not proofs? One machine cannot carry the rate, and its members share caches and have no distance between them,
 so their batches and wake-ups differ. The run is 60 s at 3.3 a second, 40 s at 7.1 and 30 s at 11.7, under the profiler.
+
+Two more questions follow from it: between the save and the seal, whom does a slow score wait for? And what do huge pages and a profile-guided build each gain a member?

@@ -24,8 +24,6 @@ const (
 	smallBatch = 8
 	// batchLinger is long enough to gather a few when scores come one by one.
 	batchLinger = 35 * time.Millisecond
-	// The last reports of a tally pass those of later tallies, which still wait for other hospitals. None is passed once it has been due for so long.
-	passedFor = 500 * time.Millisecond
 )
 
 // batchVerifier verifies reports' proofs in batches, on every core, away from consensus.
@@ -37,7 +35,7 @@ type batchVerifier struct {
 
 	mu      sync.Mutex
 	byTally map[uint64]*gathering
-	due     []*gathering // in the order in which they will be begun
+	due     []*gathering // in the order in which they fell due
 }
 
 // A gathering is the checks of one tally that no core has begun. It is under the batch verifier's lock.
@@ -135,16 +133,10 @@ func (c *batchVerifier) fallDue(g *gathering) {
 	if g.timer != nil {
 		g.timer.Stop()
 	}
-	if g.isDue {
-		return
+	if !g.isDue {
+		g.isDue, c.due = true, append(c.due, g)
+		wait.Nudge(c.wake)
 	}
-	g.isDue, g.dueAt = true, time.Now()
-	place := len(c.due)
-	for place > 0 && c.due[place-1].tally > g.tally && g.dueAt.Sub(c.due[place-1].dueAt) < passedFor {
-		place--
-	}
-	c.due = slices.Insert(c.due, place, g)
-	wait.Nudge(c.wake)
 }
 
 // take returns the next batch, which is empty if nothing is due.

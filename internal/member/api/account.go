@@ -84,7 +84,6 @@ func errNoRoom() error {
 // metered opens an account for each request, before any of it is read.
 func (s *Server) metered(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		growStack()
 		owner := s.ownerOf(r)
 		if (owner[0] == members || owner[0] == hospitals) && link.MayKeep(r) {
 			link.Keep(r.Context(), owner)

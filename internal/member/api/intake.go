@@ -158,7 +158,6 @@ func (in *intake) serve(ctx context.Context, hospital string, stream messages, a
 			return err
 		}
 		go func() {
-			growStack()
 			if request.GetCodedReport() != nil {
 				defer in.reports.begin(hospital)() // it can be as short as a commitment
 			}

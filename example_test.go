@@ -52,6 +52,42 @@ func ExampleTeam() {
 	// refused: bad_model
 }
 
+// A team asks whether one model's Brier score is really lower than another's.
+func ExampleTeam_Compare() {
+	trust, err := tallyboard.ReadTrust("trust.json")
+	if err != nil {
+		log.Fatal(err)
+	}
+	team, err := tallyboard.NewTeam(trust, "teams/team-1.key")
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer team.Close()
+	var entries []tallyboard.Entry
+	for _, name := range []string{"linear", "trees"} {
+		model, err := os.ReadFile("samples/mortality/" + name + ".onnx")
+		if err != nil {
+			log.Fatal(err)
+		}
+		entries = append(entries, tallyboard.Entry{Challenge: "mortality", Model: model})
+	}
+
+	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Minute)
+	defer cancel()
+	saved, err := team.Compare(ctx, entries[0], entries[1])
+	if err != nil {
+		log.Fatal(err)
+	}
+	score, err := team.Wait(ctx, saved.ID)
+	if err != nil {
+		log.Fatal(err)
+	}
+	brier := score.Comparison["brier"]
+	fmt.Println("the difference is known to within 0.02:", brier.Low < brier.Value && brier.Value < brier.Low+0.02)
+	// Output:
+	// the difference is known to within 0.02: true
+}
+
 // A journal checks the receipt that came with a paper. That takes no network, and no trust in the authors.
 func ExampleTrust_Verify() {
 	trust, err := tallyboard.ReadTrust("trust.json")

@@ -8,6 +8,7 @@ import (
 	"fmt"
 
 	"github.com/tallyboard/tallyboard/internal/client"
+	"github.com/tallyboard/tallyboard/internal/eval/pairfile"
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
@@ -78,42 +79,84 @@ func (t *Team) Submit(ctx context.Context, e Entry) (*Submission, error) {
 	if err != nil {
 		return nil, exported(err)
 	}
-	status, err := t.client.Send(ctx, t.key, e.Challenge, m.File, bins, e.Title)
+	return t.send(ctx, e, m.File, bins)
+}
+
+// Compare is [Team.Submit] for two models, which are scored on the same patients. The score has only a [Score.Comparison], and is never ranked.
+// It takes as much quota and privacy budget as one submission, and has the first entry's challenge and title.
+func (t *Team) Compare(ctx context.Context, first, second Entry) (*Submission, error) {
+	if second.Challenge != "" && second.Challenge != first.Challenge {
+		return nil, exported(wire.Refuse(wire.Reason_REASON_MALFORMED, "two models are compared in one challenge, and these entries name two"))
+	}
+	t.client.FindNear(ctx)
+	admitted, _, err := t.client.Challenge(ctx, first.Challenge)
 	if err != nil {
 		return nil, exported(err)
 	}
-	return &Submission{ID: status.Submission, Left: status.Left, QuotaLeft: status.QuotaLeft, Model: m.File}, nil
+	models, err := prepare.ConvertPair(admitted.Spec, first.Model, second.Model)
+	if err != nil {
+		return nil, exported(badModel(err))
+	}
+	var bins [2]*wire.Bins
+	for i, e := range []Entry{first, second} {
+		bins[i], err = t.fit(ctx, models[i], e)
+		if refusal, ok := errors.AsType[*wire.Refusal](err); ok {
+			err = wire.Refuse(refusal.Reason, "%v", pairfile.Blame(i, len(models), err))
+		}
+		if err != nil {
+			return nil, exported(err)
+		}
+	}
+	pair, err := prepare.Pair(admitted.Spec, models, bins)
+	if err != nil {
+		return nil, exported(badModel(err))
+	}
+	return t.send(ctx, first, pair.File, pair.Bins)
 }
 
-// prepare converts the entry's model, and fits its bins to the entry's risks, or else to its integer model on the challenge's sample.
+func badModel(err error) error { return wire.Refuse(wire.Reason_REASON_BAD_MODEL, "%v", err) }
+
+func (t *Team) send(ctx context.Context, e Entry, file []byte, bins *wire.Bins) (*Submission, error) {
+	status, err := t.client.Send(ctx, t.key, e.Challenge, file, bins, e.Title)
+	if err != nil {
+		return nil, exported(err)
+	}
+	return &Submission{ID: status.Submission, Left: status.Left, QuotaLeft: status.QuotaLeft, Model: file}, nil
+}
+
+// prepare converts the entry's model, and fits its bins.
 func (t *Team) prepare(ctx context.Context, e Entry) (*prepare.Model, *wire.Bins, error) {
 	t.client.FindNear(ctx)
 	admitted, _, err := t.client.Challenge(ctx, e.Challenge)
 	if err != nil {
 		return nil, nil, err
 	}
-	spec := admitted.Spec
-	m, err := prepare.Convert(spec, e.Model)
-	if err == nil {
-		err = cmp.Or(checkOrder(m, e.Outputs), m.CheckRisks(e.Risks))
-	}
-	switch {
-	case err != nil:
-		return nil, nil, wire.Refuse(wire.Reason_REASON_BAD_MODEL, "%v", err)
-	case target.WithBins(target.Tables(spec.Targets)) == 0 || len(e.Risks) > 0:
-		return m, m.Fit(m.SamplesOf(e.Risks), nil), nil
-	case spec.Sample == nil || m.Integer == nil:
-		return nil, nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "the bins of risk cannot be fitted to this model here; give its Risks on some records")
-	}
-	sample, err := t.client.SampleRecords(ctx, spec)
+	m, err := prepare.Convert(admitted.Spec, e.Model)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, badModel(err)
+	}
+	bins, err := t.fit(ctx, m, e)
+	return m, bins, err
+}
+
+// fit returns bins that suit the entry's risks, or else its integer model on the challenge's sample.
+func (t *Team) fit(ctx context.Context, m *prepare.Model, e Entry) (*wire.Bins, error) {
+	switch err := cmp.Or(checkOrder(m, e.Outputs), m.CheckRisks(e.Risks)); {
+	case err != nil:
+		return nil, badModel(err)
+	case target.WithBins(target.Tables(m.Spec.Targets)) == 0 || len(e.Risks) > 0:
+		return m.Fit(m.SamplesOf(e.Risks), nil), nil
+	case m.Spec.Sample == nil || m.Integer == nil:
+		return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "the bins of risk cannot be fitted to this model here; give its Risks on some records")
+	}
+	sample, err := t.client.SampleRecords(ctx, m.Spec)
+	if err != nil {
+		return nil, err
 	}
 	if err := m.CheckRisksOn(sample); err != nil {
-		return nil, nil, wire.Refuse(wire.Reason_REASON_BAD_MODEL, "%v", err)
+		return nil, badModel(err)
 	}
-	bins, err := m.FitOn(sample, nil, nil)
-	return m, bins, err
+	return m.FitOn(sample, nil, nil)
 }
 
 // checkOrder refuses a model of several targets unless it is known to have them in the challenge's order.

@@ -51,5 +51,5 @@ Only the worst row matters, and it hardly moved, for twice the memory. It was re
 - **A second rehearsal in one folder kept the first one's challenge,** so a run meant to be exact had noise. The comparison caught it.
 
 ## Not built
-A log loss over more than two classes: each class has bins of its own, which a team could all place at 1. Enhanced multi-frame DICOM. Lesion-wise scores. A paired test of two models.
+Enhanced multi-frame DICOM. Lesion-wise scores. [A log loss over more than two classes](2027-01-08-losses-over-classes.md) and [a paired test](2027-01-08-pairs.md#a-layout-of-its-own) came later.
 MONAI 1.6.2 does not import under PyTorch 2.16 until `torch.jit.interface` is put back, which the example does in one line.

@@ -160,6 +160,7 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [a-members-cpu](2027-01-08-a-members-cpu.md) | batches, vouches and signatures: what each gained, and where a member's time still goes |
 | [pairs](2027-01-08-pairs.md) | comparing two models on the same patients, as one submission |
 | [studies](2027-01-08-studies.md) | Gaussian noise in finer units, so that one score can spend a whole budget |
+| [losses-over-classes](2027-01-08-losses-over-classes.md) | a proved log loss and Brier score of more than two classes |
 | [summed-losses](2027-01-08-summed-losses.md) | one noised sum of a bounded loss for each record, and how well it ranks a small challenge |
 | [round-trips](2027-01-08-round-trips.md) | receipts at the seal, hospitals that start before the save, and where a real command spends its time |
 | [one-bound-on-memory](2027-01-08-one-bound-on-memory.md) | one setting for a node's memory, what a stranger's certificates cost, and where open files level off |

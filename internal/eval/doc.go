@@ -17,6 +17,7 @@
 //	quantize   turns an admitted model into an integer model, on its team's machine
 //	prepare    makes a submission of that, with its bins
 //	stepmodel  the integer model's file, which is what is submitted, proved and exported
+//	pairfile   the file of two models that are compared
 //	v1         version 1's converter, frozen for its submissions
 //	proving    ties the proof of inference to a tally, for hospitals and for verifiers
 //	sandbox    runs a model that has no proof, with ort in a confined child process

@@ -85,7 +85,7 @@ func Audit(ctx context.Context, cfg *settings.Config, submissionID []byte) (*Fin
 	if err != nil {
 		return nil, err
 	}
-	layout := ledger.Layout(ledger.InPhase(form.Spec, t.Entered != 0))
+	layout := ledger.ShapeOf(form.Spec, t)
 	lanes := len(counts) - layout.BeforeLanes() - layout.Adjustments()
 	counts = append(counts, form.Noise(r.site.Key, counts)...)
 	if err := checkReport(form, blob, kept, counts); err != nil {

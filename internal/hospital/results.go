@@ -75,7 +75,7 @@ func (r *recounter) ownResult(ctx context.Context, submissionID []byte) (*OwnRes
 	}
 	exact := withoutNoise(ledger.InPhase(form.Spec, t.Entered != 0))
 	alone := &wire.Panel{Seats: []*wire.Seat{{Hospital: r.site.Name, Records: form.Enrolment.Records - uint64(len(set.Withdrawn))}}}
-	own, err := score.Of(exact, alone, &wire.Row{Tally: t.Number, Entered: t.Entered, Figures: t.Figures, Cohort: []uint32{0}, Bins: submission.Bins, Counts: counts[:ledger.Layout(exact).Decrypted()]})
+	own, err := score.Of(exact, alone, &wire.Row{Tally: t.Number, Entered: t.Entered, Figures: t.Figures, Cohort: []uint32{0}, Bins: submission.Bins, Counts: counts[:ledger.ShapeOf(exact, t).Decrypted()]})
 	if err != nil {
 		return nil, err
 	}

@@ -29,8 +29,12 @@ func (f *Form) Noise(hospital *identity.Key, counts []uint64) []uint64 {
 	if f.Tally.NoiseWidth == 0 || f.Job != nil {
 		return nil
 	}
-	layout, width := Layout(InPhase(f.Spec, f.Tally.Entered != 0)), WidthOf(f.Spec, f.Tally.NoiseWidth)
-	return DrawNoise(hospital, f.Consortium, f.Tally.Id, width, layout.Remaining(counts), layout.SumWidths(width)...)
+	layout, width := ShapeOf(f.Spec, f.Tally), WidthOf(f.Spec, f.Tally.NoiseWidth)
+	own := layout.SumWidths(width)
+	if layout.IsPair() {
+		own = layout.NoiseWidths(width)
+	}
+	return DrawNoise(hospital, f.Consortium, f.Tally.Id, width, layout.Remaining(counts), own...)
 }
 
 // CheckWidth refuses a score's tally that lacks the noise which its challenge calls for, or has noise which that does not.

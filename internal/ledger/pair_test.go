@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
@@ -11,28 +12,49 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-func TestAPairBringsOnlyTheBinsThatEveryPairHas(t *testing.T) {
+func pairOfBins(edges ...float32) *wire.Bins {
+	bins := binning.Between(edges...)
+	bins.Pair, bins.Second = true, binning.Between(edges...)
+	return bins
+}
+
+func TestAPairBringsBinsForEachOfItsModels(t *testing.T) {
 	spec := lt.New(4).Spec("sepsis")
-	with := func(classes, bins int, edit func(*wire.Bins)) error {
-		spec.Targets = []*wire.Target{target.Numbered(classes, bins)}
-		given := binning.OfPair(max(bins, 1))
+	with := func(only *wire.Target, edit func(*wire.Bins)) error {
+		spec.Targets = []*wire.Target{only}
+		given := pairOfBins(0.2, 0.5, 0.7)
 		edit(given)
 		return ledger.CheckBins(spec, given)
 	}
-	same := func(*wire.Bins) {}
-	for _, bins := range []int{4, 32, 128} {
-		if err := with(2, bins, same); err != nil {
-			t.Errorf("%d bins: %v", bins, err)
-		}
+	four, same := target.Numbered(2, 4), func(*wire.Bins) {}
+	waived := func(b *wire.Bins) { b.Edges, b.Risks, b.Second = nil, nil, binning.Waived() }
+	if err := errors.Join(with(four, same), with(target.Numbered(2, 128), waived), with(target.Numbered(21, 0), waived)); err != nil {
+		t.Error(err)
 	}
 	for name, err := range map[string]error{
-		"no bins": with(2, 0, same), "two bins": with(2, 2, same), "three classes": with(3, 0, same),
-		"no cuts":            with(2, 8, func(b *wire.Bins) { b.Cuts = nil }),
-		"a bin to hide some": with(2, 8, func(b *wire.Bins) { b.Cuts[3] = 2 }),
-		"edges":              with(2, 4, func(b *wire.Bins) { b.Edges, b.Risks = []float32{0.2, 0.5, 0.7}, []float32{0.1, 0.3, 0.6, 0.8} }),
+		"too many classes":   with(target.Numbered(22, 0), waived),
+		"only a time":        with(&wire.Target{Event: "died", Grid: []float32{1, 2}, Bins: 4}, same),
+		"too few bins":       with(target.Numbered(2, 8), same),
+		"no second bins":     with(four, func(b *wire.Bins) { b.Second = nil }),
+		"a false second bin": with(four, func(b *wire.Bins) { b.Second.Risks[0] = 0.9 }),
+		"a third model":      with(four, func(b *wire.Bins) { b.Second = pairOfBins(0.2, 0.5, 0.7) }),
+		"bins for the final": with(four, func(b *wire.Bins) { b.Final = binning.Waived() }),
+		"no flag":            with(four, func(b *wire.Bins) { b.Pair = false }),
 	} {
 		if err == nil {
 			t.Errorf("a pair with %s is taken", name)
+		}
+	}
+}
+
+// Terms without a loss set no limit for sums, and a hospital can enrol after a pair was saved.
+func TestTheLargestSetCanReportOnAPair(t *testing.T) {
+	spec := lt.New(4).Spec("sepsis")
+	spec.Targets[0].Bins = 32
+	for _, study := range []bool{false, true} {
+		spec.Noise = &wire.Noise{Budget: 1e9, Delta: 1e-6, Teams: 3, ScoresPerTeam: 5, Study: study}
+		if err := ledger.PairLayout(spec).Admits(ledger.MaxRecords); err != nil {
+			t.Error(err)
 		}
 	}
 }
@@ -56,7 +78,7 @@ func TestAPairIsNeverItsTeamsBest(t *testing.T) {
 	c.Accept(c.Invite(spec.Name, "ada"), c.Open(spec.Name))
 	model := c.Pretend("ada", spec.Name, "unproved")
 
-	pair := c.Key("ada").Sign(c.Trust.ID, &wire.Submission{Challenge: spec.Name, Model: wire.Hash(nil), Bins: binning.OfPair(4), Day: ledger.Day(c.At.TimeMs)})
+	pair := c.Key("ada").Sign(c.Trust.ID, &wire.Submission{Challenge: spec.Name, Model: wire.Hash(nil), Bins: pairOfBins(0.2, 0.5, 0.7), Day: ledger.Day(c.At.TimeMs)})
 	offer := &wire.OfferRef{Submission: pair, Proof: &wire.ProofDue{IntegerModel: wire.Hash(nil), Cost: 1, MostRecords: 100}}
 	c.Accept(c.Vouches(c.Quorum(), &wire.Vouch{Offers: []*wire.OfferRef{offer}, ClockMs: c.At.TimeMs})...)
 	c.Accept(c.Vouches(c.Quorum(), madeUpReports(model+1, 5))...)

@@ -50,6 +50,14 @@ func LayoutOf(spec *wire.ChallengeSpec, t *wire.Tally) (counts.Layout, error) {
 	return LayoutIn(spec, submission.Bins, t.Entered != 0)
 }
 
+// ShapeOf is [LayoutOf] without the bins, for a tally that the ledger has saved. It says where a report's counts lie, and cannot make or prove them.
+func ShapeOf(spec *wire.ChallengeSpec, t *wire.Tally) counts.Layout {
+	if IsPair(t) {
+		return PairLayout(spec)
+	}
+	return Layout(InPhase(spec, t.Entered != 0))
+}
+
 // LayoutOfRow is [LayoutOf] for a published score.
 func LayoutOfRow(spec *wire.ChallengeSpec, row *wire.Row) (counts.Layout, error) {
 	return LayoutIn(spec, row.Bins, row.Entered != 0)
@@ -62,6 +70,10 @@ func CheckBins(spec *wire.ChallengeSpec, bins *wire.Bins) error {
 	}
 	final := bins.GetFinal()
 	switch {
+	case bins.GetPair():
+		return nil
+	case bins.GetSecond() != nil || final.GetSecond() != nil:
+		return errors.New("only a pair of models brings bins for a second")
 	case final == nil && (!HasFinalBins(spec) || proto.Equal(bins, binning.Waived())):
 		return nil
 	case final == nil || !HasFinalBins(spec) || final.Final != nil || final.Pair:

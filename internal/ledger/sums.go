@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -18,16 +19,24 @@ func MostRecordsInAll(spec *wire.ChallengeSpec, hospitals int) uint64 {
 	if spec.Noise == nil {
 		return Layout(spec).MostSummed(tally.MaxCount, 0, hospitals)
 	}
-	layout, width := Layout(spec), widestNoise(spec)
-	return min(layout.MostSummed(tally.MaxCount, width, hospitals), layout.MostCounted(tally.MaxCount, width, hospitals))
+	width := widestNoise(spec)
+	mostIn := func(l counts.Layout) uint64 {
+		return min(l.MostSummed(tally.MaxCount, width, hospitals), l.MostCounted(tally.MaxCount, width, hospitals))
+	}
+	if CanPair(spec) != nil {
+		return mostIn(Layout(spec))
+	}
+	return min(mostIn(Layout(spec)), mostIn(PairLayout(spec)))
 }
 
-// checkSums leaves at least half of what can be decrypted to the records, in the smallest cohort.
-func checkSums(spec *wire.ChallengeSpec) error {
+func checkSums(spec *wire.ChallengeSpec) error { return checkSumsIn(spec, Layout(spec)) }
+
+// checkSumsIn leaves at least half of what can be decrypted to the records, in the smallest cohort.
+func checkSumsIn(spec *wire.ChallengeSpec, layout counts.Layout) error {
 	if spec.Noise == nil {
 		return nil
 	}
-	layout, width := Layout(spec), widestNoise(spec)
+	width := widestNoise(spec)
 	if layout.MostSummed(tally.MaxBound, width, 1) == 0 || layout.MostSummed(tally.MaxCount/2, width, int(spec.MinHospitals)) == 0 {
 		return errors.New("the noise is too wide for the steps of a loss; give that fewer steps, or allow fewer scores")
 	}

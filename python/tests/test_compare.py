@@ -8,10 +8,12 @@ from typing import Any
 
 import numpy as np
 import pytest
+from scipy import stats
 from sklearn import metrics
 from sklearn.ensemble import GradientBoostingClassifier, RandomForestClassifier
-from sklearn.linear_model import LogisticRegression
+from sklearn.linear_model import LinearRegression, LogisticRegression
 from sklearn.neural_network import MLPClassifier
+from sklearn.tree import DecisionTreeRegressor
 
 import tallyboard
 from tallyboard import _program
@@ -28,13 +30,16 @@ def fitted(*models: Any) -> list[Any]:
 
 
 def figures(model: Any, records: Any, threshold: float = 0.5) -> Any:
-    said = model.predict_proba(records.drop(columns="label"))[:, 1] > threshold
+    risks = model.predict_proba(records.drop(columns="label"))[:, 1]
+    said = risks > threshold
     return np.array(
         [
             metrics.accuracy_score(records.label, said),
             metrics.balanced_accuracy_score(records.label, said),
             metrics.recall_score(records.label, said),
             metrics.recall_score(records.label, said, pos_label=0),
+            metrics.roc_auc_score(records.label, risks),
+            metrics.brier_score_loss(records.label, risks),
         ]
     )
 
@@ -58,11 +63,11 @@ def test_the_differences_are_those_of_scikit_learn_and_are_never_ranked(
             score = team.compare(first, second, receipt=tmp_path / "pair.receipt")
             want = [figures(model, records, threshold or 0.5) for model in (first, second)]
             got: Any = score.comparison
-            assert list(got.index) == ["accuracy", "balanced_accuracy", "sensitivity", "specificity"]
+            assert list(got.index) == ["accuracy", "balanced_accuracy", "sensitivity", "specificity", "auroc", "brier"]
             # An integer model can put a record that is on the threshold on its other side.
-            assert np.abs(got.to_numpy().T[:3] - [*want, want[0] - want[1]]).max() < 0.0011
+            assert (np.abs(got.to_numpy().T[:3] - [*want, want[0] - want[1]]) < [*[0.0011] * 4, 0.003, 0.001]).all()
             assert score.inference_checked and ((got.low < got.difference) & (got.difference < got.high)).all()
-        assert got["first"].accuracy == pytest.approx(alone.metrics["accuracy"]) and score.matrix.equals(alone.matrix)
+        assert got["first"].accuracy == pytest.approx(alone.metrics["accuracy"]) and not score.metrics
         unpaired = np.sqrt(2) * np.diff(alone.intervals["accuracy"])[0]
         assert got.high.accuracy - got.low.accuracy < 0.8 * unpaired
         assert got.equals(team.verify(score.receipt, tmp_path / "pair.model").comparison)
@@ -93,18 +98,63 @@ def test_a_comparison_is_paid_for_from_the_budget(tmp_path: Path) -> None:
         with pytest.raises(tallyboard.BudgetSpent):
             consortium.teams[0].compare(second, first)
     assert (score.privacy.budget_spent or 0) > 0.98 and score.comparison is not None and score.rank_bound is None
-    assert np.abs(score.comparison.difference - figures(first, records) + figures(second, records)).max() < 0.012
+    want = np.delete(figures(first, records) - figures(second, records), 4)  # AUROC takes exact counts
+    assert np.abs(score.comparison.difference - want).max() < 0.012
 
 
-@pytest.mark.parametrize(
-    ("classes", "settings", "why"), [(3, "", "two classes"), (2, 'inference = "off"', "is proved")]
-)
-def test_what_cannot_be_compared_is_refused_and_takes_no_quota(
-    tmp_path: Path, classes: int, settings: str, why: str
-) -> None:
-    records = patients(500, classes, seed=5)
-    model = LogisticRegression(max_iter=1000).fit(records.drop(columns="label"), records.label)
-    with running(tmp_path, records, ["a", "b", "c"][:classes], settings) as consortium:
-        with pytest.raises(tallyboard.TallyboardError, match=why):
-            consortium.teams[0].compare(model, model, sample=consortium.sample)
-        assert consortium.teams[0].submit(model, sample=consortium.sample, wait=False).submissions_left == 19
+def paired(first: Any, second: Any) -> Any:
+    return [np.mean(first - second), *stats.ttest_rel(first, second).confidence_interval()]
+
+
+@pytest.mark.parametrize("inference", ["required", "off"])
+def test_the_intervals_are_those_of_a_paired_t_test_and_of_delong(tmp_path: Path, inference: str) -> None:
+    records = patients(2000, 2, seed=5)
+    models = fitted(LogisticRegression(max_iter=1000), LogisticRegression(C=0.005, max_iter=1000))
+    with running(tmp_path, records, CLASSES, f'rank_by = "log_loss"\ninference = "{inference}"') as consortium:
+        score = consortium.teams[0].compare(models[0], models[1], receipt=tmp_path / "pair.receipt")
+    assert score.inference_proved == (inference == "required") and score.comparison is not None
+    x, y = records.drop(columns="label"), records.label.to_numpy()
+    a, b = (
+        np.array(bins["risks"])[np.searchsorted(bins["edges"], model.predict_proba(x)[:, 1] - 1e-7)]
+        for model, bins in zip(models, [score.raw["bins"], score.raw["second_bins"]], strict=True)
+    )
+    wins = np.subtract(*(np.sign(risks[y == 1, None] - risks[y == 0]) / 2 for risks in (a, b)))
+    reach = 1.96 * np.hypot(stats.sem(wins.mean(0)), stats.sem(wins.mean(1)))
+    for name, want in {
+        "brier": paired((a - y) ** 2, (b - y) ** 2),
+        "log_loss": paired(-np.log(abs(1 - y - a)), -np.log(abs(1 - y - b))),
+        "auroc": wins.mean() + np.array([0, -reach, reach]),
+    }.items():
+        assert score.comparison.loc[name].to_numpy()[2:] == pytest.approx(want, abs=1e-4)
+
+
+@pytest.mark.parametrize("noise", ['"off"', "{ epsilon = 8, teams = 2, scores_per_team = 10, withdrawals = 2 }"])
+@pytest.mark.parametrize("kind", ["classes", "number"])
+def test_a_loss_over_classes_and_a_numbers_error(tmp_path: Path, kind: str, noise: str) -> None:
+    records = patients(10_000, 3, seed=5)
+    x, y = records.drop(columns="label"), records.label.to_numpy()
+    if kind == "classes":
+        target = 'bins = 32, classes = ["0", "1", "2"], loss = { rule = "log_loss", clip = 0.01, parts = 19 }'
+        name = "log_loss"
+        models = [LogisticRegression(max_iter=1000), RandomForestClassifier(9, max_depth=3, random_state=0)]
+        losses = [-np.log(np.choose(y, m.fit(x[:500], y[:500]).predict_proba(x).T).clip(0.01, 0.99)) for m in models]
+    else:
+        target, name = "min = -5, max = 25", "mae" if noise == '"off"' else "clipped_mae"
+        records["label"] = y = (y + records.age.to_numpy() / 10).round(2)
+        models = [LinearRegression(), DecisionTreeRegressor(max_depth=2)]
+        losses = [abs(m.fit(x[:500], y[:500]).predict(x) - y) for m in models]
+    records.head(2000).to_csv(tmp_path / "sample.csv", index=False)
+    settings = f'sample = "sample.csv"\ntargets = [{{ label = "label", {target} }}]\n'
+    settings += 'subgroups = [{ column = "age", cuts = [60] }]'
+    with running(tmp_path, records, None, settings, noise=noise, features=list(x.columns)) as consortium:
+        score = consortium.teams[0].compare(models[0], models[1], receipt=tmp_path / "pair.receipt")
+        subprocess.run([_program.find(), "audit", f"--trust={consortium.teams[0].trust}"], check=True)
+        with urllib.request.urlopen(f"{consortium.running['pages'][0]}/submissions/{score.number}") as page:
+            assert "60 and over" in page.read().decode()
+    assert score.inference_checked
+    for result, among in zip([score, *score.subgroups.values()], [x.age > -99, x.age < 60, x.age >= 60], strict=True):
+        assert result.comparison is not None
+        got: Any = result.comparison.loc[name]
+        want, low, high = paired(losses[0][among], losses[1][among])
+        assert abs(got.difference - want) < (0.003 if noise == '"off"' else got.high - got.low)
+        assert 0.95 < (got.high - got.low) / (high - low) < 8

@@ -85,6 +85,42 @@ def test_a_loss_of_risks(tmp_path: Path, rule: str, noise: str) -> None:
 
 
 @either
+@pytest.mark.parametrize("rule", ["brier", "log_loss"])
+@pytest.mark.filterwarnings("ignore:The y_prob values do not sum to one")
+def test_a_loss_over_four_classes(tmp_path: Path, rule: str, noise: str) -> None:
+    records, weights = patients(RECORDS, 4, 0), np.array([3, 1, 2, 6])
+    records.head(2000).to_csv(tmp_path / "sample.csv", index=False)
+    terms = {"brier": "", "log_loss": f", clip = 0.01, weights = {weights.tolist()}"}[rule]
+    settings = f'sample = "sample.csv"\nloss = {{ rule = "{rule}"{terms} }}\n{BY_AGE}'
+    with running(tmp_path, records, list("0123"), settings, noise=noise) as up:
+        score, predictions = scored(up, LogisticRegression(), "predictions")
+    for result, raw, among in parts(score, records):
+        y, risks = records.label.to_numpy()[among], predictions[among].astype(float)
+        want, span = metrics.brier_score_loss(y, risks), 2.0
+        if rule == "log_loss":
+            held = (risks / risks.sum(1, keepdims=True)).clip(0.01, 0.99)
+            want = metrics.log_loss(y, held, sample_weight=weights[y], normalize=False) / len(y)
+            span = -6 * np.log(0.01)
+        if noise == EXACT:
+            assert 0 <= result.metrics[rule] - want < span / 100_000
+        else:
+            require_mean(result.metrics[rule], want, raw, rule, span, len(y))
+
+
+def test_a_log_loss_that_ranks_three_classes_is_near_that_of_the_teams_own_model(tmp_path: Path) -> None:
+    records = patients(5000, 3, 0)
+    x, y = records[FEATURES], records.label.to_numpy()
+    model = make_pipeline(StandardScaler(), LogisticRegression()).fit(x, y)
+    with running(tmp_path, records, list("012"), 'rank_by = "log_loss"\ninference = "off"') as up:
+        check = up.teams[0].check(model, sample=up.sample)
+        score = up.teams[0].submit(model, sample=up.sample, receipt=tmp_path / "a.receipt")
+    own = -np.log(np.choose(y, model.predict_proba(x).T))
+    assert check.exact["log_loss"] == pytest.approx(own.mean(), abs=1e-5)
+    assert score.metrics["log_loss"] == check.metrics["log_loss"] == pytest.approx(own.mean(), abs=0.002)
+    assert np.diff(score.intervals["log_loss"])[0] == pytest.approx(3.92 * own.std() / len(y) ** 0.5, rel=0.1)
+
+
+@either
 def test_a_weighted_confusion_matrix_and_quadratic_kappa(tmp_path: Path, noise: str) -> None:
     costs = [[0, 1, 2.5], [2, 0, 1], [7, 3, 0]]
     settings = f'loss = {{ rule = "cost", costs = {costs} }}\nordered = true\n{BY_AGE}'

@@ -13,7 +13,7 @@ import numpy as np
 import onnx
 import pandas as pd
 import pytest
-from scipy import ndimage
+from scipy import ndimage, stats
 from sklearn.metrics import confusion_matrix
 
 import tallyboard
@@ -134,3 +134,18 @@ def test_with_noise_no_total_is_published_and_the_audit_agrees_with_the_cost(tmp
         subprocess.run([_program.find(), "audit", "--trust", tmp_path / about["trust"]], check=True)
     assert score.privacy.kind == "noisy" and '"totals"' not in json.dumps(score.raw)
     assert np.abs(shortfall(score.metrics, records, 1, 2)).max() < 0.05
+
+
+@pytest.mark.filterwarnings("ignore::tallyboard.TallyboardWarning")
+@pytest.mark.parametrize("noise", ['"off"', "{ epsilon = 16, teams = 1, scores_per_team = 1, withdrawals = 1 }"])
+def test_two_models_masks_are_compared_patient_by_patient(tmp_path: Path, noise: str) -> None:
+    lower = "tenths = Constant <value = float {0.75}> () x = Mul(scan, tenths) drawn = Cast <to = 7> (x)"
+    first, second = map(onnx.parser.parse_model, [MODEL, MODEL.replace("drawn = Cast <to = 7> (scan)", lower)])
+    with running(tmp_path, noise, 100) as (team, records, about):
+        score = team.compare(first, second, "trial", receipt=tmp_path / "a.receipt")
+        subprocess.run([_program.find(), "audit", "--trust", tmp_path / about["trust"]], check=True)
+    shown = [records, records.assign(scan=records.scan * 0.75)]
+    a, b = (np.array([scores_of(patient, 1) for patient in table.itertuples()]) for table in shown)
+    want = np.array([a.mean(0), b.mean(0), (a - b).mean(0), *stats.ttest_rel(a, b).confidence_interval()])
+    got = score.comparisons["spot=1"].loc[["dice", "surface_dice", "hd95"]].to_numpy().T
+    assert (np.abs(got - want) / [1, 1, 5]).max() < (2e-4 if noise == '"off"' else 0.05)

@@ -79,6 +79,12 @@ func writeOwnResults(w io.Writer, name string, results []*hospital.OwnResult) {
 	fmt.Fprintf(w, "Exact results at %s alone. Do not let them leave the hospital. --json has every figure.\n", name)
 	fmt.Fprintln(w, "SUBMISSION\tTEAM\tRECORDS\tFIGURE\tVALUE\t95% INTERVAL\tTITLE")
 	for _, r := range results {
+		if r.Comparison != nil {
+			for _, d := range r.Comparison.Differences {
+				fmt.Fprintf(w, "%d\t%s\t%d\t%s, first less second\t%+.4f\t%+.4f to %+.4f\t%s\n", r.Tally, r.Team, r.Records, d.Title(), d.Difference, d.Interval[0], d.Interval[1], r.Title)
+			}
+			continue
+		}
 		value, interval := "-", "-"
 		if figure := r.Metrics.Named(r.RankBy); figure != nil {
 			value = fmt.Sprintf("%.4f", *figure)

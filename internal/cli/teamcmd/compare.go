@@ -8,9 +8,9 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/cli"
 	"github.com/tallyboard/tallyboard/internal/eval/metrics"
+	"github.com/tallyboard/tallyboard/internal/eval/pairfile"
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
-	"github.com/tallyboard/tallyboard/internal/ledger/binning"
-	"github.com/tallyboard/tallyboard/internal/ledger/target"
+	"github.com/tallyboard/tallyboard/internal/host/progress"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
@@ -21,22 +21,28 @@ func (a *app) preparePair(ctx context.Context, c *cli.Connection, name string, f
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := binning.CanPair(target.Tables(admitted.Spec.Targets)); err != nil {
-		return nil, nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "%v", err)
-	}
 	second, err := readModel(against)
 	if err != nil {
 		return nil, nil, err
 	}
-	first, _, err = a.prepare(ctx, c, name, first, o)
+	given, err := o.given(admitted.Spec)
 	if err != nil {
-		return nil, nil, fmt.Errorf("the first model: %w", err)
+		return nil, nil, err
 	}
-	second, _, err = a.prepare(ctx, c, name, second, o)
+	converting := progress.Begin(ctx, "admitting and converting the models", 0)
+	models, err := prepare.ConvertPair(admitted.Spec, first, second)
+	converting.End()
 	if err != nil {
-		return nil, nil, fmt.Errorf("the second model: %w", err)
+		return nil, nil, wire.Refuse(wire.Reason_REASON_BAD_MODEL, "%v", err)
 	}
-	pair, err := prepare.Pair(admitted.Spec, first, second)
+	var bins [2]*wire.Bins
+	for i, m := range models {
+		bins[i], err = a.chooseBins(ctx, c, m, given, o)
+		if err != nil {
+			return nil, nil, pairfile.Blame(i, len(models), err)
+		}
+	}
+	pair, err := prepare.Pair(admitted.Spec, models, bins)
 	if err != nil {
 		return nil, nil, wire.Refuse(wire.Reason_REASON_BAD_MODEL, "%v", err)
 	}
@@ -45,20 +51,25 @@ func (a *app) preparePair(ctx context.Context, c *cli.Connection, name string, f
 
 // writeComparison takes the place of a score's figures.
 func writeComparison(w io.Writer, s *score.Score) {
-	writeDifferences(w, "METRIC", s.Comparison)
+	writeDifferences(w, "METRIC", s.Comparison.Compared)
+	if tables := s.Comparison.Tables; len(tables) > 1 {
+		for _, t := range tables {
+			writeDifferences(w, t.Name, t.Compared)
+		}
+	}
 	for _, g := range s.Subgroups {
-		writeDifferences(w, g.Column+": "+g.Value, g.Comparison)
+		writeDifferences(w, g.Column+": "+g.Value, g.Comparison.Compared)
 	}
 	fmt.Fprintln(w)
 	cli.Wrap(w, "", score.ComparisonWords+" "+s.Proof.Words)
 }
 
-func writeDifferences(w io.Writer, heading string, c *metrics.Comparison) {
+func writeDifferences(w io.Writer, heading string, c metrics.Compared) {
 	fmt.Fprintf(w, "\n%s\tFIRST\tSECOND\tDIFFERENCE\t95%% INTERVAL\n", heading)
 	for _, d := range c.Differences {
-		fmt.Fprintf(w, "%s\t%.4f\t%.4f\t%+.4f\t%+.4f to %+.4f\n", d.Title(), d.First, d.Second, d.Difference, d.Interval[0], d.Interval[1])
+		fmt.Fprintf(w, "%s\t%s\t%s\t%+.4f\t%+.4f to %+.4f\n", d.Title(), figure(d.First), figure(d.Second), d.Difference, d.Interval[0], d.Interval[1])
 	}
 	if c.LeftOut != nil {
-		fmt.Fprintf(w, "Left out, for too few records beside any noise: %s.\n", strings.Join(c.LeftOut, ", "))
+		fmt.Fprintf(w, "Left out, for want of bins, or for too few records beside any noise: %s.\n", strings.Join(c.LeftOut, ", "))
 	}
 }

@@ -63,6 +63,9 @@ With --submission, it is checked against the ledger, and has that submission's b
 		if err != nil {
 			return err
 		}
+		if m.IsPair() {
+			return wire.Refuse(wire.Reason_REASON_MALFORMED, "submission %s compares two models; export each from a submission of its own", submission)
+		}
 		if err := durable.WriteFile(out, m.ONNX(model.TaskOf(spec).Shape, ledger.Scales(spec)), 0o644); err != nil {
 			return fmt.Errorf("saving the integer model: %w", err)
 		}

@@ -13,7 +13,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/cli"
 	"github.com/tallyboard/tallyboard/internal/client"
-	"github.com/tallyboard/tallyboard/internal/eval/stepmodel"
+	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/host/progress"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -109,7 +109,7 @@ That is saved beside the receipt, as CHALLENGE-NUMBER.model. Keep the two togeth
 
 // keepIntegerModel saves what was submitted, unless that is the team's own file. A later program may convert that file otherwise.
 func (a *app) keepIntegerModel(file []byte, path string) {
-	if !stepmodel.IsFile(file) {
+	if !proving.IsInteger(file) {
 		return
 	}
 	if err := durable.WriteFile(path, file, 0o600); err != nil {

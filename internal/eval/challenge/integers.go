@@ -53,16 +53,16 @@ func Values(spec *wire.ChallengeSpec, integers []int32) []float32 {
 	return values
 }
 
-// Committed returns a function that adds to each record's integers the truths whose errors are counted, which a hospital
+// Committed returns a function that adds to each record's integers the truths whose errors or losses are counted, which a hospital
 // commits to as its last features. It takes the integers of all the set's records in order, in one call or several.
 func Committed(spec *wire.ChallengeSpec, set *records.Set) func(integers []int32) []int32 {
-	scales := target.ErrorScales(spec.Targets)
+	scales := target.TruthScales(spec.Targets)
 	if scales == nil {
 		return func(integers []int32) []int32 { return integers }
 	}
 	var truths [][]float32
 	for place, t := range spec.Targets {
-		if t.ErrorScale != nil {
+		if target.TruthScale(t) != nil {
 			truths = append(truths, set.TruthsOf(place))
 		}
 	}

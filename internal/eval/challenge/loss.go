@@ -43,12 +43,17 @@ const (
 
 // askFor returns the target with what it takes to have the figure that ranks, if it can have that.
 func (t Target) askFor(rankBy string, sumsBrier bool) Target {
-	hasRisks := len(t.Classes) == 2 && (t.Bins == nil || *t.Bins > 0)
-	if t.Loss == nil && hasRisks && (rankBy == "log_loss" || (rankBy == "brier" && sumsBrier)) {
+	hasRisks := len(t.Classes) >= 2 && (t.Bins == nil || *t.Bins > 0)
+	if t.Loss == nil && hasRisks && (rankBy == "log_loss" || (rankBy == "brier" && sumsBrier && len(t.Classes) == 2)) {
 		t.Loss = &Loss{Rule: rankBy}
 	}
 	t.Ordered = t.Ordered || (rankBy == "quadratic_kappa" && t.Classes != nil)
 	return t
+}
+
+// needsRisks reports whether the target has bins of risk by default.
+func (t Target) needsRisks() bool {
+	return len(t.Classes) == 2 || (t.Classes != nil && t.Loss != nil && (t.Loss.Rule == "brier" || t.Loss.Rule == "log_loss"))
 }
 
 // sumsBrier reports whether a Brier score that ranks is better summed than taken from the histogram: if the file
@@ -95,6 +100,9 @@ func (t Target) setLoss(made *wire.Target, sample string, noisy bool) error {
 		l.Clip = clipFor(values, made.ErrorScale)
 	}
 	made.Loss = l
+	if target.HasLossOverClasses(made) && !noisy { // no sum limits its steps
+		l.Steps = cmp.Or(given.Steps, loss.MaxSteps)
+	}
 	return nil
 }
 

@@ -169,7 +169,7 @@ func TestFlawedLossesAreRefused(t *testing.T) {
 		twoClasses + "rank_by = 'cost'":                                                       "costs",
 		twoClasses + "rank_by = 'partial_auroc'":                                              "at_specificity",
 		twoClasses + "at_specificity = 95":                                                    "such as 0.95",
-		"targets = [{ label = 'n', min = 0, max = 9, loss = { rule = 'log_loss' } }]":         "two classes",
+		"targets = [{ label = 'n', min = 0, max = 9, loss = { rule = 'log_loss' } }]":         "needs classes",
 		"targets = [{ label = 'n', min = 0, max = 9, loss = { rule = 'cost' } }]":             "needs classes",
 		"targets = [{ label = 'n', min = 0, max = 9, loss = { rule = 'error', clip = 10 } }]": "clip must",
 		"targets = [{ label = 'n', event = 'e', grid = [1, 2], loss = { rule = 'error' } }]":  "needs a number",

@@ -145,11 +145,11 @@ func (t Target) spec(sample string, noisy, isAlone bool, sizes defaultSizes) (*w
 		return nil, errors.New("error_decimals and clipped are for a number, which has no classes or event")
 	case t.Grid != nil && ranged:
 		return nil, errors.New("give a grid, or else min, max and steps")
-	case len(t.Classes) == 2 && noisy:
+	case t.needsRisks() && noisy:
 		size.bins = counts.NoisyBins / sizes.divisor
 	case len(t.Classes) == 2 && isAlone:
 		size.bins = target.MaxLoneBins / sizes.divisor
-	case len(t.Classes) == 2:
+	case t.needsRisks():
 		size.bins = target.MaxBins / sizes.divisor
 	case t.Event != "":
 		size = sizes.survival

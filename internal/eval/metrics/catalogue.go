@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tallyboard/tallyboard/internal/ledger/loss"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -64,7 +65,17 @@ func (s source) isIn(t target.Table) bool {
 
 func (m Metric) isAskedBy(t *wire.Target) bool { return m.askedBy == nil || m.askedBy(t) }
 
-func (m Metric) isIn(t target.Table) bool { return m.source.isIn(t) && m.isAskedBy(t.Target) }
+func (m Metric) isIn(t target.Table) bool {
+	if m.isOverClasses(t.Target) {
+		return t.Kind == target.Class
+	}
+	return m.source.isIn(t) && m.isAskedBy(t.Target)
+}
+
+// isOverClasses reports whether the metric is a target's loss over more than two classes, which goes with its confusion matrix.
+func (m Metric) isOverClasses(t *wire.Target) bool {
+	return target.HasLossOverClasses(t) && loss.Of(t)[0].Figure == m.Name
+}
 
 // plain returns the metric's name without [target.ClippedPrefix]. A clipped error has the formula and the interval of the plain one.
 func (m Metric) plain() string { return strings.TrimPrefix(m.Name, target.ClippedPrefix) }

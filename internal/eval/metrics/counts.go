@@ -23,7 +23,11 @@ type Counts struct {
 	// Errors is the one row of a number's table of errors, if it has one.
 	Errors []uint64
 	// Totals are a region's, if they are exact. Its histogram has only the number of records.
+	// A loss over classes has one too, and then spread bounds the standard deviation of a record's.
 	Totals []Sum
+	spread *float64
+	// unfitted means that such a loss rests on bins that were waived.
+	unfitted bool
 	// Signed is set if the counts have noise. Every figure then comes from it.
 	Signed *Noisy
 }
@@ -35,9 +39,14 @@ func Split(l counts.Layout, decrypted []uint64) (all [][]Counts, _ error) {
 	for _, tables := range parts {
 		var own []Counts
 		for t, part := range tables {
-			if table := l.Tables[t]; table.Kind == target.Error {
-				own[slices.IndexFunc(own, func(c Counts) bool { return c.Of == table.Of })].Errors = part.Histogram[0]
-			} else {
+			table := l.Tables[t]
+			switch first := slices.IndexFunc(own, func(c Counts) bool { return c.Of == table.Of }); {
+			case table.Kind == target.Error:
+				own[first].Errors = part.Histogram[0]
+			case table.IsLow:
+				own[first].addDigits(tables[t-1].Histogram, part.Histogram)
+				own[first].unfitted = lacksBins(l)
+			case table.Kind != target.Digit:
 				own = append(own, Counts{Table: table, Bins: l.Binning[t], Matrix: part.Matrix, Histogram: part.Histogram, Totals: exactSums(table, part.Totals)})
 			}
 		}
@@ -56,7 +65,7 @@ func SplitNoisy(l counts.Layout, signed []int64, width privacy.Width, hospitals 
 		var own []Counts
 		for t, part := range tables {
 			own = append(own, Counts{
-				Table: l.Tables[t], Bins: l.Binning[t], Matrix: atLeastZero(part.Matrix), Histogram: atLeastZero(part.Histogram),
+				Table: l.Tables[t], Bins: l.Binning[t], unfitted: lacksBins(l), Matrix: atLeastZero(part.Matrix), Histogram: atLeastZero(part.Histogram),
 				Signed: &Noisy{Matrix: part.Matrix, Histogram: part.Histogram, Sigma: width.Sigma(hospitals), Records: records, Withdrawable: min(l.Withdrawals*uint64(hospitals), records)},
 			})
 		}
@@ -302,7 +311,9 @@ func (t *table) baselines() map[string]float64 {
 		"auroc": 0.5, "average_precision": prevalence, "brier": prevalence * (1 - prevalence),
 	}
 	for _, l := range loss.Of(t.terms) {
-		if _, found := figures[l.Figure]; !found {
+		if target.HasLossOverClasses(t.terms) {
+			figures[l.Figure] = t.blindLossOverClasses()
+		} else if _, found := figures[l.Figure]; !found {
 			figures[l.Figure] = t.blindLoss(l)
 		}
 	}

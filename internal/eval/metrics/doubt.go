@@ -70,7 +70,10 @@ func (all *Metrics) withhold(m *Metric, d doubt) {
 	}
 	if ends, found := all.Intervals[m.Name]; found {
 		more := z * d.deviation * (nearLimit(d.deviation, d.tolerated) - 1)
-		all.Intervals[m.Name] = Interval{m.clip(ends[0] - more), m.clip(ends[1] + more)}
+		all.Intervals[m.Name] = Interval{max(ends[0]-more, m.least), ends[1] + more}
+		if ends[1] <= 1 { // as it is for all that have no unit, but a Brier score over classes
+			all.Intervals[m.Name] = Interval{m.clip(ends[0] - more), m.clip(ends[1] + more)}
+		}
 	}
 }
 

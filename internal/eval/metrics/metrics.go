@@ -120,7 +120,7 @@ func compute(from map[source]samples) (m Metrics, doubts map[string]doubt) {
 	for i := range All {
 		metric := &All[i]
 		s, ok := from[metric.source]
-		if !ok || !metric.isAskedBy(s.seen.terms) {
+		if !ok || !metric.isAskedBy(s.seen.terms) || metric.isOverClasses(s.seen.terms) {
 			continue
 		}
 		if s.seen.bins != nil && s.seen.bins.Unfitted {

@@ -141,9 +141,9 @@ func (tables Tables) Overall() Metrics {
 		return tables[0].Figures
 	}
 	all := Metrics{Intervals: map[string]Interval{}}
-	doubts := map[string]doubt{}
+	doubts, kinds := map[string]doubt{}, tables.Kinds()
 	for i := range All {
-		m := &All[i]
+		m := All[i].over(kinds...)
 		value := tables.mean(m.Name, func(t *Scored) *float64 { return *m.field(&t.rough) })
 		if value == nil {
 			if t := slices.IndexFunc(tables, func(t Scored) bool { return t.rough.LeftOut[m.Name] != "" }); t >= 0 {

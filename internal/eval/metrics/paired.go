@@ -1,16 +1,22 @@
 package metrics
 
 import (
+	"fmt"
 	"math"
+	"slices"
 
-	"github.com/tallyboard/tallyboard/internal/ledger/binning"
+	"github.com/tallyboard/tallyboard/internal/ledger/counts"
+	"github.com/tallyboard/tallyboard/internal/ledger/loss"
+	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 )
 
 // A Difference is one figure of two models on the same records.
 type Difference struct {
-	Metric string  `json:"metric"`
-	First  float64 `json:"first"`
-	Second float64 `json:"second"`
+	Metric string `json:"metric"`
+	// First and Second are nil where a pair's counts show only the difference.
+	First  *float64 `json:"first"`
+	Second *float64 `json:"second"`
 	// Difference is the first less the second. Its interval allows for their being paired, and includes any noise.
 	Difference float64  `json:"difference"`
 	Interval   Interval `json:"interval"`
@@ -19,77 +25,172 @@ type Difference struct {
 // Title returns that of its metric.
 func (d Difference) Title() string { return Find(d.Metric).Title }
 
-// A Comparison is what the table of a pair of models shows.
+// A Comparison is what the tables of a pair of models show. Its differences are means over those, as a score's figures are.
 type Comparison struct {
+	Compared
+	Tables []PairedTable `json:"tables"`
+}
+
+// Records returns how many the comparison covers. With noise, that can be an estimate.
+func (c *Comparison) Records() uint64 { return uint64(max(math.Round(c.Tables[0].records), 0)) }
+
+// Compared are the figures of a pair.
+type Compared struct {
 	Differences []Difference `json:"differences"`
-	// LeftOut names the figures that have no records, or too few beside the noise.
+	// LeftOut names the figures that have no records, too few beside the noise, or no bins.
 	LeftOut []string `json:"left_out,omitempty"`
 }
 
-// pairedClarity is by how many deviations of their noise a figure's records must stand above none. Nearer to that, a ratio is far from normal.
-const pairedClarity = 10
+// A PairedTable is one label, class, number or region.
+type PairedTable struct {
+	Name string `json:"name"`
+	Compared
+	// Agreement has, for each true class, the records on which neither model is right, only the second, only the first, and both.
+	Agreement [][]int64 `json:"agreement,omitempty"`
+	// With noise, Sums are those of each loss: the first's, the second's and their difference squared. The last counts the records.
+	Sums []Sum `json:"sums,omitempty"`
 
-// Compare reads the table of a pair. It uses only the bins that a pair can fill, so the noise of the others is left out.
-func (c Counts) Compare() *Comparison {
-	var (
-		classes  [2]outcomes
-		variance float64
-	)
-	for truth := range classes {
-		for bin := range binning.PairBins {
-			count := float64(c.Histogram[truth][bin])
-			if c.Signed != nil {
-				count, variance = float64(c.Signed.Histogram[truth][bin]), square(c.Signed.Sigma)
+	table     target.Table
+	records   float64
+	estimates map[string]*paired // nil for a figure that is left out
+}
+
+// A paired is an estimate of two models' figures. The interval of their difference lies about a centre.
+type paired struct {
+	first, second, centre float64
+	onlyDifference        bool
+	// These are the standard deviations that the sample and the noise give it, and the most that rounding can have moved it.
+	sampling, noise, rounding float64
+}
+
+// Compare reads the exact counts of a pair: for all the records, and then for each subgroup.
+func Compare(l counts.Layout, decrypted []uint64) (all []*Comparison, _ error) {
+	parts, err := l.Split(decrypted)
+	for _, part := range parts {
+		all = append(all, compare(l, func(t int, p *PairedTable) {
+			for _, row := range part[t].Matrix {
+				p.Agreement = append(p.Agreement, []int64{int64(row[0]), int64(row[1]), int64(row[2]), int64(row[3])})
 			}
-			classes[truth][bin^(3*(1-truth))] = count // in class 0, a model is right if it gives 0
+			p.addClasses(0)
+			for i, c := range l.Compared(t) {
+				p.addLoss(l, c, exactMoments(p.table, c, i, part[t]))
+			}
+			if p.table.Alone.Kind == target.Risk {
+				p.estimates["auroc"] = nil
+				if !lacksBins(l) {
+					p.estimates["auroc"] = pairedAUROC(part[t].Histogram, p.table.Alone.Columns)
+				}
+			}
+		}))
+	}
+	return all, err
+}
+
+// CompareNoisy is to [Compare] what [SplitNoisy] is to [Split].
+func CompareNoisy(l counts.Layout, signed []int64, width privacy.Width, hospitals int, records uint64) (all []*Comparison, _ error) {
+	widths, sums := l.NoiseWidths(width), l.Sums()
+	if len(signed) != len(widths) {
+		return nil, fmt.Errorf("a pair in this challenge has %d counts with noise, not %d", len(widths), len(signed))
+	}
+	for part := range 1 + l.Subgroups() {
+		all = append(all, compare(l, func(t int, p *PairedTable) {
+			if from, to := l.NoisedAgreements(part, t); from < to {
+				p.Agreement = slices.Collect(slices.Chunk(signed[from:to], counts.Agreements))
+				p.addClasses(square(widths[from].Sigma(hospitals)))
+			}
+			var steps uint64
+			for i, sum := range sums {
+				if place := len(signed) - len(sums) + i; sum.Part == part && sum.Table == t {
+					p.Sums, steps = append(p.Sums, Sum{sum.Figure, signed[place], widths[place].Sigma(hospitals)}), sum.Steps
+				}
+			}
+			for i, c := range l.Compared(t) {
+				m := noisyMoments(p.Sums, i, float64(steps), hospitals)
+				if part == 0 {
+					m = m.outOf(float64(records), l.Withdrawals > 0)
+				}
+				p.addLoss(l, c, m)
+			}
+		}))
+	}
+	return all, nil
+}
+
+// compare has each table filled in, and then takes the means.
+func compare(l counts.Layout, fill func(table int, p *PairedTable)) *Comparison {
+	c := new(Comparison)
+	for t, table := range l.Tables {
+		if table.Kind == target.Idle {
+			continue
+		}
+		p := PairedTable{Name: table.Name(), table: table, estimates: map[string]*paired{}}
+		place := slices.IndexFunc(c.Tables, func(other PairedTable) bool { return other.table.Of == table.Of })
+		if table.Kind == target.Gap && place >= 0 { // a loss over classes is shown with those
+			p.Agreement, p.estimates = c.Tables[place].Agreement, c.Tables[place].estimates
+		} else {
+			c.Tables, place = append(c.Tables, p), len(c.Tables)
+		}
+		fill(t, &p)
+		p.Compared = comparedOver(p)
+		c.Tables[place] = p
+	}
+	c.Compared = comparedOver(c.Tables...)
+	return c
+}
+
+func comparedOver(tables ...PairedTable) Compared {
+	c := Compared{Differences: []Difference{}}
+	for _, m := range All {
+		own := slices.DeleteFunc(slices.Clone(tables), func(p PairedTable) bool {
+			_, found := p.estimates[m.Name]
+			return !found || (len(tables) > 1 && p.table.AgainstRest && m.isOverClasses(p.table.Target))
+		})
+		switch mean := meanOfPaired(own, m.Name); {
+		case len(own) == 0:
+		case mean == nil:
+			c.LeftOut = append(c.LeftOut, m.Name)
+		default:
+			c.Differences = append(c.Differences, mean.shown(m))
 		}
 	}
-	var all outcomes
-	for i := range all {
-		all[i] = classes[0][i] + classes[1][i]
-	}
-	specificity, sensitivity := classes[0].paired(variance), classes[1].paired(variance)
-	comparison := &Comparison{Differences: []Difference{}}
-	comparison.add("accuracy", all.paired(2*variance))
-	comparison.add("balanced_accuracy", sensitivity, specificity)
-	comparison.add("sensitivity", sensitivity)
-	comparison.add("specificity", specificity)
-	return comparison
+	return c
 }
 
-// outcomes counts the records on which neither model is right, only the second, only the first, and both.
-type outcomes [binning.PairBins]float64
-
-// shares are those of some records on which each model is right. Their difference has an interval about a centre.
-type shares struct{ first, second, centre, variance float64 }
-
-// paired takes the variance of each count's noise, and returns nil if there are too few records. It is Bonett and Price's (2012)
-// interval, which adds a record to each kind of disagreement, with the noise's variance by the delta method.
-func (o outcomes) paired(noise float64) *shares {
-	records := o[0] + o[1] + o[2] + o[3]
-	if !(records > pairedClarity*math.Sqrt(4*noise)) {
-		return nil
+// meanOfPaired weighs the tables as [Tables] does, and like [Metric.intervalOfMean] takes their sampling errors to point the same way.
+func meanOfPaired(tables []PairedTable, name string) *paired {
+	inTarget, mean := map[int]float64{}, new(paired)
+	for _, t := range tables {
+		inTarget[t.table.Of]++
 	}
-	padded := records + 2
-	centre := (o[2] - o[1]) / padded
-	// Noise can hide disagreements. Those that their difference shows are certain.
-	disagreeing := (max(o[1]+o[2], math.Abs(o[2]-o[1])) + 2) / padded
-	ofNoise := float64(noise*(2+float64(4*square(centre)))) / square(records)
-	return &shares{(o[2] + o[3]) / records, (o[1] + o[3]) / records, centre, max(disagreeing-square(centre), 0)/padded + ofNoise}
-}
-
-// add takes the mean of some shares, of different records.
-func (c *Comparison) add(name string, parts ...*shares) {
-	var mean shares
-	n := float64(len(parts))
-	for _, p := range parts {
+	for _, t := range tables {
+		p, weight := t.estimates[name], 1/(inTarget[t.table.Of]*float64(len(inTarget)))
 		if p == nil {
-			c.LeftOut = append(c.LeftOut, name)
-			return
+			return nil
 		}
-		mean = shares{mean.first + p.first/n, mean.second + p.second/n, mean.centre + p.centre/n, mean.variance + p.variance/(n*n)}
+		mean.add(p, weight)
+		mean.sampling += float64(weight * p.sampling)
 	}
-	difference, reach := clip(mean.first-mean.second, -1), float64(z*math.Sqrt(mean.variance))
-	ends := Interval{min(clip(mean.centre-reach, -1), difference), max(clip(mean.centre+reach, -1), difference)}
-	c.Differences = append(c.Differences, Difference{name, clip(mean.first, 0), clip(mean.second, 0), difference, ends})
+	return mean
+}
+
+// add takes all but the sampling error.
+func (p *paired) add(q *paired, weight float64) {
+	p.first, p.second, p.centre = p.first+float64(weight*q.first), p.second+float64(weight*q.second), p.centre+float64(weight*q.centre)
+	p.noise, p.rounding = math.Sqrt(square(p.noise)+square(weight*q.noise)), p.rounding+float64(weight*q.rounding)
+	p.onlyDifference = p.onlyDifference || q.onlyDifference
+}
+
+func (p *paired) shown(m Metric) Difference {
+	most := m.clip(math.Inf(1))
+	if m.Name == "brier" && p.onlyDifference {
+		most = loss.MostBrierOverClasses
+	}
+	within := func(x float64) float64 { return min(max(x, -most), most) }
+	reach := float64(z*math.Sqrt(square(p.sampling)+square(p.noise))) + p.rounding
+	d := Difference{Metric: m.Name, Difference: within(p.first - p.second)}
+	d.Interval = Interval{min(within(p.centre-reach), d.Difference), max(within(p.centre+reach), d.Difference)}
+	if !p.onlyDifference {
+		d.First, d.Second = new(m.clip(p.first)), new(m.clip(p.second))
+	}
+	return d
 }

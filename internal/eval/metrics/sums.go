@@ -118,15 +118,21 @@ func (c Counts) addSums(m *Metrics, doubts map[string]doubt) {
 		estimates[l.Figure] = over.mean(l, c.Sums()[i])
 	}
 	for _, l := range loss.Of(c.Target) {
-		metric, e := Find(l.Figure), estimates[l.Figure]
+		metric, e := Find(l.Figure).over(c.Table), estimates[l.Figure]
+		variance := mostVariance(l, estimates)
+		if c.spread != nil {
+			variance = min(variance, square(*c.spread))
+		}
 		switch {
 		case m.LeftOut[l.Figure] == noBins:
+		case c.unfitted && metric.isOverClasses(c.Target):
+			m.leaveOut(metric, noBins)
 		case records == 0 && c.Signed == nil:
 		case math.IsNaN(records):
 			m.leaveOut(metric, TooNoisy)
 		default:
 			below, above := c.rounding(l, estimates)
-			reach, ofNoise := float64(z*math.Sqrt(square(e.deviation)+mostVariance(l, estimates)/records)), float64(z*e.deviation)
+			reach, ofNoise := float64(z*math.Sqrt(square(e.deviation)+variance/records)), float64(z*e.deviation)
 			m.set(metric, e.mean, reach+below, reach+above)
 			if c.Signed != nil {
 				doubts[l.Figure] = metric.doubtOfSum(t, e, stepOf(l))
@@ -230,6 +236,11 @@ func (c Counts) ExpectedSums(sigma float64) (sums []Sum) {
 	for _, l := range loss.Of(c.Target) {
 		if c.Kind == target.Region {
 			sums = append(sums, Sum{l.Figure, int64(typicalShare(l) * float64(l.Steps) * c.values().total), sigma})
+			continue
+		}
+		if target.HasLossOverClasses(c.Target) {
+			t := c.truths()
+			sums = append(sums, Sum{l.Figure, int64(typicalOfBlind * t.blindLossOverClasses() / stepOf(l) * t.total), sigma})
 			continue
 		}
 		metric := Find(l.Figure)

@@ -1,42 +1,47 @@
 package prepare
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyboard/tallyboard/internal/eval/pairfile"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
-	"github.com/tallyboard/tallyboard/internal/eval/stepmodel"
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/ledger/binning"
-	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// Pair returns the one submission that compares two models, each given as to [Convert]. Its errors are for the team.
-func Pair(spec *wire.ChallengeSpec, first, second []byte) (*Entry, error) {
-	tables := target.Tables(spec.Targets)
-	if err := binning.CanPair(tables); err != nil {
-		return nil, err
+// ConvertPair is [Convert] for two models that are to be compared. Each then gets its bins as it would alone, and [Pair] joins them.
+// If only one can be proved, neither is.
+func ConvertPair(spec *wire.ChallengeSpec, first, second []byte) (models [2]*Model, err error) {
+	if err := ledger.CanPair(spec); err != nil {
+		return models, err
 	}
-	var integers []*stepmodel.Model
-	for i, file := range [][]byte{first, second} {
-		m, err := Convert(spec, file)
-		if err == nil && m.Integer == nil {
-			err = errors.Join(errors.New("only models whose inference is proved can be compared"), m.Why)
-		}
+	files := [2][]byte{first, second}
+	for i, file := range files {
+		models[i], err = Convert(ledger.InPair(spec), file)
 		if err != nil {
-			return nil, fmt.Errorf("the %s model: %w", [...]string{"first", "second"}[i], err)
+			return models, pairfile.Blame(i, len(files), err)
 		}
-		integers = append(integers, m.Integer)
 	}
-	pair, err := stepmodel.Pair(integers[0], integers[1], tables[0])
-	if err != nil {
-		return nil, fmt.Errorf("the two models cannot run as one: %w", err)
+	for i, m := range models {
+		switch other := models[1-i]; {
+		case m.Integer == nil || other.Integer != nil:
+		case m.Original == nil:
+			return models, pairfile.Blame(i, len(files), errors.New("it is an integer model, and the other cannot be proved; give its ONNX file"))
+		default:
+			m.File, m.Integer, m.ProofCost, m.Why = files[i], nil, 0, fmt.Errorf("the model that it is compared with cannot be proved: %w", other.Why)
+		}
 	}
-	entry := &Entry{File: pair.Bytes(), Bins: binning.OfPair(tables[0].Columns)}
-	if ledger.HasFinalBins(spec) { // no pair goes to a final, but admission asks for cuts there too
-		entry.Bins.Final = &wire.Bins{Cuts: binning.OfPair(int(spec.Targets[0].FinalBins)).Cuts}
-	}
+	return models, nil
+}
+
+// Pair returns the one submission that compares two models, each in its bins. Its errors are for the team.
+func Pair(spec *wire.ChallengeSpec, models [2]*Model, bins [2]*wire.Bins) (_ *Entry, err error) {
+	entry := &Entry{File: pairfile.Join(models[0].File, models[1].File), Bins: cmp.Or(proto.CloneOf(bins[0]), new(wire.Bins))}
+	entry.Bins.Pair, entry.Bins.Second = true, bins[1]
 	entry.Admission, err = proving.Admit(spec, entry.File, entry.Bins)
 	if err != nil {
 		return nil, fmt.Errorf("the two models run as one, which must keep to the challenge's limits: %w", err)

@@ -10,9 +10,10 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/compile"
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/eval/pairfile"
 	"github.com/tallyboard/tallyboard/internal/eval/stepmodel"
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/ledger/target"
+	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -49,7 +50,17 @@ func AdmitSmall(spec *wire.ChallengeSpec, file []byte, bins *wire.Bins) (*Admiss
 }
 
 // AdmissionBytes estimates the most memory that a file of either kind takes to admit, beside itself and its circuit.
-func AdmissionBytes(file []byte) int {
+func AdmissionBytes(file []byte) (bytes int) {
+	for _, own := range pairfile.Split(file) {
+		bytes += admissionBytes(own)
+	}
+	return bytes
+}
+
+// IsInteger reports whether a submitted file claims to hold an integer model, or a pair of them.
+func IsInteger(file []byte) bool { return stepmodel.IsFile(pairfile.Split(file)[0]) }
+
+func admissionBytes(file []byte) int {
 	if !stepmodel.IsFile(file) {
 		return model.AdmissionBytes(file)
 	}
@@ -90,8 +101,10 @@ func Unprovable(spec *wire.ChallengeSpec, why error) error {
 }
 
 func admit(within limits, spec *wire.ChallengeSpec, file []byte, bins *wire.Bins) (*Admission, error) {
-	switch isInteger := stepmodel.IsFile(file); {
-	case len(bins.GetTied())+len(bins.GetFinal().GetTied()) > 0:
+	switch isInteger := IsInteger(file); {
+	case bins.GetPair() != (len(pairfile.Split(file)) == 2):
+		return nil, errors.New("a file holds two models exactly if it is submitted to compare them")
+	case len(bins.GetTied())+len(bins.GetSecond().GetTied())+len(bins.GetFinal().GetTied()) > 0:
 		return nil, errors.New("no bin may be marked as tied")
 	case isInteger && spec.Inference == wire.Inference_INFERENCE_OFF:
 		return nil, fmt.Errorf("%s does not prove inference, so it takes an ONNX file and no integer model", spec.Name)
@@ -101,10 +114,14 @@ func admit(within limits, spec *wire.ChallengeSpec, file []byte, bins *wire.Bins
 			return nil, within.verdict(err)
 		}
 		return &Admission{m}, nil
-	case len(bins.GetCuts()) > 0: // they would make its bins seem to hide no order
+	case len(bins.GetCuts())+len(bins.GetSecond().GetCuts()) > 0: // they would make its bins seem to hide no order
 		return nil, errors.New("only the bins of an integer model have cuts")
 	}
-	if err := model.Check(file, model.TaskOf(spec)); err != nil {
+	check := model.Check
+	if bins.GetPair() {
+		check = model.CheckPair
+	}
+	if err := check(file, model.TaskOf(spec)); err != nil {
 		return nil, err
 	}
 	if spec.Inference == wire.Inference_INFERENCE_REQUIRED {
@@ -143,25 +160,37 @@ func ofSubmission(within limits, spec *wire.ChallengeSpec, file []byte, bins *wi
 	if err != nil {
 		return nil, err
 	}
-	parsed, err := stepmodel.Parse(file, within.of(intmodel.MaxSize))
-	if err != nil {
-		return nil, err
+	var stepped []*stepmodel.Model
+	files, each, room := pairfile.Split(file), layout.Each(), within.of(intmodel.MaxSize)
+	if len(files) != len(each) {
+		return nil, errors.New("its file does not hold a model for each of its sets of bins")
 	}
-	tables := target.Tables(spec.Targets)
-	if err := parsed.Fits(ledger.Scales(spec), tables); err != nil {
-		return nil, err
+	for i, own := range each {
+		m, err := inBins(spec, files[i], own, room)
+		if err != nil {
+			return nil, pairfile.Blame(i, len(each), err)
+		}
+		stepped, room = append(stepped, m), room-m.Integer.Size()
 	}
-	stepped, err := parsed.In(tables, layout.Binning)
-	if err != nil {
-		return nil, err
-	}
-	m, err := compiled(within.compile, inference.NewModel, spec, layout, stepped)
+	m, err := compiled(within.compile, inference.NewModel, spec, layout, stepped...)
 	if err != nil {
 		return nil, err
 	}
 	m.Due.Version, m.Due.IntegerModel = submittedAsIntegers, wire.Digest("step model", file, wire.Encode(bins))
 	m.Due.RunCost = uint32(m.counted.Cost())
 	return m, nil
+}
+
+// inBins returns the step model of a file, in the bins of a layout.
+func inBins(spec *wire.ChallengeSpec, file []byte, layout counts.Layout, maxSize int) (*stepmodel.Model, error) {
+	parsed, err := stepmodel.Parse(file, max(maxSize, 0))
+	if err != nil {
+		return nil, err
+	}
+	if err := parsed.Fits(ledger.Scales(spec), layout.Predicted()); err != nil {
+		return nil, err
+	}
+	return parsed.In(layout.Predicted(), layout.Binning)
 }
 
 // slowerInIntegers is how many times a challenge's limit on a model's cost an integer model may take to run.

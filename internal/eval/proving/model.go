@@ -19,7 +19,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// A Model is a step model with its circuit. It is immutable.
+// A Model is a step model with its circuit. Of a pair, it has the first model and the circuit of both. It is immutable.
 type Model struct {
 	*stepmodel.Model
 	// Due is what members vouch for.
@@ -36,6 +36,9 @@ type Model struct {
 	circuit   *inference.Model
 	counts    int // how many of a report's ciphertexts, from the first, the proof covers
 }
+
+// IsPair reports whether it is two models that are compared.
+func (m *Model) IsPair() bool { return m.layout.IsPair() }
 
 // Bytes estimates the memory that the model takes.
 func (m *Model) Bytes() int { return m.bytes }
@@ -108,8 +111,8 @@ func modelOf(within limits, spec *wire.ChallengeSpec, t *wire.Tally, file []byte
 }
 
 // compiled returns a step model with its circuit. Its Due lacks the version and the digest.
-func compiled(program func(*intmodel.Model) (*circuit.Program, error), newCircuit func(inference.Schema, *circuit.Program, []inference.Count) (*inference.Model, error), spec *wire.ChallengeSpec, layout counts.Layout, stepped *stepmodel.Model) (_ *Model, err error) {
-	m, counts := &Model{Model: stepped, counted: stepped.Counted(), layout: layout}, countsOf(layout)
+func compiled(program func(*intmodel.Model) (*circuit.Program, error), newCircuit func(inference.Schema, *circuit.Program, []inference.Count) (*inference.Model, error), spec *wire.ChallengeSpec, layout counts.Layout, stepped ...*stepmodel.Model) (_ *Model, err error) {
+	m, counts := &Model{Model: stepped[0], counted: stepmodel.Counted(layout.Tables, stepped...), layout: layout}, countsOf(layout)
 	m.counts = len(counts)
 	m.program, err = program(m.counted)
 	if err != nil {

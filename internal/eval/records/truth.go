@@ -161,8 +161,14 @@ func (s *Set) Rows() []int {
 	return (&Set{Schema: s.Schema, Labels: s.Labels}).kindsIn(target.Tables(s.Schema.Targets))
 }
 
-// TruthsOf returns each record's truth as it was read, for the target at this place, which must be a time or a number.
+// TruthsOf returns each record's truth as it was read, for the target at this place. That of a class is its number.
 func (s *Set) TruthsOf(place int) (values []float32) {
+	if s.Schema.Targets[place].Classes != nil {
+		for i := place; i < len(s.Labels); i += len(s.Schema.Targets) {
+			values = append(values, float32(s.Labels[i]))
+		}
+		return values
+	}
 	first, width := 0, 0
 	for i, t := range s.Schema.Targets {
 		if i == place {

@@ -32,6 +32,7 @@ type Model struct {
 
 	reach  []intmodel.Interval // of each head's first score
 	tables []target.Table      // once it is in bins
+	bins   []*binning.Bins     // of those
 	steps  [][]float32         // by head, the value of each bin, if the figures are of those
 }
 
@@ -127,6 +128,7 @@ func (m *Model) In(tables []target.Table, bins []*binning.Bins) (*Model, error) 
 	integer, stepped := *m.Integer, *m
 	integer.Heads = slices.Clone(integer.Heads)
 	stepped.Integer, stepped.tables, stepped.steps = &integer, tables, make([][]float32, len(integer.Heads))
+	stepped.bins = bins
 	for i, b := range bins[:len(integer.Heads)] {
 		if b == nil {
 			continue

@@ -194,7 +194,7 @@ func bytesPerValue(panel string, spec *wire.ChallengeSpec) int64 {
 // runsReadIntegers reports whether a table on disk has one file for both proofs and sandboxes. It cannot if its integers include truths,
 // which no sandbox may be able to read.
 func runsReadIntegers(panel string, spec *wire.ChallengeSpec) bool {
-	return ledger.HasFeatureCommitments(panel, spec) && target.ErrorScales(spec.Targets) == nil
+	return ledger.HasFeatureCommitments(panel, spec) && target.TruthScales(spec.Targets) == nil
 }
 
 // share puts the values that models see where a sandbox can read them. If they are on disk, they are the last of the tables.
@@ -273,28 +273,42 @@ func (s *Set) Enrolment(key *tally.Key, revision uint32) (*wire.Enrol, error) {
 }
 
 // Count runs m and returns the counts of a report. It is for an audit, whose time nobody outside sees.
-func (s *Set) Count(ctx context.Context, pool *sandbox.Pool, m Subject, cores int) ([]uint64, error) {
+func (s *Set) Count(ctx context.Context, pool *sandbox.Pool, m Subject, cores int) (counts []uint64, _ error) {
 	defer s.Read()()
-	judge := s.Records.NewJudge()
-	predictions, err := pool.RunJudged(ctx, m.Sandboxed, s.Features, cores, Padded(judge, 0))
-	if err != nil {
-		return nil, err
+	for _, run := range m.Runs() {
+		judge := s.Records.NewJudge()
+		predictions, err := pool.RunJudged(ctx, run.Sandboxed, s.Features, cores, Padded(judge, 0))
+		if err == nil {
+			counts, err = s.CountPredictions(run, predictions, judge)
+		}
+		if err != nil {
+			return nil, err
+		}
 	}
-	return s.CountPredictions(m.Layout, predictions, judge)
+	return counts, nil
 }
 
 // CountPredictions gives the default class to the records on which the model failed. Nobody is told,
 // since a visible failure would be a message from the model. The judge is that of the same run, or nil without masks.
-func (s *Set) CountPredictions(layout counts.Layout, predictions *sandbox.Predictions, judge *segment.Judge) ([]uint64, error) {
+// For the first of a pair's [Subject.Runs], it keeps the answers and returns nil.
+func (s *Set) CountPredictions(m Subject, predictions *sandbox.Predictions, judge *segment.Judge) ([]uint64, error) {
 	defer s.Read()()
-	tables := layout.Predicted()
-	layout.Withdrawn, layout.Private, layout.Integers = s.Withdrawn, s.private, judge.Integers()
-	return layout.CountFunc(s.kinds, s.Records.TruthsOf, func(i int) (int, float32) {
+	layout, tables := m.Layout, m.Layout.Predicted()
+	layout.Withdrawn, layout.Private = s.Withdrawn, s.private
+	answers := []counts.Answers{{Integers: judge.Integers(), Predict: func(i int) (int, float32) {
 		if p := predictions.At(i); !p.Failed {
 			return p.Class, float32(p.Risk)
 		}
 		return tables[i%len(tables)].Fallback()
-	})
+	}}}
+	if m.earlier != nil {
+		answers = append(*m.earlier, answers...)
+		*m.earlier = answers
+		if len(answers) == 1 {
+			return nil, nil
+		}
+	}
+	return layout.CountAnswers(s.kinds, s.Records.TruthsOf, answers...)
 }
 
 // Encrypt returns the ciphertexts and their row proof. counts ends with the noise, if the tally has any.
@@ -304,7 +318,7 @@ func (s *Set) Encrypt(form *ledger.Form, counts []uint64) ([]byte, auditlog.Reco
 	if err != nil {
 		return nil, auditlog.Record{}, err
 	}
-	if ledger.Layout(ledger.InPhase(form.Spec, form.Tally.Entered != 0)).LeftOut(counts, form.Enrolment.Records) != len(s.Withdrawn) {
+	if ledger.ShapeOf(form.Spec, form.Tally).LeftOut(counts, form.Enrolment.Records) != len(s.Withdrawn) {
 		return nil, auditlog.Record{}, errors.New("these counts do not leave out the patients who have withdrawn")
 	}
 	var seed [auditlog.SeedSize]byte

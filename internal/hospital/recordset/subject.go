@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/eval/pairfile"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -13,6 +14,19 @@ import (
 type Subject struct {
 	Layout    counts.Layout // with the submission's bins
 	Sandboxed *model.Model
+	// Second is set for a pair.
+	Second *model.Model
+
+	earlier *[]counts.Answers // of the runs so far in one attempt
+}
+
+// Runs returns a subject for each model, to run in turn for one attempt at a report. The last one's run gives the counts.
+func (m Subject) Runs() []Subject {
+	if m.Second == nil {
+		return []Subject{m}
+	}
+	earlier := new([]counts.Answers)
+	return []Subject{{Layout: m.Layout, Sandboxed: m.Sandboxed, earlier: earlier}, {Layout: m.Layout, Sandboxed: m.Second, earlier: earlier}}
 }
 
 // Admit repeats the members' admission, which the hospital does not take on trust.
@@ -21,10 +35,14 @@ func Admit(spec *wire.ChallengeSpec, t *wire.Tally, file []byte) (m Subject, err
 	if err != nil {
 		return Subject{}, err
 	}
-	m.Sandboxed, err = model.Admit(file, model.TaskOf(spec))
-	if err != nil {
-		return Subject{}, fmt.Errorf("refusing a model that the members admitted; check that all run the same version: %w", err)
+	var models [2]*model.Model
+	for i, own := range pairfile.Split(file) {
+		admitted, err := model.Admit(own, model.TaskOf(spec))
+		if err != nil {
+			return Subject{}, fmt.Errorf("refusing a model that the members admitted; check that all run the same version: %w", err)
+		}
+		models[i] = admitted.OnlyToRun()
 	}
-	m.Sandboxed = m.Sandboxed.OnlyToRun()
+	m.Sandboxed, m.Second = models[0], models[1]
 	return m, nil
 }

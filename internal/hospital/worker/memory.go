@@ -96,6 +96,9 @@ func (t *task) toCompute(m recordset.Subject) int {
 		return max(largeCircuitBytes, t.proof.Bytes+t.set.PredictionsBytes())
 	case t.proof != nil:
 		return t.set.PredictionsBytes()
+	case m.Second != nil:
+		runs := m.Runs()
+		return max(t.toCompute(runs[0])+len(m.Second.Runnable()), t.toCompute(runs[1])+len(m.Sandboxed.Runnable())+t.set.PredictionsBytes())
 	}
 	threads := 1
 	if t.tier != schedule.Ordinary {

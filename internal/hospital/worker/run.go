@@ -59,6 +59,7 @@ type timeBound struct {
 	slowness float64 // of this machine
 	// judging is for scoring one patient's masks, which the hospital does beside the run, on the same cores.
 	judging time.Duration
+	counts  int // as many as take as long as counting all the records
 }
 
 func (b timeBound) scaled(d time.Duration) time.Duration {
@@ -84,7 +85,7 @@ func (b timeBound) slot(cores int) time.Duration {
 
 // counting bounds all of a run but the model's own work.
 func (b timeBound) counting() time.Duration {
-	return b.scaled(perRun + perCount*time.Duration(b.records*len(b.Model.Outputs.Tables())))
+	return b.scaled(perRun + perCount*time.Duration(max(b.counts, b.records*len(b.Model.Outputs.Tables()))))
 }
 
 // limits returns the processor time after which loading and predicting have overrun, if they have so often before.
@@ -134,7 +135,7 @@ func (t *task) count(ctx context.Context, m recordset.Subject) (counts []uint64,
 		change(m.Sandboxed)
 	}
 	b := timeBound{Plan: t.worker.pool.Plan(m.Sandboxed), records: t.set.Records.Len(), slowness: t.worker.slowness}
-	b.judging = t.set.Records.NewJudge().Cost()
+	b.judging, b.counts = t.set.Records.NewJudge().Cost(), m.Layout.Work(b.records)
 	if t.inRuntime {
 		b.Plan = b.InRuntime()
 	}
@@ -333,7 +334,7 @@ func (t *task) predictAndCount(ctx context.Context, run *sandbox.Run, m recordse
 	if err != nil {
 		return nil, err
 	}
-	return t.set.CountPredictions(m.Layout, predictions, judge)
+	return t.set.CountPredictions(m, predictions, judge)
 }
 
 // nearlyStalled reports whether the ledger has seen no progress from this hospital for a quarter of the

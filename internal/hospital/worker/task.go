@@ -193,9 +193,13 @@ func (t *task) compute(ctx context.Context, m recordset.Subject) (*Report, error
 		report, err := t.computeProved(ctx)
 		return report, t.failedHere(ctx, err)
 	}
-	counts, err := t.count(ctx, m)
-	if err != nil {
-		return nil, err
+	var counts []uint64
+	for _, run := range m.Runs() {
+		var err error
+		counts, err = t.count(ctx, run)
+		if err != nil {
+			return nil, err
+		}
 	}
 	return t.encrypt(ctx, counts)
 }

@@ -25,11 +25,11 @@ func TestAPairIsComparedInEachSubgroupAndNeverGoesToTheFinal(t *testing.T) {
 		key, number := identity.KeyPath(filepath.Join(c.Dir, "teams"), team.Name), alone.tally+1+uint64(i)
 		c.expect("b: 0 and over", "submit", first, "--against", second, "--challenge", "sepsis", "--key", key, "--force", "--wait")
 		c.expect("cannot go to the final", "final", "choose", fmt.Sprint(number), "--key", key)
-		c.expect("say nothing of risk", "submit", first, "--refit", fmt.Sprint(number), "--challenge", "sepsis", "--key", key, "--force")
+		c.expect("no histogram of either", "submit", first, "--refit", fmt.Sprint(number), "--challenge", "sepsis", "--key", key, "--force")
 		status, err := c.Client.TallyStatus(c.ctx, number)
 		ok(t, err)
 		for g, own := range c.score(alone).Score.Subgroups {
-			if got := status.Score.Subgroups[g].Comparison.Differences[0]; got.First != *own.Metrics.Accuracy || got.First == got.Second {
+			if got := status.Score.Subgroups[g].Comparison.Differences[0]; *got.First != *own.Metrics.Accuracy || *got.First == *got.Second {
 				t.Errorf("in subgroup %d the pair has %+v, and its first model alone %v", g, got, *own.Metrics.Accuracy)
 			}
 		}

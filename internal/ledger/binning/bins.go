@@ -41,8 +41,6 @@ type Bins struct {
 	Clinical bool `json:"-"`
 	// Unfitted means that these only hold the place of bins that the team waived. No figure may rest on them.
 	Unfitted bool `json:"unfitted,omitempty"`
-	// Pair means that the model is two that are compared: see pair.go. Such bins are unfitted.
-	Pair bool `json:"pair,omitempty"`
 
 	unbounded bool       // the predictions are any numbers, and there is no threshold
 	keys      [Max]int32 // integers that order as the edges do, padded with the greatest
@@ -70,8 +68,6 @@ func All(tables []target.Table, given *wire.Bins) (all []*Bins, err error) {
 		return nil, errors.New("the challenge counts predictions in bins, and the submission brings none; fit them to the model on some records, as \"tallyboard submit\" does")
 	case len(given.GetCuts()) != 0 && len(given.Cuts) != edges:
 		return nil, fmt.Errorf("an integer model needs a cut for each of the %d edges, not %d", edges, len(given.Cuts))
-	case given.GetPair() && checkPair(tables, given) != nil:
-		return nil, checkPair(tables, given)
 	case isWaived(given):
 	case risks == 0:
 		return nil, errors.New("the challenge has no histogram of risk; send no bins")
@@ -99,7 +95,7 @@ func All(tables []target.Table, given *wire.Bins) (all []*Bins, err error) {
 
 // part returns so many of the given bins, from one edge and one risk on.
 func part(given *wire.Bins, edge, risk, count int) *wire.Bins {
-	own := &wire.Bins{Pair: given.GetPair()}
+	own := new(wire.Bins)
 	if len(given.GetCuts()) > 0 {
 		own.Cuts = given.Cuts[edge:][:count-1]
 	}
@@ -158,21 +154,19 @@ func Joined(all []*Bins) *Bins {
 
 // New is [All] for one table of a target that has bins. It takes nil for bins that were waived.
 func New(t *wire.Target, given *wire.Bins) (*Bins, error) {
-	count, waived, cuts, pair := int(t.Bins), isWaived(given), given.GetCuts(), given.GetPair()
+	count, waived, cuts := int(t.Bins), isWaived(given), given.GetCuts()
 	switch {
 	case count == 0 && waived:
 		return nil, nil
 	case count < 2 || count > Max:
 		return nil, fmt.Errorf("a histogram has 2 to %d bins, not %d", Max, count)
-	case pair:
-		given = pairPlaceholders(t)
 	case waived:
 		given = placeholders(t)
 	}
 	if len(given.Edges) != count-1 || len(given.Risks) != count {
 		return nil, fmt.Errorf("there are %d bins, so give %d edges and %d risks, not %d and %d", count, count-1, count, len(given.Edges), len(given.Risks))
 	}
-	b := &Bins{Edges: given.Edges, Risks: given.Risks, Cuts: cuts, Tied: given.Tied, Unfitted: waived, Pair: pair, unbounded: len(t.Grid) > 0}
+	b := &Bins{Edges: given.Edges, Risks: given.Risks, Cuts: cuts, Tied: given.Tied, Unfitted: waived, unbounded: len(t.Grid) > 0}
 	b.Clinical = t.Threshold != 0 || len(t.Classes) > 2 || b.unbounded
 	if !b.unbounded {
 		b.Threshold = Threshold(t)

@@ -2,8 +2,11 @@ package counts
 
 import (
 	"errors"
+	"math"
+	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
+	"github.com/tallyboard/tallyboard/internal/ledger/loss"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
 )
@@ -69,38 +72,115 @@ func (l Layout) Count(kinds, predicted []int, risks []float32) ([]uint64, error)
 	return l.CountFunc(kinds, func(int) []float32 { return nil }, func(i int) (class int, risk float32) { return predicted[i], risks[i] })
 }
 
-// CountFunc is [Layout.Count] for predictions that are kept in another form, and for a layout that may have tables of errors.
+// CountFunc is [Layout.Count] for predictions that are kept in another form, and for a layout that may have tables that read the truth.
 // It calls predict with each place in a list that has one record after another, each with an entry for every table of [Layout.Predicted].
 // truthsOf gives each record's truth for the target at some place, and is called only for numbers whose errors are counted.
 func (l Layout) CountFunc(kinds []int, truthsOf func(target int) []float32, predict func(i int) (class int, risk float32)) ([]uint64, error) {
-	records, predicted := len(kinds)/max(len(l.Tables), 1), l.Predicted()
-	if err := l.admitsReport(uint64(records)); err != nil {
+	return l.CountAnswers(kinds, truthsOf, Answers{predict, l.Integers})
+}
+
+// Answers are what one model made of the records: see [Layout.CountFunc] and [Layout.Integers].
+type Answers struct {
+	Predict  func(i int) (class int, risk float32)
+	Integers []uint32
+}
+
+// CountAnswers is [Layout.CountFunc] for one model, or for the two of a pair.
+func (l Layout) CountAnswers(kinds []int, truthsOf func(target int) []float32, models ...Answers) ([]uint64, error) {
+	tables := max(len(l.Tables), 1)
+	if err := l.admitsReport(uint64(len(kinds) / tables)); err != nil {
 		return nil, err
 	}
-	outcomes, ofErrors := make([]uint16, len(kinds)), len(l.shown())
-	for t, table := range predicted {
-		for record := range records {
-			class, risk := predict(record*len(predicted) + t)
-			if class < 0 || class >= table.Rows {
-				return nil, errClass
+	each, outcomes := l.Each(), make([]uint16, len(kinds))
+	if len(models) != len(each) || len(models[0].Integers) != len(models[len(models)-1].Integers) {
+		return nil, errLengths
+	}
+	for t, table := range l.Tables {
+		var values []func(record int) int64
+		for i, m := range models {
+			own, err := each[i].valuesIn(t, kinds, truthsOf, m.Predict)
+			if err != nil {
+				return nil, err
 			}
-			outcomes[record*len(l.Tables)+t] = uint16(l.Outcome(t, class, risk))
+			values = append(values, own)
 		}
-		if table.ErrorScale == nil || ofErrors == len(l.Tables) {
-			continue
+		column := columnsOf(table, values)
+		for record := range len(kinds) / tables {
+			outcomes[record*tables+t] = uint16(min(column(record), math.MaxUint16))
 		}
-		truths, cuts := truthsOf(table.Of), target.ErrorCuts(table.ErrorScale)
+	}
+	l.Integers = models[0].Integers
+	if l.IsPair() {
+		l.Integers = l.pairedIntegers(models[0].Integers, models[1].Integers)
+	}
+	return l.CountOutcomes(kinds, outcomes)
+}
+
+// valuesIn returns what one model gives each record in a table: its column, its error, or its whole loss.
+func (l *Layout) valuesIn(t int, kinds []int, truthsOf func(int) []float32, predict func(int) (int, float32)) (func(record int) int64, error) {
+	table, predicted, records := l.Tables[t], len(l.Predicted()), len(kinds)/len(l.Tables)
+	first := slices.IndexFunc(l.Tables, func(other target.Table) bool { return other.Of == table.Of })
+	switch table.Kind {
+	case target.Region:
+		return func(int) int64 { return 0 }, nil
+	case target.Error:
+		truths := truthsOf(table.Of)
 		if len(truths) != records {
 			return nil, errLengths
 		}
-		for record, truth := range truths {
-			_, prediction := predict(record*len(predicted) + t)
-			miss := scale.Clip(table.ErrorScale, prediction) - scale.Clip(table.ErrorScale, truth)
-			outcomes[record*len(l.Tables)+ofErrors] = uint16(intmodel.Passed(int64(miss), cuts))
-		}
-		ofErrors++
+		return func(record int) int64 {
+			_, prediction := predict(record*predicted + first)
+			return int64(scale.Clip(table.ErrorScale, prediction) - scale.Clip(table.ErrorScale, truths[record]))
+		}, nil
+	case target.Digit:
+		rule, bins := loss.NewOverClasses(table.Target, l.Binning[first+1:]), make([]int, len(table.Classes))
+		return func(record int) int64 {
+			for c := range bins {
+				class, risk := predict(record*predicted + first + 1 + c)
+				bins[c] = l.Outcome(first+1+c, class, risk)
+			}
+			return rule.Integer(kinds[record*len(l.Tables)+first]%len(bins), bins)
+		}, nil
 	}
-	return l.CountOutcomes(kinds, outcomes)
+	return func(record int) int64 {
+		class, risk := predict(record*predicted + t)
+		if class < 0 || class >= table.Rows {
+			return math.MaxInt32 // which is in no column
+		}
+		return int64(l.Outcome(t, class, risk))
+	}, nil
+}
+
+// columnsOf returns each record's column in a table, given the values of each model.
+func columnsOf(t target.Table, values []func(int) int64) func(record int) int64 {
+	value := values[0]
+	switch {
+	case t.Alone != nil:
+		return columnsOfPair(t, value, values[1])
+	case t.Kind == target.Error:
+		cuts := target.ErrorCuts(t.ErrorScale)
+		return func(record int) int64 { return int64(intmodel.Passed(value(record), cuts)) }
+	case t.IsLow:
+		return func(record int) int64 { return value(record) & int64(t.Columns-1) }
+	case t.Kind == target.Digit:
+		return func(record int) int64 { return value(record) >> target.LowBits(t.Target) }
+	}
+	return value
+}
+
+// Work bounds that of [Layout.CountAnswers] on so many records, as so many times that of counting one in a table of bins.
+func (l Layout) Work(records int) (work int) {
+	const perCell, searching = 30, 20 // the latter is among some hundreds of cuts, each of which is compared so that the time says nothing
+	for t, table := range l.Tables {
+		work += perCell * l.Kinds(t) * table.Columns
+		for _, own := range l.Each() {
+			work += records
+			if own.Tables[t].ReadsTruth() {
+				work += records * (searching + len(table.Classes))
+			}
+		}
+	}
+	return work
 }
 
 // Outcome returns the column of a table in which a record is counted, given what the model made of it.

@@ -12,6 +12,8 @@
 //   - the adjustments, if patients may withdraw: see withdrawal.go;
 //   - the noise, if the challenge has any: see noise.go.
 //
+// A pair of models has tables and sums of its own, in the same order: see pair.go.
+//
 // The matrices and the histograms are decrypted, as sums over a cohort. Lanes never are.
 //
 // A record has a kind in each table, which is its row with its subgroups, and a model gives it an outcome
@@ -58,6 +60,8 @@ type Layout struct {
 	// Binning has the submission's bins for each table, or nil for a table that has none.
 	// Only counting and a report's statement need them.
 	Binning []*binning.Bins
+	// Second is the same for the second model of a pair: see pair.go.
+	Second []*binning.Bins
 	// Integers are the scores of a model's masks, which only counting needs: each record's in turn, for each loss of each region.
 	Integers []uint32
 }
@@ -129,14 +133,21 @@ func (l Layout) admitsReport(records uint64) error {
 			return fmt.Errorf("the submission lacks the %d bins of %s", table.Columns, table.Name())
 		}
 	}
+	if l.IsPair() && (len(l.Binning) != len(l.Tables) || len(l.Second) != len(l.Tables)) {
+		return errors.New("the pair lacks its bins")
+	}
 	return l.Admits(records)
 }
 
-// Predicted returns the tables for which a model gives a prediction. They come first, before those of regions and errors.
-func (l Layout) Predicted() []target.Table { return l.before(target.Region, target.Error) }
+// Predicted returns the tables for which a model gives a prediction. They come first, before those of regions, errors and digits.
+func (l Layout) Predicted() []target.Table {
+	return l.Each()[0].before(target.Region, target.Error, target.Digit)
+}
 
 // shown returns the tables that are decrypted with noise too.
-func (l Layout) shown() []target.Table { return l.before(target.Error) }
+func (l Layout) shown() (shown []section) {
+	return slices.DeleteFunc(l.sections(), func(s section) bool { return s.noised == 0 })
+}
 
 func (l Layout) before(kinds ...target.Kind) []target.Table {
 	if first := slices.IndexFunc(l.Tables, func(t target.Table) bool { return slices.Contains(kinds, t.Kind) }); first >= 0 {
@@ -168,7 +179,7 @@ func (l Layout) Split(decrypted []uint64) (parts [][]Part, _ error) {
 	for counts := range slices.Chunk(decrypted, l.part()) {
 		byTable := make([]Part, len(sections))
 		for t, s := range sections {
-			byTable[t] = Part{rowsOf(counts[s.matrix:s.histogram], s.Rows), rowsOf(counts[s.histogram:s.totals], s.Columns), nil}
+			byTable[t] = Part{rowsOf(counts[s.matrix:s.histogram], s.width()), rowsOf(counts[s.histogram:s.totals], s.Columns), nil}
 			if s.Kind == target.Region {
 				byTable[t].Totals = counts[s.totals:s.end]
 			}
@@ -184,9 +195,11 @@ func rowsOf[C any](cells []C, width int) [][]C { return slices.Collect(slices.Ch
 // A subgroup's counts lie at the same places in a later part of the report.
 type section struct {
 	target.Table
-	bins *binning.Bins
+	bins, second *binning.Bins
 	// The matrix ends where the histogram begins, and that where the totals do. Any may be empty.
 	matrix, histogram, totals, end int
+	// With noise, so many of its counts are decrypted, from firstNoised on.
+	firstNoised, noised int
 	// firstRow is the place of its first row's count in an enrolment.
 	firstRow int
 }
@@ -199,6 +212,16 @@ func (l Layout) sections() []section {
 		if t < len(l.Binning) {
 			sections[t].bins = l.Binning[t]
 		}
+		if t < len(l.Second) {
+			sections[t].second = l.Second[t]
+		}
+		switch s := &sections[t]; {
+		case table.ReadsTruth() || (table.Alone != nil && table.Alone.ReadsTruth()):
+		case table.Kind == target.Class || table.Kind == target.Joint:
+			s.firstNoised, s.noised = s.matrix, matrix
+		default:
+			s.firstNoised, s.noised = s.histogram, histogram
+		}
 		at, rows = sections[t].end, rows+table.Rows
 	}
 	return sections
@@ -208,6 +231,9 @@ func cellsOf(t target.Table) (matrix, histogram int) {
 	if t.HasClasses() {
 		matrix = t.Rows * t.Rows
 	}
+	if hasAgreement(t) {
+		matrix = t.Rows * Agreements
+	}
 	if t.Kind != target.Class {
 		histogram = t.Rows * t.Columns
 	}
@@ -215,7 +241,7 @@ func cellsOf(t target.Table) (matrix, histogram int) {
 }
 
 // These give a count's place in a part.
-func (s *section) cell(row, class int) int { return s.matrix + row*s.Rows + class }
+func (s *section) cell(row, class int) int { return s.matrix + row*s.width() + class }
 func (s *section) bin(row, bin int) int    { return s.histogram + row*s.Columns + bin }
 
 // classOf returns the class that an outcome predicts, in a table that has classes.
@@ -253,7 +279,12 @@ func (l Layout) lanes(records uint64) int {
 }
 
 // BeforeLanes returns how many of a report's counts are those of its tables and its sums.
-func (l Layout) BeforeLanes() int { return l.Decrypted() + len(l.Sums()) }
+func (l Layout) BeforeLanes() int {
+	if l.IsPair() { // each of whose sums has a remainder
+		return l.Decrypted() + 2*len(l.Sums())
+	}
+	return l.Decrypted() + len(l.Sums())
+}
 
 // lane returns a lane's place in a report.
 func (l Layout) lane(lane int) int { return l.BeforeLanes() + lane }

@@ -14,7 +14,7 @@ import (
 //
 // The noised counts are the histograms, the matrices of tables without bins, and then the sums. Only they are decrypted, and
 // only with their noise. A matrix follows from its histogram, so decrypting both would cost twice as much privacy.
-// A table of errors is never decrypted: its sums take its place.
+// A table of errors or digits is never decrypted: its sums take its place.
 
 // NoisyBins is the most bins that a challenge with noise has by default. Each further bin adds noise to every figure.
 const NoisyBins = 32
@@ -41,7 +41,7 @@ func (l Layout) Noised() int {
 
 func (l Layout) noisedInPart() (counts int) {
 	for _, table := range l.shown() {
-		counts += table.Rows * table.Columns
+		counts += table.noised
 	}
 	return counts
 }
@@ -51,10 +51,10 @@ func (l Layout) NoisedPlaces() (places []int) {
 	if !l.Noisy {
 		return nil
 	}
-	sections, part := l.sections()[:len(l.shown())], l.part()
+	sections, part := l.shown(), l.part()
 	for first := 0; first < l.Decrypted(); first += part {
 		for _, s := range sections {
-			for place := s.totals - s.Rows*s.Columns; place < s.totals; place++ {
+			for place := s.firstNoised; place < s.firstNoised+s.noised; place++ {
 				places = append(places, first+place)
 			}
 		}
@@ -74,9 +74,18 @@ func (l Layout) Published() int {
 }
 
 // NoiseWidths returns the width of each noised count's noise, in a tally that has this one.
-func (l Layout) NoiseWidths(width privacy.Width) []privacy.Width {
-	ofSums := l.SumWidths(width)
-	return append(slices.Repeat([]privacy.Width{width}, l.Noised()-len(ofSums)), ofSums...)
+func (l Layout) NoiseWidths(width privacy.Width) (widths []privacy.Width) {
+	if !l.Noisy {
+		return nil
+	}
+	for _, s := range l.shown() {
+		own := width
+		if sharesItsCost(s.Table) {
+			own = width.AtHalfCost()
+		}
+		widths = append(widths, slices.Repeat([]privacy.Width{own}, s.noised)...)
+	}
+	return append(slices.Repeat(widths, 1+l.Subgroups()), l.SumWidths(width)...)
 }
 
 // Width returns the noise of a tally that states this width.
@@ -117,7 +126,7 @@ func (l Layout) SplitNoisy(signed []int64) (parts [][]NoisyPart, _ error) {
 	if len(signed) != l.Noised() || !l.Noisy {
 		return nil, fmt.Errorf("a score in this challenge has %d counts with noise, not %d", l.Noised(), len(signed))
 	}
-	sections := l.sections()[:len(l.shown())]
+	sections := l.shown()
 	for counts := range slices.Chunk(signed[:len(signed)-len(l.Sums())], l.noisedInPart()) {
 		byTable := make([]NoisyPart, len(sections))
 		for t, s := range sections {

@@ -15,6 +15,9 @@ func totalsOf(t target.Table) int {
 	if t.Kind != target.Region {
 		return 0
 	}
+	if t.Alone != nil {
+		return len(moments) * len(loss.Of(t.Target))
+	}
 	return len(loss.Of(t.Target))
 }
 

@@ -54,6 +54,7 @@ func (l Layout) Statement(context []byte, records uint64, anchors []tally.Anchor
 	l.boundTotals(s, sections)
 	l.constrainRows(s, sections, records)
 	l.constrainHistograms(s, sections)
+	l.constrainAgreements(s, sections)
 	l.constrainGroupings(s, l.part())
 	l.addSums(s, sections, records)
 	l.addLanes(s, &sections[0], records)
@@ -82,6 +83,9 @@ func (l Layout) constrainRows(s *tally.Statement, sections []section, records ui
 func (s *section) width() int {
 	if s.HasClasses() {
 		return s.Rows
+	}
+	if hasAgreement(s.Table) {
+		return Agreements
 	}
 	return s.Columns
 }

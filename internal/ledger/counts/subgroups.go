@@ -68,6 +68,9 @@ func (l Layout) places(s *section, kind, outcome int) (places []int) {
 		if s.HasClasses() {
 			places = append(places, part*counts+s.cell(row, s.classOf(outcome)))
 		}
+		if hasAgreement(s.Table) {
+			places = append(places, part*counts+s.cell(row, s.agreementOf(row, outcome)))
+		}
 		if s.Kind != target.Class {
 			places = append(places, part*counts+s.bin(row, outcome))
 		}

@@ -21,13 +21,11 @@ func withLosses() (all []Layout) {
 		{Classes: two, Bins: 2, Loss: &wire.Loss{Rule: wire.Loss_RULE_LOG_LOSS, Clip: 1e-15, Weights: []float64{3, 3}, Parts: 4}},
 		{Classes: []string{"a", "b", "c"}, Loss: &wire.Loss{Rule: wire.Loss_RULE_COST, Weights: []float64{0, 1, 7, 2, 0, 1, 7, 3, 0}, Parts: 1}},
 		{Grid: []float32{0, 3}, Bins: 2, Clipped: true, ErrorScale: &wire.Scale{High: 3}, Loss: &wire.Loss{Rule: wire.Loss_RULE_ERROR, Clip: 2, Parts: 1}},
+		{Classes: []string{"a", "b", "c"}, Bins: 2, Loss: &wire.Loss{Rule: wire.Loss_RULE_BRIER, Parts: 9}},
 	} {
 		t.Loss.Steps = 1000
 		l := Layout{Tables: target.Counted([]*wire.Target{t}), Noisy: true, Groupings: []int{2}, LeastInSubgroup: 1, PerRecord: t.Classes != nil}
-		bins := &wire.Bins{Edges: []float32{0.5}, Risks: []float32{0, 1}}
-		if t.Bins == 0 {
-			bins = nil
-		}
+		bins := binning.Join(l.Tables, slices.Repeat([]*wire.Bins{{Edges: []float32{0.5}, Risks: []float32{0, 1}}}, len(l.Tables)))
 		l.Binning = must(binning.All(l.Tables, bins))
 		all = append(all, l)
 	}
@@ -39,6 +37,10 @@ func drawRecords(r *rand.Rand, l Layout, records int) (kinds []int, outcomes []u
 		stratum := r.IntN(2)
 		for _, table := range l.Tables {
 			kinds, outcomes = append(kinds, stratum*table.Rows+r.IntN(table.Rows)), append(outcomes, uint16(r.IntN(table.Columns)))
+			if table.Kind == target.Digit && table.IsLow { // no loss is above its steps
+				integer := r.IntN(int(table.Loss.Steps) + 1)
+				outcomes = append(outcomes[:len(outcomes)-2], uint16(integer/table.Columns), uint16(integer%table.Columns))
+			}
 		}
 	}
 	return kinds, outcomes

@@ -50,6 +50,9 @@ func (s Sum) blank() uint64 {
 	if s.Part > 0 || s.Figure == loss.Remaining {
 		return 0
 	}
+	if s.fine > 0 {
+		return s.Steps / 2
+	}
 	return s.Blank()
 }
 
@@ -58,8 +61,8 @@ func (l Layout) eachNoisedTable(visit func(first, cells int)) {
 	first := 0
 	for range 1 + l.Subgroups() {
 		for _, t := range l.shown() {
-			visit(first, t.Rows*t.Columns)
-			first += t.Rows * t.Columns
+			visit(first, t.noised)
+			first += t.noised
 		}
 	}
 }
@@ -99,11 +102,13 @@ func (l Layout) withdraw(counts []uint64, kinds []int, outcomes []uint16) ([]uin
 			}
 		}
 	}
-	l.fillSums(gone, sections)
+	left := make([]uint64, len(gone))
+	for place := range l.Decrypted() {
+		left[place] = counts[place] - gone[place]
+	}
+	l.fillSums(left, sections)
 	if l.Private {
-		for place, n := range gone {
-			counts[place] -= n
-		}
+		copy(counts, left)
 		return counts, nil
 	}
 	if uint64(len(l.Withdrawn)) > l.Withdrawals {
@@ -114,7 +119,7 @@ func (l Layout) withdraw(counts []uint64, kinds []int, outcomes []uint16) ([]uin
 		adjustments[len(places)-len(sums)+i] += uint64(len(l.Withdrawn)) * sum.blank()
 	}
 	for j, place := range places {
-		adjustments[j] -= gone[place]
+		adjustments[j] -= counts[place] - left[place]
 	}
 	l.eachNoisedTable(func(first, cells int) {
 		unused := l.Withdrawals

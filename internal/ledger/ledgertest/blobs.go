@@ -83,13 +83,18 @@ func (c *Consortium) Counts(number uint64, seat uint32) []uint64 {
 	layout := Must(form.Layout())
 	tables := layout.Predicted()
 	truths := func(int) []float32 { return make([]float32, form.Enrolment.Records) }
-	for i := range int(form.Enrolment.Records) * layout.TotalsInPart() {
-		layout.Integers = append(layout.Integers, uint32(i*37+int(number))%(loss.MinSteps+1))
+	var models []counts.Answers
+	for m, own := range layout.Each() {
+		answers := counts.Answers{Predict: func(i int) (int, float32) {
+			class := (i + int(number) + int(seat)) / (3 + m) % tables[i%len(tables)].Rows
+			return class, 0.1 + 0.8*float32(min(class, 1))
+		}}
+		for i := range int(form.Enrolment.Records) * own.TotalsInPart() {
+			answers.Integers = append(answers.Integers, uint32(i*(37+m)+int(number))%(loss.MinSteps+1))
+		}
+		models = append(models, answers)
 	}
-	return Must(layout.CountFunc(kinds(form.Enrolment.Records, layout), truths, func(i int) (int, float32) {
-		class := (i + int(number) + int(seat)) / 3 % tables[i%len(tables)].Rows
-		return class, 0.1 + 0.8*float32(min(class, 1))
-	}))
+	return Must(layout.CountAnswers(kinds(form.Enrolment.Records, layout), truths, models...))
 }
 
 // Report returns the blob of a good report. Each call gives a different one.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
+	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -32,7 +33,7 @@ type Loss struct {
 	// Figure names the metric that its mean gives.
 	Figure string
 	// At takes a record's true class, and the risk or the class that was predicted. For a number it takes 0, and the prediction less the truth.
-	// For a region of a mask it takes 0, and the score itself.
+	// For a region of a mask, or a loss over more than two classes, it takes 0, and the score itself.
 	At func(truth int, output float64) float64
 	// The integers from 0 to Steps stand for the values from Least to Most.
 	Least, Most float64
@@ -43,6 +44,9 @@ type Loss struct {
 
 // Of returns a target's losses, which are none unless its terms name a rule.
 func Of(t *wire.Target) []Loss {
+	if target.HasLossOverClasses(t) {
+		return []Loss{overClasses(t.Loss)}
+	}
 	terms := t.GetLoss()
 	clip, weights, steps := terms.GetClip(), terms.GetWeights(), uint64(terms.GetSteps())
 	switch terms.GetRule() {
@@ -136,8 +140,8 @@ func check(t *wire.Target) error {
 		weights, least, most = classes, minClip, maxClip
 		fallthrough
 	case wire.Loss_RULE_BRIER:
-		if classes != 2 || t.Bins == 0 {
-			return errors.New("it needs two classes, and bins of risk")
+		if classes == 0 || t.Bins == 0 {
+			return errors.New("it needs classes, and bins of risk")
 		}
 	case wire.Loss_RULE_COST:
 		weights = classes * classes

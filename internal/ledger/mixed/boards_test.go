@@ -33,7 +33,7 @@ func (w *world) bests(panel string) map[string]*wire.Tally {
 	for _, t := range w.scoresOn(panel) {
 		best := bests[t.Team]
 		isBetter := best == nil || (t.Proof != nil && best.Proof == nil) || ((t.Proof == nil) == (best.Proof == nil) && meritOf(t.Number) > meritOf(best.Number))
-		if t.Rescores == 0 && t.Result != nil && isBetter {
+		if t.Rescores == 0 && t.Result != nil && isBetter && !ledger.IsPair(t) {
 			bests[t.Team] = t
 		}
 	}

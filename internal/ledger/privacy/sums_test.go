@@ -76,3 +76,24 @@ func TestTheEpsilonOfAFewSumsHolds(t *testing.T) {
 	}
 	t.Logf("delta is at most %.2f of what is promised", worst)
 }
+
+// A pair's sums can spend the budget of a challenge that has no loss, whose scores state the epsilon of tables alone.
+func TestTheEpsilonOfPairsHolds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
+	for _, epsilon := range []float64{0.3, 1, 8, MaxEpsilon} {
+		for _, delta := range []float64{MaxDelta, 1e-6, MinScoreDelta} {
+			budget, _ := Budget(epsilon, delta)
+			w := WidthFor(budget/FewestScores, 1, 5)
+			steps := min(max(400/int(w), 1), 64)
+			ofSums, ofCounts := massOf(w.ForSums(4, uint64(steps), 1), 4), massOf(w.AtHalfCost(), 4)
+			for _, scores := range []uint64{1, 2, 5, budget / w.Cost(1, 5)} {
+				stated := min(EpsilonOfScores(scores*w.Cost(1, 5), budget, delta, false), epsilon)
+				if exact := lossesOf(ofSums, steps, 2*scores).plus(lossesOf(ofCounts, 1, 2*scores)).delta(stated); exact > delta {
+					t.Errorf("epsilon %g, %d scores: at the stated %.3g, delta is %.3g, and %g was promised", epsilon, scores, stated, exact, delta)
+				}
+			}
+		}
+	}
+}

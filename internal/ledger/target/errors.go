@@ -3,6 +3,7 @@ package target
 import (
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/ledger/scale"
@@ -10,25 +11,48 @@ import (
 )
 
 // Counted returns every table that a report counts: those of [Tables], which a model predicts, and
-// then a table of [Error] for each number that has an error scale.
+// then a table of [Error] for each number that has an error scale, and two of [Digit] for each loss over classes.
 func Counted(targets []*wire.Target) []Table {
 	tables := Tables(targets)
 	for of, t := range targets {
 		if t.ErrorScale != nil {
 			tables = append(tables, Table{Target: t, Of: of, Kind: Error, Rows: 1, Columns: 2*len(errorSizes(t.ErrorScale)) + 1})
 		}
+		if HasLossOverClasses(t) {
+			tables = append(tables,
+				Table{Target: t, Of: of, Kind: Digit, Rows: 1, Columns: int(t.Loss.Steps>>LowBits(t)) + 1},
+				Table{Target: t, Of: of, Kind: Digit, IsLow: true, Rows: 1, Columns: 1 << LowBits(t)})
+		}
 	}
 	return tables
 }
 
-// ErrorScales returns the scales of the numbers whose errors are counted, in the order of their tables.
-func ErrorScales(targets []*wire.Target) (scales []*wire.Scale) {
+// HasLossOverClasses reports whether a target has a log loss or a Brier score of more than two classes.
+// That depends on a record's bin for every class, and so follows from no cell of the tables that a model predicts.
+func HasLossOverClasses(t *wire.Target) bool {
+	rule := t.GetLoss().GetRule()
+	return len(t.GetClasses()) > 2 && (rule == wire.Loss_RULE_LOG_LOSS || rule == wire.Loss_RULE_BRIER)
+}
+
+// LowBits returns how many bits of such a loss are in its low digit.
+func LowBits(t *wire.Target) int { return bits.Len32(t.Loss.Steps) / 2 }
+
+// TruthScales returns the scales of the truths that some table reads, in the order of their targets.
+func TruthScales(targets []*wire.Target) (scales []*wire.Scale) {
 	for _, t := range targets {
-		if t.ErrorScale != nil {
-			scales = append(scales, t.ErrorScale)
+		if s := TruthScale(t); s != nil {
+			scales = append(scales, s)
 		}
 	}
 	return scales
+}
+
+// TruthScale returns that of one target, or nil.
+func TruthScale(t *wire.Target) *wire.Scale {
+	if HasLossOverClasses(t) {
+		return &wire.Scale{High: int32(len(t.Classes) - 1)}
+	}
+	return t.ErrorScale
 }
 
 // ErrorCuts returns the rising cuts of a table of [Error]. An error is a whole number of the scale's steps, and

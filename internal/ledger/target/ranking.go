@@ -51,7 +51,8 @@ func (t Table) Rankings() (names []string) {
 const needsSpecificity = "; or for two classes, also give at_specificity, such as 0.95"
 
 var hints = map[string]string{
-	"cost": `; or also give loss = { rule = "cost", costs = [...] }`, "partial_auroc": needsSpecificity, "sensitivity_at_specificity": needsSpecificity,
+	"log_loss": "; or also give bins",
+	"cost":     `; or also give loss = { rule = "cost", costs = [...] }`, "partial_auroc": needsSpecificity, "sensitivity_at_specificity": needsSpecificity,
 	"surface_dice": "; or for a mask, also give a tolerance", "hd95": "; or for a mask, also give hd95_cap",
 }
 

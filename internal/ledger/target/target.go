@@ -73,6 +73,12 @@ const (
 	Error
 	// Region has one cell, which counts the records. It stands for one region of a mask, whose scores are totalled beside it.
 	Region
+	// Digit has one row. Two such tables hold the high and the low digit of each record's loss over several classes: see [HasLossOverClasses].
+	Digit
+	// Joint, Gap and Idle are the kinds that only a pair of models has: see [Paired].
+	Joint
+	Gap
+	Idle
 )
 
 // Table is one table of truth against prediction.
@@ -86,6 +92,10 @@ type Table struct {
 	AgainstRest bool
 	// InMask is the place of a [Region] among its mask's.
 	InMask int
+	// IsLow marks the second of a target's tables of [Digit].
+	IsLow bool
+	// Alone is set in the tables of a pair. It is the one that each model would have here by itself.
+	Alone *Table
 
 	Rows, Columns int
 }
@@ -197,18 +207,26 @@ func (t Table) Figure(plain string) string {
 }
 
 // HasBins reports whether the table's columns are bins, which each submission places.
-func (t Table) HasBins() bool { return t.Kind != Class && t.Kind != Error && t.Kind != Region }
+func (t Table) HasBins() bool { return t.Kind == Risk || t.Kind == Survival || t.Kind == Number }
 
 // HasClasses reports whether each of the table's columns predicts one of its rows, so that it has a confusion matrix.
 func (t Table) HasClasses() bool { return t.Kind == Class || t.Kind == Risk }
 
 // GivesLoss reports whether its target has a loss, which follows from a record's cell in this table, or is totalled beside it.
-func (t Table) GivesLoss() bool { return t.Loss != nil && t.Kind != Number && !t.AgainstRest }
+func (t Table) GivesLoss() bool {
+	if HasLossOverClasses(t.Target) {
+		return t.Kind == Digit && !t.IsLow
+	}
+	return t.Loss != nil && t.Kind != Number && !t.AgainstRest
+}
+
+// ReadsTruth reports whether a record's column depends on its truth. With noise, such a table is never decrypted.
+func (t Table) ReadsTruth() bool { return t.Kind == Error || t.Kind == Digit }
 
 // Row returns the row of a record with this truth, which is its class, or comes from [Nearest] or [Outcome].
 func (t Table) Row(truth int) int {
 	switch {
-	case t.Kind == Error:
+	case t.ReadsTruth():
 		return 0
 	case !t.AgainstRest:
 		return truth
@@ -291,7 +309,7 @@ func Check(targets []*wire.Target) error {
 		}
 	}
 	if tables := len(Counted(targets)); tables > MaxTables {
-		return fmt.Errorf("the targets make %d tables, and a challenge may have %d; with bins, each of more than two classes adds one, as does each number whose error is counted, and each region of a mask", tables, MaxTables)
+		return fmt.Errorf("the targets make %d tables, and a challenge may have %d; with bins, each of more than two classes adds one, as does each number whose error is counted, and each region of a mask. A log loss or Brier score of such classes adds two", tables, MaxTables)
 	}
 	return nil
 }

@@ -55,6 +55,9 @@ const diskWarningEvery = time.Minute
 func (w *Worker) checkDiskFor(request *ledger.Request, modelBytes int) error {
 	spec := request.Challenge.Spec
 	layout := ledger.Layout(spec)
+	if request.Submission.Bins.GetPair() {
+		layout = ledger.PairLayout(spec)
+	}
 	report := (layout.BeforeLanes() + layout.Lanes + layout.AfterLanes()) * ciphertextBytes
 	if spec.Inference != wire.Inference_INFERENCE_OFF {
 		report += inferenceBytes

@@ -43,10 +43,24 @@ func (s *Site) scorePage(v *visit, found *submission) (*response, error) {
 	}
 	sc := found.Score
 	p := &scorePage{
-		Score: sc, Status: found.Status, Of: c, Words: wordsFor(sc, found.Spec.Targets[0].Label), Heat: heatMaps(sc.Scored()), ByClass: byClass(sc),
-		Comparisons: comparisons(sc.Scored(), c.RankBy), CohortID: groupID(sc.Hospitals, sc.InferenceProved), Without: without(c.Hospitals, sc.Hospitals),
+		Score: sc, Status: found.Status, Of: c, CohortID: groupID(sc.Hospitals, sc.InferenceProved), Without: without(c.Hospitals, sc.Hospitals),
 		Covered: slices.Sorted(slices.Values(sc.Hospitals)), NotProved: receipt.NotProved,
 	}
+	if !sc.IsPair() {
+		p.addFigures(found.Spec.Targets[0].Label)
+	}
+	p.Shown, err = shown(sc)
+	if err != nil {
+		return nil, err
+	}
+	title := fmt.Sprintf("Score %d by %s", sc.Tally, sc.Team)
+	return s.render(v, page{Template: "score", Title: title, Section: "challenges", Data: p})
+}
+
+// addFigures is for the score of one model.
+func (p *scorePage) addFigures(label string) {
+	sc, c := p.Score, p.Of
+	p.Words, p.Heat, p.ByClass, p.Comparisons = wordsFor(sc, label), heatMaps(sc.Scored()), byClass(sc), comparisons(sc.Scored(), c.RankBy)
 	p.Plots, p.FurtherPlots = plotsOf(sc.Scored())
 	for _, m := range c.headline() {
 		p.Headline = append(p.Headline, estimateOf(&sc.Metrics, &m))
@@ -57,26 +71,20 @@ func (s *Site) scorePage(v *visit, found *submission) (*response, error) {
 		}
 	}
 	p.Divisions = divisions(sc, p.Headline)
-	p.Shown, err = shown(sc)
-	if err != nil {
-		return nil, err
-	}
-	title := fmt.Sprintf("Score %d by %s", sc.Tally, sc.Team)
-	return s.render(v, page{Template: "score", Title: title, Section: "challenges", Data: p})
 }
 
 // shown leaves out the metrics, which follow from the counts, and the coverage, which a latecomer changes.
 func shown(s *score.Score) (string, error) {
 	var subgroups []any
 	for _, g := range s.Subgroups {
-		subgroups = append(subgroups, map[string]any{"column": g.Column, "value": g.Value, "matrix": g.Matrix, "histogram": g.Histogram, "signed": shownSigned(g.Signed), "tables": shownTables(g.Tables)})
+		subgroups = append(subgroups, map[string]any{"column": g.Column, "value": g.Value, "matrix": g.Matrix, "histogram": g.Histogram, "signed": shownSigned(g.Signed), "tables": shownTables(g.Tables), "comparison": g.Comparison})
 	}
 	encoded, err := json.Marshal(map[string]any{
 		"tally": s.Tally, "submission": s.Submission, "challenge": s.Challenge, "team": s.Team, "model_sha256": s.Model,
 		"hospitals": s.Hospitals, "records": s.Records, "inference_proved": s.InferenceProved,
 		"proof":   map[string]any{"extent": s.Proof.Extent, "records": s.Proof.Records},
 		"classes": s.Classes, "bins": s.Bins, "matrix": s.Matrix, "histogram": s.Histogram, "signed": shownSigned(s.Signed), "tables": shownTables(s.Tables), "subgroups": subgroups, "final": s.Final,
-		"privacy": map[string]any{"kind": s.Privacy.Kind, "sigma": s.Privacy.Sigma},
+		"comparison": s.Comparison, "privacy": map[string]any{"kind": s.Privacy.Kind, "sigma": s.Privacy.Sigma},
 	})
 	return string(encoded), err
 }

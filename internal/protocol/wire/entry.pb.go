@@ -5032,8 +5032,9 @@ type Bins struct {
 	// Exactly if an integer model is submitted: for each edge, the greatest integer score at or below it.
 	// None is less than the one before. These then decide a record's bin, and the edges only describe it.
 	Cuts          []int64 `protobuf:"zigzag64,2200,rep,packed,name=cuts,proto3" json:"cuts,omitempty"`
-	Final         *Bins   `protobuf:"bytes,2201,opt,name=final,proto3" json:"final,omitempty"` // for the challenge's final, exactly if a target has final_bins
-	Pair          bool    `protobuf:"varint,2561,opt,name=pair,proto3" json:"pair,omitempty"`  // the model is two that are compared, and its bins are the classes that they give
+	Final         *Bins   `protobuf:"bytes,2201,opt,name=final,proto3" json:"final,omitempty"`   // for the challenge's final, exactly if a target has final_bins
+	Pair          bool    `protobuf:"varint,2561,opt,name=pair,proto3" json:"pair,omitempty"`    // the file holds two models that are compared, and the fields above are the first's
+	Second        *Bins   `protobuf:"bytes,2562,opt,name=second,proto3" json:"second,omitempty"` // of a pair's second model, if the challenge has bins
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5108,6 +5109,13 @@ func (x *Bins) GetPair() bool {
 		return x.Pair
 	}
 	return false
+}
+
+func (x *Bins) GetSecond() *Bins {
+	if x != nil {
+		return x.Second
+	}
+	return nil
 }
 
 // Consent says which training jobs a hospital joins or, on a test panel, which teams it has approved.
@@ -6121,14 +6129,15 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"modelBytes\x12\x1d\n" +
 	"\n" +
 	"expires_ms\x18\x06 \x01(\x03R\texpiresMs\x12'\n" +
-	"\x04bins\x18Z \x01(\v2\x13.tallyboard.v1.BinsR\x04bins\"\x9c\x01\n" +
+	"\x04bins\x18Z \x01(\v2\x13.tallyboard.v1.BinsR\x04bins\"\xca\x01\n" +
 	"\x04Bins\x12\x14\n" +
 	"\x05edges\x18\x01 \x03(\x02R\x05edges\x12\x14\n" +
 	"\x05risks\x18\x02 \x03(\x02R\x05risks\x12\x12\n" +
 	"\x04tied\x18\x03 \x03(\rR\x04tied\x12\x13\n" +
 	"\x04cuts\x18\x98\x11 \x03(\x12R\x04cuts\x12*\n" +
 	"\x05final\x18\x99\x11 \x01(\v2\x13.tallyboard.v1.BinsR\x05final\x12\x13\n" +
-	"\x04pair\x18\x81\x14 \x01(\bR\x04pair\"j\n" +
+	"\x04pair\x18\x81\x14 \x01(\bR\x04pair\x12,\n" +
+	"\x06second\x18\x82\x14 \x01(\v2\x13.tallyboard.v1.BinsR\x06second\"j\n" +
 	"\aConsent\x12\x14\n" +
 	"\x05panel\x18\x01 \x01(\tR\x05panel\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\rR\brevision\x12-\n" +
@@ -6359,15 +6368,16 @@ var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	6,  // 69: tallyboard.v1.Redemption.team:type_name -> tallyboard.v1.Card
 	60, // 70: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
 	60, // 71: tallyboard.v1.Bins.final:type_name -> tallyboard.v1.Bins
-	62, // 72: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
-	2,  // 73: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
-	46, // 74: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
-	5,  // 75: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
-	76, // [76:76] is the sub-list for method output_type
-	76, // [76:76] is the sub-list for method input_type
-	76, // [76:76] is the sub-list for extension type_name
-	76, // [76:76] is the sub-list for extension extendee
-	0,  // [0:76] is the sub-list for field type_name
+	60, // 72: tallyboard.v1.Bins.second:type_name -> tallyboard.v1.Bins
+	62, // 73: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
+	2,  // 74: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
+	46, // 75: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
+	5,  // 76: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
+	77, // [77:77] is the sub-list for method output_type
+	77, // [77:77] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_entry_proto_init() }

@@ -23,6 +23,9 @@ func TestAPairChangesNothingElseOnABoard(t *testing.T) {
 		for _, count := range []uint64{right, 0, 0, 10_000 - right, 10_000 - right, 0, 0, right} {
 			row.Counts = append(row.Counts, width.Mean()+count)
 		}
+		for _, own := range lt.Must(ledger.LayoutWith(spec, bins)).SumWidths(width) {
+			row.Counts = append(row.Counts, own.Mean())
+		}
 		s := lt.Must(score.Of(spec, panel, row))
 		s.InferenceProved = isProved
 		return s
@@ -39,7 +42,7 @@ func TestAPairChangesNothingElseOnABoard(t *testing.T) {
 	for _, version := range []uint32{1, 2} {
 		for _, isProved := range []bool{true, false} {
 			models := []*score.Score{scoreOf("ada", version, bins, 9000, isProved), scoreOf("bob", version, bins, 2000, isProved)}
-			pairs, want := []*score.Score{scoreOf("cat", 2, binning.OfPair(4), 9500, true)}, top(New(spec, models, false))
+			pairs, want := []*score.Score{scoreOf("cat", 2, &wire.Bins{Edges: bins.Edges, Risks: bins.Risks, Pair: true, Second: bins}, 9500, true)}, top(New(spec, models, false))
 			for _, b := range []*Board{New(spec, append(models, pairs...), false), New(spec, models, false).With(spec, pairs), New(spec, pairs, false).With(spec, models)} {
 				if got := top(b); got != want || want != "ada 1 1; bob 2 2; " {
 					t.Errorf("version %d, proved %v: the board begins %q, and without the pair %q", version, isProved, got, want)

@@ -51,6 +51,8 @@ type Score struct {
 	Classes []string `json:"classes,omitempty"`
 	// Bins are those of the histograms, as the submission brought them. Those of several tables follow one another.
 	Bins *binning.Bins `json:"bins,omitempty"`
+	// SecondBins are those of a pair's second model.
+	SecondBins *binning.Bins `json:"second_bins,omitempty"`
 	Result
 	Subgroups []Subgroup `json:"subgroups,omitempty"`
 
@@ -86,24 +88,13 @@ func read(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row, groupings 
 	if err != nil {
 		return nil, err
 	}
-	s.Bins = binning.Joined(layout.Binning)
-	parts, err := s.countsIn(layout, row)
-	if err != nil {
-		return nil, err
+	s.Bins, s.SecondBins = binning.Joined(layout.Binning), binning.Joined(layout.Second)
+	add := s.addResults
+	if layout.IsPair() {
+		add = s.addComparisons
 	}
-	s.Result, err = resultOf(spec, row, parts[0])
-	if err != nil {
+	if err := add(spec, layout, row, groupings); err != nil {
 		return nil, err
-	}
-	for _, grouping := range groupings {
-		for _, value := range grouping.Values {
-			part := parts[1+len(s.Subgroups)]
-			result, err := resultOf(spec, row, part)
-			if err != nil {
-				return nil, err
-			}
-			s.Subgroups = append(s.Subgroups, Subgroup{grouping.Column, value, part[0].Records(), result})
-		}
 	}
 	s.addMerit(spec)
 	s.Warning = s.NoiseWarning()
@@ -202,6 +193,7 @@ func ForRanking(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row) (*Sc
 	s, err := Overall(spec, panel, row)
 	if err == nil {
 		s.Submission, s.Model, s.Title, s.Warning, s.Proof, s.Withdrawals, s.Bins, s.Result = "", "", "", "", Proof{}, nil, nil, Result{}
+		s.SecondBins = nil
 	}
 	return s, err
 }

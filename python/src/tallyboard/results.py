@@ -248,8 +248,11 @@ class Result(Figures):
     comparison: pd.DataFrame | None
     """For a pair of models, by metric: first, second, their difference, and its 95% interval from low to high.
 
-    The other fields are then about the first model. A metric is missing if it has too few records beside the noise.
+    The fields above are then empty. A metric is missing if it has too few records beside the noise.
+    For a number's error, or a loss over more than two classes, first and second are NaN.
     """
+    comparisons: Mapping[str, pd.DataFrame]
+    """The same for each table by itself."""
 
 
 @dataclass(frozen=True)
@@ -382,7 +385,7 @@ def _figures_of(raw: Json) -> Figures:
 
 
 def _result(raw: Json, score: Json) -> Result:
-    classes, histogram = pd.Index(score.get("classes", []), name="true"), None
+    classes, histogram = pd.Index([] if "comparison" in raw else score.get("classes", []), name="true"), None
     if "histogram" in raw:
         histogram = pd.DataFrame(raw["histogram"], classes, _as_sent([*score["bins"]["edges"], 1], "risk"))
     return Result(
@@ -392,6 +395,7 @@ def _result(raw: Json, score: Json) -> Result:
         histogram=histogram,
         tables={table["name"]: _table(table) for table in raw.get("tables", [])},
         comparison=_comparison(raw["comparison"]) if "comparison" in raw else None,
+        comparisons={table["name"]: _comparison(table) for table in raw.get("comparison", {}).get("tables", [])},
     )
 
 

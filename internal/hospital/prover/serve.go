@@ -32,6 +32,8 @@ const (
 	idleAfter = 10 * time.Second
 	// threadBytes is what each thread's stack counts towards the limit on memory.
 	threadBytes = 16 << 20
+	// hugePagesFrom is the room for garbage from which a prover can spare the memory that huge pages waste.
+	hugePagesFrom = 256 << 20
 )
 
 // A prover does its work here and exits, without waiting for the rest of the program.
@@ -42,6 +44,9 @@ func init() {
 	runtime.MemProfileRate = 0 // nobody could fetch the profile, whose tables take 2 MB
 	var o Options
 	_, err := fmt.Sscan(os.Args[1], &o.GarbageBytes, &o.MostGarbageBytes, &o.UsualBytes, &o.MostBytes)
+	if o.GarbageBytes >= hugePagesFrom {
+		heap.UseHugePages(2 * o.GarbageBytes)
+	}
 	heap.Pace(o.GarbageBytes, o.MostGarbageBytes, 0.2, o.UsualBytes)
 	s := &server{unfit: errors.Join(err, sandbox.Confine(uint64(o.MostBytes)+threadBytes*uint64(runtime.GOMAXPROCS(0))))}
 	s.listen()

@@ -44,8 +44,13 @@ func (c *coordinator) stayPresent(ctx context.Context) {
 		err := c.Site.Client.Post(posting, &wire.Entry{Step: &wire.Entry_Working{Working: working}})
 		cancel()
 		c.Log.Debug("sent a sign of life", "height", d.Height, "error", err)
-		for range min(max(patience/2, 600*time.Millisecond), 2*time.Second) / reconsiderEvery {
-			if !wait.For(ctx, reconsiderEvery) || (working.NeedsNoTime && c.needsTimeAgain()) {
+		pause := min(max(patience/2, 600*time.Millisecond), 2*time.Second)
+		if !working.NeedsNoTime {
+			wait.For(ctx, pause)
+			continue
+		}
+		for range pause / reconsiderEvery {
+			if !wait.For(ctx, reconsiderEvery) || c.needsTimeAgain() {
 				break
 			}
 		}

@@ -71,7 +71,7 @@ func (k *Keeper) Run(ctx context.Context) {
 		data            = k.registrar.site.Data
 		notice, changed = readNotice(data), time.Now()
 		retry           <-chan time.Time // nil when all is settled
-		looks           = time.Tick(lookEvery)
+		look            = time.After(wait.ToTick(lookEvery))
 	)
 	for due := true; ctx.Err() == nil; {
 		if due {
@@ -91,7 +91,8 @@ func (k *Keeper) Run(ctx context.Context) {
 		select {
 		case <-retry:
 			due = true
-		case <-looks:
+		case <-look:
+			look = time.After(wait.ToTick(lookEvery))
 			if now := readNotice(data); now != notice {
 				due, notice, changed = true, now, time.Now()
 			}
@@ -133,7 +134,7 @@ func (k *Keeper) heedRecovery() {
 // ConfirmWhileOwing repeats that for as long as any report is owed, since one can wait for the members for any time.
 func (k *Keeper) ConfirmWhileOwing(ctx context.Context) {
 	owes := func(d *duties.State) bool { return slices.ContainsFunc(d.Record.GetDuties(), isAwaited) }
-	for k.duties.Await(ctx, owes) && wait.For(ctx, lookEvery) {
+	for k.duties.Await(ctx, owes) && wait.For(ctx, wait.ToTick(lookEvery)) {
 		k.ConfirmConsent()
 	}
 }

@@ -146,7 +146,7 @@ func (f *Fleet) Run(ctx context.Context, list func() ([]settings.Worker, error))
 	var keepers sync.WaitGroup
 	defer keepers.Wait()
 	kept, said := map[settings.Worker]context.CancelFunc{}, ""
-	for ok := true; ok; ok = wait.For(ctx, readEvery) {
+	for ok := true; ok; ok = wait.For(ctx, wait.ToTick(readEvery)) {
 		listed, err := list()
 		if err != nil && err.Error() != said {
 			f.log.Error("using no worker until their list can be read", "reason", err)

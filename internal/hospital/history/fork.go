@@ -30,7 +30,7 @@ func (m *Memory) Guard(ctx context.Context, log *slog.Logger, fail func(error)) 
 				fail(err)
 			}
 		}
-		running = wait.For(ctx, keepSeenEvery)
+		running = wait.For(ctx, wait.ToTick(keepSeenEvery))
 		if !m.checked.Load() {
 			continue // the folder must not come to look as if it knew of what followed a restore
 		}

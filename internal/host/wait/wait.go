@@ -21,6 +21,14 @@ func For(ctx context.Context, d time.Duration) bool {
 // Until is [For] with a moment in place of a length of time.
 func Until(ctx context.Context, t time.Time) bool { return For(ctx, time.Until(t)) }
 
+var started = time.Now()
+
+// ToTick returns the time until the next multiple of a period since the process started.
+// Loops that wait for that wake their process together, and a wake costs more than most of them do.
+func ToTick(period time.Duration) time.Duration {
+	return period - (time.Since(started)%period+period)%period // a test's clock may be before the start
+}
+
 // Backoff returns a wait that doubles with each earlier failure, from first up to most. Up to half
 // of it is left out at random, so that callers which failed together do not all return together.
 func Backoff(failures int, first, most time.Duration) time.Duration {

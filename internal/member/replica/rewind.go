@@ -109,8 +109,18 @@ type rewound struct {
 	old   map[string][]byte // what those blocks overwrote; nil for a key that was absent
 }
 
-// Get makes it a [merkle.Reader].
-func (s rewound) Get(key []byte) ([]byte, error) {
+// nodes is [merkle.Tree.Nodes].
+func (s rewound) nodes(visit func(node []byte) error) error {
+	return s.later.InOrder(func(later merkle.Reader) error { return merkle.New(overwritten{later, s.old}).Nodes(visit) })
+}
+
+// An overwritten is a store in which some keys have their old values.
+type overwritten struct {
+	later merkle.Reader
+	old   map[string][]byte
+}
+
+func (s overwritten) Get(key []byte) ([]byte, error) {
 	if value, changed := s.old[string(key)]; changed {
 		return value, nil
 	}

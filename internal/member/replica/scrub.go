@@ -83,6 +83,6 @@ func (r *Replica) checkState(rest func() error) error {
 	}
 	var readErr error
 	values := func(yield func(key, value []byte) bool) { readErr = snapshot.Entries(nil, yield) }
-	err = merkle.New(snapshot).Check(merkle.Hash(at.Root), values, rest)
+	err = snapshot.InOrder(func(store merkle.Reader) error { return merkle.New(store).Check(merkle.Hash(at.Root), values, rest) })
 	return cmp.Or(readErr, err) // a read that failed part of the way is no sign of damage
 }

@@ -32,7 +32,7 @@ func sendState(first *wire.SnapshotPart, s rewound, send func(*wire.SnapshotPart
 		return err
 	}
 	w := &partWriter{send: send, part: new(wire.SnapshotPart)}
-	if err := merkle.New(s).Nodes(w.addNode); err != nil {
+	if err := s.nodes(w.addNode); err != nil {
 		return err
 	}
 	var failure error

@@ -16,9 +16,7 @@ func addEachInLanes(sums, points []*Point) {
 		setLanes(&w.total, sums[first:end])
 		setLanes(&w.point, points[first:end])
 		w.add(&w.total, &w.point)
-		for i, sum := range sums[first:end] {
-			sum.put(lane(&w.total, i))
-		}
+		putLanes(sums[first:end], &w.total)
 	}
 }
 

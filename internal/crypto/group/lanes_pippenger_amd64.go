@@ -28,23 +28,30 @@ func (m *bucketMemory) empty(w *workspace, n int) [][laneCount]field8.Row {
 	return m.buckets
 }
 
-// windowSumsInLanes gives each of eight windows a lane and its own buckets, so
+// sumWindowsInLanes gives each of eight windows a lane and its own buckets, so
 // that lanes never meet in a bucket. Bucket 0 swallows the digits that are 0.
-func windowSumsInLanes(points []*Point, d digits) []extended {
+func sumWindowsInLanes(points []*Point, d digits) extended {
 	w, memory := workspaces.Get().(*workspace), bucketMemories.Get().(*bucketMemory)
 	defer workspaces.Put(w)
 	defer bucketMemories.Put(memory)
 	memory.points = w.prepare(memory.points, points)
-	sums := make([]extended, 0, d.windows)
-	for first := 0; first < d.windows; first += laneCount {
+	// Each lane joins its own windows, since a doubling takes half as long there.
+	joined := &w.held[0]
+	w.setIdentity(joined)
+	for first := d.windows - laneCount; first >= 0; first -= laneCount {
 		buckets := memory.empty(w, 1<<(d.width-1)+1)
 		field8.FillBuckets(buckets, memory.points, len(points), d.all[first:], d.windows, &w.scratch)
 		w.weigh(buckets)
-		for i := range laneCount {
-			sums = append(sums, lane(&w.total, i))
+		w.add(joined, &w.total)
+		if first > 0 {
+			w.double(joined, laneCount*d.width)
 		}
 	}
-	return sums
+	var sums [laneCount]extended
+	for i := range sums {
+		sums[i] = lane(joined, i)
+	}
+	return join(sums[:], d.width)
 }
 
 // weigh sets w.total to Σ b·buckets[b]. It spoils w.point and w.running.

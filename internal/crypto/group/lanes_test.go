@@ -14,9 +14,9 @@ func TestEveryWindowWidthOnEveryPath(t *testing.T) {
 	want := oracleSum(t, scalars, points)
 	terms := &Terms{scalars, pointers(points)}
 	for width := minWidth; width <= maxWidth; width++ {
-		agree(t, "portable sum", new(Point).put(pippenger(terms, width, 1, windowSums)), want)
+		agree(t, "portable sum", new(Point).put(pippenger(terms, width, 1, sumWindows)), want)
 		if lanes != nil {
-			agree(t, "sum in lanes", new(Point).put(pippenger(terms, width, laneCount, lanes.windowSums)), want)
+			agree(t, "sum in lanes", new(Point).put(pippenger(terms, width, laneCount, lanes.sumWindows)), want)
 		}
 	}
 }

@@ -54,9 +54,9 @@ func (v *Point) VarTimeSum(t *Terms) *Point {
 	n := len(t.points)
 	switch {
 	case lanes != nil && n >= 8:
-		return v.put(pippenger(t, min(bestWidth(n, laneCount), lanes.widest), laneCount, lanes.windowSums))
+		return v.put(pippenger(t, min(bestWidth(n, laneCount), lanes.widest), laneCount, lanes.sumWindows))
 	case n >= 96:
-		return v.put(pippenger(t, bestWidth(n, 1), 1, windowSums))
+		return v.put(pippenger(t, bestWidth(n, 1), 1, sumWindows))
 	default: // too few points to fill the buckets
 		return v.put(fromLibrary(new(edwards25519.Point).VarTimeMultiScalarMult(pointers(t.scalars), toLibrary(t.points))))
 	}
@@ -69,18 +69,30 @@ func (v *Point) VarTimeMultiScalarMult(factors []Scalar, points []Point) *Point 
 	return v.VarTimeSum(&Terms{factors, pointers(points)})
 }
 
+// roomFor returns n entries of any value, in the memory of v if that is enough. Memory that must grow at least doubles, and so seldom does.
+func roomFor[T any](v []T, n int) []T {
+	if n > cap(v) {
+		return make([]T, n, max(n, 2*cap(v)))
+	}
+	return v[:n]
+}
+
 // A batch of reports has megabytes of digits, none of them secret.
 var spareDigits = sync.Pool{New: func() any { return new(digits) }}
 
-// pippenger cuts the scalars into windows of width bits, and joins the windows'
-// sums by doubling. sums takes windows in groups of the given size.
-func pippenger(t *Terms, width, together int, sums func([]*Point, digits) []extended) extended {
+// pippenger cuts the scalars into windows of width bits. sum takes windows in groups of the given size.
+func pippenger(t *Terms, width, together int, sum func([]*Point, digits) extended) extended {
 	d := spareDigits.Get().(*digits)
 	defer spareDigits.Put(d)
 	d.width, d.windows = width, windowGroups(width, together)*together
 	d.set(t.scalars)
+	return sum(t.points, *d)
+}
+
+// join returns Σ 2^(width·i)·sums[i].
+func join(sums []extended, width int) extended {
 	total := identity
-	for _, sum := range slices.Backward(sums(t.points, *d)) {
+	for _, sum := range slices.Backward(sums) {
 		for range width {
 			total.double()
 		}
@@ -89,9 +101,9 @@ func pippenger(t *Terms, width, together int, sums func([]*Point, digits) []exte
 	return total
 }
 
-// windowSums returns Σ digit·point for each window. It adds every point to the
+// sumWindows returns Σ scalar·point. In each window it adds every point to the
 // bucket of its digit, and then weighs the buckets by running sums.
-func windowSums(terms []*Point, d digits) []extended {
+func sumWindows(terms []*Point, d digits) extended {
 	points, sums := toAffine(terms), make([]extended, d.windows)
 	buckets := make([]extended, 1<<(d.width-1))
 	for w := range sums {
@@ -114,7 +126,7 @@ func windowSums(terms []*Point, d digits) []extended {
 			sums[w].add(&sums[w], &running)
 		}
 	}
-	return sums
+	return join(sums, d.width)
 }
 
 const minWidth, maxWidth = 4, 12
@@ -155,7 +167,7 @@ func signedDigits(scalars []Scalar, width, windows int) digits {
 
 // set cuts the factors into digits, in the memory that d has if that is enough.
 func (d *digits) set(factors []Scalar) {
-	d.all = slices.Grow(d.all[:0], len(factors)*d.windows)[:len(factors)*d.windows]
+	d.all = roomFor(d.all, len(factors)*d.windows)
 	var limbs [64]scalars.Limbs
 	for k := range factors {
 		if k%len(limbs) == 0 {

@@ -97,11 +97,14 @@ func (c *challenges) evaluateAt(x *group.Scalar) error {
 
 	s := c.statement
 	c.w = make([]group.Scalar, len(s.Bounds)+len(s.Anchors))
-	byRow, bySlot := make([]group.Scalar, len(s.Bounds)), make([]group.Scalar, len(s.Bounds))
-	for j, at := range c.layout.places {
-		byRow[j], bySlot[j] = c.u[at.row], c.e[at.slot]
+	// Most ciphertexts come in runs that go down a slot, row by row.
+	places := c.layout.places
+	for from, to := 0, 1; from < len(places); to++ {
+		if at := places[from]; to == len(places) || places[to] != (place{at.row + to - from, at.slot}) {
+			scalars.AddScaled(c.w[from:to], &c.e[at.slot], c.u[at.row:])
+			from = to
+		}
 	}
-	scalars.AddTimes(c.w, byRow, bySlot)
 	for l, constraint := range s.Constraints {
 		xGamma := *scalars.Product(x, &c.gamma[l])
 		group.AddMultiple(&c.total, constraint.Total, &xGamma)

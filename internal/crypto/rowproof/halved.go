@@ -29,7 +29,9 @@ func (c *challenges) setRoots(lambda *group.Scalar) {
 func (c *challenges) third(response []byte) (xi *group.Scalar, shift []group.Scalar) {
 	c.transcript.Append("response", response)
 	xi = c.transcript.Challenge("xi")
-	weights := make([]group.Scalar, c.layout.columns)
+	weights, halfway := spare.Take(c.layout.columns), spare.Take(c.layout.columns)
+	defer spare.Give(weights)
+	defer spare.Give(halfway)
 	for t, e := range scalars.Scaled(xi, c.e) {
 		s := c.layout.slots[t]
 		scalars.AddProduct(&weights[s.first+s.width-1], &e, group.ScalarFromUint64(s.weight(s.width-1)))
@@ -39,7 +41,8 @@ func (c *challenges) third(response []byte) (xi *group.Scalar, shift []group.Sca
 		}
 	}
 	shift = slices.Repeat([]group.Scalar{*scalars.Product(minusHalf, scalars.Total(c.u[1:]))}, len(weights))
-	scalars.AddTimes(shift, c.overK, scalars.Times(c.overK, weights))
+	scalars.AddTimes(halfway, c.overK, weights)
+	scalars.AddTimes(shift, c.overK, halfway)
 	return xi, shift
 }
 

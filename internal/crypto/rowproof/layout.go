@@ -87,7 +87,11 @@ func classify(bounds []uint64) []class {
 			k, index[bound] = len(classes), len(classes)
 			classes = append(classes, class{bound: bound})
 		}
-		for ; j < len(bounds) && bounds[j] == bound; j++ { // most come in long runs
+		end := j
+		for end < len(bounds) && bounds[end] == bound { // most come in long runs
+			end++
+		}
+		for classes[k].members = slices.Grow(classes[k].members, end-j); j < end; j++ {
 			classes[k].members = append(classes[k].members, j)
 		}
 	}

@@ -84,11 +84,14 @@ func invertByEuclid(x *Scalar) {
 	}
 }
 
+var spare Spare[Scalar]
+
 // invertInColumns is Montgomery's trick. It leaves the inverses of the columns' products to invert.
 func invertInColumns(v []Scalar, columns int, invert func([]Scalar)) {
 	rows := (len(v) + columns - 1) / columns
 	row := func(of []Scalar, r int) []Scalar { return of[r*columns:][:columns] }
-	memory := make([]Scalar, 4*rows*columns)
+	memory := spare.Take(4 * rows * columns)
+	defer spare.Give(memory)
 	// Row r of upTo is the product of rows 0 to r of padded, and that of undo is its inverse.
 	padded, upTo, undo, inverses := memory, memory[rows*columns:], memory[2*rows*columns:], memory[3*rows*columns:]
 	for i := copy(padded, v); i < rows*columns; i++ {
@@ -110,7 +113,12 @@ func invertInColumns(v []Scalar, columns int, invert func([]Scalar)) {
 
 // Powers returns 1, x, …, x^(n−1).
 func Powers(x *Scalar, n int) []Scalar {
-	return PowersOf(x, Variables(max(n, 1))).Expand(n)
+	powers, step := make([]Scalar, n), *x
+	for done := copy(powers, []Scalar{one}); done < n; done *= 2 {
+		AddScaled(powers[done:], &step, powers[:done])
+		step = *Product(&step, &step)
+	}
+	return powers
 }
 
 // Total returns the sum of the entries.

@@ -23,8 +23,8 @@ type Accumulator struct {
 
 // held is what an accumulator remembers of one report.
 type held struct {
-	hash  [sha256.Size]byte
-	noise *noise
+	digest group.Scalar
+	noise  *noise
 }
 
 // NewAccumulator returns an empty accumulator for reports checked under k.
@@ -61,7 +61,7 @@ func (p *Accumulator) Add(report *Report) error {
 		p.a, p.b, p.bounds = make([]group.Point, n), make([]group.Point, n), make([]uint64, n)
 		p.noisy = report.noise != nil
 	}
-	p.held[report.context] = held{report.hash, report.noise}
+	p.held[report.context] = held{report.digest, report.noise}
 	for j := range report.ciphertexts {
 		p.bounds[j] += report.bounds[j]
 	}
@@ -71,7 +71,7 @@ func (p *Accumulator) Add(report *Report) error {
 
 // Remove takes a report off the accumulator, for when a seal leaves it out.
 func (p *Accumulator) Remove(report *Report) error {
-	if report == nil || p.held[report.context].hash != report.hash || len(report.bounds) != len(p.bounds) || report.collective != p.key.Collective() {
+	if report == nil || p.held[report.context].digest != report.digest || len(report.bounds) != len(p.bounds) || report.collective != p.key.Collective() {
 		return errors.New("the report is not on the accumulator")
 	}
 	delete(p.held, report.context)

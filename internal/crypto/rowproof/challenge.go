@@ -16,8 +16,9 @@ type challenges struct {
 	y     []group.Scalar // one for each column: forces bits
 	e     []group.Scalar // one for each slot: ties plaintexts to the bits
 	gamma []group.Scalar // one for each constraint
-	// In a halved proof, these are the square roots of y, and their inverses.
-	k, overK []group.Scalar
+	// In a halved proof, y_c is the square of k_c = λ^(c+1). Its inverse is worked out with the u_i.
+	lambda *group.Scalar
+	overK  []group.Scalar
 
 	// From the second hash.
 	u     []group.Scalar // u_0 = 1 and u_i = 1/(x − i)
@@ -47,7 +48,8 @@ func firstChallenges(key *Key, s *Statement, l *layout, ciphertexts, commitments
 	t.Append("commitments", commitments)
 	c := &challenges{statement: s, layout: l, transcript: t}
 	if l.halved {
-		c.setRoots(t.Challenge("lambda"))
+		c.lambda = t.Challenge("lambda")
+		c.y = c.byColumn(scalars.Product(c.lambda, c.lambda))
 	} else {
 		c.y = t.Challenges128("y", l.columns)
 	}
@@ -84,8 +86,11 @@ func (c *challenges) evaluateAt(x *group.Scalar) error {
 	c.u = make([]group.Scalar, c.layout.rows+1)
 	c.u[0] = *one
 	var zero group.Scalar
-	if c.layout.halved && c.k[0].Equal(&zero) == 1 {
-		return ErrChallenge
+	if c.layout.halved {
+		if c.lambda.Equal(&zero) == 1 {
+			return ErrChallenge
+		}
+		c.u[0] = *c.lambda // until it has been inverted with the others
 	}
 	for i, difference := 1, *x; i < len(c.u); i++ {
 		if difference.Subtract(&difference, one).Equal(&zero) == 1 {
@@ -94,6 +99,10 @@ func (c *challenges) evaluateAt(x *group.Scalar) error {
 		c.u[i] = difference
 	}
 	scalars.VarTimeInvert(c.u)
+	if c.layout.halved {
+		c.overK = c.byColumn(&c.u[0])
+		c.u[0] = *one
+	}
 
 	s := c.statement
 	c.w = make([]group.Scalar, len(s.Bounds)+len(s.Anchors))

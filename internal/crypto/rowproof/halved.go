@@ -17,12 +17,9 @@ import (
 
 var minusHalf = scalars.Minus(new(group.Scalar).Invert(group.ScalarFromUint64(2)))
 
-// setRoots sets k_c = λ^(c+1), its inverse, and y.
-func (c *challenges) setRoots(lambda *group.Scalar) {
-	inverse := []group.Scalar{*lambda}
-	scalars.VarTimeInvert(inverse)
-	c.k, c.overK = scalars.Powers(lambda, c.layout.columns+1)[1:], scalars.Powers(&inverse[0], c.layout.columns+1)[1:]
-	c.y = scalars.Times(c.k, c.k)
+// byColumn returns x^(c+1) for each column. With λ for x, those are the k_c.
+func (c *challenges) byColumn(x *group.Scalar) []group.Scalar {
+	return scalars.Powers(x, c.layout.columns+1)[1:]
 }
 
 // third hashes v, β and ρ, and returns ξ and the shift.
@@ -57,7 +54,7 @@ func (c *challenges) halve(f []group.Scalar, beta, rho group.Scalar) []byte {
 	proof := appendScalars(nil, *c.val(f), beta, rho)
 	_, shifted := c.third(proof)
 	scalars.AddScaled(shifted, one, f)
-	n := scalars.Times(c.k, shifted)
+	n := scalars.Times(c.byColumn(c.lambda), shifted)
 	left := halving.Prove(n, n, &scaledGenerators{slices.Clone(c.overK), len(n)}, func(sent []group.Point) *group.Scalar {
 		proof = group.AppendPoints(proof, sent)
 		return c.round(proof[len(proof)-2*group.PointSize:])
@@ -101,7 +98,10 @@ func (e *equations) deriveHalved(c *challenges, parts parts, q []group.Scalar, v
 	e.u, e.w = slices.Concat(c.u, halving.Weights(challenges)), c.w
 	e.f = scalars.Times(c.overK, halving.Spread(challenges, left))
 	scalars.AddScaled(e.f, scalars.Minus(one), shift)
-	e.p.Add(scalars.Dot(c.u, q), scalars.Dot(scalars.Times(c.y, shift), shift)).Subtract(&e.p, scalars.Dot(left, left))
+	weighted := spare.Take(len(shift))
+	defer spare.Give(weighted)
+	scalars.AddTimes(weighted, c.y, shift)
+	e.p.Add(scalars.Dot(c.u, q), scalars.Dot(weighted, shift)).Subtract(&e.p, scalars.Dot(left, left))
 	scalars.AddProduct(&e.p, new(group.Scalar).Add(xi, xi), v)
 	e.value.Add(v, &c.total)
 }

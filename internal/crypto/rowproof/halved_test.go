@@ -24,7 +24,7 @@ func (f *forger) halve(response []group.Scalar, beta, rho group.Scalar) []byte {
 	n, g, k := make([]group.Scalar, len(response)), slices.Clone(generators.Points(len(response))), *one
 	for c := range n {
 		unit := make([]group.Scalar, len(n))
-		k, unit[c] = times(k, f.c.k[0]), *one
+		k, unit[c] = times(k, *f.c.lambda), *one
 		shift := minus(over(times(f.xi, f.val(unit)), times(k, k)), over(*scalars.Total(f.c.u[1:]), scalar(2)))
 		n[c] = times(k, plus(response[c], shift))
 		g[c].ScalarMult(new(over(*one, k)), &g[c])

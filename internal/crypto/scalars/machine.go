@@ -27,9 +27,12 @@ var (
 
 // Set puts a vector in one lane of the cells from first on.
 func (m *Machine) Set(first, lane int, v []Scalar) {
-	for i, s := range Scaled(&sixteen, v) {
+	scaled := spare.Take(len(v))
+	defer spare.Give(scaled)
+	AddScaled(scaled, &sixteen, v)
+	for i := range scaled {
 		const mask = 1<<52 - 1
-		c, v := &m.cells[first+i], inside(&s)
+		c, v := &m.cells[first+i], inside(&scaled[i])
 		c[0][lane], c[1][lane], c[2][lane], c[3][lane], c[4][lane] = v[0]&mask, (v[0]>>52|v[1]<<12)&mask, (v[1]>>40|v[2]<<24)&mask, (v[2]>>28|v[3]<<36)&mask, v[3]>>16
 	}
 }

@@ -28,7 +28,7 @@ func TestAnIdleMemberServesTheReceiptOfTheWidestPanel(t *testing.T) {
 	}
 	spec.Inference, spec.MaxProofCost = wire.Inference_INFERENCE_REQUIRED, 25_000_000
 	spec.Scales = slices.Repeat([]*wire.Scale{{Low: -8_000_000, High: 8_000_000, Decimals: 3}}, len(spec.Features))
-	c.Launch(spec, slices.Repeat([]uint64{8096}, hospitals), "ada")
+	c.Launch(spec, slices.Repeat([]uint64{32_000}, hospitals), "ada")
 	offer := &wire.OfferRef{Submission: c.Submission("ada", spec.Name, "model", ledger.Day(c.At.TimeMs)), Proof: &wire.ProofDue{IntegerModel: wire.Hash(nil), Cost: 1, MostRecords: 1 << 20}}
 	c.Accept(c.Vouches(c.Quorum(), &wire.Vouch{Offers: []*wire.OfferRef{offer}, ClockMs: c.At.TimeMs})...)
 	vouch := new(wire.Vouch)

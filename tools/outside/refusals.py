@@ -9,7 +9,6 @@ from promises import TITLES, Findings, promise
 from scenarios import SHARP_NOISE, Clients, expect, scenario
 from selftest import caught_by
 
-
 # Each flaw's promise, what the error must name, the challenge, the file, and what is replaced in it. A hospital enrols its sound sets all the same, so each has one flaw.
 FLAWS = [("86", "allow_exact_counts", "exact", "hospital.toml", {"allow_exact_counts =": "#"}),
          ("86", "max_epsilon", "loose", "hospital.toml", {"max_epsilon =": "#"}),

@@ -51,7 +51,7 @@ def renewed_leases(c: Consortium, clients: Clients, rng: random.Random) -> None:
     """No hospital fails. Two have uplinks on which a burst takes several stall times, and the members have no quorum for longer than one."""
     start_with_short_leases(c, clients)
     c.history.write("overload")
-    with narrow(c, ["h0", "h7"], up=1):
+    with narrow(c, ["h0", "h7"], up=0.4):
         each(lambda team: clients.submit(team, "noisy", wait=False), c.teams * 6, at_once=12)
         sleep(STALL)
         with c.fault(rng.choice(["killed", "paused"]), rng.sample(c.members, 2)):

@@ -285,10 +285,12 @@ FINALISTS ?= 10000
 test-finalists: runtime
 	go test -count=1 -v -timeout 0 ./internal/lab/e2e -run ALargeFinal -finalists $(FINALISTS)
 
-# Makes the ledger and receipts that all later code must accept, once for each new version of the rules.
+# Makes the ledger, receipts, boards and stopped consortium that all later code must accept, once for each new version of the rules.
 .PHONY: golden
-golden: runtime
+golden: build venv
 	go test -count=1 ./internal/lab/e2e -run MakeGolden -golden
+	go test -count=1 ./internal/lab/golden -run PinTheNewestBoards -pin
+	cd internal/lab/golden/testdata && $(CURDIR)/.cache/venv/bin/python -B maker/make.py $(CURDIR)/bin consortium-$$(ls -dv v*[0-9] | tail -1)
 
 # Known vulnerabilities in the code that the programs can reach. It needs vuln.go.dev, so it is no part of make test.
 .PHONY: vulncheck

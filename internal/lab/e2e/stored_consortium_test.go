@@ -3,8 +3,6 @@ package e2e
 import (
 	"bytes"
 	"encoding/json"
-	"fmt"
-	"maps"
 	"math"
 	"os"
 	"path/filepath"
@@ -15,6 +13,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/lab/golden"
 )
 
 // TestAStoredConsortiumCarriesOn starts today's programs on the stopped consortium of each released version,
@@ -51,7 +50,7 @@ func carryOn(t *testing.T, prepare func(*storedConsortium)) {
 			if err == nil || !strings.Contains(said, "approval") {
 				t.Errorf("a team that is not on hospital-01's list was told:\n%s", said)
 			}
-			s.holdTo([]pinnedCommand{{`audit $(printf -- '--model %s ' models/*.onnx)`, []byte(`{"passed": true}`)}})
+			s.holdTo([]pinnedCommand{{`audit $(find models -name '*.onnx' -o -name '*.model' | sed 's/^/--model /')`, []byte(`{"passed": true}`)}})
 		})
 	}
 }
@@ -138,7 +137,7 @@ func (s *storedConsortium) holdTo(pins []pinnedCommand) {
 			pin.Command += " --allow-short" // which version 1 did not need
 		}
 		s.ask(pin.Command, &got)
-		if found := s.changes("", want, got); len(found) > 0 {
+		if found := s.changes(want, got); len(found) > 0 {
 			s.t.Errorf("tallyboard %s has %d changes, such as:\n%s", pin.Command, len(found), strings.Join(found[:min(len(found), 5)], "\n"))
 		}
 	}
@@ -146,33 +145,11 @@ func (s *storedConsortium) holdTo(pins []pinnedCommand) {
 
 // changes lists where got departs from want. An object may have more keys, and a board the scores that were pending.
 // Those are of weak models, so they move no other's rank.
-func (s *storedConsortium) changes(path string, want, got any) (found []string) {
-	switch want := want.(type) {
-	case map[string]any:
-		if got, isObject := got.(map[string]any); isObject {
-			for _, key := range slices.Sorted(maps.Keys(want)) {
-				found = append(found, s.changes(path+"."+key, want[key], got[key])...)
-			}
-			return found
-		}
-	case []any:
-		got, isList := got.([]any)
-		got = slices.DeleteFunc(slices.Clone(got), func(item any) bool {
-			score, _ := item.(map[string]any)
-			return slices.Contains(s.scoredSince, score["tally"])
-		})
-		if isList && len(got) == len(want) {
-			for i := range want {
-				found = append(found, s.changes(fmt.Sprintf("%s[%d]", path, i), want[i], got[i])...)
-			}
-			return found
-		}
-	default:
-		if want == got {
-			return nil
-		}
-	}
-	return []string{fmt.Sprintf("%s was %.200s, and is %.200s", path, fmt.Sprint(want), fmt.Sprint(got))}
+func (s *storedConsortium) changes(want, got any) []string {
+	return golden.Changes("", want, got, func(item any) bool {
+		score, _ := item.(map[string]any)
+		return slices.Contains(s.scoredSince, score["tally"])
+	})
 }
 
 // scoreNear requires a proved and ranked score over the same records as the pinned one, with nearly its figures.

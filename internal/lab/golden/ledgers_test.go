@@ -5,6 +5,8 @@ import (
 	"compress/gzip"
 	"encoding/json"
 	"errors"
+	"flag"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -18,6 +20,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/version"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/board"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
@@ -44,9 +47,9 @@ func TestEverySimulatedLedgerReplaysToTheSameEnd(t *testing.T) {
 
 func TestEveryOldBoardKeepsItsFiguresAndRanks(t *testing.T) {
 	eachVersion(t, func(t *testing.T, f Folder, trust *identity.Trust) {
-		text := lt.Must(json.Marshal(boardsOf(viewAfter(trust, readBlocks(reader(f.read(blocksFile)))))))
-		var pinned, got map[string]any
-		lt.Must(0, errors.Join(json.NewDecoder(unzipped(t, string(f)+"-boards.json.gz")).Decode(&pinned), json.Unmarshal(text, &got)))
+		var pinned map[string]any
+		lt.Must(0, json.NewDecoder(unzipped(t, string(f)+boardsSuffix)).Decode(&pinned))
+		got := f.boards(trust)
 		if len(pinned) == 0 {
 			t.Fatal("no board is pinned")
 		}
@@ -54,6 +57,46 @@ func TestEveryOldBoardKeepsItsFiguresAndRanks(t *testing.T) {
 			t.Errorf("%d things have changed, such as:\n%s", len(found), strings.Join(found[:min(len(found), 10)], "\n"))
 		}
 	})
+}
+
+const boardsSuffix = "-boards.json.gz"
+
+var pin = flag.Bool("pin", false, "pin the boards of the newest version's ledger, as make golden does")
+
+func TestPinTheNewestBoards(t *testing.T) {
+	if !*pin {
+		t.Skip("run make golden")
+	}
+	f := Folder(fmt.Sprint("testdata/v", version.Rules))
+	boards := f.boards(lt.Must(identity.ReadTrust(f.path(trustFile))))
+	dropWording(boards)
+	file := lt.Must(os.OpenFile(string(f)+boardsSuffix, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644))
+	zipped := gzip.NewWriter(file)
+	lt.Must(0, errors.Join(json.NewEncoder(zipped).Encode(boards), zipped.Close(), file.Close()))
+}
+
+// dropWording takes out of decoded JSON what a later program may say better.
+func dropWording(value any) {
+	switch value := value.(type) {
+	case map[string]any:
+		for _, key := range []string{"words", "warning", "warnings", "not_proved"} {
+			delete(value, key)
+		}
+		for _, inner := range value {
+			dropWording(inner)
+		}
+	case []any:
+		for _, inner := range value {
+			dropWording(inner)
+		}
+	}
+}
+
+// boards returns those of the folder's ledger, as decoded JSON.
+func (f Folder) boards(trust *identity.Trust) (boards map[string]any) {
+	text := lt.Must(json.Marshal(boardsOf(viewAfter(trust, readBlocks(reader(f.read(blocksFile)))))))
+	lt.Must(0, json.Unmarshal(text, &boards))
+	return boards
 }
 
 func boardsOf(v *ledger.View) map[string]*board.Board {

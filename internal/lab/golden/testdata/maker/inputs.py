@@ -23,6 +23,7 @@ TERMS = {
     "triage": LABEL + 'noise = "off"\ninference = "provable"\nbins = 32\nlanes = 0\n',
     "sepsis": LABEL + NOISE,
     "readmission": LABEL + NOISE + "closes = 2100-01-01T00:00:00Z\nproof_sample = 2000\n",
+    "mortality": LABEL + NOISE.replace(" }", ", withdrawals = 10 }") + 'loss = { rule = "brier" }\n',
     "survival": """noise = { epsilon = 8, teams = 4, scores_per_team = 1 }
 targets = [
   { label = "follow_up", event = "died", unit = "days" },

@@ -27,7 +27,8 @@ FIVE = HOSPITALS[:5]
 SEPSIS_OPEN_S = 45
 PART_BYTES = 1_900_000
 # These keys hold wording, or follow the clock or the ledger's height.
-NOT_PINNED = {"words", "not_proved", "steps", "checks", "height", "time", "quota_left", "quota_resets", "scores_left"}
+NOT_PINNED = {"words", "warning", "warnings", "not_proved", "steps", "checks", "allowance", "height", "time"}
+NOT_PINNED |= {"quota_left", "quota_resets", "scores_left", "submissions_left"}
 
 
 def run(command: str) -> Any:
@@ -120,19 +121,23 @@ class Story:
             if challenge == "readmission" and i == 0:
                 lines += ["require_approval = true", 'approved_teams = ["team-1", "team-2", "team-3"]']
             edit(Path("hospitals", name, "hospital.toml"), lambda text, lines=lines: text + "\n".join(lines) + "\n")
-        until(lambda: all(enrolled(name, challenge) >= len(sets) for name in FIVE))
+            run(f"hospital enrol --config hospitals/{name}/hospital.toml")
         for card in sorted(Path("teams").glob("*.card")):
             run(f"challenge invite {challenge} {card} --key organiser/organiser.key")
         run(f"challenge open {challenge} --key organiser/organiser.key")
 
-    def score(self, challenge: str, team: int, model: str) -> int:
-        number = submit(challenge, team, model)
+    def score(self, challenge: str, team: int, model: str, flags: str = "") -> int:
+        number = submit(challenge, team, model, flags)
         self.await_score(number, model)
         return number
 
+    def withdraw(self, challenge: str, hospital: str) -> None:
+        first_row = Path("hospitals", hospital, f"{challenge}-records.csv").read_text().splitlines()[1]
+        run(f"hospital withdraw {first_row.split(',')[0]} --config hospitals/{hospital}/hospital.toml")
+
     def await_score(self, number: int, model: str) -> None:
-        run(f"status {number} --wait --receipt ../{number}.receipt")
-        self.scores[number] = f"models/{model}.onnx"
+        score = run(f"status {number} --wait --receipt ../{number}.receipt")["score"]
+        self.scores[number] = scored_file(score["challenge"], model)
 
     def play(self) -> None:
         with up() as running:
@@ -153,6 +158,11 @@ class Story:
             self.open("survival", {"records": 4000})
             self.score("survival", 1, "survival")
 
+            self.open("mortality", {"records": 2000})
+            self.withdraw("mortality", FIVE[0])
+            self.score("mortality", 1, "linear")
+            self.score("mortality", 2, "no-age", "--against models/linear.onnx")
+
             self.score("triage", 1, "bayes")
             stop(running["hospitals"][-1])
             narrow = self.score("triage", 2, "linear")
@@ -170,12 +180,12 @@ class Story:
 
     def pin_receipt(self, name: str, fetch: str, model: str = "") -> None:
         """Stores a receipt. One that is fetched afresh must prove the same. fetch ends with the flag for the file."""
-        with_model = f" --model {model}" if model else ""
+        flags = f" --model {model}" if model else " --allow-short"
         run(f"{fetch} receipts/{name}.receipt")
-        printed = self.pin("offline", f"verify receipts/{name}.receipt{with_model}")
+        printed = self.pin("offline", f"verify receipts/{name}.receipt{flags}")
         self.pins["online"] += [
             {"command": f"{fetch} ../fresh-{name}.receipt", "printed": {}},
-            {"command": f"verify ../fresh-{name}.receipt{with_model}", "printed": printed},
+            {"command": f"verify ../fresh-{name}.receipt{flags}", "printed": printed},
         ]
 
     def pin_and_stop(self) -> None:
@@ -204,16 +214,16 @@ class Story:
             for hospital in running["hospitals"][:4]:
                 stop(hospital)
             self.pending = {
-                half: "no-age",
-                submit("readmission", 3, "weak"): "weak",
-                submit("outcomes", 2, "every-target-weak"): "every-target-weak",
+                half: scored_file("readmission", "no-age"),
+                submit("readmission", 3, "weak"): scored_file("readmission", "weak"),
+                submit("outcomes", 2, "every-target-weak"): scored_file("outcomes", "every-target-weak"),
             }
 
     def pin_what_comes_next(self) -> None:
         """Scores what is pending, and two new models, so that later programs' figures can be held near these."""
         with up():
             for number, model in self.pending.items():
-                self.pin("pending", f"status {number} --wait --model models/{model}.onnx")
+                self.pin("pending", f"status {number} --wait --model {model}")
             self.pin("new", "submit models/no-pulse.onnx --wait")
             self.pin("new", "submit models/every-target-no-pulse.onnx --challenge outcomes --wait")
 
@@ -229,13 +239,15 @@ def stop(node: dict[str, Any]) -> None:
     until(lambda: not Path("/proc", str(node["pid"])).exists())
 
 
-def enrolled(hospital: str, challenge: str) -> int:
-    """Counts the sets that a hospital's log says it has enrolled."""
-    return len(re.findall(f"enrolled.*{challenge}", Path("hospitals", hospital, "log").read_text()))
+def submit(challenge: str, team: int, model: str, flags: str = "") -> int:
+    sent = f"models/{model}.onnx --challenge {challenge} --key teams/team-{team}.key --title {model}"
+    return run(f"submit {sent} --keep models/{challenge}-{model}.model {flags}")["tally"]
 
 
-def submit(challenge: str, team: int, model: str) -> int:
-    return run(f"submit models/{model}.onnx --challenge {challenge} --key teams/team-{team}.key --title {model}")["tally"]
+def scored_file(challenge: str, model: str) -> str:
+    """Returns the integer model if there is one, since a later version may convert the same file differently."""
+    kept = f"models/{challenge}-{model}.model"
+    return kept if Path(kept).exists() else f"models/{model}.onnx"
 
 
 def ranked(board: str) -> list[dict[str, Any]]:

@@ -40,7 +40,7 @@ which its checker rightly reported as unproved. Their floor is about 12 s: 3.4 u
 
 ## The price
 
-One more hop, and up to 10 ms in which fragments gather. In a profile at four scores a second, fragments took 9% of a member's CPU, or 0.02 s a score.
+One more hop, and up to 10 ms in which fragments gather, later [25](2027-01-08-the-rush.md#a-members-work-beside-the-proofs). In a profile at four scores a second, fragments took 9% of a member's CPU, or 0.02 s a score.
 That is spread over system calls, TLS, copies and hashing; decoding is a seventh of it. Reports have 35 to 80 kB, so no threshold of size spares the members and keeps
 a hospital under 0.3 MB. `whole_reports` is for a consortium with wide lines and few cores.
 

@@ -134,3 +134,32 @@ The question for the target's machines: on what does a member spend the 135 ms o
 so their batches and wake-ups differ. The run is 60 s at 3.3 a second, 40 s at 7.1 and 30 s at 11.7, under the profiler.
 
 Two more questions follow from it: between the save and the seal, whom does a slow score wait for? And what do huge pages and a profile-guided build each gain a member?
+
+At `f6244c59` a member took 0.228 s under the profiler. Checks were 40% of that, passing on and joining fragments 8%, decryption 5%, peers' other messages 6%, the scheduler 5%, storing evidence 4%, and the rules 3%.
+Little was computation: most was waiting for memory, since a score leaves 27 MB of garbage. The table's shares are of a member's CPU, and come from single runs.
+
+| change | by itself | verdict |
+| --- | --- | --- |
+| huge pages, here set for the whole machine | 6%, taking the time of adding points as the yardstick; quiet hospitals' machines were about 7% less busy | kept, as a request by members and large provers |
+| `0dacbf0f`: evidence leaves the kernel's cache after 15 s, so that its pages are used again | writing it went from 2.6% to 1.5% | kept |
+| `a70d2ffe`: fragments gather for 25 ms and not 10, and are rebuilt in place | their streams and the scheduler went from 11.6% to 10.1%, at a higher mean rate; rebuilding gained nothing | kept |
+| three smaller savings, up to `68e97e46` | 0.5% together, by the first profile | kept |
+| a profile-guided build, on six members and then on the other six | 0.4% slower | not kept |
+| `ccd0df1b`: grow a request's stack while it is empty | 0.3% | taken back, as too little for a trick |
+| `44e5ba46`: a tally's last reports pass later tallies', on six members and then on the other six | from the last report until all were checked, 128 ms with it and 90 without; the machines differed by more | taken back |
+
+**A slow score waits for one hospital.** Each member logged when it got and checked every report. These are means in ms at 11.7 a second, in the run with huge pages.
+
+| | the fastest quarter | the slowest twentieth |
+| --- | --- | --- |
+| from the save until the middle report has come | 330 | 476 |
+| then until the last has | 94 | 848 |
+| then until nine members have checked and stored all | 39 | 301 |
+| then until the seal | 253 | 326 |
+
+The same hospital was last in over half of the slow scores. The host took a third of the third largest's machine, and that hospital's steps took nearly twice as long as those of the second largest.
+We had blamed members alone for the slowest 1%. Any three of those may be slow, but no hospital may, so with forty of them some machine's bad moment nearly always sets the tail.
+
+## One machine at scale
+
+The question for a machine that nothing else uses, with IFMA: what do `network-250.json` and `standing.json` give on the code with halved proofs? Their targets are for such a machine, and ours is shared.

@@ -37,10 +37,9 @@ type Generators interface {
 	Halve(s *group.Scalar)
 }
 
-// Prove returns what is left of f. send takes each round's points, and returns its challenge.
-func Prove(f, b []group.Scalar, g Generators, send func([]group.Point) *group.Scalar) []group.Scalar {
+// Prove returns what so many rounds leave of f. send takes each round's points, and returns its challenge.
+func Prove(f, b []group.Scalar, g Generators, rounds int, send func([]group.Point) *group.Scalar) []group.Scalar {
 	f, b = slices.Clone(f), slices.Clone(b)
-	rounds, _ := Shape(len(f))
 	for range rounds {
 		half := len(f) / 2
 		swapped := slices.Concat(f[half:], f[:half])

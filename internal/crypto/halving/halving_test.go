@@ -39,7 +39,7 @@ func TestTheRoundsLeadFromThePointToWhatIsLeft(t *testing.T) {
 		for _, b := range [][]group.Scalar{f, scalars.Random(len(f))} {
 			var sent []group.Point
 			challenges := scalars.Random(rounds)
-			left := Prove(f, b, new(plain(g)), func(points []group.Point) *group.Scalar {
+			left := Prove(f, b, new(plain(g)), rounds, func(points []group.Point) *group.Scalar {
 				sent = append(sent, points...)
 				return &challenges[len(sent)/2-1]
 			})

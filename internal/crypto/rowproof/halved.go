@@ -55,7 +55,8 @@ func (c *challenges) halve(f []group.Scalar, beta, rho group.Scalar) []byte {
 	_, shifted := c.third(proof)
 	scalars.AddScaled(shifted, one, f)
 	n := scalars.Times(c.byColumn(c.lambda), shifted)
-	left := halving.Prove(n, n, &scaledGenerators{slices.Clone(c.overK), len(n)}, func(sent []group.Point) *group.Scalar {
+	rounds, _ := halving.Shape(len(n))
+	left := halving.Prove(n, n, &scaledGenerators{slices.Clone(c.overK), len(n)}, rounds, func(sent []group.Point) *group.Scalar {
 		proof = group.AppendPoints(proof, sent)
 		return c.round(proof[len(proof)-2*group.PointSize:])
 	})

@@ -525,17 +525,17 @@ class Verifier:
         ]
         words, choices = ceil(len(self.circuit.bits()), 64), []
         for log in range(length(max(self.P, 256) - 1), 16):
-            W, kappa = 2**log, 2 ** ((log - 3) // 2)
+            W, kappa = 2**log, 2 ** (log - 6 if log < 12 else (log - 3) // 2)
             for R in (2**i for i in range(length(kappa)) if i == 0 or 64 * words * 2**i <= 2**19):
                 L, K = 64 * words * R, ceil(len(self.sample), R)
                 V, V1 = ceil(L, W), ceil(len(self.joint), W)
-                sent = max(30000, 110 * words) * (K * (V + 1) + V1 + 2 * kappa + 2 * length(W // kappa // 8 - 1))
-                choices.append(
-                    (1400 * W + 2000 * max(W - 8192, 0) + 200 * L + sent + 3 * K * L, W, R, kappa, L, K, V, V1)
-                )
+                sent = max(30000, 110 * words) * (K * (V + 1) + V1)
+                opened = 1900 * W + 400 * min(W, 4096) + 2000 * max(W - 8192, 0)
+                choices.append((opened + 200 * L + sent + 3 * K * L, W, R, kappa, L, K, V, V1))
         _, self.W, self.R, self.kappa, self.L, self.K, self.V, self.V1 = min(choices)
         self.rounds = [length(n - 1) for n in (self.L, len(self.circuit.second_sides()) * self.R, 2 * self.P)]
-        self.answer_rounds = length(self.W // self.kappa // 8 - 1)
+        self.answer_rounds = 0 if self.W < 4096 else length(self.W // self.kappa // 8 - 1)
+        self.m = self.W // self.kappa >> self.answer_rounds
         self.halvings = length(self.V + 3 + self.V1)
 
     def begin(self, commitment: bytes) -> Transcript:
@@ -562,7 +562,7 @@ class Verifier:
         enrolment = points_of(self.field("enrolment"), self.E * pages // len(self.rows) + pages, "enrolment")
         ciphertexts = points_of(self.field("ciphertexts"), 2 * len(self.s["counts"]), "ciphertexts")
         n = 3 * pages + self.K * self.V + self.V1 + 7 + 2 * self.halvings + 2 * self.kappa + 2 * self.answer_rounds
-        require(len(proof) == 32 * (n + self.K + pages + 26 + 2 * sum(self.rounds)), "length")
+        require(len(proof) == 32 * (n + self.K + pages + 18 + 2 * sum(self.rounds) + self.m), "length")
         points = points_of(proof[: 32 * n], n, "point")
         scalars = [int.from_bytes(each, "little") for each in cut(proof[32 * n :], 32)]
         require(max(scalars) < ORDER, "scalar")
@@ -608,7 +608,7 @@ class Verifier:
             ("P", 2 * self.kappa - 1, 0, "x"),
             ("blinder", 0, 1, ""),
             *[("halves", 2, 0, "h")] * self.answer_rounds,
-            ("answer", 0, 8, ""),
+            ("answer", 0, self.m, ""),
         ]:
             self.read(label, points, scalars)
             if then:
@@ -738,10 +738,11 @@ class Verifier:
         on_gamma = dot(first, xs) * pow(first[kappa], -1, ORDER)
         terms = [(on_gamma * k, p) for k, p in Gamma]
         terms += [(dot(n, xs) - on_gamma * n[kappa], p) for n, p in zip(others, self.sent["P"], strict=True)]
-        for h, (X, Y) in zip(self.drawn["h"], cut(self.sent["halves"], 2), strict=True):
+        hs = self.drawn.get("h", [])
+        for h, (X, Y) in zip(hs, cut(self.sent.get("halves", []), 2), strict=True):
             terms += [(h, X), (h * h - 1, Y)]
         (epsilon,) = self.sent["blinder"]
-        a = [w * entry % ORDER for w in tensor((1, h) for h in self.drawn["h"]) for entry in self.sent["answer"]]
+        a = [w * entry % ORDER for w in tensor((1, h) for h in hs) for entry in self.sent["answer"]]
         spread = [a[c // 64 // kappa * 64 + c % 64] * xs[c // 64 % kappa] for c in range(self.W)]
         product = dot(spread, (dot(of_strips, phi[c :: self.W]) for c in range(self.W)))
         return [*terms, *((-k, generator(c)) for c, k in enumerate(spread)), (-xi * product, U), (-epsilon, H)]

@@ -2,156 +2,138 @@ package segment
 
 import (
 	"math"
-	"math/bits"
 	"slices"
 )
 
-// A ruler measures exact Euclidean distances between surfaces, one axis after another (Felzenszwalb and Huttenlocher, 2012).
-// It takes time in proportion to the grid whatever the surfaces are, where a search for neighbours could be made to take far more.
-// It holds only one plane at a time, and uses its memory again.
+// A ruler measures exact Euclidean distances between surfaces, one axis after another (Saito and Toriwaki, 1994).
+// A model chooses its mask, so the ruler takes the same steps for any: it measures from every voxel, and then picks those that were asked for.
+// It uses its memory again.
 type ruler struct {
-	// For each voxel of a plane, the nearest planes before and from it on in which the surface has that voxel.
-	before, after []int32
-	squares       []float64 // the squared distances so far, by column and then by row
-	envelope      []parabola
+	// cells has a number for each voxel: first how many planes on the surface next has it, and in the end the bits of its distance.
+	cells  []uint32
+	before []uint32 // for each voxel of a plane, how many planes back the surface last had it
+	// These are squared distances: by a gap in planes, and then those of one plane, by column and by row.
+	byGap, byColumn, byRow []float64
+	column, row            line
 }
 
-// A parabola is the squared distance to one point, along a line. It is the lowest from some place on.
-type parabola struct{ vertex, height, from float64 }
-
-// A box has the first and the end of a range of planes, of rows and of columns.
-type box [3]struct{ first, end int }
-
-// boxAround returns the least box that holds two surfaces.
-func (g grid) boxAround(a, b []uint64) box {
-	around, width := box{{first: g.planes}, {first: g.rows}, {first: g.columns}}, g.rowWords()
-	for i := range a {
-		if word := a[i] | b[i]; word != 0 {
-			plane, row, column := i/g.planeWords(), i/width%g.rows, i%width*wordBits
-			firsts, ends := [3]int{plane, row, column + bits.TrailingZeros64(word)}, [3]int{plane + 1, row + 1, column + bits.Len64(word)}
-			for axis := range around {
-				around[axis].first, around[axis].end = min(around[axis].first, firsts[axis]), max(around[axis].end, ends[axis])
-			}
-		}
-	}
-	return around
+// distances are the bits of float32 values, which have the same order. All but so many are unasked.
+type distances struct {
+	bits  []uint32
+	asked int
 }
 
-// distances returns that from each voxel of one surface to the nearest of another, which must have some. Both lie in the box.
-func (r *ruler) distances(into []float32, g grid, in box, spacing [3]float64, from, to []uint64) []float32 {
-	into = slices.Grow(into[:0], count(from))
-	rows, columns := in[1].end-in[1].first, in[2].end-in[2].first
-	r.before, r.after, r.squares = sized(r.before, rows*columns), sized(r.after, rows*columns), sized(r.squares, rows*columns)
-	for i := range r.after {
-		r.before[i], r.after[i] = none, none
+// unasked is set in a distance that does not count, which then comes after all that do.
+const unasked = 1 << 31
+
+// measure returns the distance from each voxel of one surface to the nearest of another. They are good until the next call.
+func (r *ruler) measure(g grid, spacing [3]float64, from, to []uint64) distances {
+	area := g.rows * g.columns
+	r.cells, r.before = sized(r.cells, (g.planes+1)*area), sized(r.before, area)
+	r.byGap, r.byColumn, r.byRow = sized(r.byGap, g.planes+1), sized(r.byColumn, area), sized(r.byRow, area)
+	for gap := range g.planes {
+		r.byGap[gap] = float64(gap) * spacing[0] * (float64(gap) * spacing[0])
 	}
-	for plane := in[0].first; plane < in[0].end; plane++ {
-		asked := from[plane*g.planeWords():][:g.planeWords()]
-		if count(asked) == 0 {
-			continue
-		}
-		r.acrossPlanes(g, in, spacing[0], to, plane)
-		for column := range slices.Chunk(r.squares, rows) {
-			lowest := r.lowest(column, 1, spacing[1])
-			for row := 0; row < rows && len(lowest) > 0; row++ {
-				column[row], lowest = heightAt(lowest, float64(row)*spacing[1])
-			}
-		}
-		for row := range rows {
-			words := asked[(in[1].first+row)*g.rowWords():][:g.rowWords()]
-			if count(words) == 0 {
-				continue
-			}
-			lowest := r.lowest(r.squares[row:], rows, spacing[2])
-			for i, word := range words {
-				for ; word != 0; word &= word - 1 {
-					var square float64
-					square, lowest = heightAt(lowest, float64(i*wordBits+bits.TrailingZeros64(word)-in[2].first)*spacing[2])
-					into = append(into, float32(math.Sqrt(square)))
-				}
-			}
-		}
+	r.byGap[g.planes] = math.Inf(1)
+	for i := range area {
+		r.before[i], r.cells[g.planes*area+i] = uint32(g.planes), uint32(g.planes)
 	}
-	return into
+	r.column.lay(g.rows, spacing[1])
+	r.row.lay(g.columns, spacing[2])
+	for row := g.planes*g.rows - 1; row >= 0; row-- {
+		countOn(r.cells[row*g.columns:][:g.columns], r.cells[row*g.columns+area:], to[row*g.rowWords():])
+	}
+	for plane := range g.planes {
+		r.measurePlane(g, r.cells[plane*area:], from[plane*g.planeWords():], to[plane*g.planeWords():])
+	}
+	return distances{r.cells[:g.planes*area], count(from)}
 }
 
-// none is so far before the first plane, and -none so far after the last, that no real one is as far from any other.
-const none = -1 << 29
-
-// acrossPlanes sets the squares to those along the first axis alone. Call it with rising planes.
-func (r *ruler) acrossPlanes(g grid, in box, step float64, to []uint64, plane int) {
-	area, rows, i := g.planeWords(), in[1].end-in[1].first, 0
-	for row := range rows {
-		for column := in[2].first; column < in[2].end; column++ {
-			before, after := int(r.before[i]), int(r.after[i])
-			for word := (in[1].first+row)*g.rowWords() + column/wordBits; after < plane; {
-				before, after = after, max(after+1, in[0].first)
-				for after < in[0].end && to[after*area+word]>>(column&63)&1 == 0 {
-					after++
-				}
-				if after == in[0].end {
-					after = -none
-				}
-				r.before[i], r.after[i] = int32(before), int32(after)
-			}
-			square := math.Inf(1)
-			if gap := min(plane-before, after-plane); gap < g.planes {
-				square = float64(gap) * step * (float64(gap) * step)
-			}
-			r.squares[(column-in[2].first)*rows+row] = square
-			i++
+// countOn sets a row's gaps to one more than those in the plane beside it, or to 0 on the surface.
+func countOn(gaps, beside []uint32, surface []uint64) {
+	for i := 0; i < len(gaps); i += wordBits {
+		some, word := gaps[i:min(i+wordBits, len(gaps))], surface[i/wordBits]
+		for j, gap := range beside[i:][:len(some)] {
+			some[j], word = (gap+1)&(uint32(word&1)-1), word>>1
 		}
 	}
 }
 
-// lowest returns the lower envelope of the parabolas that stand on every stride-th square, which are a step apart. It is good until the next call.
-func (r *ruler) lowest(squares []float64, stride int, step float64) []parabola {
-	envelope := r.envelope[:0]
-	for place, i := 0, 0; i < len(squares); place, i = place+1, i+stride {
-		if squares[i] > math.MaxFloat64 {
-			continue
-		}
-		next := parabola{float64(place) * step, squares[i], math.Inf(-1)}
-		for ; len(envelope) > 0; envelope = envelope[:len(envelope)-1] {
-			last := &envelope[len(envelope)-1]
-			next.from = ((next.height-last.height)/(next.vertex-last.vertex) + next.vertex + last.vertex) / 2
-			if next.from > last.from {
-				break
-			}
-		}
-		envelope = append(envelope, next)
+// measurePlane turns a plane's cells into distances. Call it with rising planes.
+func (r *ruler) measurePlane(g grid, cells []uint32, from, to []uint64) {
+	for row := range g.rows {
+		before := r.before[row*g.columns:][:g.columns]
+		countOn(before, before, to[row*g.rowWords():])
+		lookUpNearer(r.byRow[row*g.columns:], before, cells[row*g.columns:], r.byGap)
 	}
-	r.envelope = envelope
-	return envelope
+	transpose(r.byColumn, r.byRow, g.rows, g.columns)
+	for column := range slices.Chunk(r.byColumn, g.rows) {
+		copy(column, r.column.spread(column))
+	}
+	transpose(r.byRow, r.byColumn, g.columns, g.rows)
+	for row := range g.rows {
+		takeRoots(cells[row*g.columns:][:g.columns], r.row.spread(r.byRow[row*g.columns:][:g.columns]), from[row*g.rowWords():])
+	}
 }
 
-// heightAt returns an envelope's height at a place, and the part of it that later places need.
-func heightAt(envelope []parabola, place float64) (float64, []parabola) {
-	for len(envelope) > 1 && envelope[1].from < place {
-		envelope = envelope[1:]
+func lookUpNearer(squares []float64, before, after []uint32, byGap []float64) {
+	squares, after = squares[:len(before)], after[:len(before)]
+	for i, gap := range before {
+		squares[i] = byGap[lesser(lesser(int(gap), int(after[i])), len(byGap)-1)]
 	}
-	gap := place - envelope[0].vertex
-	return float64(gap*gap) + envelope[0].height, envelope
+}
+
+// lesser is min without a branch, which the compiler would make of that for an index.
+func lesser(a, b int) int { return b + (a-b)&((a-b)>>63) }
+
+// transpose goes in strips, so that sides which are powers of two do not crowd the cache.
+func transpose(into, from []float64, rows, columns int) {
+	row := 0
+	for ; row+4 <= rows; row += 4 {
+		strip := from[row*columns:]
+		a, b, c, d := strip[:columns], strip[columns:][:columns], strip[2*columns:][:columns], strip[3*columns:][:columns]
+		for i := range a {
+			to := (*[4]float64)(into[i*rows+row:])
+			to[0], to[1], to[2], to[3] = a[i], b[i], c[i], d[i]
+		}
+	}
+	for ; row < rows; row++ {
+		for i, square := range from[row*columns:][:columns] {
+			into[i*rows+row] = square
+		}
+	}
+}
+
+func takeRoots(cells []uint32, squares []float64, asked []uint64) {
+	roots(cells, squares[:len(cells)])
+	for i := 0; i < len(cells); i += wordBits {
+		some, word := cells[i:min(i+wordBits, len(cells))], ^asked[i/wordBits]
+		for j := range some {
+			some[j], word = some[j]|uint32(word)*unasked, word>>1
+		}
+	}
 }
 
 func sized[T any](buffer []T, length int) []T { return slices.Grow(buffer[:0], length)[:length] }
 
 // within counts the distances that are at most a tolerance. Both are rounded to float32, as in MONAI, so that one of exactly the tolerance counts.
-func within(distances []float32, tolerance float64) (n int) {
-	for _, d := range distances {
-		n += int(bit(d <= float32(tolerance)))
+func (d distances) within(tolerance float64) (n int) {
+	most := math.Float32bits(float32(tolerance)) &^ unasked
+	for _, own := range d.bits {
+		n += int(bit(own <= most))
 	}
 	return n
 }
 
-// percentile95 interpolates between neighbours, as PyTorch and NumPy do.
-func percentile95(distances []float32) float64 {
-	rank := 0.95 * float64(len(distances)-1)
-	lower, atMost, upper := ranked(distances, int(rank)), 0, float32(math.MaxFloat32)
-	for _, d := range distances {
-		atMost += int(bit(d <= lower))
-		upper = math.Float32frombits(min(math.Float32bits(upper), math.Float32bits(d)|-uint32(bit(d <= lower))))
+// percentile95 interpolates between neighbours, as PyTorch and NumPy do. It means nothing if none was asked for.
+func (d distances) percentile95() float64 {
+	rank := 0.95 * float64(max(d.asked-1, 0))
+	found, atMost, next := d.ranked(int(rank)), 0, uint32(math.MaxUint32)
+	for _, own := range d.bits {
+		atMost += int(bit(own <= found))
+		next = min(next, own-found-1) // those up to it wrap round
 	}
+	lower, upper := math.Float32frombits(found), math.Float32frombits(next+found+1)
 	if atMost > int(math.Ceil(rank)) {
 		return float64(lower)
 	}
@@ -159,20 +141,22 @@ func percentile95(distances []float32) float64 {
 }
 
 // ranked returns the distance that would have this place if they were sorted. It finds its bits a digit at a time, so no order of them is slow.
-func ranked(distances []float32, place int) float32 {
-	const digitBits = 11
-	var found, known uint32
+func (d distances) ranked(place int) (found uint32) {
+	const digitBits, ways = 11, 4
+	var known uint32
 	for shift := 2 * digitBits; shift >= 0; shift -= digitBits {
-		var counts [1 << digitBits]int32
-		for _, d := range distances {
-			own := math.Float32bits(d)
-			counts[own>>shift%(1<<digitBits)] += int32(bit(own&known == found))
+		var counts [1 << digitBits][ways]int32 // equal neighbours would wait for one another at a single count
+		for i, own := range d.bits {
+			counts[own>>(shift&31)%(1<<digitBits)][uint(i)%ways] += int32(bit(own&known == found))
 		}
-		digit := 0
-		for ; place >= int(counts[digit]); digit++ {
-			place -= int(counts[digit])
+		for digit, each := range counts[:] {
+			all := int(each[0] + each[1] + each[2] + each[3])
+			if place < all {
+				found, known = found|uint32(digit)<<shift, math.MaxUint32<<shift
+				break
+			}
+			place -= all
 		}
-		found, known = found|uint32(digit)<<shift, math.MaxUint32<<shift
 	}
-	return math.Float32frombits(found)
+	return found
 }

@@ -13,20 +13,23 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// These bound the time for one region, on the machines that models' costs were fitted to. BenchmarkJudge has the worst masks that we know.
+// These bound the time for one region, on a busy core of the machines that models' costs were fitted to. BenchmarkJudge checks them.
 const (
-	perRegion = 50 * time.Microsecond
+	perRegion = 100 * time.Microsecond
 	perWord   = 40 * time.Nanosecond
-	perVoxel  = 100 * time.Nanosecond // if distances are scored
+	// If distances are scored, each voxel takes so much, and more for each round along its row and its column, as does each of those lines.
+	perVoxel, perLine        = 35 * time.Nanosecond, 150 * time.Nanosecond
+	perRound, perScalarRound = 7 * time.Nanosecond, 60 * time.Nanosecond
 )
 
 // A Judge scores one model's masks on one set of patients. A patient whom it is never shown gets the worst of every score.
 // It can score different patients at once.
 type Judge struct {
-	targets []Target
-	terms   []*wire.Target // of the same masks
-	truths  io.ReaderAt
-	worst   []uint32 // one patient's integers
+	targets   []Target
+	terms     []*wire.Target // of the same masks
+	truths    io.ReaderAt
+	worst     []uint32 // one patient's integers
+	sidesVary bool
 
 	integers   []uint32 // whoever scores a patient owns that patient's
 	workspaces sync.Pool
@@ -38,7 +41,6 @@ type workspace struct {
 	ruler ruler
 	// Each pair has the model's, and then the truth's.
 	regions, surfaces [2][]uint64
-	distances         []float32
 }
 
 // NewJudge takes a challenge's targets and inputs, and the file that has so many patients' truths. It returns nil if no target is a mask.
@@ -47,6 +49,7 @@ func NewJudge(targets []*wire.Target, inputs []bundle.Input, truths io.ReaderAt,
 	if j.targets == nil {
 		return nil
 	}
+	j.sidesVary = slices.ContainsFunc(j.targets, func(t Target) bool { return inputs[t.Input].Varies() })
 	j.workspaces.New = func() any { return new(workspace) }
 	j.terms = targets[len(targets)-len(j.targets):]
 	for _, t := range j.terms {
@@ -58,7 +61,7 @@ func NewJudge(targets []*wire.Target, inputs []bundle.Input, truths io.ReaderAt,
 	return j
 }
 
-// Cost bounds the processor time that [Judge.Score] takes for one patient. How much less it takes depends on the masks, and must be hidden.
+// Cost bounds the processor time that [Judge.Score] takes for one patient.
 func (j *Judge) Cost() (cost time.Duration) {
 	if j == nil {
 		return 0
@@ -66,12 +69,27 @@ func (j *Judge) Cost() (cost time.Duration) {
 	for i, t := range j.targets {
 		each := perRegion + perWord*time.Duration(gridOf(t.Most).words())
 		if target.HasDistances(j.terms[i]) {
-			each += perVoxel * time.Duration(bundle.Values(t.Most))
+			each += gridOf(t.Most).measuring()
 		}
 		cost += each * time.Duration(len(t.Regions))
 	}
 	return cost
 }
+
+func (g grid) measuring() time.Duration {
+	round := perRound
+	if !useVectors {
+		round = perScalarRound
+	}
+	along := func(places int) time.Duration {
+		return time.Duration(roundsFor(places)) * (perLine + round*time.Duration(places))
+	}
+	rows, columns := time.Duration(g.rows), time.Duration(g.columns)
+	return time.Duration(g.planes) * (perVoxel*rows*columns + rows*along(g.columns) + columns*along(g.rows))
+}
+
+// SidesVary reports whether the time of [Judge.Score] differs between patients, and must be hidden. It takes the same steps for any masks of the same sides.
+func (j *Judge) SidesVary() bool { return j.sidesVary }
 
 // Bytes bounds the memory that scoring one patient takes, with the masks that are given.
 func (j *Judge) Bytes() (bytes int) {
@@ -82,7 +100,7 @@ func (j *Judge) Bytes() (bytes int) {
 		g := gridOf(t.Most)
 		bytes += 3*t.MostBytes() + 4*g.words()*wordBytes
 		if target.HasDistances(j.terms[i]) {
-			bytes += 4*bundle.Values(t.Most) + 16*g.rows*g.columns + 24*max(g.rows, g.columns)
+			bytes += 4*bundle.Values(t.Most) + 24*g.rows*g.columns + 20*(g.planes+g.rows+g.columns)
 		}
 	}
 	return bytes
@@ -102,10 +120,14 @@ func (j *Judge) Score(patient int, masks [][]byte) error {
 		if err := w.truth.read(truths, t); err != nil {
 			return err
 		}
+		drawn, isUsable := w.truth.packed, i < len(masks) && len(masks[i]) == len(w.truth.packed)
+		if isUsable { // otherwise the truth stands in, to take the same time
+			drawn = masks[i]
+		}
 		for region := range t.Regions {
-			s := missed
-			if i < len(masks) && len(masks[i]) == len(w.truth.packed) {
-				s = w.scoreRegion(j.terms[i], region, masks[i])
+			s := w.scoreRegion(j.terms[i], region, drawn)
+			if !isUsable {
+				s = missed
 			}
 			own = appendIntegers(own, j.terms[i], s)
 		}
@@ -141,25 +163,30 @@ func (w *workspace) scoreRegion(t *wire.Target, region int, drawn []byte) scores
 		w.regions[side] = g.unpack(w.regions[side], packed[region*g.words()*wordBytes:])
 	}
 	s := scores{dice: dice(w.regions[0], w.regions[1])}
+	if target.HasDistances(t) {
+		s.surfaceDice, s.hd95 = w.scoreSurfaces(t.Mask, region)
+	}
 	switch isDrawn, isTrue := count(w.regions[0]) > 0, count(w.regions[1]) > 0; {
 	case !isDrawn && !isTrue:
 		return scores{dice: 1, surfaceDice: 1}
 	case !isDrawn || !isTrue:
 		return missed
-	case !target.HasDistances(t):
-		return s
 	}
-	for side, voxels := range w.regions {
-		w.surfaces[side] = g.surface(w.surfaces[side], voxels)
-	}
-	around, near, all := g.boxAround(w.surfaces[0], w.surfaces[1]), 0, 0
-	for side := range w.surfaces {
-		w.distances = w.ruler.distances(w.distances, g, around, w.truth.spacing, w.surfaces[side], w.surfaces[1-side])
-		if len(t.Mask.Tolerances) > 0 {
-			near += within(w.distances, t.Mask.Tolerances[region])
-		}
-		all, s.hd95 = all+len(w.distances), max(s.hd95, percentile95(w.distances))
-	}
-	s.surfaceDice = float64(near) / float64(all)
 	return s
+}
+
+// scoreSurfaces takes as long if a region is empty, though its results then mean nothing.
+func (w *workspace) scoreSurfaces(mask *wire.Mask, region int) (surfaceDice, hd95 float64) {
+	for side, voxels := range w.regions {
+		w.surfaces[side] = w.truth.surface(w.surfaces[side], voxels)
+	}
+	near, all := 0, 0
+	for side := range w.surfaces {
+		d := w.ruler.measure(w.truth.grid, w.truth.spacing, w.surfaces[side], w.surfaces[1-side])
+		if len(mask.Tolerances) > 0 {
+			near += d.within(mask.Tolerances[region])
+		}
+		all, hd95 = all+d.asked, max(hd95, d.percentile95())
+	}
+	return float64(near) / float64(all), hd95
 }

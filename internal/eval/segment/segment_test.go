@@ -8,10 +8,13 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tallyboard/tallyboard/internal/eval/bundle"
+	"github.com/tallyboard/tallyboard/internal/host/cputime"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -168,6 +171,7 @@ func BenchmarkJudge(b *testing.B) {
 		}
 	}
 	for name, pair := range map[string][2]func(int) bool{
+		"empty": {speckled(0), speckled(0)},
 		"balls": {ball(30), ball(28)}, "half": {speckled(0.5), speckled(0.5)}, "fifth": {speckled(0.2), speckled(0.2)},
 		"sparse": {speckled(0.02), speckled(0.02)}, "dense on sparse": {speckled(0.02), speckled(0.8)}, "half on a ball": {ball(30), speckled(0.5)},
 	} {
@@ -180,12 +184,18 @@ func BenchmarkJudge(b *testing.B) {
 			}
 			j := judgeOf(b, tumour(3, []float64{1, 1, 1}), sides, []float64{1, 0.9, 1.3}, masks[0])
 			drawn := [][]byte{packed(j.targets[0], 1, masks[1])}
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			best := time.Hour
 			for b.Loop() {
+				began := cputime.Thread()
 				if err := j.Score(0, drawn); err != nil {
 					b.Fatal(err)
 				}
+				best = min(best, cputime.Thread()-began)
 			}
-			b.ReportMetric(float64(b.Elapsed())/float64(b.N)/float64(j.Cost()), "of-cost")
+			b.ReportMetric(best.Seconds(), "cpu-s")
+			b.ReportMetric(float64(best)/float64(j.Cost()), "of-cost")
 		})
 	}
 }

@@ -9,11 +9,14 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/cputime"
 )
 
-// Padded returns a function that scores a patient's masks, and keeps its core busy until it has used so much processor time. A ragged mask takes
-// seventy times as long as a smooth one, so a model could otherwise signal through how much it slows the hospital's other work.
+// Padded returns a function that scores a patient's masks. If their sides vary, it keeps its core busy until it has used so much
+// processor time, since the sides would otherwise show in how much other programs slow the run.
 func Padded(judge *segment.Judge, least time.Duration) sandbox.Judge {
 	if judge == nil {
 		return nil
+	}
+	if !judge.SidesVary() {
+		return judge.Score
 	}
 	return func(patient int, masks [][]byte) error {
 		runtime.LockOSThread()

@@ -78,7 +78,9 @@ func convTranspose(n *node) (value, error) {
 	columns := product(weights[1:].elements(), in[2:].elements())
 	each := perScattered * int64(len(sides))
 	// Except on an image, windows that may overlap take it 6 to 16 times as long if a value is not finite.
-	if len(sides) != 2 && (!slices.Equal(w.kernel, w.strides) || slices.Max(w.dilations) > 1) {
+	overlaps := !slices.Equal(w.kernel, w.strides) || slices.Max(w.dilations) > 1
+	n.mustBeFinite = overlaps && len(sides) == 3
+	if overlaps && len(sides) == 1 { // a signal may well have gaps, which must spread no further than they do
 		each, n.rate = 2*each, &rate{narrow: simple.narrow, uneven: true}
 	}
 	n.work = product(in[0], groups, product(columns, product(in[1]/groups, perMultiply)+each)+perMatrix)

@@ -45,9 +45,12 @@ type graph struct {
 	hidden   map[string]bool // the names whose values an obstacle hides
 	taken    map[string]bool // the names in the file, which admission must not give to values of its own
 	fresh    int             // the next number for one of those
-	found    obstacles
-	usage    usage
-	runnable *onnx.Graph
+	// isAdmitted means that the nodes are those of a runnable graph, which must not be rewritten again.
+	isAdmitted  bool
+	growingWork map[string]picoseconds // by a node's first result: see [usage.addNode]
+	found       obstacles
+	usage       usage
+	runnable    *onnx.Graph
 	// These have an entry for each node of the runnable graph.
 	nodes        []Node
 	scratchBytes []int64
@@ -57,6 +60,7 @@ func emptyGraph() *graph {
 	return &graph{
 		values: map[string]value{}, zipMaps: map[string]string{}, runnable: &onnx.Graph{Name: "admitted"},
 		stored: map[string]bool{}, placings: map[string]placing{}, hidden: map[string]bool{}, taken: map[string]bool{},
+		growingWork: map[string]picoseconds{},
 	}
 }
 
@@ -229,6 +233,15 @@ func (g *graph) addNode(source *onnx.Node) error {
 	if err != nil {
 		return err
 	}
+	if leaky := g.asLeakyRelu(checked); leaky != nil && !g.isAdmitted {
+		return g.addNode(leaky)
+	}
+	if n.mustBeFinite && !g.isAdmitted {
+		checked.Input, err = g.keptFinite(checked.Input, int(results[0].shape[1]))
+		if err != nil {
+			return err
+		}
+	}
 	if n.clamp != nil {
 		checked.Input[1], err = g.clamped(checked.Input[1], n.clamp)
 		if err != nil {
@@ -253,7 +266,7 @@ func (g *graph) addNode(source *onnx.Node) error {
 		}
 		checked.Output[i], g.stored[name] = name, len(n.in) == 0
 	}
-	g.usage.addNode(n, op, results)
+	g.growingWork[checked.Output[0]] = g.usage.addNode(n, op, results)
 	checked.Attribute = n.understood
 	g.runnable.Node, g.scratchBytes = append(g.runnable.Node, checked), append(g.scratchBytes, n.scratchBytes)
 	if n.ensemble != nil { // its lists take several times the memory of its trees

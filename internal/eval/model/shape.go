@@ -30,6 +30,9 @@ func shapeFor(sides []int) shape {
 	return s
 }
 
+// rows returns how many runs there are along the last axis.
+func (s shape) rows() int64 { return s[:max(len(s)-1, 0)].elements() }
+
 // isWithin reports whether no side of s is longer than the other's.
 func (s shape) isWithin(other shape) bool {
 	return slices.EqualFunc(s, other, func(own, most int64) bool { return own <= most })

@@ -28,6 +28,56 @@ type Gauge struct {
 	constants map[string]value
 	nodes     []*onnx.Node
 	greatest  *graph
+	verdicts  []verdict // if there are any, one for each choice of sides, of which the last changes fastest
+}
+
+type verdict struct {
+	masks [][]int64
+	err   error
+}
+
+// mostFollowing bounds the work of following a graph at all the sides that a patient can have.
+const mostFollowing = 2_000_000_000 * nanosecond
+
+// choicesOfSides returns how many those are.
+func choicesOfSides(offered []bundle.Input, inputs []Input) int64 {
+	choices := int64(1)
+	for _, in := range inputs {
+		for axis, most := range offered[in.From].Most {
+			choices = product(choices, int64(most-offered[in.From].Least[axis]+1))
+		}
+	}
+	return choices
+}
+
+// FollowAll works out every answer of [Gauge.Fit], which then takes next to no time. Call it before any other use.
+func (gauge *Gauge) FollowAll() {
+	sides := make([][]int, len(gauge.offered))
+	verdicts := make([]verdict, choicesOfSides(gauge.offered, gauge.inputs))
+	for choice := range verdicts {
+		rest := choice
+		for _, in := range slices.Backward(gauge.inputs) {
+			offered := gauge.offered[in.From]
+			sides[in.From] = slices.Clone(offered.Least)
+			for axis, most := range slices.Backward(offered.Most) {
+				count := most - offered.Least[axis] + 1
+				sides[in.From][axis], rest = offered.Least[axis]+rest%count, rest/count
+			}
+		}
+		verdicts[choice].masks, verdicts[choice].err = gauge.Fit(func(input int) []int { return sides[input] })
+	}
+	gauge.verdicts = verdicts
+}
+
+func (gauge *Gauge) lookUp(sides func(input int) []int) verdict {
+	choice := 0
+	for _, in := range gauge.inputs {
+		offered := gauge.offered[in.From]
+		for axis, side := range sides(in.From) {
+			choice = choice*(offered.Most[axis]-offered.Least[axis]+1) + side - offered.Least[axis]
+		}
+	}
+	return gauge.verdicts[choice]
 }
 
 // NewGauge takes the runnable file, the bundle, the inputs and the outputs of an admitted model. It returns nil if no side varies.
@@ -55,6 +105,7 @@ func (g *graph) gauge(nodes []*onnx.Node, offered []bundle.Input, inputs []Input
 func (gauge *Gauge) follow(sides func(input int) []int) (*graph, error) {
 	g := emptyGraph()
 	g.opsets, g.values, g.usage.alone = maps.Clone(gauge.opsets), maps.Clone(gauge.constants), true
+	g.isAdmitted = true
 	for name := range gauge.constants {
 		g.stored[name] = true
 	}
@@ -69,14 +120,24 @@ func (gauge *Gauge) follow(sides func(input int) []int) (*graph, error) {
 	return g, g.found.refusal()
 }
 
+// Rounding to whole vectors, and the choice of a kernel, can make smaller sides dearer by one part in so many.
+const slack = 16
+
+// mostUnsure returns the unsure work that a patient may have, given that of the greatest sides.
+func (u usage) mostUnsure() picoseconds {
+	return u.unsureWork + u.unsureWork/slack + u.recordWork/(8*slack) + perCall
+}
+
 // Fit returns the shape of each mask for a patient whose inputs have these sides. An error means that the model must not run on the patient.
 func (gauge *Gauge) Fit(sides func(input int) []int) (masks [][]int64, _ error) {
+	if gauge.verdicts != nil {
+		known := gauge.lookUp(sides)
+		return known.masks, known.err
+	}
 	g, err := gauge.follow(sides)
 	if err != nil {
 		return nil, err
 	}
-	// Rounding to whole vectors, and the choice of a kernel, can make smaller sides a little dearer.
-	const slack = 16
 	own, most := g.usage, gauge.greatest.usage
 	if own.recordWork+own.callWork > (most.recordWork+most.callWork)/slack*(slack+1) || own.peakBytes > most.peakBytes*3/2+(1<<20) {
 		return nil, errors.New("it takes more time or memory than at the greatest sides")
@@ -84,12 +145,19 @@ func (gauge *Gauge) Fit(sides func(input int) []int) (masks [][]int64, _ error) 
 	// The runtime has its own order of nodes, and kernels that are slow on odd shapes. So a rehearsal at the greatest sides
 	// carries over only if each side of each tensor is within what it was there.
 	var excess int64
+	isLonger := func(name string) bool { return !g.values[name].shape.isWithin(gauge.greatest.values[name].shape) }
 	for _, n := range gauge.nodes {
 		for _, name := range n.Output {
-			if v := g.values[name]; !v.shape.isWithin(gauge.greatest.values[name].shape) {
-				excess += v.bytes()
+			if isLonger(name) {
+				excess += g.values[name].bytes()
 			}
 		}
+		if slices.ContainsFunc(n.Input, isLonger) || slices.ContainsFunc(n.Output, isLonger) {
+			own.unsureWork += g.growingWork[n.Output[0]]
+		}
+	}
+	if own.unsureWork > most.mostUnsure() {
+		return nil, errors.New("some of its steps take more time than at the greatest sides")
 	}
 	if excess > most.peakBytes/(4*slack)+(16<<10) {
 		return nil, errors.New("it has larger tensors than at the greatest sides")
@@ -109,6 +177,22 @@ func (gauge *Gauge) Fit(sides func(input int) []int) (masks [][]int64, _ error) 
 	return masks, nil
 }
 
+// followingWork bounds that of following the graph at one patient's sides.
+func (g *graph) followingWork() picoseconds {
+	work := picoseconds(len(g.runnable.Initializer))*perOperand + g.usage.listedBytes*30*nanosecond
+	for _, n := range g.nodes {
+		// At other sides, any node may have results that are worked out, and any indices may need clamping.
+		work += picoseconds(len(n.Input))*perOperand + picoseconds(len(n.Output))*perRecheck
+		if strings.HasPrefix(n.OpType, "Gather") || strings.HasPrefix(n.OpType, "Scatter") || n.OpType == "ArrayFeatureExtractor" {
+			work += 6 * perRecheck
+		}
+		if n.OpType == "Constant" && integers.has(g.values[n.Output[0]].elem) {
+			work += 4 * scanning.over(g.values[n.Output[0]])
+		}
+	}
+	return work
+}
+
 // allowForSides charges for following the graph at each patient's sides, and tries the least and two others, so that a team hears
 // of the usual mistakes: a size that the exporter has fixed, and a network that needs multiples of some number.
 func (g *graph) allowForSides(task Task, m *Model) {
@@ -119,18 +203,12 @@ func (g *graph) allowForSides(task Task, m *Model) {
 	for _, name := range m.Outputs.Names() {
 		g.usage.lentBytes += g.values[name].bytes()
 	}
-	g.usage.callWork += picoseconds(len(g.runnable.Initializer))*perOperand + g.usage.listedBytes*30*nanosecond
-	for _, n := range g.nodes {
-		// At other sides, any node may have results that are worked out, and any indices may need clamping.
-		g.usage.callWork += picoseconds(len(n.Input))*perOperand + picoseconds(len(n.Output))*perRecheck
-		if strings.HasPrefix(n.OpType, "Gather") || strings.HasPrefix(n.OpType, "Scatter") || n.OpType == "ArrayFeatureExtractor" {
-			g.usage.callWork += 6 * perRecheck
-		}
-		if n.OpType == "Constant" && integers.has(g.values[n.Output[0]].elem) {
-			g.usage.callWork += 4 * scanning.over(g.values[n.Output[0]])
-		}
+	following := g.followingWork()
+	if all := product(following, choicesOfSides(task.Inputs, m.Inputs)); all <= mostFollowing {
+		m.FewSides, m.Loading, following = true, uint64(all/nanosecond), 0
 	}
-	g.usage.unevenWork = g.usage.recordWork + g.usage.callWork
+	g.usage.callWork += following
+	g.usage.unevenWork = g.usage.mostUnsure() + following
 	if g.found.refusal() != nil {
 		return
 	}

@@ -8,11 +8,11 @@ import (
 )
 
 // P584. One value that is not finite sends the runtime down a slow path, and a model can choose which records get one.
-func TestAnOverlappingTransposedConvolutionIsUneven(t *testing.T) {
+func TestAnOverlappingTransposedConvolutionIsUnevenOrKeptFinite(t *testing.T) {
 	for _, c := range []struct {
-		axes, kernel int
-		isUneven     bool
-	}{{1, 3, true}, {3, 3, true}, {2, 3, false}, {3, 2, false}} {
+		axes, kernel        int
+		isUneven, isGuarded bool
+	}{{1, 3, true, false}, {3, 3, false, true}, {2, 3, false, false}, {3, 2, false, false}} {
 		record, kernel := append([]int{1}, slices.Repeat([]int{24}, c.axes)...), append([]int{1, 1}, slices.Repeat([]int{c.kernel}, c.axes)...)
 		b := onnx.NewBuilder()
 		weights := b.Constant(onnx.NewTensor(make([]float32, shapeFor(kernel).elements()), kernel...))
@@ -22,7 +22,7 @@ func TestAnOverlappingTransposedConvolutionIsUneven(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if m.Uneven != c.isUneven {
+		if m.Uneven != c.isUneven || slices.ContainsFunc(m.Nodes, func(n Node) bool { return n.OpType == "Where" }) != c.isGuarded {
 			t.Errorf("%+v: %d of its %d ns are uneven", c, m.UnevenCost, m.Cost)
 		}
 	}

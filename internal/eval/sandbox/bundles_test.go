@@ -1,7 +1,6 @@
 package sandbox
 
 import (
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -62,7 +61,7 @@ func TestAModelGetsEachPatientsOwnSidesAndIndicesAreClamped(t *testing.T) {
 	b := newStayModel()
 	lookedUp := b.op("Gather", b.Constant(onnx.NewTensor([]float32{1000, 2000, 3000}, 3)), b.Input("codes", onnx.DataType_INT32, 1))
 	m := must(b.admit(b.op("Add", lookedUp, b.Op("ReduceMean", []string{b.series}, onnx.Int("keepdims", 0)))))
-	if !m.Uneven || m.Batch != 1 || (&Pool{}).Plan(m).rehearses() {
+	if !m.Uneven || m.Batch != 1 {
 		t.Errorf("its time would show the sides: %+v", m)
 	}
 	for i, got := range mustRun(t, testPool(t, Options{}, Probe()), m, staysOfEachLength(t), 3) {
@@ -145,14 +144,20 @@ func TestAnUnwrittenResultShowsNothingOfEarlierRecords(t *testing.T) {
 	}
 }
 
-func TestPaddingFollowsTheRehearsalAndTheUnevenSteps(t *testing.T) {
+func TestPaddingFollowsTheBlankRecordsAndTheUnevenSteps(t *testing.T) {
 	const records, bound = 10, time.Second
-	for rehearsed, want := range map[time.Duration]time.Duration{0: bound, 20 * time.Millisecond: 270 * time.Millisecond, 900 * time.Millisecond: bound, math.MaxInt64: bound, -1: bound} {
-		m := &model.Model{Cost: 60e6, UnevenCost: 5e6}
-		r := &Run{request: &request{Records: records, Batch: 1, rehearsed: rehearsed}, plan: Plan{Model: m, Cost: m.Cost}}
-		r.PadTo(bound)
-		if r.request.least.Round(time.Millisecond) != want {
-			t.Errorf("after a rehearsal of %v, it pads to %v", rehearsed, r.request.least)
+	m := &model.Model{Cost: 60e6, UnevenCost: 5e6}
+	r := &Run{request: &request{Records: records}, plan: Plan{Model: m, Cost: m.Cost, Batch: 1}}
+	r.PadTo(bound)
+	for _, c := range []struct {
+		blanks     int
+		hasFailed  bool
+		took, want time.Duration
+	}{{0, false, 0, bound}, {2, false, 40 * time.Millisecond, 310 * time.Millisecond}, {2, true, 40 * time.Millisecond, bound}, {1, false, time.Second, 12050 * time.Millisecond}} {
+		p := newPadder(r.request)
+		p.blanks, p.hasFailed, p.took = c.blanks, c.hasFailed, c.took
+		if got := (p.end() - p.began).Round(time.Millisecond); got != c.want {
+			t.Errorf("%+v: it pads to %v", c, got)
 		}
 	}
 }

@@ -70,7 +70,7 @@ func readExported(t *testing.T, path string) (n exported) {
 // madeUpFor returns some seconds' worth of records, whose sides are drawn evenly.
 func madeUpFor(n exported) (records []bundle.Tensor) {
 	random := rand.New(rand.NewPCG(1, 2))
-	for range min(max(6e9/n.admitted.Cost, 64), 6e8/uint64(bundle.Values(n.Most)), 2e11/n.admitted.Cost, 20_000) {
+	for range min(max(6e9/n.admitted.Cost, 64), 6e8/uint64(bundle.Values(n.Most)), 4e10/n.admitted.Cost, 20_000) {
 		var record bundle.Tensor
 		for axis, least := range n.Least {
 			record.Shape = append(record.Shape, least+random.IntN(n.Most[axis]-least+1))
@@ -148,7 +148,7 @@ func riskOf(no, yes float64) float64 {
 	return 1 / (1 + math.Exp(no-yes))
 }
 
-// padded runs a model as a hospital does. It returns all of its child's processor time, and what the judge takes or is padded to.
+// padded runs a model as a hospital does. It returns all of its child's processor time, and the judge's.
 func padded(t *testing.T, pool *Pool, m *model.Model, features *Features, judge *segment.Judge) (_ *Predictions, masks [][]byte, spent time.Duration) {
 	plan := pool.Plan(m)
 	run := must(pool.Start(plan, features, 1))
@@ -162,12 +162,12 @@ func padded(t *testing.T, pool *Pool, m *model.Model, features *Features, judge 
 		defer runtime.UnlockOSThread()
 		began := cputime.Thread()
 		err := judge.Score(patient, drawn)
-		masks, spent = append(masks, drawn[0]), spent+max(cputime.Thread()-began, judge.Cost())
+		masks, spent = append(masks, drawn[0]), spent+cputime.Thread()-began
 		return err
 	})
 	predictions := must(run.Predict(t.Context(), 0))
 	state := run.child.outcome()
-	t.Logf("a record costs %v, of which %v is uneven, and %v to judge; a blank one took %v", time.Duration(plan.Cost), time.Duration(m.UnevenCost), judge.Cost(), run.request.rehearsed)
+	t.Logf("a record costs %v, of which %v is uneven, and %v to judge", time.Duration(plan.Cost), time.Duration(m.UnevenCost), judge.Cost())
 	return predictions, masks, spent + state.UserTime() + state.SystemTime()
 }
 

@@ -25,7 +25,7 @@ import (
 
 const (
 	maxReadyBytes = 4 << 10
-	loadedBytes   = 1 + 8 // whether package forest has taken the trees, and the time of a rehearsal
+	loadedBytes   = 1 // whether package forest has taken the trees
 )
 
 func writeFrame(w io.Writer, content []byte) error {
@@ -83,7 +83,7 @@ func sendFeatures(child *os.File, req *request, features *Features) error {
 	if err := sendDescriptor(child, features.file, 0); err != nil {
 		return err
 	}
-	return binary.Write(child, binary.LittleEndian, req.least)
+	return binary.Write(child, binary.LittleEndian, req.padding)
 }
 
 func receiveFeatures(parent *os.File, req *request) (source, error) {
@@ -91,7 +91,7 @@ func receiveFeatures(parent *os.File, req *request) (source, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := binary.Read(parent, binary.LittleEndian, &req.least); err != nil {
+	if err := binary.Read(parent, binary.LittleEndian, &req.padding); err != nil {
 		return nil, err
 	}
 	if req.Bundle != nil {

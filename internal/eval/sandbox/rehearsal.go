@@ -1,9 +1,5 @@
 package sandbox
 
-import (
-	"time"
-)
-
 // newWorkspaces returns one for each thread. If sides vary, they already hold all the memory that any patient can need.
 // A machine that is short of it then fails before it has seen a record, and so alike on any.
 func (s *session) newWorkspaces() (spaces []*workspace, err error) {
@@ -26,30 +22,18 @@ func (s *session) newWorkspaces() (spaces []*workspace, err error) {
 // blank returns a record of zeros, or leaves such a patient of the greatest sides in space.
 func (s *session) blank(space *workspace) []float32 {
 	if s.Bundle == nil {
-		return make([]float32, s.width())
+		return cleared(&space.masked, s.width())
 	}
 	space.patient.Blank(s.Bundle)
 	return nil
 }
 
-// rehearse returns the processor time that the model takes on a blank record, or 0 if it fails on that.
-// A first run touches fresh memory, so a model that is quick enough gets two.
-func (s *session) rehearse(space *workspace) (took time.Duration, _ error) {
-	blank := s.blank(space)
-	for range 2 {
-		began := ownCPUTime()
-		ok, err := s.runOn(s.engine, space, blank)
-		// Other sides leave other gaps. A model that only just fits would fail on some patients, and its team would not know why.
-		if s.SidesVary && (space.arena.overflowed || space.arena.reach > s.ArenaBytes/3*2) {
-			return 0, errOutOfMemory
-		}
-		if !ok {
-			return 0, err
-		}
-		took = ownCPUTime() - began
-		if took > time.Second {
-			break
-		}
+// rehearse reports whether a model runs on a blank patient of the greatest sides. If not, nothing bounds its other sides.
+func (s *session) rehearse(space *workspace) (ok bool, err error) {
+	ok, err = s.runOn(s.engine, space, s.blank(space))
+	// Other sides leave other gaps. A model that only just fits would fail on some patients, and its team would not know why.
+	if space.arena.overflowed || space.arena.reach > s.ArenaBytes/3*2 {
+		return false, errOutOfMemory
 	}
-	return took, nil
+	return ok, err
 }

@@ -120,7 +120,6 @@ func (p *Pool) Run(ctx context.Context, m *model.Model, features *Features, core
 // RunJudged is Run with [Run.Judge].
 func (p *Pool) RunJudged(ctx context.Context, m *model.Model, features *Features, cores int, judge Judge) (*Predictions, error) {
 	plan := p.Plan(m)
-	plan.Uneven = false // nothing is padded, so nothing is rehearsed
 	for {
 		r, err := p.Start(plan, features, cores)
 		if err != nil {

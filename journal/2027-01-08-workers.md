@@ -53,7 +53,7 @@ With a prover stopped every 3 s among 12 hospitals, all 60 scores covered every 
 `e2e.TestTheCoinsRequestNamesNoHospital` passed with provers in children, at a load of about 100: at most 11 of 30 guesses were right, where chance gives 6, and 30 with the slots taken away. It was not run through a worker.
 
 ## What it does not do
-- ONNX files are still admitted, in Go, by the process that has the key.
+- ONNX files are still admitted, in Go, by the process that has the key. They [later moved](2027-01-08-measured-padding.md#admission-in-a-child).
 - One job is never split among machines.
 - A long or large job on a worker that answers and is very slow is not taken back. Nor is a hang of the node's own process found.
 - A prover sees the labels, and its proof is published. Confinement protects the key and the machine, and not the records.

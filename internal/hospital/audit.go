@@ -156,7 +156,7 @@ func (r *recounter) recount(ctx context.Context, set *recordset.Set, form *ledge
 	if form.Tally.Proof != nil {
 		return r.prover.Count(ctx, set, form, file)
 	}
-	m, err := recordset.Admit(form.Spec, form.Tally, file)
+	m, err := recordset.Admit(ctx, r.pool, form.Spec, form.Tally, file)
 	if err != nil {
 		return nil, err
 	}

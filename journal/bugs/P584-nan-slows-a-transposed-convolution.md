@@ -12,6 +12,7 @@ In a small 3-D U-Net, one such voxel added about a third to a patient's time. Im
 ## Fix
 Such a node is uneven, and twice as much is charged for adding up its products. That U-Net is now padded to about 520 ms for a scan of 4 × 96³, from 280 to 400, at a load of over 200.
 A network that doubles its sides with a kernel of 2 pays nothing.
+On a volume, the node has since been [kept off the slow path](../2027-01-08-measured-padding.md) instead.
 
 ## Tests
-`model.TestAnOverlappingTransposedConvolutionIsUneven` fails without it.
+`model.TestAnOverlappingTransposedConvolutionIsUnevenOrKeptFinite` fails without it.

@@ -135,7 +135,7 @@ var operators = map[string]map[string]operator{
 		"Reshape":         {rule: reshape, inputs: two, types: anyType, rate: copying, takesEmpty: true, stacking: byRow, grows: true},
 		"Squeeze":         {rule: squeeze, inputs: arity{1, 2}, types: anyType, rate: copying, stacking: byRow, grows: true},
 		"Unsqueeze":       {rule: unsqueeze, inputs: arity{1, 2}, types: anyType, rate: copying, stacking: byRow, grows: true},
-		"Transpose":       {rule: transpose, inputs: one, types: anyType, rate: moving, stacking: byRow, grows: true},
+		"Transpose":       {rule: transpose, inputs: one, types: anyType, rate: moving, stacking: byRow},
 		"Concat":          {rule: concat, inputs: variadic, types: anyType, rate: pairing, takesEmpty: true, stacking: sideBySide},
 		"Gather":          {rule: gather, inputs: two, types: anyType, rate: scattering, picks: true, stacking: byRow},
 		"Expand":          {rule: expand, inputs: two, types: anyType, rate: repeating, takesEmpty: true},
@@ -192,7 +192,7 @@ func forbidden(name string) error {
 	case name == "NonZero" || name == "Unique" || name == "Compress" || name == "NonMaxSuppression":
 		return errors.New("the operator is not allowed: no shape may depend on data; use a mask instead")
 	case name == "StatefulPartitionedCall":
-		return errors.New("it is TensorFlow's, and no ONNX runtime has it; export from Keras's PyTorch backend")
+		return errors.New("it is TensorFlow's, and no ONNX runtime has it; export from Keras's PyTorch backend, with an input_signature for one record")
 	case name == "TopK":
 		return errors.New("the operator is not allowed, since NaN has no place in its order; use ReduceMax or a softmax")
 	case strings.HasPrefix(name, "Random") || name == "Bernoulli" || name == "Multinomial":

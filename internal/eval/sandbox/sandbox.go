@@ -7,7 +7,7 @@
 // It is never sent labels, true masks or a second model, and whatever it prints is discarded.
 //
 //  1. Make one [Pool] for the process, and one [Features] for each set.
-//  2. Call [Pool.Run] for each model that package model has admitted. A caller that must
+//  2. Call [Pool.Run] for each model that [Pool.Admit] or package model has admitted. A caller that must
 //     limit, pause or time the run calls [Pool.Plan] and [Pool.Start] instead.
 //
 // Denormal numbers are read and written as zero.

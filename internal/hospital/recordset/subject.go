@@ -1,10 +1,13 @@
 package recordset
 
 import (
+	"context"
+	"errors"
 	"fmt"
 
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/pairfile"
+	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -29,19 +32,21 @@ func (m Subject) Runs() []Subject {
 	return []Subject{{Layout: m.Layout, Sandboxed: m.Sandboxed, earlier: earlier}, {Layout: m.Layout, Sandboxed: m.Second, earlier: earlier}}
 }
 
-// Admit repeats the members' admission, which the hospital does not take on trust.
-func Admit(spec *wire.ChallengeSpec, t *wire.Tally, file []byte) (m Subject, err error) {
+// Admit repeats the members' admission, which the hospital does not take on trust. It does so in a sandbox.
+func Admit(ctx context.Context, pool *sandbox.Pool, spec *wire.ChallengeSpec, t *wire.Tally, file []byte) (m Subject, err error) {
 	m.Layout, err = ledger.LayoutOf(spec, t)
 	if err != nil {
 		return Subject{}, err
 	}
 	var models [2]*model.Model
 	for i, own := range pairfile.Split(file) {
-		admitted, err := model.Admit(own, model.TaskOf(spec))
-		if err != nil {
-			return Subject{}, fmt.Errorf("refusing a model that the members admitted; check that all run the same version: %w", err)
+		models[i], err = pool.Admit(ctx, own, model.TaskOf(spec))
+		if refusal, isRefused := errors.AsType[sandbox.Refusal](err); isRefused {
+			err = fmt.Errorf("refusing a model that the members admitted; check that all run the same version: %w", refusal)
 		}
-		models[i] = admitted.OnlyToRun()
+		if err != nil {
+			return Subject{}, err
+		}
 	}
 	m.Sandboxed, m.Second = models[0], models[1]
 	return m, nil

@@ -86,6 +86,9 @@ func (t *task) toAdmit(file []byte) int {
 	if t.largeCircuit {
 		return largeCircuitBytes
 	}
+	if t.form.Tally.Proof == nil { // this process and a child each have the file, and the runnable one
+		return 4*len(file) + proving.AdmissionBytes(file)
+	}
 	return len(file) + proving.AdmissionBytes(file)
 }
 

@@ -157,16 +157,21 @@ func (t *task) count(ctx context.Context, m recordset.Subject) (counts []uint64,
 		t.worker.log.Warn("a model runs far longer than its cost says; it now comes after all other work", "tally", t.form.Tally.Number, "team", t.form.Tally.Team)
 		return nil, t.claimOverrun()
 	}
-	// Runs that the machine kills look just like a model's own failures, so the claim waits for as long as it safely can.
+	return nil, t.failedInSandbox(ctx, err)
+}
+
+// failedInSandbox is for a child that has ended early. One that the machine kills looks just
+// like a model's own failure, so the claim waits for as long as it safely can.
+func (t *task) failedInSandbox(ctx context.Context, err error) error {
 	if !t.keepsFailing() {
-		return nil, err
+		return err
 	}
 	if t.worker.pool.Check(ctx) != nil {
 		t.failures = failures{}
-		return nil, err
+		return err
 	}
 	t.worker.log.Warn("a model keeps failing here while others run; it now comes after all other work", "tally", t.form.Tally.Number, "team", t.form.Tally.Team, "reason", err)
-	return nil, t.claimFailure(time.Now())
+	return t.claimFailure(time.Now())
 }
 
 // claim tells the ledger not to hold this tally against the hospital.

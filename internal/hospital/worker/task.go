@@ -171,6 +171,9 @@ func (t *task) fetch(ctx context.Context) (none recordset.Subject, _ error) {
 	if err == nil || ctx.Err() != nil || errors.Is(err, schedule.ErrChangedTier) || errors.Is(err, prover.ErrLost) {
 		return m, t.failedHere(ctx, err)
 	}
+	if _, isRefused := errors.AsType[sandbox.Refusal](err); !isRefused && t.form.Tally.Proof == nil {
+		return none, t.failedInSandbox(ctx, err)
+	}
 	// The members may have raised the limits on a model since this hospital read the terms.
 	amended, err := t.coordinator.Terms(ctx)
 	if err != nil {
@@ -185,7 +188,7 @@ func (t *task) admit(ctx context.Context, spec *wire.ChallengeSpec, file []byte)
 	if t.form.Tally.Proof != nil {
 		return recordset.Subject{}, t.compile(ctx, spec, file)
 	}
-	return recordset.Admit(spec, t.form.Tally, file)
+	return recordset.Admit(ctx, t.worker.pool, spec, t.form.Tally, file)
 }
 
 func (t *task) compute(ctx context.Context, m recordset.Subject) (*Report, error) {

@@ -1,0 +1,51 @@
+package model
+
+import (
+	"encoding/json"
+	"errors"
+	"slices"
+)
+
+// A summary is what running a model takes beside its runnable file, for when another process has admitted it.
+type summary struct {
+	*Model
+	// These are as in [usage].
+	Alone bool
+	Bytes [7]int64
+}
+
+func (u *usage) sizes() [7]*int64 {
+	return [...]*int64{&u.tensorBytes, &u.listedBytes, &u.fixedBytes, &u.recordBytes, &u.computedBytes, &u.peakBytes, &u.lentBytes}
+}
+
+// Summary returns what [FromSummary] takes.
+func (m *Model) Summary() ([]byte, error) {
+	s := summary{Model: m.OnlyToRun(), Alone: m.usage.alone}
+	for i, size := range m.usage.sizes() {
+		s.Bytes[i] = *size
+	}
+	return json.Marshal(s)
+}
+
+// FromSummary returns a model as [Model.OnlyToRun] does. The file may have taken over the process that
+// summed it up, so whatever the task says is taken from the task, and the rest is held to what is possible.
+func FromSummary(encoded, runnable []byte, task Task) (*Model, error) {
+	m := new(Model)
+	s := summary{Model: m}
+	isPossible := json.Unmarshal(encoded, &s) == nil && len(m.Outputs.Masks) == len(task.Masks) && max(m.Cost, m.Loading) <= saturated &&
+		!slices.ContainsFunc(m.Inputs, func(in Input) bool { return in.From < 0 || in.From >= len(task.inputs()) }) &&
+		slices.Min(s.Bytes[:]) >= 0 && slices.Max(s.Bytes[:]) <= saturated
+	if !isPossible {
+		return nil, errors.New("a model's summary does not fit its task")
+	}
+	for i, size := range m.usage.sizes() {
+		*size = s.Bytes[i]
+	}
+	for i, target := range task.Masks {
+		m.Outputs.Masks[i].Target = target
+	}
+	m.MaxResident, m.Shape, m.Bundle, m.Outputs.Heads, m.runnable = task.MaxResident(), task.Shape, task.Inputs, task.Heads, runnable
+	m.usage.alone, m.usage.sidesVary = s.Alone, m.SidesVary()
+	m.Batch = int(m.usage.batch())
+	return m.OnlyToRun(), nil
+}

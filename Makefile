@@ -316,7 +316,7 @@ test-attacks: runtime
 # 10,000 large images with ResNet-18, the largest forests, and attacks with such files. Run it on an idle machine.
 .PHONY: test-large
 test-large: runtime
-	go test -count=1 -v -parallel 1 -timeout 60m ./internal/lab/e2e -run 'TestHeavy(Images|Forests|Attacks|Files)' -heavy-images 10000 -timed-scores 9
+	go test -count=1 -v -parallel 1 -timeout 60m ./internal/lab/e2e -run 'TestHeavy(Images|Forests|Attacks|Files|Masks)' -heavy-images 10000 -timed-scores 9
 
 # A rush to a challenge's close and its final, and amendments, an overrun and an archive, while nodes fail.
 # To repeat a seed's faults: make test-final SEED=7

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"math"
-	"runtime/debug"
 
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 )
@@ -72,8 +70,6 @@ func (p *process) admit(req *request) (*model.Model, error) {
 
 // answerAdmission is the child's side.
 func answerAdmission(parent io.Writer, req *request) error {
-	debug.SetGCPercent(50)
-	debug.SetMemoryLimit(math.MaxInt64)
 	m, err := model.Admit(req.Model, *req.Admits)
 	if err != nil {
 		refusal := []byte(err.Error())

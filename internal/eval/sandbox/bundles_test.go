@@ -153,7 +153,7 @@ func TestPaddingFollowsTheBlankRecordsAndTheUnevenSteps(t *testing.T) {
 		blanks     int
 		hasFailed  bool
 		took, want time.Duration
-	}{{0, false, 0, bound}, {2, false, 40 * time.Millisecond, 310 * time.Millisecond}, {2, true, 40 * time.Millisecond, bound}, {1, false, time.Second, 12050 * time.Millisecond}} {
+	}{{0, false, 0, bound}, {2, false, 40 * time.Millisecond, 310 * time.Millisecond}, {2, true, 40 * time.Millisecond, bound}, {1, false, time.Second, 12 * time.Second}} {
 		p := newPadder(r.request)
 		p.blanks, p.hasFailed, p.took = c.blanks, c.hasFailed, c.took
 		if got := (p.end() - p.began).Round(time.Millisecond); got != c.want {

@@ -18,7 +18,7 @@ const (
 // A padding says how much processor time a child's predicting must take. It is sent with the records.
 type padding struct {
 	Whole time.Duration
-	// If IsMeasured, each record is instead given what a blank one takes, and Uneven more.
+	// If IsMeasured, each record is instead given what a blank one takes, and Uneven more as far as Whole allows.
 	IsMeasured bool
 	Uneven     time.Duration
 }
@@ -80,8 +80,8 @@ func (p *padder) end() time.Duration {
 	if p.blanks == 0 || p.hasFailed {
 		return p.began + p.Whole
 	}
-	each := blankMargin*float64(p.took)/float64(p.blanks) + float64(p.Uneven)
-	return p.began + p.took + time.Duration(each*float64(p.records))
+	asBlanks := time.Duration(blankMargin * float64(p.took) / float64(p.blanks) * float64(p.records))
+	return p.began + p.took + min(asBlanks+p.Uneven*time.Duration(p.records), max(asBlanks, p.Whole))
 }
 
 // finish keeps a thread busy that has no more records.

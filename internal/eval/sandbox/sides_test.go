@@ -111,3 +111,20 @@ func TestAStaysLengthCannotSlowTheGauge(t *testing.T) {
 	m, err := b.admitWithin(1e8, b.Op("ReduceMax", []string{x}, onnx.Int("keepdims", 0)))
 	requireAlike(t, m, err, 39)
 }
+
+// Nearly all of this model's work grows with the stay, so only what blank patients take can hide it.
+func TestShortStaysArePaddedToTheLongest(t *testing.T) {
+	b := newStayModel()
+	x := b.op("MatMul", b.series, b.Constant(onnx.NewTensor(normals(2<<14), 2, 1<<14)))
+	for range 20 {
+		x = b.op("Tanh", x)
+	}
+	x = b.op("MatMul", x, b.Constant(onnx.NewTensor(normals(1<<14), 1<<14, 1)))
+	m := must(b.admitWithin(1e9, b.Op("ReduceMax", []string{x}, onnx.Int("keepdims", 0))))
+	short := must(runAsAHospital(t, m, staysOf(t, slices.Repeat([]int{1}, 64)...)))
+	long := must(runAsAHospital(t, m, staysOf(t, slices.Repeat([]int{longestStay}, 64)...)))
+	t.Logf("short stays take %v, and long ones %v", short, long)
+	if m.UnevenCost > m.Cost/50 || short < long/3 { // a busy neighbour can double a run's time, and without padding they differ twentyfold
+		t.Errorf("that tells them apart, or %d of its %d ns count as uneven", m.UnevenCost, m.Cost)
+	}
+}

@@ -19,7 +19,7 @@ const (
 	perWord   = 40 * time.Nanosecond
 	// If distances are scored, each voxel takes so much, and more for each round along its row and its column, as does each of those lines.
 	perVoxel, perLine        = 35 * time.Nanosecond, 150 * time.Nanosecond
-	perRound, perScalarRound = 7 * time.Nanosecond, 60 * time.Nanosecond
+	perRound, perScalarRound = 7 * time.Nanosecond, 80 * time.Nanosecond
 )
 
 // A Judge scores one model's masks on one set of patients. A patient whom it is never shown gets the worst of every score.

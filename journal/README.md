@@ -186,3 +186,4 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [attack-on-new-records](2027-01-08-attack-on-new-records.md) | an independent attack on bundles, masks, withdrawal, products, filters and studies: five leaks, and what held |
 | [a-second-reading](2027-01-08-a-second-reading.md) | pairs, withdrawals, moot checks and coded training read by another, and the four faults found |
 | [a-fixed-arena](2027-01-08-a-fixed-arena.md) | why a call takes all its memory from pages that are there before any record, and how many |
+| [measured-padding](2027-01-08-measured-padding.md) | distances in the same steps for any mask, blank records through a run, why a run still burns and does not wait, and admission in a child |

@@ -37,7 +37,7 @@ To pad only to a blank patient's time is unsafe: Resize, a reduction or a broadc
 
 All but Transpose are left to the blank patients, as are steps that go element by element, which we did not time. Their work for each row, and every other operator, is still padded by its cost.
 One blank as the model loads said too little, since a busy neighbour can double a core's time. So one now goes with every 16 patients, beside the other threads.
-A graph is followed at all its possible sides as it loads, if those are few. That had been most of a small LSTM's cost.
+A graph is followed at all its possible sides as it loads, if those are few. That had been most of a small LSTM's cost, and had hidden that a Max of 1,024 operands takes 0.7 µs for each. P581's test caught that, and operands are now charged.
 
 **This still misses the target against patients' own sides,** since each takes the time of the greatest.
 

@@ -203,6 +203,9 @@ func (g *graph) allowForSides(task Task, m *Model) {
 	for _, name := range m.Outputs.Names() {
 		g.usage.lentBytes += g.values[name].bytes()
 	}
+	for _, n := range g.nodes { // the runtime takes further operands one by one, each as it would a node
+		g.usage.callWork += picoseconds(max(len(n.Input)+len(n.Output)-4, 0)) * perNode
+	}
 	following := g.followingWork()
 	if all := product(following, choicesOfSides(task.Inputs, m.Inputs)); all <= mostFollowing {
 		m.FewSides, m.Loading, following = true, uint64(all/nanosecond), 0

@@ -204,7 +204,8 @@ func (g *graph) allowForSides(task Task, m *Model) {
 		g.usage.lentBytes += g.values[name].bytes()
 	}
 	for _, n := range g.nodes { // the runtime takes further operands one by one, each as it would a node
-		g.usage.callWork += picoseconds(max(len(n.Input)+len(n.Output)-4, 0)) * perNode
+		further := picoseconds(max(len(n.Input)+len(n.Output)-4, 0)) * perNode
+		g.usage.callWork, g.usage.unsureWork = g.usage.callWork+further, g.usage.unsureWork+further
 	}
 	following := g.followingWork()
 	if all := product(following, choicesOfSides(task.Inputs, m.Inputs)); all <= mostFollowing {

@@ -47,11 +47,9 @@ No score was wrong, and nothing was lost. These are mended:
 - [W622](bugs/W622-adaptive-max-pooling.md): PyTorch's global max pooling could not be proved.
 - [W623](bugs/W623-the-size-of-the-sample.md): the terms overstated the spot check's sample.
 - The challenge's template and `keygen member` each named only the older next step.
+- `challenge check` said nothing of a description that was still the template's, and `hospital check` nothing of a training set.
+- A member that was added called itself `newcomer` in its log, and the audit counted 41 rounds for a job of 40.
 
 These are left:
 
 - A member that admits a challenge is told the noise's error on 100,000 records, since `expected_records` is not among the terms. Here that was 0.0015, and the organiser's own check gave 0.0041.
-- The template's description, "Say what is predicted", passes `challenge check`, and becomes the challenge's page. Members can amend it.
-- `hospital check` says nothing of a training set.
-- A member that was added calls itself `newcomer` in its log's line "member is up", at its first start.
-- The audit counts 41 rounds for a job of 40, since it includes round 0.

@@ -269,6 +269,9 @@ func (m *member) serve(start func(...func(context.Context))) error {
 	}
 	start(m.membership.HandOver, m.release)
 	if m.recovery.CatchUp(m.life) {
+		if own, _ := m.membership.OwnCard(); own != nil { // a newcomer has learnt its name by now
+			card = own
+		}
 		m.log.Info("member is up", "name", card.Name, "api", listener.Addr(), "height", m.replica.Head().Height)
 		start(m.tallies.Run, m.api.WatchHospitals, m.api.KeepStandings, m.recovery.KeepBlocks, m.recovery.KeepOriginal, m.blobs.KeepArchive, m.join,
 			func(ctx context.Context) { m.blobs.Repair(ctx, m.tallies.InProgress) },

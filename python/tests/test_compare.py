@@ -12,6 +12,7 @@ from scipy import stats
 from sklearn import metrics
 from sklearn.ensemble import GradientBoostingClassifier, RandomForestClassifier
 from sklearn.linear_model import LinearRegression, LogisticRegression
+from sklearn.multioutput import MultiOutputClassifier
 from sklearn.neural_network import MLPClassifier
 from sklearn.tree import DecisionTreeRegressor
 
@@ -158,3 +159,17 @@ def test_a_loss_over_classes_and_a_numbers_error(tmp_path: Path, kind: str, nois
         want, low, high = paired(losses[0][among], losses[1][among])
         assert abs(got.difference - want) < (0.003 if noise == '"off"' else got.high - got.low)
         assert 0.95 < (got.high - got.low) / (high - low) < 8
+
+
+def test_several_labels_with_weights_are_compared_by_their_mean(tmp_path: Path) -> None:
+    x = patients(2000, 2, seed=5).drop(columns="label")
+    y = x[[]].assign(a=patients(2000, 2, seed=5).label, b=patients(2000, 4, seed=5).label // 3)
+    x.join(y).to_csv(tmp_path / "sample.csv", index=False)
+    target = '[[targets]]\nlabel = "{}"\nclasses = ["0", "1"]\nloss = {{ rule = "log_loss", weights = {} }}\n'
+    settings = 'sample = "sample.csv"\n' + target.format("a", [2, 2]) + target.format("b", [1, 1])
+    models = [MultiOutputClassifier(LogisticRegression(C=c, max_iter=1000)).fit(x[:300], y[:300]) for c in (1, 0.005)]
+    with running(tmp_path, x.join(y), None, settings, features=list(x.columns)) as consortium:
+        score = consortium.teams[0].compare(models[0], models[1], outputs=["a", "b"], receipt=tmp_path / "pair.receipt")
+    want = np.array([list(map(metrics.log_loss, [y.a, y.b], model.predict_proba(x))) for model in models]) * [2, 1]
+    for got, own in [(score.comparison, want.mean(1)), (score.comparisons["b"], want[:, 1])]:
+        assert got is not None and got.loc["log_loss"].to_numpy()[:2] == pytest.approx(own, abs=0.003)

@@ -13,6 +13,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/cli"
 	"github.com/tallyboard/tallyboard/internal/cli/doctor"
 	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 )
 
 func (a *app) hospital() *cobra.Command {
@@ -98,6 +99,12 @@ It enrols nothing, and nothing about the records leaves this machine. Run it bef
 				}
 				for _, warning := range e.Warnings {
 					cli.Wrap(w, "  - ", "WARNING: "+warning+".")
+				}
+			}
+			for _, c := range cfg.Challenges {
+				if c.Training.Records != "" {
+					fmt.Fprintln(w, ledger.TrainingPanel(c.Name))
+					cli.Wrap(w, "  - ", "no score covers these records. Only training jobs that the settings allow use them, within the budget that is given there.")
 				}
 			}
 		}))

@@ -63,6 +63,9 @@ Run it before you send the file, since its noise and its proofs cannot be change
 			a.Note("warning: the scales of %q drop digits that the sample has. Models are scored on rounded values, so trees that split finer will score otherwise "+
 				"than in their library. Give each more decimals under scales, or round the sample.", rounded)
 		}
+		if strings.HasPrefix(spec.Description, "Say what is predicted") {
+			a.Note("warning: the description is still the template's, and would be shown on the challenge's page.")
+		}
 		if spec.Sample == nil && spec.Targets[0].Bins > 0 {
 			a.Note("warning: with no sample, each team must fit its model's bins to records of its own, and cannot submit without them. Even 200 public records prevent that.")
 		}

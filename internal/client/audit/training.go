@@ -68,7 +68,7 @@ func (a *auditor) models(ctx context.Context) Check {
 	rounds := 0
 	for _, id := range slices.Sorted(maps.Keys(a.record.jobs)) {
 		job := a.record.jobs[id]
-		rounds += int(job.GetFinished())
+		rounds += max(int(job.GetFinished())-1, 0) // round 0 is none of those that its terms count
 		if job.GetFinished() == 0 {
 			continue
 		}

@@ -6,9 +6,11 @@ package prepare
 
 import (
 	"cmp"
+	"errors"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/eval/pairfile"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/eval/quantize"
 	"github.com/tallyboard/tallyboard/internal/eval/stepmodel"
@@ -36,6 +38,9 @@ type Model struct {
 // It refuses what the members would, in words for the team.
 func Convert(spec *wire.ChallengeSpec, file []byte) (_ *Model, err error) {
 	m := &Model{Spec: spec, File: file}
+	if len(pairfile.Split(file)) > 1 {
+		return nil, errors.New("this file holds two models that were compared, and serves only to check that receipt; give each model's own file")
+	}
 	if stepmodel.IsFile(file) {
 		integer, err := stepmodel.Parse(file, intmodel.MaxSize)
 		if err != nil {

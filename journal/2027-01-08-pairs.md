@@ -39,3 +39,8 @@ So a team cannot shape the joint table, and unproved models need no merging: a h
 
 With noise there is no paired AUROC, which is no mean over patients.
 A pair's score no longer has the first model's own figures. They pooled the noise of empty bins, and so disagreed with the comparison beside them.
+
+**A wrong guess:** that a pair's 32 bins could be placed as exact counts' 128 are. Those crowd the highest risks, for average precision, which no pair has. Placed as for noise, they moved 12 models' figures less, at prevalences from 50% to 4%:
+AUROC by at most 0.0010 where it was 0.0032, log loss by 0.0006 for 0.0015, and the Brier score by 0.0002 for 0.0004.
+
+On 500,000 records at ten hospitals in 32 bins, a pair's receipt has 1.6 MB and one model's 0.3. Three alternate runs at a load of 750 took 4.3 to 6.6 s for a pair, and 3.0 to 8.7 s for one model.

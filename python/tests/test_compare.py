@@ -170,6 +170,11 @@ def test_several_labels_with_weights_are_compared_by_their_mean(tmp_path: Path) 
     models = [MultiOutputClassifier(LogisticRegression(C=c, max_iter=1000)).fit(x[:300], y[:300]) for c in (1, 0.005)]
     with running(tmp_path, x.join(y), None, settings, features=list(x.columns)) as consortium:
         score = consortium.teams[0].compare(models[0], models[1], outputs=["a", "b"], receipt=tmp_path / "pair.receipt")
-    want = np.array([list(map(metrics.log_loss, [y.a, y.b], model.predict_proba(x))) for model in models]) * [2, 1]
+    want = np.zeros((2, 2))
+    for m, t in np.ndindex(2, 2):
+        bins = score.raw[["bins", "second_bins"][m]]
+        edges, risks = (np.reshape(bins[name], (2, -1))[t] for name in ("edges", "risks"))
+        stepped = risks[np.searchsorted(edges, models[m].predict_proba(x)[t][:, 1] - 1e-7)]
+        want[m, t] = (2 - t) * metrics.log_loss(y.iloc[:, t], stepped)
     for got, own in [(score.comparison, want.mean(1)), (score.comparisons["b"], want[:, 1])]:
-        assert got is not None and got.loc["log_loss"].to_numpy()[:2] == pytest.approx(own, abs=0.003)
+        assert got is not None and got.loc["log_loss"].to_numpy()[:2] == pytest.approx(own, abs=2e-4)

@@ -123,7 +123,7 @@ func (m *Model) Fit(samples Samples, earlier []Earlier) *wire.Bins {
 				}
 			}
 		}
-		return m.withCuts(head, t, samples[head].Fit(t, m.Spec.Noise != nil, table))
+		return m.withCuts(head, t, samples[head].Fit(t, m.Spec.Noise != nil || m.inPair, table))
 	})
 }
 

@@ -27,6 +27,7 @@ func ConvertPair(spec *wire.ChallengeSpec, first, second []byte) (models [2]*Mod
 		}
 	}
 	for i, m := range models {
+		m.inPair = true
 		switch other := models[1-i]; {
 		case m.Integer == nil || other.Integer != nil:
 		case m.Original == nil:

@@ -32,6 +32,9 @@ type Model struct {
 	Why     error
 	// ProofCost is the most that one record's proof can cost, in any bins.
 	ProofCost uint32
+
+	// inPair gives it bins as for noise, since it has few and needs none for average precision.
+	inPair bool
 }
 
 // Convert takes an ONNX file, or an integer model that was kept from an earlier submission.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"math"
 	"runtime"
-	"sync"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/host/cputime"
@@ -52,11 +51,11 @@ func Padded(ctx context.Context, length time.Duration, work func()) error {
 
 // haveSecondThread precedes a slot whose work is partly in this process. On the only thread, that work would hold up
 // the slot's own timer and every answer to a member, and those would show when it ended.
-var haveSecondThread = sync.OnceFunc(func() {
+func haveSecondThread() {
 	if runtime.GOMAXPROCS(0) == 1 {
 		runtime.GOMAXPROCS(2)
 	}
-})
+}
 
 // A Clock lets up to so much of a slot pass, and returns how much did.
 type Clock func(context.Context, time.Duration) time.Duration

@@ -37,6 +37,11 @@ func Enrol(ctx context.Context, cfg *settings.Config, tell func(*Exposure)) ([]E
 		return nil, err
 	}
 	defer r.site.Close()
+	defer func() {
+		for _, file := range r.files {
+			file.set.Discard() // the node makes its own copies, and the caller may live on
+		}
+	}()
 	if len(cfg.Challenges) == 0 {
 		return nil, errors.New("the settings list no challenge; add a [[challenge]] with its name and its records file")
 	}

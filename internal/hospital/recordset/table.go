@@ -173,5 +173,15 @@ func (s *Set) rounded(folder string, withValues bool) (integers []int32, values 
 	return integers, values, err
 }
 
+// Discard frees the disk that a table takes at once, and not only when the set is collected. The set must not be read again. It may be nil.
+func (s *Set) Discard() {
+	if s == nil {
+		return
+	}
+	for _, f := range slices.Concat(s.tables, s.columns) {
+		_ = f.file.Truncate(0) // otherwise its room is only freed later
+	}
+}
+
 // IsOnDisk reports whether the set is a table that a run must read from disk.
 func (s *Set) IsOnDisk() bool { return s.tables != nil }

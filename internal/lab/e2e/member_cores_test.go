@@ -24,7 +24,7 @@ import (
 )
 
 // This shows how much of a member's work is serial. It is off because it is a benchmark, which needs twenty idle cores.
-// Run make bench-cores after a change to intake or to running blocks. See journal/2027-01-08-scale.md.
+// Run make bench-cores after a change to intake or to running blocks. See journal/2027-01-08-small-hospitals.md.
 var coreScores = flag.Int("core-scores", 0, "time a member on 4 cores and on 16, with the reports of this many scores")
 
 // The member is a consortium by itself, so it has no fragments to pass on, and no other's vouches or shares.

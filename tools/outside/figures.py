@@ -5,7 +5,7 @@ import numpy as np
 
 import models
 import targets
-from promises import cohort_columns, is_pair, predicts, promise
+from promises import cohort_columns, has_one_risk, predicts, promise, single_scores
 from selftest import caught_by, exact_score
 
 
@@ -42,8 +42,8 @@ def true_figures(h, score):
 
 @promise("111", "Exact figures are the step model's, MAE and RMSE are within 2%, and the model without bins lies in each enclosure.")
 def figures_of_the_step_model(h):
-    for score in h.scores.values():
-        has_one_table = predicts(h, score) in (["time"], ["stay"]) or (not predicts(h, score) and "bins" in score and not is_pair(h, score))
+    for score in single_scores(h):
+        has_one_table = predicts(h, score) in (["time"], ["stay"]) or (not predicts(h, score) and has_one_risk(score))
         if has_one_table and score["privacy"]["kind"] == "exact" and score.get("figures_version", 1) > 1:
             (due, tolerance, without_bins), shown = true_figures(h, score), score["metrics"]
             for figure, value in due.items():
@@ -59,7 +59,7 @@ def enclosure_is_too_narrow(h):
 
 def noisy_errors(h):
     """Each noisy sum of a number's errors, and about what it is in the clear: 10,000 steps a record, and a clip of five standard deviations."""
-    for score in (s for s in h.scores.values() if "stay" in (predicts(h, s) or []) and s["privacy"]["kind"] == "noisy"):
+    for score in (s for s in single_scores(h) if "stay" in (predicts(h, s) or []) and s["privacy"]["kind"] == "noisy"):
         records = cohort_columns(h, score, ["x", "stay"])
         misses = np.clip(targets.outputs(h.models[score["model_sha256"]], "stay", records["x"])[:, 0], 0, 40) - records["stay"]
         misses = np.clip(misses / min(40, 5 * records["stay"].std()), -1, 1)

@@ -12,7 +12,7 @@ from consortium import Consortium, each
 from history import History
 from inputs import weather
 from patients import allow_faint_noise, withdraw
-from promises import Findings, cohort_columns, promise, standard_noise
+from promises import Findings, cohort_columns, promise, single_scores, standard_noise
 from rankings import is_the_mean_of_its_sum
 from scenarios import SHARP_NOISE, Clients, churn, scenario
 from selftest import caught_by
@@ -72,7 +72,7 @@ def patients_leave_masks(c: Consortium, clients: Clients, rng: random.Random) ->
 def regions(h: History) -> Iterator[tuple[dict, dict, np.ndarray, int, bool]]:
     """Each region in each part of each score: the score, the table, its totals in the clear, the patients that those are over, and whether that is all of them."""
     for e in h.of["scans"]:
-        for score in (s for s in h.scores.values() if s["challenge"] == e["challenge"]):
+        for score in (s for s in single_scores(h) if s["challenge"] == e["challenge"]):
             for site, part in [(None, score), *enumerate(score.get("subgroups", []))]:
                 records = cohort_columns(h, score, ["x", "scan"], site)
                 for region, table in zip(REGIONS, part["tables"][-2:]):
@@ -100,14 +100,14 @@ def figures_of_masks(h: History) -> Findings:
     if z:
         yield len(set(np.abs(z))) > 0.99 * len(z), "sums share their noise"
         yield from standard_noise(z)
-    for score in (s for s in h.scores.values() if h.challenges[s["challenge"]].get("form") == "Scans" and s["privacy"]["kind"] == "exact"):
+    for score in (s for s in single_scores(h) if h.challenges[s["challenge"]].get("form") == "Scans" and s["privacy"]["kind"] == "exact"):
         for figure in scans.FIGURES:
             yield math.isclose(score["metrics"][figure], np.mean([t["metrics"][figure] for t in score["tables"][-2:]])), f"the {figure} of tally {score['tally']} is not its regions' mean"
 
 
 @caught_by("401", "masks")
 def dice_is_rounded_for_the_model(h: History) -> None:
-    next(s for s in h.scores.values() if s["challenge"] == "exact")["tables"][-1]["totals"][0]["total"] += 1
+    next(s for s in single_scores(h) if s["challenge"] == "exact")["tables"][-1]["totals"][0]["total"] += 1
 
 
 @caught_by("401", "patients-leave-masks")

@@ -20,7 +20,7 @@ def secrets(clients, scores):
         row = max(table["x"], key=lambda row: len(str(row)))  # which no other numbers will spell by chance
         for needle in [*printed(row), *(np.array(row, kind).tobytes() for kind in ("<f4", "<f8", "<i4"))]:
             needles[needle] = hospital, f"record in {challenge}"
-    for score in [s for s in scores if s.get("bins") and not consortium.challenges[s["challenge"]]["predicts"] and not s["final"]][:5]:
+    for score in [s for s in scores if s.get("histogram") and not consortium.challenges[s["challenge"]]["predicts"] and not s["final"]][:5]:
         for hospital in score["hospitals"][:4]:
             table = consortium.tables[score["challenge"], "test", hospital]
             counts = models.histograms(clients.files[clients.original(score)], table["x"], table["y"], score["bins"]["edges"])[0][1]

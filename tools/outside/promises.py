@@ -93,6 +93,11 @@ def is_pair(h, shown):
     return "against" in h.models.get(shown["model_sha256"], {})
 
 
+def single_scores(h):
+    """All but pairs, which have no tables, and which comparisons.py judges."""
+    return [score for score in h.scores.values() if not is_pair(h, score)]
+
+
 def revoked(h):
     return {e["node"] for e in h.of["revoked"]}
 
@@ -155,6 +160,10 @@ def predicts(h, score):
     return h.challenges[score["challenge"]].get("predicts")
 
 
+def has_one_risk(score):
+    return "bins" in score and len(score["matrix"]) == 2
+
+
 def target_tables(h, score, part, site=None):
     """For each of several targets: its name, its table as shown, the field that has its counts, and the least and most that those can be."""
     records = cohort_columns(h, score, ["x", "y", *targets.COLUMNS], site)
@@ -169,7 +178,7 @@ def counts_are_exact(h, score, part, site=None):
     model, (x, y) = h.models[score["model_sha256"]], cohort_records(h, score, site)
     if part["records"] != len(y) or part["matrix"] != models.matrix(model, x, y).tolist():
         return False
-    if "bins" not in score:
+    if not has_one_risk(score):
         return True
     least, most = (counts.cumsum(1) for counts in models.histograms(model, x, y, score["bins"]["edges"], score["bins"].get("cuts")))
     shown = np.array(part["histogram"]).cumsum(1)
@@ -178,13 +187,13 @@ def counts_are_exact(h, score, part, site=None):
 
 def noisy_scores(h):
     """Each score that should have noise, with its true counts, its noise, and how many records lie on an edge."""
-    for score in h.scores.values():
+    for score in single_scores(h):
         if h.challenges[score["challenge"]]["noise"] and predicts(h, score):
             for _, table, field, true, other in target_tables(h, score, score):
                 yield score, true.ravel(), (table["signed"][field] - true).ravel(), np.abs(true - other).sum()
         elif h.challenges[score["challenge"]]["noise"] and "signed" in score:
             model, (x, y) = h.models[score["model_sha256"]], cohort_records(h, score)
-            if "bins" in score:
+            if has_one_risk(score):
                 true, other = models.histograms(model, x, y, score["bins"]["edges"], score["bins"].get("cuts"))
                 yield score, true.ravel(), (score["signed"]["histogram"] - true).ravel(), np.abs(true - other).sum()
             else:
@@ -268,7 +277,7 @@ def one_order(h):
 
 @promise("4", "A score is exactly the sum over the hospitals that it names.")
 def exactly_the_sum(h):
-    for score in h.scores.values():
+    for score in single_scores(h):
         if not h.challenges[score["challenge"]]["noise"]:
             yield counts_are_exact(h, score, score), f"tally {score['tally']} ({h.models[score['model_sha256']]['kind']}) differs from the clear"
     along, length = 0, 0
@@ -642,6 +651,26 @@ def rho_of(epsilon):
     return ((epsilon - np.log(1 - 1 / alpha) + np.log(1e-6 * alpha) / (alpha - 1)) / alpha).max()
 
 
+def steps_of_a_pair(score):
+    return 192 if score["privacy"].get("study") else 64
+
+
+def variance_of_agreements(terms, score, table):
+    """A table of two classes without a loss gives half of its cost to its sums."""
+    return (score["privacy"]["sigma"] ** 2 - score["privacy"].get("study", 0) / 12) * (2 if len(table.get("agreement", [])) == 2 and not terms["has_loss"] else 1)
+
+
+def cost_of_a_pair(terms, score):
+    """As protocol.md has it, a patient moves the sums of l losses by at most 2l in squared length, and in a grouping by 4l + 2."""
+    cost = 0
+    for grouping, part in enumerate([score, *score.get("subgroups", [])[:1]]):
+        for table in part["comparison"]["tables"]:
+            cost += 1 / variance_of_agreements(terms, score, table)
+            if sums := table.get("sums"):
+                cost += (len(sums) // 3 * (1 + grouping) + grouping) * (steps_of_a_pair(score) / min(total["sigma"] for total in sums)) ** 2
+    return cost
+
+
 def share_spent(terms, scores):
     """What some scores of one challenge cost, as a share of the whole budget of their records."""
     rho = rho_of(terms["noise"]["epsilon"])
@@ -650,7 +679,8 @@ def share_spent(terms, scores):
         cohort, variance, study = len(score["hospitals"]), score["privacy"]["sigma"] ** 2, score["privacy"].get("study", False)
         tables = [table for part in [score, *(score.get("subgroups") or [])] for table in part.get("tables") or [part] if table.get("kind") != "number"]
         of_losses = sum((10_000 / total["sigma"]) ** 2 / 2 for table in tables for total in table.get("signed", {}).get("sums", []))  # a patient can move each by all its steps
-        return (counts / (variance - study / 12) + of_losses) * (1 if study else 1.02) * cohort / (cohort - 1)
+        of_all = cost_of_a_pair(terms, score) if "comparison" in score else counts * (1 if terms.get("predicts") else len(score.get("tables", [score]))) / (variance - study / 12) + of_losses
+        return of_all * (1 if study else 1.02) * cohort / (cohort - 1)
     return sum(map(cost, scores)) / rho
 
 
@@ -709,12 +739,12 @@ def best_by_luck(h, score, figure):
 
 @promise("61", "Metrics follow from the counts, and a board ranks each cohort by itself, best first.")
 def metrics(h):
-    for score in h.scores.values():
+    for score in single_scores(h):
         tables = [t for t in score.get("tables", [score]) if t.get("kind") not in ("survival", "number", "region")] if predicts(h, score) else [score]
         for table in tables if score["privacy"]["kind"] == "exact" else []:
             counts = np.array(table["matrix"])
             wanted = {"accuracy": counts.trace() / counts.sum(), "balanced_accuracy": (counts.diagonal() / counts.sum(1)).mean()}
-            if "histogram" in table and not is_pair(h, score):
+            if "histogram" in table:
                 negative, positive = np.array(table["histogram"])
                 wanted["auroc"] = positive @ (negative.cumsum() - negative / 2) / positive.sum() / negative.sum()
             yield all(math.isclose(table["metrics"][k], v, abs_tol=1e-9) for k, v in wanted.items()), f"tally {score['tally']} should have {wanted}"
@@ -723,7 +753,7 @@ def metrics(h):
             scores = [h.scores[ref] for ref in references(group["scores"])]
             sign = -1 if board["answer"]["rank_by"] in LOSSES else 1
             figure = board["answer"]["rank_by"]
-            figures = [s["metrics"].get(figure) if predicts(h, s) else s["metrics"][figure] for s in scores]
+            figures = [s["metrics"].get(figure) if predicts(h, s) or is_pair(h, s) else s["metrics"][figure] for s in scores]
             values = [-math.inf if v is None else sign * v for v in figures]
             places = [("rank" in listed, value) for listed, value in zip(group["scores"], values)]  # those with no rank come last
             for score, (ranked, value) in zip(scores, places):
@@ -859,7 +889,7 @@ def amendments(h):
 
 @promise("112", "A score is counted in the bins that its team sent, and each subgroup's counts are exact.")
 def bins_and_subgroups(h):
-    for score in h.scores.values():
+    for score in single_scores(h):
         terms = h.challenges[score["challenge"]]
         if terms["bins"] and h.models[score["model_sha256"]]["own_bins"]:
             yield np.allclose(score["bins"]["edges"], models.even_bins(terms["bins"])["edges"]), f"tally {score['tally']} has other bins"
@@ -870,14 +900,17 @@ def bins_and_subgroups(h):
             parts = {part["value"]: part for part in score["subgroups"]}
             yield all(counts_are_exact(h, score, parts[value], site) for site, value in enumerate(models.SUBGROUPS)), f"a subgroup of tally {score['tally']} differs from the clear"
     z, sizes_shown = [], []
-    for score in (s for s in h.scores.values() if h.challenges[s["challenge"]]["subgroups"] and h.challenges[s["challenge"]]["noise"]):
+    for score in (s for s in single_scores(h) if h.challenges[s["challenge"]]["subgroups"] and h.challenges[s["challenge"]]["noise"]):
         parts = {part["value"]: part for part in score["subgroups"]}
         for site, value in enumerate(models.SUBGROUPS):
             if predicts(h, score):
                 _, table, _, true, other = next(target_tables(h, score, parts[value], site))
+            elif not has_one_risk(score):
+                table, true = parts[value], models.matrix(h.models[score["model_sha256"]], *cohort_records(h, score, site))
+                other = true
             else:
                 table, (true, other) = parts[value], models.histograms(h.models[score["model_sha256"]], *cohort_records(h, score, site), score["bins"]["edges"])
-            noise, doubtful = table["signed"]["histogram"] - true, np.abs(true - other).sum()
+            noise, doubtful = (table["signed"].get("histogram") or table["signed"]["matrix"]) - true, np.abs(true - other).sum()
             yield np.abs(noise).max() <= most_noise(score) + doubtful, f"{value} in tally {score['tally']} is {np.abs(noise).max()} from the clear"
             z += [] if doubtful else list(noise.ravel() / score["privacy"]["sigma"])
             sizes_shown.append(parts[value]["records"] == true.sum())
@@ -1041,13 +1074,13 @@ def figures_of(counts):
 
 @promise("60", "Every figure of a matrix is scikit-learn's, in subgroups too, and bins hide no more of AUROC and Brier than a score says.")
 def every_figure(h):
-    for score in (s for s in h.scores.values() if s["privacy"]["kind"] == "exact" and not predicts(h, s)):
+    for score in (s for s in single_scores(h) if s["privacy"]["kind"] == "exact" and not predicts(h, s)):
         model = h.models[score["model_sha256"]]
         for site, part in [(None, score)] + [(models.SUBGROUPS.index(p["value"]), p) for p in score.get("subgroups") or []]:
             shown = part["metrics"]
             wrong = {k: (shown[k], v) for k, v in figures_of(part["matrix"]).items() if not math.isnan(v) and (shown[k] is None or abs(shown[k] - v) > 1e-9)}
             yield not wrong, f"tally {score['tally']} shows, and should show, {wrong}"
-            if "bins" in score:
+            if has_one_risk(score):
                 x, y = cohort_records(h, score, site)
                 margin = models.logits(model, x) @ [-1, 1]
                 negative = np.sort(margin[y == 0])
@@ -1128,7 +1161,7 @@ def bad_records(h):
 
 @promise("330", "A score's figure is the mean over the targets that have it.")
 def mean_over_targets(h):
-    for score in (s for s in h.scores.values() if predicts(h, s) and s["privacy"]["kind"] == "exact"):
+    for score in (s for s in single_scores(h) if predicts(h, s) and s["privacy"]["kind"] == "exact"):
         for figure in ("auroc", "accuracy", "brier", "c_index", "mae"):
             if each := [t["metrics"][figure] for t in score["tables"] if t["metrics"].get(figure) is not None]:
                 yield math.isclose(score["metrics"][figure], np.mean(each)), f"tally {score['tally']} has the {figure} {score['metrics'][figure]}, and its tables {each}"

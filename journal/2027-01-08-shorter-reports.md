@@ -21,6 +21,7 @@ These are all the reports of a score in kB, from `proving.BenchmarkTally` and `B
 | **kept:** halve only the answers of wide strips, at the earlier widths, `394e1ac0` | 1,191; 1,502; 2,118 | 6,419; 7,269; 8,700 |
 
 Long pages also halve the enrolments in a receipt's state proof. An enrolment cannot change, so only challenges that version 2 admits have them.
+In a short run on the rush's hospitals, the largest receipt had 2.28 MB, where the rush's had 2.8.
 
 Times are CPU ms on one core with IFMA, under a load of 150 to 550, with the builds run at once. They move by a third between runs, so each is the best of three, and small differences mean nothing.
 A member's time is for 40 reports in batches of eight, up to the sum. A hospital's is the mean of ten of the 250.
@@ -39,6 +40,11 @@ The three changes of the fourth row were too small to time apart here.
 **The wrong guess was that halving the answer would cost a prover nothing.** It needs g(x), which was to replace the multiplication in its own check. But that takes 57 additions for each generator in place of 33,
 the rounds take 1 to 3 ms, and the layout then chose wider strips. In a consortium of 60 hospitals with 1,200 records each, provers took 26% more time and 7 MB more each, and members no less.
 So narrow strips send their answer whole. By counting, a report now costs its hospital 0.4 ms more, and 3 ms more if its strips are wide. At ten of the rush's hospitals the medians rose by 3% to 10%.
+
+## How it was checked
+
+The row proof's lying provers run against both forms. Four more fit v or a halving's point to a challenge, and each fools a verifier that leaves it out of the hash.
+An independent reading of the specification and the code, before `394e1ac0`, found no flaw. The Python verifier of the proof of inference was changed together with the code, so it is no independent check of these steps.
 
 ## What lost, or was not built
 

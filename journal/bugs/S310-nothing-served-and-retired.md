@@ -1,6 +1,6 @@
 # S310: a hospital that has served nothing retires a new challenge after a fork
 
-**Status:** open.
+**Status:** fixed, but for a folder from version 1 that has never served anything.
 
 **Found by:** the outside check, whose *signed-loss* fails on it with seed 6001.
 
@@ -9,7 +9,11 @@ A hospital had lost its disk, and served nothing since. It followed a fork as th
 its operator added `report = true`. Nothing is lost or leaked.
 
 ## Fix
-None yet. A folder without `seen`, and with nothing served, looks like one with no memory. Trusting every stamped folder would cure it, but nobody has checked that this lets no budget be spent twice.
+A folder without `seen`, and with nothing served, looked like one with no memory. To trust every stamped folder would not be safe: the hospital may have reported from a disk that it lost,
+and the fork may have forgotten that. So before a folder is stamped, it notes in `earlier` each challenge on which the ledger shows a report of the hospital's, counted or owed.
+After a fork it retires those and what it has served, and nothing else.
+
+That also closes a gap. A new folder that had served one challenge was trusted for all, even one that it had reported on only from its lost disk.
 
 ## Tests
-`e2e.TestAHospitalThatHasServedNothingRetiresNothingWhenItFollowsAFork` is marked, and was seen to fail.
+`e2e.TestAHospitalThatHasServedNothingRetiresNothingWhenItFollowsAFork` has lost its mark, and is otherwise unchanged. `history.TestAForkRetiresWhatWasReportedOnBeforeTheFolderWasUsed` is new.

@@ -98,6 +98,9 @@ func (m *Memory) Check(ctx context.Context, record *wire.Hospital, listed []sett
 		if err := m.keepSeen(); err != nil {
 			return err
 		}
+		if err := m.noteEarlier(record); err != nil {
+			return err
+		}
 		if err := original.Stamp(m.site.Data); err != nil {
 			return err
 		}

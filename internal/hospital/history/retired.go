@@ -20,6 +20,7 @@ import (
 
 const (
 	servedFolder  = "served"  // has a file for each panel that the node has been ready to report on: its commitment, and then its terms
+	earlierFolder = "earlier" // names each challenge on which the ledger showed reports when this folder was first used
 	retiredFolder = "retired" // names each challenge that it reports on no more, unless the settings say report = true
 	forkedFolder  = "forked"  // names each that a fork retired, until the settings are seen without report = true, which may be from before
 	heededFolder  = "heeded"  // has, for each challenge, the height of each recovery that has retired it
@@ -81,14 +82,30 @@ func (m *Memory) retireAfterFork() error {
 	if exists(m.keptSeen) {
 		return nil
 	}
+	earlier, noEarlier := os.ReadDir(filepath.Join(m.site.Data, earlierFolder))
+	if noEarlier != nil && !errors.Is(noEarlier, fs.ErrNotExist) {
+		return noEarlier
+	}
 	served, err := m.servedChallenges()
-	for _, challenge := range served {
+	for _, challenge := range slices.Concat(served, earlier) {
 		err = errors.Join(err, m.note(nil, forkedFolder, challenge.Name()), m.write([]byte(leftBehind), retiredFolder, challenge.Name()))
 	}
-	if err != nil || len(served) == 0 {
+	if err != nil || (len(served) == 0 && noEarlier != nil) {
 		return err
 	}
 	return durable.WriteFile(m.keptSeen, fmt.Appendln(nil, link.Seen{History: []byte{0}}), 0o600) // nothing yet, so that this is done once
+}
+
+// noteEarlier completes the memory of an empty folder, or a copy, with what the ledger knows of the hospital's reports.
+// After a fork the folder then knows what to retire, even if that is nothing. It is stamped only afterwards.
+func (m *Memory) noteEarlier(record *wire.Hospital) error {
+	err := durable.MkdirAll(filepath.Join(m.site.Data, earlierFolder), 0o700)
+	for _, duty := range record.GetDuties() {
+		if duty.Delivered != 0 || len(duty.Owed) > 0 {
+			err = errors.Join(err, m.note(nil, earlierFolder, ledger.ChallengeOf(duty.Panel)))
+		}
+	}
+	return err
 }
 
 // RetireDoubted retires each challenge on whose records a recovery may have given up a sum, and returns their names. It does so

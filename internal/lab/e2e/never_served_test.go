@@ -6,14 +6,10 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 )
 
 func TestAHospitalThatHasServedNothingRetiresNothingWhenItFollowsAFork(t *testing.T) {
-	if bugtest.StillOpen(t, "S310") {
-		return
-	}
 	c := layOut(t, setup{tasks: []*task{newTask("sepsis", 5)}})
 	ok(t, errors.Join(c.StartMembers(c.ctx), c.Admit(c.ctx), c.StartHospitals(c.ctx)))
 	n := c.Hospitals[0]

@@ -213,7 +213,13 @@ func (r *Report) measureCoverage(plan *workload.Plan, h *history) (reports int) 
 	}
 	shown := slices.Collect(maps.Values(h.board))
 	r.RankedApart = rankedApart(shown, len(h.hospitals))
-	r.Rescored = len(slices.DeleteFunc(shown, func(s *score.Score) bool { return s.Rescores == 0 }))
+	isPlanned := map[uint64]bool{} // the history checker's own models are scored again too
+	for _, a := range h.attempts {
+		if a.score != nil {
+			isPlanned[a.score.Tally] = true
+		}
+	}
+	r.Rescored = len(slices.DeleteFunc(shown, func(s *score.Score) bool { return !isPlanned[s.Rescores] }))
 	r.CoverageMean = ratio(covered, r.Scored*plan.Hospitals.Records)
 	return reports
 }

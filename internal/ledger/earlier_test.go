@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -41,6 +42,27 @@ func TestWorkThatWasSavedUnderVersion1KeepsItsFiguresAfterTheSwitch(t *testing.T
 		published := lt.Must(wire.Decode[wire.Row](lt.Must(c.View().EncodedRow("sepsis", uint64(row)))))
 		if got := max(published.Figures, 1); got != want.figures {
 			t.Errorf("tally %d has figures of version %d, not %d", want.number, got, want.figures)
+		}
+	}
+}
+
+// Each wait is half over at the switch.
+func TestLeasesGoOnFromTheTimersOfVersion1(t *testing.T) {
+	for claims, whole := range map[bool]time.Duration{false: 4 * time.Second, true: 40 * time.Second} {
+		s := &stage{Consortium: lt.NewUnder(1, 4)}
+		spec := s.Spec("sepsis")
+		shortTimers(spec)
+		s.Launch(spec, equalSets(10, 100), "ada", "bob")
+		number := s.saveWithout(10, 9)
+		if claims {
+			s.claim(9, number)
+		}
+		waited := s.wait(whole/2, nil, 9)
+		motion := &wire.Motion{To: &wire.Motion_SwitchRules{SwitchRules: &wire.RulesSwitch{Version: version.Rules}}}
+		s.Accept(lt.Each(s.Quorum(), func(member uint32) []byte { return s.Approve(member, motion) })...)
+		waited += s.wait(2*whole, s.sealed(number), 9)
+		if (waited - whole).Abs() > time.Second {
+			t.Errorf("a wait of %v took %v", whole, waited)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -16,13 +17,19 @@ import (
 // OnlyMembersKeepTime is why a wrong clock is only a warning for other parties.
 const OnlyMembersKeepTime = "the ledger goes by the members' clocks, but times shown here will mislead"
 
-func Survey(ctx context.Context, trustFile string, routes link.Routes) ([]*doctor.Reply, error) {
+func Survey(ctx context.Context, trustFile string, routes link.Routes, nodeFolders ...string) ([]*doctor.Reply, error) {
 	trust, err := identity.ReadTrust(trustFile)
 	if err == nil {
 		trust, err = ResumeTrust(trust)
 	}
 	if err != nil {
 		return nil, err
+	}
+	// While the ledger is stopped no answer shows who the members are now, but a node has kept that.
+	for _, folder := range nodeFolders {
+		if kept, err := trust.Resume(filepath.Join(folder, identity.KeptTrust)); err == nil { // a folder in disorder must not stop its own diagnosis
+			trust = kept
+		}
 	}
 	return doctor.Survey(ctx, trust, routes), nil
 }

@@ -190,7 +190,7 @@ func (a *app) doctorHospital() *cobra.Command {
 	cmd := &cobra.Command{Use: "hospital", Short: "Check a hospital's machine", Args: cobra.NoArgs}
 	config := configFlag(cmd)
 	cmd.RunE = withConfig(config, func(cmd *cobra.Command, _ []string, cfg *hospital.Config) error {
-		replies, err := cli.Survey(cmd.Context(), cfg.Trust, cfg.Routes)
+		replies, err := cli.Survey(cmd.Context(), cfg.Trust, cfg.Routes, cfg.Data)
 		if err != nil {
 			return err
 		}

@@ -287,7 +287,7 @@ func (a *app) doctorMember() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		replies, err := cli.Survey(cmd.Context(), cfg.Trust, cfg.Routes)
+		replies, err := cli.Survey(cmd.Context(), cfg.Trust, cfg.Routes, cfg.Data)
 		if err != nil {
 			return err
 		}

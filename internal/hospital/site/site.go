@@ -54,7 +54,7 @@ func Open(cfg *settings.Config) (_ *Site, err error) {
 	if err := version.CheckFolder(cfg.Data, version.HospitalData); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	s := &Site{Name: cfg.Name, Data: cfg.Data, patience: cmp.Or(cfg.Patience, AskTimeout), members: map[*link.Link]*Member{}, KeptTrust: filepath.Join(cfg.Data, "trust.json")}
+	s := &Site{Name: cfg.Name, Data: cfg.Data, patience: cmp.Or(cfg.Patience, AskTimeout), members: map[*link.Link]*Member{}, KeptTrust: filepath.Join(cfg.Data, identity.KeptTrust)}
 	s.Key, err = identity.ReadKey(cfg.Key)
 	if err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -266,4 +267,15 @@ func TestABrowserChecksReceiptsFromBeforeAndAfterAnAddition(t *testing.T) {
 	v.Await("main", "7 of 7")
 	v.open("/challenges/sepsis/about")
 	v.Await("main", "Could be used by 3 members")
+}
+
+// S624. The command has seen no handover itself.
+func TestDoctorCountsThePresentMembersWhileTheLedgerIsStopped(t *testing.T) {
+	k := newTask("sepsis", 5)
+	r := &resizing{cluster: start(t, setup{tasks: []*task{k}}), task: k}
+	r.growTo(7)
+	each(r.Members, (*local.Node).Stop)
+	ok(t, os.RemoveAll(filepath.Join(r.Dir, "home")))
+	r.fail("0 of 7 members gave a proved answer, and it takes 5", "doctor", "member", "--json", "--config", r.Members[0].Config())
+	r.fail("0 of 7 members gave a proved answer, and it takes 5", "doctor", "hospital", "--json", "--config", r.Hospitals[0].Config())
 }

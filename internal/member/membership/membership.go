@@ -26,8 +26,6 @@ import (
 )
 
 const (
-	// keptTrust is a copy of the trust file with every handover that this member has seen.
-	keptTrust = "trust.json"
 	// farewellBlocks is the least that a retired member stays a peer. It votes for consensus.Lag of them.
 	farewellBlocks = 16
 )
@@ -67,7 +65,7 @@ type Tracker struct {
 
 // Open adds the handovers on this member's disk to its trust file, and links the mesh to the newest roster.
 func Open(c Config) (*Tracker, error) {
-	trust, err := c.Replica.Trust.Resume(filepath.Join(c.Dir, keptTrust))
+	trust, err := c.Replica.Trust.Resume(filepath.Join(c.Dir, identity.KeptTrust))
 	if err != nil {
 		return nil, err
 	}
@@ -107,7 +105,7 @@ func (t *Tracker) Learn(handovers []*wire.Handover) (newer bool, _ error) {
 	if err != nil || trust == t.trust {
 		return false, nil
 	}
-	return true, trust.Write(filepath.Join(t.Dir, keptTrust))
+	return true, trust.Write(filepath.Join(t.Dir, identity.KeptTrust))
 }
 
 // OwnCard returns this member's card. That is nil for a newcomer, whom no roster names yet.
@@ -166,7 +164,7 @@ func (t *Tracker) Follow(ctx context.Context) {
 		newer, err := withLedgers(trust, membership.Handovers)
 		if err == nil && newer != trust {
 			t.Log.Info("the members have changed", "roster", newer.Epoch(), "height", membership.Roster.SinceHeight)
-			trust, err = newer, newer.Write(filepath.Join(t.Dir, keptTrust))
+			trust, err = newer, newer.Write(filepath.Join(t.Dir, identity.KeptTrust))
 		}
 		if err == nil {
 			err = t.meet(trust)

@@ -63,6 +63,15 @@ func (r *Record) followsBoard(first *wire.Tally) bool {
 	return r.bests[first.Number] && slices.ContainsFunc(r.standings[first.Panel], func(cohort []uint32) bool { return !slices.Equal(cohort, first.Seal.GetCohort()) })
 }
 
+// noteProbe takes the cohort of a second score that waited for a hospital which is gone for one that has stood.
+// It is the one that the board will move to, but the report that completes it need not bring the hospital back.
+func (r *Record) noteProbe(old, t *wire.Tally) {
+	isSummed := func(seat uint32) bool { return slices.Contains(t.Seal.GetCohort(), seat) }
+	if isRescore(t) && old.GetSeal() == nil && slices.ContainsFunc(r.panels[t.Panel].GetGone(), isSummed) && !r.hasEveryone(t.Panel) && !r.hasStood(t.Panel, t.Seal.Cohort) {
+		r.standings[t.Panel] = append(r.standings[t.Panel], t.Seal.Cohort)
+	}
+}
+
 func (r *Record) hasStood(panel string, cohort []uint32) bool {
 	return slices.ContainsFunc(r.standings[panel], func(stood []uint32) bool { return slices.Equal(stood, cohort) })
 }

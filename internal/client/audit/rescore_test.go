@@ -109,3 +109,43 @@ func TestASecondScoreMayTieWithTheFirstOnlyOnOtherHospitals(t *testing.T) {
 		t.Errorf("a second score over fewer records has findings in %q", names)
 	}
 }
+
+// S625. The last hospital is late twice, so the report that completes the second score does not bring it back.
+func TestASecondScoreThatWaitedForAGoneHospitalMayLackARevokedOnesCell(t *testing.T) {
+	c := ledgertest.New(1)
+	spec := c.Spec("sepsis")
+	spec.SilenceMs, spec.StallMs = 4000, 4000
+	c.Launch(spec, []uint64{20, 20, 20, 20, 20, 10, 10, 10, 10, 10}, "ada")
+	report := func(number uint64, from, to uint32) {
+		vouch := new(wire.Vouch)
+		for seat := from; seat <= to; seat++ {
+			vouch.Reports = append(vouch.Reports, ledgertest.MadeUp(number, seat, ""))
+		}
+		c.Accept(c.Vouches(c.Quorum(), vouch)...)
+	}
+	stall := func(seconds int) {
+		for range 2 * seconds {
+			c.BlockAt(c.At.TimeMs+500, 0, c.Working("h9"))
+		}
+	}
+	for _, model := range []string{"best", "other"} {
+		number := c.Save("ada", "sepsis", model)
+		report(number, 0, 8)
+		stall(5)
+		if number == 1 {
+			report(number, 9, 9)
+		}
+	}
+	c.PretendToPublish(1)
+	report(3, 0, 8)
+	stall(25)
+	c.Pass(ledgertest.RevocationMotion(c.Key("h0").Public(), nil))
+	stall(4)
+	report(3, 9, 9)
+	if cohort := c.Tally(3).GetSeal().GetCohort(); len(cohort) != 5 || !slices.Contains(cohort, 9) {
+		t.Fatalf("the cohort is %v", cohort)
+	}
+	if names, findings := failed(recordWith(c, "", rewriting(func(*wire.Tally) {})).Check()); len(names) > 0 {
+		t.Error(findings)
+	}
+}

@@ -75,12 +75,13 @@ func (s *step) delivered(hospital *wire.Hospital, duty *wire.Duty, t *wire.Tally
 // time must not cost every score a whole lease, so of its late reports in a row only the 1st, 4th, 16th and every 64th do.
 // The lease itself never shrinks, which could keep an honest hospital with long runs out for good.
 func (s *step) countLateness(duty *wire.Duty, t *wire.Tally) *wire.Duty {
-	wasNeeded := t.Job != nil || t.Entered != 0 || (t.Rescores == 0 && t.Seal == nil)
+	// A second score waits for any time, so only its age can show that a report was in time.
+	isInTime := t.Seal == nil && (t.Rescores == 0 || s.at.TimeMs-t.Saved.TimeMs < int64(s.specOf(t.Panel).StallMs))
 	switch {
 	case !s.isProgress(duty, t):
 	case !leaseOfDuty(duty).hasRunOut(leaseMs(duty.Panel, s.specOf(duty.Panel)), s.faulty):
 		duty.LateInARow = 0
-	case !wasNeeded:
+	case !isInTime && t.Job == nil && t.Entered == 0:
 		duty.LateInARow++
 		if n := duty.LateInARow; n != 1 && n != 4 && n != 16 && n%64 != 0 {
 			return nil

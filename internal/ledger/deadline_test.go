@@ -143,3 +143,20 @@ func TestMissesMakeNoPatchAndLeaveMostSplits(t *testing.T) {
 		t.Errorf("the patches are %v", panel().Patches)
 	}
 }
+
+// S626. The report arrives just before the members' words do, and the next sign of life is slow.
+func TestWordsThatMakeNoMissDoNotMakeALiveHospitalUnreachable(t *testing.T) {
+	s := newStage(20, nil)
+	number := s.saveWithout(20, 19)
+	s.Accept(s.signOfLife(19, s.At.Height, false))
+	s.Accept(s.Vouches(s.Everyone()[:2], &wire.Vouch{Reports: []*wire.ReportRef{lt.MadeUp(number, 19, "")}})...)
+	s.Accept(s.noReport(s.Quorum(), 19, s.At.Height)...)
+	s.wait(6*time.Second, nil)
+	if s.isAbsent(19, "sepsis/test") {
+		t.Fatal("it is absent")
+	}
+	s.Accept(s.noReport(s.Quorum(), 19, s.At.Height)...) // which they repeat only if they have no bytes at all
+	if !s.isAbsent(19, "sepsis/test") {
+		t.Error("a hospital that is really lost is still waited for")
+	}
+}

@@ -110,13 +110,14 @@ func WantsWordOf(hospital *wire.Hospital, member uint32) bool {
 	return (hospital.GetSilentMs() != 0 || hospital.GetNeedsNoTime()) && !hospital.Unreachable && !slices.Contains(hospital.LostBy, member)
 }
 
-// cutShort acts on a quorum's word. After a miss, members who have no bytes at all from the hospital speak again.
+// cutShort acts on a quorum's word. If the hospital needs no time, they may mean only that its reports do not come.
+// Members who have no bytes at all from it then speak again.
 func (s *step) cutShort(hospital *wire.Hospital) {
 	overdueMs := s.overdueMs(hospital)
-	if overdueMs == 0 {
-		hospital.Unreachable, hospital.LostBy = true, nil
-	} else {
+	if hospital.NeedsNoTime {
 		s.voidWords(hospital)
+	} else {
+		hospital.Unreachable, hospital.LostBy = true, nil
 	}
 	for _, duty := range hospital.Duties {
 		spec := s.specOf(duty.Panel)

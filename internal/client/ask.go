@@ -49,27 +49,26 @@ func falseAnswer(err error) error {
 // cores must not take that for a slow member. A check fails with REASON_NOT_FOUND where the
 // answer proves an absence, and that counts as a refusal.
 func ask[R, T any](ctx context.Context, c *Client, p *pace, send func(context.Context, *member) (R, error), check func(R) (T, error)) (T, error) {
-	return askSeveral(ctx, c, p, 1, 0, send, check)
+	return askSeveral(ctx, c, p, 1, nil, send, check)
 }
 
 // errHandedOver ends a call that needs several answers, since those of two rosters do not add up.
 var errHandedOver = errors.New("the members have changed")
 
 // askSeveral is ask until so many members' answers have passed check. It returns the last of those.
-// Each call carries a file of upload bytes.
-func askSeveral[R, T any](ctx context.Context, c *Client, p *pace, enough, upload int, send func(context.Context, *member) (R, error), check func(R) (T, error)) (none T, _ error) {
+// Unless u is nil, the calls send that model, and its push says when to ask another member.
+func askSeveral[R, T any](ctx context.Context, c *Client, p *pace, enough int, u *upload, send func(context.Context, *member) (R, error), check func(R) (T, error)) (none T, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	asked := c.present()
 	q := newInquiry(c.preferredFor(p), asked.faulty())
+	if u != nil {
+		putFirst(q.unasked, u.first)
+	}
 	replies := make(chan reply[R])
 	delay := p.delay()
 	var patience time.Duration // with the members that were last turned to
 	next := c.patienceFor(q.unasked[0], p)
-	turns := 0 // a file goes to one member after another, and one that has refused it waits for the turns of the rest
-	if upload > link.UploadPartBytes {
-		turns = len(asked.members)
-	}
 	flow := link.NewFlow(p.least)
 	if p == &c.downloads {
 		ctx = flow.Counting(ctx)
@@ -83,7 +82,7 @@ func askSeveral[R, T any](ctx context.Context, c *Client, p *pace, enough, uploa
 			asked, q = present, q.among(present)
 		}
 		for _, m := range q.take(more) {
-			go persist(ctx, m, turns, send, replies)
+			go persist(ctx, m, send, replies)
 		}
 		if more > 0 {
 			patience, next = next, delay
@@ -116,7 +115,7 @@ func askSeveral[R, T any](ctx context.Context, c *Client, p *pace, enough, uploa
 			if ctx.Err() != nil {
 				return none, q.gaveUp(ctx)
 			}
-			if slices.Contains(asked.members, r.from) && q.recordFailure(r.from, err) && turns == 0 {
+			if slices.Contains(asked.members, r.from) && q.recordFailure(r.from, err) {
 				more = len(q.unasked)
 			}
 			if err := q.ownFault(); err != nil {
@@ -124,8 +123,8 @@ func askSeveral[R, T any](ctx context.Context, c *Client, p *pace, enough, uploa
 			}
 		case <-hedge:
 			more = enough - len(q.answered)
-			if rest := q.forUpload(upload, patience); upload > 0 && rest > 0 {
-				more, hedge = 0, time.After(rest)
+			if u != nil && !u.push.WantsAnother() {
+				more, hedge = 0, time.After(p.least/10)
 			} else if !flow.Stalls() {
 				more, hedge = 0, time.After(p.least)
 			}
@@ -145,16 +144,13 @@ type reply[R any] struct {
 	took   time.Duration
 }
 
-// persist asks one member until ctx ends. After a refusal it rests so many times as long as the call took.
-func persist[R any](ctx context.Context, m *member, turns int, send func(context.Context, *member) (R, error), replies chan<- reply[R]) {
+// persist asks one member until ctx ends.
+func persist[R any](ctx context.Context, m *member, send func(context.Context, *member) (R, error), replies chan<- reply[R]) {
 	for failures := 1; ; failures++ {
 		began := time.Now()
 		answer, err := send(ctx, m)
 		// Before err is handed on, since looking into it can write to it.
 		rest := max(backoff(failures), link.RetryAfter(err))
-		if turns > 0 && link.Refusal(err) != nil {
-			rest = max(rest, time.Duration(turns)*time.Since(began))
-		}
 		select {
 		case replies <- reply[R]{from: m, answer: answer, err: err, took: time.Since(began)}:
 		case <-ctx.Done():

@@ -107,10 +107,17 @@ func (m *member) greet(ctx context.Context) error {
 // nearFirst is [Client.preferred], with the winner of the last race first unless it is benched.
 func (c *Client) nearFirst() []*member {
 	members, near := c.preferred(), c.near()
-	if i := slices.Index(members, near); i > 0 && !near.isBenched() {
-		members[0], members[i] = members[i], members[0]
+	if near != nil && !near.isBenched() {
+		putFirst(members, near)
 	}
 	return members
+}
+
+// putFirst does nothing if m is not among the members.
+func putFirst(members []*member, m *member) {
+	if i := slices.Index(members, m); i > 0 {
+		members[0], members[i] = members[i], members[0]
+	}
 }
 
 // patienceFor returns how long a call waits for the member that it asks first. A liar can win every race, and then answer each

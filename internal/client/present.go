@@ -122,7 +122,7 @@ func (c *Client) askAmong(ctx context.Context, r *roster) error {
 		began, request := time.Now(), c.request(aboutNothing())
 		var agreed []*wire.Certificate // more than f answers of one generation
 		answers := map[string][]*wire.Certificate{}
-		_, err := askSeveral(ctx, c, &c.reads, enough, 0,
+		_, err := askSeveral(ctx, c, &c.reads, enough, nil,
 			func(ctx context.Context, m *member) (*wire.StateProof, error) { return m.api.Read(ctx, request) },
 			func(w *wire.StateProof) (*ledger.View, error) {
 				view, err := c.check(w, request.Query, request.MinHeight)

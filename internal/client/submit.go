@@ -66,9 +66,6 @@ func (c *Client) Submit(ctx context.Context, team *identity.Key, challenge strin
 	return c.SubmitWithBins(ctx, team, challenge, model, binning.Waived(), title)
 }
 
-// slowestBytesPerMs is the speed of an upload for which a submission's expiry still leaves time: 256 kbit/s.
-const slowestBytesPerMs = 32
-
 // SubmitWithBins is [Client.Send] for an ONNX file. If that can be proved, it sends the integer model, with its cuts at these bins' edges.
 func (c *Client) SubmitWithBins(ctx context.Context, team *identity.Key, challenge string, model []byte, bins *wire.Bins, title string) (*Status, error) {
 	c.FindNear(ctx)
@@ -113,10 +110,10 @@ func (c *Client) Send(ctx context.Context, team *identity.Key, challenge string,
 	})
 	c.FindNear(ctx)
 	go present()
-	life := lifetime{client: c}
+	life, u := lifetime{client: c}, c.newUpload(ctx, team, model, submission.Model)
 	for failures := 0; ; failures++ {
 		submission.ExpiresMs = life.expiry() + int64(len(model)/slowestBytesPerMs)
-		status, err := c.submit(ctx, id, &wire.SubmitRequest{Submission: team.Sign(c.trust.ID, submission), Model: model})
+		status, err := c.submit(ctx, id, &wire.SubmitRequest{Submission: team.Sign(c.trust.ID, submission), Model: model}, u)
 		if refusal, _ := err.(*wire.Refusal); refusal.GetReason() == wire.Reason_REASON_WRONG_DAY {
 			// Our clock is off, or it is midnight and the members' clocks differ for a moment.
 			if refusal.Day == submission.Day {
@@ -147,13 +144,14 @@ func (c *Client) Send(ctx context.Context, team *identity.Key, challenge string,
 	}
 }
 
-func (c *Client) submit(ctx context.Context, id []byte, request *wire.SubmitRequest) (*Status, error) {
+func (c *Client) submit(ctx context.Context, id []byte, request *wire.SubmitRequest, u *upload) (*Status, error) {
 	pace, send := &c.writes, func(ctx context.Context, m *member) (*wire.StateProof, error) { return m.api.Submit(ctx, request) }
-	if len(request.Model) > wire.PulledModelBytes {
-		u := &upload{signed: request.Submission, model: request.Model}
-		pace, send = u.pace(pace), u.submit
+	if u != nil {
+		pace, send = u.pace, func(ctx context.Context, m *member) (*wire.StateProof, error) {
+			return u.submit(ctx, m, request.Submission)
+		}
 	}
-	return askSeveral(ctx, c, pace, 1, len(request.Model), send,
+	return askSeveral(ctx, c, pace, 1, u, send,
 		func(w *wire.StateProof) (*Status, error) {
 			status, err := c.statusIn(w, id, 0)
 			if err != nil {

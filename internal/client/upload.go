@@ -2,78 +2,155 @@ package client
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+const (
+	// slowestBytesPerMs is the speed of an upload for which a submission's expiry still leaves time: 256 kbit/s.
+	slowestBytesPerMs = 32
+	// A model of up to inlineBytes goes with its submission. Even at that speed it arrives before another member would be asked.
+	inlineBytes = 2 * link.ShortestPart
 )
 
 // UploadTime is about how long a model of this size may take to reach the members, on a link of 8 Mbit/s.
 func UploadTime(size int) time.Duration { return time.Duration(size>>20) * time.Second }
 
-// An upload submits a model that members pull from each other. It sends the file to one member, and to another only if that asks for it.
-type upload struct {
-	signed  *wire.Signed
-	model   []byte
-	begun   atomic.Bool
-	refused sync.Map // each member's refusal of the file, so that none is sent it twice in vain
+// SlowestUpload is how long a model of this size takes on the narrowest link that is allowed for.
+func SlowestUpload(size int) time.Duration {
+	return time.Duration(size/slowestBytesPerMs) * time.Millisecond
 }
 
-// pace gives a member time to take and to admit a large model before another is asked.
-func (u *upload) pace(usual *pace) *pace {
-	if !u.isLarge() {
-		return usual
+// LastProgress returns when a member last confirmed a part of a model.
+func (c *Client) LastProgress() time.Time { return time.UnixMilli(c.progressMs.Load()) }
+
+// An upload submits a model in parts. It outlasts a signature, so what has been sent is not lost at midnight.
+type upload struct {
+	*Client
+	team        *identity.Key
+	model, hash []byte
+	push        *link.Push
+	pace        *pace
+	first       *member // that holds the most from an earlier run, or nil
+	begun       atomic.Bool
+	refused     sync.Map // each member's refusal of the file, so that none is sent it twice in vain
+}
+
+// newUpload returns nil for a model that goes with its submission.
+func (c *Client) newUpload(ctx context.Context, team *identity.Key, model, hash []byte) *upload {
+	if len(model) <= inlineBytes {
+		return nil
 	}
-	return &pace{least: 15*time.Second + UploadTime(len(u.model))}
+	u := &upload{Client: c, team: team, model: model, hash: hash, pace: &c.writes}
+	u.push = &link.Push{Size: len(model), Faulty: c.present().faulty(), Patience: writeDelay, PassOn: UploadTime(len(model))}
+	if u.isLarge() {
+		const toAdmit = 15 * time.Second
+		u.pace = &pace{least: writeDelay} // its time says nothing of other writes
+		u.push.PassOn += toAdmit
+		u.first = u.holderOfMost(ctx)
+	}
+	return u
 }
 
 func (u *upload) isLarge() bool { return len(u.model) > wire.LargeModelBytes }
 
-func (u *upload) submit(ctx context.Context, m *member) (*wire.StateProof, error) {
-	// The first member is all but sure to lack the model, and asking would cost a round trip.
-	if isFirst := !u.begun.Swap(true); !isFirst || u.isLarge() {
-		saved, err := m.api.Submit(ctx, &wire.SubmitRequest{Submission: u.signed})
-		if connect.CodeOf(err) != link.CodeUploadFirst {
+func (u *upload) ticketFor(m *member) []byte {
+	return u.team.Sign(u.trust.ID, &wire.UploadTicket{Member: m.card.Key, Model: u.hash, ModelBytes: uint32(len(u.model))}).Signature
+}
+
+// put returns how much of the model a member says that it holds, after a part.
+func (u *upload) put(ctx context.Context, m *member, part *wire.ModelPart) (int, error) {
+	held, err := m.api.PutPart(ctx, part)
+	return int(min(held.GetBytes(), uint32(len(u.model)))), err
+}
+
+// holderOfMost asks every member, and waits for none for long. A liar gains no more by it than by being the nearest.
+func (u *upload) holderOfMost(ctx context.Context) (holder *member) {
+	ctx, cancel := context.WithTimeout(ctx, writeDelay)
+	defer cancel()
+	var asking sync.WaitGroup
+	members := u.present().members
+	held := make([]int, len(members))
+	for i, m := range members {
+		asking.Go(func() { held[i], _ = u.put(ctx, m, &wire.ModelPart{Ticket: u.ticketFor(m)}) }) // one that fails holds nothing of use
+	}
+	asking.Wait()
+	most := 0
+	for i, m := range members {
+		if held[i] > most {
+			holder, most = m, held[i]
+		}
+	}
+	return holder
+}
+
+func (u *upload) submit(ctx context.Context, m *member, signed *wire.Signed) (*wire.StateProof, error) {
+	for {
+		saved, err := u.offer(ctx, m, signed)
+		if refusal := link.Refusal(err); refusal != nil {
+			u.push.Leave(m.link)
+		}
+		if err != link.ErrNotItsTurn || !u.push.Await(ctx, m.link) {
 			return saved, err
 		}
 	}
-	if refusal, refused := u.refused.Load(m); refused {
-		return nil, link.Send(refusal.(*wire.Refusal))
+}
+
+// offer asks a member what it lacks of the model, and sends it that.
+func (u *upload) offer(ctx context.Context, m *member, signed *wire.Signed) (saved *wire.StateProof, err error) {
+	ticket, held := u.ticketFor(m), 0
+	// The first member is all but sure to lack it all, and asking would cost round trips.
+	if isFirst := !u.begun.Swap(true); !isFirst || u.isLarge() {
+		if len(u.model) > wire.PulledModelBytes {
+			saved, err = m.api.Submit(ctx, &wire.SubmitRequest{Submission: signed})
+			if connect.CodeOf(err) != link.CodeUploadFirst {
+				return saved, err
+			}
+		}
+		if refusal, refused := u.refused.Load(m); refused {
+			return nil, link.Send(refusal.(*wire.Refusal))
+		}
+		held, err = u.put(ctx, m, &wire.ModelPart{Ticket: ticket})
+		if err != nil {
+			return nil, err
+		}
 	}
-	saved, err := u.submitWithModel(ctx, m)
+	saved, err = u.send(ctx, m, signed, ticket, held)
+	if link.Refusal(err).GetReason() == wire.Reason_REASON_QUOTA && len(u.model) <= wire.PulledModelBytes {
+		// With the model at hand, the member can say whether it would be refused tomorrow too.
+		saved, err = m.api.Submit(ctx, &wire.SubmitRequest{Submission: signed, Model: u.model})
+	}
 	if refusal := link.Refusal(err); refusal.GetReason() == wire.Reason_REASON_BAD_MODEL {
 		u.refused.Store(m, refusal)
 	}
 	return saved, err
 }
 
-func (u *upload) submitWithModel(ctx context.Context, m *member) (*wire.StateProof, error) {
-	if !u.isLarge() {
-		return m.api.Submit(ctx, &wire.SubmitRequest{Submission: u.signed, Model: u.model})
-	}
-	if err := u.send(ctx, m); err != nil {
-		return nil, err
-	}
-	return m.api.Submit(ctx, &wire.SubmitRequest{Submission: u.signed})
-}
-
-func (u *upload) send(ctx context.Context, m *member) error {
-	stream, err := m.api.Upload(ctx)
-	if err != nil {
-		return err
-	}
-	// A part fails once the member has answered, and closing the stream then gives that answer.
-	err = stream.Send(&wire.SubmitRequest{Submission: u.signed})
-	for part := range slices.Chunk(u.model, link.UploadPartBytes) {
-		if err == nil {
-			err = stream.Send(&wire.SubmitRequest{Model: part})
-		}
-	}
-	_, err = stream.CloseAndReceive()
-	return err
+func (u *upload) send(ctx context.Context, m *member, signed *wire.Signed, ticket []byte, held int) (saved *wire.StateProof, _ error) {
+	var isOpen atomic.Bool
+	err := u.push.To(ctx, m.link, held,
+		func(ctx context.Context, from, to int) (int, error) {
+			part := &wire.ModelPart{Ticket: ticket, Offset: uint32(from), Data: u.model[from:to]}
+			if !isOpen.Load() {
+				part.Submission = signed
+			}
+			held, err := u.put(ctx, m, part)
+			if err == nil {
+				isOpen.Store(true)
+				u.progressMs.Store(time.Now().UnixMilli())
+			}
+			return held, err
+		},
+		func(ctx context.Context) (err error) {
+			saved, err = m.api.Submit(ctx, &wire.SubmitRequest{Submission: signed, Ticket: ticket})
+			return err
+		})
+	return saved, err
 }

@@ -128,6 +128,8 @@ func sizesOf(procedure string) callSizes {
 	switch procedure {
 	case wireconnect.PublicServiceSubmitProcedure, wireconnect.PeerServiceRelayProcedure:
 		return callSizes{request: link.MaxRequest}
+	case wireconnect.PublicServicePutPartProcedure:
+		return callSizes{request: link.UploadPartBytes + ledger.MaxEntryBytes}
 	case wireconnect.PublicServiceUploadProcedure:
 		// The limit is for each message. An upload keeps its link's receive buffer full, which no read is charged for.
 		return callSizes{request: link.UploadPartBytes + 1<<10, answer: uploadBuffers}

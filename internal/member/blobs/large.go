@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"hash"
 	"io"
 	"os"
 
@@ -50,7 +51,7 @@ func (s *Scratch) Lend(use func(model []byte) error) error {
 	return use(model)
 }
 
-// ErrOtherModel is [Keeper.Receive]'s refusal.
+// ErrOtherModel is [Partial.Whole]'s refusal.
 var ErrOtherModel = wire.Refuse(wire.Reason_REASON_MALFORMED, "the file is not the model that the submission names")
 
 func (k *Keeper) withScratch(ref Ref, fill func(*os.File) error, use func(*Scratch) error) error {
@@ -65,29 +66,36 @@ func (k *Keeper) withScratch(ref Ref, fill func(*os.File) error, use func(*Scrat
 	return use(&Scratch{file, ref})
 }
 
-// Receive takes a large model from its team, and lends it to use. next returns each part, and then [io.EOF].
-func (k *Keeper) Receive(ref Ref, next func() ([]byte, error), use func(*Scratch) error) error {
-	return k.withScratch(ref, func(file *os.File) error {
-		digest := sha256.New()
-		for size := 0; size <= ref.pulledBytes; {
-			part, err := next()
-			if err == io.EOF && size == ref.pulledBytes && bytes.Equal(digest.Sum(nil), ref.hash[:]) {
-				return nil
-			}
-			if err == io.EOF {
-				break
-			}
-			if err != nil {
-				return err
-			}
-			size += len(part)
-			if _, err := io.MultiWriter(file, digest).Write(part); err != nil {
-				return err
-			}
-		}
-		return ErrOtherModel
-	}, use)
+// A Partial is the start of a model that its team is sending, in such a file. It is for one goroutine at a time.
+type Partial struct {
+	scratch Scratch
+	digest  hash.Hash
 }
+
+// NewPartial returns an empty one, for a submission that states its model's size.
+func (k *Keeper) NewPartial(submission *wire.Submission) (*Partial, error) {
+	file, err := durable.Scratch(k.Dir)
+	ref := Model(submission.Model)
+	ref.pulledBytes = int(submission.ModelBytes)
+	return &Partial{Scratch{file, ref}, sha256.New()}, err
+}
+
+// Append adds the next bytes. After an error, the file is of no use.
+func (p *Partial) Append(part []byte) error {
+	_, err := io.MultiWriter(p.scratch.file, p.digest).Write(part)
+	return err
+}
+
+// Whole returns the model, which is good until Close. All its bytes must have been added.
+func (p *Partial) Whole() (*Scratch, error) {
+	if !bytes.Equal(p.digest.Sum(nil), p.scratch.ref.hash[:]) {
+		return nil, ErrOtherModel
+	}
+	return &p.scratch, nil
+}
+
+// Close frees its room on the disk.
+func (p *Partial) Close() { p.scratch.file.Close() }
 
 // PutScratch stores a large model, and returns once it is synced. Call [Keeper.PutDay] first if it is not saved yet.
 func (k *Keeper) PutScratch(s *Scratch) error {

@@ -22,14 +22,12 @@ import (
 
 // A large model travels apart from its submission. The team uploads it to one member, which admits and stores it.
 // The submission alone is then sent, and relayed, and each other member pulls the model at its own pace.
-// A smaller one comes with its submission, but from there on it goes the same way: see [wire.Submission.IsPulled].
+// A smaller one is admitted in memory, but from there on it goes the same way: see [wire.Submission.IsPulled].
 //
 // That can take longer than the ledger keeps an offer. So a member remembers what it has admitted, and
 // vouches again whenever the team, which is still waiting, sends the submission again.
 
 const (
-	// uploadBytes bounds the disk that uploads take while they are under way.
-	uploadBytes = 4 * ledger.MaxModelBytes
 	// admissionBytes is about what the admission of the costliest file takes.
 	admissionBytes = 560 << 20
 	// fetchedBytes bounds the offered models that are being fetched, or wait to be admitted.
@@ -39,9 +37,9 @@ const (
 )
 
 type largeModels struct {
-	// Both pools are shared by challenge and then by team, so made-up teams take room only from their own challenge.
-	// Pulls are first shared by sponsor.
-	uploads, pulls *fair.Pool
+	uploads *uploads
+	// This is shared by sponsor, then by challenge and then by team, so made-up teams take room only from their own challenge.
+	pulls *fair.Pool
 	// This is shared like pulls. It is for the models that are fetched into memory, whose submissions need not state a size.
 	fetched *fair.Pool
 	// This is by largeKey. To hold a model is not enough: its hash is public, and another team could name it.
@@ -50,7 +48,8 @@ type largeModels struct {
 }
 
 func newLargeModels() *largeModels {
-	l := &largeModels{uploads: fair.NewPool(uploadBytes), pulls: fair.NewPool(maxPulls), fetched: fair.Memory.Pool(fetchedBytes)}
+	l := &largeModels{pulls: fair.NewPool(maxPulls), fetched: fair.Memory.Pool(fetchedBytes)}
+	l.uploads = &uploads{disk: fair.NewPool(uploadBytes), byTicket: map[string]*Upload{}}
 	l.admitted, _ = lru.New[string, *wire.ProofDue](rememberedLarge) // it refuses only a size below 1
 	return l
 }
@@ -76,38 +75,6 @@ func checkLargeSize(r *ledger.Request) error {
 		return wire.Refuse(wire.Reason_REASON_BAD_MODEL, "the model is too large: it has %d bytes and the limit is %d; use fewer or smaller trees or layers", size, limit)
 	}
 	return nil
-}
-
-// Upload admits and stores the large model of a submission that has passed [Worker.CheckOffer]. next returns each
-// part, and then [io.EOF]. evict is called if the upload must give way to others, and must make next fail.
-func (w *Worker) Upload(ctx context.Context, request *ledger.Request, next func() ([]byte, error), evict func()) error {
-	if !request.Submission.IsLarge() {
-		return wire.Refuse(wire.Reason_REASON_MALFORMED, "a model of at most %d bytes is sent with its submission", wire.LargeModelBytes)
-	}
-	if err := checkLargeSize(request); err != nil {
-		return err
-	}
-	// The model is on the disk twice for a moment: as it came, and in its pack.
-	if err := w.checkDiskFor(request, 2*int(request.Submission.ModelBytes)); err != nil {
-		return err
-	}
-	errFull := link.Busy("this member has too many large models on their way", 5*time.Second)
-	claim := w.large.uploads.Claim(ownerOf(request), 0, evict)
-	if claim == nil {
-		return errFull
-	}
-	defer claim.Release()
-	charged := func() ([]byte, error) {
-		part, err := next()
-		if err == nil && !claim.Grow(len(part)) {
-			return nil, errFull
-		}
-		if err == nil {
-			err = w.CheckDisk(uint64(len(part))) // other uploads may have begun since
-		}
-		return part, err
-	}
-	return w.Blobs.Receive(blobs.ModelIn(request.Submission), charged, func(model *blobs.Scratch) error { return w.admitScratch(ctx, request, model) })
 }
 
 // admitScratch admits a large model in its turn, stores it, and remembers that.
@@ -170,5 +137,5 @@ func (w *Worker) acceptApart(o *Offer) error {
 	case slices.ContainsFunc(w.large.pullsOf(key), (*pull).isPromising):
 		return link.Busy("this member is still fetching the model", 2*time.Second)
 	}
-	return connect.NewError(link.CodeUploadFirst, errors.New("this member lacks the model; send that with the submission, or if it is over 8 MiB, with Upload and then submit again"))
+	return connect.NewError(link.CodeUploadFirst, errors.New("this member lacks the model; send that with PutPart, and submit again with its ticket"))
 }

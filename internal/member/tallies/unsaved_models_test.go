@@ -1,7 +1,6 @@
 package tallies_test
 
 import (
-	"io"
 	"slices"
 	"testing"
 
@@ -35,14 +34,10 @@ func TestModelsThatAreNeverSavedTakeNoMoreThanTwiceTheQuota(t *testing.T) {
 			return r.FetchOffer(r.t.Context(), &wire.Offer{Submission: request.Submission, Vouchers: []uint32{3}})
 		}},
 		"uploaded": {wire.LargeModelBytes + 4<<10, func(r rig, request *wire.SubmitRequest) error {
-			parts := [][]byte{request.Model}
-			return r.Upload(r.t.Context(), lt.Must(r.CheckOffer(request.Submission)), func() (part []byte, _ error) {
-				if len(parts) == 0 {
-					return nil, io.EOF
-				}
-				part, parts = parts[0], parts[1:]
-				return part, nil
-			}, func() {})
+			offer := lt.Must(r.CheckOffer(request.Submission))
+			u := lt.Must(r.OpenUpload(offer, offer.ID))
+			lt.Must(0, u.Put(r.t.Context(), 0, request.Model))
+			return u.Finish(r.t.Context(), offer, func([]byte) error { return nil })
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -48,6 +48,8 @@ const (
 	PublicServiceWatchProcedure = "/tallyboard.v1.PublicService/Watch"
 	// PublicServiceSubmitProcedure is the fully-qualified name of the PublicService's Submit RPC.
 	PublicServiceSubmitProcedure = "/tallyboard.v1.PublicService/Submit"
+	// PublicServicePutPartProcedure is the fully-qualified name of the PublicService's PutPart RPC.
+	PublicServicePutPartProcedure = "/tallyboard.v1.PublicService/PutPart"
 	// PublicServiceUploadProcedure is the fully-qualified name of the PublicService's Upload RPC.
 	PublicServiceUploadProcedure = "/tallyboard.v1.PublicService/Upload"
 	// PublicServicePostProcedure is the fully-qualified name of the PublicService's Post RPC.
@@ -132,9 +134,12 @@ type PublicServiceClient interface {
 	// a change in a tally's progress alone back for up to 8 s.
 	Watch(context.Context, *wire.ReadRequest) (*connect.ServerStreamForClient[wire.StateProof], error)
 	// Submit returns the submission's status once it is saved.
-	// A model of over 256 KiB can be left out: the member then fails with ABORTED unless it has had that by Upload, or from a peer.
+	// A model of over 256 KiB can be left out: the member then fails with ABORTED unless it has admitted that already.
 	Submit(context.Context, *wire.SubmitRequest) (*wire.StateProof, error)
-	// Upload returns once this member has admitted and stored a large model. The first message has the
+	// PutPart adds to an upload, which outlasts the connection, and says how much of the model this member holds.
+	// Parts need not wait for each other's answers, and nor need the Submit that ends the upload.
+	PutPart(context.Context, *wire.ModelPart) (*wire.Held, error)
+	// Upload cannot resume. It returns once this member has admitted and stored a large model. The first message has the
 	// submission, which must give model_bytes, and each later one the next part of the model, of at most 256 KiB.
 	Upload(context.Context) (*connect.ClientStreamForClientSimple[wire.SubmitRequest, wire.Empty], error)
 	// Post returns once an entry has been ordered and accepted.
@@ -190,6 +195,12 @@ func NewPublicServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+PublicServiceSubmitProcedure,
 			connect.WithSchema(publicServiceMethods.ByName("Submit")),
+			connect.WithClientOptions(opts...),
+		),
+		putPart: connect.NewClient[wire.ModelPart, wire.Held](
+			httpClient,
+			baseURL+PublicServicePutPartProcedure,
+			connect.WithSchema(publicServiceMethods.ByName("PutPart")),
 			connect.WithClientOptions(opts...),
 		),
 		upload: connect.NewClient[wire.SubmitRequest, wire.Empty](
@@ -272,6 +283,7 @@ type publicServiceClient struct {
 	read            *connect.Client[wire.ReadRequest, wire.StateProof]
 	watch           *connect.Client[wire.ReadRequest, wire.StateProof]
 	submit          *connect.Client[wire.SubmitRequest, wire.StateProof]
+	putPart         *connect.Client[wire.ModelPart, wire.Held]
 	upload          *connect.Client[wire.SubmitRequest, wire.Empty]
 	post            *connect.Client[wire.Signed, wire.Moment]
 	getReceipt      *connect.Client[wire.ReceiptRequest, wire.Blob]
@@ -303,6 +315,15 @@ func (c *publicServiceClient) Watch(ctx context.Context, req *wire.ReadRequest) 
 // Submit calls tallyboard.v1.PublicService.Submit.
 func (c *publicServiceClient) Submit(ctx context.Context, req *wire.SubmitRequest) (*wire.StateProof, error) {
 	response, err := c.submit.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// PutPart calls tallyboard.v1.PublicService.PutPart.
+func (c *publicServiceClient) PutPart(ctx context.Context, req *wire.ModelPart) (*wire.Held, error) {
+	response, err := c.putPart.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -421,9 +442,12 @@ type PublicServiceHandler interface {
 	// a change in a tally's progress alone back for up to 8 s.
 	Watch(context.Context, *wire.ReadRequest, *connect.ServerStream[wire.StateProof]) error
 	// Submit returns the submission's status once it is saved.
-	// A model of over 256 KiB can be left out: the member then fails with ABORTED unless it has had that by Upload, or from a peer.
+	// A model of over 256 KiB can be left out: the member then fails with ABORTED unless it has admitted that already.
 	Submit(context.Context, *wire.SubmitRequest) (*wire.StateProof, error)
-	// Upload returns once this member has admitted and stored a large model. The first message has the
+	// PutPart adds to an upload, which outlasts the connection, and says how much of the model this member holds.
+	// Parts need not wait for each other's answers, and nor need the Submit that ends the upload.
+	PutPart(context.Context, *wire.ModelPart) (*wire.Held, error)
+	// Upload cannot resume. It returns once this member has admitted and stored a large model. The first message has the
 	// submission, which must give model_bytes, and each later one the next part of the model, of at most 256 KiB.
 	Upload(context.Context, *connect.ClientStream[wire.SubmitRequest]) (*wire.Empty, error)
 	// Post returns once an entry has been ordered and accepted.
@@ -475,6 +499,12 @@ func NewPublicServiceHandler(svc PublicServiceHandler, opts ...connect.HandlerOp
 		PublicServiceSubmitProcedure,
 		svc.Submit,
 		connect.WithSchema(publicServiceMethods.ByName("Submit")),
+		connect.WithHandlerOptions(opts...),
+	)
+	publicServicePutPartHandler := connect.NewUnaryHandlerSimple(
+		PublicServicePutPartProcedure,
+		svc.PutPart,
+		connect.WithSchema(publicServiceMethods.ByName("PutPart")),
 		connect.WithHandlerOptions(opts...),
 	)
 	publicServiceUploadHandler := connect.NewClientStreamHandlerSimple(
@@ -557,6 +587,8 @@ func NewPublicServiceHandler(svc PublicServiceHandler, opts ...connect.HandlerOp
 			publicServiceWatchHandler.ServeHTTP(w, r)
 		case PublicServiceSubmitProcedure:
 			publicServiceSubmitHandler.ServeHTTP(w, r)
+		case PublicServicePutPartProcedure:
+			publicServicePutPartHandler.ServeHTTP(w, r)
 		case PublicServiceUploadProcedure:
 			publicServiceUploadHandler.ServeHTTP(w, r)
 		case PublicServicePostProcedure:
@@ -600,6 +632,10 @@ func (UnimplementedPublicServiceHandler) Watch(context.Context, *wire.ReadReques
 
 func (UnimplementedPublicServiceHandler) Submit(context.Context, *wire.SubmitRequest) (*wire.StateProof, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.PublicService.Submit is not implemented"))
+}
+
+func (UnimplementedPublicServiceHandler) PutPart(context.Context, *wire.ModelPart) (*wire.Held, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.PublicService.PutPart is not implemented"))
 }
 
 func (UnimplementedPublicServiceHandler) Upload(context.Context, *connect.ClientStream[wire.SubmitRequest]) (*wire.Empty, error) {

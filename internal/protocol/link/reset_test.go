@@ -1,4 +1,4 @@
-package client
+package link_test
 
 import (
 	"errors"
@@ -11,13 +11,13 @@ import (
 )
 
 // Otherwise the kernel would go on sending reports that a hospital has recalled.
-func TestAStreamEndsWithAResetThoughItsTrafficIsWatched(t *testing.T) {
+func TestAStreamEndsWithAReset(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	l, err := link.DialUnpinned(listener.Addr().String(), new(traffic).watch(link.Routes{}))
+	l, err := link.DialUnpinned(listener.Addr().String(), link.Routes{})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,0 +1,284 @@
+package link
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http/httptrace"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyboard/tallyboard/internal/host/wait"
+)
+
+const (
+	// ShortestPart is what the narrowest line that is allowed for carries in half a second.
+	ShortestPart = 16 << 10
+	// The bytes in flight are lost with the connection, and short calls wait behind them. They are held to
+	// leastInFlight more than was confirmed in the last flightTime, except for the first openingBytes of all.
+	leastInFlight, flightTime, openingBytes = 64 << 10, 400 * time.Millisecond, 256 << 10
+	// longestPause is the most that a push may stand still before its member is in doubt.
+	longestPause = 6 * time.Second
+	// Other members are tried for their speed only if the trials take less than one part in so many of the whole.
+	trialParts = 6
+)
+
+// ErrNotItsTurn means that a push is going to another member.
+var ErrNotItsTurn = errors.New("the model is being sent to another member")
+
+// A Push is a [Download] in the other direction, for a team, which no member can call. It sends a model to one member at a time,
+// from the first byte that the member lacks. Its methods are safe for concurrent use.
+//
+// No other member can go on from that byte. So a member that stops is waited for the longer, the more it has been sent,
+// and only while another answers, since the team's own line may be down.
+type Push struct {
+	Size int
+	// Faulty is how many members of the consortium may be.
+	Faulty int
+	// Patience is the least that a member has for its next confirmation, and PassOn the same once it holds the whole model.
+	Patience, PassOn time.Duration
+
+	mu      sync.Mutex
+	takers  map[*Link]*taker
+	current *taker
+	// Other members have answered without a break between these two, while the current one stood still.
+	firstRival, lastRival time.Time
+}
+
+// A taker is a member that has had a turn. Its fields are under the lock of its push.
+type taker struct {
+	held       int           // the most that it has confirmed in its turn
+	progressed time.Time     // when that last rose, or a call began
+	spent      time.Duration // in sending it that
+	deadline   time.Time     // for its next confirmation
+	stop       context.CancelCauseFunc
+
+	isMeasured bool
+	rate       float64 // in its last trial, or 0 if it was left for standing still
+	trialBytes int
+	trialTime  time.Duration
+}
+
+// WantsAnother reports whether a member that has had no turn should be asked.
+func (p *Push) WantsAnother() bool { return p.wants(nil) }
+
+// Await returns once a member is worth asking again after [ErrNotItsTurn], or else false when ctx ends.
+func (p *Push) Await(ctx context.Context, member *Link) bool {
+	const lookEvery, rivalsRest = 20 * time.Millisecond, 500 * time.Millisecond
+	for began := time.Now(); wait.For(ctx, lookEvery); {
+		if p.isFree() || (time.Since(began) >= rivalsRest && p.wants(member)) {
+			return true
+		}
+	}
+	return false
+}
+
+// Leave ends the turn of a member that has refused the model.
+func (p *Push) Leave(member *Link) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.current == p.takers[member] {
+		p.current = nil
+	}
+}
+
+func (p *Push) isFree() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.current == nil
+}
+
+func (p *Push) wants(member *Link) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.current == nil || p.standsStill() || p.mayBeQuicker(cmp.Or(p.takers[member], new(taker)))
+}
+
+func (p *Push) standsStill() bool { return !time.Now().Before(p.current.deadline) }
+
+// mayBeQuicker compares a member with the current one. As in [Line.drips], the line is taken to be wide until an honest member has been measured.
+func (p *Push) mayBeQuicker(t *taker) bool {
+	now := p.current
+	if !now.isMeasured || now.rate == 0 || now.rate >= ampleRate || now.held == p.Size {
+		return false
+	}
+	if t.isMeasured {
+		return float64(p.Size-t.held)*now.rate < float64(p.Size-now.held)*t.rate && (t.held > now.held || t.rate > dripParts*now.rate)
+	}
+	measured := 0
+	for _, other := range p.takers {
+		if other.isMeasured {
+			measured++
+		}
+	}
+	return measured <= p.Faulty && float64(p.Size)/now.rate > trialParts*float64(p.Faulty)*(trialLooks*firstLook).Seconds()
+}
+
+// takeTurn returns nil if a member that has just answered may not have the turn.
+func (p *Push) takeTurn(member *Link, held int, stop context.CancelCauseFunc) (t *taker, isFirst bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.takers == nil {
+		p.takers, isFirst = map[*Link]*taker{}, true
+	}
+	t = cmp.Or(p.takers[member], new(taker))
+	if t != p.current {
+		if p.current != nil && !p.giveWayTo(t) {
+			return nil, false
+		}
+		p.current, p.takers[member] = t, t
+		t.held, t.trialBytes, t.trialTime = held, 0, 0
+		t.deadline = time.Now().Add(p.pause(t))
+	}
+	t.progressed, t.stop = time.Now(), stop
+	return t, isFirst
+}
+
+// giveWayTo stops the current member if another should have the turn, and reports whether it did.
+func (p *Push) giveWayTo(rival *taker) bool {
+	now := p.current
+	if p.standsStill() {
+		if p.firstRival.Before(now.deadline) || time.Since(p.lastRival) > longestPause/2 {
+			p.firstRival = time.Now()
+		}
+		p.lastRival = time.Now()
+		if time.Since(p.firstRival) < min(3*now.spent, longestPause+now.spent/10) {
+			return false
+		}
+		now.rate = 0
+	} else if !p.mayBeQuicker(rival) {
+		return false
+	}
+	now.stop(ErrNotItsTurn)
+	return true
+}
+
+func (p *Push) pause(t *taker) time.Duration {
+	// On a line that takes long, one lost packet can hold everything up for the length of a router's queue, twice over.
+	pause := max(p.Patience, min(2*t.spent, longestPause))
+	if t.held == p.Size {
+		return max(pause, p.PassOn)
+	}
+	return pause
+}
+
+// confirm counts only new bytes, so a member gains no time by forgetting some.
+func (p *Push) confirm(t *taker, held int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if held <= t.held {
+		return
+	}
+	took := min(time.Since(t.progressed), longestPause)
+	t.trialBytes, t.trialTime = t.trialBytes+held-t.held, t.trialTime+took
+	if t.trialTime >= trialLooks*firstLook {
+		t.isMeasured, t.rate = true, float64(t.trialBytes)/t.trialTime.Seconds()
+		t.trialBytes, t.trialTime = 0, 0
+	}
+	t.held, t.progressed, t.spent = held, time.Now(), t.spent+took
+	t.deadline = time.Now().Add(p.pause(t))
+}
+
+func (p *Push) noteFailure(t *taker) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if time.Now().Before(t.deadline) {
+		t.deadline = time.Now()
+	}
+}
+
+// To sends a member the bytes after those that it holds, or fails with [ErrNotItsTurn]. put makes one call for each part, and returns how many
+// bytes the member then holds. Each call begins once the last has been written, and finish follows them so, without waiting for their answers.
+func (p *Push) To(ctx context.Context, member *Link, held int, put func(ctx context.Context, from, to int) (held int, _ error), finish func(context.Context) error) error {
+	calls, ctx := errgroup.WithContext(ctx)
+	parts, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	t, isFirst := p.takeTurn(member, held, stop)
+	if t == nil {
+		return ErrNotItsTurn
+	}
+	f := new(flight)
+	f.confirmed.Set(held)
+	for next := held; next < p.Size && parts.Err() == nil; {
+		from, to := f.nextPart(parts, next, isFirst && next < openingBytes)
+		next = min(to, p.Size)
+		if from >= next {
+			break
+		}
+		written := make(chan struct{})
+		wrote := sync.OnceFunc(func() { close(written) })
+		calls.Go(func() error {
+			defer wrote()
+			held, err := put(httptrace.WithClientTrace(parts, &httptrace.ClientTrace{WroteRequest: func(httptrace.WroteRequestInfo) { wrote() }}), from, min(to, p.Size))
+			if err != nil {
+				stop(err)
+				return context.Cause(parts)
+			}
+			held = min(max(held, to), p.Size)
+			p.confirm(t, held)
+			f.confirm(held, to-from)
+			return nil
+		})
+		<-written
+	}
+	calls.Go(func() error {
+		if parts.Err() != nil {
+			return context.Cause(parts)
+		}
+		return finish(ctx)
+	})
+	err := calls.Wait()
+	if err != nil {
+		p.noteFailure(t)
+	}
+	return err
+}
+
+// A flight is the parts that one call of [Push.To] has on their way.
+type flight struct {
+	confirmed wait.Latest[int]
+
+	mu     sync.Mutex
+	recent []confirmation // oldest first
+}
+
+type confirmation struct {
+	at    time.Time
+	bytes int
+}
+
+func (f *flight) confirm(held, bytes int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.recent = append(f.recent, confirmation{time.Now(), bytes})
+	before, _ := f.confirmed.Get()
+	f.confirmed.Set(max(before, held))
+}
+
+func (f *flight) limit() int {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for len(f.recent) > 0 && time.Since(f.recent[0].at) > flightTime {
+		f.recent = f.recent[1:]
+	}
+	limit := leastInFlight
+	for _, c := range f.recent {
+		limit += c.bytes
+	}
+	return min(limit, ReceiveWindow)
+}
+
+// nextPart waits for room, and returns the range that follows what has been sent or is held. That is empty if ctx ends first.
+func (f *flight) nextPart(ctx context.Context, sent int, isOpening bool) (from, to int) {
+	const partsInFlight = 8
+	hasRoom := f.confirmed.Await(ctx, func(held int) bool {
+		from = max(sent, held)
+		return isOpening || from-held < f.limit()
+	})
+	if !hasRoom {
+		return sent, sent
+	}
+	return from, from + min(max(f.limit()/partsInFlight, ShortestPart), UploadPartBytes)
+}

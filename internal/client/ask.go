@@ -118,9 +118,6 @@ func askSeveral[R, T any](ctx context.Context, c *Client, p *pace, enough int, u
 			if slices.Contains(asked.members, r.from) && q.recordFailure(r.from, err) {
 				more = len(q.unasked)
 			}
-			if err := q.ownFault(); err != nil {
-				return none, err
-			}
 		case <-hedge:
 			more = enough - len(q.answered)
 			if u != nil && !u.push.WantsAnother() {
@@ -287,20 +284,6 @@ func (q *inquiry) noteFailure(m *member, err error) (refused bool) {
 	q.reasons.Add(m, refusalKey{refusal.Reason, refusal.Day, ""})
 	q.words.Add(m, refusalKey{refusal.Reason, refusal.Day, refusal.Message})
 	return true
-}
-
-// ownFault returns a [scratchError] once more than f members' answers have met one. A liar alone could make any receipt seem wide.
-func (q *inquiry) ownFault() error {
-	met := 0
-	for _, err := range q.failures {
-		if own, ok := errors.AsType[scratchError](err); ok {
-			met++
-			if met > q.faulty {
-				return own
-			}
-		}
-	}
-	return nil
 }
 
 // settle benches those who sat on a call, or refused it, that the winner could answer.

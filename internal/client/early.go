@@ -1,27 +1,37 @@
 package client
 
 import (
+	"bufio"
 	"context"
 	"errors"
+	"io"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
 	"github.com/tallyboard/tallyboard/internal/verify/receipt"
 )
 
-// mostExpectedBytes bounds the reports that are fetched on one member's word. Any more are fetched once a quorum has sealed them.
-const mostExpectedBytes = 32 << 20
+// These bound the reports that are fetched on one member's word. Any more are fetched once a quorum has sealed them.
+const mostExpected, mostExpectedBytes = 4096, 32 << 20
 
 // lagLimit is how long after a seal is seen the near member has to give its receipt. Members 80 ms apart need half of that.
 const lagLimit = 200 * time.Millisecond
 
+// Reports cost less in one batch. But if they take longer than slowReports to come, the check begins without their last quarter.
+const slowReports = 250 * time.Millisecond
+
 // An earlyCheck checks a receipt while the ledger is still sealing and publishing its score.
 //
-// It asks one near member for the reports as soon as that has them all, and for the plaintext and its shares as soon as that has
+// It asks one near member for the reports as that vouches for them, and for the plaintext and its shares as soon as that has
 // decrypted them. Nothing but time depends on that member: if it fails, the wait ends with the receipt of the published score.
 type earlyCheck struct {
 	*Client
@@ -37,9 +47,11 @@ type earlyCheck struct {
 	running    sync.WaitGroup
 	checked    *Receipt // set before running ends
 
-	fetched  chan struct{} // nil unless reports are expected; closed when they have come, or will not
-	flow     *link.Flow    // of those, set with fetched
-	expected sync.Map      // those reports, by their hashes as strings
+	pieces link.Pieces // the reports that have come
+	// fetching ends when no more of them will come on the near member's word.
+	fetching     context.Context
+	stopFetching context.CancelFunc
+	received     atomic.Int64 // of those
 
 	sealed        chan struct{}
 	seal          *Status // set before sealed is closed
@@ -49,9 +61,10 @@ type earlyCheck struct {
 func newEarlyCheck(ctx context.Context, c *Client, id []byte, show func(*Receipt)) *earlyCheck {
 	e := &earlyCheck{Client: c, ctx: ctx, id: id, show: show, sealed: make(chan struct{})}
 	e.asking, e.stopAsking = context.WithCancel(ctx)
+	e.fetching, e.stopFetching = context.WithCancel(link.WithProgress(ctx, &e.received))
 	e.sealedReports = sync.OnceValues(func() ([][]byte, error) {
-		reports := e.held(e.seal.sealed)
-		return reports, c.fillReports(ctx, e.seal.Tally, e.seal.sealed, reports)
+		e.awaitVouched()
+		return c.reports(ctx, &e.pieces, e.seal.Tally, e.seal.sealed)
 	})
 	return e
 }
@@ -61,17 +74,18 @@ func (e *earlyCheck) hear(status *Status) {
 	if e.seal == nil && status.sealed != nil {
 		e.seal = status
 		close(e.sealed)
+		if !e.begun {
+			e.stopFetching()
+		}
+		go e.sealedReports() // they are most of a receipt
 	}
 	if !e.begun && (status.Stage == ledger.Collecting || status.Stage == ledger.Decrypting) {
 		e.begun = true
 		e.running.Go(func() { e.run(status) })
 	}
-	if status.Stage == ledger.Published && !e.begun {
-		go e.sealedReports()
-	}
 }
 
-// finish returns the receipt that has been shown, or nil. It waits for one that has come and is being checked.
+// finish returns the receipt that has been shown, or nil. It waits for one that is on its way, or is being checked.
 func (e *earlyCheck) finish() *Receipt {
 	e.stopAsking()
 	e.running.Wait()
@@ -85,15 +99,27 @@ func (e *earlyCheck) run(saved *Status) {
 	if !await(e.ctx, e.sealed) {
 		return
 	}
-	e.awaitExpected()
-	go e.sealedReports() // they are most of a receipt
-	if err != nil {
+	if err != nil && e.asking.Err() == nil {
 		m, roster = e.nearFirst()[0], e.Trust().Epoch()
-		r, err = m.api.GetEarlyReceipt(e.asking, &wire.EarlyRequest{Tally: saved.Tally, MinHeight: e.seal.Height})
+		r, err = e.getReceipt(e.asking, m, &wire.EarlyRequest{Tally: saved.Tally, MinHeight: e.seal.Height})
 	}
 	if err == nil {
 		e.checkAndShow(m, r, roster)
 	}
+}
+
+// getReceipt gives up when patience ends, unless the answer is on its way by then. On a narrow line it would otherwise cross twice.
+func (e *earlyCheck) getReceipt(patience context.Context, m *member, request *wire.EarlyRequest) (*wire.Receipt, error) {
+	var received atomic.Int64
+	ctx, cancel := context.WithCancel(link.WithProgress(e.ctx, &received))
+	defer cancel()
+	defer context.AfterFunc(patience, func() {
+		if received.Load() > 0 {
+			whileComing(ctx, &received)
+		}
+		cancel()
+	})()
+	return m.api.GetEarlyReceipt(ctx, request)
 }
 
 // await reports whether an event came before ctx ended.
@@ -106,18 +132,24 @@ func await(ctx context.Context, event <-chan struct{}) bool {
 	}
 }
 
-// askAhead has a member's expected reports fetched and checked, and returns its receipt without them.
+// askAhead has a member's reports fetched and checked, and returns its receipt in outline.
 // One that lags behind the others, or fails, is no longer the nearest.
 func (e *earlyCheck) askAhead(m *member, request *wire.EarlyRequest) (r *wire.Receipt, err error) {
-	ctx, cancel := e.untilLagging(e.sealed)
+	ctx, cancel := e.untilLagging(func() {})
 	defer cancel()
 	expected, err := m.api.GetExpected(ctx, request)
+	if len(expected.GetCohort()) > mostExpected {
+		err = errFalse
+	}
 	if err == nil {
-		e.fetched, e.flow = make(chan struct{}), link.NewFlow(downloadDelay)
-		go e.checkAhead(m, request, expected)
-		ctx, cancel := e.untilLagging(e.fetched)
+		hashes := make(chan [][]byte, 1)
+		go e.fetchVouched(m, request, expected.Cohort, hashes)
+		go e.checkAhead(request.Tally, expected, hashes)
+		ctx, cancel := e.untilLagging(func() { _, _ = e.sealedReports() }) // only their time matters here
 		defer cancel()
-		r, err = m.api.GetEarlyReceipt(ctx, request)
+		r, err = e.getReceipt(ctx, m, request)
+	} else {
+		e.stopFetching()
 	}
 	if err != nil && link.RetryAfter(err) == 0 {
 		e.passOver(m)
@@ -125,8 +157,8 @@ func (e *earlyCheck) askAhead(m *member, request *wire.EarlyRequest) (r *wire.Re
 	return r, err
 }
 
-// untilLagging returns a context that ends soon after both the seal and an event. On a narrow line it leaves time for the answer to travel.
-func (e *earlyCheck) untilLagging(event <-chan struct{}) (context.Context, context.CancelFunc) {
+// untilLagging returns a context that ends soon after the seal, and then the end of some work. On a narrow line it leaves time for the answer to travel.
+func (e *earlyCheck) untilLagging(work func()) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(e.asking)
 	go func() {
 		defer cancel()
@@ -134,26 +166,30 @@ func (e *earlyCheck) untilLagging(event <-chan struct{}) (context.Context, conte
 			return
 		}
 		sealed := time.Now()
-		if await(ctx, event) {
-			wait.For(ctx, lagLimit+time.Since(sealed)/2)
-		}
+		work()
+		wait.For(ctx, lagLimit+time.Since(sealed)/2)
 	}()
 	return ctx, cancel
 }
 
 // checkAndShow gives a receipt the reports of the seal that the wait has seen to be current, so none with another seal passes.
 func (e *earlyCheck) checkAndShow(from *member, r *wire.Receipt, roster uint32) {
-	reports, err := e.sealedReports()
+	var checked *Receipt
+	err := e.complete(e.ctx, wire.Encode(r), e.id, func(*wire.Tally) ([][]byte, error) { return e.sealedReports() }, func(whole []byte) (err error) {
+		checked, err = e.verify(whole, e.id, roster, false)
+		return err
+	})
 	if err != nil {
+		if e.ctx.Err() == nil && !errors.Is(err, ErrNoAnswer) && wire.ReasonOf(err) != wire.Reason_REASON_FORK {
+			from.fail(falseAnswer(err))
+		}
 		return
 	}
-	r.Reports = reports
-	checked, err := e.verify(wire.Encode(r), e.id, roster, false)
-	if err != nil {
-		from.fail(falseAnswer(err))
-		return
+	err = e.follow(e.asking, checked.mark())
+	if err != nil && e.asking.Err() != nil && e.ctx.Err() == nil { // the score has been published meanwhile
+		err = e.witness(e.ctx, checked.mark())
 	}
-	if e.follow(e.asking, checked.mark()) != nil {
+	if err != nil {
 		return
 	}
 	e.telling.Lock()
@@ -162,62 +198,85 @@ func (e *earlyCheck) checkAndShow(from *member, r *wire.Receipt, roster uint32) 
 	e.show(checked)
 }
 
-// awaitExpected gives expected reports that are on their way as long as any download gets, before others are asked for them.
-func (e *earlyCheck) awaitExpected() {
-	for isComing := e.fetched != nil; isComing; isComing = !e.flow.Stalls() {
-		select {
-		case <-time.After(e.patienceFor(e.nearFirst()[0], &e.downloads)):
-		case <-e.fetched:
-			return
-		case <-e.ctx.Done():
-			return
-		}
+// awaitVouched lets the reports that are on their way at the seal come, for as long as a download would before it tried another member.
+func (e *earlyCheck) awaitVouched() {
+	defer e.stopFetching()
+	ctx, cancel := context.WithCancel(e.fetching)
+	defer cancel()
+	go func() {
+		whileComing(ctx, &e.received)
+		cancel()
+	}()
+	e.pieces.Await(ctx, e.seal.sealed, 0)
+}
+
+// whileComing returns when ctx ends, or an answer's bytes stop coming, or its member should be compared with another.
+func whileComing(ctx context.Context, received *atomic.Int64) {
+	flow := link.FlowOf(received, link.LongTrial)
+	for wait.For(ctx, downloadDelay) && !flow.Stalls() {
 	}
 }
 
-// held returns the reports with these hashes, with nil for each that has not come.
-func (e *earlyCheck) held(hashes [][]byte) [][]byte {
-	reports := make([][]byte, len(hashes))
-	for i, hash := range hashes {
-		if report, has := e.expected.Load(string(hash)); has {
-			reports[i] = report.([]byte)
-		}
-	}
-	return reports
-}
-
-func (e *earlyCheck) checkAhead(m *member, request *wire.EarlyRequest, expected *wire.Expected) {
-	hashes := expected.Seal.GetReports()
-	err := e.fetchExpected(m, request, hashes)
-	close(e.fetched)
-	if err == nil {
-		_ = e.receipts.CheckAhead(request.Tally, expected, e.held(hashes), receipt.Options{FindModel: e.HeldModel}) // the receipt's check gives the verdict
-	}
-}
-
-func (e *earlyCheck) fetchExpected(m *member, request *wire.EarlyRequest, hashes [][]byte) error {
-	for from, size := 0, 0; from < len(hashes); {
-		if _, has := e.expected.Load(string(hashes[from])); has {
-			from++
-			continue
-		}
-		began := time.Now()
-		page, err := m.api.GetReports(e.flow.Counting(e.ctx), &wire.ReportsRequest{Tally: request.Tally, From: uint32(from), Count: uint32(len(hashes) - from), MinHeight: request.MinHeight, Expected: true})
-		if err == nil {
-			err = checkPage(page, hashes[from:])
-		}
+// fetchVouched takes the reports of a cohort as a member vouches for them, and sends their hashes once that has named them all.
+func (e *earlyCheck) fetchVouched(m *member, first *wire.EarlyRequest, cohort []uint32, named chan<- [][]byte) {
+	defer e.stopFetching()
+	hashes, request := make([][]byte, len(cohort)), proto.CloneOf(first)
+	readPage := func(body *bufio.Reader) error {
+		encoded, err := link.AppendField(nil, body, 2*wire.PiecesInAPage*wire.HashSize)
 		if err != nil {
 			return err
 		}
-		e.downloads.observe(time.Since(began))
-		for _, report := range page.Reports {
-			size += len(report)
-			if size > mostExpectedBytes {
-				return errors.New("the reports are too large to fetch before their seal")
-			}
-			e.expected.Store(string(hashes[from]), report)
-			from++
+		page, err := wire.Decode[wire.Seal](encoded)
+		if err != nil || len(page.Cohort) == 0 || len(page.Cohort) != len(page.Reports) {
+			return errors.New("no more reports will come before the seal")
 		}
+		for i, seat := range page.Cohort {
+			if place, isAsked := slices.BinarySearch(cohort, seat); isAsked {
+				hashes[place] = page.Reports[i]
+			}
+		}
+		request.Held += uint32(len(page.Cohort))
+		if int(request.Held) >= len(cohort) && !slices.ContainsFunc(hashes, func(hash []byte) bool { return hash == nil }) {
+			named <- hashes
+		}
+		return e.pieces.ReadPage(bufio.NewReader(io.LimitReader(body, mostExpectedBytes-e.received.Load()+int64(body.Buffered()))), page.Reports)
 	}
-	return nil
+	for err := error(nil); err == nil && int(request.Held) < len(cohort); {
+		err = m.link.Get(e.fetching, wireconnect.PublicServiceGetVouchedProcedure, request, 0, readPage)
+	}
+}
+
+// checkAhead fetches the panel's records while the hospitals work. It checks the reports once they are named, by the member or by the seal.
+// Its failures are no verdict, which only the receipt's check gives.
+func (e *earlyCheck) checkAhead(number uint64, expected *wire.Expected, named <-chan [][]byte) {
+	o, err := e.openOutline(expected.StateProof, number, e.id)
+	if err != nil || o.isWide {
+		return
+	}
+	stateProof, err := e.fill(e.ctx, o)
+	if err != nil {
+		return
+	}
+	seal := &wire.Seal{Cohort: expected.Cohort}
+	select {
+	case seal.Reports = <-named:
+	case <-e.sealed:
+	case <-e.ctx.Done():
+		return
+	}
+	if wait.Closed(e.sealed) {
+		seal.Cohort, seal.Reports = e.seal.cohort, e.seal.sealed
+	}
+	briefly, cancel := context.WithTimeout(e.ctx, slowReports)
+	defer cancel()
+	if !e.pieces.Await(briefly, seal.Reports, 0) && !e.pieces.Await(e.ctx, seal.Reports, len(seal.Reports)/4) {
+		return
+	}
+	awaitReport := func(hash []byte) ([]byte, error) {
+		e.pieces.Await(e.ctx, [][]byte{hash}, 0)
+		report, _ := e.pieces.Get([][]byte{hash})
+		return report[0], e.ctx.Err()
+	}
+	reports, _ := e.pieces.Get(seal.Reports)
+	_ = e.receipts.CheckAhead(number, stateProof, seal, reports, awaitReport, receipt.Options{FindModel: e.HeldModel})
 }

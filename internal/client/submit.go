@@ -57,6 +57,7 @@ type Status struct {
 
 	at      mark         // the checkpoint that proves it
 	grounds wire.Grounds // on which it was set aside
+	cohort  []uint32     // its seats, once it is sealed
 	sealed  [][]byte     // the hashes of the cohort's reports, once there is one
 	counts  []uint64     // once they are published
 }
@@ -252,6 +253,7 @@ func statusOf(v *ledger.View, t *wire.Tally) (*Status, error) {
 		Previous:     t.Previous,
 		at:           markOf(v.At()),
 		grounds:      t.Grounds,
+		cohort:       t.Seal.GetCohort(),
 		sealed:       t.Seal.GetReports(),
 		counts:       t.Result.GetCounts(),
 	}

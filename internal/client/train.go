@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/jobreceipt"
 )
@@ -143,17 +144,18 @@ func (c *Client) JobReceipt(ctx context.Context, id []byte, file io.Writer) (*jo
 	}
 	for number, more := replay.Next(); more; number, more = replay.Next() {
 		// The reports come apart, as for a score, since those of a wide cohort would not fit in one answer.
-		request := &wire.ReceiptRequest{Tally: number, MinHeight: c.Height(), WithoutReports: true}
+		request := &wire.ReceiptRequest{Tally: number, MinHeight: c.Height(), WithoutReports: true, Outline: true}
 		round, err := ask(ctx, c, &c.downloads,
 			func(ctx context.Context, m *member) (*wire.Blob, error) { return m.api.GetReceipt(ctx, request) },
-			func(blob *wire.Blob) ([]byte, error) {
-				whole, err := c.withReports(blob.Data, replay.NextID(), func(t *wire.Tally) ([][]byte, error) {
-					return c.reports(ctx, t.Number, t.GetSeal().GetReports())
-				})
-				if err != nil {
-					return nil, err
+			func(blob *wire.Blob) (round []byte, _ error) {
+				reports := func(t *wire.Tally) ([][]byte, error) {
+					return c.reports(ctx, new(link.Pieces), t.Number, t.GetSeal().GetReports())
 				}
-				return whole, replay.Round(whole)
+				err := c.complete(ctx, blob.Data, replay.NextID(), reports, func(whole []byte) error {
+					round = whole
+					return replay.Round(whole)
+				})
+				return round, err
 			})
 		if err == nil {
 			err = jobreceipt.WritePart(file, round)

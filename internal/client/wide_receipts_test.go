@@ -3,37 +3,43 @@ package client_test
 import (
 	"bytes"
 	"context"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
-	"path/filepath"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/client"
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
-	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
+	"github.com/tallyboard/tallyboard/internal/verify/receipt"
 )
 
-// clientOf returns a client of members who answer every read with the status of the first tally, and each request for a receipt by a function.
-func clientOf(t *testing.T, c *lt.Consortium, receipt func(member int, w http.ResponseWriter, r *http.Request)) *client.Client {
-	query := &wire.Query{About: &wire.Query_Submission{Submission: c.Tally(1).Id}}
-	status := wire.Encode(c.StateProof(func(v *ledger.View) { lt.Must(0, v.Answer(query)) }))
+// clientOf returns a client of members who give only records, and counts the bytes of those. It also returns the first tally's receipt in outline.
+func clientOf(t *testing.T, c *lt.Consortium, sent *atomic.Int64) (*client.Client, []byte) {
+	tree := merkle.New(c.Store)
+	keys, r := merkle.NewRecorder(tree), c.Receipt(1)
+	must(receipt.Read(ledger.NewView(c.At, keys), 1))
+	r.StateProof.Proof = must(tree.Outline(keys.Keys(), func(key string) bool { return ledger.EnrolledOn(key) != "" }))
 	routes := link.Routes{API: map[string]string{}}
 	for _, member := range c.Everyone() {
 		server := link.NewServer(c.Member(member), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Content-Type", "application/proto")
-			if r.URL.Path == wireconnect.PublicServiceGetReceiptProcedure {
-				receipt(int(member), w, r)
-				return
+			page, size := new(wire.Records), 0
+			for _, key := range must(wire.Decode[wire.RecordsRequest](must(io.ReadAll(r.Body)))).Keys {
+				if size < wire.FullReportsBytes {
+					record := must(merkle.New(c.Store).Get([]byte(key)))
+					page.Records, size = append(page.Records, record), size+len(record)
+				}
 			}
-			w.Write(status)
+			sent.Add(int64(size))
+			w.Write(wire.Encode(page))
 		}), slog.New(slog.DiscardHandler))
 		listener := must(net.Listen("tcp", "127.0.0.1:0"))
 		go server.ServeTLS(listener, "", "")
@@ -42,80 +48,61 @@ func clientOf(t *testing.T, c *lt.Consortium, receipt func(member int, w http.Re
 	}
 	cl := must(client.New(c.Trust, nil, routes))
 	t.Cleanup(cl.Close)
-	return cl
+	return cl, wire.Encode(r)
 }
 
 // The challenge proves no inference, so its panel has no feature commitments.
 func TestTheReceiptOfAWidePanelWithManySubgroupsComes(t *testing.T) {
 	c := lt.New(4)
 	c.Launch(c.ManySubgroupsSpec("regions"), slices.Repeat([]uint64{7560}, 660), "ada")
-	want := wire.Encode(c.Receipt(c.Pretend("ada", "regions", "model")))
+	r := c.Receipt(c.Pretend("ada", "regions", "model"))
+	r.Reports = nil
+	want := wire.Encode(r)
 	if len(want) <= link.MaxRequest {
 		t.Fatalf("the receipt has only %d bytes", len(want))
 	}
-	cl := clientOf(t, c, func(_ int, w http.ResponseWriter, _ *http.Request) { w.Write(wire.Encode(&wire.Blob{Data: want})) })
-	if got, err := cl.UncheckedReceipt(t.Context(), c.Tally(1).Id); !bytes.Equal(got, want) {
+	cl, outline := clientOf(t, c, new(atomic.Int64))
+	var got []byte
+	err := cl.Complete(t.Context(), outline, c.Tally(1).Id, func(whole []byte) error { got = whole; return nil })
+	if !bytes.Equal(got, want) {
 		t.Errorf("of %d bytes, the client takes %d: %v", len(want), len(got), err)
 	}
 }
 
-// Every member is honest, and slow to send the end of its receipt. A small receipt stands for the widest panel's.
-func TestTheWidestReceiptsThatAClientReadsAtOnceFitInAGibibyte(t *testing.T) {
-	t.Parallel() // it waits for a minute
-	const fit = (1 << 30) / (link.AnswerCopies * ledger.MaxPanelFeatureBytes)
+// A small panel stands for the widest, whose check takes over half of a gibibyte.
+func TestAClientHoldsOneWideReceiptAtATime(t *testing.T) {
 	c := lt.New(4)
 	c.Launch(c.Spec("sepsis"), slices.Repeat([]uint64{10}, 5), "ada")
-	answer := wire.Encode(&wire.Blob{Data: wire.Encode(c.Receipt(c.Pretend("ada", "sepsis", "model")))})
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	var (
-		calls   [4]atomic.Int32
-		reading atomic.Int32
-	)
-	cl := clientOf(t, c, func(member int, w http.ResponseWriter, r *http.Request) {
-		w.Write(answer[:len(answer)-1])
-		http.NewResponseController(w).Flush()
-		if calls[member].Add(1) == 1 { // from which the client learns that it is wide
-			return
+	id := c.Tally(c.Pretend("ada", "sepsis", "model")).Id
+	var sent atomic.Int64
+	cl, outline := clientOf(t, c, &sent)
+	cl.TakeAsWide(1)
+	must(0, cl.Complete(t.Context(), outline, id, func([]byte) error {
+		first := sent.Load()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if err := cl.Complete(ctx, outline, id, func([]byte) error { return nil }); err == nil || sent.Load() > first {
+			t.Error("a second came during the check of the first")
 		}
-		defer reading.Add(-1)
-		if reading.Add(1) > fit {
-			cancel()
-		}
-		<-r.Context().Done()
-	})
-	cl.TakeAsWide(100)
-	_, _ = cl.Receipt(ctx, c.Tally(1).Id)
-	if ctx.Err() == context.Canceled {
-		t.Errorf("the client read more than %d at once", fit)
+		return nil
+	}))
+	first := sent.Load()
+	must(0, cl.Complete(t.Context(), outline, id, func([]byte) error { return nil }))
+	if sent.Load() == first {
+		t.Error("the client kept a wide panel's records")
 	}
 }
 
-// The call has no deadline, as a wait for a score has none. A liar alone must not be able to bring the same error about.
-func TestAWideReceiptWithNoTemporaryFolderFailsAndSaysWhy(t *testing.T) {
+func TestAPanelsRecordsAreFetchedOnce(t *testing.T) {
 	c := lt.New(4)
 	c.Launch(c.Spec("sepsis"), slices.Repeat([]uint64{10}, 5), "ada")
-	answer := wire.Encode(&wire.Blob{Data: wire.Encode(c.Receipt(c.Pretend("ada", "sepsis", "model")))})
-	t.Setenv("TMPDIR", filepath.Join(t.TempDir(), "missing"))
-	for _, wide := range []int{1, 4} {
-		var wideAnswers atomic.Int32
-		cl := clientOf(t, c, func(member int, w http.ResponseWriter, _ *http.Request) {
-			switch {
-			case member < wide:
-				wideAnswers.Add(1)
-				w.Write(answer)
-			case wideAnswers.Load() < 3:
-				w.WriteHeader(http.StatusServiceUnavailable)
-			default:
-				w.Write(wire.Encode(&wire.Blob{Data: []byte("ordinary")}))
-			}
-		})
-		cl.TakeAsWide(100)
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		err := cl.AnyReceipt(ctx, c.Tally(1).Id)
-		if ctx.Err() != nil || (err != nil) != (wide > 1) || (err != nil && !strings.Contains(err.Error(), "TMPDIR")) {
-			t.Errorf("with %d members that send a wide receipt: %v", wide, err)
-		}
-		cancel()
+	id := c.Tally(c.Pretend("ada", "sepsis", "model")).Id
+	var sent atomic.Int64
+	cl, outline := clientOf(t, c, &sent)
+	must(0, cl.Complete(t.Context(), outline, id, func([]byte) error { return nil }))
+	first := sent.Load()
+	must(0, cl.Complete(t.Context(), outline, id, func([]byte) error { return nil }))
+	if first == 0 || sent.Load() != first {
+		t.Errorf("one receipt took %d bytes of records, and two took %d", first, sent.Load())
 	}
 }

@@ -59,6 +59,16 @@ var (
 // with most blocks, and never alone decides a stage.
 func IsProgress(key string) bool { return strings.HasPrefix(key, progresses.prefix) }
 
+// EnrolledOn returns the panel, if a key is that of a hospital's enrolment or feature commitments, and otherwise "". Such a record never changes.
+func EnrolledOn(key string) string {
+	for _, prefix := range []string{enrolments.prefix, features.prefix} {
+		if id, isEnrolled := strings.CutPrefix(key, prefix); isEnrolled {
+			return id[:max(strings.LastIndex(id, "/"), 0)]
+		}
+	}
+	return ""
+}
+
 // only is the id in a table that has one record.
 const only = ""
 

@@ -14,7 +14,7 @@ Bytes that have reached a proxy or a member cannot be called back.
 
 ## Tests
 `delivery.TestARecallStopsOnlyTheReportsThatWereGivenUp` fails without the recall.
-So does `client.TestAStreamEndsWithAResetThoughItsTrafficIsWatched` without the reset.
+So does `link.TestAStreamEndsWithAReset` without the reset.
 
 The first fix set no reset, because the connection had a wrapper. A relay that goes on reading hid that. The outside check, which drops packets, still saw 4 of 13 reports count, and
 `ss` showed 650 kB behind closed sockets.

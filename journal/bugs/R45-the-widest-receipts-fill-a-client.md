@@ -16,7 +16,7 @@ A wide receipt goes to a scratch file. At most f+1 members send one at a time, s
 The same calls now take the process to under 700 MiB, of which 160 are the test's members. That receipt was false, so no whole check of the widest was measured.
 
 ## Tests
-`client.TestTheWidestReceiptsThatAClientReadsAtOnceFitInAGibibyte` was seen to fail without the fix.
+Its test was seen to fail without the fix. Receipts now travel in pieces, with no temporary file, and `client.TestAClientHoldsOneWideReceiptAtATime` has taken its place.
 
 ## Tests that changed
 That test lost its mark, and runs in parallel with others, since it now waits for its whole minute. The helper `UncheckedReceipt` reads the scratch file.

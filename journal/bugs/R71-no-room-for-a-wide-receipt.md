@@ -16,7 +16,7 @@ Once the answers of f+1 members have met that failure, the call ends and says wh
 The file is removed again once it is closed.
 
 ## Tests
-`client.TestAWideReceiptWithNoTemporaryFolderFailsAndSaysWhy` was seen to fail without the fix. A full folder was not run, and nothing was run on Windows.
+Its test was seen to fail without the fix. Receipts now travel in pieces and need no temporary file, as in `client.TestTheReceiptOfAWidePanelWithManySubgroupsComes`.
 
 ## Cost
 None. On Windows, a client that is killed still leaves the files that it had open.

@@ -34,7 +34,7 @@ An independent attempt on that saw no cut or slow link fail an honest ledger, wi
 An honest ledger still failed in 5 of 24 audits with `--timeout 5s`, where a link of about 50 kB/s dropped once for 0.3 s: a broken connection counts as a member's failure, though its next answer is on the way.
 
 Now only a failure that a member itself sent counts, and not a broken link. The test has that case, and on real nodes none of 18 such audits failed the ledger.
-By reading, an auditor whose own disk was full during a wide receipt also got a finding. It now gets an error (`audit.TestAnAuditorsOwnFullDiskIsNoFinding`); that was not run on real nodes.
+By reading, an auditor whose own disk was full during a wide receipt also got a finding. A receipt now needs no disk.
 
 An independent attempt on that saw none of 18 slow audits with a drop fail an honest ledger, and evidence that all had deleted was still a finding.
 But with every member's evidence damaged in place, 3 of 3 audits ended unfinished and blamed a slow link, where the client from before the second fix gave a finding. The reports are fetched inside the receipt's check, whose error is dropped.

@@ -59,10 +59,6 @@ func (a *auditor) insist(ctx context.Context, limit client.Limit, check func(con
 		if ctx.Err() != nil {
 			return nil // it was cut short, and [Run] claims nothing for it
 		}
-		if errors.Is(err, client.ErrOwnDisk) {
-			a.giveUp(err)
-			return nil
-		}
 		if !errors.Is(err, client.ErrNoAnswer) {
 			return err
 		}

@@ -21,6 +21,7 @@ const (
 	inner                 // two or more keys: its hash follows
 	openLeaf              // in proofs only: a leaf's path and value follow
 	openInner             // in proofs only: an inner node's children follow
+	withheld              // in outlines only: the hash of a leaf's value and its key follow
 )
 
 // A subtree is what a parent knows of its child. Leaves have no record of their

@@ -62,7 +62,13 @@ func forged(answer any) any {
 	case *wire.Reports:
 		return &wire.Reports{Reports: lastFlipped(a.Reports)}
 	case *wire.Expected:
-		return &wire.Expected{StateProof: a.StateProof, Seal: &wire.Seal{Cohort: a.Seal.Cohort, Reports: lastFlipped(a.Seal.Reports)}}
+		return &wire.Expected{StateProof: a.StateProof, Cohort: a.Cohort[1:]}
+	case *wire.Vouched:
+		return &wire.Vouched{Seal: a.Seal, Reports: lastFlipped(a.Reports)}
+	case *wire.Records:
+		return &wire.Records{Records: lastFlipped(a.Records)}
+	case *wire.Held:
+		return &wire.Held{Bytes: rand.Uint32N(2*a.Bytes + 1)}
 	case *wire.Receipt:
 		r := proto.CloneOf(a)
 		if counts := r.Plaintext.GetCounts(); len(counts) > 0 {
@@ -88,6 +94,12 @@ func respond(answer any, otherwise connect.AnyResponse) connect.AnyResponse {
 	case *wire.Reports:
 		return connect.NewResponse(a)
 	case *wire.Expected:
+		return connect.NewResponse(a)
+	case *wire.Vouched:
+		return connect.NewResponse(a)
+	case *wire.Records:
+		return connect.NewResponse(a)
+	case *wire.Held:
 		return connect.NewResponse(a)
 	case *wire.Receipt:
 		return connect.NewResponse(a)

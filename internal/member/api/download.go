@@ -30,6 +30,7 @@ type Download struct {
 	parts   []part
 	size    int
 	spooled int // of those bytes
+	offset  int // how much the caller has of the next blob that is added
 }
 
 // A part is some encoded bytes, and then a blob or a scratch file if there is one.
@@ -64,8 +65,10 @@ func (d *Download) spoolFields(m proto.Message) error {
 // addBlobs adds blobs of these sizes as the values of a field.
 func (d *Download) addBlobs(field protowire.Number, refs []blobs.Ref, sizes []int) {
 	for i, size := range sizes {
-		head := fieldHead(field, size)
-		d.parts, d.size = append(d.parts, part{encoded: head, blob: &refs[i]}), d.size+len(head)+size
+		skipped := min(d.offset, size)
+		head := fieldHead(field, size-skipped)
+		d.parts = append(d.parts, part{encoded: head, blob: &refs[i], skipped: skipped})
+		d.size, d.offset = d.size+len(head)+size-skipped, 0
 	}
 }
 
@@ -222,10 +225,8 @@ func (s *Server) deliverBlob(ctx context.Context, ref blobs.Ref, from source) (*
 	if err != nil {
 		return nil, err
 	}
-	d := &Download{keeper: s.Blobs}
-	skipped := min(offsetOf(ctx), sizes[0])
-	d.addBlobs(fieldOf(new(wire.Blob), "data"), refs, []int{sizes[0] - skipped})
-	d.parts[0].skipped = skipped
+	d := &Download{keeper: s.Blobs, offset: offsetOf(ctx)}
+	d.addBlobs(fieldOf(new(wire.Blob), "data"), refs, sizes)
 	return deliver[wire.Blob](ctx, d)
 }
 

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -24,19 +25,42 @@ func withEarlyPatience(ctx context.Context) (context.Context, context.CancelFunc
 }
 
 func (api publicAPI) GetExpected(ctx context.Context, request *wire.EarlyRequest) (*wire.Expected, error) {
+	if err := api.Replica.Reach(ctx, request.MinHeight); err != nil {
+		return nil, err
+	}
+	var cohort []uint32
+	stateProof, _, err := api.proveEarly(ctx, request.Tally, func(v *ledger.View, t *wire.Tally) (_ *receipt.Records, err error) {
+		cohort = t.Seal.GetCohort()
+		if cohort == nil {
+			cohort, err = v.Asked(t)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return receipt.ReadExpected(v, request.Tally, &wire.Seal{Cohort: cohort, Reports: make([][]byte, len(cohort))})
+	})
+	return &wire.Expected{StateProof: stateProof, Cohort: cohort}, err
+}
+
+func (api publicAPI) GetVouched(ctx context.Context, request *wire.EarlyRequest) (*wire.Vouched, error) {
 	ctx, cancel := withEarlyPatience(ctx)
 	defer cancel()
 	if err := api.Replica.Reach(ctx, request.MinHeight); err != nil {
 		return nil, err
 	}
-	seal, err := api.Tallies.AwaitExpected(ctx, request.Tally)
+	id, more, err := api.Tallies.AwaitVouched(ctx, request.Tally, request.Held)
 	if err != nil {
 		return nil, err
 	}
-	stateProof, _, err := api.proveEarly(ctx, request.Tally, func(v *ledger.View, _ *wire.Tally) (*receipt.Records, error) {
-		return receipt.ReadExpected(v, request.Tally, seal)
-	})
-	return &wire.Expected{StateProof: stateProof, Seal: seal}, err
+	refs := blobs.SealedReports(&wire.Tally{Id: id, Seal: more})
+	sizes, err := api.checkBlobs(ctx, refs[:min(len(refs), wire.PiecesInAPage)], diskOnly, maxPageBytes)
+	if err != nil {
+		return nil, err
+	}
+	d := &Download{keeper: api.Blobs}
+	d.addFields(&wire.Vouched{Seal: &wire.Seal{Cohort: more.Cohort[:len(sizes)], Reports: more.Reports[:len(sizes)]}})
+	d.addBlobs(fieldOf(new(wire.Vouched), "reports"), slices.Clone(refs[:len(sizes)]), sizes)
+	return deliver[wire.Vouched](ctx, d)
 }
 
 func (api publicAPI) GetEarlyReceipt(ctx context.Context, request *wire.EarlyRequest) (*wire.Receipt, error) {
@@ -90,10 +114,10 @@ func (api publicAPI) awaitCertified(ctx context.Context, number uint64, toEnd bo
 	return api.Replica.Reach(ctx, height)
 }
 
-// proveEarly proves what read takes from the certified state, and returns the tally as read gives it.
+// proveEarly proves in outline what read takes from the certified state, and returns the tally as read gives it.
 func (api publicAPI) proveEarly(ctx context.Context, number uint64, read func(*ledger.View, *wire.Tally) (*receipt.Records, error)) (_ *wire.StateProof, t *wire.Tally, _ error) {
 	defer steps.Time("early_proof")()
-	stateProof, err := api.prove(ctx, func(v *ledger.View) (err error) {
+	stateProof, err := api.proveBy(ctx, api.Replica.Outline, func(v *ledger.View) (err error) {
 		t, err = v.Tally(number)
 		if err != nil {
 			return err

@@ -133,6 +133,8 @@ func sizesOf(procedure string) callSizes {
 	case wireconnect.PublicServiceUploadProcedure:
 		// The limit is for each message. An upload keeps its link's receive buffer full, which no read is charged for.
 		return callSizes{request: link.UploadPartBytes + 1<<10, answer: uploadBuffers}
+	case wireconnect.PublicServiceGetRecordsProcedure:
+		return callSizes{request: 64 << 10}
 	case wireconnect.PublicServiceAskProcedure:
 		return callSizes{request: inbox.MaxBytes}
 	case wireconnect.PublicServicePostProcedure:

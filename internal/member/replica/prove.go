@@ -39,6 +39,8 @@ type Reading struct {
 	state *state
 	tree  *merkle.Tree
 	keys  *merkle.Recorder
+
+	withholds func(key string) bool // nil unless its proof is an outline
 }
 
 // ReadCertified runs a function on the certified state. The Reading is good until it returns.
@@ -54,8 +56,18 @@ func (r *Replica) ReadCertified(read func(*ledger.View, *Reading) error) error {
 }
 
 // Prove runs a function on the certified state, and returns proof of what it read.
-func (r *Replica) Prove(read func(*ledger.View) error) (stateProof *wire.StateProof, err error) {
+func (r *Replica) Prove(read func(*ledger.View) error) (*wire.StateProof, error) {
+	return r.prove(read, nil)
+}
+
+// Outline is [Replica.Prove] without what hospitals have enrolled, which is most of a receipt's state proof and is the same in the next.
+func (r *Replica) Outline(read func(*ledger.View) error) (*wire.StateProof, error) {
+	return r.prove(read, func(key string) bool { return ledger.EnrolledOn(key) != "" })
+}
+
+func (r *Replica) prove(read func(*ledger.View) error, withholds func(key string) bool) (stateProof *wire.StateProof, err error) {
 	err = r.ReadCertified(func(v *ledger.View, reading *Reading) (err error) {
+		reading.withholds = withholds
 		err = read(v)
 		if err == nil {
 			stateProof, err = reading.StateProof()
@@ -67,7 +79,7 @@ func (r *Replica) Prove(read func(*ledger.View) error) (stateProof *wire.StatePr
 
 // StateProof returns proof of what has been read so far.
 func (g *Reading) StateProof() (*wire.StateProof, error) {
-	proof, err := g.tree.Prove(g.keys.Keys())
+	proof, err := g.tree.Outline(g.keys.Keys(), g.withholds)
 	return &wire.StateProof{Certificate: g.state.certificate, Proof: proof}, err
 }
 
@@ -77,6 +89,9 @@ func (g *Reading) StateProofSince(epoch uint32) (*wire.StateProof, error) {
 	stateProof.Certificate = checkpoint.Since(stateProof.Certificate, epoch)
 	return stateProof, err
 }
+
+// Record returns the encoded record with a key, or nil.
+func (g *Reading) Record(key string) ([]byte, error) { return g.tree.Get([]byte(key)) }
 
 // Keys returns the keys of what has been read so far.
 func (g *Reading) Keys() (keys []string) {

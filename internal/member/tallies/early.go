@@ -2,71 +2,44 @@ package tallies
 
 import (
 	"context"
+	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/member/blobs"
-	"github.com/tallyboard/tallyboard/internal/member/replica"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // A member has a tally's reports a block or two before its seal, and its plaintext as long before its publication.
 // A team that is told of each at once checks its receipt in that time. It takes none of this on trust.
 
-// noteStored keeps the hash of each seat's first report that can be read from the disk.
+// noteStored keeps the seat and the hash of each seat's first report that can be read from the disk, in the order of their vouches.
 func (d *tallyState) noteStored(arrivals []*arrival) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.firstStored == nil {
-		d.firstStored = map[uint32]blobs.Hash{}
-	}
+	before, _ := d.stored.Get()
+	stored := &wire.Seal{Cohort: before.GetCohort(), Reports: before.GetReports()} // readers look only at what was there
 	for _, a := range arrivals {
-		if _, has := d.firstStored[a.seat()]; !has {
-			d.firstStored[a.seat()] = a.hash
+		if !slices.Contains(stored.Cohort, a.seat()) {
+			stored.Cohort, stored.Reports = append(stored.Cohort, a.seat()), append(stored.Reports, slices.Clone(a.hash[:]))
 		}
 	}
-	d.stored.Set(len(d.firstStored))
+	d.stored.Set(stored)
 }
 
-// sealOver returns the stored reports of these seats, or nil if there are no seats or one has none.
-func (d *tallyState) sealOver(seats []uint32) *wire.Seal {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if len(seats) == 0 || len(d.firstStored) < len(seats) {
-		return nil
-	}
-	seal := &wire.Seal{Cohort: seats}
-	for _, seat := range seats {
-		hash, has := d.firstStored[seat]
-		if !has {
-			return nil
-		}
-		seal.Reports = append(seal.Reports, hash[:])
-	}
-	return seal
-}
-
-// Expected returns the cohort and the reports that a tally is likely to be sealed over, or nil if this member lacks some.
-func (w *Worker) Expected(t *wire.Tally) *wire.Seal {
-	d := w.tallyStates.find(t.Number)
-	seats, err := replica.Get(w.Replica, func(v *ledger.View) ([]uint32, error) { return v.Asked(t) })
-	if d == nil || err != nil {
-		return nil
-	}
-	return d.sealOver(seats)
-}
-
-// AwaitExpected returns [Worker.Expected] once there is that, or else the same of the seal. It returns nil for a tally that is dropped.
-func (w *Worker) AwaitExpected(ctx context.Context, number uint64) (seal *wire.Seal, err error) {
+// AwaitVouched returns a tally's id, and the reports that this member has stored after the first so many. It returns none once
+// the tally is sealed. They come in the groups in which it vouches, so this shows no more of who reported when than the ledger does.
+func (w *Worker) AwaitVouched(ctx context.Context, number uint64, held uint32) (id []byte, more *wire.Seal, err error) {
+	more = new(wire.Seal)
 	err = w.awaitTally(ctx, number, func(t *wire.Tally, d *tallyState) (done bool, changed <-chan struct{}) {
-		if t.Seal != nil {
-			seal = &wire.Seal{Cohort: t.Seal.Cohort, Reports: t.Seal.Reports}
-		} else if d != nil {
-			_, changed = d.stored.Get()
-			seal = w.Expected(t)
+		if t.Seal != nil || d == nil {
+			return t.Seal != nil, nil
 		}
-		return seal != nil, changed
+		stored, changed := d.stored.Get()
+		if uint64(len(stored.GetCohort())) > uint64(held) {
+			id, more.Cohort, more.Reports = t.Id, stored.Cohort[held:], stored.Reports[held:]
+		}
+		return id != nil, changed
 	})
-	return seal, err
+	return id, more, err
 }
 
 // AwaitPlaintext returns this member's decryption of a tally. It returns nil if the tally is published or dropped first.

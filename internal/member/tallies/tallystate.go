@@ -57,9 +57,8 @@ type tallyState struct {
 	coinShares  map[uint32][]byte     // by member: such shares of the noise's coin
 
 	// These are for teams that wait: see early.go.
-	firstStored map[uint32]blobs.Hash // by seat, under mu
-	stored      wait.Latest[int]      // how many of those there are
-	decrypted   wait.Latest[bool]     // the plaintext is on the shelf
+	stored    wait.Latest[*wire.Seal] // set under mu: see noteStored
+	decrypted wait.Latest[bool]       // the plaintext is on the shelf
 
 	// These belong to reconcile.
 	decrypting bool

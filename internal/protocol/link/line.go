@@ -24,7 +24,7 @@ const (
 // A Line is a node's connection to the network, which all its downloads share. It is safe for concurrent use.
 //
 // A download by itself cannot tell a slow member from a full line, and one that asks a second member on a full line only makes it fuller.
-// So both kinds are judged by what the whole node is getting: a [Fetch], which is one answer, and a [Pull], which is a model and can resume.
+// So both kinds are judged by what the whole node is getting: a [Fetch], which is one answer, and a [Download], which can resume.
 type Line struct {
 	received atomic.Int64 // by all downloads
 	// asks numbers the calls of fetches, and newestAnswered is the last of those to have been answered.
@@ -71,8 +71,8 @@ func (l *Line) recordOf(member *Link) *record {
 }
 
 // drips records that a member has sent at one rate while the line carried another, and reports whether some other member should do much better.
-// The line is taken to be wide until so many members have been measured that one of them is honest.
-func (l *Line) drips(member *Link, own, whole float64, faulty int) bool {
+// One may do so until so many members have been measured that one of them is honest.
+func (l *Line) drips(member *Link, own, whole float64, faulty int) (should, may bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	r := l.recordOf(member)
@@ -83,7 +83,7 @@ func (l *Line) drips(member *Link, own, whole float64, faulty int) bool {
 			best, measured = max(best, r.rate), measured+1
 		}
 	}
-	return own < ampleRate && (measured <= faulty || own*dripParts*float64(l.pulls.Load()) < best)
+	return own < ampleRate && own*dripParts*float64(l.pulls.Load()) < best, own < ampleRate && measured <= faulty
 }
 
 func (l *Line) noteLag(member *Link) {

@@ -16,13 +16,13 @@ import (
 const (
 	// ShortestPart is what the narrowest line that is allowed for carries in half a second.
 	ShortestPart = 16 << 10
-	// The bytes in flight are lost with the connection, and short calls wait behind them. They are held to
-	// leastInFlight more than was confirmed in the last flightTime, except for the first openingBytes of all.
-	leastInFlight, flightTime, openingBytes = 64 << 10, 400 * time.Millisecond, 256 << 10
+	// The bytes in flight are lost with the connection, and short calls wait behind them. So they are held to leastInFlight more than was
+	// confirmed in the last two round trips, or in shortestFlight if that is longer. The first openingBytes of all wait for nothing.
+	leastInFlight, shortestFlight, openingBytes = 32 << 10, 100 * time.Millisecond, 256 << 10
 	// longestPause is the most that a push may stand still before its member is in doubt.
 	longestPause = 6 * time.Second
 	// Other members are tried for their speed only if the trials take less than one part in so many of the whole.
-	trialParts = 6
+	trialParts = 8
 )
 
 // ErrNotItsTurn means that a push is going to another member.
@@ -54,6 +54,7 @@ type taker struct {
 	spent      time.Duration // in sending it that
 	deadline   time.Time     // for its next confirmation
 	stop       context.CancelCauseFunc
+	stops      int // how often it has been left for standing still
 
 	isMeasured bool
 	rate       float64 // in its last trial, or 0 if it was left for standing still
@@ -101,7 +102,7 @@ func (p *Push) standsStill() bool { return !time.Now().Before(p.current.deadline
 // mayBeQuicker compares a member with the current one. As in [Line.drips], the line is taken to be wide until an honest member has been measured.
 func (p *Push) mayBeQuicker(t *taker) bool {
 	now := p.current
-	if !now.isMeasured || now.rate == 0 || now.rate >= ampleRate || now.held == p.Size {
+	if now.rate == 0 || now.rate >= ampleRate || now.held == p.Size {
 		return false
 	}
 	if t.isMeasured {
@@ -109,7 +110,7 @@ func (p *Push) mayBeQuicker(t *taker) bool {
 	}
 	measured := 0
 	for _, other := range p.takers {
-		if other.isMeasured {
+		if other.rate > 0 {
 			measured++
 		}
 	}
@@ -128,9 +129,12 @@ func (p *Push) takeTurn(member *Link, held int, stop context.CancelCauseFunc) (t
 		if p.current != nil && !p.giveWayTo(t) {
 			return nil, false
 		}
-		p.current, p.takers[member] = t, t
 		t.held, t.trialBytes, t.trialTime = held, 0, 0
 		t.deadline = time.Now().Add(p.pause(t))
+		if p.current != nil { // what was sent to that one has yet to leave the line
+			t.deadline = t.deadline.Add(max(min(p.current.spent, longestPause/2), time.Duration(len(p.takers))*p.Patience/2))
+		}
+		p.current, p.takers[member] = t, t
 	}
 	t.progressed, t.stop = time.Now(), stop
 	return t, isFirst
@@ -144,10 +148,11 @@ func (p *Push) giveWayTo(rival *taker) bool {
 			p.firstRival = time.Now()
 		}
 		p.lastRival = time.Now()
-		if time.Since(p.firstRival) < min(3*now.spent, longestPause+now.spent/10) {
+		// One that has stood still itself waits longer, or liars could pass the turn among themselves.
+		if time.Since(p.firstRival) < min(3*now.spent, longestPause+now.spent/10)+time.Duration(rival.stops)*longestPause {
 			return false
 		}
-		now.rate = 0
+		now.isMeasured, now.rate, now.stops = true, 0, now.stops+1
 	} else if !p.mayBeQuicker(rival) {
 		return false
 	}
@@ -211,6 +216,7 @@ func (p *Push) To(ctx context.Context, member *Link, held int, put func(ctx cont
 		wrote := sync.OnceFunc(func() { close(written) })
 		calls.Go(func() error {
 			defer wrote()
+			began := time.Now()
 			held, err := put(httptrace.WithClientTrace(parts, &httptrace.ClientTrace{WroteRequest: func(httptrace.WroteRequestInfo) { wrote() }}), from, min(to, p.Size))
 			if err != nil {
 				stop(err)
@@ -218,7 +224,7 @@ func (p *Push) To(ctx context.Context, member *Link, held int, put func(ctx cont
 			}
 			held = min(max(held, to), p.Size)
 			p.confirm(t, held)
-			f.confirm(held, to-from)
+			f.confirm(held, to-from, time.Since(began))
 			return nil
 		})
 		<-written
@@ -240,8 +246,9 @@ func (p *Push) To(ctx context.Context, member *Link, held int, put func(ctx cont
 type flight struct {
 	confirmed wait.Latest[int]
 
-	mu     sync.Mutex
-	recent []confirmation // oldest first
+	mu        sync.Mutex
+	recent    []confirmation // oldest first
+	roundTrip time.Duration  // the least that a part has taken
 }
 
 type confirmation struct {
@@ -249,9 +256,10 @@ type confirmation struct {
 	bytes int
 }
 
-func (f *flight) confirm(held, bytes int) {
+func (f *flight) confirm(held, bytes int, took time.Duration) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.roundTrip = min(cmp.Or(f.roundTrip, took), took)
 	f.recent = append(f.recent, confirmation{time.Now(), bytes})
 	before, _ := f.confirmed.Get()
 	f.confirmed.Set(max(before, held))
@@ -260,7 +268,7 @@ func (f *flight) confirm(held, bytes int) {
 func (f *flight) limit() int {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for len(f.recent) > 0 && time.Since(f.recent[0].at) > flightTime {
+	for len(f.recent) > 0 && time.Since(f.recent[0].at) > max(2*f.roundTrip, shortestFlight) {
 		f.recent = f.recent[1:]
 	}
 	limit := leastInFlight
@@ -272,7 +280,7 @@ func (f *flight) limit() int {
 
 // nextPart waits for room, and returns the range that follows what has been sent or is held. That is empty if ctx ends first.
 func (f *flight) nextPart(ctx context.Context, sent int, isOpening bool) (from, to int) {
-	const partsInFlight = 8
+	const partsInFlight = 4
 	hasRoom := f.confirmed.Await(ctx, func(held int) bool {
 		from = max(sent, held)
 		return isOpening || from-held < f.limit()

@@ -66,9 +66,9 @@ func TestAReceiptAtTheSealTakesNothingOnTrust(t *testing.T) {
 		change func(r *wire.Receipt)
 	}{
 		"no plaintext":            {"ledger", func(r *wire.Receipt) { r.Plaintext = nil }},
-		"no seal":                 {"ledger", func(r *wire.Receipt) { r.StateProof = expect(unsealed, c.Tally(1).Seal).StateProof }},
+		"no seal":                 {"ledger", func(r *wire.Receipt) { r.StateProof = expect(unsealed, c.Tally(1).Seal) }},
 		"a result as well":        {"ledger", func(r *wire.Receipt) { r.StateProof = published.Receipt(1).StateProof }},
-		"dated when it publishes": {"ledger", func(r *wire.Receipt) { r.StateProof = expect(ofVersion1, c.Tally(1).Seal).StateProof }},
+		"dated when it publishes": {"ledger", func(r *wire.Receipt) { r.StateProof = expect(ofVersion1, c.Tally(1).Seal) }},
 		"short":                   {"ledger", func(r *wire.Receipt) { r.Short, r.Reports = true, nil }},
 		"no coin":                 {"reports", func(r *wire.Receipt) { r.Plaintext.Coin = nil }},
 		"another coin":            {"shares", func(r *wire.Receipt) { r.Plaintext.Coin[0] ^= 1 }},
@@ -83,9 +83,27 @@ func TestAReceiptAtTheSealTakesNothingOnTrust(t *testing.T) {
 	}
 }
 
-func expect(c consortium, seal *wire.Seal) *wire.Expected {
-	seal = &wire.Seal{Cohort: seal.Cohort, Reports: seal.Reports}
-	return &wire.Expected{Seal: seal, StateProof: c.StateProof(func(v *ledger.View) { _, _ = receipt.ReadExpected(v, 1, seal) })}
+func expect(c consortium, seal *wire.Seal) *wire.StateProof {
+	return c.StateProof(func(v *ledger.View) { _, _ = receipt.ReadExpected(v, 1, seal) })
+}
+
+func TestReportsThatComeLateAreCheckedAheadToo(t *testing.T) {
+	c := saved()
+	before := c.Clone()
+	c.Collect(1)
+	r, seal := c.SealedReceipt(1), c.Tally(1).Seal
+	atHand := slices.Clone(r.Reports)
+	atHand[1] = nil
+	for late, isGood := range map[int]bool{1: true, 2: false} {
+		v := receipt.NewVerifier(c.Trust)
+		err := v.CheckAhead(1, expect(before, seal), seal, atHand, func([]byte) ([]byte, error) { return r.Reports[late], nil }, receipt.Options{})
+		if (err == nil) != isGood {
+			t.Errorf("with report %d in place 1: %v", late, err)
+		}
+		if _, err := v.Verify(wire.Encode(r)); err != nil || v.RememberedSums() != 1 {
+			t.Errorf("after report %d in place 1: %d sums, %v", late, v.RememberedSums(), err)
+		}
+	}
 }
 
 func TestOnlyTheSumThatWasSealedIsRememberedFromBeforeTheSeal(t *testing.T) {
@@ -106,7 +124,7 @@ func TestOnlyTheSumThatWasSealedIsRememberedFromBeforeTheSeal(t *testing.T) {
 		},
 	} {
 		v := receipt.NewVerifier(c.Trust)
-		if err := v.CheckAhead(1, expect(before, test.seal), test.reports, receipt.Options{}); err != nil {
+		if err := v.CheckAhead(1, expect(before, test.seal), test.seal, test.reports, nil, receipt.Options{}); err != nil {
 			t.Fatalf("expecting %s: %v", name, err)
 		}
 		if _, err := v.Verify(wire.Encode(r)); err != nil || v.RememberedSums() != test.sums {
@@ -116,11 +134,11 @@ func TestOnlyTheSumThatWasSealedIsRememberedFromBeforeTheSeal(t *testing.T) {
 
 	// Reports that were good for an earlier attempt must not pass for a later one.
 	v := receipt.NewVerifier(c.Trust)
-	if err := v.CheckAhead(1, expect(before, seal), r.Reports, receipt.Options{}); err != nil {
+	if err := v.CheckAhead(1, expect(before, seal), seal, r.Reports, nil, receipt.Options{}); err != nil {
 		t.Fatal(err)
 	}
 	lt.Forge(c, "tally/1", func(t *wire.Tally) { t.AskedAgain++ })
-	r.StateProof = expect(c, seal).StateProof
+	r.StateProof = expect(c, seal)
 	if step, err := failedStep(v, wire.Encode(r)); step != "reports" {
 		t.Errorf("reports from before a recovery: %v", err)
 	}
@@ -134,8 +152,7 @@ func TestAnyExpectationIsSafeToCheck(t *testing.T) {
 		nil, {Cohort: []uint32{0}}, {Cohort: []uint32{99}, Reports: [][]byte{hash}}, {Cohort: []uint32{1}, Reports: [][]byte{hash}},
 		{Cohort: []uint32{0, 0}, Reports: [][]byte{hash, hash}}, {Cohort: []uint32{0, 1}, Reports: [][]byte{hash, hash}},
 	} {
-		expected := &wire.Expected{Seal: seal, StateProof: expect(c, c.Tally(1).Seal).StateProof}
-		if receipt.NewVerifier(c.Trust).CheckAhead(1, expected, [][]byte{c.Blobs[string(hash)]}, receipt.Options{}) == nil {
+		if receipt.NewVerifier(c.Trust).CheckAhead(1, expect(c, c.Tally(1).Seal), seal, [][]byte{c.Blobs[string(hash)]}, nil, receipt.Options{}) == nil {
 			t.Errorf("%v passed", seal)
 		}
 	}

@@ -60,9 +60,15 @@ const (
 	// PublicServiceGetReportsProcedure is the fully-qualified name of the PublicService's GetReports
 	// RPC.
 	PublicServiceGetReportsProcedure = "/tallyboard.v1.PublicService/GetReports"
+	// PublicServiceGetRecordsProcedure is the fully-qualified name of the PublicService's GetRecords
+	// RPC.
+	PublicServiceGetRecordsProcedure = "/tallyboard.v1.PublicService/GetRecords"
 	// PublicServiceGetExpectedProcedure is the fully-qualified name of the PublicService's GetExpected
 	// RPC.
 	PublicServiceGetExpectedProcedure = "/tallyboard.v1.PublicService/GetExpected"
+	// PublicServiceGetVouchedProcedure is the fully-qualified name of the PublicService's GetVouched
+	// RPC.
+	PublicServiceGetVouchedProcedure = "/tallyboard.v1.PublicService/GetVouched"
 	// PublicServiceGetEarlyReceiptProcedure is the fully-qualified name of the PublicService's
 	// GetEarlyReceipt RPC.
 	PublicServiceGetEarlyReceiptProcedure = "/tallyboard.v1.PublicService/GetEarlyReceipt"
@@ -149,10 +155,14 @@ type PublicServiceClient interface {
 	// GetReports returns some of a sealed tally's reports in a range, from its start or from its end. They are
 	// most of a receipt, and can be fetched while the sum is being decrypted.
 	GetReports(context.Context, *wire.ReportsRequest) (*wire.Reports, error)
-	// GetExpected returns once this member holds a report from every hospital that a tally asks, or the tally is sealed.
+	// GetRecords returns the first of some records that an outline lacks.
+	GetRecords(context.Context, *wire.RecordsRequest) (*wire.Records, error)
+	// GetExpected returns what it takes to check a tally's reports, which need not have come.
 	GetExpected(context.Context, *wire.EarlyRequest) (*wire.Expected, error)
-	// GetEarlyReceipt returns a receipt without its reports once this member has decrypted the tally, which need not be published.
-	// Either call fails after 10 s, and for a panel too wide for an ordinary receipt.
+	// GetVouched returns more of the reports that this member has checked and stored, once there are any, or none once the tally is sealed.
+	GetVouched(context.Context, *wire.EarlyRequest) (*wire.Vouched, error)
+	// GetEarlyReceipt returns a receipt in outline, without its reports, once this member has decrypted the tally, which need not be published.
+	// It and GetVouched fail after 10 s. It and GetExpected fail for a panel too wide for an ordinary receipt.
 	GetEarlyReceipt(context.Context, *wire.EarlyRequest) (*wire.Receipt, error)
 	// GetBoard returns a challenge and its scores from a given row on. It is current, like Read.
 	GetBoard(context.Context, *wire.BoardRequest) (*wire.BoardPage, error)
@@ -227,10 +237,22 @@ func NewPublicServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(publicServiceMethods.ByName("GetReports")),
 			connect.WithClientOptions(opts...),
 		),
+		getRecords: connect.NewClient[wire.RecordsRequest, wire.Records](
+			httpClient,
+			baseURL+PublicServiceGetRecordsProcedure,
+			connect.WithSchema(publicServiceMethods.ByName("GetRecords")),
+			connect.WithClientOptions(opts...),
+		),
 		getExpected: connect.NewClient[wire.EarlyRequest, wire.Expected](
 			httpClient,
 			baseURL+PublicServiceGetExpectedProcedure,
 			connect.WithSchema(publicServiceMethods.ByName("GetExpected")),
+			connect.WithClientOptions(opts...),
+		),
+		getVouched: connect.NewClient[wire.EarlyRequest, wire.Vouched](
+			httpClient,
+			baseURL+PublicServiceGetVouchedProcedure,
+			connect.WithSchema(publicServiceMethods.ByName("GetVouched")),
 			connect.WithClientOptions(opts...),
 		),
 		getEarlyReceipt: connect.NewClient[wire.EarlyRequest, wire.Receipt](
@@ -288,7 +310,9 @@ type publicServiceClient struct {
 	post            *connect.Client[wire.Signed, wire.Moment]
 	getReceipt      *connect.Client[wire.ReceiptRequest, wire.Blob]
 	getReports      *connect.Client[wire.ReportsRequest, wire.Reports]
+	getRecords      *connect.Client[wire.RecordsRequest, wire.Records]
 	getExpected     *connect.Client[wire.EarlyRequest, wire.Expected]
+	getVouched      *connect.Client[wire.EarlyRequest, wire.Vouched]
 	getEarlyReceipt *connect.Client[wire.EarlyRequest, wire.Receipt]
 	getBoard        *connect.Client[wire.BoardRequest, wire.BoardPage]
 	getStandings    *connect.Client[wire.StandingsRequest, wire.Standings]
@@ -362,9 +386,27 @@ func (c *publicServiceClient) GetReports(ctx context.Context, req *wire.ReportsR
 	return nil, err
 }
 
+// GetRecords calls tallyboard.v1.PublicService.GetRecords.
+func (c *publicServiceClient) GetRecords(ctx context.Context, req *wire.RecordsRequest) (*wire.Records, error) {
+	response, err := c.getRecords.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetExpected calls tallyboard.v1.PublicService.GetExpected.
 func (c *publicServiceClient) GetExpected(ctx context.Context, req *wire.EarlyRequest) (*wire.Expected, error) {
 	response, err := c.getExpected.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetVouched calls tallyboard.v1.PublicService.GetVouched.
+func (c *publicServiceClient) GetVouched(ctx context.Context, req *wire.EarlyRequest) (*wire.Vouched, error) {
+	response, err := c.getVouched.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -457,10 +499,14 @@ type PublicServiceHandler interface {
 	// GetReports returns some of a sealed tally's reports in a range, from its start or from its end. They are
 	// most of a receipt, and can be fetched while the sum is being decrypted.
 	GetReports(context.Context, *wire.ReportsRequest) (*wire.Reports, error)
-	// GetExpected returns once this member holds a report from every hospital that a tally asks, or the tally is sealed.
+	// GetRecords returns the first of some records that an outline lacks.
+	GetRecords(context.Context, *wire.RecordsRequest) (*wire.Records, error)
+	// GetExpected returns what it takes to check a tally's reports, which need not have come.
 	GetExpected(context.Context, *wire.EarlyRequest) (*wire.Expected, error)
-	// GetEarlyReceipt returns a receipt without its reports once this member has decrypted the tally, which need not be published.
-	// Either call fails after 10 s, and for a panel too wide for an ordinary receipt.
+	// GetVouched returns more of the reports that this member has checked and stored, once there are any, or none once the tally is sealed.
+	GetVouched(context.Context, *wire.EarlyRequest) (*wire.Vouched, error)
+	// GetEarlyReceipt returns a receipt in outline, without its reports, once this member has decrypted the tally, which need not be published.
+	// It and GetVouched fail after 10 s. It and GetExpected fail for a panel too wide for an ordinary receipt.
 	GetEarlyReceipt(context.Context, *wire.EarlyRequest) (*wire.Receipt, error)
 	// GetBoard returns a challenge and its scores from a given row on. It is current, like Read.
 	GetBoard(context.Context, *wire.BoardRequest) (*wire.BoardPage, error)
@@ -531,10 +577,22 @@ func NewPublicServiceHandler(svc PublicServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(publicServiceMethods.ByName("GetReports")),
 		connect.WithHandlerOptions(opts...),
 	)
+	publicServiceGetRecordsHandler := connect.NewUnaryHandlerSimple(
+		PublicServiceGetRecordsProcedure,
+		svc.GetRecords,
+		connect.WithSchema(publicServiceMethods.ByName("GetRecords")),
+		connect.WithHandlerOptions(opts...),
+	)
 	publicServiceGetExpectedHandler := connect.NewUnaryHandlerSimple(
 		PublicServiceGetExpectedProcedure,
 		svc.GetExpected,
 		connect.WithSchema(publicServiceMethods.ByName("GetExpected")),
+		connect.WithHandlerOptions(opts...),
+	)
+	publicServiceGetVouchedHandler := connect.NewUnaryHandlerSimple(
+		PublicServiceGetVouchedProcedure,
+		svc.GetVouched,
+		connect.WithSchema(publicServiceMethods.ByName("GetVouched")),
 		connect.WithHandlerOptions(opts...),
 	)
 	publicServiceGetEarlyReceiptHandler := connect.NewUnaryHandlerSimple(
@@ -597,8 +655,12 @@ func NewPublicServiceHandler(svc PublicServiceHandler, opts ...connect.HandlerOp
 			publicServiceGetReceiptHandler.ServeHTTP(w, r)
 		case PublicServiceGetReportsProcedure:
 			publicServiceGetReportsHandler.ServeHTTP(w, r)
+		case PublicServiceGetRecordsProcedure:
+			publicServiceGetRecordsHandler.ServeHTTP(w, r)
 		case PublicServiceGetExpectedProcedure:
 			publicServiceGetExpectedHandler.ServeHTTP(w, r)
+		case PublicServiceGetVouchedProcedure:
+			publicServiceGetVouchedHandler.ServeHTTP(w, r)
 		case PublicServiceGetEarlyReceiptProcedure:
 			publicServiceGetEarlyReceiptHandler.ServeHTTP(w, r)
 		case PublicServiceGetBoardProcedure:
@@ -654,8 +716,16 @@ func (UnimplementedPublicServiceHandler) GetReports(context.Context, *wire.Repor
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.PublicService.GetReports is not implemented"))
 }
 
+func (UnimplementedPublicServiceHandler) GetRecords(context.Context, *wire.RecordsRequest) (*wire.Records, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.PublicService.GetRecords is not implemented"))
+}
+
 func (UnimplementedPublicServiceHandler) GetExpected(context.Context, *wire.EarlyRequest) (*wire.Expected, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.PublicService.GetExpected is not implemented"))
+}
+
+func (UnimplementedPublicServiceHandler) GetVouched(context.Context, *wire.EarlyRequest) (*wire.Vouched, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.PublicService.GetVouched is not implemented"))
 }
 
 func (UnimplementedPublicServiceHandler) GetEarlyReceipt(context.Context, *wire.EarlyRequest) (*wire.Receipt, error) {

@@ -1,0 +1,198 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"runtime"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
+	"github.com/tallyboard/tallyboard/internal/host/fair"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
+	"github.com/tallyboard/tallyboard/internal/verify/receipt"
+)
+
+// A receipt travels as a small outline, which differs from member to member, and pieces that are the same at all of them:
+// the cohort's reports, and the records of what its hospitals have enrolled. The outline proves the hash of each piece.
+
+// ordinaryPanelBytes is ample for those records, unless the panel is very wide.
+const ordinaryPanelBytes = 8 << 20
+
+// piecesForATrial is how many reports make up for what it costs to try another member, which is about three.
+const piecesForATrial = 30
+
+// An outline is a state proof about a tally, which lacks those records.
+type outline struct {
+	*merkle.Outline
+	certificate *wire.Certificate
+	tally       *wire.Tally
+	isWide      bool
+}
+
+// openOutline checks one that should be about the tally with this number and id.
+func (c *Client) openOutline(w *wire.StateProof, number uint64, id []byte) (*outline, error) {
+	if err := c.checkpoints.Certificate(w.GetCertificate()); err != nil {
+		return nil, err
+	}
+	at := w.Certificate.Checkpoint
+	state, err := merkle.VerifyOutline(merkle.Hash(at.Root), w.Proof)
+	if err != nil {
+		return nil, err
+	}
+	view := ledger.NewView(at, state)
+	t, _ := view.Tally(number)
+	isForeign := func(key []byte) bool { return ledger.EnrolledOn(string(key)) != t.Panel }
+	if t == nil || !bytes.Equal(t.Id, id) || slices.ContainsFunc(state.Keys, isForeign) {
+		return nil, errAnotherReceipt
+	}
+	size, err := receipt.PanelBytes(view, t)
+	return &outline{state, w.Certificate, t, size > c.ordinaryPanel}, err
+}
+
+// fill returns the whole state proof. It fetches only the records that no earlier one had.
+func (c *Client) fill(ctx context.Context, o *outline) (*wire.StateProof, error) {
+	pieces := new(link.Pieces)
+	if !o.isWide {
+		kept, _ := c.records.LoadOrStore(o.tally.Panel, pieces)
+		pieces = kept.(*link.Pieces)
+	}
+	records, err := c.download(ctx, pieces, o.tally.Panel, wireconnect.PublicServiceGetRecordsProcedure, o.Hashes, func(places []int) proto.Message {
+		request := &wire.RecordsRequest{MinHeight: o.certificate.Checkpoint.Height}
+		for _, place := range places {
+			request.Keys = append(request.Keys, string(o.Keys[place]))
+		}
+		return request
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &wire.StateProof{Certificate: o.certificate, Proof: o.Fill(records)}, nil
+}
+
+// complete adds its pieces to a receipt in outline, and gives the whole to check. It asks for none until a quorum is known to have named it.
+func (c *Client) complete(ctx context.Context, encoded, id []byte, reports func(*wire.Tally) ([][]byte, error), check func(whole []byte) error) error {
+	r, err := wire.Decode[wire.Receipt](encoded)
+	if err != nil {
+		return err
+	}
+	o, err := c.openOutline(r.StateProof, r.Tally, id)
+	if err != nil {
+		return err
+	}
+	if o.isWide { // its check takes several times its size
+		select {
+		case c.wideCheck <- struct{}{}:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		defer func() {
+			runtime.GC() // or the next would come on top of this one's copies
+			<-c.wideCheck
+		}()
+	}
+	r.StateProof, err = c.fill(ctx, o)
+	if err == nil {
+		r.Reports, err = reports(o.tally)
+	}
+	if err != nil {
+		return err
+	}
+	whole := wire.Encode(r)
+	if o.isWide {
+		runtime.GC() // for the check to use the memory of those copies
+	}
+	return check(whole)
+}
+
+// reports returns the reports with these hashes, which are a tally's seal. It fetches those that are not among some pieces.
+// As few as one honest member may hold a report, so it goes on until ctx ends.
+func (c *Client) reports(ctx context.Context, pieces *link.Pieces, tally uint64, hashes [][]byte) ([][]byte, error) {
+	request := func(places []int) proto.Message {
+		request := &wire.ReportsRequest{Tally: tally, MinHeight: c.Height()}
+		for _, place := range places {
+			request.Places = append(request.Places, uint32(place))
+		}
+		return request
+	}
+	for failures := 1; ; failures++ {
+		reports, err := c.download(ctx, pieces, "", wireconnect.PublicServiceGetReportsProcedure, hashes, request)
+		failed, mayPass := err.(noPieces)
+		if !mayPass {
+			return reports, err
+		}
+		if !wait.For(ctx, max(backoff(failures), failed.rest())) {
+			return nil, failed.gaveUp(ctx)
+		}
+	}
+}
+
+// noPieces is the failure of every member in one download. It is an [ErrNoAnswer], since it says nothing of whoever named the pieces.
+type noPieces struct{ *inquiry }
+
+func (noPieces) Error() string { return "no member gave the rest of the receipt" }
+func (noPieces) Unwrap() error { return ErrNoAnswer }
+
+// rest returns how long an honest member has asked the client to wait.
+func (n noPieces) rest() time.Duration {
+	rests := make([]time.Duration, n.faulty+1)
+	for _, err := range n.failures {
+		rests = append(rests, link.RetryAfter(err))
+	}
+	slices.Sort(rests)
+	return rests[len(rests)-1-n.faulty]
+}
+
+// download returns the pieces with these hashes, once it has fetched those that are missing. See [link.Pieces.From].
+// Downloads that name one panel take turns, so the later find its records there.
+func (c *Client) download(ctx context.Context, pieces *link.Pieces, panel, procedure string, hashes [][]byte, request func(places []int) proto.Message) ([][]byte, error) {
+	if all, missing := pieces.Get(hashes); len(missing) == 0 {
+		return all, nil
+	}
+	members := c.nearFirst()
+	links, q := make([]*link.Link, len(members)), newInquiry(nil, identity.Faulty(len(members)))
+	for i, m := range members {
+		links[i] = m.link
+	}
+	asking, stop := context.WithCancel(ctx)
+	defer stop()
+	d := link.Download{Line: c.line, Members: func() []*link.Link { return links }, Faulty: q.faulty, Trials: len(hashes) / piecesForATrial, Held: pieces.Held}
+	d.Rest = func(ctx context.Context, l *link.Link) error {
+		m := members[slices.Index(links, l)]
+		q.silent[m] = time.Now()
+		err := pieces.From(ctx, l, procedure, hashes, request)
+		switch refusal := link.Refusal(unproved(err)); {
+		case err == nil || ctx.Err() != nil:
+		case refusal != nil:
+			q.recordFailure(m, refusal)
+		case errors.Is(err, link.ErrOtherBytes):
+			q.recordFailure(m, falseAnswer(err))
+		default:
+			q.recordFailure(m, err)
+		}
+		if q.reasons.Agreed() {
+			stop()
+		}
+		return err
+	}
+	err := c.line.InTurn(asking, 0, panel, fair.Owner{""}, func() error { return d.Run(asking) })
+	switch {
+	case err == nil:
+		all, _ := pieces.Get(hashes)
+		return all, nil
+	case q.reasons.Agreed():
+		q.agreedAt = time.Now().Add(-longestDelay) // no more of them will speak
+		return nil, q.refusal()
+	case ctx.Err() != nil:
+		return nil, q.gaveUp(ctx)
+	}
+	return nil, noPieces{q}
+}

@@ -1,0 +1,114 @@
+package link
+
+import (
+	"context"
+	"errors"
+	"net/http/httptrace"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tallyboard/tallyboard/internal/host/wait"
+)
+
+// An uplink takes one push to twelve members, of which the first three have a fault. A part that has been written crosses it, wanted or not.
+type uplink struct {
+	push    *Push
+	line    *rate.Limiter
+	began   time.Time
+	fault   string
+	carried atomic.Int64
+}
+
+var errBroken = errors.New("the connection broke")
+
+// isDown is true for 20 s in every 30, if the fault is the line's.
+func (u *uplink) isDown() bool {
+	return u.fault == "the line keeps failing" && time.Since(u.began)%(30*time.Second) >= 10*time.Second
+}
+
+// sendTo tries one member until it has saved the model, as a client would.
+func (u *uplink) sendTo(ctx context.Context, fault string) {
+	var (
+		held  atomic.Int64
+		drips = rate.NewLimiter(20<<10, UploadPartBytes)
+	)
+	drips.AllowN(time.Now(), UploadPartBytes)
+	put := func(ctx context.Context, from, to int) (int, error) {
+		if fault == "drips" {
+			drips.WaitN(ctx, to-from)
+		}
+		u.carried.Add(int64(to - from))
+		var crossing time.Duration
+		for range (to - from) >> 10 {
+			crossing = u.line.ReserveN(time.Now(), 1<<10).Delay()
+		}
+		httptrace.ContextClientTrace(ctx).WroteRequest(httptrace.WroteRequestInfo{})
+		switch wait.For(ctx, crossing+80*time.Millisecond); {
+		case fault == "is paused" || (fault == "stops" && to > u.push.Size/16):
+			<-ctx.Done()
+		case fault == "feigns":
+			return u.push.Size, nil
+		case fault == "forgets" && to > u.push.Size/64:
+			held.Store(0)
+			return 0, errBroken
+		case u.isDown():
+			return 0, errBroken
+		case ctx.Err() == nil:
+			held.Store(int64(to))
+		}
+		return to, ctx.Err()
+	}
+	finish := func(ctx context.Context) error {
+		if fault == "feigns" {
+			<-ctx.Done()
+		}
+		return ctx.Err()
+	}
+	for member := new(Link); ctx.Err() == nil; {
+		err := errBroken
+		if !u.isDown() {
+			err = u.push.To(ctx, member, int(held.Load()), put, finish)
+		}
+		switch err {
+		case nil:
+			return
+		case ErrNotItsTurn:
+			u.push.Await(ctx, member)
+		default:
+			wait.For(ctx, 2*time.Second)
+		}
+	}
+}
+
+func TestAPushSendsEachByteAboutOnce(t *testing.T) {
+	const size, bytesPerSecond = 16 << 20, 1e6 / 8
+	for _, fault := range []string{"", "the line keeps failing", "is paused", "stops", "drips", "feigns", "forgets"} {
+		synctest.Test(t, func(t *testing.T) {
+			u := &uplink{push: &Push{Size: size, Faulty: 3, Patience: time.Second, PassOn: 16 * time.Second}, line: rate.NewLimiter(bytesPerSecond, 1<<10), began: time.Now(), fault: fault}
+			ctx, saved := context.WithTimeout(t.Context(), time.Hour)
+			var sending sync.WaitGroup
+			for faults := []string{fault, fault, fault, 11: ""}; ctx.Err() == nil; wait.For(ctx, time.Second) {
+				if len(faults) > 0 && u.push.WantsAnother() {
+					fault := faults[0]
+					faults = faults[1:]
+					sending.Go(func() { u.sendTo(ctx, fault); saved() })
+				}
+			}
+			saved()
+			copies, slowness := float64(u.carried.Load())/size, time.Since(u.began).Seconds()*bytesPerSecond/size
+			sending.Wait()
+			if fault == "the line keeps failing" {
+				slowness /= 3
+			}
+			t.Logf("%q: %.2f times the bytes, in %.2f times the line's time", fault, copies, slowness)
+			if copies > 1.3 || slowness > 1.6 {
+				t.Fail()
+			}
+		})
+	}
+}

@@ -96,6 +96,9 @@ func askSeveral[R, T any](ctx context.Context, c *Client, p *pace, enough int, u
 				continue
 			}
 			value, err := judge(r, check)
+			if err != nil {
+				close(r.failed)
+			}
 			if err == nil && len(q.answered)+1 < enough {
 				q.recordAnswer(r.from)
 				more = 0
@@ -139,6 +142,7 @@ type reply[R any] struct {
 	answer R
 	err    error
 	took   time.Duration
+	failed chan struct{} // closed if it fails its check, which may take as long as a download
 }
 
 // persist asks one member until ctx ends.
@@ -148,8 +152,9 @@ func persist[R any](ctx context.Context, m *member, send func(context.Context, *
 		answer, err := send(ctx, m)
 		// Before err is handed on, since looking into it can write to it.
 		rest := max(backoff(failures), link.RetryAfter(err))
+		failed := make(chan struct{})
 		select {
-		case replies <- reply[R]{from: m, answer: answer, err: err, took: time.Since(began)}:
+		case replies <- reply[R]{from: m, answer: answer, err: err, took: time.Since(began), failed: failed}:
 		case <-ctx.Done():
 			return
 		}
@@ -157,7 +162,7 @@ func persist[R any](ctx context.Context, m *member, send func(context.Context, *
 			// The answer is being checked, and another is of use only if that fails.
 			rest = max(rest, longestDelay)
 		}
-		if !wait.For(ctx, rest) {
+		if !wait.For(ctx, rest) || !await(ctx, failed) {
 			return
 		}
 	}

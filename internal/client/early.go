@@ -111,7 +111,7 @@ func (e *earlyCheck) run(saved *Status) {
 // getReceipt gives up when patience ends, unless the answer is on its way by then. On a narrow line it would otherwise cross twice.
 func (e *earlyCheck) getReceipt(patience context.Context, m *member, request *wire.EarlyRequest) (*wire.Receipt, error) {
 	var received atomic.Int64
-	ctx, cancel := context.WithCancel(link.WithProgress(e.ctx, &received))
+	ctx, cancel := context.WithCancel(link.WithProgress(e.line.Counting(e.ctx), &received))
 	defer cancel()
 	defer context.AfterFunc(patience, func() {
 		if received.Load() > 0 {

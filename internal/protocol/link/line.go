@@ -46,6 +46,9 @@ type record struct {
 // NewLine returns a line of which nothing is known yet.
 func NewLine() *Line { return &Line{window: newWindow(), members: map[*Link]*record{}} }
 
+// Counting returns a context for other calls whose answers may fill the line.
+func (l *Line) Counting(ctx context.Context) context.Context { return WithProgress(ctx, &l.received) }
+
 type pullQueue struct {
 	sponsor string
 	isLarge bool

@@ -15,7 +15,7 @@ import (
 
 // provable follows "Proved models" in docs/reference/models.md. Its limits are only approximate, so near them nothing is certain.
 func provable(m workload.Model) (yes, certain bool) {
-	if m.PaddingMiB >= largeMiB { // its team sends the ONNX file
+	if m.PaddingMiB > 0 { // its team sends the ONNX file
 		return false, true
 	}
 	switch m.Kind {

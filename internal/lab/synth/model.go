@@ -81,11 +81,12 @@ func padded(file []byte, mib int, rng *rand.Rand) []byte {
 
 const docString = 6 // a field of an ONNX model
 
-// hasLargePadding reports whether a file's padding alone would have it travel apart from its submission.
-func hasLargePadding(file []byte) bool {
-	for len(file) > wire.LargeModelBytes {
+// isPadded reports whether a file has such a description.
+func isPadded(file []byte) bool {
+	const least = 1 << 20
+	for len(file) > least {
 		field, _, size := protowire.ConsumeField(file)
-		if size < 0 || (field == docString && size > wire.LargeModelBytes) {
+		if size < 0 || (field == docString && size > least) {
 			return size > 0
 		}
 		file = file[size:]

@@ -97,7 +97,7 @@ func (w *World) convert(challenge int, model []byte) (*prepare.Model, error) {
 	if err != nil {
 		return nil, err
 	}
-	if hasLargePadding(model) {
+	if isPadded(model) {
 		spec.Inference = wire.Inference_INFERENCE_OFF // it is there to travel as a large file, which its integer model would not
 	}
 	return prepare.Convert(spec, model)

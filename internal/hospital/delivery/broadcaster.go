@@ -31,18 +31,23 @@ type Broadcaster struct {
 	open    func(context.Context, *site.Member) (stream, error)
 	latest  wait.Latest[*roster]
 	change  RequestSwap // nil but in tests
-	whole   bool        // no report goes in fragments, as none may for a change to see it
+	whole   bool        // no report goes in fragments
 	coded   *fair.Rates // of the bytes of reports that go in fragments
 }
 
 // A RequestSwap returns what to send to one member in place of a request, or the failure that the hospital
 // is to see instead. Members are numbered from 0. It may block, and must not change the request itself.
+//
+// A report is first put to it for [Everyone], and what it returns travels as any report does. If it fails, each member's copy goes whole, and is put to it.
 type RequestSwap func(ctx context.Context, member int, request *wire.Request) (*wire.Request, error)
+
+// Everyone stands for all members in a call of a [RequestSwap].
+const Everyone = -1
 
 // NewBroadcaster returns a broadcaster that opens no stream until it runs. Only tests give a change.
 func NewBroadcaster(s *site.Site, wholeReports bool, change RequestSwap) *Broadcaster {
 	// It keeps well within the members' limit, which fragments reach later and in bunches.
-	b := &Broadcaster{members: s.Members, change: change, whole: wholeReports || change != nil, coded: fair.NewRates(fragments.ReportBytesPerSecond, fragments.ReportBytesAtOnce/2)}
+	b := &Broadcaster{members: s.Members, change: change, whole: wholeReports, coded: fair.NewRates(fragments.ReportBytesPerSecond, fragments.ReportBytesAtOnce/2)}
 	b.open = func(ctx context.Context, m *site.Member) (stream, error) {
 		opened, err := m.Link.Open(ctx, link.RequestsStream)
 		s.NoticeRefusal(err)
@@ -80,12 +85,13 @@ func (b *Broadcaster) ReachesQuorum() bool {
 type exchange struct {
 	*Broadcaster
 	*roster
-	outdated <-chan struct{} // is closed once there is a later roster
-	parcel   parcel
-	replies  chan memberReply
-	retries  chan int // members whose pause is over
-	failures []int
-	refusals *link.Poll[int, error] // members that blame the request itself; f+1 include an honest one
+	outdated   <-chan struct{} // is closed once there is a later roster
+	parcel     parcel
+	changeEach RequestSwap
+	replies    chan memberReply
+	retries    chan int // members whose pause is over
+	failures   []int
+	refusals   *link.Poll[int, error] // members that blame the request itself; f+1 include an honest one
 }
 
 type memberReply struct {
@@ -100,7 +106,7 @@ func (b *Broadcaster) newExchange(ctx context.Context, tally uint64, request *wi
 	return &exchange{
 		Broadcaster: b, roster: roster, outdated: outdated, parcel: parcel{request: request, tally: tally, needed: ctx},
 		replies: make(chan memberReply, members), retries: make(chan int, members), failures: make([]int, members),
-		refusals: link.NewPoll[int, error](identity.Faulty(members) + 1),
+		refusals: link.NewPoll[int, error](identity.Faulty(members) + 1), changeEach: b.change,
 	}
 }
 
@@ -112,12 +118,12 @@ func (e *exchange) sendAll(p parcel) {
 
 func (e *exchange) send(member int, p parcel) {
 	p.done = func(r reply) { e.replies <- memberReply{member, r} }
-	if e.change == nil {
+	if e.changeEach == nil {
 		e.routes[member].send(p)
 		return
 	}
 	go func() {
-		changed, err := e.change(p.needed, member, p.request)
+		changed, err := e.changeEach(p.needed, member, p.request)
 		if err != nil {
 			p.done(reply{err: err})
 			return
@@ -211,7 +217,14 @@ func (b *Broadcaster) deliverToRoster(ctx context.Context, tally uint64, blob []
 	defer cancel()
 	request := &wire.Request{Is: &wire.Request_Report{Report: blob}}
 	d := &delivery{exchange: b.newExchange(ctx, tally, request), holders: map[int]context.Context{}, lacking: map[int]bool{}}
-	d.dispersal = d.newDispersal()
+	if b.change != nil {
+		if changed, err := b.change(ctx, Everyone, request); err == nil {
+			d.parcel.request, d.changeEach = changed, nil
+		}
+	}
+	if d.changeEach == nil {
+		d.dispersal = d.newDispersal()
+	}
 	d.sendAll(d.firstParcel())
 	for reviews := time.Tick(reviewEvery); ; {
 		select {

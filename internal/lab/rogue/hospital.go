@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
+	"github.com/tallyboard/tallyboard/internal/hospital/delivery"
 	"github.com/tallyboard/tallyboard/internal/lab/workload"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
@@ -53,6 +54,9 @@ func (h *rogueHospital) change(ctx context.Context, member int, request *wire.Re
 	report, _, err := identity.Parse[wire.Report](h.trust.ID, blob)
 	if err != nil {
 		return nil, err
+	}
+	if member == delivery.Everyone && (lie == workload.Split || (lie == workload.Recommit && report.Coin == nil)) {
+		return nil, errors.New("this hospital does not send every member the same")
 	}
 	switch lie {
 	case workload.Stall:

@@ -175,6 +175,7 @@ func (e *earlyCheck) untilLagging(work func()) (context.Context, context.CancelF
 // checkAndShow gives a receipt the reports of the seal that the wait has seen to be current, so none with another seal passes.
 func (e *earlyCheck) checkAndShow(from *member, r *wire.Receipt, roster uint32) {
 	var checked *Receipt
+	r.Reports = nil
 	err := e.complete(e.ctx, wire.Encode(r), e.id, func(*wire.Tally) ([][]byte, error) { return e.sealedReports() }, func(whole []byte) (err error) {
 		checked, err = e.verify(whole, e.id, roster, false)
 		return err

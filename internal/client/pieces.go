@@ -100,7 +100,7 @@ func (c *Client) complete(ctx context.Context, encoded, id []byte, reports func(
 		}()
 	}
 	r.StateProof, err = c.fill(ctx, o)
-	if err == nil {
+	if err == nil && len(r.Reports) == 0 {
 		r.Reports, err = reports(o.tally)
 	}
 	if err != nil {

@@ -60,19 +60,10 @@ func (m member) GetReceipt(_ context.Context, request *wire.ReceiptRequest) (*wi
 		return nil, err
 	}
 	receipt := m.receipts.Receipt(t.Number)
-	receipt.Reports = nil
-	return &wire.Blob{Data: wire.Encode(receipt)}, nil
-}
-
-func (m member) GetReports(_ context.Context, request *wire.ReportsRequest) (*wire.Reports, error) {
 	if m.lostReports {
-		return nil, errors.New("they are lost")
+		receipt.Reports = nil
 	}
-	page, reports := new(wire.Reports), m.receipts.Receipt(request.Tally).Reports
-	for _, place := range request.Places {
-		page.Reports = append(page.Reports, reports[place])
-	}
-	return page, nil
+	return &wire.Blob{Data: wire.Encode(receipt)}, nil
 }
 
 func (m member) GetEvidence(_ context.Context, request *wire.EvidenceRequest) (*wire.Blob, error) {

@@ -24,6 +24,7 @@ const (
 	// requestBytes is what any request takes: a goroutine, buffers, and an answer of up to smallAnswer.
 	requestBytes = 48 << 10
 	smallAnswer  = 8 << 10
+	longAnswer   = 64 << 10
 
 	// A caller must send its request, and read its answer, at slowestCaller bytes a second after a start.
 	slowestCaller  = 16 << 10
@@ -112,6 +113,9 @@ func (s *Server) metered(next http.Handler) http.Handler {
 		r = r.WithContext(context.WithValue(ctx, accountKey{}, a))
 		r.Body = requestBody{a}
 		next.ServeHTTP(a, r)
+		if a.download != nil && a.download.size > longAnswer {
+			a.Flush() // so that a caller on a narrow line knows that it is coming
+		}
 		if a.download != nil && a.download.Send(a) != nil {
 			panic(http.ErrAbortHandler) // which resets the stream, so that half an answer cannot pass for a whole one
 		}

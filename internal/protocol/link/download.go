@@ -5,8 +5,10 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -210,7 +212,12 @@ func (d *downloading) hasBetter(member *Link, rate float64) bool {
 // Get makes a call, and has read take its encoded answer as that arrives. Connect would read it all into memory,
 // copy it, and keep nothing of one that breaks off. The answer leaves out the first offset bytes of its first blob.
 func (l *Link) Get(ctx context.Context, procedure string, message proto.Message, offset int, read func(*bufio.Reader) error) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, l.URL+procedure, bytes.NewReader(wire.Encode(message)))
+	// TLS hands on nothing until it has 16 kB. On a narrow line, a member would pass for silent just as all that it has sent is on its way.
+	traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		TLSHandshakeDone:     func(tls.ConnectionState, error) { countStep(ctx) },
+		GotFirstResponseByte: func() { countStep(ctx) },
+	})
+	request, err := http.NewRequestWithContext(traced, http.MethodPost, l.URL+procedure, bytes.NewReader(wire.Encode(message)))
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,14 @@ func WithProgress(ctx context.Context, received *atomic.Int64) context.Context {
 	return context.WithValue(ctx, progressKey{}, append([]*atomic.Int64{received}, outer...))
 }
 
+// countStep counts a step towards an answer as one byte of it.
+func countStep(ctx context.Context) {
+	counters, _ := ctx.Value(progressKey{}).([]*atomic.Int64)
+	for _, counter := range counters {
+		counter.Add(1)
+	}
+}
+
 // counted returns a body that adds to the counters in ctx.
 func counted(ctx context.Context, body io.ReadCloser) io.ReadCloser {
 	counters, _ := ctx.Value(progressKey{}).([]*atomic.Int64)

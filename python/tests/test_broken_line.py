@@ -1,0 +1,63 @@
+import json
+import socket
+import threading
+import time
+from contextlib import suppress
+from dataclasses import replace
+from pathlib import Path
+
+import numpy as np
+import onnx.parser
+
+from consortium import Consortium
+
+
+class BrokenLine:
+    """Carries a team's connections, and ends them all each time that it has sent so many more bytes."""
+
+    def __init__(self, every: int) -> None:
+        self.every, self.sent = every, 0
+        self.ends: list[socket.socket] = []
+        self.lock = threading.Lock()
+
+    def to(self, address: str) -> str:
+        listener = socket.create_server(("127.0.0.1", 0))
+        threading.Thread(target=self.serve, args=(listener, address), daemon=True).start()
+        return f"127.0.0.1:{listener.getsockname()[1]}"
+
+    def serve(self, listener: socket.socket, address: str) -> None:
+        host, port = address.rsplit(":", 1)
+        while True:
+            team = listener.accept()[0]
+            member = socket.create_connection((host, int(port)))
+            self.ends += [team, member]
+            for way in (team, member, True), (member, team, False):
+                threading.Thread(target=self.carry, args=way, daemon=True).start()
+
+    def carry(self, source: socket.socket, sink: socket.socket, counts: bool) -> None:
+        with suppress(OSError), source:
+            while data := source.recv(1 << 14):
+                with self.lock:
+                    before, self.sent = self.sent, self.sent + counts * len(data)
+                    for end in self.ends if self.sent // self.every > before // self.every else ():
+                        with suppress(OSError):
+                            end.shutdown(socket.SHUT_RDWR)
+                sink.sendall(data)
+                time.sleep(len(data) / 2e6)
+
+
+def test_a_model_is_scored_though_no_connection_lasts_for_it(two: Consortium, tmp_path: Path) -> None:
+    model = onnx.parser.parse_model(
+        '<ir_version: 8, opset_import: ["": 17]> risk (float[N, 4] x) => (float[N, 1] y)'
+        "<float[4, 1] w = {0.05, 0, 0, 0}, float[1] b = {-3.002}> { z = Gemm(x, w, b)  y = Sigmoid(z) }"
+    )
+    model.doc_string = np.random.default_rng(1).bytes(3 << 20).hex()
+    file, trust = model.SerializeToString(), json.loads(Path(str(two.teams[0].trust)).read_text())
+    line = BrokenLine(every=len(file) * 4 // 10)
+    for card in trust["members"]:
+        card["api_address"] = line.to(card["api_address"])
+    (tmp_path / "trust.json").write_text(json.dumps(trust))
+
+    score = replace(two.teams[1], trust=tmp_path / "trust.json").submit(file)
+    assert score.confusion_matrix == two.matrix(two.records.age > 60.04)
+    assert len(file) < line.sent < 1.3 * len(file)

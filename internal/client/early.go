@@ -61,7 +61,7 @@ type earlyCheck struct {
 func newEarlyCheck(ctx context.Context, c *Client, id []byte, show func(*Receipt)) *earlyCheck {
 	e := &earlyCheck{Client: c, ctx: ctx, id: id, show: show, sealed: make(chan struct{})}
 	e.asking, e.stopAsking = context.WithCancel(ctx)
-	e.fetching, e.stopFetching = context.WithCancel(link.WithProgress(ctx, &e.received))
+	e.fetching, e.stopFetching = context.WithCancel(link.WithProgress(c.line.Counting(ctx), &e.received))
 	e.sealedReports = sync.OnceValues(func() ([][]byte, error) {
 		e.awaitVouched()
 		return c.reports(ctx, &e.pieces, e.seal.Tally, e.seal.sealed)
@@ -114,9 +114,7 @@ func (e *earlyCheck) getReceipt(patience context.Context, m *member, request *wi
 	ctx, cancel := context.WithCancel(link.WithProgress(e.line.Counting(e.ctx), &received))
 	defer cancel()
 	defer context.AfterFunc(patience, func() {
-		if received.Load() > 0 {
-			whileComing(ctx, &received)
-		}
+		e.line.WhileComing(ctx, &received, 0)
 		cancel()
 	})()
 	return m.api.GetEarlyReceipt(ctx, request)
@@ -205,17 +203,10 @@ func (e *earlyCheck) awaitVouched() {
 	ctx, cancel := context.WithCancel(e.fetching)
 	defer cancel()
 	go func() {
-		whileComing(ctx, &e.received)
+		e.line.WhileComing(ctx, &e.received, 2*downloadDelay)
 		cancel()
 	}()
 	e.pieces.Await(ctx, e.seal.sealed, 0)
-}
-
-// whileComing returns when ctx ends, or an answer's bytes stop coming, or its member should be compared with another.
-func whileComing(ctx context.Context, received *atomic.Int64) {
-	flow := link.FlowOf(received, link.LongTrial)
-	for wait.For(ctx, downloadDelay) && !flow.Stalls() {
-	}
 }
 
 // fetchVouched takes the reports of a cohort as a member vouches for them, and sends their hashes once that has named them all.

@@ -25,6 +25,7 @@ import (
 func clientOf(t *testing.T, c *lt.Consortium, sent *atomic.Int64) (*client.Client, []byte) {
 	tree := merkle.New(c.Store)
 	keys, r := merkle.NewRecorder(tree), c.Receipt(1)
+	r.Reports = nil
 	must(receipt.Read(ledger.NewView(c.At, keys), 1))
 	r.StateProof.Proof = must(tree.Outline(keys.Keys(), func(key string) bool { return ledger.EnrolledOn(key) != "" }))
 	routes := link.Routes{API: map[string]string{}}

@@ -9,7 +9,8 @@ from pathlib import Path
 import numpy as np
 import onnx.parser
 
-from consortium import Consortium
+from conftest import AS_FLOATS
+from consortium import patients, running
 
 
 class BrokenLine:
@@ -46,18 +47,19 @@ class BrokenLine:
                 time.sleep(len(data) / 2e6)
 
 
-def test_a_model_is_scored_though_no_connection_lasts_for_it(two: Consortium, tmp_path: Path) -> None:
+def test_a_model_is_scored_though_no_connection_lasts_for_it(tmp_path: Path) -> None:
     model = onnx.parser.parse_model(
         '<ir_version: 8, opset_import: ["": 17]> risk (float[N, 4] x) => (float[N, 1] y)'
         "<float[4, 1] w = {0.05, 0, 0, 0}, float[1] b = {-3.002}> { z = Gemm(x, w, b)  y = Sigmoid(z) }"
     )
     model.doc_string = np.random.default_rng(1).bytes(3 << 20).hex()
-    file, trust = model.SerializeToString(), json.loads(Path(str(two.teams[0].trust)).read_text())
+    file = model.SerializeToString()
     line = BrokenLine(every=len(file) * 4 // 10)
-    for card in trust["members"]:
-        card["api_address"] = line.to(card["api_address"])
-    (tmp_path / "trust.json").write_text(json.dumps(trust))
-
-    score = replace(two.teams[1], trust=tmp_path / "trust.json").submit(file)
-    assert score.confusion_matrix == two.matrix(two.records.age > 60.04)
+    with running(tmp_path, patients(4000, 2, 1), ["well", "ill"], AS_FLOATS, members=4) as two:
+        trust = json.loads(Path(str(two.teams[0].trust)).read_text())
+        for card in trust["members"]:
+            card["api_address"] = line.to(card["api_address"])
+        (tmp_path / "far.json").write_text(json.dumps(trust))
+        score = replace(two.teams[0], trust=tmp_path / "far.json").submit(file)
+    assert score.matrix.to_numpy().tolist() == two.matrix(two.records.age > 60.04)
     assert len(file) < line.sent < 1.3 * len(file)

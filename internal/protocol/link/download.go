@@ -26,8 +26,8 @@ const (
 	firstLook = time.Second
 	// A member's rate is measured over so many looks.
 	trialLooks = 3
-	// LongTrial is for those that it would cost too much to leave soon: see [Download.Trials].
-	LongTrial = 9 * time.Second
+	// longTrial is for those that it would cost too much to leave soon: see [Download.Trials].
+	longTrial = 9 * time.Second
 	// A download gives a member up that has sent under slowestPull bytes a second for giveUpAfter.
 	slowestPull, giveUpAfter = 8 << 10, 10 * time.Second
 	// longestOutage is how long a download that is under way waits for a member that it can reach.
@@ -51,7 +51,7 @@ type Download struct {
 	// Faulty is how many members of the consortium may be.
 	Faulty int
 	// Trials is how many members may be left at their first measurement, only to see whether another is quicker. Each such turn
-	// loses the bytes in flight. Any further member that keeps sending is left for that only after [LongTrial].
+	// loses the bytes in flight. Any further member that keeps sending is left for that only after longTrial.
 	Trials int
 	// Preparing is how long a member may take before it is first looked at.
 	Preparing time.Duration
@@ -184,7 +184,7 @@ func (d *downloading) watch(ctx context.Context, member *Link, received *atomic.
 		if !lags && looks%trialLooks == 0 {
 			own = rate(now.own-trial.own, trial)
 			should, may := d.Line.drips(member, own, rate(now.onLine-trial.onLine, trial), d.Faulty)
-			lags = should || (may && (len(d.lags) < d.Trials || own < steadyRate || time.Duration(looks)*d.look >= LongTrial))
+			lags = should || (may && (len(d.lags) < d.Trials || own < steadyRate || time.Duration(looks)*d.look >= longTrial))
 			trial = now
 		}
 		if lags && d.hasBetter(member, own) {
@@ -200,6 +200,28 @@ func (d *downloading) watch(ctx context.Context, member *Link, received *atomic.
 		last = now
 	}
 	return nil
+}
+
+// WhileComing is for an answer that was asked for before any download began. It returns when ctx ends, or a download would leave its member.
+// One of which nothing has come yet has only so much patience.
+func (l *Line) WhileComing(ctx context.Context, received *atomic.Int64, patience time.Duration) {
+	if received.Load() == 0 && (!wait.For(ctx, patience) || received.Load() == 0) {
+		return
+	}
+	own, onLine := received.Load(), l.received.Load()
+	for looks, trial := 1, onLine; looks <= int(longTrial/firstLook) && wait.For(ctx, firstLook); looks++ {
+		last := onLine
+		onLine = l.received.Load()
+		if onLine == last {
+			return
+		}
+		if looks%trialLooks == 0 {
+			if received.Load() == own || onLine-trial < trialLooks*steadyRate {
+				return
+			}
+			own, trial = received.Load(), onLine
+		}
+	}
 }
 
 // hasBetter reports whether any other member is worth turning to from one that sends at this rate.

@@ -15,7 +15,7 @@ const (
 
 // A Flow tells an answer that is on its way from one that is not coming. One goroutine may call [Flow.Stalls].
 type Flow struct {
-	received *atomic.Int64
+	received atomic.Int64
 
 	seen          int64 // all that had come at the last look
 	looked, asked time.Time
@@ -23,15 +23,12 @@ type Flow struct {
 }
 
 // NewFlow returns one for an answer that is asked for now, and would be asked of another member after delay if nothing came.
-func NewFlow(delay time.Duration) *Flow { return FlowOf(new(atomic.Int64), aloneDelays*delay) }
-
-// FlowOf is [NewFlow] for the rest of an answer whose bytes are being counted already. It is left alone for so long.
-func FlowOf(received *atomic.Int64, alone time.Duration) *Flow {
-	return &Flow{received: received, seen: received.Load(), looked: time.Now(), asked: time.Now(), alone: alone}
+func NewFlow(delay time.Duration) *Flow {
+	return &Flow{looked: time.Now(), asked: time.Now(), alone: aloneDelays * delay}
 }
 
 // Counting returns the context in which to ask for the answer.
-func (f *Flow) Counting(ctx context.Context) context.Context { return WithProgress(ctx, f.received) }
+func (f *Flow) Counting(ctx context.Context) context.Context { return WithProgress(ctx, &f.received) }
 
 // Stalls is called after each delay, and reports whether to ask another member.
 func (f *Flow) Stalls() bool { return f.stalls(false) }

@@ -70,8 +70,9 @@ func askSeveral[R, T any](ctx context.Context, c *Client, p *pace, enough int, u
 	var patience time.Duration // with the members that were last turned to
 	next := c.patienceFor(q.unasked[0], p)
 	flow := link.NewFlow(p.least)
+	var line *link.Line
 	if p == &c.downloads {
-		ctx = flow.Counting(ctx)
+		ctx, line = flow.Counting(c.line.Counting(ctx)), c.line
 	}
 	var hedge <-chan time.Time
 	for more := enough; ; {
@@ -125,7 +126,7 @@ func askSeveral[R, T any](ctx context.Context, c *Client, p *pace, enough int, u
 			more = enough - len(q.answered)
 			if u != nil && !u.push.WantsAnother() {
 				more, hedge = 0, time.After(p.least/10)
-			} else if !flow.Stalls() {
+			} else if !flow.Stalls(line) {
 				more, hedge = 0, time.After(p.least)
 			}
 		case <-ctx.Done():

@@ -89,6 +89,9 @@ func (e *earlyCheck) hear(status *Status) {
 func (e *earlyCheck) finish() *Receipt {
 	e.stopAsking()
 	e.running.Wait()
+	if e.begun && e.ctx.Err() == nil {
+		_, _ = e.sealedReports() // so that the next call does not wait behind them; it reports their failure
+	}
 	return e.checked
 }
 
@@ -155,17 +158,15 @@ func (e *earlyCheck) askAhead(m *member, request *wire.EarlyRequest) (r *wire.Re
 	return r, err
 }
 
-// untilLagging returns a context that ends soon after the seal, and then the end of some work. On a narrow line it leaves time for the answer to travel.
+// untilLagging returns a context that ends soon after the seal, and then the end of some work that an answer may wait behind.
 func (e *earlyCheck) untilLagging(work func()) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(e.asking)
+	ctx, cancel := context.WithCancel(e.ctx)
 	go func() {
 		defer cancel()
-		if !await(ctx, e.sealed) {
-			return
+		if await(ctx, e.sealed) {
+			work()
+			wait.For(ctx, lagLimit)
 		}
-		sealed := time.Now()
-		work()
-		wait.For(ctx, lagLimit+time.Since(sealed)/2)
 	}()
 	return ctx, cancel
 }

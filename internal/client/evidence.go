@@ -41,7 +41,7 @@ func (c *Client) receipt(ctx context.Context, id []byte, reports func(*wire.Tall
 	request := &wire.ReceiptRequest{Submission: id, MinHeight: c.Height(), WithoutReports: true, Outline: !short, Short: short}
 	fetched, err := ask(ctx, c, &c.downloads,
 		func(ctx context.Context, m *member) (*wire.Blob, error) {
-			return m.api.GetReceipt(c.line.Counting(ctx), request)
+			return m.api.GetReceipt(ctx, request)
 		},
 		func(blob *wire.Blob) (checked *Receipt, _ error) {
 			if short {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"runtime"
 	"slices"
 	"time"
@@ -65,13 +66,13 @@ func (c *Client) fill(ctx context.Context, o *outline) (*wire.StateProof, error)
 		kept, _ := c.records.LoadOrStore(o.tally.Panel, pieces)
 		pieces = kept.(*link.Pieces)
 	}
-	records, err := c.download(ctx, pieces, o.tally.Panel, wireconnect.PublicServiceGetRecordsProcedure, o.Hashes, func(places []int) proto.Message {
+	records, err := c.download(ctx, wanted{pieces: pieces, hashes: o.Hashes, panel: o.tally.Panel, procedure: wireconnect.PublicServiceGetRecordsProcedure, request: func(places []int) proto.Message {
 		request := &wire.RecordsRequest{MinHeight: o.certificate.Checkpoint.Height}
 		for _, place := range places {
 			request.Keys = append(request.Keys, string(o.Keys[place]))
 		}
 		return request
-	})
+	}})
 	if err != nil {
 		return nil, err
 	}
@@ -114,49 +115,59 @@ func (c *Client) complete(ctx context.Context, encoded, id []byte, reports func(
 }
 
 // reports returns the reports with these hashes, which are a tally's seal. It fetches those that are not among some pieces.
-// As few as one honest member may hold a report, so it goes on until ctx ends.
 func (c *Client) reports(ctx context.Context, pieces *link.Pieces, tally uint64, hashes [][]byte) ([][]byte, error) {
-	request := func(places []int) proto.Message {
+	return c.download(ctx, wanted{pieces: pieces, hashes: hashes, procedure: wireconnect.PublicServiceGetReportsProcedure, request: func(places []int) proto.Message {
 		request := &wire.ReportsRequest{Tally: tally, MinHeight: c.Height()}
 		for _, place := range places {
 			request.Places = append(request.Places, uint32(place))
 		}
 		return request
-	}
+	}})
+}
+
+// wanted says how to get some pieces. See [link.Pieces.From].
+type wanted struct {
+	pieces    *link.Pieces
+	hashes    [][]byte
+	procedure string
+	request   func(places []int) proto.Message
+	// panel is set for records. Downloads of one panel's take turns, so that the later find them there.
+	panel string
+}
+
+// download returns some pieces, once it has fetched those that are missing. As few as one honest member may hold a report, so
+// it goes on until ctx ends. But all hold the records, unless their outline is from a history that was given up.
+func (c *Client) download(ctx context.Context, w wanted) ([][]byte, error) {
 	for failures := 1; ; failures++ {
-		reports, err := c.download(ctx, pieces, "", wireconnect.PublicServiceGetReportsProcedure, hashes, request)
-		failed, mayPass := err.(noPieces)
-		if !mayPass {
-			return reports, err
+		if all, missing := w.pieces.Get(w.hashes); len(missing) == 0 {
+			return all, nil
 		}
-		if !wait.For(ctx, max(backoff(failures), failed.rest())) {
-			return nil, failed.gaveUp(ctx)
+		q, err := c.tryEveryMember(ctx, w)
+		switch {
+		case err == nil:
+		case q.reasons.Agreed():
+			q.agreedAt = time.Now().Add(-longestDelay) // no more of them will speak
+			return nil, q.refusal()
+		case w.panel != "" && link.Denials(err) > q.faulty:
+			return nil, fmt.Errorf("%w: they lack the records that a receipt names", ErrNoAnswer)
+		case !wait.For(ctx, max(backoff(failures), q.rest())):
+			return nil, q.gaveUp(ctx)
 		}
 	}
 }
 
-// noPieces is the failure of every member in one download. It is an [ErrNoAnswer], since it says nothing of whoever named the pieces.
-type noPieces struct{ *inquiry }
-
-func (noPieces) Error() string { return "no member gave the rest of the receipt" }
-func (noPieces) Unwrap() error { return ErrNoAnswer }
-
 // rest returns how long an honest member has asked the client to wait.
-func (n noPieces) rest() time.Duration {
-	rests := make([]time.Duration, n.faulty+1)
-	for _, err := range n.failures {
+func (q *inquiry) rest() time.Duration {
+	rests := make([]time.Duration, q.faulty+1)
+	for _, err := range q.failures {
 		rests = append(rests, link.RetryAfter(err))
 	}
 	slices.Sort(rests)
-	return rests[len(rests)-1-n.faulty]
+	return rests[len(rests)-1-q.faulty]
 }
 
-// download returns the pieces with these hashes, once it has fetched those that are missing. See [link.Pieces.From].
-// Downloads that name one panel take turns, so the later find its records there.
-func (c *Client) download(ctx context.Context, pieces *link.Pieces, panel, procedure string, hashes [][]byte, request func(places []int) proto.Message) ([][]byte, error) {
-	if all, missing := pieces.Get(hashes); len(missing) == 0 {
-		return all, nil
-	}
+// tryEveryMember runs one download, and says what became of each member in it.
+func (c *Client) tryEveryMember(ctx context.Context, w wanted) (*inquiry, error) {
 	members := c.nearFirst()
 	links, q := make([]*link.Link, len(members)), newInquiry(nil, identity.Faulty(len(members)))
 	for i, m := range members {
@@ -164,11 +175,11 @@ func (c *Client) download(ctx context.Context, pieces *link.Pieces, panel, proce
 	}
 	asking, stop := context.WithCancel(ctx)
 	defer stop()
-	d := link.Download{Line: c.line, Members: func() []*link.Link { return links }, Faulty: q.faulty, Trials: len(hashes) / piecesForATrial, Held: pieces.Held}
+	d := link.Download{Line: c.line, Members: func() []*link.Link { return links }, Faulty: q.faulty, Trials: len(w.hashes) / piecesForATrial, Held: w.pieces.Held}
 	d.Rest = func(ctx context.Context, l *link.Link) error {
 		m := members[slices.Index(links, l)]
 		q.silent[m] = time.Now()
-		err := pieces.From(ctx, l, procedure, hashes, request)
+		err := w.pieces.From(ctx, l, w.procedure, w.hashes, w.request)
 		switch refusal := link.Refusal(unproved(err)); {
 		case err == nil || ctx.Err() != nil:
 		case refusal != nil:
@@ -183,16 +194,5 @@ func (c *Client) download(ctx context.Context, pieces *link.Pieces, panel, proce
 		}
 		return err
 	}
-	err := c.line.InTurn(asking, 0, panel, fair.Owner{""}, func() error { return d.Run(asking) })
-	switch {
-	case err == nil:
-		all, _ := pieces.Get(hashes)
-		return all, nil
-	case q.reasons.Agreed():
-		q.agreedAt = time.Now().Add(-longestDelay) // no more of them will speak
-		return nil, q.refusal()
-	case ctx.Err() != nil:
-		return nil, q.gaveUp(ctx)
-	}
-	return nil, noPieces{q}
+	return q, c.line.InTurn(asking, 0, w.panel, fair.Owner{""}, func() error { return d.Run(asking) })
 }

@@ -183,8 +183,9 @@ func (d *downloading) watch(ctx context.Context, member *Link, received *atomic.
 		lags, own := now.onLine == last.onLine, 0.0
 		if !lags && looks%trialLooks == 0 {
 			own = rate(now.own-trial.own, trial)
-			should, may := d.Line.drips(member, own, rate(now.onLine-trial.onLine, trial), d.Faulty)
-			lags = should || (may && (len(d.lags) < d.Trials || own < steadyRate || time.Duration(looks)*d.look >= longTrial))
+			whole := rate(now.onLine-trial.onLine, trial)
+			should, may := d.Line.drips(member, own, whole, d.Faulty)
+			lags = should || (may && (len(d.lags) < d.Trials || whole < steadyRate || time.Duration(looks)*d.look >= longTrial))
 			trial = now
 		}
 		if lags && d.hasBetter(member, own) {

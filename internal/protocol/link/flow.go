@@ -30,8 +30,8 @@ func NewFlow(delay time.Duration) *Flow {
 // Counting returns the context in which to ask for the answer.
 func (f *Flow) Counting(ctx context.Context) context.Context { return WithProgress(ctx, &f.received) }
 
-// Stalls is called after each delay, and reports whether to ask another member.
-func (f *Flow) Stalls() bool { return f.stalls(false) }
+// Stalls is called after each delay, and reports whether to ask another member. The answer may be waiting behind a download on its line.
+func (f *Flow) Stalls(line *Line) bool { return f.stalls(line != nil && line.pulls.Load() > 0) }
 
 func (f *Flow) news() int64 { return f.received.Load() - f.seen }
 

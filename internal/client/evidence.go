@@ -40,9 +40,7 @@ func (c *Client) receipt(ctx context.Context, id []byte, reports func(*wire.Tall
 	roster, short := c.Trust().Epoch(), reports == nil
 	request := &wire.ReceiptRequest{Submission: id, MinHeight: c.Height(), WithoutReports: true, Outline: !short, Short: short}
 	fetched, err := ask(ctx, c, &c.downloads,
-		func(ctx context.Context, m *member) (*wire.Blob, error) {
-			return m.api.GetReceipt(ctx, request)
-		},
+		outlineGetter(request),
 		func(blob *wire.Blob) (checked *Receipt, _ error) {
 			if short {
 				return c.verify(blob.Data, id, roster, true)

@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"sync"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
@@ -77,6 +79,29 @@ func (c *Client) fill(ctx context.Context, o *outline) (*wire.StateProof, error)
 		return nil, err
 	}
 	return &wire.StateProof{Certificate: o.certificate, Proof: o.Fill(records)}, nil
+}
+
+// outlineGetter returns the call with which to [ask] for a receipt in outline. After an outage every member is being tried again,
+// and all would answer. So such tries take turns, of which none lasts long.
+func outlineGetter(request *wire.ReceiptRequest) func(context.Context, *member) (*wire.Blob, error) {
+	var tried sync.Map
+	turn := make(chan struct{}, 1)
+	return func(ctx context.Context, m *member) (_ *wire.Blob, err error) {
+		if _, isAgain := tried.LoadOrStore(m, nil); isAgain {
+			select {
+			case turn <- struct{}{}:
+			case <-ctx.Done():
+				return nil, context.Cause(ctx)
+			}
+			leave := time.AfterFunc(longestDelay/2, func() { <-turn })
+			defer func() {
+				if err != nil && leave.Stop() {
+					<-turn
+				}
+			}()
+		}
+		return m.api.GetReceipt(ctx, request)
+	}
 }
 
 // complete adds its pieces to a receipt in outline, and gives the whole to check. It asks for none until a quorum is known to have named it.
@@ -186,8 +211,10 @@ func (c *Client) tryEveryMember(ctx context.Context, w wanted) (*inquiry, error)
 			q.recordFailure(m, refusal)
 		case errors.Is(err, link.ErrOtherBytes):
 			q.recordFailure(m, falseAnswer(err))
-		default:
+		case connect.IsWireError(err):
 			q.recordFailure(m, err)
+		default:
+			q.noteFailure(m, err) // this machine's own line may be down
 		}
 		if q.reasons.Agreed() {
 			stop()

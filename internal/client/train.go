@@ -146,7 +146,7 @@ func (c *Client) JobReceipt(ctx context.Context, id []byte, file io.Writer) (*jo
 		// The reports come apart, as for a score, since those of a wide cohort would not fit in one answer.
 		request := &wire.ReceiptRequest{Tally: number, MinHeight: c.Height(), WithoutReports: true, Outline: true}
 		round, err := ask(ctx, c, &c.downloads,
-			func(ctx context.Context, m *member) (*wire.Blob, error) { return m.api.GetReceipt(ctx, request) },
+			outlineGetter(request),
 			func(blob *wire.Blob) (round []byte, _ error) {
 				reports := func(t *wire.Tally) ([][]byte, error) {
 					return c.reports(ctx, new(link.Pieces), t.Number, t.GetSeal().GetReports())

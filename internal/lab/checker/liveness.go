@@ -152,8 +152,9 @@ func (q *inquiry) checkBacklog() {
 			done = q.End
 		}
 		if done.Sub(calm) > backlogLimit {
-			q.broken(BacklogClears, "submission %.12s, sent at %s, was pending until %s, and the last fault ended at %s",
-				c.Submission, q.when(c.Sent), q.when(done), q.when(calm))
+			q.broken(BacklogClears, "submission %.12s, sent at %s, was pending until %s, and the last fault ended at %s; it waited until %s to be saved, %s to be sealed and %s to be published",
+				c.Submission, q.when(c.Sent), q.when(done), q.when(calm),
+				q.when(q.reached(t.GetSaved())), q.when(q.reached(t.GetSeal().GetAt())), q.when(q.reached(t.GetResult().GetAt())))
 		}
 	}
 }

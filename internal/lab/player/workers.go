@@ -11,11 +11,12 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/lab/draw"
+	"github.com/tallyboard/tallyboard/internal/lab/workload"
 )
 
-// addWorkers starts the further machines that the workload gives a hospital. They end with the player.
+// addWorkers starts the further machines that the workload gives a hospital. One that is to favour a model gets none, since they would tell the truth.
 func (p *player) addWorkers(ctx context.Context, n *node) error {
-	if p.Plan.Workers == nil || n.index >= p.Plan.Workers.Hospitals {
+	if p.Plan.Workers == nil || n.index >= p.Plan.Workers.Hospitals || n.suffers[workload.Favour] {
 		return nil
 	}
 	for i := range p.Plan.Workers.Each {

@@ -35,9 +35,8 @@ func (s *scene) testLaggingMember(t *testing.T) {
 	}
 	cl := through(t, s.Consortium, fronts...)
 	cl.FindNear(s.ctx)
-	nearest := cl.Nearest()
 	r := must(cl.Wait(s.ctx, must(cl.Submit(s.ctx, s.team, challenge, s.model(11), "")).ID, nil))
-	if r.Score == nil || askedAgain.Load() || (lagging.Load() != 0 && nearest != nil && cl.Nearest() == nearest) {
+	if r.Score == nil || askedAgain.Load() || (lagging.Load() != 0 && cl.IsNearest(int(lagging.Load()-1))) {
 		t.Errorf("member %d lags, and is still turned to first", lagging.Load())
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -19,10 +18,5 @@ func (c *Client) Complete(ctx context.Context, outline, id []byte, use func([]by
 	return c.complete(ctx, outline, id, func(*wire.Tally) ([][]byte, error) { return nil, nil }, use)
 }
 
-// Nearest returns the link to the member that calls turn to first, or nil.
-func (c *Client) Nearest() *link.Link {
-	if m := c.near(); m != nil {
-		return m.link
-	}
-	return nil
-}
+// IsNearest reports whether the member in this place has won the last race.
+func (c *Client) IsNearest(place int) bool { return c.near() == c.present().members[place] }

@@ -54,6 +54,7 @@ These are the factors on a figure's noise, by arithmetic, for one sum with nine 
 
 The last two cost no budget. Replacing a record moves the loss by its whole range and the number not at all, so a withdrawal that moves the loss by less has room to move the number.
 Holding the number between its possible ends would bias every score in which nobody has withdrawn, so it is used as it is.
+With `withdrawals = 10`, three runs of `examples/support/ranking.py` gave τ = 0.45, 0.49 and 0.51 on the board, and 0.66, 0.57 and 0.59 in the final.
 
 ## What it costs
 

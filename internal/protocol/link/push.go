@@ -21,8 +21,9 @@ const (
 	leastInFlight, shortestFlight, openingBytes = 32 << 10, 100 * time.Millisecond, 256 << 10
 	// longestPause is the most that a push may stand still before its member is in doubt.
 	longestPause = 6 * time.Second
-	// Other members are tried for their speed only if the trials take less than one part in so many of the whole.
-	trialParts = 8
+	// Other members are tried for their speed only if the trials take less than one part in so many of the whole,
+	// or if the bytes leave at under slowestPush a second, as on no line that is allowed for.
+	trialParts, slowestPush = 24, 28 << 10
 )
 
 // ErrNotItsTurn means that a push is going to another member.
@@ -114,7 +115,8 @@ func (p *Push) mayBeQuicker(t *taker) bool {
 			measured++
 		}
 	}
-	return measured <= p.Faulty && float64(p.Size)/now.rate > trialParts*float64(p.Faulty)*(trialLooks*firstLook).Seconds()
+	isLong := float64(p.Size)/now.rate > trialParts*float64(p.Faulty)*(trialLooks*firstLook).Seconds()
+	return measured <= p.Faulty && (isLong || now.rate < slowestPush)
 }
 
 // takeTurn returns nil if a member that has just answered may not have the turn.

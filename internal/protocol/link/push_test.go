@@ -39,7 +39,10 @@ func (u *uplink) sendTo(ctx context.Context, fault string) {
 	)
 	drips.AllowN(time.Now(), UploadPartBytes)
 	put := func(ctx context.Context, from, to int) (int, error) {
-		if fault == "drips" {
+		if fault == "dawdles" {
+			drips.SetLimit(40 << 10)
+		}
+		if fault == "drips" || fault == "dawdles" {
 			drips.WaitN(ctx, to-from)
 		}
 		u.carried.Add(int64(to - from))
@@ -87,7 +90,7 @@ func (u *uplink) sendTo(ctx context.Context, fault string) {
 
 func TestAPushSendsEachByteAboutOnce(t *testing.T) {
 	const size, bytesPerSecond = 16 << 20, 1e6 / 8
-	for _, fault := range []string{"", "the line keeps failing", "is paused", "stops", "drips", "feigns", "forgets"} {
+	for _, fault := range []string{"", "the line keeps failing", "is paused", "stops", "drips", "dawdles", "feigns", "forgets"} {
 		synctest.Test(t, func(t *testing.T) {
 			u := &uplink{push: &Push{Size: size, Faulty: 3, Patience: time.Second, PassOn: 16 * time.Second}, line: rate.NewLimiter(bytesPerSecond, 1<<10), began: time.Now(), fault: fault}
 			ctx, saved := context.WithTimeout(t.Context(), time.Hour)
@@ -106,7 +109,7 @@ func TestAPushSendsEachByteAboutOnce(t *testing.T) {
 				slowness /= 3
 			}
 			t.Logf("%q: %.2f times the bytes, in %.2f times the line's time", fault, copies, slowness)
-			if copies > 1.3 || slowness > 1.6 {
+			if copies > 1.3 || slowness > 1.6 || (fault == "" && copies > 1) {
 				t.Fail()
 			}
 		})

@@ -13,13 +13,16 @@ const (
 	leastMeasured = 100_000
 	blankEvery    = 16
 	blankMargin   = 1.1
+	// A product can take a third longer on a side that is a little shorter, and a team chooses its shapes.
+	varyingMargin = 1.5
 )
 
 // A padding says how much processor time a child's predicting must take. It is sent with the records.
 type padding struct {
 	Whole time.Duration
-	// If IsMeasured, each record is instead given what a blank one takes, and Uneven more as far as Whole allows.
+	// If IsMeasured, each record is instead given Margin times what a blank one takes, and Uneven more as far as Whole allows.
 	IsMeasured bool
+	Margin     float64
 	Uneven     time.Duration
 }
 
@@ -30,7 +33,10 @@ type padding struct {
 // So the child times such a model on blank records, and pads only to that time and the cost of the other steps.
 func (r *Run) PadTo(least time.Duration) {
 	p := r.plan
-	r.request.padding = padding{Whole: least}
+	r.request.padding = padding{Whole: least, Margin: blankMargin}
+	if r.request.SidesVary {
+		r.request.padding.Margin = varyingMargin
+	}
 	if p.Model == nil {
 		return
 	}
@@ -80,8 +86,8 @@ func (p *padder) end() time.Duration {
 	if p.blanks == 0 || p.hasFailed {
 		return p.began + p.Whole
 	}
-	asBlanks := time.Duration(blankMargin * float64(p.took) / float64(p.blanks) * float64(p.records))
-	return p.began + p.took + min(asBlanks+p.Uneven*time.Duration(p.records), max(asBlanks, p.Whole))
+	asBlanks, uneven := float64(p.took)/float64(p.blanks)*float64(p.records), float64(p.Uneven)*float64(p.records)
+	return p.began + p.took + time.Duration(min(p.Margin*asBlanks+uneven, max(blankMargin*asBlanks, float64(p.Whole))))
 }
 
 // finish keeps a thread busy that has no more records.

@@ -71,6 +71,7 @@ func TestAnArenaOfAnySizeGivesTheAnswerOrFailsThePatient(t *testing.T) {
 // footprint returns the most memory that a run's child has held, in MiB.
 func footprint(t *testing.T, m *model.Model, features *Features) (int64, error) {
 	pool := testPool(t, Options{}, Probe())
+	pool.insist()
 	run := must(pool.Start(pool.Plan(m), features, 4))
 	defer run.Close()
 	err := run.Load(t.Context(), 0)

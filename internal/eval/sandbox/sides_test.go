@@ -55,6 +55,7 @@ func (b stayModel) admitWithin(cost uint64, result string) (*model.Model, error)
 // runAsAHospital returns the processor time of a padded run on one core. Its error is a public claim, at a hospital.
 func runAsAHospital(t *testing.T, m *model.Model, features *Features) (time.Duration, error) {
 	pool := testPool(t, Options{}, Probe())
+	pool.insist() // as a hospital does once a child has starved, which is no error there
 	plan := pool.Plan(m)
 	run := must(pool.Start(plan, features, 1))
 	defer run.Close()

@@ -1,6 +1,7 @@
 """Scenarios in which members are added and removed under load and faults, and the judge's checks of that."""
 import glob
 import os
+import re
 import time
 from time import sleep
 
@@ -32,6 +33,7 @@ def change_size(c, clients, rng, after, words, meanwhile):
     until(lambda: shown.append(show(clients)) or {m["name"] for m in shown[-1].get("members", [])} == set(after), 120, step=1)
     c.members[:] = after
     c.f, c.quorum = (len(after) - 1) // 3, 2 * len(after) // 3 + 1
+    c.least_quorum = min(c.least_quorum, c.quorum)
     c.await_wholeness([m for m in after if not os.path.exists(f"{m}/lie")])
     c.history.write("resize", began=began, members=after, shown=[m["name"] for m in shown[-1].get("members", [])], threshold=shown[-1].get("threshold"))
     until(lambda: not leavers & set(c.processes), 60)
@@ -48,7 +50,13 @@ def grow(c, clients, rng, size):
         sleep(rng.uniform(0, 3))
         with c.fault("restored", rng.sample(newcomers, 1), "emptied"):
             pass
-    change_size(c, clients, rng, c.members + newcomers, ["add", *(f"../{m}/{m}.card" for m in newcomers)], a_newcomer_loses_its_disk)
+    words = ["add", *(f"../{m}/{m}.card" for m in newcomers)]
+    if (size - 1) // 3 >= c.least_quorum:  # the operators must be refused, and then do as they are told
+        errors = [answer.get("error", "") for answer in clients.approve([m for m in c.members if m in c.processes][:c.quorum], *words)]
+        advice = re.findall(r"--expose (\S+)", " ".join(errors))[-1:]
+        c.history.write("outgrown", named=",".join(advice).split(","), running=[name for name, terms in c.challenges.items() if not terms["closes"]])
+        words += [f"--expose={names}" for names in advice]
+    change_size(c, clients, rng, c.members + newcomers, words, a_newcomer_loses_its_disk)
     return newcomers
 
 
@@ -186,6 +194,8 @@ def changes_of_size(h):
     for e in h.of["resize"]:
         yield set(e["shown"]) == set(e["members"]) and e["threshold"] == 2 * len(e["members"]) // 3 + 1, \
             f"at {h.when(e['at'])} the members should be {e['members']}, and are {e['shown']}, with the threshold {e['threshold']}"
+    for e in h.of["outgrown"]:
+        yield set(e["running"]) <= set(e["named"]), f"growth lets f members decrypt {e['running']}, and the operators were warned of {e['named']}"
     for e in h.of["removed"]:
         yield not e["still_running"], f"at {h.when(e['at'])}, a minute after their removal, {e['still_running']} still run"
 

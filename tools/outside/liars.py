@@ -33,7 +33,8 @@ FRONT_PORT = 23000
 PING, PONG = 2**32 - 1, 2**32 - 2
 ENDED = (OSError, EOFError, h2.exceptions.H2Error)
 QUERIES = {"Read": api_pb2.ReadRequest, "Watch": api_pb2.ReadRequest, "GetBoard": api_pb2.BoardRequest, "GetReceipt": api_pb2.ReceiptRequest}
-LISTS = {"GetBoard": (api_pb2.BoardPage, "rows"), "GetBlocks": (api_pb2.Blocks, "blocks"), "GetReports": (api_pb2.Reports, "reports")}
+LISTS = {"GetBoard": (api_pb2.BoardPage, "rows"), "GetBlocks": (api_pb2.Blocks, "blocks"), "GetReports": (api_pb2.Reports, "reports"),
+         "GetRecords": (api_pb2.Records, "records"), "GetVouched": (api_pb2.Vouched, "reports")}
 REASONS = ["QUOTA", "CLOSED", "BAD_MODEL", "NOT_FOUND", "NOT_ALLOWED", "BUDGET", "SET_ASIDE", "FORK", "WRONG_DAY", "BAD_PROOF", "CONFLICT"]
 
 

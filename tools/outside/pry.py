@@ -30,6 +30,10 @@ class Pryer:
         number = state_pb2.Number(tally=saved["tally"])
         self.try_calls("shares", saved, [("Recovery", "RemakeShare", number, api_pb2.RemadeShare), ("Recovery", "GetShares", number, entry_pb2.ShareSet)], allowed, barred)
 
+    def ask_for_an_early_receipt(self, saved, allowed, barred):
+        """Which holds shares too."""
+        self.try_calls("shares", saved, [("Public", "GetEarlyReceipt", api_pb2.EarlyRequest(tally=saved["tally"]), state_pb2.Receipt)], allowed, barred)
+
     def entries(self, member):
         blocks = []
         top = self.clients.call("consortium", "consortium", "show")["height"]

@@ -98,12 +98,6 @@ func (c *cluster) enrolUpTo(n int) {
 func layOut(t *testing.T, s setup) *cluster {
 	t.Helper()
 	takeRoom(t)
-	return layOutAnother(t, s)
-}
-
-// layOutAnother is layOut for a test that has its room.
-func layOutAnother(t *testing.T, s setup) *cluster {
-	t.Helper()
 	binary, err := plainBinary()
 	if s.race {
 		binary, err = raceBinary()

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -16,13 +17,15 @@ import (
 )
 
 // A hospital's false reports reach two members of four at once. From then on it is honest, and submissions come at four a second.
-// No wait may pass 15 s, unless the machine is so busy that a twin in which nobody has lied needs over half as long at the same time.
 func TestAHospitalThatHasStoppedLyingHoldsNoScoreUp(t *testing.T) {
 	ledgertest.AvoidMidnight(patience)
+	const seconds, perSecond, longest = 40, 4, 15 * time.Second
 	k, given := provingTask("sepsis", "", 10)
 	c := start(t, setup{tasks: []*task{given}})
-	twin := layOutAnother(t, setup{tasks: []*task{given}})
-	ok(t, twin.Up(twin.ctx, nil))
+	var teams []local.Team
+	for i := range seconds * perSecond / ledger.DailyQuota {
+		teams = append(teams, c.inviteTeam(i))
+	}
 	liar := c.Hospitals[9]
 	liar.Pause()
 	s, key := c.submit(k.linear(0)), c.keyOf(liar)
@@ -41,22 +44,6 @@ func TestAHospitalThatHasStoppedLyingHoldsNoScoreUp(t *testing.T) {
 	c.score(s)
 	liar.Resume()
 
-	withoutLie := make(chan time.Duration, 1)
-	go func() {
-		defer close(withoutLie)
-		withoutLie <- twin.longestWait(k, "without the lie")
-	}()
-	if longest, usual := c.longestWait(k, "after the lie"), <-withoutLie; longest > max(15*time.Second, 2*usual) {
-		t.Errorf("the longest wait was %v after the lie, and %v without it", longest, usual)
-	}
-}
-
-func (c *cluster) longestWait(k *task, when string) time.Duration {
-	const seconds, perSecond = 40, 4
-	var teams []local.Team
-	for i := range seconds * perSecond / ledger.DailyQuota {
-		teams = append(teams, c.inviteTeam(i))
-	}
 	var (
 		scoring       sync.WaitGroup
 		mu            sync.Mutex
@@ -75,7 +62,7 @@ func (c *cluster) longestWait(k *task, when string) time.Duration {
 				_, err = c.Client.Wait(c.ctx, status.ID, func(*client.Status) {})
 			}
 			if err != nil {
-				c.t.Error(err)
+				t.Error(err)
 			}
 			mu.Lock()
 			defer mu.Unlock()
@@ -85,8 +72,11 @@ func (c *cluster) longestWait(k *task, when string) time.Duration {
 	}
 	scoring.Wait()
 	slices.Sort(waits)
-	c.t.Logf("%s the median wait was %v and the longest %v, and %d submissions waited at once", when, waits[len(waits)/2], waits[len(waits)-1], most)
-	return waits[len(waits)-1]
+	figures := fmt.Sprintf("the median wait was %v and the longest %v, and %d submissions waited at once", waits[len(waits)/2], waits[len(waits)-1], most)
+	t.Log(figures)
+	if waits[len(waits)-1] > longest {
+		t.Error(figures)
+	}
 }
 
 // With four members t is 3, and a liar gives its share of any coin. So two honest answers make one, and each honest member must give only one.

@@ -46,11 +46,20 @@ Three things changed for users.
 
 ## How it was checked
 
-The mixed simulation played 150 fresh worlds of each of its kinds. One failed, on a board that three revocations had left without any safe cohort. No rule can mend that, so it is now excused.
+The mixed simulation played 150 fresh worlds of each of its kinds. One failed, on a board that three revocations had left without any safe cohort. No rule can mend that, so it is now excused. On the final rules, 60 more of each kind all held.
 Every scenario file is unchanged. Two tests wanted a seal at once that now comes a stall time later, by the first two changes above.
 
-`desk-stall.json` ran twice, with all 99 scores right, no promise broken and a coverage of 0.98. The machine's load was 170 to 1,100, so its p99 of 18 and 32 s says nothing of the rules.
-`rush-default-faults.json` with all its faults, but a twentieth of its submissions and records, had a coverage of 0.978 and broke no promise.
+`desk-stall.json` ran four times on 32 cores that were shared with other work. No score was wrong or lost, and coverage was 0.98 or more. None was on an idle machine.
+
+| the machine's load | p50 | p99 | promises broken |
+| --- | --- | --- | --- |
+| 115 to 185 | 4.9 s | 17.7 s | none |
+| 165 to 1,100 | 12.2 s | 31.7 s | none |
+| about 600 | 34.1 s | 63.3 s | promise 20, for six submissions. The disk fell under the members' reserve during this run, which we infer to be the cause. |
+| about 140, on the final rules | 3.3 s | 8.7 s | none |
+
+`rush-default-faults.json` with all its faults, but a twentieth of its submissions and records, had a coverage of 0.978 and broke no promise. Its p99 was 48 s, at a load of up to 550.
+A short run of a stall, and then two cuts with three members out, had old and new rules side by side at a load of 800. The longest waits were 101 s and 65 s.
 
 ## What we had wrong
 

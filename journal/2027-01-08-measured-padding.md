@@ -50,7 +50,8 @@ A graph is followed at all its possible sides as it loads, if those are few. Tha
 
 ## Admission in a child
 A hospital now has a sandbox child admit an ONNX file, and gets back a summary and the runnable file. That child is not the one that runs the model, which may wait long for its turn.
-Proved models never took this way. The largest forest took a hospital to 840 MiB, from 669, and with millions of records to 842, from 830. The parent still walks the file's fields, without decoding any, to set memory aside.
+Proved models never took this way. The largest forest took a hospital to 840 MiB, from 669, and with millions of records to 842, from 830. A file of 1,008 MiB took it to 4.2 GiB, from 3.2.
+Light unproved scores beside masks, side by side at a load of 650, took at worst 5.6 and 2.3 s with the child, and 6.3 and 2.5 without. The parent still walks the file's fields, without decoding any, to set memory aside.
 
 ## Keras's ConvNeXt
 It exports from the PyTorch backend once the first side is fixed at 1, and is then admitted. TensorFlow's file has neither its depthwise convolutions nor its normalisation's numbers, so nothing could run it.

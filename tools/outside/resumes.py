@@ -47,7 +47,7 @@ def breaking_line(c: Consortium, clients: Clients, rng: random.Random) -> None:
         transfer()
         needed = carried(c, "home", direction) - before
         mbit = round(needed * 8 / 20e6, 3)  # at which that takes 20 s
-        with narrow(c, ["home"], **{"up" if direction == "tx" else "down": mbit}), breaking(c, rng) as resets:
+        with c.fault("unreliable", ["home"]), narrow(c, ["home"], **{"up" if direction == "tx" else "down": mbit}), breaking(c, rng) as resets:
             transfer()
         c.history.write("resumed", direction=direction, needed=needed, carried=carried(c, "home", direction) - before - needed, resets=resets)
     for down in ([], rng.sample(c.members, 1)):

@@ -153,11 +153,29 @@ func TestPaddingFollowsTheBlankRecordsAndTheUnevenSteps(t *testing.T) {
 		blanks     int
 		hasFailed  bool
 		took, want time.Duration
-	}{{0, false, 0, bound}, {2, false, 40 * time.Millisecond, 310 * time.Millisecond}, {2, true, 40 * time.Millisecond, bound}, {1, false, time.Second, 12 * time.Second}} {
+	}{{0, false, 0, bound}, {2, false, 40 * time.Millisecond, 343 * time.Millisecond}, {2, true, 40 * time.Millisecond, bound}, {1, false, time.Second, 12 * time.Second}} {
 		p := newPadder(r.request)
 		p.blanks, p.hasFailed, p.took = c.blanks, c.hasFailed, c.took
 		if got := (p.end() - p.began).Round(time.Millisecond); got != c.want {
 			t.Errorf("%+v: it pads to %v", c, got)
+		}
+	}
+}
+
+// P781. The bound has the margin on a cost, and the machine's slowness. Blank records show neither, for steps that are quick on them.
+func TestUnevenStepsArePaddedToTheirShareOfTheBound(t *testing.T) {
+	const records = 10
+	m := &model.Model{Cost: 60e6, UnevenCost: 30e6}
+	for _, sidesVary := range []bool{false, true} {
+		for _, slowness := range []time.Duration{1, 3} {
+			r := &Run{request: &request{Records: records, SidesVary: sidesVary}, plan: Plan{Model: m, Cost: m.Cost, Batch: 1}}
+			bound := slowness * records * time.Duration(m.Cost) * 3 / 2
+			r.PadTo(bound)
+			p := newPadder(r.request)
+			p.blanks, p.took = 1, time.Microsecond
+			if got := p.end() - p.began; got < bound/2 {
+				t.Errorf("half of %v is for uneven steps, and it pads to %v", bound, got)
+			}
 		}
 	}
 }

@@ -42,7 +42,9 @@ func (r *Run) PadTo(least time.Duration) {
 	}
 	// If sides vary, a model that takes longer than its cost at the greatest must do so at any.
 	if r.request.SidesVary || (p.Batch == 1 && p.Cost >= leastMeasured && p.Model.UnevenCost < p.Model.Cost*3/4 && r.request.Records > 2) {
-		r.request.padding.IsMeasured, r.request.padding.Uneven = true, time.Duration(p.Cost-p.Model.Cost+p.Model.UnevenCost)
+		// The other steps get their share of the whole, since their bare cost has no margin, and does not allow for a slow machine.
+		share := float64(p.Cost-p.Model.Cost+p.Model.UnevenCost) / float64(max(p.Cost, 1))
+		r.request.padding.IsMeasured, r.request.padding.Uneven = true, time.Duration(share*float64(least)/float64(max(r.request.Records, 1)))
 	}
 }
 

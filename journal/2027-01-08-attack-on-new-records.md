@@ -47,3 +47,20 @@ The argument holds as written. Its check was repeated by other means.
 | Cut draws convolved one hospital at a time, with no theorem, for one table and one score. Five cases | 0.11 to 0.20 |
 
 Two million draws at each of four σ, from the least to the greatest, had the right spread and passed a χ² test.
+
+## Pairs, losses over classes, those who remain, and padding
+
+These came later, and had a trial of their own, at a load of 120 to 540. The three privacy arguments were redone by hand, and hold. Two leaks were found, both in time.
+
+| tried | how | found |
+| --- | --- | --- |
+| one patient's share of all that is decrypted | 300 drawn terms with every rule, subgroups, withdrawals and studies. Each had 50 patients, counted by the product from extreme answers and bins | Where there are sums, at most 1.00 of the charge for one model, and 0.99 for a pair. Every count kept its bound, and none depended on a withdrawn patient |
+| the test itself | Four faults put into the widths and the withdrawn record's constants | It caught three. It missed the loss of a pair's two steps for rounding, which rest on the argument |
+| a pair that marks one patient | 40 proved and 40 unproved on five hospitals. She withdrew after 20 | Nothing beyond the noise. Agreements had a σ of 15.0 and 13.8, for 14.1 stated, and sums 770 and 780, for 835 |
+| the time of a withdrawal | One during a slot of 8 s | That hospital was 4 s late ([P780](bugs/P780-a-withdrawal-makes-a-report-late.md), open) |
+| counting a pair within its slot | Two classes, five, and a number, on 200 and 50,000 records | At most 0.63 of the time allowed. Masks take 1.7 µs a patient, which the judge's allowance covers |
+| shapes that are slow on one length | 15 graphs in a real child | Broadcasts outran their padding by half ([P781](bugs/P781-uneven-steps-had-no-margin.md)) |
+| blank records that go by the records before them | The shortest stays against the longest, seven times each | Medians of 251 and 245 ms, and of 31 and 34 on a small model. At this load a tenth cannot be told from chance |
+
+**Only read.** Surface distances, and the two runs of an unproved pair, showed no step or error that depends on a record. Losses over classes and pairs of masks were not tried on nodes.
+A slot allows nothing for blank records. So with no more patients than cores, a model that takes over three quarters of its cost can miss its slot by the sides of the one patient who follows the blank.

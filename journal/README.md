@@ -186,7 +186,7 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [workers](2027-01-08-workers.md) | provers in child processes, workers on other machines, what replaced ending runs for their memory, and what it all costs |
 | [bundles-and-masks](2027-01-08-bundles-and-masks.md) | a patient as named inputs, totals beside a table, and what hiding the time of a distance transform costs |
 | [a-newcomers-trial](2027-01-08-a-newcomers-trial.md) | the manual tried as a new user would: 34 commands to an open challenge, and the four faults that it met |
-| [attack-on-new-records](2027-01-08-attack-on-new-records.md) | an independent attack on bundles, masks, withdrawal, products, filters and studies: five leaks, and what held |
+| [attack-on-new-records](2027-01-08-attack-on-new-records.md) | an independent attack on bundles, masks, withdrawal, products, filters, studies, pairs and padding: seven leaks, and what held |
 | [a-second-reading](2027-01-08-a-second-reading.md) | pairs, withdrawals, moot checks and coded training read by another, and the four faults found |
 | [a-fixed-arena](2027-01-08-a-fixed-arena.md) | why a call takes all its memory from pages that are there before any record, and how many |
 | [measured-padding](2027-01-08-measured-padding.md) | distances in the same steps for any mask, blank records through a run, why a run still burns and does not wait, and admission in a child |

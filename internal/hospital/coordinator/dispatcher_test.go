@@ -10,6 +10,7 @@ import (
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/hospital/worker"
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -121,5 +122,19 @@ func TestAReportThatHasAWithdrawnPatientIsCalledBackAndMadeAgain(t *testing.T) {
 		if dropped := unwanted(map[uint64]*assignment{1: report}, asked, now, 1); len(dropped) != want || now.MayTakeBack(before) != (want == 1) {
 			t.Errorf("without %v, %d reports are dropped", withdrawn, len(dropped))
 		}
+	}
+}
+
+// Anyone can see that one hospital's report is late, and by how long.
+func TestAWithdrawalDoesNotStartARunOver(t *testing.T) {
+	if bugtest.StillOpen(t, "P780") {
+		return
+	}
+	panel, whole := ledger.TestPanel("sepsis"), new(recordset.Set)
+	run := &assignment{form: ledger.Form{Tally: &wire.Tally{Number: 1, Panel: panel}}, set: whole}
+	run.Reach(worker.Running)
+	asked := &duties.State{Record: &wire.Hospital{Duties: []*wire.Duty{{Panel: panel}}}, Owed: map[uint64]*wire.Tally{1: run.form.Tally}}
+	if unwanted(map[uint64]*assignment{1: run}, asked, enrolment.Seats{panel: {Frozen: true, Set: whole.Without([]int{4})}}, 1) != nil {
+		t.Error("the run is dropped, so its report is late by as long as it had run")
 	}
 }

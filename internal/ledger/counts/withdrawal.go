@@ -12,7 +12,7 @@ import (
 // Where the terms allow withdrawals, a report has an adjustment for each noised count, which members add to it before any sum.
 // That is a public offset, less what the withdrawn records put into the count. The offset keeps it from being negative.
 //
-// Every report has them, whether or not anybody has withdrawn, so nothing shows when a patient did so, or at which hospital.
+// Every report has them, whether or not anybody has withdrawn, so nothing in it shows when a patient did so, or at which hospital.
 // The row proof bounds what they take off, and cannot show that they are about any patient's record.
 
 // Adjustments returns how many ciphertexts lie between a report's lanes and its noise: one for each noised count,

@@ -27,14 +27,16 @@ func (s *step) mostMembers(epoch uint32) (members int) {
 	return members
 }
 
-// isRunning reports whether a challenge is open, or has scores or a final to come.
+// isRunning reports whether a challenge is open, or has scores, rounds or a final to come.
 func (s *step) isRunning(name string) bool {
 	if challenge := challenges.must(s.View, name); !challenge.Open || !challenge.Closed {
 		return challenge.Open
 	}
 	return slices.ContainsFunc(s.agenda.Timetable, func(next *wire.Appointment) bool { return next.Challenge == name }) ||
 		slices.ContainsFunc(s.agenda.Rescoring, func(queue *wire.RescoreQueue) bool { return queue.Panel == TestPanel(name) }) ||
-		slices.ContainsFunc(s.agenda.Collecting, func(number uint64) bool { return ChallengeOf(tallies.must(s.View, numberID(number)).Panel) == name })
+		slices.ContainsFunc(slices.Concat(s.agenda.Collecting, s.agenda.Decrypting), func(number uint64) bool { // a result can begin another tally
+			return ChallengeOf(tallies.must(s.View, numberID(number)).Panel) == name
+		})
 }
 
 // checkGrowth wants a change to name exactly the running challenges whose keys it outgrows.

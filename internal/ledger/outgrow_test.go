@@ -59,3 +59,23 @@ func TestNoChallengeOpensOnAKeyThatIsBeingOutgrown(t *testing.T) {
 		t.Errorf("a challenge has opened on the founders' key: %v", err)
 	}
 }
+
+// P802. A round that is being decrypted is not collecting, and its result begins the next.
+func TestGrowthWaitsForAJobBetweenItsRounds(t *testing.T) {
+	c := lt.New(4)
+	spec := c.Spec("sepsis")
+	spec.ClosesMs = c.At.TimeMs + time.Hour.Milliseconds()
+	c.LaunchTraining(spec, 10, tenRounds(), "ada")
+	id := c.Start("ada", titled("", 5))
+	c.Collect(c.LatestRound(id))
+	c.BlockAt(spec.ClosesMs, c.NextProposer())
+	if c.Job(id).Ended != nil || !lt.Must(c.View().Challenge("sepsis")).Closed {
+		t.Fatal("the job must outlast the close")
+	}
+	if tryAdding(c, 6) == nil {
+		c.Change(c.Addition(6))
+		c.Publish(c.LatestRound(id))
+		c.PlayRounds(id, 2)
+		t.Errorf("ten members have run %d rounds on the founders' key", c.Job(id).Finished)
+	}
+}

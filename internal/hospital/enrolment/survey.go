@@ -24,7 +24,7 @@ func (r *registrar) stand(ctx context.Context, listed []settings.Listing) ([]*st
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := r.memory.Check(ctx, record, listed); err != nil {
+	if err := r.memory.Check(ctx, self, record, listed); err != nil {
 		return nil, nil, err
 	}
 	var standings []*standing

@@ -79,7 +79,7 @@ func (m *Memory) keepSeen() error {
 }
 
 // Check must succeed before anything is enrolled or reported on. The stamp goes last, so after a crash it is done again.
-func (m *Memory) Check(ctx context.Context, record *wire.Hospital, listed []settings.Listing) error {
+func (m *Memory) Check(ctx context.Context, self *ledger.View, record *wire.Hospital, listed []settings.Listing) error {
 	if _, err := m.RetireDoubted(record); err != nil {
 		return err
 	}
@@ -98,7 +98,7 @@ func (m *Memory) Check(ctx context.Context, record *wire.Hospital, listed []sett
 		if err := m.keepSeen(); err != nil {
 			return err
 		}
-		if err := m.noteEarlier(record); err != nil {
+		if err := errors.Join(m.noteServedEarlier(self, record), m.noteEarlier(record)); err != nil {
 			return err
 		}
 		if err := original.Stamp(m.site.Data); err != nil {

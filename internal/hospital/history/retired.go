@@ -100,12 +100,35 @@ func (m *Memory) retireAfterFork() error {
 // After a fork the folder then knows what to retire, even if that is nothing. It is stamped only afterwards.
 func (m *Memory) noteEarlier(record *wire.Hospital) error {
 	err := durable.MkdirAll(filepath.Join(m.site.Data, earlierFolder), 0o700)
-	for _, duty := range record.GetDuties() {
-		if duty.Delivered != 0 || len(duty.Owed) > 0 {
-			err = errors.Join(err, m.note(nil, earlierFolder, ledger.ChallengeOf(duty.Panel)))
-		}
+	for _, panel := range reportedOn(record) {
+		err = errors.Join(err, m.note(nil, earlierFolder, ledger.ChallengeOf(panel)))
 	}
 	return err
+}
+
+// noteServedEarlier keeps which records those reports were on. A fork may forget their seat, and new sets must still be checked against them.
+func (m *Memory) noteServedEarlier(self *ledger.View, record *wire.Hospital) error {
+	for _, panel := range reportedOn(record) {
+		enrolment, noEnrolment := self.Enrolment(panel, m.site.Name)
+		challenge, noChallenge := self.Challenge(ledger.ChallengeOf(panel))
+		if err := errors.Join(noEnrolment, noChallenge); err != nil {
+			return err
+		}
+		if err := m.NoteServed(panel, enrolment.Commitment, challenge.Spec); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// reportedOn returns the panels on which the ledger shows a report of the hospital's, counted or owed.
+func reportedOn(record *wire.Hospital) (panels []string) {
+	for _, duty := range record.GetDuties() {
+		if duty.Delivered != 0 || len(duty.Owed) > 0 {
+			panels = append(panels, duty.Panel)
+		}
+	}
+	return panels
 }
 
 // RetireDoubted retires each challenge on whose records a recovery may have given up a sum, and returns their names. It does so

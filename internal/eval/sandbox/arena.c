@@ -90,7 +90,7 @@ static void *take(struct region *r, size_t bytes) {
 	if (whole > size) add_free(r, at(b, size), whole - size);
 	size_t end = (uintptr_t)b + size - (uintptr_t)r->base;
 	if (end > r->reach) r->reach = end;
-	return memset(at(b, HEADER), 0, bytes);
+	return memset(at(b, HEADER), 0, size - HEADER); // all of it, since realloc copies all
 }
 
 static void give_back(struct region *r, struct block *b) {

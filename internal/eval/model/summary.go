@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"slices"
@@ -27,6 +28,8 @@ func (m *Model) Summary() ([]byte, error) {
 	return json.Marshal(s)
 }
 
+var errBadSummary = errors.New("a model's summary does not fit its task")
+
 // FromSummary returns a model as [Model.OnlyToRun] does. The file may have taken over the process that
 // summed it up, so whatever the task says is taken from the task, and the rest is held to what is possible.
 func FromSummary(encoded, runnable []byte, task Task) (*Model, error) {
@@ -36,7 +39,7 @@ func FromSummary(encoded, runnable []byte, task Task) (*Model, error) {
 		!slices.ContainsFunc(m.Inputs, func(in Input) bool { return in.From < 0 || in.From >= len(task.inputs()) }) &&
 		slices.Min(s.Bytes[:]) >= 0 && slices.Max(s.Bytes[:]) <= saturated
 	if !isPossible {
-		return nil, errors.New("a model's summary does not fit its task")
+		return nil, errBadSummary
 	}
 	for i, size := range m.usage.sizes() {
 		*size = s.Bytes[i]
@@ -47,5 +50,19 @@ func FromSummary(encoded, runnable []byte, task Task) (*Model, error) {
 	m.MaxResident, m.Shape, m.Bundle, m.Outputs.Heads, m.runnable = task.MaxResident(), task.Shape, task.Inputs, task.Heads, runnable
 	m.usage.alone, m.usage.sidesVary = s.Alone, m.SidesVary()
 	m.Batch = int(m.usage.batch())
+	if !m.isWithin(task) {
+		return nil, errBadSummary
+	}
+	const mostRunnableNodes = 8 * maxNodes // generously, with those that admission adds
+	m.usage.fixedBytes = min(m.usage.fixedBytes, mostRunnableNodes*nodeBytes+weightCopies*(m.usage.tensorBytes+m.usage.listedBytes))
 	return m.OnlyToRun(), nil
+}
+
+// isWithin reports whether the figures from which a run gets its time and its memory keep to the limits that the hospital has agreed to.
+func (m *Model) isWithin(task Task) bool {
+	isTooLarge := func(mask Mask) bool {
+		return slices.ContainsFunc(mask.Shape, func(side int64) bool { return side < 0 }) || product(4, shape(mask.Shape).elements()) > m.MaxResident
+	}
+	onRecord := m.Cost - min(m.Cost, uint64(callAllowance/nanosecond))
+	return onRecord <= cmp.Or(task.MaxCost, DefaultMaxCost) && m.usage.resident(1) <= m.MaxResident && !slices.ContainsFunc(m.Outputs.Masks, isTooLarge)
 }

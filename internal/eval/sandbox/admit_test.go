@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"reflect"
+	"regexp"
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/eval/model"
@@ -39,6 +40,26 @@ func TestAChildAdmitsAModelAsItsParentWould(t *testing.T) {
 	compare([]byte("no model"), table)
 	for seed := range uint64(20) {
 		compare(growGraph(seed, searchedFeatures, 6).Model().Bytes(), table)
+	}
+}
+
+// P801. A run's time slot and its limit on memory follow from these.
+func TestASummaryCannotRaiseItsTasksLimits(t *testing.T) {
+	file, task := maskOfStays()
+	honest := must(must(model.Admit(file, task)).Summary())
+	for field, forged := range map[string]string{
+		`"Cost":\d+`:            `"Cost":1000000000000`,
+		`"Bytes":\[.*?\]`:       `"Bytes":[0,0,0,0,0,30000000000,0]`,
+		`"Bytes":\[\d+,\d+,\d+`: `"Bytes":[0,0,30000000000`,
+		`"Shape":\[.*?\]`:       `"Shape":[1,100000,100000]`,
+	} {
+		summary := regexp.MustCompile(field).ReplaceAll(honest, []byte(forged))
+		if bytes.Equal(summary, honest) {
+			t.Fatalf("a summary has no %s", field)
+		}
+		if m, err := model.FromSummary(summary, file, task); err == nil && (m.Cost > 1e9 || requestFor(m, 10, 1).memoryBytes > 8<<30) {
+			t.Errorf("with %s, a record gets %d ns and the run %d bytes", forged, m.Cost, requestFor(m, 10, 1).memoryBytes)
+		}
 	}
 }
 

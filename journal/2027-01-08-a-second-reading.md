@@ -17,3 +17,18 @@ These were read by someone who had not written them, for wrong results, lost dat
 A job's id covers `coded`. So a job file of version 1 on a challenge with categories no longer names its old job, even with `method = "plain"`, and such a challenge takes no job from today's client until the rules have switched.
 
 Not tried: a study of masks with a withdrawal on real nodes, a change of size while another's resharing is under way, and any run of 20 million records.
+
+## Forks, arenas, admission and growth
+
+| what | how | result |
+| --- | --- | --- |
+| A folder that has served nothing follows a fork | read, and a test on real nodes | [P800](bugs/P800-spent-records-from-a-lost-disk.md). Also, an old snapshot of such a folder is now trusted even once `seen` is deleted, unless `original` is too: see [P80](bugs/P80-snapshots.md) |
+| The arena | read, and random requests on four threads | [P803](bugs/P803-the-end-of-a-block-is-not-wiped.md). No blocks overlapped, and kept ones stayed whole. The runtime imports no allocator that the arena lacks |
+| A sandbox that reads a table's integers | read | sound. One function decides both whether the file has truths and whether a sandbox gets it, and values are converted as before |
+| Admission in a child | read, and forged summaries | [P801](bugs/P801-a-summary-sets-its-own-limits.md) |
+| The refusal of growth | read, and one test | [P802](bugs/P802-growth-between-two-rounds.md). By reading, several steps or a challenge that has yet to open do not get round it |
+| The simulation's excuse for a split board | its seed again, judged by `cohort.Exposed` | It matches what the rule does, but not all that would be safe |
+
+With a revoked hospital in each cell, and no patch that covers them, the rule finds no cohort, and does not search for a patch. The panel then gets no score until a new cell forms.
+Yet with three cells of three and K = 3, the sum over the other six exposes nobody. In seed 194023637625, where K = 6, the sum over all who remain would expose the five revoked,
+but many smaller ones pass `Exposed`, which does not judge shares of records. To search for a patch there would change the rules, and was not tried.

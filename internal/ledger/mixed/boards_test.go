@@ -89,14 +89,14 @@ func (w *world) checkBoards() {
 		switch {
 		case slices.ContainsFunc(scores, hasEveryTeam):
 		case w.hasNoCohortLeft(name):
-			w.events["split boards that revocations have left without any safe cohort"]++
+			w.events["split boards that revocations have left without any cohort"]++
 		default:
 			w.fail("no cohort has every team's best", "%s", name)
 		}
 	}
 }
 
-// hasNoCohortLeft reports whether the rule against subtraction forbids every sum over a panel's hospitals that are not revoked.
+// hasNoCohortLeft reports whether a panel's cells and patches make no cohort of its hospitals that are not revoked. Other sums may be safe.
 func (w *world) hasNoCohortLeft(name string) bool {
 	panel, rule := lt.Must(w.view.Panel(name)), cohort.Rule{K: int(w.challenge(name).Spec.MinHospitals)}
 	for _, seat := range panel.Seats {

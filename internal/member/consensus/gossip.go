@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,6 +25,8 @@ import (
 const (
 	// holdGossipFor is longer than it takes to decide a block, and to hear that a peer has.
 	holdGossipFor = 400 * time.Millisecond
+	// A peer that lacks more than farBehind blocks gets one from gossip in about each catchUpTurn.
+	farBehind, catchUpTurn = 16, 500 * time.Millisecond
 	// gossipPoll is how often gossip looks for something that a peer lacks.
 	gossipPoll = 60 * time.Millisecond
 	// maxEarlyMessages is for each peer. It has room for a proposal, the parts of the largest block, and votes.
@@ -149,23 +152,32 @@ type heldPeer struct {
 }
 
 // Send pauses and then fails while a message is held, so that gossip looks again at what the peer lacks.
-// It holds nothing once a round has failed, or for a peer that is far behind.
 func (p *heldPeer) Send(e p2p.Envelope) bool {
-	height, round, ok := heightOf(e)
-	if ok && round == 0 && height >= p.reactor.decided.Load() && p.reactor.allLinked() {
-		if left := p.holdFor(height); left > 0 {
-			time.Sleep(min(left, gossipPoll))
-			return false
-		}
+	if left := p.heldFor(e); left > 0 {
+		time.Sleep(min(left, gossipPoll))
+		return false
 	}
 	return p.needsNot(e) || p.sent(e, p.Peer.Send(e))
 }
 
-func (p *heldPeer) holdFor(height int64) time.Duration {
+// heldFor holds nothing once a round has failed, or for a peer that is a few blocks behind. One that is far behind fetches blocks itself,
+// and would get a copy of each from every member besides. So each member waits a random time, and as a rule only the first sends one.
+func (p *heldPeer) heldFor(e p2p.Envelope) time.Duration {
+	height, round, ok := heightOf(e)
+	switch decided := p.reactor.decided.Load(); {
+	case ok && height < decided-farBehind:
+		return p.holdFor(height, rand.N(catchUpTurn*time.Duration(1+p.reactor.voters(decided))))
+	case ok && round == 0 && height >= decided && p.reactor.allLinked():
+		return p.holdFor(height, holdGossipFor)
+	}
+	return 0
+}
+
+func (p *heldPeer) holdFor(height int64, length time.Duration) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if height > p.height {
-		p.height, p.due = height, time.Now().Add(holdGossipFor)
+		p.height, p.due = height, time.Now().Add(length)
 	}
 	return time.Until(p.due)
 }

@@ -89,6 +89,29 @@ func TestGossipIsHeldOnlyWhereAPushShouldHaveServed(t *testing.T) {
 	}
 }
 
+// The peer asks for the next block a round trip after the first copy has come.
+func TestAPeerThatIsFarBehindGetsEachBlockAboutOnce(t *testing.T) {
+	const members, blocks, roundTrip = 12, 200, 100 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		r, copies := newReactor(nil, 2*blocks, func() bool { return true }), 0
+		r.voters = func(int64) int { return members }
+		for height := range int64(blocks) {
+			var holds []time.Duration
+			for range members - 1 {
+				holds = append(holds, (&heldPeer{Peer: idlePeer{}, reactor: r}).heldFor(voteAt(height+1, 0)))
+			}
+			for _, hold := range holds {
+				if hold <= slices.Min(holds)+roundTrip {
+					copies++
+				}
+			}
+		}
+		if copies > blocks*3/2 {
+			t.Errorf("it got %d copies of %d blocks", copies, blocks)
+		}
+	})
+}
+
 // No push is ever delivered, so every proposal and every vote must come by gossip.
 func TestGossipRepairsWhatNoPushDelivered(t *testing.T) {
 	w := newNetwork(t, 4)

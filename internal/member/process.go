@@ -18,22 +18,15 @@ const mostStretch = 8
 // leastForPools is what is left of the capacity when its large and small rooms are full. The room for sums can take 16 MiB of that.
 const leastForPools = 80 << 20
 
-// cores returns how many a member uses for each kind of work. Each holds memory meanwhile, so the least bound allows eight.
-func (c *Config) cores() int {
-	if c.MemoryMiB.Bytes() < 2*heap.LeastBound.Bytes() {
-		return min(usableCores, 8)
-	}
-	return min(usableCores, 16)
-}
-
-var usableCores = runtime.GOMAXPROCS(0)
+// cores is how many a member uses for each kind of work. More would only spin, and join in each collection.
+var cores = min(runtime.GOMAXPROCS(0), 8)
 
 // FitProcess sets Go's runtime up for a process that is only a member. Call it before [Run].
 // Go's own variables in the environment take precedence.
 func FitProcess(cfg *Config) {
 	// The batch verifier's threads come on top, so that it is the kernel that shares the cores out.
 	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(2 * cfg.cores())
+		runtime.GOMAXPROCS(2 * cores)
 	}
 	part, leastPart := cfg.MemoryMiB.Bytes()/16, heap.LeastBound.Bytes()/16
 	useful := min(part, mostStretch*leastPart)

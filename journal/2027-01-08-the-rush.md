@@ -163,3 +163,19 @@ We had blamed members alone for the slowest 1%. Any three of those may be slow, 
 ## One machine at scale
 
 The question for a machine that nothing else uses, with IFMA: what do `network-250.json` and `standing.json` give on the code with halved proofs? Their targets are for such a machine, and ours is shared.
+
+| run | commit | seed | result |
+| --- | --- | --- | --- |
+| `network-250.json` | `4b2d501b` | 82001 | p50 1.87 s, p99 10.5, a member 1.79 s, a receipt 7.7 MB. Small hospitals then halved their answers too |
+| the same | `ac08a4eb` | 82004 | 1.56, 7.74, 1.87 and 9.1. So the shorter receipt cost more in waiting than it was worth, if the seeds do not explain it |
+| `standing.json` | `4b2d501b` | 82002 | none: the machine's 24 GB of disk filled |
+| the same, with its data in memory | `4b2d501b` | 82002 | p99 2.10 s, and not compared: we deleted its folder by mistake while that was under way |
+| the same, with swap too | `ac08a4eb` | 82003 | ready in 59 s, p99 3.04, every score right and no promise broken. Its data reached 36 GiB |
+| `make bench-age SCORES=500000` | `ac08a4eb` | | a lost disk took 31.6 and 30.5 s |
+| `make bench-cores` | `ac08a4eb` | | 30.3 scores a second on 4 cores, and 60.1 on 16 |
+| the same, with up to sixteen threads that check and not eight | | | 40.8 and 70.0. Only seven cores were busy in both, so that limit was put back. The timed part lasts under 2 s, and we did not find what else holds it |
+
+## With leases and halved proofs
+
+The question for the target's machines: do the rush and its faults hold on this code, and what does a line of 50 Mbit/s cost? Machines have differed by more than any line, so two sets each run the rush both ways, in opposite orders.
+The lines are the benchmark's own, by `"network": {"hospital_mbit": 50}`.

@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"context"
 	"encoding/hex"
+	"fmt"
 	"io"
+	"math"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -15,6 +18,7 @@ import (
 	"github.com/tallyboard/tallyboard"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // A brokenLine carries all of a team's connections. Whenever so many more bytes have passed one way, it ends them, and takes no other for a while.
@@ -153,4 +157,38 @@ func TestAReceiptCrossesABreakingLineAboutOnce(t *testing.T) {
 	l = c.brokenLine(float64(size)*8/1e6/seconds, size*4/10, time.Second)
 	lt.Must(c.teamBehind(l).Wait(c.ctx, hex.EncodeToString(c.submit(k.linear(2)).id)))
 	l.judge(t, "the receipt that the package waits for", &l.down, size)
+}
+
+// Five hospitals are one cell, so nothing is sealed while one is paused.
+func TestAWaitingTeamHasTheOtherReportsBeforeTheSeal(t *testing.T) {
+	k := newTask("sepsis", 5).withDefaults()
+	c := start(t, setup{tasks: []*task{k}})
+	reports := lt.Must(wire.Decode[wire.Receipt](c.score(c.submit(k.linear(1))).Data)).Reports
+	others := int64(len(slices.Concat(reports[1:]...)))
+	c.Hospitals[0].Pause()
+	saved := c.submit(k.linear(2))
+	for _, d := range c.doors(nil) {
+		c.await(func() error {
+			_, err := d.GetVouched(c.ctx, &wire.EarlyRequest{Tally: saved.tally, Held: 3})
+			return err
+		})
+	}
+	l, waited := c.brokenLine(0, math.MaxInt, 0), make(chan error)
+	team := c.teamBehind(l)
+	go func() {
+		_, err := team.Wait(c.ctx, hex.EncodeToString(saved.id))
+		waited <- err
+	}()
+	c.await(func() error {
+		if l.down.Load() < others {
+			return fmt.Errorf("the team has %d bytes of %d", l.down.Load(), others)
+		}
+		return nil
+	})
+	c.Hospitals[0].Resume()
+	ok(t, <-waited)
+	t.Logf("%d bytes came in all, and the early reports have %d", l.down.Load(), others)
+	if l.down.Load() > 2*others+int64(len(reports[0])) {
+		t.Error("they came twice")
+	}
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -94,6 +95,9 @@ func (u *upload) holderOfMost(ctx context.Context) (holder *member) {
 func (u *upload) submit(ctx context.Context, m *member, signed *wire.Signed) (*wire.StateProof, error) {
 	for {
 		saved, err := u.offer(ctx, m, signed)
+		if call, failed := errors.AsType[*connect.Error](err); failed && !connect.IsWireError(call) {
+			u.push.NoteUnreached(m.link)
+		}
 		if refusal := link.Refusal(err); refusal != nil {
 			u.push.Leave(m.link)
 		}
@@ -105,7 +109,7 @@ func (u *upload) submit(ctx context.Context, m *member, signed *wire.Signed) (*w
 
 // offer asks a member what it lacks of the model, and sends it that.
 func (u *upload) offer(ctx context.Context, m *member, signed *wire.Signed) (saved *wire.StateProof, err error) {
-	ticket, held := u.ticketFor(m), 0
+	ticket, held, began := u.ticketFor(m), 0, time.Now()
 	// The first member is all but sure to lack it all, and asking would cost round trips.
 	if isFirst := !u.begun.Swap(true); !isFirst || u.isLarge() {
 		if len(u.model) > wire.PulledModelBytes {
@@ -120,6 +124,9 @@ func (u *upload) offer(ctx context.Context, m *member, signed *wire.Signed) (sav
 		held, err = u.put(ctx, m, &wire.ModelPart{Ticket: ticket})
 		if err != nil {
 			return nil, err
+		}
+		if time.Since(began) > longestDelay/2 {
+			u.push.NoteUnreached(m.link)
 		}
 	}
 	saved, err = u.send(ctx, m, signed, ticket, held)

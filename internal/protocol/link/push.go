@@ -41,9 +41,10 @@ type Push struct {
 	// Patience is the least that a member has for its next confirmation, and PassOn the same once it holds the whole model.
 	Patience, PassOn time.Duration
 
-	mu      sync.Mutex
-	takers  map[*Link]*taker
-	current *taker
+	mu        sync.Mutex
+	takers    map[*Link]*taker
+	current   *taker
+	unreached map[*Link]bool // at some time
 	// Other members have answered without a break between these two, while the current one stood still.
 	firstRival, lastRival time.Time
 }
@@ -84,6 +85,25 @@ func (p *Push) Leave(member *Link) {
 	if p.current == p.takers[member] {
 		p.current = nil
 	}
+}
+
+// NoteUnreached records that a member's connection broke, or hung. Once that is so of an honest one, the line itself is in doubt.
+func (p *Push) NoteUnreached(member *Link) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.unreached == nil {
+		p.unreached = map[*Link]bool{}
+	}
+	p.unreached[member] = true
+}
+
+// grace returns how long the current member is waited for while others answer.
+func (p *Push) grace() time.Duration {
+	spent := p.current.spent
+	if len(p.unreached) > p.Faulty { // after a silent cut, TCP can take one connection far longer to notice than another
+		return min(10*spent, longestOutage+spent/10)
+	}
+	return min(3*spent, longestPause+spent/10)
 }
 
 func (p *Push) isFree() bool {
@@ -151,7 +171,7 @@ func (p *Push) giveWayTo(rival *taker) bool {
 		}
 		p.lastRival = time.Now()
 		// One that has stood still itself waits longer, or liars could pass the turn among themselves.
-		if time.Since(p.firstRival) < min(3*now.spent, longestPause+now.spent/10)+time.Duration(rival.stops)*longestPause {
+		if time.Since(p.firstRival) < p.grace()+time.Duration(rival.stops)*longestPause {
 			return false
 		}
 		now.isMeasured, now.rate, now.stops = true, 0, now.stops+1

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http/httptrace"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -28,7 +29,7 @@ var errBroken = errors.New("the connection broke")
 
 // isDown is true for 20 s in every 30, if the fault is the line's.
 func (u *uplink) isDown() bool {
-	return u.fault == "the line keeps failing" && time.Since(u.began)%(30*time.Second) >= 10*time.Second
+	return strings.HasPrefix(u.fault, "the line") && time.Since(u.began)%(30*time.Second) >= 10*time.Second
 }
 
 // sendTo tries one member until it has saved the model, as a client would.
@@ -83,14 +84,18 @@ func (u *uplink) sendTo(ctx context.Context, fault string) {
 		case ErrNotItsTurn:
 			u.push.Await(ctx, member)
 		default:
+			u.push.NoteUnreached(member)
 			wait.For(ctx, 2*time.Second)
+			if fault == "the line fails silently" && !u.isDown() {
+				wait.For(ctx, 7*time.Second) // so the other members are back first
+			}
 		}
 	}
 }
 
 func TestAPushSendsEachByteAboutOnce(t *testing.T) {
 	const size, bytesPerSecond = 16 << 20, 1e6 / 8
-	for _, fault := range []string{"", "the line keeps failing", "is paused", "stops", "drips", "dawdles", "feigns", "forgets"} {
+	for _, fault := range []string{"", "the line keeps failing", "the line fails silently", "is paused", "stops", "drips", "dawdles", "feigns", "forgets"} {
 		synctest.Test(t, func(t *testing.T) {
 			u := &uplink{push: &Push{Size: size, Faulty: 3, Patience: time.Second, PassOn: 16 * time.Second}, line: rate.NewLimiter(bytesPerSecond, 1<<10), began: time.Now(), fault: fault}
 			ctx, saved := context.WithTimeout(t.Context(), time.Hour)
@@ -105,9 +110,8 @@ func TestAPushSendsEachByteAboutOnce(t *testing.T) {
 			saved()
 			copies, slowness := float64(u.carried.Load())/size, time.Since(u.began).Seconds()*bytesPerSecond/size
 			sending.Wait()
-			if fault == "the line keeps failing" {
-				slowness /= 3
-			}
+			// Such a line carries this member's bytes for a part of the time.
+			slowness /= max(1, map[string]float64{"the line keeps failing": 3, "the line fails silently": 15}[fault])
 			t.Logf("%q: %.2f times the bytes, in %.2f times the line's time", fault, copies, slowness)
 			if copies > 1.3 || slowness > 1.6 || (fault == "" && copies > 1) {
 				t.Fail()

@@ -59,9 +59,10 @@ type taker struct {
 	stops      int // how often it has been left for standing still
 
 	isMeasured bool
-	rate       float64 // in its last trial, or 0 if it was left for standing still
-	trialBytes int
-	trialTime  time.Duration
+	// rate is the better of its last two, so that one cut of the line is not taken for dripping. It is 0 if it was left for standing still.
+	rate, latestRate float64
+	trialBytes       int
+	trialTime        time.Duration
 }
 
 // WantsAnother reports whether a member that has had no turn should be asked.
@@ -201,7 +202,8 @@ func (p *Push) confirm(t *taker, held int) {
 	took := min(time.Since(t.progressed), longestPause)
 	t.trialBytes, t.trialTime = t.trialBytes+held-t.held, t.trialTime+took
 	if t.trialTime >= trialLooks*firstLook {
-		t.isMeasured, t.rate = true, float64(t.trialBytes)/t.trialTime.Seconds()
+		latest := float64(t.trialBytes) / t.trialTime.Seconds()
+		t.isMeasured, t.rate, t.latestRate = true, max(latest, t.latestRate), latest
 		t.trialBytes, t.trialTime = 0, 0
 	}
 	t.held, t.progressed, t.spent = held, time.Now(), t.spent+took

@@ -51,6 +51,9 @@ func (u *uplink) sendTo(ctx context.Context, fault string) {
 		for range (to - from) >> 10 {
 			crossing = u.line.ReserveN(time.Now(), 1<<10).Delay()
 		}
+		if at := time.Since(u.began) % (17 * time.Second); u.fault == "all hangs at times" && at > 12*time.Second {
+			crossing += 5 * time.Second
+		}
 		httptrace.ContextClientTrace(ctx).WroteRequest(httptrace.WroteRequestInfo{})
 		switch wait.For(ctx, crossing+80*time.Millisecond); {
 		case fault == "is paused" || (fault == "stops" && to > u.push.Size/16):
@@ -95,7 +98,7 @@ func (u *uplink) sendTo(ctx context.Context, fault string) {
 
 func TestAPushSendsEachByteAboutOnce(t *testing.T) {
 	const size, bytesPerSecond = 16 << 20, 1e6 / 8
-	for _, fault := range []string{"", "the line keeps failing", "the line fails silently", "is paused", "stops", "drips", "dawdles", "feigns", "forgets"} {
+	for _, fault := range []string{"", "the line keeps failing", "the line fails silently", "all hangs at times", "is paused", "stops", "drips", "dawdles", "feigns", "forgets"} {
 		synctest.Test(t, func(t *testing.T) {
 			u := &uplink{push: &Push{Size: size, Faulty: 3, Patience: time.Second, PassOn: 16 * time.Second}, line: rate.NewLimiter(bytesPerSecond, 1<<10), began: time.Now(), fault: fault}
 			ctx, saved := context.WithTimeout(t.Context(), time.Hour)
@@ -111,7 +114,7 @@ func TestAPushSendsEachByteAboutOnce(t *testing.T) {
 			copies, slowness := float64(u.carried.Load())/size, time.Since(u.began).Seconds()*bytesPerSecond/size
 			sending.Wait()
 			// Such a line carries this member's bytes for a part of the time.
-			slowness /= max(1, map[string]float64{"the line keeps failing": 3, "the line fails silently": 15}[fault])
+			slowness /= max(1, map[string]float64{"all hangs at times": 1.5, "the line keeps failing": 3, "the line fails silently": 15}[fault])
 			t.Logf("%q: %.2f times the bytes, in %.2f times the line's time", fault, copies, slowness)
 			if copies > 1.3 || slowness > 1.6 || (fault == "" && copies > 1) {
 				t.Fail()

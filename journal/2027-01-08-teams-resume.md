@@ -24,7 +24,7 @@ What failed first, in a simulation of 16 MB on 1 Mbit/s unless it says otherwise
 | three liars passed the turn among themselves | 7, and no end | one that has stood still waits longer |
 | 400 ms of traffic in flight; 4 MiB on real nodes, with a break at each 30% | 1.30 | two round trips: 1.10 |
 | [other members were tried too readily](bugs/S681-needless-trials-of-an-upload.md), in the outside check | 1.17 | only where that costs little |
-| 5 MB through silent cuts, in the outside check | 1.73 | a longer wait for the first member changed nothing. One cut had passed for dripping, so a rate is now the better of two |
+| 5 MB through silent cuts, in the outside check | 1.73 | a longer wait for the first member changed nothing. One cut had passed for dripping, so a rate is now the better of two: 1.08 |
 
 ## Receipts
 

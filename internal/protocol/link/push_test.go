@@ -116,7 +116,7 @@ func TestAPushSendsEachByteAboutOnce(t *testing.T) {
 			// Such a line carries this member's bytes for a part of the time.
 			slowness /= max(1, map[string]float64{"all hangs at times": 1.5, "the line keeps failing": 3, "the line fails silently": 15}[fault])
 			t.Logf("%q: %.2f times the bytes, in %.2f times the line's time", fault, copies, slowness)
-			if copies > 1.3 || slowness > 1.6 || (fault == "" && copies > 1) {
+			if copies > 1.3 || slowness > 1.6 || ((fault == "" || fault == "all hangs at times") && copies > 1) {
 				t.Fail()
 			}
 		})

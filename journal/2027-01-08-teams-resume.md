@@ -56,6 +56,7 @@ In a rush's profile, proofs were 52% of the clients' CPU, the collector 9%, hash
 
 ## What is left
 
-- A receipt of 0.53 MB on 0.2 Mbit/s, reset every 4 s, takes 1.5 to 1.6 times its size. Each reset probably costs handshakes and a TLS record or two.
+- In the outside check's `breaking-line`, a receipt of 0.53 MB on 0.2 Mbit/s, with resets and silent cuts every few seconds, took 1.5 to 1.6 times its size in five tries, and 2.06 in one, over that check's limit of 2.
+  Probably a download leaves its member after a second's cut, and what that had queued still crosses. Waiting as long as those bytes would take is left to try.
 - A wiped member on 10 Mbit/s took in 96 MB where about 58 would do. Its blobs came once, but each of eleven peers sent it about 2.8 MB on the links of consensus while it was behind.
 - An upload does not outlast its member's restart.

@@ -55,7 +55,8 @@ func (u *uplink) sendTo(ctx context.Context, fault string) {
 			crossing += 5 * time.Second
 		}
 		httptrace.ContextClientTrace(ctx).WroteRequest(httptrace.WroteRequestInfo{})
-		switch wait.For(ctx, crossing+80*time.Millisecond); {
+		wait.For(ctx, crossing+80*time.Millisecond)
+		switch {
 		case fault == "is paused" || (fault == "stops" && to > u.push.Size/16):
 			<-ctx.Done()
 		case fault == "feigns":

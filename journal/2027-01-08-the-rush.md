@@ -177,5 +177,5 @@ The question for a machine that nothing else uses, with IFMA: what do `network-2
 
 ## With leases and halved proofs
 
-The question for the target's machines: do the rush and its faults hold on this code, and what does a line of 50 Mbit/s cost? Machines have differed by more than any line, so two sets each run the rush both ways, in opposite orders.
-The lines are the benchmark's own, by `"network": {"hospital_mbit": 50}`.
+The question for the target's machines: do the rush and its faults hold on this code, and what does a line of 50 Mbit/s cost? Machines have differed by more than any line, so two sets each run the rush both ways.
+A hospitals' machine then has 50 Mbit/s each way for each hospital on it.

@@ -13,12 +13,12 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/version"
 )
 
-// released is the last version of the rules that users may have stored.
-const released = 1
+// lastStored is the last version of the rules whose evidence is kept.
+const lastStored = 2
 
-// eachVersion fails if a released version of the rules has no folder.
+// eachVersion fails if such a version of the rules has no folder.
 func eachVersion(t *testing.T, test func(*testing.T, Folder, *identity.Trust)) {
-	for v := 1; v <= max(released, version.Rules-1); v++ {
+	for v := 1; v <= max(lastStored, version.Rules-1); v++ {
 		t.Run(fmt.Sprint("v", v), func(t *testing.T) {
 			f := Folder(fmt.Sprint("testdata/v", v))
 			trust, err := identity.ReadTrust(f.path(trustFile))

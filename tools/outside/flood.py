@@ -54,7 +54,14 @@ async def again_and_again(address, port, tls, attack):
         await asyncio.sleep(1)
 
 
+def report_error(loop: asyncio.AbstractEventLoop, context: dict) -> None:
+    """asyncio closes a connection twice if it breaks as it is aborted, and its traceback would pass for a failure of the scenario."""
+    if "_call_connection_lost" not in context["message"]:
+        loop.default_exception_handler(context)
+
+
 async def main(api, ledger, *addresses):
+    asyncio.get_running_loop().set_exception_handler(report_error)
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     plan = [(ledger, None, silent, 600), (ledger, None, junk, 50), (api, None, silent, 600), (api, ANY_CERTIFICATE, silent, 300),
             (api, ANY_CERTIFICATE, unfinished, 20), (api, ANY_CERTIFICATE, unread, 20)]

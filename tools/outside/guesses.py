@@ -64,7 +64,7 @@ def guesses(h: History) -> Findings:
         yield right_guesses(h, "exact").all(), "the model does not even read exact counts, so the scenario shows nothing"
         right = {name: right_guesses(h, name) for name, terms in h.challenges.items() if terms["noise"]}
         shares = {name: f"{its.mean():.0%}" for name, its in right.items()}
-        yield np.mean(list(right.values())) <= 0.87 and max(shares.values()) < 1, f"the teams guess {shares}, and may guess 77%"  # which is three standard deviations less
+        yield np.mean(list(right.values())) <= 0.87 and not any(its.all() for its in right.values()), f"the teams guess {shares}, and may guess 77%"  # which is three standard deviations less
 
 
 @caught_by("81", "curious-teams")

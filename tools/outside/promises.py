@@ -124,7 +124,8 @@ def withdrawals_in(h, score):
     asked = max(first_sent(h)[whose(score)], closing_time(h, score["challenge"]) if score["final"] else 0)
     shown = min(c["at"] for c, s in h.sightings if s["tally"] == score["tally"])
     def in_time(e):
-        return e["at"] <= asked or score["tally"] in e["queued"] or any(f["node"] == e["node"] and f["surely_from"] <= asked and e["at"] <= f["surely_until"] for f in h.faults)
+        queued = score["tally"] in e["queued"] and h.published(score) > e["at"]  # the hospital was cut off until then, so an earlier score's report had left
+        return e["at"] <= asked or queued or any(f["node"] == e["node"] and f["surely_from"] <= asked and e["at"] <= f["surely_until"] for f in h.faults)
     return [e for e in ours if in_time(e)], [e for e in ours if not in_time(e) and e["began"] < shown]
 
 

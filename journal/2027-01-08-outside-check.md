@@ -811,3 +811,284 @@ A change to provers came afterwards, so the last fourteen rows try that. No scen
 | e900cc5a | 73488 | sick-workers | 122, 122 | held |
 | e900cc5a | 73488 | drawn-changes-from-12 | 70, 78 | held |
 | e900cc5a | 73488 | drawn-changes | 75, 91 | held |
+
+## New inputs, masks, pairs, studies, leases and resumed transfers
+
+Twenty scenarios were added, for what no client's record had been held against. They found no wrong, lost or leaked result.
+
+- **Other inputs.** A judge for each kind of record would have left most promises untried on it. Instead a bundle, an embedding, an image or a row with gaps hides the same six features, and a model's first layers find them again. So every earlier check applies.
+- **Masks** are worked out by brute force. On 168 regions that agreed with MONAI itself to 2·10⁻⁶. Exact totals must match to the step.
+- **Pairs** are worked out patient by patient, with the intervals of Bonett and Price, of a t-test and of DeLong. A budget's cost is added up from the noise that each sum states, and that noise is measured.
+- **Teams that spent whole budgets on 30 known patients** guessed 73%, 73%, 47%, 77% and 63% of outcomes on bundles, embeddings, masks, a summed loss and a study, and all with exact counts. The documents allow 77%.
+- **Two probes, which are no scenarios,** gave five hospitals volumes from 2×5×5 to 40×48×48, and models that were slow or drew chequered masks. Sandboxes' peaks were within 2 MiB, and reports had one size.
+  Processor time was within 1% before padding was measured. Afterwards it varied by up to 19% between hospitals, but the one with the slow values did not stand out. That is one run of each of six models.
+
+One flaw was seen: with noise, a pair showed two accuracies for its first model, since one pooled 28 empty bins. The new form of pairs has no such figure.
+
+Mistakes in the check, and the causes of the breaches below:
+
+- The first wide network was not wide, since the client drops units that count for nothing. The scenario now reads each model's size.
+- *refused-sets* tried all its flaws at one hospital, which had meanwhile enrolled its sound sets. *curious-teams* drew one model twice.
+- Seeds 8001 and 8008: the judge failed on forms of score that it did not know. Under 8001 that ended the run, and *masks* and *pairs* held once their histories were judged again.
+- Seed 8010: growth from four to twelve is now refused while a challenge runs. That run was ended, and the scenario now demands the refusal, and then gives `--expose`.
+- Seeds 8011 and 8012: other work left the machine's disk with 6 GB for 100 s. Members turned submissions away, as promise 284 says, and their logs show it.
+- Seed 8013: *breaking-line* took the team's own slow upload for a stall of the ledger. Its line now counts as a fault.
+
+| commit | seed | scenario | counts | result |
+| --- | --- | --- | --- | --- |
+| f6244c59 | 8001 | patients-leave-pairs | 12, 12 | held |
+| f6244c59 | 8001 | wide-networks | 24, 32 | held |
+| f6244c59 | 8001 | study-through-a-recovery | 4, 4 | held |
+| f6244c59 | 8001 | bundles | 70, 86 | held |
+| f6244c59 | 8001 | frozen-encoder | 64, 68 | held |
+| f6244c59 | 8001 | studies | 9, 12 | held |
+| f6244c59 | 8001 | patients-leave-masks | 20, 20 | held |
+| f6244c59 | 8001 | study-signed-away | 9, 5 | held |
+| f6244c59 | 8002 | self-test | 41, 67 | held |
+| f6244c59 | 8002 | wide-networks | 19, 26 | held |
+| f6244c59 | 8002 | patients-withdraw | 50, 50 | held |
+| f6244c59 | 8002 | images | 36, 36 | held |
+| f6244c59 | 8002 | pairs | 69, 84 | held |
+| f6244c59 | 8002 | several-targets | 25, 40 | held |
+| f6244c59 | 8003 | patients-leave-losses | 24, 24 | held |
+| f6244c59 | 8003 | forests | 45, 50 | held |
+| f6244c59 | 8003 | chosen-figures | 45, 51 | held |
+| 6e8ad4ee | 8004 | curious-teams |  | **broken:** RUN |
+| 6e8ad4ee | 8004 | patients-leave-losses | 24, 24 | held |
+| 6e8ad4ee | 8004 | patients-leave-masks | 20, 20 | held |
+| 6e8ad4ee | 8004 | curious-teams | 66, 66 | held |
+| 6e8ad4ee | 8004 | refused-sets | 4, 5 | **broken:** 113 289 292 420 86 |
+| 6e8ad4ee | 8004 | refused-sets | 4, 5 | **broken:** SELF |
+| 75ade10b | 8005 | missed-deadlines | 11, 13 | held |
+| 75ade10b | 8005 | hostile-models | 67, 67 | held |
+| 75ade10b | 8005 | busy-downlink | 16, 16 | held |
+| 75ade10b | 8005 | lying-hospitals | 33, 64 | held |
+| 75ade10b | 8005 | sick-hospitals | 91, 92 | held |
+| 75ade10b | 8005 | half-cut-hospital | 21, 29 | held |
+| 75ade10b | 8005 | dropouts | 63, 86 | held |
+| 75ade10b | 8005 | withdrawn-backlog | 20, 20 | held |
+| 75ade10b | 8005 | lost-fragments | 32, 32 | held |
+| 75ade10b | 8005 | bundles | 70, 86 | held |
+| 75ade10b | 8005 | masks | 70, 83 | held |
+| 75ade10b | 8005 | sick-workers | 122, 122 | held |
+| 75ade10b | 8005 | outages | 108, 108 | held |
+| 75ade10b | 8005 | bad-links | 96, 96 | held |
+| 75ade10b | 8006 | renewed-leases | 72, 72 | held |
+| 75ade10b | 8006 | lapsed-leases | 50, 66 | held |
+| 75c19235 | 8007 | patients-leave-pairs | 12, 12 | held |
+| 75c19235 | 8007 | patients-in-fragments | 48, 48 | held |
+| 75c19235 | 8007 | upgrade | 36, 42 | held |
+| 75c19235 | 8007 | forged-proofs | 29, 48 | held |
+| 75c19235 | 8007 | forests | 59, 64 | held |
+| 75c19235 | 8007 | renewed-leases | 72, 72 | held |
+| 75c19235 | 8007 | wide-networks | 28, 35 | held |
+| 75c19235 | 8007 | frozen-encoder | 63, 67 | held |
+| 75c19235 | 8007 | training-with-dropouts | 24, 34 | held |
+| 4b2d501b | 8008 | pairs-by-any-figure |  | **broken:** RUN |
+| 4b2d501b | 8008 | patients-leave-pairs |  | **broken:** RUN |
+| 4b2d501b | 8008 | pairs |  | **broken:** RUN |
+| f21175f8 | 8009 | losses-over-classes | 56, 71 | held |
+| f21175f8 | 8009 | patients-leave-pairs | 18, 18 | held |
+| f21175f8 | 8009 | pairs | 71, 94 | held |
+| f21175f8 | 8009 | pairs-by-any-figure | 36, 50 | held |
+| 945ee908 | 8010 | sick-sandboxes | 84, 84 | held |
+| 945ee908 | 8010 | hostile-models | 57, 57 | held |
+| 945ee908 | 8010 | large-models | 24, 24 | held |
+| 945ee908 | 8010 | upgrade-and-growth | 51, 57 | held |
+| 945ee908 | 8010 | masks | 70, 85 | held |
+| 945ee908 | 8010 | four-seven-twelve-and-back |  | **broken:** RUN |
+| 945ee908 | 8010 | growth-and-disasters | 68, 68 | held |
+| 945ee908 | 8010 | drawn-changes-from-12 | 76, 87 | held |
+| 9fa5a785 | 8011 | four-seven-twelve-and-back | 159, 159 | **broken:** 7 |
+| 9fa5a785 | 8011 | restores-across-changes | 136, 163 | held |
+| 9fa5a785 | 8012 | lost-first-score | 7, 1 | held |
+| 9fa5a785 | 8012 | prying | 21, 25 | held |
+| 9fa5a785 | 8012 | lying-member | 47, 47 | **broken:** 7 |
+| 9fa5a785 | 8012 | team-on-dsl | 9, 9 | **broken:** 350 7 |
+| 9fa5a785 | 8012 | images | 55, 55 | held |
+| 9fa5a785 | 8012 | broken-transfers | 15, 15 | **broken:** 308 350 7 |
+| a83ed7a5 | 8012 | lying-hospitals | 33, 64 | held |
+| a83ed7a5 | 8012 | lying-member | 44, 44 | held |
+| a83ed7a5 | 8012 | team-on-dsl | 10, 10 | held |
+| a83ed7a5 | 8012 | broken-transfers | 15, 15 | held |
+| 9fa5a785 | 8013 | breaking-line | 9, 9 | **broken:** 7 |
+| 9fa5a785 | 8014 | prying | 18, 29 | held |
+
+## A whole run, with seed 77381
+
+All 160 scenarios ran on bb4f15ef, 22 at a time on 26 cores for 29 minutes, at a load between 60 and 510 when it was read. They gave over 11,000 scores, and the judge has checks for 123 promises.
+Of the scenarios, 155 held, and no score was wrong, lost or leaked. The other five:
+
+| scenario | what was seen | cause |
+| --- | --- | --- |
+| *half-cut-hospital* | **Proved scores waited up to 38 s,** where the limit is 25 and promise 104 says about 5. The hospital reached 8 of 12 members, so it got no coin, but it still delivered unproved reports. | **Open.** Each delivery seems to renew its lease and void its miss, which is not confirmed. No test in `make test` shows it. |
+| *team-on-dsl* | An upload of 16 MB at 5 Mbit/s took 32 s, where the line needs 26 and the limit is 30. It carried 1.03 times its size. | Probably the load, which is an inference. The limit stays. |
+| *patients-in-fragments* | One score held patients who withdrew. | The check's. That score is dated before the withdrawal, and was on a board while the hospital was still cut off. Slow members had shown it as collecting, so its report passed for queued. |
+| *flood* | A traceback in the flooder's log. | The check's: asyncio closed a connection twice. |
+| *curious-teams* | The judge failed. | The check's: it compared a text with a number. |
+
+The last three histories held when they were judged again, two of them by the mended judge. Nobody else has read those changes.
+*breaking-line* held, but its receipts carry 1.5 to 1.6 times their size, and in one of the client's own trials 2.06, which is over that scenario's limit.
+
+| commit | seed | scenario | counts | result |
+| --- | --- | --- | --- | --- |
+| bb4f15ef | 77381 | withdrawn-in-a-blink | 20, 20 | held |
+| bb4f15ef | 77381 | withdrawn-backlog | 20, 20 | held |
+| bb4f15ef | 77381 | patients-in-a-backlog | 48, 48 | held |
+| bb4f15ef | 77381 | withdrawn-backlog-of-12 | 20, 20 | held |
+| bb4f15ef | 77381 | upgrade | 48, 54 | held |
+| bb4f15ef | 77381 | gone-for-good | 45, 52 | held |
+| bb4f15ef | 77381 | disaster-after-a-handover | 39, 39 | held |
+| bb4f15ef | 77381 | long-partition | 16, 16 | held |
+| bb4f15ef | 77381 | upgrade-on-copies | 49, 69 | held |
+| bb4f15ef | 77381 | reformed-forger | 139, 194 | held |
+| bb4f15ef | 77381 | narrow-rebuild | 183, 183 | held |
+| bb4f15ef | 77381 | all-at-once | 43, 61 | held |
+| bb4f15ef | 77381 | repeated-disasters-of-7 | 62, 62 | held |
+| bb4f15ef | 77381 | four-seven-twelve-and-back | 147, 147 | held |
+| bb4f15ef | 77381 | drawn-together | 50, 65 | held |
+| bb4f15ef | 77381 | repeated-disasters-of-4 | 108, 108 | held |
+| bb4f15ef | 77381 | crashes-at-new-generations | 40, 40 | held |
+| bb4f15ef | 77381 | any-nine | 9, 9 | held |
+| bb4f15ef | 77381 | calm | 39, 39 | held |
+| bb4f15ef | 77381 | upgrade-and-growth | 51, 57 | held |
+| bb4f15ef | 77381 | long-absence | 217, 217 | held |
+| bb4f15ef | 77381 | backlog | 2060, 2060 | held |
+| bb4f15ef | 77381 | upgrade-drawn-together | 67, 100 | held |
+| bb4f15ef | 77381 | sick-sandboxes | 90, 90 | held |
+| bb4f15ef | 77381 | churn-of-4 | 103, 121 | held |
+| bb4f15ef | 77381 | quiet-ledger | 6, 6 | held |
+| bb4f15ef | 77381 | sick-hospitals | 91, 92 | held |
+| bb4f15ef | 77381 | drawn-together-of-12 | 54, 87 | held |
+| bb4f15ef | 77381 | churn-of-12 | 65, 65 | held |
+| bb4f15ef | 77381 | most-disks-lost | 45, 45 | held |
+| bb4f15ef | 77381 | lost-disks | 73, 73 | held |
+| bb4f15ef | 77381 | most-disks-old | 45, 45 | held |
+| bb4f15ef | 77381 | lost-disks-of-12 | 33, 33 | held |
+| bb4f15ef | 77381 | outages | 109, 109 | held |
+| bb4f15ef | 77381 | drawn-disasters | 109, 97 | held |
+| bb4f15ef | 77381 | bad-links | 100, 100 | held |
+| bb4f15ef | 77381 | mayhem-of-4 | 107, 107 | held |
+| bb4f15ef | 77381 | drawn-changes | 69, 78 | held |
+| bb4f15ef | 77381 | growth-and-disasters | 75, 75 | held |
+| bb4f15ef | 77381 | mayhem-of-7 | 74, 74 | held |
+| bb4f15ef | 77381 | most-disks-very-old | 99, 99 | held |
+| bb4f15ef | 77381 | breaking-line | 9, 9 | held |
+| bb4f15ef | 77381 | survivor-hiccups | 95, 95 | held |
+| bb4f15ef | 77381 | power-cuts | 92, 92 | held |
+| bb4f15ef | 77381 | most-disks-old-of-12 | 72, 72 | held |
+| bb4f15ef | 77381 | crashes-in-recovery | 111, 111 | held |
+| bb4f15ef | 77381 | low-threshold | 4, 8 | held |
+| bb4f15ef | 77381 | dying-disks | 138, 138 | held |
+| bb4f15ef | 77381 | quota-race | 60, 60 | held |
+| bb4f15ef | 77381 | large-models | 26, 26 | held |
+| bb4f15ef | 77381 | full-disks | 125, 133 | held |
+| bb4f15ef | 77381 | tight-budget | 80, 106 | held |
+| bb4f15ef | 77381 | latecomers | 41, 71 | held |
+| bb4f15ef | 77381 | new-key | 20, 20 | held |
+| bb4f15ef | 77381 | twins-from-the-start | 100, 100 | held |
+| bb4f15ef | 77381 | awkward-final | 15, 23 | held |
+| bb4f15ef | 77381 | close-in-an-outage | 18, 24 | held |
+| bb4f15ef | 77381 | lost-disks-in-handovers | 16, 16 | held |
+| bb4f15ef | 77381 | twins | 125, 125 | held |
+| bb4f15ef | 77381 | replace-of-4 | 47, 47 | held |
+| bb4f15ef | 77381 | drawn-changes-from-12 | 84, 94 | held |
+| bb4f15ef | 77381 | replace-with-one-down | 20, 20 | held |
+| bb4f15ef | 77381 | dropouts | 69, 125 | held |
+| bb4f15ef | 77381 | newcomer-never-comes | 30, 30 | held |
+| bb4f15ef | 77381 | twins-that-fall-silent | 162, 162 | held |
+| bb4f15ef | 77381 | burst | 288, 288 | held |
+| bb4f15ef | 77381 | default-bins | 39, 47 | held |
+| bb4f15ef | 77381 | final | 55, 70 | held |
+| bb4f15ef | 77381 | replace-of-12 | 29, 29 | held |
+| bb4f15ef | 77381 | motions | 35, 33 | held |
+| bb4f15ef | 77381 | time-and-number | 24, 24 | held |
+| bb4f15ef | 77381 | lying-hospitals | 33, 64 | held |
+| bb4f15ef | 77381 | resharing-of-4 | 150, 150 | held |
+| bb4f15ef | 77381 | resharing-of-7 | 94, 94 | held |
+| bb4f15ef | 77381 | lying-member | 52, 52 | held |
+| bb4f15ef | 77381 | lying-members-of-7 | 53, 53 | held |
+| bb4f15ef | 77381 | two-sets-under-one-key | 38, 38 | held |
+| bb4f15ef | 77381 | hostile-models | 69, 69 | held |
+| bb4f15ef | 77381 | revoked-under-noise | 74, 83 | held |
+| bb4f15ef | 77381 | swapped-records | 47, 62 | held |
+| bb4f15ef | 77381 | handover-at-the-close | 49, 81 | held |
+| bb4f15ef | 77381 | same-records | 54, 74 | held |
+| bb4f15ef | 77381 | images | 44, 44 | held |
+| bb4f15ef | 77381 | two-handovers | 80, 102 | held |
+| bb4f15ef | 77381 | a-day-behind | 8, 8 | held |
+| bb4f15ef | 77381 | revoked-before-a-final | 48, 57 | held |
+| bb4f15ef | 77381 | lies-in-consensus-of-7 | 37, 37 | held |
+| bb4f15ef | 77381 | lies-in-consensus | 84, 84 | held |
+| bb4f15ef | 77381 | slow-at-the-close | 29, 29 | held |
+| bb4f15ef | 77381 | training-budgets | 1, 1 | held |
+| bb4f15ef | 77381 | midnight | 120, 120 | held |
+| bb4f15ef | 77381 | a-fork | 9, 9 | held |
+| bb4f15ef | 77381 | flood |  | **broken:** RUN |
+| bb4f15ef | 77381 | prying | 24, 41 | held |
+| bb4f15ef | 77381 | stepped-clock | 34, 34 | held |
+| bb4f15ef | 77381 | approvals | 18, 18 | held |
+| bb4f15ef | 77381 | own-results | 9, 12 | held |
+| bb4f15ef | 77381 | several-targets | 36, 51 | held |
+| bb4f15ef | 77381 | wrong-clocks | 97, 105 | held |
+| bb4f15ef | 77381 | damaged-disks | 44, 44 | held |
+| bb4f15ef | 77381 | wrong-clocks-of-7 | 57, 65 | held |
+| bb4f15ef | 77381 | aimed-noise | 70, 70 | held |
+| bb4f15ef | 77381 | wrong-clocks-years-on | 97, 105 | held |
+| bb4f15ef | 77381 | training-with-dropouts | 26, 39 | held |
+| bb4f15ef | 77381 | forged-proofs | 52, 79 | held |
+| bb4f15ef | 77381 | false-deals | 36, 36 | held |
+| bb4f15ef | 77381 | training-through-changes | 16, 16 | held |
+| bb4f15ef | 77381 | uneven-subgroups | 52, 99 | held |
+| bb4f15ef | 77381 | self-test | 47, 68 | held |
+| bb4f15ef | 77381 | rotten-ledger | 97, 97 | held |
+| bb4f15ef | 77381 | bundles | 70, 79 | held |
+| bb4f15ef | 77381 | frozen-encoder | 64, 69 | held |
+| bb4f15ef | 77381 | forests | 55, 63 | held |
+| bb4f15ef | 77381 | withdrawals-and-two-losses | 10, 10 | held |
+| bb4f15ef | 77381 | wide-networks | 28, 36 | held |
+| bb4f15ef | 77381 | busy-downlink | 16, 16 | held |
+| bb4f15ef | 77381 | missed-deadlines | 11, 13 | held |
+| bb4f15ef | 77381 | workers-and-sick-nodes | 102, 106 | held |
+| bb4f15ef | 77381 | lost-fragments | 32, 32 | held |
+| bb4f15ef | 77381 | busy-members | 32, 32 | held |
+| bb4f15ef | 77381 | team-on-dsl | 10, 10 | **broken:** 7 |
+| bb4f15ef | 77381 | patients-in-fragments | 48, 48 | **broken:** 4 520 82 |
+| bb4f15ef | 77381 | sick-workers | 110, 110 | held |
+| bb4f15ef | 77381 | patients-leave-a-final | 6, 10 | held |
+| bb4f15ef | 77381 | broken-transfers | 15, 15 | held |
+| bb4f15ef | 77381 | half-cut-hospital | 28, 46 | **broken:** 37 |
+| bb4f15ef | 77381 | enrolment | 19, 24 | held |
+| bb4f15ef | 77381 | patients-withdraw | 69, 69 | held |
+| bb4f15ef | 77381 | chosen-figures | 56, 66 | held |
+| bb4f15ef | 77381 | lost-score | 8, 2 | held |
+| bb4f15ef | 77381 | patients-leave-losses | 24, 24 | held |
+| bb4f15ef | 77381 | lost-first-score | 7, 1 | held |
+| bb4f15ef | 77381 | lost-score-hidden | 8, 2 | held |
+| bb4f15ef | 77381 | losses-over-classes | 56, 60 | held |
+| bb4f15ef | 77381 | lost-score-signed-twice | 8, 2 | held |
+| bb4f15ef | 77381 | l220 | 9, 9 | held |
+| bb4f15ef | 77381 | l220-no-backups | 9, 9 | held |
+| bb4f15ef | 77381 | hot-backups | 51, 51 | held |
+| bb4f15ef | 77381 | curious-teams |  | **broken:** RUN |
+| bb4f15ef | 77381 | removal-with-stayers-down | 46, 46 | held |
+| bb4f15ef | 77381 | restores-across-changes | 42, 65 | held |
+| bb4f15ef | 77381 | signed-loss | 9, 5 | held |
+| bb4f15ef | 77381 | overtaken-recovery | 9, 9 | held |
+| bb4f15ef | 77381 | l220-no-backups-of-12 | 9, 9 | held |
+| bb4f15ef | 77381 | l220-of-12 | 9, 9 | held |
+| bb4f15ef | 77381 | signed-loss-after-a-false-start | 9, 5 | held |
+| bb4f15ef | 77381 | joining-by-code | 30, 38 | held |
+| bb4f15ef | 77381 | withdrawals | 15, 25 | held |
+| bb4f15ef | 77381 | renewed-leases | 72, 72 | held |
+| bb4f15ef | 77381 | refused-sets | 4, 5 | held |
+| bb4f15ef | 77381 | study-through-a-recovery | 4, 4 | held |
+| bb4f15ef | 77381 | patients-leave-masks | 20, 20 | held |
+| bb4f15ef | 77381 | lapsed-leases | 50, 66 | held |
+| bb4f15ef | 77381 | studies | 9, 12 | held |
+| bb4f15ef | 77381 | pairs | 71, 87 | held |
+| bb4f15ef | 77381 | shortlist | 36, 41 | held |
+| bb4f15ef | 77381 | study-signed-away | 9, 5 | held |
+| bb4f15ef | 77381 | patients-leave-pairs | 18, 18 | held |
+| bb4f15ef | 77381 | masks | 70, 85 | held |
+| bb4f15ef | 77381 | pairs-by-any-figure | 36, 50 | held |

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -58,6 +59,26 @@ func TestAHospitalWhoseReportsDoNotComeCostsSecondsOnce(t *testing.T) {
 	s.serve(nil, firstSeats(20)...)
 	if again := s.status(first).RescoredAs; again == 0 || len(s.Tally(again).GetSeal().GetCohort()) != 20 {
 		t.Error("the first is not scored again")
+	}
+}
+
+// Such a hospital gets no coins, and so delivers only the reports that need none.
+func TestAHospitalThatDeliversOnlyOtherReportsCostsSeconds(t *testing.T) {
+	if bugtest.StillOpen(t, "S740") {
+		return
+	}
+	s := newStage(20, nil)
+	first, began := s.saveWithout(20, 19), s.At.TimeMs
+	for block := 0; !s.sealed(first)(); block++ {
+		if s.At.TimeMs-began > 25_000 {
+			t.Fatal("the score has waited 25 s")
+		}
+		entries := s.noReport(s.Quorum(), 19, s.At.Height)
+		if block%6 == 0 {
+			s.report(s.saveWithout(20, 19), 19)
+			entries = [][]byte{s.signOfLife(19, s.At.Height, false)}
+		}
+		s.BlockAt(s.At.TimeMs+500, s.NextProposer(), entries...)
 	}
 }
 

@@ -194,9 +194,14 @@ func (c *cluster) scoreAll(name string, files ...[]byte) ([][][]uint64, error) {
 func TestHeavyImagesStayWithinAGibibyteAndLeaveRoomForALightChallenge(t *testing.T) {
 	skipUnlessHeavy(t)
 	pictures, light := newTask("pictures", 5), newTask("sepsis", 5)
-	many := pictures.sets[0]
-	for i := many.Len(); i < *heavyImages; i++ {
-		many.Features, many.Labels, many.IDs = append(many.Features, many.Row(i%60)...), append(many.Labels, i%2), append(many.IDs, fmt.Sprint("more-", i))
+	for h, many := range pictures.sets {
+		images, first := *heavyImages, many.Len()
+		if h > 0 {
+			images /= 10 // there is no score if one hospital holds over 75% of the records
+		}
+		for i := first; i < images; i++ {
+			many.Features, many.Labels, many.IDs = append(many.Features, many.Row(i%first)...), append(many.Labels, i%2), append(many.IDs, fmt.Sprint("more-", h, "-", i))
+		}
 	}
 	plan := pictures.inFolders([]uint32{3, side, side}, func(h int, folder string) (bool, error) {
 		var writers errgroup.Group
@@ -214,7 +219,7 @@ func TestHeavyImagesStayWithinAGibibyteAndLeaveRoomForALightChallenge(t *testing
 		_, err := c.scoreAll("pictures", resNet18(1))
 		return err
 	})
-	t.Logf("the hospital with %d images peaked at %d MiB, with its sandboxes", many.Len(), peak())
+	t.Logf("the hospital with %d images peaked at %d MiB, with its sandboxes", pictures.sets[0].Len(), peak())
 	if peak() >= 1024 {
 		t.Error("that is over 1 GiB")
 	}

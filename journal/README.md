@@ -189,5 +189,6 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [a-newcomers-trial](2027-01-08-a-newcomers-trial.md) | the manual tried as a new user would: 34 commands to an open challenge, and the four faults that it met |
 | [attack-on-new-records](2027-01-08-attack-on-new-records.md) | an independent attack on bundles, masks, withdrawal, products, filters, studies, pairs and padding: seven leaks, and what held |
 | [a-second-reading](2027-01-08-a-second-reading.md) | pairs, withdrawals, moot checks and coded training read by another, and the four faults found |
+| [changes-among-faults](2027-01-08-changes-among-faults.md) | resizes, withdrawals, workers and losses in the drawn workloads, their runs, and the tests that failed under load |
 | [a-fixed-arena](2027-01-08-a-fixed-arena.md) | why a call takes all its memory from pages that are there before any record, and how many |
 | [measured-padding](2027-01-08-measured-padding.md) | distances in the same steps for any mask, blank records through a run, why a run still burns and does not wait, and admission in a child |

@@ -921,7 +921,7 @@ Of the scenarios, 155 held, and no score was wrong, lost or leaked. The other fi
 
 | scenario | what was seen | cause |
 | --- | --- | --- |
-| *half-cut-hospital* | **Proved scores waited up to 38 s,** where the limit is 25 and promise 104 says about 5. The hospital reached 8 of 12 members, so it got no coin, but it still delivered unproved reports. | **Open.** Each delivery seems to renew its lease and void its miss, which is not confirmed. No test in `make test` shows it. |
+| *half-cut-hospital* | **Proved scores waited up to 38 s,** where the limit is 25 and promise 104 says about 5. The hospital reached 8 of 12 members, so it got no coin, but it still delivered unproved reports. | **Open:** [S740](bugs/S740-other-reports-renew-the-lease.md). Each delivery renews its lease. |
 | *team-on-dsl* | An upload of 16 MB at 5 Mbit/s took 32 s, where the line needs 26 and the limit is 30. It carried 1.03 times its size. | Probably the load, which is an inference. The limit stays. |
 | *patients-in-fragments* | One score held patients who withdrew. | The check's. That score is dated before the withdrawal, and was on a board while the hospital was still cut off. Slow members had shown it as collecting, so its report passed for queued. |
 | *flood* | A traceback in the flooder's log. | The check's: asyncio closed a connection twice. |
@@ -1092,3 +1092,51 @@ The last three histories held when they were judged again, two of them by the me
 | bb4f15ef | 77381 | patients-leave-pairs | 18, 18 | held |
 | bb4f15ef | 77381 | masks | 70, 85 | held |
 | bb4f15ef | 77381 | pairs-by-any-figure | 36, 50 | held |
+
+## After the last fixes, with seed 43080
+
+The 40 scenarios nearest to the later fixes ran on b22d8f71, and 39 held. *half-cut-hospital* was one of those, and S740 is still open.
+*signed-loss* did not run to its end, and was not judged. The seed emptied all three folders in reach, so the operators signed away the whole ledger, and the scenario does not admit the hospitals again. That gap is the check's, and is **not mended.**
+
+| commit | seed | scenario | counts | result |
+| --- | --- | --- | --- | --- |
+| b22d8f71 | 43080 | sick-sandboxes | 76, 76 | held |
+| b22d8f71 | 43080 | large-models | 26, 26 | held |
+| b22d8f71 | 43080 | hostile-models | 64, 64 | held |
+| b22d8f71 | 43080 | lost-first-score | 7, 1 | held |
+| b22d8f71 | 43080 | lost-score | 8, 2 | held |
+| b22d8f71 | 43080 | signed-loss |  | **broken:** RUN |
+| b22d8f71 | 43080 | a-fork | 9, 9 | held |
+| b22d8f71 | 43080 | bundles | 61, 71 | held |
+| b22d8f71 | 43080 | images | 45, 45 | held |
+| b22d8f71 | 43080 | upgrade | 45, 51 | held |
+| b22d8f71 | 43080 | team-on-dsl | 10, 10 | held |
+| b22d8f71 | 43080 | broken-transfers | 15, 15 | held |
+| b22d8f71 | 43080 | study-signed-away | 9, 5 | held |
+| b22d8f71 | 43080 | restores-across-changes | 67, 115 | held |
+| b22d8f71 | 43080 | training-through-changes | 14, 15 | held |
+| b22d8f71 | 43080 | flood | 11, 11 | held |
+| b22d8f71 | 43080 | four-seven-twelve-and-back | 105, 105 | held |
+| b22d8f71 | 43080 | curious-teams | 66, 66 | held |
+| b22d8f71 | 43080 | patients-in-fragments | 48, 48 | held |
+| b22d8f71 | 43080 | half-cut-hospital | 11, 17 | held |
+| b22d8f71 | 43080 | narrow-rebuild | 171, 171 | held |
+| b22d8f71 | 43080 | drawn-together | 43, 74 | held |
+| b22d8f71 | 43080 | lost-disks-of-12 | 31, 31 | held |
+| b22d8f71 | 43080 | breaking-line | 9, 9 | held |
+| b22d8f71 | 43080 | enrolment | 7, 10 | held |
+| b22d8f71 | 43080 | lies-in-consensus | 67, 67 | held |
+| b22d8f71 | 43080 | self-test | 43, 69 | held |
+| b22d8f71 | 43080 | lying-member | 49, 49 | held |
+| b22d8f71 | 43080 | drawn-changes | 70, 81 | held |
+| b22d8f71 | 43080 | drawn-together-of-12 | 44, 54 | held |
+| b22d8f71 | 43080 | calm | 39, 39 | held |
+| b22d8f71 | 43080 | refused-sets | 4, 5 | held |
+| b22d8f71 | 43080 | long-absence | 167, 167 | held |
+| b22d8f71 | 43080 | same-records | 54, 69 | held |
+| b22d8f71 | 43080 | signed-loss-after-a-false-start | 9, 5 | held |
+| b22d8f71 | 43080 | l220 | 9, 9 | held |
+| b22d8f71 | 43080 | masks | 65, 78 | held |
+| b22d8f71 | 43080 | patients-leave-masks | 20, 20 | held |
+| b22d8f71 | 43080 | churn-of-12 | 51, 52 | held |
+| b22d8f71 | 43080 | pairs-by-any-figure | 36, 50 | held |

@@ -179,3 +179,22 @@ The question for a machine that nothing else uses, with IFMA: what do `network-2
 
 The question for the target's machines: do the rush and its faults hold on this code, and what does a line of 50 Mbit/s cost? Machines have differed by more than any line, so two sets each run the rush both ways.
 A hospitals' machine then has 50 Mbit/s each way for each hospital on it.
+
+All of these machines had processors of AMD's family 25. A score's floor took 0.29 CPU-s on them, against 0.18 on those of the profiles above.
+
+| workload | commit | seed | machines | p50; p99, s | |
+| --- | --- | --- | --- | --- | --- |
+| the rush | `e0d03a30` | 83001 | I | 2.29; 11.5 | The host took 55%, 35% and 20% of three members, and a fourth was 80% busy from the start |
+| the rush | `e0d03a30` | 83002 | J | 3.94; 55.5 | It took half of a hospitals' machine, and of a member. Ended before its counts were compared |
+| the rush with faults | `e0d03a30` | 83003 | K | 1.92; 32.6 | Coverage was 0.982. It took up to 45% of a member that was needed |
+| 25 s at 3.3 a second | `e0d03a30`, then `f6244c59` | 5 | J | 2.22; 5.32, then 3.56; 8.73 | The second was not compared |
+| 95 s, ending at 11.7 a second | the same two | 83005 | L | 4.17; 7.96, then 10.1; 20.0 | Likewise |
+
+We first took the whole runs for a regression, most likely from receipts in pieces. The two pairs say otherwise, though each is one run, in the same order.
+The runs on 50 Mbit/s were given up, since no line's cost could show beside such machines. So today's code has not been timed on the kind that met the target.
+What does show is how little slack there is: on processors 1.6 times slower, one starved hospital or a fourth slow member costs tens of seconds.
+
+`wide-default.json` ran on one machine of 32 cores at `e0d03a30`, with seed 83006. Every score was right, but ten were still pending 60 s after the last fault, which breaks promise 20. The performance page has its figures.
+
+`burst.json`, cut to 250, gave 18,254 to 19,461 scores an hour at `198a5888`, against 20,121 to 21,739 at `e900cc5a`. Those were not timed in turn, but the baseline's median hardly moved.
+A hospital's CPU for an unproved report rose from 0.061 s to 0.082. Admission in a child process is the likely cause, and was not profiled.

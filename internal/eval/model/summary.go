@@ -53,8 +53,10 @@ func FromSummary(encoded, runnable []byte, task Task) (*Model, error) {
 	if !m.isWithin(task) {
 		return nil, errBadSummary
 	}
-	const mostRunnableNodes = 8 * maxNodes // generously, with those that admission adds
+	const mostRunnableNodes, leastNodeBytes = 8 * maxNodes, 8 // generously, with those that admission adds
 	m.usage.fixedBytes = min(m.usage.fixedBytes, mostRunnableNodes*nodeBytes+weightCopies*(m.usage.tensorBytes+m.usage.listedBytes))
+	nodes := uint64(min(mostRunnableNodes, len(runnable)/leastNodeBytes))
+	m.Loading = min(m.Loading, uint64(mostFollowing/nanosecond)+nodes*nodes*perNodePair)
 	return m.OnlyToRun(), nil
 }
 

@@ -49,6 +49,7 @@ func TestASummaryCannotRaiseItsTasksLimits(t *testing.T) {
 	honest := must(must(model.Admit(file, task)).Summary())
 	for field, forged := range map[string]string{
 		`"Cost":\d+`:            `"Cost":1000000000000`,
+		`"Loading":\d+`:         `"Loading":100000000000000`, // P961
 		`"Bytes":\[.*?\]`:       `"Bytes":[0,0,0,0,0,30000000000,0]`,
 		`"Bytes":\[\d+,\d+,\d+`: `"Bytes":[0,0,30000000000`,
 		`"Shape":\[.*?\]`:       `"Shape":[1,100000,100000]`,
@@ -57,8 +58,8 @@ func TestASummaryCannotRaiseItsTasksLimits(t *testing.T) {
 		if bytes.Equal(summary, honest) {
 			t.Fatalf("a summary has no %s", field)
 		}
-		if m, err := model.FromSummary(summary, file, task); err == nil && (m.Cost > 1e9 || requestFor(m, 10, 1).memoryBytes > 8<<30) {
-			t.Errorf("with %s, a record gets %d ns and the run %d bytes", forged, m.Cost, requestFor(m, 10, 1).memoryBytes)
+		if m, err := model.FromSummary(summary, file, task); err == nil && (m.Cost > 1e9 || m.Loading > 60e9 || requestFor(m, 10, 1).memoryBytes > 8<<30) {
+			t.Errorf("with %s, loading gets %d ns, a record %d ns and the run %d bytes", forged, m.Loading, m.Cost, requestFor(m, 10, 1).memoryBytes)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -77,5 +78,28 @@ func TestGrowthWaitsForAJobBetweenItsRounds(t *testing.T) {
 		c.Publish(c.LatestRound(id))
 		c.PlayRounds(id, 2)
 		t.Errorf("ten members have run %d rounds on the founders' key", c.Job(id).Finished)
+	}
+}
+
+// A closed challenge with nothing queued passes for ended. But if a hospital that was gone returns, its scores are made again.
+func TestNoSecondScoreIsReportedUnderAKeyThatWasOutgrownAfterTheClose(t *testing.T) {
+	if bugtest.StillOpen(t, "P960") {
+		return
+	}
+	s := newStage(10, closesInAnHour)
+	first := s.saveWithout(10, 9)
+	s.wait(time.Minute, s.sealed(first))
+	s.serve(nil, firstSeats(9)...)
+	s.close()
+	s.wait(10*time.Second, nil)
+	if tryAdding(s.Consortium, 6) != nil {
+		return
+	}
+	s.Change(s.Addition(6))
+	s.Accept(s.signOfLife(9, s.At.Height, false))
+	s.report(first, 9)
+	s.wait(10*time.Second, nil, 9)
+	if again := s.status(first).RescoredAs; again != 0 {
+		t.Errorf("hospitals owe reports on tally %d, under a key that the %d who may lie can use", again, s.Faulty())
 	}
 }

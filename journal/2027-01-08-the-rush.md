@@ -198,3 +198,8 @@ What does show is how little slack there is: on processors 1.6 times slower, one
 
 `burst.json`, cut to 250, gave 18,254 to 19,461 scores an hour at `198a5888`, against 20,121 to 21,739 at `e900cc5a`. Those were not timed in turn, but the baseline's median hardly moved.
 A hospital's CPU for an unproved report rose from 0.061 s to 0.082. Admission in a child process is the likely cause, and was not profiled.
+
+## Packets, and spare members
+
+Two questions for the target's machines. At the peak a fifth of a member's machine goes on its own networking, which one machine does not show: which connections send those packets?
+And a seal needs nine vouches of twelve: do members carry more if three of them, in turn, put a tally's checks behind others? One machine cannot say, since there a member's saving is another's gain.

@@ -35,7 +35,7 @@ type batchVerifier struct {
 
 	mu      sync.Mutex
 	byTally map[uint64]*gathering
-	due     []*gathering // in the order in which they fell due
+	due     []*gathering // by their turns
 }
 
 // A gathering is the checks of one tally that no core has begun. It is under the batch verifier's lock.
@@ -45,6 +45,8 @@ type gathering struct {
 	dueAt  time.Time
 	timer  *time.Timer // for that time, or nil
 	isDue  bool
+	yields time.Duration // see check
+	turn   time.Time     // once it is due
 }
 
 // A check is of a report's row proof, or of that and its proof of inference together.
@@ -54,6 +56,7 @@ type check struct {
 	inference *proving.Sent
 	tally     uint64          // with whose others it waits; 0 if any others will do
 	linger    time.Duration   // how long it can wait for them
+	yields    time.Duration   // once it is due, those that fall due within this time go before it
 	putsOff   bool            // its remainder is left to the caller
 	moot      <-chan struct{} // if this is closed before a core begins it, it ends with errMoot; may be nil
 	done      chan struct{}
@@ -107,7 +110,7 @@ func (c *batchVerifier) join(job *check) *gathering {
 	defer c.mu.Unlock()
 	g := c.byTally[job.tally]
 	if g == nil {
-		g = &gathering{tally: job.tally}
+		g = &gathering{tally: job.tally, yields: job.yields}
 		c.byTally[job.tally] = g
 	}
 	g.checks = append(g.checks, job)
@@ -134,9 +137,19 @@ func (c *batchVerifier) fallDue(g *gathering) {
 		g.timer.Stop()
 	}
 	if !g.isDue {
-		g.isDue, c.due = true, append(c.due, g)
+		c.enqueue(g)
 		wait.Nudge(c.wake)
 	}
+}
+
+// enqueue needs the lock.
+func (c *batchVerifier) enqueue(g *gathering) {
+	g.isDue, g.turn = true, time.Now().Add(g.yields)
+	place := len(c.due)
+	for place > 0 && c.due[place-1].turn.After(g.turn) {
+		place--
+	}
+	c.due = slices.Insert(c.due, place, g)
 }
 
 // take returns the next batch, which is empty if nothing is due.
@@ -149,7 +162,7 @@ func (c *batchVerifier) take() (batch []*check) {
 		batch = append(batch, g.checks[:n]...)
 		g.checks, c.due = slices.Delete(g.checks, 0, n), slices.Delete(c.due, 0, 1)
 		if len(g.checks) > 0 {
-			c.due = append(c.due, g) // so that reports sent again without end hold up no other tally
+			c.enqueue(g) // so that reports sent again without end hold up no other tally
 		} else {
 			delete(c.byTally, g.tally)
 		}

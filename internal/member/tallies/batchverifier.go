@@ -35,7 +35,7 @@ type batchVerifier struct {
 
 	mu      sync.Mutex
 	byTally map[uint64]*gathering
-	due     []*gathering // by their turns
+	due     []*gathering // in the order in which they fell due
 }
 
 // A gathering is the checks of one tally that no core has begun. It is under the batch verifier's lock.
@@ -45,8 +45,6 @@ type gathering struct {
 	dueAt  time.Time
 	timer  *time.Timer // for that time, or nil
 	isDue  bool
-	yields time.Duration // see check
-	turn   time.Time     // once it is due
 }
 
 // A check is of a report's row proof, or of that and its proof of inference together.
@@ -56,7 +54,6 @@ type check struct {
 	inference *proving.Sent
 	tally     uint64          // with whose others it waits; 0 if any others will do
 	linger    time.Duration   // how long it can wait for them
-	yields    time.Duration   // once it is due, those that fall due within this time go before it
 	putsOff   bool            // its remainder is left to the caller
 	moot      <-chan struct{} // if this is closed before a core begins it, it ends with errMoot; may be nil
 	done      chan struct{}
@@ -110,7 +107,7 @@ func (c *batchVerifier) join(job *check) *gathering {
 	defer c.mu.Unlock()
 	g := c.byTally[job.tally]
 	if g == nil {
-		g = &gathering{tally: job.tally, yields: job.yields}
+		g = &gathering{tally: job.tally}
 		c.byTally[job.tally] = g
 	}
 	g.checks = append(g.checks, job)
@@ -137,19 +134,9 @@ func (c *batchVerifier) fallDue(g *gathering) {
 		g.timer.Stop()
 	}
 	if !g.isDue {
-		c.enqueue(g)
+		g.isDue, c.due = true, append(c.due, g)
 		wait.Nudge(c.wake)
 	}
-}
-
-// enqueue needs the lock.
-func (c *batchVerifier) enqueue(g *gathering) {
-	g.isDue, g.turn = true, time.Now().Add(g.yields)
-	place := len(c.due)
-	for place > 0 && c.due[place-1].turn.After(g.turn) {
-		place--
-	}
-	c.due = slices.Insert(c.due, place, g)
 }
 
 // take returns the next batch, which is empty if nothing is due.
@@ -162,7 +149,7 @@ func (c *batchVerifier) take() (batch []*check) {
 		batch = append(batch, g.checks[:n]...)
 		g.checks, c.due = slices.Delete(g.checks, 0, n), slices.Delete(c.due, 0, 1)
 		if len(g.checks) > 0 {
-			c.enqueue(g) // so that reports sent again without end hold up no other tally
+			c.due = append(c.due, g) // so that reports sent again without end hold up no other tally
 		} else {
 			delete(c.byTally, g.tally)
 		}

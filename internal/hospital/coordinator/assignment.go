@@ -22,6 +22,7 @@ type assignment struct {
 	form        ledger.Form
 	set         *recordset.Set
 	turn        schedule.Turn // its first
+	weight      float64       // see [schedule.Weight]
 	cancel      context.CancelFunc
 	stage       atomic.Int32
 	fetching    atomic.Bool

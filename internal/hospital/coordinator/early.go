@@ -96,7 +96,7 @@ func (d *dispatcher) earlyStartOn(a *wire.Announcement, seats enrolment.Seats) *
 	t := proto.CloneOf(a.Tally)
 	t.Number, t.Saved = 0, &wire.Moment{TimeMs: e.began.UnixMilli()}
 	e.form.SetTally(t)
-	e.turn = schedule.FirstTurn(t, e.form.Spec, d.teamTasks()[t.Team])
+	e.turn = schedule.FirstTurn(t, e.form.Spec, d.teamWeights()[t.Team])
 	return e
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/hospital/enrolment"
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
@@ -17,7 +18,7 @@ import (
 func announcedTo() (*dispatcher, *wire.Announcement, enrolment.Seats) {
 	panel := ledger.TestPanel("first")
 	t := &wire.Tally{Id: wire.Hash(nil), Panel: panel, Proof: new(wire.ProofDue), Sampling: &wire.Sampling{Stride: 2, RareStride: 2}}
-	seat := &enrolment.Seat{Frozen: true, Set: new(recordset.Set), Form: ledger.Form{Spec: ht.Spec("first"), Enrolment: &wire.Enrolment{Seat: 3, Records: 100}}}
+	seat := &enrolment.Seat{Frozen: true, Set: &recordset.Set{Records: new(records.Set)}, Form: ledger.Form{Spec: ht.Spec("first"), Enrolment: &wire.Enrolment{Seat: 3, Records: 100}}}
 	return &dispatcher{tasks: map[uint64]*assignment{}, early: map[string]*earlyStart{}}, &wire.Announcement{Tally: t, Seats: []uint32{2, 3}}, enrolment.Seats{panel: seat}
 }
 

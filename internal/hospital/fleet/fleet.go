@@ -77,6 +77,9 @@ func New(key *identity.Key, here *worker.Worker, log *slog.Logger) *Fleet {
 	return &Fleet{key: key, log: log, here: here, machines: []*machine{{cores: here.Cores(), places: map[bool]int{}}}}
 }
 
+// CoresHere returns how many cores the node's own machine has for jobs.
+func (f *Fleet) CoresHere() int { return f.here.Cores() }
+
 // Share says which sets the machines are to have. Workers drop any other.
 func (f *Fleet) Share(sets []*recordset.Set) {
 	f.sets.Set(sets)

@@ -31,7 +31,7 @@ const (
 	// A step of a proof wakes no child, and so has shorter times for the same.
 	briefStep, longStep = 10 * time.Millisecond, 100 * time.Millisecond
 	// A proof of inference is long if it would take all the cores more than this. That is about how far
-	// each of a team's tasks sets the next one back, so a team's shorter proofs build up no queue for others.
+	// such a proof sets its team's next task back, so a team's shorter proofs build up no queue for others.
 	longestOrdinaryProof = time.Second
 	// So is one that costs more than this for each record. Its circuit takes hundreds of megabytes
 	// however few the records are, and however many the cores.
@@ -82,18 +82,26 @@ var (
 	LastTurn          = Turn{Due: afterOrdinaryWork.Add(time.Second), Latest: afterOrdinaryWork.Add(time.Second)}
 )
 
-// FirstTurn places a tally whose team has so many tasks here already.
-// It takes a whole day's quota of them to set it back all the way, where a round of training and a second score start.
-func FirstTurn(t *wire.Tally, spec *wire.ChallengeSpec, teamTasks int) Turn {
+// Weight returns how far a proof, with so much expected work for one core, sets its team's next task back. Any other task weighs 1.
+//
+// A team should wait for its own work, and for little more. In a rush most teams that wait longest have sent
+// a few light models at once. An estimate can be short by half.
+func Weight(work time.Duration, cores int) float64 {
+	return min(2*float64(work)/float64(longestOrdinaryProof*time.Duration(max(cores, 1))), 1)
+}
+
+// FirstTurn places a tally whose team has tasks of so much weight here already.
+// It takes a whole day's quota of heavy ones to set it back all the way, where a round of training and a second score start.
+func FirstTurn(t *wire.Tally, spec *wire.ChallengeSpec, teamWeight float64) Turn {
 	saved, allowance := time.UnixMilli(t.Saved.TimeMs), time.Duration(spec.StallMs)*time.Millisecond/3
 	if t.Job != nil || t.Rescores != 0 {
-		teamTasks = ledger.DailyQuota
+		teamWeight = ledger.DailyQuota
 	}
 	// One that scores again may have waited out this hospital's absence. Its age must not put it before new submissions.
 	if t.Rescores != 0 {
 		saved = time.Now()
 	}
-	return Turn{Due: saved, Latest: saved.Add(allowance)}.setBack(allowance / ledger.DailyQuota * time.Duration(teamTasks))
+	return Turn{Due: saved, Latest: saved.Add(allowance)}.setBack(time.Duration(float64(allowance/ledger.DailyQuota) * teamWeight))
 }
 
 func (t Turn) setBack(d time.Duration) Turn {

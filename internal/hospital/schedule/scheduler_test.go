@@ -18,7 +18,7 @@ const ms = time.Millisecond
 // A simulatedRun is a run in simulated time, counted from the start.
 type simulatedRun struct {
 	saved, work time.Duration
-	teamTasks   int
+	teamTasks   float64
 
 	began, ended time.Duration
 	cores        int
@@ -72,12 +72,46 @@ func TestSpareCoresAreTakenOnlyWhenNobodyWaits(t *testing.T) {
 func TestBusyTeamBlocksNobody(t *testing.T) {
 	var tasks []*simulatedRun
 	for earlier := range 20 {
-		tasks = append(tasks, &simulatedRun{work: 300 * ms, teamTasks: earlier})
+		tasks = append(tasks, &simulatedRun{work: 300 * ms, teamTasks: float64(earlier)})
 	}
 	other := &simulatedRun{saved: 100 * ms, work: 300 * ms}
 	simulate(t, 1, append(tasks, other))
 	if other.began != 300*ms {
 		t.Errorf("the other team began at %v, and not after the busy team's first run", other.began)
+	}
+}
+
+// Others keep one core nearly full, behind a backlog of a second, when a team sends several proofs at once.
+func TestATeamWaitsForItsOwnProofsAndLittleMore(t *testing.T) {
+	const backlog, others, own = time.Second, 50 * ms, 5
+	for _, work := range []time.Duration{20 * ms, 100 * ms, 400 * ms} {
+		synctest.Test(t, func(t *testing.T) {
+			s := New(1)
+			var all sync.WaitGroup
+			prove := func(teamWeight float64, work, limit time.Duration) {
+				began := time.Now()
+				turn := FirstTurn(&wire.Tally{Saved: &wire.Moment{TimeMs: began.UnixMilli()}}, ht.Spec("first"), teamWeight)
+				permit := s.Cores.Queue(turn.Due, 1, 1)
+				all.Go(func() {
+					defer permit.Release()
+					lt.Must(permit.Wait(t.Context()))
+					if waited := time.Since(began); waited > limit {
+						t.Errorf("a proof of %v behind a weight of %.2f waited %v, and not %v at most", work, teamWeight, waited, limit)
+					}
+					time.Sleep(work)
+				})
+			}
+			prove(0, backlog, 0)
+			for earlier := range own {
+				prove(float64(earlier)*Weight(work, 1), work, backlog+3*own*work)
+			}
+			prove(0, others, backlog+work) // it passes all but the team's first
+			for range 200 {
+				time.Sleep(others + ms)
+				prove(0, others, backlog+own*work)
+			}
+			all.Wait()
+		})
 	}
 }
 
@@ -87,7 +121,7 @@ func TestOverloadKeepsTheBudgetAndPassesNothingOver(t *testing.T) {
 		var tasks []*simulatedRun
 		for i := range 600 {
 			work := []time.Duration{10 * ms, 10 * ms, 300 * ms, 300 * ms, 300 * ms, 30 * time.Second}[random.IntN(6)]
-			tasks = append(tasks, &simulatedRun{saved: time.Duration(i) * 200 * ms, work: work, teamTasks: random.IntN(40)})
+			tasks = append(tasks, &simulatedRun{saved: time.Duration(i) * 200 * ms, work: work, teamTasks: float64(random.IntN(40))})
 		}
 		simulate(t, cores, tasks)
 		for _, a := range tasks {

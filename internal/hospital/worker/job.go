@@ -61,3 +61,11 @@ func (j Job) ExpectedWork() time.Duration {
 	const forAny, forEachRecord = 20 * time.Millisecond, time.Microsecond
 	return forAny + forEachRecord*time.Duration(j.Set.Records.Len()) + (&task{form: j.Form, set: j.Set}).expectedProof()
 }
+
+// Weight returns its [schedule.Weight] on a machine with so many cores.
+func (j Job) Weight(cores int) float64 {
+	if proof := j.Form.Tally.Proof; proof == nil || time.Duration(proof.Cost) > schedule.LargeCircuit {
+		return 1
+	}
+	return schedule.Weight(j.ExpectedWork(), cores)
+}

@@ -68,7 +68,7 @@ func (h *provingHospital) change(apply func()) {
 func (h *provingHospital) prove(team string, teamTasks int, takes time.Duration) time.Duration {
 	began := time.Now()
 	tally := &wire.Tally{Team: team, Proof: new(wire.ProofDue), Saved: &wire.Moment{TimeMs: began.UnixMilli()}}
-	k := &task{worker: h.Worker, coordinator: &h.ledger, form: ledger.Form{Tally: tally, Spec: h.spec}, turn: schedule.FirstTurn(tally, h.spec, teamTasks), tier: schedule.Long, proofWork: takes * h.cores}
+	k := &task{worker: h.Worker, coordinator: &h.ledger, form: ledger.Form{Tally: tally, Spec: h.spec}, turn: schedule.FirstTurn(tally, h.spec, float64(teamTasks)), tier: schedule.Long, proofWork: takes * h.cores}
 	h.change(func() { h.owed, h.grace = append(h.owed, tally), max(h.grace, 2*k.proofWork) })
 	room := k.queue()
 	defer room.Release()

@@ -132,6 +132,7 @@ func (c *Client) complete(ctx context.Context, encoded, id []byte, reports func(
 	if err != nil {
 		return err
 	}
+	r.Reports = receipt.Abridge(r.Reports)
 	whole := wire.Encode(r)
 	if o.isWide {
 		runtime.GC() // for the check to use the memory of those copies

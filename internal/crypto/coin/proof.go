@@ -21,6 +21,14 @@ const entrySize = 4 + ShareSize
 // ProofSize returns the length of the proof of a coin from so many shares, in bytes.
 func ProofSize(shares int) int { return group.PointSize + shares*entrySize }
 
+// Pieces cuts a proof, which may be any bytes, into V and each member's entry. Proofs of one toss repeat those.
+func Pieces(proof []byte) [][]byte {
+	if len(proof) < group.PointSize {
+		return nil
+	}
+	return slices.AppendSeq([][]byte{proof[:group.PointSize]}, slices.Chunk(proof[group.PointSize:], entrySize))
+}
+
 // ErrProof is the verdict on a well-formed proof that fails.
 var ErrProof = errors.New("the coin is not what the members' shares of this toss give")
 
@@ -110,9 +118,8 @@ type part struct {
 }
 
 func (p parts) add(c Claim) {
-	p[part{c.Toss, string(c.Proof[:group.PointSize])}] = true
-	for entry := range slices.Chunk(c.Proof[group.PointSize:], entrySize) {
-		p[part{c.Toss, string(entry)}] = true
+	for _, piece := range Pieces(c.Proof) {
+		p[part{c.Toss, string(piece)}] = true
 	}
 }
 

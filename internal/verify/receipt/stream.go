@@ -32,6 +32,7 @@ var (
 type stream struct {
 	from   *bufio.Reader
 	buffer bytes.Buffer
+	pieces knownPieces // of the reports so far
 	err    error // the first flaw in the encoding, after which there are no more fields
 }
 

@@ -15,27 +15,20 @@ import (
 func (f *forger) open(chunks, pages sides) (value *group.Scalar) {
 	n := f.length()
 	bits, gates := sides{chunks.left[:n], chunks.right[:n]}, sides{chunks.left[n:], chunks.right[n:]}
-	sent := f.spoiled("bits", *bits.value())
-	f.sendScalars("bits", sent...)
-	// shorts has by how much each sumcheck's claim is short of the truth.
-	ofBits := minus(bits.value(), &sent[0])
-	shorts := []*group.Scalar{ofBits, minus(&f.ofChunks, ofBits), new(f.unfolded)}
-	var left [3]*sumcheck.Claims
-	for n, s := range []sides{bits, gates, pages} {
-		left[n] = f.sumcheck(n, s, shorts[n])
-	}
-	theta := f.out.Challenge("theta")
+	f.before("bits")
+	// short is by how much the claim is short of the truth.
+	chi, all := f.out.Challenge("chi"), []sides{bits, gates, pages}
+	short := new(group.Scalar).MultiplyAdd(chi, &f.unfolded, &f.ofChunks)
+	left := f.sumcheck(all, []group.Scalar{*scalar(1), *scalar(1), *chi}, short)
+	theta := scalars.Powers(f.out.Challenge("theta"), 4)
 	if f.does("late left") {
-		by := over(scalars.Product(theta, shorts[2]), minus(scalar(1), scalars.Product(theta, &pages.right[0])))
-		add(&left[2].Left, by)
-		f.resend("left", 0, left[2].Left.Bytes())
+		onLeft := scalars.Product(&theta[1], scalars.Product(&left.Weights[2], &all[2].right[0]))
+		add(&left.Lefts[2], over(scalars.Product(&theta[1], short), minus(scalar(1), onLeft)))
+		f.resend("left", 2, left.Lefts[2].Bytes())
 	}
 	phi := make([]group.Scalar, f.width<<scalars.Variables(f.strips()))
-	must(0, f.newPaddedFunction(left, theta).addTo(alone, phi))
-	value, short := scalars.Dot(f.f, phi), new(group.Scalar)
-	for n := range shorts {
-		scalars.AddProduct(short, shorts[n], &scalars.Powers(theta, claims)[2*n+1])
-	}
+	must(0, f.newPaddedFunction(left, chi, &theta[1]).addTo(alone, phi))
+	value, short = scalars.Dot(f.f, phi), scalars.Product(short, &theta[3])
 	a, b := f.halveStrips(append(f.f, make([]group.Scalar, len(phi)-len(f.f))...), phi, short)
 	f.openStrip(a, b, short)
 	return value
@@ -46,34 +39,54 @@ func (f *forger) does(cheat string) bool {
 	return does
 }
 
-// sumcheck is one with pads that are all 0. It leaves in short by how much the last product is short, and the last sides in s.
-func (f *forger) sumcheck(n int, s sides, short *group.Scalar) *sumcheck.Claims {
-	c, whole := &sumcheck.Claims{OnFirst: *scalar(1)}, join(s, newSides(1<<scalars.Variables(len(s.left))-len(s.left)))
-	for half := len(whole.left) / 2; half > 0; half /= 2 {
-		low, slope := sides{whole.left[:half], whole.right[:half]}, sides{whole.left[half:], whole.right[half:]}
-		slope.add(scalar(-1), low)
-		f.sendScalars("sumcheck", *low.value(), *slope.value())
+// sumcheck is one with pads that are all 0. It leaves in short by how much the last claim is short, and the last sides in all.
+func (f *forger) sumcheck(all []sides, weights []group.Scalar, short *group.Scalar) *sumcheck.Claims {
+	c, longest := &sumcheck.Claims{Points: make([][]group.Scalar, len(all)), Weights: weights, OnFirst: *scalar(1)}, 0
+	for i, s := range all {
+		all[i] = join(s, newSides(1<<scalars.Variables(len(s.left))-len(s.left)))
+		longest = max(longest, len(all[i].left))
+	}
+	for half := longest / 2; half > 0; half /= 2 {
+		var constant, leading group.Scalar
+		slopes := map[int]sides{}
+		for i, s := range all {
+			if len(s.left) > half {
+				all[i], slopes[i] = sides{s.left[:half], s.right[:half]}, sides{s.left[half:], s.right[half:]}
+				slopes[i].add(scalar(-1), all[i])
+				scalars.AddProduct(&constant, &weights[i], all[i].value())
+				scalars.AddProduct(&leading, &weights[i], slopes[i].value())
+			}
+		}
+		f.sendScalars("sumcheck", constant, leading)
 		x := f.out.Challenge("s")
 		onConstant := minus(minus(scalar(1), x), x)
 		short.Multiply(short, x)
 		if f.does("late sumcheck") && half == 1 {
-			f.resend("sumcheck", 0, new(group.Scalar).Add(low.value(), over(short, onConstant)).Bytes())
+			f.resend("sumcheck", 0, constant.Add(&constant, over(short, onConstant)).Bytes())
 		}
-		low.add(x, slope)
-		whole, c.Point, c.OnFirst = low, append(c.Point, *x), *scalars.Product(&c.OnFirst, x)
-		c.OnPads = append(scalars.Scaled(x, c.OnPads), *onConstant, *minus(scalars.Product(x, x), x))
+		for i := range all {
+			if slope, hasBegun := slopes[i]; hasBegun {
+				all[i].add(x, slope)
+				c.Points[i] = append(c.Points[i], *x)
+			} else {
+				weights[i].Multiply(&weights[i], x)
+			}
+		}
+		c.OnFirst, c.OnPads = *scalars.Product(&c.OnFirst, x), append(scalars.Scaled(x, c.OnPads), *onConstant, *minus(scalars.Product(x, x), x))
 	}
-	s.left[0], s.right[0] = whole.left[0], whole.right[0]
 	f.sendScalars("cross", group.Scalar{})
-	c.Last, c.Left = *f.out.Challenge("s"), s.left[0]
+	c.Last = *f.out.Challenge("s")
 	c.OnPads = append(c.OnPads, c.Last)
-	if f.does(fitting(2 * n)) {
-		c.Left = *minus(&c.Left, over(short, &s.right[0]))
+	for i, s := range all {
+		c.Lefts = append(c.Lefts, s.left[0])
+		if f.does(fitting(2 * i)) {
+			c.Lefts[i] = *minus(&s.left[0], over(short, scalars.Product(&weights[i], &s.right[0])))
+		}
+		if f.does(fitting(2*i + 1)) {
+			f.resend("cross", 0, over(short, &c.Last).Bytes())
+		}
 	}
-	if f.does(fitting(2*n + 1)) {
-		f.resend("cross", 0, over(short, &c.Last).Bytes())
-	}
-	f.sendScalars("left", c.Left)
+	f.sendScalars("left", c.Lefts...)
 	return c
 }
 
@@ -197,8 +210,11 @@ var openingAttacks = []attack{
 	{name: "a pad chosen after the folds", want: ErrSumcheck, fools: mistake{unhashed: "pads"}, cheats: falseOutcome.and(cheats{"bits": func(f *forger) {
 		f.resend("pads", 0, new(f.absorb()).Bytes())
 	}})},
+	{name: "an error in the pages that cancels that of the chunks", want: ErrSumcheck, fools: mistake{fixed: "chi", at: 1}, cheats: falseOutcome.and(cheats{
+		"T": func(f *forger) { f.spoil("T", 0, &f.ofChunks) },
+	})},
 	{name: "a sumcheck's message chosen after its challenge", want: ErrSumcheck, fools: mistake{unhashed: "sumcheck"}, cheats: falseOutcome.and(cheats{"late sumcheck": nil})},
-	{name: "a sumcheck's last cross term chosen after its challenge", want: ErrSumcheck, fools: mistake{unhashed: "cross"}, cheats: blamedOnBits.and(cheats{fitting(bitsRight): nil})},
+	{name: "a sumcheck's last cross term chosen after its challenge", want: ErrSumcheck, fools: mistake{unhashed: "cross"}, cheats: falseOutcome.and(cheats{fitting(bitsRight): nil})},
 	{name: "a left side chosen after the claims' weights", want: ErrSumcheck, fools: mistake{unhashed: "left"}, cheats: falseReciprocal.and(cheats{"late left": nil})},
 	{name: "the strips' cross term chosen after its challenge", want: ErrSumcheck, fools: mistake{unhashed: "strips"}, cheats: falseOutcome.and(cheats{"late strips": nil})},
 	{name: "a false pad that the strips' cross term cancels", want: ErrOpening, fools: mistake{fixed: "xi", at: 1}, cheats: falseOutcome.and(cheats{

@@ -32,9 +32,9 @@ func (l *layout) costInVersion1() int64 {
 	return 12*int64(l.width) + 3*length + int64(96+l.model.words/8)*messages + chunks*length/64
 }
 
-// messagesOfVersion1 counts the masks, the scalars of "sides" and "opening", the sumchecks and the inner-product argument.
+// messagesOfVersion1 counts the masks, the scalars of "bits", "sides" and "opening", the sumchecks and the inner-product argument.
 func (l *layout) messagesOfVersion1() tape.Size {
-	size := tape.Size{Points: l.strips(), Scalars: 3*2 + 2}
+	size := tape.Size{Points: l.strips(), Scalars: 1 + 3*2 + 2}
 	for _, length := range append(l.sumchecks(), l.strips()*l.width) {
 		size = size.Plus(sumcheck.Size(length))
 	}

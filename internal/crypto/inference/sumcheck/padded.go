@@ -1,29 +1,45 @@
 package sumcheck
 
 import (
+	"slices"
+
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/tape"
 	"github.com/tallyboard/tallyboard/internal/crypto/parallel"
 	"github.com/tallyboard/tallyboard/internal/crypto/scalars"
 )
 
-// In a padded sumcheck, every scalar that is sent has a uniform pad of its own, to which the prover has committed.
-// A last round adds a multiple of one more pad to the left side, which can then be sent.
-
-// PaddedSize returns the size of such a proof. It takes as many pads as it has scalars.
-func PaddedSize(length int) tape.Size { return Size(length).Plus(tape.Size{Scalars: 2}) }
-
-// Claims are what is left to check. If the first claim was that ⟨a, b⟩ + ω is some value, they are
+// A padded sumcheck is of a weighted sum of dot products, and has as many rounds as the longest of them. A shorter one has the
+// last variables, and is multiplied by each of the others. That keeps its sum, and adds only to the coefficient that is not sent.
 //
-//	a(Point) + Last·(the last pad) = Left
-//	Left·b(Point) + OnFirst·ω + ⟨OnPads, the other pads⟩ = the product that [VerifyPadded] returns
-type Claims struct {
-	Point, OnPads       []group.Scalar
-	Left, Last, OnFirst group.Scalar
+// Every scalar that is sent has a uniform pad of its own, to which the prover has committed.
+// A last round adds a multiple of one more pad to each left side, which can then be sent.
+
+// PaddedSize returns the size of such a proof, for vectors of these lengths. It takes as many pads as it has scalars.
+func PaddedSize(lengths []int) tape.Size {
+	return Size(slices.Max(lengths)).Plus(tape.Size{Scalars: 1 + len(lengths)})
 }
 
-func newClaims(point []group.Scalar, last, left *group.Scalar) *Claims {
-	c := &Claims{Point: point, OnPads: make([]group.Scalar, 2*len(point)+1), Left: *left, Last: *last, OnFirst: *scalars.One()}
+// Claims are what is left to check. If the first claim was that ω plus a weighted sum of the ⟨a_i, b_i⟩ is some value, they are
+//
+//	a_i(Points[i]) + Last·(pad i of those after OnPads) = Lefts[i], for each i
+//	Σ Weights[i]·Lefts[i]·b_i(Points[i]) + OnFirst·ω + ⟨OnPads, the first pads⟩ = the value that [VerifyPadded] returns
+type Claims struct {
+	Points                 [][]group.Scalar
+	Weights, Lefts, OnPads []group.Scalar
+	Last, OnFirst          group.Scalar
+}
+
+// newClaims leaves out the Lefts.
+func newClaims(weights []group.Scalar, lengths []int, point []group.Scalar, last *group.Scalar) *Claims {
+	c := &Claims{Weights: slices.Clone(weights), OnPads: make([]group.Scalar, 2*len(point)+1), Last: *last, OnFirst: *scalars.One()}
+	for i, length := range lengths {
+		first := len(point) - scalars.Variables(length)
+		for j := range first {
+			c.Weights[i] = *scalars.Product(&c.Weights[i], &point[j])
+		}
+		c.Points = append(c.Points, point[first:])
+	}
 	c.OnPads[2*len(point)] = *last
 	// A round turns the claim into s·claim + (1 − 2s)·constant + (s² − s)·leading.
 	for j := len(point) - 1; j >= 0; j-- {
@@ -35,25 +51,35 @@ func newClaims(point []group.Scalar, last, left *group.Scalar) *Claims {
 	return c
 }
 
-// ProvePadded spoils the vectors, which must be equally long. It fails only if the workers' context ends.
-func ProvePadded(workers parallel.Pool, w *tape.Writer, a, b, pads []group.Scalar) (*Claims, error) {
-	point, err := prove(workers, w, a, b, pads)
+// ProvePadded spoils the vectors. It fails only if the workers' context ends.
+func ProvePadded(workers parallel.Pool, w *tape.Writer, weights []group.Scalar, pairs []Pair, pads []group.Scalar) (*Claims, error) {
+	var lengths []int
+	for _, p := range pairs {
+		lengths = append(lengths, len(p.A))
+	}
+	point, lastWeights, err := prove(workers, w, weights, pairs, pads)
 	if err != nil {
 		return nil, err
 	}
-	ofCross, ofLeft := &pads[2*len(point)], &pads[2*len(point)+1]
-	w.Scalars("cross", new(group.Scalar).MultiplyAdd(ofLeft, &b[0], ofCross))
-	s := w.Challenge("s")
-	left := new(group.Scalar).MultiplyAdd(s, ofLeft, &a[0])
-	w.Scalars("left", left)
-	return newClaims(point, s, left), nil
+	cross, ofLefts, lefts := pads[2*len(point)], pads[2*len(point)+1:], make([]group.Scalar, len(pairs))
+	for i, p := range pairs {
+		scalars.AddProduct(&cross, scalars.Product(&lastWeights[i], &ofLefts[i]), &p.B[0])
+		lefts[i] = p.A[0]
+	}
+	w.Scalars("cross", &cross)
+	c := newClaims(weights, lengths, point, w.Challenge("s"))
+	scalars.AddScaled(lefts, &c.Last, ofLefts)
+	w.Vector("left", lefts)
+	c.Lefts = lefts
+	return c, nil
 }
 
 // VerifyPadded follows a proof. The caller must check what it returns.
-func VerifyPadded(r *tape.Reader, claim *group.Scalar, length int) (_ *Claims, product *group.Scalar) {
-	point, product := Verify(r, claim, length)
+func VerifyPadded(r *tape.Reader, claim *group.Scalar, weights []group.Scalar, lengths []int) (_ *Claims, value *group.Scalar) {
+	point, value := Verify(r, claim, slices.Max(lengths))
 	cross := &r.Scalars("cross", 1)[0]
-	s := r.Challenge("s")
-	scalars.AddProduct(product, s, cross)
-	return newClaims(point, s, &r.Scalars("left", 1)[0]), product
+	c := newClaims(weights, lengths, point, r.Challenge("s"))
+	scalars.AddProduct(value, &c.Last, cross)
+	c.Lefts = r.Scalars("left", len(lengths))
+	return c, value
 }

@@ -10,6 +10,7 @@ import gzip
 import hashlib
 import itertools
 import json
+import math
 import sys
 from collections.abc import Callable, Iterable, Sequence
 from typing import Any
@@ -562,7 +563,7 @@ class Verifier:
         enrolment = points_of(self.field("enrolment"), self.E * pages // len(self.rows) + pages, "enrolment")
         ciphertexts = points_of(self.field("ciphertexts"), 2 * len(self.s["counts"]), "ciphertexts")
         n = 3 * pages + self.K * self.V + self.V1 + 7 + 2 * self.halvings + 2 * self.kappa + 2 * self.answer_rounds
-        require(len(proof) == 32 * (n + self.K + pages + 18 + 2 * sum(self.rounds) + self.m), "length")
+        require(len(proof) == 32 * (n + self.K + pages + 15 + 2 * max(self.rounds) + self.m), "length")
         points = points_of(proof[: 32 * n], n, "point")
         scalars = [int.from_bytes(each, "little") for each in cut(proof[32 * n :], 32)]
         require(max(scalars) < ORDER, "scalar")
@@ -599,9 +600,8 @@ class Verifier:
         ]
         steps += [("q", 0, 1, ""), *[("q", 0, 1, "r")] * self.K, ("linked", 0, 2, "beta rho"), ("D", pages, 0, "")]
         steps += [("nonces", 3, 0, "c"), ("responses", 0, 4, "eta"), ("T", 1, 0, ""), *[("t", 0, 1, "u")] * pages]
-        steps += [("pages", 0, 3, ""), ("bits", 0, 1, "")]
-        for n, then in zip(self.rounds, ("", "", "theta"), strict=True):
-            steps += [*[("sumcheck", 0, 2, "s")] * n, ("cross", 0, 1, "s"), ("left", 0, 1, then)]
+        steps += [("pages", 0, 3, "chi"), *[("sumcheck", 0, 2, "s")] * max(self.rounds)]
+        steps += [("cross", 0, 1, "s"), ("left", 0, 3, "theta")]
         steps += [*[("strips", 2, 0, "s")] * (self.halvings - 1), ("strips", 2, 0, "s xi")]
         for label, points, scalars, then in [
             *steps,
@@ -650,34 +650,27 @@ class Verifier:
             weights.append(0 if m == 0 and behind and a in self.rare else weight)
         return weights
 
-    def sumchecks(self) -> list[Any]:
-        """Returns eq(s_i, ·), a_i, b_i, A_i and B_i of each. The last two are combinations of the pads."""
-        sent, u, eta = self.sent, self.drawn["u"], self.drawn["eta"][0]
-        (pi1, e, _), e_bits, etas = sent["pages"], sent["bits"][0], powers(eta, self.P, eta)
+    def sumcheck(self) -> tuple[list[Any], int, Expression]:
+        """Returns eq(s_i, ·), a_i, c_i·a_i and A_i of each dot product, and then b and B. The capitals are on the pads."""
+        sent, u, (eta, chi), n = self.sent, self.drawn["u"], self.the("eta chi"), max(self.rounds)
+        (pi1, e, _), etas = sent["pages"], powers(eta, self.P, eta)
         known = sum(x * x * sum(etas[: len(places)]) for x, (_, _, places) in zip(u, self.pages, strict=True))
-        claims = (
-            e_bits,
-            dot([1, *self.drawn["r"]], sent["q"]) - sent["linked"][0] - e_bits,
-            e + dot(u, sent["t"]) - pi1 + known,
-        )
-        messages, drawn, pad, left_over = iter(sent["sumcheck"]), iter(self.drawn["s"]), 5, []
-        for i, (claim, omega) in enumerate(zip(claims, ({4: 1}, {0: 1, 4: -1}, {3: 1}), strict=True)):
-            point = [next(drawn) for _ in range(self.rounds[i])]
-            for s in point:
-                claim = (s * claim + (1 - 2 * s) * next(messages) + (s * s - s) * next(messages)) % ORDER
-                omega, pad = mix((s, omega), (1, {pad: 1 - 2 * s, pad + 1: s * s - s})), pad + 2
-            tau = next(drawn)
-            left_over.append(
-                (eq(point), sent["left"][i], claim + tau * sent["cross"][i], {pad + 1: tau}, omega | {pad: tau})
-            )
-            pad += 2
-        return left_over
+        claim = dot([1, *self.drawn["r"]], sent["q"]) - sent["linked"][0] + chi * (e + dot(u, sent["t"]) - pi1 + known)
+        messages, (*point, tau), omega, pad = iter(sent["sumcheck"]), self.drawn["s"][: n + 1], {0: 1, 3: chi}, 4
+        for s in point:
+            claim = (s * claim + (1 - 2 * s) * next(messages) + (s * s - s) * next(messages)) % ORDER
+            omega, pad = mix((s, omega), (1, {pad: 1 - 2 * s, pad + 1: s * s - s})), pad + 2
+        each = [
+            (eq(point[n - own :]), a, weight * math.prod(point[: n - own]) * a % ORDER, {pad + 1 + i: tau})
+            for i, (own, weight, a) in enumerate(zip(self.rounds, (1, 1, chi), sent["left"], strict=True))
+        ]
+        return each, claim + tau * sent["cross"][0], omega | {pad: tau}
 
     def claims(self) -> tuple[list[int], int]:
         """Returns φ and Φ."""
         W, R, P, V = self.W, self.R, self.P, self.V
         gamma, delta, alpha, y, beta, eta, theta = self.the("gamma delta alpha y beta eta theta")
-        (eq1, a1, b1, A1, B1), (eq2, a2, b2, A2, B2), (eq3, a3, b3, A3, B3) = self.sumchecks()
+        ((eq1, a1, ca1, A1), (eq2, a2, ca2, A2), (eq3, a3, ca3, A3)), b, B = self.sumcheck()
         unit, etas, lambdas, public = sum(self.drawn["r"]), powers(eta, P, eta), self.lambdas(), 0
         for u, (_, z, places) in zip(self.drawn["u"], self.pages, strict=True):
             known = (e * self.drawn["X"][z] + beta for e in etas[: len(places)])
@@ -687,27 +680,30 @@ class Verifier:
         left = self.on_chunk(dict(zip(self.circuit.second_sides(), of_terms, strict=False)), of_records)
         right = mix(*zip(of_terms, self.circuit.right_sides(alpha), strict=False))
         z_m, _, z_s, _ = self.sent["responses"]
-        nine: list[
+        gates = self.on_chunk(right, [k * d for k, d in zip(of_records, powers(delta, R, ca2), strict=True)])
+        rights = {
+            0: [ca1 * k + g for k, g in zip(bits, gates, strict=True)],
+            V + 1: [-ca3 * e * k for e, k in zip(eq3, etas, strict=False)],
+        }
+        seven: list[
             tuple[dict[int, list[int]], Expression, int]
         ] = [  # weights from the start of a strip on, weights on the pads, value
             ({0: eq1[: self.L]}, A1, a1),
-            ({0: [a1 * k for k in bits]}, B1, b1 + a1 * unit * sum(bits)),
             ({0: left}, A2, a2),
-            ({0: self.on_chunk(right, [k * d for k, d in zip(of_records, powers(delta, R, a2), strict=True)])}, B2, b2),
             ({V + 2: eq3[:P], V: eq3[P:]}, A3, a3),
-            ({V + 1: [-a3 * e * k for e, k in zip(eq3, etas, strict=False)]}, B3, b3 - a3 * public),
+            (rights, B, b + ca1 * unit * sum(bits) - ca3 * public),
             ({0: self.link()}, {1: 1}, self.sent["linked"][1]),
             ({0: self.on_chunk(ONE, powers(gamma, R))}, {}, unit * sum(powers(gamma, R))),
             ({V + 3: self.psi()}, {2: 1}, z_m + z_s),
         ]
-        phi, weights = [0] * (W << self.halvings), powers(theta, len(nine))
-        for weight, (strips, pads, _) in zip(weights, nine, strict=True):
+        phi, weights = [0] * (W << self.halvings), powers(theta, len(seven))
+        for weight, (strips, pads, _) in zip(weights, seven, strict=True):
             for strip, own in strips.items():
                 for c, k in enumerate(own, strip * W):
                     phi[c] += weight * k % ORDER
             for c, k in pads.items():
                 phi[(V + 3 + self.V1) * W + c] += weight * k % ORDER
-        return phi, dot(weights, (value for _, _, value in nine))
+        return phi, dot(weights, (value for _, _, value in seven))
 
     def folded(self, enrolment: list[Point], outcomes: list[Point]) -> list[Terms]:
         """Returns the folded commitment to each strip."""

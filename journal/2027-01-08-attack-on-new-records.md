@@ -57,7 +57,7 @@ These came later, and had a trial of their own, at a load of 120 to 540. The thr
 | one patient's share of all that is decrypted | 300 drawn terms with every rule, subgroups, withdrawals and studies. Each had 50 patients, counted by the product from extreme answers and bins | Where there are sums, at most 1.00 of the charge for one model, and 0.99 for a pair. Every count kept its bound, and none depended on a withdrawn patient |
 | the test itself | Four faults put into the widths and the withdrawn record's constants | It caught three. It missed the loss of a pair's two steps for rounding, which rest on the argument |
 | a pair that marks one patient | 40 proved and 40 unproved on five hospitals. She withdrew after 20 | Nothing beyond the noise. Agreements had a σ of 15.0 and 13.8, for 14.1 stated, and sums 770 and 780, for 835 |
-| the time of a withdrawal | One during a slot of 8 s | That hospital was 4 s late ([P780](bugs/P780-a-withdrawal-makes-a-report-late.md), open) |
+| the time of a withdrawal | One during a slot of 8 s | That hospital was 4 s late ([P780](bugs/P780-a-withdrawal-makes-a-report-late.md)) |
 | counting a pair within its slot | Two classes, five, and a number, on 200 and 50,000 records | At most 0.63 of the time allowed. Masks take 1.7 µs a patient, which the judge's allowance covers |
 | shapes that are slow on one length | 15 graphs in a real child | Broadcasts outran their padding by half ([P781](bugs/P781-uneven-steps-had-no-margin.md)) |
 | blank records that go by the records before them | The shortest stays against the longest, seven times each | Medians of 251 and 245 ms, and of 31 and 34 on a small model. At this load a tenth cannot be told from chance |

@@ -74,14 +74,18 @@ func Audit(ctx context.Context, cfg *settings.Config, submissionID []byte) (*Fin
 	if err != nil {
 		return nil, err
 	}
-	set, err := r.enrolledSet(ctx, form)
+	set, withdrawn, err := r.enrolledSet(ctx, form)
 	if err != nil {
 		return nil, err
 	}
-	if slices.ContainsFunc(kept.Withdrawn, func(place int) bool { return !slices.Contains(set.Withdrawn, place) }) {
+	if slices.ContainsFunc(kept.Withdrawn, func(place int) bool { return !slices.Contains(withdrawn, place) }) {
 		return nil, fmt.Errorf("%w: it left out a patient who is not listed as withdrawn", ErrNotTrue)
 	}
-	counts, err := r.recount(ctx, set.Without(kept.Withdrawn), form, model)
+	results, err := r.recount(ctx, set, form, model)
+	if err != nil {
+		return nil, err
+	}
+	counts, err := set.Without(form, results, kept.Withdrawn, false)
 	if err != nil {
 		return nil, err
 	}
@@ -152,7 +156,7 @@ func (r *recounter) close() {
 	r.site.Close()
 }
 
-func (r *recounter) recount(ctx context.Context, set *recordset.Set, form *ledger.Form, file []byte) ([]uint64, error) {
+func (r *recounter) recount(ctx context.Context, set *recordset.Set, form *ledger.Form, file []byte) (*recordset.Results, error) {
 	if form.Tally.Proof != nil {
 		return r.prover.Count(ctx, set, form, file)
 	}
@@ -163,8 +167,17 @@ func (r *recounter) recount(ctx context.Context, set *recordset.Set, form *ledge
 	return set.Count(ctx, r.pool, m, r.cfg.UsableCores())
 }
 
-// enrolledSet returns the records without the patients who have withdrawn by now.
-func (r *recounter) enrolledSet(ctx context.Context, form *ledger.Form) (*recordset.Set, error) {
+// enrolledSet returns the records, and the places of the patients who have withdrawn by now.
+func (r *recounter) enrolledSet(ctx context.Context, form *ledger.Form) (*recordset.Set, []int, error) {
+	set, err := r.load(ctx, form)
+	if err != nil {
+		return nil, nil, err
+	}
+	withdrawn, err := r.cfg.ReadWithdrawn()
+	return set, set.PlacesOf(withdrawn), err
+}
+
+func (r *recounter) load(ctx context.Context, form *ledger.Form) (*recordset.Set, error) {
 	panel := form.Tally.Panel
 	if set := r.sets[panel]; set != nil {
 		return set, nil
@@ -186,12 +199,8 @@ func (r *recounter) enrolledSet(ctx context.Context, form *ledger.Form) (*record
 	if !set.Matches(form.Enrolment) {
 		return nil, fmt.Errorf("%s is not the set that was enrolled; restore the enrolled records", path)
 	}
-	withdrawn, err := r.cfg.ReadWithdrawn()
-	if err != nil {
-		return nil, err
-	}
-	r.sets[panel] = set.Without(set.PlacesOf(withdrawn))
-	return r.sets[panel], nil
+	r.sets[panel] = set
+	return set, nil
 }
 
 // checkReport returns nil only if blob encrypts exactly counts. A ciphertext has one plaintext,
@@ -204,6 +213,9 @@ func checkReport(form *ledger.Form, blob []byte, kept *auditlog.Record, counts [
 	sent, err := form.Sent(report, author)
 	if err != nil {
 		return err
+	}
+	if !kept.Apart {
+		sent.Statement.Apart = 0
 	}
 	encrypts := func(counts []uint64) bool {
 		return form.Key.Encrypts(sent.Statement, sent.Bytes, counts, [auditlog.SeedSize]byte(kept.Seed))

@@ -1,7 +1,7 @@
 package hospital
 
 import (
-	"bytes"
+	"crypto/rand"
 	"errors"
 	"slices"
 	"testing"
@@ -37,14 +37,16 @@ func enrolled(set *recordset.Set) *ledger.Form {
 // reportOf returns a report that members would accept, whether or not it is true.
 func reportOf(t *testing.T, set *recordset.Set, form *ledger.Form, counts []uint64) ([]byte, *auditlog.Record) {
 	t.Helper()
-	encrypted, kept, err := set.Encrypt(form, counts)
+	var seed [auditlog.SeedSize]byte
+	rand.Read(seed[:])
+	encrypted, err := set.Encrypt(form, counts, seed)
 	ht.WantError(t, err, "")
 	blob := form.Blob(ht.Key, encrypted, nil, nil)
 	report, author, err := identity.Parse[wire.Report](ht.Consortium, blob)
 	ht.WantError(t, err, "")
 	_, errs := form.Key.CheckReports([]tally.SentReport{lt.Must(form.Sent(report, author))})
 	ht.WantError(t, errs[0], "")
-	return blob, &kept
+	return blob, &auditlog.Record{Seed: seed[:], Counts: counts}
 }
 
 func TestAuditPassesOnlyATrueReport(t *testing.T) {
@@ -56,7 +58,7 @@ func TestAuditPassesOnlyATrueReport(t *testing.T) {
 	cfg := &settings.Config{Challenges: []settings.Challenge{{Name: "first", Records: ht.WriteFile(t, "records.csv", "x,y\n0.01,well\n0.81,well\n0.81,ill\n-1,well\n")}}}
 	r := &recounter{loader: recordsettest.Loader(ht.Key), cfg: cfg, pool: lt.Must(worker.NewPool(cfg)), sets: map[string]*recordset.Set{}}
 	defer r.pool.Close()
-	counts := lt.Must(r.recount(t.Context(), lt.Must(r.enrolledSet(t.Context(), form)), form, b.Model().Bytes()))
+	counts := lt.Must(r.recount(t.Context(), lt.Must(r.load(t.Context(), form)), form, b.Model().Bytes())).Counts
 	matrix, histogram, lanes := []uint64{1, 2, 0, 1}, []uint64{1, 2, 0, 1}, []uint64{2, 0}
 	if want := slices.Concat(matrix, histogram, lanes); !slices.Equal(counts, want) {
 		t.Fatalf("counted %v, want %v", counts, want)
@@ -64,9 +66,6 @@ func TestAuditPassesOnlyATrueReport(t *testing.T) {
 
 	blob, kept := reportOf(t, set, form, counts)
 	ht.WantError(t, checkReport(form, blob, kept, counts), "")
-	if again, _ := reportOf(t, set, form, counts); bytes.Equal(again[:400], blob[:400]) {
-		t.Error("a second report has the first one's ciphertexts")
-	}
 
 	for want, lie := range map[string][]uint64{
 		"5 of its 10 counts differ": {2, 1, 0, 1, 2, 1, 0, 1, 2, 1},
@@ -82,6 +81,6 @@ func TestAuditPassesOnlyATrueReport(t *testing.T) {
 
 	cfg.Challenges[0].Records = ht.WriteFile(t, "records.csv", "x,y\n0.01,well\n0.01,well\n0.81,ill\n-1,well\n")
 	clear(r.sets) // as at the next audit
-	_, err := r.enrolledSet(t.Context(), form)
+	_, err := r.load(t.Context(), form)
 	ht.WantError(t, err, "not the set that was enrolled")
 }

@@ -65,16 +65,20 @@ func (r *recounter) ownResult(ctx context.Context, submissionID []byte) (*OwnRes
 	if err != nil {
 		return nil, err
 	}
-	set, err := r.enrolledSet(ctx, form)
+	set, withdrawn, err := r.enrolledSet(ctx, form)
 	if err != nil {
 		return nil, err
 	}
-	counts, err := r.recount(ctx, set.Private(), form, file)
+	results, err := r.recount(ctx, set, form, file)
+	if err != nil {
+		return nil, err
+	}
+	counts, err := set.Without(form, results, withdrawn, true)
 	if err != nil {
 		return nil, err
 	}
 	exact := withoutNoise(ledger.InPhase(form.Spec, t.Entered != 0))
-	alone := &wire.Panel{Seats: []*wire.Seat{{Hospital: r.site.Name, Records: form.Enrolment.Records - uint64(len(set.Withdrawn))}}}
+	alone := &wire.Panel{Seats: []*wire.Seat{{Hospital: r.site.Name, Records: form.Enrolment.Records - uint64(len(withdrawn))}}}
 	own, err := score.Of(exact, alone, &wire.Row{Tally: t.Number, Entered: t.Entered, Figures: t.Figures, Cohort: []uint32{0}, Bins: submission.Bins, Counts: counts[:ledger.ShapeOf(exact, t).Decrypted()]})
 	if err != nil {
 		return nil, err

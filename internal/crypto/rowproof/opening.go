@@ -13,7 +13,7 @@ type Opening struct {
 	Randomness group.Scalar
 }
 
-// DeriveOpenings returns the openings that Prove uses for this seed. The
+// DeriveOpenings returns the openings that a seed gives. The
 // randomness depends on the key, the context and every count, so a seed that is
 // used again shows only whether all of those were the same.
 func DeriveOpenings(key *Key, context []byte, counts []uint64, seed *[32]byte) []Opening {
@@ -29,6 +29,15 @@ func DeriveOpenings(key *Key, context []byte, counts []uint64, seed *[32]byte) [
 	return openings
 }
 
+// Openings returns those of a report on s.
+func (s *Statement) Openings(key *Key, counts []uint64, seed *[32]byte) []Opening {
+	openings := DeriveOpenings(key, s.Context, counts, seed)
+	if 0 < s.Apart && s.Apart < len(counts) {
+		copy(openings, DeriveOpenings(key, s.Context, counts[:s.Apart], seed))
+	}
+	return openings
+}
+
 // Encrypts reports whether the ciphertexts of a report for s are exactly those
 // of the openings. It does not check the proof.
 func Encrypts(key *Key, s *Statement, report []byte, openings []Opening) bool {
@@ -37,11 +46,11 @@ func Encrypts(key *Key, s *Statement, report []byte, openings []Opening) bool {
 		return false
 	}
 	parts, err := l.split(report)
-	return err == nil && subtle.ConstantTimeCompare(parts.ciphertexts, key.encrypt(openings)) == 1
+	return err == nil && subtle.ConstantTimeCompare(parts.ciphertexts, key.Encrypt(openings)) == 1
 }
 
-// encrypt returns the encoded ciphertexts of the openings.
-func (k *Key) encrypt(openings []Opening) []byte {
+// Encrypt returns the encoded ciphertexts of the openings.
+func (k *Key) Encrypt(openings []Opening) []byte {
 	counts, randomness := make([]uint64, len(openings)), make([]group.Scalar, len(openings))
 	for j, opening := range openings {
 		counts[j], randomness[j] = opening.Count, opening.Randomness

@@ -17,7 +17,7 @@ type Witness struct {
 	Counts []uint64
 	// Anchors opens each of the statement's anchors.
 	Anchors []Opening
-	// Seed, if set, fixes the ciphertexts' randomness, so that DeriveOpenings can
+	// Seed, if set, fixes the ciphertexts' randomness, so that [Statement.Openings] can
 	// recreate it later. It must be secret and uniform. The proof's own randomness
 	// is always fresh.
 	Seed *[32]byte
@@ -38,10 +38,10 @@ func Prove(key *Key, s *Statement, w Witness) (report []byte, openings []Opening
 		w.Seed = new([32]byte)
 		rand.Read(w.Seed[:])
 	}
-	openings = DeriveOpenings(key, s.Context, w.Counts, w.Seed)
+	openings = s.Openings(key, w.Counts, w.Seed)
 
 	p := newProver(l, w.Counts)
-	ciphertexts, commitments := key.encrypt(openings), p.commit()
+	ciphertexts, commitments := key.Encrypt(openings), p.commit()
 	c := firstChallenges(key, s, l, ciphertexts, commitments)
 	mask, q := p.mask(key, c), p.coefficients(c)
 	if err := c.second(mask, q); err != nil {
@@ -57,7 +57,7 @@ func (w Witness) check(key *Key, s *Statement) error {
 	if len(w.Counts) != len(s.Bounds) || len(w.Anchors) != len(s.Anchors) {
 		return fmt.Errorf("%w: it needs %d counts and %d anchors", ErrWitness, len(s.Bounds), len(s.Anchors))
 	}
-	if subtle.ConstantTimeCompare(key.encrypt(w.Anchors), s.anchorBytes()) == 0 {
+	if subtle.ConstantTimeCompare(key.Encrypt(w.Anchors), s.anchorBytes()) == 0 {
 		return fmt.Errorf("%w: an anchor's opening is wrong", ErrWitness)
 	}
 	fits := 1

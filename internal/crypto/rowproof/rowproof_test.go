@@ -111,7 +111,7 @@ func drawTrue(t *rapid.T, key *Key) (*Statement, Witness) {
 	for range rapid.IntRange(0, 2).Draw(t, "anchors") {
 		o := Opening{rapid.Uint64Range(0, 9).Draw(t, "anchor"), *group.RandomScalar()}
 		w.Anchors = append(w.Anchors, o)
-		s.Anchors = append(s.Anchors, Anchor{[64]byte(key.encrypt([]Opening{o})), 9})
+		s.Anchors = append(s.Anchors, Anchor{[64]byte(key.Encrypt([]Opening{o})), 9})
 	}
 	for range rapid.IntRange(0, 3).Draw(t, "constraints") {
 		var c Constraint

@@ -27,6 +27,9 @@ type Statement struct {
 	Anchors     []Anchor
 	// Halved asks for the proof that halves its response. For 220 counts that is 3 kB shorter.
 	Halved bool
+	// Apart is how many of the ciphertexts, from the first, have randomness that derives from their own counts alone. Another proof about them
+	// then still holds if the later counts change. It is no part of what is proved, and a verifier does not read it.
+	Apart int
 }
 
 // Constraint says that its terms add up to Total, as integers.

@@ -23,5 +23,5 @@ func (k *Key) CheckEnrolment(statement *Statement, enrolment []byte) ([]Anchor, 
 // Openings recreates the openings of a hospital's anchors, from the arguments
 // that it gave to [Key.Enrol]. If any has changed, [Key.Report] refuses them.
 func (k *Key) Openings(statement *Statement, counts []uint64, seed [32]byte) []Opening {
-	return rowproof.DeriveOpenings(k.proofKey, statement.Context, counts, &seed)
+	return statement.Openings(k.proofKey, counts, &seed)
 }

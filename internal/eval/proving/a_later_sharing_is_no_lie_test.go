@@ -65,7 +65,7 @@ func TestAMemberThatIsBehindCallsNoGoodReportFalse(t *testing.T) {
 	coin, proof, err := toss.Combine(shares)
 	report := &wire.Report{Tally: 1, TallyId: form.Tally.Id, Coin: &wire.Coin{Sharing: ledger.Sharing(form.Key), Proof: lt.Must(proof, err)}}
 	report.Proved = lt.Must(form.Key.SeededReport(lt.Must(form.Statement()), results.Counts, key.Openings(statement, classes, [32]byte{1}), [32]byte{3}))
-	report.Inference = lt.Must(results.Prove(t.Context(), coin, report.Proved, results.Counts, [32]byte{3}, 1))
+	report.Inference = lt.Must(results.Prove(t.Context(), coin, [32]byte{3}, 1))
 
 	row := lt.Must(form.Sent(report, e.Key))
 	verdictAt := func(member *lt.Consortium) error {

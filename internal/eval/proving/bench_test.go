@@ -40,9 +40,9 @@ func benchmarkReport(b *testing.B, h *hospital, m *proving.Model) {
 		results := must(h.Commit(b.Context(), &h.form, m, cores))
 		committing += time.Since(began)
 
-		row := must(h.form.Key.SeededReport(must(h.form.Statement()), results.Counts, h.anchors, [32]byte{3}))
+		must(h.form.Key.SeededReport(must(h.form.Statement()), results.Counts, h.anchors, [32]byte{3}))
 		began = time.Now()
-		must(results.Prove(b.Context(), [32]byte{4}, row, results.Counts, [32]byte{3}, cores))
+		must(results.Prove(b.Context(), [32]byte{4}, [32]byte{3}, cores))
 		proved += time.Since(began)
 	}
 	work, n := must(m.Work(int(h.form.Enrolment.Records), h.form.Tally.Sampling)), float64(b.N)

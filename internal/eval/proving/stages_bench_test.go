@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"runtime"
-	"slices"
 	"testing"
 	"time"
 
@@ -35,12 +34,10 @@ func (r *rush) timeStages(b *testing.B, m *proving.Model, records int) {
 		var results *proving.Results
 		best.time("commit", work.Commit.On(cores)+work.Evaluation/time.Duration(cores), func() { results = must(h.Commit(b.Context(), &h.form, m, cores)) })
 		sample, _ := h.toss(must(h.form.Toss(ledger.Sharing(r.Key), results.Digest())), rushQuorum)
-		plaintext := slices.Concat(results.Counts, h.form.Noise(r.signer, results.Counts))
-		proved := must(r.Key.SeededReport(must(h.form.Statement()), plaintext, h.anchors, [32]byte{3}))
 		must(results.ProveIn(func(stage inference.Stage, run func(context.Context, int) error) (err error) {
 			best.time(fmt.Sprint("stage-", stage+1), work.Stages[stage].On(cores), func() { err = run(b.Context(), cores) })
 			return err
-		}, sample, proved, plaintext, [32]byte{3}))
+		}, sample, [32]byte{3}))
 	}
 	best.report(b)
 }

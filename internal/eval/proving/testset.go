@@ -10,17 +10,14 @@ import (
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference"
 	"github.com/tallyboard/tallyboard/internal/ledger"
-	"github.com/tallyboard/tallyboard/internal/ledger/counts"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 // A TestSet is a hospital's records as integers, with what it takes to prove things about them. It is immutable.
 type TestSet struct {
-	enrolled  *inference.TestSet
-	features  []int32 // by record
-	kinds     []int
-	withdrawn []int // see [TestSet.Without]
-	private   bool
+	enrolled *inference.TestSet
+	features []int32 // by record
+	kinds    []int
 }
 
 // NewTestSet commits to the features, which must be on the challenge's scales, and to each record's kind in every table.
@@ -48,29 +45,19 @@ func NewTestSetIn(ctx context.Context, store inference.PackStore, consortium []b
 // FeatureCommitments returns what the hospital enrols.
 func (t *TestSet) FeatureCommitments() []byte { return t.enrolled.Enrolment().Bytes() }
 
-// Without returns the set whose reports take the records at these places off their counts. Its commitments are the same.
-// For private, see [counts.Layout].
-func (t TestSet) Without(withdrawn []int, private bool) *TestSet {
-	t.withdrawn, t.private = withdrawn, private
-	return &t
-}
-
-func (t *TestSet) count(layout counts.Layout, outcomes []uint16) ([]uint64, error) {
-	layout.Withdrawn, layout.Private = t.withdrawn, t.private
-	return layout.CountOutcomes(t.kinds, outcomes)
-}
-
 // Count returns the counts of a report on m, and commits to nothing.
 func (t *TestSet) Count(m *Model) ([]uint64, error) {
 	outcomes := make([]uint16, len(t.kinds))
 	m.program.Evaluate(t.features, outcomes)
-	return t.count(m.layout, outcomes)
+	return m.layout.CountOutcomes(t.kinds, outcomes)
 }
 
 // Results are what a model made of each record, and the hospital's commitment to that. They are secret.
 type Results struct {
-	// Counts are those of the report.
+	// Counts are those of the report, if nobody has withdrawn.
 	Counts []uint64
+	// Outcomes has each record's in every table.
+	Outcomes []uint16
 
 	set        *TestSet
 	form       *ledger.Form
@@ -87,14 +74,15 @@ func (t *TestSet) Commit(ctx context.Context, form *ledger.Form, m *Model, cores
 	if err != nil {
 		return nil, err
 	}
-	r.Counts, err = t.count(m.layout, r.commitment.Outcomes())
+	r.Outcomes = r.commitment.Outcomes()
+	r.Counts, err = m.layout.CountOutcomes(t.kinds, r.Outcomes)
 	return r, err
 }
 
 // Falsified returns the results of a hospital that gives every nth record the next outcome in the last table, and then proves them as well as it can.
 // It is for testing members.
 func (r Results) Falsified(ctx context.Context, n int) (_ *Results, err error) {
-	outcomes := slices.Clone(r.commitment.Outcomes())
+	outcomes := slices.Clone(r.Outcomes)
 	tables := r.model.layout.Tables
 	for i := len(tables) - 1; i < len(outcomes); i += n * len(tables) {
 		outcomes[i] = (outcomes[i] + 1) % uint16(tables[len(tables)-1].Columns)
@@ -104,7 +92,8 @@ func (r Results) Falsified(ctx context.Context, n int) (_ *Results, err error) {
 	if err != nil {
 		return nil, err
 	}
-	r.Counts, err = r.set.count(r.model.layout, outcomes)
+	r.Outcomes = outcomes
+	r.Counts, err = r.model.layout.CountOutcomes(r.set.kinds, outcomes)
 	return &r, err
 }
 
@@ -114,22 +103,18 @@ func (r *Results) Digest() []byte {
 	return digest[:]
 }
 
-// Prove returns the proof of inference for the ciphertexts that [tally.Key.SeededReport] made with this seed,
-// of the counts followed by any noise. An exact proof takes the zero coin.
-func (r *Results) Prove(ctx context.Context, sample coin.Value, proved []byte, plaintext []uint64, seed [32]byte, cores int) ([]byte, error) {
-	return r.ProveIn(inference.On(ctx, cores), sample, proved, plaintext, seed)
+// Prove returns the proof of inference for the ciphertexts that [tally.Key.SeededReport] makes with this seed,
+// whichever patients have withdrawn and whatever the noise. An exact proof takes the zero coin.
+func (r *Results) Prove(ctx context.Context, sample coin.Value, seed [32]byte, cores int) ([]byte, error) {
+	return r.ProveIn(inference.On(ctx, cores), sample, seed)
 }
 
 // Prepare is [inference.Prepare].
 func (r *Results) Prepare() error { return inference.Prepare(r.subject) }
 
 // ProveIn is [Results.Prove] for a caller that shares its cores among proofs.
-func (r *Results) ProveIn(run inference.Runner, sample coin.Value, proved []byte, plaintext []uint64, seed [32]byte) ([]byte, error) {
-	row, err := r.form.Statement()
-	if err != nil {
-		return nil, err
-	}
-	openings := r.form.Key.Openings(row, plaintext, seed)
+func (r *Results) ProveIn(run inference.Runner, sample coin.Value, seed [32]byte) ([]byte, error) {
+	proved, openings := r.form.Key.EncryptApart(r.subject.Context, r.Counts[:r.model.counts], seed)
 	randomness := make([]group.Scalar, r.model.counts)
 	for i := range randomness {
 		randomness[i] = openings[i].Randomness

@@ -8,9 +8,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/hospital/delivery"
+	"github.com/tallyboard/tallyboard/internal/hospital/enrolment"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
 	"github.com/tallyboard/tallyboard/internal/hospital/worker"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -29,6 +32,13 @@ type assignment struct {
 	awaitsCoin  atomic.Bool
 	logging     atomic.Pointer[time.Time]  // since when its report has been going into the audit log, or nil
 	early       atomic.Pointer[assignment] // where a task that was started early shows its stage, until it takes this one up
+	sending     atomic.Pointer[sending]    // its latest report, or nil
+}
+
+// A sending is a report from just before it is signed.
+type sending struct {
+	withdrawn []int
+	recall    context.CancelFunc
 }
 
 var _ worker.KeyHolder = (*assignment)(nil)
@@ -96,8 +106,8 @@ func (a *assignment) CheckRound() error {
 // confirmConsent refuses a report that the operator has withdrawn from, however lately.
 func (a *assignment) confirmConsent() error {
 	a.coordinator.ConfirmConsent()
-	if seats, _ := a.coordinator.Seats.Get(); !seats.Ready(a.form.Tally.Panel).Allows(a.set) {
-		return errors.New("the settings no longer allow reports on these records, or a patient has withdrawn")
+	if seats, _ := a.coordinator.Seats.Get(); seats.Ready(a.form.Tally.Panel) == nil {
+		return errors.New("the settings no longer allow reports on these records")
 	}
 	if a.form.Job != nil {
 		return a.CheckRound()
@@ -105,11 +115,51 @@ func (a *assignment) confirmConsent() error {
 	return nil
 }
 
+func (a *assignment) Withdrawn() []int {
+	seats, _ := a.coordinator.Seats.Get()
+	if seat := seats.Ready(a.form.Tally.Panel); seat != nil {
+		return seat.Withdrawn
+	}
+	return nil // and no report is signed
+}
+
+// heedWithdrawals stops the sending of a report that the seats rule out.
+func (a *assignment) heedWithdrawals(seats enrolment.Seats) {
+	if s := a.sending.Load(); s != nil && !seats.Ready(a.form.Tally.Panel).Allows(s.withdrawn) {
+		s.recall()
+	}
+}
+
+// Deliver shows the report to the dispatcher before it looks at the seats, so one of the two finds any withdrawal.
 func (a *assignment) Deliver(ctx context.Context, report *worker.Report) error {
-	c, number := a.coordinator, a.form.Tally.Number
+	allowed, recall := context.WithCancel(ctx)
+	defer recall()
+	a.sending.Store(&sending{report.Withdrawn, recall})
 	if err := a.confirmConsent(); err != nil {
 		return err
 	}
+	seats, _ := a.coordinator.Seats.Get()
+	if !seats.Ready(a.form.Tally.Panel).Allows(report.Withdrawn) {
+		return worker.ErrWithdrawal
+	}
+	err := a.send(allowed, report)
+	if ctx.Err() != nil || !errors.Is(err, context.Canceled) {
+		return err
+	}
+	// A second report would only tell the members that something had happened, unless they lose the first.
+	if errors.Is(err, delivery.ErrHeld) && (!wait.For(ctx, delivery.ReviewEvery) || !a.isOwed()) {
+		return ctx.Err()
+	}
+	return worker.ErrWithdrawal
+}
+
+func (a *assignment) isOwed() bool {
+	d, _ := a.coordinator.Duties.Get()
+	return d.Owed[a.form.Tally.Number] != nil
+}
+
+func (a *assignment) send(ctx context.Context, report *worker.Report) error {
+	c := a.coordinator
 	blob := a.form.Blob(c.Site.Key, report.Encrypted, report.Inference, report.Coin)
 	if report.Kept != nil {
 		a.logging.Store(new(time.Now()))
@@ -122,8 +172,5 @@ func (a *assignment) Deliver(ctx context.Context, report *worker.Report) error {
 		}
 	}
 	a.Reach(worker.Delivering)
-	return c.Broadcaster.Deliver(ctx, number, blob, func() bool {
-		d, _ := c.Duties.Get()
-		return d.Owed[number] != nil
-	})
+	return c.Broadcaster.Deliver(ctx, a.form.Tally.Number, blob, a.isOwed)
 }

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -8,9 +9,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/duties"
 	"github.com/tallyboard/tallyboard/internal/hospital/enrolment"
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
-	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/hospital/worker"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -112,29 +112,36 @@ func TestOnlyAClaimFromTheSandboxIsSentAsAnOverrun(t *testing.T) {
 }
 
 func TestAReportThatHasAWithdrawnPatientIsCalledBackAndMadeAgain(t *testing.T) {
-	panel, whole := ledger.TestPanel("sepsis"), new(recordset.Set)
-	report := &assignment{form: ledger.Form{Tally: &wire.Tally{Number: 1, Panel: panel}}, set: whole.Without([]int{4})}
-	report.Reach(worker.Delivering)
-	asked := &duties.State{Record: &wire.Hospital{Duties: []*wire.Duty{{Panel: panel}}}, Owed: map[uint64]*wire.Tally{1: report.form.Tally}}
-	before := enrolment.Seats{panel: {Frozen: true, Set: report.set}}
+	panel := ledger.TestPanel("sepsis")
+	before := enrolment.Seats{panel: {Frozen: true, Withdrawn: []int{4}}}
+	c := &coordinator{Parts: Parts{Seats: new(wait.Latest[enrolment.Seats])}}
+	report, recalls := &assignment{coordinator: c, form: ledger.Form{Tally: &wire.Tally{Number: 1, Panel: panel}}}, 0
+	report.sending.Store(&sending{[]int{4}, func() { recalls++ }})
 	for want, withdrawn := range [][]int{{4}, {4, 9}} {
-		now := enrolment.Seats{panel: {Frozen: true, Set: whole.Without(withdrawn)}}
-		if dropped := unwanted(map[uint64]*assignment{1: report}, asked, now, 1); len(dropped) != want || now.MayTakeBack(before) != (want == 1) {
-			t.Errorf("without %v, %d reports are dropped", withdrawn, len(dropped))
+		now := enrolment.Seats{panel: {Frozen: true, Withdrawn: withdrawn}}
+		report.heedWithdrawals(now)
+		if recalls != want || now.HasWithdrawals(before) != (want == 1) {
+			t.Errorf("without %v, %d reports are called back", withdrawn, recalls)
 		}
+		c.ConfirmConsent = func() { c.Seats.Set(now) }
+	}
+	c.Seats.Set(before)
+	if err := report.Deliver(t.Context(), &worker.Report{Withdrawn: []int{4}}); !errors.Is(err, worker.ErrWithdrawal) {
+		t.Errorf("after a withdrawal that the node has yet to read, signing gives %v", err)
 	}
 }
 
-// Anyone can see that one hospital's report is late, and by how long.
+// P780: anyone can see that one hospital's report is late, and by how long.
 func TestAWithdrawalDoesNotStartARunOver(t *testing.T) {
-	if bugtest.StillOpen(t, "P780") {
-		return
-	}
-	panel, whole := ledger.TestPanel("sepsis"), new(recordset.Set)
-	run := &assignment{form: ledger.Form{Tally: &wire.Tally{Number: 1, Panel: panel}}, set: whole}
+	panel := ledger.TestPanel("sepsis")
+	run := &assignment{form: ledger.Form{Tally: &wire.Tally{Number: 1, Panel: panel}}}
 	run.Reach(worker.Running)
 	asked := &duties.State{Record: &wire.Hospital{Duties: []*wire.Duty{{Panel: panel}}}, Owed: map[uint64]*wire.Tally{1: run.form.Tally}}
-	if unwanted(map[uint64]*assignment{1: run}, asked, enrolment.Seats{panel: {Frozen: true, Set: whole.Without([]int{4})}}, 1) != nil {
+	now := enrolment.Seats{panel: {Frozen: true, Withdrawn: []int{4}}}
+	if unwanted(map[uint64]*assignment{1: run}, asked, now, 1) != nil {
 		t.Error("the run is dropped, so its report is late by as long as it had run")
+	}
+	if now.MayTakeBack(enrolment.Seats{panel: {Frozen: true}}) {
+		t.Error("every stream is ended, which every member sees")
 	}
 }

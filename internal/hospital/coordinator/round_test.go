@@ -7,6 +7,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/duties"
 	"github.com/tallyboard/tallyboard/internal/hospital/enrolment"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
+	"github.com/tallyboard/tallyboard/internal/hospital/worker"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -51,7 +52,7 @@ func TestNoReportIsSignedAfterAWithdrawal(t *testing.T) {
 		a := &assignment{coordinator: c}
 		a.form.Job = &wire.Job{Id: wire.Hash(nil), Spec: new(wire.JobSpec)}
 		a.form.Tally = &wire.Tally{Panel: panel, Id: ledger.RoundID(a.form.Job.Id, 0, nil)}
-		if err := a.Deliver(t.Context(), nil); err == nil || !strings.Contains(err.Error(), want) {
+		if err := a.Deliver(t.Context(), new(worker.Report)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}

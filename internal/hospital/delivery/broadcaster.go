@@ -22,8 +22,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// reviewEvery is how long a report may stay owed before the hospital looks for members that lack it.
-const reviewEvery = 4 * time.Second
+// ReviewEvery is how long a report may stay owed before the hospital looks for members that lack it.
+const ReviewEvery = 4 * time.Second
 
 // A Broadcaster takes requests to every member at once. It is safe for concurrent use.
 type Broadcaster struct {
@@ -61,6 +61,13 @@ func NewBroadcaster(s *site.Site, wholeReports bool, change RequestSwap) *Broadc
 func (b *Broadcaster) Recall() {
 	for _, r := range b.present().routes {
 		r.recall()
+	}
+}
+
+// RecallReports is [Broadcaster.Recall] for reports alone. A member sees nothing of it unless one was on its way there.
+func (b *Broadcaster) RecallReports() {
+	for _, r := range b.present().routes {
+		r.recallReports()
 	}
 }
 
@@ -142,6 +149,7 @@ func (e *exchange) retry(member int, err error) {
 
 var (
 	ErrConflict   = errors.New("too many members have answered a rival request")
+	ErrHeld       = errors.New("a quorum has the report") // whose delivery has been stopped
 	errHandedOver = errors.New("the members have changed")
 	errBadReport  = errors.New("members refused the report")
 )
@@ -226,9 +234,12 @@ func (b *Broadcaster) deliverToRoster(ctx context.Context, tally uint64, blob []
 		d.dispersal = d.newDispersal()
 	}
 	d.sendAll(d.firstParcel())
-	for reviews := time.Tick(reviewEvery); ; {
+	for reviews := time.Tick(ReviewEvery); ; {
 		select {
 		case <-ctx.Done():
+			if d.hasQuorum() {
+				return fmt.Errorf("%w: %w", ErrHeld, ctx.Err())
+			}
 			return ctx.Err()
 		case <-d.outdated:
 			if d.hasQuorum() && !owed() {

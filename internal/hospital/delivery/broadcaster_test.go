@@ -151,7 +151,7 @@ func TestDeliver(t *testing.T) {
 				// A delivery that has its quorum ends at the next review, which finds the report no longer owed.
 				ends := took()
 				if c.want == "" {
-					ends = took().Truncate(reviewEvery) + reviewEvery
+					ends = took().Truncate(ReviewEvery) + ReviewEvery
 				}
 				if time.Since(start) != ends {
 					t.Errorf("it returned after %v, want %v", time.Since(start), ends)
@@ -172,7 +172,7 @@ func TestSlowLedgerBringsNoCopyButARestartDoes(t *testing.T) {
 			}
 		}
 		go b.Deliver(t.Context(), 1, []byte("report"), owed)
-		time.Sleep(reviewEvery - ms)
+		time.Sleep(ReviewEvery - ms)
 		want(1, 1, 1) // a quorum has it
 		time.Sleep(time.Hour)
 		want(1, 1, 2) // but one of those may have lied

@@ -3,6 +3,7 @@ package delivery
 import (
 	"bytes"
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -12,6 +13,29 @@ import (
 )
 
 func TestARecallStopsOnlyTheReportsThatWereGivenUp(t *testing.T) {
+	testRecall(t, (*Broadcaster).Recall)
+	testRecall(t, (*Broadcaster).RecallReports)
+}
+
+// P780: a member would otherwise learn when each patient withdrew.
+func TestARecallOfReportsEndsNoStreamThatHasNoneOnIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		member := func(context.Context, *wire.Request) error { return nil }
+		b := broadcasterTo(t, member, member, member, member)
+		ctx, withdraw := context.WithCancel(t.Context())
+		time.AfterFunc(time.Second, withdraw)
+		if err := b.Deliver(ctx, 1, []byte{1}, owed); !errors.Is(err, ErrHeld) {
+			t.Errorf("a report that every member has gives %v", err)
+		}
+		b.RecallReports()
+		synctest.Wait()
+		if !b.present().routes[0].isOpen() {
+			t.Error("the stream has ended")
+		}
+	})
+}
+
+func testRecall(t *testing.T, recall func(*Broadcaster)) {
 	synctest.Test(t, func(t *testing.T) {
 		const withdrawn, wanted = 0, 1
 		var copies [2]atomic.Int64
@@ -30,7 +54,7 @@ func TestARecallStopsOnlyTheReportsThatWereGivenUp(t *testing.T) {
 		time.Sleep(time.Second)
 		left := copies[withdrawn].Load()
 		withdraw()
-		b.Recall()
+		recall(b)
 		close(mended)
 		time.Sleep(time.Minute)
 		if got := copies[withdrawn].Load(); got != left || left == 4*40 {

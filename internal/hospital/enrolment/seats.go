@@ -16,6 +16,8 @@ type Seat struct {
 	Set    *recordset.Set
 	Form   ledger.Form  // with no tally filled in
 	Policy *wire.Policy // the operator's, on a training panel
+	// Withdrawn has the places of the records whose patients have withdrawn, rising.
+	Withdrawn []int
 	// Frozen means that the form was read after the challenge opened. One from before might since
 	// have been revised by another process, and a report on it would go on record as a lie.
 	Frozen bool
@@ -23,10 +25,8 @@ type Seat struct {
 	vetted bool
 }
 
-// Allows reports whether a report on a set leaves out just the patients who have withdrawn by now. The seat may be nil.
-func (s *Seat) Allows(set *recordset.Set) bool {
-	return s != nil && (s.Set == set || slices.Equal(s.Set.Withdrawn, set.Withdrawn))
-}
+// Allows reports whether a report may leave out just the records at these places. The seat may be nil.
+func (s *Seat) Allows(withdrawn []int) bool { return s != nil && slices.Equal(s.Withdrawn, withdrawn) }
 
 // Seats are kept by panel.
 type Seats map[string]*Seat
@@ -39,11 +39,21 @@ func (s Seats) Ready(panel string) *Seat {
 	return nil
 }
 
-// MayTakeBack reports whether s could rule out a report that earlier seats allowed.
+// MayTakeBack reports whether s could rule out any part in a tally that earlier seats allowed.
 func (s Seats) MayTakeBack(earlier Seats) bool {
 	for panel := range earlier {
 		was, is := earlier.Ready(panel), s.Ready(panel)
-		if was != nil && (is == nil || !proto.Equal(was.Policy, is.Policy) || !is.Allows(was.Set)) {
+		if was != nil && (is == nil || !proto.Equal(was.Policy, is.Policy)) {
+			return true
+		}
+	}
+	return false
+}
+
+// HasWithdrawals reports whether s leaves out other patients than earlier seats did.
+func (s Seats) HasWithdrawals(earlier Seats) bool {
+	for panel := range earlier {
+		if was := earlier.Ready(panel); was != nil && !s.Ready(panel).Allows(was.Withdrawn) {
 			return true
 		}
 	}

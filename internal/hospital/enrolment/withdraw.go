@@ -131,13 +131,16 @@ func (r *registrar) checkNobodyWithdrew(st *standing) error {
 	return fmt.Errorf("%s has %d patients who have withdrawn, the first in row %d; delete them from it", st.Path, len(places), places[0]+1)
 }
 
-// remainders keeps each set without the patients who have withdrawn, so that it is searched only when those change.
+// remainders keeps the places in each set of the patients who have withdrawn, so that it is searched only when those change.
 type remainders struct {
 	ids  []string
 	sets map[string]remainder // by panel
 }
 
-type remainder struct{ whole, rest *recordset.Set }
+type remainder struct {
+	whole     *recordset.Set
+	withdrawn []int
+}
 
 // setIDs reports whether they differ from the last.
 func (r *remainders) setIDs(ids []string) bool {
@@ -148,14 +151,14 @@ func (r *remainders) setIDs(ids []string) bool {
 	return true
 }
 
-// narrow takes those patients out of a seat's set. Its error says that they are too many.
+// narrow gives a seat those places. Its error says that they are too many.
 func (r *remainders) narrow(panel string, seat *Seat) error {
 	if len(r.ids) == 0 {
 		return nil
 	}
 	if r.sets[panel].whole != seat.Set {
-		r.sets[panel] = remainder{seat.Set, seat.Set.Without(seat.Set.PlacesOf(r.ids))}
+		r.sets[panel] = remainder{seat.Set, seat.Set.PlacesOf(r.ids)}
 	}
-	seat.Set = r.sets[panel].rest
-	return checkWithdrawn(seat.Set, seat.Set.Withdrawn)
+	seat.Withdrawn = r.sets[panel].withdrawn
+	return checkWithdrawn(seat.Set, seat.Withdrawn)
 }

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/coin"
-	"github.com/tallyboard/tallyboard/internal/hospital/auditlog"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
 	"github.com/tallyboard/tallyboard/internal/hospital/worker"
@@ -23,7 +22,7 @@ import (
 type borrowing struct {
 	conn     call
 	log      *slog.Logger
-	number   uint64 // of the tally, once its counts are encrypted
+	number   uint64 // of the tally, once that is saved
 	giveBack context.CancelCauseFunc
 	standing atomic.Pointer[ww.Standing]
 	calls    atomic.Uint32
@@ -46,6 +45,7 @@ func (s *server) borrow(ctx context.Context, conn call, task *ww.Task, set *reco
 	listening.Go(b.listen)
 
 	form, err := task.Form.Parse()
+	b.number = form.Tally.GetNumber()
 	if set == nil {
 		err = errors.New("the worker lacks these records")
 	}
@@ -124,20 +124,20 @@ func (b *borrowing) TossCoin(ctx context.Context, digest []byte) (value coin.Val
 	return value, new(wire.Coin), err
 }
 
-func (b *borrowing) Encrypt(ctx context.Context, counts []uint64) (ledger.Form, *worker.Report, error) {
-	a, err := b.ask(ctx, &ww.Message{Is: &ww.Message_WantEncryption{WantEncryption: new(ww.Empty)}}, ww.CountBytes(counts))
+func (b *borrowing) Seed(ctx context.Context) (_ ledger.Form, seed [32]byte, _ error) {
+	a, err := b.ask(ctx, &ww.Message{Is: &ww.Message_WantSeed{WantSeed: new(ww.Empty)}}, nil)
 	if err != nil {
-		return ledger.Form{}, nil, err
+		return ledger.Form{}, seed, err
 	}
-	e := a.GetEncryption()
-	form, err := e.GetForm().Parse()
+	form, err := a.GetSeed().GetForm().Parse()
 	b.number = form.Tally.GetNumber()
-	return form, &worker.Report{Encrypted: e.GetEncrypted(), Kept: &auditlog.Record{Seed: e.GetSeed(), Counts: ww.Counts(a.follows)}}, err
+	copy(seed[:], a.GetSeed().GetSeed())
+	return form, seed, err
 }
 
-func (b *borrowing) Deliver(_ context.Context, report *worker.Report) error {
+func (b *borrowing) HandBack(draft *worker.Draft) error {
 	b.log.Debug("computed a job", "tally", b.number)
-	return b.conn.Send(&ww.Message{Is: &ww.Message_Computed{Computed: &ww.Computed{IsSampled: report.Coin != nil}}}, report.Inference)
+	return b.conn.Send(&ww.Message{Is: &ww.Message_Computed{Computed: &ww.Computed{IsSampled: draft.Coin != nil}}}, append(draft.Parts(), draft.Inference)...)
 }
 
 func (b *borrowing) Reach(s worker.Stage) {

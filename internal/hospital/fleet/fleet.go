@@ -1,7 +1,7 @@
 // Package fleet shares a hospital's work among its machines: the node's own, and the workers that its operator has added.
 //
 // The node dials each worker, and each end knows the other's key. It sends the worker a copy of its test sets, and then whole jobs.
-// A worker has its own order of work, time slots, sandboxes and provers, and asks the node for models, coins and encryption.
+// A worker has its own order of work, time slots, sandboxes and provers, and asks the node for models, coins and seeds.
 // It keeps nothing that the node lacks, so the jobs of one that dies or falls silent are just placed again.
 //
 //   - On the node, make a [Fleet], run it, tell it the sets with [Fleet.Share], and [Fleet.Queue] each job.
@@ -178,16 +178,15 @@ func (t *ticket) run(ctx context.Context) *ticket {
 		return nil
 	}
 	f, loan := t.fleet, t.fleet.here.Lend(t.job)
-	defer loan.Close()
-	report, err := t.on.lend(ctx, loan)
-	job := loan.Job()
+	draft, err := t.on.lend(ctx, loan)
 	if err != nil && ctx.Err() == nil {
 		f.change(func() { t.on.restsUntil = time.Now().Add(restAfterFailure) })
 	}
-	t.Leave()
 	if err == nil {
-		err = job.Coordinator.Deliver(ctx, report)
+		err = loan.Deliver(ctx, draft)
 	}
+	t.Leave()
+	job := loan.Job()
 	if err == nil || ctx.Err() != nil {
 		job.Coordinator.Reach(worker.Finished)
 		return nil

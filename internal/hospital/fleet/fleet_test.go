@@ -80,7 +80,7 @@ func TestAWorkerGetsOnlyWhatItCanDoAsTheNodeWould(t *testing.T) {
 	}{
 		"no flaw":             {func(*machine, *worker.Job) {}, false, true},
 		"it failed elsewhere": {func(*machine, *worker.Job) {}, true, false},
-		"a patient withdrew":  {func(_ *machine, j *worker.Job) { j.Set = set.Without([]int{0}) }, false, false},
+		"another set":         {func(_ *machine, j *worker.Job) { j.Set = new(*set) }, false, false},
 		"it has just failed":  {func(m *machine, _ *worker.Job) { m.restsUntil = time.Now().Add(time.Hour) }, false, false},
 		"another processor":   {func(m *machine, _ *worker.Job) { m.roundsAlike = false }, false, false},
 		"that, and proved": {func(m *machine, j *worker.Job) {

@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/hospital/worker"
 	ww "github.com/tallyboard/tallyboard/internal/hospital/workerwire"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
@@ -35,13 +36,12 @@ type lending struct {
 	isLong    atomic.Bool
 	questions atomic.Int32
 
-	mu     sync.Mutex // guards the node's latest answers, of which the report is made
-	report *worker.Report
-	coin   *wire.Coin
+	mu   sync.Mutex // guards the node's latest coin, which the report must have
+	coin *wire.Coin
 }
 
-// lend has the worker compute a job, and returns the report.
-func (s *session) lend(ctx context.Context, loan *worker.Loan) (*worker.Report, error) {
+// lend has the worker compute a job, and returns the draft.
+func (s *session) lend(ctx context.Context, loan *worker.Loan) (*worker.Draft, error) {
 	job := loan.Job()
 	copied, err := job.Set.Copy()
 	if err != nil {
@@ -64,7 +64,7 @@ func (s *session) lend(ctx context.Context, loan *worker.Loan) (*worker.Report, 
 	l.isLong.Store(job.IsLarge())
 	helpers.Go(func() { end(l.watch(ctx, &s.progress, task.Standing)) })
 	for {
-		m, follows, err := conn.Receive(ww.MaxResultBytes)
+		m, follows, err := conn.Receive(ww.MaxResultBytes + job.Set.ResultsBytes())
 		if err != nil {
 			return nil, cmp.Or(context.Cause(ctx), fmt.Errorf("%w: %w", errLinkLost, err))
 		}
@@ -136,32 +136,21 @@ func (l *lending) answer(ctx context.Context, question *ww.Message, follows []by
 		defer l.mu.Unlock()
 		l.coin = proof
 		return &ww.Message{Is: &ww.Message_Coin{Coin: value[:]}}, nil, err
-	case *ww.Message_WantEncryption:
-		report, err := l.Encrypt(ctx, ww.Counts(follows))
-		if err != nil {
-			return nil, nil, err
-		}
+	case *ww.Message_WantSeed:
+		seed, err := l.Seed(ctx)
 		form := l.Job().Form
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.report = report
-		if form.Tally.Proof == nil { // and then the worker has no use for the noise
-			return &ww.Message{Is: &ww.Message_Encryption{Encryption: &ww.Encryption{Form: ww.FormOf(&form)}}}, nil, nil
-		}
-		encryption := &ww.Encryption{Form: ww.FormOf(&form), Encrypted: report.Encrypted, Seed: report.Kept.Seed}
-		return &ww.Message{Is: &ww.Message_Encryption{Encryption: encryption}}, ww.CountBytes(report.Kept.Counts), nil
+		return &ww.Message{Is: &ww.Message_Seed{Seed: &ww.Seed{Form: ww.FormOf(&form), Seed: seed[:]}}}, nil, err
 	}
 	return nil, nil, errors.New("a node has no such request")
 }
 
-// finish takes only the proof of inference from the worker.
-func (l *lending) finish(computed *ww.Computed, proof []byte) (*worker.Report, error) {
+// finish takes only the results and the proof of inference from the worker.
+func (l *lending) finish(computed *ww.Computed, follows []byte) (*worker.Draft, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.report == nil || computed.IsSampled != (l.coin != nil) || (len(proof) > 0) != (l.Job().Form.Tally.Proof != nil) {
+	results, proof, err := recordset.ParseResults(follows)
+	if err != nil || computed.IsSampled != (l.coin != nil) || (len(proof) > 0) != (l.Job().Form.Tally.Proof != nil) {
 		return nil, errors.New("the worker's result is not whole")
 	}
-	report := *l.report
-	report.Inference, report.Coin = proof, l.coin
-	return &report, nil
+	return &worker.Draft{Results: results, Inference: proof, Coin: l.coin}, nil
 }

@@ -193,11 +193,11 @@ func (p *Process) Give(set *recordset.Set) error {
 var errHungUp = errors.New("it hung up")
 
 // exchange sends a request, and returns the answer.
-func exchange(conn *workerwire.Conn, request *workerwire.Message, follows []byte) (*workerwire.Message, []byte, error) {
+func exchange(conn *workerwire.Conn, request *workerwire.Message, follows []byte, resultsBytes int) (*workerwire.Message, []byte, error) {
 	if err := conn.Send(request, follows); err != nil {
 		return nil, nil, errHungUp
 	}
-	answer, result, err := conn.Receive(workerwire.MaxResultBytes)
+	answer, result, err := conn.Receive(workerwire.MaxResultBytes + resultsBytes)
 	if err != nil {
 		return nil, nil, errHungUp
 	}
@@ -206,7 +206,7 @@ func exchange(conn *workerwire.Conn, request *workerwire.Message, follows []byte
 
 // ask is exchange on a conversation that this end does not close meanwhile.
 func (p *Process) ask(conn *workerwire.Conn, request *workerwire.Message, follows []byte) (*workerwire.Message, []byte, error) {
-	answer, result, err := exchange(conn, request, follows)
+	answer, result, err := exchange(conn, request, follows, 0)
 	if err == errHungUp {
 		err = p.lose(err)
 	}

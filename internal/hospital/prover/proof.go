@@ -29,6 +29,7 @@ type Proof struct {
 	work             []byte
 	process          *Process
 	set              *recordset.Set
+	resultsBytes     int // of that
 	conn             *ww.Conn
 	patience         time.Duration // multiplies the limit of each step
 	paused, isClosed atomic.Bool
@@ -72,12 +73,12 @@ func (p *Process) Admit(ctx context.Context, set *recordset.Set, a Admission) (*
 		return nil, err
 	}
 	f.sampling, f.work = a.Tally.Sampling, work
-	f.set, f.Bytes = set, int(min(answer.GetProverBytes(), MostBytes))
+	f.set, f.resultsBytes, f.Bytes = set, set.ResultsBytes(), int(min(answer.GetProverBytes(), MostBytes))
 	return f, nil
 }
 
-// Count returns the counts of a report. It is for an audit, whose time nobody outside sees.
-func (s *Shared) Count(ctx context.Context, set *recordset.Set, form *ledger.Form, file []byte) ([]uint64, error) {
+// Count runs a model. It is for an audit, whose time nobody outside sees.
+func (s *Shared) Count(ctx context.Context, set *recordset.Set, form *ledger.Form, file []byte) (*recordset.Results, error) {
 	p, err := s.Get()
 	if err != nil {
 		return nil, err
@@ -87,8 +88,8 @@ func (s *Shared) Count(ctx context.Context, set *recordset.Set, form *ledger.For
 		return nil, err
 	}
 	defer f.Close()
-	_, counts, err := f.Commit(ctx, form, s.Cores, time.Minute, 0)
-	return counts, err
+	_, results, err := f.Commit(ctx, form, s.Cores, time.Minute, 0)
+	return results, err
 }
 
 const mostDoublings = 10
@@ -117,7 +118,7 @@ func (f *Proof) ask(ctx context.Context, request *ww.Message, follows []byte, co
 	defer runtime.KeepAlive(f.set)
 	defer f.process.watch.over(&call{cores: max(cores, 1), limit: (allowance + timesEstimate*estimate) * f.patience, paused: &f.paused})()
 	defer context.AfterFunc(ctx, f.Close)()
-	answer, result, err := exchange(f.conn, request, follows)
+	answer, result, err := exchange(f.conn, request, follows, f.resultsBytes)
 	switch {
 	case ctx.Err() != nil:
 		return nil, nil, ctx.Err()
@@ -142,17 +143,21 @@ func (f *Proof) Work(ctx context.Context, form *ledger.Form) (work proving.Work,
 }
 
 // Commit is [proving.TestSet.Commit]. Only a test's lying hospital has a falsifyEvery other than 0.
-func (f *Proof) Commit(ctx context.Context, form *ledger.Form, cores int, estimate time.Duration, falsifyEvery int) (digest []byte, counts []uint64, _ error) {
+func (f *Proof) Commit(ctx context.Context, form *ledger.Form, cores int, estimate time.Duration, falsifyEvery int) (digest []byte, _ *recordset.Results, _ error) {
 	request := &ww.Commit{Form: ww.FormOf(form), Cores: uint32(cores), FalsifyEvery: uint32(falsifyEvery)}
 	answer, encoded, err := f.ask(ctx, &ww.Message{Is: &ww.Message_Commit{Commit: request}}, nil, cores, estimate+toAdmitSmall)
-	return answer.GetDigest(), ww.Counts(encoded), err
+	if err != nil {
+		return nil, nil, err
+	}
+	results, _, err := recordset.ParseResults(encoded)
+	return answer.GetDigest(), results, err
 }
 
 // Begin takes the arguments of [proving.Results.Prove]. The form may be newer than the commitment's.
 // It returns once the tables are made, which the prover starts on as soon as it has committed.
-func (f *Proof) Begin(ctx context.Context, form *ledger.Form, sample coin.Value, encrypted []byte, counts []uint64, seed []byte) error {
-	request := &ww.Prove{Form: ww.FormOf(form), Coin: sample[:], Encrypted: encrypted, Seed: seed}
-	_, _, err := f.ask(ctx, &ww.Message{Is: &ww.Message_Prove{Prove: request}}, ww.CountBytes(counts), 1, toPrepare)
+func (f *Proof) Begin(ctx context.Context, form *ledger.Form, sample coin.Value, seed [32]byte) error {
+	request := &ww.Prove{Form: ww.FormOf(form), Coin: sample[:], Seed: seed[:]}
+	_, _, err := f.ask(ctx, &ww.Message{Is: &ww.Message_Prove{Prove: request}}, nil, 1, toPrepare)
 	return err
 }
 

@@ -66,9 +66,9 @@ func TestAProverThatDiesOrHangsIsReplacedByOneThatCommitsAlike(t *testing.T) {
 	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGSTOP, syscall.SIGKILL} {
 		p := lt.Must(shared.Get())
 		f := lt.Must(s.admit(t, p, true))
-		digest, counts, err := f.Commit(t.Context(), &s.form, 2, time.Second, 0)
-		if err != nil || !bytes.Equal(digest, want.Digest()) || !slices.Equal(counts, want.Counts) {
-			t.Fatalf("it counts %v, and not %v, or has another digest: %v", counts, want.Counts, err)
+		digest, got, err := f.Commit(t.Context(), &s.form, 2, time.Second, 0)
+		if err != nil || !bytes.Equal(digest, want.Digest()) || !slices.Equal(got.Counts, want.Counts) || !slices.Equal(got.Outcomes, want.Outcomes) {
+			t.Fatalf("it counts %v, and not %v, or has another digest: %v", got, want.Counts, err)
 		}
 		lt.Must(0, syscall.Kill(p.watch.pid, signal))
 		for err == nil { // a signal takes a moment

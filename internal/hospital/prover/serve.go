@@ -150,7 +150,7 @@ func (c *conversation) serve() {
 			answer, follows = ww.Failed(err), nil
 			answer.GetFailure().IsLarge = errors.Is(err, proving.ErrLarge)
 		}
-		_ = c.conn.Send(answer, follows) // the parent may have hung up
+		_ = c.conn.Send(answer, follows...) // the parent may have hung up
 		if answer.GetDigest() != nil {
 			_ = c.results.Prepare() // while the parent waits for the coin; proving would meet the same error
 		}
@@ -158,7 +158,7 @@ func (c *conversation) serve() {
 }
 
 // answer trusts the parent to ask in order.
-func (c *conversation) answer(ctx context.Context, r request) (_ *ww.Message, follows []byte, err error) {
+func (c *conversation) answer(ctx context.Context, r request) (_ *ww.Message, follows [][]byte, err error) {
 	if c.unfit != nil {
 		return nil, nil, fmt.Errorf("a prover could not confine itself: %w", c.unfit)
 	}
@@ -182,10 +182,11 @@ func (c *conversation) answer(ctx context.Context, r request) (_ *ww.Message, fo
 		if err := c.commit(ctx, is.Commit); err != nil {
 			return nil, nil, err
 		}
-		return &ww.Message{Is: &ww.Message_Digest{Digest: c.results.Digest()}}, ww.CountBytes(c.results.Counts), nil
+		results := recordset.Results{Counts: c.results.Counts, Outcomes: c.results.Outcomes}
+		return &ww.Message{Is: &ww.Message_Digest{Digest: c.results.Digest()}}, results.Parts(), nil
 	case *ww.Message_Prove:
-		follows, err = c.prove(ctx, is.Prove, ww.Counts(r.follows))
-		return ww.Done(), follows, err
+		proof, err := c.prove(ctx, is.Prove)
+		return ww.Done(), [][]byte{proof}, err
 	}
 	return nil, nil, errors.New("a prover has no such request")
 }
@@ -222,10 +223,10 @@ func (c *conversation) admit(a *ww.Admit, file []byte) (err error) {
 	return nil
 }
 
-func (c *conversation) estimate(t *wire.Tally) (*ww.Message, []byte, error) {
+func (c *conversation) estimate(t *wire.Tally) (*ww.Message, [][]byte, error) {
 	work, err := c.model.Work(c.set.Records.Len(), t.Sampling)
 	encoded, _ := json.Marshal(work) // it has only numbers
-	return &ww.Message{Is: &ww.Message_ProverBytes{ProverBytes: uint64(c.model.ProverBytes())}}, encoded, err
+	return &ww.Message{Is: &ww.Message_ProverBytes{ProverBytes: uint64(c.model.ProverBytes())}}, [][]byte{encoded}, err
 }
 
 func (c *conversation) commit(ctx context.Context, request *ww.Commit) (err error) {
@@ -240,7 +241,7 @@ func (c *conversation) commit(ctx context.Context, request *ww.Commit) (err erro
 }
 
 // prove answers each request when it is ready for the next stage, and leaves the last answer to its caller.
-func (c *conversation) prove(ctx context.Context, p *ww.Prove, counts []uint64) (_ []byte, err error) {
+func (c *conversation) prove(ctx context.Context, p *ww.Prove) (_ []byte, err error) {
 	c.form, err = p.Form.Parse()
 	if err != nil {
 		return nil, err
@@ -254,7 +255,7 @@ func (c *conversation) prove(ctx context.Context, p *ww.Prove, counts []uint64) 
 			return ctx.Err()
 		}
 		return work(ctx, int(next.GetStage()))
-	}, coin.Value(p.Coin), p.Encrypted, counts, [32]byte(p.Seed))
+	}, coin.Value(p.Coin), [32]byte(p.Seed))
 }
 
 func (s *server) rehearse(ctx context.Context) (_ *ww.Speed, err error) {

@@ -54,7 +54,7 @@ func arrayOf[T any](values *[]T) array {
 
 // arrays lists all that a run or a proof reads, but the features' file.
 func (s *Set) arrays(p *inference.Parts) []array {
-	all := []array{arrayOf(&s.kinds), arrayOf(&s.Records.Truths), arrayOf(&s.Withdrawn),
+	all := []array{arrayOf(&s.kinds), arrayOf(&s.Records.Truths),
 		arrayOf(&p.Seed), arrayOf(&p.Enrolment), arrayOf(&p.Blinders), arrayOf(&p.Features), arrayOf(&p.RecordAt), arrayOf(&p.Rows)}
 	for i := range p.Packed {
 		all = append(all, arrayOf(&p.Packed[i]))
@@ -71,7 +71,7 @@ func (s *Set) Copy() (*Copy, error) {
 		return s.copied.made, nil
 	}
 	defer s.Read()()
-	c, parts := &Copy{Set: &workerwire.Set{Id: rand.Text(), Panel: s.panel, Spec: s.Spec, Records: uint64(s.Records.Len()), IsPrivate: s.private}}, inference.Parts{}
+	c, parts := &Copy{Set: &workerwire.Set{Id: rand.Text(), Panel: s.panel, Spec: s.Spec, Records: uint64(s.Records.Len())}}, inference.Parts{}
 	if s.Integers != nil {
 		parts = s.Integers.Parts()
 		c.IsProvable, c.Packs = true, uint32(len(parts.Packed))
@@ -156,7 +156,7 @@ func (c *Copy) OpenToProve() (*Set, error) {
 	if len(c.Data) != len(c.Files) || len(c.Data) == 0 || c.Spec == nil || int(c.Packs) > len(c.Arrays) {
 		return nil, errBadCopy
 	}
-	s := &Set{panel: c.Panel, Spec: c.Spec, Records: &records.Set{Schema: challenge.SchemaOn(c.Panel, c.Spec)}, copied: &lazyCopy{made: c}, private: c.IsPrivate}
+	s := &Set{panel: c.Panel, Spec: c.Spec, Records: &records.Set{Schema: challenge.SchemaOn(c.Panel, c.Spec)}, copied: &lazyCopy{made: c}}
 	var mappings [][]byte
 	for i, file := range c.Data {
 		// A confined process may map only privately. Pages that are only read are shared all the same.
@@ -195,11 +195,11 @@ func (c *Copy) OpenToProve() (*Set, error) {
 	if !c.IsProvable {
 		return s, nil
 	}
-	whole, err := proving.Reopen(c.Spec, parts, s.kinds)
+	integers, err := proving.Reopen(c.Spec, parts, s.kinds)
 	if err != nil {
 		return nil, err
 	}
-	s.Integers = whole.Without(s.Withdrawn, s.private)
+	s.Integers = integers
 	return s, nil
 }
 

@@ -46,7 +46,7 @@ targets = [{ label = 'lesion', mask = { input = 'scan', axes = 2 } }]`)))
 		b := onnx.NewBuilder()
 		b.Output(b.Op("Greater", []string{b.Input("scan", onnx.DataType_FLOAT, 1, 4, 4), b.Constant(onnx.NewTensor([]float32{above}))}), onnx.DataType_BOOL)
 		m := Subject{Sandboxed: lt.Must(model.Admit(b.Model().Bytes(), model.TaskOf(spec))), Layout: lt.Must(ledger.LayoutWith(spec, new(wire.Bins)))}
-		return lt.Must(s.Count(t.Context(), pool, m, 2))
+		return lt.Must(s.Count(t.Context(), pool, m, 2)).Counts
 	}
 	copied := lt.Must(set.Copy())
 	if got, want := count(lt.Must(copied.Open()), 0.5), count(set, 0.5); !slices.Equal(got, want) || slices.Equal(want, count(set, 9)) {

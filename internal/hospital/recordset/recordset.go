@@ -4,7 +4,6 @@ package recordset
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -18,8 +17,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/eval/sandbox"
-	"github.com/tallyboard/tallyboard/internal/eval/segment"
-	"github.com/tallyboard/tallyboard/internal/hospital/auditlog"
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
@@ -52,11 +49,6 @@ type Set struct {
 	looseIDs records.LooseIDs // if its loader is for enrolling; they may be from a column that version 1 passed over
 	compared *sync.Map        // the outcome of each comparison with another set
 	copied   *lazyCopy
-
-	// Withdrawn has the places of the records that reports leave out, rising. See [Set.Without].
-	Withdrawn []int
-	private   bool // see [Set.Private]
-	whole     *Set // whose memory it then shares
 }
 
 // A Loader has what it takes to read a hospital's records.
@@ -270,61 +262,6 @@ func (s *Set) Enrolment(key *tally.Key, revision uint32) (*wire.Enrol, error) {
 
 		FeatureCommitments: s.featureCommitments,
 	}, nil
-}
-
-// Count runs m and returns the counts of a report. It is for an audit, whose time nobody outside sees.
-func (s *Set) Count(ctx context.Context, pool *sandbox.Pool, m Subject, cores int) (counts []uint64, _ error) {
-	defer s.Read()()
-	for _, run := range m.Runs() {
-		judge := s.Records.NewJudge()
-		predictions, err := pool.RunJudged(ctx, run.Sandboxed, s.Features, cores, Padded(judge, 0))
-		if err == nil {
-			counts, err = s.CountPredictions(run, predictions, judge)
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	return counts, nil
-}
-
-// CountPredictions gives the default class to the records on which the model failed. Nobody is told,
-// since a visible failure would be a message from the model. The judge is that of the same run, or nil without masks.
-// For the first of a pair's [Subject.Runs], it keeps the answers and returns nil.
-func (s *Set) CountPredictions(m Subject, predictions *sandbox.Predictions, judge *segment.Judge) ([]uint64, error) {
-	defer s.Read()()
-	layout, tables := m.Layout, m.Layout.Predicted()
-	layout.Withdrawn, layout.Private = s.Withdrawn, s.private
-	answers := []counts.Answers{{Integers: judge.Integers(), Predict: func(i int) (int, float32) {
-		if p := predictions.At(i); !p.Failed {
-			return p.Class, float32(p.Risk)
-		}
-		return tables[i%len(tables)].Fallback()
-	}}}
-	if m.earlier != nil {
-		answers = append(*m.earlier, answers...)
-		*m.earlier = answers
-		if len(answers) == 1 {
-			return nil, nil
-		}
-	}
-	return layout.CountAnswers(s.kinds, s.Records.TruthsOf, answers...)
-}
-
-// Encrypt returns the ciphertexts and their row proof. counts ends with the noise, if the tally has any.
-// The ciphertexts' seed is fresh and not derived, so a hospital on an old disk cannot use one twice.
-func (s *Set) Encrypt(form *ledger.Form, counts []uint64) ([]byte, auditlog.Record, error) {
-	statement, err := form.Statement()
-	if err != nil {
-		return nil, auditlog.Record{}, err
-	}
-	if ledger.ShapeOf(form.Spec, form.Tally).LeftOut(counts, form.Enrolment.Records) != len(s.Withdrawn) {
-		return nil, auditlog.Record{}, errors.New("these counts do not leave out the patients who have withdrawn")
-	}
-	var seed [auditlog.SeedSize]byte
-	rand.Read(seed[:])
-	proved, err := form.Key.SeededReport(statement, counts, form.Key.Openings(s.statement, s.classCounts, s.anchorSeed), seed)
-	return proved, auditlog.Record{Tally: form.Tally.Number, Seed: seed[:], Counts: counts, Withdrawn: s.Withdrawn}, err
 }
 
 // putOnScales commits to the features as integers, and returns them as models that are not proved see them.

@@ -55,7 +55,7 @@ func TestATableOnDiskEnrolsAndCountsAsOneInMemoryDoes(t *testing.T) {
 		}
 		bins := binningtest.Fixed(spec.Targets)
 		m := Subject{Sandboxed: lt.Must(model.Admit(file, model.TaskOf(spec))), Layout: lt.Must(ledger.LayoutWith(spec, bins))}
-		counters := []func(*Set) ([]uint64, error){func(s *Set) ([]uint64, error) { return s.Count(t.Context(), pool, m, 2) }}
+		counters := []func(*Set) ([]uint64, error){func(s *Set) ([]uint64, error) { return lt.Must(s.Count(t.Context(), pool, m, 2)).Counts, nil }}
 		if spec == proved {
 			counters = append(counters, func(s *Set) ([]uint64, error) {
 				defer s.Read()()

@@ -1,7 +1,6 @@
 package recordset
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -28,29 +27,4 @@ func (s *Set) MostWithdrawn() int {
 		allowed = ledger.MaxWithdrawals
 	}
 	return min(allowed, max(s.Records.Len()/100, 1))
-}
-
-// Without returns the set whose reports leave out the records at exactly these places, which must rise.
-func (s *Set) Without(places []int) *Set {
-	if slices.Equal(places, s.Withdrawn) {
-		return s
-	}
-	return s.derive(places, s.private)
-}
-
-// Private returns the set whose tables simply lack the withdrawn records. No report can hold those counts.
-func (s *Set) Private() *Set {
-	if len(s.Withdrawn) == 0 {
-		return s
-	}
-	return s.derive(s.Withdrawn, true)
-}
-
-func (s *Set) derive(withdrawn []int, private bool) *Set {
-	rest := *s
-	rest.Withdrawn, rest.private, rest.whole, rest.copied = withdrawn, private, cmp.Or(s.whole, s), new(lazyCopy)
-	if s.Integers != nil {
-		rest.Integers = s.Integers.Without(withdrawn, private)
-	}
-	return &rest
 }

@@ -149,9 +149,10 @@ func (s *Scheduler) QueueToAdmit(t Turn, units int) *Permit {
 	return s.admission.Queue(t.Due, units, units)
 }
 
-// QueueToReport asks for room in the outbox, for a report with so many ciphertexts.
-func (s *Scheduler) QueueToReport(t Turn, ciphertexts int, inference bool) *Permit {
-	size := 8<<10 + 80*ciphertexts
+// QueueToReport asks for room in the outbox, for a report with so many ciphertexts, and the results from which it can be made again.
+// Those count for an eighth of their size. So they take at most 96 MiB in all, or are those of at most seven reports.
+func (s *Scheduler) QueueToReport(t Turn, ciphertexts int, inference bool, resultsBytes int) *Permit {
+	size := 8<<10 + 80*ciphertexts + min(resultsBytes, outboxBytes)/8
 	if inference {
 		size += inferenceBytes
 	}

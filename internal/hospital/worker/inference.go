@@ -65,17 +65,17 @@ func (t *task) noteLoss(err error) {
 //
 // Nothing of it is kept on disk. A hospital that restarts at any point, or gives the task to another machine, makes the same commitment again,
 // so the members give it the same coin.
-func (t *task) computeProved(ctx context.Context) (*Report, error) {
-	report, err := t.proveFor(ctx, &t.form)
+func (t *task) computeProved(ctx context.Context) (*Draft, error) {
+	draft, err := t.proveFor(ctx, &t.form)
 	if !errors.Is(err, ErrNoCoin) || t.form.Exact() == nil {
-		return report, err
+		return draft, err
 	}
 	t.worker.log.Warn("proving every record, since this hospital can get no coin", "tally", t.form.Tally.Number, "reason", err)
 	return t.proveFor(ctx, t.form.Exact())
 }
 
 // proveFor makes a report whose proof of inference has a form's strides.
-func (t *task) proveFor(ctx context.Context, form *ledger.Form) (_ *Report, err error) {
+func (t *task) proveFor(ctx context.Context, form *ledger.Form) (_ *Draft, err error) {
 	falsifyEvery, isSampled := 0, ledger.IsSampled(form.Tally.Sampling)
 	if falsify := t.worker.hooks.Falsify; falsify != nil {
 		falsifyEvery, err = falsify(t.form.Tally, isSampled)
@@ -92,11 +92,11 @@ func (t *task) proveFor(ctx context.Context, form *ledger.Form) (_ *Report, err 
 	}
 	var (
 		digest []byte
-		counts []uint64
+		draft  Draft
 	)
 	cores, commit := proofCores{task: t, pauser: t.proof}, step{"commit_results", work.Commit, work.Evaluation, true}
 	err = cores.run(ctx, commit, func(ctx context.Context, cores int) (err error) {
-		digest, counts, err = t.proof.Commit(ctx, form, cores, t.worker.proverSpeed.slotFor(commit, 1), falsifyEvery)
+		digest, draft.Results, err = t.proof.Commit(ctx, form, cores, t.worker.proverSpeed.slotFor(commit, 1), falsifyEvery)
 		return err
 	})
 	cores.release()
@@ -104,35 +104,34 @@ func (t *task) proveFor(ctx context.Context, form *ledger.Form) (_ *Report, err 
 		return nil, err
 	}
 
-	// The counts are encrypted while the request for the coin is on its way.
-	var (
-		report *Report
-		sample coin.Value
-		tossed *wire.Coin
-	)
+	var sample coin.Value
 	both, either := errgroup.WithContext(ctx)
 	if asker := t.coordinator; isSampled {
 		both.Go(func() (err error) {
-			sample, tossed, err = asker.TossCoin(either, digest)
+			sample, draft.Coin, err = asker.TossCoin(either, digest)
 			return err
 		})
 	}
-	both.Go(func() (err error) {
-		if err := t.awaitSaved(ctx); err != nil {
-			return err
+	both.Go(func() error {
+		lender, isLent := t.coordinator.(Lender)
+		if !isLent {
+			return t.awaitSaved(ctx)
 		}
-		report, err = t.encrypt(ctx, counts)
+		owed, seed, err := lender.Seed(ctx)
+		if err == nil {
+			t.form, t.seed = owed, seed
+		}
 		return err
 	})
 	if err := both.Wait(); err != nil {
 		return nil, err
 	}
-	if err := t.proof.Begin(ctx, form, sample, report.Encrypted, report.Kept.Counts, report.Kept.Seed); err != nil {
+	if err := t.proof.Begin(ctx, form, sample, t.seed); err != nil {
 		return nil, err
 	}
-	report.Inference, err = t.runStages(ctx, work)
-	report.Coin, t.hasProved = tossed, err == nil
-	return report, err
+	draft.Inference, err = t.runStages(ctx, work)
+	t.hasProved = err == nil
+	return &draft, err
 }
 
 // runStages returns the proof.

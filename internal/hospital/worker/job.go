@@ -3,6 +3,7 @@ package worker
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
@@ -28,7 +29,9 @@ type Place interface {
 }
 
 func (w *Worker) newTask(job Job) *task {
-	return &task{worker: w, coordinator: job.Coordinator, form: job.Form, set: job.Set, turn: job.Turn, place: job.Place}
+	t := &task{worker: w, coordinator: job.Coordinator, form: job.Form, set: job.Set, turn: job.Turn, place: job.Place}
+	rand.Read(t.seed[:])
+	return t
 }
 
 // Queue gives a job its place in this machine's order of work, at once. The caller must then call run, which keeps trying

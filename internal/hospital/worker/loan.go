@@ -14,53 +14,61 @@ import (
 // machine can leave the noise out, or choose the ciphertexts' randomness. It is safe for concurrent use.
 type Loan struct {
 	worker *Worker
+	seed   [32]byte
 
-	mu     sync.Mutex
-	job    Job
-	outbox *schedule.Permit
+	mu  sync.Mutex
+	job Job
 }
 
-// Lend returns a loan, which must be closed.
-func (w *Worker) Lend(job Job) *Loan { return &Loan{worker: w, job: job} }
+// Lend returns a loan.
+func (w *Worker) Lend(job Job) *Loan { return &Loan{worker: w, seed: w.newTask(job).seed, job: job} }
 
-// Job returns the job as it stands. One that began on an announcement has its owed coordinator and form once it has been encrypted.
+// Job returns the job as it stands. One that began on an announcement has its owed coordinator and form once it has been given its seed.
 func (l *Loan) Job() Job {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.job
 }
 
-// Encrypt waits until the ledger asks for the report, and returns that without its proof of inference.
-func (l *Loan) Encrypt(ctx context.Context, counts []uint64) (*Report, error) {
-	l.Close()
+// Seed waits until the ledger asks for the report, and returns the seed of its ciphertexts, which a proof of inference needs.
+func (l *Loan) Seed(ctx context.Context) ([32]byte, error) {
+	_, err := l.owedTask(ctx)
+	return l.seed, err
+}
+
+func (l *Loan) owedTask(ctx context.Context) (*task, error) {
 	t := l.worker.newTask(l.Job())
 	if err := t.awaitSaved(ctx); err != nil {
 		return nil, err
 	}
-	_, outbox, err := t.enterOutbox(ctx)
-	l.mu.Lock()
-	l.job.Coordinator, l.job.Form, l.outbox = t.coordinator, t.form, outbox
-	l.mu.Unlock()
-	if err != nil {
-		return nil, err
-	}
-	return t.encrypt(ctx, counts)
-}
-
-// Close gives back the report's room in the outbox.
-func (l *Loan) Close() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.outbox != nil {
-		l.outbox.Release()
+	l.job.Coordinator, l.job.Form, t.seed = t.coordinator, t.form, l.seed
+	return t, nil
+}
+
+// Deliver makes the report of what the other machine has computed, and returns as [KeyHolder.Deliver] does.
+func (l *Loan) Deliver(ctx context.Context, draft *Draft) error {
+	t, err := l.owedTask(ctx)
+	if err != nil {
+		return err
 	}
+	_, outbox, err := t.enterOutbox(ctx)
+	if err != nil {
+		return err
+	}
+	defer outbox.Release()
+	t.place.Leave() // until now that has bounded the drafts that wait here
+	return t.handOver(ctx, draft)
 }
 
 // A Lender is the [Coordinator] of a job on another machine than the node's.
 type Lender interface {
 	Coordinator
-	// Encrypt is [Loan.Encrypt]. It also returns the form of the report.
-	Encrypt(ctx context.Context, counts []uint64) (ledger.Form, *Report, error)
+	// Seed is [Loan.Seed]. It also returns the form of the report.
+	Seed(ctx context.Context) (ledger.Form, [32]byte, error)
+	// HandBack ends the job here.
+	HandBack(*Draft) error
 }
 
 // Attempt computes a job whose coordinator is a [Lender]. It gives up at the first trouble: only the node can tell

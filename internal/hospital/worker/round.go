@@ -30,27 +30,42 @@ func (t *task) train(ctx context.Context, modelMemory schedule.Room) error {
 		return err
 	}
 	t.coordinator.Reach(Running)
-	counts, err := t.countRound(ctx, plan)
-	if err != nil {
-		return err
-	}
-	t.alterNoise(counts[plan.Decrypted(t.form.Tally.Round):])
-	proved, err := t.form.Key.Report(statement, counts, nil)
+	sum, err := t.sumRound(ctx, plan)
 	if err != nil {
 		return err
 	}
 	core.Release()
-	return t.coordinator.Deliver(ctx, &Report{Encrypted: proved})
+	return t.deliver(ctx, func(withdrawn []int) (*Report, error) {
+		counts, err := t.countRound(ctx, plan, sum, withdrawn)
+		if err != nil {
+			return nil, err
+		}
+		t.alterNoise(counts[plan.Decrypted(t.form.Tally.Round):])
+		proved, err := t.form.Key.Report(statement, counts, nil)
+		return &Report{Encrypted: proved, Withdrawn: withdrawn}, err
+	})
 }
 
-// countRound returns a round's counts after a fixed processor time. A gradient takes longer the more records
+// sumRound returns the sum of all the records' gradients after a fixed processor time. A gradient takes longer the more records
 // the model gets wrong, and on features that the team's scaling picks out, and anyone can time the report.
 // If the team stops its job, the gradient stops as soon as the padding would, since the next task on its core would show when it had ended.
-func (t *task) countRound(ctx context.Context, plan *training.Plan) (counts []uint64, err error) {
+func (t *task) sumRound(ctx context.Context, plan *training.Plan) (sum training.Sum, err error) {
+	round := t.form.Tally.Round
+	if round == 0 {
+		return nil, nil
+	}
 	defer t.set.Read()()
-	round, records := t.form.Tally, training.Records{Features: t.set.Records.Features, Labels: t.set.Records.Labels, Withdrawn: t.set.Withdrawn, Stop: ctx.Done()}
-	err = schedule.Padded(ctx, t.roundSlot(plan.Work(round.Round, len(records.Labels))), func() {
-		counts = plan.Counts(round.Round, t.form.Job.Weights, records, t.coordinator.(KeyHolder).RoundSecret())
+	records := training.Records{Features: t.set.Records.Features, Labels: t.set.Records.Labels, Stop: ctx.Done()}
+	err = schedule.Padded(ctx, t.roundSlot(plan.Work(round, len(records.Labels))), func() { sum = plan.Sum(t.form.Job.Weights, records) })
+	return sum, err
+}
+
+// countRound takes the withdrawn records off that sum and draws the noise, in the time that the most of them would need.
+func (t *task) countRound(ctx context.Context, plan *training.Plan, sum training.Sum, withdrawn []int) (counts []uint64, err error) {
+	defer t.set.Read()()
+	round, records := t.form.Tally.Round, training.Records{Features: t.set.Records.Features, Labels: t.set.Records.Labels, Withdrawn: withdrawn}
+	err = schedule.Padded(ctx, t.roundSlot(plan.Work(round, t.set.MostWithdrawn())), func() {
+		counts = plan.CountsFrom(sum, round, t.form.Job.Weights, records, t.coordinator.(KeyHolder).RoundSecret())
 	})
 	return counts, err
 }

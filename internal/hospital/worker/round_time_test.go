@@ -36,7 +36,7 @@ func TestARoundOnEasyRecordsEndsNoSoonerThanOneOnHardOnes(t *testing.T) {
 	k := &task{coordinator: new(fakeCoordinator), worker: &Worker{slowness: slowness}, set: recordsettest.Of(t, "sepsis", "0,well", "1,ill")}
 	k.form = ledger.Form{Spec: spec, Tally: &wire.Tally{Round: 1}, Job: &wire.Job{Spec: job, Weights: []int64{0, -4 * training.One}}}
 	k.set.Records.Features, k.set.Records.Labels = make([]float32, count), make([]int, count)
-	if took := timeOnCore(func() { lt.Must(k.countRound(t.Context(), plan)) }); took < count*hard*slowness {
+	if took := timeOnCore(func() { lt.Must(k.sumRound(t.Context(), plan)) }); took < count*hard*slowness {
 		t.Errorf("easy records took %v, and on so slow a machine hard ones can take %v", took, count*hard*slowness)
 	}
 }
@@ -69,7 +69,7 @@ func TestAStoppedRoundGoesNoFurtherThroughItsRecords(t *testing.T) {
 	k.set.Records.Labels = []int{-1, -1}
 	stopped, stop := context.WithCancel(t.Context())
 	stop()
-	if counts, err := k.countRound(stopped, lt.Must(training.NewPlan(job, spec))); counts != nil || !errors.Is(err, context.Canceled) {
+	if counts, err := k.sumRound(stopped, lt.Must(training.NewPlan(job, spec))); counts != nil || !errors.Is(err, context.Canceled) {
 		t.Errorf("it gave %v and %v", counts, err)
 	}
 }

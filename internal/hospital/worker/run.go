@@ -130,7 +130,7 @@ func (t *task) isLarge() bool {
 }
 
 // count runs a model in the sandbox, within a time slot, and returns the counts of its report.
-func (t *task) count(ctx context.Context, m recordset.Subject) (counts []uint64, err error) {
+func (t *task) count(ctx context.Context, m recordset.Subject) (counts *recordset.Results, err error) {
 	if change := t.worker.hooks.Cost; change != nil {
 		change(m.Sandboxed)
 	}
@@ -262,7 +262,7 @@ func (t *task) blame(now time.Time) error {
 // the machine, which cannot be told from the model's own. When that passes, the score waits only a tenth as long again.
 func restAfter(failing time.Duration) time.Duration { return max(shortestRest, failing/10) }
 
-func (t *task) countAtOnce(ctx context.Context, m recordset.Subject, b timeBound) (counts []uint64, err error) {
+func (t *task) countAtOnce(ctx context.Context, m recordset.Subject, b timeBound) (counts *recordset.Results, err error) {
 	permit := t.worker.scheduler.QueueToRun(t.turn, b.work())
 	defer permit.Release()
 	queued := steps.Time("queue")
@@ -291,7 +291,7 @@ func (t *task) countAtOnce(ctx context.Context, m recordset.Subject, b timeBound
 }
 
 // countYielding is for a run in a later tier, which takes all the cores and pauses whenever other work waits for them.
-func (t *task) countYielding(ctx context.Context, m recordset.Subject, b timeBound) (counts []uint64, err error) {
+func (t *task) countYielding(ctx context.Context, m recordset.Subject, b timeBound) (counts *recordset.Results, err error) {
 	cores := t.worker.scheduler.Cores.Capacity
 	run, err := t.worker.pool.Start(b.Plan, t.set.Features, cores)
 	if err != nil {
@@ -332,7 +332,7 @@ func (t *task) predict(ctx context.Context, run *sandbox.Run, b timeBound) (*san
 	return run.Predict(ctx, limit)
 }
 
-func (t *task) predictAndCount(ctx context.Context, run *sandbox.Run, m recordset.Subject, b timeBound) ([]uint64, error) {
+func (t *task) predictAndCount(ctx context.Context, run *sandbox.Run, m recordset.Subject, b timeBound) (*recordset.Results, error) {
 	judge := t.set.Records.NewJudge()
 	run.Judge(recordset.Padded(judge, b.scaled(b.judging)))
 	predictions, err := t.predict(ctx, run, b)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/coin"
 	"github.com/tallyboard/tallyboard/internal/hospital/auditlog"
+	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/host/monitor"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -22,8 +23,6 @@ type Coordinator interface {
 
 	// TossCoin returns the coin that picks the sample of some committed results, with its proof, or [ErrNoCoin].
 	TossCoin(ctx context.Context, digest []byte) (coin.Value, *wire.Coin, error)
-	// Deliver signs a report, logs it and sends it. It returns once the ledger no longer asks for it, or the members refuse it.
-	Deliver(ctx context.Context, report *Report) error
 
 	// Reach is told how far the task has come.
 	Reach(Stage)
@@ -36,6 +35,11 @@ type Coordinator interface {
 // A KeyHolder is the [Coordinator] of a task in the node's own process.
 type KeyHolder interface {
 	Coordinator
+	// Withdrawn returns the places of the records whose patients have withdrawn by now, rising.
+	Withdrawn() []int
+	// Deliver signs a report, logs it and sends it. It returns once the ledger no longer asks for it, or the members refuse it,
+	// or with [ErrWithdrawal].
+	Deliver(ctx context.Context, report *Report) error
 	// Noise draws the noise for the true counts. It is empty if the tally has none.
 	Noise(counts []uint64) []uint64
 	// CheckRound says why the hospital stays out of a round of training, if it does.
@@ -47,11 +51,22 @@ type KeyHolder interface {
 // ErrNoCoin means that the members have answered for other results, so every record must be proved.
 var ErrNoCoin = errors.New("there is no coin for these results")
 
+// ErrWithdrawal means that a report does not leave out just the patients who have withdrawn by now, and is still owed.
+var ErrWithdrawal = errors.New("a patient has withdrawn")
+
+// A Draft is all of a score's report that is the same whoever has withdrawn, and so all that takes long.
+type Draft struct {
+	*recordset.Results
+	Inference []byte     // the proof of inference, if one is due
+	Coin      *wire.Coin // that picked its sample, if it has one
+}
+
 // A Report is a task's result, before it is signed.
 type Report struct {
 	Encrypted []byte           // the ciphertexts and their row proof
 	Inference []byte           // the proof of inference, if one is due
 	Coin      *wire.Coin       // that picked its sample, if it has one
+	Withdrawn []int            // the places of the records that it leaves out
 	Kept      *auditlog.Record // nil for a round of training
 }
 

@@ -3,7 +3,6 @@ package worker
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
@@ -22,7 +21,8 @@ type task struct {
 	coordinator Coordinator
 	form        ledger.Form
 	set         *recordset.Set
-	place       Place // or nil
+	place       Place    // or nil
+	seed        [32]byte // of the ciphertexts' randomness
 
 	// Once the task has started, only its own goroutine uses these.
 	turn         schedule.Turn
@@ -109,7 +109,7 @@ func (t *task) score(ctx context.Context, modelMemory schedule.Room) error {
 		return err
 	}
 	defer outbox.Release()
-	report, err := t.compute(ctx, m)
+	draft, err := t.compute(ctx, m)
 	if err != nil {
 		return err
 	}
@@ -117,7 +117,7 @@ func (t *task) score(ctx context.Context, modelMemory schedule.Room) error {
 	if t.place != nil {
 		t.place.Leave()
 	}
-	return t.failedHere(ctx, t.coordinator.Deliver(ctx, report))
+	return t.failedHere(ctx, t.handOver(ctx, draft))
 }
 
 // enterOutbox waits for room in the outbox, which bounds the memory of reports that the ledger has yet to count.
@@ -127,7 +127,7 @@ func (t *task) enterOutbox(ctx context.Context) (*tally.Statement, *schedule.Per
 	if err != nil {
 		return nil, nil, err
 	}
-	outbox := t.worker.scheduler.QueueToReport(t.turn, len(statement.Bounds), t.form.Tally.Proof != nil)
+	outbox := t.worker.scheduler.QueueToReport(t.turn, len(statement.Bounds), t.form.Tally.Proof != nil, t.set.ResultsBytes())
 	if _, err := outbox.Wait(ctx); err != nil {
 		outbox.Release()
 		return nil, nil, err
@@ -191,50 +191,17 @@ func (t *task) admit(ctx context.Context, spec *wire.ChallengeSpec, file []byte)
 	return recordset.Admit(ctx, t.worker.pool, spec, t.form.Tally, file)
 }
 
-func (t *task) compute(ctx context.Context, m recordset.Subject) (*Report, error) {
+func (t *task) compute(ctx context.Context, m recordset.Subject) (_ *Draft, err error) {
 	if t.form.Tally.Proof != nil {
-		report, err := t.computeProved(ctx)
-		return report, t.failedHere(ctx, err)
+		draft, err := t.computeProved(ctx)
+		return draft, t.failedHere(ctx, err)
 	}
-	var counts []uint64
+	draft := new(Draft)
 	for _, run := range m.Runs() {
-		var err error
-		counts, err = t.count(ctx, run)
+		draft.Results, err = t.count(ctx, run)
 		if err != nil {
 			return nil, err
 		}
 	}
-	return t.encrypt(ctx, counts)
-}
-
-// encrypt waits for a turn at encrypting the true counts and then their noise, and making their row proof.
-// That takes the same time whatever the counts are, so it needs no time slot.
-func (t *task) encrypt(ctx context.Context, counts []uint64) (*Report, error) {
-	defer steps.Time("prove")()
-	if lender, isLent := t.coordinator.(Lender); isLent {
-		form, report, err := lender.Encrypt(ctx, counts)
-		if err == nil {
-			t.form = form
-		}
-		return report, err
-	}
-	layout, err := t.form.Layout()
-	if err != nil || len(counts) < layout.BeforeLanes() {
-		return nil, errors.Join(errors.New("the counts do not fit the report"), err)
-	}
-	turn := t.worker.scheduler.QueueToProve(t.turn)
-	defer turn.Release()
-	if _, err := turn.Wait(ctx); err != nil {
-		return nil, err
-	}
-	noise := t.coordinator.(KeyHolder).Noise(counts)
-	t.alterNoise(noise)
-	encrypted, kept, err := t.set.Encrypt(&t.form, slices.Concat(counts, noise))
-	return &Report{Encrypted: encrypted, Kept: &kept}, err
-}
-
-func (t *task) alterNoise(noise []uint64) {
-	if change := t.worker.hooks.Noise; change != nil {
-		change(&t.form, noise)
-	}
+	return draft, nil
 }

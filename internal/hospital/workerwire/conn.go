@@ -3,11 +3,9 @@ package workerwire
 
 import (
 	"bufio"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"sync"
 
@@ -20,7 +18,7 @@ import (
 const (
 	// maxMessageBytes has room for the largest challenge's terms, and for a report's ciphertexts.
 	maxMessageBytes = 16 << 20
-	// MaxResultBytes bounds the counts or the proof that follow a message.
+	// MaxResultBytes bounds the counts and the proof that follow a message. The records' outcomes come on top.
 	MaxResultBytes = 16 << 20
 	maxReasonBytes = 1 << 10
 )
@@ -42,14 +40,17 @@ func NewConn(stream io.ReadWriteCloser) *Conn {
 func (c *Conn) Close() { _ = c.stream.Close() }
 
 // Send sends a message, and then the bytes that follow it.
-func (c *Conn) Send(m *Message, follows []byte) error {
+func (c *Conn) Send(m *Message, follows ...[]byte) error {
 	c.sending.Lock()
 	defer c.sending.Unlock()
-	m.Follows = uint64(len(follows))
+	m.Follows = 0
+	for _, part := range follows {
+		m.Follows += uint64(len(part))
+	}
 	out := bufio.NewWriter(c.stream)
 	_, err := protodelim.MarshalTo(out, m)
-	if err == nil {
-		_, err = out.Write(follows)
+	for _, part := range follows {
+		_, _ = out.Write(part) // Flush has the error
 	}
 	return errors.Join(err, out.Flush())
 }
@@ -97,21 +98,4 @@ func (f *Form) Parse() (ledger.Form, error) {
 	}
 	key, err := tally.ParseKey(f.Key)
 	return ledger.Form{Consortium: f.Consortium, Tally: f.Tally, Spec: f.Spec, Enrolment: f.Enrolment, Key: key}, err
-}
-
-// CountBytes gives every count the same length, so that a message's size shows nothing of them.
-func CountBytes(counts []uint64) []byte {
-	b := make([]byte, 0, 8*len(counts))
-	for _, count := range counts {
-		b = binary.LittleEndian.AppendUint64(b, count)
-	}
-	return b
-}
-
-// Counts undoes [CountBytes].
-func Counts(b []byte) (counts []uint64) {
-	for count := range slices.Chunk(b[:len(b)/8*8], 8) {
-		counts = append(counts, binary.LittleEndian.Uint64(count))
-	}
-	return counts
 }

@@ -3,7 +3,6 @@ package workerwire
 import (
 	"bytes"
 	"errors"
-	"slices"
 	"testing"
 )
 
@@ -14,7 +13,7 @@ func (*buffer) Close() error { return nil }
 func FuzzReceive(f *testing.F) {
 	for _, m := range []*Message{Done(), Failed(errors.New("\xff")), {Is: &Message_Task{&Task{Form: new(Form)}}}} {
 		sent := new(buffer)
-		if err := NewConn(sent).Send(m, CountBytes([]uint64{1, 1 << 63})); err != nil {
+		if err := NewConn(sent).Send(m, []byte{1}, []byte{2, 3}); err != nil {
 			f.Fatal(err)
 		}
 		f.Add(sent.Bytes())
@@ -25,7 +24,7 @@ func FuzzReceive(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if len(follows) > most || !slices.Equal(CountBytes(Counts(follows)), follows[:len(follows)/8*8]) {
+		if len(follows) > most {
 			t.Errorf("%x follows", follows)
 		}
 		if err := m.Err(); err != nil && len(err.Error()) > maxReasonBytes {

@@ -28,7 +28,7 @@ const (
 // Message is one turn of a conversation. Each conversation has a connection of its own, and closing that ends its work.
 type Message struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// So many bytes come after the message: a model's file, counts or a proof.
+	// So many bytes come after the message: a model's file, results or a proof.
 	Follows uint64 `protobuf:"varint,1,opt,name=follows,proto3" json:"follows,omitempty"`
 	// A worker numbers each question to its node, and the answer repeats the number.
 	Call uint32 `protobuf:"varint,2,opt,name=call,proto3" json:"call,omitempty"`
@@ -58,8 +58,8 @@ type Message struct {
 	//	*Message_Terms
 	//	*Message_WantCoin
 	//	*Message_Coin
-	//	*Message_WantEncryption
-	//	*Message_Encryption
+	//	*Message_WantSeed
+	//	*Message_Seed
 	//	*Message_Computed
 	Is            isMessage_Is `protobuf_oneof:"is"`
 	unknownFields protoimpl.UnknownFields
@@ -333,19 +333,19 @@ func (x *Message) GetCoin() []byte {
 	return nil
 }
 
-func (x *Message) GetWantEncryption() *Empty {
+func (x *Message) GetWantSeed() *Empty {
 	if x != nil {
-		if x, ok := x.Is.(*Message_WantEncryption); ok {
-			return x.WantEncryption
+		if x, ok := x.Is.(*Message_WantSeed); ok {
+			return x.WantSeed
 		}
 	}
 	return nil
 }
 
-func (x *Message) GetEncryption() *Encryption {
+func (x *Message) GetSeed() *Seed {
 	if x != nil {
-		if x, ok := x.Is.(*Message_Encryption); ok {
-			return x.Encryption
+		if x, ok := x.Is.(*Message_Seed); ok {
+			return x.Seed
 		}
 	}
 	return nil
@@ -468,12 +468,12 @@ type Message_Coin struct {
 	Coin []byte `protobuf:"bytes,40,opt,name=coin,proto3,oneof"`
 }
 
-type Message_WantEncryption struct {
-	WantEncryption *Empty `protobuf:"bytes,41,opt,name=want_encryption,json=wantEncryption,proto3,oneof"`
+type Message_WantSeed struct {
+	WantSeed *Empty `protobuf:"bytes,41,opt,name=want_seed,json=wantSeed,proto3,oneof"`
 }
 
-type Message_Encryption struct {
-	Encryption *Encryption `protobuf:"bytes,42,opt,name=encryption,proto3,oneof"`
+type Message_Seed struct {
+	Seed *Seed `protobuf:"bytes,42,opt,name=seed,proto3,oneof"`
 }
 
 type Message_Computed struct {
@@ -528,9 +528,9 @@ func (*Message_WantCoin) isMessage_Is() {}
 
 func (*Message_Coin) isMessage_Is() {}
 
-func (*Message_WantEncryption) isMessage_Is() {}
+func (*Message_WantSeed) isMessage_Is() {}
 
-func (*Message_Encryption) isMessage_Is() {}
+func (*Message_Seed) isMessage_Is() {}
 
 func (*Message_Computed) isMessage_Is() {}
 
@@ -718,11 +718,9 @@ type Set struct {
 	// The size of a value of the features, if runs read those from disk, and otherwise 0.
 	ValueBytes uint32 `protobuf:"varint,6,opt,name=value_bytes,json=valueBytes,proto3" json:"value_bytes,omitempty"`
 	// Each of the set's arrays, in the order in which recordset.Set.arrays gives them.
-	Arrays     []*Array `protobuf:"bytes,7,rep,name=arrays,proto3" json:"arrays,omitempty"`
-	IsProvable bool     `protobuf:"varint,8,opt,name=is_provable,json=isProvable,proto3" json:"is_provable,omitempty"`
-	Packs      uint32   `protobuf:"varint,9,opt,name=packs,proto3" json:"packs,omitempty"`
-	// Its counts are for the hospital alone, and simply lack the records that are withdrawn.
-	IsPrivate     bool `protobuf:"varint,20,opt,name=is_private,json=isPrivate,proto3" json:"is_private,omitempty"`
+	Arrays        []*Array `protobuf:"bytes,7,rep,name=arrays,proto3" json:"arrays,omitempty"`
+	IsProvable    bool     `protobuf:"varint,8,opt,name=is_provable,json=isProvable,proto3" json:"is_provable,omitempty"`
+	Packs         uint32   `protobuf:"varint,9,opt,name=packs,proto3" json:"packs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -818,13 +816,6 @@ func (x *Set) GetPacks() uint32 {
 		return x.Packs
 	}
 	return 0
-}
-
-func (x *Set) GetIsPrivate() bool {
-	if x != nil {
-		return x.IsPrivate
-	}
-	return false
 }
 
 type File struct {
@@ -1072,8 +1063,7 @@ type Prove struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Form          *Form                  `protobuf:"bytes,1,opt,name=form,proto3" json:"form,omitempty"`
 	Coin          []byte                 `protobuf:"bytes,2,opt,name=coin,proto3" json:"coin,omitempty"`
-	Encrypted     []byte                 `protobuf:"bytes,3,opt,name=encrypted,proto3" json:"encrypted,omitempty"`
-	Seed          []byte                 `protobuf:"bytes,4,opt,name=seed,proto3" json:"seed,omitempty"`
+	Seed          []byte                 `protobuf:"bytes,3,opt,name=seed,proto3" json:"seed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1118,13 +1108,6 @@ func (x *Prove) GetForm() *Form {
 func (x *Prove) GetCoin() []byte {
 	if x != nil {
 		return x.Coin
-	}
-	return nil
-}
-
-func (x *Prove) GetEncrypted() []byte {
-	if x != nil {
-		return x.Encrypted
 	}
 	return nil
 }
@@ -1431,30 +1414,29 @@ func (x *Standing) GetSuspectsTeam() bool {
 	return false
 }
 
-// Encryption is followed by the counts with their noise. Its form is the ledger's, even if the task began on an announcement.
-type Encryption struct {
+// Seed is that of the ciphertexts' randomness. Its form is the ledger's, even if the task began on an announcement.
+type Seed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Form          *Form                  `protobuf:"bytes,1,opt,name=form,proto3" json:"form,omitempty"`
-	Encrypted     []byte                 `protobuf:"bytes,2,opt,name=encrypted,proto3" json:"encrypted,omitempty"`
-	Seed          []byte                 `protobuf:"bytes,3,opt,name=seed,proto3" json:"seed,omitempty"`
+	Seed          []byte                 `protobuf:"bytes,2,opt,name=seed,proto3" json:"seed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Encryption) Reset() {
-	*x = Encryption{}
+func (x *Seed) Reset() {
+	*x = Seed{}
 	mi := &file_tallyboard_worker_worker_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Encryption) String() string {
+func (x *Seed) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Encryption) ProtoMessage() {}
+func (*Seed) ProtoMessage() {}
 
-func (x *Encryption) ProtoReflect() protoreflect.Message {
+func (x *Seed) ProtoReflect() protoreflect.Message {
 	mi := &file_tallyboard_worker_worker_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1466,33 +1448,26 @@ func (x *Encryption) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Encryption.ProtoReflect.Descriptor instead.
-func (*Encryption) Descriptor() ([]byte, []int) {
+// Deprecated: Use Seed.ProtoReflect.Descriptor instead.
+func (*Seed) Descriptor() ([]byte, []int) {
 	return file_tallyboard_worker_worker_proto_rawDescGZIP(), []int{15}
 }
 
-func (x *Encryption) GetForm() *Form {
+func (x *Seed) GetForm() *Form {
 	if x != nil {
 		return x.Form
 	}
 	return nil
 }
 
-func (x *Encryption) GetEncrypted() []byte {
-	if x != nil {
-		return x.Encrypted
-	}
-	return nil
-}
-
-func (x *Encryption) GetSeed() []byte {
+func (x *Seed) GetSeed() []byte {
 	if x != nil {
 		return x.Seed
 	}
 	return nil
 }
 
-// Computed is followed by the proof of inference, if one is due.
+// Computed is followed by the results, and then by the proof of inference if one is due.
 type Computed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	IsSampled     bool                   `protobuf:"varint,1,opt,name=is_sampled,json=isSampled,proto3" json:"is_sampled,omitempty"`
@@ -1541,7 +1516,7 @@ var File_tallyboard_worker_worker_proto protoreflect.FileDescriptor
 
 const file_tallyboard_worker_worker_proto_rawDesc = "" +
 	"\n" +
-	"\x1etallyboard/worker/worker.proto\x12\x11tallyboard.worker\x1a\x19tallyboard/v1/entry.proto\x1a\x19tallyboard/v1/state.proto\"\xc1\n" +
+	"\x1etallyboard/worker/worker.proto\x12\x11tallyboard.worker\x1a\x19tallyboard/v1/entry.proto\x1a\x19tallyboard/v1/state.proto\"\xa3\n" +
 	"\n" +
 	"\aMessage\x12\x18\n" +
 	"\afollows\x18\x01 \x01(\x04R\afollows\x12\x12\n" +
@@ -1572,11 +1547,9 @@ const file_tallyboard_worker_worker_proto_rawDesc = "" +
 	"want_terms\x18% \x01(\v2\x18.tallyboard.worker.EmptyH\x00R\twantTerms\x124\n" +
 	"\x05terms\x18& \x01(\v2\x1c.tallyboard.v1.ChallengeSpecH\x00R\x05terms\x12\x1d\n" +
 	"\twant_coin\x18' \x01(\fH\x00R\bwantCoin\x12\x14\n" +
-	"\x04coin\x18( \x01(\fH\x00R\x04coin\x12C\n" +
-	"\x0fwant_encryption\x18) \x01(\v2\x18.tallyboard.worker.EmptyH\x00R\x0ewantEncryption\x12?\n" +
-	"\n" +
-	"encryption\x18* \x01(\v2\x1d.tallyboard.worker.EncryptionH\x00R\n" +
-	"encryption\x129\n" +
+	"\x04coin\x18( \x01(\fH\x00R\x04coin\x127\n" +
+	"\twant_seed\x18) \x01(\v2\x18.tallyboard.worker.EmptyH\x00R\bwantSeed\x12-\n" +
+	"\x04seed\x18* \x01(\v2\x17.tallyboard.worker.SeedH\x00R\x04seed\x129\n" +
 	"\bcomputed\x18+ \x01(\v2\x1b.tallyboard.worker.ComputedH\x00R\bcomputedB\x04\n" +
 	"\x02is\"\a\n" +
 	"\x05Empty\"\\\n" +
@@ -1591,7 +1564,7 @@ const file_tallyboard_worker_worker_proto_rawDesc = "" +
 	"\x05tally\x18\x02 \x01(\v2\x14.tallyboard.v1.TallyR\x05tally\x120\n" +
 	"\x04spec\x18\x03 \x01(\v2\x1c.tallyboard.v1.ChallengeSpecR\x04spec\x126\n" +
 	"\tenrolment\x18\x04 \x01(\v2\x18.tallyboard.v1.EnrolmentR\tenrolment\x12\x10\n" +
-	"\x03key\x18\x05 \x01(\fR\x03key\"\xcf\x02\n" +
+	"\x03key\x18\x05 \x01(\fR\x03key\"\xb0\x02\n" +
 	"\x03Set\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05panel\x18\x02 \x01(\tR\x05panel\x120\n" +
@@ -1603,9 +1576,7 @@ const file_tallyboard_worker_worker_proto_rawDesc = "" +
 	"\x06arrays\x18\a \x03(\v2\x18.tallyboard.worker.ArrayR\x06arrays\x12\x1f\n" +
 	"\vis_provable\x18\b \x01(\bR\n" +
 	"isProvable\x12\x14\n" +
-	"\x05packs\x18\t \x01(\rR\x05packs\x12\x1d\n" +
-	"\n" +
-	"is_private\x18\x14 \x01(\bR\tisPrivate\":\n" +
+	"\x05packs\x18\t \x01(\rR\x05packs\":\n" +
 	"\x04File\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\x04R\x05bytes\x12\x1c\n" +
 	"\n" +
@@ -1623,12 +1594,11 @@ const file_tallyboard_worker_worker_proto_rawDesc = "" +
 	"\x06Commit\x12+\n" +
 	"\x04form\x18\x01 \x01(\v2\x17.tallyboard.worker.FormR\x04form\x12\x14\n" +
 	"\x05cores\x18\x02 \x01(\rR\x05cores\x12#\n" +
-	"\rfalsify_every\x18\x03 \x01(\rR\ffalsifyEvery\"z\n" +
+	"\rfalsify_every\x18\x03 \x01(\rR\ffalsifyEvery\"\\\n" +
 	"\x05Prove\x12+\n" +
 	"\x04form\x18\x01 \x01(\v2\x17.tallyboard.worker.FormR\x04form\x12\x12\n" +
-	"\x04coin\x18\x02 \x01(\fR\x04coin\x12\x1c\n" +
-	"\tencrypted\x18\x03 \x01(\fR\tencrypted\x12\x12\n" +
-	"\x04seed\x18\x04 \x01(\fR\x04seed\"K\n" +
+	"\x04coin\x18\x02 \x01(\fR\x04coin\x12\x12\n" +
+	"\x04seed\x18\x03 \x01(\fR\x04seed\"K\n" +
 	"\x05Speed\x12\x1d\n" +
 	"\n" +
 	"proving_ns\x18\x01 \x01(\x03R\tprovingNs\x12#\n" +
@@ -1648,12 +1618,10 @@ const file_tallyboard_worker_worker_proto_rawDesc = "" +
 	"\bStanding\x12\x17\n" +
 	"\aidle_ms\x18\x01 \x01(\rR\x06idleMs\x12\x19\n" +
 	"\bgrace_ms\x18\x02 \x01(\rR\agraceMs\x12#\n" +
-	"\rsuspects_team\x18\x03 \x01(\bR\fsuspectsTeam\"k\n" +
-	"\n" +
-	"Encryption\x12+\n" +
-	"\x04form\x18\x01 \x01(\v2\x17.tallyboard.worker.FormR\x04form\x12\x1c\n" +
-	"\tencrypted\x18\x02 \x01(\fR\tencrypted\x12\x12\n" +
-	"\x04seed\x18\x03 \x01(\fR\x04seed\")\n" +
+	"\rsuspects_team\x18\x03 \x01(\bR\fsuspectsTeam\"G\n" +
+	"\x04Seed\x12+\n" +
+	"\x04form\x18\x01 \x01(\v2\x17.tallyboard.worker.FormR\x04form\x12\x12\n" +
+	"\x04seed\x18\x02 \x01(\fR\x04seed\")\n" +
 	"\bComputed\x12\x1d\n" +
 	"\n" +
 	"is_sampled\x18\x01 \x01(\bR\tisSampledB?Z=github.com/tallyboard/tallyboard/internal/hospital/workerwireb\x06proto3"
@@ -1687,7 +1655,7 @@ var file_tallyboard_worker_worker_proto_goTypes = []any{
 	(*SetList)(nil),            // 12: tallyboard.worker.SetList
 	(*Task)(nil),               // 13: tallyboard.worker.Task
 	(*Standing)(nil),           // 14: tallyboard.worker.Standing
-	(*Encryption)(nil),         // 15: tallyboard.worker.Encryption
+	(*Seed)(nil),               // 15: tallyboard.worker.Seed
 	(*Computed)(nil),           // 16: tallyboard.worker.Computed
 	(*wire.ChallengeSpec)(nil), // 17: tallyboard.v1.ChallengeSpec
 	(*wire.Tally)(nil),         // 18: tallyboard.v1.Tally
@@ -1711,8 +1679,8 @@ var file_tallyboard_worker_worker_proto_depIdxs = []int32{
 	1,  // 14: tallyboard.worker.Message.want_model:type_name -> tallyboard.worker.Empty
 	1,  // 15: tallyboard.worker.Message.want_terms:type_name -> tallyboard.worker.Empty
 	17, // 16: tallyboard.worker.Message.terms:type_name -> tallyboard.v1.ChallengeSpec
-	1,  // 17: tallyboard.worker.Message.want_encryption:type_name -> tallyboard.worker.Empty
-	15, // 18: tallyboard.worker.Message.encryption:type_name -> tallyboard.worker.Encryption
+	1,  // 17: tallyboard.worker.Message.want_seed:type_name -> tallyboard.worker.Empty
+	15, // 18: tallyboard.worker.Message.seed:type_name -> tallyboard.worker.Seed
 	16, // 19: tallyboard.worker.Message.computed:type_name -> tallyboard.worker.Computed
 	18, // 20: tallyboard.worker.Form.tally:type_name -> tallyboard.v1.Tally
 	17, // 21: tallyboard.worker.Form.spec:type_name -> tallyboard.v1.ChallengeSpec
@@ -1726,7 +1694,7 @@ var file_tallyboard_worker_worker_proto_depIdxs = []int32{
 	3,  // 29: tallyboard.worker.Prove.form:type_name -> tallyboard.worker.Form
 	3,  // 30: tallyboard.worker.Task.form:type_name -> tallyboard.worker.Form
 	14, // 31: tallyboard.worker.Task.standing:type_name -> tallyboard.worker.Standing
-	3,  // 32: tallyboard.worker.Encryption.form:type_name -> tallyboard.worker.Form
+	3,  // 32: tallyboard.worker.Seed.form:type_name -> tallyboard.worker.Form
 	33, // [33:33] is the sub-list for method output_type
 	33, // [33:33] is the sub-list for method input_type
 	33, // [33:33] is the sub-list for extension type_name
@@ -1764,8 +1732,8 @@ func file_tallyboard_worker_worker_proto_init() {
 		(*Message_Terms)(nil),
 		(*Message_WantCoin)(nil),
 		(*Message_Coin)(nil),
-		(*Message_WantEncryption)(nil),
-		(*Message_Encryption)(nil),
+		(*Message_WantSeed)(nil),
+		(*Message_Seed)(nil),
 		(*Message_Computed)(nil),
 	}
 	type x struct{}

@@ -137,7 +137,6 @@ func TestAWorkerLeavesOutAPatientWhoHasWithdrawn(t *testing.T) {
 			c.succeed("sepsis", "hospital", "withdraw", "700", "--config", n.Config())
 			k.forget(0, "700")
 			c.scoreOver(5, c.submit(next()))
-			c.awaitSets(n, w, 2)
 			c.scoreUntilItHelps(w, next)
 		})
 	}

@@ -195,9 +195,9 @@ func TestAWorkerProvesALargeSetWithoutThePatientsWhoHaveWithdrawn(t *testing.T) 
 	c.succeed("sepsis", "hospital", "withdraw", "700", "--config", n.Config())
 	k.forget(0, "700")
 	c.succeed("whose patients had withdrawn", "hospital", "audit", fmt.Sprint(c.scoreUntilItHelps(w, next).tally), "--config", n.Config())
-	c.await(func() error {
-		return atLeast(1, c.countInLogs("dropped test sets", []*local.Node{w.Node}), "sets were dropped")
-	})
+	if sent := c.countInLogs("a worker has a test set", []*local.Node{n}); sent != 1 {
+		t.Errorf("the set was sent %d times", sent)
+	}
 }
 
 func writePictures(k *task) func(h int, folder string) (bool, error) {

@@ -86,21 +86,31 @@ type Answers struct {
 }
 
 // CountAnswers is [Layout.CountFunc] for one model, or for the two of a pair.
-func (l Layout) CountAnswers(kinds []int, truthsOf func(target int) []float32, models ...Answers) ([]uint64, error) {
+func (l Layout) CountAnswers(kinds []int, truthsOf func(target int) []float32, models ...Answers) (_ []uint64, err error) {
+	var outcomes []uint16
+	outcomes, l.Integers, err = l.Outcomes(kinds, truthsOf, models...)
+	if err != nil {
+		return nil, err
+	}
+	return l.CountOutcomes(kinds, outcomes)
+}
+
+// Outcomes returns what [Layout.CountAnswers] counts: the records' outcomes, and their [Layout.Integers].
+func (l Layout) Outcomes(kinds []int, truthsOf func(target int) []float32, models ...Answers) ([]uint16, []uint32, error) {
 	tables := max(len(l.Tables), 1)
 	if err := l.admitsReport(uint64(len(kinds) / tables)); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	each, outcomes := l.Each(), make([]uint16, len(kinds))
 	if len(models) != len(each) || len(models[0].Integers) != len(models[len(models)-1].Integers) {
-		return nil, errLengths
+		return nil, nil, errLengths
 	}
 	for t, table := range l.Tables {
 		var values []func(record int) int64
 		for i, m := range models {
 			own, err := each[i].valuesIn(t, kinds, truthsOf, m.Predict)
 			if err != nil {
-				return nil, err
+				return nil, nil, err
 			}
 			values = append(values, own)
 		}
@@ -109,11 +119,10 @@ func (l Layout) CountAnswers(kinds []int, truthsOf func(target int) []float32, m
 			outcomes[record*tables+t] = uint16(min(column(record), math.MaxUint16))
 		}
 	}
-	l.Integers = models[0].Integers
 	if l.IsPair() {
-		l.Integers = l.pairedIntegers(models[0].Integers, models[1].Integers)
+		return outcomes, l.pairedIntegers(models[0].Integers, models[1].Integers), nil
 	}
-	return l.CountOutcomes(kinds, outcomes)
+	return outcomes, models[0].Integers, nil
 }
 
 // valuesIn returns what one model gives each record in a table: its column, its error, or its whole loss.

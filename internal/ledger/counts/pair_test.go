@@ -76,7 +76,7 @@ func TestAPairsAgreementsAndSumsAreHeldToItsCells(t *testing.T) {
 		kinds, outcomes := drawPair(rand.New(rand.NewPCG(3, 4)), &l, records)
 		counts, enrolled := must(l.CountOutcomes(kinds, outcomes)), must(l.EnrolmentCounts(kinds))
 		s := must(l.Statement(nil, records, make([]tally.Anchor, l.Anchors())))
-		if !isProvable(s, counts, enrolled) || l.LeftOut(counts, records) != 2 {
+		if !isProvable(s, counts, enrolled) || counts[l.FirstAdjustment(records)+l.Noised()] != 0 {
 			t.Fatalf("%v: an honest report does not hold", l.Tables[0].Loss)
 		}
 		for place := range l.BeforeLanes() {

@@ -87,6 +87,16 @@ func (l Layout) addAdjustments(s *tally.Statement) {
 
 var errWithdrawn = errors.New("more records are withdrawn than the challenge allows")
 
+// Withdraw returns what [Layout.CountOutcomes] gives, given what it gave with nobody withdrawn. It reads only the withdrawn records.
+func (l Layout) Withdraw(counts []uint64, kinds []int, outcomes []uint16) ([]uint64, error) {
+	records := len(kinds) / len(l.Tables)
+	unadjusted := l.lane(l.lanes(uint64(records)))
+	if len(counts) != unadjusted+l.Adjustments() || len(outcomes) != len(kinds) || len(l.Integers) != records*l.TotalsInPart() {
+		return nil, errLengths
+	}
+	return l.withdraw(slices.Clone(counts[:unadjusted]), kinds, outcomes)
+}
+
 // withdraw completes the counts of all the records.
 func (l Layout) withdraw(counts []uint64, kinds []int, outcomes []uint16) ([]uint64, error) {
 	if l.Withdrawals == 0 && len(l.Withdrawn) == 0 {
@@ -97,6 +107,9 @@ func (l Layout) withdraw(counts []uint64, kinds []int, outcomes []uint16) ([]uin
 		l.addToTotals(gone, sections, kinds, record)
 		for t := range sections {
 			i := record*len(sections) + t
+			if int(outcomes[i]) >= sections[t].Columns {
+				return nil, errClass
+			}
 			for _, place := range l.places(&sections[t], kinds[i], int(outcomes[i])) {
 				gone[place]++
 			}
@@ -129,14 +142,6 @@ func (l Layout) withdraw(counts []uint64, kinds []int, outcomes []uint16) ([]uin
 		adjustments = append(adjustments, unused)
 	})
 	return append(counts, adjustments...), nil
-}
-
-// LeftOut returns how many records the report of a hospital with so many leaves out.
-func (l Layout) LeftOut(counts []uint64, records uint64) int {
-	if l.Withdrawals == 0 {
-		return 0
-	}
-	return int(l.Withdrawals - counts[l.FirstAdjustment(records)+l.Noised()])
 }
 
 // Remaining returns the noised counts of a report as a score has them, without the withdrawn records. It takes all but the report's noise.

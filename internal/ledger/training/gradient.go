@@ -19,31 +19,45 @@ type Records struct {
 	Stop <-chan struct{} `json:"-"`
 }
 
-// gradient returns the sum of the records' clipped gradients of the cross-entropy, in the units of
-// a count. The sum is exact and is rounded once, so the order of the records does not matter. It is nil if it was stopped.
-func (p *Plan) gradient(weights []int64, records Records) []int64 {
-	sum, pass, width := make([]int64, p.Parameters), p.newPass(weights), p.features
-	for i, label := range records.Labels {
+// A Sum is that of some records' clipped gradients of the cross-entropy. It is exact, so their order does not matter, and any can be taken off again.
+type Sum []int64
+
+// Sum returns that of all the records, withdrawn or not. It is nil if it was stopped.
+func (p *Plan) Sum(weights []int64, records Records) Sum {
+	sum, pass := make(Sum, p.Parameters), p.newPass(weights)
+	for i := range records.Labels {
 		select {
 		case <-records.Stop:
 			return nil
 		default:
 		}
-		if _, isWithdrawn := slices.BinarySearch(records.Withdrawn, i); isWithdrawn {
-			continue
-		}
-		pass.forward(records.Features[i*width:][:width])
-		pass.backward(label)
-		if p.Spec.Calibrated {
-			pass.findLongest(label)
-		}
-		pass.clipErrors()
-		pass.addTo(sum)
-	}
-	for i := range sum {
-		sum[i] = divide(sum[i], p.clip*(One/clipUnits))
+		pass.addRecord(sum, records, i)
 	}
 	return sum
+}
+
+func (s *pass) addRecord(sum Sum, records Records, i int) {
+	label := records.Labels[i]
+	s.forward(records.Features[i*s.features:][:s.features])
+	s.backward(label)
+	if s.Spec.Calibrated {
+		s.findLongest(label)
+	}
+	s.clipErrors()
+	s.addTo(sum)
+}
+
+// remaining takes the withdrawn records off the sum of all, and rounds the rest once, to the units of a count.
+func (p *Plan) remaining(all Sum, weights []int64, records Records) []int64 {
+	gone, pass := make(Sum, p.Parameters), p.newPass(weights)
+	for _, i := range records.Withdrawn {
+		pass.addRecord(gone, records, i)
+	}
+	gradient := make([]int64, len(all))
+	for i := range gradient {
+		gradient[i] = divide(all[i]-gone[i], p.clip*(One/clipUnits))
+	}
+	return gradient
 }
 
 // These bound the time of a round on the slowest records that were found, on the machines that models' costs were fitted to.

@@ -80,6 +80,15 @@ func (p *Plan) offset(records uint64) int64 { return p.reach(records) + p.noiseM
 // The noise follows from the secret and the gradient. So a hospital that lost its disk reports the
 // same counts again, and never the same noise over two different gradients.
 func (p *Plan) Counts(round uint32, weights []int64, records Records, secret [32]byte) []uint64 {
+	var all Sum
+	if round > 0 {
+		all = p.Sum(weights, records)
+	}
+	return p.CountsFrom(all, round, weights, records, secret)
+}
+
+// CountsFrom is [Plan.Counts] given [Plan.Sum], which round 0 does not need. It takes as long as a round on the withdrawn records alone.
+func (p *Plan) CountsFrom(all Sum, round uint32, weights []int64, records Records, secret [32]byte) []uint64 {
 	counts := make([]uint64, p.Decrypted(round))
 	if round == 0 {
 		drawn := wire.Digest("lots", secret[:])
@@ -88,10 +97,10 @@ func (p *Plan) Counts(round uint32, weights []int64, records Records, secret [32
 		}
 		return counts
 	}
-	gradient, reach := p.gradient(weights, records), p.reach(uint64(len(records.Labels)))
-	if gradient == nil {
+	if all == nil {
 		return nil
 	}
+	gradient, reach := p.remaining(all, weights, records), p.reach(uint64(len(records.Labels)))
 	for i := range counts {
 		counts[i] = uint64(reach + clamp(gradient[i], reach))
 	}

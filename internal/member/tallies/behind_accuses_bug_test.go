@@ -72,7 +72,7 @@ func TestAMemberThatIsOneBlockBehindAccusesNoHonestHospital(t *testing.T) {
 	sample, coinProof, err := toss.Combine(shares)
 	lt.Must(0, err)
 	proved := lt.Must(form.Key.SeededReport(lt.Must(form.Statement()), results.Counts, c.Anchors(number, 0), [32]byte{2}))
-	inference := lt.Must(results.Prove(t.Context(), sample, proved, results.Counts, [32]byte{2}, 1))
+	inference := lt.Must(results.Prove(t.Context(), sample, [32]byte{2}, 1))
 	report := &wire.Report{Tally: number, TallyId: form.Tally.Id, Proved: proved, Inference: inference, Coin: &wire.Coin{Sharing: ledger.Sharing(form.Key), Proof: coinProof}}
 	blob := form.Blob(c.Key("h0"), report.Proved, report.Inference, report.Coin)
 

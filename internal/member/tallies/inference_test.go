@@ -79,7 +79,7 @@ func (r provingRig) proved(seat uint32, honest bool) []byte {
 		results = lt.Must(results.Falsified(ctx, 1))
 	}
 	row := lt.Must(form.Key.SeededReport(lt.Must(form.Statement()), results.Counts, r.Anchors(r.number, seat), [32]byte{}))
-	return form.Blob(r.Key(name), row, lt.Must(results.Prove(ctx, coin.Value{}, row, results.Counts, [32]byte{}, 1)), nil)
+	return form.Blob(r.Key(name), row, lt.Must(results.Prove(ctx, coin.Value{}, [32]byte{}, 1)), nil)
 }
 
 // publishWithout has the other members publish the tally, with reports that this one has never seen.

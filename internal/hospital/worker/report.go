@@ -1,0 +1,62 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/hospital/auditlog"
+)
+
+// This file makes a report of what a task has computed. Nothing before it knows which patients have withdrawn.
+
+// handOver delivers a draft's report, or on another machine leaves that to the node.
+func (t *task) handOver(ctx context.Context, draft *Draft) error {
+	if lender, isLent := t.coordinator.(Lender); isLent {
+		return lender.HandBack(draft)
+	}
+	return t.deliver(ctx, func(withdrawn []int) (*Report, error) { return t.encrypt(draft, withdrawn) })
+}
+
+// deliver finishes a report without the patients who have withdrawn, and does so again if another withdraws before it has left.
+func (t *task) deliver(ctx context.Context, finish func(withdrawn []int) (*Report, error)) error {
+	for {
+		report, err := t.finishInTurn(ctx, finish)
+		if err == nil {
+			err = t.coordinator.(KeyHolder).Deliver(ctx, report)
+		}
+		if !errors.Is(err, ErrWithdrawal) {
+			return err
+		}
+	}
+}
+
+func (t *task) finishInTurn(ctx context.Context, finish func(withdrawn []int) (*Report, error)) (*Report, error) {
+	defer steps.Time("prove")()
+	turn := t.worker.scheduler.QueueToProve(t.turn)
+	defer turn.Release()
+	if _, err := turn.Wait(ctx); err != nil {
+		return nil, err
+	}
+	return finish(t.coordinator.(KeyHolder).Withdrawn())
+}
+
+// encrypt encrypts the true counts and then their noise, and makes their row proof.
+// That takes the same time whatever the counts are, so it needs no time slot.
+func (t *task) encrypt(draft *Draft, withdrawn []int) (*Report, error) {
+	counts, err := t.set.Without(&t.form, draft.Results, withdrawn, false)
+	if err != nil {
+		return nil, err
+	}
+	noise := t.coordinator.(KeyHolder).Noise(counts)
+	t.alterNoise(noise)
+	kept := &auditlog.Record{Tally: t.form.Tally.Number, Seed: t.seed[:], Apart: t.form.Tally.Proof != nil, Counts: slices.Concat(counts, noise), Withdrawn: withdrawn}
+	encrypted, err := t.set.Encrypt(&t.form, kept.Counts, t.seed)
+	return &Report{Encrypted: encrypted, Inference: draft.Inference, Coin: draft.Coin, Withdrawn: withdrawn, Kept: kept}, err
+}
+
+func (t *task) alterNoise(noise []uint64) {
+	if change := t.worker.hooks.Noise; change != nil {
+		change(&t.form, noise)
+	}
+}

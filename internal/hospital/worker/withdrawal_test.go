@@ -1,0 +1,103 @@
+package worker
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/inference"
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/crypto/tally/tallytest"
+	"github.com/tallyboard/tallyboard/internal/eval/challenge"
+	"github.com/tallyboard/tallyboard/internal/eval/onnx"
+	"github.com/tallyboard/tallyboard/internal/eval/prepare"
+	"github.com/tallyboard/tallyboard/internal/eval/proving"
+	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
+	"github.com/tallyboard/tallyboard/internal/hospital/recordset/recordsettest"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// At a withdrawing hospital one patient withdraws once the model has come, and another while the first report waits to leave.
+type withdrawing struct {
+	fakeCoordinator
+	file      []byte
+	fetches   int
+	withdrawn []int
+	reports   []*Report
+	form      *ledger.Form
+}
+
+func (c *withdrawing) Model(context.Context) ([]byte, error) {
+	c.fetches, c.withdrawn = c.fetches+1, []int{2}
+	return c.file, nil
+}
+
+func (c *withdrawing) Withdrawn() []int               { return c.withdrawn }
+func (c *withdrawing) Noise(counts []uint64) []uint64 { return c.form.Noise(ht.Key, counts) }
+
+func (c *withdrawing) Deliver(_ context.Context, report *Report) error {
+	c.reports, c.withdrawn = append(c.reports, report), []int{0, 2}
+	if !slices.Equal(report.Withdrawn, c.withdrawn) {
+		return ErrWithdrawal
+	}
+	return nil
+}
+
+// P780.
+func TestAReportLeavesOutLateWithdrawalsWithoutAnotherRun(t *testing.T) {
+	spec := lt.Must((&challenge.File{
+		Name: "sepsis", OrganiserKey: strings.Repeat("00", 32), Features: []string{"x"}, Label: "y", Classes: []string{"well", "ill"},
+		Noise: challenge.NoNoise(), DefaultScale: &challenge.Scale{Max: 1},
+	}).Spec())
+	b := onnx.NewBuilder()
+	b.Output(b.Op("Sigmoid", []string{b.Input("x", onnx.DataType_FLOAT, 1)}), onnx.DataType_FLOAT, 1)
+	spec.Noise = &wire.Noise{Withdrawals: 3}
+	entry, key := lt.Must(prepare.InBins(spec, b.Model().Bytes(), binningtest.Fixed(spec.Targets))), tallytest.New(4, 3).Key
+	set := lt.Must(recordsettest.Loader(ht.Key).Load(t.Context(), ht.WriteFile(t, "records.csv", "x,y\n0,well\n1,ill\n0.5,ill\n"), ledger.TestPanel(spec.Name), spec))
+	enrol := lt.Must(set.Enrolment(key, 0))
+	e := &wire.Enrolment{Key: ht.Key.Public(), Commitment: enrol.Commitment, Records: enrol.Records}
+	for _, anchor := range lt.Must(key.CheckEnrolment(lt.Must(ledger.EnrolmentStatement(ht.Consortium, enrol.Panel, spec, e)), enrol.ClassCounts)) {
+		e.Anchors = append(e.Anchors, anchor.Ciphertext[:]...)
+	}
+	features := lt.Must(inference.ParseEnrolment(ledger.Schema(spec), 3, enrol.FeatureCommitments))
+	w := lt.Must(New(t.Context(), new(settings.Config), slog.New(slog.NewTextHandler(t.Output(), nil)), Hooks{}))
+	defer w.Close()
+
+	var lastSeed []byte
+	for due, file := range map[*wire.ProofDue][]byte{entry.Due(): entry.File, nil: b.Model().Bytes()} {
+		submission := &wire.Signed{Payload: wire.Encode(&wire.Submission{Model: wire.Hash(file), Bins: entry.Bins})}
+		form := ledger.Form{Consortium: ht.Consortium, Spec: spec, Enrolment: e, Key: key}
+		form.Tally = &wire.Tally{Id: wire.Hash(nil), Submission: submission, Proof: due, Sampling: &wire.Sampling{Stride: 1, RareStride: 1}, NoiseWidth: 63, ReportFormat: 2}
+		c := &withdrawing{file: file, form: &form}
+		k := w.newTask(Job{Coordinator: c, Form: form, Set: set})
+		if err := k.score(t.Context(), k.queue()); err != nil || c.fetches != 1 || len(c.reports) != 2 {
+			t.Fatalf("it fetched the model %d times for %d reports: %v", c.fetches, len(c.reports), err)
+		}
+		for i, r := range c.reports {
+			var remaining uint64
+			for _, count := range lt.Must(form.Layout()).Remaining(r.Kept.Counts[:len(r.Kept.Counts)-lt.Must(form.Layout()).Noised()]) {
+				remaining += count
+			}
+			report := &wire.Report{TallyId: form.Tally.Id, NoiseWidth: 63, Proved: r.Encrypted, Inference: r.Inference}
+			row := lt.Must(form.Sent(report, e.Key))
+			_, errs := key.CheckReports([]tally.SentReport{row})
+			if due != nil {
+				errs[0] = proving.Check([]proving.Sent{{Form: &form, Model: entry.Proved, Features: features, Report: report, Row: row}})[0].Inference
+			}
+			if remaining != uint64(2-i) || errs[0] != nil || !bytes.Equal(r.Inference, c.reports[0].Inference) {
+				t.Errorf("report %d counts %d records, or has a new proof of inference, or fails: %v", i, remaining, errs[0])
+			}
+		}
+		if bytes.Equal(c.reports[0].Kept.Seed, lastSeed) {
+			t.Error("a second task has the first one's seed")
+		}
+		lastSeed = c.reports[0].Kept.Seed
+	}
+}

@@ -8,19 +8,23 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// waitAfterAClaim has one of ten hospitals withhold its report for 20 s while these members say so, and then claim
+// waitAfterAClaim has one of ten hospitals withhold its report for 20 s and perhaps admit to being stuck, and then claim
 // that it fails on the model. It returns how long the seal then took, up to an hour.
-func waitAfterAClaim(t *testing.T, members func(*stage) []uint32) (waited time.Duration) {
+func waitAfterAClaim(t *testing.T, admits bool) (waited time.Duration) {
 	const seat = 9
 	s := newStage(10, nil)
 	number := s.saveWithout(10, seat)
-	halfASecond := func(entries ...[]byte) {
-		s.BlockAt(s.At.TimeMs+500, s.NextProposer(), append(entries, s.signOfLife(seat, s.At.Height, false))...)
+	halfASecond := func() {
+		var stuckOn uint64
+		if admits {
+			stuckOn = number
+		}
+		s.BlockAt(s.At.TimeMs+500, s.NextProposer(), s.signOfLife(seat, stuckOn))
 	}
 	for range 40 {
-		halfASecond(s.noReport(members(s), seat, s.At.Height)...)
+		halfASecond()
 	}
-	if s.hasMissed(seat) != (len(members(s)) > 0) {
+	if s.hasMissed(seat) != admits {
 		t.Fatal("the deadline is not as this test needs it")
 	}
 	s.Accept(s.Entry(lt.HospitalName(seat), &wire.Entry{Step: &wire.Entry_Working{Working: &wire.Working{SeenHeight: s.At.Height, Failures: []uint64{number}}}}))
@@ -31,21 +35,21 @@ func waitAfterAClaim(t *testing.T, members func(*stage) []uint32) (waited time.D
 }
 
 func TestAClaimOfAFailureCostsOneStallTime(t *testing.T) {
-	if waited := waitAfterAClaim(t, func(*stage) []uint32 { return nil }); waited > 62*time.Second {
+	if waited := waitAfterAClaim(t, false); waited > 62*time.Second {
 		t.Errorf("the score waited %v", waited)
 	}
 }
 
 // S540. Among fewer than 3K hospitals a miss may split no cell, and a claim stops the stall timer that would end the miss.
 func TestAClaimAfterAMissedDeadlineCostsOneStallTime(t *testing.T) {
-	if waited := waitAfterAClaim(t, func(s *stage) []uint32 { return s.Quorum() }); waited > 62*time.Second {
+	if waited := waitAfterAClaim(t, true); waited > 62*time.Second {
 		t.Errorf("the score waited %v", waited)
 	}
 }
 
 // longestWaitAmidClaims saves a submission every 20 s, eight in all. One hospital reports on none, and claims a failure on
 // those that it chooses, each at the given age. It returns the longest that any waited for its seal, up to a quarter of an hour.
-func longestWaitAmidClaims(hospitals uint32, members func(*stage) []uint32, age time.Duration, chooses func(nth int) bool) (longest time.Duration) {
+func longestWaitAmidClaims(hospitals uint32, admits bool, age time.Duration, chooses func(nth int) bool) (longest time.Duration) {
 	const submissions, step = 8, 500 * time.Millisecond
 	s, seat := newStage(int(hospitals), nil), hospitals-1
 	var numbers []uint64
@@ -53,17 +57,20 @@ func longestWaitAmidClaims(hospitals uint32, members func(*stage) []uint32, age 
 		if len(numbers) < submissions && now%(20*time.Second) == 0 {
 			numbers = append(numbers, s.saveWithout(hospitals, seat))
 		}
-		entries := s.noReport(members(s), seat, s.At.Height)
+		var stuckOn uint64
 		open = 0
 		for nth, number := range numbers {
 			if waited := now - time.Duration(nth)*20*time.Second; !s.sealed(number)() {
 				open, longest = open+1, max(longest, waited)
 				if waited == age && chooses(nth) {
-					s.Accept(s.Entry(lt.HospitalName(seat), &wire.Entry{Step: &wire.Entry_Working{Working: &wire.Working{SeenHeight: s.At.Height, NeedsNoTime: true, Failures: []uint64{number}}}}))
+					s.Accept(s.Entry(lt.HospitalName(seat), &wire.Entry{Step: &wire.Entry_Working{Working: &wire.Working{SeenHeight: s.At.Height, Failures: []uint64{number}}}}))
+				}
+				if admits && stuckOn == 0 && (waited < age || !chooses(nth)) {
+					stuckOn = number
 				}
 			}
 		}
-		s.BlockAt(s.At.TimeMs+step.Milliseconds(), s.NextProposer(), append(entries, s.signOfLife(seat, s.At.Height, false))...)
+		s.BlockAt(s.At.TimeMs+step.Milliseconds(), s.NextProposer(), s.signOfLife(seat, stuckOn))
 	}
 	return longest
 }
@@ -78,8 +85,8 @@ func TestAMissedDeadlineAddsNothingToWhatClaimsCost(t *testing.T) {
 		for _, age := range []time.Duration{time.Second, 15 * time.Second, 55 * time.Second} {
 			t.Run(name+" at "+age.String(), func(t *testing.T) {
 				t.Parallel()
-				with := longestWaitAmidClaims(10, func(s *stage) []uint32 { return s.Quorum() }, age, chooses)
-				without := longestWaitAmidClaims(10, func(*stage) []uint32 { return nil }, age, chooses)
+				with := longestWaitAmidClaims(10, true, age, chooses)
+				without := longestWaitAmidClaims(10, false, age, chooses)
 				if with > without+2*time.Second || with > 3*time.Minute {
 					t.Errorf("a score waited %v, and %v with no miss", with, without)
 				}

@@ -5,14 +5,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-func (s *stage) signOfLife(seat uint32, seenHeight uint64, needsTime bool) []byte {
-	return s.Entry(lt.HospitalName(seat), &wire.Entry{Step: &wire.Entry_Working{Working: &wire.Working{SeenHeight: seenHeight, NeedsNoTime: !needsTime}}})
+// signOfLife says that a hospital is stuck on a tally, unless that is 0.
+func (s *stage) signOfLife(seat uint32, stuckOn uint64) []byte {
+	return s.Entry(lt.HospitalName(seat), &wire.Entry{Step: &wire.Entry_Working{Working: &wire.Working{SeenHeight: s.At.Height, StuckOn: stuckOn}}})
 }
 
 func (s *stage) noReport(members []uint32, seat uint32, seenHeight uint64) [][]byte {
@@ -21,11 +21,11 @@ func (s *stage) noReport(members []uint32, seat uint32, seenHeight uint64) [][]b
 }
 
 // withhold has a hospital give signs of life, and some members say that no report comes, until a tally is sealed. It returns how long that took.
-func (s *stage) withhold(number uint64, seat uint32, needsTime bool, members []uint32) (waited time.Duration) {
+func (s *stage) withhold(number uint64, seat uint32, stuckOn uint64, members []uint32) (waited time.Duration) {
 	for ; !s.sealed(number)() && waited < 2*time.Minute; waited += 500 * time.Millisecond {
 		entries := s.noReport(members, seat, s.At.Height)
 		if waited%(2*time.Second) == 0 {
-			entries = append(entries, s.signOfLife(seat, s.At.Height, needsTime))
+			entries = append(entries, s.signOfLife(seat, stuckOn))
 		}
 		s.BlockAt(s.At.TimeMs+500, s.NextProposer(), entries...)
 	}
@@ -46,7 +46,7 @@ func (s *stage) hasMissed(seat uint32) bool {
 func TestAHospitalWhoseReportsDoNotComeCostsSecondsOnce(t *testing.T) {
 	s := newStage(20, nil)
 	first := s.saveWithout(20, 19)
-	if waited := s.withhold(first, 19, false, s.Quorum()); waited < 4*time.Second || waited > 5*time.Second {
+	if waited := s.withhold(first, 19, first, nil); waited < 4*time.Second || waited > 5*time.Second {
 		t.Fatalf("the score waited %v", waited)
 	}
 	if !s.sealed(s.saveWithout(20, 19))() {
@@ -62,35 +62,31 @@ func TestAHospitalWhoseReportsDoNotComeCostsSecondsOnce(t *testing.T) {
 	}
 }
 
-// Such a hospital gets no coins, and so delivers only the reports that need none.
+// S740. Such a hospital gets no coins, and so delivers only the reports that need none. Among ten, a miss may split no cell.
 func TestAHospitalThatDeliversOnlyOtherReportsCostsSeconds(t *testing.T) {
-	if bugtest.StillOpen(t, "S740") {
-		return
-	}
-	s := newStage(20, nil)
-	first, began := s.saveWithout(20, 19), s.At.TimeMs
-	for block := 0; !s.sealed(first)(); block++ {
-		if s.At.TimeMs-began > 25_000 {
-			t.Fatal("the score has waited 25 s")
+	for hospitals, mostMs := range map[uint32]int64{20: 8_000, 10: 68_000} {
+		s, seat := newStage(int(hospitals), nil), hospitals-1
+		first, began := s.saveWithout(hospitals, seat), s.At.TimeMs
+		for block := 0; !s.sealed(first)(); block++ {
+			if s.At.TimeMs-began > mostMs {
+				t.Fatalf("among %d hospitals, the score has waited %d ms", hospitals, mostMs)
+			}
+			var entries [][]byte
+			if block%6 == 0 {
+				s.report(s.saveWithout(hospitals, seat), seat)
+				entries = [][]byte{s.signOfLife(seat, first)}
+			}
+			s.BlockAt(s.At.TimeMs+500, s.NextProposer(), entries...)
 		}
-		entries := s.noReport(s.Quorum(), 19, s.At.Height)
-		if block%6 == 0 {
-			s.report(s.saveWithout(20, 19), 19)
-			entries = [][]byte{s.signOfLife(19, s.At.Height, false)}
-		}
-		s.BlockAt(s.At.TimeMs+500, s.NextProposer(), entries...)
 	}
 }
 
-func TestOnlyAQuorumsWordOnAHospitalThatNeedsNoTimeShortensTheWait(t *testing.T) {
+func TestOnlyAHospitalsOwnWordShortensTheWaitWhileItIsAlive(t *testing.T) {
 	for name, play := range map[string]func(*stage, uint64) time.Duration{
-		"it asks for time": func(s *stage, number uint64) time.Duration { return s.withhold(number, 19, true, s.Everyone()) },
-		"its report is arriving at two members": func(s *stage, number uint64) time.Duration {
-			return s.withhold(number, 19, false, s.Everyone()[:2])
-		},
+		"every member says that nothing comes": func(s *stage, number uint64) time.Duration { return s.withhold(number, 19, 0, s.Everyone()) },
 		"two members have vouched for it": func(s *stage, number uint64) time.Duration {
 			s.Accept(s.Vouches(s.Everyone()[:2], &wire.Vouch{Reports: []*wire.ReportRef{lt.MadeUp(number, 19, "")}})...)
-			return s.withhold(number, 19, false, s.Everyone())
+			return s.withhold(number, 19, number, s.Everyone())
 		},
 	} {
 		s := newStage(20, nil)
@@ -101,41 +97,28 @@ func TestOnlyAQuorumsWordOnAHospitalThatNeedsNoTimeShortensTheWait(t *testing.T)
 }
 
 func TestNoDeadlineIsMissedOnOldWordsOrWhileOthersAreLateToo(t *testing.T) {
-	// Each returns the height that the members have seen.
+	// Each returns the tally that the hospital will name.
 	for name, play := range map[string]func(*stage) uint64{
 		"a third of the panel is as late": func(s *stage) uint64 {
-			s.report(s.save("ada"), firstSeats(14)...)
-			s.Accept(s.signOfLife(19, s.At.Height, false))
-			return s.At.Height
+			number := s.save("ada")
+			s.report(number, firstSeats(14)...)
+			return number
 		},
-		"it has had no time to speak": func(s *stage) uint64 {
+		"there is no such tally": func(s *stage) uint64 { return s.saveWithout(20, 19) + 1 },
+		"an older one is due": func(s *stage) uint64 {
 			s.saveWithout(20, 19)
-			return s.At.Height
-		},
-		"it spoke before it saw the submission": func(s *stage) uint64 {
-			early := s.signOfLife(19, s.At.Height, false)
-			s.saveWithout(20, 19)
-			s.Accept(early)
-			return s.At.Height
+			return s.saveWithout(20, 19)
 		},
 		"it has delivered since": func(s *stage) uint64 {
 			first, _ := s.saveWithout(20, 19), s.saveWithout(20, 19)
-			s.Accept(s.signOfLife(19, s.At.Height, false))
-			heldBack := s.signOfLife(19, s.At.Height, false)
 			s.report(first, 19)
-			s.Accept(heldBack)
-			return s.At.Height
-		},
-		"the members spoke while it needed time": func(s *stage) uint64 {
-			s.saveWithout(20, 19)
-			s.Accept(s.signOfLife(19, s.At.Height, false))
-			return s.At.Height - 1
+			return first
 		},
 	} {
 		s := newStage(20, nil)
-		seen := play(s)
+		number := play(s)
 		s.wait(6*time.Second, nil)
-		s.Block(s.noReport(s.Everyone(), 19, seen)...)
+		s.Accept(s.signOfLife(19, number))
 		if s.hasMissed(19) {
 			t.Errorf("%s, and it has missed its deadline", name)
 		}
@@ -151,7 +134,7 @@ func TestMissesMakeNoPatchAndLeaveMostSplits(t *testing.T) {
 		widest := slices.MaxFunc(panel().Cells, func(a, b *wire.Cell) int { return len(a.Seats) - len(b.Seats) })
 		seat := slices.Max(widest.Seats)
 		number := s.saveWithout(40, seat)
-		if waited := s.withhold(number, seat, false, s.Quorum()); (waited >= time.Minute) != (round == 3) || waited > 62*time.Second {
+		if waited := s.withhold(number, seat, number, nil); (waited >= time.Minute) != (round == 3) || waited > 62*time.Second {
 			t.Fatalf("miss %d cost %v", round+1, waited)
 		}
 		if round < 3 {
@@ -165,18 +148,17 @@ func TestMissesMakeNoPatchAndLeaveMostSplits(t *testing.T) {
 	}
 }
 
-// S626. The report arrives just before the members' words do, and the next sign of life is slow.
+// S626. The report arrives just before the hospital's word does, and the next sign of life is slow.
 func TestWordsThatMakeNoMissDoNotMakeALiveHospitalUnreachable(t *testing.T) {
 	s := newStage(20, nil)
 	number := s.saveWithout(20, 19)
-	s.Accept(s.signOfLife(19, s.At.Height, false))
 	s.Accept(s.Vouches(s.Everyone()[:2], &wire.Vouch{Reports: []*wire.ReportRef{lt.MadeUp(number, 19, "")}})...)
-	s.Accept(s.noReport(s.Quorum(), 19, s.At.Height)...)
+	s.Accept(s.signOfLife(19, number))
 	s.wait(6*time.Second, nil)
 	if s.isAbsent(19, "sepsis/test") {
 		t.Fatal("it is absent")
 	}
-	s.Accept(s.noReport(s.Quorum(), 19, s.At.Height)...) // which they repeat only if they have no bytes at all
+	s.Accept(s.noReport(s.Quorum(), 19, s.At.Height)...) // which they say only if they have no bytes at all
 	if !s.isAbsent(19, "sepsis/test") {
 		t.Error("a hospital that is really lost is still waited for")
 	}

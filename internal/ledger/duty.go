@@ -56,7 +56,6 @@ func (s *step) release(hospital *wire.Hospital, duty *wire.Duty, number uint64) 
 	if !slices.Contains(duty.Owed, number) {
 		return
 	}
-	s.forgetNeedsNoTime(hospital)
 	remove(&duty.Owed, number)
 	remove(&duty.Overruns, number)
 	forgetWidth(duty, number)
@@ -100,12 +99,6 @@ func (s *step) isMostlyReported(t *wire.Tally) bool {
 	if mostly, known := s.mostlyReported[t.Number]; known {
 		return mostly
 	}
-	s.mostlyReported[t.Number] = s.countsMostReports(t)
-	return s.mostlyReported[t.Number]
-}
-
-// countsMostReports is isMostlyReported as of now. It remembers nothing, so an entry that may yet be refused can ask.
-func (s *step) countsMostReports(t *wire.Tally) bool {
 	progress, reported, awaited := progresses.edit(s.View, numberID(t.Number)), 0, 0
 	for _, seat := range s.asked(t) {
 		if Counted(progress, seat) != nil {
@@ -114,5 +107,6 @@ func (s *step) countsMostReports(t *wire.Tally) bool {
 			awaited++
 		}
 	}
-	return reported >= max(3*awaited, int(s.specOf(t.Panel).MinHospitals))
+	s.mostlyReported[t.Number] = reported >= max(3*awaited, int(s.specOf(t.Panel).MinHospitals))
+	return s.mostlyReported[t.Number]
 }

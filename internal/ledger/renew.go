@@ -35,9 +35,12 @@ func (s *step) earnedMs(hospital *wire.Hospital, waiting, done *wire.Tally) uint
 }
 
 // isProgress reports whether work on done counts for a hospital's lease on a panel. It does not if it passes over something
-// much older there, or a hospital could hold back one team's score for ever.
+// much older there, or a hospital could hold back one team's score for ever. After a miss it may pass over nothing.
 func (s *step) isProgress(duty *wire.Duty, done *wire.Tally) bool {
 	oldest := s.oldestDue(duty)
+	if oldest != nil && duty.Missed {
+		return done.Number <= oldest.Number
+	}
 	return oldest == nil || done.Saved.TimeMs-oldest.Saved.TimeMs <= int64(s.specOf(duty.Panel).StallMs)
 }
 
@@ -60,10 +63,9 @@ func (s *step) renew(hospital *wire.Hospital, done *wire.Tally, revived *wire.Du
 // delivered credits a hospital with a good report on t.
 func (s *step) delivered(hospital *wire.Hospital, duty *wire.Duty, t *wire.Tally) {
 	s.heardFrom(hospital)
-	s.voidWords(hospital)
 	duty.Delivered, duty.LateVouchers = max(duty.Delivered, t.Number), nil
 	for _, other := range hospital.Duties {
-		other.Missed = false
+		other.Missed = other.Missed && !s.isProgress(other, t)
 	}
 	s.renew(hospital, t, s.countLateness(duty, t))
 	s.renewClaims(hospital, duty, t)

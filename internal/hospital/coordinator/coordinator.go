@@ -52,6 +52,8 @@ func Run(ctx context.Context, p Parts) {
 	var loops sync.WaitGroup
 	loops.Go(func() { c.dispatch(ctx) })
 	loops.Go(func() { c.stayPresent(ctx) })
-	loops.Go(func() { c.stayReachable(ctx) })
+	heartbeats := make(chan struct{}, 1)
+	loops.Go(func() { c.stayReachable(ctx, heartbeats) })
+	loops.Go(func() { c.admitBeingStuck(ctx, heartbeats) })
 	loops.Wait()
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-func TestAHospitalAsksForTimeOnlyIfThatWouldHelp(t *testing.T) {
+func TestAHospitalIsStuckOnlyIfTimeWouldNotHelp(t *testing.T) {
 	type state = func(*assignment)
 	at := func(s worker.Stage) state { return func(a *assignment) { a.Reach(s) } }
 	logging := func(d time.Duration) state {
@@ -26,18 +26,21 @@ func TestAHospitalAsksForTimeOnlyIfThatWouldHelp(t *testing.T) {
 	}
 	for name, test := range map[string]struct {
 		tasks []state // on tallies 1, 2 and so on
-		want  bool
+		want  uint64
 	}{
-		"nothing begun":                    {nil, true},
-		"waiting for cores":                {[]state{at(worker.Waiting), at(worker.Running)}, true},
-		"a long run beside a short one":    {[]state{at(worker.Running), at(worker.Delivering)}, true},
-		"a large model beside a small one": {[]state{fetching, at(worker.Delivering)}, true},
-		"a coin that is out of reach":      {[]state{cutOff, at(worker.Running)}, false},
-		"a long run before such a coin":    {[]state{at(worker.Running), cutOff}, true},
-		"a sync":                           {[]state{logging(-time.Hour)}, true},
-		"a hung disk":                      {[]state{logging(time.Hour), at(worker.Running)}, false},
-		"the oldest is made":               {[]state{at(worker.Delivering), at(worker.Running)}, false},
-		"the oldest waits for room":        {[]state{at(worker.Waiting), at(worker.Delivering)}, false},
+		"nothing begun":                          {nil, 0},
+		"waiting for cores":                      {[]state{at(worker.Waiting), at(worker.Running)}, 0},
+		"waiting beside a delivery":              {[]state{at(worker.Waiting), at(worker.Delivering)}, 0},
+		"a long run beside a short one":          {[]state{at(worker.Running), at(worker.Delivering)}, 0},
+		"a coin that is out of reach":            {[]state{cutOff, at(worker.Running)}, 1},
+		"such a coin, while another report goes": {[]state{cutOff, at(worker.Delivering)}, 1},
+		"waiting for room behind such a coin":    {[]state{at(worker.Waiting), cutOff}, 1},
+		"a long run before such a coin":          {[]state{at(worker.Running), cutOff}, 0},
+		"a large model before such a coin":       {[]state{fetching, cutOff}, 0},
+		"a delivery before such a coin":          {[]state{at(worker.Delivering), cutOff}, 0},
+		"such a coin that is no longer owed":     {[]state{at(worker.Waiting), at(worker.Waiting), cutOff}, 0},
+		"a sync":                                 {[]state{logging(-time.Hour)}, 0},
+		"a hung disk":                            {[]state{logging(time.Hour), at(worker.Running)}, 1},
 	} {
 		c := &coordinator{Parts: Parts{Broadcaster: new(delivery.Broadcaster)}} // which reaches nobody
 		for i, bring := range test.tasks {
@@ -46,11 +49,11 @@ func TestAHospitalAsksForTimeOnlyIfThatWouldHelp(t *testing.T) {
 			c.assigned.Store(uint64(i+1), a)
 		}
 		asked := &duties.State{Rules: 2, Record: new(wire.Hospital), Owed: map[uint64]*wire.Tally{1: {}, 2: {}}}
-		if got := c.needsTime(asked); got != test.want {
-			t.Errorf("%s: it needs time: %t", name, got)
+		if got := c.stuckOn(asked); got != test.want {
+			t.Errorf("%s: it is stuck on %d", name, got)
 		}
 		asked.Rules = 1
-		if !c.needsTime(asked) {
+		if c.stuckOn(asked) != 0 {
 			t.Errorf("%s: version 1 would refuse its sign of life", name)
 		}
 	}
@@ -58,7 +61,7 @@ func TestAHospitalAsksForTimeOnlyIfThatWouldHelp(t *testing.T) {
 
 func TestATaskThatWasStartedEarlyCountsLikeAnyOther(t *testing.T) {
 	d, announced, seats := announcedTo()
-	c, newer := new(coordinator), new(assignment)
+	c, newer := &coordinator{Parts: Parts{Broadcaster: new(delivery.Broadcaster)}}, new(assignment)
 	d.coordinator = c
 	e := d.earlyStartOn(announced, seats)
 	d.early[string(announced.Tally.Id)] = e
@@ -67,14 +70,15 @@ func TestATaskThatWasStartedEarlyCountsLikeAnyOther(t *testing.T) {
 	asked := &duties.State{Rules: 2, Record: new(wire.Hospital), Owed: map[uint64]*wire.Tally{1: announced.Tally}}
 	d.start(t.Context(), asked, seats, []uint64{1})
 
-	newer.Reach(worker.Delivering)
+	newer.awaitsCoin.Store(true)
+	asked.Owed[2] = new(wire.Tally)
 	c.assigned.Store(uint64(2), newer)
-	if !c.needsTime(asked) {
-		t.Error("it asks for no time while it is proving")
+	if c.stuckOn(asked) != 0 {
+		t.Error("it is stuck while it is proving")
 	}
 	c.assigned.Delete(uint64(2))
-	e.owed.Reach(worker.Delivering)
-	if c.needsTime(asked) {
-		t.Error("it asks for time once the report is made")
+	e.owed.awaitsCoin.Store(true)
+	if c.stuckOn(asked) != 1 {
+		t.Error("it is not stuck while its coin is out of reach")
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/bits"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -27,12 +28,13 @@ const ReviewEvery = 4 * time.Second
 
 // A Broadcaster takes requests to every member at once. It is safe for concurrent use.
 type Broadcaster struct {
-	members func() ([]*site.Member, <-chan struct{}) // see [site.Site.Members]
-	open    func(context.Context, *site.Member) (stream, error)
-	latest  wait.Latest[*roster]
-	change  RequestSwap // nil but in tests
-	whole   bool        // no report goes in fragments
-	coded   *fair.Rates // of the bytes of reports that go in fragments
+	members  func() ([]*site.Member, <-chan struct{}) // see [site.Site.Members]
+	open     func(context.Context, *site.Member) (stream, error)
+	latest   wait.Latest[*roster]
+	change   RequestSwap // nil but in tests
+	whole    bool        // no report goes in fragments
+	coded    *fair.Rates // of the bytes of reports that go in fragments
+	underWay sync.Map    // by tally, each *delivery
 }
 
 // A RequestSwap returns what to send to one member in place of a request, or the failure that the hospital
@@ -85,6 +87,24 @@ func (b *Broadcaster) Beat() {
 func (b *Broadcaster) ReachesQuorum() bool {
 	present := b.present()
 	return present != nil && present.reachesQuorum()
+}
+
+// lostTries is how often in a row a report is sent again to a member that has a stream, with no answer, before it counts as not getting through.
+const lostTries = 3
+
+// IsStuck reports whether a report is being delivered, and is getting through to at most f members. The others fetch what any more have.
+func (b *Broadcaster) IsStuck(tally uint64) bool {
+	value, ok := b.underWay.Load(tally)
+	if !ok {
+		return false
+	}
+	d, through := value.(*delivery), 0
+	for member, r := range d.routes {
+		if d.unanswered[member].Load() < lostTries && r.isInReach() {
+			through++
+		}
+	}
+	return through <= identity.Faulty(len(d.routes))
 }
 
 // An exchange is one request to all members of a roster. It is for one goroutine, which must not send
@@ -200,6 +220,8 @@ type delivery struct {
 	lacking   map[int]bool            // the members whose last answer was that too few fragments had come
 	resting   []int                   // members that failed, and are not tried again before the next review
 	doubts    int                     // how many reviews there have been since a member blamed the report, counted from 1
+
+	unanswered []atomic.Int32 // by member: see lostTries. Any goroutine may read them.
 }
 
 // Deliver sends a report to every member, whole or in fragments. It returns nil once a quorum has acknowledged it and it is
@@ -225,6 +247,9 @@ func (b *Broadcaster) deliverToRoster(ctx context.Context, tally uint64, blob []
 	defer cancel()
 	request := &wire.Request{Is: &wire.Request_Report{Report: blob}}
 	d := &delivery{exchange: b.newExchange(ctx, tally, request), holders: map[int]context.Context{}, lacking: map[int]bool{}}
+	d.unanswered = make([]atomic.Int32, len(d.routes))
+	b.underWay.Store(tally, d)
+	defer b.underWay.CompareAndDelete(tally, d)
 	if b.change != nil {
 		if changed, err := b.change(ctx, Everyone, request); err == nil {
 			d.parcel.request, d.changeEach = changed, nil
@@ -276,6 +301,9 @@ func (d *delivery) firstParcel() parcel {
 func (d *delivery) hasQuorum() bool { return len(d.holders) >= identity.Quorum(len(d.routes)) }
 
 func (d *delivery) take(r memberReply) error {
+	if r.stream != nil {
+		d.unanswered[r.member].Store(0)
+	}
 	if r.err == nil {
 		d.holders[r.member] = r.stream
 		return nil
@@ -296,6 +324,9 @@ func (d *delivery) take(r memberReply) error {
 }
 
 func (d *delivery) sendAgain(member int) {
+	if d.routes[member].isOpen() {
+		d.unanswered[member].Add(1)
+	}
 	switch {
 	case d.hasQuorum():
 		d.resting = append(d.resting, member)

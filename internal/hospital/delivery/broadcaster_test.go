@@ -299,3 +299,36 @@ func TestADeliveryGoesOnToTheNextRosterAndNeedsItsQuorum(t *testing.T) {
 		close(resume)
 	})
 }
+
+func TestAReportIsStuckOnlyIfItReachesNoHonestMember(t *testing.T) {
+	busy := func(context.Context, *wire.Request) error { return link.Busy("full", 5*time.Second) }
+	for name, c := range map[string]struct {
+		member call
+		lostTo int // of four
+		want   bool
+	}{
+		"it is arriving, or being checked": {hang, 0, false},
+		"the members are busy":             {busy, 0, false},
+		"the members are behind":           {refuse(wire.Reason_REASON_NOT_FOUND), 0, false},
+		"the ledger is slow":               {acknowledge, 0, false},
+		"it reaches two":                   {acknowledge, 2, false},
+		"it reaches one":                   {acknowledge, 3, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			b := broadcasterTo(t, c.member, c.member, c.member, c.member)
+			b.change = func(_ context.Context, member int, request *wire.Request) (*wire.Request, error) {
+				if member < c.lostTo {
+					return nil, io.ErrClosedPipe
+				}
+				return request, nil
+			}
+			go b.Deliver(t.Context(), 7, []byte("report"), owed)
+			for range 60 {
+				time.Sleep(time.Second)
+				if b.IsStuck(7) != c.want || b.IsStuck(8) {
+					t.Fatalf("%s, and it is stuck: %t", name, b.IsStuck(7))
+				}
+			}
+		})
+	}
+}

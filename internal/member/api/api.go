@@ -204,7 +204,7 @@ func (s *Server) streams(serve func(context.Context, messages) error, conditions
 		context.AfterFunc(ctx, func() { stream.Close() })
 
 		handle := connect.StreamingHandlerFunc(func(ctx context.Context, conn connect.StreamingHandlerConn) error {
-			return serve(ctx, messages{conn, stream.Next, stream.Close, stream.Heard, stream.IsMidRecord, func() (func(), error) { return s.spool(stream) }})
+			return serve(ctx, messages{conn, stream.Next, stream.Close, stream.Heard, func() (func(), error) { return s.spool(stream) }})
 		})
 		for _, interceptor := range slices.Backward(s.Calls) {
 			handle = interceptor.WrapStreamingHandler(handle)

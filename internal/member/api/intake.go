@@ -56,7 +56,6 @@ type intake struct {
 	arriving, slow *semaphore.Weighted
 	isSlow         func(report []byte) bool
 	scratch        func() (*os.File, error)
-	reports        arrivals
 	fragments      *assembly.Store
 
 	mu      sync.Mutex
@@ -122,8 +121,6 @@ type messages struct {
 	next  func() (int, error)
 	close func() error
 	heard func() time.Time
-	// isMidRecord reports whether bytes have come that cannot be read yet.
-	isMidRecord func() bool
 	// spool moves the next message to the disk, until discard is called.
 	spool func() (discard func(), _ error)
 }
@@ -132,7 +129,6 @@ type messages struct {
 func (in *intake) serve(ctx context.Context, hospital string, stream messages, answer func(context.Context, *wire.Request) (*wire.Answer, error)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	in.reports.watch(hospital, stream.isMidRecord)
 	from := in.join(hospital, stream.heard)
 	defer in.update(from, -1, 0)
 	out := &answerer{intake: in, stream: stream, wake: make(chan struct{}, 1)}
@@ -142,25 +138,18 @@ func (in *intake) serve(ctx context.Context, hospital string, stream messages, a
 		if err != nil {
 			return err
 		}
-		slots, ended := wire.Slots(size), in.beginRequest(hospital, size)
+		slots := wire.Slots(size)
 		held, err := in.take(ctx, from, slots)
 		if err != nil {
-			ended()
 			return err
 		}
-		release := func() {
-			ended()
-			in.update(from, 0, -held)
-		}
+		release := func() { in.update(from, 0, -held) }
 		request, leave, err := in.receive(ctx, from, stream, size, held < slots)
 		if err != nil {
 			release()
 			return err
 		}
 		go func() {
-			if request.GetCodedReport() != nil {
-				defer in.reports.begin(hospital)() // it can be as short as a commitment
-			}
 			isAwaited := request.GetCommitment() != nil
 			slots = max(slots, wire.Slots(int(request.GetCodedReport().GetReportBytes()))) // as the hospital counts them
 			a, err := in.check(ctx, from, request, leave, answer)
@@ -169,7 +158,6 @@ func (in *intake) serve(ctx context.Context, hospital string, stream messages, a
 			} else {
 				a = &wire.Answer{Failure: link.FailureOf(withCode(err))}
 				time.AfterFunc(refusalPause, release)
-				in.reports.putOff(hospital, link.RetryAfter(err))
 			}
 			a.Request = number
 			out.add(a, slots, err != nil || isAwaited)

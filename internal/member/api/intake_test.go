@@ -51,7 +51,7 @@ func (f *flooder) Send(message any) error {
 func flood(ctx context.Context, in *intake, hospital string, reports, size int, check func()) *flooder {
 	f := &flooder{ctx: ctx, size: size}
 	f.left.Store(int64(reports))
-	go in.serve(ctx, hospital, messages{f, f.next, func() error { return nil }, time.Now, atRecordsEnd, f.spool}, func(context.Context, *wire.Request) (*wire.Answer, error) {
+	go in.serve(ctx, hospital, messages{f, f.next, func() error { return nil }, time.Now, f.spool}, func(context.Context, *wire.Request) (*wire.Answer, error) {
 		check()
 		return new(wire.Answer), nil
 	})
@@ -118,7 +118,7 @@ func TestRefusedRequestsAreReadSlowly(t *testing.T) {
 		in, f := newIntake(), &flooder{ctx: t.Context(), size: 10}
 		f.left.Store(100_000)
 		var read atomic.Int64
-		go in.serve(t.Context(), "junk", messages{f, f.next, func() error { return nil }, time.Now, atRecordsEnd, f.spool}, func(context.Context, *wire.Request) (*wire.Answer, error) {
+		go in.serve(t.Context(), "junk", messages{f, f.next, func() error { return nil }, time.Now, f.spool}, func(context.Context, *wire.Request) (*wire.Answer, error) {
 			read.Add(1)
 			return nil, wire.Refuse(wire.Reason_REASON_MALFORMED, "junk")
 		})
@@ -165,7 +165,7 @@ func TestStalledAndSlowReportsHoldNoOtherUp(t *testing.T) {
 				if from.stalls {
 					spool = func() (func(), error) { return nil, from.Receive(nil) }
 				}
-				go in.serve(t.Context(), fmt.Sprint(h, from.stalls), messages{from, f.next, func() error { return nil }, time.Now, atRecordsEnd, spool}, func(_ context.Context, r *wire.Request) (*wire.Answer, error) {
+				go in.serve(t.Context(), fmt.Sprint(h, from.stalls), messages{from, f.next, func() error { return nil }, time.Now, spool}, func(_ context.Context, r *wire.Request) (*wire.Answer, error) {
 					held.Add(int64(len(report)))
 					<-resume
 					if bytes.Equal(r.GetReport(), report) {

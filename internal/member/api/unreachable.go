@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
@@ -28,10 +27,6 @@ type lookout struct {
 }
 
 func (l *lookout) look(now time.Time, owing []string, heard func(hospital string) time.Time) (lost []string) {
-	return l.quietFor(lostAfter, now, owing, heard)
-}
-
-func (l *lookout) quietFor(long time.Duration, now time.Time, owing []string, heard func(hospital string) time.Time) (lost []string) {
 	known := l.quietSince
 	if now.Sub(l.looked) > longestBlink {
 		known = nil
@@ -46,19 +41,19 @@ func (l *lookout) quietFor(long time.Duration, now time.Time, owing []string, he
 			since = last
 		}
 		l.quietSince[name] = since
-		if now.Sub(since) >= long {
+		if now.Sub(since) >= lostAfter {
 			lost = append(lost, name)
 		}
 	}
 	return lost
 }
 
-// WatchHospitals tells the ledger of the hospitals that this member cannot hear, or has no report from, until ctx ends.
+// WatchHospitals tells the ledger of the hospitals that this member cannot hear, until ctx ends.
 // Call it once the member has caught up.
 func (s *Server) WatchHospitals(ctx context.Context) {
 	var (
-		l, overdue lookout
-		nextWord   time.Time
+		l        lookout
+		nextWord time.Time
 	)
 	for wait.For(ctx, lookEvery) {
 		word := new(wire.Unreachable)
@@ -68,16 +63,12 @@ func (s *Server) WatchHospitals(ctx context.Context) {
 				return err
 			}
 			word.SeenHeight = v.At().Height
-			late, err := s.findOverdue(v, agenda.Owing, &overdue)
-			if err != nil {
-				return err
-			}
-			for _, name := range append(late, l.look(time.Now(), agenda.Owing, s.intake.heard)...) {
+			for _, name := range l.look(time.Now(), agenda.Owing, s.intake.heard) {
 				hospital, err := v.Hospital(name)
 				if err != nil {
 					return err
 				}
-				if ledger.WantsWordOf(hospital, s.Replica.Self()) && !slices.Contains(word.Hospitals, name) {
+				if ledger.WantsWordOf(hospital, s.Replica.Self()) {
 					word.Hospitals = append(word.Hospitals, name)
 				}
 			}

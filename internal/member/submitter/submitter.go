@@ -115,16 +115,6 @@ func (s *Submitter) Carries(entry []byte) bool {
 	return s.pending[hash] != nil
 }
 
-// LongestWait returns the age of the oldest entry that is on its way, or 0.
-func (s *Submitter) LongestWait() (longest time.Duration) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, p := range s.pending {
-		longest = max(longest, time.Since(p.sent))
-	}
-	return longest
-}
-
 func (s *Submitter) spread(entry []byte) {
 	s.peers.Broadcast(&wire.GossipMessage{Is: &wire.GossipMessage_Entry{Entry: entry}})
 	_ = s.offer(entry) // if there is no room now, there may be on the next round

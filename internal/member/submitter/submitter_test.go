@@ -80,20 +80,3 @@ func TestAnOutageAddsNoBacklog(t *testing.T) {
 		}
 	})
 }
-
-func TestTheLongestWaitIsThatOfTheOldestUnorderedEntry(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s, _ := start(t)
-		entries := [][]byte{[]byte("older"), []byte("newer")}
-		for _, entry := range entries {
-			s.Send(entry)
-			time.Sleep(3 * time.Second)
-		}
-		for i, want := range []time.Duration{6 * time.Second, 3 * time.Second, 0} {
-			s.Committed(&wire.Block{Entries: entries[:i]}, make([]error, i))
-			if got := s.LongestWait(); got != want {
-				t.Errorf("with %d ordered, the longest wait is %v", i, got)
-			}
-		}
-	})
-}

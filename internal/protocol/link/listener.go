@@ -115,7 +115,9 @@ type conn struct {
 	unused      atomic.Int64 // bytes read since something last came of them
 	written     atomic.Int64
 	accepted    time.Time
-	lastRead    atomic.Int64 // a time.Duration since accepted
+	lastRead    atomic.Int64           // a time.Duration since accepted
+	reading     atomic.Bool            // it is waiting for bytes from the network
+	onRead      atomic.Pointer[func()] // is called whenever some have come, unless it is nil
 
 	// One goroutine reads at a time.
 	begun, isTLS bool
@@ -171,10 +173,15 @@ func (c *conn) Read(b []byte) (int, error) {
 	if room <= 0 {
 		return 0, errors.New("the handshake, or a request's head, is too long")
 	}
+	c.reading.Store(true)
 	n, err := c.Conn.Read(b[:min(int64(len(b)), room)])
+	c.reading.Store(false)
 	c.unused.Add(int64(n))
 	if n > 0 {
 		c.lastRead.Store(int64(time.Since(c.accepted)))
+		if onRead := c.onRead.Load(); onRead != nil {
+			(*onRead)()
+		}
 	}
 	if c.written.Load() <= retryRequestBytes {
 		c.helloBytes += int64(n)

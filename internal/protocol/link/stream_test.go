@@ -2,7 +2,10 @@ package link
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
+	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"testing"
@@ -105,5 +108,33 @@ func TestStreamToASilentMemberEnds(t *testing.T) {
 	}
 	if _, err := s.Next(); err == nil {
 		t.Error("a message came")
+	}
+}
+
+// The ping is behind a message that the member does not read, or that has yet to arrive whole.
+func TestAHospitalHearsFromAMemberThatIsGettingItsBytes(t *testing.T) {
+	for _, reads := range []bool{true, false} {
+		t.Run(fmt.Sprint(reads), func(t *testing.T) {
+			t.Parallel()
+			card := serveWithLimits(t, func(w http.ResponseWriter, r *http.Request) {
+				if reads {
+					echo(w, r)
+				} else if s, err := Accept(w, r, echoLimit, nil); err == nil {
+					defer s.Close()
+					s.Next()
+					<-t.Context().Done()
+				}
+			})
+			s, err := dial(t, identity.NewKey(), card).Open(t.Context(), RequestsStream)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer s.Close()
+			got := make([]byte, headerBytes)
+			err = errors.Join(s.write(binary.BigEndian.AppendUint32(nil, 1000)), s.Ping())
+			if _, readErr := io.ReadFull(s.reader, got); errors.Join(err, readErr) != nil || binary.BigEndian.Uint32(got) != pong {
+				t.Errorf("got %x: %v, %v", got, err, readErr)
+			}
+		})
 	}
 }

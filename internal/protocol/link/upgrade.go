@@ -147,6 +147,9 @@ func Accept(w http.ResponseWriter, r *http.Request, limit int, refusal error) (*
 		s.Close()
 		return nil, err
 	}
+	if own := ownConn(conn); own != nil && s.procedure == RequestsStream {
+		s.reassure(own)
+	}
 	return s, nil
 }
 

@@ -4489,10 +4489,10 @@ func (x *Enrol) GetConsent() *Consent {
 // Working is a hospital's sign of life.
 type Working struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	SeenHeight    uint64                 `protobuf:"varint,1,opt,name=seen_height,json=seenHeight,proto3" json:"seen_height,omitempty"`         // proves that it is no replay
-	Overruns      []uint64               `protobuf:"varint,100,rep,packed,name=overruns,proto3" json:"overruns,omitempty"`                      // tallies whose models have run far longer than their costs
-	Failures      []uint64               `protobuf:"varint,101,rep,packed,name=failures,proto3" json:"failures,omitempty"`                      // those that keep failing outside the sandbox, which no team can bring about
-	NeedsNoTime   bool                   `protobuf:"varint,2800,opt,name=needs_no_time,json=needsNoTime,proto3" json:"needs_no_time,omitempty"` // it has made a report, and is not at work on the oldest that it owes
+	SeenHeight    uint64                 `protobuf:"varint,1,opt,name=seen_height,json=seenHeight,proto3" json:"seen_height,omitempty"` // proves that it is no replay
+	Overruns      []uint64               `protobuf:"varint,100,rep,packed,name=overruns,proto3" json:"overruns,omitempty"`              // tallies whose models have run far longer than their costs
+	Failures      []uint64               `protobuf:"varint,101,rep,packed,name=failures,proto3" json:"failures,omitempty"`              // those that keep failing outside the sandbox, which no team can bring about
+	StuckOn       uint64                 `protobuf:"varint,2801,opt,name=stuck_on,json=stuckOn,proto3" json:"stuck_on,omitempty"`       // the oldest submission that waits for it, if more time would not help with that
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4548,11 +4548,11 @@ func (x *Working) GetFailures() []uint64 {
 	return nil
 }
 
-func (x *Working) GetNeedsNoTime() bool {
+func (x *Working) GetStuckOn() uint64 {
 	if x != nil {
-		return x.NeedsNoTime
+		return x.StuckOn
 	}
-	return false
+	return 0
 }
 
 // Unreachable names hospitals that owe a report, and have sent a member nothing for a while, or no report though they need no time.
@@ -6084,13 +6084,13 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\fclass_counts\x18\x05 \x01(\fR\vclassCounts\x12\x1c\n" +
 	"\tsubgroups\x18\x06 \x03(\x04R\tsubgroups\x12/\n" +
 	"\x13feature_commitments\x18( \x01(\fR\x12featureCommitments\x121\n" +
-	"\aconsent\x18\xe0\x12 \x01(\v2\x16.tallyboard.v1.ConsentR\aconsent\"\x87\x01\n" +
+	"\aconsent\x18\xe0\x12 \x01(\v2\x16.tallyboard.v1.ConsentR\aconsent\"~\n" +
 	"\aWorking\x12\x1f\n" +
 	"\vseen_height\x18\x01 \x01(\x04R\n" +
 	"seenHeight\x12\x1a\n" +
 	"\boverruns\x18d \x03(\x04R\boverruns\x12\x1a\n" +
-	"\bfailures\x18e \x03(\x04R\bfailures\x12#\n" +
-	"\rneeds_no_time\x18\xf0\x15 \x01(\bR\vneedsNoTime\"L\n" +
+	"\bfailures\x18e \x03(\x04R\bfailures\x12\x1a\n" +
+	"\bstuck_on\x18\xf1\x15 \x01(\x04R\astuckOn\"L\n" +
 	"\vUnreachable\x12\x1c\n" +
 	"\thospitals\x18\x01 \x03(\tR\thospitals\x12\x1f\n" +
 	"\vseen_height\x18\x02 \x01(\x04R\n" +

@@ -209,3 +209,29 @@ func TestScoresOnAPatchThatTiesAreRankedWithLaterOnes(t *testing.T) {
 		t.Errorf("tally %d scores again what had the widest cohort", again)
 	}
 }
+
+// S804. No score is waiting, and none could be saved, to bring the search about.
+func TestAPanelScoresOnAfterARevocationInEveryCell(t *testing.T) {
+	s := newStage(25, nil)
+	cells := func() []*wire.Cell { return lt.Must(s.View().Panel("sepsis/test")).Cells }
+	for range 4 {
+		away := slices.MaxFunc(cells(), func(a, b *wire.Cell) int { return len(a.Seats) - len(b.Seats) }).Seats[0]
+		s.wait(time.Minute, s.sealed(s.saveWithout(25, away)))
+		s.Accept(s.Working(lt.HospitalName(away)))
+		s.serve(nil, firstSeats(25)...)
+	}
+	var revoked []uint32
+	for _, cell := range cells() {
+		revoked = append(revoked, cell.Seats[0])
+		s.revoke(cell.Seats[0])
+	}
+	s.wait(4*time.Second, nil)
+	if err := s.refusal("ada"); err != nil || len(revoked) != 5 {
+		t.Fatalf("without %v: %v", revoked, err)
+	}
+	number := s.save("ada")
+	s.serve(nil, firstSeats(25, revoked...)...)
+	if cohort := s.Tally(number).GetSeal().GetCohort(); !slices.Equal(cohort, firstSeats(25, revoked...)) {
+		t.Errorf("without %v, the cohort is %v", revoked, cohort)
+	}
+}

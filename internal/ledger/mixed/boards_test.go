@@ -96,12 +96,17 @@ func (w *world) checkBoards() {
 	}
 }
 
-// hasNoCohortLeft reports whether a panel's cells and patches make no cohort of its hospitals that are not revoked. Other sums may be safe.
+// hasNoCohortLeft reports whether the hospitals of a panel that are not revoked make no cohort, even with a new patch.
 func (w *world) hasNoCohortLeft(name string) bool {
 	panel, rule := lt.Must(w.view.Panel(name)), cohort.Rule{K: int(w.challenge(name).Spec.MinHospitals)}
 	for _, seat := range panel.Seats {
 		rule.Records = append(rule.Records, seat.Records)
 	}
-	_, _, err := rule.Choose(ledger.CohortHistory(panel), func(seat int) bool { return !w.isRevoked(panel, uint32(seat)) })
-	return err != nil && !w.shared
+	return hasNoCohort(rule, panel, func(seat int) bool { return !w.isRevoked(panel, uint32(seat)) }) && !w.shared
+}
+
+func hasNoCohort(rule cohort.Rule, panel *wire.Panel, remains func(seat int) bool) bool {
+	history, _ := rule.PatchAhead(ledger.CohortHistory(panel), remains)
+	_, _, err := rule.Choose(history, remains)
+	return err != nil
 }

@@ -96,7 +96,7 @@ func TestNoSecondScoreIsReportedUnderAKeyThatWasOutgrownAfterTheClose(t *testing
 		return
 	}
 	s.Change(s.Addition(6))
-	s.Accept(s.signOfLife(9, s.At.Height, false))
+	s.Accept(s.signOfLife(9, 0))
 	s.report(first, 9)
 	s.wait(10*time.Second, nil, 9)
 	if again := s.status(first).RescoredAs; again != 0 {

@@ -35,24 +35,25 @@ def stays(seed: int, count: int) -> pd.DataFrame:
 
 
 class Network(torch.nn.Module):  # type: ignore[misc]
-    """It gets one stay at its own length, so the last hour is the patient's last."""
+    """It gets stays padded to a week, and reads its state at each patient's own last hour."""
 
     def __init__(self) -> None:
         super().__init__()
         self.lstm, self.head = torch.nn.LSTM(10, 24, batch_first=True), torch.nn.Linear(25, 1)
         self.usual, self.spread = torch.tensor(USUAL).float(), torch.tensor(SPREAD).float()
 
-    def forward(self, vitals: torch.Tensor, features: torch.Tensor) -> torch.Tensor:
+    def forward(self, vitals: torch.Tensor, vitals_valid: torch.Tensor, features: torch.Tensor) -> torch.Tensor:
         hours = torch.cat([((vitals - self.usual) / self.spread).nan_to_num(0), vitals.isnan().float()], dim=2)
-        return self.head(torch.cat([self.lstm(hours)[0][:, -1], (features - 60) / 20], dim=1)).sigmoid()
+        last = self.lstm(hours)[0][torch.arange(len(hours)), vitals_valid.sum(1).long() - 1]
+        return self.head(torch.cat([last, (features - 60) / 20], dim=1)).sigmoid()
 
 
 def risks(network: Network, table: pd.DataFrame) -> torch.Tensor:
-    """Runs together the stays that have the same length."""
+    """Runs together the stays that have the same length, with no padding."""
     table, all_risks = table.reset_index(drop=True), torch.zeros(len(table))
     for _, alike in table.groupby(table.vitals.map(len)):
-        given = [torch.tensor(np.stack(list(alike.vitals))), torch.tensor(alike[["age"]].to_numpy())]
-        all_risks[list(alike.index)] = network(*(values.float() for values in given))[:, 0]
+        vitals, age = torch.tensor(np.stack(list(alike.vitals))).float(), torch.tensor(alike[["age"]].to_numpy())
+        all_risks[list(alike.index)] = network(vitals, torch.ones(vitals.shape[:2]), age.float())[:, 0]
     return all_risks
 
 
@@ -101,10 +102,8 @@ def main() -> None:
 
         with rehearsal(folder, terms) as team:
             network = train(team.sample("stays"))
-            example, varying = (torch.zeros(1, 24, 5), torch.zeros(1, 1)), ({1: "hours"}, None)
-            torch.onnx.export(
-                network, example, folder / "lstm.onnx", dynamic_shapes=varying, external_data=False, verbose=False
-            )
+            example = (torch.zeros(1, 168, 5), torch.ones(1, 168), torch.zeros(1, 1))
+            torch.onnx.export(network, example, folder / "lstm.onnx", external_data=False, verbose=False)
             noisy = submit(folder, team)
         with rehearsal(folder, terms, exact=True) as team:
             exact = submit(folder, team)

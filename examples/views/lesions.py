@@ -2,6 +2,7 @@
 
 import shutil
 import tempfile
+import tomllib
 from pathlib import Path
 
 import numpy as np
@@ -41,26 +42,25 @@ def made_up(count: int) -> pd.DataFrame:
 
 
 class Network(torch.nn.Module):  # type: ignore[misc]
-    """DINOv2 reads each view, and a linear head reads their mean and the age."""
+    """DINOv2 reads each view, and a linear head reads the mean of those that are not padding, and the age."""
 
     def __init__(self) -> None:
         super().__init__()
         self.backbone, self.head = AutoModel.from_pretrained("facebook/dinov2-small"), torch.nn.Linear(385, 1)
 
-    def describe(self, views: torch.Tensor, features: torch.Tensor) -> torch.Tensor:
-        seen = self.backbone((views[0] / 255 - 0.45) / 0.225).pooler_output.mean(0, keepdim=True)
-        return torch.cat([seen, features - 57], dim=1)
+    def describe(self, views: torch.Tensor, views_valid: torch.Tensor, features: torch.Tensor) -> torch.Tensor:
+        seen = self.backbone((views[0] / 255 - 0.45) / 0.225).pooler_output
+        return torch.cat([views_valid @ seen / views_valid.sum(), features - 57], dim=1)
 
-    def forward(self, views: torch.Tensor, features: torch.Tensor) -> torch.Tensor:
-        return torch.sigmoid(self.head(self.describe(views, features)))
+    def forward(self, views: torch.Tensor, views_valid: torch.Tensor, features: torch.Tensor) -> torch.Tensor:
+        return torch.sigmoid(self.head(self.describe(views, views_valid, features)))
 
 
-def one_by_one(table: pd.DataFrame) -> list[tuple[torch.Tensor, torch.Tensor]]:
-    """Returns each patient as a hospital gives it to a model: with a first side of 1, and with no padding."""
-    return [
-        (torch.tensor(v[None]).float(), torch.tensor([[a]]).float())
-        for v, a in zip(table.views, table.age, strict=True)
-    ]
+def one_by_one(table: pd.DataFrame) -> list[tuple[torch.Tensor, ...]]:
+    """Returns each patient as a hospital gives it to a model: padded to three views, and with a first side of 1."""
+    terms = tomllib.loads(CHALLENGE.read_text())["inputs"][0]
+    given = [(*patients.pad(views, terms), [age]) for views, age in zip(table.views, table.age, strict=True)]
+    return [tuple(torch.tensor(values).float()[None] for values in patient) for patient in given]
 
 
 def train(table: pd.DataFrame, path: Path) -> Network:
@@ -70,9 +70,8 @@ def train(table: pd.DataFrame, path: Path) -> Network:
     fitted = LogisticRegression(C=0.003, max_iter=1000).fit(described, table.malignant)
     network.head.weight.copy_(torch.tensor(fitted.coef_))
     network.head.bias.copy_(torch.tensor(fitted.intercept_))
-    # The inputs have the challenge's names, and the number of views is left open.
-    example, open_sides = one_by_one(table)[0], {"views": {1: "views"}, "features": None}
-    torch.onnx.export(network, example, path, dynamic_shapes=open_sides, external_data=False, verbose=False)
+    # The inputs have the challenge's names.
+    torch.onnx.export(network, one_by_one(table)[0], path, external_data=False, verbose=False)
     return network
 
 

@@ -60,6 +60,9 @@ func checkInputs(spec *wire.ChallengeSpec) error {
 		if err := checkInput(in); err != nil {
 			return fmt.Errorf("the input %.64q: %w", in.GetName(), err)
 		}
+		if len(in.MinShape) > 0 && slices.ContainsFunc(spec.Inputs, func(other *wire.Input) bool { return other.GetName() == in.Name+"_valid" }) {
+			return fmt.Errorf("models get an input named %.70q, which says where %.64q is not padding; give yours another name", in.Name+"_valid", in.Name)
+		}
 		columns = append(columns, in.Name)
 	}
 	for _, g := range spec.Groupings {

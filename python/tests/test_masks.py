@@ -35,7 +35,8 @@ targets = [
 # It takes each voxel's whole part for its label, so it fails on a patient who has a value of 3 or more.
 MODEL = """
 <ir_version: 8, opset_import: ["" : 17]>
-model (float[1, N, 8, 8] scan, float[1, 1] features) => (float[1, 1] risk, int64[1, N, 8, 8] drawn) {
+model (float[1, 6, 8, 8] scan, bool[1, 6] scan_valid, float[1, 1] features)
+    => (float[1, 1] risk, int64[1, 6, 8, 8] drawn) {
     hundred = Constant <value = float {100}> ()
     risk = Div(features, hundred)
     drawn = Cast <to = 7> (scan)

@@ -116,3 +116,12 @@ def test_a_table_is_read_as_a_spreadsheet_on_windows_saves_it(tmp_path: Path) ->
     (tmp_path / "table.csv").write_text("id,site,ecg\n007,north,ecgs/one.hea,\n")
     with pytest.raises(tallyboard.TallyboardError, match="it has 4, and the header has 3"):
         patients.convert(tmp_path / "table.csv", tmp_path / "again", ["ecg"])
+
+
+def test_an_array_is_padded_as_a_hospital_pads_it() -> None:
+    terms = {"shape": [3, 2, 4], "min_shape": [1, 2, 1]}
+    padded, valid = patients.pad(np.full((2, 2, 1), 7), terms)
+    assert valid.tolist() == [[1, 0, 0, 0], [1, 0, 0, 0], [0, 0, 0, 0]]
+    assert padded.dtype == np.float32 and np.array_equal(padded, 7 * np.stack([valid, valid], axis=1))
+    with pytest.raises(tallyboard.SetupError, match="must have from"):
+        patients.pad(np.ones((4, 2, 1)), terms)

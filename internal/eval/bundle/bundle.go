@@ -20,7 +20,7 @@ const RowName = "features"
 // MaxInteger is above the size of any value in an input of integers, so a float32 holds each exactly.
 const MaxInteger = 1 << 24
 
-// An Input is one array that each patient has. A model gets it with a further first side of 1, and without padding.
+// An Input is one array that each patient has. A model gets it with a further first side of 1, as [Pad] gives it.
 type Input struct {
 	Name string
 	// Each of a patient's sides is from that in Least to that in Most.
@@ -61,7 +61,7 @@ func Values(shape []int) int {
 	return values
 }
 
-// Varies reports whether patients' shapes can differ. A model's time then tells of them, and must be padded to that for Most.
+// Varies reports whether patients' shapes can differ.
 func (in Input) Varies() bool { return !slices.Equal(in.Least, in.Most) }
 
 // Fits reports whether a patient's array may have this shape.

@@ -114,14 +114,26 @@ func Given(spec *wire.ChallengeSpec) (entries []Entry) {
 		if i < len(spec.Inputs) {
 			e.Description = spec.Inputs[i].Description
 		}
-		in.Least, in.Most = append([]int{1}, in.Least...), append([]int{1}, in.Most...)
-		e.Values += " of shape " + in.Sides()
+		e.Values += " of shape " + forOnePatient(in.Most, in.Most)
+		if in.Varies() {
+			e.Values += ", padded with zeros from " + forOnePatient(in.Least, in.Most)
+		}
 		if in.Missing {
 			e.Values += ", with NaN for a gap"
 		}
 		entries = append(entries, e)
+		if in.Varies() {
+			entries = append(entries, Entry{
+				Name: in.ValidName(), Values: "numbers or booleans of shape " + forOnePatient(in.ValidShape(), in.ValidShape()),
+				Description: fmt.Sprintf("1 where %s has the patient's values, and 0 on its padding.", in.Name),
+			})
+		}
 	}
 	return entries
+}
+
+func forOnePatient(least, most []int) string {
+	return bundle.Input{Least: append([]int{1}, least...), Most: append([]int{1}, most...)}.Sides()
 }
 
 // maskAsked is the entry of [Asked] for a mask.

@@ -43,6 +43,7 @@ func TestUnsoundBundlesAndMasksAreRefused(t *testing.T) {
 	for _, c := range [][3]string{
 		{"240, 240, 155]", "240, 2400, 155]", "scale them down"},
 		{"240, 240, 100]", "240, 240, 156]", "each side of min_shape"},
+		{"100] }", "100] }, { name = 'scan_valid', shape = [1] }", "give yours another name"},
 		{"240, 240, 100]", "240, 240]", "as many sides"},
 		{"name = 'scan'", "name = 'a scan'", "only letters"},
 		{"name = 'scan'", "name = 'x'", "a name of its own"},

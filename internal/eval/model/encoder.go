@@ -36,7 +36,7 @@ func AdmitEncoder(file []byte, e *wire.Encoder, maxBytes int) (*Model, error) {
 		return nil, errors.New("it has no output")
 	}
 	poolVectors(source, e.Pooling)
-	task := Task{Inputs: EncoderInputs(e), Heads: make([]Head, e.Width), MaxBytes: maxBytes, MaxCost: math.MaxUint64}
+	task := Task{Inputs: EncoderInputs(e), Heads: make([]Head, e.Width), MaxBytes: maxBytes, MaxCost: math.MaxUint64, isUnpadded: true}
 	m, g, err := checkParsed(source, len(file), task)
 	if err == nil {
 		m.runnable = g.model().Bytes()

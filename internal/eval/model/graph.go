@@ -37,20 +37,18 @@ const maxListed, maxListedFloats = 1 << 16, 1 << 22
 
 // A graph is the part of a model that has been checked so far.
 type graph struct {
-	opsets   map[string]int64  // by domain
-	values   map[string]value  // by name
-	zipMaps  map[string]string // from the output of each ZipMap to its input
-	stored   map[string]bool   // the values that are in the file
+	opsets   map[string]int64      // by domain
+	values   map[string]value      // by name
+	makers   map[string]*onnx.Node // of those that a node of the runnable graph makes
+	zipMaps  map[string]string     // from the output of each ZipMap to its input
+	stored   map[string]bool       // the values that are in the file
 	placings map[string]placing
 	hidden   map[string]bool // the names whose values an obstacle hides
 	taken    map[string]bool // the names in the file, which admission must not give to values of its own
 	fresh    int             // the next number for one of those
-	// isAdmitted means that the nodes are those of a runnable graph, which must not be rewritten again.
-	isAdmitted  bool
-	growingWork map[string]picoseconds // by a node's first result: see [usage.addNode]
-	found       obstacles
-	usage       usage
-	runnable    *onnx.Graph
+	found    obstacles
+	usage    usage
+	runnable *onnx.Graph
 	// These have an entry for each node of the runnable graph.
 	nodes        []Node
 	scratchBytes []int64
@@ -60,7 +58,7 @@ func emptyGraph() *graph {
 	return &graph{
 		values: map[string]value{}, zipMaps: map[string]string{}, runnable: &onnx.Graph{Name: "admitted"},
 		stored: map[string]bool{}, placings: map[string]placing{}, hidden: map[string]bool{}, taken: map[string]bool{},
-		growingWork: map[string]picoseconds{},
+		makers: map[string]*onnx.Node{},
 	}
 }
 
@@ -210,7 +208,7 @@ func (g *graph) addErfc(source *onnx.Node) error {
 	return g.addNode(&onnx.Node{OpType: "Sub", Input: []string{one, erf}, Output: source.Output})
 }
 
-// addNode changes nothing in source, so that threads can follow one graph at once.
+// addNode changes nothing in source.
 func (g *graph) addNode(source *onnx.Node) error {
 	if isErfc(source) {
 		return g.addErfc(source)
@@ -233,10 +231,13 @@ func (g *graph) addNode(source *onnx.Node) error {
 	if err != nil {
 		return err
 	}
-	if leaky := g.asLeakyRelu(checked); leaky != nil && !g.isAdmitted {
+	if leaky := g.asLeakyRelu(checked); leaky != nil {
 		return g.addNode(leaky)
 	}
-	if n.mustBeFinite && !g.isAdmitted {
+	if g.dropsNaNOfSoftmax(checked) {
+		asThreshold(checked, n)
+	}
+	if n.mustBeFinite {
 		checked.Input, err = g.keptFinite(checked.Input, int(results[0].shape[1]))
 		if err != nil {
 			return err
@@ -264,9 +265,9 @@ func (g *graph) addNode(source *onnx.Node) error {
 		if err := g.define(name, results[i]); err != nil {
 			return err
 		}
-		checked.Output[i], g.stored[name] = name, len(n.in) == 0
+		checked.Output[i], g.stored[name], g.makers[name] = name, len(n.in) == 0, checked
 	}
-	g.growingWork[checked.Output[0]] = g.usage.addNode(n, op, results)
+	g.usage.addNode(n, op, results)
 	checked.Attribute = n.understood
 	g.runnable.Node, g.scratchBytes = append(g.runnable.Node, checked), append(g.scratchBytes, n.scratchBytes)
 	if n.ensemble != nil { // its lists take several times the memory of its trees

@@ -14,6 +14,8 @@ type Input struct {
 	Name string
 	Type onnx.DataType // FLOAT or DOUBLE, or for integers also INT32 or INT64
 	From int           // its place in the bundle, if a record is one
+	// IsValidity means that it is not that array, but says where the array is not padding.
+	IsValidity bool
 }
 
 // inputs returns the task's, where a row or an image counts as one with no name.
@@ -24,9 +26,30 @@ func (t Task) inputs() []bundle.Input {
 	return []bundle.Input{{Least: t.Shape, Most: t.Shape}}
 }
 
-func describe(inputs []bundle.Input) string {
+// An offer is an input that a model may take.
+type offer struct {
+	bundle.Input
+	from       int
+	isValidity bool
+}
+
+// offers returns the task's inputs as a model gets them: each that varies is padded, and followed by its validity.
+func (t Task) offers() (offers []offer) {
+	for from, in := range t.inputs() {
+		if !in.Varies() || t.isUnpadded {
+			offers = append(offers, offer{in, from, false})
+			continue
+		}
+		validity := bundle.Input{Name: in.ValidName(), Least: in.ValidShape(), Most: in.ValidShape()}
+		in.Least = in.Most
+		offers = append(offers, offer{in, from, false}, offer{validity, from, true})
+	}
+	return offers
+}
+
+func describe(offers ...offer) string {
 	var each []string
-	for _, in := range inputs {
+	for _, in := range offers {
 		each = append(each, strings.TrimSpace(in.Name+" [1, "+in.Sides()[1:]))
 	}
 	return strings.Join(each, ", ")
@@ -36,38 +59,63 @@ func describe(inputs []bundle.Input) string {
 func (g *graph) addInputs(declared []*onnx.Value, task Task) (inputs []Input) {
 	// Old files list their initialisers among the inputs.
 	declared = slices.DeleteFunc(declared, func(v *onnx.Value) bool { return g.defined(v.Name) || g.hidden[v.Name] })
-	offered := task.inputs()
+	offered := task.offers()
 	g.usage.alone = task.Inputs != nil
 	if len(declared) == 0 || len(declared) > len(offered) {
 		g.found.add(fmt.Errorf("the model has %d inputs, and a record has %d, of shape %s. "+
-			"Keras on TensorFlow can turn a Normalization layer's numbers into inputs: export such a model from the PyTorch backend", len(declared), len(offered), describe(offered)))
+			"Keras on TensorFlow can turn a Normalization layer's numbers into inputs: export such a model from the PyTorch backend", len(declared), len(offered), describe(offered...)))
 		for _, v := range declared {
 			g.hidden[v.Name] = true
 		}
 		return nil
 	}
 	for _, v := range declared {
-		from := slices.IndexFunc(offered, func(in bundle.Input) bool { return in.Name == v.Name || len(offered) == 1 })
-		if from < 0 {
-			g.found.add(fmt.Errorf("the model has an input named %.60q; name each as one of the challenge's: %s", v.Name, describe(offered)))
+		place := slices.IndexFunc(offered, func(in offer) bool { return in.Name == v.Name })
+		if len(task.inputs()) == 1 && len(declared) == 1 {
+			place = max(place, 0)
+		}
+		if place < 0 {
+			g.found.add(fmt.Errorf("the model has an input named %.60q; name each as one of the challenge's: %s", v.Name, describe(offered...)))
 			g.hidden[v.Name] = true
 			continue
 		}
-		in := Input{Name: v.Name, Type: v.GetType().GetTensorType().GetElemType(), From: from}
-		err := checkInput(v.GetType().GetTensorType(), offered[from])
+		taken := offered[place]
+		in := Input{Name: v.Name, Type: v.GetType().GetTensorType().GetElemType(), From: taken.from, IsValidity: taken.isValidity}
+		err := checkInput(v.GetType().GetTensorType(), taken)
 		if err == nil {
-			err = g.addInput(in, offered[from], offered[from].Most)
+			err = g.addInput(in, taken.Input)
 		}
 		g.found.addAt(v.Name, fmt.Sprintf("the input %.60q", v.Name), err)
 		g.hidden[v.Name], inputs = err != nil, append(inputs, in)
 	}
+	if !task.isUnpadded {
+		g.allowForPadding(task.inputs(), inputs)
+	}
 	return inputs
 }
 
-func checkInput(tensor *onnx.TensorType, offered bundle.Input) error {
-	wanted, dims := describe([]bundle.Input{{Least: offered.Least, Most: offered.Most}}), tensor.GetShape().GetDim()
-	if !reals.has(tensor.GetElemType()) && !(offered.Integers && integers.has(tensor.GetElemType())) {
-		return fmt.Errorf("its type is %v; it must be a tensor of FLOAT or DOUBLE, unless the challenge gives it as integers", tensor.GetElemType())
+// allowForPadding refuses a model that cannot tell padding from values. It was most likely made for a patient's own
+// sides, and its last step or its mean would then be wrong with no sign of it. One validity will do, since arrays often share their sides.
+func (g *graph) allowForPadding(offered []bundle.Input, inputs []Input) {
+	canTell := slices.ContainsFunc(inputs, func(in Input) bool { return in.IsValidity })
+	for _, in := range inputs {
+		array := offered[in.From]
+		if in.IsValidity || !array.Varies() {
+			continue
+		}
+		g.usage.unpaddedBytes += 8 * shapeFor(array.Most).elements()
+		if !canTell {
+			g.found.add(fmt.Errorf("the input %q is padded with zeros to %v, and the model cannot tell where; give it one more input, named %q and of shape %v, "+
+				"which is 1 at the patient's own places and 0 on the padding", array.Name, shapeFor(array.Most), array.ValidName(), shapeFor(array.ValidShape())))
+		}
+	}
+}
+
+func checkInput(tensor *onnx.TensorType, offered offer) error {
+	offered.Name = ""
+	wanted, dims, elem := describe(offered), tensor.GetShape().GetDim(), tensor.GetElemType()
+	if !reals.has(elem) && !(offered.Integers && integers.has(elem)) && !(offered.isValidity && anyType.has(elem)) {
+		return fmt.Errorf("its type is %v; it must be a tensor of FLOAT or DOUBLE, unless the challenge gives it as integers", elem)
 	}
 	if len(dims) != 1+len(offered.Most) {
 		return fmt.Errorf("it has %d axes; its shape must be %s", len(dims), wanted)
@@ -87,15 +135,15 @@ func checkInput(tensor *onnx.TensorType, offered bundle.Input) error {
 	return nil
 }
 
-// addInput adds an input with a record's sides. The runnable file leaves open those that vary.
-func (g *graph) addInput(in Input, offered bundle.Input, sides []int) error {
+// addInput adds an input at its greatest sides. The runnable file leaves open any that vary.
+func (g *graph) addInput(in Input, offered bundle.Input) error {
 	declared := onnx.Batched(in.Name, in.Type, offered.Most...)
 	for axis, dim := range declared.Type.TensorType.Shape.Dim[1:] {
 		if offered.Least[axis] != offered.Most[axis] {
 			dim.Value = nil
 		}
 	}
-	v := value{elem: in.Type, shape: shapeFor(sides), varies: true}
+	v := value{elem: in.Type, shape: shapeFor(offered.Most), varies: true}
 	g.runnable.Input, g.usage.recordBytes = append(g.runnable.Input, declared), g.usage.recordBytes+v.bytes()
 	return g.define(in.Name, v)
 }

@@ -20,7 +20,6 @@ func transpose(n *node) (value, error) {
 		return value{}, fmt.Errorf("its perm is not an order of the axes of %v", in.shape)
 	}
 	n.alongRecords = len(axes) == 0 || axes[0] != 0
-	n.grows = slices.IsSorted(slices.DeleteFunc(slices.Clone(axes), func(axis int) bool { return in.shape[axis] == 1 })) // it only copies
 	var strides []int64
 	for i, axis := range axes {
 		out[i], strides = in.shape[axis], append(strides, in.shape.strides()[axis])

@@ -29,7 +29,7 @@ func recurrent(gates int64, activations int) func(*node) (value, error) {
 		}
 		// A length that came from the record would decide the time, and a wrong one would stop the runtime.
 		if n.has(4) && (n.in[4].elem != i32 || !slices.Equal(n.in[4].shape, x[1:2]) || !n.in[4].span.within(x[0], x[0])) {
-			return value{}, errors.New("its sequence_lens must be the whole length; a series of varying length comes without padding, so do not pack it")
+			return value{}, errors.New("its sequence_lens must be the whole length; run it over the padding too, and take its output at the last valid step")
 		}
 		steps, width := product(directions, x[0]), gates*units
 		n.work = multiplyWork(f32, product(steps, x[1]), x[2]+units, width) + product(steps, x[1], perStep+width*3*smooth.narrow) +

@@ -33,11 +33,6 @@ func shapeFor(sides []int) shape {
 // rows returns how many runs there are along the last axis.
 func (s shape) rows() int64 { return s[:max(len(s)-1, 0)].elements() }
 
-// isWithin reports whether no side of s is longer than the other's.
-func (s shape) isWithin(other shape) bool {
-	return slices.EqualFunc(s, other, func(own, most int64) bool { return own <= most })
-}
-
 // isRow reports whether s is that of one record's scores, with or without a first axis for the record.
 func (s shape) isRow() bool { return s.elements() > 0 && (len(s) < 2 || (len(s) == 2 && s[0] == 1)) }
 

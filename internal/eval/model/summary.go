@@ -16,7 +16,7 @@ type summary struct {
 }
 
 func (u *usage) sizes() [7]*int64 {
-	return [...]*int64{&u.tensorBytes, &u.listedBytes, &u.fixedBytes, &u.recordBytes, &u.computedBytes, &u.peakBytes, &u.lentBytes}
+	return [...]*int64{&u.tensorBytes, &u.listedBytes, &u.fixedBytes, &u.recordBytes, &u.computedBytes, &u.peakBytes, &u.unpaddedBytes}
 }
 
 // Summary returns what [FromSummary] takes.
@@ -48,7 +48,7 @@ func FromSummary(encoded, runnable []byte, task Task) (*Model, error) {
 		m.Outputs.Masks[i].Target = target
 	}
 	m.MaxResident, m.Shape, m.Bundle, m.Outputs.Heads, m.runnable = task.MaxResident(), task.Shape, task.Inputs, task.Heads, runnable
-	m.usage.alone, m.usage.sidesVary = s.Alone, m.SidesVary()
+	m.usage.alone = s.Alone
 	m.Batch = int(m.usage.batch())
 	if !m.isWithin(task) {
 		return nil, errBadSummary
@@ -56,7 +56,7 @@ func FromSummary(encoded, runnable []byte, task Task) (*Model, error) {
 	const mostRunnableNodes, leastNodeBytes = 8 * maxNodes, 8 // generously, with those that admission adds
 	m.usage.fixedBytes = min(m.usage.fixedBytes, mostRunnableNodes*nodeBytes+weightCopies*(m.usage.tensorBytes+m.usage.listedBytes))
 	nodes := uint64(min(mostRunnableNodes, len(runnable)/leastNodeBytes))
-	m.Loading = min(m.Loading, uint64(mostFollowing/nanosecond)+nodes*nodes*perNodePair)
+	m.Loading = min(m.Loading, nodes*nodes*perNodePair)
 	return m.OnlyToRun(), nil
 }
 

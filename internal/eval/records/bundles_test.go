@@ -77,7 +77,7 @@ func TestAModelGetsEachPatientsOwnSidesAndAJudgeTheMasks(t *testing.T) {
 	}
 
 	target, judge := segment.TargetsIn(schema.Targets, schema.Inputs)[0], segment.NewJudge(schema.Targets, schema.Inputs, set.Stored.Masks, 2)
-	drawn := make([]byte, target.MostBytes())
+	drawn := make([]byte, target.Bytes())
 	segment.Pack(target, target.Most, []int64{1, high, wide}, dotAt(wide, 7), drawn) // one row further down
 	if judge.Score(0, [][]byte{drawn}) != nil || judge.Score(1, [][]byte{drawn}) != nil || !slices.Equal(judge.Integers(), []uint32{0, 5, 0, 20}) {
 		t.Errorf("the scores are %v", judge.Integers())

@@ -24,6 +24,7 @@ func TestAnEarlierPatientsLengthChangesNoLaterResult(t *testing.T) {
 		sum := b.Op("ReduceSum", []string{b.Input(offered[i].Name, onnx.DataType_FLOAT, 0)})
 		sums = append(sums, sum)
 	}
+	b.Input("a_valid", onnx.DataType_FLOAT, 0)
 	b.Output(b.Op("Concat", sums, onnx.Int("axis", 1)), onnx.DataType_FLOAT, inputs)
 	m := must(model.Admit(b.Model().Bytes(), model.Task{Inputs: offered, Heads: make([]model.Head, inputs), MaxCost: 1e6}))
 	after := func(firstLength int) []model.Prediction {

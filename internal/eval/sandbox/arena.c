@@ -44,7 +44,7 @@ struct region {
 
 struct arena {
 	struct region small, large, spare; // see allocate
-	bool resident, overflowed, refused;
+	bool overflowed, refused;
 };
 
 static __thread struct arena *current;
@@ -154,17 +154,17 @@ void *realloc(void *p, size_t bytes) {
 	return moved;
 }
 
-static bool map_region(const struct arena *a, struct region *r) {
-	r->base = mmap(NULL, r->bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | (a->resident ? MAP_POPULATE : MAP_NORESERVE), -1, 0);
+static bool map_region(struct region *r) {
+	r->base = mmap(NULL, r->bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
 	return r->base != MAP_FAILED;
 }
 
-struct arena *new_arena(size_t bytes, bool resident) {
+struct arena *new_arena(size_t bytes) {
 	struct arena *a = __libc_malloc(sizeof *a);
 	if (!a) return NULL;
-	*a = (struct arena){.small.bytes = SMALL_REGION_BYTES, .spare.bytes = SMALL_REGION_BYTES, .resident = resident};
+	*a = (struct arena){.small.bytes = SMALL_REGION_BYTES, .spare.bytes = SMALL_REGION_BYTES};
 	a->large.bytes = (bytes + SMALL_REGION_BYTES) & -SMALL_REGION_BYTES;
-	return bin_of(a->large.bytes) < BINS - 2 && map_region(a, &a->small) && map_region(a, &a->large) && map_region(a, &a->spare) ? a : NULL;
+	return bin_of(a->large.bytes) < BINS - 2 && map_region(&a->small) && map_region(&a->large) && map_region(&a->spare) ? a : NULL;
 }
 
 static void make_empty(struct region *r) {
@@ -192,7 +192,7 @@ void enter_arena(struct arena *a) {
 
 // The runtime keeps a few blocks for good, when it first needs them. They would be in the way of later
 // calls, so a region that has one is given up, but for the pages that those lie on, and a new one takes its place.
-static void replace_if_used(const struct arena *a, struct region *r, struct arena_outcome *outcome) {
+static void replace_if_used(struct region *r, struct arena_outcome *outcome) {
 	if (first_in(r)->tagged == ((r->bytes - GRAIN) | OURS)) return;
 	uintptr_t page = getpagesize();
 	for (struct block *b = first_in(r); size_of(b); b = at(b, size_of(b))) {
@@ -200,15 +200,15 @@ static void replace_if_used(const struct arena *a, struct region *r, struct aren
 		if (!(b->tagged & USED) && from < to) munmap((void *)from, to - from);
 	}
 	outcome->kept = true;
-	outcome->lost |= !map_region(a, r);
+	outcome->lost |= !map_region(r);
 }
 
 struct arena_outcome leave_arena(void) {
 	struct arena *a = current;
-	struct arena_outcome outcome = {.overflowed = a->overflowed, .reach = a->large.reach};
+	struct arena_outcome outcome = {.overflowed = a->overflowed};
 	current = NULL;
-	replace_if_used(a, &a->small, &outcome);
-	replace_if_used(a, &a->large, &outcome);
-	replace_if_used(a, &a->spare, &outcome);
+	replace_if_used(&a->small, &outcome);
+	replace_if_used(&a->large, &outcome);
+	replace_if_used(&a->spare, &outcome);
 	return outcome;
 }

@@ -4,11 +4,10 @@
 // An arena is all the memory that the runtime can take in one call. One thread uses it at a time.
 struct arena;
 
-// new_arena returns NULL if the machine has no room. A resident arena takes all its pages at once.
-struct arena *new_arena(size_t bytes, bool resident);
+// new_arena returns NULL if the machine has no room.
+struct arena *new_arena(size_t bytes);
 
 struct arena_outcome {
-	size_t reach; // how far into the arena the call went
 	bool overflowed; // it was refused a block
 	bool kept; // it has not freed every block
 	bool lost; // the machine has no room for the next call

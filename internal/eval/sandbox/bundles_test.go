@@ -4,7 +4,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -39,12 +38,12 @@ func staysOfEachLength(t *testing.T) *Features {
 
 type stayModel struct {
 	*onnx.Builder
-	series string
+	series, valid string
 }
 
 func newStayModel() stayModel {
 	b := onnx.NewBuilder()
-	return stayModel{b, b.Input("series", onnx.DataType_FLOAT, 0, 2)}
+	return stayModel{b, b.Input("series", onnx.DataType_FLOAT, 0, 2), b.Input("series_valid", onnx.DataType_FLOAT, 0)}
 }
 
 func (b stayModel) op(name string, inputs ...string) string { return b.Op(name, inputs) }
@@ -57,53 +56,21 @@ func (b stayModel) admit(result string) (*model.Model, error) {
 	return model.Admit(b.Model().Bytes(), model.Task{Inputs: stays, Heads: []model.Head{{}}, MaxCost: 1e6})
 }
 
-func TestAModelGetsEachPatientsOwnSidesAndIndicesAreClamped(t *testing.T) {
+func TestAModelIsToldEachPatientsOwnSidesAndIndicesAreClamped(t *testing.T) {
 	b := newStayModel()
 	lookedUp := b.op("Gather", b.Constant(onnx.NewTensor([]float32{1000, 2000, 3000}, 3)), b.Input("codes", onnx.DataType_INT32, 1))
-	m := must(b.admit(b.op("Add", lookedUp, b.Op("ReduceMean", []string{b.series}, onnx.Int("keepdims", 0)))))
-	if !m.Uneven || m.Batch != 1 {
-		t.Errorf("its time would show the sides: %+v", m)
-	}
+	total := func(of string) string { return b.Op("ReduceSum", []string{of}, onnx.Int("keepdims", 0)) }
+	m := must(b.admit(b.op("Add", lookedUp, b.op("Div", total(b.series), total(b.valid)))))
 	for i, got := range mustRun(t, testPool(t, Options{}, Probe()), m, staysOfEachLength(t), 3) {
-		if want := float64(1000*min(i+1, 3)) + float64(i)/2; got.Risk != want {
+		if want := float64(1000*min(i+1, 3)) + float64(i); got.Risk != want {
 			t.Errorf("patient %d gets %+v, and should get %v", i, got, want)
 		}
 	}
 }
 
-// Such a patient would make the child run out of memory, and so keep the hospital from reporting.
-func TestAModelIsNotRunAtSidesThatWouldCostMoreThanTheGreatest(t *testing.T) {
-	hungryAt := func(length int64) (*model.Model, error) {
-		b := newStayModel()
-		isChosen := b.Op("Cast", []string{b.op("Equal", b.op("Gather", b.op("Shape", b.series), b.list(1)), b.list(length))}, onnx.Int("to", int64(onnx.DataType_INT64)))
-		waste := b.op("ConstantOfShape", b.op("Add", b.op("Mul", isChosen, b.list(1e9)), b.list(1)))
-		return b.admit(b.op("Add", b.op("ReduceMax", waste), b.Op("ReduceMax", []string{b.series}, onnx.Int("keepdims", 0))))
-	}
-	for i, got := range mustRun(t, testPool(t, Options{}, Probe()), must(hungryAt(17)), staysOfEachLength(t), 2) {
-		if got.Failed != (i+1 == 17) || (!got.Failed && got.Risk != float64(i)) {
-			t.Errorf("patient %d gets %+v", i, got)
-		}
-	}
-	if _, err := hungryAt(1); err == nil || !strings.Contains(err.Error(), "series [1, 1, 2]") {
-		t.Errorf("a model that fails on the shortest stay got: %v", err)
-	}
-}
-
-// Some kernels take thirty times as long on the same elements in another shape.
-func TestAModelIsNotRunWhereATensorHasALongerSideThanAtTheGreatest(t *testing.T) {
-	b := newStayModel()
-	waste := b.op("ConstantOfShape", b.sizesBy([]int64{soughtStay}, []int64{1, 1 << 16}, []int64{1 << 4, 1 << 12}))
-	m := must(b.admitWithin(1e8, b.Op("ReduceMax", []string{waste}, onnx.Int("keepdims", 0))))
-	for i, got := range mustRun(t, testPool(t, Options{}, Probe()), m, staysOfEachLength(t), 2) {
-		if got.Failed != (i+1 == soughtStay) {
-			t.Errorf("patient %d gets %+v", i, got)
-		}
-	}
-}
-
 func TestEachPatientsMaskIsJudgedOnce(t *testing.T) {
-	b, target := newStayModel(), segment.Target{Name: "late", Most: stays[0].Most, Labels: []int{0, 1}, Regions: [][]int{{1}}}
-	b.Output(b.op("Greater", b.series, b.Constant(onnx.NewTensor([]float32{9.5}))), onnx.DataType_BOOL)
+	b, target := newStayModel(), segment.Target{Name: "early", Most: stays[0].Most, Labels: []int{0, 1}, Regions: [][]int{{1}}}
+	b.Output(b.op("Less", b.series, b.Constant(onnx.NewTensor([]float32{9.5}))), onnx.DataType_BOOL)
 	m := must(model.Admit(b.Model().Bytes(), model.Task{Inputs: stays, Masks: []segment.Target{target}, MaxCost: 1e6}))
 	var mu sync.Mutex
 	judged := map[int][]byte{}
@@ -114,9 +81,11 @@ func TestEachPatientsMaskIsJudgedOnce(t *testing.T) {
 		return nil
 	}))
 	for i := range longestStay {
-		sides, labels := []int{i + 1, 2}, append(make([]int32, 20), slices.Repeat([]int32{1}, 2*longestStay)...)
-		want := make([]byte, target.Bytes(sides))
-		if !segment.Pack(target, sides, []int64{1, int64(i + 1), 2}, labels[:2*(i+1)], want) || !slices.Equal(judged[i], want) {
+		want := make([]byte, target.Bytes())
+		for step := range min(i+1, 10) { // the model draws on the padding too
+			want[8*step] = 0b11
+		}
+		if !slices.Equal(judged[i], want) {
 			t.Errorf("patient %d has the mask %v, and should have %v", i, judged[i], want)
 		}
 	}
@@ -146,7 +115,7 @@ func TestAnUnwrittenResultShowsNothingOfEarlierRecords(t *testing.T) {
 
 func TestPaddingFollowsTheBlankRecordsAndTheUnevenSteps(t *testing.T) {
 	const records, bound = 10, time.Second
-	m := &model.Model{Cost: 60e6, UnevenCost: 5e6}
+	m := &model.Model{Cost: 60e6, Uneven: true, UnevenCost: 5e6}
 	r := &Run{request: &request{Records: records}, plan: Plan{Model: m, Cost: m.Cost, Batch: 1}}
 	r.PadTo(bound)
 	for _, c := range []struct {
@@ -165,10 +134,10 @@ func TestPaddingFollowsTheBlankRecordsAndTheUnevenSteps(t *testing.T) {
 // P781. The bound has the margin on a cost, and the machine's slowness. Blank records show neither, for steps that are quick on them.
 func TestUnevenStepsArePaddedToTheirShareOfTheBound(t *testing.T) {
 	const records = 10
-	m := &model.Model{Cost: 60e6, UnevenCost: 30e6}
-	for _, sidesVary := range []bool{false, true} {
+	m := &model.Model{Cost: 60e6, Uneven: true, UnevenCost: 30e6}
+	for _, pads := range []bool{false, true} {
 		for _, slowness := range []time.Duration{1, 3} {
-			r := &Run{request: &request{Records: records, SidesVary: sidesVary}, plan: Plan{Model: m, Cost: m.Cost, Batch: 1}}
+			r := &Run{request: &request{Records: records, Pads: pads}, plan: Plan{Model: m, Cost: m.Cost, Batch: 1}}
 			bound := slowness * records * time.Duration(m.Cost) * 3 / 2
 			r.PadTo(bound)
 			p := newPadder(r.request)

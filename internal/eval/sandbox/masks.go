@@ -20,22 +20,28 @@ const noMoreMasks = math.MaxUint32
 // safe for concurrent use. It may be given a patient more than once, and is not given one on whom the runtime has crashed.
 type Judge func(patient int, masks [][]byte) error
 
+// JudgeOf returns a judge's way of scoring, or nil if there is no judge.
+func JudgeOf(judge *segment.Judge) Judge {
+	if judge == nil {
+		return nil
+	}
+	return judge.Score
+}
+
 // A drawnMask is one of a call's.
 type drawnMask struct {
-	shape  []int64
 	scores []float32
 	labels []int32
 	packed []byte
 }
 
-func (s *session) lendMasks(outputs *tensors, space *workspace, shapes [][]int64) {
-	for i := range sized(&space.masks, len(shapes)) {
-		drawn := &space.masks[i]
-		drawn.shape = shapes[i]
-		if s.Outputs.Masks[i].Type == onnx.DataType_FLOAT {
-			lendShaped(outputs, cleared(&drawn.scores, elements(drawn.shape)), drawn.shape)
+func (s *session) lendMasks(outputs *tensors, space *workspace) {
+	for i := range sized(&space.masks, len(s.Outputs.Masks)) {
+		drawn, m := &space.masks[i], s.Outputs.Masks[i]
+		if m.Type == onnx.DataType_FLOAT {
+			lendShaped(outputs, cleared(&drawn.scores, elements(m.Shape)), m.Shape)
 		} else {
-			lendShaped(outputs, cleared(&drawn.labels, elements(drawn.shape)), drawn.shape)
+			lendShaped(outputs, cleared(&drawn.labels, elements(m.Shape)), m.Shape)
 		}
 	}
 }
@@ -44,10 +50,10 @@ func (s *session) packMasks(space *workspace) {
 	for i, m := range s.Outputs.Masks {
 		drawn, sides := &space.masks[i], m.Target.Sides(space.patient.Tensors[m.Target.Input].Shape)
 		var usable bool
-		if into := sized(&drawn.packed, m.Target.Bytes(sides)); m.Type == onnx.DataType_FLOAT {
-			usable = segment.Pack(m.Target, sides, drawn.shape, drawn.scores, into)
+		if into := sized(&drawn.packed, m.Target.Bytes()); m.Type == onnx.DataType_FLOAT {
+			usable = segment.Pack(m.Target, sides, m.Shape, drawn.scores, into)
 		} else {
-			usable = segment.Pack(m.Target, sides, drawn.shape, drawn.labels, into)
+			usable = segment.Pack(m.Target, sides, m.Shape, drawn.labels, into)
 		}
 		if !usable {
 			drawn.packed = drawn.packed[:0]
@@ -101,7 +107,7 @@ func judgeMasks(child io.Reader, req *request) (whole bool, _ error) {
 		seen[patient] = true
 		masks := make([][]byte, len(req.Outputs.Masks))
 		for i, m := range req.Outputs.Masks {
-			packed, err := readFrame(child, uint32(m.Target.MostBytes()))
+			packed, err := readFrame(child, uint32(m.Target.Bytes()))
 			if err != nil {
 				return false, judges.Wait()
 			}

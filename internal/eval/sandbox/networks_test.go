@@ -123,7 +123,7 @@ func TestExportedNetworksAgreeWithTheRuntimeAlone(t *testing.T) {
 			alone := n.inTheRuntime(t, records, func(i int, shape []int64, scores []float32) {
 				if n.Draws {
 					target := n.admitted.Outputs.Masks[0].Target
-					if want := make([]byte, target.MostBytes()); !segment.Pack(target, target.Most, shape, scores, want) || !slices.Equal(masks[i], want) {
+					if want := make([]byte, target.Bytes()); !segment.Pack(target, target.Sides(records[i].Shape), shape, scores, want) || !slices.Equal(masks[i], want) {
 						t.Fatalf("record %d gets another mask from the runtime alone", i)
 					}
 				} else if risk := riskOf(float64(scores[0]), float64(scores[1])); got.At(i).Failed || math.Abs(got.At(i).Risk-risk) > 1e-4 {
@@ -132,10 +132,9 @@ func TestExportedNetworksAgreeWithTheRuntimeAlone(t *testing.T) {
 			})
 			each := float64(alone) / float64(len(records))
 			t.Logf("%d records; alone %.3f ms each, %.2f of its cost; sandboxed and padded %.2f times that", len(records), each/1e6, each/float64(n.admitted.Cost), float64(sandboxed)/float64(alone))
-			if n.admitted.SidesVary() {
-				greatest := bundle.Tensor{Shape: n.Most, Floats: slices.Repeat([]float32{100}, bundle.Values(n.Most))}
-				alone = n.inTheRuntime(t, slices.Repeat([]bundle.Tensor{greatest}, len(records)), func(int, []int64, []float32) {})
-				t.Logf("and %.2f times the runtime's on as many of the greatest sides", float64(sandboxed)/float64(alone))
+			if unpadded, err := os.ReadFile(path + ".unpadded"); err == nil {
+				alone = exported{file: unpadded, graph: &onnx.Graph{Input: n.graph.Input[:1], Output: n.graph.Output}}.inTheRuntime(t, records, func(int, []int64, []float32) {})
+				t.Logf("and %.2f times the runtime's on the same network at each patient's own sides", float64(sandboxed)/float64(alone))
 			}
 		})
 	}
@@ -177,7 +176,11 @@ func (n exported) inTheRuntime(t *testing.T, records []bundle.Tensor, check func
 	defer runtime.UnlockOSThread()
 	options, began := must(ort.NewOptions()), cputime.Thread()
 	defer options.Destroy()
-	session, err := onnxruntime.NewDynamicAdvancedSessionWithONNXData(n.file, []string{n.graph.Input[0].Name}, []string{n.graph.Output[0].Name}, options)
+	var names []string
+	for _, in := range n.graph.Input {
+		names = append(names, in.Name)
+	}
+	session, err := onnxruntime.NewDynamicAdvancedSessionWithONNXData(n.file, names, []string{n.graph.Output[0].Name}, options)
 	if err != nil {
 		t.Skip(err)
 	}
@@ -188,9 +191,15 @@ func (n exported) inTheRuntime(t *testing.T, records []bundle.Tensor, check func
 	}
 	out, spent := make([]float32, elements(shape)), cputime.Thread()-began
 	for i, record := range records {
+		given := []bundle.Tensor{record}
+		if in := (bundle.Input{Least: n.Least, Most: n.Most}); len(names) > 1 {
+			given = []bundle.Tensor{{Shape: n.Most, Floats: bundle.Pad(nil, in, record.Shape, record.Floats)}, {Shape: in.ValidShape(), Floats: in.Valid(nil, record.Shape)}}
+		}
 		began = cputime.Thread()
 		var inputs, outputs tensors
-		lend(&inputs, record.Floats, append([]int{1}, record.Shape...)...)
+		for _, in := range given {
+			lend(&inputs, in.Floats, append([]int{1}, in.Shape...)...)
+		}
 		lendShaped(&outputs, out, shape)
 		must(0, session.Run(inputs.values, outputs.values))
 		inputs.destroy()

@@ -13,39 +13,45 @@ const (
 	leastMeasured = 100_000
 	blankEvery    = 16
 	blankMargin   = 1.1
-	// A product can take a third longer on a side that is a little shorter, and a team chooses its shapes.
-	varyingMargin = 1.5
 )
 
 // A padding says how much processor time a child's predicting must take. It is sent with the records.
 type padding struct {
 	Whole time.Duration
-	// If IsMeasured, each record is instead given Margin times what a blank one takes, and Uneven more as far as Whole allows.
+	// If IsMeasured, each record is instead given what a blank one takes, and Uneven more as far as Whole allows.
 	IsMeasured bool
-	Margin     float64
 	Uneven     time.Duration
+	// Reading is what it must take to read each patient, if sides vary and nothing else is uneven.
+	Reading time.Duration
 }
 
 // PadTo makes Predict keep its cores busy until it has used so much processor time. Other work on
 // the machine then slows it alike whatever the records hold, which would not be so if it rested.
 //
-// Most of a large network's work takes no longer on any record than on a blank one of the greatest sides, and that is well under its cost.
+// Most of a large network's work takes no longer on any record than on a blank one, and that is well under its cost.
 // So the child times such a model on blank records, and pads only to that time and the cost of the other steps.
 func (r *Run) PadTo(least time.Duration) {
 	p := r.plan
-	r.request.padding = padding{Whole: least, Margin: blankMargin}
-	if r.request.SidesVary {
-		r.request.padding.Margin = varyingMargin
+	// Steps get their share of the whole, since their bare cost has no margin, and does not allow for a slow machine.
+	shareOf := func(cost uint64) time.Duration {
+		return time.Duration(float64(cost) / float64(max(p.Cost, 1)) * float64(least) / float64(max(r.request.Records, 1)))
 	}
-	if p.Model == nil {
-		return
+	switch {
+	case p.Blanks(r.request.Records) > 0:
+		r.request.padding = padding{Whole: least, IsMeasured: true, Uneven: shareOf(p.Cost - p.Model.Cost + p.Model.UnevenCost)}
+	case r.request.Pads && !p.Model.Uneven:
+		r.request.padding = padding{Reading: shareOf(p.Cost - p.Model.Cost)}
+	default:
+		r.request.padding = padding{Whole: least}
 	}
-	// If sides vary, a model that takes longer than its cost at the greatest must do so at any.
-	if r.request.SidesVary || (p.Batch == 1 && p.Cost >= leastMeasured && p.Model.UnevenCost < p.Model.Cost*3/4 && r.request.Records > 2) {
-		// The other steps get their share of the whole, since their bare cost has no margin, and does not allow for a slow machine.
-		share := float64(p.Cost-p.Model.Cost+p.Model.UnevenCost) / float64(max(p.Cost, 1))
-		r.request.padding.IsMeasured, r.request.padding.Uneven = true, time.Duration(share*float64(least)/float64(max(r.request.Records, 1)))
+}
+
+// Blanks returns the most blank records that a padded run adds to so many real ones.
+func (p Plan) Blanks(records int) int {
+	if m := p.Model; m == nil || !m.Uneven || p.Batch > 1 || p.Cost < leastMeasured || m.UnevenCost >= m.Cost*3/4 || records <= 2 {
+		return 0
 	}
+	return (records + blankEvery - 1) / blankEvery
 }
 
 // A padder carries out a padding in a child. Its blank records are spread through the run, and so meet
@@ -81,6 +87,21 @@ func (p *padder) before(record int, s *session, space *workspace) error {
 	return err
 }
 
+// read makes a record ready, and keeps the thread busy for the rest of the time for that. Any excess comes off the next record's.
+func (p *padder) read(space *workspace, read func() error) error {
+	if p.Reading == 0 {
+		return read()
+	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	end := cputime.Thread() + p.Reading - space.overread
+	err := read()
+	for space.overread = -1; space.overread < 0; {
+		space.overread = cputime.Thread() - end
+	}
+	return err
+}
+
 // end returns the processor time at which the padding is done, as far as is known yet.
 func (p *padder) end() time.Duration {
 	p.mu.Lock()
@@ -89,7 +110,7 @@ func (p *padder) end() time.Duration {
 		return p.began + p.Whole
 	}
 	asBlanks, uneven := float64(p.took)/float64(p.blanks)*float64(p.records), float64(p.Uneven)*float64(p.records)
-	return p.began + p.took + time.Duration(min(p.Margin*asBlanks+uneven, max(blankMargin*asBlanks, float64(p.Whole))))
+	return p.began + p.took + time.Duration(min(blankMargin*asBlanks+uneven, max(blankMargin*asBlanks, float64(p.Whole))))
 }
 
 // finish keeps a thread busy that has no more records.

@@ -41,17 +41,26 @@ func TestAUNetsRewrittenStepsAreSteadyAndGiveTheSameBits(t *testing.T) {
 	}
 }
 
-// A blank patient of the greatest sides stands for a product only if no side of that is longer. Here one is, while another's cost makes room for it.
-func TestAProductThatIsLongerThanAtTheGreatestSidesCountsAsUneven(t *testing.T) {
-	b := newStayModel()
-	squared := func(there, elsewhere int64) string {
-		x := b.op("Slice", b.Constant(onnx.NewTensor(make([]float32, 1<<20), 1<<10, 1<<10)), b.list(0, 0), b.sizesBy([]int64{soughtStay}, []int64{there, there}, []int64{elsewhere, elsewhere}))
-		return b.Op("ReduceMax", []string{b.op("Slice", b.op("MatMul", x, x), b.list(0, 0), b.list(1, 1))}, onnx.Int("keepdims", 0))
+func TestAttentionsWhereOnNaNIsSteadyAndGivesTheSameBits(t *testing.T) {
+	must(0, ort.Load())
+	shape, b := []int{2, 32, 33}, onnx.NewBuilder()
+	weights := b.Op("Softmax", []string{b.Input("x", onnx.DataType_FLOAT, shape...)})
+	kept := b.Op("Where", []string{b.Op("IsNaN", []string{weights}), b.Constant(onnx.NewTensor([]float32{0})), weights})
+	attended := b.Op("MatMul", []string{kept, b.Constant(onnx.NewTensor(normals(33), 33, 1))})
+	b.Output(b.Op("Flatten", []string{b.Op("GlobalAveragePool", []string{attended})}), onnx.DataType_FLOAT, 2)
+	n := exported{file: b.Model().Bytes(), graph: b.Model().Graph, Most: shape}
+	n.admitted = must(model.Admit(n.file, model.Task{Shape: shape, Heads: make([]model.Head, 2), MaxCost: 1e8}))
+	if n.admitted.Uneven {
+		t.Errorf("%d of its %d ns are uneven", n.admitted.UnevenCost, n.admitted.Cost)
 	}
-	ones := func(dims ...int) string { return b.Constant(onnx.NewTensor(make([]float32, 1<<12), dims...)) }
-	ballast := b.Op("ReduceMax", []string{b.op("Slice", b.op("MatMul", ones(1<<12, 1), ones(1, 1<<12)), b.list(0, 0), b.list(1, 1))}, onnx.Int("keepdims", 0))
-	m := must(b.admitWithin(1e9, b.op("Sum", squared(340, 1), squared(1, 100), ballast)))
-	if got := mustRun(t, testPool(t, Options{}, Probe()), m, staysOf(t, soughtStay-1, soughtStay), 1); got[0].Failed || !got[1].Failed {
-		t.Errorf("got %+v", got)
+	var records []bundle.Tensor
+	for _, odd := range []float64{0, -1e30, math.NaN(), math.Inf(1), math.Inf(-1)} {
+		records = append(records, bundle.Tensor{Shape: shape, Floats: append(normals(bundle.Values(shape)-40), slices.Repeat([]float32{float32(odd)}, 40)...)})
 	}
+	got := must(listed(testPool(t, Options{}, Probe()).Run(t.Context(), n.admitted, n.features(t, records), 1)))
+	n.inTheRuntime(t, records, func(i int, _ []int64, want []float32) {
+		if got[2*i].Risk != float64(want[0]) || got[2*i+1].Risk != float64(want[1]) {
+			t.Errorf("record %d gets %+v, and from the runtime alone %v", i, got[2*i:][:2], want)
+		}
+	})
 }

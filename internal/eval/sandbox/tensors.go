@@ -5,6 +5,7 @@ import (
 
 	onnxruntime "github.com/yalue/onnxruntime_go"
 
+	"github.com/tallyboard/tallyboard/internal/eval/bundle"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 )
 
@@ -37,8 +38,10 @@ func (t *tensors) destroy() {
 	}
 }
 
-// A conversion is room for an input in the type that the model takes.
+// A conversion is room for an input in the shape and the type that the model takes.
 type conversion struct {
+	padded  bundle.Tensor
+	flags   []bool
 	singles []float32
 	doubles []float64
 	int32s  []int32
@@ -54,6 +57,11 @@ func lendAs[T float32 | int64](to *tensors, elem onnx.DataType, values []T, room
 		lend(to, converted(values, &room.doubles), shape...)
 	case onnx.DataType_INT32:
 		lend(to, converted(values, &room.int32s), shape...)
+	case onnx.DataType_BOOL:
+		for i := range sized(&room.flags, len(values)) {
+			room.flags[i] = values[i] != 0
+		}
+		lend(to, room.flags, shape...)
 	default:
 		lend(to, converted(values, &room.int64s), shape...)
 	}

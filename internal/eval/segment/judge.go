@@ -25,11 +25,10 @@ const (
 // A Judge scores one model's masks on one set of patients. A patient whom it is never shown gets the worst of every score.
 // It can score different patients at once.
 type Judge struct {
-	targets   []Target
-	terms     []*wire.Target // of the same masks
-	truths    io.ReaderAt
-	worst     []uint32 // one patient's integers
-	sidesVary bool
+	targets []Target
+	terms   []*wire.Target // of the same masks
+	truths  io.ReaderAt
+	worst   []uint32 // one patient's integers
 
 	integers   []uint32 // whoever scores a patient owns that patient's
 	workspaces sync.Pool
@@ -49,7 +48,6 @@ func NewJudge(targets []*wire.Target, inputs []bundle.Input, truths io.ReaderAt,
 	if j.targets == nil {
 		return nil
 	}
-	j.sidesVary = slices.ContainsFunc(j.targets, func(t Target) bool { return inputs[t.Input].Varies() })
 	j.workspaces.New = func() any { return new(workspace) }
 	j.terms = targets[len(targets)-len(j.targets):]
 	for _, t := range j.terms {
@@ -88,9 +86,6 @@ func (g grid) measuring() time.Duration {
 	return time.Duration(g.planes) * (perVoxel*rows*columns + rows*along(g.columns) + columns*along(g.rows))
 }
 
-// SidesVary reports whether the time of [Judge.Score] differs between patients, and must be hidden. It takes the same steps for any masks of the same sides.
-func (j *Judge) SidesVary() bool { return j.sidesVary }
-
 // Bytes bounds the memory that scoring one patient takes, with the masks that are given.
 func (j *Judge) Bytes() (bytes int) {
 	if j == nil {
@@ -98,7 +93,7 @@ func (j *Judge) Bytes() (bytes int) {
 	}
 	for i, t := range j.targets {
 		g := gridOf(t.Most)
-		bytes += 3*t.MostBytes() + 4*g.words()*wordBytes
+		bytes += 3*t.Bytes() + 4*g.words()*wordBytes
 		if target.HasDistances(j.terms[i]) {
 			bytes += 4*bundle.Values(t.Most) + 24*g.rows*g.columns + 20*(g.planes+g.rows+g.columns)
 		}
@@ -107,7 +102,7 @@ func (j *Judge) Bytes() (bytes int) {
 }
 
 // Score takes a patient's masks as [Pack] wrote them, in place of any that it was shown before. One that is nil, or has the wrong size,
-// gets the worst scores. No mask can cause an error, which is always the machine's trouble.
+// gets the worst scores. No mask can cause an error, which is always the machine's trouble. It takes the same steps for any masks, of any sides.
 func (j *Judge) Score(patient int, masks [][]byte) error {
 	w := j.workspaces.Get().(*workspace)
 	defer j.workspaces.Put(w)

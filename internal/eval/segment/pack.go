@@ -22,13 +22,14 @@ type Value interface {
 	~float32 | ~float64 | ~uint8 | ~int8 | ~uint16 | ~int16 | ~uint32 | ~int32 | ~uint64 | ~int64
 }
 
-// Pack writes a model's output as a mask with these sides, into so many bytes as [Target.Bytes] gives. It returns false if the model has
+// Pack writes a model's output as the mask of a patient with these sides, into so many bytes as [Target.Bytes] gives. It returns false if the model has
 // failed on the patient: the shape is wrong, a score is NaN, or a label is not the challenge's. Of equal scores, the first wins.
+// The output has the greatest sides, and whatever it holds on the padding is ignored.
 // It goes through every voxel either way, with no branch on a value.
 func Pack[T Value](t Target, sides []int, shape []int64, values []T, into []byte) bool {
 	isFloat := T(1)/2 != 0
-	form, voxels := t.formOf(isFloat, shape, sides), bundle.Values(sides)
-	if form == unusable || len(into) != t.Bytes(sides) {
+	form, voxels := t.formOf(isFloat, shape), bundle.Values(t.Most)
+	if form == unusable || len(into) != t.Bytes() {
 		return false
 	}
 	if channels := shape[len(shape)-len(sides)-1]; len(values) != int(channels)*voxels {
@@ -85,17 +86,22 @@ func (t Target) regionsByLabel() *[noLabel + 1]uint64 {
 	return regionsOf
 }
 
-// pack has read give the regions of up to a word's worth of voxels at a time, from the first of them. It reports whether all were known.
+// pack has read give the regions of up to a word's worth of voxels at a time, from the first of them. It reports whether all within the sides were known.
 func (t Target) pack(sides []int, into []byte, read func(first int, regions []uint64)) bool {
 	var (
-		g      = gridOf(sides)
+		g      = gridOf(t.Most)
+		last   = len(sides) - 1
 		buffer [wordBits]uint64
 		seen   uint64
 	)
 	for row := range g.planes * g.rows {
+		columns := sides[last] * int(bit(bundle.IsWithin(row, sides[:last], t.Most)))
 		for word := range g.rowWords() {
 			regions := buffer[:min(wordBits, g.columns-word*wordBits)]
 			read(row*g.columns+word*wordBits, regions)
+			for i := range regions {
+				regions[i] &= -bit(word*wordBits+i < columns)
+			}
 			for region := range t.Regions {
 				var bits uint64
 				for i, of := range regions {

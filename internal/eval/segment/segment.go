@@ -49,11 +49,9 @@ func TargetsIn(targets []*wire.Target, inputs []bundle.Input) (masks []Target) {
 // Sides returns those of a patient's mask, given the shape of that patient's input.
 func (t Target) Sides(input []int) []int { return input[len(input)-len(t.Most):] }
 
-// Bytes returns the size of a packed mask with these sides. It has each region in turn, with each row filled up to whole words.
-func (t Target) Bytes(sides []int) int { return len(t.Regions) * gridOf(sides).words() * wordBytes }
-
-// MostBytes is the greatest that [Target.Bytes] can be.
-func (t Target) MostBytes() int { return t.Bytes(t.Most) }
+// Bytes returns the size of a packed mask. It has each region in turn, at the greatest sides, with each row filled up to whole words.
+// No region has a voxel of the padding, which changes no score, since a surface lies along the border of a grid as it does along other voxels.
+func (t Target) Bytes() int { return len(t.Regions) * gridOf(t.Most).words() * wordBytes }
 
 // A form is one of the ways in which a model may give a mask.
 type form int
@@ -65,9 +63,9 @@ const (
 	flagByRegion
 )
 
-func (t Target) formOf(isFloat bool, shape []int64, sides []int) form {
-	lead := len(shape) - len(sides)
-	if lead < 1 || lead > 2 || shape[0] != 1 || !slices.EqualFunc(shape[lead:], sides, func(a int64, b int) bool { return a == int64(b) }) {
+func (t Target) formOf(isFloat bool, shape []int64) form {
+	lead := len(shape) - len(t.Most)
+	if lead < 1 || lead > 2 || shape[0] != 1 || !slices.EqualFunc(shape[lead:], t.Most, func(a int64, b int) bool { return a == int64(b) }) {
 		return unusable
 	}
 	switch channels := int(shape[lead-1]); {
@@ -83,9 +81,9 @@ func (t Target) formOf(isFloat bool, shape []int64, sides []int) form {
 	return unusable
 }
 
-// CheckOutput refuses an output that could not be read as this mask, given its shape for a patient with the greatest sides.
+// CheckOutput refuses an output that could not be read as this mask.
 func (t Target) CheckOutput(isFloat bool, shape []int64) error {
-	if t.formOf(isFloat, shape, t.Most) != unusable {
+	if t.formOf(isFloat, shape) != unusable {
 		return nil
 	}
 	return fmt.Errorf("the output for the mask %q has the shape %v; %s", t.Name, shape, t.Wanted())

@@ -29,14 +29,14 @@ func tumour(axes int, tolerances []float64) []*wire.Target {
 }
 
 // judgeOf returns a judge of two patients with the same truth.
-func judgeOf(t testing.TB, terms []*wire.Target, sides []int, spacing []float64, truth []byte) *Judge {
+func judgeOf(t testing.TB, terms []*wire.Target, sides, most []int, spacing []float64, truth []byte) *Judge {
 	t.Helper()
 	file, err := os.Create(filepath.Join(t.TempDir(), "truths"))
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { file.Close() })
-	j, labels := NewJudge(terms, []bundle.Input{{Name: "scan", Most: sides}}, file, 2), make([]float32, len(truth))
+	j, labels := NewJudge(terms, []bundle.Input{{Name: "scan", Least: sides, Most: most}}, file, 2), make([]float32, len(truth))
 	for i, label := range truth {
 		labels[i] = float32(label)
 	}
@@ -49,7 +49,7 @@ func judgeOf(t testing.TB, terms []*wire.Target, sides []int, spacing []float64,
 }
 
 func packed[T Value](target Target, channels int, values []T) []byte {
-	shape, into := []int64{1, int64(channels)}, make([]byte, target.MostBytes())
+	shape, into := []int64{1, int64(channels)}, make([]byte, target.Bytes())
 	for _, side := range target.Most {
 		shape = append(shape, int64(side))
 	}
@@ -81,8 +81,24 @@ func TestScoresAreMONAIsToTheStep(t *testing.T) {
 		if err := cases.Decode(&c); err != nil {
 			t.Fatal(err)
 		}
-		j := judgeOf(t, tumour(len(c.Sides), c.Tolerances), c.Sides, c.Spacing, c.Truth)
-		if err := j.Score(1, [][]byte{packed(j.targets[0], 1, c.Drawn)}); err != nil {
+		// Most cases are padded, and the model draws on the padding, even with a label that is not the challenge's.
+		most, shape, drawn := slices.Clone(c.Sides), []int64{1}, []byte(nil)
+		for axis := range most {
+			most[axis] += number >> axis % 2 * (1 + 32*axis)
+			shape = append(shape, int64(most[axis]))
+		}
+		for voxel := range bundle.Values(most) {
+			drawn = append(drawn, byte(voxel%5))
+			if bundle.IsWithin(voxel, c.Sides, most) {
+				drawn[voxel], c.Drawn = c.Drawn[0], c.Drawn[1:]
+			}
+		}
+		j := judgeOf(t, tumour(len(c.Sides), c.Tolerances), c.Sides, most, c.Spacing, c.Truth)
+		mask := make([]byte, j.targets[0].Bytes())
+		if !Pack(j.targets[0], c.Sides, shape, drawn, mask) {
+			t.Fatalf("case %d is taken for a failure", number)
+		}
+		if err := j.Score(1, [][]byte{mask}); err != nil {
 			t.Fatal(err)
 		}
 		for i, got := range j.Integers()[9:] {
@@ -147,9 +163,9 @@ func TestEveryFormOfOutputGivesTheSameMask(t *testing.T) {
 
 func TestWhateverASandboxSendsIsBoundedAndTouchesOnePatient(t *testing.T) {
 	sides := []int{3, 3, 5}
-	j := judgeOf(t, tumour(3, []float64{1, 1, 1}), sides, []float64{1, 1, 1}, slices.Repeat([]byte{4}, 45))
+	j := judgeOf(t, tumour(3, []float64{1, 1, 1}), sides, sides, []float64{1, 1, 1}, slices.Repeat([]byte{4}, 45))
 	worst, best := slices.Repeat([]uint32{0, 0, steps}, 3), slices.Repeat([]uint32{steps, steps, 0}, 3)
-	full := slices.Repeat([]byte{0xff}, j.targets[0].MostBytes()) // with bits past the end of each row
+	full := slices.Repeat([]byte{0xff}, j.targets[0].Bytes()) // with bits past the end of each row
 	for name, c := range map[string]struct {
 		masks [][]byte
 		want  []uint32
@@ -182,7 +198,7 @@ func BenchmarkJudge(b *testing.B) {
 					masks[side] = append(masks[side], byte(4*bit(isIn(i))))
 				}
 			}
-			j := judgeOf(b, tumour(3, []float64{1, 1, 1}), sides, []float64{1, 0.9, 1.3}, masks[0])
+			j := judgeOf(b, tumour(3, []float64{1, 1, 1}), sides, sides, []float64{1, 0.9, 1.3}, masks[0])
 			drawn := [][]byte{packed(j.targets[0], 1, masks[1])}
 			runtime.LockOSThread()
 			defer runtime.UnlockOSThread()

@@ -70,7 +70,7 @@ func (s *Set) Count(ctx context.Context, pool *sandbox.Pool, m Subject, cores in
 	defer s.Read()()
 	for _, run := range m.Runs() {
 		judge := s.Records.NewJudge()
-		predictions, err := pool.RunJudged(ctx, run.Sandboxed, s.Features, cores, Padded(judge, 0))
+		predictions, err := pool.RunJudged(ctx, run.Sandboxed, s.Features, cores, sandbox.JudgeOf(judge))
 		if err == nil {
 			results, err = s.CountPredictions(run, predictions, judge)
 		}

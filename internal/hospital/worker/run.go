@@ -75,7 +75,17 @@ func (b timeBound) work() time.Duration { return b.scaled(b.perRecord() * time.D
 
 // onOneOf returns how many records the busiest of so many cores runs. They take whole batches, and the last is filled up.
 func (b timeBound) onOneOf(cores int) int {
-	return schedule.CeilDiv(b.records, b.Batch*min(cores, b.MostCores)) * b.Batch
+	cores = min(cores, b.MostCores)
+	blanks := b.Blanks(b.records)
+	if blanks == 0 {
+		return schedule.CeilDiv(b.records, b.Batch*cores) * b.Batch
+	}
+	return (b.records+blanks-2)/cores + 2 // at worst it takes a blank record last, with the real one that follows it
+}
+
+// padding returns what an uneven run is padded to, beside its blank records.
+func (b timeBound) padding() time.Duration {
+	return b.work() - b.scaled(b.perRecord()*time.Duration(b.Blanks(b.records)))
 }
 
 // slot bounds the run on so many cores, and its counting on one.
@@ -327,14 +337,14 @@ func (t *task) predict(ctx context.Context, run *sandbox.Run, b timeBound) (*san
 	defer steps.Time("predict")()
 	_, limit := b.limits(t.overruns)
 	if b.Uneven {
-		run.PadTo(b.work())
+		run.PadTo(b.padding())
 	}
 	return run.Predict(ctx, limit)
 }
 
 func (t *task) predictAndCount(ctx context.Context, run *sandbox.Run, m recordset.Subject, b timeBound) (*recordset.Results, error) {
 	judge := t.set.Records.NewJudge()
-	run.Judge(recordset.Padded(judge, b.scaled(b.judging)))
+	run.Judge(sandbox.JudgeOf(judge))
 	predictions, err := t.predict(ctx, run, b)
 	if err != nil {
 		return nil, err

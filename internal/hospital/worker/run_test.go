@@ -21,6 +21,17 @@ func TestASlotAllowsForCountingEveryTable(t *testing.T) {
 	}
 }
 
+// P920. A thread runs a blank record and then a real one, so a slot for one was missed or kept by what that one held.
+func TestASlotAllowsForTheBlankRecordsOfPadding(t *testing.T) {
+	m := &model.Model{Cost: 1e9, Uneven: true, UnevenCost: 1e8}
+	for _, c := range []struct{ records, cores, calls int }{{4, 8, 2}, {4, 4, 2}, {16, 1, 17}, {1600, 4, 425}} {
+		b := timeBound{Plan: sandbox.Plan{Model: m, Cost: m.Cost, Uneven: true, Batch: 1, MostCores: c.cores}, records: c.records, slowness: 1}
+		if got := int(b.slot(c.cores) / b.perRecord()); got < c.calls || got > c.calls+1 || b.padding() != b.perRecord()*time.Duration(c.records) {
+			t.Errorf("%+v: the slot is for %d calls, and the padding %v", c, got, b.padding())
+		}
+	}
+}
+
 func TestNoModelIsTriedForEver(t *testing.T) {
 	task := &task{coordinator: new(fakeCoordinator), worker: new(Worker)}
 	task.form.Tally = &wire.Tally{Team: "ada"}

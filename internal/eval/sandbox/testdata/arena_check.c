@@ -35,7 +35,7 @@ static void step(struct held *block, int mark, size_t bytes, int choice) {
 
 static void *play(void *first_seed) {
 	unsigned seed = (size_t)first_seed;
-	struct arena *arena = new_arena(1 << 20, seed % 2);
+	struct arena *arena = new_arena(1 << 20);
 	struct held kept[CALLS] = {0};
 	int overflows = 0;
 	for (int call = 0; call < CALLS; call++) {

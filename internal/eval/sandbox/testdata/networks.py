@@ -65,38 +65,70 @@ def nnunet() -> nn.Module:
     return on_pixels(nets.DynUNet(3, 4, 4, [3] * 4, [1, 2, 2, 2], [2] * 3, (16, 32, 64, 128)))
 
 
+class Padded(nn.Module):
+    """Without x_valid, it takes a patient's own sides."""
+
+    def __init__(self, inner: nn.Module, width: int, call: Callable[..., torch.Tensor]) -> None:
+        super().__init__()
+        self.inner, self.head, self.call = inner, nn.Linear(width, 2) if width else nn.Identity(), call
+
+    def forward(self, x: torch.Tensor, x_valid: torch.Tensor | None = None) -> torch.Tensor:
+        return self.head(self.call(self.inner, x, x_valid))
+
+
 def lstm(units: int, layers: int) -> nn.Module:
-    last = Wrapped(nn.LSTM(17, units, layers, batch_first=True), lambda inner, x: inner(x / 255)[0][:, -1])
-    return nn.Sequential(last, nn.Linear(units, 2))
+    def last(inner: nn.Module, x: torch.Tensor, valid: torch.Tensor | None) -> torch.Tensor:
+        steps = inner(x / 255)[0]
+        return steps[:, -1] if valid is None else steps[0, valid.sum(1).long() - 1]
+
+    return Padded(nn.LSTM(17, units, layers, batch_first=True), units, last)
 
 
 def attention() -> nn.Module:
     config = transformers.BertConfig(hidden_size=256, num_hidden_layers=4, num_attention_heads=4, intermediate_size=1024)
-    return Wrapped(transformers.BertForSequenceClassification(config), lambda inner, x: inner(x.long()).logits)
+    inner = transformers.BertForSequenceClassification(config)
+    return Padded(inner, 0, lambda inner, x, valid: inner(x.long(), attention_mask=valid).logits)
+
+
+def resnet() -> nn.Module:
+    def mean(inner: nn.Module, x: torch.Tensor, valid: torch.Tensor | None) -> torch.Tensor:
+        if valid is None:
+            return inner(x / 255).mean((2, 3))
+        kept = valid[:, None, ::32, ::32]
+        return (inner(x / 255) * kept).sum((2, 3)) / kept.sum()
+
+    return Padded(nn.Sequential(*list(models.resnet18().children())[:-2]), 512, mean)
 
 
 # These take a named input. Each has its least and its greatest sides, and says whether it draws a mask of four labels.
 NAMED: dict[str, tuple[tuple[int, ...], tuple[int, ...], bool, Callable[[], nn.Module]]] = {
     "unet-3d": ((4, 240, 240, 155), (4, 240, 240, 155), True, unet),
     "nnunet-3d": ((4, 128, 128, 128), (4, 128, 128, 128), True, nnunet),
+    "varying-nnunet-3d": ((4, 64, 96, 96), (4, 128, 128, 128), True, lambda: Padded(nnunet(), 0, lambda inner, x, _: inner(x))),
     "varying-lstm": ((4, 17), (168, 17), False, lambda: lstm(256, 2)),
     "varying-small-lstm": ((4, 17), (168, 17), False, lambda: lstm(32, 1)),
     "varying-bert": ((8,), (256,), False, attention),
-    "varying-resnet18": ((3, 128, 128), (3, 320, 320), False, lambda: on_pixels(models.resnet18(num_classes=2))),
+    "varying-resnet18": ((3, 128, 128), (3, 320, 320), False, resnet),
 }
 
 
-def export(name: str, least: tuple[int, ...], most: tuple[int, ...], make: Callable[[], nn.Module]) -> None:
-    if name in sys.argv[2:] or not sys.argv[2:]:
-        varying = {axis + 1: f"side{axis}" for axis in range(len(most)) if least[axis] != most[axis]}
-        how = {"dynamic_shapes": (varying,) if varying else None, "external_data": False, "verbose": False}
-        torch.onnx.export(make().eval(), (torch.rand(1, *most),), folder / f"{name}.onnx", **how)
+def export(file: str, make: Callable[[], nn.Module], *shapes: tuple[int, ...], open_axes: list[int] | None = None) -> None:
+    if file.split(".")[0] in sys.argv[2:] or not sys.argv[2:]:
+        dynamic = open_axes and ({axis + 1: f"side{axis}" for axis in open_axes},)
+        how = {"dynamic_shapes": dynamic, "output_names": ["y"], "external_data": False, "verbose": False}
+        torch.onnx.export(make().eval(), tuple(torch.ones(1, *shape) for shape in shapes), folder / file, **how)
 
 
 folder = Path(sys.argv[1])
 folder.mkdir(parents=True, exist_ok=True)
+varying = {name: [axis for axis, side in enumerate(most) if least[axis] != side] for name, (least, most, _, _) in NAMED.items()}
+# These go first: once PyTorch has exported an LSTM of a fixed length, it fixes that of every other.
+for name, (_, most, draws, make) in NAMED.items():
+    if varying[name] and not draws:
+        export(f"{name}.onnx.unpadded", make, most, open_axes=varying[name])
 for name, (least, most, draws, make) in NAMED.items():
-    export(name, least, most, make)
+    valid = [tuple(most[axis] for axis in varying[name])] if varying[name] else []
+    export(f"{name}.onnx", make, most, *valid)
     (folder / f"{name}.onnx.json").write_text(json.dumps({"Least": least, "Most": most, "Draws": draws}))
 for name, (shape, make) in NETWORKS.items():
-    export(name, shape, shape, make)
+    export(f"{name}.onnx", make, shape)

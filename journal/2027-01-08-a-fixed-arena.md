@@ -1,5 +1,7 @@
 # A fixed arena for each call
 
+> **Superseded in part.** Where sides vary, every patient now has [the same shapes](2027-01-08-the-same-shapes.md).
+
 ## The problem
 Three leaks had one cause: [P580](bugs/P580-a-stays-length-exhausts-memory.md), [P583](bugs/P583-a-stays-length-fragments-the-heap.md) and [P700](bugs/P700-a-stays-length-shows-in-memory.md).
 A child took memory as a patient needed it, and to run out was the machine's trouble, which is public. Each fix had bounded the need a little better, by tuning the C library.

@@ -1,5 +1,7 @@
 # Padding by measurement, and steps that need none
 
+> **Superseded in part.** Where sides vary, every patient now has [the same shapes](2027-01-08-the-same-shapes.md).
+
 ## The problem
 A large model should take at most 1.5 times the runtime's processor time. One on varying sides took 2 to 10 times what the runtime takes at the greatest sides, and a U-Net with surface scores about 1.7.
 In both, work whose time could depend on the records was padded to an estimate of its worst case. Times below are processor time, at a load of 100 to 300 on 32 cores.

@@ -1,5 +1,7 @@
 # One record for each call
 
+> **Superseded in part.** Where sides vary, every patient now has [the same shapes](2027-01-08-the-same-shapes.md).
+
 ## The problem
 
 Of 27 usual PyTorch models, admission took 8. It followed a batch axis through every operator to show that no record could change another's result,

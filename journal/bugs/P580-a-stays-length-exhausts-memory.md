@@ -14,4 +14,4 @@ If that is over its bound it gives up, alike at every hospital. The run is padde
 That left [the heap's gaps](P583-a-stays-length-fragments-the-heap.md).
 
 ## Tests
-`sandbox.TestAStaysLengthCannotExhaustMemory` fails without the fix.
+That fix has given way to [the same shapes for every patient](../2027-01-08-the-same-shapes.md). `sandbox.TestEveryPatientComesAtTheGreatestSidesWithItsValidity` and `sandbox.TestARunTakesTheSameTimeAndMemoryOnAnySides` guard that.

@@ -11,4 +11,4 @@ The child follows a graph again at each patient's sides, and that was charged by
 No node of over three operands is worked out. Each operand and each result is charged as if it were, and each lookup as if it needed clamping.
 
 ## Tests
-`sandbox.TestAStaysLengthCannotSlowTheGauge` fails without the fix.
+That fix has given way to [the same shapes for every patient](../2027-01-08-the-same-shapes.md). `sandbox.TestEveryPatientComesAtTheGreatestSidesWithItsValidity` and `sandbox.TestARunTakesTheSameTimeAndMemoryOnAnySides` guard that.

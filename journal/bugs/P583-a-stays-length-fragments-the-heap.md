@@ -14,4 +14,4 @@ To run the patient again in that way after a failure would have cost others noth
 [A fixed arena](../2027-01-08-a-fixed-arena.md) has since replaced this.
 
 ## Tests
-`sandbox.TestAStaysLengthCannotFragmentTheHeap` fails without the fix.
+That fix has given way to [the same shapes for every patient](../2027-01-08-the-same-shapes.md). `sandbox.TestEveryPatientComesAtTheGreatestSidesWithItsValidity` and `sandbox.TestARunTakesTheSameTimeAndMemoryOnAnySides` guard that.

@@ -13,4 +13,4 @@ Everything that the runtime allocates in a call comes from [the thread's arena](
 and the child takes all of its pages before it is sent a record. A patient who does not fit fails alone. The same five children then held 429 to 431 MiB.
 
 ## Tests
-`sandbox.TestARunHoldsTheSameMemoryOnAnySides` fails without the fix, on both graphs.
+That fix has given way to [the same shapes for every patient](../2027-01-08-the-same-shapes.md). `sandbox.TestEveryPatientComesAtTheGreatestSidesWithItsValidity` and `sandbox.TestARunTakesTheSameTimeAndMemoryOnAnySides` guard that.

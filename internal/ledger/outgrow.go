@@ -29,8 +29,8 @@ func (s *step) mostMembers(epoch uint32) (members int) {
 
 // isRunning reports whether a challenge is open, or has scores, rounds or a final to come.
 func (s *step) isRunning(name string) bool {
-	if challenge := challenges.must(s.View, name); !challenge.Open || !challenge.Closed {
-		return challenge.Open
+	if challenge := challenges.must(s.View, name); !challenge.Open || !challenge.Closed || challenge.Ended {
+		return challenge.Open && !challenge.Ended
 	}
 	return slices.ContainsFunc(s.agenda.Timetable, func(next *wire.Appointment) bool { return next.Challenge == name }) ||
 		slices.ContainsFunc(s.agenda.Rescoring, func(queue *wire.RescoreQueue) bool { return queue.Panel == TestPanel(name) }) ||
@@ -58,6 +58,16 @@ func (s *step) checkGrowth(change *wire.Change) error {
 		"with over %d members, those who may lie would be enough to decrypt the reports on %s with their old shares; "+
 			"grow no further until that has ended, or if its hospitals still trust the earlier members, add --expose %s",
 		most, strings.Join(exposed, ", "), strings.Join(exposed, ","))
+}
+
+// endOutgrown ends for good the challenges that a change has passed over as not running. A hospital's return, a revocation or
+// a team's new key would otherwise have them scored again, under the outgrown key.
+func (s *step) endOutgrown(change *wire.Change) {
+	for _, name := range directories.get(s.View, only).GetChallenges() {
+		if challenge := challenges.must(s.View, name); challenge.Open && s.outgrows(change, challenge.KeyEpoch) && !slices.Contains(change.Exposed, name) {
+			challenge.Ended = true
+		}
+	}
 }
 
 // awaitsNewKey reports whether a challenge must not open yet, since the members have changed (the no-dealer rule) or are outgrowing their key.

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -81,11 +80,8 @@ func TestGrowthWaitsForAJobBetweenItsRounds(t *testing.T) {
 	}
 }
 
-// A closed challenge with nothing queued passes for ended. But if a hospital that was gone returns, its scores are made again.
+// P960. A closed challenge with nothing queued passes for ended. But if a hospital that was gone returns, its scores are made again.
 func TestNoSecondScoreIsReportedUnderAKeyThatWasOutgrownAfterTheClose(t *testing.T) {
-	if bugtest.StillOpen(t, "P960") {
-		return
-	}
 	s := newStage(10, closesInAnHour)
 	first := s.saveWithout(10, 9)
 	s.wait(time.Minute, s.sealed(first))

@@ -49,16 +49,24 @@ func (w *world) unhurried(voters []uint32) []uint32 {
 
 // checkKeys wants no addition to make f members enough for the key of a challenge that takes reports, then or later, unless it names that.
 func (w *world) checkKeys() {
+	for _, number := range w.agenda.Collecting {
+		if slices.Contains(w.outgrown, ledger.ChallengeOf(w.tally(number).Panel)) {
+			w.fail("f members could decrypt a tally of a challenge that had ended", "%d", number)
+		}
+	}
 	handovers := lt.Must(w.view.Handovers())
-	if len(handovers) == 0 {
+	if len(handovers) == 0 || w.Roster().SinceHeight != w.At.Height {
 		return
 	}
 	change := handovers[len(handovers)-1].Change
 	for _, spec := range w.specs {
 		challenge := w.challenge(spec.Name)
-		collects := slices.ContainsFunc(w.agenda.Collecting, func(number uint64) bool { return ledger.ChallengeOf(w.tally(number).Panel) == spec.Name })
-		isExposed := (collects || ledger.PhaseOf(challenge) == ledger.Open) && lt.Must(w.view.LeastThreshold(challenge.KeyEpoch)) <= w.Faulty()
-		if len(change.Add) > 0 && isExposed && !slices.Contains(change.Exposed, spec.Name) {
+		isExposed := challenge.Open && lt.Must(w.view.LeastThreshold(challenge.KeyEpoch)) <= w.Faulty()
+		if len(change.Add) == 0 || !isExposed || slices.Contains(change.Exposed, spec.Name) {
+			continue
+		}
+		w.outgrown = append(w.outgrown, spec.Name)
+		if ledger.PhaseOf(challenge) == ledger.Open {
 			w.fail("f members could decrypt an open challenge", "%s", spec.Name)
 		}
 	}

@@ -36,7 +36,7 @@ func ofVersion1(within limits, spec *wire.ChallengeSpec, file []byte, given *wir
 	if err != nil {
 		return nil, err
 	}
-	program := func(m *intmodel.Model) (*circuit.Program, error) { return compile.WrittenOut(within.of(usualBits), m) }
+	program := func(m *intmodel.Model) (*circuit.Program, error) { return compile.Version1(within.of(usualBits), m) }
 	m, err := compiled(program, inference.NewVersion1Model, spec, layout, stepmodel.OfVersion1(converted.Integer, converted.Links, layout.Tables))
 	if err != nil {
 		return nil, err

@@ -61,9 +61,18 @@ func assigned(t failer, m *intmodel.Model, p *circuit.Program, assign func([]int
 	for f, x := range record {
 		wires[circuit.Feature(f)] = int64(x) - int64(m.Features[f].Min)
 	}
+	for _, w := range p.Assigned {
+		wires[w] = 12345 // as an earlier record might leave it
+	}
 	assign(record, wires)
+	asAssigned := slices.Clone(wires)
 	if err := p.Check(wires); err != nil {
 		t.Fatalf("%v: %v", record, err)
+	}
+	for _, w := range p.Assigned {
+		if asAssigned[w] != wires[w] {
+			t.Fatalf("%v: sum %d is %d, and was set to %d", record, w, wires[w], asAssigned[w])
+		}
 	}
 	p.Evaluate(record, fast)
 	for h, want := range intmodeltest.Outcomes(m, record) {

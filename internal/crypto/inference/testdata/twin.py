@@ -337,6 +337,10 @@ def decode_model(data: bytes) -> Any:
 Value = tuple[Expression, int, int]  # with its bounds
 
 
+def grouped(splits: list[Any], field: int) -> list[list[Any]]:
+    return [[split for split in splits if split[field] == key] for key in sorted({split[field] for split in splits})]
+
+
 class ModelCircuit(Circuit):
     def __init__(self, encoding: bytes) -> None:
         super().__init__()
@@ -398,38 +402,82 @@ class ModelCircuit(Circuit):
         self.require((1, self.gate(u, v)), (q, u), (p, v), (p * q + bias, ONE), (-1, rest), (-(2**s), y[0]))
         return y
 
-    def tree(self, nodes: list[tuple[int, int]]) -> list[Expression]:
-        leaves, splits = self.choice((len(nodes) + 1) // 2), dict[int, dict[int, list[Any]]]()
+    def splits_of(self, nodes: list[tuple[int, int]], leaves: list[Expression]) -> list[Any]:
+        """Returns each split's depth, the value that it tests, its t, L and R, in preorder."""
+        splits = list[Any]()
         unread, unused = iter(nodes), iter(leaves)
 
         def walk(depth: int) -> Expression:
             tested, threshold = next(unread)
             if tested < 0:
                 return next(unused)
+            _, lo, hi = self.values[tested]
+            split: list[Any] = [depth, tested, min(max(threshold - lo, -1), hi - lo)]
+            splits.append(split)
             left, right = walk(depth + 1), walk(depth + 1)
-            splits.setdefault(depth, {}).setdefault(tested, []).append((threshold, left, right))
+            split += [left, right]
             return left | right
 
         walk(0)
-        for _, level in sorted(splits.items()):
-            parts, widest = [], 0
-            for tested, tests in sorted(level.items()):
-                (x, lo, hi), sides = self.values[tested], []
-                for threshold, left, right in tests:
-                    t = min(max(threshold - lo, -1), hi - lo)
-                    parts += [(t, left), (-t - 1, right)]
-                    sides += [(-1, left), (1, right)]
-                parts.append((1, self.gate(mix(*sides), mix((1, x), (-lo, ONE)))))
-                widest = max(widest, hi - lo)
-            self.require(*parts, (-1, self.number(length(widest))))
-        return leaves
+        return splits
+
+    def tested(self, value: int) -> tuple[Expression, int]:
+        """Returns v, and hi − lo."""
+        x, lo, hi = self.values[value]
+        return mix((1, x), (-lo, ONE)), hi - lo
+
+    def level_width(self, level: list[Any]) -> int:
+        return length(max(self.tested(split[1])[1] for split in level))
+
+    def level(self, level: list[Any]) -> None:
+        parts = [part for _, _, t, L, R in level for part in ((t, L), (-t - 1, R))]
+        for own in grouped(level, 1):
+            sides = mix(*(part for *_, L, R in own for part in ((-1, L), (1, R))))
+            parts.append((1, self.gate(sides, self.tested(own[0][1])[0])))
+        self.require(*parts, (-1, self.number(self.level_width(level))))
+
+    def shape(self, splits: list[Any]) -> tuple[int, int, int, list[int]]:
+        """Returns B, s and w for the splits of one value, and each t from that of number −1 on."""
+        B = len(splits) // 32 + 1
+        s = len(splits) // B + 1
+        t = [-1, *sorted(split[2] for split in splits), *[self.tested(splits[0][1])[1]] * (B * s - len(splits))]
+        return B, s, length(max(y - x - 1 for x, y in itertools.pairwise(t))), t
+
+    def ranking(self, splits: list[Any]) -> None:
+        (B, s, w, t), v = self.shape(splits), self.tested(splits[0][1])[0]
+        sides = [split[3:] for split in sorted(splits, key=lambda split: split[2])]
+        a, e, above, below = self.choice(B), self.choice(s), self.number(w), self.number(w)
+        d = [self.number(1) for _ in range(s)]
+
+        def chosen(of_block: Callable[[int], Iterable[tuple[int, Expression]]]) -> tuple[int, Expression]:
+            return 1, mix(*((1, self.gate(mix(*of_block(b * s)), a[b])) for b in range(B)))
+
+        def turns(p: int) -> Iterable[tuple[int, Expression]]:
+            return ((3**j, mix((1, R), (-1, L))) for j, (L, R) in enumerate(sides[p : p + s]))
+
+        self.require(chosen(lambda p: ((t[p + j] + 1, e[j]) for j in range(s))), (1, above), (-1, v))
+        self.require(chosen(lambda p: ((t[p + j + 1], e[j]) for j in range(s))), (-1, below), (-1, v))
+        self.require(chosen(lambda p: [*((1, L) for L, _ in sides[:p]), *((1, R) for _, R in sides[p + s :])]))
+        digits = ((3**j, mix(*((1, x) for x in e[: j + 1]), (-1, d[j]))) for j in range(s))
+        self.require(chosen(turns), *digits)
 
     def forest(self, units: list[Any], trees: list[Any]) -> list[Value]:
         added: list[list[Any]] = [[] for _ in units]
+        bare = [self.splits_of(nodes, [{}] * len(nodes)) for nodes, *_ in trees]
+        by_levels = sum(self.level_width(level) for own in bare for level in grouped(own, 0))
+        shapes = map(self.shape, grouped([split for own in bare for split in own], 1))
+        is_sorted, splits = sum(16 * B + 2 * s + 2 * w for B, s, w, _ in shapes) < by_levels, []
         for nodes, first, width, numbers in trees:
-            leaves = self.tree(nodes)
+            leaves = self.choice((len(nodes) + 1) // 2)
+            if is_sorted:
+                splits += self.splits_of(nodes, leaves)
+            else:
+                for level in grouped(self.splits_of(nodes, leaves), 0):
+                    self.level(level)
             for j in range(width):
                 added[first + j].append((numbers[j::width], leaves))
+        for of_value in grouped(splits, 1):
+            self.ranking(of_value)
         values = []
         for unit, own in zip(units, added, strict=True):
             values.append(self.value(*(unit[2] + sum(end(numbers) for numbers, _ in own) for end in (min, max))))

@@ -580,6 +580,8 @@ class Verifier:
                 V, V1 = ceil(L, W), ceil(len(self.joint), W)
                 sent = max(30000, 110 * words) * (K * (V + 1) + V1)
                 opened = 1900 * W + 400 * min(W, 4096) + 2000 * max(W - 8192, 0)
+                if words > 96:
+                    opened += 300_000 * max(K * (V + 1) + V1 - 64, 0) * (W < 4096) - 175 * min(L, 2**16)
                 choices.append((opened + 200 * L + sent + 3 * K * L, W, R, kappa, L, K, V, V1))
         _, self.W, self.R, self.kappa, self.L, self.K, self.V, self.V1 = min(choices)
         self.rounds = [length(n - 1) for n in (self.L, len(self.circuit.second_sides()) * self.R, 2 * self.P)]

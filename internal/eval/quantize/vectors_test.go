@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/circuit"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/compile"
 	"github.com/tallyboard/tallyboard/internal/crypto/vectors"
 	"github.com/tallyboard/tallyboard/internal/eval/model"
@@ -48,7 +49,7 @@ func (v vector) converted() vector {
 		bins[0] = binningtest.Checked(v.Threshold, binning.Between(v.Edges...))
 	}
 	m := must(inBins(must(model.Admit(v.File, task)), scales, bins...))
-	program := must(compile.Model(m.Integer))
+	program := must(compile.Version1(circuit.MaxBits, m.Integer))
 	v.Integer, v.Bits, v.Outcomes = program.Encoding, program.Bits, make([]uint16, len(v.Records)/len(scales)*len(bins))
 	program.Evaluate(v.Records, v.Outcomes)
 	return v

@@ -30,7 +30,7 @@ func fillBucketsInLanes(buckets []Point, stride int, indices [][]uint16, b *Basi
 		}
 		field8.FillBuckets(rows, b.lanes.singles, longest, digits, laneCount, &w.scratch)
 		for index := range spare {
-			w.point.Gather(new(rowsOf(&rows[index])))
+			w.point.SetSums(&rows[index])
 			for k := range laneCount {
 				buckets[index*stride+first+k].put(lane(&w.point, k))
 			}

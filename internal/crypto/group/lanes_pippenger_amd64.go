@@ -11,17 +11,16 @@ import (
 
 // bucketMemory is that of one multiplication. A batch of reports needs megabytes.
 type bucketMemory struct {
-	buckets [][laneCount]field8.Row
+	buckets []field8.Bucket
 	points  []field8.Affine
 }
 
 var bucketMemories = sync.Pool{New: func() any { return new(bucketMemory) }}
 
-// empty returns n buckets that hold the identity. It spoils w.point.
-func (m *bucketMemory) empty(w *workspace, n int) [][laneCount]field8.Row {
+// empty returns n buckets that hold the identity.
+func (m *bucketMemory) empty(w *workspace, n int) []field8.Bucket {
 	m.buckets = slices.Grow(m.buckets[:0], n)[:n]
-	w.setIdentity(&w.point)
-	w.point.Scatter(new(rowsOf(&m.buckets[0])))
+	m.buckets[0].Empty(&w.one)
 	for b := 1; b < n; b++ {
 		m.buckets[b] = m.buckets[0]
 	}
@@ -55,18 +54,13 @@ func sumWindowsInLanes(points []*Point, d digits) extended {
 }
 
 // weigh sets w.total to Σ b·buckets[b]. It spoils w.point and w.running.
-func (w *workspace) weigh(buckets [][laneCount]field8.Row) {
-	// The running sum is cached once, for the total and for the next bucket.
-	running, next := &w.running, &w.point
+func (w *workspace) weigh(buckets []field8.Bucket) {
+	w.setIdentity(&w.running)
 	w.setIdentity(&w.total)
 	for b := len(buckets) - 1; b > 0; b-- {
-		next.Gather(new(rowsOf(&buckets[b])))
-		if b < len(buckets)-1 {
-			next.AddCached(running, false, &w.scratch)
-		}
-		running, next = next, running
-		running.Cache(&w.twoD)
-		w.total.AddCached(running, false, &w.scratch)
+		w.point.SetCached(&buckets[b], &w.twoD)
+		w.running.AddCached(&w.point, false, &w.scratch)
+		w.add(&w.total, &w.running)
 	}
 }
 

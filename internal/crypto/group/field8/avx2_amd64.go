@@ -73,7 +73,7 @@ func addLookedUpAVX2(sums []Quad, entries *Entries, from [][Lanes]uint64, shift 
 	}
 }
 
-func fillBucketsAVX2(buckets [][Lanes]Row, points []Affine, n int, digits []int16, stride int, s *Scratch) {
+func fillBucketsAVX2(buckets []Bucket, points []Affine, n int, digits []int16, stride int, s *Scratch) {
 	of := func(k int) *[Lanes]int16 { return (*[Lanes]int16)(digits[k*stride:]) }
 	var rows [2][Lanes]*Row
 	pick(&rows[0], &buckets[0], of(0))
@@ -111,4 +111,4 @@ func spreadAVX2(v *Affine, point *uint64, digits *[Lanes]int16)
 // pick sets rows[i] to row i of bucket |digits[i]|, and asks the cache for it.
 //
 //go:noescape
-func pick(rows *[Lanes]*Row, buckets *[Lanes]Row, digits *[Lanes]int16)
+func pick(rows *[Lanes]*Row, buckets *Bucket, digits *[Lanes]int16)

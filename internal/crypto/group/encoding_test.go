@@ -136,3 +136,21 @@ func TestHashToPointSeparatesLabelFromData(t *testing.T) {
 		t.Fatal("two uses share a generator")
 	}
 }
+
+func TestHashingManyPointsAgreesWithHashingEach(t *testing.T) {
+	var uniform []byte
+	for n := range 77 {
+		digest := uniformBytes("any", []byte{byte(n)})
+		uniform = append(uniform, digest[:]...)
+	}
+	clear(uniform[:32])
+	copy(uniform[64:], bytes.Repeat([]byte{0xff}, 32))
+	copy(uniform[128:], feOne.Bytes())
+	points := make([]Point, len(uniform)/64)
+	allFromUniform(points, uniform)
+	for i := range points {
+		if !bytes.Equal(points[i].Bytes(), fromUniform((*[64]byte)(uniform[64*i:])).Bytes()) {
+			t.Errorf("point %d differs", i)
+		}
+	}
+}

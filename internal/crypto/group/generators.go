@@ -25,16 +25,21 @@ type Generators struct {
 // NewGenerators returns the list for a label that has no other use.
 func NewGenerators(label string) *Generators { return &Generators{label: label, basis: NewBasis(nil)} }
 
-// Points returns the first n, which the caller must not change. Each takes about 10 µs to derive, once.
+// Points returns the first n, which the caller must not change. Each takes 2 to 10 µs to derive, once.
 func (g *Generators) Points(n int) []Point {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if known := len(g.points); known < n {
 		fresh := make([]Point, n-known)
-		_ = parallel.New(context.Background(), runtime.GOMAXPROCS(0)).Each(len(fresh), func(i int) {
-			fresh[i] = *HashToPoint(g.label, binary.LittleEndian.AppendUint64(nil, uint64(known+i)))
+		_ = parallel.New(context.Background(), runtime.GOMAXPROCS(0)).Split(len(fresh), 128, func(from, to int) {
+			uniform := make([]byte, 0, 64*(to-from))
+			for c := known + from; c < known+to; c++ {
+				digest := uniformBytes(g.label, binary.LittleEndian.AppendUint64(nil, uint64(c)))
+				uniform = append(uniform, digest[:]...)
+			}
+			allFromUniform(fresh[from:to], uniform)
+			VarTimeNormalise(fresh[from:to])
 		})
-		VarTimeNormalise(fresh)
 		g.points = slices.Concat(g.points, fresh)
 	}
 	return g.points[:n:n]

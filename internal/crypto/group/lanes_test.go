@@ -14,9 +14,28 @@ func TestEveryWindowWidthOnEveryPath(t *testing.T) {
 	want := oracleSum(t, scalars, points)
 	terms := &Terms{scalars, pointers(points)}
 	for width := minWidth; width <= maxWidth; width++ {
-		agree(t, "portable sum", new(Point).put(pippenger(terms, width, 1, sumWindows)), want)
+		agree(t, "portable sum", new(Point).put(pippenger(terms, width)), want)
 		if lanes != nil {
-			agree(t, "sum in lanes", new(Point).put(pippenger(terms, width, laneCount, lanes.sumWindows)), want)
+			agree(t, "sum in lanes", new(Point).put(lanes.sum(terms, width)), want)
+		}
+	}
+}
+
+// These scalars lie at the ends of what 28 digits of 9 bits reach. The terms are odd in number, and fill several parts.
+func TestALongSumAgreesOnEveryPath(t *testing.T) {
+	scalars, points := randomTerms(45)
+	half, power := new(Scalar).Invert(ScalarFromUint64(2)), ScalarFromUniform(&[64]byte{31: 1 << 3})
+	for i, around := range []*Scalar{new(Scalar), half, power, new(Scalar).Negate(power), new(Scalar).Add(power, power)} {
+		for k := range 3 {
+			scalars[3*i+k].Add(around, ScalarFromInt64(int64(k-1)))
+		}
+	}
+	const times = 101
+	want := new(Point).ScalarMult(ScalarFromUint64(times), new(Point).MultiScalarMult(scalars, points))
+	terms := &Terms{slices.Repeat(scalars, times), pointers(slices.Repeat(points, times))}
+	for width := 7; lanes != nil && width <= 11; width++ {
+		if !new(Point).put(lanes.sum(terms, width)).Equal(want) {
+			t.Errorf("windows of %d bits give another sum", width)
 		}
 	}
 }

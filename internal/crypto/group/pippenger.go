@@ -3,7 +3,6 @@ package group
 import (
 	"math/bits"
 	"slices"
-	"sync"
 
 	"filippo.io/edwards25519"
 
@@ -54,9 +53,9 @@ func (v *Point) VarTimeSum(t *Terms) *Point {
 	n := len(t.points)
 	switch {
 	case lanes != nil && n >= 8:
-		return v.put(pippenger(t, min(bestWidth(n, laneCount), lanes.widest), laneCount, lanes.sumWindows))
+		return v.put(lanes.sum(t, lanes.bestWidth(n)))
 	case n >= 96:
-		return v.put(pippenger(t, bestWidth(n, 1), 1, sumWindows))
+		return v.put(pippenger(t, bestWidth(n, 1)))
 	default: // too few points to fill the buckets
 		return v.put(fromLibrary(new(edwards25519.Point).VarTimeMultiScalarMult(pointers(t.scalars), toLibrary(t.points))))
 	}
@@ -77,16 +76,9 @@ func roomFor[T any](v []T, n int) []T {
 	return v[:n]
 }
 
-// A batch of reports has megabytes of digits, none of them secret.
-var spareDigits = sync.Pool{New: func() any { return new(digits) }}
-
-// pippenger cuts the scalars into windows of width bits. sum takes windows in groups of the given size.
-func pippenger(t *Terms, width, together int, sum func([]*Point, digits) extended) extended {
-	d := spareDigits.Get().(*digits)
-	defer spareDigits.Put(d)
-	d.width, d.windows = width, windowGroups(width, together)*together
-	d.set(t.scalars)
-	return sum(t.points, *d)
+// pippenger cuts the scalars into windows of width bits.
+func pippenger(t *Terms, width int) extended {
+	return sumWindows(t.points, signedDigits(t.scalars, width, windowGroups(width, 1)))
 }
 
 // join returns Σ 2^(width·i)·sums[i].

@@ -21,7 +21,7 @@ func TestEveryWindowWidthOnEveryPath(t *testing.T) {
 	}
 }
 
-// These scalars lie at the ends of what 28 digits of 9 bits reach. The terms are odd in number, and fill several parts.
+// The terms fill several parts, and some of another.
 func TestALongSumAgreesOnEveryPath(t *testing.T) {
 	scalars, points := randomTerms(45)
 	half, power := new(Scalar).Invert(ScalarFromUint64(2)), ScalarFromUniform(&[64]byte{31: 1 << 3})

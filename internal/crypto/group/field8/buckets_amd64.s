@@ -61,23 +61,17 @@ GLOBL raised<>(SB), RODATA|NOPTR, $16
 	QUARTERS(0x44, Z15, Z17, Z11); QUARTERS(0x44, Z16, Z18, Z12); QUARTERS(0xee, Z15, Z17, Z13); QUARTERS(0xee, Z16, Z18, Z14); \
 	PUT_HALVES(R8, R10, Y11, Z11); PUT_HALVES(R9, R11, Y12, Z12); PUT_HALVES(R12, R14, Y13, Z13); PUT_HALVES(R13, R15, Y14, Z14)
 
-// SIGNED loads one point's element in every lane of Z5-Z9, or in the negative lanes another. If points go in pairs,
-// the second has the lanes of K3, of which K4 has the negative ones.
-#define SPREAD(at) \
-	VPBROADCASTQ (at+0)(BX), Z5; VPBROADCASTQ (at+64)(BX), Z6; VPBROADCASTQ (at+128)(BX), Z7; VPBROADCASTQ (at+192)(BX), Z8; VPBROADCASTQ (at+256)(BX), Z9
-#define SPREAD_IN(k, at) \
-	VPBROADCASTQ (at+0)(BX), k, Z5; VPBROADCASTQ (at+64)(BX), k, Z6; VPBROADCASTQ (at+128)(BX), k, Z7; \
-	VPBROADCASTQ (at+192)(BX), k, Z8; VPBROADCASTQ (at+256)(BX), k, Z9
-#define SIGNED(plus, minus, done) \
-	SPREAD(plus); SPREAD_IN(K1, minus); CMPQ together+48(FP), $1; JEQ done; SPREAD_IN(K3, plus+8); SPREAD_IN(K4, minus+8); \
-done:
+// SIGNED loads one point's element in every lane of Z5-Z9, or in the negative lanes another.
+#define SIGNED_LIMB(plus, minus, limb) VPBROADCASTQ (plus)(BX), limb; VPBROADCASTQ (minus)(BX), K1, limb
+#define SIGNED(plus, minus) \
+	SIGNED_LIMB(plus+0, minus+0, Z5); SIGNED_LIMB(plus+64, minus+64, Z6); SIGNED_LIMB(plus+128, minus+128, Z7); \
+	SIGNED_LIMB(plus+192, minus+192, Z8); SIGNED_LIMB(plus+256, minus+256, Z9)
 
 // SIGNED_T2D does the same for 2dxy, which it takes from 2p in the negative lanes.
+#define NEGATED_LIMB(at, twoP, limb) VPBROADCASTQ (768+at)(BX), limb; VPSUBQ limb, twoP, K1, limb
 #define SIGNED_T2D \
-	SPREAD(768); CMPQ together+48(FP), $1; JEQ negate; SPREAD_IN(K3, 768+8); \
-negate: \
 	VPBROADCASTQ constants<>+16(SB), Z10; VPBROADCASTQ constants<>+24(SB), Z11; \
-	VPSUBQ Z5, Z10, K1, Z5; VPSUBQ Z6, Z11, K1, Z6; VPSUBQ Z7, Z11, K1, Z7; VPSUBQ Z8, Z11, K1, Z8; VPSUBQ Z9, Z11, K1, Z9
+	NEGATED_LIMB(0, Z10, Z5); NEGATED_LIMB(64, Z11, Z6); NEGATED_LIMB(128, Z11, Z7); NEGATED_LIMB(192, Z11, Z8); NEGATED_LIMB(256, Z11, Z9)
 
 // BUTTERFLY turns two uncarried elements a and b into b − a and b + a, carried. b may be twice a product: all stays below 2^63.
 #define BOTH_WAYS(limb, a, b) VPADDQ.BCST raised<>+limb(SB), b, Z19; VPADDQ a, b, b; VPSUBQ a, Z19, a
@@ -90,8 +84,8 @@ negate: \
 
 // The buckets of the next point are picked, and fetched from the cache, while this one is added.
 //
-// func fillBuckets(buckets *Bucket, points *Affine, n int, digits *int16, stride int, s *Scratch, together int)
-TEXT ·fillBuckets(SB), NOSPLIT, $0-56
+// func fillBuckets(buckets *Bucket, points *Affine, n int, digits *int16, stride int, s *Scratch)
+TEXT ·fillBuckets(SB), NOSPLIT, $0-48
 	MOVQ        points+8(FP), BX
 	MOVQ        digits+24(FP), DX
 	MOVQ        stride+32(FP), DI
@@ -100,16 +94,13 @@ TEXT ·fillBuckets(SB), NOSPLIT, $0-56
 	VPMOVZXWQ   rowOffsets<>(SB), Z10
 	VPADDQ.BCST buckets+0(FP), Z10, Z10
 	VMOVDQU64   Z10, FIRST_ROWS(SI)
-	MOVL        $0xf0, AX
-	KMOVB       AX, K3
 	CONSTANTS
 	PICK
 
 next:
 	EACH_ROW(TAKE_ROW)
 	KMOVB K2, K1
-	KANDB K2, K3, K4
-	ADDQ  together+48(FP), CX
+	INCQ  CX
 	CMPQ  CX, n+16(FP)
 	JEQ   picked
 	LEAQ  (DX)(DI*2), DX
@@ -117,12 +108,10 @@ next:
 
 picked:
 	GET_LINE(0, Z0, Z1, Z2, Z3, Z4, Z20, Z21, Z22)
-	SIGNED(0, 384, diff)
-	MULTIPLY
+	SIGNED(0, 384); MULTIPLY
 	GET_LINE(64, Z23, Z24, Z5, Z6, Z7, Z8, Z9, Z25)
 	DOUBLE(Z5, Z6, Z7, Z8); VPADDQ Z9, Z9, Z9; KEEP(KEPT_Z, SI, Z5, Z6, Z7, Z8, Z9)
-	SIGNED(384, 0, sum)
-	COLUMNS_OF(ROW, Z20, Z21, Z22, Z23, Z24); FOLD_INTO(Z20, Z21, Z22, Z23, Z24)
+	SIGNED(384, 0); COLUMNS_OF(ROW, Z20, Z21, Z22, Z23, Z24); FOLD_INTO(Z20, Z21, Z22, Z23, Z24)
 	GET_HALF_LINE(Z26, Z27, Z28, Z29)
 	SIGNED_T2D; COLUMNS_OF(ROW, Z25, Z26, Z27, Z28, Z29); FOLD_INTO(Z25, Z26, Z27, Z28, Z29)
 	EACH_ROW(PREFETCH)
@@ -143,8 +132,7 @@ picked:
 	PUT_LINE(64, Z23, Z24, Z5, Z6, Z7, Z8, Z9, Z25)
 
 	// The next point is in the next lane, or after eight in the next Affine.
-	MOVQ  together+48(FP), AX
-	LEAQ  (BX)(AX*8), BX
+	ADDQ  $8, BX
 	TESTQ $7, CX
 	JNZ   2(PC)
 	ADDQ  $(1152-64), BX

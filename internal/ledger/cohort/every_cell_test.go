@@ -1,9 +1,12 @@
 package cohort
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/lab/checker/dominance"
 )
 
 // S804.
@@ -56,5 +59,41 @@ func TestNoCohortOfAPanelThatHadNoneExposesAHospital(t *testing.T) {
 	t.Logf("%d of 300 got a cohort", rescued)
 	if rescued < 150 {
 		t.Error("that is too few")
+	}
+}
+
+// Hospitals leave for good, a few at a time, among outages that split cells and make patches. Sizes are very uneven.
+func TestNoHistoryOfADwindlingPanelExposesAHospital(t *testing.T) {
+	const k = 5
+	random, rescued := rand.New(rand.NewPCG(804, 2)), 0
+	for range 40 {
+		n := 12 + random.IntN(19)
+		rule, h, lost := Rule{K: k}, oneCell(n), []int(nil)
+		for range n {
+			rule.Records = append(rule.Records, uint64(50*math.Pow(30, random.Float64())))
+		}
+		cohorts := [][]int{upTo(n)}
+		for round := range 14 {
+			if round > 3 {
+				lost = append(lost, random.Perm(n)[:random.IntN(3)]...)
+				_, _, before := rule.Choose(h, allBut(lost...))
+				h, _ = rule.PatchAhead(h, allBut(lost...))
+				if _, _, after := rule.Choose(h, allBut(lost...)); before != nil && after == nil {
+					rescued++
+				}
+			}
+			reported := allBut(append(random.Perm(n)[:random.IntN(2)], lost...)...)
+			for range 2 { // a patch needs an absence that lasts
+				if cohort, next, _, err := rule.ChooseAndPatch(h, reported); err == nil {
+					h, cohorts = next, append(cohorts, cohort)
+				}
+			}
+		}
+		if leak, err := Exposed(cohorts, k); leak != nil || err != nil || dominance.Find(cohorts, rule.Records) != nil {
+			t.Fatalf("%v on %v: %v, %v, and %v hold over 75%%", cohorts, rule.Records, leak, err, dominance.Find(cohorts, rule.Records))
+		}
+	}
+	if t.Logf("%d panels that had no cohort got one", rescued); rescued == 0 {
+		t.Fail()
 	}
 }

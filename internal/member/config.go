@@ -33,6 +33,8 @@ type Config struct {
 	// MemoryMiB is the most memory that others can make the node take. The sizes of its pools, and how often it collects garbage, follow from that.
 	// The default is half of the machine's or of its cgroup's, and the least is 1024.
 	MemoryMiB heap.Bound `toml:"memory_mib,omitzero"`
+	// Cores is how many it uses. The default is all, up to one for each 128 MiB of its memory. Give fewer on a machine that it shares.
+	Cores uint32 `toml:"cores,omitzero"`
 
 	// JoinWithGaps lets a newcomer take office without the blobs and blocks that no member gives, which would otherwise stop every replacement. The gain
 	// was not measured. It is off because a replacement could then drop the only copy of something that was saved. Set it only if they are lost for

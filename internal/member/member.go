@@ -202,7 +202,7 @@ func (m *member) connectParts() (err error) {
 		return err
 	}
 	m.tallies, err = tallies.New(m.life, tallies.Config{
-		Replica: m.replica, Peers: m.mesh, Submitter: m.submitter, Blobs: m.blobs, Log: m.log, Fail: m.fail, Cores: cores,
+		Replica: m.replica, Peers: m.mesh, Submitter: m.submitter, Blobs: m.blobs, Log: m.log, Fail: m.fail, Cores: m.config.usableCores(),
 		EaseBlocks: func(own, most time.Duration) { m.recovery.Node().Ease(own, most) },
 	})
 	if err != nil {
@@ -214,7 +214,7 @@ func (m *member) connectParts() (err error) {
 	}
 	m.api = api.New(api.Config{
 		Replica: m.replica, Submitter: m.submitter, Membership: m.membership,
-		Blobs: m.blobs, Tallies: m.tallies, Recovery: m.recovery, Clock: m.clock, Cores: cores, Calls: m.calls, Life: m.life,
+		Blobs: m.blobs, Tallies: m.tallies, Recovery: m.recovery, Clock: m.clock, Cores: m.config.usableCores(), Calls: m.calls, Life: m.life,
 		PassOn: m.mesh.PassOn, Inbox: requests,
 	})
 	m.health.Ask(func(ctx context.Context) error { return cmp.Or(context.Cause(m.life), m.api.AwaitReadIndex(ctx)) })

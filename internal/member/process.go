@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"os"
 	"runtime"
 
@@ -18,15 +19,27 @@ const mostStretch = 8
 // leastForPools is what is left of the capacity when its large and small rooms are full. The room for sums can take 16 MiB of that.
 const leastForPools = 80 << 20
 
-// cores is how many a member uses for each kind of work. More would only spin, and join in each collection.
-var cores = min(runtime.GOMAXPROCS(0), 8)
+// boundForCore keeps the checks under way, which take about 19 MiB on each core, to a small part of the bound.
+const boundForCore = 128 << 20
+
+// usableCores returns how many a member uses for each kind of work.
+func (c *Config) usableCores() int {
+	return min(cmp.Or(int(c.Cores), machineCores), machineCores, int(c.MemoryMiB.Bytes()/boundForCore))
+}
+
+// machineCores allows for the process's cgroup, and is read before [FitProcess] changes it.
+var machineCores = runtime.GOMAXPROCS(0)
+
+// ShareOfCores returns the setting for each of so many members that have this machine between them.
+// They are seldom all busy at once, so each gets at least four.
+func ShareOfCores(members int) uint32 { return uint32(max((machineCores+members-1)/members, 4)) }
 
 // FitProcess sets Go's runtime up for a process that is only a member. Call it before [Run].
 // Go's own variables in the environment take precedence.
 func FitProcess(cfg *Config) {
 	// The batch verifier's threads come on top, so that it is the kernel that shares the cores out.
 	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(2 * cores)
+		runtime.GOMAXPROCS(2 * cfg.usableCores())
 	}
 	part, leastPart := cfg.MemoryMiB.Bytes()/16, heap.LeastBound.Bytes()/16
 	useful := min(part, mostStretch*leastPart)

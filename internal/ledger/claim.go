@@ -64,6 +64,7 @@ func (s *step) claim(hospital *wire.Hospital, numbers []uint64, blamesModel bool
 			}
 			s.stirredTallies[number] = true
 		}
+		s.askForDeferred(duty)
 	}
 }
 

@@ -38,15 +38,20 @@ func (s *step) oblige(panel string, seat uint32, number uint64) {
 	if hospital.Revoked {
 		return
 	}
+	t := tallies.must(s.View, numberID(number))
+	i, owed := slices.BinarySearch(duty.Owed, number)
+	if t.Entered != 0 && !owed && !hasRoomForFinalist(duty) {
+		deferFinalist(duty, number)
+		return
+	}
 	if !owes(hospital) {
 		s.agenda.Owing = append(s.agenda.Owing, hospital.Card.Name)
 	}
-	t := tallies.must(s.View, numberID(number))
 	if t.Widenings > 0 || t.AskedAgain > 0 {
 		forgetWidth(duty, number)
 		duty.Widened = append(duty.Widened, &wire.Widened{Tally: number, NoiseWidth: t.NoiseWidth, AskedAgain: t.AskedAgain})
 	}
-	if i, owed := slices.BinarySearch(duty.Owed, number); !owed {
+	if !owed {
 		duty.Owed = slices.Insert(duty.Owed, i, number)
 		duty.GraceMs = max(duty.GraceMs, provingMs(s.specOf(panel), t, panels.must(s.View, panel).Seats[seat].Records))
 	}
@@ -66,6 +71,7 @@ func (s *step) release(hospital *wire.Hospital, duty *wire.Duty, number uint64) 
 		remove(&s.agenda.Owing, hospital.Card.Name)
 	}
 	s.stirredTallies[number] = true
+	s.askForDeferred(duty)
 }
 
 // excuse releases a hospital from a tally that it can no longer deliver on, and forgets the wait for it.

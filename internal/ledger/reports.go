@@ -12,7 +12,9 @@ import (
 func (s *step) collect(t *wire.Tally) {
 	s.agenda.Collecting = append(s.agenda.Collecting, t.Number)
 	s.stirredTallies[t.Number] = true
-	s.ask(t)
+	if t.Entered == 0 { // a final asks for all of its own together
+		s.ask(t)
+	}
 }
 
 // ask makes every hospital that can be in a tally's cohort owe a report, unless it has one counted.

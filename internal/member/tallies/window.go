@@ -33,8 +33,9 @@ type window struct {
 // advance is for each review. The queue is ledger.View.Queue, and newest the number of the last tally.
 func (h *window) advance(queue []uint64, newest uint64, starved bool) {
 	sealed := newest - uint64(len(queue))
+	// A final's tallies all begin at once, and most are not in the queue yet. Those have not left it.
 	if h.tally != 0 {
-		h.recent += float64(sealed-min(h.sealed, sealed)) - h.recent/sealsKept
+		h.recent += float64(min(sealed-min(h.sealed, sealed), h.newest-h.sealed+lookAhead)) - h.recent/sealsKept
 	}
 	arrivals := newest > h.newest
 	h.sealed, h.newest = sealed, newest

@@ -108,10 +108,11 @@ func (t table[T, P]) put(v *View, id string, m P) { t.load(v, id).message = m }
 func (t table[T, P]) remove(v *View, id string) { t.load(v, id).message = nil }
 
 func (t table[T, P]) load(v *View, id string) *record {
-	key := t.prefix + id
-	if r, ok := v.records[key]; ok {
+	var room [96]byte // a block looks the same records up thousands of times, which then allocates nothing
+	if r, ok := v.records[string(append(append(room[:0], t.prefix...), id...))]; ok {
 		return r
 	}
+	key := t.prefix + id
 	if v.under != nil {
 		r := new(record)
 		if m := t.load(v.under, id).message; m != nil {

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/protocol/fragments"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -30,11 +31,17 @@ type dispersal struct {
 // newDispersal returns nil if the exchange's report is to go whole.
 func (e *exchange) newDispersal() *dispersal {
 	p := e.parcel
-	report, reached := p.request.GetReport(), 0
+	report, reached, crowded := p.request.GetReport(), 0, 0
 	for _, r := range e.routes {
 		if r.isOpen() {
 			reached++
 		}
+		if r.isCrowded.Load() {
+			crowded++
+		}
+	}
+	if crowded > identity.Faulty(len(e.routes)) && len(report)*len(e.routes) <= fragments.CrowdedWholeBytes {
+		return nil
 	}
 	if e.code == nil || !e.code.Suits(len(report)) || reached < e.code.Needed() || e.coded.Take("", len(report)) > 0 {
 		return nil

@@ -132,3 +132,26 @@ func weighed(bytes *atomic.Int64, next call) call {
 		return next(ctx, request)
 	}
 }
+
+func TestAShortReportGoesWholeOnlyIfAnHonestMemberIsCrowded(t *testing.T) {
+	const members, short = 12, fragments.CrowdedWholeBytes / 12
+	for _, c := range []struct{ crowded, size, wholes int }{{3, short, 0}, {4, short, members}, {members, short + 1, 0}} {
+		synctest.Test(t, func(t *testing.T) {
+			var wholes atomic.Int64
+			b := broadcasterTo(t, slices.Repeat([]call{func(_ context.Context, request *wire.Request) error {
+				if request.GetReport() != nil {
+					wholes.Add(1)
+				}
+				return nil
+			}}, members)...)
+			b.present().code, b.coded = fragments.CodeFor(members), fair.NewRates(2*short, 2*short)
+			for _, r := range b.present().routes[:c.crowded] {
+				r.stream.(*pipe).answers <- &wire.Answers{Credit: testCredit, Crowded: true}
+			}
+			synctest.Wait()
+			if err := b.Deliver(t.Context(), 1, make([]byte, c.size), notOwed); err != nil || int(wholes.Load()) != c.wholes {
+				t.Errorf("with %d crowded members, %d bytes went whole to %d: %v", c.crowded, c.size, wholes.Load(), err)
+			}
+		})
+	}
+}

@@ -13,6 +13,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/monitor"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/member/assembly"
+	"github.com/tallyboard/tallyboard/internal/protocol/fragments"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -282,6 +283,12 @@ func (in *intake) credit() int {
 	return in.creditLocked()
 }
 
+func (in *intake) withCredit(answers []*wire.Answer) *wire.Answers {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return &wire.Answers{Credit: uint32(in.creditLocked()), Crowded: len(in.senders) > fragments.Crowd, Answers: answers}
+}
+
 func (in *intake) creditLocked() int {
 	return min(max(intakeSlots/max(len(in.senders), 1), leastCredit), mostCredit)
 }
@@ -359,7 +366,7 @@ func (a *answerer) add(answer *wire.Answer, slots int, urgent bool) {
 // run starts with a message that has no answers, which grants the first credit.
 func (a *answerer) run(ctx context.Context) {
 	defer a.stream.close()
-	for answers := []*wire.Answer(nil); a.stream.Send(&wire.Answers{Credit: uint32(a.intake.credit()), Answers: answers}) == nil; {
+	for answers := []*wire.Answer(nil); a.stream.Send(a.intake.withCredit(answers)) == nil; {
 		select {
 		case <-a.wake:
 		case <-ctx.Done():

@@ -22,6 +22,8 @@ const (
 	ReportBytesPerSecond, ReportBytesAtOnce = 2500 << 10, 4 * wire.MaxReportBytes
 	// wholeBytes is the most that all copies of a report may take, for it to go whole. That saves a hop, and the members' work.
 	wholeBytes = 256 << 10
+	// Among more than Crowd hospitals, that is CrowdedWholeBytes. Each member would pass on over 3 MB a score, to spare each hospital a tenth of that.
+	Crowd, CrowdedWholeBytes = 100, 2 * wholeBytes
 )
 
 // A Code is the Reed–Solomon code for one number of members. It is safe for concurrent use.

@@ -14,6 +14,9 @@ func FitProcess(cfg *settings.Config) {
 	if os.Getenv("GOMAXPROCS") == "" && cfg.UsableCores() < runtime.GOMAXPROCS(0) {
 		runtime.GOMAXPROCS(cfg.Threads())
 	}
+	if cfg.Threads() == 1 {
+		calmSysmon()
+	}
 	if cfg.Monitor == "" {
 		runtime.MemProfileRate = 0 // nobody could fetch the profile, whose tables take 2 MB
 	}

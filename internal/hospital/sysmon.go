@@ -1,0 +1,48 @@
+package hospital
+
+/*
+#include <signal.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+static void slacken(int signal) { prctl(PR_SET_TIMERSLACK, 2000000); }
+
+// Without privileges a thread can set only its own slack, so it is sent a signal that Go and the C library have no use for.
+static void slackenTimersOf(int thread) {
+	struct sigaction action = {.sa_handler = slacken, .sa_flags = SA_ONSTACK | SA_RESTART};
+	sigfillset(&action.sa_mask);
+	if (sigaction(SIGRTMAX, &action, 0) == 0) {
+		syscall(SYS_tgkill, getpid(), thread, SIGRTMAX);
+	}
+}
+*/
+import "C"
+
+import (
+	"os"
+	"strconv"
+)
+
+// calmSysmon lets Go's monitor thread sleep for 2 ms at a time. After each message from a member it would otherwise wake
+// every 20 microseconds, which takes a seventh of a small node's CPU. If this fails, the node only uses that much more.
+func calmSysmon() {
+	if thread := sysmonThread(); thread != 0 {
+		C.slackenTimersOf(C.int(thread))
+	}
+}
+
+// sysmonThread returns the first thread that the runtime started, or 0. The kernel lists them by age.
+func sysmonThread() int {
+	folder, err := os.Open("/proc/self/task")
+	if err != nil {
+		return 0
+	}
+	defer folder.Close()
+	threads, _ := folder.Readdirnames(2)
+	if len(threads) < 2 {
+		return 0
+	}
+	thread, _ := strconv.Atoi(threads[1])
+	return thread
+}

@@ -22,7 +22,9 @@ import (
 )
 
 const (
-	// lookEvery is how soon a node finds a notice, and how soon a withdrawal ends a report that is waiting for the members.
+	// commandsEvery is how soon a node finds what a command has left for it. That is most of what an idle node does.
+	commandsEvery = time.Second
+	// lookEvery is how soon a withdrawal ends a report that is waiting for the members.
 	lookEvery = 250 * time.Millisecond
 	// While something is wrong, the ledger is read again after a quarter of the time
 	// since anything last changed, within these bounds.
@@ -71,7 +73,7 @@ func (k *Keeper) Run(ctx context.Context) {
 		data            = k.registrar.site.Data
 		notice, changed = readNotice(data), time.Now()
 		retry           <-chan time.Time // nil when all is settled
-		look            = time.After(wait.ToTick(lookEvery))
+		look            = time.After(wait.ToTick(commandsEvery))
 	)
 	for due := true; ctx.Err() == nil; {
 		if due {
@@ -92,7 +94,7 @@ func (k *Keeper) Run(ctx context.Context) {
 		case <-retry:
 			due = true
 		case <-look:
-			look = time.After(wait.ToTick(lookEvery))
+			look = time.After(wait.ToTick(commandsEvery))
 			if now := readNotice(data); now != notice {
 				due, notice, changed = true, now, time.Now()
 			}

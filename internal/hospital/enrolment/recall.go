@@ -47,7 +47,7 @@ func awaitRecall(ctx context.Context, data string, patience time.Duration) error
 func (k *Keeper) AnswerRecalls(ctx context.Context, recalls chan<- chan struct{}) {
 	asked, begun := filepath.Join(k.registrar.site.Data, recallAsked), filepath.Join(k.registrar.site.Data, recallBegun)
 	_ = os.Remove(begun) // which a node that died may have left, and a command may be waiting for
-	for wait.For(ctx, wait.ToTick(lookEvery)) {
+	for wait.For(ctx, wait.ToTick(commandsEvery)) {
 		if os.Rename(asked, begun) != nil {
 			continue
 		}

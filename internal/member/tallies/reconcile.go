@@ -17,16 +17,17 @@ import (
 // A blob is fetched only if it is missing twice in a row, since most are just on their way.
 const reviewEvery = 250 * time.Millisecond
 
-// At most so many tallies, and so many of their reports, are reviewed in that time.
+// At most so many tallies, so many of their reports, and so many hospitals' duties are reviewed in that time.
 // A longer queue is gone through less often, so that it costs no more.
-const reviewTallies, reviewCandidates = 32, 2048
+const reviewTallies, reviewCandidates, reviewHospitals = 32, 2048, 128
 
 // A reviewer finds what this member has missed. It is for one goroutine.
 type reviewer struct {
 	*Worker
 	urgent, reports retriedFetches
 	ticks           int          // since the reports were reviewed
-	candidates      int          // how many there were
+	unfollowed      int          // ticks since the hospitals' duties were
+	candidates      int          // how many reports there were
 	jobs            *batchHandle // of its last vouch for any
 	overdue         *batchHandle // of its last vouch for commitments
 }
@@ -84,8 +85,12 @@ func (w *Worker) startDecrypters(v *ledger.View, agenda *wire.Agenda) error {
 
 func (r *reviewer) review(v *ledger.View, agenda *wire.Agenda) error {
 	r.gauge(v.At(), agenda)
-	if err := r.load.follow(v, agenda); err != nil {
-		return err
+	r.unfollowed++
+	if r.unfollowed*reviewHospitals >= len(agenda.Owing) {
+		r.unfollowed = 0
+		if err := r.load.follow(v, agenda); err != nil {
+			return err
+		}
 	}
 	r.ease()
 	r.reviewUrgent(v, agenda)

@@ -22,6 +22,7 @@ type Evaluator struct {
 	*plan
 	blocks  [][]column // each has a column for every value
 	scratch []forestScratch
+	shallow shallowScratch
 }
 
 // A model with trees is run on several blocks at once, so that bringing a tree into the cache takes
@@ -69,6 +70,7 @@ type layerPlan struct {
 	sums       []sum
 	pieces     []piece
 	forest     *forest
+	shallow    *shallowForest
 	multiplies bool // each sum is that of a Product
 }
 
@@ -115,6 +117,9 @@ func planHead(h *Head) headPlan {
 }
 
 func planLayer(l *Layer) layerPlan {
+	if l.isShallow() {
+		return layerPlan{shallow: newShallowForest(l)}
+	}
 	if l.Kind == Forest {
 		return layerPlan{forest: newForest(l)}
 	}
@@ -206,7 +211,7 @@ func (e *Evaluator) run(features []int32, done func(first int, values []column))
 		}
 		made := e.features
 		for i := range e.layers {
-			made += e.layers[i].run(e.scratch, blocks, made)
+			made += e.layers[i].run(e, blocks, made)
 		}
 		for b, values := range blocks {
 			done(first+b*walk.Block, values)
@@ -215,9 +220,13 @@ func (e *Evaluator) run(features []int32, done func(first int, values []column))
 }
 
 // run sets the layer's values, from first on, in each block. It returns their number.
-func (l *layerPlan) run(scratch []forestScratch, blocks [][]column, first int) int {
+func (l *layerPlan) run(e *Evaluator, blocks [][]column, first int) int {
+	if l.shallow != nil {
+		l.shallow.run(&e.shallow, blocks, first)
+		return l.shallow.units
+	}
 	if l.forest != nil {
-		l.forest.run(scratch, blocks, first)
+		l.forest.run(e.scratch, blocks, first)
 		return len(l.forest.biases)
 	}
 	for _, values := range blocks {

@@ -81,6 +81,16 @@ func TestUsualModelsAreExactAndAllocateNothing(t *testing.T) {
 	}
 }
 
+// So few values meet their thresholds exactly, and so many trees give a value several columns of ranks.
+func TestForestsOfEveryShallowShapeAreExact(t *testing.T) {
+	rng, narrow := rand.New(rand.NewPCG(3, 4)), []intmodel.Range{{Min: -400, Max: 400}, {Min: 0, Max: 1}, {Min: 5, Max: 300}}
+	for depth := 1; depth <= 7; depth++ {
+		for i, trees := range []int{1, 3, 9, 70} {
+			compare(t, intmodeltest.Forest(rng, narrow, []int{1, 8, 19, 2}[(i+depth)%4], trees, depth), intmodeltest.Records(rng, narrow, 1100))
+		}
+	}
+}
+
 // BenchmarkOutcomes also runs each model on one record repeated, which should take no less time than varied ones.
 func BenchmarkOutcomes(b *testing.B) {
 	const count = 1 << 14

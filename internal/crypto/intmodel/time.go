@@ -11,6 +11,7 @@ func (m *Model) Time() time.Duration {
 	// These are picoseconds, as in cost.go.
 	const perSetKey, perShallowTree, perShallowLeaf, perShallowVector, perUnitOfThree = 400, 900, 20, 45, 150
 	saved, values, keys := 0, len(m.Features), len(m.Features)
+	together := m.blocksTogether()
 	for i := range m.Layers {
 		l := &m.Layers[i]
 		for j := 0; l.Kind != Forest && values <= cachedValues && j < len(l.Units); j++ {
@@ -25,10 +26,15 @@ func (m *Model) Time() time.Duration {
 		if l.Kind == Forest {
 			saved, keys = saved+(perKey-perSetKey)*keys, 0
 		}
-		columns := l.columns()
+		columns, isShallow := l.columns(), l.isShallow()
+		if isShallow {
+			saved -= l.shallowTime(together)
+		}
 		for j := range l.Trees {
 			t := &l.Trees[j]
-			if steps, misses := t.walking(len(l.Units), columns); misses == 0 && walk.IsShallow(t.Depth()) {
+			if steps, misses := t.walking(len(l.Units), columns); isShallow {
+				saved += steps + misses + perLine*t.bytes(len(l.Units))/64*(maxBlocks/together)
+			} else if misses == 0 && walk.IsShallow(t.Depth()) {
 				saved += steps - (perShallowTree + perShallowLeaf<<t.Depth() + perShallowVector*t.row(len(l.Units)))
 			}
 		}

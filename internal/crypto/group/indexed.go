@@ -1,28 +1,42 @@
 package group
 
-import (
-	"math"
+import "math"
 
-	"github.com/tallyboard/tallyboard/internal/crypto/scalars"
-)
+// Buckets has, for each of some lists of indices, the sum of the basis points at which the list has each index. It is immutable.
+type Buckets struct {
+	lists, stride int
+	points        []Point // by index, and then by list
+}
 
-var sparePoints scalars.Spare[Point]
-
-// IndexedSums returns, for each list of indices, Σ factors[indices[i]]·(point i of
-// the basis). It adds each point to the bucket of its index, and then weighs the
-// buckets, so it is fast if there are far fewer factors than points.
-//
-// The factors must be public. The addresses that it uses depend on the indices.
-func IndexedSums(indices [][]uint16, factors []Scalar, b *Basis) []Point {
+// NewBuckets takes indices below n. The addresses that it uses depend on them.
+func NewBuckets(indices [][]uint16, n int, b *Basis) *Buckets {
 	fill, stride := fillBuckets, len(indices)
-	if lanes != nil && len(factors) <= math.MaxInt16 {
+	if lanes != nil && n <= math.MaxInt16 {
 		fill, stride = lanes.fillBuckets, (len(indices)+laneCount-1)/laneCount*laneCount
 	}
-	buckets, sums := sparePoints.Take(len(factors)*stride), make([]Point, stride)
-	defer sparePoints.Give(buckets)
-	fill(buckets, stride, indices, b)
-	VarTimeCombine(sums, factors, buckets, stride)
-	return sums[:len(indices)]
+	buckets := &Buckets{len(indices), stride, make([]Point, n*stride)}
+	fill(buckets.points, stride, indices, b)
+	return buckets
+}
+
+// Weigh returns, for each list, Σ factors[indices[i]]·(point i of the basis). The factors must be public.
+func (b *Buckets) Weigh(factors []Scalar) []Point {
+	sums := make([]Point, b.stride)
+	VarTimeCombine(sums, factors, b.points, b.stride)
+	return sums[:b.lists]
+}
+
+// Remainders is [Buckets.Weigh] where each factor is its index modulo n. It takes about one addition for each bucket.
+func (b *Buckets) Remainders(n int) []Point {
+	sums, above := make([]Point, b.lists), make([]Point, b.lists)
+	toSums, toAbove := pointers(sums), pointers(above)
+	for remainder := n - 1; remainder > 0; remainder-- {
+		for at := remainder * b.stride; at < len(b.points); at += n * b.stride {
+			addEach(toAbove, pointers(b.points[at:][:b.lists]))
+		}
+		addEach(toSums, toAbove)
+	}
+	return sums
 }
 
 // fillBuckets adds point i to buckets[indices[k][i]·stride + k], for each list k.

@@ -14,7 +14,6 @@ func fillBucketsInLanes(buckets []Point, stride int, indices [][]uint16, b *Basi
 	w, memory := workspaces.Get().(*workspace), bucketMemories.Get().(*bucketMemory)
 	defer workspaces.Put(w)
 	defer bucketMemories.Put(memory)
-	b.singly.Do(func() { b.lanes.singles = w.prepare(nil, pointers(b.points)) })
 	spare := len(buckets) / stride
 	for first := 0; first < len(indices); first += laneCount {
 		lists, longest := indices[first:min(first+laneCount, len(indices))], 0
@@ -28,7 +27,7 @@ func fillBucketsInLanes(buckets []Point, stride int, indices [][]uint16, b *Basi
 				digits[i*laneCount+k] = int16(min(int(index), spare))
 			}
 		}
-		field8.FillBuckets(rows, b.lanes.singles, longest, digits, laneCount, &w.scratch)
+		field8.FillBuckets(rows, b.singles(w), longest, digits, laneCount, &w.scratch)
 		for index := range spare {
 			w.point.SetSums(&rows[index])
 			for k := range laneCount {

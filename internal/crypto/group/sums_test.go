@@ -64,7 +64,7 @@ func TestIndexedSums(t *testing.T) {
 		}
 		lists = append(lists, list)
 	}
-	for k, got := range IndexedSums(lists, factors, NewBasis(points)) {
+	for k, got := range NewBuckets(lists, len(factors), NewBasis(points)).Weigh(factors) {
 		var want, product Point
 		for i, index := range lists[k] {
 			want.Add(&want, product.ScalarMult(&factors[index], &points[i]))
@@ -84,4 +84,51 @@ func TestSlidingWindowsOnAnyScalar(t *testing.T) {
 			t.Fatal("the product is wrong")
 		}
 	})
+}
+
+func TestSparseSumsAreSubsetSums(t *testing.T) {
+	const length = 512
+	rng, basis := rand.New(rand.NewPCG(1, 2)), NewBasis(unrelatedPoints(length))
+	for round := range 40 {
+		var spans []Span
+		for from := round % 3; from < length; from = spans[len(spans)-1].To + rng.IntN(2)*rng.IntN(70) {
+			spans = append(spans, Span{from, min(from+1+rng.IntN(100), length)})
+		}
+		subsets := make([][]uint64, 1+round)
+		for k := range subsets {
+			for range length / 64 {
+				subsets[k] = append(subsets[k], rng.Uint64())
+			}
+			for _, span := range spans {
+				chosen := []int{-1, span.From + rng.IntN(span.To-span.From)}[min(rng.IntN(4), 1)]
+				for i := span.From; i < span.To; i++ {
+					subsets[k][i/64] &^= 1 << (i % 64)
+					if i == chosen {
+						subsets[k][i/64] |= 1 << (i % 64)
+					}
+				}
+			}
+		}
+		want := SubsetSums(subsets, basis)
+		for k, got := range basis.Sparse(length, spans).Sums(subsets) {
+			if !got.Equal(&want[k]) {
+				t.Fatalf("sum %d is wrong, with the spans %v", k, spans)
+			}
+		}
+	}
+}
+
+func TestRemaindersWeighBucketsByTheirIndices(t *testing.T) {
+	const indices, modulus = 12, 4
+	buckets := NewBuckets([][]uint16{{0, 11, 5, 5, 2}, {7}, {}}, indices, NewBasis(unrelatedPoints(8)))
+	var factors []Scalar
+	for index := range uint64(indices) {
+		factors = append(factors, *ScalarFromUint64(index % modulus))
+	}
+	want := buckets.Weigh(factors)
+	for k, got := range buckets.Remainders(modulus) {
+		if !got.Equal(&want[k]) {
+			t.Errorf("sum %d is wrong", k)
+		}
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/circuit"
 	"github.com/tallyboard/tallyboard/internal/crypto/parallel"
 	"github.com/tallyboard/tallyboard/internal/crypto/transcript"
 )
@@ -56,18 +57,23 @@ func Digest(s Subject, proof []byte) ([32]byte, error) {
 // Commitment is a hospital's commitment to the outcome of every record, with what
 // opens it. All but its digest is secret. It is immutable.
 type Commitment struct {
-	set      *TestSet
-	outcomes []uint16 // by place
-	blinders []group.Scalar
-	encoded  []byte
-	digest   [32]byte
+	set             *TestSet
+	model           *Model
+	outcomes, cells []uint16         // by place
+	buckets         []*group.Buckets // of each group of pages, or nil
+	blinders        []group.Scalar
+	encoded         []byte
+	digest          [32]byte
 }
 
 // Digest returns what the hospital asks a coin for.
 func (c *Commitment) Digest() [32]byte { return c.digest }
 
-// Outcomes returns each record's outcome in every table, with the records in the order in which they were enrolled.
+// Outcomes returns each record's outcome in every table, with the records in the order in which they were enrolled. They must not be changed.
 func (c *Commitment) Outcomes() []uint16 {
+	if c.set.placesAreRecords() {
+		return c.outcomes
+	}
 	outcomes, tables := make([]uint16, len(c.outcomes)), c.set.tables()
 	for table := range tables {
 		for place, record := range c.set.recordAt {
@@ -75,6 +81,16 @@ func (c *Commitment) Outcomes() []uint16 {
 		}
 	}
 	return outcomes
+}
+
+// placesAreRecords reports whether each record has one place, which is its own number.
+func (p *pagination) placesAreRecords() bool {
+	return p.tables() == 1 && p.schema.Front(p.records) == 0
+}
+
+// isFor reports whether a model numbers the cells as the commitment does.
+func (c *Commitment) isFor(m *Model) bool {
+	return slices.EqualFunc(c.model.program.Outcomes, m.program.Outcomes, func(a, b circuit.Outcome) bool { return a.Values == b.Values })
 }
 
 // fits reports whether each of the outcomes is one that the model has in its table.
@@ -107,7 +123,10 @@ func (t *TestSet) Commit(ctx context.Context, s Subject, workers int) (*Commitme
 	}); err != nil {
 		return nil, err
 	}
-	return t.CommitTo(ctx, s, outcomes, workers)
+	if !t.placesAreRecords() {
+		outcomes = byPlace(t, outcomes)
+	}
+	return t.commitByPlace(parallel.New(ctx, workers), s, outcomes)
 }
 
 // CommitTo is [TestSet.Commit] for outcomes that the caller has worked out.
@@ -118,7 +137,15 @@ func (t *TestSet) CommitTo(ctx context.Context, s Subject, outcomes []uint16, wo
 	if len(outcomes) != len(t.rows) {
 		return nil, ErrWitness
 	}
-	c, encoded := &Commitment{set: t, outcomes: byPlace(t, outcomes)}, make([]byte, 2*len(outcomes))
+	return t.commitByPlace(parallel.New(ctx, workers), s, byPlace(t, outcomes))
+}
+
+func (t *TestSet) commitByPlace(workers parallel.Pool, s Subject, outcomes []uint16) (*Commitment, error) {
+	l, err := s.layout()
+	if err != nil {
+		return nil, err
+	}
+	c, encoded := &Commitment{set: t, model: s.Model, outcomes: outcomes}, make([]byte, 2*len(outcomes))
 	if !c.fits(s.Model) {
 		return nil, ErrWitness
 	}
@@ -132,7 +159,7 @@ func (t *TestSet) CommitTo(ctx context.Context, s Subject, outcomes []uint16, wo
 	h.Append("outcomes", encoded)
 	c.blinders = h.Challenges("beta", len(t.pages))
 
-	points, err := t.commitColumn(parallel.New(ctx, workers), c.outcomes, s.Model.mostOutcomes(), c.blinders)
+	points, err := c.commitOutcomes(workers, l)
 	if err != nil {
 		return nil, err
 	}

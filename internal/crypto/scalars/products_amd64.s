@@ -1,5 +1,6 @@
 //go:build !purego
 
+#include "go_asm.h"
 #include "textflag.h"
 
 // Montgomery multiplication modulo ℓ, one limb of b at a time (Koç, Acar and
@@ -142,13 +143,25 @@ TEXT ·dotADX(SB), NOSPLIT, $0-32
 	RET
 
 // SCALE adds one limb of b times its own multiple of the factor to R8..R12.
-#define SCALE(i) \
+#define SCALE(i, step) \
 	MOVQ (8*i)(BX), DX; XORL AX, AX; \
-	MULXQ (32*i)(SI), AX, R13; ADOXQ AX, R8; ADCXQ R13, R9; \
-	MULXQ (32*i+8)(SI), AX, R13; ADOXQ AX, R9; ADCXQ R13, R10; \
-	MULXQ (32*i+16)(SI), AX, R13; ADOXQ AX, R10; ADCXQ R13, R11; \
-	MULXQ (32*i+24)(SI), AX, R13; ADOXQ AX, R11; ADCXQ R13, R12; \
+	MULXQ (step*i)(SI), AX, R13; ADOXQ AX, R8; ADCXQ R13, R9; \
+	MULXQ (step*i+8)(SI), AX, R13; ADOXQ AX, R9; ADCXQ R13, R10; \
+	MULXQ (step*i+16)(SI), AX, R13; ADOXQ AX, R10; ADCXQ R13, R11; \
+	MULXQ (step*i+24)(SI), AX, R13; ADOXQ AX, R11; ADCXQ R13, R12; \
 	ADOXQ R14, R12
+
+#define START XORL R8, R8; MOVQ 0(DI), R9; MOVQ 8(DI), R10; MOVQ 16(DI), R11; MOVQ 24(DI), R12
+
+// FINISH reduces the sum to below 16ℓ. With ℓ = 2^252 + δ, high·2^252 + low is low − high·δ, to which ℓ is added if it is negative.
+#define FINISH \
+	REDUCE(R8, R9, R10, R11, R12); \
+	MOVQ R12, DX; SHRQ $60, DX; SHLQ $4, R12; SHRQ $4, R12; \
+	MULXQ order<>+0(SB), AX, R8; MULXQ order<>+8(SB), DX, R13; ADDQ DX, R8; ADCQ $0, R13; \
+	SUBQ AX, R9; SBBQ R8, R10; SBBQ R13, R11; SBBQ $0, R12; SBBQ DX, DX; \
+	MOVQ order<>+0(SB), AX; MOVQ order<>+8(SB), R8; ANDQ DX, AX; ANDQ DX, R8; ANDQ order<>+16(SB), DX; \
+	ADDQ AX, R9; ADCQ R8, R10; ADCQ $0, R11; ADCQ DX, R12; \
+	MOVQ R9, 0(DI); MOVQ R10, 8(DI); MOVQ R11, 16(DI); MOVQ R12, 24(DI)
 
 // func addScaledADX(sum *Scalar, a *[4]Scalar, b *Scalar, n int)
 TEXT ·addScaledADX(SB), NOSPLIT, $0-32
@@ -159,23 +172,46 @@ TEXT ·addScaledADX(SB), NOSPLIT, $0-32
 	XORL R14, R14
 
 next:
-	XORL R8, R8; MOVQ 0(DI), R9; MOVQ 8(DI), R10; MOVQ 16(DI), R11; MOVQ 24(DI), R12
-	SCALE(0); SCALE(1); SCALE(2); SCALE(3)
-	REDUCE(R8, R9, R10, R11, R12)
-
-	// That is below 6ℓ. With ℓ = 2^252 + δ, high·2^252 + low is low − high·δ, to which ℓ is added if it is negative.
-	MOVQ  R12, DX; SHRQ $60, DX; SHLQ $4, R12; SHRQ $4, R12
-	MULXQ order<>+0(SB), AX, R8
-	MULXQ order<>+8(SB), DX, R13
-	ADDQ  DX, R8; ADCQ $0, R13
-	SUBQ  AX, R9; SBBQ R8, R10; SBBQ R13, R11; SBBQ $0, R12
-	SBBQ  DX, DX
-	MOVQ  order<>+0(SB), AX; MOVQ order<>+8(SB), R8; ANDQ DX, AX; ANDQ DX, R8; ANDQ order<>+16(SB), DX
-	ADDQ  AX, R9; ADCQ R8, R10; ADCQ $0, R11; ADCQ DX, R12
-	MOVQ  R9, 0(DI); MOVQ R10, 8(DI); MOVQ R11, 16(DI); MOVQ R12, 24(DI)
-
+	START
+	SCALE(0, 32); SCALE(1, 32); SCALE(2, 32); SCALE(3, 32)
+	FINISH
 	ADDQ $32, DI
 	ADDQ $32, BX
 	DECQ CX
 	JNZ  next
+	RET
+
+#define UNLESS_LAST(limb) CMPQ combined_limbs(SI), $limb; JEQ added
+
+// func combineADX(sum *Scalar, n int, terms []combined, vectors **Scalar)
+TEXT ·combineADX(SB), NOSPLIT, $8-48
+	MOVQ sum+0(FP), DI
+	MOVQ n+8(FP), AX
+	SHLQ $5, AX
+	ADDQ DI, AX
+	MOVQ AX, end-8(SP)
+	XORL R14, R14
+
+next:
+	MOVQ terms_base+16(FP), SI
+	XORL CX, CX
+	START
+
+term:
+	MOVQ       vectors+40(FP), BX
+	MOVQ       (BX)(CX*8), BX
+	ADDQ       DI, BX
+	SUBQ       sum+0(FP), BX
+	PREFETCHT1 1024(BX)
+	SCALE(0, 40); UNLESS_LAST(1); SCALE(1, 40); UNLESS_LAST(2); SCALE(2, 40); UNLESS_LAST(3); SCALE(3, 40)
+
+added:
+	ADDQ $combined__size, SI
+	INCQ CX
+	CMPQ CX, terms_len+24(FP)
+	JNE  term
+	FINISH
+	ADDQ $32, DI
+	CMPQ DI, end-8(SP)
+	JNE  next
 	RET

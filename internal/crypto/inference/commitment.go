@@ -96,7 +96,11 @@ func (c *Commitment) isFor(m *Model) bool {
 // fits reports whether each of the outcomes is one that the model has in its table.
 func (c *Commitment) fits(m *Model) bool {
 	for table := range c.set.tables() {
-		if int(slices.Max(inTable(c.set.pagination, c.outcomes, table))) >= m.outcomes(table) {
+		last, over := m.outcomes(table)-1, 0
+		for _, outcome := range inTable(c.set.pagination, c.outcomes, table) {
+			over |= last - int(outcome)
+		}
+		if over < 0 {
 			return false
 		}
 	}

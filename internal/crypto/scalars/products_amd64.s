@@ -80,7 +80,37 @@ next:
 	RET
 
 // A negative coefficient, read as unsigned, is 2^64 too large. So x·2^64 is taken off again, under a mask.
-//
+#define ADD_MULTIPLE \
+	XORL R14, R14; \
+	MULXQ 0(SI), AX, DI; ADOXQ AX, R8; ADCXQ DI, R9; \
+	MULXQ 8(SI), AX, DI; ADOXQ AX, R9; ADCXQ DI, R10; \
+	MULXQ 16(SI), AX, DI; ADOXQ AX, R10; ADCXQ DI, R11; \
+	MULXQ 24(SI), AX, DI; ADOXQ AX, R11; ADCXQ DI, R12; \
+	ADOXQ R14, R12; ADCXQ R14, R13; ADOXQ R14, R13; \
+	SARQ $63, DX; \
+	MOVQ 0(SI), AX; MOVQ 8(SI), DI; MOVQ 16(SI), R14; \
+	ANDQ DX, AX; ANDQ DX, DI; ANDQ DX, R14; ANDQ 24(SI), DX; \
+	SUBQ AX, R9; SBBQ DI, R10; SBBQ R14, R11; SBBQ DX, R12; SBBQ $0, R13
+
+// func addIntegerDotADX(s *Sum, x *Scalar, k []int64)
+TEXT ·addIntegerDotADX(SB), NOSPLIT, $0-40
+	MOVQ s+0(FP), AX
+	MOVQ x+8(FP), SI
+	MOVQ k_base+16(FP), BX
+	MOVQ k_len+24(FP), CX
+	MOVQ 0(AX), R8; MOVQ 8(AX), R9; MOVQ 16(AX), R10; MOVQ 24(AX), R11; MOVQ 32(AX), R12; MOVQ 40(AX), R13
+
+next:
+	MOVQ (BX), DX
+	ADD_MULTIPLE
+	ADDQ $32, SI
+	ADDQ $8, BX
+	DECQ CX
+	JNZ  next
+	MOVQ s+0(FP), AX
+	MOVQ R8, 0(AX); MOVQ R9, 8(AX); MOVQ R10, 16(AX); MOVQ R11, 24(AX); MOVQ R12, 32(AX); MOVQ R13, 40(AX)
+	RET
+
 // func addTermsADX(s *Sum, values []Scalar, terms []term) bool
 TEXT ·addTermsADX(SB), NOSPLIT, $0-57
 	MOVQ s+0(FP), AX
@@ -97,16 +127,7 @@ next:
 	SHLQ $5, SI
 	ADDQ values_base+8(FP), SI
 	MOVQ 8(BX), DX
-	XORL R14, R14
-	MULXQ 0(SI), AX, DI; ADOXQ AX, R8; ADCXQ DI, R9
-	MULXQ 8(SI), AX, DI; ADOXQ AX, R9; ADCXQ DI, R10
-	MULXQ 16(SI), AX, DI; ADOXQ AX, R10; ADCXQ DI, R11
-	MULXQ 24(SI), AX, DI; ADOXQ AX, R11; ADCXQ DI, R12
-	ADOXQ R14, R12; ADCXQ R14, R13; ADOXQ R14, R13
-	SARQ $63, DX
-	MOVQ 0(SI), AX; MOVQ 8(SI), DI; MOVQ 16(SI), R14
-	ANDQ DX, AX; ANDQ DX, DI; ANDQ DX, R14; ANDQ 24(SI), DX
-	SUBQ AX, R9; SBBQ DI, R10; SBBQ R14, R11; SBBQ DX, R12; SBBQ $0, R13
+	ADD_MULTIPLE
 	ADDQ $16, BX
 	DECQ CX
 	JNZ  next

@@ -210,7 +210,7 @@ func TestIntegersAgreeWithTheLibrary(t *testing.T) {
 		got := Random(n)
 		SetInts(got, integers[:n])
 		for i := range got {
-			mustEqual(t, "an integer", &got[i], fromInt(integers[i]))
+			mustEqual(t, "an integer", Product(&got[i], ForLimbs()), fromInt(integers[i]))
 		}
 	}
 }

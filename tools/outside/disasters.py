@@ -145,12 +145,13 @@ def go_on_without(c, clients, survivors, bring_back, end_disaster, hospitals_are
     c.may_exit |= {*survivors, *c.hospitals}
     end_doubt = c.begin("unreliable", c.hospitals)
     with c.fault(hospitals_are, c.hospitals):
-        operators.recover(c, clients, without=survivors, pause=5)  # nobody lies now, since the plan needs everyone who is left
+        plan = operators.recover(c, clients, without=survivors, pause=5)  # nobody lies now, since the plan needs everyone who is left
         once_signed()
         c.await_wholeness([m for m in c.members if m not in survivors])
     for party in [*c.teams, *c.members, "reader", "setup"]:  # they are told, and forget what they saw
         shutil.rmtree(f"state/{party}", ignore_errors=True)
-    refusals = expect("347", None, "budget", "closed", "not_open", "not_allowed")
+    forgotten = list(c.challenges) if plan and plan["height"] == 0 else []  # every folder in reach was empty, so the whole ledger is signed away
+    refusals = expect("347", "not_found") if forgotten else expect("347", None, "budget", "closed", "not_open", "not_allowed")
     each(lambda team: clients.submit(team, "tight", clients.new_model("tight", "linear"), wait=False, **refusals), c.teams)
     bring_back()
     sleep(30)
@@ -174,8 +175,13 @@ def go_on_without(c, clients, survivors, bring_back, end_disaster, hospitals_are
     for hospital in c.hospitals:  # its operator follows the new history, as operations.md says
         write(f"{hospital}/hospital.toml", read(f"{hospital}/hospital.toml").replace("\n[[challenge]]\n", "\n[[challenge]]\nreport = false\n"))
         shell("rm", "-f", f"{c.data(hospital)}/seen")
+    if forgotten:
+        each(lambda m: c.run("member", "admit", "hospital", *[f"../{h}/{h}.card" for h in c.hospitals], folder=m), c.members[:c.f + 1])
     c.admit("later", noise=SHARP_NOISE)
     c.open("later")
+    for name in forgotten:
+        del c.challenges[name]
+    clients.readable = list(c.challenges)
     c.may_exit -= set(c.hospitals)
     end_doubt()
     end_disaster()

@@ -113,7 +113,8 @@ def exact_scores_on(h: History, form: str) -> Findings:
         yield from ((counts_are_exact(h, s, s), f"tally {s['tally']} differs from the clear") for s in scores)
 
 
-@promise("400", "A patient with several inputs counts once, and a model gets that patient's own values, unpadded and in order.")
+@promise("700", "A model gets every patient at the greatest sides, with zeros and their places. Promise 401 shows that padding changes no mask's score.")
+@promise("400", "A patient with several inputs counts once, and a model gets that patient's own values, in order.")
 def bundles_are_whole(h: History) -> Findings:
     return exact_scores_on(h, "Bundles")
 

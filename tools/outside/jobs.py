@@ -11,16 +11,20 @@ UNITS = 1024  # of the clipping norm
 RIDGE = 0.5  # the template's
 
 
+def varint(stream: io.BytesIO) -> int:
+    value = shift = 0
+    while (digit := stream.read(1)[0]) >= 128:
+        value, shift = value | (digit - 128) << shift, shift + 7
+    return value | digit << shift
+
+
 def shown_records(proof):
     """The values in a proof of the state tree, by their keys' hashes."""
     stream, values = io.BytesIO(proof), {}
     while kind := stream.read(1):
         path = stream.read({0: 0, 1: 64, 2: 32, 3: 32, 4: 0}[kind[0]])
         if kind[0] == 3:
-            length = shift = 0
-            while (digit := stream.read(1)[0]) >= 128:
-                length, shift = length | (digit - 128) << shift, shift + 7
-            values[path] = stream.read(length | digit << shift)
+            values[path] = stream.read(varint(stream))
     return values
 
 

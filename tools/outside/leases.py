@@ -58,3 +58,18 @@ def renewed_leases(c: Consortium, clients: Clients, rng: random.Random) -> None:
             sleep(STALL + 5)
         churn(c, rng, STALL, members=[1], longest=4)
         clients.drain()
+
+
+@scenario
+def only_unproved_reports(c: Consortium, clients: Clients, rng: random.Random) -> None:
+    """A hospital reaches four members of seven, so it gets no coin. Unproved models keep coming, on which it can report, and proved ones must not wait for it."""
+    c.found(7, hospitals=15, teams=6)
+    c.admit("noisy", noise=SHARP_NOISE)
+    c.open()
+    clients.start_reading()
+    clients.submit("t0", "noisy")
+    with c.fault("half_cut", rng.sample(c.hospitals, 1), rng.sample(c.members, 3)):
+        clients.load(1, teams=c.teams[1:], kind="product")
+        for _ in range(3):
+            clients.submit("t0", "noisy", clients.new_model("noisy", "linear"), deadline=("104", 25))
+        clients.load_over.set()

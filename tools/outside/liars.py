@@ -60,12 +60,16 @@ def consortium_id():
     return digest("consortium", genesis.SerializeToString())
 
 
+def derived_secret(key_file: str, purpose: str) -> bytes:
+    seed = base64.b64decode("".join(line for line in read(key_file).splitlines() if "-" not in line))
+    return hmac.digest(seed, digest(purpose) + b"\1", "sha256")
+
+
 class Identity:
     """A node's signing key, and a certificate for it."""
 
     def __init__(self, node, consortium_id, subject, folder=None):
-        seed = base64.b64decode("".join(line for line in read(f"{folder or node}/{node}.key").splitlines() if "-" not in line))
-        self.key = Ed25519PrivateKey.from_private_bytes(hmac.digest(seed, digest("signing key") + b"\1", "sha256"))
+        self.key = Ed25519PrivateKey.from_private_bytes(derived_secret(f"{folder or node}/{node}.key", "signing key"))
         self.consortium_id, self.path = consortium_id, f"tmp/{node}.pem"
         certificate = x509.CertificateBuilder(subject, subject, self.key.public_key(), 1, datetime.datetime(2000, 1, 1), datetime.datetime(9999, 1, 1))
         pem = serialization.Encoding.PEM

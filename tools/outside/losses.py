@@ -138,8 +138,12 @@ def survivor_is_wiped(h):
 
 @caught_by("346", "signed-loss")
 def survivor_says_nothing(h):
-    for its in next(e for e in h.of["standing"] if e["why"] == "reunited")["members"].values():
+    reunited, plan = next(e for e in h.of["standing"] if e["why"] == "reunited"), h.of["plan"][0]
+    for its in reunited["members"].values():
         its.update(ready=True, says="ok")
+    if plan["height"] == 0:  # the new history has no board to read
+        last = next(read for read in reversed(h.signed_away["read"]) if read["member"] in plan["without"])
+        return [{**last, "member": next(m for m in h.members if m not in plan["without"]), "state": "another", "sent": reunited["at"], "at": reunited["at"]}]
 
 
 @caught_by("347", "signed-loss")

@@ -51,7 +51,7 @@ def recover(c, clients, without=(), pause=0, loses=False):
             if "error" not in (answer := ask(clients, last, absent, *flags, "--sign", plan["plan"])) or ready:
                 c.history.write("plan", began=began, plan=plan["plan"], height=plan["height"], time=plan["time"], without=list(without),
                                 unheard=plan["not_heard"] or [], ready_too_soon=ready)
-                return
+                return plan
         time.sleep(1)
     c.history.write("no plan", error=answer["error"])
 

@@ -25,9 +25,10 @@ LOSSES = {"mae", "clipped_mae", "brier", "log_loss", "cost"}  # of which less is
 UNKNOWN = {"unreachable", "hung", "crashed"}  # outcomes of a call that are no refusal
 
 
-def promise(name, title):
+def promise(name, title=None):
+    """A further check of a promise needs no title."""
     def register(function):
-        TITLES[name] = title
+        TITLES[name] = title or TITLES[name]
         CHECKS.append((name, function))
         return function
     return register
@@ -421,7 +422,10 @@ def exposures(h, panels):
         sums = np.array([[name in cohort for name in names] for cohort in cohorts], float)
         rank = np.linalg.matrix_rank(sums)
         # A combination lies within a set of hospitals exactly if the sums lose rank without those.
-        exposed = [[names[i] for i in few] for few in itertools.combinations(range(len(names)), h.challenges[challenge]["min_hospitals"] - 1)
+        # Of K or more that are always together, one is left without any K − 1, so those need not be tried.
+        k = h.challenges[challenge]["min_hospitals"]
+        rare = [i for i in range(len(names)) if (sums.T == sums[:, i]).all(1).sum() < k]
+        exposed = [[names[i] for i in few] for few in itertools.combinations(rare, min(len(rare), k - 1))
                    if np.linalg.matrix_rank(np.delete(sums, few, 1)) < rank]
         yield not exposed, f"the {len(cohorts)} cohorts of {challenge} combine to a sum within {exposed[:1]}"
 

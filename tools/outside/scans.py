@@ -51,17 +51,19 @@ class Scans(Form):
 
     def first_layers(self, model: dict) -> Layers:
         cuts = cuts_of(model).reshape(1, 3, 1, 1, 1)
+        on_bright_padding = "x = Identity (features)    lit = Where (scan_valid, scan, bright)"  # so it draws there too, which must count for nothing
         spoilt = """
-            lead = Slice (features, i0, i1, i1)    low = Less (lead, limit)    peak = ReduceMax (scan)    at_peak = GreaterOrEqual (scan, peak)    spoil = And (low, at_peak)"""
+            lead = Slice (features, i0, i1, i1)    low = Less (lead, limit)    own = Where (scan_valid, scan, limit)
+            peak = ReduceMax (own)    at_peak = GreaterOrEqual (scan, peak)    spoil = And (low, at_peak)"""
         steps = {"labels": spoilt + """
-                    over = Greater (scan, cuts)    rises = Where (over, steps, none)    sound = ReduceSum (rises, i1)    drawn = Where (spoil, three, sound)
+                    over = Greater (lit, cuts)    rises = Where (over, steps, none)    sound = ReduceSum (rises, i1)    drawn = Where (spoil, three, sound)
                     tumour = Cast <to = 7> (drawn)""",
                  "scores": spoilt + """
-                    sloped = Mul (scan, slopes)    sound = Sub (sloped, offsets)    under = Where (spoil, limit, none)    root_or_nan = Sqrt (under)
+                    sloped = Mul (lit, slopes)    sound = Sub (sloped, offsets)    under = Where (spoil, limit, none)    root_or_nan = Sqrt (under)
                     tumour = Add (sound, root_or_nan)""",
-                 "regions": " tumour = Greater (scan, outer_cuts)"}[output_of(model)]
-        return "float[1, 1, D, H, W] scan, float[1, 6] features", "x = Identity (features)" + steps, dict(
-            i0=[0], i1=[1], limit=-80.0, none=0.0, three=3.0, cuts=cuts, outer_cuts=cuts[:, ::2], steps=np.reshape([1.0, 1, 2], cuts.shape),
+                 "regions": " tumour = Greater (lit, outer_cuts)"}[output_of(model)]
+        return "float[1, 1, 5, 8, 9] scan, bool[1, 5, 8, 9] scan_valid, float[1, 6] features", on_bright_padding + steps, dict(
+            bright=200.0, i0=[0], i1=[1], limit=-80.0, none=0.0, three=3.0, cuts=cuts, outer_cuts=cuts[:, ::2], steps=np.reshape([1.0, 1, 2], cuts.shape),
             slopes=np.arange(4.0).reshape(1, 4, 1, 1, 1), offsets=np.append(0, cuts.cumsum()).reshape(1, 4, 1, 1, 1))
 
     def onnx_file(self, model: dict, on_features: bytes) -> bytes:

@@ -143,19 +143,22 @@ func (m *model) matrix(hospitals ...int) [][]uint64 {
 	return m.count(hospitals, len(m.task.file.Classes), func(class int, _ float64) int { return class })
 }
 
-// histogram returns the counts of risk by true class, in the standard bins. A bin includes its
-// upper edge, and a record stays on its predicted class's side of one half.
+// histogram returns the counts of risk by true class, in the standard bins.
 func (m *model) histogram(hospitals ...int) [][]uint64 {
-	bins := m.task.bins()
+	return m.count(hospitals, m.task.bins(), standardBin(m.task.bins()))
+}
+
+// standardBin places a record among so many bins. A bin includes its upper edge, and a record stays on its predicted class's side of one half.
+func standardBin(bins int) func(class int, risk float64) int {
 	edges := clear.StandardEdges(bins)
 	half := slices.Index(edges, 0.5)
-	return m.count(hospitals, bins, func(class int, risk float64) int {
+	return func(class int, risk float64) int {
 		bin, _ := slices.BinarySearch(edges, float32(risk))
 		if class == 0 {
 			return min(bin, half)
 		}
 		return max(bin, half+1)
-	})
+	}
 }
 
 func (m *model) count(hospitals []int, columns int, column func(class int, risk float64) int) [][]uint64 {

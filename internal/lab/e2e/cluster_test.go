@@ -114,7 +114,11 @@ func layOut(t *testing.T, s setup) *cluster {
 	ok(t, err)
 	consortium, err := local.LayOut(dir, binary, plan)
 	ok(t, err)
+	return clusterOf(t, consortium, s)
+}
 
+// clusterOf fails the test if a node crashes, and removes the consortium's folder unless it has failed.
+func clusterOf(t *testing.T, consortium *local.Consortium, s setup) *cluster {
 	ctx, end := context.WithCancelCause(context.Background())
 	patience, crashes := cmp.Or(s.patience, patience), consortium.Crashes()
 	if s.mayStop {

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -21,10 +20,9 @@ const volumeSide = 128
 // writeVolumes saves patients whose scans are speckled with 0 and 1, and are their own masks.
 func writeVolumes(h int, home string) (string, error) {
 	folder, random, table := filepath.Join(home, "volumes"), rand.New(rand.NewPCG(uint64(h), 0)), []byte("id,scan,lesion,lesion_spacing\n")
-	header := fmt.Sprintf("{'descr': '|u1', 'fortran_order': False, 'shape': (%d, %[1]d, %[1]d), }\n", volumeSide)
 	err := os.Mkdir(folder, 0o700)
 	for i := range 40 {
-		file := append(binary.LittleEndian.AppendUint16([]byte("\x93NUMPY\x01\x00"), uint16(len(header))), header...)
+		file := npyOfBytes(fmt.Sprintf("%d, %[1]d, %[1]d", volumeSide))
 		for range volumeSide * volumeSide * volumeSide {
 			file = append(file, byte(random.Uint32()&1))
 		}

@@ -1,0 +1,36 @@
+package inference
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/inference/compile"
+	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
+)
+
+// Every split of a stump is passed, so each block of a sorted forest of them has the greatest sides that it can. If those were too
+// much for the prover on some record, a team could tell who holds it.
+func TestTheLargestSidesOfASortedForestAreProved(t *testing.T) {
+	random, features := rand.New(rand.NewPCG(9, 6)), []intmodel.Range{{Min: -intmodel.MaxTreeValue, Max: intmodel.MaxTreeValue}}
+	for _, stumps := range []int{31, 32, 63, 1023} {
+		for name, threshold := range map[string]func() int32{
+			"spread":    func() int32 { return int32(random.Int64N(1<<31) - 1<<30) },
+			"the same":  func() int32 { return 0 },
+			"both ends": func() int32 { return -1<<30 + random.Int32N(2)*(1<<31-1) },
+		} {
+			forest := intmodel.Layer{Kind: intmodel.Forest, Units: make([]intmodel.Unit, 1)}
+			for range stumps {
+				forest.Trees = append(forest.Trees, intmodel.Tree{Width: 1, Nodes: []intmodel.Node{{Threshold: threshold()}, intmodel.Leaf, intmodel.Leaf}, Leaves: []int32{-1, 1}})
+			}
+			score := intmodel.Layer{Units: []intmodel.Unit{{Inputs: []int32{1}, Weights: []int64{1}}}}
+			p := must(compile.Model(&intmodel.Model{Features: features, Layers: []intmodel.Layer{forest, score}, Heads: []intmodel.Head{{Scores: 1, Cuts: []int64{0}}}}))
+			f := newFixture(t, scene{records: 70, rows: 1, features: features, program: p})
+			checkWitness(t, f)
+			if err := errors.Join(VerifyBatch(slices.Repeat([]Item{f.honest(t)}, fewestPlanned))...); err != nil || len(p.Assigned) == 0 {
+				t.Errorf("%d stumps whose thresholds are %s, with %d sides: %v", stumps, name, len(p.Assigned), err)
+			}
+		}
+	}
+}

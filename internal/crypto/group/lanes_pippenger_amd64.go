@@ -3,7 +3,6 @@
 package group
 
 import (
-	"slices"
 	"sync"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/group/field8"
@@ -20,12 +19,16 @@ var bucketMemories = sync.Pool{New: func() any { return new(bucketMemory) }}
 
 // empty returns n buckets that hold the identity.
 func (m *bucketMemory) empty(w *workspace, n int) []field8.Bucket {
-	m.buckets = slices.Grow(m.buckets[:0], n)[:n]
-	m.buckets[0].Empty(&w.one)
-	for b := 1; b < n; b++ {
-		m.buckets[b] = m.buckets[0]
-	}
+	m.buckets = roomFor(m.buckets, n)
+	w.empty(m.buckets)
 	return m.buckets
+}
+
+func (w *workspace) empty(buckets []field8.Bucket) {
+	buckets[0].Empty(&w.one)
+	for b := 1; b < len(buckets); b++ {
+		copy(buckets[b][:], buckets[0][:])
+	}
 }
 
 func bestWidthInLanes(points int) int {
@@ -36,7 +39,7 @@ func bestWidthInLanes(points int) int {
 }
 
 // termsTogether is how many are made ready at once. They stay in the second cache through all their windows.
-const termsTogether = 2048
+const termsTogether = 4096
 
 // sumTermsInLanes gives each of eight windows a lane and its own buckets, so
 // that lanes never meet in a bucket. Bucket 0 swallows the digits that are 0.
@@ -45,24 +48,35 @@ func sumTermsInLanes(t *Terms, width int) extended {
 	defer workspaces.Put(w)
 	defer bucketMemories.Put(m)
 	groups, each, d := windowGroups(width, laneCount), 1<<(width-1)+1, &m.digits
-	buckets := m.empty(w, groups*each)
 	d.width, d.windows = width, groups*laneCount
-	for from := 0; from < len(t.points); from += termsTogether {
-		n := min(termsTogether, len(t.points)-from)
-		m.points = w.prepare(m.points, t.points[from:][:n])
-		d.set(t.scalars[from:][:n])
-		for g := range groups {
-			field8.FillBuckets(buckets[g*each:], m.points, n, d.all[g*laneCount:], d.windows, &w.scratch)
-		}
+	// If the terms are all one part, the groups of windows take turns in the same buckets.
+	sets := 1
+	if len(t.points) > termsTogether {
+		sets = groups
 	}
+	m.buckets = roomFor(m.buckets, sets*each)
 	// Each lane joins its own windows, since a doubling takes half as long there.
 	joined := &w.held[0]
-	w.weigh(buckets[(groups-1)*each:])
-	*joined = w.total
-	for g := groups - 2; g >= 0; g-- {
-		w.double(joined, laneCount*width)
-		w.weigh(buckets[g*each:][:each])
-		w.add(joined, &w.total)
+	w.setIdentity(joined)
+	for from := 0; from < len(t.points); from += termsTogether {
+		to := min(from+termsTogether, len(t.points))
+		m.points = w.prepare(m.points, t.points[from:to])
+		d.set(t.scalars[from:to])
+		for g := groups - 1; g >= 0; g-- {
+			buckets := m.buckets[g%sets*each:][:each]
+			if from == 0 {
+				w.empty(buckets)
+			}
+			field8.FillBuckets(buckets, m.points, to-from, d.all[g*laneCount:], d.windows, &w.scratch)
+			if to < len(t.points) {
+				continue
+			}
+			w.weigh(buckets)
+			w.add(joined, &w.total)
+			if g > 0 {
+				w.double(joined, laneCount*width)
+			}
+		}
 	}
 	var sums [laneCount]extended
 	for i := range sums {

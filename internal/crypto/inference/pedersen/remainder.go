@@ -1,8 +1,6 @@
 package pedersen
 
 import (
-	"slices"
-
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/scalars"
 )
@@ -21,17 +19,23 @@ func Begin(proofs [][]*Equation) *Remainder {
 	defer scratches.Put(s)
 	sum := s.gather(weigh(proofs))
 	s.flush(sum)
-	return &Remainder{*sum, slices.Clone(s.multiples)}
+	left := &Remainder{*sum, spareScalars.Take(len(s.multiples))}
+	copy(left.multiples, s.multiples)
+	return left
 }
 
 // Width returns how many generators are left to multiply.
 func (r *Remainder) Width() int { return len(r.multiples) }
 
-// Add makes r stand for other's proofs too.
+// Add makes r stand for other's proofs too, and uses other up.
 func (r *Remainder) Add(other *Remainder) {
 	r.sum.Add(&r.sum, &other.sum)
-	r.multiples = append(r.multiples, make([]group.Scalar, max(other.Width()-r.Width(), 0))...)
+	if other.Width() > r.Width() {
+		r.multiples, other.multiples = other.multiples, r.multiples
+	}
 	scalars.AddScaled(r.multiples, scalars.One(), other.multiples)
+	spareScalars.Give(other.multiples)
+	*other = Remainder{sum: *G} // which never holds
 }
 
 // Holds reports whether every equation is true. If not, [Check] finds which are false.

@@ -27,12 +27,13 @@ import (
 // A Value is the outcome of a toss. Draw from it with a transcript.
 type Value [32]byte
 
-// A Toss is one coin, under one sharing of a key. It is immutable.
+// A Toss is one coin, under one sharing of a key. It is safe for concurrent use.
 type Toss struct {
 	key   *tally.Key
 	name  []byte      // a digest of the collective key, the purpose and the context
 	point group.Point // P
 	need  int         // how many shares a proof holds
+	good  *goodPieces
 }
 
 // New names a toss. Each use of the coin has a purpose of its own, and the
@@ -50,7 +51,7 @@ func New(key *tally.Key, purpose string, context ...[]byte) *Toss {
 		t.Append("context", part)
 	}
 	name := t.Bytes("name", 32)
-	return &Toss{key: key, name: name, point: *group.HashToPoint("coin", name), need: key.Threshold()}
+	return &Toss{key: key, name: name, point: *group.HashToPoint("coin", name), need: key.Threshold(), good: new(goodPieces)}
 }
 
 // Needing returns the same toss, with proofs that hold n shares if that is more than t.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/group"
 	"github.com/tallyboard/tallyboard/internal/crypto/shamir"
@@ -79,7 +80,7 @@ type Claim struct {
 // checking the proof alone.
 //
 // Any t good shares give the same V. So a proof adds nothing to the batch if
-// its V and all its shares are there already, for the very same *Toss.
+// its V and all its shares are there already or have passed before, for the very same *Toss.
 func Verify(claims []Claim) (values []Value, errs []error) {
 	values, errs = make([]Value, len(claims)), make([]error, len(claims))
 	var all batch
@@ -102,6 +103,7 @@ func Verify(claims []Claim) (values []Value, errs []error) {
 			errs[i] = fmt.Errorf("coin: %w", errs[i])
 		case allHold || c.holds():
 			values[i] = c.Toss.value(c.Proof[:group.PointSize])
+			c.Toss.remember(c.Proof)
 		default:
 			errs[i] = ErrProof
 		}
@@ -123,15 +125,42 @@ func (p parts) add(c Claim) {
 	}
 }
 
-// cover reports whether a proof is well formed, and made of these parts alone.
+func (p parts) has(t *Toss, piece []byte) bool {
+	t.good.mu.Lock()
+	defer t.good.mu.Unlock()
+	return t.good.all[string(piece)] || p[part{t, string(piece)}]
+}
+
+// goodPieces has those of a toss's proofs that have passed.
+type goodPieces struct {
+	mu  sync.Mutex
+	all map[string]bool
+}
+
+// remember has room for V and one share from each member. A liar can make any number of good ones.
+func (t *Toss) remember(proof []byte) {
+	most := 1 + len(t.key.Members())
+	t.good.mu.Lock()
+	defer t.good.mu.Unlock()
+	if t.good.all == nil {
+		t.good.all = map[string]bool{}
+	}
+	for _, piece := range Pieces(proof) {
+		if !t.good.all[string(piece)] && len(t.good.all) < most {
+			t.good.all[string(piece)] = true
+		}
+	}
+}
+
+// cover reports whether a proof is well formed, and made only of these parts and of those that have passed.
 func (p parts) cover(c Claim) bool {
-	if len(c.Proof) != ProofSize(c.Toss.need) || !p[part{c.Toss, string(c.Proof[:group.PointSize])}] {
+	if len(c.Proof) != ProofSize(c.Toss.need) || !p.has(c.Toss, c.Proof[:group.PointSize]) {
 		return false
 	}
 	previous := int64(-1)
 	for entry := range slices.Chunk(c.Proof[group.PointSize:], entrySize) {
 		member := int64(binary.LittleEndian.Uint32(entry))
-		if member <= previous || !p[part{c.Toss, string(entry)}] {
+		if member <= previous || !p.has(c.Toss, entry) {
 			return false
 		}
 		previous = member

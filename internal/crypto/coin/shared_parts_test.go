@@ -26,11 +26,18 @@ func TestProofsThatShareTheirPartsGetTheVerdictsThatTheyWouldAlone(t *testing.T)
 	}
 	for i := range claims {
 		for j := range claims {
-			batch := []int{0, 2, i, j}
-			values, errs := Verify([]Claim{claims[0], claims[2], claims[i], claims[j]})
-			for n, k := range batch {
-				if alone, _ := Verify(claims[k : k+1]); (errs[n] == nil) != (k < 4) || values[n] != alone[0] {
-					t.Errorf("in the batch %v, the verdict on proof %d is %v", batch, k, errs[n])
+			// First nothing has been checked before. Then the whole batch has, and its false proofs must have left no trace.
+			*coin.good, *another.good = goodPieces{}, goodPieces{}
+			for _, batch := range [][]int{{0, 2, i, j}, {j, i}} {
+				var chosen []Claim
+				for _, k := range batch {
+					chosen = append(chosen, claims[k])
+				}
+				values, errs := Verify(chosen)
+				for n, k := range batch {
+					if alone, _ := Verify(claims[k : k+1]); (errs[n] == nil) != (k < 4) || values[n] != alone[0] {
+						t.Errorf("in the batch %v, the verdict on proof %d is %v", batch, k, errs[n])
+					}
 				}
 			}
 		}

@@ -100,6 +100,15 @@ func (c *compiler) rankingsOf(trees []intmodel.Tree) *rankings {
 	if cost >= levelBits && c.forcedBlock == 0 {
 		return nil
 	}
+	// Growing these lists bit by bit would take a tenth of the time of compiling.
+	const room = 12
+	for _, r := range rs.all {
+		for b, memory := 0, make(circuit.Form, 4*room*r.blocks); b < r.blocks; b, memory = b+1, memory[4*room:] {
+			t := &r.totals[b]
+			t.left.Linear, t.right.Linear, t.turns.Linear = memory[:0:room], memory[room:room:2*room], memory[2*room:2*room:4*room]
+		}
+	}
+	c.Wires = slices.Grow(c.Wires, 2*nodes)
 	return rs
 }
 

@@ -107,10 +107,13 @@ func (p *pack) addFrom(hash Hash, blob *io.SectionReader) (frame, error) {
 	if _, intact := p.check(p.frames[hash]); intact {
 		return p.frames[hash], nil
 	}
-	start := p.size
+	start, synced := p.size, p.size
 	err := encodeFrom(hash, io.NewSectionReader(blob, 0, blob.Size()), func(piece []byte) error {
 		n, err := p.store.write(p.file, piece, p.size)
 		p.size += int64(n)
+		if err == nil && p.size-synced >= mostUnsyncedBytes {
+			synced, err = p.size, p.cutIfUnsynced(p.store.fail(p.store.sync(p.file)))
+		}
 		return p.store.fail(err)
 	})
 	if err != nil {
@@ -119,6 +122,9 @@ func (p *pack) addFrom(hash Hash, blob *io.SectionReader) (frame, error) {
 	p.frames[hash] = frame{hash, start, p.size}
 	return p.frames[hash], nil
 }
+
+// mostUnsyncedBytes bounds what a long blob leaves for the disk at once. Every other sync, such as a block's, waits behind that.
+const mostUnsyncedBytes = 8 << 20
 
 // maxSpareBytes bounds a buffer that is kept for the next write.
 const maxSpareBytes = 8 << 20
@@ -183,6 +189,15 @@ func (p *pack) coolLater() {
 	})
 }
 
+// cutIfUnsynced passes on a sync's error. After one, Linux may keep in memory, marked clean, pages that never reached the disk. A restarted
+// member would read them, sync without error and vouch for them. So it cuts them off, if the disk still allows it. The caller holds p.mu.
+func (p *pack) cutIfUnsynced(err error) error {
+	if err != nil {
+		p.file.Truncate(p.kept)
+	}
+	return err
+}
+
 // syncTo returns once the file is synced up to end.
 func (p *pack) syncTo(end int64) error {
 	return p.syncs.reach(end, func() (int64, error) {
@@ -194,11 +209,8 @@ func (p *pack) syncTo(end int64) error {
 
 		p.mu.Lock()
 		defer p.mu.Unlock()
+		err = p.cutIfUnsynced(err)
 		if err != nil {
-			// Linux may now keep in memory, marked clean, pages that never reached
-			// the disk. A restarted member would read them, sync without error and
-			// vouch for them. Cut them off, if the disk still allows it.
-			p.file.Truncate(p.kept)
 			return 0, err
 		}
 		p.kept = size

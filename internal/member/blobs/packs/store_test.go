@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"sync"
@@ -229,4 +230,27 @@ func FuzzScan(f *testing.F) {
 			t.Fatalf("not found: %v", err)
 		}
 	})
+}
+
+// S921. One sync of a whole gibibyte held the ledger's own for over a second.
+func TestALongBlobIsSyncedAsItIsWritten(t *testing.T) {
+	s, blob := open(t, t.TempDir()), make([]byte, 5*mostUnsyncedBytes)
+	var synced int64
+	s.sync = func(f *os.File) error {
+		info, err := f.Stat()
+		if err == nil && !info.IsDir() {
+			if info.Size()-synced > 2*mostUnsyncedBytes {
+				t.Errorf("one sync has %d bytes to write", info.Size()-synced)
+			}
+			synced = info.Size()
+		}
+		return err
+	}
+	must(t, s.PutFrom(Hash{1}, sha256.Sum256(blob), io.NewSectionReader(bytes.NewReader(blob), 0, int64(len(blob)))))
+	expect(t, s, Hash{1}, blob)
+
+	s.sync = func(*os.File) error { return errors.New("the disk has failed") }
+	if err := s.PutFrom(Hash{2}, sha256.Sum256(blob), io.NewSectionReader(bytes.NewReader(blob), 0, int64(len(blob)))); !errors.Is(err, ErrFailed) || len(fileOf(t, s, Hash{2})) > 0 {
+		t.Errorf("a failed sync gave %v, and left %d bytes", err, len(fileOf(t, s, Hash{2})))
+	}
 }

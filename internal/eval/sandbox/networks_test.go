@@ -149,6 +149,7 @@ func riskOf(no, yes float64) float64 {
 
 // padded runs a model as a hospital does. It returns all of its child's processor time, and the judge's.
 func padded(t *testing.T, pool *Pool, m *model.Model, features *Features, judge *segment.Judge) (_ *Predictions, masks [][]byte, spent time.Duration) {
+	pool.insist() // as a hospital does once a child has starved
 	plan := pool.Plan(m)
 	run := must(pool.Start(plan, features, 1))
 	defer run.Close()

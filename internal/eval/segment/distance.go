@@ -10,11 +10,12 @@ import (
 // It uses its memory again.
 type ruler struct {
 	// cells has a number for each voxel: first how many planes on the surface next has it, and in the end the bits of its distance.
-	cells  []uint32
-	before []uint32 // for each voxel of a plane, how many planes back the surface last had it
-	// These are squared distances: by a gap in planes, and then those of one plane, by column and by row.
-	byGap, byColumn, byRow []float64
-	column, row            line
+	cells     []uint32
+	before    []uint32 // for each voxel of a plane, how many planes back the surface last had it
+	planeStep float64
+	// These are the squared distances of one plane.
+	byColumn, byRow []float64
+	column, row     line
 }
 
 // distances are the bits of float32 values, which have the same order. All but so many are unasked.
@@ -30,11 +31,7 @@ const unasked = 1 << 31
 func (r *ruler) measure(g grid, spacing [3]float64, from, to []uint64) distances {
 	area := g.rows * g.columns
 	r.cells, r.before = sized(r.cells, (g.planes+1)*area), sized(r.before, area)
-	r.byGap, r.byColumn, r.byRow = sized(r.byGap, g.planes+1), sized(r.byColumn, area), sized(r.byRow, area)
-	for gap := range g.planes {
-		r.byGap[gap] = float64(gap) * spacing[0] * (float64(gap) * spacing[0])
-	}
-	r.byGap[g.planes] = math.Inf(1)
+	r.planeStep, r.byColumn, r.byRow = spacing[0], sized(r.byColumn, area), sized(r.byRow, area)
 	for i := range area {
 		r.before[i], r.cells[g.planes*area+i] = uint32(g.planes), uint32(g.planes)
 	}
@@ -51,12 +48,13 @@ func (r *ruler) measure(g grid, spacing [3]float64, from, to []uint64) distances
 
 // countOn sets a row's gaps to one more than those in the plane beside it, or to 0 on the surface.
 func countOn(gaps, beside []uint32, surface []uint64) {
-	for i := 0; i < len(gaps); i += wordBits {
-		some, word := gaps[i:min(i+wordBits, len(gaps))], surface[i/wordBits]
-		for j, gap := range beside[i:][:len(some)] {
-			some[j], word = (gap+1)&(uint32(word&1)-1), word>>1
-		}
+	for i := countOnVectors(gaps, beside, surface); i < len(gaps); i++ {
+		gaps[i] = (beside[i] + 1) & (bitAt(surface, i) - 1)
 	}
+}
+
+func bitAt(words []uint64, i int) uint32 {
+	return uint32(words[uint(i)/wordBits] >> (uint(i) % wordBits) & 1)
 }
 
 // measurePlane turns a plane's cells into distances. Call it with rising planes.
@@ -64,7 +62,7 @@ func (r *ruler) measurePlane(g grid, cells []uint32, from, to []uint64) {
 	for row := range g.rows {
 		before := r.before[row*g.columns:][:g.columns]
 		countOn(before, before, to[row*g.rowWords():])
-		lookUpNearer(r.byRow[row*g.columns:], before, cells[row*g.columns:], r.byGap)
+		squareNearer(r.byRow[row*g.columns:], before, cells[row*g.columns:], g.planes, r.planeStep)
 	}
 	transpose(r.byColumn, r.byRow, g.rows, g.columns)
 	for column := range slices.Chunk(r.byColumn, g.rows) {
@@ -76,10 +74,12 @@ func (r *ruler) measurePlane(g grid, cells []uint32, from, to []uint64) {
 	}
 }
 
-func lookUpNearer(squares []float64, before, after []uint32, byGap []float64) {
-	squares, after = squares[:len(before)], after[:len(before)]
-	for i, gap := range before {
-		squares[i] = byGap[lesser(lesser(int(gap), int(after[i])), len(byGap)-1)]
+// squareNearer squares the distance to the nearer of two planes. A gap of all the planes stands for none, which is infinitely far.
+func squareNearer(squares []float64, before, after []uint32, planes int, step float64) {
+	for i := squareNearerVectors(squares, before, after, planes, step); i < len(before); i++ {
+		gap := lesser(int(before[i]), int(after[i]))
+		distance, isNone := float64(gap)*step, -bit(gap >= planes)
+		squares[i] = math.Float64frombits(math.Float64bits(distance*distance)&^isNone | math.Float64bits(math.Inf(1))&isNone)
 	}
 }
 
@@ -106,34 +106,39 @@ func transpose(into, from []float64, rows, columns int) {
 
 func takeRoots(cells []uint32, squares []float64, asked []uint64) {
 	roots(cells, squares[:len(cells)])
-	for i := 0; i < len(cells); i += wordBits {
-		some, word := cells[i:min(i+wordBits, len(cells))], ^asked[i/wordBits]
-		for j := range some {
-			some[j], word = some[j]|uint32(word)*unasked, word>>1
-		}
+	markUnasked(cells, asked)
+}
+
+func markUnasked(cells []uint32, asked []uint64) {
+	for i := markUnaskedVectors(cells, asked); i < len(cells); i++ {
+		cells[i] |= (1 - bitAt(asked, i)) * unasked
 	}
 }
 
 func sized[T any](buffer []T, length int) []T { return slices.Grow(buffer[:0], length)[:length] }
 
 // within counts the distances that are at most a tolerance. Both are rounded to float32, as in MONAI, so that one of exactly the tolerance counts.
-func (d distances) within(tolerance float64) (n int) {
-	most := math.Float32bits(float32(tolerance)) &^ unasked
-	for _, own := range d.bits {
-		n += int(bit(own <= most))
-	}
+func (d distances) within(tolerance float64) int {
+	n, _ := d.upTo(math.Float32bits(float32(tolerance)) &^ unasked)
 	return n
+}
+
+// upTo counts the distances that are at most one, and returns the least of the others.
+func (d distances) upTo(most uint32) (_ int, next uint32) {
+	done, n, gap := upToVectors(d.bits, most)
+	for _, own := range d.bits[done:] {
+		n += uint32(bit(own <= most))
+		gap = min(gap, own-most-1) // those up to it wrap round
+	}
+	return int(n), most + 1 + gap
 }
 
 // percentile95 interpolates between neighbours, as PyTorch and NumPy do. It means nothing if none was asked for.
 func (d distances) percentile95() float64 {
 	rank := 0.95 * float64(max(d.asked-1, 0))
-	found, atMost, next := d.ranked(int(rank)), 0, uint32(math.MaxUint32)
-	for _, own := range d.bits {
-		atMost += int(bit(own <= found))
-		next = min(next, own-found-1) // those up to it wrap round
-	}
-	lower, upper := math.Float32frombits(found), math.Float32frombits(next+found+1)
+	found := d.ranked(int(rank))
+	atMost, next := d.upTo(found)
+	lower, upper := math.Float32frombits(found), math.Float32frombits(next)
 	if atMost > int(math.Ceil(rank)) {
 		return float64(lower)
 	}

@@ -9,5 +9,6 @@ func TestOtherProcessorsGiveTheSameDistances(t *testing.T) {
 	useAVX512 = false
 	TestDistancesAreThoseOfASearchThroughEveryVoxel(t)
 	useVectors = false
+	TestScoresAreMONAIsToTheStep(t)
 	TestDistancesAreThoseOfASearchThroughEveryVoxel(t)
 }

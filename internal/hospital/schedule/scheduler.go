@@ -185,9 +185,11 @@ func (s *Scheduler) QueueToOpenProof(t Turn) *Permit { return s.openProofs.Queue
 //
 // The others stand idle while its serial part runs. So it waits for no more than keeps that waste to a quarter of
 // its parallel part, nor for over half of the cores, which would stand idle while it gathered them.
+// The more steps are waiting, the more that waste costs, and the longer this one may take.
 func (s *Scheduler) CoresFor(serial, parallel time.Duration) (least, most int) {
 	fewest, ratio := CeilDiv(s.Cores.Capacity, 2*maxRuns), int((parallel+serial/2)/max(serial, 1))
-	least = max(fewest, min(CeilDiv(int(parallel), int(longStep)), 1+ratio/4, CeilDiv(s.Cores.Capacity, 2)))
+	bearable := longStep * time.Duration(1+2*s.Cores.backlog()/s.Cores.Capacity)
+	least = max(fewest, min(CeilDiv(int(parallel), int(bearable)), 1+ratio/4, CeilDiv(s.Cores.Capacity, 2)))
 	return least, max(least, min(CeilDiv(int(parallel), int(briefStep)), 1+ratio, s.Cores.Capacity))
 }
 

@@ -76,6 +76,13 @@ func (s *Semaphore) wantedBefore(due time.Time) bool {
 	return s.hasWaiterBefore(due)
 }
 
+// backlog returns how much ordinary work is waiting.
+func (s *Semaphore) backlog() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return sort.Search(len(s.waiting), func(i int) bool { return !s.waiting[i].due.Before(afterOrdinaryWork) })
+}
+
 // grow adds to an admitted permit what has become spare, and returns how much it then holds.
 func (p *Permit) grow() int {
 	s := p.semaphore

@@ -29,7 +29,7 @@ func stepsOf(evaluation time.Duration, parts ...time.Duration) (steps []step) {
 // The work takes so many times its estimate, and the rehearsal has found the machine to be slower by rehearsed.
 func rushOnEightCores(t *testing.T, slower, rehearsed float64) (p99, held time.Duration) {
 	var coreTime atomic.Int64
-	linear, network, forest := stepsOf(17, 6, 7, 2, 31, 13, 18, 2, 21), stepsOf(51, 6, 7, 3, 68, 22, 27, 3, 24), stepsOf(172, 6, 7, 4, 208, 53, 44, 7, 50)
+	linear, network, forest := stepsOf(17, 4, 9, 3, 18, 13, 18, 2, 23), stepsOf(51, 4, 9, 3, 53, 22, 27, 3, 26), stepsOf(123, 4, 9, 4, 127, 45, 60, 7, 50)
 	models := slices.Concat(slices.Repeat([][]step{linear}, 8), slices.Repeat([][]step{network}, 7), slices.Repeat([][]step{forest}, 3))
 	synctest.Test(t, func(t *testing.T) {
 		h, random, waits := &Worker{scheduler: schedule.New(8)}, rand.New(rand.NewPCG(1, 2)), make([]time.Duration, 3000)
@@ -71,6 +71,14 @@ func TestASlowerOrBusyMachineMeetsNoCliff(t *testing.T) {
 		if held > usualHeld*13/10 || p99 > usualP99*17/10 {
 			t.Errorf("%s: a quarter more work costs too much", name)
 		}
+	}
+}
+
+// The machine is 1.6 times slower, and its host takes two fifths of its time, so that nine tenths of the cores are held.
+func TestANearlyFullMachineGathersNoCoresForOneStep(t *testing.T) {
+	usual, _ := rushOnEightCores(t, 1.6, 1.6)
+	if p99, _ := rushOnEightCores(t, 2.7, 1.6); p99 > 4*usual {
+		t.Errorf("the p99 is %v and not %v", p99, usual)
 	}
 }
 

@@ -15,6 +15,8 @@ const (
 	modelMemoryUnits  = 192
 	largestModelUnits = modelMemoryUnits / 2
 	smallModelUnits   = 6
+	// Bulky models have as much again to themselves, since they keep it for as long as they take to cross the line.
+	bulkyModelUnits = 24
 
 	// DefaultHeavyMiB leaves the rest of 1 GiB to the program, its idle children and light models.
 	DefaultHeavyMiB = 640
@@ -45,7 +47,7 @@ const (
 // A score waits for its slowest hospital, so it pays for all hospitals to work in much the same
 // order. That is the ledger's order, with a task set back for its team's other tasks and for its weight.
 type Scheduler struct {
-	modelMemory, admission, outbox Semaphore
+	modelMemory, bulkyMemory, admission, outbox Semaphore
 	// A run spends part of its time waiting for a child, so proofs have turns of their own and fill those gaps.
 	Cores, provers Semaphore
 	// openProofs bounds the ordinary proofs that keep their memory from one stage to the next.
@@ -60,7 +62,8 @@ type Scheduler struct {
 
 func New(cores int) *Scheduler {
 	return &Scheduler{
-		modelMemory: Semaphore{Capacity: modelMemoryUnits}, admission: Semaphore{Capacity: largestModelUnits}, outbox: Semaphore{Capacity: outboxBytes},
+		modelMemory: Semaphore{Capacity: modelMemoryUnits}, bulkyMemory: Semaphore{Capacity: modelMemoryUnits},
+		admission: Semaphore{Capacity: largestModelUnits}, outbox: Semaphore{Capacity: outboxBytes},
 		Cores: Semaphore{Capacity: cores}, provers: Semaphore{Capacity: cores}, openProofs: Semaphore{Capacity: min(cores, maxRuns)},
 		longTier: Semaphore{Capacity: 1}, longProofTier: proofTier{cores: cores}, largeTier: Semaphore{Capacity: 1}, overrunTier: Semaphore{Capacity: 1},
 		Heavy: Semaphore{Capacity: DefaultHeavyMiB << 20},
@@ -112,8 +115,12 @@ func (t Turn) setBack(d time.Duration) Turn {
 // queueToFetch asks for room for a tally's model, or for the largest if its size is not given.
 func (s *Scheduler) queueToFetch(t Turn, form *ledger.Form) *Permit {
 	units := largestModelUnits
-	if submission, _ := ledger.SubmissionOf(form.Tally); submission.GetModelBytes() > 0 {
+	submission, _ := ledger.SubmissionOf(form.Tally)
+	if submission.GetModelBytes() > 0 {
 		units = ModelUnits(int(submission.ModelBytes), form.Spec)
+	}
+	if submission.GetModelBytes() > wire.BulkyModelBytes {
+		return s.bulkyMemory.Queue(t.Due, units, units)
 	}
 	return s.modelMemory.Queue(t.Due, units, units)
 }
@@ -140,8 +147,12 @@ func (s *Scheduler) QueueLongProof(t Turn, team string, work time.Duration, slac
 
 // ModelUnits returns the room that a fetched model keeps on the model memory.
 func ModelUnits(size int, spec *wire.ChallengeSpec) int {
+	least := smallModelUnits
+	if size > wire.BulkyModelBytes {
+		least = bulkyModelUnits
+	}
 	// An amendment can admit a model that is larger than this copy of the terms allows.
-	return min(max(smallModelUnits, CeilDiv(size*largestModelUnits, int(min(spec.MaxModelBytes, ledger.LargeRunBytes)))), largestModelUnits)
+	return min(max(least, CeilDiv(size*largestModelUnits, int(min(spec.MaxModelBytes, ledger.LargeRunBytes)))), largestModelUnits)
 }
 
 // QueueToAdmit asks for room to parse a model, which takes several times the size of its file.

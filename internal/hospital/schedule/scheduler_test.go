@@ -9,6 +9,7 @@ import (
 	"time"
 
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -189,5 +190,23 @@ func TestScoringGoesBeforeAnOlderRound(t *testing.T) {
 	round := FirstTurn(&wire.Tally{Job: wire.Hash(nil), Saved: new(wire.Moment)}, spec, 0)
 	if score := FirstTurn(&wire.Tally{Saved: &wire.Moment{TimeMs: int64(spec.StallMs / 4)}}, spec, 0); !score.Due.Before(round.Due) {
 		t.Error("the round goes first")
+	}
+}
+
+// On a narrow line, each of those keeps its room for many seconds.
+func TestASmallModelWaitsForNoBulkyOnesRoom(t *testing.T) {
+	s, spec := New(1), ht.Spec("first")
+	spec.MaxModelBytes = 16 << 20
+	hasRoom := func(size uint32) bool {
+		tally := &wire.Tally{Submission: &wire.Signed{Payload: wire.Encode(&wire.Submission{ModelBytes: size})}}
+		return s.queueToFetch(Turn{}, &ledger.Form{Spec: spec, Tally: tally}).IsAdmitted()
+	}
+	for i := range 6 {
+		if hasRoom(9<<20) != (i < 3) {
+			t.Errorf("bulky model %d: just three must have room", i)
+		}
+	}
+	if !hasRoom(wire.BulkyModelBytes) {
+		t.Error("the small one waits")
 	}
 }

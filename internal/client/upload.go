@@ -9,6 +9,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/tallyboard/tallyboard/internal/host/fair"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -41,16 +42,18 @@ type upload struct {
 	pace        *pace
 	first       *member // that holds the most from an earlier run, or nil
 	begun       atomic.Bool
+	endTurn context.CancelFunc
 	refused     sync.Map // each member's refusal of the file, so that none is sent it twice in vain
 }
 
-// newUpload returns nil for a model that goes with its submission.
+// newUpload returns nil for a model that goes with its submission. Any other may have to wait for its turn on the line.
 func (c *Client) newUpload(ctx context.Context, team *identity.Key, model, hash []byte) *upload {
 	if len(model) <= inlineBytes {
 		return nil
 	}
 	u := &upload{Client: c, team: team, model: model, hash: hash, pace: &c.writes}
-	u.push = &link.Push{Size: len(model), Faulty: c.present().faulty(), Patience: writeDelay, PassOn: UploadTime(len(model))}
+	u.push = &link.Push{Line: c.uplink, Size: len(model), Faulty: c.present().faulty(), Patience: writeDelay, PassOn: UploadTime(len(model))}
+	u.awaitTurn(ctx)
 	if u.isLarge() {
 		const toAdmit = 15 * time.Second
 		u.pace = &pace{least: writeDelay} // its time says nothing of other writes
@@ -58,6 +61,21 @@ func (c *Client) newUpload(ctx context.Context, team *identity.Key, model, hash 
 		u.first = u.holderOfMost(ctx)
 	}
 	return u
+}
+
+// awaitTurn returns when the upload has a turn, or ctx ends. The turn lasts until a member holds the whole model, or ctx ends.
+func (u *upload) awaitTurn(ctx context.Context) {
+	ctx, u.endTurn = context.WithCancel(ctx)
+	if len(u.model) <= wire.PulledModelBytes {
+		return
+	}
+	turn := make(chan struct{})
+	go u.uplink.InTurn(ctx, len(u.model), "", fair.Owner{string(u.team.Public())}, func() error {
+		close(turn)
+		<-ctx.Done()
+		return nil
+	})
+	await(ctx, turn)
 }
 
 func (u *upload) isLarge() bool { return len(u.model) > wire.LargeModelBytes }
@@ -69,6 +87,9 @@ func (u *upload) ticketFor(m *member) []byte {
 // put returns how much of the model a member says that it holds, after a part.
 func (u *upload) put(ctx context.Context, m *member, part *wire.ModelPart) (int, error) {
 	held, err := m.api.PutPart(ctx, part)
+	if int(held.GetBytes()) >= len(u.model) {
+		u.endTurn()
+	}
 	return int(min(held.GetBytes(), uint32(len(u.model)))), err
 }
 

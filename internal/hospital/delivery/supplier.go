@@ -124,7 +124,7 @@ func (s *Supplier) pullModel(ctx context.Context, t *wire.Tally, submission *wir
 	}
 	pull := link.Pull{
 		Line: s.line, Procedure: wireconnect.HospitalServiceGetModelProcedure, Request: &wire.Number{Tally: t.Number},
-		Size: int(min(submission.ModelBytes, ledger.MaxModelBytes)), Hash: submission.Model,
+		Size: int(min(submission.ModelBytes, ledger.MaxModelBytes)), Hash: submission.Model, OneByOne: true,
 		Members: func() []*link.Link { return links }, Faulty: identity.Faulty(len(links)),
 	}
 	if t.Number == 0 {

@@ -53,7 +53,8 @@ type account struct {
 	canStream bool
 	offset    int // of the first byte of a blob that the caller lacks
 	isHTTP2   bool
-	download  *Download // to be written once the handler has returned
+	parts     *link.PartWriter // for a caller that follows the answer as it comes
+	download  *Download        // to be written once the handler has returned
 	stall     *time.Timer
 	scratch   *fair.Pool
 	onDisk    *fair.Claim // in that, if it has a scratch file
@@ -112,12 +113,17 @@ func (s *Server) metered(next http.Handler) http.Handler {
 
 		r = r.WithContext(context.WithValue(ctx, accountKey{}, a))
 		r.Body = requestBody{a}
+		if link.CanResume(r) || r.URL.Path == wireconnect.PublicServiceGetReceiptProcedure {
+			a.parts = link.NewPartWriter(w, r)
+		}
 		next.ServeHTTP(a, r)
-		if a.download != nil && a.download.size > longAnswer {
+		if a.download != nil && a.download.size > longAnswer && a.parts == nil {
 			a.Flush() // so that a caller on a narrow line knows that it is coming
 		}
-		if a.download != nil && a.download.Send(a) != nil {
-			panic(http.ErrAbortHandler) // which resets the stream, so that half an answer cannot pass for a whole one
+		if a.download != nil {
+			if err := a.download.Send(a); err != nil && !errors.Is(err, link.ErrPartEnded) {
+				panic(http.ErrAbortHandler) // which resets the stream, so that half an answer cannot pass for a whole one
+			}
 		}
 		a.finish()
 	})
@@ -294,6 +300,9 @@ func (g *gatheredBody) Read(p []byte) (int, error) {
 
 func (a *account) Write(p []byte) (int, error) {
 	defer a.startWriting(len(p))()
+	if a.parts != nil {
+		return a.parts.Write(p)
+	}
 	return a.ResponseWriter.Write(p)
 }
 

@@ -1,39 +1,24 @@
 package link
 
 import (
-	"bufio"
-	"bytes"
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
-	"net/http"
-	"net/http/httptrace"
 	"slices"
-	"strconv"
 	"sync/atomic"
 	"time"
-
-	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 const (
-	// A download first looks at its progress after firstLook, and each turn to another member makes that a quarter longer.
-	firstLook = time.Second
-	// A member's rate is measured over so many looks.
-	trialLooks = 3
+	// A member may at first stand still for firstPatience, and each turn to another makes that a quarter longer.
+	firstPatience = time.Second
 	// longTrial is for those that it would cost too much to leave soon: see [Download.Trials].
 	longTrial = 9 * time.Second
 	// A download gives a member up that has sent under slowestPull bytes a second for giveUpAfter.
 	slowestPull, giveUpAfter = 8 << 10, 10 * time.Second
-	// longestOutage is how long a download that is under way waits for a member that it can reach.
-	longestOutage = 30 * time.Second
-
-	offsetHeader = "Tallyboard-Offset"
 )
 
 var (
@@ -53,6 +38,8 @@ type Download struct {
 	// Trials is how many members may be left at their first measurement, only to see whether another is quicker. Each such turn
 	// loses the bytes in flight. Any further member that keeps sending is left for that only after longTrial.
 	Trials int
+	// Size is how many bytes there are in all, or 0 if that is not known.
+	Size int
 	// Preparing is how long a member may take before it is first looked at.
 	Preparing time.Duration
 	// Rest takes all that is still missing from one member, and Held returns how many bytes have come in all.
@@ -60,24 +47,24 @@ type Download struct {
 	Held func() int
 }
 
-// Offset returns how many bytes the caller has already, of the first blob that it asks for.
-func Offset(r *http.Request) int {
-	offset, _ := strconv.ParseUint(r.Header.Get(offsetHeader), 10, 31) // a caller that does not say has none
-	return int(offset)
-}
-
 // downloading is a Download under way.
 type downloading struct {
 	Download
-	look   time.Duration
-	lags   map[*Link]int
-	rates  map[*Link]float64 // at which each was sending when it last lagged
-	failed map[*Link]error
+	patience time.Duration
+	lags     map[*Link]int
+	rates    map[*Link]float64 // at which each was sending when it last lagged
+	failed   map[*Link]error
+
+	limit limit
+	// wantsWhole is set where parts would do harm. A member reads a large model through for each call,
+	// and only a blob that comes in one answer shows who spoilt it.
+	wantsWhole bool
 }
 
 // Run returns once Rest has succeeded. It fails once no member has the bytes, or none is fast enough.
 func (download Download) Run(ctx context.Context) error {
-	d := &downloading{Download: download, look: firstLook, lags: map[*Link]int{}, rates: map[*Link]float64{}, failed: map[*Link]error{}}
+	d := &downloading{Download: download, patience: firstPatience, lags: map[*Link]int{}, rates: map[*Link]float64{}, failed: map[*Link]error{}}
+	d.wantsWhole = classOf(d.Size) == largeClass
 	var (
 		furthest   = d.Held()
 		progressed time.Time
@@ -100,9 +87,10 @@ func (download Download) Run(ctx context.Context) error {
 		case err == nil:
 			return nil
 		case errors.Is(err, errSpoilt): // nothing shows which
+			d.limit, d.wantsWhole = limit{}, true
 		case errors.Is(err, errLags):
 			d.lags[member]++
-			d.look += d.look / 4
+			d.patience += d.patience / 4
 			d.Line.noteLag(member)
 		default:
 			d.failed[member] = err
@@ -157,72 +145,65 @@ func (d *downloading) from(ctx context.Context, member *Link) error {
 	watched := make(chan struct{})
 	go func() {
 		defer close(watched)
-		cancel(d.watch(ctx, member, &received))
+		cancel(d.judge(ctx, member, &received))
 	}()
-	err := d.Rest(ctx, member)
-	if err != nil && ctx.Err() != nil {
+	before := d.Held()
+	err := d.inParts(ctx, member)
+	switch brought := d.Held() - before; {
+	case err == nil:
+	case ctx.Err() != nil:
 		err = context.Cause(ctx)
+	case brought > 0 && !d.wantsWhole:
+		d.limit = afterBreak(brought)
 	}
 	cancel(nil)
 	<-watched
 	return err
 }
 
-// watch returns when ctx ends, or with the reason to leave a member.
-func (d *downloading) watch(ctx context.Context, member *Link, received *atomic.Int64) error {
-	type reading struct {
-		at          time.Time
-		own, onLine int64
-	}
-	read := func() reading { return reading{time.Now(), received.Load(), d.Line.received.Load()} }
-	rate := func(bytes int64, since reading) float64 { return float64(bytes) / time.Since(since.at).Seconds() }
-	wait.For(ctx, d.Preparing)
-	last := read()
-	for looks, trial, spell := 1, last, last; wait.For(ctx, d.look); looks++ {
-		now := read()
-		lags, own := now.onLine == last.onLine, 0.0
-		if !lags && looks%trialLooks == 0 {
-			own = rate(now.own-trial.own, trial)
-			whole := rate(now.onLine-trial.onLine, trial)
-			should, may := d.Line.drips(member, own, whole, d.Faulty)
-			lags = should || (may && (len(d.lags) < d.Trials || whole < steadyRate || time.Duration(looks)*d.look >= longTrial))
-			trial = now
+// inParts asks for the rest again after each part.
+func (d *downloading) inParts(ctx context.Context, member *Link) error {
+	for ctx := context.WithValue(ctx, limitKey{}, &d.limit); ; {
+		before := d.Held()
+		err := d.Rest(ctx, member)
+		if !errors.Is(err, ErrPartEnded) {
+			return err
 		}
-		if lags && d.hasBetter(member, own) {
-			d.rates[member] = own
+		if d.Held() <= before { // as with the start of a compressed model
+			d.limit = limit{}
+		}
+	}
+}
+
+// judge returns when ctx ends, or with the reason to leave a member.
+func (d *downloading) judge(ctx context.Context, member *Link, received *atomic.Int64) error {
+	wait.For(ctx, d.Preparing)
+	spell, beforeSpell := time.Now(), received.Load()
+	for look := range d.Line.watch(ctx, received, d.patience) {
+		lags, rate := look.standsStill, 0.0
+		if !lags && look.isMeasured {
+			rate = look.own
+			d.Line.noteRate(member, look.whole)
+			lags = d.Line.drips(rate) || (d.Line.mayBeWider(rate, d.Faulty) && d.isWorthATrial(look))
+		}
+		if lags && d.hasBetter(member, rate) {
+			d.rates[member] = rate
 			return errLags
 		}
-		if time.Since(spell.at) >= giveUpAfter {
-			if rate(now.own-spell.own, spell)*float64(d.Line.pulls.Load()) < slowestPull {
+		if took := time.Since(spell); took >= giveUpAfter {
+			if float64((received.Load()-beforeSpell)*d.Line.pulls.Load()) < slowestPull*took.Seconds() {
 				return errTooSlow
 			}
-			spell = now
+			spell, beforeSpell = time.Now(), received.Load()
 		}
-		last = now
 	}
 	return nil
 }
 
-// WhileComing is for an answer that was asked for before any download began. It returns when ctx ends, or a download would leave its member.
-// One of which nothing has come yet has only so much patience.
-func (l *Line) WhileComing(ctx context.Context, received *atomic.Int64, patience time.Duration) {
-	if received.Load() == 0 && (!wait.For(ctx, patience) || received.Load() == 0) {
-		return
-	}
-	own, onLine := received.Load(), l.received.Load()
-	for looks, trial := 1, onLine; looks <= int(longTrial/firstLook) && wait.For(ctx, firstLook); looks++ {
-		last := onLine
-		onLine = l.received.Load()
-		if onLine == last {
-			return
-		}
-		if looks%trialLooks == 0 {
-			if received.Load() == own || onLine-trial < trialLooks*steadyRate {
-				return
-			}
-			own, trial = received.Load(), onLine
-		}
-	}
+// isWorthATrial reports whether to leave a member that keeps sending, only to see whether another is quicker.
+func (d *downloading) isWorthATrial(l look) bool {
+	isNearlyDone := d.Size > 0 && float64(d.Size-d.Held()) < l.own*firstPatience.Seconds()
+	return !isNearlyDone && (len(d.lags) < d.Trials || l.whole < steadyRate || l.after >= longTrial)
 }
 
 // hasBetter reports whether any other member is worth turning to from one that sends at this rate.
@@ -231,38 +212,3 @@ func (d *downloading) hasBetter(member *Link, rate float64) bool {
 		return m != member && (d.lags[m] == 0 || d.rates[m] > 2*rate || (rate == 0 && d.lags[m] < 2))
 	})
 }
-
-// Get makes a call, and has read take its encoded answer as that arrives. Connect would read it all into memory,
-// copy it, and keep nothing of one that breaks off. The answer leaves out the first offset bytes of its first blob.
-func (l *Link) Get(ctx context.Context, procedure string, message proto.Message, offset int, read func(*bufio.Reader) error) error {
-	// TLS hands on nothing until it has 16 kB. On a narrow line, a member would pass for silent just as all that it has sent is on its way.
-	traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		TLSHandshakeDone:     func(tls.ConnectionState, error) { countStep(ctx) },
-		GotFirstResponseByte: func() { countStep(ctx) },
-	})
-	request, err := http.NewRequestWithContext(traced, http.MethodPost, l.URL+procedure, bytes.NewReader(wire.Encode(message)))
-	if err != nil {
-		return err
-	}
-	request.Header.Set("Content-Type", "application/proto")
-	request.Header.Set(offsetHeader, strconv.Itoa(offset))
-	response, err := l.Do(request)
-	if err != nil {
-		return connect.NewError(connect.CodeUnavailable, err)
-	}
-	defer response.Body.Close()
-	switch response.StatusCode {
-	case http.StatusOK:
-		return read(bufio.NewReader(response.Body))
-	case http.StatusNotFound:
-		return connect.NewError(connect.CodeNotFound, errors.New("it does not hold that"))
-	default:
-		_, err := connect.NewClient[wire.Empty, wire.Empty](answered{response}, l.URL+procedure, Calling(maxErrorBytes)).CallUnary(ctx, connect.NewRequest(new(wire.Empty)))
-		return err
-	}
-}
-
-// answered lets Connect parse the error in an answer that has come already.
-type answered struct{ response *http.Response }
-
-func (a answered) Do(*http.Request) (*http.Response, error) { return a.response, nil }

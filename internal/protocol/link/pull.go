@@ -27,6 +27,8 @@ type Pull struct {
 	Request   proto.Message
 	Size      int
 	Hash      []byte
+	// OneByOne has it wait for others like it on a narrow line. Set it only if an honest member has the model, or a liar could hold them all up.
+	OneByOne bool
 
 	// These are as in a Download.
 	Line    *Line
@@ -40,7 +42,8 @@ type pulling struct {
 	to       io.WriterAt
 	digest   hash.Hash
 	written  int
-	isSpoilt bool // so each member must now send all of it
+	latest   *Link // to be asked
+	isSpoilt bool  // so each member must now send all of it
 }
 
 func (p *pulling) Write(b []byte) (int, error) {
@@ -54,13 +57,21 @@ func (p *pulling) Write(b []byte) (int, error) {
 // Call it in a turn: see [Line.InTurn].
 func (pull Pull) Into(ctx context.Context, to io.WriterAt) error {
 	p := &pulling{Pull: pull, to: to, digest: sha256.New()}
-	return Download{
-		Line: p.Line, Members: p.Members, Faulty: p.Faulty, Trials: math.MaxInt, Preparing: time.Duration(p.Size) * time.Second / checkRate,
+	download := Download{
+		Line: p.Line, Members: p.Members, Faulty: p.Faulty, Trials: math.MaxInt, Size: p.Size, Preparing: time.Duration(p.Size) * time.Second / checkRate,
 		Rest: p.rest, Held: func() int { return p.written },
-	}.Run(ctx)
+	}
+	if !p.OneByOne {
+		return download.Run(ctx)
+	}
+	return p.Line.oneByOne(ctx, p.Size, func() (*Link, error) {
+		err := download.Run(ctx)
+		return p.latest, err
+	})
 }
 
 func (p *pulling) rest(ctx context.Context, member *Link) error {
+	p.latest = member
 	if p.isSpoilt {
 		p.startAgain()
 	}

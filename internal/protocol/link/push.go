@@ -14,13 +14,6 @@ import (
 )
 
 const (
-	// ShortestPart is what the narrowest line that is allowed for carries in half a second.
-	ShortestPart = 16 << 10
-	// The bytes in flight are lost with the connection, and short calls wait behind them. So they are held to leastInFlight more than was
-	// confirmed in the last two round trips, or in shortestFlight if that is longer. The first openingBytes of all wait for nothing.
-	leastInFlight, shortestFlight, openingBytes = 32 << 10, 100 * time.Millisecond, 256 << 10
-	// longestPause is the most that a push may stand still before its member is in doubt.
-	longestPause = 6 * time.Second
 	// Other members are tried for their speed only if the trials take less than one part in so many of the whole,
 	// or if the bytes leave at under slowestPush a second, as on no line that is allowed for.
 	trialParts, slowestPush = 24, 28 << 10
@@ -35,6 +28,7 @@ var ErrNotItsTurn = errors.New("the model is being sent to another member")
 // No other member can go on from that byte. So a member that stops is waited for the longer, the more it has been sent,
 // and only while another answers, since the team's own line may be down.
 type Push struct {
+	Line *Line // the one that leads to the members
 	Size int
 	// Faulty is how many members of the consortium may be.
 	Faulty int
@@ -51,18 +45,14 @@ type Push struct {
 
 // A taker is a member that has had a turn. Its fields are under the lock of its push.
 type taker struct {
-	held       int           // the most that it has confirmed in its turn
-	progressed time.Time     // when that last rose, or a call began
-	spent      time.Duration // in sending it that
-	deadline   time.Time     // for its next confirmation
+	gauge
+	isMeasured bool // its rate is 0 if it was left for standing still
+
+	held       int       // the most that it has confirmed in its turn
+	progressed time.Time // when that last rose, or a call began
+	deadline   time.Time // for its next confirmation
 	stop       context.CancelCauseFunc
 	stops      int // how often it has been left for standing still
-
-	isMeasured bool
-	// rate is the better of its last two, so that one cut of the line is not taken for dripping. It is 0 if it was left for standing still.
-	rate, latestRate float64
-	trialBytes       int
-	trialTime        time.Duration
 }
 
 // WantsAnother reports whether a member that has had no turn should be asked.
@@ -70,8 +60,8 @@ func (p *Push) WantsAnother() bool { return p.wants(nil) }
 
 // Await returns once a member is worth asking again after [ErrNotItsTurn], or else false when ctx ends.
 func (p *Push) Await(ctx context.Context, member *Link) bool {
-	const lookEvery, rivalsRest = 20 * time.Millisecond, 500 * time.Millisecond
-	for began := time.Now(); wait.For(ctx, lookEvery); {
+	const checkEvery, rivalsRest = 20 * time.Millisecond, 500 * time.Millisecond
+	for began := time.Now(); wait.For(ctx, checkEvery); {
 		if p.isFree() || (time.Since(began) >= rivalsRest && p.wants(member)) {
 			return true
 		}
@@ -121,7 +111,7 @@ func (p *Push) wants(member *Link) bool {
 
 func (p *Push) standsStill() bool { return !time.Now().Before(p.current.deadline) }
 
-// mayBeQuicker compares a member with the current one. As in [Line.drips], the line is taken to be wide until an honest member has been measured.
+// mayBeQuicker compares a member with the current one.
 func (p *Push) mayBeQuicker(t *taker) bool {
 	now := p.current
 	if now.rate == 0 || now.rate >= ampleRate || now.held == p.Size {
@@ -130,14 +120,10 @@ func (p *Push) mayBeQuicker(t *taker) bool {
 	if t.isMeasured {
 		return float64(p.Size-t.held)*now.rate < float64(p.Size-now.held)*t.rate && (t.held > now.held || t.rate > dripParts*now.rate)
 	}
-	measured := 0
-	for _, other := range p.takers {
-		if other.rate > 0 {
-			measured++
-		}
-	}
-	isLong := float64(p.Size)/now.rate > trialParts*float64(p.Faulty)*(trialLooks*firstLook).Seconds()
-	return measured <= p.Faulty && (isLong || now.rate < slowestPush)
+	isLong := float64(p.Size)/now.rate > trialParts*float64(p.Faulty)*trialTime.Seconds()
+	// Other pushes may be sharing the line, so what it has carried before calls for no more trials than would find an honest member.
+	drips := p.Line.drips(now.rate) && len(p.takers) <= p.Faulty
+	return (drips || p.Line.mayBeWider(now.rate, p.Faulty)) && (isLong || now.rate < slowestPush)
 }
 
 // takeTurn returns nil if a member that has just answered may not have the turn.
@@ -152,7 +138,7 @@ func (p *Push) takeTurn(member *Link, held int, stop context.CancelCauseFunc) (t
 		if p.current != nil && !p.giveWayTo(t) {
 			return nil, false
 		}
-		t.held, t.trialBytes, t.trialTime = held, 0, 0
+		t.held, t.trialBytes, t.trialSpent = held, 0, 0
 		t.deadline = time.Now().Add(p.pause(t))
 		if p.current != nil { // what was sent to that one has yet to leave the line
 			t.deadline = t.deadline.Add(max(min(p.current.spent, longestPause/2), time.Duration(len(p.takers))*p.Patience/2))
@@ -184,8 +170,7 @@ func (p *Push) giveWayTo(rival *taker) bool {
 }
 
 func (p *Push) pause(t *taker) time.Duration {
-	// On a line that takes long, one lost packet can hold everything up for the length of a router's queue, twice over.
-	pause := max(p.Patience, min(2*t.spent, longestPause))
+	pause := t.patience(p.Patience, t.moved)
 	if t.held == p.Size {
 		return max(pause, p.PassOn)
 	}
@@ -193,20 +178,18 @@ func (p *Push) pause(t *taker) time.Duration {
 }
 
 // confirm counts only new bytes, so a member gains no time by forgetting some.
-func (p *Push) confirm(t *taker, held int) {
+func (p *Push) confirm(member *Link, t *taker, held int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if held <= t.held {
 		return
 	}
-	took := min(time.Since(t.progressed), longestPause)
-	t.trialBytes, t.trialTime = t.trialBytes+held-t.held, t.trialTime+took
-	if t.trialTime >= trialLooks*firstLook {
-		latest := float64(t.trialBytes) / t.trialTime.Seconds()
-		t.isMeasured, t.rate, t.latestRate = true, max(latest, t.latestRate), latest
-		t.trialBytes, t.trialTime = 0, 0
+	isMeasured := t.add(int64(held-t.held), min(time.Since(t.progressed), longestPause))
+	if isMeasured {
+		t.isMeasured = true
+		p.Line.noteRate(member, t.rate)
 	}
-	t.held, t.progressed, t.spent = held, time.Now(), t.spent+took
+	t.held, t.progressed = held, time.Now()
 	t.deadline = time.Now().Add(p.pause(t))
 }
 
@@ -247,7 +230,7 @@ func (p *Push) To(ctx context.Context, member *Link, held int, put func(ctx cont
 				return context.Cause(parts)
 			}
 			held = min(max(held, to), p.Size)
-			p.confirm(t, held)
+			p.confirm(member, t, held)
 			f.confirm(held, to-from, time.Since(began))
 			return nil
 		})
@@ -264,53 +247,4 @@ func (p *Push) To(ctx context.Context, member *Link, held int, put func(ctx cont
 		p.noteFailure(t)
 	}
 	return err
-}
-
-// A flight is the parts that one call of [Push.To] has on their way.
-type flight struct {
-	confirmed wait.Latest[int]
-
-	mu        sync.Mutex
-	recent    []confirmation // oldest first
-	roundTrip time.Duration  // the least that a part has taken
-}
-
-type confirmation struct {
-	at    time.Time
-	bytes int
-}
-
-func (f *flight) confirm(held, bytes int, took time.Duration) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.roundTrip = min(cmp.Or(f.roundTrip, took), took)
-	f.recent = append(f.recent, confirmation{time.Now(), bytes})
-	before, _ := f.confirmed.Get()
-	f.confirmed.Set(max(before, held))
-}
-
-func (f *flight) limit() int {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	for len(f.recent) > 0 && time.Since(f.recent[0].at) > max(2*f.roundTrip, shortestFlight) {
-		f.recent = f.recent[1:]
-	}
-	limit := leastInFlight
-	for _, c := range f.recent {
-		limit += c.bytes
-	}
-	return min(limit, ReceiveWindow)
-}
-
-// nextPart waits for room, and returns the range that follows what has been sent or is held. That is empty if ctx ends first.
-func (f *flight) nextPart(ctx context.Context, sent int, isOpening bool) (from, to int) {
-	const partsInFlight = 4
-	hasRoom := f.confirmed.Await(ctx, func(held int) bool {
-		from = max(sent, held)
-		return isOpening || from-held < f.limit()
-	})
-	if !hasRoom {
-		return sent, sent
-	}
-	return from, from + min(max(f.limit()/partsInFlight, ShortestPart), UploadPartBytes)
 }

@@ -101,7 +101,7 @@ func TestAPushSendsEachByteAboutOnce(t *testing.T) {
 	const size, bytesPerSecond = 16 << 20, 1e6 / 8
 	for _, fault := range []string{"", "the line keeps failing", "the line fails silently", "all hangs at times", "is paused", "stops", "drips", "dawdles", "feigns", "forgets"} {
 		synctest.Test(t, func(t *testing.T) {
-			u := &uplink{push: &Push{Size: size, Faulty: 3, Patience: time.Second, PassOn: 16 * time.Second}, line: rate.NewLimiter(bytesPerSecond, 1<<10), began: time.Now(), fault: fault}
+			u := &uplink{push: &Push{Line: NewLine(), Size: size, Faulty: 3, Patience: time.Second, PassOn: 16 * time.Second}, line: rate.NewLimiter(bytesPerSecond, 1<<10), began: time.Now(), fault: fault}
 			ctx, saved := context.WithTimeout(t.Context(), time.Hour)
 			var sending sync.WaitGroup
 			for faults := []string{fault, fault, fault, 11: ""}; ctx.Err() == nil; wait.For(ctx, time.Second) {

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"crypto/rand"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -36,7 +37,9 @@ func (s *scene) testNarrowUplink(t *testing.T) {
 	}
 	cl := must(client.New(s.Trust, nil, routes))
 	defer cl.Close()
-	_, err := cl.Send(s.ctx, s.team, challenge, make([]byte, wire.LargeModelBytes), binning.Waived(), "")
+	file := make([]byte, wire.LargeModelBytes)
+	rand.Read(file) // so that none of it shrinks
+	_, err := cl.Send(s.ctx, s.team, challenge, file, binning.Waived(), "")
 	if copies := float64(sent.Load()) / wire.LargeModelBytes; wire.ReasonOf(err) != wire.Reason_REASON_BAD_MODEL || copies > 2.5 {
 		t.Errorf("got %v, after sending %.1f copies", err, copies)
 	}

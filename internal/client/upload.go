@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tallyboard/tallyboard/internal/host/fair"
+	"github.com/tallyboard/tallyboard/internal/protocol/compress"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -42,7 +43,7 @@ type upload struct {
 	pace        *pace
 	first       *member // that holds the most from an earlier run, or nil
 	begun       atomic.Bool
-	endTurn context.CancelFunc
+	endTurn     context.CancelFunc
 	refused     sync.Map // each member's refusal of the file, so that none is sent it twice in vain
 }
 
@@ -166,6 +167,11 @@ func (u *upload) send(ctx context.Context, m *member, signed *wire.Signed, ticke
 	err := u.push.To(ctx, m.link, held,
 		func(ctx context.Context, from, to int) (int, error) {
 			part := &wire.ModelPart{Ticket: ticket, Offset: uint32(from), Data: u.model[from:to]}
+			if u.push.IsNarrow() {
+				if shrunk := compress.ShrinkPart(part.Data); shrunk != nil {
+					part.Data, part.Compressed = shrunk, true
+				}
+			}
 			if !isOpen.Load() {
 				part.Submission = signed
 			}

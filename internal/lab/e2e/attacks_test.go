@@ -156,12 +156,14 @@ func TestLargeCircuitsTakeNoMoreThanTheirShare(t *testing.T) {
 }
 
 // padded returns the same model in a file that is larger by a constant which it never uses.
-func padded(m *model, size int) *model {
+func padded(m *model, size int) *model { return paddedWith(m, make([]float32, size/4)) }
+
+func paddedWith(m *model, values []float32) *model {
 	file := new(onnx.Model)
 	if err := proto.Unmarshal(m.file, file); err != nil {
 		panic(err)
 	}
-	padding := onnx.NewTensor(make([]float32, size/4), size/4)
+	padding := onnx.NewTensor(values, len(values))
 	padding.Name = "padding"
 	file.Graph.Initializer = append(file.Graph.Initializer, padding)
 	return &model{m.task, file.Bytes(), m.predict}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"math/rand/v2"
 	"net"
 	"os"
 	"slices"
@@ -107,13 +108,27 @@ func (c *cluster) teamBehind(l *brokenLine) *tallyboard.Team {
 	return team
 }
 
+// paddedWithNoise is padded for a test that counts bytes, none of which may shrink.
+func paddedWithNoise(m *model, size int) *model {
+	const highestOfExponent = 1 << 30
+	values := make([]float32, size/4)
+	for i := range values {
+		bits := rand.Uint32()
+		if bits>>23&0xff == 0xff { // which is no number
+			bits &^= highestOfExponent
+		}
+		values[i] = math.Float32frombits(bits)
+	}
+	return paddedWith(m, values)
+}
+
 // No connection lasts for a third of a model.
 func TestAModelCrossesABreakingLineAboutOnce(t *testing.T) {
 	k := newTask("sepsis", 5)
 	k.file.MaxModelBytes, k.file.Inference = 40<<20, challenge.InferenceProvable
 	c := start(t, setup{tasks: []*task{k}})
 	for i, size := range []int{4 << 20, 24 << 20} {
-		m := padded(unprovable(t, k.linear(i)), size)
+		m := paddedWithNoise(unprovable(t, k.linear(i)), size)
 		l := c.brokenLine(float64(size>>20), size*3/10, 3*time.Second)
 		team := c.teamBehind(l)
 		saved := lt.Must(team.Submit(c.ctx, tallyboard.Entry{Challenge: "sepsis", Model: m.file, Risks: []float32{0.1, 0.5, 0.9}}))
@@ -122,7 +137,7 @@ func TestAModelCrossesABreakingLineAboutOnce(t *testing.T) {
 	}
 
 	// The command goes on with what another program has begun.
-	m := padded(unprovable(t, k.linear(2)), 12<<20)
+	m := paddedWithNoise(unprovable(t, k.linear(2)), 12<<20)
 	l := c.brokenLine(16, len(m.file)*6/10, time.Second)
 	ctx, giveUp := context.WithCancel(c.ctx)
 	go func() {
@@ -138,6 +153,19 @@ func TestAModelCrossesABreakingLineAboutOnce(t *testing.T) {
 		t.Fatal(out)
 	}
 	l.judge(t, "the command's model", &l.up, len(m.file))
+}
+
+func TestAModelThatShrinksCrossesANarrowLineCompressed(t *testing.T) {
+	k := newTask("sepsis", 5)
+	k.file.Inference = challenge.InferenceProvable
+	c := start(t, setup{tasks: []*task{k}})
+	m, l := padded(unprovable(t, k.linear(1)), 12<<20), c.brokenLine(2, math.MaxInt, 0)
+	team := c.teamBehind(l)
+	saved := lt.Must(team.Submit(c.ctx, tallyboard.Entry{Challenge: "sepsis", Model: m.file, Risks: []float32{0.1, 0.5, 0.9}}))
+	if sent := int(l.up.Load()); sent > len(m.file)/4 {
+		t.Errorf("%d bytes were sent of %d", sent, len(m.file))
+	}
+	lt.Must(team.Wait(c.ctx, saved.ID))
 }
 
 // The line takes as long over this receipt as 2 Mbit/s does over one of 40 hospitals.

@@ -12,6 +12,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/member/blobs"
 	"github.com/tallyboard/tallyboard/internal/member/tallies"
+	"github.com/tallyboard/tallyboard/internal/protocol/compress"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -30,12 +32,30 @@ func (api publicAPI) PutPart(ctx context.Context, part *wire.ModelPart) (*wire.H
 			return &wire.Held{Bytes: request.Submission.ModelBytes}, nil
 		}
 	}
+	if part.Compressed && u != nil {
+		if err := api.expand(ctx, part); err != nil {
+			return nil, err
+		}
+	}
 	if len(part.Data) > 0 {
 		if err := api.put(ctx, u, int(part.Offset), part.Data); err != nil {
 			return nil, err
 		}
 	}
 	return &wire.Held{Bytes: uint32(u.Held())}, nil
+}
+
+func (api publicAPI) expand(ctx context.Context, part *wire.ModelPart) error {
+	if err := accountOf(ctx).grow(link.UploadPartBytes); err != nil {
+		return err
+	}
+	return api.inTurn(ctx, func() (err error) {
+		part.Data, err = compress.ExpandPart(part.Data, link.UploadPartBytes)
+		if err != nil {
+			return wire.Refuse(wire.Reason_REASON_MALFORMED, "%v; send this part as it is", err)
+		}
+		return nil
+	})
 }
 
 func (api publicAPI) checkOffer(ctx context.Context, signed *wire.Signed) (request *ledger.Request, _ error) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/protocol/compress"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -35,6 +36,25 @@ func TestAnUploadGoesOnOverAnotherConnection(t *testing.T) {
 	}, func() {})
 	if link.Refusal(err).GetReason() != wire.Reason_REASON_BAD_MODEL || r.server.Tallies.FindUpload(part.Ticket) != nil {
 		t.Errorf("it is kept, or gave %v", err)
+	}
+}
+
+func TestACompressedPartExpandsNoFurtherThanAPlainOne(t *testing.T) {
+	r := newRig(t)
+	file := make([]byte, 2*link.UploadPartBytes)
+	put := func(data []byte) (*wire.Held, error) {
+		part := r.partOf(file, 0, 0, 0)
+		part.Data, part.Compressed = data, true
+		return r.public().PutPart(t.Context(), part)
+	}
+	full := compress.ShrinkPart(file[:link.UploadPartBytes])
+	for name, bad := range map[string][]byte{"too long": compress.ShrinkPart(file), "two frames": bytes.Repeat(full, 2), "cut short": full[:len(full)-1]} {
+		if _, err := put(bad); link.Refusal(err).GetReason() != wire.Reason_REASON_MALFORMED {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+	if held := lt.Must(put(full)); held.Bytes != link.UploadPartBytes {
+		t.Errorf("it holds %d bytes", held.Bytes)
 	}
 }
 

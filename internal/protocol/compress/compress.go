@@ -15,10 +15,14 @@ import (
 // Smaller files gain too little, and larger ones would keep a core for too long.
 const leastBytes, mostBytes = 32 << 10, 4 << 20
 
-// Neither can fail with these options. Both allocate on first use.
+// None can fail with these options. Each allocates on first use.
 var (
 	encoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(2), zstd.WithWindowSize(1<<20))
 	decoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(2), zstd.WithDecoderMaxMemory(mostBytes))
+
+	// A network's weights repeat nothing, but their exponents are alike.
+	partEncoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(1<<18))
+	partDecoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(2), zstd.WithDecoderMaxMemory(mostBytes), zstd.WithDecodeAllCapLimit(true))
 )
 
 // ErrDamaged is the refusal of bytes that [Shrink] did not make.
@@ -45,6 +49,23 @@ func Expand(shrunk []byte) ([]byte, error) {
 		return nil, ErrDamaged
 	}
 	return file, nil
+}
+
+// ShrinkPart is [Shrink] for a part of a model on a narrow line, where any saving is worth its work.
+func ShrinkPart(part []byte) []byte {
+	if shrunk := partEncoder.EncodeAll(part, nil); len(shrunk) < len(part) {
+		return shrunk
+	}
+	return nil
+}
+
+// ExpandPart undoes [ShrinkPart] on bytes from anyone, in no more than so many bytes.
+func ExpandPart(shrunk []byte, most int) ([]byte, error) {
+	part, err := partDecoder.DecodeAll(shrunk, make([]byte, 0, most))
+	if err != nil {
+		return nil, ErrDamaged
+	}
+	return part, nil
 }
 
 // ExpandTo is [Expand] for a file of a known size, which it writes as the bytes arrive.

@@ -19,6 +19,7 @@ const (
 
 // A flight is the parts that one call of [Push.To] has on their way.
 type flight struct {
+	most      func() int
 	confirmed wait.Latest[int]
 
 	mu        sync.Mutex
@@ -50,7 +51,7 @@ func (f *flight) limit() int {
 	for _, c := range f.recent {
 		limit += c.bytes
 	}
-	return min(limit, ReceiveWindow)
+	return min(limit, f.most())
 }
 
 // nextPart waits for room, and returns the range that follows what has been sent or is held. That is empty if ctx ends first.

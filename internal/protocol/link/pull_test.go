@@ -148,6 +148,38 @@ func TestPullsShareANarrowLineAndTakeEachByteAboutOnce(t *testing.T) {
 	}
 }
 
+func TestTheFirstOfSeveralBulkyPullsHasANarrowLineToItself(t *testing.T) {
+	const bytesPerSecond = 1 << 20
+	synctest.Test(t, func(t *testing.T) {
+		var pulling sync.WaitGroup
+		shared, line, began := rate.NewLimiter(bytesPerSecond, 8<<10), NewLine(), time.Now()
+		for _, c := range []struct{ size, seconds int }{{2 << 20, 3}, {2 << 20, 5}, {2 << 20, 7}, {2 << 20, 9}, {400 << 10, 1}} {
+			blob := make([]byte, c.size)
+			pull := pullOf(line, blob, []*Link{{Client: &http.Client{Transport: neighbour{blob, shared, new(atomic.Int64), ""}}, URL: "https://member"}})
+			pull.OneByOne = true
+			pulling.Go(func() {
+				err := line.InTurn(t.Context(), c.size, "", fair.Owner{""}, func() error { return pull.Into(t.Context(), make(Buffer, c.size)) })
+				if took := time.Since(began); err != nil || took.Seconds() > float64(c.seconds) {
+					t.Errorf("%+v: got %v after %v", c, err, took)
+				}
+			})
+			synctest.Wait()
+		}
+		pulling.Wait()
+		time.Sleep(time.Minute) // for the senders to end
+	})
+}
+
+func TestAPauseIsWaitedOutOnlyWhereLeavingWouldCostMore(t *testing.T) {
+	for bytesPerSecond, want := range map[int64]time.Duration{10 << 20: firstPatience, 1 << 20: firstPatience, 128 << 10: 4 * time.Second, 24 << 10: longestPause} {
+		var g gauge
+		g.add(8*bytesPerSecond, 8*time.Second)
+		if got := g.patience(firstPatience, queuedBytes); got != want {
+			t.Errorf("at %d bytes a second it waits %v", bytesPerSecond, got)
+		}
+	}
+}
+
 func FuzzABlobGivesItsSizeOrAnError(f *testing.F) {
 	model := bytes.Repeat([]byte("model"), 100_000)
 	shrunk := wire.Encode(&wire.Blob{Data: compress.Shrink(model), Compressed: true})

@@ -149,12 +149,11 @@ func (d *downloading) from(ctx context.Context, member *Link) error {
 	}()
 	before := d.Held()
 	err := d.inParts(ctx, member)
-	switch brought := d.Held() - before; {
-	case err == nil:
-	case ctx.Err() != nil:
-		err = context.Cause(ctx)
-	case brought > 0 && !d.wantsWhole:
+	if brought := d.Held() - before; err != nil && brought > 0 && !d.wantsWhole {
 		d.limit = afterBreak(brought)
+	}
+	if err != nil && ctx.Err() != nil {
+		err = context.Cause(ctx)
 	}
 	cancel(nil)
 	<-watched

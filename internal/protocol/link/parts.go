@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"math"
@@ -22,10 +23,11 @@ const (
 // ErrPartEnded means that an answer has as many bytes as its caller asked for.
 var ErrPartEnded = errors.New("the rest of the answer was not asked for")
 
-// A limit is how much of an answer a [Download] asks for at a time. It is 0, for all of it, until a connection has broken.
+// A limit is how much of an answer a [Download] asks for at a time. It is 0, for all of it, until an answer has broken off.
 type limit struct {
-	bytes int
-	since int // what has come since that break
+	bytes     int
+	since     int           // what has come since that break
+	roundTrip time.Duration // the least that any of that has taken to ask for
 }
 
 type limitKey struct{}
@@ -49,8 +51,8 @@ func (l *limit) raise(to int) {
 func (l *limit) notePart(asking, coming time.Duration) {
 	const hardlyAWait = 20 * time.Millisecond
 	isFirst := l.since == 0 // which waited for a new connection
-	l.since += l.bytes
-	if coming < asking && asking > hardlyAWait && !isFirst {
+	l.since, l.roundTrip = l.since+l.bytes, min(cmp.Or(l.roundTrip, asking), asking)
+	if coming < l.roundTrip && l.roundTrip > hardlyAWait && !isFirst {
 		l.raise(2 * l.bytes)
 	} else {
 		l.raise(l.since / lossParts)

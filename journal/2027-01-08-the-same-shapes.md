@@ -31,3 +31,7 @@ Only the organiser can lower it, by a smaller `shape`.
 ## Attention
 PyTorch follows each attention's softmax by Where(IsNaN(x), 0, x), which counted as uneven. We had found no operator that turns NaN into 0 on every processor, but ThresholdedRelu does by its definition, and with a threshold of −1 it keeps every softmax.
 It took 0.22 to 0.24 ns an element on zeros, on numbers, on NaN and on a mix, where the pair took 0.8 to 1.0. ViT-Base is then not padded at all.
+
+## Also
+- **Recurrent layers** took a tenth of their cost, so a slot was 15 times the work. On one series, layers of 256 to 512 units took 56 to 110 ps a step for each weight, and of 2,048 up to 260, where the cost had 625. It now has 225, unless several series go together.
+- **The judge** was 0.4 of a U-Net's time, and the ratio came to 1.41 and 1.55 in two runs. Four of its loops are now in vectors, which took a BraTS patient from 0.87–1.05 s to 0.62–0.91, in alternating runs at a load of 300.

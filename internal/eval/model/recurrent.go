@@ -32,8 +32,12 @@ func recurrent(gates int64, activations int) func(*node) (value, error) {
 			return value{}, errors.New("its sequence_lens must be the whole length; run it over the padding too, and take its output at the last valid step")
 		}
 		steps, width := product(directions, x[0]), gates*units
+		each := copying.narrow // each step reads the recurrent weights again, and for more than one series also lays them out
+		if x[1] > 1 {
+			each *= 3
+		}
 		n.work = multiplyWork(f32, product(steps, x[1]), x[2]+units, width) + product(steps, x[1], perStep+width*3*smooth.narrow) +
-			product(steps, 4*perMatrix+product(width, units, 3*copying.narrow)) // each step lays out the recurrent weights again
+			product(steps, 4*perMatrix+product(width, units, each))
 		n.scratchBytes = product(4, x[1], x[0]+4, 2*width+x[2]+2*units)
 		n.others = []value{state}
 		if gates == 4 {

@@ -235,3 +235,28 @@ func TestAPanelScoresOnAfterARevocationInEveryCell(t *testing.T) {
 		t.Errorf("without %v, the cohort is %v", revoked, cohort)
 	}
 }
+
+// S821. One team's score is wide and the other's narrow, when revocations leave no cohort to mend that with.
+func TestASplitBoardIsMendedOnceLatecomersGiveItACohortAgain(t *testing.T) {
+	s := newStage(10, nil)
+	wide := s.save("bob")
+	s.serve(nil, firstSeats(10)...)
+	narrow := s.save("ada")
+	s.report(narrow, firstSeats(9)...)
+	s.wait(time.Minute, s.sealed(narrow))
+	s.PretendToPublish(narrow)
+	for _, seat := range firstSeats(10, 0, 5) {
+		s.revoke(seat)
+	}
+	s.wait(10*time.Second, nil)
+	for _, seat := range firstSeats(15)[10:] {
+		s.Pass(s.HospitalMotion(lt.HospitalName(seat)))
+		s.Accept(s.Enrol(lt.HospitalName(seat), "sepsis", 100, 0))
+	}
+	s.serve(nil, firstSeats(15)...)
+	for _, first := range []uint64{wide, narrow} {
+		if again := s.status(first).RescoredAs; again == 0 || !slices.Equal(s.Tally(again).GetSeal().GetCohort(), firstSeats(15)[10:]) {
+			t.Errorf("submission %d is not scored over the latecomers", first)
+		}
+	}
+}

@@ -99,13 +99,11 @@ func (s *step) vouchReport(member uint32, ref *wire.ReportRef) bool {
 		return s.vouchLate(member, hospital, duty, t)
 	}
 	progress := progresses.edit(s.View, numberID(t.Number))
-	if Counted(progress, ref.Seat) != nil {
+	if !isNews(progress, member, ref) {
 		return false
 	}
-	candidate := findOrPropose(progress, member, ref)
-	if candidate == nil || !add(&candidate.Vouchers, member) {
-		return false
-	}
+	candidate := findOrPropose(progress, ref)
+	candidate.Vouchers = append(candidate.Vouchers, member)
 	if ref.WithoutCoin {
 		candidate.SaidWithoutCoin++
 	}
@@ -121,18 +119,32 @@ func (s *step) countIfVouched(candidate *wire.Candidate, hospital *wire.Hospital
 	}
 }
 
-// findOrPropose lets each member bring in one candidate for a seat, which bounds what liars can add.
-func findOrPropose(progress *wire.Progress, member uint32, ref *wire.ReportRef) *wire.Candidate {
-	from, to := seatRange(progress, ref.Seat)
-	proposed := false
-	for _, candidate := range progress.Candidates[from:to] {
-		if bytes.Equal(candidate.Hash, ref.Hash) {
+// isNews reports whether a member's word on a report counts, on a tally that is collecting.
+// Each member may bring in one candidate for a seat, which bounds what liars can add.
+func isNews(progress *wire.Progress, member uint32, ref *wire.ReportRef) bool {
+	rivals := Candidates(progress, ref.Seat)
+	if slices.ContainsFunc(rivals, (*wire.Candidate).GetCounted) {
+		return false
+	}
+	if known := withHash(rivals, ref.Hash); known != nil {
+		return !slices.Contains(known.Vouchers, member)
+	}
+	return !slices.ContainsFunc(rivals, func(rival *wire.Candidate) bool { return rival.Vouchers[0] == member })
+}
+
+func withHash(candidates []*wire.Candidate, hash []byte) *wire.Candidate {
+	for _, candidate := range candidates {
+		if bytes.Equal(candidate.Hash, hash) {
 			return candidate
 		}
-		proposed = proposed || candidate.Vouchers[0] == member
 	}
-	if proposed {
-		return nil
+	return nil
+}
+
+func findOrPropose(progress *wire.Progress, ref *wire.ReportRef) *wire.Candidate {
+	from, to := seatRange(progress, ref.Seat)
+	if known := withHash(progress.Candidates[from:to], ref.Hash); known != nil {
+		return known
 	}
 	candidate := &wire.Candidate{Seat: ref.Seat, Hash: ref.Hash}
 	progress.Candidates = slices.Insert(progress.Candidates, to, candidate)

@@ -123,7 +123,7 @@ func errNothingNew() error {
 // checkPadding tries a vouch on a scratch copy of the state, until enough of it has counted.
 func (s *step) checkPadding(member uint32, vouch *wire.Vouch) error {
 	counted, all := 0, proto.Size(vouch)
-	if !isPadded(0, all) {
+	if !isPadded(0, all) || s.beginsWithEnoughNews(member, vouch, all) {
 		return nil
 	}
 	for item := range s.scratch().countItems(member, vouch) {
@@ -136,6 +136,27 @@ func (s *step) checkPadding(member uint32, vouch *wire.Vouch) error {
 		return errNothingNew()
 	}
 	return errPadded("vouch")
+}
+
+// beginsWithEnoughNews spares the usual vouch that copy, which grows with the panel. It changes no verdict:
+// reports from rising seats on one tally that is collecting each count or not, whatever the others do.
+func (s *step) beginsWithEnoughNews(member uint32, vouch *wire.Vouch, all int) bool {
+	if len(vouch.Offers)+len(vouch.Jobs)+len(vouch.FalseReports) > 0 {
+		return false // those go first
+	}
+	counted := 0
+	for i, ref := range vouch.Reports {
+		if i > 0 && (ref.Tally != vouch.Reports[0].Tally || ref.Seat <= vouch.Reports[i-1].Seat) {
+			return false
+		}
+		if t, _, _ := s.locate(ref); t != nil && t.Seal == nil && isNews(progresses.edit(s.View, numberID(t.Number)), member, ref) {
+			counted += proto.Size(&wire.Vouch{Reports: vouch.Reports[i : i+1]})
+		}
+		if !isPadded(counted, all) {
+			return true
+		}
+	}
+	return false
 }
 
 // scratch returns a step whose changes are thrown away.

@@ -12,6 +12,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
+	"github.com/tallyboard/tallyboard/internal/protocol/fragments"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -25,6 +26,8 @@ const (
 	announcedFor = 5 * time.Second
 	// mostAnnounced bounds those, and each peer's signatures on any that this member has yet to make.
 	mostAnnounced = 256
+	// mostWideSeats bounds the seats of those on wide panels. A hospital there starts only a few early, but would read and check a whole burst.
+	mostWideSeats = 512
 	// savePatience is how long a hospital's request about an announced submission waits for this member to catch up with it.
 	savePatience = 2 * time.Second
 )
@@ -94,7 +97,7 @@ func (all *announcements) add(v *ledger.View, a *announcement) bool {
 		_, err := v.Submission(old.Tally.Id)
 		return err != nil
 	}
-	if len(all.own) == mostAnnounced || slices.ContainsFunc(all.own, isRival) {
+	if len(all.own) == mostAnnounced || (a.isWide() && all.wideSeats() >= mostWideSeats) || slices.ContainsFunc(all.own, isRival) {
 		return false
 	}
 	all.own = append(all.own, a)
@@ -105,6 +108,18 @@ func (all *announcements) add(v *ledger.View, a *announcement) bool {
 		}
 	}
 	return true
+}
+
+func (a *announcement) isWide() bool { return len(a.Seats) > fragments.Crowd }
+
+// wideSeats needs the lock.
+func (all *announcements) wideSeats() (seats int) {
+	for _, a := range all.own {
+		if a.isWide() {
+			seats += len(a.Seats)
+		}
+	}
+	return seats
 }
 
 func (a *announcement) isSignedIn(s *wire.AnnouncementSignature) bool {

@@ -3,6 +3,7 @@ package hospital
 import (
 	"os"
 	"runtime"
+	"strings"
 
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/host/heap"
@@ -17,8 +18,8 @@ func FitProcess(cfg *settings.Config) {
 	if cfg.Threads() == 1 {
 		calmSysmon()
 	}
-	if cfg.Monitor == "" {
-		runtime.MemProfileRate = 0 // nobody could fetch the profile, whose tables take 2 MB
+	if !strings.Contains(os.Getenv("GODEBUG"), "memprofilerate") && (cfg.Monitor == "" || cfg.MemoryMiB == heap.LeastBound) {
+		runtime.MemProfileRate = 0 // its tables take 2 MB, which is a tenth of a small node
 	}
 	bound := cfg.MemoryMiB.Bytes()
 	garbage, mostGarbage := cfg.GarbageBytes()

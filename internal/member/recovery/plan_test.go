@@ -113,6 +113,17 @@ func TestMembersSayWhenTheLedgerNeedsItsOperators(t *testing.T) {
 	}
 }
 
+// X962.
+func TestAMemberThatMissedARecoveryAsksForNoOther(t *testing.T) {
+	d := newDisaster(t, "cccc")
+	last := d.members[3]
+	d.members[3] = nil
+	d.recoverWithoutTheLast()
+	if said := last.survey(t.Context(), last.roster()).problem(); said != "" {
+		t.Errorf("while a quorum votes, it says %q", said)
+	}
+}
+
 func TestNoPlanIsSignedThatIsNeedlessOrGivesUpAnyoneUnnamed(t *testing.T) {
 	for folders, want := range map[string]string{"iiic": "nothing to recover", "cc--": "takes a quorum", "icc-": "--without m3"} {
 		if err := newDisaster(t, folders).sign(0); err == nil || !strings.Contains(err.Error(), want) {

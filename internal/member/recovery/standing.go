@@ -105,12 +105,15 @@ func (s *survey) problem() string {
 		begun   = s.names(func(other *wire.Standing) bool {
 			return other.GetHead().GetHeight() > 0 || len(other.GetRecoveries()) > 0
 		})
+		recovered = s.names(func(other *wire.Standing) bool {
+			return other.GetIntact() && len(other.Recoveries) > len(s.own.Recoveries)
+		})
 	)
 	switch {
 	case s.strangers > identity.Faulty(len(s.roster.Members)):
 		return `the ledger needs its operators, and the members in reach do not know this one, so their data folders may be from before it came. ` +
 			`Start the member with the newest folder; "tallyboard doctor" says what the others wait for, and whether to run "tallyboard member recover"; ` + seeTheGuide
-	case len(voters) >= s.quorum() || len(waiting) == 0:
+	case len(voters) >= s.quorum() || len(recovered) >= s.quorum() || len(waiting) == 0:
 		return ""
 	case len(begun) == 0:
 		return fmt.Sprintf(`no member in reach holds a ledger. If the consortium has not been founded, stop %s and run "tallyboard member found" at each. `+

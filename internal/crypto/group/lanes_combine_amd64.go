@@ -17,16 +17,17 @@ func combineInLanes(dst []Point, factors []Scalar, points []Point, stride int) {
 	w := workspaces.Get().(*workspace)
 	defer workspaces.Put(w)
 	steps := slidingSteps(factors)
-	odd := spareTables.Take(len(factors)) // 1, 3, … 15 times each point
+	odd := spareTables.TakeDirty(len(factors)) // 1, 3, … 15 times each point
 	defer spareTables.Give(odd)
 	for first := 0; first < len(dst); first += laneCount {
 		for t := range odd {
 			setLanes(&odd[t][0], pointers(points[t*stride+first:][:laneCount]))
 			w.running = odd[t][0]
 			w.double(&w.running, 1)
+			w.running.Cache(&w.twoD)
 			for k := 1; k < len(odd[t]); k++ {
 				odd[t][k] = odd[t][k-1]
-				w.add(&odd[t][k], &w.running)
+				odd[t][k].AddCached(&w.running, false, &w.scratch)
 			}
 			for k := range odd[t] {
 				odd[t][k].Cache(&w.twoD)

@@ -17,13 +17,18 @@ func classOf(n int) (class, length int) {
 }
 
 // Take returns n zeros.
-func (s *Spare[T]) Take(n int) []T {
+func (s *Spare[T]) Take(n int) []T { return s.take(n, n) }
+
+// TakeDirty is [Spare.Take] for a caller who sets every entry.
+func (s *Spare[T]) TakeDirty(n int) []T { return s.take(n, 0) }
+
+func (s *Spare[T]) take(n, zeros int) []T {
 	class, length := classOf(n)
 	kept, _ := s.bySize[class].Get().(*[]T)
 	if kept == nil {
 		return make([]T, n, length)
 	}
-	clear((*kept)[:n])
+	clear((*kept)[:zeros])
 	return (*kept)[:n]
 }
 

@@ -23,13 +23,9 @@ func answerShape(width int) (rounds, left int) {
 	return halving.Shape(width / Blocks(width))
 }
 
-// sendAnswer takes a(x), and ξ·b(x). It returns what any halvings leave of the generators.
+// sendAnswer takes a(x), and ξ·b(x). It returns what the halvings leave of the generators.
 func sendAnswer(workers parallel.Pool, w *tape.Writer, width int, x *group.Scalar, a, b []group.Scalar) ([]group.Point, error) {
 	rounds, _ := answerShape(width)
-	if rounds == 0 {
-		w.Vector("answer", a)
-		return nil, nil
-	}
 	k := Blocks(width)
 	g, all, powers := make(generators, len(a)), pedersen.Generators(width), scalars.Powers(x, k)
 	if err := workers.Split(len(g), Word/2, func(from, to int) {

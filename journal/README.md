@@ -154,6 +154,7 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [faster-prover](2027-01-08-faster-prover.md) | what each step gained for hospitals and members, and why the targets are missed |
 | [pads](2027-01-08-pads.md) | pads in place of the proof's mask, a one-round opening, and how they were checked |
 | [proof-stages](2027-01-08-proof-stages.md) | cores and time slots for each step of a proof |
+| [the-largest-hospital](2027-01-08-the-largest-hospital.md) | a fifth less CPU for a report, step by step, and why not a third |
 | [proved-images](2027-01-08-proved-images.md) | small images are proved by default, and which are still too large |
 | [tree-walker](2027-01-08-tree-walker.md) | unproved forests are walked inside the sandbox again, and what the old walker got wrong |
 | [backups](2027-01-08-backups.md) | a consistent copy of a running member, and health on a disk that hangs |

@@ -62,6 +62,7 @@ type load struct {
 
 	// queuers has the team of each first score that is collecting, so that no tally is read twice. It belongs to whoever calls follow.
 	queuers map[uint64]queuer
+	bulky   map[uint64]bool // likewise, the collecting tallies of bulky models
 }
 
 // A queuer is a panel, or one of its teams.
@@ -106,22 +107,24 @@ func (l *load) follow(v *ledger.View, agenda *wire.Agenda) error {
 	if err != nil {
 		return err
 	}
+	full, err := l.findFull(v, agenda, queue)
+	if err != nil {
+		return err
+	}
+	// Bulky models wait for the hospitals' lines, and not for cores. If they counted, a few would slow the blocks and hold every later tally back.
+	small := slices.DeleteFunc(slices.Clone(queue), func(number uint64) bool { return l.bulky[number] })
 	var waited time.Duration
-	if len(queue) >= shortQueue {
-		middle, err := v.Tally(queue[len(queue)/2])
+	if len(small) >= shortQueue {
+		middle, err := v.Tally(small[len(small)/2])
 		if err != nil {
 			return err
 		}
 		waited = time.Duration(v.At().TimeMs-middle.Saved.TimeMs) * time.Millisecond
 	}
-	full, err := l.findFull(v, agenda, queue)
-	if err != nil {
-		return err
-	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.full = full
-	l.window.advance(queue, agenda.Tallies, l.starved())
+	l.window.advance(small, agenda.Tallies, l.starved())
 	l.queue, l.waited, l.queued = len(queue), waited, nil
 	if len(queue) >= longQueue {
 		l.queued = slices.Sorted(slices.Values(queue))
@@ -173,9 +176,11 @@ func (l *load) findFull(v *ledger.View, agenda *wire.Agenda, queue []uint64) (ma
 		return nil, err
 	}
 	known, collecting, full := l.queuers, map[queuer]int{}, map[queuer]int{}
-	l.queuers = make(map[uint64]queuer, len(agenda.Collecting))
+	knownBulky := l.bulky
+	l.queuers, l.bulky = make(map[uint64]queuer, len(agenda.Collecting)), map[uint64]bool{}
 	for _, number := range agenda.Collecting {
 		q, found := known[number]
+		isBulky := knownBulky[number]
 		if !found {
 			t, err := v.Tally(number)
 			if err != nil {
@@ -184,6 +189,11 @@ func (l *load) findFull(v *ledger.View, agenda *wire.Agenda, queue []uint64) (ma
 			if t.Rescores == 0 && t.Job == nil {
 				q = queuer{t.Panel, t.Team}
 			}
+			submission, _ := ledger.SubmissionOf(t) // a round of training has none
+			isBulky = submission.GetModelBytes() > wire.BulkyModelBytes
+		}
+		if isBulky {
+			l.bulky[number] = true
 		}
 		l.queuers[number] = q
 		if q.team != "" {

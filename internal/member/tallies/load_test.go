@@ -9,6 +9,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/member/membertest"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 )
 
@@ -56,6 +57,22 @@ func TestTalliesThatNobodyIsWorkingOnAreNoQueue(t *testing.T) {
 	}
 	if collecting := lt.Must(c.View().Agenda()).Collecting; l.queue != 0 || len(collecting) == 0 {
 		t.Errorf("%d tallies that wait for silent hospitals make a queue of %d", len(collecting), l.queue)
+	}
+}
+
+func TestAStarvedMemberHoldsNoSmallModelBehindBulkyOnes(t *testing.T) {
+	c := membertest.Backlog(1)
+	first := lt.Must(c.View().Tally(1))
+	challenge := ledger.ChallengeOf(first.Panel)
+	for i := range byte(2 * leastWindow) {
+		bulky := &wire.Submission{Challenge: challenge, Model: wire.Hash([]byte{i}), ModelBytes: wire.BulkyModelBytes + 1, Bins: new(wire.Bins), Day: ledger.Day(c.At.TimeMs)}
+		c.Accept(c.Vouches(c.Quorum(), &wire.Vouch{Offers: []*wire.OfferRef{{Submission: c.Key(first.Team).Sign(c.Trust.ID, bulky)}}, ClockMs: c.At.TimeMs})...)
+	}
+	small, l := c.Save(first.Team, challenge, "small"), new(load)
+	l.checked(0, time.Minute)
+	lt.Must(0, l.follow(c.View(), lt.Must(c.View().Agenda())))
+	if own, _ := l.slack(); l.queue != 2*leastWindow+2 || l.window.tally < small || own > 0 {
+		t.Errorf("with a queue of %d, the window ends at %d and blocks are put off by %v", l.queue, l.window.tally, own)
 	}
 }
 

@@ -141,6 +141,7 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [a-board-that-stays-whole](2027-01-08-a-board-that-stays-whole.md) | ranking every team on one cohort while a hospital is away for days, and after it returns |
 | [deadlines](2027-01-08-deadlines.md) | a deadline of seconds for a report, and why it did not replace the rules on pace and overruns |
 | [leases](2027-01-08-leases.md) | one lease for each report, in place of those rules, and what breaks without each of its clauses |
+| [a hospital says it is stuck](2027-01-08-a-hospital-says-it-is-stuck.md) | a miss on one party's word and not three, and what the slowest scores of a stall wait for |
 | [hospital-split](2027-01-08-hospital-split.md) | the hospital's packages, and the seam between its coordinator and a worker |
 | [enrolment-by-command](2027-01-08-enrolment-by-command.md) | records and policy in one entry, on the operator's word, and how a withdrawal still holds at once |
 | [hospital-defaults](2027-01-08-hospital-defaults.md) | limits on ε and δ, checks that cannot be made, and patients' ids |

@@ -55,3 +55,9 @@ The one small change is to trust a peer for less. Each row is three runs of the 
 Neither was kept, since they mend the test and not the bug. The test's junk comes in pieces of 200 KiB, from a member that proposes nothing. By reading, smaller pieces still pass untried at 128 KiB a second
 under any trust but 0, copies of a good entry pass every try, and a lying proposer fills its own blocks whatever the others try. So the bound of 1.5 GiB would stand.
 Honest members would also try more of each other's vouches in a rush, or all of them, which was not timed. Whoever fixes this needs a test with a lying proposer beside the marked one.
+
+Two more were thought through, and not built.
+
+- **Keep blocks up to so many bytes.** A member that is 128 blocks behind takes a snapshot anyway, so that looked cheap. But it then needs every block since that snapshot began.
+  Liars could cut its time to fetch one from 500 blocks to 128, and so keep an honest member out. That is worse than the disk.
+- **Allow a proposer only small blocks once its own have held much that was refused.** Honest proposers carry liars' copies of good entries, so liars could have them throttled, which is R161 again. Proposals would still be logged before they are judged.

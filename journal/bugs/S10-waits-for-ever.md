@@ -43,3 +43,7 @@ A hostile reading of revocations during a final, and of the refusal, found nothi
 A second reader checked the argument above, by reading only, and looked for a way round each step. Step 2 cannot choose C among those who finished X, since they are fewer than K, and h can be any of the others.
 Keeping the other finalists' reports for a second sum does not help step 4: the rule against subtraction refuses that sum whenever C has fewer than 2K hospitals, whatever is kept.
 A revoked hospital might still have its records, but the same case arises when it has not, so taking a report under a new key would be no cure. The argument holds.
+
+## Tried again with version 2
+By reading only, and nothing was changed. Leases, the standing cohort and [a patch where there is no cohort](S804-a-hospital-gone-from-every-cell.md) touch no step of the argument.
+In the marked test, ten hospitals have one cell, so the only other cohort is five of them. A rank on those would need every finalist again, from a budget that has nothing to spare, and would give the final two rankings.

@@ -203,3 +203,27 @@ A hospital's CPU for an unproved report rose from 0.061 s to 0.082. Admission in
 
 Two questions for the target's machines. At the peak a fifth of a member's machine goes on its own networking, which one machine does not show: which connections send those packets?
 And a seal needs nine vouches of twelve: do members carry more if three of them, in turn, put a tally's checks behind others? One machine cannot say, since there a member's saving is another's gain.
+
+The *ramp* is 15 s at 3.3 a second, 45 s at 11.7 and 45 s at 18, with seed 91001. All these runs had machines M, of the faster kind, in this order. Those marked * were ended before their counts were compared. The others were right.
+
+| workload | commit | p50; p99, s | the most that the host took of a hospitals' machine |
+| --- | --- | --- | --- |
+| the ramp | `07b9117b` | 1.90; 5.06 | 21% |
+| the ramp with spares | `4a306794` | 3.36; 9.12 | 40% |
+| the same* | | 3.73; 11.05 | 46% |
+| the ramp*, under the profiler | `07b9117b` | 2.10; 5.16 | 25% |
+| its first minute, on 50 Mbit/s | `07b9117b` | 1.73; 3.27 | 46% |
+| the rush with faults, seed 91002 | `07b9117b` | 1.30; 5.47, with coverage 0.980 | |
+| the ramp*, under the profiler | `1933b9ce` | 1.49; 2.76 | 30% |
+| 150 s at 11.7, on 50 Mbit/s for every other 25 s | `1933b9ce` | 1.22; 1.83 on the narrow line, and 1.20; 2.05 off it | 38% |
+
+The rows of `07b9117b` ran the build with spares, switched off.
+
+**Spares lost.** A member took 0.158 s for a score with them and 0.155 without, so hardly a check was saved: the queue was at the hospitals. The longer waits are probably the host's.
+
+**The packets are fragments, and their cost is their bytes.** At 11.7 a second a member sends 20 MB/s of those, in 550 packets, against 1.5 MB/s of gossip and consensus in 1,400. Nothing was changed.
+
+**A line's cost shows only when it is switched within one run.** The fifth row, beside the first, suggested half a second. Switched, the median differs by 0.02 s.
+
+**Busy teams made the tail.** Behind a hospital's backlog of 5 to 7 s, every wait over 8 s belonged to a team that had sent several models. Each task of a team set its next one back by a second, which is the longest that an ordinary proof may take.
+Most take a twentieth of that. Since `35144b54` a task weighs twice its expected work. That was not timed alone: the last rows also have a faster prover and shorter proofs.

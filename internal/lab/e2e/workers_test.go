@@ -198,6 +198,11 @@ func TestAWorkerProvesALargeSetWithoutThePatientsWhoHaveWithdrawn(t *testing.T) 
 	if sent := c.countInLogs("a worker has a test set", []*local.Node{n}); sent != 1 {
 		t.Errorf("the set was sent %d times", sent)
 	}
+	c.editSettings(n, func(cfg *hospital.Config) { cfg.Challenges[0].Report = new(false) })
+	c.submit(next()) // a node reads its settings while it owes a report
+	c.await(func() error {
+		return atLeast(1, c.countInLogs("dropped test sets", []*local.Node{w.Node}), "sets were dropped")
+	})
 }
 
 func writePictures(k *task) func(h int, folder string) (bool, error) {

@@ -422,7 +422,7 @@ class ModelCircuit(Circuit):
         return splits
 
     def tested(self, value: int) -> tuple[Expression, int]:
-        """Returns v, and hi − lo."""
+        """Returns v, and its greatest value."""
         x, lo, hi = self.values[value]
         return mix((1, x), (-lo, ONE)), hi - lo
 
@@ -437,7 +437,7 @@ class ModelCircuit(Circuit):
         self.require(*parts, (-1, self.number(self.level_width(level))))
 
     def shape(self, splits: list[Any]) -> tuple[int, int, int, list[int]]:
-        """Returns B, s and w for the splits of one value, and each t from that of number −1 on."""
+        """Returns B, s and w for the splits of one value, and each t from the one before the first."""
         B = len(splits) // 32 + 1
         s = len(splits) // B + 1
         t = [-1, *sorted(split[2] for split in splits), *[self.tested(splits[0][1])[1]] * (B * s - len(splits))]
@@ -701,7 +701,7 @@ class Verifier:
         return weights
 
     def sumcheck(self) -> tuple[list[Any], int, Expression]:
-        """Returns eq(s_i, ·), a_i, c_i·a_i and A_i of each dot product, and then b and B. The capitals are on the pads."""
+        """Returns eq(s_i, ·), a_i, c_i·a_i and A_i of each product, and then b and B. Capitals are on the pads."""
         sent, u, (eta, chi), n = self.sent, self.drawn["u"], self.the("eta chi"), max(self.rounds)
         (pi1, e, _), etas = sent["pages"], powers(eta, self.P, eta)
         known = sum(x * x * sum(etas[: len(places)]) for x, (_, _, places) in zip(u, self.pages, strict=True))

@@ -277,7 +277,7 @@ bench-age: runtime
 # What a member carries on 16 cores, against 4. It needs twenty idle cores.
 .PHONY: bench-cores
 bench-cores: runtime
-	go test -count=1 -v -timeout 0 ./internal/lab/e2e -run SixteenCores -core-scores 120
+	go test -count=1 -v -timeout 0 ./internal/lab/e2e -run SixteenCores -core-scores 480
 
 # A final with as many teams as a challenge can have, on real nodes, with every score checked.
 FINALISTS ?= 10000

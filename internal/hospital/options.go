@@ -37,3 +37,8 @@ func WithPace(pace func(slot time.Duration) (length, delay time.Duration)) Optio
 
 // WithCosts lets change alter the costs of each model that is to run in the sandbox.
 func WithCosts(change func(*model.Model)) Option { return func(o *options) { o.hooks.Cost = change } }
+
+// WithOutbox lets so many bytes of reports wait for the ledger.
+func WithOutbox(bytes int) Option {
+	return func(o *options) { o.hooks.OutboxBytes = bytes }
+}

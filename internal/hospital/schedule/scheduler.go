@@ -160,6 +160,9 @@ func (s *Scheduler) QueueToAdmit(t Turn, units int) *Permit {
 	return s.admission.Queue(t.Due, units, units)
 }
 
+// SetOutbox is for a benchmark that holds reports back. It must precede any task.
+func (s *Scheduler) SetOutbox(bytes int) { s.outbox.Capacity = bytes }
+
 // QueueToReport asks for room in the outbox, for a report with so many ciphertexts, and the results from which it can be made again.
 // Those count for an eighth of their size. So they take at most 96 MiB in all, or are those of at most seven reports.
 func (s *Scheduler) QueueToReport(t Turn, ciphertexts int, inference bool, resultsBytes int) *Permit {

@@ -46,6 +46,8 @@ type Hooks struct {
 	Falsify Falsifier
 	Noise   func(form *ledger.Form, noise []uint64)
 	Pace    func(slot time.Duration) (length, delay time.Duration)
+	// OutboxBytes, unless it is 0, replaces the bound on reports that the ledger has yet to count.
+	OutboxBytes int
 }
 
 // A Falsifier says that a hospital is to commit to a false result for every nth record, or with 0 for none.
@@ -59,6 +61,9 @@ func New(ctx context.Context, cfg *settings.Config, log *slog.Logger, hooks Hook
 	}
 	w := &Worker{log: log, hooks: hooks, pool: pool, prover: NewProver(cfg), scheduler: schedule.New(cfg.UsableCores())}
 	w.scheduler.Heavy.Capacity = cfg.HeavyBytes()
+	if hooks.OutboxBytes != 0 {
+		w.scheduler.SetOutbox(hooks.OutboxBytes)
+	}
 	w.slowness, err = pool.Slowness(ctx)
 	if err != nil {
 		pool.Close()

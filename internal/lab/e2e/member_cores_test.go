@@ -133,7 +133,7 @@ func (c *cluster) holdReports() (held *atomic.Int64, letGo, stop func()) {
 		n.Kill()
 		cfg := lt.Must(hospital.ReadConfig(n.Config()))
 		running.Go(func() {
-			if err := hospital.Run(ctx, cfg, slog.New(slog.DiscardHandler), hold); err != nil {
+			if err := hospital.Run(ctx, cfg, slog.New(slog.DiscardHandler), hold, hospital.WithOutbox(1<<30)); err != nil {
 				c.t.Error(err)
 			}
 		})

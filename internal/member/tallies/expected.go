@@ -47,7 +47,7 @@ func (c *commitments) has(from seatInTally) bool {
 // expectsMore reports whether some hospital that is at work has no checked report here yet. The caller holds the lock.
 func (w *Worker) expectsMore(d *tallyState) bool {
 	for seat := range uint32(len(d.panel)) {
-		if !d.grouped[seat] && w.isAtWork(d, seat) {
+		if !d.grouped[seat] && !d.isForgotten(seat) && w.isAtWork(d, seat) {
 			return true
 		}
 	}
@@ -65,7 +65,7 @@ func (w *Worker) lingerOn(t *wire.Tally) time.Duration {
 	defer d.mu.Unlock()
 	lacking, linger := 0, inferenceLinger
 	for seat := uint32(0); int(seat) < len(d.panel) && (lacking < 2 || linger != rushLinger); seat++ {
-		if d.seats[seat] == 0 && !d.absent[seat] && !d.accused[seat] {
+		if d.lacks(seat) && !d.absent[seat] && !d.accused[seat] {
 			lacking++
 			if w.isAtWork(d, seat) {
 				linger = rushLinger

@@ -183,6 +183,7 @@ func (r *reviewer) reviewReports(v *ledger.View, number uint64, wanted map[strin
 	r.wantAccusations(d, progress, wanted)
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	r.commitments.forget(number, d.forgetCounted(progress))
 	for from := 0; from < len(progress.Candidates); {
 		rivals := ledger.Candidates(progress, progress.Candidates[from].Seat)
 		r.wantCandidates(d, rivals, wanted)
@@ -224,7 +225,7 @@ func (r *reviewer) wantAccusations(d *tallyState, progress *wire.Progress, wante
 // wantCandidates is wantAccusations for one seat's reports: it wants the one that counts, or else those before the first
 // that this member holds. The first that an honest member must hold waits behind no other. The caller holds the lock.
 func (r *reviewer) wantCandidates(d *tallyState, rivals []*wire.Candidate, wanted map[string]retriedFetch) {
-	if seat := rivals[0].Seat; d.seats[seat] == 0 && !d.grouped[seat] && r.senders.active(d, seat) {
+	if seat := rivals[0].Seat; d.isForgotten(seat) || (d.lacks(seat) && r.senders.active(d, seat)) {
 		return
 	}
 	if counted := slices.IndexFunc(rivals, (*wire.Candidate).GetCounted); counted >= 0 {

@@ -216,7 +216,7 @@ func (w *Worker) awaitSenders(ctx context.Context, d *tallyState, seal *wire.Sea
 	coming := func(seat uint32) bool {
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		return d.seats[seat] == 0 && !d.grouped[seat] && w.senders.active(d, seat)
+		return d.lacks(seat) && w.senders.active(d, seat)
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()

@@ -45,6 +45,7 @@ type tallyState struct {
 	mu          sync.Mutex
 	reports     map[blobs.Hash]*heldReport
 	seats       map[uint32]int // how many of those each seat has
+	forgotten   []bool         // by seat: see notes.go
 	accumulator *tally.Accumulator
 	accumulated map[uint32]blobs.Hash // by seat: the reports on the accumulator
 	sum         *tally.Sum            // of those, once they are the seal's
@@ -157,7 +158,7 @@ func newTallyState(v *ledger.View, t *wire.Tally) (*tallyState, error) {
 		return nil, err
 	}
 	return &tallyState{
-		panel: panel.Seats, absent: absent,
+		panel: panel.Seats, absent: absent, forgotten: make([]bool, len(panel.Seats)),
 
 		tallyRef:    tallyRef{t.Number, t.Id},
 		owner:       fair.Owner{ledger.ChallengeOf(t.Panel), t.Team},

@@ -84,8 +84,7 @@ func (m *totalMemory) release() {
 
 // totalBytes is for so many reports. Their sum has a copy of the total, and shares the noise.
 func (d *tallyState) totalBytes(reports int, summed bool) int {
-	const eachReport = 200 // its hash, here and in the accumulator
-	bytes := tally.AccumulatorBytes(d.counts, reports, d.width != 0) + reports*eachReport
+	bytes := tally.AccumulatorBytes(d.counts, reports, d.width != 0) + reports*noteBytes
 	if summed {
 		bytes += tally.AccumulatorBytes(d.counts, 0, d.width != 0)
 	}

@@ -34,6 +34,7 @@ func TestAMemberWithSixteenCoresCarriesThreeTimesWhatOneWithFourDoes(t *testing.
 	}
 	w := lt.Must(workload.Load("../../../workloads/rush-default.json"))
 	w.Phases, w.Teams.OverQuotaShare = []workload.Phase{{Submissions: 2 * *coreScores}}, 0
+	w.Teams.Count = 2 * *coreScores // each score has a team of its own
 	drawn := lt.Must(workload.Draw(w))
 	world := synth.New(drawn)
 	challenges := lt.Must(local.Synthetic(w, world)).Challenges

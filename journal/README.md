@@ -192,6 +192,7 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [attack-on-new-records](2027-01-08-attack-on-new-records.md) | an independent attack on bundles, masks, withdrawal, products, filters, studies, pairs and padding: seven leaks, and what held |
 | [a-second-reading](2027-01-08-a-second-reading.md) | pairs, withdrawals, moot checks and coded training read by another, and the four faults found |
 | [changes-among-faults](2027-01-08-changes-among-faults.md) | resizes, withdrawals, workers and losses in the drawn workloads, their runs, and the tests that failed under load |
+| [pairs-and-masks-among-faults](2027-01-08-pairs-and-masks-among-faults.md) | pairs and masks among drawn faults after an upgrade, the runs, and more tests that failed under load |
 | [a-fixed-arena](2027-01-08-a-fixed-arena.md) | why a call takes all its memory from pages that are there before any record, and how many |
 | [the-same-shapes](2027-01-08-the-same-shapes.md) | why every patient is padded to the greatest sides, and the floor on what hiding them costs |
 | [measured-padding](2027-01-08-measured-padding.md) | distances in the same steps for any mask, blank records through a run, why a run still burns and does not wait, and admission in a child |

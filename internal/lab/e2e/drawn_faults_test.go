@@ -108,8 +108,8 @@ func (r *drawnRun) startFaults(ctx context.Context, work *errgroup.Group) {
 		actions []workload.Action
 	}{
 		"the worker":         {[]*local.Node{r.worker.Node}, honest[:3]},
-		"the first hospital": {r.Hospitals[:2], honest},
-		"other hospitals":    {r.Hospitals[2:], append(slices.Clone(honest), workload.Stall, workload.Cheat, workload.Split, workload.Favour, workload.Recommit)},
+		"the first hospital": {r.Hospitals[:2], append(slices.Clone(honest), rogue.Misfit)},
+		"other hospitals":    {r.Hospitals[2:], append(slices.Clone(honest), workload.Stall, workload.Cheat, workload.Split, workload.Favour, workload.Recommit, rogue.Misfit)},
 	} {
 		work.Go(func() error {
 			return repeat(name, func(random *rand.Rand) error {

@@ -92,7 +92,7 @@ func TestMembersWhoseLogsALiarFilledGoOnAfterARestart(t *testing.T) {
 			c := start(t, setup{tasks: []*task{newTask("sepsis", 5)}})
 			height, order := c.atRest()
 			late, others := order[1], order[2:]
-			liar := c.takeOver(order[0], height, others...)
+			liar := c.takeOverHonestly(order[0], height, others...)
 			late.Kill()
 
 			block := liar.block()

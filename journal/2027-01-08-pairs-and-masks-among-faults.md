@@ -1,0 +1,46 @@
+# Pairs and masks among faults
+
+## The problem
+[Changes among faults](2027-01-08-changes-among-faults.md) left pairs and masks out of every drawn workload, and its upgrade met no lie, withdrawal, second score or recovery.
+
+## What was built
+`e2e.TestPairsAndMasksAreExactAmongDrawnFaultsAfterAnUpgrade` starts from version 1's stored consortium, and upgrades it among kills and pauses. Then 42 single models and pairs go to three challenges: one with noise and sampled proofs, an exact one, and one of masks.
+Meanwhile patients withdraw, a worker helps, four members become seven, disks are lost, members and hospitals lie, proofs fail or hang, and the teams' line may be narrow. One seed in three has a recovery. Every first and second score is counted again in the clear, with its noise, and the ledger is audited.
+
+    go test ./internal/lab/e2e -run PairsAndMasksAreExact -drawn-seeds 17,4711
+
+| option | why, or why not |
+| --- | --- |
+| A fourth family of `bench faults` | It has the history checker, but its player and judge know neither pairs nor masks, and it cannot start from version 1 |
+| **An end-to-end test that draws** | It has all of those. It checks results and the audit, but **not the checker's promises of order and time** |
+
+A planted bug was caught: a withdrawn patient who stays in a pair's totals of masks. The failures while it was being written were all the test's own.
+Losses over several classes are still in no drawn workload.
+
+## The runs
+<!-- runs -->
+<!-- end -->
+
+## Tests that had failed under load
+To bring a failure back, each process of a test was stopped at random, for up to 4 or 5 s.
+
+| test | whose fault | what was seen |
+| --- | --- | --- |
+| Logs that a liar filled | The test's, twice | It hung for its whole five minutes, as it had before. Once a member had hung up on the silent script, which never dialled again. With that mended it still hung, "at height 10, while the members are at 11": three seconds without a look had passed for three without a block. Both are fixed, and no limit changed. 42 of 42 then passed under the same stalls |
+| Recalled locks | Not shown | 18 of 18 passed under stalls. They found their height in the same faulty way, which would explain the first prevote that never came. That is an inference |
+| A hospital that has stopped lying | Neither: it needs free cores | Beside a twin with no lie, the longest waits were 37.5 and 38.6 s, 6.6 and 5.8, 18.5 and 4.1, and 29.5 and 27.3, at a load of 340 to 1,100. In the third pair nothing was scored for the first 14 s, while the twin's start took about 10 s longer than usual. Unchanged |
+| Starting from a snapshot | Neither: its limit is by the clock | Under stalls one start took 33 s, though the liar was never asked for a part: the member was stopped for 7 s, and a block took 11. Without stalls it passed twice. Unchanged |
+| `join` | Not shown | 24 of 24 passed with the race detector, in 26 to 90 s at a load of 200 to 500. The failure's log is lost |
+| Thousands of hospitals | Probably the product's | Five runs peaked at 947 to 993 MiB of the 1,024 allowed; 1,179 did not come back. Go's memory limit was seen at 905 MiB, above the ceiling of 832, since it follows what is live. Not fixed |
+
+## Second readings
+| read | found |
+| --- | --- |
+| The fixes of P781, P800 and P803, and gossip to a member that is far behind | Nothing. They were only read |
+| The fixes of P801 and P802 | [P961](bugs/P961-a-summary-sets-its-time-to-load.md) and [P960](bugs/P960-second-scores-under-an-outgrown-key.md) |
+| Most of the tests and judges that changed from f6244c59 to 07b9117b | Four are less strict: two tests of claims allow one more stall time; the mixed simulation excused S804, which is now fixed; `test_compare.py` has wider limits with noise; and the checker judges liveness only while every roster has a quorum |
+| P780's fix | Nothing. With the seed planted as zeros, the worker's test fails |
+| One sumcheck, sorted forests, and the prover's quicker steps | Nothing. Soundness, hiding and the bounds against overflow were checked by hand. `inference.TestTheLargestSidesOfASortedForestAreProved` is new |
+| S804's fix | Nothing. `cohort.TestNoHistoryOfADwindlingPanelExposesAHospital` is new, with 1,500 histories |
+| Abridged reports, S740, S820, S821, padding by shapes, finals in batches, transfers in parts | Nothing. Replaced tests are as strict as before |
+| A newcomer's log in a drawn run | [X962](bugs/X962-a-false-alarm-after-a-recovery.md) |

@@ -18,8 +18,21 @@ A planted bug was caught: a withdrawn patient who stays in a pair's totals of ma
 Losses over several classes are still in no drawn workload.
 
 ## The runs
-<!-- runs -->
-<!-- end -->
+All were on 32 cores that were shared, at a load of 150 to 1,100. Of 26 runs, 22 held.
+
+| code | seeds that held |
+| --- | --- |
+| b4cd7b1a | `--changing`: 1948188151, 750332157, 2972663790, 3077375190, 135383495; the first: 2864716540, 2917880647 |
+| 1933b9ce | `--changing`: 2274761204, 884544298, 3165230957, 68788695, 3231012017, 1787586219; the first: 1270826687; `--derail`: 2135958754 |
+| c9550332 | `--changing`: 519201728, 2122782608, 3599455479; the first: 2559891664 |
+| 1d6fc314 | pairs and masks: 202929696, 2511695585, 374197433 |
+
+| seed that failed | what showed | what was seen of its cause |
+| --- | --- | --- |
+| the first, 761275014, at b4cd7b1a | Promises 7, 26 and 114; nothing wrong or lost | Six of 12 members were without a vote at once, after rollbacks, so a recovery was needed. The three hospitals that had lost their folders then retired their records (promise 291), so no second scores came |
+| `--changing`, 4038316208, at b4cd7b1a | 3 pending, and a change unfinished; nothing wrong or lost | The machine stalled: the player's own log stood still for 23 s, and blocks came 2 to 5 s apart |
+| the first, 2182352220, at 1933b9ce | Promise 114; nothing wrong or lost | Two of four members were rolled back in a row, so a recovery was needed. A hospital that was wiped meanwhile logged that it had retired its records (promise 291) |
+| `--derail`, 693371810, at 1933b9ce | Promise 7, and a job unfinished; nothing wrong or lost | Four of 22 members were rolled back 3 s after six others had come back, which left nine without a vote until a recovery. The ledger shows that the job's last round came 16 s after the player had stopped waiting |
 
 ## Tests that had failed under load
 To bring a failure back, each process of a test was stopped at random, for up to 4 or 5 s.

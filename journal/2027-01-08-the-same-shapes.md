@@ -23,6 +23,15 @@ In return, a U-Net that needs multiples of 16 now runs on any sides.
 Masks are packed and judged on the greatest grid, with no region on the padding. MONAI's cases give the same scores so, and the judge's own padding went.
 Only reading a patient from the file still goes by the sides, and that is padded to a bound. A frozen encoder keeps each note's own length, since nobody sees its time.
 
+| processor time over the runtime's, in three runs at a load of 230 to 870 | LSTM of 256 units | LSTM of 32 | a small BERT | ResNet-18 | nnU-Net |
+| --- | --- | --- | --- | --- | --- |
+| at the greatest sides, before (one run) | 2.1 | 1.9 | 2.7 | 2.0 | |
+| now | 1.03 to 1.40 | 1.16 to 2.10 | 1.13 to 1.31 | 0.82 to 1.12 | 1.06 to 1.13 |
+| against an unpadded run on sides drawn evenly, before | 3.6 | 3.8 | 4.5 | 4.0 | |
+| now | 2.2 to 2.7 | 1.8 to 3.7 | 1.9 to 2.4 | 1.5 to 2.1 | |
+
+The LSTM of 32 takes 0.08 ms a patient, so reading and the call itself weigh more. Nine more runs of it gave 1.10 to 1.58, with a median of 1.49.
+
 ## The floor
 Whoever shares a machine with a run can see how much processor time it takes. So that must be the same for all sets of a given size that the terms allow, and one of those has only patients of the greatest sides.
 No design that hides the sides can therefore take less than the runtime does on that set. Against an unpadded run, the floor is the greatest work over the mean: 2 for lengths drawn evenly.

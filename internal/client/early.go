@@ -63,8 +63,10 @@ func newEarlyCheck(ctx context.Context, c *Client, id []byte, show func(*Receipt
 	e.asking, e.stopAsking = context.WithCancel(ctx)
 	e.fetching, e.stopFetching = context.WithCancel(link.WithProgress(c.line.Counting(ctx), &e.received))
 	e.sealedReports = sync.OnceValues(func() ([][]byte, error) {
+		began := time.Now()
 		e.awaitVouched()
-		return c.reports(ctx, &e.pieces, e.seal.Tally, e.seal.sealed)
+		isLate := time.Since(began) > 3*downloadDelay // so one more round trip hardly matters
+		return c.reports(ctx, &e.pieces, e.seal.Tally, e.seal.sealed, isLate)
 	})
 	return e
 }

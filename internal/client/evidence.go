@@ -26,7 +26,7 @@ type Receipt struct {
 // so the receipt may rest on a checkpoint older than the client's Height.
 func (c *Client) Receipt(ctx context.Context, id []byte) (*Receipt, error) {
 	return c.receipt(ctx, id, func(t *wire.Tally) ([][]byte, error) {
-		return c.reports(ctx, new(link.Pieces), t.Number, t.GetSeal().GetReports())
+		return c.reports(ctx, new(link.Pieces), t.Number, t.GetSeal().GetReports(), true)
 	})
 }
 

@@ -141,8 +141,9 @@ func (c *Client) complete(ctx context.Context, encoded, id []byte, reports func(
 }
 
 // reports returns the reports with these hashes, which are a tally's seal. It fetches those that are not among some pieces.
-func (c *Client) reports(ctx context.Context, pieces *link.Pieces, tally uint64, hashes [][]byte) ([][]byte, error) {
-	return c.download(ctx, wanted{pieces: pieces, hashes: hashes, procedure: wireconnect.PublicServiceGetReportsProcedure, request: func(places []int) proto.Message {
+// isWary is as in [link.Download].
+func (c *Client) reports(ctx context.Context, pieces *link.Pieces, tally uint64, hashes [][]byte, isWary bool) ([][]byte, error) {
+	return c.download(ctx, wanted{pieces: pieces, isWary: isWary, hashes: hashes, procedure: wireconnect.PublicServiceGetReportsProcedure, request: func(places []int) proto.Message {
 		request := &wire.ReportsRequest{Tally: tally, MinHeight: c.Height()}
 		for _, place := range places {
 			request.Places = append(request.Places, uint32(place))
@@ -155,6 +156,7 @@ func (c *Client) reports(ctx context.Context, pieces *link.Pieces, tally uint64,
 type wanted struct {
 	pieces    *link.Pieces
 	hashes    [][]byte
+	isWary    bool
 	procedure string
 	request   func(places []int) proto.Message
 	// panel is set for records. Downloads of one panel's take turns, so that the later find them there.
@@ -201,7 +203,7 @@ func (c *Client) tryEveryMember(ctx context.Context, w wanted) (*inquiry, error)
 	}
 	asking, stop := context.WithCancel(ctx)
 	defer stop()
-	d := link.Download{Line: c.line, Members: func() []*link.Link { return links }, Faulty: q.faulty, Trials: len(w.hashes) / piecesForATrial, Held: w.pieces.Held}
+	d := link.Download{Line: c.line, Members: func() []*link.Link { return links }, Faulty: q.faulty, Trials: len(w.hashes) / piecesForATrial, Wary: w.isWary, Held: w.pieces.Held}
 	d.Rest = func(ctx context.Context, l *link.Link) error {
 		m := members[slices.Index(links, l)]
 		q.silent[m] = time.Now()

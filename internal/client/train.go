@@ -149,7 +149,7 @@ func (c *Client) JobReceipt(ctx context.Context, id []byte, file io.Writer) (*jo
 			outlineGetter(request),
 			func(blob *wire.Blob) (round []byte, _ error) {
 				reports := func(t *wire.Tally) ([][]byte, error) {
-					return c.reports(ctx, new(link.Pieces), t.Number, t.GetSeal().GetReports())
+					return c.reports(ctx, new(link.Pieces), t.Number, t.GetSeal().GetReports(), false)
 				}
 				err := c.complete(ctx, blob.Data, replay.NextID(), reports, func(whole []byte) error {
 					round = whole

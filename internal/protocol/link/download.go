@@ -40,6 +40,8 @@ type Download struct {
 	Trials int
 	// Size is how many bytes there are in all, or 0 if that is not known.
 	Size int
+	// Wary has it ask for a short part first, and go on in parts if that shows a narrow line. On a wide one this costs a round trip.
+	Wary bool
 	// Preparing is how long a member may take before it is first looked at.
 	Preparing time.Duration
 	// Rest takes all that is still missing from one member, and Held returns how many bytes have come in all.
@@ -65,6 +67,9 @@ type downloading struct {
 func (download Download) Run(ctx context.Context) error {
 	d := &downloading{Download: download, patience: firstPatience, lags: map[*Link]int{}, rates: map[*Link]float64{}, failed: map[*Link]error{}}
 	d.wantsWhole = classOf(d.Size) == largeClass
+	if d.Wary {
+		d.limit = limit{bytes: shortestLimit, isProbe: true}
+	}
 	var (
 		furthest   = d.Held()
 		progressed time.Time

@@ -28,6 +28,7 @@ type limit struct {
 	bytes     int
 	since     int           // what has come since that break
 	roundTrip time.Duration // the least that any of that has taken to ask for
+	isProbe   bool          // nothing has broken off: see [Download.Wary]
 }
 
 type limitKey struct{}
@@ -49,7 +50,12 @@ func (l *limit) raise(to int) {
 
 // notePart follows a whole part. One that took less time to come than to ask for has left the line mostly idle.
 func (l *limit) notePart(asking, coming time.Duration) {
-	const hardlyAWait = 20 * time.Millisecond
+	const hardlyAWait, onANarrowLine = 20 * time.Millisecond, 30 * time.Millisecond
+	if l.isProbe && coming < onANarrowLine {
+		*l = limit{}
+		return
+	}
+	l.isProbe = false
 	isFirst := l.since == 0 // which waited for a new connection
 	l.since, l.roundTrip = l.since+l.bytes, min(cmp.Or(l.roundTrip, asking), asking)
 	if coming < l.roundTrip && l.roundTrip > hardlyAWait && !isFirst {

@@ -65,6 +65,16 @@ func TestLittleIsLostWithEachBreakAfterTheFirst(t *testing.T) {
 	}
 }
 
+func TestAWaryDownloadGoesOnInPartsOnlyOnANarrowLine(t *testing.T) {
+	for coming, want := range map[time.Duration]int{7 * time.Millisecond: 0, 300 * time.Millisecond: shortestLimit} {
+		l := limit{bytes: shortestLimit, isProbe: true}
+		l.notePart(80*time.Millisecond, coming)
+		if l.bytes != want {
+			t.Errorf("after a part that took %v, it asks for %d bytes", coming, l.bytes)
+		}
+	}
+}
+
 // No single part shows that it lies.
 func TestALiarThatBreaksOffIsStillFoundOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

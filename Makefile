@@ -313,7 +313,7 @@ test-planted: runtime
 test-attacks: runtime
 	go test -count=1 -v -parallel 1 ./internal/lab/e2e -run 'MadeUpTeams|CannotKeepAReceipt|NeverRead|WaitUnread|LargeCircuits' -timed-scores 9
 
-# 10,000 large images with ResNet-18, the largest forests, and attacks with such files. Run it on an idle machine.
+# 10,000 large images with ResNet-18, the largest forests and files, and attacks with those. Run it on an idle machine with 20 GB of free disk.
 .PHONY: test-large
 test-large: runtime
 	go test -count=1 -v -parallel 1 -timeout 60m ./internal/lab/e2e -run 'TestHeavy(Images|Forests|Attacks|Files|Masks)' -heavy-images 10000 -timed-scores 9

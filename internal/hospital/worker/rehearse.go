@@ -62,10 +62,14 @@ func (w *Worker) Expect(set *recordset.Set) {
 }
 
 // Rehearse measures the prover's speed. Call it once the hospital has records on which it may need a proof. A machine is
-// often busy while its programs start, so it measures again after ever longer pauses, for about five minutes.
+// often busy while its programs start, so it measures again after ever longer pauses, for some minutes.
 func (w *Worker) Rehearse(ctx context.Context) {
 	var err error
-	for pause := 10 * time.Millisecond; pause < 2*time.Minute && (err == nil || errors.Is(err, prover.ErrLost)) && wait.For(ctx, pause); pause += pause / 2 {
+	growthPercent := time.Duration(150)
+	if w.Cores() == 1 {
+		growthPercent = 250 // each takes as long as one of its reports
+	}
+	for pause := 10 * time.Millisecond; pause < 2*time.Minute && (err == nil || errors.Is(err, prover.ErrLost)) && wait.For(ctx, pause); pause = pause * growthPercent / 100 {
 		err = w.proverSpeed.measure(ctx, w.prover)
 	}
 	if err != nil && ctx.Err() == nil {

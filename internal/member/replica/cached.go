@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math/rand/v2"
 	"sync"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
@@ -17,11 +18,25 @@ type cache struct {
 	reads int
 }
 
+// caches has more than one, since thousands of reports can come at once. In a queue for one lock, each would wait
+// for the one before it to be woken, and that would set the pace however many cores there are. The first serves unless it is in use.
+type caches [4]cache
+
+func (all *caches) lockOne() *cache {
+	for i := range all {
+		if all[i].mu.TryLock() {
+			return &all[i]
+		}
+	}
+	c := &all[rand.N(len(all))]
+	c.mu.Lock()
+	return c
+}
+
 // ReadCached is [Replica.Read] for the look-ups that every report and every call repeat. Callers share
 // the records, so read must be brief, and nobody may change a record that it returns.
 func (r *Replica) ReadCached(read func(*ledger.View) error) error {
-	c := &r.cache
-	c.mu.Lock()
+	c := r.caches.lockOne()
 	defer c.mu.Unlock()
 	s, err := r.hold(r.latest)
 	if err != nil {

@@ -3,8 +3,10 @@ package tallies
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -13,6 +15,8 @@ const (
 	groupLinger = 700 * time.Millisecond
 	// A group this large is worth a sync by itself. It is also a small part of the hospitals' credit.
 	groupReports, groupBytes = 64, 4 << 20
+	// mostGrouped reports hold half of all that credit. Groups would then soon wait for reports that nobody has the credit to send, so all are closed.
+	mostGrouped = 1024
 )
 
 // A reportGroup is reports of one tally that share a sync and a vouch.
@@ -24,11 +28,18 @@ const (
 type reportGroup struct {
 	arrivals []*arrival
 	bytes    int
-	closed   chan struct{} // no more reports join
+	closed   chan struct{}   // no more reports join
+	crowded  <-chan struct{} // see mostGrouped
 
 	stored chan struct{} // the fields below are set before this is closed
 	vouch  *batchHandle
 	err    error
+}
+
+// grouped counts the reports in all open groups. It is safe for concurrent use.
+type grouped struct {
+	reports atomic.Int64
+	crowded wait.Latest[struct{}]
 }
 
 // storeAndVouch finishes a report's check, and stores it with its group. Unless its tally is sealed, it syncs it and then vouches for it.
@@ -49,13 +60,15 @@ func (w *Worker) storeGroup(d *tallyState, g *reportGroup) {
 	defer close(g.stored)
 	select {
 	case <-g.closed:
+	case <-g.crowded:
 	case <-time.After(groupLinger):
-		d.mu.Lock()
-		if d.group == g {
-			d.closeGroup()
-		}
-		d.mu.Unlock()
 	}
+	d.mu.Lock()
+	if d.group == g {
+		d.closeGroup()
+	}
+	d.mu.Unlock()
+	w.grouped.reports.Add(-int64(len(g.arrivals)))
 	closeWidest(g.arrivals)
 	good := slices.DeleteFunc(slices.Clone(g.arrivals), (*arrival).isInDoubt)
 	d.mu.Lock()
@@ -97,6 +110,10 @@ func (w *Worker) joinGroup(d *tallyState, a *arrival) (_ *reportGroup, first boo
 	defer d.mu.Unlock()
 	if d.group == nil {
 		d.group, first = &reportGroup{closed: make(chan struct{}), stored: make(chan struct{})}, true
+		_, d.group.crowded = w.grouped.crowded.Get()
+	}
+	if w.grouped.reports.Add(1) >= mostGrouped {
+		w.grouped.crowded.Set(struct{}{})
 	}
 	g := d.group
 	g.arrivals, g.bytes = append(g.arrivals, a), g.bytes+len(a.blob)

@@ -1,6 +1,7 @@
 package tallies
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -121,9 +122,13 @@ func (l *load) follow(v *ledger.View, agenda *wire.Agenda) error {
 		}
 		waited = time.Duration(v.At().TimeMs-middle.Saved.TimeMs) * time.Millisecond
 	}
+	seats, err := l.seatsOfArrival(v, agenda)
+	if err != nil {
+		return err
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.full = full
+	l.full, l.window.seats = full, cmp.Or(seats, l.window.seats)
 	l.window.advance(small, agenda.Tallies, l.starved())
 	l.queue, l.waited, l.queued = len(queue), waited, nil
 	if len(queue) >= longQueue {
@@ -133,6 +138,26 @@ func (l *load) follow(v *ledger.View, agenda *wire.Agenda) error {
 		l.panels = nil
 	}
 	return nil
+}
+
+// seatsOfArrival returns the size of the newest tally's panel, or 0 if no tally has begun since the last review.
+func (l *load) seatsOfArrival(v *ledger.View, agenda *wire.Agenda) (int, error) {
+	if agenda.Tallies == l.window.newest { // only follow writes that
+		return 0, nil
+	}
+	t, err := v.Tally(agenda.Tallies)
+	if err != nil {
+		return 0, err
+	}
+	panel, err := v.Panel(t.Panel)
+	return len(panel.GetSeats()), err
+}
+
+// skip is for a review that does not follow the queue.
+func (l *load) skip() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.window.skipped++
 }
 
 func (l *load) isQueued(number uint64) bool {

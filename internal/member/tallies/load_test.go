@@ -95,6 +95,28 @@ func TestAStarvedMemberKeepsHospitalsToTheOldestTallies(t *testing.T) {
 	}
 }
 
+func TestABurstOnAWidePanelIsLetThroughAFewAtATime(t *testing.T) {
+	h := window{seats: 1000}
+	for range 100 {
+		h.advance(nil, 10, false)
+	}
+	for oldest := uint64(11); oldest < 100; oldest++ { // one seal in two seconds
+		h.skipped = 7
+		if h.over(oldest, 200, true); h.tally < oldest+narrowestWindow-1 || h.tally > oldest+2*narrowestWindow {
+			t.Fatalf("with a queue from %d on, the window is %d", oldest, h.tally)
+		}
+	}
+}
+
+func TestTheCloseOfALargeFinalLeavesTheWindowNearItsQueue(t *testing.T) {
+	var h window
+	h.advance(nil, 10, true)
+	h.advance([]uint64{11, 12, 13}, 10_000, true)
+	if h.tally > 10_000+3*leastWindow {
+		t.Errorf("the window is %d, so it holds nothing back for thousands of submissions", h.tally)
+	}
+}
+
 func TestAWaitForAnAbsentHospitalHoldsNoOtherBack(t *testing.T) {
 	var h window
 	const perReview, stuckAt = 3, 200 // the peak of a rush, and then a minute without a seal

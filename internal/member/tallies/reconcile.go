@@ -91,6 +91,8 @@ func (r *reviewer) review(v *ledger.View, agenda *wire.Agenda) error {
 		if err := r.load.follow(v, agenda); err != nil {
 			return err
 		}
+	} else {
+		r.load.skip()
 	}
 	r.ease()
 	r.reviewUrgent(v, agenda)

@@ -14,6 +14,8 @@ const (
 	leastWindow = 6
 	fastestStep = 8 // in one review; three times the peak of a rush
 	lookAhead   = 8 // past the newest tally, so that a new one never waits for the next review
+	// On a wide panel those two are as many as have windowReports, down to narrowestWindow. Every hospital holds the model of each in memory.
+	windowReports, narrowestWindow = 2048, 3
 )
 
 // window is the last tally that this member advises hospitals to start on. It never goes back.
@@ -28,6 +30,9 @@ type window struct {
 	sealed uint64  // how many tallies had left the queue by then
 	recent float64 // how many of those did so lately
 	speed  int     // from -standFor to speedUpFor
+
+	seats   int // on the panel of the newest tally
+	skipped int // the reviews that have passed it by since the last
 }
 
 // advance is for each review. The queue is ledger.View.Queue, and newest the number of the last tally.
@@ -35,12 +40,13 @@ func (h *window) advance(queue []uint64, newest uint64, starved bool) {
 	sealed := newest - uint64(len(queue))
 	// A final's tallies all begin at once, and most are not in the queue yet. Those have not left it.
 	if h.tally != 0 {
-		h.recent += float64(min(sealed-min(h.sealed, sealed), h.newest-h.sealed+lookAhead)) - h.recent/sealsKept
+		h.recent += float64(min(sealed-min(h.sealed, sealed), h.newest-h.sealed+lookAhead)) - h.recent*min(float64(1+h.skipped)/sealsKept, 1)
 	}
+	most := max(windowReports/max(h.seats, 1), narrowestWindow)
 	arrivals := newest > h.newest
-	h.sealed, h.newest = sealed, newest
+	h.sealed, h.newest, h.skipped = sealed, newest, 0
 
-	furthest := newest + lookAhead
+	furthest := newest + uint64(min(lookAhead, most))
 	switch {
 	case starved:
 		h.speed = -standFor
@@ -52,7 +58,7 @@ func (h *window) advance(queue []uint64, newest uint64, starved bool) {
 	step := (fastestStep*max(h.speed, 0) + speedUpFor - 1) / speedUpFor
 	h.tally = max(h.tally, min(h.tally+uint64(step), furthest))
 
-	if window := leastWindow + int(h.recent); window <= len(queue) {
+	if window := min(leastWindow, most) + int(h.recent); window <= len(queue) {
 		h.tally = max(h.tally, queue[window-1])
 	} else {
 		h.tally = max(h.tally, newest+uint64(window-len(queue)))

@@ -1,6 +1,6 @@
 # R101: a long queue still holds memory outside a member's budget
 
-**Status:** open. Totals, sums and shares are in the budget, and the queue is bounded by its reports. The notes on each tally, a sum that is larger than its room, and checks under way are still outside.
+**Status:** open. Totals, sums, shares and the notes on each report are in the budget, and the queue is bounded by its reports. The notes on each tally, a sum that is larger than its room, and checks under way are still outside.
 
 **Found by:** an attack on the list of bounds.
 
@@ -117,3 +117,10 @@ A profile of every allocation was taken before and after the seal, in the hope o
 
 No single line of the member's own code holds over 53 KiB. If the decrypters' own 261 were all on the shelf, the rest would still be about three times the limit, and some of it is caches that have bounds of their own.
 So nothing was changed. A fix must stop keeping a state and a goroutine for each sealed tally, and yet let no tally that cannot be decrypted hold up another. That is a new design for decryption.
+
+## Narrowed again: the notes on each report
+Those were the part that could reach hundreds of MiB: by arithmetic 825 for a final of 10,000 on 250 hospitals, against 100 for the tallies themselves.
+They are now charged with their tally's total. Once that has given way, the notes on a report go when the ledger counts it, and one byte says that it is on the disk. The sum read it from there anyway.
+`tallies.TestATallyWhoseTotalHasGivenWayKeepsNoNotesOnCountedReports` was seen to fail without that. No member was run as a process for it. A team that waits for such a tally gets its reports only after the seal.
+
+Left outside are some 10 KiB for each sealed tally, a sum that is larger than its room, and the checks under way. The marked test still fails.

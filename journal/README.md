@@ -151,6 +151,7 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [rebuild-on-a-narrow-line](2027-01-08-rebuild-on-a-narrow-line.md) | when a blob counts as lost, and a window that keeps a member from flooding its own line |
 | [each-byte-once](2027-01-08-each-byte-once.md) | models are pulled from one member at a time, resumed, and judged by the whole line |
 | [teams-resume](2027-01-08-teams-resume.md) | uploads in parts, receipts in pieces, and how early a team may have a report |
+| [bulk-transfers](2027-01-08-bulk-transfers.md) | why small scores waited for large models, what a breaking line wastes, and what uploads and downloads share |
 | [reports-in-fragments](2027-01-08-reports-in-fragments.md) | a hospital sends 4/3 of a report, and members pass the fragments on |
 | [faster-prover](2027-01-08-faster-prover.md) | what each step gained for hospitals and members, and why the targets are missed |
 | [pads](2027-01-08-pads.md) | pads in place of the proof's mask, a one-round opening, and how they were checked |

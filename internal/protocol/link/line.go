@@ -13,6 +13,8 @@ import (
 const (
 	// A node makes so many transfers at once in each class of size, so that none waits for a far longer one.
 	transfersAtOnce = 3
+	// No download has the line to itself if it is longer than this, since the next would wait for minutes.
+	mostWaitedFor = 32 << 20
 	// A member's rate says what the line can carry for rateLife. One that has lagged is asked last for lagLife.
 	rateLife, lagLife = 10 * time.Minute, 30 * time.Second
 )
@@ -91,7 +93,7 @@ func (l *Line) oneByOne(ctx context.Context, size int, download func() (*Link, e
 		}
 		return err
 	}
-	if best, _ := l.measured(); classOf(size) == smallClass || best >= ampleRate {
+	if best, _ := l.measured(); classOf(size) == smallClass || size > mostWaitedFor || best >= ampleRate {
 		return timed()
 	}
 	return l.alone[classOf(size)].Do(ctx, fair.Owner{""}, timed)

@@ -170,6 +170,20 @@ func TestTheFirstOfSeveralBulkyPullsHasANarrowLineToItself(t *testing.T) {
 	})
 }
 
+func TestNoPullWaitsForAHugeOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		line, member := NewLine(), new(Link)
+		err := line.oneByOne(ctx, 1<<30, func() (*Link, error) {
+			return member, line.oneByOne(ctx, 9<<20, func() (*Link, error) { time.Sleep(time.Second); return member, nil })
+		})
+		if err != nil {
+			t.Error(err)
+		}
+	})
+}
+
 func TestAPauseIsWaitedOutOnlyWhereLeavingWouldCostMore(t *testing.T) {
 	for bytesPerSecond, want := range map[int64]time.Duration{10 << 20: firstPatience, 1 << 20: firstPatience, 128 << 10: 4 * time.Second, 24 << 10: longestPause} {
 		var g gauge

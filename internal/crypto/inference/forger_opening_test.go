@@ -149,7 +149,7 @@ func (f *forger) openStrip(a, b []group.Scalar, short *group.Scalar) {
 		}
 		return *sumOf(append(whole, *scalars.Product(xi, scalars.Dot(whole, b))), append(pedersen.Generators(f.width), *pedersen.U))
 	}
-	for half := len(block) / 2; f.width >= 4096 && half >= 8; half /= 2 {
+	for half := len(block) / 2; f.halvesAnswer() && half >= 8; half /= 2 {
 		cross := commit(slices.Concat(block[half:], block[:half]))
 		f.sendPoints("halves", cross, commit(slices.Concat(make([]group.Scalar, half), block[half:])))
 		h := f.out.Challenge("h")

@@ -11,13 +11,9 @@ import (
 
 // This file sends a(x) by halving it. That vector is uniform whatever the secrets are, so variable time shows nothing.
 
-// leastHalved is the least width whose answer is halved. Below it that would save about 2 kB, and cost a small hospital
-// a sixth more time. See journal/2027-01-08-shorter-reports.md.
-const leastHalved = 4096
-
 // answerShape returns how often the answer is halved, and how many entries are then left.
-func answerShape(width int) (rounds, left int) {
-	if width < leastHalved {
+func answerShape(width int, halved bool) (rounds, left int) {
+	if !halved {
 		return 0, width / Blocks(width)
 	}
 	return halving.Shape(width / Blocks(width))
@@ -25,7 +21,7 @@ func answerShape(width int) (rounds, left int) {
 
 // sendAnswer takes a(x), and ξ·b(x). It returns what the halvings leave of the generators.
 func sendAnswer(workers parallel.Pool, w *tape.Writer, width int, x *group.Scalar, a, b []group.Scalar) ([]group.Point, error) {
-	rounds, _ := answerShape(width)
+	rounds, _ := answerShape(width, true)
 	k := Blocks(width)
 	g, all, powers := make(generators, len(a)), pedersen.Generators(width), scalars.Powers(x, k)
 	if err := workers.Split(len(g), Word/2, func(from, to int) {
@@ -63,8 +59,8 @@ func (g *generators) Halve(s *group.Scalar) {
 }
 
 // readAnswer adds the rounds' points to e, and returns their challenges and what is left of a(x).
-func readAnswer(r *tape.Reader, e *pedersen.Equation, width int) (challenges, left []group.Scalar) {
-	rounds, n := answerShape(width)
+func readAnswer(r *tape.Reader, e *pedersen.Equation, width int, halved bool) (challenges, left []group.Scalar) {
+	rounds, n := answerShape(width, halved)
 	sent := make([]group.Point, 0, 2*rounds)
 	for range rounds {
 		sent = append(sent, r.Points("halves", 2)...)

@@ -585,7 +585,8 @@ class Verifier:
                 choices.append((opened + 200 * L + sent + 3 * K * L, W, R, kappa, L, K, V, V1))
         _, self.W, self.R, self.kappa, self.L, self.K, self.V, self.V1 = min(choices)
         self.rounds = [length(n - 1) for n in (self.L, len(self.circuit.second_sides()) * self.R, 2 * self.P)]
-        self.answer_rounds = 0 if self.W < 4096 else length(self.W // self.kappa // 8 - 1)
+        is_halved = self.W >= (1024 if words > 32 else 4096)
+        self.answer_rounds = length(self.W // self.kappa // 8 - 1) if is_halved else 0
         self.m = self.W // self.kappa >> self.answer_rounds
         self.halvings = length(self.V + 3 + self.V1)
 

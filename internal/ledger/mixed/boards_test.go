@@ -91,18 +91,21 @@ func (w *world) checkBoards() {
 		case w.hasNoCohortLeft(name):
 			w.events["split boards that revocations have left without any cohort"]++
 		default:
-			w.fail("no cohort has every team's best", "%s", name)
+			w.fail("no cohort has every team's best", "%s: %v", name, lt.Must(w.view.Panel(name)))
 		}
 	}
 }
 
-// hasNoCohortLeft reports whether the hospitals of a panel that are not revoked make no cohort, even with a new patch.
+// hasNoCohortLeft reports whether the hospitals of a panel that are neither revoked nor away for good make no cohort, even with a new patch.
 func (w *world) hasNoCohortLeft(name string) bool {
 	panel, rule := lt.Must(w.view.Panel(name)), cohort.Rule{K: int(w.challenge(name).Spec.MinHospitals)}
 	for _, seat := range panel.Seats {
 		rule.Records = append(rule.Records, seat.Records)
 	}
-	return hasNoCohort(rule, panel, func(seat int) bool { return !w.isRevoked(panel, uint32(seat)) }) && !w.shared
+	remains := func(seat int) bool {
+		return !w.isRevoked(panel, uint32(seat)) && !w.hospitals[w.placeOf(panel.Seats[seat].Hospital)].leaves
+	}
+	return hasNoCohort(rule, panel, remains) && !w.shared
 }
 
 func hasNoCohort(rule cohort.Rule, panel *wire.Panel, remains func(seat int) bool) bool {

@@ -44,7 +44,8 @@ def search(clients, scores, blocks):
         for path in filter(os.path.isfile, paths):
             with open(path, "rb") as file:
                 content = file.read()
-            for hospital, what in (secret for needle, secret in needles.items() if needle in content):
+            starts = {start for start in {needle[:9] for needle in needles} if start in content}  # all ids begin alike, so they take one pass
+            for hospital, what in (secret for needle, secret in needles.items() if needle[:9] in starts and needle in content):
                 if among == "hospitals" and path.startswith(f"{hospital}/"):
                     at_home += 1
                 else:

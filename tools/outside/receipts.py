@@ -15,12 +15,12 @@ from jobs import shown_records, varint
 from liars import consortium_id, digest
 
 
-def signer(signature, text):
-    """The name of the node that signed a text, or None."""
-    for card in (json.loads(read(path)) for path in glob.glob("[mh]*/*.card")):
+def signer(names, signature, text):
+    """Of those names, by their keys, the one that signed a text, or None."""
+    for key, name in names.items():
         try:
-            Ed25519PublicKey.from_public_bytes(base64.b64decode(card["key"])).verify(signature, text)
-            return card["name"]
+            Ed25519PublicKey.from_public_bytes(key).verify(signature, text)
+            return name
         except InvalidSignature:
             continue
     return None
@@ -45,15 +45,17 @@ def contents(path):
     with open(path, "rb") as file:
         receipt = state_pb2.Receipt.FromString(file.read())
     records, certificate, consortium = shown_records(receipt.state_proof.proof), receipt.state_proof.certificate, consortium_id()
+    names = {base64.b64decode(card["key"]): card["name"] for card in (json.loads(read(path)) for path in glob.glob("[mh]*/*.card"))}
     def record(kind, key):
         return kind.FromString(records.get(hashlib.sha256(key.encode()).digest(), b""))
     def prover(kind, signed):
         payload = kind.FromString(signed.payload)
         if payload.tally == receipt.tally and payload.proved:
-            return signer(signed.signature, digest("signed", consortium, kind.DESCRIPTOR.name.encode(), hashlib.sha256(signed.payload).digest()))
+            return signer({signed.author: names.get(signed.author)}, signed.signature,
+                          digest("signed", consortium, kind.DESCRIPTOR.name.encode(), hashlib.sha256(signed.payload).digest()))
     reporters = [prover(entry_pb2.Report, entry_pb2.Signed.FromString(report)) for report in restored(receipt.reports)]
     panel = record(state_pb2.Tally, f"tally/{receipt.tally}").panel
     enrolments = {name: record(state_pb2.Enrolment, f"enrolment/{panel}/{name}") for name in filter(None, reporters)}
     return dict(tally=receipt.tally, reporters=reporters, sharers=[prover(entry_pb2.Share, share) for share in receipt.shares.shares],
-                certifiers=[signer(e.signature, digest("checkpoint", certificate.checkpoint.SerializeToString())) for e in certificate.endorsements],
+                certifiers=[signer(names, e.signature, digest("checkpoint", certificate.checkpoint.SerializeToString())) for e in certificate.endorsements],
                 enrolled={name: dict(commitment=e.commitment.hex(), records=e.records) for name, e in enrolments.items()})

@@ -57,6 +57,20 @@ def breaking_line(c: Consortium, clients: Clients, rng: random.Random) -> None:
             weigh(fetch, "rx")
 
 
+@scenario
+def compressed_uploads(c: Consortium, clients: Clients, rng: random.Random) -> None:
+    """On a narrow line that keeps breaking, a team sends models that compress to half. Members fail meanwhile."""
+    start_for_large_models(c, clients, 4, hospitals=5, teams=1)
+    c.network.add("home")
+    with c.fault("unreliable", ["home"]), narrow(c, ["home"], up=2), breaking(c, random.Random(rng.random())):
+        for size in (5_000_000, 10_000_000):
+            model = clients.new_model("shipped", "product", size, changes=lambda _: {"text": True})
+            sending = clients.in_background(clients.submit, "t0", "shipped", model, wait=False, tries=1, timeout=180, at_node="home", must_work="680")
+            sending.join(rng.uniform(5, 10))
+            with c.fault("killed", rng.sample(c.members, 1)):
+                sending.join()
+
+
 @promise("680", "After a team's connection breaks, its model and its receipt go on from where they were.")
 def transfers_resume(h: History) -> Findings:
     for e in h.of["resumed"]:

@@ -31,10 +31,11 @@ type Broadcaster struct {
 	members  func() ([]*site.Member, <-chan struct{}) // see [site.Site.Members]
 	open     func(context.Context, *site.Member) (stream, error)
 	latest   wait.Latest[*roster]
-	change   RequestSwap // nil but in tests
-	whole    bool        // no report goes in fragments
-	coded    *fair.Rates // of the bytes of reports that go in fragments
-	underWay sync.Map    // by tally, each *delivery
+	change   RequestSwap   // nil but in tests
+	whole    bool          // no report goes in fragments
+	coded    *fair.Rates   // of the bytes of reports that go in fragments
+	underWay sync.Map      // by tally, each *delivery
+	refused  atomic.Uint64 // how many reports an honest member has refused
 }
 
 // A RequestSwap returns what to send to one member in place of a request, or the failure that the hospital
@@ -172,6 +173,7 @@ var (
 	ErrHeld       = errors.New("a quorum has the report") // whose delivery has been stopped
 	errHandedOver = errors.New("the members have changed")
 	errBadReport  = errors.New("members refused the report")
+	errSuspect    = errors.New("members have put this report off, and refused another since it was made")
 )
 
 // Ask sends a request to every member, and hands each answer to take until that has enough.
@@ -220,6 +222,7 @@ type delivery struct {
 	lacking   map[int]bool            // the members whose last answer was that too few fragments had come
 	resting   []int                   // members that failed, and are not tried again before the next review
 	doubts    int                     // how many reviews there have been since a member blamed the report, counted from 1
+	putOff    map[int]bool            // the members that have asked for a pause
 
 	unanswered []atomic.Int32 // by member: see lostTries. Any goroutine may read them.
 }
@@ -246,7 +249,8 @@ func (b *Broadcaster) deliverToRoster(ctx context.Context, tally uint64, blob []
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	request := &wire.Request{Is: &wire.Request_Report{Report: blob}}
-	d := &delivery{exchange: b.newExchange(ctx, tally, request), holders: map[int]context.Context{}, lacking: map[int]bool{}}
+	d := &delivery{exchange: b.newExchange(ctx, tally, request), holders: map[int]context.Context{}, lacking: map[int]bool{}, putOff: map[int]bool{}}
+	refused := b.refused.Load()
 	d.unanswered = make([]atomic.Int32, len(d.routes))
 	b.underWay.Store(tally, d)
 	defer b.underWay.CompareAndDelete(tally, d)
@@ -279,6 +283,11 @@ func (b *Broadcaster) deliverToRoster(ctx context.Context, tally uint64, blob []
 				acknowledged()
 			}
 		case member := <-d.retries:
+			// Whatever spoilt another report may have spoilt this one. Each false one has members turn
+			// all of this hospital's away for seconds, and scores wait for those. So it is made anew.
+			if len(d.putOff) > identity.Faulty(len(d.routes)) && !d.hasQuorum() && b.refused.Load() != refused {
+				return errSuspect
+			}
 			d.sendAgain(member)
 		case <-reviews:
 			if d.hasQuorum() && !owed() {
@@ -316,7 +325,11 @@ func (d *delivery) take(r memberReply) error {
 		d.refusals.Add(r.member, errBadReport)
 		d.doubts = max(d.doubts, 1)
 	}
+	if link.RetryAfter(r.err) > 0 {
+		d.putOff[r.member] = true
+	}
 	if d.refusals.Agreed() {
+		d.refused.Add(1)
 		return fmt.Errorf("%d %w: %w", identity.Faulty(len(d.routes))+1, errBadReport, r.err)
 	}
 	d.retry(r.member, r.err)

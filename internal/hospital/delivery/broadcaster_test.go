@@ -332,3 +332,30 @@ func TestAReportIsStuckOnlyIfItReachesNoHonestMember(t *testing.T) {
 		})
 	}
 }
+
+// S822.
+func TestAReportThatIsPutOffIsMadeAnewOnceAnotherIsRefused(t *testing.T) {
+	for putOffBy, want := range map[int]error{1: context.DeadlineExceeded, 2: errSuspect} {
+		synctest.Test(t, func(t *testing.T) {
+			var members []call
+			for i := range 4 {
+				members = append(members, func(ctx context.Context, request *wire.Request) error {
+					switch {
+					case string(request.GetReport()) == "false":
+						return refuse(wire.Reason_REASON_BAD_PROOF)(ctx, request)
+					case i < putOffBy:
+						return link.Busy("too many false proofs", 5*time.Second)
+					}
+					return hang(ctx, request)
+				})
+			}
+			b, began := broadcasterTo(t, members...), time.Now()
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+			defer cancel()
+			time.AfterFunc(time.Minute, func() { b.Deliver(ctx, 2, []byte("false"), owed) })
+			if err := b.Deliver(ctx, 1, []byte("report"), owed); !errors.Is(err, want) || time.Since(began) < time.Minute {
+				t.Errorf("put off by %d, it ended after %v: %v", putOffBy, time.Since(began), err)
+			}
+		})
+	}
+}

@@ -67,7 +67,7 @@ func (b *Broadcaster) Recall() {
 	}
 }
 
-// RecallReports is [Broadcaster.Recall] for reports alone. A member sees nothing of it unless one was on its way there.
+// RecallReports is [Broadcaster.Recall] for the reports that no quorum has. A member sees nothing of it unless one was on its way there.
 func (b *Broadcaster) RecallReports() {
 	for _, r := range b.present().routes {
 		r.recallReports()
@@ -137,6 +137,8 @@ func (b *Broadcaster) newExchange(ctx context.Context, tally uint64, request *wi
 		refusals: link.NewPoll[int, error](identity.Faulty(members) + 1), changeEach: b.change,
 	}
 }
+
+func (e *exchange) newTakers() *takers { return &takers{quorum: identity.Quorum(len(e.routes))} }
 
 func (e *exchange) sendAll(p parcel) {
 	for member := range e.routes {
@@ -251,6 +253,7 @@ func (b *Broadcaster) deliverToRoster(ctx context.Context, tally uint64, blob []
 	request := &wire.Request{Is: &wire.Request_Report{Report: blob}}
 	d := &delivery{exchange: b.newExchange(ctx, tally, request), holders: map[int]context.Context{}, lacking: map[int]bool{}, putOff: map[int]bool{}}
 	refused := b.refused.Load()
+	d.parcel.takers = d.newTakers()
 	d.unanswered = make([]atomic.Int32, len(d.routes))
 	b.underWay.Store(tally, d)
 	defer b.underWay.CompareAndDelete(tally, d)

@@ -52,8 +52,9 @@ func (e *exchange) newDispersal() *dispersal {
 		d.mu.Lock()
 		d.began = time.Now()
 		d.mu.Unlock()
+		takers := e.newTakers()
 		for member, fragment := range fragments {
-			e.routes[member].send(parcel{request: &wire.Request{Is: &wire.Request_Fragment{Fragment: fragment}}, tally: p.tally, needed: p.needed, done: d.noteAnswer})
+			e.routes[member].send(parcel{request: &wire.Request{Is: &wire.Request_Fragment{Fragment: fragment}}, tally: p.tally, needed: p.needed, done: d.noteAnswer, takers: takers})
 		}
 	})
 	return d

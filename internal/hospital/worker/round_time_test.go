@@ -41,6 +41,20 @@ func TestARoundOnEasyRecordsEndsNoSoonerThanOneOnHardOnes(t *testing.T) {
 	}
 }
 
+func TestARoundTakesTheTimeOfTheMostWithdrawalsThoughThereAreNone(t *testing.T) {
+	const count, hard, slowness = 20_000, 90 * time.Nanosecond, 10_000
+	spec := ht.Spec("sepsis")
+	spec.MinHospitals = ledger.MinHospitals
+	job := &wire.JobSpec{Architecture: wire.Architecture_ARCHITECTURE_LOGISTIC, Rounds: 1, LearningRateMilli: 1, ClipMilli: 700, Centres: []float32{0}, Scales: []float32{1}}
+	plan := lt.Must(training.NewPlan(job, spec))
+	k := &task{coordinator: new(fakeCoordinator), worker: &Worker{slowness: slowness}, set: recordsettest.Of(t, "sepsis", "0,well", "1,ill")}
+	k.form = ledger.Form{Spec: spec, Tally: &wire.Tally{Round: 1}, Job: &wire.Job{Spec: job, Weights: []int64{0, 0}}}
+	k.set.Spec.Noise, k.set.Records.Features, k.set.Records.Labels = &wire.Noise{Withdrawals: ledger.MaxWithdrawals}, make([]float32, count), make([]int, count)
+	if took := timeOnCore(func() { lt.Must(k.countRound(t.Context(), plan, training.Sum{0, 0}, nil)) }); took < ledger.MaxWithdrawals*hard*slowness {
+		t.Errorf("it took %v", took)
+	}
+}
+
 func TestPaddedWorkThatIsLateShowsOnlyItsExtensions(t *testing.T) {
 	const length = 10 * time.Millisecond
 	late := func() {

@@ -1,0 +1,47 @@
+package coordinator
+
+import (
+	"errors"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+
+	"github.com/tallyboard/tallyboard/internal/hospital/delivery"
+	"github.com/tallyboard/tallyboard/internal/hospital/enrolment"
+	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
+	"github.com/tallyboard/tallyboard/internal/hospital/site"
+	"github.com/tallyboard/tallyboard/internal/hospital/worker"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// The broadcaster does not run, so the report waits as it would on a line that is cut.
+func TestTheDispatcherCallsBackAReportThatWaitsOnItsLine(t *testing.T) {
+	folder := t.TempDir()
+	cfg := &settings.Config{Name: "riverside", Key: filepath.Join(folder, "key"), Trust: filepath.Join(folder, "trust"), Data: t.TempDir()}
+	ht.WantError(t, errors.Join(ht.Key.Write(cfg.Key), lt.Found(4, 3).Trust.Write(cfg.Trust)), "")
+	s := lt.Must(site.Open(cfg))
+	defer s.Close()
+	synctest.Test(t, func(t *testing.T) {
+		panel := ledger.TestPanel("sepsis")
+		c := &coordinator{Parts: Parts{Site: s, Broadcaster: delivery.NewBroadcaster(s, true, nil), Seats: new(wait.Latest[enrolment.Seats]), ConfirmConsent: func() {}}}
+		report := &assignment{coordinator: c, form: ledger.Form{Consortium: ht.Consortium, Tally: &wire.Tally{Number: 1, Panel: panel}}}
+		d, before, ended := &dispatcher{coordinator: c, tasks: map[uint64]*assignment{1: report}}, enrolment.Seats{panel: {Frozen: true}}, make(chan error, 1)
+		c.Seats.Set(before)
+		go func() { ended <- report.Deliver(t.Context(), new(worker.Report)) }()
+		synctest.Wait()
+		for want, withdrawn := range [][]int{nil, {4}} {
+			d.takeBack(enrolment.Seats{panel: {Frozen: true, Withdrawn: withdrawn}}, before)
+			synctest.Wait()
+			if len(ended) != want {
+				t.Fatalf("without %v, %d reports are called back", withdrawn, len(ended))
+			}
+		}
+		if err := <-ended; !errors.Is(err, worker.ErrWithdrawal) {
+			t.Errorf("its task is told %v", err)
+		}
+	})
+}

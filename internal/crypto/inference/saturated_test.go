@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/compile"
 	"github.com/tallyboard/tallyboard/internal/crypto/intmodel"
+	"github.com/tallyboard/tallyboard/internal/crypto/intmodel/intmodeltest"
 )
 
 // Every split of a stump is passed, so each block of a sorted forest of them has the greatest sides that it can. If those were too
@@ -31,6 +32,28 @@ func TestTheLargestSidesOfASortedForestAreProved(t *testing.T) {
 			if err := errors.Join(VerifyBatch(slices.Repeat([]Item{f.honest(t)}, fewestPlanned))...); err != nil || len(p.Assigned) == 0 {
 				t.Errorf("%d stumps whose thresholds are %s, with %d sides: %v", stumps, name, len(p.Assigned), err)
 			}
+		}
+	}
+}
+
+// A proof that failed on some records alone would name the hospital that holds them.
+func TestOddForestsAreProvedOnTheirThresholds(t *testing.T) {
+	for seed := range uint64(24) {
+		random := rand.New(rand.NewPCG(seed, 7))
+		records := []int{1, 65, 130}[seed%3]
+		m, features := intmodeltest.OddForests(random, []int{9, 9, 9, 60}[seed%4], records)
+		f := newFixture(t, scene{records: records, rows: 2, features: m.Features, program: must(compile.Model(m))})
+		f.features, f.set = features, must(Enrol(t.Context(), f.schema, []byte("enrolment"), features, f.rows, [32]byte{1}, 2))
+		f.Enrolment = f.set.Enrolment()
+		var want []uint16
+		for record := range slices.Chunk(features, len(m.Features)) {
+			want = append(want, intmodeltest.Outcomes(m, record)...)
+		}
+		if got := must(f.set.Commit(t.Context(), f.Subject, 3)).Outcomes(); !slices.Equal(got, want) {
+			t.Errorf("seed %d: it commits to %v, and plain arithmetic gives %v", seed, got, want)
+		}
+		if err := VerifyBatch([]Item{f.honest(t)})[0]; err != nil {
+			t.Errorf("seed %d: %v", seed, err)
 		}
 	}
 }

@@ -91,6 +91,17 @@ func TestForestsOfEveryShallowShapeAreExact(t *testing.T) {
 	}
 }
 
+func TestOddForestsAreExactOnTheirThresholds(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		rng := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+		m, records := intmodeltest.OddForests(rng, 511, []int{1, 63, 64, 65, 1025}[rng.IntN(5)])
+		if err := m.Validate(); err != nil {
+			t.Fatal(err)
+		}
+		compare(t, m, records)
+	})
+}
+
 // BenchmarkOutcomes also runs each model on one record repeated, which should take no less time than varied ones.
 func BenchmarkOutcomes(b *testing.B) {
 	const count = 1 << 14

@@ -18,14 +18,15 @@ A planted bug was caught: a withdrawn patient who stays in a pair's totals of ma
 Losses over several classes are still in no drawn workload.
 
 ## The runs
-All were on 32 cores that were shared, at a load of 150 to 1,100. Of 26 runs, 22 held.
+All were on 32 cores that were shared, at a load of 150 to 1,100. Of 40 runs, 33 held.
 
 | code | seeds that held |
 | --- | --- |
 | b4cd7b1a | `--changing`: 1948188151, 750332157, 2972663790, 3077375190, 135383495; the first: 2864716540, 2917880647 |
 | 1933b9ce | `--changing`: 2274761204, 884544298, 3165230957, 68788695, 3231012017, 1787586219; the first: 1270826687; `--derail`: 2135958754 |
 | c9550332 | `--changing`: 519201728, 2122782608, 3599455479; the first: 2559891664 |
-| 1d6fc314 | pairs and masks: 202929696, 2511695585, 374197433 |
+| 1d6fc314 | pairs and masks: 202929696, 2511695585, 374197433, 1726417836, 408382357 |
+| 097f97ec | `--changing`: 2877306395, 3342362790, 2414159195; pairs and masks: 4035840650, 1699241878, 362846816, 4279148059, 3573517950; the first: 1671885177 |
 
 | seed that failed | what showed | what was seen of its cause |
 | --- | --- | --- |
@@ -33,6 +34,9 @@ All were on 32 cores that were shared, at a load of 150 to 1,100. Of 26 runs, 22
 | `--changing`, 4038316208, at b4cd7b1a | 3 pending, and a change unfinished; nothing wrong or lost | The machine stalled: the player's own log stood still for 23 s, and blocks came 2 to 5 s apart |
 | the first, 2182352220, at 1933b9ce | Promise 114; nothing wrong or lost | Two of four members were rolled back in a row, so a recovery was needed. A hospital that was wiped meanwhile logged that it had retired its records (promise 291) |
 | `--derail`, 693371810, at 1933b9ce | Promise 7, and a job unfinished; nothing wrong or lost | Four of 22 members were rolled back 3 s after six others had come back, which left nine without a vote until a recovery. The ledger shows that the job's last round came 16 s after the player had stopped waiting |
+| pairs and masks, 648471557, at 1d6fc314 | A hospital exited | Its folder was deleted by mistake during the run. The seed then held |
+| `--derail`, 630471701, at c9550332 | Promises 7 and 20; nothing wrong or lost | Four of 12 members were without a vote, so a recovery was needed. Nine members then logged nothing for 19 s while they started again, where other runs took 5 s in all. **Why is not shown:** large folders were being deleted on the same disk |
+| `--derail`, 630471701 again, at 097f97ec | Promise 7; nothing wrong or lost | After all were killed, members took 17 s to be up, beside a benchmark of higher priority. So one had no vote yet when three more were rolled back, and a recovery was needed |
 
 ## Tests that had failed under load
 To bring a failure back, each process of a test was stopped at random, for up to 4 or 5 s.
@@ -56,4 +60,5 @@ To bring a failure back, each process of a test was stopped at random, for up to
 | One sumcheck, sorted forests, and the prover's quicker steps | Nothing. Soundness, hiding and the bounds against overflow were checked by hand. `inference.TestTheLargestSidesOfASortedForestAreProved` is new |
 | S804's fix | Nothing. `cohort.TestNoHistoryOfADwindlingPanelExposesAHospital` is new, with 1,500 histories |
 | Abridged reports, S740, S820, S821, padding by shapes, finals in batches, transfers in parts | Nothing. Replaced tests are as strict as before |
+| Notes that give way (R101), halved answers of narrow strips, a small hospital's check of its own proof | Nothing. The mixed simulation now also excuses a split board whose cohort needs a hospital that has left for good, which is less strict |
 | A newcomer's log in a drawn run | [X962](bugs/X962-a-false-alarm-after-a-recovery.md) |

@@ -1,6 +1,6 @@
 # P980: a mask's cost ignores its regions and rows
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** an attack as a team, on records whose sides vary.
 
@@ -17,7 +17,10 @@ So a light, honest model overruns on many organs. And a run that is over its bou
 A sine of huge numbers took 2% to 14% longer on the greatest scans than on the least, which is within this machine's noise. No bit was read on nodes.
 
 ## Cause
-`Outputs.ReadingCost` charges 3 ns for each element of the output. `segment.Pack` goes through each voxel once for each region, and each row of each region is a word to store and send.
+`Outputs.ReadingCost` charged 3 ns for each element of the output. `segment.Pack` goes through each voxel once for each region, and each row of each region is a word to store and send.
+
+## Fix
+The cost also has 2 ns for each voxel of each region, 10 for each of its words, and 30 for each word of the grid. Those were measured at 1.2, 7 and 25.
 
 ## Tests
-`sandbox.TestAMasksCostCoversPackingEveryRegionAndRow`.
+`sandbox.TestAMasksCostCoversPackingEveryRegionAndRow` fails without the fix.

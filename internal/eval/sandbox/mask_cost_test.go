@@ -9,14 +9,10 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 	"github.com/tallyboard/tallyboard/internal/eval/segment"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 )
 
 // P980. A run that is over its bound gets no padding, and one that takes twice as long is an overrun, which is public.
 func TestAMasksCostCoversPackingEveryRegionAndRow(t *testing.T) {
-	if bugtest.StillOpen(t, "P980") {
-		return
-	}
 	const patients = 4
 	for _, most := range [][]int{{512, 512}, {256, 256, 4}, {512, 256, 1}} {
 		in := bundle.Input{Name: "x", Least: slices.Concat([]int{1}, most[1:]), Most: most}

@@ -62,6 +62,14 @@ func Pack[T Value](t Target, sides []int, shape []int64, values []T, into []byte
 	})
 }
 
+// PackingCost returns the nanoseconds that it takes to [Pack] an output of so many values, and to send the result.
+func (t Target) PackingCost(values int64) int64 {
+	const perValue, perWord = 3, 30
+	const perRegionsVoxel, perRegionsWord = 2, 10
+	voxels, words := int64(bundle.Values(t.Most)), int64(gridOf(t.Most).words())
+	return perValue*values + perWord*words + int64(len(t.Regions))*(perRegionsVoxel*voxels+perRegionsWord*words)
+}
+
 func fromLabels[T Value](regions []uint64, regionsOf *[noLabel + 1]uint64, labels []T) {
 	for i, label := range labels[:len(regions)] {
 		whole := min(uint64(int64(label)), noLabel)

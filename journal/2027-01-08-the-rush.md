@@ -227,3 +227,7 @@ The rows of `07b9117b` ran the build with spares, switched off.
 
 **Busy teams made the tail.** Behind a hospital's backlog of 5 to 7 s, every wait over 8 s belonged to a team that had sent several models. Each task of a team set its next one back by a second, which is the longest that an ordinary proof may take.
 Most take a twentieth of that. Since `35144b54` a task weighs twice its expected work. That was not timed alone: the last rows also have a faster prover and shorter proofs.
+
+## With the faster prover and one sumcheck
+
+The question for the target's machines: what do the whole rush, the rush on 50 Mbit/s and the rush with faults give on this code? The first two share one set of machines, and the third has another.

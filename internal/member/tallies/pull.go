@@ -10,13 +10,14 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/host/fair"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/member/blobs"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// promisingRate is how many bytes a second a pull on one member's word must have had, for its team not to be asked for the model.
-const promisingRate = 128 << 10
+// A pull on one member's word must have had promisingRate bytes a second in the last promisingFor, for its team not to be asked for the model.
+const promisingRate, promisingFor = 128 << 10, 3 * time.Second
 
 // A pullKey has the pull's sponsor, since a liar can make one on its word wait for hours. That must keep no other from beginning.
 type pullKey struct {
@@ -30,12 +31,23 @@ type pull struct {
 	began    time.Time
 	end      context.CancelFunc
 	received atomic.Int64
+	lags     atomic.Bool // see watch
 	arrived  atomic.Bool // only its admission is left
 }
 
 // isPromising reports whether the model should come without its team's help.
 func (p *pull) isPromising() bool {
-	return p.sponsor == honestSponsor || p.arrived.Load() || float64(p.received.Load()) > promisingRate*time.Since(p.began).Seconds()
+	isComing := !p.lags.Load() && float64(p.received.Load()) > promisingRate*time.Since(p.began).Seconds()
+	return p.sponsor == honestSponsor || p.arrived.Load() || isComing
+}
+
+// watch notes whether the bytes still come, until ctx ends. A quick start says nothing once the only holder has failed.
+func (p *pull) watch(ctx context.Context) {
+	for before := int64(0); wait.For(ctx, promisingFor); {
+		now := p.received.Load()
+		p.lags.Store(float64(now-before) < promisingRate*promisingFor.Seconds())
+		before = now
+	}
 }
 
 func (l *largeModels) pullsOf(model string) (pulls []*pull) {
@@ -71,6 +83,7 @@ func (w *Worker) pull(o *Offer) {
 		if w.checkDiskFor(o.Request, 2*int(o.Submission.ModelBytes)) != nil {
 			return
 		}
+		go p.watch(ctx)
 		var err error
 		if counted := link.WithProgress(ctx, &p.received); o.Submission.IsLarge() {
 			err = w.pullLarge(counted, p, o)

@@ -95,6 +95,7 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [performance](2027-01-05-performance.md) | the rush, capacity, a thousand nodes and large models, as measured before version 1 |
 | [outside-check](2027-01-05-outside-check.md) | the frozen list of promises held against real processes: every run, and the bug behind each breach |
 | [outside-check, version 2](2027-01-08-outside-check.md) | recovery, enrolment, the step model and an upgrade held against real processes: what broke, and every run |
+| [outside-coverage](2027-01-08-outside-coverage.md) | a second verifier that decrypts each report, scenarios for the new promises, and the whole runs after the last fixes |
 | [load-and-faults](2027-01-05-load-and-faults.md) | the first pass's fixes under load and faults on a crowded machine, and three runs that drained too late |
 | [new-user](2027-01-05-new-user.md) | eighteen real tables and over 300 submissions against their libraries' own figures, and what was wrong or refused |
 | [attack-as-a-team](2027-01-05-attack-as-a-team.md) | reading patients and hospitals after the first pass: a forest's timing, the size of a batch, and what gave nothing |

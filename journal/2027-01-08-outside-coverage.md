@@ -7,7 +7,7 @@ Two more were held only weakly. Whether a proof holds was the product's own verd
 
 ## What was built
 
-[A table](../tools/outside/coverage.md) now places every promise, and 142 of 229 have a check of their own. Twenty from version 1 could be tried, and are not.
+[A table](../tools/outside/coverage.md) now places every promise, and 143 of 230 have a check of their own. Twenty from version 1 could be tried, and are not.
 
 | option for counts under noise | why, or why not |
 | --- | --- |

@@ -1,9 +1,10 @@
-"""A scenario with a model of over 128 MiB, and with teams that claim a model which they do not have."""
+"""Scenarios with a model of over 128 MiB, and with small models among bulky ones, and the judge's checks of those."""
 import random
 import time
 
 from consortium import Consortium, each, read, write
-from history import History
+from history import History, seconds
+from lines import narrow, start_for_large_models
 from promises import Findings, promise
 from scenarios import Clients, churn, fronts_for, scenario
 from selftest import caught_by
@@ -42,6 +43,32 @@ def very_large_model(c: Consortium, clients: Clients, rng: random.Random) -> Non
     claim(c, clients, "t1", saved["tally"])
     with c.fault("emptied", rng.sample(c.members, 1)):
         pass
+
+
+@scenario
+def small_among_bulky(c: Consortium, clients: Clients, rng: random.Random) -> None:
+    """Eight models of 8 MB are saved, which one hospital's line needs a minute for. A proved model and one of 0.9 MB come next."""
+    start_for_large_models(c, clients, 4, hospitals=5, teams=10)
+    def send(team: str, size: int) -> int:
+        return clients.submit(team, "shipped", clients.new_model("shipped", "linear", size), wait=False)["tally"]
+    with c.fault("unreliable", ["h0"]), narrow(c, ["h0"], down=8):
+        bulky = each(lambda team: send(team, 8_000_000), c.teams[2:], at_once=8)
+        c.history.write("sizes mixed", bulky=bulky, small=[send("t0", 0), send("t1", 900_000)])
+        clients.drain()
+
+
+@promise("900", "A model of up to 1 MiB does not wait for larger ones to reach the hospitals.")
+def small_models_overtake(h: History) -> Findings:
+    for e in h.of["sizes mixed"]:
+        for small in (h.last_scores[tally] for tally in e["small"]):
+            meanwhile = [tally for tally in e["bulky"] if seconds(small["saved"]) < seconds(h.last_scores[tally]["published"]) <= seconds(small["published"])]
+            yield len(meanwhile) <= 2, f"tally {small['tally']} waited while {meanwhile} were scored"
+
+
+@caught_by("900", "small-among-bulky")
+def models_come_in_order(h: History) -> None:
+    e = h.of["sizes mixed"][0]
+    h.last_scores[e["small"][0]]["published"] = max(h.last_scores[tally]["published"] for tally in e["bulky"])
 
 
 @promise("222", "A large model is saved like any other, and only by a team that has the file.")

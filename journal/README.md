@@ -188,6 +188,7 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [products-and-curves](2027-01-08-products-and-curves.md) | splines, interactions, logarithms and isotonic calibration in 52 bits |
 | [four-keys](2027-01-08-four-keys.md) | what shared randomness would save a member, and each target for proofs against its roofline |
 | [shorter-reports](2027-01-08-shorter-reports.md) | halved responses and longer pages, what they cost a small hospital, and why a third fewer bytes is out of reach |
+| [what-a-check-costs](2027-01-08-what-a-check-costs.md) | sorted forests, one sumcheck and abridged reports for a receipt of 7 MB, and why a check is only a fifth cheaper |
 | [workers](2027-01-08-workers.md) | provers in child processes, workers on other machines, what replaced ending runs for their memory, and what it all costs |
 | [bundles-and-masks](2027-01-08-bundles-and-masks.md) | a patient as named inputs, totals beside a table, and what hiding the time of a distance transform costs |
 | [a-newcomers-trial](2027-01-08-a-newcomers-trial.md) | the manual tried as a new user would: 34 commands to an open challenge, and the four faults that it met |

@@ -3,7 +3,7 @@
 ## The problem
 
 The largest receipt of `network-250.json` had 9.1 MB against a target of 7. Checks were two fifths of a member in the rush, and the aim was a third off them, with the prover no dearer.
-**The receipt meets its target. A member's check fell by a fifth and not a third, and by almost nothing without IFMA. Small hospitals pay more for a forest or a network.**
+**By its parts, the receipt now has 6.85 MB. A member's check fell by a fifth and not a third, and by almost nothing without IFMA. Small hospitals pay more for a forest or a network.**
 
 ## Where it went
 
@@ -27,7 +27,7 @@ So the ciphertexts, which the challenge fixes, are about half of the points in t
 
 ## What each change gained
 
-All the reports of a score at 250 hospitals, in kB. Rows with a † are from the layout's formula, which gave the measured ones exactly.
+All the reports of a score at 250 hospitals, in kB. The row with a † is from the layout's formula, which gave the measured ones exactly.
 
 | | linear | 32-64-10 | 100 trees |
 | --- | --- | --- | --- |
@@ -35,11 +35,12 @@ All the reports of a score at 250 hospitals, in kB. Rows with a † are from the
 | one sumcheck for the bits, the gates and the pages | 6,131 | 6,943 | about 8,400 |
 | [sorted forests](../docs/reference/protocol.md#sorted-forests) † | | | 7,815 |
 | wider strips for a large circuit at a small hospital | | | 6,648 |
-| a halved answer for narrow strips, unless the circuit is small † | | 6,559 | |
+| a halved answer for narrow strips, unless the circuit is small | | 6,559 | |
 
 [Abridged reports](../docs/reference/protocol.md#abridged-reports) take a further 270 kB off the file. Members still store and send each report whole.
 
-RESULT
+In a run of `network-250.json` before the last row, receipts of all 250 hospitals had 7.15 MB and 6.85 MB, which are the sizes that the network and the forest should give.
+The last row takes the first to 6.76. **The workload was not run again after it.**
 
 | for time | by itself |
 | --- | --- |

@@ -199,3 +199,4 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [a-fixed-arena](2027-01-08-a-fixed-arena.md) | why a call takes all its memory from pages that are there before any record, and how many |
 | [the-same-shapes](2027-01-08-the-same-shapes.md) | why every patient is padded to the greatest sides, and the floor on what hiding them costs |
 | [measured-padding](2027-01-08-measured-padding.md) | distances in the same steps for any mask, blank records through a run, why a run still burns and does not wait, and admission in a child |
+| [attack-on-padding-and-withdrawals](2027-01-08-attack-on-padding-and-withdrawals.md) | padded records, late withdrawals and the faster prover tried by another, and the tests that were replaced |

@@ -24,12 +24,18 @@ func stepsOf(evaluation time.Duration, parts ...time.Duration) (steps []step) {
 	return steps
 }
 
+// These are the steps for a linear model, a network and a forest. The heavier ones bring the queue nearer to a cliff.
+var (
+	usualProofs   = [3][]step{stepsOf(17, 4, 9, 3, 18, 13, 18, 2, 23), stepsOf(51, 4, 9, 3, 53, 22, 27, 3, 26), stepsOf(123, 4, 9, 4, 127, 45, 60, 7, 50)}
+	heavierProofs = [3][]step{stepsOf(17, 6, 7, 2, 31, 13, 18, 2, 21), stepsOf(51, 6, 7, 3, 68, 22, 27, 3, 24), stepsOf(172, 6, 7, 4, 208, 53, 44, 7, 50)}
+)
+
 // rushOnEightCores returns the 99th percentile of a proof's time at the rush's largest hospital, at its peak, and how long a proof holds a core
 // on average, in simulated time.
 // The work takes so many times its estimate, and the rehearsal has found the machine to be slower by rehearsed.
-func rushOnEightCores(t *testing.T, slower, rehearsed float64) (p99, held time.Duration) {
+func rushOnEightCores(t *testing.T, proofs [3][]step, slower, rehearsed float64) (p99, held time.Duration) {
 	var coreTime atomic.Int64
-	linear, network, forest := stepsOf(17, 4, 9, 3, 18, 13, 18, 2, 23), stepsOf(51, 4, 9, 3, 53, 22, 27, 3, 26), stepsOf(123, 4, 9, 4, 127, 45, 60, 7, 50)
+	linear, network, forest := proofs[0], proofs[1], proofs[2]
 	models := slices.Concat(slices.Repeat([][]step{linear}, 8), slices.Repeat([][]step{network}, 7), slices.Repeat([][]step{forest}, 3))
 	synctest.Test(t, func(t *testing.T) {
 		h, random, waits := &Worker{scheduler: schedule.New(8)}, rand.New(rand.NewPCG(1, 2)), make([]time.Duration, 3000)
@@ -63,9 +69,14 @@ func rushOnEightCores(t *testing.T, slower, rehearsed float64) (p99, held time.D
 }
 
 func TestASlowerOrBusyMachineMeetsNoCliff(t *testing.T) {
-	usualP99, usualHeld := rushOnEightCores(t, 1, 1)
+	meetsNoCliff(t, usualProofs)
+	meetsNoCliff(t, heavierProofs)
+}
+
+func meetsNoCliff(t *testing.T, proofs [3][]step) {
+	usualP99, usualHeld := rushOnEightCores(t, proofs, 1, 1)
 	for name, rehearsed := range map[string]float64{"slower": 1.25, "busy": 1} {
-		p99, held := rushOnEightCores(t, 1.25, rehearsed)
+		p99, held := rushOnEightCores(t, proofs, 1.25, rehearsed)
 		t.Logf("%s: a proof holds cores for %v and not %v, and the p99 is %v and not %v", name, held, usualHeld, p99, usualP99)
 		// Any queue that is half full makes the longest waits grow by about the square of that.
 		if held > usualHeld*13/10 || p99 > usualP99*17/10 {
@@ -76,8 +87,8 @@ func TestASlowerOrBusyMachineMeetsNoCliff(t *testing.T) {
 
 // The machine is 1.6 times slower, and its host takes two fifths of its time, so that nine tenths of the cores are held.
 func TestANearlyFullMachineGathersNoCoresForOneStep(t *testing.T) {
-	usual, _ := rushOnEightCores(t, 1.6, 1.6)
-	if p99, _ := rushOnEightCores(t, 2.7, 1.6); p99 > 4*usual {
+	usual, _ := rushOnEightCores(t, usualProofs, 1.6, 1.6)
+	if p99, _ := rushOnEightCores(t, usualProofs, 2.7, 1.6); p99 > 4*usual {
 		t.Errorf("the p99 is %v and not %v", p99, usual)
 	}
 }

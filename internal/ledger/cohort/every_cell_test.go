@@ -93,7 +93,8 @@ func TestNoHistoryOfADwindlingPanelExposesAHospital(t *testing.T) {
 			t.Fatalf("%v on %v: %v, %v, and %v hold over 75%%", cohorts, rule.Records, leak, err, dominance.Find(cohorts, rule.Records))
 		}
 	}
-	if t.Logf("%d panels that had no cohort got one", rescued); rescued == 0 {
+	t.Logf("%d panels that had no cohort got one", rescued)
+	if rescued == 0 {
 		t.Fail()
 	}
 }

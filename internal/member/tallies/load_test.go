@@ -102,7 +102,8 @@ func TestABurstOnAWidePanelIsLetThroughAFewAtATime(t *testing.T) {
 	}
 	for oldest := uint64(11); oldest < 100; oldest++ { // one seal in two seconds
 		h.skipped = 7
-		if h.over(oldest, 200, true); h.tally < oldest+narrowestWindow-1 || h.tally > oldest+2*narrowestWindow {
+		h.over(oldest, 200, true)
+		if h.tally < oldest+narrowestWindow-1 || h.tally > oldest+2*narrowestWindow {
 			t.Fatalf("with a queue from %d on, the window is %d", oldest, h.tally)
 		}
 	}

@@ -33,7 +33,7 @@ type stream struct {
 	from   *bufio.Reader
 	buffer bytes.Buffer
 	pieces knownPieces // of the reports so far
-	err    error // the first flaw in the encoding, after which there are no more fields
+	err    error       // the first flaw in the encoding, after which there are no more fields
 }
 
 var errEncoding = errors.New("these bytes are not a receipt, or are cut short, or come from a newer version")

@@ -18,6 +18,7 @@ import (
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset/recordsettest"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -51,7 +52,22 @@ func (c *withdrawing) Deliver(_ context.Context, report *Report) error {
 }
 
 // P780.
-func TestAReportLeavesOutLateWithdrawalsWithoutAnotherRun(t *testing.T) {
+func TestAReportLeavesOutLateWithdrawalsWithoutAnotherRun(t *testing.T) { reportAroundWithdrawals(t) }
+
+func TestAReportThatIsMadeAgainRepeatsNoCiphertext(t *testing.T) {
+	if bugtest.StillOpen(t, "P982") {
+		return
+	}
+	reports := reportAroundWithdrawals(t)
+	for piece := range slices.Chunk(reports[0].Encrypted, 32) {
+		if len(piece) == 32 && bytes.Contains(reports[1].Encrypted, piece) {
+			t.Fatal("a member that gets both reports can tell that their hospital did not restart")
+		}
+	}
+}
+
+// reportAroundWithdrawals checks the two reports that a withdrawing hospital makes on a model, proved and unproved. It returns the proved ones.
+func reportAroundWithdrawals(t *testing.T) (proved []*Report) {
 	spec := lt.Must((&challenge.File{
 		Name: "sepsis", OrganiserKey: strings.Repeat("00", 32), Features: []string{"x"}, Label: "y", Classes: []string{"well", "ill"},
 		Noise: challenge.NoNoise(), DefaultScale: &challenge.Scale{Max: 1},
@@ -99,5 +115,9 @@ func TestAReportLeavesOutLateWithdrawalsWithoutAnotherRun(t *testing.T) {
 			t.Error("a second task has the first one's seed")
 		}
 		lastSeed = c.reports[0].Kept.Seed
+		if due != nil {
+			proved = c.reports
+		}
 	}
+	return proved
 }

@@ -125,3 +125,10 @@ def test_an_array_is_padded_as_a_hospital_pads_it() -> None:
     assert padded.dtype == np.float32 and np.array_equal(padded, 7 * np.stack([valid, valid], axis=1))
     with pytest.raises(tallyboard.SetupError, match="must have from"):
         patients.pad(np.ones((4, 2, 1)), terms)
+
+
+def test_a_cifti_file_is_refused_by_name(tmp_path: Path) -> None:
+    axes = (nibabel.cifti2.SeriesAxis(0, 1, 2), nibabel.cifti2.ScalarAxis(["a", "b", "c"]))
+    nibabel.save(nibabel.Cifti2Image(np.zeros((2, 3)), axes), tmp_path / "surface.nii")
+    with pytest.raises(tallyboard.SetupError, match="Cifti2Image"):
+        converted(tmp_path, {"scan": str(tmp_path / "surface.nii")})

@@ -192,7 +192,7 @@ func (c *Config) Threads() int {
 // GarbageBytes is how much may gather between collections, at first and when collecting gets costly. More than the garbage
 // of many proofs would save no time. A hospital with the least bound starts with little, since a thousand may share one machine.
 func (c *Config) GarbageBytes() (least, most int64) {
-	const leastOfAll, mostOfAll = 10 << 20, 512 << 20
+	const leastOfAll, mostOfAll = 8 << 20, 512 << 20
 	bound := c.MemoryMiB.Bytes()
 	most = min(bound/16, mostOfAll)
 	return min(leastOfAll+(bound-heap.LeastBound.Bytes())/8, most), most

@@ -175,6 +175,7 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [long-boards](2027-01-08-long-boards.md) | merging new rows in, and the top of a board from a quorum |
 | [scale](2027-01-08-scale.md) | enrolment, 20 million records, large finals and shortlists, an audit that goes on, and what wide networks cost |
 | [small hospitals](2027-01-08-small-hospitals.md) | huge pages, one thread, the disk of a proved table, comparing many sets, and what 1,000 nodes hold |
+| [hundreds of hospitals](2027-01-08-hundreds-of-hospitals.md) | why second scores stay, whole reports on wide panels, what kept a member to seven cores, and a final in turns |
 | [invitation-codes](2027-01-08-invitation-codes.md) | what a code holds, who signs its use, and which trust file it pins |
 | [growing-and-shrinking](2027-01-08-growing-and-shrinking.md) | adding and removing members, what assumed a fixed count, and what old shares can still open |
 | [cometbft-parts](2027-01-08-cometbft-parts.md) | why there is no patched copy, and the two lines that reflection still stands for |

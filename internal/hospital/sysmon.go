@@ -25,7 +25,7 @@ import (
 )
 
 // calmSysmon lets Go's monitor thread sleep for 2 ms at a time. After each message from a member it would otherwise wake
-// every 20 microseconds, which takes a seventh of a small node's CPU. If this fails, the node only uses that much more.
+// every 20 microseconds, which adds a fifteenth to a small node's CPU. If this fails, the node only uses that much more.
 func calmSysmon() {
 	if thread := sysmonThread(); thread != 0 {
 		C.slackenTimersOf(C.int(thread))

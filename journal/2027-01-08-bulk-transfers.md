@@ -58,7 +58,7 @@ A model of over 8 MiB never comes so. `tallyboard receipt` pays one more round t
 ## A slow upload
 
 16 MB on 5 Mbit/s took 29.2 s at a load of 300. The line was full for 26.9 of those, so only fewer bytes could give room. In parts of 30 kB, Zstandard leaves 22% of a forest from scikit-learn, and 93% of ResNet-18's weights.
-Parts are compressed once an upload has been measured as slow, so a rush pays nothing. A file that does not shrink gains nothing. Padding of hexadecimal text halves, which flatters any check that uses it.
+Parts are compressed once an upload has been measured as slow, so a rush pays nothing. The outside check's padding was hexadecimal text, which halved and took 16 s. It now does not shrink, and took 28.7 s at a load of 600.
 
 Models of over 4 MiB still go uncompressed between nodes. The benchmark's padding would shrink to about 60% there, which says nothing of real models.
 

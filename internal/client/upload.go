@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tallyboard/tallyboard/internal/host/fair"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/protocol/compress"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
@@ -183,8 +184,23 @@ func (u *upload) send(ctx context.Context, m *member, signed *wire.Signed, ticke
 			return held, err
 		},
 		func(ctx context.Context) (err error) {
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			go u.checkOn(ctx, m)
 			saved, err = m.api.Submit(ctx, &wire.SubmitRequest{Submission: signed, Ticket: ticket})
 			return err
 		})
 	return saved, err
+}
+
+// checkOn greets a member until ctx ends. A team's links are seldom pinged, so one that is paused would pass for one that is still passing the model on.
+func (u *upload) checkOn(ctx context.Context, m *member) {
+	for len(u.model) > wire.BulkyModelBytes && wait.For(ctx, writeDelay) {
+		briefly, cancel := context.WithTimeout(ctx, 3*writeDelay)
+		err := m.greet(briefly)
+		cancel()
+		if ctx.Err() == nil {
+			u.push.NoteAlive(m.link, err == nil)
+		}
+	}
 }

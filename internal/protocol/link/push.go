@@ -52,6 +52,7 @@ type taker struct {
 	held       int       // the most that it has confirmed in its turn
 	progressed time.Time // when that last rose, or a call began
 	deadline   time.Time // for its next confirmation
+	ifAlive    time.Time // what that was, before it fell silent
 	stop       context.CancelCauseFunc
 	stops      int // how often it has been left for standing still
 }
@@ -104,6 +105,19 @@ func (p *Push) NoteUnreached(member *Link) {
 		p.unreached = map[*Link]bool{}
 	}
 	p.unreached[member] = true
+}
+
+// NoteAlive records whether a member has answered a short call in time. One that holds the whole model has PassOn only while it does.
+func (p *Push) NoteAlive(member *Link, isAlive bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch t := p.takers[member]; {
+	case t == nil || t.held < p.Size:
+	case !isAlive && time.Now().Before(t.deadline):
+		t.deadline, t.ifAlive = time.Now(), t.deadline
+	case isAlive && t.deadline.Before(t.ifAlive):
+		t.deadline, t.ifAlive = t.ifAlive, time.Time{}
+	}
 }
 
 // grace returns how long the current member is waited for while others answer.

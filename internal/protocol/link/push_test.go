@@ -123,3 +123,17 @@ func TestAPushSendsEachByteAboutOnce(t *testing.T) {
 		})
 	}
 }
+
+func TestAMemberHasTimeToPassAModelOnOnlyWhileItAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, member := &Push{Line: NewLine(), Size: 1, Faulty: 1, Patience: time.Second, PassOn: time.Minute}, new(Link)
+		p.takeTurn(member, p.Size, func(error) {})
+		for i, c := range []struct{ isAlive, wantsAnother bool }{{true, false}, {false, true}, {false, true}, {true, false}, {false, true}, {true, true}} {
+			time.Sleep(10 * time.Second)
+			p.NoteAlive(member, c.isAlive)
+			if p.WantsAnother() != c.wantsAnother {
+				t.Errorf("step %d: want %+v", i, c)
+			}
+		}
+	})
+}

@@ -18,7 +18,7 @@ A planted bug was caught: a withdrawn patient who stays in a pair's totals of ma
 Losses over several classes are still in no drawn workload.
 
 ## The runs
-All were on 32 cores that were shared, at a load of 150 to 1,100. Of 40 runs, 33 held.
+All were on 32 cores that were shared, at a load of 150 to 1,400. Of 61 runs, 53 held.
 
 | code | seeds that held |
 | --- | --- |
@@ -27,6 +27,7 @@ All were on 32 cores that were shared, at a load of 150 to 1,100. Of 40 runs, 33
 | c9550332 | `--changing`: 519201728, 2122782608, 3599455479; the first: 2559891664 |
 | 1d6fc314 | pairs and masks: 202929696, 2511695585, 374197433, 1726417836, 408382357 |
 | 097f97ec | `--changing`: 2877306395, 3342362790, 2414159195; pairs and masks: 4035840650, 1699241878, 362846816, 4279148059, 3573517950; the first: 1671885177 |
+| 01031b1f | `--changing`: 1467055130, 1115065041, 4186608898, 2447892292; pairs and masks: 3297649547, 4135402930, 2230123828, 429449533, 4236524483, 2929645033, 1897770659, 1385773034, 2667966057; the first: 978601570; the upgrade: 0, 1, 2, 3; `--derail`: 3383101520, 1001024410 |
 
 | seed that failed | what showed | what was seen of its cause |
 | --- | --- | --- |
@@ -37,6 +38,10 @@ All were on 32 cores that were shared, at a load of 150 to 1,100. Of 40 runs, 33
 | pairs and masks, 648471557, at 1d6fc314 | A hospital exited | Its folder was deleted by mistake during the run. The seed then held |
 | `--derail`, 630471701, at c9550332 | Promises 7 and 20; nothing wrong or lost | Four of 12 members were without a vote, so a recovery was needed. Nine members then logged nothing for 19 s while they started again, where other runs took 5 s in all. **Why is not shown:** large folders were being deleted on the same disk |
 | `--derail`, 630471701 again, at 097f97ec | Promise 7; nothing wrong or lost | After all were killed, members took 17 s to be up, beside a benchmark of higher priority. So one had no vote yet when three more were rolled back, and a recovery was needed |
+| the first, 2480450141, at 01031b1f | A member exited; nothing wrong or lost | Its log says "pthread_create failed: Resource temporarily unavailable", so the machine gave it no thread |
+
+Five of those failures have one shape. The generator leaves no time between two losses of members' disks, and the checker expects a member to have its vote back almost at once. On a busy machine it has not, and more than f are then without one.
+Neither was changed, and none of those seeds has been run on a quiet machine. Apart from the table, pairs and masks held for seeds 1 to 4, 1703830796, 309187425 and 587512761, before failing proofs were drawn.
 
 ## Tests that had failed under load
 To bring a failure back, each process of a test was stopped at random, for up to 4 or 5 s.
@@ -61,4 +66,5 @@ To bring a failure back, each process of a test was stopped at random, for up to
 | S804's fix | Nothing. `cohort.TestNoHistoryOfADwindlingPanelExposesAHospital` is new, with 1,500 histories |
 | Abridged reports, S740, S820, S821, padding by shapes, finals in batches, transfers in parts | Nothing. Replaced tests are as strict as before |
 | Notes that give way (R101), halved answers of narrow strips, a small hospital's check of its own proof | Nothing. The mixed simulation now also excuses a split board whose cohort needs a hospital that has left for good, which is less strict |
+| S822, S903 and P981 | Nothing. They were only read |
 | A newcomer's log in a drawn run | [X962](bugs/X962-a-false-alarm-after-a-recovery.md) |

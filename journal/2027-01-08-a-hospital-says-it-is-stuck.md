@@ -57,4 +57,10 @@ S820's fix took a lone small model from about 1.4 s to 1.0 in the first pair.
 We expected that beginning two second scores at once, and not eight, would shorten the waits after the return (`b308ee07`, reverted). On 16 cores the longest of those was 4.7 s against 4.4.
 The pair on 11 cores shows nothing: its two sides already differed twofold before any second score had begun. We infer that a hospital's own scheduler runs few at once anyway.
 
-A hospital that was cut off from four members of twelve cost the first score 10.5 s in one run at a load of some hundreds, where the old miss once took 7.8. It now looks just after a ping is overdue, and not just before.
+A hospital that was cut off from four members of twelve cost the first score 10.5 s in one run at a load of some hundreds, where the old miss once took 7.8. It now looks just after a ping is overdue, and not just before. One later run took 7.1 s.
+
+## How it was checked
+
+The mixed simulation played 2,930 fresh worlds on the final rules: 150 to 450 of each kind, and 40 with a final of over 128. One failed, with seed 777046870291.
+Its board was split and had no cohort, since one hospital had left for good, and the excuse took that one for present. The excuse now counts it as away.
+[An independent reading](2027-01-08-pairs-and-masks-among-faults.md#second-readings) found that less strict, and the replaced tests of a miss as strict as before.

@@ -231,3 +231,4 @@ Most take a twentieth of that. Since `35144b54` a task weighs twice its expected
 ## With the faster prover and one sumcheck
 
 The question for the target's machines: what do the whole rush, the rush on 50 Mbit/s and the rush with faults give on this code? The first two share one set of machines, and the third has another.
+That set then says whether `capacity-default.json` and `surge-default.json` meet their targets.

@@ -130,3 +130,282 @@ Most had three cores of a machine at a load of 200 to 1,200. Apart from the thre
 | ff9f55c4 | 9006 | shortlist | 36, 41 | held |
 | ff9f55c4 | 9006 | lapsed-leases |  | **broken:** RUN |
 | ff9f55c4 | 9006 | calm | 39, 39 | held |
+| 6a1576ad | 9007 | small-among-bulky | 10, 10 | held |
+
+## Three starts that the machine could not carry
+
+With 28, 38 and 30 scenarios side by side, the machine ran out of its 32,768 process ids, and each run was ended. That caused every RUN below whose log was read, and the 22.
+The first began with all the heaviest scenarios. The second kept each to five cores, but part of the first was still running. In the third, over 400 threads were waiting for the one disk.
+Under that load *broken-transfers* saved nothing for 36 s, where the limit is 30, and *lapsed-leases* took 25 s for 15.
+
+| commit | seed | scenario | counts | result |
+| --- | --- | --- | --- | --- |
+| ce4fe7a7 | 30034 | training-with-dropouts |  | **broken:** RUN |
+| ce4fe7a7 | 30034 | repeated-disasters-of-4 |  | **broken:** RUN |
+| ce4fe7a7 | 30034 | drawn-together-of-12 |  | **broken:** RUN |
+| ce4fe7a7 | 30034 | drawn-disasters |  | **broken:** RUN |
+| ce4fe7a7 | 30034 | joining-by-code |  | **broken:** RUN |
+| ce4fe7a7 | 30034 | masks |  | **broken:** RUN |
+| ce4fe7a7 | 30034 | long-partition | 13, 13 | held |
+| ce4fe7a7 | 30034 | burst |  | **broken:** RUN |
+| ce4fe7a7 | 30034 | lost-fragments | 32, 32 | held |
+| ce4fe7a7 | 30034 | restores-across-changes |  | **broken:** RUN |
+| ce4fe7a7 | 30034 | broken-transfers | 15, 15 | **broken:** 22 7 |
+| ce4fe7a7 | 30034 | four-seven-twelve-and-back |  | **broken:** RUN |
+| ce4fe7a7 | 30034 | pairs |  | **broken:** RUN |
+| ce4fe7a7 | 30034 | training-through-changes |  | **broken:** RUN |
+| ce4fe7a7 | 30034 | wide-networks |  | **broken:** RUN |
+| ce4fe7a7 | 30034 | all-at-once | 40, 56 | held |
+| ce4fe7a7 | 30034 | breaking-line | 9, 9 | held |
+| ce4fe7a7 | 30034 | repeated-disasters-of-7 |  | **broken:** RUN |
+| ce4fe7a7 | 30034 | drawn-changes |  | **broken:** RUN |
+| ce4fe7a7 | 30034 | renewed-leases | 72, 72 | held |
+| ce4fe7a7 | 30034 | growth-and-disasters | 75, 75 | held |
+| ce4fe7a7 | 30034 | upgrade-drawn-together |  | **broken:** RUN |
+| ce4fe7a7 | 30034 | narrow-rebuild | 193, 193 | held |
+| ce4fe7a7 | 30034 | l220-no-backups-of-12 | 9, 9 | held |
+| ce4fe7a7 | 30034 | drawn-together |  | **broken:** RUN |
+| ce4fe7a7 | 30034 | crashes-at-new-generations |  | **broken:** RUN |
+| ce4fe7a7 | 30034 | lapsed-leases | 50, 71 | **broken:** 104 |
+| ce4fe7a7 | 30034 | reformed-forger | 142, 192 | held |
+| ce4fe7a7 | 30034 | backlog |  | **broken:** RUN |
+| ce4fe7a7 | 30034 | any-nine | 9, 9 | held |
+| ce4fe7a7 | 30034 | sick-sandboxes | 81, 81 | held |
+| ce4fe7a7 | 30034 | latecomers |  | **broken:** RUN |
+| ce4fe7a7 | 30034 | gone-for-good |  | **broken:** RUN |
+| ce4fe7a7 | 30034 | tight-budget |  | **broken:** RUN |
+| ce4fe7a7 | 30034 | churn-of-4 | 113, 122 | held |
+| ce4fe7a7 | 30034 | patients-leave-masks | 20, 20 | held |
+| ce4fe7a7 | 30034 | pairs-by-any-figure | 36, 50 | held |
+| 61524d59 | 30034 | most-disks-very-old |  | **broken:** RUN |
+| 61524d59 | 30034 | churn-of-12 |  | **broken:** RUN |
+| 61524d59 | 30034 | long-absence |  | **broken:** RUN |
+| 61524d59 | 30034 | lost-disks-of-12 |  | **broken:** RUN |
+| 61524d59 | 30034 | large-models |  | **broken:** RUN |
+| 61524d59 | 30034 | drawn-together |  | **broken:** RUN |
+| 61524d59 | 30034 | dropouts |  | **broken:** RUN |
+| 61524d59 | 30034 | power-cuts |  | **broken:** RUN |
+| 61524d59 | 30034 | dying-disks |  | **broken:** RUN |
+| 61524d59 | 30034 | sick-sandboxes | 85, 85 | held |
+| 61524d59 | 30034 | twins-from-the-start |  | **broken:** RUN |
+| 35134daa | 30034 | churn-of-4 |  | **broken:** RUN |
+| 35134daa | 30034 | sick-sandboxes | 76, 76 | held |
+| 35134daa | 30034 | most-disks-old | 45, 45 | held |
+| 35134daa | 30034 | any-nine | 9, 9 | held |
+| 35134daa | 30034 | most-disks-lost | 45, 45 | **broken:** 19 |
+
+## The whole run on the final code, with seed 30034
+
+All 178 scenarios ran once on 35134daa, in 25 minutes, at a load of 100 to 700. They ran 27 to about 60 at a time, each on five shared cores, **with their folders in memory,** so no sync took any time.
+They gave 11638 scores, and none was wrong, lost or leaked. Of the scenarios, 176 held.
+
+| scenario | what was seen | cause |
+| --- | --- | --- |
+| *studies* | **A study's only score spent 0.444 of its budget,** where the check wants 0.85. So its noise was 1.5 times what it needed. | **Not mended.** That is 4/9: noise for five hospitals, and a seal over ten. The inference is that it was widened as six came back one by one. Promise 560 says only that a score may spend it all, and privacy is not harmed. |
+| *chosen-figures* | The judge failed. | The check's, and **not mended:** it cannot read a cost that is left out for its noise, as promise 87 allows. With that taken as no figure, the history held. |
+
+*busy-downlink*, *busy-members*, *narrow-rebuild* and *team-on-dsl* held. The last stalled for 29 s and *broken-transfers* for 30, against a limit of 30.
+*deadline-rush* has **never run to its end,** and *thousand-nodes* did not run on this code.
+
+| commit | seed | scenario | counts | result |
+| --- | --- | --- | --- | --- |
+| 35134daa | 30034 | any-nine | 9, 9 | held |
+| 35134daa | 30034 | sick-sandboxes | 62, 62 | held |
+| 35134daa | 30034 | most-disks-old | 45, 45 | held |
+| 35134daa | 30034 | most-disks-lost | 45, 45 | held |
+| 35134daa | 30034 | sick-hospitals | 91, 92 | held |
+| 35134daa | 30034 | lost-disks | 87, 87 | held |
+| 35134daa | 30034 | lost-disks-of-12 | 39, 39 | held |
+| 35134daa | 30034 | most-disks-very-old | 87, 87 | held |
+| 35134daa | 30034 | survivor-hiccups | 91, 91 | held |
+| 35134daa | 30034 | mayhem-of-4 | 85, 92 | held |
+| 35134daa | 30034 | bad-links | 92, 92 | held |
+| 35134daa | 30034 | most-disks-old-of-12 | 81, 81 | held |
+| 35134daa | 30034 | mayhem-of-7 | 64, 64 | held |
+| 35134daa | 30034 | four-seven-twelve-and-back | 121, 121 | held |
+| 35134daa | 30034 | churn-of-4 | 83, 108 | held |
+| 35134daa | 30034 | power-cuts | 149, 149 | held |
+| 35134daa | 30034 | narrow-rebuild | 179, 179 | held |
+| 35134daa | 30034 | outages | 120, 120 | held |
+| 35134daa | 30034 | full-disks | 132, 141 | held |
+| 35134daa | 30034 | dying-disks | 136, 136 | held |
+| 35134daa | 30034 | crashes-in-recovery | 129, 129 | held |
+| 35134daa | 30034 | churn-of-12 | 60, 60 | held |
+| 35134daa | 30034 | gone-for-good | 45, 58 | held |
+| 35134daa | 30034 | latecomers | 40, 74 | held |
+| 35134daa | 30034 | upgrade-drawn-together | 69, 88 | held |
+| 35134daa | 30034 | wide-networks | 34, 47 | held |
+| 35134daa | 30034 | twins-from-the-start | 95, 95 | held |
+| 35134daa | 30034 | tight-budget | 80, 104 | held |
+| 35134daa | 30034 | drawn-disasters | 99, 87 | held |
+| 35134daa | 30034 | large-models | 26, 26 | held |
+| 35134daa | 30034 | quota-race | 60, 60 | held |
+| 35134daa | 30034 | backlog | 2060, 2060 | held |
+| 35134daa | 30034 | drawn-changes | 84, 92 | held |
+| 35134daa | 30034 | twins-that-fall-silent | 147, 147 | held |
+| 35134daa | 30034 | dropouts | 67, 109 | held |
+| 35134daa | 30034 | twins | 128, 128 | held |
+| 35134daa | 30034 | drawn-changes-from-12 | 84, 90 | held |
+| 35134daa | 30034 | drawn-together | 58, 95 | held |
+| 35134daa | 30034 | close-in-an-outage | 20, 26 | held |
+| 35134daa | 30034 | drawn-together-of-12 | 55, 72 | held |
+| 35134daa | 30034 | crashes-at-new-generations | 35, 35 | held |
+| 35134daa | 30034 | default-bins | 45, 53 | held |
+| 35134daa | 30034 | lost-disks-in-handovers | 17, 17 | held |
+| 35134daa | 30034 | awkward-final | 15, 23 | held |
+| 35134daa | 30034 | replace-with-one-down | 21, 21 | held |
+| 35134daa | 30034 | growth-and-disasters | 75, 75 | held |
+| 35134daa | 30034 | final | 74, 100 | held |
+| 35134daa | 30034 | replace-of-4 | 53, 53 | held |
+| 35134daa | 30034 | long-absence | 157, 157 | held |
+| 35134daa | 30034 | breaking-line | 9, 9 | held |
+| 35134daa | 30034 | repeated-disasters-of-4 | 70, 70 | held |
+| 35134daa | 30034 | repeated-disasters-of-7 | 58, 58 | held |
+| 35134daa | 30034 | newcomer-never-comes | 34, 34 | held |
+| 35134daa | 30034 | long-partition | 13, 13 | held |
+| 35134daa | 30034 | replace-of-12 | 34, 34 | held |
+| 35134daa | 30034 | motions | 47, 46 | held |
+| 35134daa | 30034 | lying-member | 57, 57 | held |
+| 35134daa | 30034 | all-at-once | 47, 59 | held |
+| 35134daa | 30034 | lost-fragments | 32, 32 | held |
+| 35134daa | 30034 | lying-members-of-7 | 57, 57 | held |
+| 35134daa | 30034 | revoked-under-noise | 74, 82 | held |
+| 35134daa | 30034 | handover-at-the-close | 50, 82 | held |
+| 35134daa | 30034 | time-and-number | 24, 24 | held |
+| 35134daa | 30034 | two-sets-under-one-key | 38, 38 | held |
+| 35134daa | 30034 | training-through-changes | 14, 15 | held |
+| 35134daa | 30034 | lying-hospitals | 33, 64 | held |
+| 35134daa | 30034 | revoked-before-a-final | 48, 67 | held |
+| 35134daa | 30034 | swapped-records | 56, 71 | held |
+| 35134daa | 30034 | training-with-dropouts | 25, 39 | held |
+| 35134daa | 30034 | joining-by-code | 39, 52 | held |
+| 35134daa | 30034 | resharing-of-7 | 95, 95 | held |
+| 35134daa | 30034 | two-handovers | 80, 100 | held |
+| 35134daa | 30034 | images | 59, 59 | held |
+| 35134daa | 30034 | resharing-of-4 | 142, 142 | held |
+| 35134daa | 30034 | broken-transfers | 15, 15 | held |
+| 35134daa | 30034 | restores-across-changes | 91, 132 | held |
+| 35134daa | 30034 | l220-of-12 | 9, 9 | held |
+| 35134daa | 30034 | a-day-behind | 13, 13 | held |
+| 35134daa | 30034 | hostile-models | 67, 67 | held |
+| 35134daa | 30034 | same-records | 54, 74 | held |
+| 35134daa | 30034 | lies-in-consensus-of-7 | 42, 42 | held |
+| 35134daa | 30034 | slow-at-the-close | 29, 29 | held |
+| 35134daa | 30034 | l220-no-backups-of-12 | 9, 9 | held |
+| 35134daa | 30034 | renewed-leases | 72, 72 | held |
+| 35134daa | 30034 | lies-in-consensus | 83, 83 | held |
+| 35134daa | 30034 | a-fork | 9, 9 | held |
+| 35134daa | 30034 | midnight | 120, 120 | held |
+| 35134daa | 30034 | stepped-clock | 47, 47 | held |
+| 35134daa | 30034 | pairs | 71, 91 | held |
+| 35134daa | 30034 | approvals | 18, 18 | held |
+| 35134daa | 30034 | burst | 288, 343 | held |
+| 35134daa | 30034 | flood | 23, 23 | held |
+| 35134daa | 30034 | training-budgets | 1, 1 | held |
+| 35134daa | 30034 | wrong-clocks-of-7 | 61, 69 | held |
+| 35134daa | 30034 | lapsed-leases | 50, 68 | held |
+| 35134daa | 30034 | wrong-clocks | 88, 96 | held |
+| 35134daa | 30034 | prying | 27, 44 | held |
+| 35134daa | 30034 | wrong-clocks-years-on | 91, 99 | held |
+| 35134daa | 30034 | forged-proofs | 59, 93 | held |
+| 35134daa | 30034 | damaged-disks | 45, 45 | held |
+| 35134daa | 30034 | false-deals | 33, 33 | held |
+| 35134daa | 30034 | lost-score | 8, 2 | held |
+| 35134daa | 30034 | lost-first-score | 7, 1 | held |
+| 35134daa | 30034 | l220 | 9, 9 | held |
+| 35134daa | 30034 | signed-loss | 1, 1 | held |
+| 35134daa | 30034 | l220-no-backups | 9, 9 | held |
+| 35134daa | 30034 | reformed-forger | 140, 185 | held |
+| 35134daa | 30034 | lost-score-hidden | 8, 2 | held |
+| 35134daa | 30034 | lost-score-signed-twice | 8, 2 | held |
+| 35134daa | 30034 | several-targets | 37, 56 | held |
+| 35134daa | 30034 | aimed-noise | 70, 70 | held |
+| 35134daa | 30034 | rotten-ledger | 91, 91 | held |
+| 35134daa | 30034 | a-loss-in-every-cell | 3, 5 | held |
+| 35134daa | 30034 | signed-loss-after-a-false-start | 1, 1 | held |
+| 35134daa | 30034 | hot-backups | 62, 62 | held |
+| 35134daa | 30034 | overtaken-recovery | 9, 9 | held |
+| 35134daa | 30034 | one-backup | 18, 13 | held |
+| 35134daa | 30034 | disaster-after-a-handover | 35, 35 | held |
+| 35134daa | 30034 | forgetful-members-wait | 29, 29 | held |
+| 35134daa | 30034 | uneven-subgroups | 60, 109 | held |
+| 35134daa | 30034 | patients-leave-masks | 20, 20 | held |
+| 35134daa | 30034 | pairs-by-any-figure | 36, 50 | held |
+| 35134daa | 30034 | masks | 70, 82 | held |
+| 35134daa | 30034 | withdrawals-and-two-losses | 10, 10 | held |
+| 35134daa | 30034 | withdrawn-in-a-blink | 20, 20 | held |
+| 35134daa | 30034 | withdrawn-backlog | 20, 20 | held |
+| 35134daa | 30034 | missed-deadlines | 11, 13 | held |
+| 35134daa | 30034 | enrolment | 20, 24 | held |
+| 35134daa | 30034 | withdrawn-backlog-of-12 | 20, 20 | held |
+| 35134daa | 30034 | patients-leave-a-final | 6, 10 | held |
+| 35134daa | 30034 | team-on-dsl | 10, 10 | held |
+| 35134daa | 30034 | patients-leave-losses | 24, 24 | held |
+| 35134daa | 30034 | patients-in-a-backlog | 48, 48 | held |
+| 35134daa | 30034 | chosen-figures |  | **broken:** RUN |
+| 35134daa | 30034 | removal-with-stayers-down | 64, 64 | held |
+| 35134daa | 30034 | upgrade | 44, 50 | held |
+| 35134daa | 30034 | half-cut-hospital | 20, 27 | held |
+| 35134daa | 30034 | patients-in-fragments | 48, 48 | held |
+| 35134daa | 30034 | upgrade-on-copies | 48, 60 | held |
+| 35134daa | 30034 | timed-withdrawals | 5, 5 | held |
+| 35134daa | 30034 | only-unproved-reports | 35, 42 | held |
+| 35134daa | 30034 | upgrade-and-growth | 51, 57 | held |
+| 35134daa | 30034 | false-fragments | 4, 4 | held |
+| 35134daa | 30034 | patients-withdraw | 68, 68 | held |
+| 35134daa | 30034 | curious-teams | 66, 66 | held |
+| 35134daa | 30034 | losses-over-classes | 56, 67 | held |
+| 35134daa | 30034 | refused-sets | 4, 5 | held |
+| 35134daa | 30034 | compressed-uploads | 2, 2 | held |
+| 35134daa | 30034 | shown-at-the-seal | 10, 10 | held |
+| 35134daa | 30034 | reports-made-again | 3, 3 | held |
+| 35134daa | 30034 | low-threshold | 4, 8 | held |
+| 35134daa | 30034 | withdrawals | 15, 25 | held |
+| 35134daa | 30034 | calm | 39, 39 | held |
+| 35134daa | 30034 | very-large-model | 12, 12 | held |
+| 35134daa | 30034 | quiet-ledger | 6, 6 | held |
+| 35134daa | 30034 | second-verifier | 16, 19 | held |
+| 35134daa | 30034 | patients-leave-pairs | 18, 18 | held |
+| 35134daa | 30034 | new-key | 20, 20 | held |
+| 35134daa | 30034 | study-through-a-recovery | 4, 4 | held |
+| 35134daa | 30034 | one-patient-at-a-time | 38, 38 | held |
+| 35134daa | 30034 | small-among-bulky | 10, 10 | held |
+| 35134daa | 30034 | studies | 9, 12 | **broken:** 560 |
+| 35134daa | 30034 | shortlist | 36, 41 | held |
+| 35134daa | 30034 | study-signed-away | 9, 5 | held |
+| 35134daa | 30034 | first-scores | 2, 2 | held |
+| 35134daa | 30034 | rehearsal | 1, 1 | held |
+| 35134daa | 30034 | confined-provers | 2, 2 | held |
+| 35134daa | 30034 | clinical-models | 4, 4 | held |
+| 35134daa | 30034 | false-announcements | 20, 20 | held |
+| 35134daa | 30034 | own-results | 9, 12 | held |
+| 35134daa | 30034 | self-test | 47, 75 | held |
+| 35134daa | 30034 | busy-downlink | 16, 16 | held |
+| 35134daa | 30034 | bundles | 70, 82 | held |
+| 35134daa | 30034 | forests | 63, 69 | held |
+| 35134daa | 30034 | busy-members | 32, 32 | held |
+| 35134daa | 30034 | frozen-encoder | 64, 70 | held |
+| 35134daa | 30034 | workers-and-sick-nodes | 94, 94 | held |
+| 35134daa | 30034 | sick-workers | 118, 118 | held |
+
+## A second seed, cut short
+
+It ran beside that one, and was ended to make room for it. Of the 14 scenarios that had finished, **team-on-dsl broke promise 7:** 16 MB at 5 Mbit/s took 40 s, where the line needs 26 and the limit is 30.
+It carried 1.03 times its size. That upload has now missed in three runs, each at a high load. Where the time goes is **not explained,** and the limit stays.
+
+| commit | seed | scenario | counts | result |
+| --- | --- | --- | --- | --- |
+| 35134daa | 78568 | timed-withdrawals | 5, 5 | held |
+| 35134daa | 78568 | a-loss-in-every-cell | 3, 5 | held |
+| 35134daa | 78568 | reports-made-again | 3, 3 | held |
+| 35134daa | 78568 | only-unproved-reports | 23, 29 | held |
+| 35134daa | 78568 | busy-downlink | 16, 16 | held |
+| 35134daa | 78568 | one-patient-at-a-time | 38, 38 | held |
+| 35134daa | 78568 | broken-transfers | 15, 15 | held |
+| 35134daa | 78568 | second-verifier | 12, 13 | held |
+| 35134daa | 78568 | half-cut-hospital | 14, 22 | held |
+| 35134daa | 78568 | team-on-dsl | 10, 10 | **broken:** 7 |
+| 35134daa | 78568 | busy-members | 32, 32 | held |
+| 35134daa | 78568 | lapsed-leases | 50, 67 | held |
+| 35134daa | 78568 | signed-loss | 9, 5 | held |
+| 35134daa | 78568 | narrow-rebuild | 173, 173 | held |

@@ -232,3 +232,22 @@ Most take a twentieth of that. Since `35144b54` a task weighs twice its expected
 
 The question for the target's machines: what do the whole rush, the rush on 50 Mbit/s and the rush with faults give on this code? The first two share one set of machines, and the third has another.
 That set then says whether `capacity-default.json` and `surge-default.json` meet their targets.
+
+Both sets were of the faster kind, and ran `d9b9e811`. Every score was right and no promise broke, except that the last run was ended before its counts were compared.
+
+| workload | seed | machines | p50; p99, s | |
+| --- | --- | --- | --- | --- |
+| the rush | 92001 | N | 1.15; 2.53 | The host took half of one member throughout the last minutes |
+| the rush, with at most 50 Mbit/s for each hospital on a machine | 92001 | N | 1.19; 2.05 | |
+| the rush with faults | 92002 | O | 1.20; 5.33 | The longest wait was 7.9 s, against 12.4 before S822 was fixed |
+| 18 a second | 92003 | O | 5.14; 20.5 | It kept up for two minutes, with waits of 3 to 5 s |
+| the surge | 92004 | O | 29.6; 57.3 | |
+| 18 a second, with spares, under the profiler | 92003 | O | 9.50; 33.2 | |
+
+**The limit is now the members.** At 18 a second, four of their machines were 80% to 87% busy, and no hospital's was over about 70%. That is the case for which spares were meant, so they were tried again, and lost again.
+The profiler's own cost is in that row, so it does not say by how much.
+
+**Overload lowers the rate.** Behind the surge's queue members carried 15 scores a second, at 0.158 CPU-s each, against 17 and 0.147 at the edge. We did not look why. A fifth less for checks has also left both runs where they were at `da525bb4`, on other machines.
+
+Of the waits over 3 s among faults at `07b9117b`, half were S822's, and nearly all the rest were for the 4 to 5 s after which a silent hospital is left out.
+The first of three runs of `narrow-lines.json` on that commit is missing, because we deleted its folder by mistake.

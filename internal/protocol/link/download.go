@@ -45,6 +45,7 @@ type Download struct {
 	// Preparing is how long a member may take before it is first looked at.
 	Preparing time.Duration
 	// Rest takes all that is still missing from one member, and Held returns how many bytes have come in all.
+	// If Size is set, Held is also called while Rest runs.
 	Rest func(context.Context, *Link) error
 	Held func() int
 }

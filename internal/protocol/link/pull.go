@@ -10,6 +10,7 @@ import (
 	"hash"
 	"io"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -41,17 +42,19 @@ type pulling struct {
 	Pull
 	to       io.WriterAt
 	digest   hash.Hash
-	written  int
+	written  atomic.Int64
 	latest   *Link // to be asked
 	isSpoilt bool  // so each member must now send all of it
 }
 
 func (p *pulling) Write(b []byte) (int, error) {
-	n, err := p.to.WriteAt(b, int64(p.written))
+	n, err := p.to.WriteAt(b, p.written.Load())
 	p.digest.Write(b[:n])
-	p.written += n
+	p.written.Add(int64(n))
 	return n, err
 }
+
+func (p *pulling) held() int { return int(p.written.Load()) }
 
 // Into writes the model to the start of a file, or of a [Buffer]. It fails once no member has the model, or none is fast enough.
 // Call it in a turn: see [Line.InTurn].
@@ -59,7 +62,7 @@ func (pull Pull) Into(ctx context.Context, to io.WriterAt) error {
 	p := &pulling{Pull: pull, to: to, digest: sha256.New()}
 	download := Download{
 		Line: p.Line, Members: p.Members, Faulty: p.Faulty, Trials: math.MaxInt, Size: p.Size, Preparing: time.Duration(p.Size) * time.Second / checkRate,
-		Rest: p.rest, Held: func() int { return p.written },
+		Rest: p.rest, Held: p.held,
 	}
 	if !p.OneByOne {
 		return download.Run(ctx)
@@ -75,7 +78,7 @@ func (p *pulling) rest(ctx context.Context, member *Link) error {
 	if p.isSpoilt {
 		p.startAgain()
 	}
-	from := p.written
+	from := p.held()
 	err := member.Get(ctx, p.Procedure, p.Request, from, func(body *bufio.Reader) error { return copyBlob(p, body, p.Size-from) })
 	switch {
 	case err == nil && bytes.Equal(p.digest.Sum(nil), p.Hash):
@@ -84,7 +87,7 @@ func (p *pulling) rest(ctx context.Context, member *Link) error {
 		p.isSpoilt = true
 		return errSpoilt
 	case err == nil || errors.Is(err, ErrOtherBytes):
-		if p.written > from {
+		if p.held() > from {
 			p.startAgain()
 		}
 		return ErrOtherBytes
@@ -93,7 +96,7 @@ func (p *pulling) rest(ctx context.Context, member *Link) error {
 }
 
 func (p *pulling) startAgain() {
-	p.written = 0
+	p.written.Store(0)
 	p.digest.Reset()
 }
 

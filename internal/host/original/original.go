@@ -19,6 +19,8 @@ const (
 	stampFile = "original"
 	// renewEvery bounds the age of a backup that can be restored unnoticed by a program that skips unchanged files, as rsync does.
 	renewEvery = time.Minute
+	// birthTick is longer than a tick of the kernel's clock for files. A copy that was made within one would have the same time of birth.
+	birthTick = 20 * time.Millisecond
 )
 
 // Is reports whether this very folder was stamped. An empty one was not.
@@ -41,6 +43,7 @@ func Stamp(dir string) error {
 	return durable.Write(filepath.Join(dir, stampFile), 0o600, func(w io.Writer) error {
 		birth, err := birthOf(w.(*os.File))
 		if err == nil {
+			time.Sleep(birthTick)
 			_, err = io.WriteString(w, birth)
 		}
 		return err

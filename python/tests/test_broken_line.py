@@ -7,6 +7,7 @@ from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
+import onnx.numpy_helper
 import onnx.parser
 
 from conftest import AS_FLOATS
@@ -52,7 +53,8 @@ def test_a_model_is_scored_though_no_connection_lasts_for_it(tmp_path: Path) -> 
         '<ir_version: 8, opset_import: ["": 17]> risk (float[N, 4] x) => (float[N, 1] y)'
         "<float[4, 1] w = {0.05, 0, 0, 0}, float[1] b = {-3.002}> { z = Gemm(x, w, b)  y = Sigmoid(z) }"
     )
-    model.doc_string = np.random.default_rng(1).bytes(3 << 20).hex()
+    padding = np.frombuffer(np.random.default_rng(1).bytes(6 << 20), np.int32)  # which does not compress
+    model.graph.initializer.append(onnx.numpy_helper.from_array(padding, "unused"))
     file = model.SerializeToString()
     line = BrokenLine(every=len(file) * 4 // 10)
     with running(tmp_path, patients(4000, 2, 1), ["well", "ill"], AS_FLOATS, members=4) as two:

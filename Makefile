@@ -251,7 +251,7 @@ test-simulation:
 	go test ./internal/ledger/simulation -run TestSchedules -v -timeout 0 -schedules $(SCHEDULES)
 	go test ./internal/verify/receipt -run TestAnyChangedByte -every-byte
 
-# Joint training on the digits with real nodes, and then the tables of docs/reference/training.md.
+# Joint training on the digits with real nodes, and then the tables of journal/2027-01-08-calibrated-training.md.
 .PHONY: test-training
 test-training: runtime venv
 	go test ./internal/lab/e2e -run JointTraining -long -v
@@ -328,7 +328,7 @@ test-final: runtime
 # The list of promises, held against real processes by a check that shares no code with them. It takes about
 # 45 minutes, and some scenarios need root. To repeat a part: make test-outside SEED=7 SCENARIOS="twins final"
 .PHONY: test-outside
-test-outside: build
+test-outside: build venv .cache/browser/chromium
 	tools/outside/run . --seed $(strip $(SEED)) $(SCENARIOS)
 
 # Attacks that go by the clock: models whose running time tells of the records, and models that hog the hospitals.

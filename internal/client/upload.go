@@ -11,7 +11,6 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/host/fair"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
-	"github.com/tallyboard/tallyboard/internal/protocol/compress"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -167,12 +166,8 @@ func (u *upload) send(ctx context.Context, m *member, signed *wire.Signed, ticke
 	var isOpen atomic.Bool
 	err := u.push.To(ctx, m.link, held,
 		func(ctx context.Context, from, to int) (int, error) {
-			part := &wire.ModelPart{Ticket: ticket, Offset: uint32(from), Data: u.model[from:to]}
-			if u.push.IsNarrow() {
-				if shrunk := compress.ShrinkPart(part.Data); shrunk != nil {
-					part.Data, part.Compressed = shrunk, true
-				}
-			}
+			part := u.push.Pack(u.model[from:to])
+			part.Ticket, part.Offset = ticket, uint32(from)
 			if !isOpen.Load() {
 				part.Submission = signed
 			}

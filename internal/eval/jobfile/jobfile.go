@@ -55,7 +55,7 @@ type File struct {
 	Epsilon float64 `toml:"epsilon,omitzero"`
 	Delta   float64 `toml:"delta,omitzero"`
 	// ExactSums trains without noise. A softmax on 1,131 digits then had an accuracy of 96.1%, against 89.9% at ε = 8; on 37,800 made-up records it
-	// gained 0.4 points over that (docs/reference/training.md). It is off because exact sums can give away a record, so hospitals join only if they allow
+	// gained 0.4 points over that (make test-training). It is off because exact sums can give away a record, so hospitals join only if they allow
 	// them. Set it for small sets that are public or made up. See journal/2027-01-04-training.md.
 	ExactSums bool `toml:"exact_sums,omitempty"`
 

@@ -9,11 +9,9 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/hospital/delivery"
-	"github.com/tallyboard/tallyboard/internal/hospital/enrolment"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
 	"github.com/tallyboard/tallyboard/internal/hospital/worker"
-	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -32,13 +30,6 @@ type assignment struct {
 	awaitsCoin  atomic.Bool
 	logging     atomic.Pointer[time.Time]  // since when its report has been going into the audit log, or nil
 	early       atomic.Pointer[assignment] // where a task that was started early shows its stage, until it takes this one up
-	sending     atomic.Pointer[sending]    // its latest report, or nil
-}
-
-// A sending is a report from just before it is signed.
-type sending struct {
-	withdrawn []int
-	recall    context.CancelFunc
 }
 
 var _ worker.KeyHolder = (*assignment)(nil)
@@ -123,34 +114,29 @@ func (a *assignment) Withdrawn() []int {
 	return nil // and no report is signed
 }
 
-// heedWithdrawals stops the sending of a report that the seats rule out.
-func (a *assignment) heedWithdrawals(seats enrolment.Seats) {
-	if s := a.sending.Load(); s != nil && !seats.Ready(a.form.Tally.Panel).Allows(s.withdrawn) {
-		s.recall()
-	}
-}
-
-// Deliver shows the report to the dispatcher before it looks at the seats, so one of the two finds any withdrawal.
 func (a *assignment) Deliver(ctx context.Context, report *worker.Report) error {
-	allowed, recall := context.WithCancel(ctx)
-	defer recall()
-	a.sending.Store(&sending{report.Withdrawn, recall})
 	if err := a.confirmConsent(); err != nil {
 		return err
 	}
-	seats, _ := a.coordinator.Seats.Get()
-	if !seats.Ready(a.form.Tally.Panel).Allows(report.Withdrawn) {
+	seats, panel, withdrawn := a.coordinator.Seats, a.form.Tally.Panel, report.Withdrawn
+	allowed := func() bool { // it outlives the task, so it holds on to neither that nor the report
+		now, _ := seats.Get()
+		return now.Ready(panel).Allows(withdrawn)
+	}
+	if !allowed() {
 		return worker.ErrWithdrawal
 	}
-	err := a.send(allowed, report)
-	if ctx.Err() != nil || !errors.Is(err, context.Canceled) {
-		return err
+	if a.set.MostWithdrawn() == 0 {
+		allowed = nil
 	}
-	// A second report would only tell the members that something had happened, unless they lose the first.
-	if errors.Is(err, delivery.ErrHeld) && (!wait.For(ctx, delivery.ReviewEvery) || !a.isOwed()) {
-		return ctx.Err()
+	err := a.send(ctx, report, allowed)
+	switch {
+	case errors.Is(err, delivery.ErrRecalled):
+		return worker.ErrWithdrawal
+	case errors.Is(err, delivery.ErrGivenUp):
+		return worker.ErrLineDown
 	}
-	return worker.ErrWithdrawal
+	return err
 }
 
 func (a *assignment) isOwed() bool {
@@ -158,7 +144,7 @@ func (a *assignment) isOwed() bool {
 	return d.Owed[a.form.Tally.Number] != nil
 }
 
-func (a *assignment) send(ctx context.Context, report *worker.Report) error {
+func (a *assignment) send(ctx context.Context, report *worker.Report, allowed func() bool) error {
 	c := a.coordinator
 	blob := a.form.Blob(c.Site.Key, report.Encrypted, report.Inference, report.Coin)
 	if report.Kept != nil {
@@ -172,5 +158,5 @@ func (a *assignment) send(ctx context.Context, report *worker.Report) error {
 		}
 	}
 	a.Reach(worker.Delivering)
-	return c.Broadcaster.Deliver(ctx, a.form.Tally.Number, blob, a.isOwed)
+	return c.Broadcaster.Deliver(ctx, a.form.Tally.Number, blob, a.isOwed, allowed)
 }

@@ -36,6 +36,8 @@ type Broadcaster struct {
 	coded    *fair.Rates   // of the bytes of reports that go in fragments
 	underWay sync.Map      // by tally, each *delivery
 	refused  atomic.Uint64 // how many reports an honest member has refused
+
+	departures sync.Map // its keys are each *departure that is not over
 }
 
 // A RequestSwap returns what to send to one member in place of a request, or the failure that the hospital
@@ -67,13 +69,6 @@ func (b *Broadcaster) Recall() {
 	}
 }
 
-// RecallReports is [Broadcaster.Recall] for the reports that no quorum has. A member sees nothing of it unless one was on its way there.
-func (b *Broadcaster) RecallReports() {
-	for _, r := range b.present().routes {
-		r.recallReports()
-	}
-}
-
 // Heartbeat is how often a hospital that owes a report makes sure that every member has heard from it.
 const Heartbeat = time.Second
 
@@ -100,12 +95,16 @@ func (b *Broadcaster) IsStuck(tally uint64) bool {
 		return false
 	}
 	d, through := value.(*delivery), 0
-	for member, r := range d.routes {
-		if d.unanswered[member].Load() < lostTries && r.isInReach() {
+	for member := range d.routes {
+		if d.getsThroughTo(member) {
 			through++
 		}
 	}
 	return through <= identity.Faulty(len(d.routes))
+}
+
+func (d *delivery) getsThroughTo(member int) bool {
+	return d.unanswered[member].Load() < lostTries && d.routes[member].isInReach()
 }
 
 // An exchange is one request to all members of a roster. It is for one goroutine, which must not send
@@ -137,8 +136,6 @@ func (b *Broadcaster) newExchange(ctx context.Context, tally uint64, request *wi
 		refusals: link.NewPoll[int, error](identity.Faulty(members) + 1), changeEach: b.change,
 	}
 }
-
-func (e *exchange) newTakers() *takers { return &takers{quorum: identity.Quorum(len(e.routes))} }
 
 func (e *exchange) sendAll(p parcel) {
 	for member := range e.routes {
@@ -172,7 +169,6 @@ func (e *exchange) retry(member int, err error) {
 
 var (
 	ErrConflict   = errors.New("too many members have answered a rival request")
-	ErrHeld       = errors.New("a quorum has the report") // whose delivery has been stopped
 	errHandedOver = errors.New("the members have changed")
 	errBadReport  = errors.New("members refused the report")
 	errSuspect    = errors.New("members have put this report off, and refused another since it was made")
@@ -221,7 +217,7 @@ type delivery struct {
 	*exchange
 	dispersal *dispersal              // nil if it goes whole
 	holders   map[int]context.Context // the members that acknowledged it, and the life of the stream on which each did
-	lacking   map[int]bool            // the members whose last answer was that too few fragments had come
+	lacking   map[int]time.Time       // the members whose last answer was that too few fragments had come, and when
 	resting   []int                   // members that failed, and are not tried again before the next review
 	doubts    int                     // how many reviews there have been since a member blamed the report, counted from 1
 	putOff    map[int]bool            // the members that have asked for a pause
@@ -238,22 +234,31 @@ type delivery struct {
 //
 // The exception is a report that some member has blamed. A member that has no use for one acknowledges it
 // unchecked, so too few may refuse it at first. It is sent again, at ever longer intervals, to hear what they have found since.
-func (b *Broadcaster) Deliver(ctx context.Context, tally uint64, blob []byte, owed func() bool) error {
+//
+// allowed says whether the report leaves out just the patients who have withdrawn by now, and is nil if none ever can.
+// With it, the error may also be [ErrRecalled] or [ErrGivenUp].
+func (b *Broadcaster) Deliver(ctx context.Context, tally uint64, blob []byte, owed, allowed func() bool) error {
+	var followed *departure
+	if allowed != nil {
+		followed = b.newDeparture(ctx, tally, allowed)
+		defer followed.cancel(nil)
+		ctx = followed.needed
+	}
 	acknowledged := sync.OnceFunc(steps.Time("deliver"))
 	for {
-		if err := b.deliverToRoster(ctx, tally, blob, owed, acknowledged); !errors.Is(err, errHandedOver) {
+		if err := b.deliverToRoster(ctx, tally, blob, followed, owed, acknowledged); !errors.Is(err, errHandedOver) {
 			return err
 		}
 	}
 }
 
-func (b *Broadcaster) deliverToRoster(ctx context.Context, tally uint64, blob []byte, owed func() bool, acknowledged func()) error {
+func (b *Broadcaster) deliverToRoster(ctx context.Context, tally uint64, blob []byte, followed *departure, owed func() bool, acknowledged func()) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	request := &wire.Request{Is: &wire.Request_Report{Report: blob}}
-	d := &delivery{exchange: b.newExchange(ctx, tally, request), holders: map[int]context.Context{}, lacking: map[int]bool{}, putOff: map[int]bool{}}
+	d := &delivery{exchange: b.newExchange(ctx, tally, request), holders: map[int]context.Context{}, lacking: map[int]time.Time{}, putOff: map[int]bool{}}
 	refused := b.refused.Load()
-	d.parcel.takers = d.newTakers()
+	d.parcel.departure = followed
 	d.unanswered = make([]atomic.Int32, len(d.routes))
 	b.underWay.Store(tally, d)
 	defer b.underWay.CompareAndDelete(tally, d)
@@ -269,10 +274,7 @@ func (b *Broadcaster) deliverToRoster(ctx context.Context, tally uint64, blob []
 	for reviews := time.Tick(ReviewEvery); ; {
 		select {
 		case <-ctx.Done():
-			if d.hasQuorum() {
-				return fmt.Errorf("%w: %w", ErrHeld, ctx.Err())
-			}
-			return ctx.Err()
+			return context.Cause(ctx)
 		case <-d.outdated:
 			if d.hasQuorum() && !owed() {
 				return nil
@@ -322,7 +324,7 @@ func (d *delivery) take(r memberReply) error {
 	}
 	if d.dispersal != nil && connect.CodeOf(r.err) == link.CodeUploadFirst {
 		d.dispersal.start() // too few other members may have had room
-		d.lacking[r.member] = true
+		d.lacking[r.member] = time.Now()
 	}
 	if blamesReport(r.err) {
 		d.refusals.Add(r.member, errBadReport)
@@ -346,7 +348,7 @@ func (d *delivery) sendAgain(member int) {
 	switch {
 	case d.hasQuorum():
 		d.resting = append(d.resting, member)
-	case d.lacking[member] && d.dispersal.isUnderWay() && (d.reachesQuorum() || !d.dispersal.hasDriedUp()):
+	case !d.lacking[member].IsZero() && d.dispersal.mayYetReach(d.lacking[member]) && (d.reachesQuorum() || !d.dispersal.hasDriedUp()):
 		d.send(member, d.firstParcel())
 	default:
 		d.send(member, d.parcel)

@@ -22,7 +22,7 @@ type Withdrawal struct {
 }
 
 // Withdraw leaves some patients out of every later report on any of the hospital's sets, for good. It takes all of them or none.
-// It returns once a running node has called its queued reports back. It tells the members nothing. With no ids it only says how the sets stand.
+// It returns once a running node has no report with them on its way. It tells the members nothing. With no ids it only says how the sets stand.
 func Withdraw(ctx context.Context, cfg *settings.Config, ids []string) ([]Withdrawal, error) {
 	r, err := openRegistrar(cfg, nil)
 	if err != nil {
@@ -60,7 +60,7 @@ func Withdraw(ctx context.Context, cfg *settings.Config, ids []string) ([]Withdr
 		return nil, err
 	}
 	if err := awaitRecall(ctx, cfg.Data, patience); err != nil {
-		return nil, fmt.Errorf("the patients are withdrawn, but the running node may still send reports that it has queued: %w; stop it, or run this again", err)
+		return nil, fmt.Errorf("the patients are withdrawn, but the running node may still send reports that it has queued: %w; run this again, or stop the node", err)
 	}
 	return withdrawals, nil
 }

@@ -81,7 +81,7 @@ func TestGuides(t *testing.T) {
 	riverside.write("test.csv", readmissions(1))
 	riverside.awaitHealth("ready", http.StatusOK)
 
-	g.run("team#Make a key", team)
+	g.run("team#Without a code", team)
 	g.run("organiser#Invite teams", organiser)
 	larks := g.parties("larks")[0]
 	g.expect("team#Join", larks.saying("CODE", strings.TrimSpace(organiser.shell("head -1 codes.txt"))).saying("owls", "larks"), `team +larks`)

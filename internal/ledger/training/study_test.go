@@ -15,7 +15,7 @@ import (
 
 // This measures accuracy, and is off because it is slow. Run make test-training after a change to the step or the noise. The gain was not measured.
 // See journal/2027-01-04-training.md.
-var study = flag.Bool("study", false, "print the tables of docs/reference/training.md")
+var study = flag.Bool("study", false, "print the tables of journal/2027-01-08-calibrated-training.md")
 
 func planFor(t *testing.T, d *trainingtest.Data, f *jobfile.File) *training.Plan {
 	challenge := &wire.ChallengeSpec{Name: d.Name, Features: d.Schema.Features, Targets: []*wire.Target{{Classes: d.Schema.Targets[0].Classes}}, MinHospitals: 5}

@@ -19,6 +19,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/fair"
 	"github.com/tallyboard/tallyboard/internal/member/blobs"
 	"github.com/tallyboard/tallyboard/internal/member/blobs/packs"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -31,6 +32,8 @@ type Download struct {
 	size    int
 	spooled int // of those bytes
 	offset  int // how much the caller has of the next blob that is added
+	// model, if it is set, writes all that the download holds. That is sent in parts, so its size is not known.
+	model func(io.Writer) error
 }
 
 // A part is some encoded bytes, and then a blob or a scratch file if there is one.
@@ -100,6 +103,9 @@ func (d *Download) Memory() int { return min(d.inMemory()+d.spooled, mostCharged
 func (d *Download) inMemory() int {
 	const eachPart = 256 // with its place in the index of an open pack
 	total := 2 * packs.CopyBytes
+	if d.model != nil {
+		total *= 2 // a part is also compressed, and encoded
+	}
 	for _, p := range d.parts {
 		total += eachPart + len(p.encoded)
 	}
@@ -108,6 +114,9 @@ func (d *Download) inMemory() int {
 
 // Send writes all of it. After an error, what was written must not pass for the whole.
 func (d *Download) Send(w io.Writer) error {
+	if d.model != nil {
+		return d.model(link.InParts(w))
+	}
 	buffered := bufio.NewWriterSize(w, packs.CopyBytes)
 	for _, p := range d.parts {
 		_, err := buffered.Write(p.encoded)
@@ -116,26 +125,13 @@ func (d *Download) Send(w io.Writer) error {
 			p.spooled.Close()
 		}
 		if err == nil && p.blob != nil {
-			err = d.keeper.Copy(&skipper{buffered, p.skipped}, *p.blob)
+			err = d.keeper.CopyFrom(buffered, *p.blob, p.skipped)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return buffered.Flush()
-}
-
-// A skipper drops the first bytes that are written to it.
-type skipper struct {
-	to   io.Writer
-	left int
-}
-
-func (s *skipper) Write(p []byte) (int, error) {
-	skipped := min(s.left, len(p))
-	s.left -= skipped
-	n, err := s.to.Write(p[skipped:])
-	return skipped + n, err
 }
 
 // deliver answers a call with a download. Connect can only send a message that is whole in memory. But in its

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
+	"math"
 	"sync"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -63,7 +65,7 @@ func (m *shrunkModels) get(ctx context.Context, hash []byte, way string, read fu
 func (s *Server) deliverModel(ctx context.Context, submission *wire.Submission, from source) (*wire.Blob, error) {
 	ref := blobs.ModelIn(submission)
 	if !compress.Suits(int(submission.ModelBytes)) || offsetOf(ctx) > 0 {
-		return s.deliverBlob(ctx, ref, from)
+		return s.deliverStored(ctx, ref, from)
 	}
 	if err := accountOf(ctx).grow(int(submission.ModelBytes)); err != nil {
 		return nil, err
@@ -78,7 +80,25 @@ func (s *Server) deliverModel(ctx context.Context, submission *wire.Submission, 
 		return s.Blobs.Held(ref)
 	})
 	if err == nil && form == nil {
-		return s.deliverBlob(ctx, ref, from)
+		return s.deliverStored(ctx, ref, from)
 	}
 	return &wire.Blob{Data: form, Compressed: true}, err
+}
+
+// deliverStored answers a call with a model from the disk, or with the rest of it.
+func (s *Server) deliverStored(ctx context.Context, ref blobs.Ref, from source) (*wire.Blob, error) {
+	if !takesParts(ctx) {
+		return s.deliverBlob(ctx, ref, from)
+	}
+	_, err := s.checkBlobs(ctx, []blobs.Ref{ref}, from, math.MaxInt)
+	if err != nil {
+		return nil, err
+	}
+	return deliver[wire.Blob](ctx, &Download{model: func(w io.Writer) error { return s.Blobs.CopyFrom(w, ref, offsetOf(ctx)) }})
+}
+
+// takesParts reports whether a caller is sent a model in parts. One whose line keeps breaking asks for too little at a time.
+func takesParts(ctx context.Context) bool {
+	a := accountOf(ctx)
+	return a != nil && a.canStream && a.parts != nil && !a.parts.IsLimited()
 }

@@ -54,18 +54,6 @@ func (s *Scratch) Lend(use func(model []byte) error) error {
 // ErrOtherModel is [Partial.Whole]'s refusal.
 var ErrOtherModel = wire.Refuse(wire.Reason_REASON_MALFORMED, "the file is not the model that the submission names")
 
-func (k *Keeper) withScratch(ref Ref, fill func(*os.File) error, use func(*Scratch) error) error {
-	file, err := durable.Scratch(k.Dir)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	if err := fill(file); err != nil {
-		return err
-	}
-	return use(&Scratch{file, ref})
-}
-
 // A Partial is the start of a model that its team is sending, in such a file. It is for one goroutine at a time.
 type Partial struct {
 	scratch Scratch

@@ -3,17 +3,22 @@ package blobs
 import (
 	"context"
 	"fmt"
-	"os"
+	"io"
 	"slices"
 	"sync"
 
+	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/host/fair"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
 )
 
 // pulls has the callers that want one model share one download. Its zero value is ready, and it is safe for concurrent use.
 type pulls struct {
 	mu      sync.Mutex
 	byModel map[Ref]*sharedPull
+
+	arrivals sync.Map              // by Ref: each *arrival
+	shown    wait.Latest[struct{}] // when there is another
 }
 
 // A sharedPull's fields are under the lock of all pulls.
@@ -77,15 +82,24 @@ func (k *Keeper) Pull(ctx context.Context, ref Ref, owner fair.Owner, holders []
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
-		return k.withScratch(ref, func(file *os.File) error {
-			if size, err := k.Check(ref); err == nil && size == ref.pulledBytes {
-				return k.Copy(file, ref)
+		file, err := durable.Scratch(k.Dir)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		arriving := &arrival{file: file}
+		defer k.pulls.show(ref, arriving)()
+		if size, missing := k.Check(ref); missing == nil && size == ref.pulledBytes {
+			err = k.Copy(io.NewOffsetWriter(arriving, 0), ref)
+		} else {
+			err = k.Peers.PullModel(ctx, ref.hash[:], ref.pulledBytes, func() []uint32 { return k.pulls.holdersOf(shared) }, arriving)
+			if len(holders) == 0 { // otherwise nobody else was asked, so no quorum could deny it
+				err = k.judgeFetch(err)
 			}
-			err := k.Peers.PullModel(ctx, ref.hash[:], ref.pulledBytes, func() []uint32 { return k.pulls.holdersOf(shared) }, file)
-			if len(holders) > 0 {
-				return err // nobody else was asked, so no quorum could deny it
-			}
-			return k.judgeFetch(err)
-		}, use)
+		}
+		if err != nil {
+			return err
+		}
+		return use(&Scratch{file, ref})
 	})
 }

@@ -33,6 +33,8 @@ type Download struct {
 	Line *Line
 	// Members returns those that may be asked, the best first. It may return more of them later.
 	Members func() []*Link
+	// Via, unless it is nil, is asked before those, and only once. It is a member that is itself being sent the bytes.
+	Via *Link
 	// Faulty is how many members of the consortium may be.
 	Faulty int
 	// Trials is how many members may be left at their first measurement, only to see whether another is quicker. Each such turn
@@ -85,7 +87,12 @@ func (download Download) Run(ctx context.Context) error {
 			continue
 		}
 		member := members[0]
+		isVia := d.Via != nil && !d.Line.hasLagged(d.Via)
+		if isVia {
+			member = d.Via
+		}
 		err := d.from(ctx, member)
+		d.Via = nil
 		if d.Held() > furthest {
 			furthest, progressed = d.Held()+wire.PulledModelBytes, time.Now()
 		}
@@ -98,7 +105,7 @@ func (download Download) Run(ctx context.Context) error {
 			d.lags[member]++
 			d.patience += d.patience / 4
 			d.Line.noteLag(member)
-		default:
+		case !isVia: // which may yet come to hold it all
 			d.failed[member] = err
 		}
 	}
@@ -207,7 +214,11 @@ func (d *downloading) judge(ctx context.Context, member *Link, received *atomic.
 
 // isWorthATrial reports whether to leave a member that keeps sending, only to see whether another is quicker.
 func (d *downloading) isWorthATrial(l look) bool {
-	isNearlyDone := d.Size > 0 && float64(d.Size-d.Held()) < l.own*firstPatience.Seconds()
+	soon := firstPatience
+	if d.Via != nil { // all that left theirs would share one member's line
+		soon = trialTime
+	}
+	isNearlyDone := d.Size > 0 && float64(d.Size-d.Held()) < l.own*soon.Seconds()
 	return !isNearlyDone && (len(d.lags) < d.Trials || l.whole < steadyRate || l.after >= longTrial)
 }
 

@@ -96,6 +96,9 @@ func NewPartWriter(w http.ResponseWriter, r *http.Request) *PartWriter {
 	return &PartWriter{to: w, limit: max(int(limit), shortestLimit)}
 }
 
+// IsLimited reports whether the caller has asked for only so much.
+func (w *PartWriter) IsLimited() bool { return w.limit < math.MaxInt }
+
 // Write fails with [ErrPartEnded] at the limit.
 func (w *PartWriter) Write(p []byte) (written int, err error) {
 	for written < len(p) && err == nil {

@@ -26,14 +26,17 @@ const checkRate = 64 << 20
 type Pull struct {
 	Procedure string // one that answers with a wire.Blob
 	Request   proto.Message
-	Size      int
-	Hash      []byte
+	// ViaRequest is sent to Via in its place.
+	ViaRequest proto.Message
+	Size       int
+	Hash       []byte
 	// OneByOne has it wait for others like it on a narrow line. Set it only if an honest member has the model, or a liar could hold them all up.
 	OneByOne bool
 
 	// These are as in a Download.
 	Line    *Line
 	Members func() []*Link
+	Via     *Link
 	Faulty  int
 }
 
@@ -61,7 +64,7 @@ func (p *pulling) held() int { return int(p.written.Load()) }
 func (pull Pull) Into(ctx context.Context, to io.WriterAt) error {
 	p := &pulling{Pull: pull, to: to, digest: sha256.New()}
 	download := Download{
-		Line: p.Line, Members: p.Members, Faulty: p.Faulty, Trials: math.MaxInt, Size: p.Size, Preparing: time.Duration(p.Size) * time.Second / checkRate,
+		Line: p.Line, Members: p.Members, Via: p.Via, Faulty: p.Faulty, Trials: math.MaxInt, Size: p.Size, Preparing: time.Duration(p.Size) * time.Second / checkRate,
 		Rest: p.rest, Held: p.held,
 	}
 	if !p.OneByOne {
@@ -79,7 +82,12 @@ func (p *pulling) rest(ctx context.Context, member *Link) error {
 		p.startAgain()
 	}
 	from := p.held()
-	err := member.Get(ctx, p.Procedure, p.Request, from, func(body *bufio.Reader) error { return copyBlob(p, body, p.Size-from) })
+	request := p.Request
+	if member == p.Via {
+		request = p.ViaRequest
+	}
+	p.Via = nil
+	err := member.Get(ctx, p.Procedure, request, from, func(body *bufio.Reader) error { return copyBlob(p, body, p.Size-from) })
 	switch {
 	case err == nil && bytes.Equal(p.digest.Sum(nil), p.Hash):
 		return nil
@@ -103,6 +111,13 @@ func (p *pulling) startAgain() {
 // copyBlob writes the size bytes that an encoded wire.Blob holds. Shorter data are compressed, which the Blob says only after them.
 func copyBlob(to io.Writer, encoded io.Reader, size int) error {
 	body := bufio.NewReaderSize(encoded, 64<<10)
+	next, err := body.Peek(1)
+	if err != nil {
+		return err
+	}
+	if uint64(next[0]) == protowire.EncodeTag(2, protowire.BytesType) {
+		return copyParts(to, body, size)
+	}
 	tag, err := body.ReadByte()
 	if err != nil {
 		return err

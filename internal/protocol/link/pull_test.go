@@ -202,6 +202,9 @@ func FuzzABlobGivesItsSizeOrAnError(f *testing.F) {
 		f.Fatalf("a compressed model did not come whole: %v", err)
 	}
 	f.Add(shrunk)
+	part := &wire.ModelPart{Data: compress.ShrinkPart(model[:25_000]), Compressed: true}
+	f.Add(wire.Encode(&wire.Blob{Parts: slices.Repeat([]*wire.ModelPart{part}, 20)}))
+	f.Add(wire.Encode(&wire.Blob{Parts: slices.Repeat([]*wire.ModelPart{{Data: model[:3]}, part}, 20)}))
 	f.Add(shrunk[:len(shrunk)/2])
 	f.Add(wire.Encode(&wire.Blob{Data: compress.Shrink(bytes.Repeat(model, 8))}))
 	f.Fuzz(func(t *testing.T, encoded []byte) {

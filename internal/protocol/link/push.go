@@ -34,12 +34,13 @@ type Push struct {
 	Faulty int
 	// Patience is the least that a member has for its next confirmation, and PassOn the same once it holds the whole model.
 	Patience, PassOn time.Duration
+	// Packer makes its parts.
+	Packer
 
-	mu         sync.Mutex
-	takers     map[*Link]*taker
-	current    *taker
-	narrowRate float64        // of the current member before any part was compressed, unless that was ample
-	unreached  map[*Link]bool // at some time
+	mu        sync.Mutex
+	takers    map[*Link]*taker
+	current   *taker
+	unreached map[*Link]bool // at some time
 	// Other members have answered without a break between these two, while the current one stood still.
 	firstRival, lastRival time.Time
 }
@@ -71,21 +72,10 @@ func (p *Push) Await(ctx context.Context, member *Link) bool {
 	return false
 }
 
-// IsNarrow reports whether the bytes have been found to leave so slowly that it pays to compress them.
-func (p *Push) IsNarrow() bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.narrowRate > 0
-}
-
 // mostInFlight allows for a model that has shrunk well so far, and whose next parts will not.
 func (p *Push) mostInFlight() int {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.narrowRate == 0 {
-		return ReceiveWindow
-	}
-	return min(leastInFlight+int(p.narrowRate*(longestPause/3).Seconds()), ReceiveWindow)
+	_, packed := p.rates()
+	return int(min(openingBytes+packed*(longestPause/3).Seconds(), ReceiveWindow))
 }
 
 // Leave ends the turn of a member that has refused the model.
@@ -175,7 +165,7 @@ func (p *Push) takeTurn(member *Link, held int, stop context.CancelCauseFunc) (t
 		if p.current != nil { // what was sent to that one has yet to leave the line
 			t.deadline = t.deadline.Add(max(min(p.current.spent, longestPause/2), time.Duration(len(p.takers))*p.Patience/2))
 		}
-		p.current, p.takers[member], p.narrowRate = t, t, 0
+		p.current, p.takers[member] = t, t
 	}
 	t.progressed, t.stop = time.Now(), stop
 	return t, isFirst
@@ -219,9 +209,6 @@ func (p *Push) confirm(member *Link, t *taker, held int) {
 	isMeasured := t.add(int64(held-t.held), min(time.Since(t.progressed), longestPause))
 	if isMeasured {
 		t.isMeasured = true
-		if p.narrowRate == 0 && t.rate < ampleRate {
-			p.narrowRate = t.rate
-		}
 		p.Line.noteRate(member, t.rate)
 	}
 	t.held, t.progressed = held, time.Now()
@@ -246,7 +233,7 @@ func (p *Push) To(ctx context.Context, member *Link, held int, put func(ctx cont
 	if t == nil {
 		return ErrNotItsTurn
 	}
-	f := &flight{most: p.mostInFlight}
+	f := &flight{most: p.mostInFlight, began: time.Now()}
 	f.confirmed.Set(held)
 	for next := held; next < p.Size && parts.Err() == nil; {
 		from, to := f.nextPart(parts, next, isFirst && next < openingBytes)

@@ -132,3 +132,16 @@ def test_a_cifti_file_is_refused_by_name(tmp_path: Path) -> None:
     nibabel.save(nibabel.Cifti2Image(np.zeros((2, 3)), axes), tmp_path / "surface.nii")
     with pytest.raises(tallyboard.SetupError, match="Cifti2Image"):
         converted(tmp_path, {"scan": str(tmp_path / "surface.nii")})
+
+
+def test_nothing_is_cast_to_a_number_in_silence(tmp_path: Path) -> None:
+    hours = pd.Series(pd.to_timedelta([1, 2], unit="h"))
+    dates = pd.Timestamp("2020-01-01") + hours
+    others: list[Any] = [hours, dates, dates.dt.tz_localize("UTC"), hours.astype("category"), pd.Series(["1", "2"])]
+    for column in others:
+        for cell in column, pd.DataFrame({"pulse": [70, 80], "time": column}):
+            with pytest.raises(tallyboard.SetupError, match="must be an array of numbers"):
+                converted(tmp_path, {"stay": cell})
+    gaps = {"list": [None, 2], "masked": np.ma.masked_equal([-999, 2], -999), "series": pd.Series([pd.NA, 2])}
+    for values in converted(tmp_path, gaps).values():
+        np.testing.assert_array_equal(values, [np.nan, 2])

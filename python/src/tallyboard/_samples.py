@@ -12,6 +12,7 @@ import numpy as np
 import pandas as pd
 
 from tallyboard import _formats, _program
+from tallyboard._scans import Values
 from tallyboard.errors import SetupError
 from tallyboard.results import Challenge
 
@@ -51,7 +52,7 @@ def _with_arrays(records: pd.DataFrame, path: Path, challenge: Challenge) -> pd.
     return with_columns(records, {name: pd.Series(cells, dtype=object) for name, cells in arrays.items()})
 
 
-def _joined(folder: Path, cell: str, sides: int) -> _formats.Values | None:
+def _joined(folder: Path, cell: str, sides: int) -> Values | None:
     files = [folder / name.strip().replace("\\", "/") for name in cell.split("|")]
     if not all(file.resolve().is_relative_to(folder.resolve()) and file.is_file() for file in files):
         return None

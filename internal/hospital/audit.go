@@ -91,7 +91,7 @@ func Audit(ctx context.Context, cfg *settings.Config, submissionID []byte) (*Fin
 	}
 	layout := ledger.ShapeOf(form.Spec, t)
 	lanes := len(counts) - layout.BeforeLanes() - layout.Adjustments()
-	counts = append(counts, form.Noise(r.site.Key, counts)...)
+	counts = form.Plaintext(counts, form.Noise(r.site.Key, counts))
 	if err := checkReport(form, blob, kept, counts); err != nil {
 		return nil, err
 	}

@@ -23,7 +23,7 @@ func DrawNoise(hospital *identity.Key, consortium, tallyID []byte, width privacy
 	return width.Draw(hospital.Derive("score noise", consortium, tallyID, binary.BigEndian.AppendUint32(nil, uint32(width)), training.Bytes(noised)), len(noised), ofSums...)
 }
 
-// Noise returns what follows the counts in a hospital's report on a submission: their noise, or nil if the tally has none.
+// Noise returns what ends a hospital's report on a submission: the noise of its counts, or nil if the tally has none.
 // A round of training gets its noise from [training.Plan.Counts].
 func (f *Form) Noise(hospital *identity.Key, counts []uint64) []uint64 {
 	if f.Tally.NoiseWidth == 0 || f.Job != nil {

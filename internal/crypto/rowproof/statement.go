@@ -12,7 +12,7 @@ import (
 // its terms stay below 2^20 · 2^63 · 2^32 in all, and ℓ is above 2^252.
 const (
 	MaxBound       = 1 << 32
-	MaxCiphertexts = 1 << 15 // also the most anchors, and the most constraints
+	MaxCiphertexts = 3 << 15 // also the most anchors, and the most constraints
 	MaxTerms       = 1 << 20 // over all constraints
 )
 

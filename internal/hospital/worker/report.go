@@ -3,7 +3,6 @@ package worker
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/hospital/auditlog"
 )
@@ -50,7 +49,7 @@ func (t *task) encrypt(draft *Draft, withdrawn []int) (*Report, error) {
 	}
 	noise := t.coordinator.(KeyHolder).Noise(counts)
 	t.alterNoise(noise)
-	kept := &auditlog.Record{Tally: t.form.Tally.Number, Seed: t.seed[:], Apart: t.form.Tally.Proof != nil, Counts: slices.Concat(counts, noise), Withdrawn: withdrawn}
+	kept := &auditlog.Record{Tally: t.form.Tally.Number, Seed: t.seed[:], Apart: t.form.Tally.Proof != nil, Counts: t.form.Plaintext(counts, noise), Withdrawn: withdrawn}
 	encrypted, err := t.set.Encrypt(&t.form, kept.Counts, t.seed)
 	return &Report{Encrypted: encrypted, Inference: draft.Inference, Coin: draft.Coin, Withdrawn: withdrawn, Kept: kept}, err
 }

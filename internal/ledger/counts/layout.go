@@ -10,6 +10,7 @@
 //   - the lanes. Record i is in lane i mod the number of lanes, and a lane counts
 //     how many of its records the model gave the right class in the first table;
 //   - the adjustments, if patients may withdraw: see withdrawal.go;
+//   - from format 3 on, the slack in any inequalities: see slack.go;
 //   - the noise, if the challenge has any: see noise.go.
 //
 // A pair of models has tables and sums of its own, in the same order: see pair.go.

@@ -101,7 +101,7 @@ func (c *Consortium) Counts(number uint64, seat uint32) []uint64 {
 func (c *Consortium) Report(number uint64, seat uint32) []byte {
 	hospital, form := c.form(number, seat)
 	counts := c.Counts(number, seat)
-	counts = append(counts, form.Noise(c.Key(hospital), counts)...)
+	counts = form.Plaintext(counts, form.Noise(c.Key(hospital), counts))
 	return form.Blob(c.Key(hospital), Must(form.Key.Report(Must(form.Statement()), counts, c.Anchors(number, seat))), nil, nil)
 }
 

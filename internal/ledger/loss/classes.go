@@ -44,17 +44,41 @@ type OverClasses struct {
 	Weights     []int64 // by true class
 }
 
-// NewOverClasses takes a list that begins with the bins of each class.
-func NewOverClasses(t *wire.Target, bins []*binning.Bins) *OverClasses {
-	const beyondAnyClip = 1e-26
-	fixed := func(x float64, places int) int64 { return int64(math.Round(math.Ldexp(x, places))) }
+func fixed(x float64, places int) int64 { return int64(math.Round(math.Ldexp(x, places))) }
+
+// withoutBins returns what the terms alone say of such a loss.
+func withoutBins(t *wire.Target) *OverClasses {
 	whole, isLog := overClasses(t.Loss), t.Loss.Rule == wire.Loss_RULE_LOG_LOSS
 	o := &OverClasses{Most: MostBrierOverClasses << lossPlaces}
 	if isLog {
 		o.Least, o.Most = fixed(-binning.Log(1-t.Loss.Clip), lossPlaces), fixed(-binning.Log(t.Loss.Clip), lossPlaces)-1
 	}
-	for class, b := range bins[:len(t.Classes)] {
-		terms, risks, weight := make([]int64, 2*b.Len()), make([]int64, b.Len()), 1.0
+	for class := range t.Classes {
+		weight := 1.0
+		if isLog {
+			weight = t.Loss.Weights[class]
+		}
+		// Rounding the weight down keeps every integer within the steps, and takes under a hundredth of one off any.
+		o.Weights = append(o.Weights, int64(math.Ldexp(weight/whole.Most*float64(whole.Steps), WeightedPlaces-lossPlaces)))
+	}
+	return o
+}
+
+// MostOverClasses returns, for each true class, the greatest [OverClasses.Integer] that any bins can give.
+func MostOverClasses(t *wire.Target) (most []int64) {
+	o := withoutBins(t)
+	for class := range t.Classes {
+		most = append(most, o.inSteps(class, o.Most))
+	}
+	return most
+}
+
+// NewOverClasses takes a list that begins with the bins of each class.
+func NewOverClasses(t *wire.Target, bins []*binning.Bins) *OverClasses {
+	const beyondAnyClip = 1e-26
+	o, isLog := withoutBins(t), t.Loss.Rule == wire.Loss_RULE_LOG_LOSS
+	for _, b := range bins[:len(t.Classes)] {
+		terms, risks := make([]int64, 2*b.Len()), make([]int64, b.Len())
 		for bin, narrow := range b.Risks {
 			risk := float64(narrow)
 			without, with := square(risk), square(1-risk)
@@ -64,10 +88,9 @@ func NewOverClasses(t *wire.Target, bins []*binning.Bins) *OverClasses {
 			terms[bin], terms[b.Len()+bin], risks[bin] = fixed(without, lossPlaces), fixed(with, lossPlaces), fixed(risk, RiskPlaces)
 		}
 		if isLog {
-			o.Risks, weight = append(o.Risks, risks), t.Loss.Weights[class]
+			o.Risks = append(o.Risks, risks)
 		}
-		// Rounding the weight down keeps every integer within the steps, and takes under a hundredth of one off any.
-		o.Terms, o.Weights = append(o.Terms, terms), append(o.Weights, int64(math.Ldexp(weight/whole.Most*float64(whole.Steps), WeightedPlaces-lossPlaces)))
+		o.Terms = append(o.Terms, terms)
 	}
 	return o
 }
@@ -87,6 +110,11 @@ func (o *OverClasses) Integer(truth int, bins []int) int64 {
 		piece := intmodel.Passed(sum, ln.Cuts)
 		x += (ln.Intercepts[piece] + ln.Slopes[piece]*sum) >> RiskPlaces
 	}
+	return o.inSteps(truth, x)
+}
+
+// inSteps clips and weighs a record's loss.
+func (o *OverClasses) inSteps(truth int, x int64) int64 {
 	return (min(max(x, o.Least), o.Most)*o.Weights[truth] + 1<<WeightedPlaces - 1) >> WeightedPlaces
 }
 

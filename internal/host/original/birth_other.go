@@ -4,8 +4,11 @@ package original
 
 import (
 	"crypto/rand"
+	"errors"
 	"os"
 )
 
-// birthOf never repeats itself here, so that every folder counts as a copy. Nodes run only on Linux.
-func birthOf(*os.File) (string, error) { return rand.Text(), nil }
+// timeOfBirth never repeats itself here, so that every folder counts as a copy. Nodes run only on Linux.
+func timeOfBirth(*os.File) (_ string, known bool) { return rand.Text(), true }
+
+func timeOfChange(string) (string, error) { return "", errors.ErrUnsupported }

@@ -7,6 +7,7 @@ package original
 import (
 	"context"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"time"
@@ -23,6 +24,9 @@ const (
 	birthTick = 20 * time.Millisecond
 )
 
+// birthOf is [timeOfBirth], except in tests.
+var birthOf = timeOfBirth
+
 // Is reports whether this very folder was stamped. An empty one was not.
 func Is(dir string) bool {
 	file, err := os.Open(filepath.Join(dir, stampFile))
@@ -34,20 +38,33 @@ func Is(dir string) bool {
 	if err != nil {
 		return false
 	}
-	birth, err := birthOf(file)
-	return err == nil && string(kept) == birth
+	if birth, known := birthOf(file); known {
+		return string(kept) == birth
+	}
+	return matchesTwin(dir, string(kept))
 }
 
 // Stamp makes a folder the original. A crash leaves the old stamp or the new one.
 func Stamp(dir string) error {
-	return durable.Write(filepath.Join(dir, stampFile), 0o600, func(w io.Writer) error {
-		birth, err := birthOf(w.(*os.File))
+	earlier := twinsIn(dir)
+	err := durable.Write(filepath.Join(dir, stampFile), 0o600, func(w io.Writer) (err error) {
+		age, known := birthOf(w.(*os.File))
+		if !known {
+			age, err = makeTwin(dir)
+		}
 		if err == nil {
 			time.Sleep(birthTick)
-			_, err = io.WriteString(w, birth)
+			_, err = io.WriteString(w, age)
 		}
 		return err
 	})
+	if err != nil {
+		return err
+	}
+	for _, name := range earlier {
+		_ = os.Remove(filepath.Join(dir, name)) // or the next stamp does
+	}
+	return nil
 }
 
 // Unstamp makes a stamped folder count as a copy.
@@ -58,6 +75,8 @@ func Unstamp(dir string) error {
 // Keep stamps a folder anew from time to time, until ctx ends.
 func Keep(ctx context.Context, dir string) {
 	for wait.For(ctx, renewEvery) {
-		_ = Stamp(dir) // on a full disk, the old stamp stays
+		if err := Stamp(dir); err != nil {
+			slog.Warn("the data folder's stamp cannot be renewed; check the disk", "error", err)
+		}
 	}
 }

@@ -132,6 +132,9 @@ func (s Source) inspect(ctx context.Context, draft string) (*Manifest, error) {
 	}
 	defer db.Wait()
 	defer db.Close()
+	if db.LostWrites() {
+		return nil, errors.New("the ledger's database is damaged, and may have lost its newest blocks; check the disk, start the member so that it fetches them, and take the backup then")
+	}
 	r, err := replica.Open(replica.Config{DB: db, Key: s.Key, Trust: s.Trust, Peers: nobody{}})
 	if err != nil {
 		return nil, err

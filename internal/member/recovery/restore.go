@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -68,10 +69,22 @@ func OpenLedger(dir string) (*statedb.DB, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := enterNextGeneration(db); err != nil {
+	if err := errors.Join(heedLostWrites(dir, db), enterNextGeneration(db)); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
 	return db, nil
+}
+
+// heedLostWrites makes a folder that has lost a synced write count as the old copy that it is. After a crash, the next start does it again.
+func heedLostWrites(dir string, db *statedb.DB) error {
+	if !db.LostWrites() {
+		return nil
+	}
+	slog.Warn("the ledger's database is damaged, or was copied while in use, and may have lost its last writes; it counts as an old copy", "folder", StateDir(dir))
+	if err := original.Unstamp(dir); err != nil {
+		return err
+	}
+	return db.AcceptLoss()
 }
 
 // ConsensusDir returns where in a data folder CometBFT keeps its own files.

@@ -67,6 +67,9 @@ func (db *DB) Damaged() <-chan struct{} { return db.damage.found }
 // Scrub reads the whole database, which checks every checksum, and rests for as long as it works.
 // It returns the damage that it or any earlier read has found, with the cure.
 func (db *DB) Scrub(ctx context.Context) error {
+	if err := db.mendLogs(); err != nil {
+		return err
+	}
 	for from := []byte{}; from != nil && !wait.Closed(db.damage.found); {
 		began, size, start := time.Now(), 0, from
 		from = nil

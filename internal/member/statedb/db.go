@@ -5,6 +5,8 @@
 // was after some write, no earlier than the last that was synced. [DB.Commit] and [DB.PutAllUnsynced]
 // do not sync. The next write that does sync makes them durable too, so many writes share one wait for the disk.
 //
+// If damage has taken synced writes, [DB.LostWrites] says so.
+//
 // Queries read from a [Snapshot], so that all their reads see one height.
 //
 // If the disk fails or fills up, the process says so and exits. Pebble cannot go
@@ -12,6 +14,7 @@
 package statedb
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -43,6 +46,7 @@ var ErrClosed = errors.New("the state database is closed")
 type DB struct {
 	view
 	pebble *pebble.DB
+	files  *notingFS
 	closed atomic.Bool
 	freed  chan struct{}
 }
@@ -62,19 +66,21 @@ func OpenOn(fs vfs.FS, dir string) (*DB, error) { return open(fs, dir, false) }
 
 func open(fs vfs.FS, dir string, mustExist bool) (*DB, error) {
 	damage := &damage{dir: dir, found: make(chan struct{})}
-	opts := options(fs, damage)
+	files := &notingFS{FS: fs, dir: dir}
+	opts := options(files, damage)
 	defer opts.Cache.Unref()
 	opts.ErrorIfNotExists = mustExist
-	p, err := pebble.Open(dir, opts)
+	p, err := openNoted(files, opts)
 	if err != nil {
+		files.close()
 		return nil, fmt.Errorf("opening the state database in %s: %w", dir, damage.recordAtOpen(err))
 	}
 	freed := make(chan struct{})
 	free := func() error {
 		defer close(freed)
-		return p.Close()
+		return errors.Join(p.Close(), files.close())
 	}
-	return &DB{view: view{p, damage, newReferences(free)}, pebble: p, freed: freed}, nil
+	return &DB{view: view{p, damage, newReferences(free)}, pebble: p, files: files, freed: freed}, nil
 }
 
 // Commit applies the writes from [merkle.Tree.Update], replaces the head, and
@@ -155,7 +161,16 @@ func (db *DB) CopyTo(dir string) error {
 		return ErrClosed
 	}
 	defer db.refs.release()
-	return db.pebble.Checkpoint(dir, pebble.WithFlushedWAL())
+	// All goes into tables first, since damage to a log would only make the copy end early.
+	if err := db.pebble.Flush(); err != nil {
+		return err
+	}
+	uncopied := db.pebble.Checkpoint(dir, pebble.WithFlushedWAL())
+	if err := cmp.Or(db.mendLogs(), uncopied); err != nil {
+		return err
+	}
+	copied := &notingFS{FS: db.files.FS, dir: dir, note: note{Files: map[string]extent{}}}
+	return errors.Join(copied.begin(false), copied.close())
 }
 
 // Close gives the database up. Its files are synced and closed once the last

@@ -18,7 +18,7 @@ const (
 	OldestLink, Link = 2, 2
 
 	// MemberData and HospitalData are the layouts of the two kinds of data folder.
-	MemberData, HospitalData = 2, 2
+	MemberData, HospitalData = 3, 2
 )
 
 // TooOld is the error of a program that has met something from a newer one. Nothing is wrong with that thing.

@@ -44,7 +44,7 @@ func (v *View) checkSwitched() error {
 // CheckAdmittedSpec is [CheckSpec] for terms that are on the ledger already, which earlier rules may have admitted.
 // Stricter rules for new challenges must not void an old one, or its receipts.
 func CheckAdmittedSpec(spec *wire.ChallengeSpec) error {
-	if spec != nil && newestField(spec.ProtoReflect())/fieldsPerVersion <= 1 && v1.CheckSpec(spec) == nil {
+	if spec != nil && rulesNeeded(spec.ProtoReflect()) <= 1 && v1.CheckSpec(spec) == nil {
 		return nil
 	}
 	return CheckSpec(spec)

@@ -12,7 +12,7 @@ const (
 	//
 	// It is also the version of receipts, since each carries a checkpoint that states the rules in force.
 	// So a quorum has signed it, and a receipt's format changes only when every reader has had time to upgrade.
-	Rules = 2
+	Rules = 3
 
 	// OldestLink to Link are the versions of the calls between parties that this program speaks.
 	OldestLink, Link = 2, 2

@@ -44,7 +44,11 @@ func (m *member) readyEntry() (*wire.Entry, error) {
 	if m.replica.Membership().Reconfiguration == nil {
 		return nil, nil
 	}
-	return replica.Get(m.replica, func(v *ledger.View) (*wire.Entry, error) { return v.ReadyEntry(m.key.Public()) })
+	entry, err := replica.Get(m.replica, func(v *ledger.View) (*wire.Entry, error) { return v.ReadyEntry(m.key.Public()) })
+	if entry != nil {
+		entry.Generation = m.replica.GenerationToName()
+	}
+	return entry, err
 }
 
 // release lets the members that have left go, once this one holds the blobs of the tallies from just before their handover.

@@ -31,7 +31,7 @@ func (c *coordinator) stayPresent(ctx context.Context) {
 		// An acceptance is only one member's word. If the record still says the same after
 		// a pause, the entry goes again, most likely through another member.
 		posting, cancel := context.WithTimeout(ctx, max(2*patience, 5*time.Second))
-		err := c.Site.Client.Post(posting, &wire.Entry{Step: &wire.Entry_Working{Working: working}})
+		err := c.Site.Client.Post(posting, &wire.Entry{Generation: d.GenerationToName(), Step: &wire.Entry_Working{Working: working}})
 		cancel()
 		c.Log.Debug("sent a sign of life", "height", d.Height, "error", err)
 		wait.For(ctx, min(max(patience/2, 600*time.Millisecond), 2*time.Second))

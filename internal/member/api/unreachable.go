@@ -78,7 +78,7 @@ func (s *Server) WatchHospitals(ctx context.Context) {
 			continue
 		}
 		nextWord = time.Now().Add(time.Second)
-		go s.Submitter.Post(&wire.Entry{Step: &wire.Entry_Unreachable{Unreachable: word}}).Wait(ctx) // the state shows what counted
+		go s.Submitter.Post(&wire.Entry{Generation: s.Replica.GenerationToName(), Step: &wire.Entry_Unreachable{Unreachable: word}}).Wait(ctx) // the state shows what counted
 	}
 }
 

@@ -61,6 +61,14 @@ func New(t testing.TB, c *lt.Consortium) *Member {
 	return m
 }
 
+// Reopen has the member start again as if a recovery had kept the blocks up to a generation's base. It can run no more blocks.
+func (m *Member) Reopen(g checkpoint.Generation) {
+	config := m.Replica.Config
+	m.Replica.Close()
+	lt.Must(0, config.DB.PutAllUnsynced(replica.GenerationValues(g)))
+	m.Replica = lt.Must(replica.Open(config))
+}
+
 // CatchUp runs the consortium's new blocks on the replica, and certifies the last.
 func (m *Member) CatchUp() {
 	m.timeMs.Store(m.At.TimeMs)

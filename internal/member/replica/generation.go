@@ -1,8 +1,17 @@
 package replica
 
 import (
+	"bytes"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/member/statedb"
 	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
+	"github.com/tallyboard/tallyboard/internal/protocol/protofield"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -30,3 +39,98 @@ func GenerationValues(g checkpoint.Generation) statedb.Values {
 
 // Generation returns the one in which the next block is decided. It is the same for as long as the replica is open.
 func (r *Replica) Generation() checkpoint.Generation { return r.generation }
+
+// GenerationToName returns what this member's words name as their generation now.
+func (r *Replica) GenerationToName() []byte {
+	return ledger.GenerationToName(r.latest().at.Rules, r.generation.ID())
+}
+
+// A recovery uses the numbers of tallies, ceremonies and heights again, and anyone may post a signed entry. So whatever speaks by those
+// names its generation, and counts in no other. A lost vouch would publish its counts for another tally, and a lost deal would pass for a lie.
+var errOtherGeneration = wire.Refuse(wire.Reason_REASON_REPLAYED, "this was not signed since the ledger's last recovery")
+
+func fieldOf(m proto.Message, name protoreflect.Name) protowire.Number {
+	return m.ProtoReflect().Descriptor().Fields().ByName(name).Number()
+}
+
+var (
+	vouchField          = fieldOf(new(wire.Entry), "vouch")
+	dealingField        = fieldOf(new(wire.Entry), "dealing")
+	workingField        = fieldOf(new(wire.Entry), "working")
+	unreachableField    = fieldOf(new(wire.Entry), "unreachable")
+	twoCommitmentsField = fieldOf(new(wire.Entry), "two_commitments")
+	falseCoinShareField = fieldOf(new(wire.Entry), "false_coin_share")
+	commitmentsField    = fieldOf(new(wire.Vouch), "commitments")
+	tallyField          = fieldOf(new(wire.ResultCommitment), "tally")
+	generationField     = fieldOf(new(wire.Entry), "generation") // a commitment's and a coin's share's have the same number
+)
+
+// isOfOtherGeneration reports whether an entry, or something signed that it brings, must name this generation and does not.
+// Like [expiryOf] it decodes nothing.
+func (r *Replica) isOfOtherGeneration(s *state, entry []byte) bool {
+	id := ledger.GenerationToName(s.at.Rules, r.generation.ID())
+	if len(id) == 0 {
+		return false // no block has been given up, or nothing names a generation yet
+	}
+	payloadOf := func(signed []byte) []byte { return protofield.First(signed, payloadField).Contents }
+	isOther := func(signed []byte) bool {
+		return !bytes.Equal(protofield.First(payloadOf(signed), generationField).Contents, id)
+	}
+	isOtherCommitment := func(f protofield.Field) bool {
+		return protofield.First(payloadOf(f.Contents), tallyField).Varint != 0 && isOther(f.Contents)
+	}
+	isOtherEntry := isOther(entry)
+	return anyField(payloadOf(entry), func(step protofield.Field) bool {
+		switch step.Number {
+		case dealingField, workingField, unreachableField:
+			return isOtherEntry
+		case vouchField:
+			return isOtherEntry || anyField(step.Contents, func(f protofield.Field) bool { return f.Number == commitmentsField && isOtherCommitment(f) })
+		case twoCommitmentsField:
+			return anyField(step.Contents, isOtherCommitment)
+		case falseCoinShareField:
+			return isOther(step.Contents)
+		}
+		return false
+	})
+}
+
+func anyField(message []byte, is func(protofield.Field) bool) bool {
+	for {
+		field, rest, ok := protofield.Cut(message)
+		if !ok || is(field) {
+			return ok
+		}
+		message = rest
+	}
+}
+
+// applyInGeneration runs a block without the entries of other generations, which it refuses. The rules cannot, since the state
+// does not hold its generation. Members keep only the entries that were accepted, so an audit comes to the same state.
+func (r *Replica) applyInGeneration(s *state, block *wire.Block) (*ledger.Outcome, error) {
+	var refused []int
+	rest := &wire.Block{Height: block.Height, TimeMs: block.TimeMs, Proposer: block.Proposer, Recovered: block.Recovered, MayHaveLost: block.MayHaveLost}
+	for i, entry := range block.Entries {
+		if r.isOfOtherGeneration(s, entry) {
+			refused = append(refused, i)
+		} else {
+			rest.Entries = append(rest.Entries, entry)
+		}
+	}
+	if len(refused) == 0 {
+		return ledger.Apply(s.memo, s.at, block)
+	}
+	outcome, err := ledger.Apply(s.memo, s.at, rest)
+	if err != nil {
+		return nil, err
+	}
+	for _, i := range refused {
+		outcome.Verdicts = slices.Insert(outcome.Verdicts, i, errOtherGeneration)
+	}
+	return outcome, nil
+}
+
+// VouchEntry returns the entry in which this member gives a vouch.
+func (r *Replica) VouchEntry(vouch *wire.Vouch) *wire.Entry {
+	return &wire.Entry{Generation: r.GenerationToName(), Step: &wire.Entry_Vouch{Vouch: vouch}}
+}

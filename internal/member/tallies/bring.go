@@ -87,7 +87,7 @@ func (w *Worker) BringCommitments() []byte {
 	if err != nil || len(vouch.Commitments) == 0 {
 		return nil // a member that cannot read its state runs no block
 	}
-	return wire.Encode(w.key.SignEntry(w.trust.ID, &wire.Entry{Step: &wire.Entry_Vouch{Vouch: vouch}}))
+	return wire.Encode(w.key.SignEntry(w.trust.ID, w.Replica.VouchEntry(vouch)))
 }
 
 // reviewCommitments posts a few of those that no proposer has brought. That wakes a ledger at rest, as it is when all who owe a report are absent.

@@ -1,5 +1,12 @@
 package tallies
 
+import (
+	"context"
+
+	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
 // Notes returns how many reports the worker keeps notes on.
 func (w *Worker) Notes() (notes int) {
 	w.tallyStates.mu.Lock()
@@ -11,4 +18,15 @@ func (w *Worker) Notes() (notes int) {
 		d.mu.Unlock()
 	}
 	return notes
+}
+
+var ErrGroundless = errGroundless
+
+func (w *Worker) JoinAccusation(ctx context.Context, t *wire.Tally, seat uint32, evidence []byte) error {
+	_, err := w.joinAccusation(ctx, tallyRef{t.Number, t.Id}, seat, evidence)
+	return err
+}
+
+func (w *Worker) CheckFalseShare(t *wire.Tally, reports *tally.Sum, accused uint32, signed *wire.Signed) error {
+	return w.checkFalseShare(t, reports, accused, signed)
 }

@@ -80,6 +80,7 @@ func (w *Worker) signCoinShare(form *ledger.Form, answerFor func(*tally.KeyShare
 	if err != nil {
 		return nil, err
 	}
+	answer.Generation = w.Replica.GenerationToName()
 	return w.key.Sign(w.trust.ID, answer), nil
 }
 

@@ -185,7 +185,7 @@ func (v *vouches) date(vouch *wire.Vouch) {
 }
 
 func (v *vouches) post(vouch *wire.Vouch) *submitter.Pending {
-	return v.submitter.Post(&wire.Entry{Step: &wire.Entry_Vouch{Vouch: vouch}})
+	return v.submitter.Post(v.replica.VouchEntry(vouch))
 }
 
 // seeThrough waits until a vouch is ordered. If too much of it had gone stale, it sends the rest again at once, and

@@ -1,6 +1,6 @@
 // What parties sign: the consortium's founding file, ledger entries and blobs.
 //
-// Signed and stored messages have exactly one encoding: fields in order of number,
+// Signed and stored messages have exactly one encoding: fields in order of number but any oneof last,
 // no default values, no unknown fields. docs/reference/protocol.md gives the details.
 //
 // A field that comes with version v of the rules, from 2 on, takes a number from 1000·v to 1000·v + 999.
@@ -748,6 +748,8 @@ type Entry struct {
 	Nonce uint64 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// If set, it is void after this time, so that nobody can keep one that was refused and send it when it would count.
 	ExpiresMs int64 `protobuf:"varint,13,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
+	// With a vouch, a dealing, working or unreachable: the id of the ledger's generation in which it was made. Empty before any recovery.
+	Generation []byte `protobuf:"bytes,3600,opt,name=generation,proto3" json:"generation,omitempty"`
 	// Types that are valid to be assigned to Step:
 	//
 	//	*Entry_Approve
@@ -822,6 +824,13 @@ func (x *Entry) GetExpiresMs() int64 {
 		return x.ExpiresMs
 	}
 	return 0
+}
+
+func (x *Entry) GetGeneration() []byte {
+	if x != nil {
+		return x.Generation
+	}
+	return nil
 }
 
 func (x *Entry) GetStep() isEntry_Step {
@@ -3875,8 +3884,9 @@ type ResultCommitment struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tally         uint64                 `protobuf:"varint,1,opt,name=tally,proto3" json:"tally,omitempty"`
 	TallyId       []byte                 `protobuf:"bytes,2,opt,name=tally_id,json=tallyId,proto3" json:"tally_id,omitempty"`
-	Digest        []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`  // of its commitments to every record's result
-	Terms         []byte                 `protobuf:"bytes,2943,opt,name=terms,proto3" json:"terms,omitempty"` // in place of the tally's number, if it has none yet: a digest of what those commitments depend on
+	Digest        []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`            // of its commitments to every record's result
+	Terms         []byte                 `protobuf:"bytes,2943,opt,name=terms,proto3" json:"terms,omitempty"`           // in place of the tally's number, if it has none yet: a digest of what those commitments depend on
+	Generation    []byte                 `protobuf:"bytes,3600,opt,name=generation,proto3" json:"generation,omitempty"` // with a tally's number: the id of the ledger's in which the hospital read that
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3939,6 +3949,13 @@ func (x *ResultCommitment) GetTerms() []byte {
 	return nil
 }
 
+func (x *ResultCommitment) GetGeneration() []byte {
+	if x != nil {
+		return x.Generation
+	}
+	return nil
+}
+
 // CoinAnswer is what a member signs in return.
 type CoinAnswer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3951,6 +3968,7 @@ type CoinAnswer struct {
 	Digest        []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
 	Sharing       uint32 `protobuf:"varint,4,opt,name=sharing,proto3" json:"sharing,omitempty"` // the ceremony that dealt the key share
 	Share         []byte `protobuf:"bytes,5,opt,name=share,proto3" json:"share,omitempty"`
+	Generation    []byte `protobuf:"bytes,3600,opt,name=generation,proto3" json:"generation,omitempty"` // the id of the ledger's in which those numbers hold
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4030,6 +4048,13 @@ func (x *CoinAnswer) GetSharing() uint32 {
 func (x *CoinAnswer) GetShare() []byte {
 	if x != nil {
 		return x.Share
+	}
+	return nil
+}
+
+func (x *CoinAnswer) GetGeneration() []byte {
+	if x != nil {
+		return x.Generation
 	}
 	return nil
 }
@@ -5479,6 +5504,7 @@ type Report struct {
 	Coin          *Coin                  `protobuf:"bytes,70,opt,name=coin,proto3" json:"coin,omitempty"`                                  // exactly if that proof is on a sample
 	NoiseWidth    uint32                 `protobuf:"varint,80,opt,name=noise_width,json=noiseWidth,proto3" json:"noise_width,omitempty"`   // the tally's, when the report was made
 	AskedAgain    uint32                 `protobuf:"varint,2100,opt,name=asked_again,json=askedAgain,proto3" json:"asked_again,omitempty"` // likewise
+	Generation    []byte                 `protobuf:"bytes,3600,opt,name=generation,proto3" json:"generation,omitempty"`                    // the id of the ledger's that asked for it; empty before any recovery
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5560,6 +5586,13 @@ func (x *Report) GetAskedAgain() uint32 {
 		return x.AskedAgain
 	}
 	return 0
+}
+
+func (x *Report) GetGeneration() []byte {
+	if x != nil {
+		return x.Generation
+	}
+	return nil
 }
 
 // Share is the payload of a member's signed decryption share.
@@ -5748,11 +5781,14 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\fendorsements\x18\x02 \x03(\v2\x1a.tallyboard.v1.EndorsementR\fendorsements\"C\n" +
 	"\vEndorsement\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x86\v\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xa7\v\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1d\n" +
 	"\n" +
-	"expires_ms\x18\r \x01(\x03R\texpiresMs\x123\n" +
+	"expires_ms\x18\r \x01(\x03R\texpiresMs\x12\x1f\n" +
+	"\n" +
+	"generation\x18\x90\x1c \x01(\fR\n" +
+	"generation\x123\n" +
 	"\aapprove\x18\x02 \x01(\v2\x17.tallyboard.v1.ApprovalH\x00R\aapprove\x125\n" +
 	"\bwithdraw\x18\f \x01(\v2\x17.tallyboard.v1.ApprovalH\x00R\bwithdraw\x122\n" +
 	"\adealing\x18\x03 \x01(\v2\x16.tallyboard.v1.DealingH\x00R\adealing\x12,\n" +
@@ -6030,12 +6066,15 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\bSampling\x12\x16\n" +
 	"\x06stride\x18\x01 \x01(\rR\x06stride\x12\x1f\n" +
 	"\vrare_stride\x18\x02 \x01(\rR\n" +
-	"rareStride\"r\n" +
+	"rareStride\"\x93\x01\n" +
 	"\x10ResultCommitment\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x19\n" +
 	"\btally_id\x18\x02 \x01(\fR\atallyId\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x15\n" +
-	"\x05terms\x18\xff\x16 \x01(\fR\x05terms\"\xb1\x01\n" +
+	"\x05terms\x18\xff\x16 \x01(\fR\x05terms\x12\x1f\n" +
+	"\n" +
+	"generation\x18\x90\x1c \x01(\fR\n" +
+	"generation\"\xd2\x01\n" +
 	"\n" +
 	"CoinAnswer\x12\x13\n" +
 	"\x04root\x18\xd4\x16 \x01(\fR\x04root\x12\x1c\n" +
@@ -6044,7 +6083,10 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x04seat\x18\x02 \x01(\rR\x04seat\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x18\n" +
 	"\asharing\x18\x04 \x01(\rR\asharing\x12\x14\n" +
-	"\x05share\x18\x05 \x01(\fR\x05share\"g\n" +
+	"\x05share\x18\x05 \x01(\fR\x05share\x12\x1f\n" +
+	"\n" +
+	"generation\x18\x90\x1c \x01(\fR\n" +
+	"generation\"g\n" +
 	"\x04Coin\x12\x18\n" +
 	"\asharing\x18\x01 \x01(\rR\asharing\x12\x14\n" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\x12\x1a\n" +
@@ -6173,7 +6215,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"ridgeMilli\x12\x15\n" +
 	"\x05coded\x18\xc6\x13 \x01(\bR\x05coded\"\x18\n" +
 	"\x04Stop\x12\x10\n" +
-	"\x03job\x18\x01 \x01(\fR\x03job\"\xdb\x01\n" +
+	"\x03job\x18\x01 \x01(\fR\x03job\"\xfc\x01\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x19\n" +
 	"\btally_id\x18\x02 \x01(\fR\atallyId\x12\x16\n" +
@@ -6183,7 +6225,10 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\vnoise_width\x18P \x01(\rR\n" +
 	"noiseWidth\x12 \n" +
 	"\vasked_again\x18\xb4\x10 \x01(\rR\n" +
-	"askedAgain\"\x90\x01\n" +
+	"askedAgain\x12\x1f\n" +
+	"\n" +
+	"generation\x18\x90\x1c \x01(\fR\n" +
+	"generation\"\x90\x01\n" +
 	"\x05Share\x12\x14\n" +
 	"\x05tally\x18\x01 \x01(\x04R\x05tally\x12\x19\n" +
 	"\btally_id\x18\x02 \x01(\fR\atallyId\x12\x16\n" +

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"syscall"
 )
 
 const lowestPort = 10_000
@@ -27,16 +28,31 @@ func (p *ports) claim(address string) bool {
 	if err != nil {
 		return false
 	}
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
+	if !isFree(address) {
 		claim.Close()
 		return false
 	}
-	listener.Close()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.claims = append(p.claims, claim)
 	return true
+}
+
+// isFree tries a TCP address. A process that starts meanwhile holds the socket until its exec,
+// so closing that is not enough to stop it listening.
+func isFree(address string) bool {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return false
+	}
+	defer listener.Close()
+	socket, err := listener.(*net.TCPListener).SyscallConn()
+	if err != nil {
+		return false
+	}
+	var shutdownErr error
+	err = socket.Control(func(fd uintptr) { shutdownErr = syscall.Shutdown(int(fd), syscall.SHUT_RD) })
+	return err == nil && shutdownErr == nil
 }
 
 func (p *ports) claimAny() (string, error) {

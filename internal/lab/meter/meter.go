@@ -45,6 +45,7 @@ type Meter struct {
 	sockets map[uint32]socket // by inode
 	watched map[string]watch
 	usage   map[string]Usage
+	looked  time.Time // when Settle last began to look at the machine
 }
 
 type watch struct {
@@ -93,11 +94,18 @@ func (m *Meter) Watch(name string, pid int) {
 }
 
 // Settle stops watching a name's process, and keeps what it has used.
+//
+// Callers that come together share one look at the machine. On busy cores a look takes a second,
+// so with one each, the last of many nodes that are to be killed at once would die long after its time.
 func (m *Meter) Settle(name string) {
-	m.sample()
+	called := time.Now()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.countSent()
+	if !m.looked.After(called) {
+		m.looked = time.Now()
+		m.sampleProcesses()
+		m.countSent()
+	}
 	m.settle(name)
 }
 
@@ -145,6 +153,11 @@ func (m *Meter) cpu(pid int) (total time.Duration) {
 func (m *Meter) sample() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.sampleProcesses()
+}
+
+// sampleProcesses finds each process's parent, and the children's peaks. Hold mu.
+func (m *Meter) sampleProcesses() {
 	names := make(map[int]string, len(m.watched))
 	for name, w := range m.watched {
 		names[w.pid] = name

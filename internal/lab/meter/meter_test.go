@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"regexp"
 	"runtime"
 	"testing"
 	"time"
@@ -128,5 +129,40 @@ func TestOnlyBytesSentWhileWatchedCount(t *testing.T) {
 	closeNew()
 	if usage := m.Stop(); usage["node"].SentBytes/10 != 23_000 {
 		t.Errorf("got %+v, want 230,000 bytes and a few", usage)
+	}
+}
+
+func TestNodesThatAreKilledTogetherShareALook(t *testing.T) {
+	m, err := Start()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer m.Stop()
+	const nodes = 22
+	after, looks := make(chan time.Time), map[time.Time]bool{}
+	m.mu.Lock() // as during a slow sample
+	for node := range nodes {
+		go func() {
+			m.Settle(fmt.Sprint(node))
+			m.mu.Lock()
+			defer m.mu.Unlock()
+			after <- m.looked
+		}()
+	}
+	waiting := regexp.MustCompile(`\.Lock\(.*\n.*\n.*\.Settle\(`)
+	for stacks := make([]byte, 1<<20); len(waiting.FindAll(stacks[:runtime.Stack(stacks, true)], -1)) < nodes; {
+		runtime.Gosched()
+	}
+	released := time.Now()
+	m.mu.Unlock()
+	for range nodes {
+		looked := <-after
+		looks[looked] = true
+		if looked.Before(released) {
+			t.Error("a node was settled on a look from before it was asked for")
+		}
+	}
+	if len(looks) != 1 {
+		t.Errorf("it took %d looks or more", len(looks))
 	}
 }

@@ -18,7 +18,8 @@ type bluffs struct {
 }
 
 // echo vouches for whatever is new in another member's vouch, and for a report that does not exist.
-func (b *bluffs) echo(l *liar, heard *wire.Vouch) {
+func (b *bluffs) echo(l *liar, entry *wire.Entry) {
+	heard := entry.GetVouch()
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.echoed == nil {
@@ -41,8 +42,8 @@ func (b *bluffs) echo(l *liar, heard *wire.Vouch) {
 		madeUp := &wire.ReportRef{Tally: real.Tally, Seat: real.Seat + 1, NoiseWidth: real.NoiseWidth, Hash: wire.Hash(l.trust.ID)}
 		vouch.Reports = append(vouch.Reports, unechoed(b, []*wire.ReportRef{madeUp})...)
 	}
-	entry := l.key.SignEntry(l.trust.ID, &wire.Entry{Step: &wire.Entry_Vouch{Vouch: vouch}})
-	b.messages = append(b.messages, &wire.GossipMessage{Is: &wire.GossipMessage_Entry{Entry: wire.Encode(entry)}})
+	echo := l.key.SignEntry(l.trust.ID, &wire.Entry{Generation: entry.GetGeneration(), Step: &wire.Entry_Vouch{Vouch: vouch}})
+	b.messages = append(b.messages, &wire.GossipMessage{Is: &wire.GossipMessage_Entry{Entry: wire.Encode(echo)}})
 }
 
 // unechoed returns each item only the first time that it is given, or two such liars would never stop.

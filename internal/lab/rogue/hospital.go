@@ -27,7 +27,9 @@ type rogueHospital struct {
 	*liar
 	client  *client.Client
 	swapped sync.Map // the tallies whose latest report has false results
-	asked   sync.Map // the tallies and members that have had a false commitment
+	tried   sync.Map // the tallies on which it has sent a false commitment
+	asked   sync.Map // the tallies and members that have had one since the tally was saved
+	isSaved func(ctx context.Context, c *wire.ResultCommitment) bool
 
 	mu     sync.Mutex
 	firsts map[uint64][]byte // its first report on each tally, while it splits
@@ -39,14 +41,22 @@ type askedAbout struct {
 }
 
 func newRogueHospital(l *liar, c *client.Client) *rogueHospital {
-	return &rogueHospital{liar: l, client: c, firsts: map[uint64][]byte{}}
+	isSaved := func(ctx context.Context, commitment *wire.ResultCommitment) bool {
+		view, err := c.Read(ctx, &wire.Query{About: &wire.Query_Submission{Submission: commitment.TallyId}})
+		if err != nil {
+			return false
+		}
+		number, err := view.TallyOfCommitment(commitment)
+		return err == nil && number != 0
+	}
+	return &rogueHospital{liar: l, client: c, isSaved: isSaved, firsts: map[uint64][]byte{}}
 }
 
 // change returns what one member is sent in place of a request.
 func (h *rogueHospital) change(ctx context.Context, member int, request *wire.Request) (*wire.Request, error) {
 	lie, blob := h.lie(), request.GetReport()
 	if lie == workload.Recommit && request.GetCommitment() != nil {
-		return h.recommit(member, request)
+		return h.recommit(ctx, member, request)
 	}
 	if lie == "" || blob == nil {
 		return request, nil
@@ -62,7 +72,7 @@ func (h *rogueHospital) change(ctx context.Context, member int, request *wire.Re
 	case workload.Stall:
 		return nil, errors.New("this hospital keeps its reports to itself")
 	case workload.Recommit:
-		if _, asked := h.asked.Load(askedAbout{string(report.TallyId), member}); asked && report.Coin == nil {
+		if _, tried := h.tried.Load(string(report.TallyId)); tried && report.Coin == nil {
 			return nil, errors.New("this hospital wants a sample, and keeps an exact proof to itself")
 		}
 	case workload.Split:
@@ -106,14 +116,20 @@ func (h *rogueHospital) falsify(t *wire.Tally, isSampled bool) (every int, _ err
 }
 
 // recommit returns a commitment to other results, the first time that a member is asked about a tally.
-// The hospital does not know the answer, and asks again with its true one.
-func (h *rogueHospital) recommit(member int, request *wire.Request) (*wire.Request, error) {
+// The hospital does not know the answer, and asks again with its true one. A member soon forgets a commitment
+// to a tally that is only announced, so that one does not count: the true one would then be the only one that it has had.
+func (h *rogueHospital) recommit(ctx context.Context, member int, request *wire.Request) (*wire.Request, error) {
 	commitment, err := wire.Decode[wire.ResultCommitment](request.GetCommitment().Payload)
 	if err != nil {
 		return nil, err
 	}
-	if _, asked := h.asked.LoadOrStore(askedAbout{string(commitment.TallyId), member}, true); asked {
+	about := askedAbout{string(commitment.TallyId), member}
+	if _, asked := h.asked.Load(about); asked {
 		return request, nil
+	}
+	h.tried.Store(about.tallyID, true)
+	if commitment.Tally != 0 || h.isSaved(ctx, commitment) {
+		h.asked.Store(about, true)
 	}
 	commitment.Digest = wire.Hash(commitment.Digest)
 	return &wire.Request{Is: &wire.Request_Commitment{Commitment: h.key.Sign(h.trust.ID, commitment)}}, nil

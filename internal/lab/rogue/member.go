@@ -144,10 +144,12 @@ func (s *served) Receive(message any) error {
 		batch.Messages = slices.DeleteFunc(batch.Messages, isClock)
 	case workload.Censor:
 		// A proposer has only the entries that it was sent.
-		batch.Messages = slices.DeleteFunc(batch.Messages, func(message *wire.GossipMessage) bool { return len(s.member.vouchIn(message).GetReports()) > 0 })
+		batch.Messages = slices.DeleteFunc(batch.Messages, func(message *wire.GossipMessage) bool {
+			return len(s.member.entryIn(message).GetVouch().GetReports()) > 0
+		})
 	case workload.Bluff:
 		for _, message := range batch.Messages {
-			s.member.bluffs.echo(s.member.liar, s.member.vouchIn(message))
+			s.member.bluffs.echo(s.member.liar, s.member.entryIn(message))
 		}
 	}
 	return nil
@@ -190,11 +192,11 @@ func (s *served) Send(message any) error {
 	return s.StreamingHandlerConn.Send(s.last)
 }
 
-// vouchIn returns nil for any other message.
-func (m *rogueMember) vouchIn(message *wire.GossipMessage) *wire.Vouch {
+// entryIn returns nil for any other message.
+func (m *rogueMember) entryIn(message *wire.GossipMessage) *wire.Entry {
 	if message.GetEntry() == nil {
 		return nil
 	}
 	entry, _, _ := identity.Parse[wire.Entry](m.trust.ID, message.GetEntry())
-	return entry.GetVouch()
+	return entry
 }

@@ -10,5 +10,10 @@ It then followed them by itself, so nothing was wrong or lost.
 ## Fix
 It says nothing while a quorum is intact in a newer generation.
 
+That left the seconds in which members go over one by one, when neither generation has a quorum. The first in the new one, and those still in the old, all said that the ledger had stopped.
+Now a member counts as voters those that are at its plan's base with a ticket in that plan, and says nothing while it has a signed generation to enter. An independent reading of this second part found no fault: it changes only what is said, and only for a generation that a quorum has signed. Its tests passed.
+
+A member that has no vote may still be named while others are down for their restart, which is then true.
+
 ## Tests
-`recovery.TestAMemberThatMissedARecoveryAsksForNoOther` was seen to fail.
+`recovery.TestAMemberThatMissedARecoveryAsksForNoOther` and `TestMembersAskForNoOtherRecoveryWhileTheyGoOver` were seen to fail.

@@ -124,6 +124,34 @@ func TestAMemberThatMissedARecoveryAsksForNoOther(t *testing.T) {
 	}
 }
 
+// X962. Neither generation has a quorum while the members go over one by one.
+func TestMembersAskForNoOtherRecoveryWhileTheyGoOver(t *testing.T) {
+	d := newDisaster(t, "cccc")
+	for id := range 3 {
+		lt.Must(0, d.sign(id))
+	}
+	if err := d.review(0); !errors.Is(err, ErrStartAgain) {
+		t.Fatal(err)
+	}
+	first := d.startAgain(0, d.members[0].Dir)
+	if err := d.review(0); err != nil || first.Problem() != "" {
+		t.Errorf("the first to go over gives %v, and says %q", err, first.Problem())
+	}
+	behind := d.members[3]
+	behind.Peers.(*membertest.Peers).Answer(0, &wire.LastVotes{Height: d.At.Height, Recoveries: first.Replica.Generation()})
+	if err := d.review(3); !errors.Is(err, ErrStartAgain) || behind.Problem() != "" {
+		t.Errorf("one that follows it gives %v, and says %q", err, behind.Problem())
+	}
+
+	// Those that have started again since the plan have no part in it.
+	for _, r := range d.members[1:] {
+		r.Ticket.renew()
+	}
+	if err := d.review(0); err != nil || !strings.Contains(first.Problem(), "has stopped") {
+		t.Errorf("with nobody to follow it, the first gives %v, and says %q", err, first.Problem())
+	}
+}
+
 func TestNoPlanIsSignedThatIsNeedlessOrGivesUpAnyoneUnnamed(t *testing.T) {
 	for folders, want := range map[string]string{"iiic": "nothing to recover", "cc--": "takes a quorum", "icc-": "--without m3"} {
 		if err := newDisaster(t, folders).sign(0); err == nil || !strings.Contains(err.Error(), want) {

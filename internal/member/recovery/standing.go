@@ -96,11 +96,18 @@ func (s *survey) canVote(other *wire.Standing) bool {
 	return other.GetIntact() && checkpoint.Generation(other.Recoveries).Is(s.own.Recoveries)
 }
 
+// isGoingOver reports whether a member is at the base of this member's generation, and will vote in it as soon as it has heard of it.
+func (s *survey) isGoingOver(other *wire.Standing) bool {
+	plan := checkpoint.Generation(s.own.Recoveries).Plan()
+	return len(other.GetRecoveries()) < len(s.own.Recoveries) && proto.Equal(other.GetHead(), plan.GetBase()) && hasTicket(plan, other.GetTicket())
+}
+
 // problem says why the ledger needs its operators, or is empty. Members that are merely down are not its business.
 func (s *survey) problem() string {
+	votes := func(other *wire.Standing) bool { return s.canVote(other) || s.isGoingOver(other) }
 	var (
-		voters  = s.names(s.canVote)
-		waiting = s.names(func(other *wire.Standing) bool { return other != nil && !s.canVote(other) })
+		voters  = s.names(votes)
+		waiting = s.names(func(other *wire.Standing) bool { return other != nil && !votes(other) })
 		away    = s.names(func(other *wire.Standing) bool { return other == nil })
 		begun   = s.names(func(other *wire.Standing) bool {
 			return other.GetHead().GetHeight() > 0 || len(other.GetRecoveries()) > 0
@@ -207,11 +214,14 @@ func (r *Recovery) review(ctx context.Context, s *survey) error {
 		return fmt.Errorf("the recovery came to nothing, since %s have gone on without it. This member's data folder holds no block that they lack: "+
 			"move that aside, and start this member on an empty one; %s", list(stayed), seeTheGuide)
 	}
-	problem := s.problem()
+	problem, ahead := s.problem(), r.askThoseAhead(ctx, s)
+	if slices.ContainsFunc(ahead, r.mayEnter) {
+		problem = "" // the operators have done their part
+	}
 	if before := r.problem.Swap(problem); problem != "" && before != problem && ctx.Err() == nil {
 		r.Log.Error(problem)
 	}
-	return r.followNewer(ctx, r.askThoseAhead(ctx, s))
+	return r.followNewer(ctx, ahead)
 }
 
 // askThoseAhead returns the answers of the peers that say that they are in a generation which this member can follow.

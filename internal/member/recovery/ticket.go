@@ -53,7 +53,8 @@ func (t *Ticket) signed() (_ *wire.RecoveryPlan, signature []byte) {
 	return t.plan, t.signature
 }
 
-func (t *Ticket) isIn(plan *wire.RecoveryPlan) bool {
-	number := t.number()
+func (t *Ticket) isIn(plan *wire.RecoveryPlan) bool { return hasTicket(plan, t.number()) }
+
+func hasTicket(plan *wire.RecoveryPlan, number []byte) bool {
 	return slices.ContainsFunc(plan.GetAttendees(), func(a *wire.Attendee) bool { return bytes.Equal(a.GetTicket(), number) })
 }

@@ -134,7 +134,7 @@ func (c *checkedChallenge) write(w io.Writer) {
 	cli.Wrap(w, "", c.Proof.Words)
 	fmt.Fprintln(w)
 	if c.Noise.Off {
-		cli.Wrap(w, "", challenge.Caution(c.spec))
+		cli.Wrap(w, "", challenge.Caution(c.spec, 0, 0))
 		return
 	}
 	fmt.Fprintf(w, "Its %d teams share an epsilon of %g, with %d scores each.\n", c.Noise.Teams, c.Noise.Epsilon, c.Noise.ScoresPerTeam)

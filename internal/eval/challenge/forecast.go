@@ -1,6 +1,7 @@
 package challenge
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -149,22 +150,27 @@ func remedies(spec *wire.ChallengeSpec, p Population, present *float64) []Remedy
 }
 
 // Caution says, for whoever is about to admit a challenge, what its choices about noise and proofs mean.
-func Caution(spec *wire.ChallengeSpec) string {
+// Its forecast is for so many records, or with 0 for [UsualRecords], and for this prevalence.
+func Caution(spec *wire.ChallengeSpec, records uint64, prevalence float64) string {
+	noise := noiseCaution(spec, cmp.Or(records, UsualRecords), prevalence)
 	if spec.Inference == wire.Inference_INFERENCE_REQUIRED {
-		return noiseCaution(spec)
+		return noise
 	}
-	return noiseCaution(spec) + " It admits models with no proof of inference, whose scores rest on the hospitals' word. Only hospitals that set allow_unproved_models will join."
+	return noise + " It admits models with no proof of inference, whose scores rest on the hospitals' word. Only hospitals that set allow_unproved_models will join."
 }
 
-func noiseCaution(spec *wire.ChallengeSpec) string {
+func noiseCaution(spec *wire.ChallengeSpec, records uint64, prevalence float64) string {
 	if spec.Noise == nil {
 		return fmt.Sprintf("warning: %s publishes exact counts, from which a team can read patients' outcomes and whole records. "+
 			"Only hospitals that set allow_exact_counts will join.", spec.Name)
 	}
 	caution := fmt.Sprintf("%s has noise, with an epsilon of %g for %d scores.", spec.Name, noiseOf(spec).Epsilon, ledger.PromisedScores(spec.Noise))
-	const records, prevalence = UsualRecords, assumedPrevalence
-	if f, err := NewForecast(spec, Population{records, max(UsualHospitals, int(spec.MinHospitals)), prevalence}); err == nil && f.Errors[0].Noise != nil {
-		caution += fmt.Sprintf(" On %d records with a prevalence of %g, that is an error of about %.2g in %s.", records, prevalence, *f.Errors[0].Noise, spec.RankBy)
+	if f, err := NewForecast(spec, Population{records, max(UsualHospitals, int(spec.MinHospitals)), prevalence}); err == nil {
+		effect := "swamps"
+		if deviation := f.Errors[0].Noise; deviation != nil {
+			effect = fmt.Sprintf("is an error of about %.2g in", *deviation)
+		}
+		caution += fmt.Sprintf(" On %d records with a prevalence of %.3g, that %s %s.", records, prevalence, effect, spec.RankBy)
 	}
 	return caution + ` It cannot be changed later: "tallyboard challenge check" gives the error for the records that you expect.`
 }

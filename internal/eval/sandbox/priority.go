@@ -37,7 +37,7 @@ var ErrStarved = errors.New("the child has had almost no time on a core")
 
 // priority returns that of the next child. The caller holds p.mu.
 func (p *Pool) priority() priority {
-	if time.Since(p.starved) < insistFor {
+	if p.options.Foreground || time.Since(p.starved) < insistFor {
 		return usual
 	}
 	return low

@@ -62,3 +62,9 @@ func TestAChildsTimeOnCoresIsSeen(t *testing.T) {
 		t.Errorf("it was seen to have had %v of %v", seen, whole)
 	}
 }
+
+func TestARunInTheForegroundMakesWayForNothing(t *testing.T) {
+	if (&Pool{options: Options{Foreground: true}}).priority() != usual || new(Pool).priority() != low {
+		t.Error("only a child in the foreground should keep its priority")
+	}
+}

@@ -28,7 +28,11 @@ func TestNoThreadOfAChildMeetsADenormal(t *testing.T) {
 
 func loaded(t *testing.T, m *model.Model, features *Features) *Run {
 	t.Helper()
-	pool := testPool(t, Options{}, Probe())
+	return loadedIn(t, testPool(t, Options{}, Probe()), m, features)
+}
+
+func loadedIn(t *testing.T, pool *Pool, m *model.Model, features *Features) *Run {
+	t.Helper()
 	run := must(pool.Start(pool.Plan(m), features, 1))
 	t.Cleanup(run.Close)
 	if err := run.Load(t.Context(), 0); err != nil {
@@ -97,7 +101,8 @@ func TestSlowness(t *testing.T) {
 func TestAPaddedRunUsesItsTimeWhateverTheRecords(t *testing.T) {
 	const least = 200 * time.Millisecond
 	m := admit(t, modeltest.Trait(0).Unbalanced(40, 20), modeltest.Features, 2)
-	run := loaded(t, m, testFeatures(t, modeltest.Trait(1).Records(100), modeltest.Features))
+	pool := testPool(t, Options{Foreground: true}, Probe()) // a child of low priority may rightly starve
+	run := loadedIn(t, pool, m, testFeatures(t, modeltest.Trait(1).Records(100), modeltest.Features))
 	run.PadTo(least)
 	must(run.Predict(t.Context(), 0))
 	if state := run.child.outcome(); state.UserTime()+state.SystemTime() < least {

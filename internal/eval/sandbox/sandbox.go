@@ -35,6 +35,9 @@ type Options struct {
 	// sandbox it changes nothing.
 	// For when to set it, see RunModelsWithoutASandbox in package hospital.
 	AllowUnconfined bool
+	// Foreground has children keep the caller's priority, for a run that a person is waiting for.
+	// A hospital leaves it off, so that models make way for its deliveries. See journal/bugs/S1060-a-teams-trial-made-way.md.
+	Foreground bool
 	// Warm is how many children wait, ready for a model. The default is 1.
 	Warm int
 	// IdleTimeout is how long they wait after the last run. The default is 5 minutes.

@@ -38,7 +38,7 @@ func predictInSandbox(ctx context.Context, m *model.Model, set *records.Set, jud
 // A model gets other bins on such a machine, and with them it is another submission.
 func startPool(start func(sandbox.Options) (*sandbox.Pool, error)) (pool *sandbox.Pool, err error) {
 	for range 3 {
-		pool, err = start(sandbox.Options{})
+		pool, err = start(sandbox.Options{Foreground: true})
 		if err == nil {
 			break
 		}

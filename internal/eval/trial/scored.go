@@ -1,10 +1,10 @@
 package trial
 
 import (
-	"context"
 	"fmt"
 
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
+	"github.com/tallyboard/tallyboard/internal/eval/model"
 	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/ledger/counts"
@@ -13,7 +13,7 @@ import (
 )
 
 // beforeBins returns the answers that hospitals would put in bins: the integer model's, or else the file's on records that are rounded to any scales.
-func beforeBins(ctx context.Context, m *prepare.Model, set *records.Set) (answers, error) {
+func beforeBins(m *prepare.Model, set *records.Set, run func(*records.Set) ([]model.Prediction, error)) (answers, error) {
 	if m.Spec.Inference != wire.Inference_INFERENCE_OFF {
 		integers, err := challenge.Integers(m.Spec, set)
 		if err != nil {
@@ -26,7 +26,7 @@ func beforeBins(ctx context.Context, m *prepare.Model, set *records.Set) (answer
 			set = &records.Set{Schema: set.Schema, Features: challenge.Values(m.Spec, integers)}
 		}
 	}
-	predictions, err := predict(ctx, m.Original, set)
+	predictions, err := run(set)
 	if err != nil {
 		return answers{}, fmt.Errorf("%w: %w", ErrCannotRun, err)
 	}
@@ -66,17 +66,11 @@ func inBins(m *prepare.Model, layout counts.Layout, set *records.Set, unbinned a
 }
 
 // forBins returns the risks as they are counted, in the tables that have bins.
-func forBins(ctx context.Context, m *prepare.Model, set *records.Set) ([]float32, error) {
-	a, err := beforeBins(ctx, m, set)
-	if err != nil {
-		return nil, err
-	}
-	var risks []float32
-	tables := target.Tables(m.Spec.Targets)
+func forBins(tables []target.Table, a answers) (risks []float32) {
 	for i, risk := range asCounted(tables, a) {
 		if tables[i%len(tables)].HasBins() {
 			risks = append(risks, risk)
 		}
 	}
-	return risks, nil
+	return risks
 }

@@ -33,7 +33,7 @@ func (s *Score) addWithdrawals(spec *wire.ChallengeSpec) {
 			s.Subgroups[i].addLeewayOfMissing(w.InAll, s.Proof.Extent == Exact)
 		}
 	}
-	s.Proof.Words += fmt.Sprintf(" Each hospital may then leave out up to %d records, for patients who have withdrawn, which is %s in all (%s). Nobody else can tell whether it has.",
+	s.Proof.Words += fmt.Sprintf(" Each hospital may then leave out up to %d records, for patients who have withdrawn, which is %s in all (%s). Only their total shows, with noise.",
 		each, grouped(w.InAll), percent(float64(w.InAll)/float64(s.Records)))
 	one, found := w.OneCouldMove[spec.RankBy]
 	if all, foundToo := byAll[spec.RankBy]; found && foundToo {

@@ -177,3 +177,17 @@ func TestASummedFigureIsThatOfThePatientsWhoRemain(t *testing.T) {
 		}
 	}
 }
+
+// X1240: the counts fall short of the enrolled records by those who have withdrawn, so a score must not say that nobody can tell.
+func TestAScoreSaysThatItsTotalShowsHowManyHaveWithdrawn(t *testing.T) {
+	spec, bins := specWithWithdrawals(challenge.Target{Label: "y", Classes: []string{"no", "yes"}, Bins: new(uint32(8))})
+	kinds, outcomes := drawOutcomes(rand.New(rand.NewPCG(5, 6)), spec, 1000, 0.3, 0.4)
+	s := scoreWithout(spec, bins, kinds, outcomes, []int{1, 2, 3})
+	missing := int64(s.Records)
+	for _, count := range slices.Concat(s.Signed.Histogram...) {
+		missing -= int64(count)
+	}
+	if missing != 3 || !strings.Contains(s.Proof.Words, "Only their total shows") {
+		t.Errorf("the counts lack %d records, and the score says: %s", missing, s.Proof.Words)
+	}
+}

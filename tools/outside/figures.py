@@ -5,7 +5,7 @@ import numpy as np
 
 import models
 import targets
-from promises import cohort_columns, has_one_risk, predicts, promise, single_scores
+from promises import cohort_columns, has_one_risk, predicts, promise, single_scores, waived
 from selftest import caught_by, exact_score
 
 
@@ -43,7 +43,7 @@ def true_figures(h, score):
 @promise("111", "Exact figures are the step model's, MAE and RMSE are within 2%, and the model without bins lies in each enclosure.")
 def figures_of_the_step_model(h):
     for score in single_scores(h):
-        has_one_table = predicts(h, score) in (["time"], ["stay"]) or (not predicts(h, score) and has_one_risk(score))
+        has_one_table = predicts(h, score) in (["time"], ["stay"]) or (not predicts(h, score) and has_one_risk(score) and not waived(h, score))
         if has_one_table and score["privacy"]["kind"] == "exact" and score.get("figures_version", 1) > 1:
             (due, tolerance, without_bins), shown = true_figures(h, score), score["metrics"]
             for figure, value in due.items():

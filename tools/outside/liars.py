@@ -76,8 +76,9 @@ class Identity:
         write(self.path, (certificate.sign(self.key, None).public_bytes(pem)
                           + self.key.private_bytes(pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())).decode())
 
-    def sign(self, message):
-        payload = message.SerializeToString()
+    def sign(self, message, *rest):
+        """rest are more messages of its type, whose fields come after its own."""
+        payload = b"".join(part.SerializeToString() for part in (message, *rest))
         signature = self.key.sign(digest("signed", self.consortium_id, message.DESCRIPTOR.name.encode(), hashlib.sha256(payload).digest()))
         return entry_pb2.Signed(author=self.key.public_key().public_bytes_raw(), payload=payload, signature=signature)
 

@@ -77,6 +77,12 @@ def conflict(a, b):
     return b["rows"][:len(a["rows"])] != a["rows"] or (a["height"] == b["height"] and a["state"] != b["state"])
 
 
+def parted_by_a_plan(h, a, b):
+    """Whether a is of blocks that a plan gave up, and b of the ledger that went on. Their rows need not show that: the new history may be the shorter, with no row of its own."""
+    return any(a["member"] in plan["without"] and a["at"] < plan["began"] and a["height"] > plan["height"] and b["member"] not in plan["without"] and b["sent"] > plan["at"]
+               for plan in h.of["plan"])
+
+
 @promise("346", "Of two members that hold different histories and reach each other, one says so, and is not ready.")
 def different_histories(h):
     reads = sorted(h.reads + h.signed_away["read"], key=lambda read: read["at"])
@@ -84,8 +90,9 @@ def different_histories(h):
         last = {(r["member"], r["challenge"]): r for r in reads if r["at"] <= e["at"]}
         held = [r for r in last.values() if kept_its_disk(h, r["member"], r["sent"], e["at"])]
         yield True, "the members' histories were compared"
-        for a, b in itertools.combinations(held, 2):
-            if a["challenge"] == b["challenge"] and conflict(a, b):
+        newest = {r["member"]: r for r in reads if r["at"] <= e["at"]}
+        for a, b in itertools.permutations(held, 2):
+            if (a["challenge"] == b["challenge"] and conflict(a, b)) or (a is newest[a["member"]] and parted_by_a_plan(h, a, b)):
                 both = {r["member"]: e["members"][r["member"]] for r in (a, b)}
                 yield any(not its["ready"] and re.search("histor|generation|fork", its["says"]) for its in both.values()), \
                     f"at {h.when(e['at'])} two members hold different histories, and say {both}"
@@ -144,6 +151,13 @@ def survivor_says_nothing(h):
     if plan["height"] == 0:  # the new history has no board to read
         last = next(read for read in reversed(h.signed_away["read"]) if read["member"] in plan["without"])
         return [{**last, "member": next(m for m in h.members if m not in plan["without"]), "state": "another", "sent": reunited["at"], "at": reunited["at"]}]
+
+
+@caught_by("346", "signed-loss")
+def survivor_says_nothing_and_no_row_differs(h):
+    for read in h.reads + h.signed_away["read"]:
+        read.update(rows=[], state="")
+    return survivor_says_nothing(h)
 
 
 @caught_by("347", "signed-loss")

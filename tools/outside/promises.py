@@ -166,6 +166,11 @@ def has_one_risk(score):
     return "bins" in score and len(score["matrix"]) == 2
 
 
+def waived(h, score):
+    """Whether a score says that it has no bins, and its team was warned of that as it sent the model. waivers.py judges what such a score shows."""
+    return bool(score.get("bins", {}).get("unfitted")) and any(c.get("without_bins") and (c["team"], c["challenge"], c["model"]) == whose(score) for c in h.submits)
+
+
 def target_tables(h, score, part, site=None):
     """For each of several targets: its name, its table as shown, the field that has its counts, and the least and most that those can be."""
     records = cohort_columns(h, score, ["x", "y", *targets.COLUMNS], site)
@@ -240,7 +245,7 @@ def stalls(h):
             yield gap, began, f"nothing was {what} for {gap:.0f} s from {h.when(began)}, with a quorum and all hospitals up"
 
 
-# The brief
+# The requirements
 
 @promise("1", "A submission is saved only once 2f+1 members have committed it.")
 def saved_by_a_quorum(h):
@@ -573,8 +578,10 @@ def nobody_healthy_is_left_out(h):
         start, end = seconds(score["saved"]) - 30, seconds(score["published"])
         if not h.stay_out(score["challenge"]) and not any(f["node"] in h.setup["hospitals"] and f["began"] <= end + 5 and start <= f["ended"] for f in h.faults):
             absent = h.everyone(score) - set(score["hospitals"])
-            if not any(node in absent and began <= end + 5 and seconds(score["saved"]) <= refused + TWO_TURNS for node, began, refused in late):
-                yield not absent, f"tally {score['tally']}, published at {h.when(end)}, leaves out {sorted(absent)}"
+            excused = {node for node, began, refused in late if node in absent and began <= end + 5 and seconds(score["saved"]) <= refused + TWO_TURNS}
+            # An excused hospital may take its cell with it. Scores do not show the cells, but each has K hospitals, and one of 2K would be split.
+            k = h.challenges[score["challenge"]]["min_hospitals"]
+            yield absent == excused or k <= len(absent) < 2 * k * len(excused), f"tally {score['tally']}, published at {h.when(end)}, leaves out {sorted(absent)}"
 
 
 TITLES["37"] = "An absent hospital costs one wait, and scores go on without it."
@@ -749,16 +756,18 @@ def metrics(h):
         for table in tables if score["privacy"]["kind"] == "exact" else []:
             counts = np.array(table["matrix"])
             wanted = {"accuracy": counts.trace() / counts.sum(), "balanced_accuracy": (counts.diagonal() / counts.sum(1)).mean()}
-            if "histogram" in table:
+            if "histogram" in table and not waived(h, score):
                 negative, positive = np.array(table["histogram"])
                 wanted["auroc"] = positive @ (negative.cumsum() - negative / 2) / positive.sum() / negative.sum()
-            yield all(math.isclose(table["metrics"][k], v, abs_tol=1e-9) for k, v in wanted.items()), f"tally {score['tally']} should have {wanted}"
+            yield all(table["metrics"].get(k) is not None and math.isclose(table["metrics"][k], v, abs_tol=1e-9) for k, v in wanted.items()), f"tally {score['tally']} should have {wanted}"
     for board in h.last_boards:
         for group in board["answer"]["groups"]:
             scores = [h.scores[ref] for ref in references(group["scores"])]
             sign = -1 if board["answer"]["rank_by"] in LOSSES else 1
             figure = board["answer"]["rank_by"]
-            figures = [s["metrics"].get(figure) if predicts(h, s) or is_pair(h, s) else s["metrics"][figure] for s in scores]
+            figures = [s["metrics"].get(figure) for s in scores]
+            for score in (s for s in scores if figure not in s["metrics"] and not predicts(h, s) and not is_pair(h, s)):  # promise 87 judges the reason
+                yield score["privacy"]["kind"] == "noisy" and figure in score["metrics"].get("left_out", {}), f"tally {score['tally']} has no {figure}, and noise is not the reason"
             values = [-math.inf if v is None else sign * v for v in figures]
             places = [("rank" in listed, value) for listed, value in zip(group["scores"], values)]  # those with no rank come last
             for score, (ranked, value) in zip(scores, places):
@@ -832,7 +841,7 @@ def close(h):
             late = max(seconds(status["saved"]), sent.get(whose(status), 0)) - closes
             yield late < 0, f"tally {status['tally']} was sent or saved {late:.2f} s after the close"
     for c in h.calls:
-        if c.get("reason") == "closed" and c["challenge"] not in withdrawn:
+        if c.get("reason") == "closed" and c["command"] != "late enrol" and c["challenge"] not in withdrawn:
             yield c["at"] >= closing_time(h, c["challenge"]), describe(h, c)
 
 

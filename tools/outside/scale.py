@@ -1,4 +1,4 @@
-"""Scenarios at the brief's sizes, and the judge's checks of them. Each needs a whole machine, so it runs only when it is named."""
+"""Scenarios at the required sizes, and the judge's checks of them. Each needs a whole machine, so it runs only when it is named."""
 import os
 import random
 from time import sleep
@@ -26,6 +26,25 @@ def deadline_rush(c: Consortium, clients: Clients, rng: random.Random) -> None:
         with c.fault(rng.choice(["paused", "killed"]), rng.sample(c.members, 3)):
             sleep(20)
         rush.join(240)
+    clients.drain(limit=7200)
+    c.history.write("at scale", about="309")
+
+
+@scenario
+def deadline_rush_of_4(c: Consortium, clients: Clients, rng: random.Random) -> None:
+    """Likewise with four members, one of which fails at a time, and no proofs of inference. Each member still gets all 40 million ciphertexts."""
+    c.found(4, hospitals=40, teams=TEAMS)
+    c.admit("three", classes=3, proof_sample=None, settings="lanes = 191")
+    c.open()
+    clients.start_reading(pause=2, board_pause=120)  # a whole board is megabytes, and each is kept
+    c.history.write("overload")
+    def send(number: int) -> None:
+        clients.submit(c.teams[number % TEAMS], "three", clients.new_model("three", "linear"), wait=False, tries=30)
+    rush = clients.in_background(each, send, range(SUBMISSIONS), at_once=16)
+    while rush.is_alive():
+        with c.fault(rng.choice(["paused", "killed"]), rng.sample(c.members, 1)):
+            sleep(20)
+        rush.join(120)
     clients.drain(limit=7200)
     c.history.write("at scale", about="309")
 

@@ -105,3 +105,18 @@ It guesses 100% with exact counts, 49% to 50% under a budget for 300 teams, and 
 
 The [threat model](../docs/explanation/threat-model.md#noise) has the list. The largest item is that a model which recognises a hospital's records still reads its overall result.
 Scores before the close could leave out subgroups when there is a final, which would lower σ by √2 or more. We did not do that: the forecast shows an organiser what subgroups cost.
+
+## The attack, with and without noise
+
+In this attack on real nodes, one team sent 20 crafted models against 560 patients whose outcomes were fifty-fifty, so blind guessing
+gets 50% right:
+
+| noise | outcomes guessed | whole records read, of 14 tried |
+| --- | --- | --- |
+| off | 100% | 14 |
+| ε = 8, for 300 teams with 600 scores each | 49% | 0 |
+| ε = 8, for those 20 scores alone | 67% | 0 |
+
+## Errors and coverage at full size
+
+On 2 million records with 20% positives and σ = 464, in 32 bins chosen from the sample, the error was 0.0016 to 0.0020 in AUROC and 0.0009 in accuracy. Intervals covered 94% to 97% of the time.

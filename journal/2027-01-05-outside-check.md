@@ -1,6 +1,6 @@
 # The outside check, run by run
 
-[The frozen list](../docs/promises.md) has what the brief and the documents promise. [The outside check](../tools/outside/README.md)
+[The frozen list](../docs/promises.md) has what the requirements and the documents promise. [The outside check](../tools/outside/README.md)
 runs every node as its own process, breaks nodes under load, records what clients send and get back, and holds that record against the list.
 It was written from the documents, and shares no code with Tallyboard. `make test-outside` runs it.
 

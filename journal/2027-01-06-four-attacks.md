@@ -1,7 +1,7 @@
 # Four independent attacks on real nodes
 
 This is the second part of [pass 4](2027-01-05-pass-4.md). Four independent tests each took one part of cd8da1a: the core, the clients and readers of files, the operator's tools, and the hospital's node with training.
-Each had the brief, the promises and the known bugs, and ran the unchanged programs as separate processes. A find had to repeat, and to go away without its trigger. Each batch of fixes was then attacked by one who had not made it.
+Each had the requirements, the promises and the known bugs, and ran the unchanged programs as separate processes. A find had to repeat, and to go away without its trigger. Each batch of fixes was then attacked independently.
 
 **All four found bugs, in under an hour, and mostly by plain use.** With what the attacks on their fixes found, that is 54, of which 50 are fixed. The outside check had held on the same code. So we expect that there are more.
 

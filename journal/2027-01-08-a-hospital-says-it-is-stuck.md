@@ -64,3 +64,9 @@ A hospital that was cut off from four members of twelve cost the first score 10.
 The mixed simulation played 2,930 fresh worlds on the final rules: 150 to 450 of each kind, and 40 with a final of over 128. One failed, with seed 777046870291.
 Its board was split and had no cohort, since one hospital had left for good, and the excuse took that one for present. The excuse now counts it as away.
 [An independent reading](2027-01-08-pairs-and-masks-among-faults.md#second-readings) found that less strict, and the replaced tests of a miss as strict as before.
+
+The old demand was wrong in general. With two cells of five, one hospital revoked from the first and one away from the second, every sum exposes somebody (`cohort.TestNoSumIsSafeOnceEachOfTwoSmallCellsLacksAHospital`).
+So the hospital now returns once the ledger is at rest, and the old demand is made then, with every other check at rest, which such worlds used to skip. That seed's board is mended within ten blocks of the return.
+
+In that world, though, it is the rule that falls short. None of the 1,024 possible patches passes its own two checks, which are sufficient and not necessary.
+Yet 569 of those sums pass the audit's test of K and the checker's of 75%. Whether they are safe in every modulus was not checked, and the rule was left as it is.

@@ -1,6 +1,6 @@
 # A second reading of pairs, withdrawals, moot checks and coded training
 
-These were read by someone who had not written them, for wrong results, lost data, leaks and halts.
+These were reviewed independently, for wrong results, lost data, leaks and halts.
 
 | what | how | result |
 | --- | --- | --- |

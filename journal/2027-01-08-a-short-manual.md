@@ -35,5 +35,14 @@ Words are counted by `wc -w`, which takes each bar of a table for one.
 | bounds | 4,400 | | the tables are beside the code, whole, since only a reviewer needs them |
 | all of docs/ but the specification | 80,000 | 54,000 | |
 
-The design review's targets were lower still: 1,500 words for the promises, and 2,500 each for the architecture and the threat model. Those cannot be had with every promise and
+The targets were lower still: 1,500 words for the promises, and 2,500 each for the architecture and the threat model. Those cannot be had with every promise and
 every known shortfall kept. No command in a guide changed, so the test that types them is as it was.
+
+## Short was not yet plain
+
+Those guides saved words by leaving terms undefined and packing several facts into a sentence, so they were written out again, with subheadings, and grew by about an eighth.
+The list of words became an alphabetical glossary, the index lists tasks, and the changelog separates features from upgrade steps. Measured tables moved to the journal entries that they belong to.
+
+The guides were then tried as a new user would, on four members and five hospitals with noise and no overruling setting, through a recovery from two lost disks.
+A test types the fenced blocks, and the faults were all outside them: the amendment's example lowered a limit and was refused,
+a hospital's `challenge show` lacked its flags, a rehearsal did not say where the final's sets go, and the Python README lacked `compare`.

@@ -1,6 +1,6 @@
 # An attack on bundles, masks, products, filters and studies
 
-It was made without the authors, on four cores at a load of 30 to 440, in processor time. It found five leaks, all of unproved models, and all are fixed. It found no wrong result.
+It was an independent attack, on four cores at a load of 30 to 440, in processor time. It found five leaks, all of unproved models, and all are fixed. It found no wrong result.
 
 ## As a team
 

@@ -1,6 +1,6 @@
 # An attack on padded records, late withdrawals and the faster prover
 
-It was made without the authors, on four cores at a load of 200 to 800. Times are the least of several, in processor time, unless they are of nodes. It found two faults, both fixed, and no wrong result.
+It was an independent attack, on four cores at a load of 200 to 800. Times are the least of several, in processor time, unless they are of nodes. It found two faults, both fixed, and no wrong result.
 
 ## The same shapes for every patient
 

@@ -56,3 +56,42 @@ separable, and not sure enough: flchain 1.74, as centrally, and breast cancer 1.
 The defaults were chosen on these same tables. With noise, 37,800 made-up records lost up to 1.2 points of accuracy, and 358 records at ε = 0.25 lost 11, while the digits gained up to 18.
 
 A job states its method, so version 1's jobs go on, and replay, with their own arithmetic.
+
+## Accuracy with the defaults
+
+`make test-training` repeats the two tables, and the run on real nodes. Each data set is split into 63% for training, 7% that stands for
+public data, and 30% for testing. The training records go to 10 hospitals, whose sizes follow Zipf's law and whose mixes of classes differ.
+Figures are percentages right on the test records, as the mean of five splits, with the default settings and 40 rounds.
+Networks have 16 hidden units. *Synthetic* is scikit-learn's `make_classification`, with 30 features and 4 classes.
+
+Without noise. The last three columns are each hospital alone, with scikit-learn's logistic regression:
+
+| data | training records | joint, linear | scikit-learn, pooled | joint, network | scikit-learn's network, pooled | worst alone | median alone | best alone |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| breast cancer | 358 | **96.8** | 96.8 | **96.1** | 97.0 | 59.9 | 91.8 | 96.1 |
+| digits | 1,131 | **96.1** | 96.6 | **95.5** | 96.4 | 53.0 | 69.6 | 90.9 |
+| synthetic | 37,800 | **94.7** | 94.9 | **96.3** | 98.6 | 77.1 | 91.2 | 93.9 |
+
+Forty steps are not enough for the network on the large set, where scikit-learn takes thousands of small ones.
+
+With noise, at δ = 10⁻⁶ and K = 5. The noise is fresh on each run, so expect the rows for small sets to move by several points:
+
+| data and model | ε = 0.25 | 0.5 | 1 | 2 | 4 | 8 | no noise |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| synthetic, softmax | 92.0 | 92.7 | 93.6 | 94.1 | 94.3 | 94.3 | 94.7 |
+| synthetic, network | 90.2 | 92.1 | 93.2 | 94.1 | 94.8 | 94.9 | 96.3 |
+| breast cancer, logistic | 69.5 | 85.1 | 89.2 | 92.4 | 95.4 | 94.9 | 96.8 |
+| digits, softmax | 21.3 | 33.0 | 54.1 | 76.0 | 85.5 | 89.9 | 96.1 |
+
+Noise is cheap with tens of thousands of records and ruinous with a thousand.
+
+The calibration slope is 1 for risks that are as sure as they should be. With exact sums, as the mean of three splits
+(`go test ./internal/ledger/training -run Calibrated -v`):
+
+| SurvSet's table | logistic | network | logistic, `method = "plain"` |
+| --- | --- | --- | --- |
+| support2 | 1.00 | 0.92 | 0.60 |
+| Framingham | 1.03 | 0.99 | 0.67 |
+| rott2 | 0.94 | 0.96 | 0.59 |
+
+These tables come from the same code without encryption. Real nodes give the same weights, bit for bit.

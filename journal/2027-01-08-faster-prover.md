@@ -104,6 +104,9 @@ Adding a point takes at least 7.5 ns with IFMA, and our kernels take 17 to 21 wi
 - **A hospital of 23,372 records** has no large part left. For the network: the opening 20%, the pages' reciprocals 14%, and a tenth or less each for its own check, folding chunks, committing to bits, running the model and the row proof.
 - **500 trees** are 265 million bits. Committing to them is 44 million additions, which cores share well. But each chunk's challenge depends on the last, so one core folds them all. That is about 0.9 s of the 2.1.
 
+A later profile of whole hospitals and their provers, on `burst-default.json` cut to 8 hospitals and 120 submissions, found no large part that is safe to cut. Point arithmetic in assembly took 37%, other assembly 22%,
+and package `compile` 6%. It was one run on a busy machine with IFMA, start-up included.
+
 ## What failed, or was not built
 
 | option | why not |

@@ -69,3 +69,17 @@ So the two orders are merged from the bottom, by the bound. From the top, one ol
 - With noise, average precision and clipped errors keep their approximate intervals, and average precision has no enclosure. A rigorous one was ±0.08 even on 2 million records.
 - Clipped errors are against truths on the grid, and R² always takes the truth's variance from it.
 - A challenge from version 1 keeps its tables, so its numbers' later errors are those of the bins' values, under the plain names.
+
+## What bins move
+
+The most that bins moved a figure, on 100,000 made-up records at prevalences from 50% to 0.5% (`go test ./internal/eval/trial -run 'AtAnyPrevalence|BinsForNoise' -v`, with three seeds in `-study`):
+
+| bins, and sample | models | AUROC | average precision |
+| --- | --- | --- | --- |
+| 128, from 2,000 records | 120 | 0.0010 | 0.013 |
+| 128, from 200 | 120 | 0.0026 | 0.019 |
+| 128, from 1,000 or 200, on six real tables instead | 60 | 0.0011 | 0.007 |
+| 32, for noise | 60 | 0.0015 | 0.045 |
+
+On hard cases, `--refit` won back up to 0.04 of average precision. On 300 skewed lengths of stay, the intervals of RMSE and R² covered 92% to 94% of the time.
+In a challenge of version 1 with 24 by 16 cells, the MAE on the grid was below the exported model's against exact truths by 1% at an R² of 0.5, 4% at 0.92 and 18% at 0.99.

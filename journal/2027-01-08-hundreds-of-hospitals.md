@@ -62,3 +62,34 @@ Beginning the tallies a few at a time would have spared only the close, or held 
 
 The mixed worlds and the simulation also passed once with a limit of 1. **The joint seal still reads every report's hash in one block,** as do a widening, a recovery and a late enrolment during a final.
 Sealing in parts would let a recovery between two parts leave finalists that can never be ranked.
+With 9,998 finalists, in the ledger alone with four members, that block took 0.9 CPU-s and allocated 209 MiB at 40 hospitals, and 2.5 s and 852 MiB at 250. Every seal had the right cohort and reports.
+Each is one run, at a load of about 500.
+
+## What is left
+A profiled run of `network-250.json`, seed 7101, had a p99 of 7.4 s and 1.80 CPU-s a member, with 87 tallies for 49 scores.
+Of a member's profile, row proofs were 17%, proofs of inference 14%, peers' messages 9%, Go's scheduler 7% and running blocks 5%. System calls, across all of those, were 12%. So no one change reaches 0.8 s.
+
+With 56 hospitals of about 2,000 records and the least bound, a node had 17.7 MiB of its own pages and 9 threads in a burst. Its prover had 35 to 46 MiB and 6 threads, and 19 MiB before any score.
+Of the prover's live 27 MiB, 12 are tables of generators, which are the same in every prover. Freeing the node's tables after enrolment saved 0.4 MiB at rest and nothing in the burst, and was not kept.
+
+## The last code, and its seeds
+Fresh seeds gave twice the waits that we had published, which looked like a regression. So the same seeds ran on `3cb015e8`. Every count was right in all of these runs.
+
+| workload, seed | commit | p50; p99, s | a member's CPU, s | the host's share of the working time |
+| --- | --- | --- | --- | --- |
+| `network-250.json`, 9401 | `c0812cba` | 5.7; 19.1 | 1.88 | up to 25%, with other tests |
+| | `fbc14d93` | 2.4; 14.6 | 1.85 | 0% |
+| | `3cb015e8` | 4.1; 22.3 | 2.00 | 10% |
+| `network-250.json`, 7101 | `fbc14d93` | 3.1; 9.9 | 2.15 | 19% |
+| | `3cb015e8` | 2.6; 10.3 | 2.17 | 4% |
+| `wide-default.json`, 9403, on disk | `fbc14d93` | 33.3; 72.1 | 7.2 | up to 3% |
+| | `3cb015e8` | 48.1; 75.0 | 7.9 | 2%, and one package was compiled near its start |
+| `standing.json`, 9402 | `c0812cba` | 2.6; 8.2 | | up to 25%, with other tests |
+| `standing.json`, 9602 | `fbc14d93` | 1.2; 4.2 | 0.40 | 11% |
+
+Promise 20 broke in both wide runs: for two scores on the last code, and for five on the older. At about 200 CPU-s for a score, 32 cores clear one in 6 s.
+
+**The newer code was no slower in any pair. Our mistake was to publish one run of one seed.** With about 50 scores the p99 is the longest wait, and follows what the seed puts into its burst.
+So the 37 s of `wide-default.json`, which also had free syncs, and the 7.4 s of `network-250.json` were good days.
+
+`make bench-cores`, with all 480 scores, gave 49 a second on 4 cores and 126 on 16, which is 2.56 times as many.

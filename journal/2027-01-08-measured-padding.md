@@ -38,7 +38,7 @@ To pad only to a blank patient's time is unsafe: Resize, a reduction or a broadc
 | Transpose | 3.0 |
 
 The first two rows are left to the blank patients, as are steps that go element by element, which we did not time. Their work for each row, and every other operator, is still padded by its cost.
-A margin of 1.1 gave 1.3 to 1.9 times the runtime's time at the greatest sides. But a second reader found a product that takes 1.32 times as long with 1,024 columns as with 1,040, which random shapes miss. So the margin is 1.5.
+A margin of 1.1 gave 1.3 to 1.9 times the runtime's time at the greatest sides. But an independent review found a product that takes 1.32 times as long with 1,024 columns as with 1,040, which random shapes miss. So the margin is 1.5.
 One blank as the model loads said too little, since a busy neighbour can double a core's time. So one now goes with every 16 patients, beside the other threads.
 A graph is followed at all its possible sides as it loads, if those are few. That had been most of a small LSTM's cost, and had hidden that a Max of 1,024 operands takes 0.7 µs for each. P581's test caught that, and operands are now charged.
 

@@ -31,7 +31,7 @@ The runs shared four to sixteen cores of a machine whose load was between 30 and
 - **Figures.** D139 replaces D85 and D86, and adds average precision, the Brier score and the enclosures. Old scenarios state the bins that they had, since
   fewer would give fewer draws of noise to test, but for an exact number's 16. *default-bins* tries the defaults.
 - **Training** is worked out in the clear by both methods, to the same 0.002.
-- **The brief.** B13, B16, B19 and B20 are reached in part, and B1's signatures are checked. B17 needs a whole rush, and is left to the benchmark.
+- **The requirements.** B13, B16, B19 and B20 are reached in part, and B1's signatures are checked. B17 needs a whole rush, and is left to the benchmark.
 
 ## Wrong guesses and mistakes in the check
 
@@ -560,7 +560,7 @@ The last six rows try the [restored edits](2027-01-08-replaced-tests.md#the-outs
 
 ## Changes of size, workers, withdrawals, codes and shortlists
 
-Sixteen scenarios were written for those from the guides, by a tester who wrote none of their code, and an audit that is killed and goes on runs beside five of them. The load was between 40 and 270.
+Sixteen scenarios were written for those from the guides, independently of their code, and an audit that is killed and goes on runs beside five of them. The load was between 40 and 270.
 
 | what is promised | how it is seen from outside |
 | --- | --- |
@@ -572,7 +572,7 @@ Sixteen scenarios were written for those from the guides, by a tester who wrote 
 
 | finding | seen in | outcome |
 | --- | --- | --- |
-| **Eighteen scores counted patients whose withdrawal had succeeded.** | *patients-in-fragments* | [P600](bugs/P600-a-withdrawal-before-the-node-knows.md), fixed by the tester. |
+| **Eighteen scores counted patients whose withdrawal had succeeded.** | *patients-in-fragments* | [P600](bugs/P600-a-withdrawal-before-the-node-knows.md), fixed during this check. |
 | A thief's use of a code was refused, but stayed with the two members of four that lacked the rightful request: one had been away, and one had lost its disk. The rightful hospital's next `ask` was then refused, and told to get a new code. | *joining-by-code* | Kept. Nobody is admitted, and the protocol has that rule for each member. Promise 523 said more, and now says that. The scenario's thief comes while only one member lacks it. |
 | During a disaster after changes of size, `doctor member` counts the founders in its checks of reach: "0 of 12, and it takes 9", among ten. Its check on recovery is right. | *drawn-changes-from-12* | Not fixed. No member gives a proved answer then, from which it would learn the roster. |
 | The fix of S540 held. Over twelve ways of claiming under a stream of submissions, a missed deadline added nothing to the wait. | `ledger.AMissedDeadlineAddsNothingToWhatClaimsCost`, and its seed | |

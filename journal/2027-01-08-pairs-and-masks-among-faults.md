@@ -66,5 +66,6 @@ To bring a failure back, each process of a test was stopped at random, for up to
 | S804's fix | Nothing. `cohort.TestNoHistoryOfADwindlingPanelExposesAHospital` is new, with 1,500 histories |
 | Abridged reports, S740, S820, S821, padding by shapes, finals in batches, transfers in parts | Nothing. Replaced tests are as strict as before |
 | Notes that give way (R101), halved answers of narrow strips, a small hospital's check of its own proof | Nothing. The mixed simulation now also excuses a split board whose cohort needs a hospital that has left for good, which is less strict |
+| That simulation, once 2f4399aa has the hospital return | It makes the old demand word for word, after the return. While the hospital is away it still excuses a board for which the rules' search finds no cohort, where the old demand cannot always be met. The usual worlds and 100 fresh ones passed, with 66 returns |
 | S822, S903 and P981 | Nothing. They were only read |
 | A newcomer's log in a drawn run | [X962](bugs/X962-a-false-alarm-after-a-recovery.md) |

@@ -55,3 +55,15 @@ In simulation, 16 or 32 bins did no better than 8 (0.47 and 0.48, against 0.49),
 ## Ties
 Being told apart is not transitive, so cutting a board into tied groups would part two neighbours that noise cannot. Each score has a range of places instead.
 It allows only for noise. The sampling error of a difference needs a paired tally, which was not built.
+
+## Ranking on real nodes
+
+This is Kendall's τ between the published order of 100 close models and their true order by the same figure, in each run on real nodes. The patients are the SUPPORT study's, of whom 47% died,
+in 20 hospitals at ε = 8. After `make package`, run `PYTHONPATH=.cache/package .cache/venv/bin/python examples/support/ranking.py board brier`, or `final`.
+
+| `rank_by` | on the board: 7,105 patients, 10 scores a team | in the final: 5,000 patients |
+| --- | --- | --- |
+| `brier`, summed | 0.41, 0.47, 0.49, 0.49, 0.51, 0.51 | 0.58, 0.58, 0.60, 0.61, 0.62, 0.64 |
+| `auroc`, in the bins that suit those records | 0.45, 0.48 | 0.52, 0.54 |
+
+So on an outcome this even, the sum gains a little in the final, and nothing on the board. The model in first place was truly from 5th to 30th, so read the [ties](../docs/reference/metrics.md#ranks): they held the true place for 96% or more.

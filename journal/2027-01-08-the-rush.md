@@ -251,3 +251,40 @@ The profiler's own cost is in that row, so it does not say by how much.
 
 Of the waits over 3 s among faults at `07b9117b`, half were S822's, and nearly all the rest were for the 4 to 5 s after which a silent hospital is left out.
 The first of three runs of `narrow-lines.json` on that commit is missing, because we deleted its folder by mistake.
+
+## Version 2 as released
+
+The question for the target's machines: do the rush and the rush with faults hold on the final code, whose hospitals, transfers and checks have changed since `d9b9e811`? One machine cannot carry either.
+Each gets one set of machines, of whichever kind comes.
+
+The first 48 machines had no IFMA, and were given back unused. The next were of the faster kind, and ran `413b0cd1`.
+
+| workload | seed | p50; p99; the longest, s | |
+| --- | --- | --- | --- |
+| the rush | 93001 | 1.16; 2.48; 3.20 | All 4,795 scores were right, with coverage 1. CPU for a score: a member's 0.195 s, the clients' 0.264, in all 5.08. The read p99 was 237 ms |
+| the rush with faults | 93002 | | **The machines were lost before its result was read** |
+
+So the question stays open for the faults, and a few fixes have followed. Both run again on the last commit that changes the product, in turn, on one set of machines.
+
+That set had no IFMA. On it `fbc14d93` had a p50 of 3.02 s and a **p99 of 38.3** in the rush, with seed 94001. All 4,797 scores were right, with coverage 1, and no promise broke.
+A score took 13.0 CPU-s in all, and 0.43 of a member's, which at 11.7 a second is more than its four cores. The host took 1% to 20% of each machine's busy time.
+Version 1's 71 s was on the faster kind, so the question is still open. The faults go to another set, with the rush beside them if that is of the faster kind.
+
+The next set was of the faster kind. When the clock stopped, the rush had 1.19 and 2.85 s with seed 94003, and the rush with faults 1.19 and 4.39 with seed 94002.
+**Those machines too were lost, while they compared counts.** So one question is left for the target's machines: is every score right on the final code when hospitals and members fail in the rush? One set answers it, of whichever kind.
+
+That set, P, had IFMA. With faults and seed 96002, all 4,835 scores were right and no promise broke. The p50 was 1.52 s and the p99 4.87, with coverage 0.980, 1,914 second scores and none left ranked apart.
+The headline itself has still not been checked on this code and this kind of machine, so the rush follows on the same set.
+
+**It missed: a p50 of 1.91 s and a p99 of 15.7,** with seed 96001. All 4,799 scores were right, with coverage 1, and no promise broke. At most 35 were waiting until 845 s, and 159 at the deadline.
+The host took 37% to 44% of the working time of four hospitals' machines, against at most 16% of any in the run with faults just before, which had more to do and a third of the p99.
+So we put the miss down to the host, though no run shows that alone. It was not run again for a better figure.
+
+Both runs on P took 7.2 to 7.3 CPU-s for a score, against 5.08 at `413b0cd1`. That is not the code. In turn on one machine without IFMA, `burst-default.json` cut to 150, with seed 95003, took 14.3, 12.2 and 13.7 CPU-s at `413b0cd1`, and 13.9, 12.6 and 14.4 at `fbc14d93`.
+
+**What it teaches.** We had read the runs of 2.1 to 2.9 s as the target met. It is met with little slack, and a score waits for the slowest hospital. Only less work for a score, or more cores, would hold it on a bad day.
+
+| three runs each, in turn, without IFMA | seed | scores an hour, before | at `fbc14d93` | ratio of medians |
+| --- | --- | --- | --- | --- |
+| `burst-default.json`, against `821eeec` | 95001 | 4,092, 5,178, 5,660 | 7,340, 7,934, 8,290 | 1.53 |
+| `burst.json`, against `24a5550` | 95002 | 7,485, 8,247, 6,890 | 20,890, 20,992, 20,182 | 2.79 |

@@ -96,6 +96,7 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [outside-check](2027-01-05-outside-check.md) | the frozen list of promises held against real processes: every run, and the bug behind each breach |
 | [outside-check, version 2](2027-01-08-outside-check.md) | recovery, enrolment, the step model and an upgrade held against real processes: what broke, and every run |
 | [outside-coverage](2027-01-08-outside-coverage.md) | a second verifier that decrypts each report, scenarios for the new promises, and the whole runs after the last fixes |
+| [outside-last-promises](2027-01-09-outside-last-promises.md) | checks for the last promises that a client can observe, a rush that fits one machine, and the last whole run |
 | [load-and-faults](2027-01-05-load-and-faults.md) | the first pass's fixes under load and faults on a crowded machine, and three runs that drained too late |
 | [new-user](2027-01-05-new-user.md) | eighteen real tables and over 300 submissions against their libraries' own figures, and what was wrong or refused |
 | [attack-as-a-team](2027-01-05-attack-as-a-team.md) | reading patients and hospitals after the first pass: a forest's timing, the size of a batch, and what gave nothing |
@@ -153,6 +154,7 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [each-byte-once](2027-01-08-each-byte-once.md) | models are pulled from one member at a time, resumed, and judged by the whole line |
 | [teams-resume](2027-01-08-teams-resume.md) | uploads in parts, receipts in pieces, and how early a team may have a report |
 | [bulk-transfers](2027-01-08-bulk-transfers.md) | why small scores waited for large models, what a breaking line wastes, and what uploads and downloads share |
+| [models-on-narrow-lines](2027-01-08-models-on-narrow-lines.md) | the roofline of a burst of large models, compressed parts, and the tree in which members pass a model on |
 | [reports-in-fragments](2027-01-08-reports-in-fragments.md) | a hospital sends 4/3 of a report, and members pass the fragments on |
 | [faster-prover](2027-01-08-faster-prover.md) | what each step gained for hospitals and members, and why the targets are missed |
 | [pads](2027-01-08-pads.md) | pads in place of the proof's mask, a one-round opening, and how they were checked |
@@ -194,10 +196,15 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [bundles-and-masks](2027-01-08-bundles-and-masks.md) | a patient as named inputs, totals beside a table, and what hiding the time of a distance transform costs |
 | [a-newcomers-trial](2027-01-08-a-newcomers-trial.md) | the manual tried as a new user would: 34 commands to an open challenge, and the four faults that it met |
 | [attack-on-new-records](2027-01-08-attack-on-new-records.md) | an independent attack on bundles, masks, withdrawal, products, filters, studies, pairs and padding: seven leaks, and what held |
-| [a-second-reading](2027-01-08-a-second-reading.md) | pairs, withdrawals, moot checks and coded training read by another, and the four faults found |
+| [a-second-reading](2027-01-08-a-second-reading.md) | pairs, withdrawals, moot checks and coded training reviewed independently, and the four faults found |
 | [changes-among-faults](2027-01-08-changes-among-faults.md) | resizes, withdrawals, workers and losses in the drawn workloads, their runs, and the tests that failed under load |
 | [pairs-and-masks-among-faults](2027-01-08-pairs-and-masks-among-faults.md) | pairs and masks among drawn faults after an upgrade, the runs, and more tests that failed under load |
 | [a-fixed-arena](2027-01-08-a-fixed-arena.md) | why a call takes all its memory from pages that are there before any record, and how many |
 | [the-same-shapes](2027-01-08-the-same-shapes.md) | why every patient is padded to the greatest sides, and the floor on what hiding them costs |
 | [measured-padding](2027-01-08-measured-padding.md) | distances in the same steps for any mask, blank records through a run, why a run still burns and does not wait, and admission in a child |
-| [attack-on-padding-and-withdrawals](2027-01-08-attack-on-padding-and-withdrawals.md) | padded records, late withdrawals and the faster prover tried by another, and the tests that were replaced |
+| [attack-on-padding-and-withdrawals](2027-01-08-attack-on-padding-and-withdrawals.md) | padded records, late withdrawals and the faster prover attacked independently, and the tests that were replaced |
+| [a-second-newcomers-trial](2027-01-09-a-second-newcomers-trial.md) | the rewritten manual and the upgrade, tried against scikit-learn where features meet |
+| [why-drawn-runs-failed](2027-01-08-why-drawn-runs-failed.md) | kills that came late, a lie half told, forged forests, and the last runs among faults |
+| [outside-second-whole-run](2027-01-09-outside-second-whole-run.md) | the whole outside check on a calmer machine, the cause of each failure, and the changes to its judge |
+| [outside-third-whole-run](2027-01-09-outside-third-whole-run.md) | the whole outside check after the fixes to recovery, and the cause of its one failure |
+| [drawn-faults-on-version-2](2027-01-09-drawn-faults-on-version-2.md) | fresh and saved fault workloads after the fixes to recovery, and the cause of each failure |

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -64,5 +65,36 @@ func TestAStudyHasFewScoresAndSumsThatCanBeDecrypted(t *testing.T) {
 	}
 	if old := lt.NewUnder(1, 4); old.Block(old.Approve(0, lt.ChallengeMotion(study(old, 1, 1e9)))).Verdicts[0] == nil {
 		t.Error("version 1 approves a study")
+	}
+}
+
+// A study of one score on ten hospitals, whose noise has been widened for five of them.
+func widenedStudy(t *testing.T) (*stage, uint64) {
+	s := &stage{Consortium: lt.New(4)}
+	terms := s.Spec("sepsis")
+	terms.Noise = &wire.Noise{Budget: 1e9, Delta: 1e-6, Teams: 1, ScoresPerTeam: 1, Study: true}
+	s.Launch(terms, slices.Repeat([]uint64{100}, 10), "ada")
+	number := s.save("ada")
+	s.report(number, firstSeats(5)...)
+	s.wait(15*time.Second, nil, firstSeats(5)...)
+	if s.Tally(number).Widenings != 1 {
+		t.Fatalf("the tally is %v", s.Tally(number))
+	}
+	return s, number
+}
+
+func TestAStudysNoiseIsNarrowedWhenItsHospitalsReturn(t *testing.T) {
+	if bugtest.StillOpen(t, "S1000") {
+		return
+	}
+	s, number := widenedStudy(t)
+	wide := s.Tally(number)
+	s.report(number, firstSeats(10)...)
+	if narrow := s.Tally(number); narrow.Seal != nil || ledger.AttemptOf(narrow) <= ledger.AttemptOf(wide) || len(lt.Must(s.View().Progress(number)).Candidates) > 0 {
+		t.Fatalf("with noise for five and reports from ten, the tally is %v", narrow)
+	}
+	s.report(number, firstSeats(10)...)
+	if seal := s.Tally(number).Seal; len(seal.GetCohort()) != 10 || seal.Spent < 0.99e9 || seal.Spent > 1e9 {
+		t.Errorf("the seal is %v", seal)
 	}
 }

@@ -25,7 +25,7 @@ A node that does not stop is found ten minutes later, and so is a `run` or `up` 
 A clock that slows with the machine's load was weighed. It would not be the same test twice.
 
 ## Attempts to break the fix
-A second reader agreed that the tests were wrong, and planted hangs with the limits shortened. Each failed its test: in a command, in one under `!`, in `! tallyboard member run` and `! tallyboard up`, and in a client's call after a lie.
+An independent review agreed that the tests were wrong, and planted hangs with the limits shortened. Each failed its test: in a command, in one under `!`, in `! tallyboard member run` and `! tallyboard up`, and in a client's call after a lie.
 
 But the sums had also caught some calls that were only slow, so two things were mended:
 - With 12 s planted after each lie, the first three cases together took over the old three minutes, and each passed. `TestALiarCostsACallOneDelayAtMost` has a false clock, and failed with that plant.

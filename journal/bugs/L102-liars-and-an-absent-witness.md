@@ -52,5 +52,5 @@ and passed six runs of six. With the silence taken out, it failed on a double vo
 Without the stamp in `newStart`, one test fails: `TestAStartWaitsForAQuorumThatKnowsIt`, which gives a start 1 s. So the stamp took copies out of that limit, which is the cost above.
 `TestAStartOnACopyWaitsForAQuorumAndThenOnlyThreeSecondsMore` now holds a copy to the same assertions, with just those 3 s more.
 
-A third reading, in pass 3, asked whether the wait without limit should be kept all the same, as a cost in availability. It should not. The brief promises scores while t members are up, and with f dead for good that wait would never end,
-since a replacement needs the ledger. The fork takes more than f faults at once, for which the brief promises nothing. And a snapshot of a whole disk would still pass for a restart, and not wait.
+A third reading, in pass 3, asked whether the wait without limit should be kept all the same, as a cost in availability. It should not. The requirements promise scores while t members are up, and with f dead for good that wait would never end,
+since a replacement needs the ledger. The fork takes more than f faults at once, for which the requirements promise nothing. And a snapshot of a whole disk would still pass for a restart, and not wait.

@@ -27,7 +27,7 @@ Nothing.
 ## Attempts to break the fix
 By its author first. A block with a proof has passed at honest members, so a liar cannot waste a turn in this way. The random trials in [L143](L143-late-precommits-for-a-lost-block.md) ran with this fix, but had no close.
 
-A second reader found nothing, by reading.
+An independent review found nothing, by reading.
 
 - **A fork or a double vote.** The fix changes only which block is proposed. Locks and the signer are as before, and a replay that chose another block gets no second signature.
 - **An invalid or expired block.** A refused block is chosen here only if a quorum has prevoted for that hash and those parts, so it has passed at an honest member. Every voter still checks it as before.

@@ -27,7 +27,7 @@ Nothing.
 By its author first. The round is never past the giver's own next skip round, whatever a liar claims to be in, so no member casts a later vote than it did before.
 The last eight of the random trials in L143 ran with this fix.
 
-A second reader found nothing. By reading, the vote that is now cast is in a skip round which the giver has passed, has the same bytes each time, and ends no lock. It counts towards no later round, so rounds cannot run away.
+An independent review found nothing. By reading, the vote that is now cast is in a skip round which the giver has passed, has the same bytes each time, and ends no lock. It counts towards no later round, so rounds cannot run away.
 Whatever a peer claims, it gets the votes of at most three rounds at each repeat, where it got two. No round is opened or kept for it.
 
 The test's script was run on real nodes with 11 other choices of rounds: the member waited in round 3, 6, 7 or 20, and the holders were in rounds from 7 to 28, together or apart.

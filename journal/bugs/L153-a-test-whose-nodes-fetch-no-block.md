@@ -14,7 +14,7 @@ Consensus alone never leaves that wait once its peers are at later heights. A me
 
 ## Fix
 The tests of L130 and L143 make that fetch, and only for a node that waits for the lost block while a peer is at a later height. They still want a block at all four, within the same limits.
-It can end none of the stops that they were written for, since no peer has a block in those. This changes two fault tests, and a second reader has checked that.
+It can end none of the stops that they were written for, since no peer has a block in those. This changes two fault tests, and an independent review has checked that.
 
 ## Tests
 `consensus.TestASurvivorThatHeardVotesForALostBlockBringsTheLedgerBack` and `consensus.TestLatePrecommitsForALostBlockStopNobody`. With the fetch, that script went on in 240 runs of 240 under the same load.
@@ -26,7 +26,7 @@ None.
 Nothing.
 
 ## Attempts to break the fix
-A second reader found the tests as strict as before, and no halt that the fetch hides.
+An independent review found the tests as strict as before, and no halt that the fetch hides.
 
 - With no lock ever given up, all three cases of the test of L130 failed. With `skip.go` as it was before L143, both cases of that test failed. Each had no block in three minutes.
 - A real node was made to wait in round 14 for a block that nobody had, while its three peers went on. After 15 s they had 87 blocks and it had none, and `SeemsBehind` had said so.

@@ -34,7 +34,7 @@ By its author. Without the padding, the four hospitals' records now take 63 ns e
 The attack on nodes was run twice more. The means were 246, 233, 249 and 248 ms, and then 193, 188, 197 and 184. The quickest tenth of the rounds had the true order in the first run, and not in the second.
 Hidden units still branch, so a network takes up to about a third longer on varied records. Only the padding hides that, and a much slower processor could outlast it.
 
-A second reader broke it twice: by stopping the job ([P190](P190-a-stopped-round-shows-its-time.md)), and with a slow machine ([P191](P191-padding-stalls-a-slow-hospital.md)). The rest held.
+An independent review broke it twice: by stopping the job ([P190](P190-a-stopped-round-shows-its-time.md)), and with a slow machine ([P191](P191-padding-stalls-a-slow-hospital.md)). The rest held.
 - 20,000 random jobs gave the same counts before and after the fix, on amd64 and on emulated arm64. They had ties, denormal numbers, the largest numbers, and extreme scales and norms. Training takes no NaN.
 - Eight shapes of model took at most 0.8 of their slots on equal, varied, denormal and huge features. That processor is no slower on denormal numbers. With one record and 2,000 weights, the slot of 0.9 ms was missed in at most half of the tries, whatever that record held.
 - Encrypting and proving the counts were not timed. The new tests passed five times with the race detector, at a load of about 200.

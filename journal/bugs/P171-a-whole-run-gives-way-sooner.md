@@ -27,5 +27,5 @@ With the wait alone, working children still took up to 1.1 s on busy cores, and 
 ## Attempts to break the fix
 By its author. Six tries each took 510 to 525 ms with the work finished, and 515 to 553 without, but for one of 798. That was at a load of over 100, and no slot hides what other programs slow beyond its end.
 
-A second reader found nothing. On real nodes with noise, two hospitals' large runs each gave way once to four heavy models, and every score had all hospitals and one draw of noise. No time was measured.
+An independent review found nothing. On real nodes with noise, two hospitals' large runs each gave way once to four heavy models, and every score had all hospitals and one draw of noise. No time was measured.
 By reading, a search for a crashing record ends each child that would stay, a paused child is ended too, and the wait holds up a shutdown for no longer than itself. The new tests passed five times with the race detector, at a load of about 200.

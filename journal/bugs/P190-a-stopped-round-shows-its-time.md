@@ -27,4 +27,4 @@ Padding on to the slot's end was not built. It would have held a core, and a hos
 ## Attempts to break the fix
 By its author only. The three sets now keep the core for 5.3, 5.3 and 5.2 ms. By reading, a stop can still meet the drawing of noise, which takes under a millisecond and is not interrupted.
 
-A second reader found nothing, by reading. A gradient is cut short only once its task has ended, and then the round returns an error before anything is encrypted. No part of it is kept, and a restart begins it again.
+An independent review found nothing, by reading. A gradient is cut short only once its task has ended, and then the round returns an error before anything is encrypted. No part of it is kept, and a restart begins it again.

@@ -27,4 +27,4 @@ Nothing.
 ## Attempts to break the fix
 By its author only. The same nodes then finished the job in 52 s, and the hospital was not stalled. Other programs still stretch the padding: the largest round needs over 40% of a core, where it needed a quarter before P170.
 
-A second reader found nothing, by reading. Slowness is never under 1, so no slot has grown, and a round that outlasts its slot still ends. The new tests set only least times.
+An independent review found nothing, by reading. Slowness is never under 1, so no slot has grown, and a round that outlasts its slot still ends. The new tests set only least times.

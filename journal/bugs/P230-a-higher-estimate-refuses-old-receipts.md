@@ -26,7 +26,7 @@ Nothing.
 ## Attempts to break the fix
 By its author only, by reading. The ledger still holds the vouched cost to the limit, and members vouch only for what is within it by their own estimate.
 
-A second reader found nothing. A model that costs 9,732 was tried under five limits, with proofs optional and required. `Admit`, `AdmitSmall` and `Judge` gave it no proof at a limit of 9,731.
+An independent review found nothing. A model that costs 9,732 was tried under five limits, with proofs optional and required. `Admit`, `AdmitSmall` and `Judge` gave it no proof at a limit of 9,731.
 The three forms of `ModelOf` took it at 4,866, and refused it at 4,865. By reading, members vouch only by the first three, never from a cached model, and an offer needs a quorum on the same cost.
 Twice the highest limit fits in 32 bits. A verifier still compares the digest and checks every proof, so the only new thing that it accepts is the quorum's lie under Cost. No node was run.
 

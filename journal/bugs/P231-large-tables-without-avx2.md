@@ -29,7 +29,7 @@ Nothing.
 By its author only. With AVX2 alone the two methods are about equal where they meet. Without AVX2, a hospital still needs more cores or a longer `stall` for millions of records in a table of 4,096 cells or more, as it did before:
 by arithmetic, the largest set takes one core 88 s.
 
-A second reader found nothing. By reading, only a hospital's own slots use `Work`, and the vouched cost and room do not depend on the processor. Nothing was timed.
+An independent review found nothing. By reading, only a hospital's own slots use `Work`, and the vouched cost and room do not depend on the processor. Nothing was timed.
 `TestWorkAllowsForWideRecordsAndLargeTables` has the same sizes and limits, and the estimate that it checks is the same. It failed when either allowance was taken out, so it is as strict.
 
 In pass 4 the limit above was shown, and is open: [P250](P250-a-sampled-proof-on-millions-of-records.md).

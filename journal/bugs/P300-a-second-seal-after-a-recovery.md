@@ -17,7 +17,7 @@ A generation's first block asks again for every unsealed tally, and a report nam
 
 An independent reading found two holes in the first draft. It took f + 1 intact folders for enough, though one may be a liar's. It read only the last plan, whose
 members can be intact because of an earlier one.
-Two recoveries from the same backups ask again by the same number. That is safe only while a member takes a report on its hospital's own word.
+Two recoveries from the same backups ask again by the same number. That is safe only while a member takes a report on its hospital's own word. Members did take others, which was [P1200](P1200-reports-from-lost-blocks.md).
 
 ## Tests
 `e2e.TestARecoverySumsNoReportFromBeforeIt` and `ledger.TestARecoverySumsNoExactCountsFromBeforeIt`.

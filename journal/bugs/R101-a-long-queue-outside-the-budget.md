@@ -49,7 +49,7 @@ A hostile reading found no wrong or unchecked share, no false accusation and no 
   10,000 counts with about the widest noise of 40 hospitals take 1.3 s.
 - By reading, a member whose turn comes over 3 s after a tally is published checks none of its shares. A false share that went to that member alone stays off the record, as it did for any slow member before.
 
-Two planted bugs in the checker's `bugs.toml` had to follow this change, and a second reader found that they are the same bugs. That of promise 7 still changes the one comparison which lets decryption go ahead, so it waits for every member.
+Two planted bugs in the checker's `bugs.toml` had to follow this change, and an independent review found that they are the same bugs. That of promise 7 still changes the one comparison which lets decryption go ahead, so it waits for every member.
 That of promise 8 still has every member but the first share and never decrypt. Those members now check no shares either, which that promise does not rest on. The reader did not run them.
 
 ## Narrowed in pass 3
@@ -75,7 +75,7 @@ A build in which every shelf was on the disk passed 20 tests of `e2e`, with lyin
 which on the widest panel takes them four days; one could before, in a hundred. A backlog takes scratch disk and a descriptor for each sealed tally, and a lost share is sent again up to a quarter of a second later.
 
 **What is left,** all by arithmetic. The notes take up to about 100 MiB for a challenge, and 500 second scores on 988 hospitals 120 more. One sum with noise over hundreds of hospitals, and the checks under way, are as they were.
-The budget has 10 MiB to spare, so no bound that the brief's queue fits in would close this without taking from the large room. The marked test still fails, at 529 KiB. Over 250 of those are its own record of what was sent, and its own ledger,
+The budget has 10 MiB to spare, so no bound that the required queue fits in would close this without taking from the large room. The marked test still fails, at 529 KiB. Over 250 of those are its own record of what was sent, and its own ledger,
 so a full fix could not pass it as it stands.
 
 ## Attempts to break that, in pass 3
@@ -84,7 +84,7 @@ Since the first, scores that never end can again fill a wide panel's queue to 2,
 It found no wrong count, lost share or endless decryption. The scratch files hold ciphertexts, shares and a cohort's totals, and nothing of one hospital in the clear.
 
 - **The workloads,** by arithmetic. Those with 900 or 988 hospitals send 105 submissions at most, against limits of 277 and 253, and a team can send 20 of its 63. Those with 40 keep their 2,000.
-  At the brief's 5,000 a day, 988 hospitals that publish nothing fill the queue in 73 minutes, where they took 10 hours. Teams are then told to try again, which can cost one a deadline. Nothing saved is touched.
+  At the required 5,000 a day, 988 hospitals that publish nothing fill the queue in 73 minutes, where they took 10 hours. Teams are then told to try again, which can cost one a deadline. Nothing saved is touched.
 - **The refusal on real nodes,** in a build with a limit of 200 reports and every shelf on the disk. With one of five hospitals dead, all four members turned a 41st submission away, took no quota, and still confirmed a saved one.
   Two members were killed and started again, and the hospital came back. The client then got through by itself, and all 41 scores were exact. No panel of hundreds was run as processes.
 - **Races.** All of `tallies` and `mesh` passed with `-race`, the first in 207 s on four busy cores, with no test over 43 s. Nothing hung.

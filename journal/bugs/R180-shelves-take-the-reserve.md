@@ -24,7 +24,7 @@ A member whose disk is down to its reserve holds a sealed backlog outside its bu
 Nothing.
 
 ## Attempts to break the fix
-A second reader found nothing. By reading, a shelf measures the folder that its file is in, what is not written stays in memory and is tried again at the next `put`, and nothing waits for room.
+An independent review found nothing. By reading, a shelf measures the folder that its file is in, what is not written stays in memory and is tried again at the next `put`, and nothing waits for room.
 Shelves that write at the same moment can each take one sum or share of the reserve. The test ran three times on its small disk, and passed. No member was run with a full disk.
 
 A third reader found nothing, by reading. What the disk refuses keeps its bytes and its place, so it can still be read. Nothing new was run.

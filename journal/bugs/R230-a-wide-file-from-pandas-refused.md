@@ -28,7 +28,7 @@ Nothing.
 ## Attempts to break the fix
 Only by its author so far, with those five files.
 
-A second reader tried 11 hostile footers, each at 8 and 16 MiB: false lengths of lists, maps and text, millions of empty row groups, and deep nesting. Each was refused in under 2 s, and the parent never crashed.
+An independent review tried 11 hostile footers, each at 8 and 16 MiB: false lengths of lists, maps and text, millions of empty row groups, and deep nesting. Each was refused in under 2 s, and the parent never crashed.
 Deep nesting took up to 798 MiB at either size, which is [X140](X140-a-deeply-nested-footer.md). Of the rest, 10 million empty row groups took 284 MiB, and the others at most 64. A sample is too small for such a footer, so only the operator's own file can have one.
 
 `TestAFooterThatWouldFillAHospitalIsRefused` failed when the limit of 16 MiB was taken out. Alone it is weaker than it was, since a footer of 8 MiB of text is now read on purpose.

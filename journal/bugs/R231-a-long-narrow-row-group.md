@@ -25,6 +25,6 @@ Nothing.
 ## Attempts to break the fix
 Only by its author so far, with random files of 3 features on both sides of the threshold.
 
-A second reader found nothing, by reading. The new condition multiplies nothing, and a false number of rows is refused before anything is staged if it would pass the table's room. No memory was measured.
+An independent review found nothing, by reading. The new condition multiplies nothing, and a false number of rows is refused before anything is staged if it would pass the table's room. No memory was measured.
 
 In pass 4, 12 files from four writers had doubles, large integers, truth values and nulls, in 2.5 million rows or just on either side of the threshold. Each gave the values that were written, within 92 MiB.

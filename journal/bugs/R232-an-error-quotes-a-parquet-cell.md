@@ -23,7 +23,7 @@ The error no longer says what was wrong with the page.
 Nothing.
 
 ## Attempts to break the fix
-A second reader found nothing. By reading, staged and unstaged columns both go through the new error. 18 of [W380](W380-duckdb-deltas-read-as-other-numbers.md)'s files from DuckDB were refused as damaged, and no search was made for a panic that quotes a cell.
+An independent review found nothing. By reading, staged and unstaged columns both go through the new error. 18 of [W380](W380-duckdb-deltas-read-as-other-numbers.md)'s files from DuckDB were refused as damaged, and no search was made for a panic that quotes a cell.
 The words of a panic in the library, and its errors about a footer, are still passed on.
 
 In pass 4, each byte of a small file was changed in three ways. None of the 3,792 readings quoted a cell. The library panicked with three kinds of message, of which one had a number, a bound of −6.

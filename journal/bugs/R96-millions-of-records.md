@@ -39,7 +39,7 @@ The hospital with 12 million records now took 808 MiB to read them, 169 at rest,
 - Each part of a comparison goes through both sets, so its time grows with the square of a set beyond 700,000. That was not timed.
 
 ## What was tried and failed
-A refusal alone was thought through. Two sets of 400,000 had already made 970 MiB, so it would have had to refuse sets of the brief's size.
+A refusal alone was thought through. Two sets of 400,000 had already made 970 MiB, so it would have had to refuse sets of the required size.
 Reading still holds a whole set's ids and labels. If the operator lists millions of records while a heavy model runs, the two add up, as with a wide Parquet file. No team can bring a reading about.
 
 ## Attempts to break the fix

@@ -20,7 +20,7 @@ The tally keeps its id and number, so a hospital gets the same coin. The width i
 A report with an old width is acknowledged, dropped, and accuses nobody. Members end their running sum, hospitals read the new width in their own record and start again,
 and the audit judges a recorded lie by the width that its report names.
 
-Promise 7 loses its exception for the budget, and promise 85 its words "a cohort that the budget cannot pay for waits". The brief has no such exception.
+Promise 7 loses its exception for the budget, and promise 85 its words "a cohort that the budget cannot pay for waits". The requirements have no such exception.
 
 ## Tests
 Seen to fail first: `ASubmissionThatIsSavedAfterARevocationIsPaidFor`, `WhatIsSavedAfterARevocationCanBePaidFor`, `AnOutageCostsNoTeamItsScores`, `AnOutageDuringOneTeamsScoresCostsAnotherTeamNone`,

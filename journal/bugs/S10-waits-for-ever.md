@@ -40,7 +40,7 @@ Only step 2 is a choice. Without it, one team stalls the final for all the other
 ## Attempts to break the fix
 A hostile reading of revocations during a final, and of the refusal, found nothing beyond the open case. The simulation and `mixed` excuse only a finalist that a revoked hospital of the cohort had not finished.
 
-A second reader checked the argument above, by reading only, and looked for a way round each step. Step 2 cannot choose C among those who finished X, since they are fewer than K, and h can be any of the others.
+An independent review checked the argument above, by reading only, and looked for a way round each step. Step 2 cannot choose C among those who finished X, since they are fewer than K, and h can be any of the others.
 Keeping the other finalists' reports for a second sum does not help step 4: the rule against subtraction refuses that sum whenever C has fewer than 2K hospitals, whatever is kept.
 A revoked hospital might still have its records, but the same case arises when it has not, so taking a report under a new key would be no cure. The argument holds.
 

@@ -8,7 +8,7 @@
 With t = 4 to 8 of 12, that many members had decrypted a sum and could not publish it. Lowering t after a close also stranded second scores.
 
 ## Cause
-The brief promises scores while t members are up, but the ledger needs a quorum, and t could be as low as f + 1.
+The requirements promise scores while t members are up, but the ledger needs a quorum, and t could be as low as f + 1.
 
 ## Fix
 t is the quorum. A lower one is refused as `not_allowed`, at the founding and in a change. `member threshold` at the quorum deals fresh shares.
@@ -26,7 +26,7 @@ Tests that changed:
 - `second-thoughts.txt` overrules its change by a replacement, since there is only one t.
 
 ## Cost
-Promise 48 (D25) loses "or change t", and the quorum rule loses "a consortium can choose any t from f+1 up to the quorum". Both conflict with the brief, which wins.
+Promise 48 (D25) loses "or change t", and the quorum rule loses "a consortium can choose any t from f+1 up to the quorum". Both conflict with the requirements, which win.
 
 ## What was tried and failed
 Nothing. No lower t can keep the promise, since fewer than a quorum commit no block.

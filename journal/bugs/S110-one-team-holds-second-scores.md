@@ -31,5 +31,5 @@ Eight that a hospital never finishes still stop the panel's, as in S4, until the
 By running: the team's models keep their place in the queue, and all are scored again once they work. Members can set a second score aside.
 By reading: a team's queue that has a place uses all the room before the common one does, so such queues cannot pile up, and one that has none changes no state.
 
-A second reader broke it with two teams: see [S121](S121-two-teams-hold-second-scores.md). By reading, a move between queues changes the state, so the ledger runs on until none is due, and each submission is in one queue.
+An independent review broke it with two teams: see [S121](S121-two-teams-hold-second-scores.md). By reading, a move between queues changes the state, so the ledger runs on until none is due, and each submission is in one queue.
 The queues are in the state, and no order comes from a map. The [worlds in which claims stay open](../2027-01-05-rules-again.md#a-fourth-reading) ran with both fixes.

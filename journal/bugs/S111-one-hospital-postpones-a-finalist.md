@@ -28,5 +28,5 @@ On paper, counting all who lack any finalist was not enough. Four hospitals that
 120 random finals had 30 hospitals, of which 8 to 21 reported and up to four more only gave signs of life. Up to two of eight finalists failed at any number of them, and one liar withheld a third. That one was sealed in all 120.
 If the others at work make no cohort, one hospital can still postpone a finalist, as the threat model says. No rule can tell that from a finalist which it cannot finish.
 
-A second reader broke it without noise, with hospitals that finish nothing: see [S122](S122-the-stuck-decide-a-final.md).
+An independent review broke it without noise, with hospitals that finish nothing: see [S122](S122-the-stuck-decide-a-final.md).
 By reading, the fix only chooses among cohorts that the same rule has passed, and one that costs too much is widened before any seal, so it opens no subtraction and overspends nothing.

@@ -29,7 +29,7 @@ On paper, the reset for any model that K hospitals have claimed would let K liar
 60 random worlds had 10 to 20 hospitals, half of them with noise. One team sent hopeless models, and one hospital claimed overruns and failures and reported at random, often just before its stall.
 No honest hospital was ever absent. Every score of the other team was sealed, the slowest after 12.3 stall times.
 
-A second reader found no way to hold a score by the reset. By reading, a liar that keeps a second score claimed gains a wait for each later claim, but is still held to the pace.
+An independent review found no way to hold a score by the reset. By reading, a liar that keeps a second score claimed gains a wait for each later claim, but is still held to the pace.
 A model that fails for good at fewer than K hospitals, and leaves no cohort, still keeps their timers run out. A later overrun there then loses its cell without a wait, as the architecture says of open claims, and is scored again.
 [S120](S120-one-liar-holds-a-slow-model.md) narrowed the reset, and this fix's tests pass unchanged. The [worlds in which claims stay open](../2027-01-05-rules-again.md#a-fourth-reading) ran with both.
 

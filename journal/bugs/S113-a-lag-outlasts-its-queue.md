@@ -25,5 +25,5 @@ Nothing.
 ## Attempts to break the fix
 By reading, the cut does nothing while a hospital lags, since what is due is then five stall times old, and it ends no stall. The tests of S3 and [S31](S31-pace-set-by-claims.md) pass unchanged, and the random liar of [S112](S112-one-model-ends-the-wait-for-overruns.md) ran with it.
 
-A second reader found nothing, by reading. A report that passes over an old tally cannot cut the timer below that tally's age, which is over a stall time. A widened tally keeps its first time, so it cuts nothing.
+An independent review found nothing, by reading. A report that passes over an old tally cannot cut the timer below that tally's age, which is over a stall time. A widened tally keeps its first time, so it cuts nothing.
 The cut uses only the block's time and the state. The [worlds in which claims stay open](../2027-01-05-rules-again.md#a-fourth-reading) ran with it.

@@ -25,5 +25,5 @@ Nothing.
 ## Attempts to break the fix
 The fresh worlds [that followed](../2027-01-05-rules-again.md#a-third-reading) ran with it.
 
-A second reader checked the change, and found the mistake real and the driver as strict. With the old driver that seed fails at turn 227, and a trace shows no deal sent after turn 214. With the new one, members deal again at turn 228 and the world holds.
+An independent review checked the change, and found the mistake real and the driver as strict. With the old driver that seed fails at turn 227, and a trace shows no deal sent after turn 214. With the new one, members deal again at turn 228 and the world holds.
 With deals stopped for good it still fails, and with handovers stopped it fails as "the ledger never comes to rest". No check was removed, and the new condition draws nothing.

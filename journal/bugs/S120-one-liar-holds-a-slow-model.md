@@ -6,7 +6,7 @@
 
 ## How it showed
 In a hostile reading, on the rules alone. On a panel of one cell, a model overran at four hospitals of ten, which then finished it. A fifth claimed an overrun too, and never reported.
-Nine had reported, no timer ran, and the score waited for good. The threat model said so, but the brief lets a score wait only if K hospitals cannot be had, and promise 102 says that fewer than K hold none for ever.
+Nine had reported, no timer ran, and the score waited for good. The threat model said so, but the requirements let a score wait only if K hospitals cannot be had, and promise 102 says that fewer than K hold none for ever.
 On a panel of several cells, the same lie cost the submission its second score.
 
 ## Cause
@@ -31,7 +31,7 @@ A model that K−1 honest hospitals never finish is still held by one more claim
 ## Attempts to break the fix
 By its author first. In its test the liar goes on claiming and finishing other models. See also the [worlds in which claims stay open](../2027-01-05-rules-again.md#a-fourth-reading).
 
-A second reader found that it slowed every block: see [S130](S130-open-claims-slow-every-block.md). By reading, a lapse only lets the usual rule choose, with the panel's history, and the budget is asked after that.
+An independent review found that it slowed every block: see [S130](S130-open-claims-slow-every-block.md). By reading, a lapse only lets the usual rule choose, with the panel's history, and the budget is asked after that.
 So it gives no cohort that an absence would not. A hundred of the longest stall times fit the timer. Two liars can each start their timer again by a false report, but only once for a tally, and on record.
 Each older claim that a liar delivers also puts the lapse off: by a quarter of a stall time, or by the whole wait if over a quarter of the panel withholds. Those claims are finite, though S121 allows more of them.
 The [worlds with open claims and restored members](../2027-01-05-rules-again.md#a-fifth-reading) had such lapses.

@@ -27,6 +27,6 @@ Nothing.
 ## Attempts to break the fix
 By its author first. The tests try each number of stuck hospitals that leaves a cohort. The cohort is chosen by the same rule as before, so its limits on K, on 75% and on subtraction are untouched.
 
-A second reader found nothing, by reading. Whoever is at work, the cohort passes `finalCohort` and then the budget, once, and a postponed finalist gets that same cohort within its own share.
+An independent review found nothing, by reading. Whoever is at work, the cohort passes `finalCohort` and then the budget, once, and a postponed finalist gets that same cohort within its own share.
 Fewer than K who withhold are under half of those at work whenever the rest are K, so they postpone nothing while the rest make a cohort. With one finalist, the choice is as before.
 The [worlds with open claims and restored members](../2027-01-05-rules-again.md#a-fifth-reading) ran with it.

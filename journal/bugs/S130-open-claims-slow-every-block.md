@@ -27,5 +27,5 @@ Nothing.
 By its author first. By reading, what is remembered lasts for one block, is only looked up by number, and is filled by no entry that is refused.
 Whatever makes it stale has changed the state, so another block follows. The [worlds with open claims and restored members](../2027-01-05-rules-again.md#a-fifth-reading) ran with it.
 
-A second reader found nothing, and saw the test fail without the fix and pass with it. An entry asks only after its last refusal, and every member asks in the same order, so their states cannot differ.
+An independent review found nothing, and saw the test fail without the fix and pass with it. An entry asks only after its last refusal, and every member asks in the same order, so their states cannot differ.
 A stale answer can only give or deny a new claim the fresh wait that it would have had, or lacked, earlier in the same block. Seals and second scores do not use it.

@@ -5,7 +5,7 @@
 **Found by:** the work on the fix of S121.
 
 ## How it showed
-[S121](S121-two-teams-hold-second-scores.md) names it as a cost. The brief has 300 teams, but a challenge admits 10,000, and promise 114 names no number. So it is a bug.
+[S121](S121-two-teams-hold-second-scores.md) names it as a cost. The requirements have 300 teams, but a challenge admits 10,000, and promise 114 names no number. So it is a bug.
 On the rules alone, with every hospital honest and back, 550 teams sent one such model each. Of their second scores 504 began, and another team's sound model never got one. First scores go on.
 
 ## Cause

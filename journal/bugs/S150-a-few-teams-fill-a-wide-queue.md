@@ -25,7 +25,7 @@ To fill the 2,000 takes 100 teams one day, as it always did, or 32 teams four.
 Keeping the last places for teams with nothing in the queue was thought through. A team can send its 20 before a review has seen the first, so four more teams would have filled those.
 
 ## Attempts to break the fix
-A second reader found that fewer than five open claims can do the same: see [S160](S160-one-open-claim-fills-a-wide-queue.md). The rest was by reading, and found nothing.
+An independent review found that fewer than five open claims can do the same: see [S160](S160-one-open-claim-fills-a-wide-queue.md). The rest was by reading, and found nothing.
 
 - Both refusals say to try again, come before any quota is taken, and pass over a submission that is saved or that a peer has relayed.
 - Each review counts afresh from the agenda, and remembers only a tally's panel and team, which never change. So a revocation, a dropped tally or a restart leaves no count behind.

@@ -36,7 +36,7 @@ The first ten stall times stay, and can cost a team a deadline, like any full qu
 To leave out every claimed score at once was thought through. One liar could then have members hold 2,000 scores with nearly all their reports, on a panel with nothing else wrong.
 
 ## Attempts to break the fix
-A second reader found nothing, by reading. The queue that is searched is sorted, the new view changes nothing on the ledger, and a score that is left out still counts against its team and towards the 2,000.
+An independent review found nothing, by reading. The queue that is searched is sorted, the new view changes nothing on the ledger, and a score that is left out still counts against its team and towards the 2,000.
 The test was run once, and passed. No new case was run.
 
 A third reading, in pass 4, found nothing. A liar that puts the lapse off must deliver its oldest claim each time, which takes that score out of the queue. The test passed, and no new case was run.

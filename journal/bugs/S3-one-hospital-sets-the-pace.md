@@ -14,7 +14,7 @@ Any report reset the stall timer, and any late one ended a stall.
 While a hospital owes a submission that is five stall times old, and that most others have reported on, a report takes only a quarter of the stall time off its timer. If it also owes over 1,000, it takes nothing off.
 A hospital that keeps stalling alone needs 1, 4, 16 and then 64 reports to return, and one report in time clears that (`ledger/renew.go`).
 
-The rule on absence said "however busy that hospital is", and that one report ends any stall. Both yield that far to the brief's "scores publish while at least t members are up".
+The rule on absence said "however busy that hospital is", and that one report ends any stall. Both yield that far to the requirement "scores publish while at least t members are up".
 
 ## Tests
 Seen to fail first: `OneHospitalThatDripsItsReportsDoesNotSetThePaceForAll` and `AHospitalThatKeepsStallingDoesNotCostAWholeWaitEachTime`.

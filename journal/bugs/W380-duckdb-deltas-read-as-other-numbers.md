@@ -30,7 +30,7 @@ Refusing such columns from every writer would shut out sound files, such as pyar
 ## Attempts to break the fix
 Only by its author so far, with more random files from DuckDB. Each was refused or gave the values that were written.
 
-A second reader found no wrong value in 400 files from DuckDB 2.0.1, with version 2 and dictionaries of at most one entry. They had all eight types of integer, at both ends of each range, with nulls, and with spans of 2^31 − 1 and 2^31 among others.
+An independent review found no wrong value in 400 files from DuckDB 2.0.1, with version 2 and dictionaries of at most one entry. They had all eight types of integer, at both ends of each range, with nulls, and with spans of 2^31 − 1 and 2^31 among others.
 366 gave the values that were written, and 16 got this refusal. The other 18, all `UINTEGER`, were refused with [R232](R232-an-error-quotes-a-parquet-cell.md)'s error.
 
 In pass 4, 400 more files from DuckDB 2.0.1 had integers of up to 64 bits, floats and text, in several row groups, of which some held only nulls. 382 gave the values that were written, as 32-bit floats, and 18 of `INTEGER` got this refusal.

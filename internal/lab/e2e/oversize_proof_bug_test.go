@@ -14,7 +14,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/eval/onnx"
 )
 
-// thousandTrees is the largest forest that docs/models.md says can be proved: 1,000 trees of depth 6.
+// thousandTrees is the largest forest that docs/reference/models.md says can be proved: 1,000 trees of depth 6.
 // One report has room for its proof on 32,758 records.
 func thousandTrees() []byte {
 	const trees, depth = 1000, 6

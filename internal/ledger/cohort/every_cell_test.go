@@ -31,6 +31,25 @@ func TestAPanelThatHasLostAHospitalFromEachCellGetsASafeCohort(t *testing.T) {
 	}
 }
 
+// So no rule can mend every board while a hospital is away, though it could with that hospital.
+func TestNoSumIsSafeOnceEachOfTwoSmallCellsLacksAHospital(t *testing.T) {
+	const k, revoked, away = 5, 0, 5
+	cells := slices.Collect(slices.Chunk(upTo(2*k), k))
+	rule := Rule{K: k, Records: slices.Repeat([]uint64{100}, 2*k)}
+	if cohort, _, err := rule.Choose(History{Cells: cells}, allBut(revoked)); !slices.Equal(cohort, cells[1]) {
+		t.Fatal(cohort, err)
+	}
+	for chosen := 1; chosen < 1<<(2*k); chosen++ {
+		sum := slices.DeleteFunc(upTo(2*k), func(hospital int) bool { return chosen>>hospital&1 == 0 })
+		if slices.Contains(sum, revoked) || slices.Contains(sum, away) {
+			continue
+		}
+		if leak, _ := Exposed([][]int{upTo(2 * k), cells[0], sum}, k); leak == nil {
+			t.Errorf("a sum over %v is safe", sum)
+		}
+	}
+}
+
 func TestNoCohortOfAPanelThatHadNoneExposesAHospital(t *testing.T) {
 	const k = 5
 	random, rescued := rand.New(rand.NewPCG(804, 1)), 0

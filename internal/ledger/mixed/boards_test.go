@@ -11,7 +11,7 @@ import (
 )
 
 func TestAHospitalThatStaysAway(t *testing.T) {
-	playAll(t, kind{lasting: true}, 24, nil, "best scores that followed their board to fewer records")
+	playAll(t, kind{lasting: true}, 24, []uint64{777046870291}, "returns to a ledger at rest", "best scores that followed their board to fewer records")
 }
 
 // meritOf gives no two of a world's tallies the same.
@@ -96,7 +96,15 @@ func (w *world) checkBoards() {
 	}
 }
 
-// hasNoCohortLeft reports whether the hospitals of a panel that are neither revoked nor away for good make no cohort, even with a new patch.
+// checkReturn brings back the hospital that has stayed away. Whatever was excused for its absence must then be mended, with no new submission.
+func (w *world) checkReturn(h *hospital) {
+	h.leaves = false
+	w.trace("%s returns", h.name)
+	w.events["returns to a ledger at rest"]++
+	w.comeToRest()
+}
+
+// hasNoCohortLeft reports whether the hospitals of a panel that are neither revoked nor staying away make no cohort, even with a new patch.
 func (w *world) hasNoCohortLeft(name string) bool {
 	panel, rule := lt.Must(w.view.Panel(name)), cohort.Rule{K: int(w.challenge(name).Spec.MinHospitals)}
 	for _, seat := range panel.Seats {

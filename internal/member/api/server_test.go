@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -45,13 +46,21 @@ type rig struct {
 
 func newRig(t *testing.T) rig {
 	t.Parallel()
+	return rigOn(t, withOneScore())
+}
+
+func withOneScore() *lt.Consortium {
 	c := lt.New(4)
 	c.Launch(c.Spec("sepsis"), slices.Repeat([]uint64{10}, 5), "ada")
 	c.Score("ada", "sepsis", "model")
-	return rigOn(t, c)
+	return c
 }
 
 func rigOn(t testing.TB, c *lt.Consortium) rig {
+	return rigAt(t, c, lt.Must(link.Listen("127.0.0.1:0")))
+}
+
+func rigAt(t testing.TB, c *lt.Consortium, listener net.Listener) rig {
 	m, dir, log, fail := membertest.New(t, c), t.TempDir(), slog.New(slog.DiscardHandler), func(err error) { t.Error(err) }
 	config := Config{Replica: m.Replica, Submitter: m.Submitter, Cores: 2, Life: t.Context()}
 	config.Blobs = lt.Must(blobs.Open(t.Context(), blobs.Config{Dir: dir, Replica: m.Replica, Peers: m, Log: log, Fail: fail, Replicated: func(error) {}}))
@@ -72,7 +81,7 @@ func rigOn(t testing.TB, c *lt.Consortium) rig {
 	lt.Must(0, config.Blobs.PutEvidence(c.Tally(1).Id, wire.Encode(c.Receipt(1).Shares)))
 
 	r := rig{Member: m, t: t, server: New(config)}
-	listener, server := lt.Must(link.Listen("127.0.0.1:0")), link.NewServer(c.Member(0), r.server.Handler(), log)
+	server := link.NewServer(c.Member(0), r.server.Handler(), log)
 	go server.ServeTLS(listener, "", "")
 	t.Cleanup(func() { server.Close() })
 	r.routes.API = map[string]string{lt.MemberName(0): listener.Addr().String()}
@@ -195,28 +204,15 @@ func TestAnEntryIsTriedOrderedAndThenReadBack(t *testing.T) {
 }
 
 func (r rig) post(ctx context.Context, caller *identity.Key, procedure string, size int64, body io.Reader) *http.Response {
-	l := r.dial(caller)
+	return postOn(ctx, r.dial(caller), procedure, size, body)
+}
+
+func postOn(ctx context.Context, l *link.Link, procedure string, size int64, body io.Reader) *http.Response {
 	l.Transport.(*http.Transport).HTTP2.MaxReceiveBufferPerStream = 1 << 10
 	request := lt.Must(http.NewRequestWithContext(ctx, http.MethodPost, l.URL+procedure, body))
 	request.ContentLength = size
 	request.Header.Set("Content-Type", "application/proto")
 	return lt.Must(l.Do(request))
-}
-
-func TestARequestIsChargedForWhatHasComeAndEndsIfItStalls(t *testing.T) {
-	r := newRig(t)
-	const sent = 1 << 10
-	body, sender := io.Pipe()
-	defer sender.Close()
-	go sender.Write(make([]byte, sent))
-	most, pool, key := 0, r.server.limits.memory[teams], r.Key("ada")
-	said, _ := during(r, func() ([]byte, error) {
-		return io.ReadAll(r.post(t.Context(), key, wireconnect.PublicServiceSubmitProcedure, link.MaxRequest, body).Body)
-	}, func() { most = max(most, pool.Held(fair.Owner{"sepsis", "ada"})) })
-	if !strings.Contains(string(said), "try again in") || most != requestBytes+2*sent {
-		t.Errorf("it held %d bytes, and was told %q", most, said)
-	}
-	r.Await("its memory to be free", func() bool { return pool.Held(nil) == 0 })
 }
 
 func TestAnUnreadAnswerIsChargedAndALargeBlobIsNotHeld(t *testing.T) {

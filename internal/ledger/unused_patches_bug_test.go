@@ -1,0 +1,47 @@
+package ledger_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
+	"github.com/tallyboard/tallyboard/internal/ledger/cohort"
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// Five hospitals of three cells are revoked one after another, and nothing is scored in between.
+func TestPatchesThatNoScoreHasUsedStandInNoCohortsWay(t *testing.T) {
+	if bugtest.StillOpen(t, "S1220") {
+		return
+	}
+	s := newStage(15, nil)
+	cells := func() []*wire.Cell { return lt.Must(s.View().Panel("sepsis/test")).Cells }
+	for range 2 {
+		away := slices.MaxFunc(cells(), func(a, b *wire.Cell) int { return len(a.Seats) - len(b.Seats) }).Seats[0]
+		s.wait(time.Minute, s.sealed(s.saveWithout(15, away)))
+		s.Accept(s.Working(lt.HospitalName(away)))
+		s.serve(nil, firstSeats(15)...)
+	}
+	a, b, c := cells()[0].Seats, cells()[1].Seats, cells()[2].Seats
+	revoked := []uint32{a[4], b[2], c[1], c[3], a[3]}
+	var sums [][]int
+	for _, seats := range [][]uint32{a, b, c, firstSeats(15, revoked...)} {
+		var sum []int
+		for _, seat := range seats {
+			sum = append(sum, int(seat))
+		}
+		sums = append(sums, sum)
+	}
+	if leak, err := cohort.Exposed(sums, 5); leak != nil || err != nil {
+		bugtest.SetUpFailed(t, "the sum over those who remain is not safe")
+	}
+	for _, seat := range revoked {
+		s.revoke(seat)
+		s.wait(4*time.Second, nil)
+	}
+	if err := s.refusal("ada"); err != nil {
+		t.Errorf("without %v, and with the patches %v: %v", revoked, lt.Must(s.View().Panel("sepsis/test")).Patches, err)
+	}
+}

@@ -15,15 +15,20 @@ const (
 	// The bytes in flight are lost with the connection, and short calls wait behind them. So they are held to leastInFlight more than was
 	// confirmed in the last two round trips, or in shortestFlight if that is longer. The first openingBytes of all wait for nothing.
 	leastInFlight, shortestFlight, openingBytes = 32 << 10, 100 * time.Millisecond, 256 << 10
+	// A busy machine at either end stands still for longer than that, and the line would run dry. So as an upload goes on, its flight
+	// grows to one part in lossParts of what has been confirmed, up to what takes longestFlight.
+	longestFlight = time.Second
 )
 
 // A flight is the parts that one call of [Push.To] has on their way.
 type flight struct {
 	most      func() int
+	began     time.Time
 	confirmed wait.Latest[int]
 
 	mu        sync.Mutex
 	recent    []confirmation // oldest first
+	total     int            // the bytes of all confirmations
 	roundTrip time.Duration  // the least that a part has taken
 }
 
@@ -37,6 +42,7 @@ func (f *flight) confirm(held, bytes int, took time.Duration) {
 	defer f.mu.Unlock()
 	f.roundTrip = min(cmp.Or(f.roundTrip, took), took)
 	f.recent = append(f.recent, confirmation{time.Now(), bytes})
+	f.total += bytes
 	before, _ := f.confirmed.Get()
 	f.confirmed.Set(max(before, held))
 }
@@ -51,7 +57,8 @@ func (f *flight) limit() int {
 	for _, c := range f.recent {
 		limit += c.bytes
 	}
-	return min(limit, f.most())
+	slack := float64(f.total) / max(lossParts, float64(time.Since(f.began))/float64(longestFlight))
+	return min(max(limit, int(slack)), f.most())
 }
 
 // nextPart waits for room, and returns the range that follows what has been sent or is held. That is empty if ctx ends first.

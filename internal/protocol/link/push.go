@@ -246,7 +246,7 @@ func (p *Push) To(ctx context.Context, member *Link, held int, put func(ctx cont
 	if t == nil {
 		return ErrNotItsTurn
 	}
-	f := &flight{most: p.mostInFlight}
+	f := &flight{most: p.mostInFlight, began: time.Now()}
 	f.confirmed.Set(held)
 	for next := held; next < p.Size && parts.Err() == nil; {
 		from, to := f.nextPart(parts, next, isFirst && next < openingBytes)

@@ -65,13 +65,22 @@ UNITS = $$(go list ./internal/client ./internal/eval/sandbox ./internal/ledger/.
 # These start no goroutine, so the race detector would only slow their sweeps down. Every other package runs under it.
 SEQUENTIAL := /internal(/ledger(/.*)?|/eval/(challenge|metrics|quantize|trial)|/crypto/(dkg|intmodel))?$$
 
+# These limits end a hang, and are none on speed. They are for 32 cores, and grow on fewer.
+# A Go package that passes its limit names the tests that still run, and prints their stacks, as does a Python test or example.
+SLOWNESS := $(shell echo $$(( (31 + $$(nproc)) / $$(nproc) )))
+export LIMIT_SECONDS ?= $(shell echo $$(( 44 * 60 * $(SLOWNESS) )))
+GO_SECONDS ?= $(shell echo $$(( 30 * 60 * $(SLOWNESS) )))
+PYTHON_SECONDS ?= $(shell echo $$(( 10 * 60 * $(SLOWNESS) )))
+GO_TEST := go test -timeout $(GO_SECONDS)s
+RUN_EXAMPLE := timeout --foreground -s ABRT $(PYTHON_SECONDS) $(VENV)/bin/python -X faulthandler
+
 # The quick loop: lint, the tests that take a few seconds at most, and the journeys on one consortium.
 .PHONY: check test-short test-journeys
-check: build venv .cache/browser/chromium
-	@tools/stages.sh .cache/check test-short lint test-journeys lint-python
+check:
+	@tools/stages.sh .cache/check build,venv,browser test-short lint test-journeys lint-python
 
 test-short: build venv
-	go test -short -timeout 20m -skip '^($(call listed,tools/heavy-tests.txt tools/slow-tests.txt))$$' $(UNITS)
+	$(GO_TEST) -short -skip '^($(call listed,tools/heavy-tests.txt tools/slow-tests.txt))$$' $(UNITS)
 
 # Measures again which tests are too slow for make check. A busy machine needs a higher SLOW_SECONDS.
 SLOW_SECONDS ?= 3
@@ -82,24 +91,25 @@ slow-tests: build venv .cache/browser/chromium
 	awk -F '[ (]+' '/^--- PASS/ && $$4 + 0 > $(SLOW_SECONDS) { print $$3 }' .cache/timed.txt | LC_ALL=C sort -u >>tools/slow-tests.txt
 
 test-journeys: build
-	go test -count=1 -timeout 20m -run '^TestJourneys$$' ./internal/lab/e2e
+	$(GO_TEST) -count=1 -run '^TestJourneys$$' ./internal/lab/e2e
 
 # The whole suite. Most stages wait more than they compute, so they run side by side, the longest first.
 # The race detector and the heavy tests each take tens of gigabytes, so they take turns.
-test: build venv browser package
-	@: >$(KNOWN_BUGS_LOG)
-	@tools/stages.sh .cache/test test-race,test-heavy test-e2e test-python test-sequential lint lint-python example example-survival test-portable
+test:
+	@tools/room.sh 25 16
+	@mkdir -p .cache && : >$(KNOWN_BUGS_LOG)
+	@tools/stages.sh .cache/test build,venv,browser,package test-race,test-heavy test-e2e test-python test-sequential lint lint-python example example-survival test-portable
 	@echo "The tests of open bugs:" && sort $(KNOWN_BUGS_LOG)
 
 .PHONY: test-race test-sequential test-heavy
 test-race: build venv browser
-	go test -race -timeout 45m -skip '^($(HEAVY))$$' $$(printf '%s\n' $(UNITS) | grep -vE '$(SEQUENTIAL)')
+	$(GO_TEST) -race -skip '^($(HEAVY))$$' $$(printf '%s\n' $(UNITS) | grep -vE '$(SEQUENTIAL)')
 
 test-sequential: build venv
-	go test -timeout 45m -skip '^($(HEAVY))$$' $$(printf '%s\n' $(UNITS) | grep -E '$(SEQUENTIAL)')
+	$(GO_TEST) -skip '^($(HEAVY))$$' $$(printf '%s\n' $(UNITS) | grep -E '$(SEQUENTIAL)')
 
 test-heavy: build venv
-	go test -count=1 -timeout 90m -parallel $$(( ($$(nproc) + 3) / 4 )) -run '^($(HEAVY))$$' $$(git grep -lE 'func ($(HEAVY))\(' | xargs -r dirname | sort -u | sed 's|^|./|')
+	$(GO_TEST) -count=1 -parallel $$(( ($$(nproc) + 3) / 4 )) -run '^($(HEAVY))$$' $$(git grep -lE 'func ($(HEAVY))\(' | xargs -r dirname | sort -u | sed 's|^|./|')
 
 # Members on different processors must agree, so the vectors also run without our assembly, and with AVX2 alone.
 .PHONY: test-portable
@@ -114,7 +124,7 @@ test-portable:
 # and together they take over twenty minutes on two busy cores.
 .PHONY: test-e2e
 test-e2e: build venv browser
-	go test -count=1 -timeout 90m -skip '^($(HEAVY))$$' ./internal/lab/e2e ./internal/lab/operator
+	$(GO_TEST) -count=1 -skip '^($(HEAVY))$$' ./internal/lab/e2e ./internal/lab/operator
 
 # The Python package is tested as users get it: installed by pip, with the program inside.
 PACKAGE := .cache/package
@@ -128,18 +138,19 @@ package: venv
 lint-python: venv
 	$(VENV)/bin/ruff format --config python/pyproject.toml --quiet --check python examples
 	$(VENV)/bin/ruff check --config python/pyproject.toml --quiet python examples
+	$(VENV)/bin/ruff check --isolated --select E9,F --quiet tools/outside
 	cd python && $(abspath $(VENV))/bin/mypy
 
 test-python: package
-	$(WITH_PACKAGE) $(VENV)/bin/python -m pytest -q python
+	$(WITH_PACKAGE) $(VENV)/bin/python -m pytest -q --timeout $(PYTHON_SECONDS) --session-timeout $(GO_SECONDS) python
 
 # A challenge on real data, from enrolment to the final ranking, with every count checked. It takes over a minute.
 example: package
-	$(WITH_PACKAGE) $(VENV)/bin/python examples/support/run.py
+	$(WITH_PACKAGE) $(RUN_EXAMPLE) examples/support/run.py
 
 # A challenge on survival, with each C-index and curve held against scikit-survival's.
 example-survival: package
-	$(WITH_PACKAGE) $(VENV)/bin/python examples/survival/flchain.py
+	$(WITH_PACKAGE) $(RUN_EXAMPLE) examples/survival/flchain.py
 
 # PyTorch takes several gigabytes, so it has an environment of its own. The tests of CatBoost run there too.
 TORCH_VENV ?= .cache/torch

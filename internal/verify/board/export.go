@@ -77,7 +77,11 @@ func (b *Board) cells(shown []metrics.Metric, s Ranked, rescoredAs uint64) []str
 		cells = append(cells, cell)
 	}
 	for _, t := range b.apart(b.Tables()) {
-		cells = append(cells, figureCells(&s.Tables[t].Metrics, b.RankBy)...)
+		figures := new(metrics.Metrics) // a pair has only differences
+		if !s.IsPair() {
+			figures = &s.Tables[t].Metrics
+		}
+		cells = append(cells, figureCells(figures, b.RankBy)...)
 	}
 	for _, g := range s.Subgroups {
 		cells = append(cells, figureCells(&g.Metrics, b.RankBy)...)

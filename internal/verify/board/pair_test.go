@@ -1,13 +1,17 @@
 package board
 
 import (
+	"bytes"
+	"encoding/csv"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/ledger/target"
+	"github.com/tallyboard/tallyboard/internal/protocol/version"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
@@ -50,4 +54,40 @@ func TestAPairChangesNothingElseOnABoard(t *testing.T) {
 			}
 		}
 	}
+}
+
+// A1: a pair has no tables, and a board of several labels has a column for each.
+func TestEveryKindOfRowFillsEveryColumnOfTheCSV(t *testing.T) {
+	for _, labels := range []int{1, 2, 3} {
+		for _, groupings := range [][]*wire.Grouping{nil, {{Column: "sex", Values: []string{"f", "m"}}}} {
+			for _, noise := range []*wire.Noise{nil, {Budget: 1e9, Delta: 1e-6, Teams: 3, ScoresPerTeam: 10}} {
+				spec := &wire.ChallengeSpec{RankBy: "accuracy", MinHospitals: 5, Groupings: groupings, MinSubgroupRecords: uint32(len(groupings)), Noise: noise}
+				for i := range labels {
+					spec.Targets = append(spec.Targets, target.Classification(fmt.Sprint("label", i), "no", "yes")...)
+				}
+				var file bytes.Buffer
+				lt.Must(0, New(spec, []*score.Score{evenScore(spec, nil), evenScore(spec, &wire.Bins{Pair: true})}, false).WriteCSV(&file))
+				lines, err := csv.NewReader(&file).ReadAll() // which wants as many cells in each as in the header
+				if err != nil || len(lines) != 3 || lines[1][1] != "1" || lines[2][1] != "" {
+					t.Errorf("%d labels, %d groupings, noise %v: %v, in %q", labels, len(groupings), noise, err, lines)
+				}
+			}
+		}
+	}
+}
+
+// evenScore has as many records in each cell of each table.
+func evenScore(spec *wire.ChallengeSpec, bins *wire.Bins) *score.Score {
+	layout := lt.Must(ledger.LayoutWith(spec, bins))
+	row := &wire.Row{Team: "ada", Figures: version.Figures.Newest(), Cohort: []uint32{0}, Bins: bins}
+	row.Counts = slices.Repeat([]uint64{100_000}, layout.Decrypted())
+	if spec.Noise != nil {
+		width := ledger.SizeNoise(spec, 1).Width
+		row.NoiseWidth = uint32(width)
+		row.Counts = nil
+		for _, own := range layout.NoiseWidths(layout.Width(row.NoiseWidth)) {
+			row.Counts = append(row.Counts, 100_000+own.Mean())
+		}
+	}
+	return lt.Must(score.Of(spec, &wire.Panel{Seats: []*wire.Seat{{Hospital: "h0", Records: uint64(100_000 * len(row.Counts) / len(spec.Targets))}}}, row))
 }

@@ -40,6 +40,12 @@ against the ledger. With those, "tallyboard model check" works offline.`,
 			}
 		}
 		folder, hashes := cmp.Or(*out, info.Name), map[string]string{}
+		// The files name each other, so none can take another name.
+		for _, name := range slices.Sorted(maps.Keys(files)) {
+			if path := filepath.Join(folder, name); cli.CheckNew(path) != nil && !durable.Holds(path, files[name]) {
+				return fmt.Errorf("%s is not as the ledger has it now, and would be overwritten; move it away, or choose another folder with --out", path)
+			}
+		}
 		if err := os.MkdirAll(folder, 0o755); err != nil {
 			return fmt.Errorf("%w; choose another folder with --out", err)
 		}

@@ -3,7 +3,6 @@ package teamcmd
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -54,7 +53,7 @@ func (a *app) receipt() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		saved, err := saveReceipt(fetched, *out)
+		saved, err := a.saveReceipt(c, fetched, *out)
 		if err != nil {
 			return err
 		}
@@ -100,13 +99,20 @@ type savedReceipt struct {
 	*receipt.Proved
 }
 
-func saveReceipt(r *client.Receipt, path string) (*savedReceipt, error) {
+func (a *app) saveReceipt(c *cli.Connection, r *client.Receipt, named string) (*savedReceipt, error) {
 	suffix := "receipt"
 	if r.Short {
 		suffix = "short.receipt"
 	}
-	path = cmp.Or(path, fmt.Sprintf("%s-%d.%s", r.Score.Challenge, r.Score.Tally, suffix))
-	if err := durable.WriteFile(path, r.Data, 0o644); err != nil {
+	path, err := a.Save(cli.Output{
+		Named: named, Usual: fmt.Sprintf("%s-%d.%s", r.Score.Challenge, r.Score.Tally, suffix), Perm: 0o644, Write: durable.Bytes(r.Data),
+		IsSame: func(file io.Reader) bool {
+			earlier, err := receipt.NewVerifier(c.Trust()).VerifyStream(file, receipt.Options{AllowShort: r.Short})
+			// After a recovery, a number and even a submission can be those of a score that was given up, whose receipt nobody can give again.
+			return err == nil && earlier.Score.Submission == r.Score.Submission && earlier.Score.Published.Equal(r.Score.Published)
+		},
+	})
+	if err != nil {
 		return nil, fmt.Errorf("saving the receipt: %w; fetch it again with \"tallyboard receipt %d --out FILE\"", err, r.Score.Tally)
 	}
 	return &savedReceipt{File: path, Proved: r.Proved}, nil

@@ -21,7 +21,7 @@ import (
 )
 
 func (a *app) submit() *cobra.Command {
-	var challenge, title, keep, against string
+	var challenge, title, keep, beside, against string
 	cmd := &cobra.Command{
 		Use:   "submit MODEL.onnx --challenge NAME",
 		Short: "Submit a model to a challenge",
@@ -39,6 +39,9 @@ That is saved beside the receipt, as CHALLENGE-NUMBER.model. Keep the two togeth
 	cli.RequiredFlag(cmd, &challenge, "challenge", "the challenge's `NAME`")
 	cmd.Flags().StringVar(&title, "title", "", "a few words for the leaderboard")
 	cmd.Flags().StringVar(&keep, "keep", "", "the `FILE` for the integer model that is scored (default: the receipt's name, ending in .model)")
+	// Python waits with a second command, and so cannot give this one its --receipt.
+	cmd.Flags().StringVar(&beside, "keep-beside", "", "the `FILE` that the receipt will have")
+	cmd.Flags().MarkHidden("keep-beside")
 	options := binFlags(cmd)
 	// This sends a model that the trial would stop. The gain was not measured. It is off because the score can then be far off or lack figures, and
 	// still takes quota: in bins that did not fit, an AUROC of 0.85 was once given as 0.5000. Give it if the trial is wrong, or those figures do not
@@ -93,10 +96,8 @@ That is saved beside the receipt, as CHALLENGE-NUMBER.model. Keep the two togeth
 		if !bins.GetPair() {
 			a.warnIfNotEntered(ctx, c, status)
 		}
-		if keep == "" && wait.receipt != "" {
-			keep = strings.TrimSuffix(wait.receipt, ".receipt") + ".model"
-		}
-		a.keepIntegerModel(model, cmp.Or(keep, fmt.Sprintf("%s-%d.model", status.Challenge, status.Tally)))
+		name := cmp.Or(wait.receipt, beside, fmt.Sprintf("%s-%d", status.Challenge, status.Tally))
+		a.keepIntegerModel(model, keep, strings.TrimSuffix(name, ".receipt")+".model")
 		if wait.on {
 			a.Confirm("saved as submission %d; %s", status.Tally, status.Allowance.Words)
 			return a.await(cmd.Context(), c, status, wait)
@@ -108,11 +109,12 @@ That is saved beside the receipt, as CHALLENGE-NUMBER.model. Keep the two togeth
 }
 
 // keepIntegerModel saves what was submitted, unless that is the team's own file. A later program may convert that file otherwise.
-func (a *app) keepIntegerModel(file []byte, path string) {
+func (a *app) keepIntegerModel(file []byte, named, usual string) {
 	if !proving.IsInteger(file) {
 		return
 	}
-	if err := durable.WriteFile(path, file, 0o600); err != nil {
+	path, err := a.Save(cli.Output{Named: named, Usual: usual, Perm: 0o600, Write: durable.Bytes(file)})
+	if err != nil {
 		a.Note("warning: the integer model could not be saved: %v. Send it again with another --keep, which takes no quota.", err)
 		return
 	}
@@ -170,7 +172,7 @@ func (a *app) await(ctx context.Context, c *cli.Connection, saved *client.Status
 		latest = s
 		a.Confirm("%s", stage(s))
 	}, func(receipt *client.Receipt) {
-		checked, shown = saveReceipt(receipt, wait.receipt)
+		checked, shown = a.saveReceipt(c, receipt, wait.receipt)
 		if shown == nil && !a.JSON {
 			shown = a.Print(nil, checked.write)
 			if latest.Stage != ledger.Published {

@@ -35,6 +35,30 @@ func trainedFlags(cmd *cobra.Command) *trainedFiles {
 	return files
 }
 
+// saveTrained checks a job's receipt, saves that and the model, and leaves their paths in files.
+func (a *app) saveTrained(ctx context.Context, c *cli.Connection, id []byte, usual string, files *trainedFiles) (trained *jobreceipt.Trained, err error) {
+	name := cmp.Or(files.Model, usual)
+	if ending := filepath.Ext(name); ending != ".receipt" {
+		name = strings.TrimSuffix(name, ending)
+	}
+	files.Receipt, err = a.Save(cli.Output{
+		Named: files.Receipt, Usual: name + ".receipt", Perm: 0o644,
+		Write: func(file io.Writer) (err error) {
+			trained, err = c.JobReceipt(ctx, id, file)
+			return err
+		},
+		IsSame: func(file io.Reader) bool {
+			earlier, err := jobreceipt.Verify(c.Trust(), file)
+			return err == nil && earlier.Job == trained.Job && earlier.ModelHash == trained.ModelHash
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	files.Model, err = a.Save(cli.Output{Named: files.Model, Usual: usual, Perm: 0o644, Write: durable.Bytes(trained.Model)})
+	return trained, err
+}
+
 // awaitModel saves what a job has finished, and then fails if it stopped early.
 func (a *app) awaitModel(ctx context.Context, c *cli.Connection, id []byte, files *trainedFiles) error {
 	job, err := c.WaitJob(ctx, id, a.jobProgress())
@@ -45,16 +69,7 @@ func (a *app) awaitModel(ctx context.Context, c *cli.Connection, id []byte, file
 		return fmt.Errorf("the job stopped before it had any weights: %s", job.Stopped)
 	}
 	a.Note("checking all %d rounds", job.Rounds)
-	files.Model = cmp.Or(files.Model, fmt.Sprintf("%s-%.8s.onnx", job.Challenge, job.Job))
-	files.Receipt = cmp.Or(files.Receipt, strings.TrimSuffix(files.Model, filepath.Ext(files.Model))+".receipt")
-	var trained *jobreceipt.Trained
-	err = durable.Write(files.Receipt, 0o644, func(file io.Writer) (err error) {
-		trained, err = c.JobReceipt(ctx, id, file)
-		return err
-	})
-	if err == nil {
-		err = durable.WriteFile(files.Model, trained.Model, 0o644)
-	}
+	trained, err := a.saveTrained(ctx, c, id, fmt.Sprintf("%s-%.8s.onnx", job.Challenge, job.Job), files)
 	if err != nil {
 		return fmt.Errorf("saving the model and its receipt: %w; try again with \"tallyboard train wait %s\"", err, job.Job)
 	}

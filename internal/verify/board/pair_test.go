@@ -68,7 +68,7 @@ func TestEveryKindOfRowFillsEveryColumnOfTheCSV(t *testing.T) {
 				var file bytes.Buffer
 				lt.Must(0, New(spec, []*score.Score{evenScore(spec, nil), evenScore(spec, &wire.Bins{Pair: true})}, false).WriteCSV(&file))
 				lines, err := csv.NewReader(&file).ReadAll() // which wants as many cells in each as in the header
-				if err != nil || len(lines) != 3 || lines[1][1] != "1" || lines[2][1] != "" {
+				if err != nil || len(lines) != 3 || lines[1][4] != "0.5" || lines[2][4] != "" {
 					t.Errorf("%d labels, %d groupings, noise %v: %v, in %q", labels, len(groupings), noise, err, lines)
 				}
 			}

@@ -82,6 +82,11 @@ func Run(ctx context.Context, cfg *settings.Config, log *slog.Logger, with ...Op
 	var parts sync.WaitGroup
 	parts.Go(func() { machines.Run(ctx, cfg.ReadWorkers) })
 	parts.Go(func() { keeper.Run(ctx) })
+	parts.Go(func() {
+		if err := cfg.CopyWithdrawn(); err != nil {
+			log.Warn("the data folder has no copy of the list of withdrawals", "reason", err)
+		}
+	})
 	parts.Go(func() { keeper.ConfirmWhileOwing(ctx) })
 	recalls := make(chan chan struct{})
 	parts.Go(func() { keeper.AnswerRecalls(ctx, recalls) })

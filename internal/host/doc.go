@@ -4,6 +4,7 @@
 //	bugtest   marks the test of an open bug as expected to fail
 //	config    reads and writes settings files, and refuses unknown keys
 //	cputime   reads how long a thread has spent on a core
+//	crossingtest  checks that a struct loses no field on its way to another process
 //	durable   changes files so that the change survives a loss of power
 //	fair      shares a limited resource among callers
 //	heap      paces the garbage collector for a node

@@ -13,7 +13,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/cli"
 	"github.com/tallyboard/tallyboard/internal/cli/doctor"
 	"github.com/tallyboard/tallyboard/internal/hospital"
-	"github.com/tallyboard/tallyboard/internal/ledger"
 )
 
 func (a *app) hospital() *cobra.Command {
@@ -78,8 +77,8 @@ func (a *app) hospitalRun() *cobra.Command {
 func (a *app) hospitalCheck() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "check",
-		Short: "Say what scores could show of the listed test sets, and enrol nothing",
-		Long: `Say what scores could show of each listed test set: the challenge's privacy budget, whether the features can be
+		Short: "Say what scores and training could show of the listed sets, and enrol nothing",
+		Long: `Say what scores and training could show of each set: the challenge's privacy budget, whether the features can be
 told from the public sample's and by which columns, and how many other records hide them in the worst cohort.
 It enrols nothing, and nothing about the records leaves this machine. Run it before "tallyboard hospital enrol".`,
 		Args: cobra.NoArgs,
@@ -89,7 +88,7 @@ It enrols nothing, and nothing about the records leaves this machine. Run it bef
 		cfg.Patience = patience()
 		exposures, err := hospital.Assess(cmd.Context(), cfg)
 		if len(exposures) == 0 || (a.JSON && err != nil) { // stdout takes one JSON value, and a failure's is its error
-			return cmp.Or(err, fmt.Errorf("%s lists no test set; add a [[challenge]] table with name and records", *config))
+			return cmp.Or(err, fmt.Errorf("%s lists no set; add a [[challenge]] table with name and records", *config))
 		}
 		return errors.Join(err, a.Print(exposures, func(w io.Writer) {
 			for _, e := range exposures {
@@ -99,12 +98,6 @@ It enrols nothing, and nothing about the records leaves this machine. Run it bef
 				}
 				for _, warning := range e.Warnings {
 					cli.Wrap(w, "  - ", "WARNING: "+warning+".")
-				}
-			}
-			for _, c := range cfg.Challenges {
-				if c.Training.Records != "" {
-					fmt.Fprintln(w, ledger.TrainingPanel(c.Name))
-					cli.Wrap(w, "  - ", "no score covers these records. Only training jobs that the settings allow use them, within the budget that is given there.")
 				}
 			}
 		}))

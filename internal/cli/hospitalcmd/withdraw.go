@@ -17,7 +17,7 @@ func (a *app) hospitalWithdraw() *cobra.Command {
 		Short: "Leave patients out of all later scores and training, for good",
 		Long: `Leave the patients with these ids out of every report that has yet to leave this machine, in all of the
 hospital's sets and for good. Nobody outside is told. Keep their rows in the enrolled files, which are frozen.
-It takes all of them or none, and is safe to run again. With no id, it says how many more can withdraw.`,
+It needs no member, takes all of them or none, and is safe to run again. With no id, it says how many more can withdraw.`,
 	}
 	config, patience := configFlag(cmd), patienceFlag(cmd)
 	cmd.RunE = withConfig(config, func(cmd *cobra.Command, ids []string, cfg *hospital.Config) error {
@@ -38,7 +38,11 @@ It takes all of them or none, and is safe to run again. With no id, it says how 
 		return a.Print(withdrawals, func(w io.Writer) {
 			fmt.Fprintln(w, "CHALLENGE\tUSE\tWITHDRAWN\tAT MOST")
 			for _, set := range withdrawals {
-				fmt.Fprintf(w, "%s\t%s\t%d\t%d\n", set.Challenge, set.Use, set.Withdrawn, set.Most)
+				most := fmt.Sprint(set.Most)
+				if set.Unchecked {
+					most = "unknown; beyond it, the node stops reporting on this set"
+				}
+				fmt.Fprintf(w, "%s\t%s\t%d\t%s\n", set.Challenge, set.Use, set.Withdrawn, most)
 			}
 		})
 	})

@@ -50,6 +50,7 @@ type reply struct {
 	Labels, Strata []int
 	Truths         []float32
 	IDs            []string
+	RivalIDs       string
 	Source         []SourceColumn
 	Features       int
 	Relayed        bool // other replies follow, and the last has the rest
@@ -60,6 +61,16 @@ type reply struct {
 	Error  string
 	Row    int // if the error is a RowError
 	Column string
+}
+
+// replyOf returns all that a child has read but the features.
+func replyOf(s *Set) reply {
+	return reply{Labels: s.Labels, Strata: s.Strata, Truths: s.Truths, IDs: s.IDs, RivalIDs: s.RivalIDs, Source: s.Source}
+}
+
+// complete undoes [replyOf].
+func (r reply) complete(s *Set) {
+	s.Labels, s.Strata, s.Truths, s.IDs, s.RivalIDs, s.Source = r.Labels, r.Strata, r.Truths, r.IDs, r.RivalIDs, r.Source
 }
 
 func init() {
@@ -125,7 +136,7 @@ func receive(from *bufio.Reader, b *builder) error {
 			return errors.New(r.Error)
 		}
 		if first {
-			b.expect(int64(max(r.Claimed, r.Features)/width), b.room)
+			b.expect(int64(max(r.Claimed, r.Features)/max(width, 1)), b.room)
 		}
 		for left := r.Features; left > 0; left -= chunkValues {
 			next := chunk[:min(left, chunkValues)]
@@ -138,8 +149,7 @@ func receive(from *bufio.Reader, b *builder) error {
 			b.addValues(next...)
 		}
 		if !r.Relayed {
-			b.set.Labels, b.set.Strata, b.set.IDs, b.set.Truths = r.Labels, r.Strata, r.IDs, r.Truths
-			b.set.Source = r.Source
+			r.complete(b.set)
 			return nil
 		}
 	}
@@ -203,7 +213,7 @@ func serve(in *bufio.Reader, out *bufio.Writer) error {
 		r.Absent, _ = errors.AsType[*NoColumn](err)
 		parent.send(r, nil)
 	} else {
-		parent.send(reply{Labels: b.set.Labels, Strata: b.set.Strata, IDs: b.set.IDs, Truths: b.set.Truths, Source: b.set.Source}, b.set.Features)
+		parent.send(replyOf(b.set), b.set.Features)
 	}
 	return errors.Join(parent.err, out.Flush())
 }

@@ -74,7 +74,7 @@ func load(path string, schema Schema, labelled bool, overflow Overflow) (*Set, e
 	if err == nil {
 		err = b.gather()
 	}
-	if err == nil && b.set.Len() == 0 {
+	if err == nil && b.set.Len() == 0 && !b.readsOnlyIDs() {
 		err = errors.New("the table has no records")
 	}
 	if err != nil {

@@ -1,6 +1,28 @@
 package records
 
-import "slices"
+import (
+	"cmp"
+	"os"
+	"path/filepath"
+	"slices"
+)
+
+// LoadIDs reads only a set's ids, for which it needs no challenge's terms. The column is as in [Schema]. It returns nil if the file has none.
+func LoadIDs(path, column string) ([]string, error) {
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		path = filepath.Join(path, labelsFile)
+	}
+	set, err := load(path, Schema{IDColumn: column}, false, nil)
+	if err != nil {
+		return nil, err
+	}
+	return set.IDs, nil
+}
+
+func (b *builder) readsOnlyIDs() bool { return b.set.Schema.Width() == 0 && !b.set.Schema.HasBundles() }
+
+// SameIDColumn reports whether two values of [Schema.IDColumn] choose the same column of any file.
+func SameIDColumn(a, b string) bool { return fold(cmp.Or(a, IDColumn)) == fold(cmp.Or(b, IDColumn)) }
 
 // Find returns, for each id, the place of the record that has it, or -1. It tells ids as [Overlap] does.
 func (s *Set) Find(ids []string) []int {
@@ -12,7 +34,7 @@ func (s *Set) Find(ids []string) []int {
 	for i := range ids {
 		wanted[asked.idHash(i)] = append(wanted[asked.idHash(i)], i)
 	}
-	for place := range s.Len() {
+	for place := range max(len(s.IDs), len(s.IDHashes)) {
 		for _, i := range wanted[s.idHash(place)] {
 			places[i] = place
 		}

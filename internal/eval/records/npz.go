@@ -67,6 +67,13 @@ func readNPZ(file *io.SectionReader, b *builder) error {
 
 // addArray adds the records of an array, and calls after with the row of each.
 func (b *builder) addArray(images *array, after func(row int) error) error {
+	if b.readsOnlyIDs() {
+		var err error
+		for row := 1; row <= images.shape[0] && err == nil; row++ {
+			err = after(row)
+		}
+		return err
+	}
 	if err := checkImages(images.shape[1:], b.set.Schema); err != nil {
 		return err
 	}

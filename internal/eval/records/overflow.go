@@ -16,7 +16,7 @@ const chunkValues = 1 << 14
 // expect makes room for a table that claims so many rows. The heap gets no more than most values at first.
 func (b *builder) expect(rows, most int64) {
 	width := int64(b.set.Schema.Width())
-	values := max(0, min(rows, b.room/4/width+1)) * width
+	values := max(0, min(rows, b.room/4/max(width, 1)+1)) * width
 	b.overflows = b.overflow != nil && b.overflow.Takes(int(values))
 	if b.overflows {
 		most = chunkValues
@@ -38,7 +38,12 @@ func (b *builder) flush() {
 }
 
 // rows returns how many records of a table have been read.
-func (b *builder) rows() int { return (b.flushed + len(b.set.Features)) / b.set.Schema.Width() }
+func (b *builder) rows() int {
+	if b.readsOnlyIDs() {
+		return len(b.set.IDs)
+	}
+	return (b.flushed + len(b.set.Features)) / b.set.Schema.Width()
+}
 
 // gather gives the set the features that have overflowed.
 func (b *builder) gather() (err error) {

@@ -2,6 +2,7 @@ package records
 
 import (
 	"bufio"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -126,12 +127,12 @@ func (w *imageWriter) store(im image) error {
 	return explainFull(err)
 }
 
-// finish writes what is still buffered.
+// finish writes what is still buffered. Only a sync shows a write that the disk has failed.
 func (w *imageWriter) finish() error {
 	if w.out == nil {
 		return nil
 	}
-	return explainFull(w.out.Flush())
+	return explainFull(cmp.Or(w.out.Flush(), w.set.Stored.File.Sync()))
 }
 
 func explainFull(err error) error {

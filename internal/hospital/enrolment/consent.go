@@ -13,7 +13,7 @@ import (
 func (st *standing) policyToPost() *wire.Policy {
 	posted := st.consent.GetPolicy()
 	switch {
-	case st.Retired && !st.IsScored():
+	case !st.IsScored() && (st.Retired || (st.AllowPolicy(posted) != nil && st.AllowPolicy(st.Policy) != nil)): // so that no job waits for the hospital
 		return nil
 	case st.IsScored() && posted.GetRequiresApproval() && st.Policy == nil && !st.LiftsApproval:
 		return posted

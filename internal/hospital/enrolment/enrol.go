@@ -30,7 +30,7 @@ type Enrolment struct {
 
 // Enrol gives the ledger the records and the policies that cfg lists, and returns once it has them. Nothing else posts either.
 // It returns the enrolments that are in order, with an error that explains each of the others.
-// It gives tell the exposure of each test set before it enrols that. A node that runs on the same data folder takes the changes up.
+// It gives tell the exposure of each set before it enrols that. A node that runs on the same data folder takes the changes up.
 func Enrol(ctx context.Context, cfg *settings.Config, tell func(*Exposure)) ([]Enrolment, error) {
 	r, err := openRegistrar(cfg, tell)
 	if err != nil {
@@ -58,6 +58,9 @@ func Enrol(ctx context.Context, cfg *settings.Config, tell func(*Exposure)) ([]E
 		case st.problem != nil:
 			err = errors.Join(err, fmt.Errorf("%s: %w", st.Panel, st.problem))
 		default:
+			if doubt := st.set.DoubtOfIDs(); doubt != nil {
+				tell(&Exposure{Panel: st.Panel, Warnings: []string{noWithdrawals + doubt.Error()}})
+			}
 			enrolments = append(enrolments, st.describe())
 		}
 	}

@@ -25,7 +25,7 @@ const fewHiding = 1000
 // hides a classifier with an AUROC of 0.7, even at a hospital with 150 records.
 const fewestInSample = 50
 
-// Exposure is what a challenge's scores could show of one test set, though each patient is protected by noise.
+// Exposure is what a challenge's scores or trained models could show of one set, though each patient is protected by noise.
 // It is worked out on the hospital's premises, and told to its operator before the set is enrolled.
 type Exposure struct {
 	Panel string `json:"panel"`
@@ -50,8 +50,30 @@ func (e *Exposure) say(warn bool, format string, args ...any) {
 	}
 }
 
-// exposure assesses a test set whose records have been read, among all the hospital's sets.
+// exposure assesses a set whose records have been read, among all the hospital's sets.
 func (r *registrar) exposure(ctx context.Context, st *standing, all []*standing) (*Exposure, error) {
+	e, spec := &Exposure{Panel: st.Panel, Notes: []string{}, Warnings: []string{}}, st.set.Spec
+	if st.IsScored() {
+		e.describeScores(spec)
+	} else {
+		e.say(false, "no score covers these records. Only training jobs that the settings allow use them, within the budget that is given there")
+	}
+	switch most, doubt := (holding{Listing: st.Listing, set: st.set}).mostWithdrawn(), st.set.DoubtOfIDs(); {
+	case doubt != nil:
+		e.say(true, "%s%v", noWithdrawals, doubt)
+	case most > 0 && st.set.HasIDs():
+		e.say(false, "up to %d of these patients can withdraw once the challenge has opened", most)
+	default:
+		e.say(false, "none of these patients can withdraw once the challenge has opened, unless the whole hospital does")
+	}
+	var err error
+	e.FromSample, err = r.fromSample(ctx, st.set)
+	e.describeFeatures(err)
+	e.refusal = allowFeatures(st.Limits, e.FromSample, err)
+	e.describeLookAlikes(st, all)
+	if !st.IsScored() { // each job has hospitals of its own
+		return e, nil
+	}
 	view, err := r.site.Read(ctx, &wire.Query{About: &wire.Query_Challenge{Challenge: st.Challenge}})
 	if err != nil {
 		return nil, err
@@ -60,7 +82,16 @@ func (r *registrar) exposure(ctx context.Context, st *standing, all []*standing)
 	if err != nil {
 		return nil, err
 	}
-	e, spec := &Exposure{Panel: st.Panel, Notes: []string{}, Warnings: []string{}}, st.set.Spec
+	e.describeCohort(r.site.Name, uint64(st.set.Records.Len()), panel, int(spec.MinHospitals))
+	if st.WithoutFinal && ledger.HasFinal(spec) {
+		e.say(true, "the challenge has a final, and the settings list no final_records, which cannot be added once it has opened")
+	}
+	return e, nil
+}
+
+const noWithdrawals = "no patient can withdraw from this set: "
+
+func (e *Exposure) describeScores(spec *wire.ChallengeSpec) {
 	if noise := spec.Noise; noise != nil {
 		e.Epsilon = privacy.RoundEpsilon(privacy.Epsilon(noise.Budget, noise.Delta))
 		e.say(false, "all scores together protect each record with an epsilon of %g, at a delta of %g", e.Epsilon, noise.Delta)
@@ -70,28 +101,11 @@ func (r *registrar) exposure(ctx context.Context, st *standing, all []*standing)
 	if spec.Inference != wire.Inference_INFERENCE_REQUIRED {
 		e.say(true, "it admits models with no proof of inference; %s", settings.UnprovedRisk)
 	}
-	if most := st.set.MostWithdrawn(); most > 0 && st.set.HasIDs() {
-		e.say(false, "up to %d of these patients can withdraw once the challenge has opened", most)
-	} else {
-		e.say(false, "none of these patients can withdraw once the challenge has opened, unless the whole hospital does")
-	}
 	if spec.SameRecordsAs != "" {
 		e.say(false, "it uses the records of %s, so the two share one history of cohorts, and any privacy budget is for both together", spec.SameRecordsAs)
 	} else if left := spec.Noise.GetLeftPerMille(); left > 0 {
 		e.say(false, "it leaves %g%% of that budget to later challenges on the same records, which the hospital joins only if it lists them", float64(left)/10)
 	}
-	sample, err := r.publicSample(ctx, spec)
-	if err == nil && sample != nil {
-		e.FromSample = differenceOf(st.set, sample)
-	}
-	e.describeFeatures(err)
-	e.refusal = allowFeatures(st.Limits, e.FromSample, err)
-	e.describeLookAlikes(st, all)
-	e.describeCohort(r.site.Name, uint64(st.set.Records.Len()), panel, int(spec.MinHospitals))
-	if st.WithoutFinal && ledger.HasFinal(spec) {
-		e.say(true, "the challenge has a final, and the settings list no final_records, which cannot be added once it has opened")
-	}
-	return e, nil
 }
 
 // differenceOf returns nil if there are too few records to say.
@@ -228,7 +242,7 @@ func (r *registrar) sampleFile(ctx context.Context, spec *wire.ChallengeSpec) ([
 	return file, err
 }
 
-// Assess returns the exposure of each test set that cfg lists, and enrols nothing.
+// Assess returns the exposure of each set that cfg lists, and enrols nothing.
 // Its error explains each set that could not be assessed, or that the hospital would not enrol.
 func Assess(ctx context.Context, cfg *settings.Config) (exposures []*Exposure, _ error) {
 	r, err := openRegistrar(cfg, nil)
@@ -245,7 +259,7 @@ func Assess(ctx context.Context, cfg *settings.Config) (exposures []*Exposure, _
 		if st.Path != "" && st.problem != nil && st.problem != errUnenrolled && st.problem != errRetired {
 			problems = errors.Join(problems, fmt.Errorf("%s: %w", st.Panel, st.problem))
 		}
-		if st.set == nil || !st.IsScored() || st.Retired {
+		if st.set == nil || st.Retired {
 			continue
 		}
 		exposure, err := r.exposure(ctx, st, standings)

@@ -19,7 +19,7 @@ import (
 type Foresight struct {
 	// Refusals are its reasons not to enrol them.
 	Refusals []string
-	// Compared has what was held against the sample, of each test set.
+	// Compared has what was held against the sample, of each set.
 	Compared []*records.Set
 }
 
@@ -45,12 +45,10 @@ func Foresee(ctx context.Context, spec *wire.ChallengeSpec, sample *records.Set,
 		}
 		problems = errors.Join(problems, st.mayEnrol(append(enrolled, st)), st.checkProtection(), st.set.CheckSize(0))
 		st.enrolment, enrolled = st.set.AsEnrolled(), append(enrolled, st)
-		if l.IsScored() {
-			problems = errors.Join(problems, f.compare(st, sample))
-		}
+		problems = errors.Join(problems, f.compare(st, sample))
 	}
 	if problems != nil {
-		f.Refusals = uniqueLines(problems.Error())
+		f.Refusals = settings.Distinct(strings.Split(problems.Error(), "\n"))
 	}
 	return f, nil
 }
@@ -66,14 +64,4 @@ func (f *Foresight) compare(st *standing, sample *records.Set) error {
 		return errors.New(describeDifference(d) + ", so a model could read this hospital's overall results")
 	}
 	return allowFeatures(st.Limits, d, nil)
-}
-
-func uniqueLines(text string) (lines []string) {
-	seen := map[string]bool{}
-	for line := range strings.SplitSeq(text, "\n") {
-		if !seen[line] {
-			seen[line], lines = true, append(lines, line)
-		}
-	}
-	return lines
 }

@@ -62,7 +62,7 @@ func judge(standings []*standing) {
 				st.problem = errUnenrolled
 			}
 		case st.enrolment != nil && st.open:
-			st.problem = fmt.Errorf("%s is not the set that was enrolled, and the challenge has opened; restore the enrolled records", st.Path)
+			st.problem = fmt.Errorf("%s is not the set that was enrolled, and the challenge has opened; restore the enrolled records, and the id_column that they had", st.Path)
 		default:
 			st.problem = st.mayEnrol(standings)
 			if st.problem == nil {
@@ -126,15 +126,20 @@ func (st *standing) checkProtection() (err error) {
 	if noise := st.set.Spec.Noise; noise != nil && st.IsScored() {
 		err = st.Limits.AllowBudget(st.Challenge, noise.Budget, noise.Delta)
 	}
+	return errors.Join(err, st.checkIDs())
+}
+
+// checkIDs refuses a set in which nothing shows that each row is another patient.
+func (st *standing) checkIDs() error {
 	if rival := st.set.Records.RivalIDs; rival != "" && st.Limits.IDColumn == "" && !st.Limits.OneRowPerPatient {
-		return errors.Join(err, fmt.Errorf(`%s has the columns "id" and %q, and one may only number the rows or the visits; `+
-			`say which has the patients' ids, as in id_column = %[2]q`, st.Path, rival))
+		return fmt.Errorf(`%s has the columns "id" and %q, and one may only number the rows or the visits; `+
+			`say which has the patients' ids, as in id_column = %[2]q`, st.Path, rival)
 	}
 	if st.set.HasIDs() || st.Limits.OneRowPerPatient {
-		return err
+		return nil
 	}
-	return errors.Join(err, fmt.Errorf(`%s has no column "id", so nothing shows whether a patient is in it twice, and the privacy budget covers only one row; `+
-		`name the column of patients' ids, as in id_column = "patient_id", or if every row is another patient, set one_row_per_patient = true`, st.Path))
+	return fmt.Errorf(`%s has no column "id", so nothing shows whether a patient is in it twice, and the privacy budget covers only one row; `+
+		`name the column of patients' ids, as in id_column = "patient_id", or if every row is another patient, set one_row_per_patient = true`, st.Path)
 }
 
 // keepsSubgroups refuses to state the sizes of other subgroups of patients for whom some have been stated. Ranges that overlap

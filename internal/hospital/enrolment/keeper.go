@@ -41,6 +41,7 @@ type Keeper struct {
 	fail       func(error) // stops the hospital
 	duties     *wait.Latest[*duties.State]
 	configPath string
+	surveyDue  chan struct{} // is nudged when the gate first refuses a seat
 	settled    atomic.Bool   // every listed set is enrolled and in order
 	heeded     atomic.Uint64 // the seats allow for every recovery up to this height
 
@@ -49,21 +50,18 @@ type Keeper struct {
 	asked     map[string]bool   // panels on which a report has been owed
 	said      map[string]string // the last news on each subject, so that none is repeated
 
-	mu         sync.Mutex // guards these, and is held while the seats are set from them
-	rereader   settings.Rereader
-	joined     []settings.Challenge // in the last settings that could be read
-	listed     []settings.Listing   // their sets
-	mistake    string               // why the latest settings cannot be read, or ""
-	found      Seats                // by the last reading of the ledger, under the settings of that time
-	remainders remainders
+	mu       sync.Mutex // guards these, and is held while the seats are set from them
+	rereader settings.Rereader
+	joined   []settings.Challenge // in the last settings that could be read
+	gate
 }
 
 // NewKeeper returns a keeper with no seats until it runs. The site has checked cfg.
 func NewKeeper(s *site.Site, m *history.Memory, cfg *settings.Config, owed *wait.Latest[*duties.State], log *slog.Logger, fail func(error)) *Keeper {
 	listed, _ := settings.Listings(cfg.Joined())
 	return &Keeper{
-		Seats: new(wait.Latest[Seats]), log: log, fail: fail, duties: owed, configPath: cfg.Path,
-		registrar: newRegistrar(s, m, cfg), asked: map[string]bool{}, said: map[string]string{}, joined: cfg.Joined(), listed: listed,
+		Seats: new(wait.Latest[Seats]), log: log, fail: fail, duties: owed, configPath: cfg.Path, surveyDue: make(chan struct{}, 1),
+		registrar: newRegistrar(s, m, cfg), asked: map[string]bool{}, said: map[string]string{}, joined: cfg.Joined(), gate: gate{listed: listed},
 	}
 }
 
@@ -93,6 +91,8 @@ func (k *Keeper) Run(ctx context.Context) {
 		select {
 		case <-retry:
 			due = true
+		case <-k.surveyDue:
+			due, changed = true, time.Now()
 		case <-look:
 			look = time.After(wait.ToTick(commandsEvery))
 			if now := readNotice(data); now != notice {
@@ -129,7 +129,7 @@ func (k *Keeper) heedRecovery() {
 	for _, challenge := range retired {
 		k.log.Error("not reporting", "challenge", challenge, "reason", errRetired)
 	}
-	k.Seats.Set(k.allowedSeats())
+	k.setSeats()
 	k.heeded.Store(d.Height)
 }
 
@@ -151,24 +151,28 @@ func (k *Keeper) readSettings() ([]settings.Listing, error) {
 		return k.listed, nil
 	}
 	var withdrawn []string
+	changed := false
 	cfg, err := k.rereader.Read(k.configPath)
 	if err == nil {
 		cfg.Data = k.registrar.site.Data // another takes a restart
+		if joined := cfg.Joined(); !reflect.DeepEqual(joined, k.joined) {
+			k.joined, changed = joined, true
+			k.listed, _ = settings.Listings(joined) // they were checked as they were read
+		}
 		withdrawn, err = cfg.ReadWithdrawn()
+		err = errors.Join(err, k.registrar.noteRetired(k.listed))
 	}
 	if err != nil {
 		if k.mistake != err.Error() {
 			k.mistake = err.Error()
 			k.log.Error("not reporting until the settings can be read", "reason", err)
-			k.Seats.Set(k.allowedSeats())
+			k.setSeats()
 		}
 		return k.listed, err
 	}
-	moreWithdrawn := k.remainders.setIDs(withdrawn)
-	if joined := cfg.Joined(); moreWithdrawn || k.mistake != "" || !reflect.DeepEqual(joined, k.joined) {
-		k.joined, k.mistake = joined, ""
-		k.listed, _ = settings.Listings(joined) // they were checked as they were read
-		k.Seats.Set(k.allowedSeats())
+	if changed || k.mistake != "" || !slices.Equal(withdrawn, k.withdrawn) {
+		k.withdrawn, k.mistake = withdrawn, ""
+		k.setSeats()
 	}
 	return k.listed, nil
 }
@@ -184,29 +188,6 @@ func (k *Keeper) newlyAsked(d *duties.State) (found bool) {
 		}
 	}
 	return found
-}
-
-// allowedSeats returns the seats that were found, less those that the latest settings rule out, and with the policies of those settings.
-func (k *Keeper) allowedSeats() Seats {
-	allowed := Seats{}
-	for _, l := range k.listed {
-		found := k.found[l.Panel]
-		if found == nil || k.mistake != "" || k.registrar.memory.IsRetired(l, k.listed) || (l.IsScored() && l.Limits.Allow(found.Form.Spec) != nil) {
-			continue
-		}
-		// A first report cannot be taken back, so it waits until a survey has looked for teams that are not on the list.
-		if l.NeedsApproval && !found.vetted && !k.hasReported(l.Challenge) {
-			continue
-		}
-		now := *found
-		now.Policy = l.Policy
-		if err := k.remainders.narrow(l.Panel, &now); err != nil {
-			k.log.Error("not reporting", "panel", l.Panel, "reason", err)
-			continue
-		}
-		allowed[l.Panel] = &now
-	}
-	return allowed
 }
 
 func (k *Keeper) hasReported(challenge string) bool {
@@ -253,13 +234,13 @@ func (k *Keeper) publish(standings []*standing) {
 		}
 		if st.problem == nil {
 			form := ledger.Form{Consortium: k.registrar.site.Trust.ID, Spec: st.set.Spec, Enrolment: st.enrolment, Key: st.key}
-			found[st.Panel] = &Seat{Set: st.set, Form: form, Frozen: st.open, vetted: st.NeedsApproval || st.hasReported(standings)}
+			found[st.Panel] = &Seat{Set: st.set, Form: form, Frozen: st.open, surveyedUnder: st.Limits, vetted: st.NeedsApproval || st.hasReported(standings)}
 		}
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.found = found
-	k.Seats.Set(k.allowedSeats())
+	k.found, k.holdings = found, holdingsOf(standings)
+	k.setSeats()
 }
 
 func (k *Keeper) say(level slog.Level, subject, message string, args ...any) {
@@ -278,7 +259,7 @@ func (k *Keeper) IsReady(ctx context.Context) error {
 	if _, err := k.readSettings(); err != nil {
 		return errors.New("the settings cannot be read; the log says why")
 	}
-	if seats, _ := k.Seats.Get(); !k.settled.Load() || len(seats) == 0 {
+	if seats, _ := k.Seats.Get(); !k.settled.Load() || len(seats) == 0 || k.refusesAny() {
 		return errors.New(`not enrolled in every challenge that the settings list; the log, or "tallyboard hospital enrol", says why`)
 	}
 	return nil

@@ -28,6 +28,7 @@ import (
 func keeperOf(t *testing.T, cfg *settings.Config) *Keeper {
 	s := &site.Site{Data: t.TempDir(), Trust: lt.New(4).Trust}
 	s.Client = lt.Must(client.New(s.Trust, ht.Key, link.Routes{}))
+	s.Verifier = s.Client.Verifier()
 	t.Cleanup(s.Close)
 	return NewKeeper(s, lt.Must(history.Open(s, true)), cfg, new(wait.Latest[*duties.State]), slog.New(slog.DiscardHandler), nil)
 }

@@ -65,13 +65,17 @@ func (r *registrar) read(ctx context.Context, readings []*reading) {
 		}
 		anyDue = true
 		crew.start(weight, func() {
-			next.file = recordsFile{stamp: stampOf(st.Path), idColumn: st.Limits.IDColumn}
+			next.file = recordsFile{stamp: stampOf(st.Path), idColumn: st.Limits.IDColumn, hasLooseIDs: st.Limits.Refused.LookAlikeRecords}
 			next.err = context.Cause(ctx)
 			if next.err != nil {
 				return
 			}
 			defer progress.Begin(ctx, "reading and committing to "+st.Path, 0).End()
-			next.file.set, next.err = r.loader.WithIDColumn(st.Limits.IDColumn).LoadEnrolled(ctx, st.Path, st.Panel, next.spec, next.committed)
+			loader := r.loader.WithIDColumn(st.Limits.IDColumn)
+			if next.file.hasLooseIDs {
+				loader = loader.WithLooseIDs()
+			}
+			next.file.set, next.err = loader.LoadEnrolled(ctx, st.Path, st.Panel, next.spec, next.committed)
 			if _, inRow := errors.AsType[*records.RowError](next.err); inRow && ledger.HasLargeRecords(next.spec) {
 				next.file.fault = next.err
 			}
@@ -93,9 +97,9 @@ func (r *registrar) fill(done *reading) error {
 	case st.Retired:
 		return errRetired
 	case st.IsScored():
-		return cmp.Or(st.Limits.Allow(done.spec), st.set.CheckSize(r.heavyBytes))
+		return cmp.Or(st.Allow(done.spec), st.set.CheckSize(r.heavyBytes))
 	}
-	return nil
+	return st.Allow(done.spec)
 }
 
 // compareAhead makes, all together, the comparisons that [judge] is likely to ask for one by one. The sets remember the outcomes.

@@ -2,11 +2,13 @@ package enrolment
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
 
+	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/hospital/history"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
@@ -25,13 +27,14 @@ type registrar struct {
 	heavyBytes int // of the settings at the start
 	// onCommand means that the operator has just asked for this. Without that, no new records and no policy are posted.
 	onCommand bool
-	// tell is given the exposure of each test set, before it is enrolled.
+	// tell is given the exposure of each set, before it is enrolled.
 	tell      func(*Exposure)
 	withdrawn []string // the patients who have, if it is on command
 
-	files    map[string]recordsFile  // by panel
-	samples  sync.Map                // the files of the listed challenges' public samples, by hash
-	unjoined map[string]*ledger.View // by challenge
+	files    map[string]recordsFile         // by panel
+	samples  sync.Map                       // the files of the listed challenges' public samples, by hash
+	unjoined map[string]*ledger.View        // by challenge
+	compared map[string]*records.Difference // see comparedFolder
 	joined   joinings
 	// approvalHolds has, by challenge, a revision of the hospital's list at which no unlisted team had joined.
 	approvalHolds map[string]uint32
@@ -40,7 +43,7 @@ type registrar struct {
 func newRegistrar(s *site.Site, m *history.Memory, cfg *settings.Config) *registrar {
 	return &registrar{
 		site: s, memory: m, loader: recordset.NewLoader(s.Key, s.Trust.ID, cfg.UsableCores(), s.Data, new(atomic.Int64)), cores: cfg.UsableCores(), heavyBytes: cfg.HeavyBytes(),
-		files: map[string]recordsFile{}, unjoined: map[string]*ledger.View{}, joined: joinings{teams: map[string][]string{}}, approvalHolds: map[string]uint32{},
+		compared: map[string]*records.Difference{}, files: map[string]recordsFile{}, unjoined: map[string]*ledger.View{}, joined: joinings{teams: map[string][]string{}}, approvalHolds: map[string]uint32{},
 	}
 }
 
@@ -61,6 +64,11 @@ func openRegistrar(cfg *settings.Config, tell func(*Exposure)) (*registrar, erro
 	}
 	r := newRegistrar(s, m, cfg)
 	r.onCommand, r.tell, r.withdrawn, r.loader = true, tell, withdrawn, r.loader.ForEnrolling()
+	listed, _ := settings.Listings(cfg.Joined()) // the site has checked them
+	if err := r.noteRetired(listed); err != nil {
+		s.Close()
+		return nil, err
+	}
 	return r, nil
 }
 
@@ -68,6 +76,7 @@ func openRegistrar(cfg *settings.Config, tell func(*Exposure)) (*registrar, erro
 // their challenge to a new key. Each reading of the ledger also goes to seen, so that work need not wait for an enrolment.
 func (r *registrar) settle(ctx context.Context, listed []settings.Listing, seen func([]*standing)) ([]*standing, error) {
 	clear(r.unjoined)
+	defer r.samples.Clear()
 	// Enrolments go in one at a time, each judged against a ledger that has the one before.
 	tried := map[string]error{}
 	var enrolling *progress.Task
@@ -117,7 +126,7 @@ func (r *registrar) enrol(ctx context.Context, st *standing, all []*standing) er
 	if st.enrolment != nil {
 		revision = st.enrolment.Revision + 1
 	}
-	if st.IsScored() && !st.set.Matches(st.enrolment) {
+	if !st.set.Matches(st.enrolment) {
 		exposure, err := r.exposure(ctx, st, all)
 		if err != nil {
 			return err
@@ -144,6 +153,16 @@ func (r *registrar) enrol(ctx context.Context, st *standing, all []*standing) er
 	ctx, cancel := r.site.Limit(ctx, 1)
 	defer cancel()
 	return r.site.Client.Enrol(ctx, r.site.Name, enrol)
+}
+
+// noteRetired keeps each report = false, so that it outlasts the line. It asks no member.
+func (r *registrar) noteRetired(listed []settings.Listing) (err error) {
+	for _, l := range listed {
+		if l.Retired {
+			err = errors.Join(err, r.memory.Retire(l.Challenge))
+		}
+	}
+	return err
 }
 
 // noteStanding keeps what a later start must know of a set, whatever its settings or the ledger then say.

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -23,6 +24,8 @@ type Seat struct {
 	Frozen bool
 	// vetted means that it was found under settings that require approval of teams, or after the hospital's first report in the challenge.
 	vetted bool
+	// surveyedUnder are the limits against which its records were last checked.
+	surveyedUnder settings.Limits
 }
 
 // Allows reports whether a report may leave out just the records at these places. The seat may be nil.

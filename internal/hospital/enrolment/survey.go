@@ -87,6 +87,8 @@ func (r *registrar) survey(ctx context.Context, listed []settings.Listing, hurry
 	for _, st := range standings {
 		if st.problem == errUnenrolled && !st.set.Matches(st.enrolment) {
 			st.problem = cmp.Or(r.checkNew(st, standings), errUnenrolled)
+		} else if (st.problem == nil || st.problem == errUnenrolled) && !st.neverOpens {
+			st.problem = cmp.Or(r.checkEnrolled(ctx, st, standings), st.problem)
 		}
 		if r.onCommand && (st.problem == nil || st.problem == errUnenrolled) {
 			st.problem = cmp.Or(st.checkPolicy(), st.problem)
@@ -109,16 +111,20 @@ func (r *registrar) readUnjoined(ctx context.Context, challenge string) (_ *ledg
 // A recordsFile is the outcome of reading a set.
 type recordsFile struct {
 	stamp, idColumn string
+	hasLooseIDs     bool // even at a node, which needs them only to heed a refusal of look-alikes
 	set             *recordset.Set
 	fault           error // a bad record among large ones, which take too long to read again in vain
 }
 
 // isStale reports whether a set must be read again. The enrolled records, once read, are kept whatever becomes of their files.
 func (f recordsFile) isStale(st *standing) bool {
+	if f.idColumn != st.Limits.IDColumn || (st.Limits.Refused.LookAlikeRecords && !f.hasLooseIDs) {
+		return true
+	}
 	if f.set.Matches(st.enrolment) {
 		return false
 	}
-	return (f.set == nil && f.fault == nil) || f.idColumn != st.Limits.IDColumn || f.stamp != stampOf(st.Path)
+	return (f.set == nil && f.fault == nil) || f.stamp != stampOf(st.Path)
 }
 
 // checkNew makes the checks that hold only for records that the ledger does not have yet.
@@ -126,7 +132,7 @@ func (r *registrar) checkNew(st *standing, all []*standing) error {
 	if !r.onCommand {
 		return errAwaitsCommand
 	}
-	return cmp.Or(r.checkServed(st, all), st.checkProtection(), st.checkKey(r.site.Faulty()), r.checkNobodyWithdrew(st))
+	return cmp.Or(r.checkServed(st, all), st.checkProtection(), st.checkKey(r.site.Faulty()), r.checkNobodyWithdrew(st, all))
 }
 
 // termsOf returns the terms by which a set is read and any commitment to it, and completes its standing from the ledger.

@@ -1,17 +1,23 @@
 package enrolment
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"path"
-	"path/filepath"
 	"slices"
+	"sync"
+	"time"
 
-	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
+	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
-	"github.com/tallyboard/tallyboard/internal/host/durable"
+	"github.com/tallyboard/tallyboard/internal/ledger"
 )
+
+// askMembersFor is how long a withdrawal waits for the terms of a set that the node has never served, before it does without.
+const askMembersFor = 3 * time.Second
 
 // Withdrawal is how many patients have withdrawn from one set.
 type Withdrawal struct {
@@ -19,10 +25,12 @@ type Withdrawal struct {
 	Use       string `json:"use"` // test, final or training
 	Withdrawn int    `json:"withdrawn"`
 	Most      int    `json:"most"`
+	// Unchecked means that the challenge's terms were not at hand, so Most is not known. The node reports on the set only if they allow this.
+	Unchecked bool `json:"unchecked,omitempty"`
 }
 
 // Withdraw leaves some patients out of every later report on any of the hospital's sets, for good. It takes all of them or none.
-// It returns once a running node has called its queued reports back. It tells the members nothing. With no ids it only says how the sets stand.
+// It returns once a running node has no report with them on its way. It needs no member, and tells them nothing. With no ids it only says how the sets stand.
 func Withdraw(ctx context.Context, cfg *settings.Config, ids []string) ([]Withdrawal, error) {
 	r, err := openRegistrar(cfg, nil)
 	if err != nil {
@@ -33,12 +41,13 @@ func Withdraw(ctx context.Context, cfg *settings.Config, ids []string) ([]Withdr
 	if err != nil {
 		return nil, err
 	}
-	standings, err := r.survey(ctx, listed, false)
+	holdings, err := r.holdings(ctx, listed)
 	if err != nil {
 		return nil, fmt.Errorf("nobody was withdrawn: %w", err)
 	}
-	// The lists are read again in this turn, or two commands at once would each drop the other's patients.
-	defer durable.TakeTurn(filepath.Dir(cfg.Path))()
+	// The lists are read again in this turn.
+	endTurn := sync.OnceFunc(cfg.TakeTurn())
+	defer endTurn()
 	patience := cfg.Patience
 	cfg, err = settings.ReadConfig(cfg.Path)
 	if err != nil {
@@ -48,117 +57,122 @@ func Withdraw(ctx context.Context, cfg *settings.Config, ids []string) ([]Withdr
 	if err != nil {
 		return nil, err
 	}
-	all := slices.Compact(slices.Sorted(slices.Values(slices.Concat(earlier, ids))))
-	withdrawals, err := planWithdrawals(standings, all)
+	withdrawals, err := planWithdrawals(holdings, ids, earlier)
 	if len(ids) == 0 {
 		return withdrawals, err
 	}
-	if err := errors.Join(err, checkKnown(standings, ids, earlier)); err != nil {
+	if err != nil {
 		return nil, fmt.Errorf("nobody was withdrawn: %w", err)
 	}
-	if err := cfg.WriteWithdrawn(all); err != nil {
+	if err := cfg.WriteWithdrawn(settings.Distinct(slices.Concat(earlier, ids))); err != nil {
 		return nil, err
 	}
+	unnamed := cfg.NameWithdrawn()
+	endTurn()
 	if err := awaitRecall(ctx, cfg.Data, patience); err != nil {
-		return nil, fmt.Errorf("the patients are withdrawn, but the running node may still send reports that it has queued: %w; stop it, or run this again", err)
+		return nil, fmt.Errorf("the patients are withdrawn, but the running node may still send reports that it has queued: %w; run this again, or stop the node", err)
+	}
+	if unnamed != nil {
+		return nil, fmt.Errorf("the patients are withdrawn; now %w", unnamed)
 	}
 	return withdrawals, nil
 }
 
-// planWithdrawals refuses withdrawals that would stop the reports on any set.
-func planWithdrawals(standings []*standing, ids []string) (withdrawals []Withdrawal, err error) {
-	withdrawals = []Withdrawal{}
-	for _, st := range standings {
-		switch {
-		case st.Path == "" || st.Retired || st.neverOpens:
-		case st.set == nil:
-			err = errors.Join(err, fmt.Errorf("%s: %w", st.Panel, st.problem))
-		case st.open && st.enrolment != nil && !st.set.Matches(st.enrolment):
-			err = errors.Join(err, fmt.Errorf("%s is not the set that was enrolled; restore that, with the rows of those who withdraw", st.Path))
-		default:
-			places := st.set.PlacesOf(ids)
-			withdrawals = append(withdrawals, Withdrawal{st.Challenge, path.Base(st.Panel), len(places), st.set.MostWithdrawn()})
-			if tooMany := checkWithdrawn(st.set, places); tooMany != nil && !st.open {
-				err = errors.Join(err, fmt.Errorf(`%s has not opened, so delete these patients from %s and run "tallyboard hospital enrol"`, st.Challenge, st.Path))
-			} else if tooMany != nil {
-				err = errors.Join(err, fmt.Errorf("%s: %w", st.Panel, tooMany))
-			}
+// holdings reads the hospital's sets. The data folder has the terms of each that was ever reported on from it, so the members are asked only for others, and only if they answer.
+func (r *registrar) holdings(ctx context.Context, listed []settings.Listing) ([]holding, error) {
+	served, err := r.memory.Served()
+	if err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(listed, func(l settings.Listing) bool { return served[l.Panel] == nil }) && r.reachesLedger(ctx) {
+		if standings, err := r.survey(ctx, listed, false); err == nil {
+			return holdingsOf(standings), nil
 		}
+	}
+	all := slices.Clone(listed)
+	for _, panel := range slices.Sorted(maps.Keys(served)) {
+		if !slices.ContainsFunc(listed, func(l settings.Listing) bool { return l.Panel == panel }) {
+			all = append(all, settings.Listing{Challenge: ledger.ChallengeOf(panel), Panel: panel})
+		}
+	}
+	readings := make([]*reading, len(all))
+	for i, l := range all {
+		l.Retired = l.Path != "" && r.memory.IsRetired(l, listed)
+		next := &reading{st: &standing{Listing: l}, err: errNotListed}
+		next.committed, next.spec, err = r.memory.ServedOn(l.Panel)
+		if err != nil {
+			return nil, err
+		}
+		readings[i], next.isDue = next, l.Path != "" && next.spec != nil
+	}
+	r.read(ctx, readings)
+	holdings := make([]holding, len(all))
+	for i, done := range readings {
+		h := holding{Listing: done.st.Listing, terms: done.spec, set: done.file.set, problem: done.err, enrolled: done.spec != nil, open: done.spec != nil}
+		if h.set != nil && !bytes.Equal(h.set.Commitment, done.committed) {
+			h.set, h.problem = nil, notAsEnrolled(h.Path)
+		}
+		holdings[i] = h
+	}
+	return holdings, context.Cause(ctx)
+}
+
+func (r *registrar) reachesLedger(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, askMembersFor)
+	defer cancel()
+	_, _, err := r.site.ReadSelf(ctx)
+	return err == nil
+}
+
+// planWithdrawals refuses to add some patients to the earlier ones if any set that may have one of them could not then be reported on.
+// A set that has stopped over earlier patients alone keeps nobody else from withdrawing.
+func planWithdrawals(holdings []holding, ids, earlier []string) (withdrawals []Withdrawal, err error) {
+	withdrawals = []Withdrawal{}
+	all, known := settings.Distinct(slices.Concat(ids, earlier)), slices.Clone(earlier)
+	for _, h := range holdings {
+		here := h.idsAmong(all)
+		known = append(known, here...)
+		row := Withdrawal{Challenge: h.Challenge, Use: path.Base(h.Panel), Withdrawn: len(here), Unchecked: h.set == nil}
+		switch {
+		case h.Path == "" || h.Retired:
+			continue
+		case h.set != nil:
+			places, refusal := h.leaveOut(all, holdings)
+			row.Withdrawn, row.Most = len(places), h.mostWithdrawn()
+			if theirs, doubt := h.locate(ids, holdings); refusal != nil && (len(ids) == 0 || len(theirs) > 0 || doubt != nil) {
+				err = errors.Join(err, h.explain(refusal, places))
+			}
+		case h.enrolled:
+			err = errors.Join(err, fmt.Errorf("%s: %w", h.Panel, h.problem))
+		}
+		withdrawals = append(withdrawals, row)
+	}
+	// An id that no set has may be mistyped. It is not quoted, since errors end up in logs.
+	if i := slices.IndexFunc(ids, func(id string) bool { return !slices.Contains(known, id) }); i >= 0 {
+		err = errors.Join(err, fmt.Errorf("no listed set has id number %d of the %d that were given; write it as the files' column of ids does", i+1, len(ids)))
 	}
 	return withdrawals, err
 }
 
-func checkWithdrawn(set *recordset.Set, places []int) error {
-	const instead = "only report = false, in the challenge's table, can keep them out of its scores, and that takes the whole hospital out"
-	if len(places) == 0 {
-		return nil
+func (h holding) explain(refusal error, places []int) error {
+	if len(places) > 0 && !h.open {
+		return fmt.Errorf(`%s has not opened, so delete these patients from %s and run "tallyboard hospital enrol"`, h.Challenge, h.Path)
 	}
-	switch most := set.MostWithdrawn(); {
-	case len(places) <= most:
-		return nil
-	case most == 0:
-		return errors.New("its terms let no patient withdraw; " + instead)
-	default:
-		return fmt.Errorf("%d of its patients would have withdrawn, and its terms and its size allow %d; %s", len(places), most, instead)
-	}
+	return fmt.Errorf("%s: %w", h.Panel, refusal)
 }
 
-// checkKnown refuses an id that no set has, which may be mistyped. It does not quote it, since errors end up in logs.
-func checkKnown(standings []*standing, ids, earlier []string) (err error) {
-	known := make([]bool, len(ids))
-	for _, st := range standings {
-		if st.set == nil {
-			continue
-		}
-		for i, place := range st.set.Find(ids) {
-			known[i] = known[i] || place >= 0
+// idsAmong returns those of some ids that the set's column has. Without the set, it reads only that column, and finds none if it cannot.
+func (h holding) idsAmong(ids []string) (found []string) {
+	var places []int
+	if h.set != nil {
+		places = h.set.Find(ids)
+	} else if own, err := records.LoadIDs(h.Path, h.Limits.IDColumn); err == nil {
+		places = (&records.Set{IDs: own}).Find(ids)
+	}
+	for i, place := range places {
+		if place >= 0 {
+			found = append(found, ids[i])
 		}
 	}
-	for i, id := range ids {
-		if !known[i] && !slices.Contains(earlier, id) {
-			return fmt.Errorf("no listed set has id number %d of the %d that were given; write it as the files' column of ids does", i+1, len(ids))
-		}
-	}
-	return nil
-}
-
-// checkNobodyWithdrew refuses new records of a patient who has withdrawn. A challenge on an earlier one's records must have them all, and leaves them out again.
-func (r *registrar) checkNobodyWithdrew(st *standing) error {
-	places := st.set.PlacesOf(r.withdrawn)
-	if len(places) == 0 || (st.set.Spec.SameRecordsAs != "" && st.IsScored()) {
-		return checkWithdrawn(st.set, places)
-	}
-	return fmt.Errorf("%s has %d patients who have withdrawn, the first in row %d; delete them from it", st.Path, len(places), places[0]+1)
-}
-
-// remainders keeps the places in each set of the patients who have withdrawn, so that it is searched only when those change.
-type remainders struct {
-	ids  []string
-	sets map[string]remainder // by panel
-}
-
-type remainder struct {
-	whole     *recordset.Set
-	withdrawn []int
-}
-
-// setIDs reports whether they differ from the last.
-func (r *remainders) setIDs(ids []string) bool {
-	if slices.Equal(ids, r.ids) {
-		return false
-	}
-	r.ids, r.sets = ids, map[string]remainder{}
-	return true
-}
-
-// narrow gives a seat those places. Its error says that they are too many.
-func (r *remainders) narrow(panel string, seat *Seat) error {
-	if len(r.ids) == 0 {
-		return nil
-	}
-	if r.sets[panel].whole != seat.Set {
-		r.sets[panel] = remainder{seat.Set, seat.Set.PlacesOf(r.ids)}
-	}
-	seat.Withdrawn = r.sets[panel].withdrawn
-	return checkWithdrawn(seat.Set, seat.Withdrawn)
+	return found
 }

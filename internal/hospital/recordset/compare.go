@@ -27,7 +27,7 @@ func (s *Set) HasPatientsOf(other *Set) bool {
 	return compare(s, other, "same patients", records.SamePatients)
 }
 
-// RespeltIDs returns how many ids are another row's, apart from case, spaces and decimal commas. It needs [Loader.ForEnrolling].
+// RespeltIDs returns how many ids are another row's, apart from case, spaces and decimal commas. It needs [Loader.WithLooseIDs].
 func (s *Set) RespeltIDs() int { return s.looseIDs.Repeats() }
 
 // SharedIDs returns how many ids are in other's file too, apart from the same, even in a column that was passed over when that was enrolled.

@@ -46,7 +46,9 @@ type Set struct {
 	anchorSeed  [32]byte
 	statement   *tally.Statement // about the class counts
 
-	looseIDs records.LooseIDs // if its loader is for enrolling; they may be from a column that version 1 passed over
+	idColumn string           // that its loader was given, which an enrolled set's ids need not come from
+	rival    *rivalIDs        // or nil
+	looseIDs records.LooseIDs // if its loader keeps those; they may be from a column that was passed over at its enrolment
 	compared *sync.Map        // the outcome of each comparison with another set
 	copied   *lazyCopy
 }
@@ -60,6 +62,7 @@ type Loader struct {
 	inMemory   *atomic.Int64 // the bytes of the hospital's tables that are not there
 	idColumn   string
 	enrolling  bool
+	loosens    bool
 }
 
 // NewLoader returns a loader that keeps large sets in the scratch folder. All of one hospital's loaders share inMemory.
@@ -75,7 +78,13 @@ func (l Loader) WithIDColumn(name string) Loader {
 
 // ForEnrolling returns a loader whose sets also keep what only the checks of a new set need. No model can run on them.
 func (l Loader) ForEnrolling() Loader {
-	l.enrolling = true
+	l.enrolling, l.loosens = true, true
+	return l
+}
+
+// WithLooseIDs returns a loader whose sets can be searched for ids in other spellings, as those for enrolling can.
+func (l Loader) WithLooseIDs() Loader {
+	l.loosens = true
 	return l
 }
 
@@ -86,6 +95,7 @@ func (l Loader) Load(ctx context.Context, path, panel string, spec *wire.Challen
 
 // LoadEnrolled reads a set that was enrolled with a commitment, unless that is nil. Version 1 read some files differently, and the ledger
 // does not say which version enrolled a set, so the commitment decides. If neither reading gives it, today's is returned.
+// The earlier reading passes over the loader's column of ids, which [Set.Locate] allows for.
 func (l Loader) LoadEnrolled(ctx context.Context, path, panel string, spec *wire.ChallengeSpec, commitment []byte) (*Set, error) {
 	today := challenge.SchemaOn(panel, spec)
 	earlier := today
@@ -93,9 +103,6 @@ func (l Loader) LoadEnrolled(ctx context.Context, path, panel string, spec *wire
 	s, err := l.read(path, panel, spec, today)
 	if commitment != nil && (err != nil || !bytes.Equal(s.Commitment, commitment)) {
 		if old, _ := l.read(path, panel, spec, earlier); old != nil && bytes.Equal(old.Commitment, commitment) {
-			if err == nil && s.Records.Len() == old.Records.Len() && !old.HasIDs() {
-				old.looseIDs = s.looseIDs
-			}
 			return l.prepare(ctx, path, old)
 		}
 	}
@@ -131,7 +138,7 @@ func (l Loader) read(path, panel string, spec *wire.ChallengeSpec, schema record
 	defer s.Read()()
 	commitment := loaded.Commitment(l.key.Derive("commitment salt", l.consortium, []byte(panel)))
 	s.Commitment = commitment[:]
-	if l.enrolling {
+	if l.loosens {
 		s.looseIDs = records.Loosen(loaded.IDs)
 	}
 	return s, nil
@@ -144,6 +151,7 @@ func (l Loader) prepare(ctx context.Context, path string, s *Set) (_ *Set, err e
 	if err := loaded.CheckIDs(); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	l.findRivalIDs(path, s)
 	size := uint64(loaded.Len())
 	if err := ledger.CheckSetSize(panel, spec, size); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)

@@ -1,18 +1,86 @@
 package recordset
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/eval/records"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 )
 
-// Find returns, for each of some patients' ids, the place of their record, or -1.
-func (s *Set) Find(ids []string) []int {
-	defer s.Read()()
-	return s.Records.Find(ids)
+// ErrNoIDs means that a set cannot say by itself whether it has a patient.
+var ErrNoIDs = errors.New("it has no column of ids")
+
+// rivalIDs are a column that may have the patients' ids, and that the commitment does not cover. So it can show that
+// a patient is not in the set, and never which record is theirs.
+type rivalIDs struct {
+	column string
+	named  bool             // by the settings; otherwise it only looks like one of ids
+	ids    records.LooseIDs // nil if it cannot be read
 }
 
-// PlacesOf returns the places of the records of some patients, rising. It passes over those who are not here.
+func (l Loader) findRivalIDs(path string, s *Set) {
+	s.idColumn = l.idColumn
+	rival := &rivalIDs{column: s.Records.RivalIDs}
+	if s.Records.Schema.Version1 && (!s.HasIDs() || !records.SameIDColumn(l.idColumn, "")) {
+		rival.column, rival.named = cmp.Or(l.idColumn, records.IDColumn), true
+	} else if rival.column == "" || l.idColumn != "" {
+		return
+	}
+	if ids, err := records.LoadIDs(path, rival.column); err == nil {
+		rival.ids = records.Loosen(ids)
+	}
+	if rival.ids != nil || s.HasIDs() {
+		s.rival = rival
+	}
+	if rival.ids != nil && rival.named {
+		s.looseIDs = rival.ids
+	}
+}
+
+// DoubtOfIDs says why the ids that were enrolled may not be the patients', if the file has another column that may be.
+func (s *Set) DoubtOfIDs() error {
+	switch {
+	case s.rival == nil:
+		return nil
+	case s.HasIDs():
+		return fmt.Errorf(`it is enrolled under the column "id", and the patients' ids may be in %q; if they are in "id", write id_column = "id" in the challenge's table`, s.rival.column)
+	}
+	return fmt.Errorf("it was enrolled without its column %q", s.rival.column)
+}
+
+// Locate returns the places of the records of some patients, rising, as these limits tell patients. It passes over
+// those who are surely not here. If it cannot tell which records are theirs, it says why.
+func (s *Set) Locate(ids []string, l settings.Limits) ([]int, error) {
+	if len(ids) == 0 {
+		return nil, nil
+	}
+	if !records.SameIDColumn(l.IDColumn, s.idColumn) {
+		return nil, errors.New("id_column has changed since it was read")
+	}
+	places, loose := s.PlacesOf(ids), records.Loosen(ids)
+	switch r := s.rival; {
+	case r == nil && !s.HasIDs():
+		return nil, ErrNoIDs
+	case r == nil || (!r.named && l.IDColumn != "") || (r.ids != nil && len(places)+r.ids.Shared(loose) == 0):
+	default:
+		return nil, s.DoubtOfIDs()
+	}
+	if !l.AllowLookAlikeRecords && s.looseIDs.Shared(loose) > len(places) {
+		return nil, errors.New("it has such an id apart from case, spaces or a decimal comma; withdraw that spelling too, or if it is another patient's, set allow_look_alike_records = true")
+	}
+	return places, nil
+}
+
+// Find returns, for each of some ids, the place of the record that was enrolled with it, or -1.
+func (s *Set) Find(ids []string) []int {
+	return slices.Clone(compare(s, s, fmt.Sprintf("places of %q", ids), func(_, own *records.Set) []int { return own.Find(ids) }))
+}
+
+// PlacesOf returns those places that there are, rising. Only [Set.Locate] says whether they are all that the patients have here.
 func (s *Set) PlacesOf(ids []string) []int {
 	places := slices.DeleteFunc(s.Find(ids), func(place int) bool { return place < 0 })
 	slices.Sort(places)

@@ -10,8 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/BurntSushi/toml"
-
 	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
 	"github.com/tallyboard/tallyboard/internal/host/config"
 	"github.com/tallyboard/tallyboard/internal/host/heap"
@@ -93,9 +91,8 @@ type Challenge struct {
 	// neither enrols them nor reports on them, and uses none of them in another challenge. Only true undoes that.
 	Report *bool `toml:"report,omitempty"`
 
-	liftsApproval    bool   // the file says require_approval = false
-	ruledOut         Limits // has each allowance that the table says is false
-	retired, revived bool   // Report is false, or true; joined sets them
+	liftsApproval    bool // the file says require_approval = false
+	retired, revived bool // Report is false, or true; joined sets them
 }
 
 // ReadConfig reads and checks a hospital's file.
@@ -124,8 +121,8 @@ func (r *Rereader) Read(path string) (*Config, error) {
 	if err := cfg.Check(); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	if err := cfg.readFalses(string(text)); err != nil {
-		return nil, err
+	if err := cfg.readWritten(string(text)); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	config.Resolve(path, &cfg.Key, &cfg.Trust, &cfg.Data)
 	if cfg.Withdrawn != "" {
@@ -140,44 +137,6 @@ func (r *Rereader) Read(path string) (*Config, error) {
 	}
 	r.text, r.last = string(text), cfg
 	return cfg, nil
-}
-
-// readFalses tells a setting that is false in a challenge's table from one that is left out.
-func (c *Config) readFalses(text string) error {
-	var stated struct {
-		Challenges []struct {
-			Name                string `toml:"name"`
-			RequireApproval     *bool  `toml:"require_approval"`
-			ExactCounts         *bool  `toml:"allow_exact_counts"`
-			UnprovedModels      *bool  `toml:"allow_unproved_models"`
-			LargeModels         *bool  `toml:"allow_large_models"`
-			RecognisableRecords *bool  `toml:"allow_recognisable_records"`
-			LookAlikeRecords    *bool  `toml:"allow_look_alike_records"`
-			OtherSubgroups      *bool  `toml:"allow_other_subgroups"`
-			OutgrownKey         *bool  `toml:"allow_outgrown_key"`
-			OneRowPerPatient    *bool  `toml:"one_row_per_patient"`
-		} `toml:"challenge"`
-	}
-	if _, err := toml.Decode(text, &stated); err != nil {
-		return err
-	}
-	isFalse := func(setting *bool) bool { return setting != nil && !*setting }
-	for _, s := range stated.Challenges {
-		if i := slices.IndexFunc(c.Challenges, func(c Challenge) bool { return c.Name == s.Name }); i >= 0 {
-			c.Challenges[i].liftsApproval = isFalse(s.RequireApproval)
-			c.Challenges[i].ruledOut = Limits{
-				AllowExactCounts:         isFalse(s.ExactCounts),
-				AllowUnprovedModels:      isFalse(s.UnprovedModels),
-				AllowLargeModels:         isFalse(s.LargeModels),
-				AllowRecognisableRecords: isFalse(s.RecognisableRecords),
-				AllowLookAlikeRecords:    isFalse(s.LookAlikeRecords),
-				AllowOtherSubgroups:      isFalse(s.OtherSubgroups),
-				AllowOutgrownKey:         isFalse(s.OutgrownKey),
-				OneRowPerPatient:         isFalse(s.OneRowPerPatient),
-			}
-		}
-	}
-	return nil
 }
 
 // Threads is for Go's scheduler: one for each core, and one for the network. More would only spin, and join in each collection.
@@ -243,19 +202,7 @@ func (c *Config) Joined() []Challenge {
 	joined := slices.Clone(c.Challenges)
 	for i, own := range joined {
 		joined[i].retired, joined[i].revived, joined[i].Report = own.Report != nil && !*own.Report, own.Report != nil && *own.Report, nil
-		joined[i].Limits = Limits{
-			AllowExactCounts:         own.AllowExactCounts || (c.AllowExactCounts && !own.ruledOut.AllowExactCounts),
-			AllowUnprovedModels:      own.AllowUnprovedModels || (c.AllowUnprovedModels && !own.ruledOut.AllowUnprovedModels),
-			AllowLargeModels:         own.AllowLargeModels || (c.AllowLargeModels && !own.ruledOut.AllowLargeModels),
-			AllowRecognisableRecords: own.AllowRecognisableRecords || (c.AllowRecognisableRecords && !own.ruledOut.AllowRecognisableRecords),
-			AllowLookAlikeRecords:    own.AllowLookAlikeRecords || (c.AllowLookAlikeRecords && !own.ruledOut.AllowLookAlikeRecords),
-			AllowOtherSubgroups:      own.AllowOtherSubgroups || (c.AllowOtherSubgroups && !own.ruledOut.AllowOtherSubgroups),
-			AllowOutgrownKey:         own.AllowOutgrownKey || (c.AllowOutgrownKey && !own.ruledOut.AllowOutgrownKey),
-			MaxEpsilon:               cmp.Or(own.MaxEpsilon, c.MaxEpsilon),
-			MaxDelta:                 cmp.Or(own.MaxDelta, c.MaxDelta),
-			IDColumn:                 cmp.Or(own.IDColumn, c.IDColumn),
-			OneRowPerPatient:         own.OneRowPerPatient || (c.OneRowPerPatient && !own.ruledOut.OneRowPerPatient),
-		}
+		joined[i].Limits = own.under(c.Limits)
 	}
 	return joined
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// Limits say what scores may show of the hospital's test sets. They can stand at the top of the settings,
+// Limits say what scores and training may show of the hospital's records. They can stand at the top of the settings,
 // for every challenge, or in one challenge's table, where each replaces the one at the top.
 type Limits struct {
 	// AllowExactCounts also joins challenges without noise, whose scores are sharper: Off, in [challenge.Noise], has the figures. It is off because a
@@ -26,7 +26,7 @@ type Limits struct {
 	// off because one run can then take up to 16 GiB, beyond memory_mib. Set it if the machine has the memory that the refusal states. See
 	// journal/2027-01-08-one-record-a-call.md.
 	AllowLargeModels bool `toml:"allow_large_models,omitempty"`
-	// AllowRecognisableRecords also enrols a test set whose features can be told from the public sample's, or cannot be compared with one, so an
+	// AllowRecognisableRecords also enrols a set whose features can be told from the public sample's, or cannot be compared with one, so an
 	// unusual hospital can take part. It is off because a model can then recognise the hospital's records, and read its overall result whatever the noise: among
 	// five hospitals, one score gave an accuracy of 0.600 as 0.596. Set it only if that result may be known. See journal/bugs/P9-recognised-hospital.md.
 	AllowRecognisableRecords bool `toml:"allow_recognisable_records,omitempty"`
@@ -43,7 +43,7 @@ type Limits struct {
 	AllowOutgrownKey bool `toml:"allow_outgrown_key,omitempty"`
 	// MaxEpsilon and MaxDelta are the greatest privacy budget with which the hospital enrols a test set or a training set. Left out, they are 8 and
 	// one in a million. More gives sharper scores, but a team could guess 77% of outcomes at those, and 99.8% at 32 and 0.01. Raise them only if the
-	// hospital accepts that. One that is written also stops reports on a test set that is enrolled with more. See journal/2027-01-08-hospital-defaults.md.
+	// hospital accepts that. One that is written also stops reports on a set that is enrolled with more. See journal/2027-01-08-hospital-defaults.md.
 	MaxEpsilon float64 `toml:"max_epsilon,omitzero"`
 	MaxDelta   float64 `toml:"max_delta,omitzero"`
 	// IDColumn names the column that says which patient a row is about, if that is not "id".
@@ -51,6 +51,9 @@ type Limits struct {
 	// OneRowPerPatient also enrols a set with no such column. It is off because nothing then finds a patient who is there twice, and the privacy budget
 	// covers only one row. Set it if every row, in all the hospital's sets, is another patient. See journal/2027-01-08-hospital-defaults.md.
 	OneRowPerPatient bool `toml:"one_row_per_patient,omitempty"`
+
+	// Refused has each allowance that the file says is false. That also stops a set which an earlier version enrolled without asking for it.
+	Refused Allowances[bool] `toml:"-"`
 }
 
 // DefaultMaxEpsilon and DefaultMaxDelta stand for limits that are left out.
@@ -99,13 +102,18 @@ func (l Limits) allowNoise(spec *wire.ChallengeSpec) error {
 		return fmt.Errorf("%s publishes exact counts, with no noise, so a team could read patients' outcomes and whole records from its scores; "+
 			"stay out, or if these records need no protection, set allow_exact_counts = true", spec.Name)
 	}
-	if l.MaxDelta != 0 && spec.Noise.Delta > l.MaxDelta {
-		return l.AllowBudget(spec.Name, spec.Noise.Budget, spec.Noise.Delta)
+	return l.AllowEnrolledBudget(spec.Name, spec.Noise.Budget, spec.Noise.Delta)
+}
+
+// AllowEnrolledBudget refuses a privacy budget, stated at some δ, that is beyond a limit which the operator has written.
+func (l Limits) AllowEnrolledBudget(of string, budget uint64, delta float64) error {
+	if l.MaxDelta != 0 && delta > l.MaxDelta {
+		return l.AllowBudget(of, budget, delta)
 	}
 	if l.MaxEpsilon == 0 {
 		return nil
 	}
-	return withinEpsilon(spec.Name, spec.Noise.Budget, l.MaxEpsilon, cmp.Or(l.MaxDelta, DefaultMaxDelta))
+	return withinEpsilon(of, budget, l.MaxEpsilon, cmp.Or(l.MaxDelta, DefaultMaxDelta))
 }
 
 // AllowBudget refuses to commit records to a privacy budget, stated at some δ, that is beyond the limits or their defaults.

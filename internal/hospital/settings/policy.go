@@ -94,7 +94,7 @@ type Listing struct {
 	Challenge, Panel, Path string
 	Policy                 *wire.Policy // for a training set, or a test set whose teams need approval
 	Delta                  float64      // of its budget
-	Limits                 Limits       // of which those on the budget, on ids and on look-alikes hold for a training set too
+	Limits                 Limits       // of which all but those on exact counts and on models hold for a training set too
 	NeedsApproval          bool         // it is a test set or a final's, and the settings say that teams need approval
 	LiftsApproval          bool         // it is a test set, and the settings say that no team needs approval
 	Retired                bool         // it is listed only for others to be checked against
@@ -132,3 +132,16 @@ func Listings(challenges []Challenge) (_ []Listing, err error) {
 
 // IsScored reports whether these are records that models are scored on, and not a training set.
 func (l Listing) IsScored() bool { return l.Panel != ledger.TrainingPanel(l.Challenge) }
+
+// Allow says why the limits keep these records out of all work on a challenge with these terms, even if they are enrolled.
+func (l Listing) Allow(spec *wire.ChallengeSpec) error {
+	if l.IsScored() {
+		return l.Limits.Allow(spec)
+	}
+	return l.AllowPolicy(l.Policy)
+}
+
+// AllowPolicy refuses a policy for these records whose budget is beyond a limit that the operator has written.
+func (l Listing) AllowPolicy(policy *wire.Policy) error {
+	return l.Limits.AllowEnrolledBudget("the training set", policy.GetBudget(), l.Delta)
+}

@@ -1,6 +1,7 @@
 package settings
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/host/textfile"
@@ -23,11 +25,11 @@ func (c *Config) withdrawnList() string {
 	return cmp.Or(c.Withdrawn, filepath.Join(filepath.Dir(c.Path), c.Name+"."+withdrawnFile))
 }
 
-// ReadWithdrawn returns the ids that are on either list, sorted and each once. A list that the settings name must be there.
+// ReadWithdrawn returns the ids that are on either list, each once and the earliest first. A list that the settings name must be there.
 func (c *Config) ReadWithdrawn() (ids []string, _ error) {
 	for _, path := range []string{c.withdrawnList(), filepath.Join(c.Data, withdrawnFile)} {
 		text, err := textfile.Read(path)
-		if err != nil && (path == c.Withdrawn || !errors.Is(err, fs.ErrNotExist)) {
+		if err != nil && (path == c.Withdrawn || !errors.Is(err, fs.ErrNotExist) || isLink(path)) {
 			return nil, fmt.Errorf("the patients who have withdrawn: %w; restore that file, from a backup or from the data folder's %s", err, withdrawnFile)
 		}
 		for line := range strings.FieldsFuncSeq(string(text), func(r rune) bool { return r == '\n' || r == '\r' }) {
@@ -36,30 +38,70 @@ func (c *Config) ReadWithdrawn() (ids []string, _ error) {
 			}
 		}
 	}
-	slices.Sort(ids)
-	return slices.Compact(ids), nil
+	return Distinct(ids), nil
 }
 
-// WriteWithdrawn replaces both lists, and has the settings' file name the first if it does not yet.
-// Each step holds by itself if the rest is cut short.
+// Distinct removes each of some texts that repeats an earlier one.
+func Distinct(texts []string) []string {
+	seen := map[string]bool{}
+	return slices.DeleteFunc(texts, func(text string) bool {
+		repeats := seen[text]
+		seen[text] = true
+		return repeats
+	})
+}
+
+func listOf(ids []string) []byte { return []byte(strings.Join(ids, "\n") + "\n") }
+
+// TakeTurn must surround a reading of the lists and the writing that follows it, or two writers would each drop the other's patients.
+func (c *Config) TakeTurn() (done func()) { return durable.TakeTurn(filepath.Dir(c.Path)) }
+
+// WriteWithdrawn replaces both lists. The first holds by itself if the rest is cut short.
 func (c *Config) WriteWithdrawn(ids []string) error {
-	text := []byte(strings.Join(ids, "\n") + "\n")
-	if err := durable.WriteFile(c.withdrawnList(), text, 0o600); err != nil {
+	if err := rewrite(c.withdrawnList(), listOf(ids), 0o600); err != nil {
 		return err
 	}
-	if err := durable.WriteFile(filepath.Join(c.Data, withdrawnFile), text, 0o600); err != nil && !errors.Is(err, fs.ErrNotExist) { // only the node makes its folder
+	return c.copyToData(ids)
+}
+
+// CopyWithdrawn gives a new or old data folder the whole list.
+func (c *Config) CopyWithdrawn() error {
+	defer c.TakeTurn()()
+	ids, err := c.ReadWithdrawn()
+	if err != nil {
 		return err
 	}
+	return c.copyToData(ids)
+}
+
+func (c *Config) copyToData(ids []string) error {
+	path := filepath.Join(c.Data, withdrawnFile)
+	if kept, _ := os.ReadFile(path); len(ids) == 0 || bytes.Equal(kept, listOf(ids)) {
+		return nil
+	}
+	if _, err := os.Stat(c.Data); errors.Is(err, fs.ErrNotExist) {
+		return nil // only the node makes its folder
+	}
+	return rewrite(path, listOf(ids), 0o600)
+}
+
+// NameWithdrawn has the settings' file name the first list, if it does not yet, so that a loss of that list is noticed.
+func (c *Config) NameWithdrawn() error {
 	if c.Withdrawn != "" {
 		return nil
 	}
-	settings, err := textfile.Read(c.Path)
-	if err != nil {
-		return err
-	}
+	line := fmt.Sprintf("withdrawn = %q", filepath.Base(c.withdrawnList()))
+	settings, unread := textfile.Read(c.Path)
 	info, err := os.Stat(c.Path)
-	if err != nil {
-		return err
+	err = cmp.Or(unread, err)
+	if err == nil && info.Sys().(*syscall.Stat_t).Nlink > 1 {
+		err = errors.New("the file has another name, from which a change would part it")
 	}
-	return durable.WriteFile(c.Path, fmt.Appendf(nil, "withdrawn = %q\n%s", filepath.Base(c.withdrawnList()), settings), info.Mode().Perm())
+	if err == nil {
+		err = rewrite(c.Path, fmt.Appendf(nil, "%s\n%s", line, settings), info.Mode().Perm())
+	}
+	if err != nil {
+		return fmt.Errorf("add the line %s at the top of %s, which could not be done for you: %w", line, c.Path, err)
+	}
+	return nil
 }

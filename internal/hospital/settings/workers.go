@@ -73,5 +73,9 @@ func (w Worker) IsSame(other Worker) bool {
 
 // WriteWorkers replaces the list.
 func (c *Config) WriteWorkers(workers []Worker) error {
-	return config.Write(c.WorkersPath(), workersFile{workers})
+	path, err := followLink(c.WorkersPath())
+	if err != nil {
+		return err
+	}
+	return config.Write(path, workersFile{workers})
 }

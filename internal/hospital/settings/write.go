@@ -3,6 +3,8 @@ package settings
 import (
 	"bytes"
 	"io/fs"
+	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/BurntSushi/toml"
@@ -23,7 +25,29 @@ func (c *Config) Write(path string) error {
 	if strings.Contains(c.Routes.Proxy, "@") {
 		mode = 0o600
 	}
-	return durable.WriteFile(path, withDottedKeys(string(encoded)), mode)
+	return rewrite(path, withDottedKeys(string(encoded)), mode)
+}
+
+// rewrite replaces one of the operator's files.
+func rewrite(path string, content []byte, mode fs.FileMode) error {
+	target, err := followLink(path)
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(target, content, mode)
+}
+
+// followLink returns the file to replace. If a link itself were replaced, later edits of what it led to would never be read.
+func followLink(path string) (string, error) {
+	if isLink(path) {
+		return filepath.EvalSymlinks(path)
+	}
+	return path, nil
+}
+
+func isLink(path string) bool {
+	_, err := os.Readlink(path)
+	return err == nil
 }
 
 // withDottedKeys leaves no table in the encoder's output but each challenge's own, since any other would take in the lines that an operator adds after it.

@@ -255,8 +255,8 @@ func (r *drawnRun) sum(e *drawnEntry, s *score.Score, withdrawn int) (sum []int6
 	return sum
 }
 
-// stillStopped is what a withdrawal is told while the node or the ledger is.
-var stillStopped = regexp.MustCompile("the patients are withdrawn, but|no member gave a proved answer")
+// stillStopped is what a withdrawal is told while the node is.
+var stillStopped = regexp.MustCompile("the patients are withdrawn, but")
 
 func (r *drawnRun) withdraw(ctx context.Context, c *drawnChallenge, random *rand.Rand) error {
 	for record := range int(c.spec.Noise.GetWithdrawals()) {

@@ -4,8 +4,8 @@ import (
 	"context"
 	"fmt"
 	"os/exec"
-	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/eval/records"
@@ -21,9 +21,6 @@ type Withdrawal struct {
 	// Confirmed is zero if the clock stopped before the command had succeeded.
 	Confirmed time.Time `json:"confirmed,omitzero"`
 }
-
-// tryAgain is what the command says while the node or the ledger is stopped.
-var tryAgain = regexp.MustCompile("the patients are withdrawn, but|no member gave a proved answer")
 
 // withdraw does what the hospital's operator would, and repeats the command until the node has heeded it.
 func (p *player) withdraw(running context.Context, start time.Time, index int) error {
@@ -44,7 +41,7 @@ func (p *player) withdraw(running context.Context, start time.Time, index int) e
 		if err == nil {
 			played.Confirmed = time.Now()
 			p.Say("%4.0f s: a patient of %s has withdrawn", time.Since(start).Seconds(), n.Name)
-		} else if !tryAgain.Match(said) {
+		} else if !strings.Contains(string(said), "the patients are withdrawn, but") {
 			return fmt.Errorf("withdrawing a patient of %s: %w: %s", n.Name, err, said)
 		}
 	}

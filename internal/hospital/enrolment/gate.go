@@ -1,0 +1,100 @@
+package enrolment
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
+)
+
+// This file is the gate: it holds enrolled records against the settings of the moment. All work needs a seat, and only it gives one.
+
+var errUnsurveyed = errors.New("the records have yet to be held against the new settings")
+
+// A gate has what the last survey found, and the settings as they were last read.
+type gate struct {
+	found    Seats
+	holdings []holding
+
+	listed    []settings.Listing
+	withdrawn []string
+	mistake   string // why the latest settings cannot be used, or ""
+
+	refusals map[string]string // by panel, so that none is logged twice
+}
+
+// setSeats gives out the seats that pass the gate. The keeper's lock must be held.
+func (k *Keeper) setSeats() {
+	all := slices.Clone(k.holdings)
+	for i, h := range all {
+		if now := slices.IndexFunc(k.listed, func(l settings.Listing) bool { return l.Panel == h.Panel }); now >= 0 {
+			all[i].Listing = k.listed[now]
+		}
+	}
+	allowed, refusals := Seats{}, map[string]string{}
+	for _, l := range k.listed {
+		if k.found[l.Panel] == nil || k.mistake != "" || k.registrar.memory.IsRetired(l, k.listed) {
+			continue
+		}
+		seat, err := k.admit(l, *k.found[l.Panel], all)
+		if err == nil {
+			allowed[l.Panel] = seat
+			continue
+		}
+		refusals[l.Panel] = err.Error()
+		if k.refusals[l.Panel] != err.Error() {
+			k.log.Warn("not reporting", "panel", l.Panel, "reason", err)
+			wait.Nudge(k.surveyDue)
+		}
+	}
+	k.refusals = refusals
+	k.Seats.Set(allowed)
+}
+
+func (k *Keeper) refusesAny() bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return len(k.refusals) > 0
+}
+
+// admit returns a seat with the policy and the withdrawals of the moment, or why it is ruled out. It asks no member and reads no file.
+func (k *Keeper) admit(l settings.Listing, seat Seat, all []holding) (_ *Seat, err error) {
+	if err := l.Allow(seat.Form.Spec); err != nil {
+		return nil, err
+	}
+	// A report cannot be taken back, so it waits for the checks that only a survey can make. A first one also waits until that has looked for teams that are not on the list.
+	if l.Limits.TakesBack(seat.surveyedUnder) || (l.NeedsApproval && !seat.vetted && !k.hasReported(l.Challenge)) {
+		return nil, errUnsurveyed
+	}
+	seat.Policy = l.Policy
+	seat.Withdrawn, err = holding{Listing: l, terms: seat.Form.Spec, set: seat.Set}.leaveOut(k.withdrawn, all)
+	return &seat, err
+}
+
+// checkEnrolled makes those checks, of records that the ledger has. A new set's are stricter where an earlier version
+// did not ask for an allowance, or the consortium has grown since: an enrolled one then stops only if that is written as false.
+func (r *registrar) checkEnrolled(ctx context.Context, st *standing, all []*standing) (err error) {
+	refused, earlier := st.Limits.Refused, all[:slices.Index(all, st)]
+	if refused.OutgrownKey {
+		err = st.checkKey(r.site.Faulty())
+	}
+	if refused.OneRowPerPatient {
+		err = cmp.Or(err, st.checkIDs())
+	}
+	if refused.OtherSubgroups {
+		err = cmp.Or(err, st.keepsSubgroups(earlier))
+	}
+	if refused.LookAlikeRecords {
+		err = cmp.Or(err, st.avoidsLikeIDs(earlier))
+	}
+	if err == nil && r.onCommand { // a node's gate does this
+		_, err = st.holding().leaveOut(r.withdrawn, holdingsOf(all))
+	}
+	if err != nil {
+		return err
+	}
+	return r.checkFeatures(ctx, st)
+}

@@ -1,8 +1,6 @@
 package proving
 
 import (
-	"math"
-
 	"github.com/tallyboard/tallyboard/internal/crypto/inference"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/circuit"
 	"github.com/tallyboard/tallyboard/internal/crypto/inference/compile"
@@ -26,9 +24,7 @@ func ofVersion1(within limits, spec *wire.ChallengeSpec, file []byte, given *wir
 	if err != nil {
 		return nil, err
 	}
-	task := model.TaskOf(spec)
-	task.MaxCost = math.MaxUint64 // it was held to the limit by the costs of version 1, and never runs in the runtime
-	admitted, err := model.Admit(file, task)
+	admitted, err := model.Admit(file, model.TaskOfVersion1(spec))
 	if err != nil {
 		return nil, err
 	}

@@ -70,6 +70,7 @@ func (p *process) admit(req *request) (*model.Model, error) {
 
 // answerAdmission is the child's side.
 func answerAdmission(parent io.Writer, req *request) error {
+	defer withDenormals()()
 	m, err := model.Admit(req.Model, *req.Admits)
 	if err != nil {
 		refusal := []byte(err.Error())

@@ -40,17 +40,18 @@ static void warm_up(const char *library, const char *model, size_t size) {
 	create_session(env, model, size, options, &session);
 }
 
-// flush_denormals makes this thread, and those that it starts, read and write denormal numbers as zero.
+// flush_denormals sets whether this thread, and those that it starts, read and write denormal numbers as zero.
 // A processor may take a hundred times as long over them, and a model can choose which records meet one.
-static void flush_denormals(void) {
+void flush_denormals(int on) {
 #if defined(__x86_64__)
 	enum { FLUSH_TO_ZERO = 1 << 15, DENORMALS_ARE_ZERO = 1 << 6 };
-	__builtin_ia32_ldmxcsr(__builtin_ia32_stmxcsr() | FLUSH_TO_ZERO | DENORMALS_ARE_ZERO);
+	unsigned control = __builtin_ia32_stmxcsr(), both = FLUSH_TO_ZERO | DENORMALS_ARE_ZERO;
+	__builtin_ia32_ldmxcsr(on ? control | both : control & ~both);
 #elif defined(__aarch64__)
 	enum { FLUSH_TO_ZERO = 1 << 24 };
 	unsigned long control;
 	__asm__ volatile("mrs %0, fpcr" : "=r"(control));
-	__asm__ volatile("msr fpcr, %0" : : "r"(control | FLUSH_TO_ZERO));
+	__asm__ volatile("msr fpcr, %0" : : "r"(on ? control | FLUSH_TO_ZERO : control & ~(unsigned long)FLUSH_TO_ZERO));
 #endif
 }
 
@@ -89,7 +90,7 @@ __attribute__((constructor)) static void serve_copies(int argc, char **argv) {
 			if (dup2(fd, PARENT_FD) < 0 || close(fd) || prctl(PR_SET_PDEATHSIG, SIGKILL)) _exit(1);
 			// Go has no threads yet, so all of them inherit these.
 			if (nice(lower) < 0) {}
-			flush_denormals();
+			flush_denormals(1);
 			return;
 		}
 		if (send(PARENT_FD, &pid, sizeof pid, 0) < 0) break;

@@ -4,3 +4,5 @@
 #define CHILD_NAME "tallyboard-sandbox"
 
 enum { CHILD_ARGUMENTS = 4, PARENT_FD = 3, MAX_TRIAL_BYTES = 4096 };
+
+void flush_denormals(int on);

@@ -38,9 +38,13 @@ func Admit(ctx context.Context, pool *sandbox.Pool, spec *wire.ChallengeSpec, t 
 	if err != nil {
 		return Subject{}, err
 	}
+	task := model.TaskOf(spec)
+	if t.Figures <= 1 { // a finalist and a second score keep their submission's
+		task = model.TaskOfVersion1(spec)
+	}
 	var models [2]*model.Model
 	for i, own := range pairfile.Split(file) {
-		models[i], err = pool.Admit(ctx, own, model.TaskOf(spec))
+		models[i], err = pool.Admit(ctx, own, task)
 		if refusal, isRefused := errors.AsType[sandbox.Refusal](err); isRefused {
 			err = fmt.Errorf("refusing a model that the members admitted; check that all run the same version: %w", refusal)
 		}

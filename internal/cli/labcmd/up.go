@@ -90,6 +90,7 @@ func (a *app) keepUp(ctx context.Context, c *local.Consortium, refusals *local.R
 	if err != nil {
 		return err
 	}
+	founders := c.Members
 	setUp, cancel := context.WithTimeout(ctx, setUpTimeout)
 	defer cancel()
 	if err := c.UpOnce(setUp, func(step string) { a.Note("%s", step) }); ctx.Err() != nil {
@@ -98,7 +99,10 @@ func (a *app) keepUp(ctx context.Context, c *local.Consortium, refusals *local.R
 		return err
 	}
 	running := runningOf(c)
-	running.Pages, running.Refusals = pages, refusals
+	running.Refusals = refusals
+	for _, n := range c.Members {
+		running.Pages = append(running.Pages, pages[slices.Index(founders, n)])
+	}
 	if err := a.Print(running, running.write); err != nil {
 		return err
 	}

@@ -13,7 +13,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/client"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
 	"github.com/tallyboard/tallyboard/internal/host/durable"
-	"github.com/tallyboard/tallyboard/internal/host/original"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -53,14 +52,7 @@ func Load(dir, binary string) (*Consortium, error) {
 	if err != nil {
 		return nil, err
 	}
-	wholeCopy := !slices.ContainsFunc(slices.Concat(c.Members, c.Hospitals), func(n *Node) bool { return original.Is(n.Data()) })
-	if c.needsRecovery() {
-		c.recovery = &wire.RecoverRequest{NothingLost: wholeCopy}
-	}
-	if !wholeCopy {
-		return c, nil
-	}
-	if err := c.adoptHospitals(); err != nil {
+	if err := c.planRecovery(); err != nil {
 		c.Close()
 		return nil, err
 	}

@@ -82,6 +82,36 @@ func (n *Node) SignRecovery(ctx context.Context, terms *wire.RecoverRequest) (*w
 	return member.Recover(ctx, cfg, &wire.RecoverRequest{Without: terms.Without, NothingLost: terms.NothingLost, Sign: identity.Fingerprint(checkpoint.PlanID(status.Plan))})
 }
 
+// wholeCopyFile is in a copy of a whole consortium from before its hospitals are adopted until its ledger runs. Nothing else shows that it is one then.
+const wholeCopyFile = "whole-copy"
+
+// planRecovery prepares a folder that is a copy, or has lost members' data, for [Consortium.StartMembers].
+func (c *Consortium) planRecovery() error {
+	mark := filepath.Join(c.Dir, wholeCopyFile)
+	_, unmarked := os.Stat(mark)
+	wholeCopy := unmarked == nil || !slices.ContainsFunc(slices.Concat(c.Members, c.Hospitals), func(n *Node) bool { return original.Is(n.Data()) })
+	if c.needsRecovery() {
+		c.recovery = &wire.RecoverRequest{NothingLost: wholeCopy}
+	}
+	if !wholeCopy {
+		return nil
+	}
+	if err := durable.WriteFile(mark, nil, 0o644); err != nil {
+		return err
+	}
+	return c.adoptHospitals()
+}
+
+// endRecovery is for once the ledger runs.
+func (c *Consortium) endRecovery() error {
+	c.recovery = nil
+	err := os.Remove(filepath.Join(c.Dir, wholeCopyFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return errors.Join(err, durable.SyncDir(c.Dir))
+}
+
 // needsRecovery reports whether so many members' data folders are copies, or gone, that the ledger would stop.
 func (c *Consortium) needsRecovery() bool {
 	lost := 0

@@ -60,15 +60,24 @@ const setUpFile = "set-up"
 func (c *Consortium) UpOnce(ctx context.Context, progress func(step string)) error {
 	done := filepath.Join(c.Dir, setUpFile)
 	if _, err := os.Stat(done); err != nil {
+		if err := c.upgradeUnfinished(ctx, progress); err != nil {
+			return err
+		}
 		if err := c.Up(ctx, progress); err != nil {
 			return err
 		}
 		return durable.WriteFile(done, nil, 0o644)
 	}
 	progress(fmt.Sprintf("starting %d members and %d hospitals", len(c.Members), len(c.Hospitals)))
+	for _, n := range c.Members {
+		n.Leaves = true // only the ledger knows which have been removed
+	}
 	if err := c.StartMembers(ctx); err != nil {
 		return err
 	}
+	c.Members = slices.DeleteFunc(slices.Clone(c.Members), func(n *Node) bool {
+		return !slices.ContainsFunc(c.Client.Trust().Latest().Members, func(m *wire.Member) bool { return m.Card.Name == n.Name })
+	})
 	if err := c.switchRules(ctx, progress); err != nil {
 		return err
 	}
@@ -146,7 +155,9 @@ func (c *Consortium) StartMembers(ctx context.Context) error {
 		if err := c.Recover(ctx, c.recovery); err != nil && wire.ReasonOf(err) != wire.Reason_REASON_REPLAYED {
 			return fmt.Errorf("recovering the ledger, since the members' data folders are copies: %w", err)
 		}
-		c.recovery = nil
+	}
+	if err := c.endRecovery(); err != nil {
+		return err
 	}
 	return c.step(ctx, func(ctx context.Context, _ *errgroup.Group) error {
 		return poll(ctx, func() (string, error) {

@@ -3,12 +3,47 @@ package local
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tallyboard/tallyboard/internal/hospital"
+	"github.com/tallyboard/tallyboard/internal/host/config"
 	"github.com/tallyboard/tallyboard/internal/protocol/version"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
+
+// upgradeUnfinished prepares a folder whose set-up an older program began, so that this one's steps can be taken there.
+func (c *Consortium) upgradeUnfinished(ctx context.Context, progress func(step string)) error {
+	if c.Trust.Genesis.Rules == version.Rules {
+		return nil
+	}
+	if c.Trust.Genesis.Rules <= 1 {
+		for _, n := range c.Hospitals {
+			if err := c.addConsents(n); err != nil {
+				return err
+			}
+		}
+	}
+	if err := c.StartMembers(ctx); err != nil {
+		return err
+	}
+	return c.switchRules(ctx, progress)
+}
+
+// addConsents gives the settings that version 1 laid out what a layout states now, and version 1 did not ask for.
+func (c *Consortium) addConsents(n *Node) error {
+	cfg := new(hospital.Config)
+	if err := config.Read(n.Config(), cfg); err != nil { // as written, so that the paths in it stay relative
+		return err
+	}
+	cfg.OneRowPerPatient = true
+	for i, joined := range cfg.Challenges {
+		acceptBudget(cfg, joined.Training.Epsilon, joined.Training.Delta)
+		cfg.Challenges[i].AllowRecognisableRecords = slices.ContainsFunc(c.Challenges, func(spec *wire.ChallengeSpec) bool { return spec.Name == joined.Name && spec.Sample == nil })
+	}
+	return cfg.Write(n.Config())
+}
 
 // switchRules has the members switch a ledger that older programs made to this program's rules.
 func (c *Consortium) switchRules(ctx context.Context, progress func(step string)) error {

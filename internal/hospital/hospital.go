@@ -88,13 +88,14 @@ func Run(ctx context.Context, cfg *settings.Config, log *slog.Logger, with ...Op
 		}
 	})
 	parts.Go(func() { keeper.ConfirmWhileOwing(ctx) })
+	parts.Go(func() { keeper.KeepMemo(ctx) })
 	recalls := make(chan chan struct{})
 	parts.Go(func() { keeper.AnswerRecalls(ctx, recalls) })
 	parts.Go(func() { m.Guard(ctx, log, fail) })
 	parts.Go(func() { b.Run(ctx) })
 	parts.Go(func() {
 		coordinator.Run(ctx, coordinator.Parts{Site: s, Fleet: machines, Broadcaster: b, AuditLog: kept,
-			Duties: &follower.Duties, Window: &follower.Window, Announced: follower.Announced, Seats: keeper.Seats, ConfirmConsent: keeper.ConfirmConsent, Recalls: recalls, Log: log, Fail: fail})
+			Duties: &follower.Duties, Window: &follower.Window, Announced: follower.Announced, Seats: keeper.Seats, ConfirmConsent: keeper.ConfirmConsent, NoteReport: keeper.NoteReport, Recalls: recalls, Log: log, Fail: fail})
 	})
 	parts.Go(func() {
 		if keeper.Seats.Await(ctx, enrolment.Seats.MayProve) {

@@ -35,12 +35,20 @@ func isSilent(hospital *wire.Hospital, spec *wire.ChallengeSpec, faulty int) boo
 	return silenceOf(hospital).hasRunOut(spec.SilenceMs, faulty) || (hospital.Unreachable && hospital.SilentMs >= unreachableMs(spec))
 }
 
+// MemoBytes is the size of every memo that a hospital keeps on the ledger, so that none shows anything.
+const MemoBytes = 96
+
 func (s *step) working(hospital *wire.Hospital, working *wire.Working) error {
 	if working.SeenHeight < hospital.HeardHeight || working.SeenHeight >= s.at.Height {
 		return wire.Refuse(wire.Reason_REASON_REPLAYED, "the ledger has a newer sign of life from %s", hospital.Card.Name)
 	}
 	if len(working.Overruns)+len(working.Failures) > MaxClaims {
 		return wire.Refuse(wire.Reason_REASON_MALFORMED, "a sign of life may claim %d overruns; claim the rest in the next", MaxClaims)
+	}
+	if len(working.Memo) == MemoBytes {
+		hospital.Memo = working.Memo
+	} else if len(working.Memo) > 0 {
+		return wire.Refuse(wire.Reason_REASON_MALFORMED, "a hospital's memo has %d bytes", MemoBytes)
 	}
 	hospital.HeardHeight = s.at.Height
 	s.heardFrom(hospital)

@@ -15,7 +15,7 @@ The routes count the answers, since a report outlives its task.
 **What still shows.** A report that no quorum has is broken off as before. So is the stream on which one was left unanswered that never reached a quorum, once.
 
 ## Tests
-`delivery.TestAMemberThatWithholdsItsAnswersSeesNothingOfARecall` fails without the fix. `delivery.TestARecallStopsAReportThatIsOneShortOfAQuorum` guards the other side.
+`delivery.TestAMemberThatWithholdsItsAnswersSeesNothingOfARecall` fails without the fix. The fix of [P982](P982-a-recalled-report-shows.md) has since removed what still showed.
 
 ## What was tried and failed
 These were worked through, and not built. To ask the kernel what is unsent fails against a member that stops reading. A limit on the time for an answer would end reports that crawl up a narrow line.

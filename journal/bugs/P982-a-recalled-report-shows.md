@@ -1,15 +1,21 @@
 # P982: a report that a withdrawal recalls shows that to members
 
-**Status:** open. A member learns that some patient of that hospital withdrew at that moment, and not who. It breaks the words of promise 21, though no randomness serves two different counts.
+**Status:** fixed.
 
 **Found by:** an attack on the fix of [P780](P780-a-withdrawal-makes-a-report-late.md).
 
-## How it shows
-A report that no quorum has yet is broken off when a patient withdraws, and sent again without them. The second repeats the first's proved ciphertexts and its proof of inference, which a restart would not.
-A report is on its way for about half a second, so in a rush some report nearly always is.
+## How it showed
+A report that no quorum had yet was broken off when a patient withdrew, and sent again without them. The second repeated the first's proved ciphertexts and its proof of inference, which a restart would not.
+A report is on its way for about half a second, so in a rush some report nearly always is. A member learned that some patient of that hospital withdrew at that moment, and not who.
+
+## Cause
+A withdrawal acted on reports that members had begun to receive.
+
+## Fix
+It takes back only reports of which nothing was sent, and its command waits for the others. One that does not get through is given up on a timer that knows of no withdrawal, and made again with a new seed.
+[The decision](../2027-01-08-a-withdrawal-waits.md) has the options that lost.
+
+**What still shows.** A report that waits unsent is held up for as long as its last step takes again, and may change places with the next.
 
 ## Tests
-`worker.TestAReportThatIsMadeAgainRepeatsNoCiphertext` is marked.
-
-## What was tried and failed
-Neither of these was built again. A fresh proof makes the report late, which any team can see: that was P780. To let the first report go on would release a record after its patient had withdrawn, however long the line had been down.
+`delivery.TestMembersSeeTheSameWhetherOrNotAPatientWithdraws` and `worker.TestAReportThatIsMadeAgainRepeatsNoCiphertext` fail without the fix. `delivery.TestAWithdrawalStopsEveryReportOfWhichNothingWasSent` guards the other side.

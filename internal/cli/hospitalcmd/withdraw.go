@@ -17,6 +17,7 @@ func (a *app) hospitalWithdraw() *cobra.Command {
 		Short: "Leave patients out of all later scores and training, for good",
 		Long: `Leave the patients with these ids out of every report that has yet to leave this machine, in all of the
 hospital's sets and for good. Nobody outside is told. Keep their rows in the enrolled files, which are frozen.
+It takes effect when it succeeds, and first waits for any report that is already on its way.
 It needs no member, takes all of them or none, and is safe to run again. With no id, it says how many more can withdraw.`,
 	}
 	config, patience := configFlag(cmd), patienceFlag(cmd)

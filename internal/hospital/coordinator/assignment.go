@@ -5,11 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/hospital/delivery"
-	"github.com/tallyboard/tallyboard/internal/hospital/enrolment"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/hospital/schedule"
 	"github.com/tallyboard/tallyboard/internal/hospital/worker"
@@ -21,24 +21,19 @@ import (
 // An assignment is one owed report that the worker has been given. It is that task's [worker.KeyHolder].
 // The dispatcher ends it when the ledger no longer asks.
 type assignment struct {
-	coordinator *coordinator
-	form        ledger.Form
-	set         *recordset.Set
-	turn        schedule.Turn // its first
-	weight      float64       // see [schedule.Weight]
-	cancel      context.CancelFunc
-	stage       atomic.Int32
-	fetching    atomic.Bool
-	awaitsCoin  atomic.Bool
-	logging     atomic.Pointer[time.Time]  // since when its report has been going into the audit log, or nil
-	early       atomic.Pointer[assignment] // where a task that was started early shows its stage, until it takes this one up
-	sending     atomic.Pointer[sending]    // its latest report, or nil
-}
-
-// A sending is a report from just before it is signed.
-type sending struct {
-	withdrawn []int
-	recall    context.CancelFunc
+	coordinator   *coordinator
+	form          ledger.Form
+	set           *recordset.Set
+	turn          schedule.Turn // its first
+	weight        float64       // see [schedule.Weight]
+	cancel        context.CancelFunc
+	stage         atomic.Int32
+	fetching      atomic.Bool
+	awaitsMembers atomic.Bool // for its coin, or to send its report
+	noted         sync.Once
+	givenUp       atomic.Int32               // how many of its reports have been
+	logging       atomic.Pointer[time.Time]  // since when its report has been going into the audit log, or nil
+	early         atomic.Pointer[assignment] // where a task that was started early shows its stage, until it takes this one up
 }
 
 var _ worker.KeyHolder = (*assignment)(nil)
@@ -57,6 +52,9 @@ func (a *assignment) isAtWork() bool {
 }
 
 func (a *assignment) Model(ctx context.Context) ([]byte, error) {
+	if err := a.confirmConsent(); err != nil { // an idle node has not been reading its settings, and they also say which models may run
+		return nil, err
+	}
 	a.fetching.Store(true)
 	defer a.fetching.Store(false)
 	return a.coordinator.supplier.FetchModel(ctx, a.form.Tally)
@@ -123,34 +121,52 @@ func (a *assignment) Withdrawn() []int {
 	return nil // and no report is signed
 }
 
-// heedWithdrawals stops the sending of a report that the seats rule out.
-func (a *assignment) heedWithdrawals(seats enrolment.Seats) {
-	if s := a.sending.Load(); s != nil && !seats.Ready(a.form.Tally.Panel).Allows(s.withdrawn) {
-		s.recall()
-	}
+// consent is for each request that the task sends.
+func (a *assignment) consent() delivery.Consent {
+	return delivery.Consent{Holds: func() bool { return a.confirmConsent() == nil }}
 }
 
-// Deliver shows the report to the dispatcher before it looks at the seats, so one of the two finds any withdrawal.
 func (a *assignment) Deliver(ctx context.Context, report *worker.Report) error {
-	allowed, recall := context.WithCancel(ctx)
-	defer recall()
-	a.sending.Store(&sending{report.Withdrawn, recall})
+	a.awaitQuorum(ctx)
 	if err := a.confirmConsent(); err != nil {
 		return err
 	}
-	seats, _ := a.coordinator.Seats.Get()
-	if !seats.Ready(a.form.Tally.Panel).Allows(report.Withdrawn) {
+	consent, withdrawn := a.consent(), report.Withdrawn
+	consent.IsCurrent = func() bool { // it outlives the task, so it must not hold on to the report
+		now, _ := a.coordinator.Seats.Get()
+		return now.Ready(a.form.Tally.Panel).Allows(withdrawn)
+	}
+	if !consent.IsCurrent() {
 		return worker.ErrWithdrawal
 	}
-	err := a.send(allowed, report)
-	if ctx.Err() != nil || !errors.Is(err, context.Canceled) {
-		return err
+	if a.set.MostWithdrawn() == 0 {
+		consent.IsCurrent = nil
 	}
-	// A second report would only tell the members that something had happened, unless they lose the first.
-	if errors.Is(err, delivery.ErrHeld) && (!wait.For(ctx, delivery.ReviewEvery) || !a.isOwed()) {
-		return ctx.Err()
+	err := a.send(ctx, report, consent)
+	switch {
+	case errors.Is(err, delivery.ErrRecalled):
+		return worker.ErrWithdrawal
+	case errors.Is(err, delivery.ErrGivenUp):
+		a.givenUp.Add(1)
+		return worker.ErrLineDown
 	}
-	return worker.ErrWithdrawal
+	return err
+}
+
+// awaitQuorum keeps a long outage from costing one proof after another. The wait has an end, since fewer members can pass a report on.
+func (a *assignment) awaitQuorum(ctx context.Context) {
+	const first, longest = 10 * time.Second, 5 * time.Minute
+	tries := int(a.givenUp.Load())
+	if tries == 0 {
+		return
+	}
+	a.awaitsMembers.Store(true)
+	defer a.awaitsMembers.Store(false)
+	ctx, cancel := context.WithTimeout(ctx, wait.Backoff(tries-1, first, longest))
+	defer cancel()
+	for ctx.Err() == nil && !a.coordinator.Broadcaster.ReachesQuorum() {
+		wait.For(ctx, lookEvery)
+	}
 }
 
 func (a *assignment) isOwed() bool {
@@ -158,7 +174,7 @@ func (a *assignment) isOwed() bool {
 	return d.Owed[a.form.Tally.Number] != nil
 }
 
-func (a *assignment) send(ctx context.Context, report *worker.Report) error {
+func (a *assignment) send(ctx context.Context, report *worker.Report, consent delivery.Consent) error {
 	c := a.coordinator
 	blob := a.form.Blob(c.Site.Key, report.Encrypted, report.Inference, report.Coin)
 	if report.Kept != nil {
@@ -171,6 +187,7 @@ func (a *assignment) send(ctx context.Context, report *worker.Report) error {
 			return err
 		}
 	}
+	a.noted.Do(c.NoteReport) // once, or a report that a withdrawal has had made again would show
 	a.Reach(worker.Delivering)
-	return c.Broadcaster.Deliver(ctx, a.form.Tally.Number, blob, a.isOwed)
+	return c.Broadcaster.Deliver(ctx, a.form.Tally.Number, blob, a.isOwed, consent)
 }

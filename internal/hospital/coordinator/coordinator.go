@@ -32,6 +32,8 @@ type Parts struct {
 	Fail        func(error) // stops the hospital
 	// ConfirmConsent brings the seats within what the operator allows at this moment.
 	ConfirmConsent func()
+	// NoteReport is [enrolment.Keeper.NoteReport].
+	NoteReport func()
 	// Recalls is for [enrolment.Keeper.AnswerRecalls].
 	Recalls <-chan chan struct{}
 }

@@ -22,7 +22,7 @@ func TestAHospitalIsStuckOnlyIfTimeWouldNotHelp(t *testing.T) {
 	fetching := func(a *assignment) { a.fetching.Store(true) }
 	cutOff := func(a *assignment) {
 		a.Reach(worker.Running)
-		a.awaitsCoin.Store(true)
+		a.awaitsMembers.Store(true)
 	}
 	for name, test := range map[string]struct {
 		tasks []state // on tallies 1, 2 and so on
@@ -70,14 +70,14 @@ func TestATaskThatWasStartedEarlyCountsLikeAnyOther(t *testing.T) {
 	asked := &duties.State{Rules: 2, Record: new(wire.Hospital), Owed: map[uint64]*wire.Tally{1: announced.Tally}}
 	d.start(t.Context(), asked, seats, []uint64{1})
 
-	newer.awaitsCoin.Store(true)
+	newer.awaitsMembers.Store(true)
 	asked.Owed[2] = new(wire.Tally)
 	c.assigned.Store(uint64(2), newer)
 	if c.stuckOn(asked) != 0 {
 		t.Error("it is stuck while it is proving")
 	}
 	c.assigned.Delete(uint64(2))
-	e.owed.awaitsCoin.Store(true)
+	e.owed.awaitsMembers.Store(true)
 	if c.stuckOn(asked) != 1 {
 		t.Error("it is not stuck while its coin is out of reach")
 	}

@@ -6,9 +6,11 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/tallyboard/tallyboard/internal/eval/records"
 	"github.com/tallyboard/tallyboard/internal/hospital/delivery"
 	"github.com/tallyboard/tallyboard/internal/hospital/enrolment"
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
+	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/hospital/site"
 	"github.com/tallyboard/tallyboard/internal/hospital/worker"
@@ -25,16 +27,19 @@ func TestTheDispatcherCallsBackAReportThatWaitsOnItsLine(t *testing.T) {
 	ht.WantError(t, errors.Join(ht.Key.Write(cfg.Key), lt.Found(4, 3).Trust.Write(cfg.Trust)), "")
 	s := lt.Must(site.Open(cfg))
 	defer s.Close()
+	set := &recordset.Set{Spec: &wire.ChallengeSpec{Noise: &wire.Noise{Withdrawals: 1}}, Records: new(records.Set)}
 	synctest.Test(t, func(t *testing.T) {
 		panel := ledger.TestPanel("sepsis")
-		c := &coordinator{Parts: Parts{Site: s, Broadcaster: delivery.NewBroadcaster(s, true, nil), Seats: new(wait.Latest[enrolment.Seats]), ConfirmConsent: func() {}}}
-		report := &assignment{coordinator: c, form: ledger.Form{Consortium: ht.Consortium, Tally: &wire.Tally{Number: 1, Panel: panel}}}
+		c := &coordinator{Parts: Parts{Site: s, Broadcaster: delivery.NewBroadcaster(s, true, nil), Seats: new(wait.Latest[enrolment.Seats]), ConfirmConsent: func() {}, NoteReport: func() {}}}
+		report := &assignment{coordinator: c, set: set, form: ledger.Form{Consortium: ht.Consortium, Tally: &wire.Tally{Number: 1, Panel: panel}}}
 		d, before, ended := &dispatcher{coordinator: c, tasks: map[uint64]*assignment{1: report}}, enrolment.Seats{panel: {Frozen: true}}, make(chan error, 1)
 		c.Seats.Set(before)
 		go func() { ended <- report.Deliver(t.Context(), new(worker.Report)) }()
 		synctest.Wait()
 		for want, withdrawn := range [][]int{nil, {4}} {
-			d.takeBack(enrolment.Seats{panel: {Frozen: true, Withdrawn: withdrawn}}, before)
+			now := enrolment.Seats{panel: {Frozen: true, Withdrawn: withdrawn}}
+			c.Seats.Set(now)
+			d.takeBack(now, before)
 			synctest.Wait()
 			if len(ended) != want {
 				t.Fatalf("without %v, %d reports are called back", withdrawn, len(ended))

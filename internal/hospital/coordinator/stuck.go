@@ -27,7 +27,7 @@ const (
 // isStuck reports whether more time would not help an assignment. One that waits for cores, a narrow line or busy members is only slow.
 func (c *coordinator) isStuck(number uint64, a *assignment) bool {
 	since := a.logging.Load()
-	return (since != nil && time.Since(*since) >= hungAfter) || (a.awaitsCoin.Load() && !c.Broadcaster.ReachesQuorum()) || c.Broadcaster.IsStuck(number)
+	return (since != nil && time.Since(*since) >= hungAfter) || (a.awaitsMembers.Load() && !c.Broadcaster.ReachesQuorum()) || c.Broadcaster.IsStuck(number)
 }
 
 // stuckOn returns the oldest submission that waits for this hospital, if that is stuck or may be queueing behind what is. Otherwise it returns 0.

@@ -36,6 +36,9 @@ type Broadcaster struct {
 	coded    *fair.Rates   // of the bytes of reports that go in fragments
 	underWay sync.Map      // by tally, each *delivery
 	refused  atomic.Uint64 // how many reports an honest member has refused
+
+	sending    chan struct{} // is nudged for each parcel that is handed to a stream
+	departures sync.Map      // its keys are each *departure that is not over
 }
 
 // A RequestSwap returns what to send to one member in place of a request, or the failure that the hospital
@@ -50,7 +53,7 @@ const Everyone = -1
 // NewBroadcaster returns a broadcaster that opens no stream until it runs. Only tests give a change.
 func NewBroadcaster(s *site.Site, wholeReports bool, change RequestSwap) *Broadcaster {
 	// It keeps well within the members' limit, which fragments reach later and in bunches.
-	b := &Broadcaster{members: s.Members, change: change, whole: wholeReports, coded: fair.NewRates(fragments.ReportBytesPerSecond, fragments.ReportBytesAtOnce/2)}
+	b := &Broadcaster{members: s.Members, change: change, whole: wholeReports, sending: make(chan struct{}, 1), coded: fair.NewRates(fragments.ReportBytesPerSecond, fragments.ReportBytesAtOnce/2)}
 	b.open = func(ctx context.Context, m *site.Member) (stream, error) {
 		opened, err := m.Link.Open(ctx, link.RequestsStream)
 		s.NoticeRefusal(err)
@@ -64,13 +67,6 @@ func NewBroadcaster(s *site.Site, wholeReports bool, change RequestSwap) *Broadc
 func (b *Broadcaster) Recall() {
 	for _, r := range b.present().routes {
 		r.recall()
-	}
-}
-
-// RecallReports is [Broadcaster.Recall] for the reports that no quorum has. A member sees nothing of it unless one was on its way there.
-func (b *Broadcaster) RecallReports() {
-	for _, r := range b.present().routes {
-		r.recallReports()
 	}
 }
 
@@ -100,12 +96,16 @@ func (b *Broadcaster) IsStuck(tally uint64) bool {
 		return false
 	}
 	d, through := value.(*delivery), 0
-	for member, r := range d.routes {
-		if d.unanswered[member].Load() < lostTries && r.isInReach() {
+	for member := range d.routes {
+		if d.getsThroughTo(member) {
 			through++
 		}
 	}
 	return through <= identity.Faulty(len(d.routes))
+}
+
+func (d *delivery) getsThroughTo(member int) bool {
+	return d.unanswered[member].Load() < lostTries && d.routes[member].isInReach()
 }
 
 // An exchange is one request to all members of a roster. It is for one goroutine, which must not send
@@ -128,17 +128,15 @@ type memberReply struct {
 }
 
 // newExchange returns one for a request about a tally, which is needed until ctx ends.
-func (b *Broadcaster) newExchange(ctx context.Context, tally uint64, request *wire.Request) *exchange {
+func (b *Broadcaster) newExchange(ctx context.Context, tally uint64, request *wire.Request, holds func() bool) *exchange {
 	roster, outdated := b.latest.Get()
 	members := len(roster.routes)
 	return &exchange{
-		Broadcaster: b, roster: roster, outdated: outdated, parcel: parcel{request: request, tally: tally, needed: ctx},
+		Broadcaster: b, roster: roster, outdated: outdated, parcel: parcel{request: request, tally: tally, needed: ctx, holds: holds},
 		replies: make(chan memberReply, members), retries: make(chan int, members), failures: make([]int, members),
 		refusals: link.NewPoll[int, error](identity.Faulty(members) + 1), changeEach: b.change,
 	}
 }
-
-func (e *exchange) newTakers() *takers { return &takers{quorum: identity.Quorum(len(e.routes))} }
 
 func (e *exchange) sendAll(p parcel) {
 	for member := range e.routes {
@@ -172,7 +170,6 @@ func (e *exchange) retry(member int, err error) {
 
 var (
 	ErrConflict   = errors.New("too many members have answered a rival request")
-	ErrHeld       = errors.New("a quorum has the report") // whose delivery has been stopped
 	errHandedOver = errors.New("the members have changed")
 	errBadReport  = errors.New("members refused the report")
 	errSuspect    = errors.New("members have put this report off, and refused another since it was made")
@@ -182,10 +179,10 @@ var (
 // A member that fails, or whose answer take refuses with an error, is asked again.
 // It returns ErrConflict if an honest member must be among those that refuse the request as that,
 // and another error as soon as the members change.
-func (b *Broadcaster) Ask(ctx context.Context, tally uint64, request *wire.Request, take func(member int, answer *wire.Answer) (enough bool, err error)) error {
+func (b *Broadcaster) Ask(ctx context.Context, tally uint64, request *wire.Request, consent Consent, take func(member int, answer *wire.Answer) (enough bool, err error)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	e := b.newExchange(ctx, tally, request)
+	e := b.newExchange(ctx, tally, request, consent.Holds)
 	e.sendAll(e.parcel)
 	for {
 		select {
@@ -221,7 +218,7 @@ type delivery struct {
 	*exchange
 	dispersal *dispersal              // nil if it goes whole
 	holders   map[int]context.Context // the members that acknowledged it, and the life of the stream on which each did
-	lacking   map[int]bool            // the members whose last answer was that too few fragments had come
+	lacking   map[int]time.Time       // the members whose last answer was that too few fragments had come, and when
 	resting   []int                   // members that failed, and are not tried again before the next review
 	doubts    int                     // how many reviews there have been since a member blamed the report, counted from 1
 	putOff    map[int]bool            // the members that have asked for a pause
@@ -238,22 +235,30 @@ type delivery struct {
 //
 // The exception is a report that some member has blamed. A member that has no use for one acknowledges it
 // unchecked, so too few may refuse it at first. It is sent again, at ever longer intervals, to hear what they have found since.
-func (b *Broadcaster) Deliver(ctx context.Context, tally uint64, blob []byte, owed func() bool) error {
+//
+// If patients can withdraw, the error may also be [ErrRecalled] or [ErrGivenUp].
+func (b *Broadcaster) Deliver(ctx context.Context, tally uint64, blob []byte, owed func() bool, consent Consent) error {
+	var followed *departure
+	if consent.IsCurrent != nil {
+		followed = b.newDeparture(ctx, tally, consent.IsCurrent)
+		defer followed.cancel(nil)
+		ctx = followed.needed
+	}
 	acknowledged := sync.OnceFunc(steps.Time("deliver"))
 	for {
-		if err := b.deliverToRoster(ctx, tally, blob, owed, acknowledged); !errors.Is(err, errHandedOver) {
+		if err := b.deliverToRoster(ctx, tally, blob, followed, consent.Holds, owed, acknowledged); !errors.Is(err, errHandedOver) {
 			return err
 		}
 	}
 }
 
-func (b *Broadcaster) deliverToRoster(ctx context.Context, tally uint64, blob []byte, owed func() bool, acknowledged func()) error {
+func (b *Broadcaster) deliverToRoster(ctx context.Context, tally uint64, blob []byte, followed *departure, holds, owed func() bool, acknowledged func()) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	request := &wire.Request{Is: &wire.Request_Report{Report: blob}}
-	d := &delivery{exchange: b.newExchange(ctx, tally, request), holders: map[int]context.Context{}, lacking: map[int]bool{}, putOff: map[int]bool{}}
+	d := &delivery{exchange: b.newExchange(ctx, tally, request, holds), holders: map[int]context.Context{}, lacking: map[int]time.Time{}, putOff: map[int]bool{}}
 	refused := b.refused.Load()
-	d.parcel.takers = d.newTakers()
+	d.parcel.departure = followed
 	d.unanswered = make([]atomic.Int32, len(d.routes))
 	b.underWay.Store(tally, d)
 	defer b.underWay.CompareAndDelete(tally, d)
@@ -269,10 +274,7 @@ func (b *Broadcaster) deliverToRoster(ctx context.Context, tally uint64, blob []
 	for reviews := time.Tick(ReviewEvery); ; {
 		select {
 		case <-ctx.Done():
-			if d.hasQuorum() {
-				return fmt.Errorf("%w: %w", ErrHeld, ctx.Err())
-			}
-			return ctx.Err()
+			return context.Cause(ctx)
 		case <-d.outdated:
 			if d.hasQuorum() && !owed() {
 				return nil
@@ -322,7 +324,7 @@ func (d *delivery) take(r memberReply) error {
 	}
 	if d.dispersal != nil && connect.CodeOf(r.err) == link.CodeUploadFirst {
 		d.dispersal.start() // too few other members may have had room
-		d.lacking[r.member] = true
+		d.lacking[r.member] = time.Now()
 	}
 	if blamesReport(r.err) {
 		d.refusals.Add(r.member, errBadReport)
@@ -346,7 +348,7 @@ func (d *delivery) sendAgain(member int) {
 	switch {
 	case d.hasQuorum():
 		d.resting = append(d.resting, member)
-	case d.lacking[member] && d.dispersal.isUnderWay() && (d.reachesQuorum() || !d.dispersal.hasDriedUp()):
+	case !d.lacking[member].IsZero() && d.dispersal.mayYetReach(d.lacking[member]) && (d.reachesQuorum() || !d.dispersal.hasDriedUp()):
 		d.send(member, d.firstParcel())
 	default:
 		d.send(member, d.parcel)

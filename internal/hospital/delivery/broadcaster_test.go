@@ -61,6 +61,8 @@ type pipe struct {
 	end     context.CancelFunc
 	answers chan *wire.Answers
 	sent    uint64
+
+	isSilent atomic.Bool // it answers no ping
 }
 
 func (p *pipe) Send(message any) error {
@@ -89,8 +91,14 @@ func (p *pipe) Receive(message any) error {
 func (p *pipe) Together(sends func() error) error { return sends() }
 func (p *pipe) Ping() error                       { return nil }
 func (p *pipe) RoundTrip() time.Duration          { return ms }
-func (p *pipe) Silence() time.Duration            { return 0 }
 func (p *pipe) Close() error                      { p.end(); return nil }
+
+func (p *pipe) Silence() time.Duration {
+	if p.isSilent.Load() {
+		return outOfReachAfter
+	}
+	return 0
+}
 
 func broadcasterTo(t *testing.T, members ...call) *Broadcaster {
 	roster := make([]*site.Member, len(members))
@@ -101,7 +109,7 @@ func broadcasterTo(t *testing.T, members ...call) *Broadcaster {
 }
 
 func broadcasterAmong(t *testing.T, members func() ([]*site.Member, <-chan struct{}), callOf func(*site.Member) call) *Broadcaster {
-	b := &Broadcaster{members: members, whole: true}
+	b := &Broadcaster{members: members, whole: true, sending: make(chan struct{}, 1)}
 	b.open = func(ctx context.Context, m *site.Member) (stream, error) {
 		p := &pipe{call: callOf(m), answers: make(chan *wire.Answers, 1)}
 		p.life, p.end = context.WithCancel(ctx)
@@ -144,7 +152,7 @@ func TestDeliver(t *testing.T) {
 					}
 					return err
 				}
-				ht.WantError(t, broadcasterTo(t, acknowledge, acknowledge, third, c.fourth).Deliver(ctx, 1, []byte("report"), notOwed), c.want)
+				ht.WantError(t, broadcasterTo(t, acknowledge, acknowledge, third, c.fourth).Deliver(ctx, 1, []byte("report"), notOwed, Consent{}), c.want)
 				if took() < c.least || took() > c.most {
 					t.Errorf("it took %v", took())
 				}
@@ -171,7 +179,7 @@ func TestSlowLedgerBringsNoCopyButARestartDoes(t *testing.T) {
 				t.Errorf("the members were sent %v copies, want %v", got, calls)
 			}
 		}
-		go b.Deliver(t.Context(), 1, []byte("report"), owed)
+		go b.Deliver(t.Context(), 1, []byte("report"), owed, Consent{})
 		time.Sleep(ReviewEvery - ms)
 		want(1, 1, 1) // a quorum has it
 		time.Sleep(time.Hour)
@@ -193,11 +201,11 @@ func TestAReportThatWasAcknowledgedUncheckedIsRefusedInTheEnd(t *testing.T) {
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 		defer cancel()
-		ht.WantError(t, broadcasterTo(t, acknowledge, acknowledge, lateChecker, badProof).Deliver(ctx, 1, []byte("report"), owed), "2 members refused")
+		ht.WantError(t, broadcasterTo(t, acknowledge, acknowledge, lateChecker, badProof).Deliver(ctx, 1, []byte("report"), owed, Consent{}), "2 members refused")
 
 		// A member that blames good reports brings few copies.
 		var copies atomic.Int64
-		go broadcasterTo(t, acknowledge, acknowledge, counted(&copies, acknowledge), badProof).Deliver(t.Context(), 1, []byte("report"), owed)
+		go broadcasterTo(t, acknowledge, acknowledge, counted(&copies, acknowledge), badProof).Deliver(t.Context(), 1, []byte("report"), owed, Consent{})
 		time.Sleep(time.Hour)
 		if copies.Load() > 11 {
 			t.Errorf("an honest member was sent %d copies in an hour", copies.Load())
@@ -228,7 +236,7 @@ func TestPausedMemberHoldsLittleAndGetsTheNewest(t *testing.T) {
 		m := &pausedMember{resume: make(chan struct{})}
 		b := broadcasterTo(t, acknowledge, acknowledge, acknowledge, m.call)
 		for tally := range 1000 {
-			ht.WantError(t, b.Deliver(t.Context(), uint64(tally), make([]byte, size+tally/999), notOwed), "")
+			ht.WantError(t, b.Deliver(t.Context(), uint64(tally), make([]byte, size+tally/999), notOwed, Consent{}), "")
 		}
 		synctest.Wait()
 		if len(m.sizes) != testCredit {
@@ -248,10 +256,10 @@ func TestBacklogLosesNoReportThatIsOwedAndDelaysNoOtherRequest(t *testing.T) {
 		m := &pausedMember{resume: make(chan struct{})}
 		b := broadcasterTo(t, m.call)
 		for tally := range reports {
-			go b.Deliver(t.Context(), uint64(tally), make([]byte, size), owed)
+			go b.Deliver(t.Context(), uint64(tally), make([]byte, size), owed, Consent{})
 		}
 		synctest.Wait()
-		ht.WantError(t, b.Ask(t.Context(), reports, new(wire.Request), func(int, *wire.Answer) (bool, error) { return true, nil }), "")
+		ht.WantError(t, b.Ask(t.Context(), reports, new(wire.Request), Consent{}, func(int, *wire.Answer) (bool, error) { return true, nil }), "")
 		close(m.resume)
 		synctest.Wait()
 		if len(m.sizes) != reports+1 {
@@ -284,7 +292,7 @@ func TestADeliveryGoesOnToTheNextRosterAndNeedsItsQuorum(t *testing.T) {
 			})
 		})
 		var delivered atomic.Bool
-		go func() { delivered.Store(b.Deliver(t.Context(), 1, []byte("report"), notOwed) == nil) }()
+		go func() { delivered.Store(b.Deliver(t.Context(), 1, []byte("report"), notOwed, Consent{}) == nil) }()
 		time.Sleep(time.Minute)
 		roster.Set(members)
 		time.Sleep(time.Minute)
@@ -322,7 +330,7 @@ func TestAReportIsStuckOnlyIfItReachesNoHonestMember(t *testing.T) {
 				}
 				return request, nil
 			}
-			go b.Deliver(t.Context(), 7, []byte("report"), owed)
+			go b.Deliver(t.Context(), 7, []byte("report"), owed, Consent{})
 			for range 60 {
 				time.Sleep(time.Second)
 				if b.IsStuck(7) != c.want || b.IsStuck(8) {
@@ -352,8 +360,8 @@ func TestAReportThatIsPutOffIsMadeAnewOnceAnotherIsRefused(t *testing.T) {
 			b, began := broadcasterTo(t, members...), time.Now()
 			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 			defer cancel()
-			time.AfterFunc(time.Minute, func() { b.Deliver(ctx, 2, []byte("false"), owed) })
-			if err := b.Deliver(ctx, 1, []byte("report"), owed); !errors.Is(err, want) || time.Since(began) < time.Minute {
+			time.AfterFunc(time.Minute, func() { b.Deliver(ctx, 2, []byte("false"), owed, Consent{}) })
+			if err := b.Deliver(ctx, 1, []byte("report"), owed, Consent{}); !errors.Is(err, want) || time.Since(began) < time.Minute {
 				t.Errorf("put off by %d, it ended after %v: %v", putOffBy, time.Since(began), err)
 			}
 		})

@@ -52,9 +52,8 @@ func (e *exchange) newDispersal() *dispersal {
 		d.mu.Lock()
 		d.began = time.Now()
 		d.mu.Unlock()
-		takers := e.newTakers()
 		for member, fragment := range fragments {
-			e.routes[member].send(parcel{request: &wire.Request{Is: &wire.Request_Fragment{Fragment: fragment}}, tally: p.tally, needed: p.needed, done: d.noteAnswer, takers: takers})
+			e.routes[member].send(parcel{request: &wire.Request{Is: &wire.Request_Fragment{Fragment: fragment}}, tally: p.tally, needed: p.needed, done: d.noteAnswer, departure: p.departure, holds: p.holds})
 		}
 	})
 	return d
@@ -88,9 +87,9 @@ func (d *dispersal) hasDriedUp() bool {
 	return d.answered > d.faulty && time.Since(d.latest) > d.latest.Sub(d.began)
 }
 
-// isUnderWay reports whether a member that lacks fragments may yet get them. On a narrow line, a whole copy would only hold them up.
-func (d *dispersal) isUnderWay() bool {
+// mayYetReach reports whether a member that lacked fragments at some time may get them, or have got them since. On a narrow line, a whole copy would only hold them up.
+func (d *dispersal) mayYetReach(lacked time.Time) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.answered < d.needed || time.Since(d.settled) < passOnWithin
+	return d.answered < d.needed || lacked.Before(d.settled) || time.Since(d.settled) < passOnWithin
 }

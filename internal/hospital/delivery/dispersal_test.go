@@ -77,7 +77,7 @@ func TestAReportReachesAQuorumInFewBytesWhateverThreeMembersDo(t *testing.T) {
 			b.present().code, b.coded = code, fair.NewRates(size, size)
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
-			err := b.Deliver(ctx, 1, make([]byte, size), func() bool { return holders.Load() < quorum })
+			err := b.Deliver(ctx, 1, make([]byte, size), func() bool { return holders.Load() < quorum }, Consent{})
 			if copies := float64(sent.Load()) / size; err != nil || time.Duration(took.Load()) > c.within || copies > c.copies {
 				t.Errorf("%s: %v after %v and %.2f copies", name, err, time.Duration(took.Load()), copies)
 			}
@@ -119,7 +119,7 @@ func TestAReportGoesWholeIfTooFewMembersAreInReachForItsFragments(t *testing.T) 
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second)
 		defer cancel()
-		_ = b.Deliver(ctx, 1, make([]byte, size), func() bool { return true })
+		_ = b.Deliver(ctx, 1, make([]byte, size), func() bool { return true }, Consent{})
 		if wholes.Load() != members-cut {
 			t.Errorf("%d members got the report", wholes.Load())
 		}
@@ -149,7 +149,7 @@ func TestAShortReportGoesWholeOnlyIfAnHonestMemberIsCrowded(t *testing.T) {
 				r.stream.(*pipe).answers <- &wire.Answers{Credit: testCredit, Crowded: true}
 			}
 			synctest.Wait()
-			if err := b.Deliver(t.Context(), 1, make([]byte, c.size), notOwed); err != nil || int(wholes.Load()) != c.wholes {
+			if err := b.Deliver(t.Context(), 1, make([]byte, c.size), notOwed, Consent{}); err != nil || int(wholes.Load()) != c.wholes {
 				t.Errorf("with %d crowded members, %d bytes went whole to %d: %v", c.crowded, c.size, wholes.Load(), err)
 			}
 		})

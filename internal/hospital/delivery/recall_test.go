@@ -3,7 +3,6 @@ package delivery
 import (
 	"bytes"
 	"context"
-	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -17,21 +16,15 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-func TestARecallStopsOnlyTheReportsThatWereGivenUp(t *testing.T) {
-	testRecall(t, (*Broadcaster).Recall)
-	testRecall(t, (*Broadcaster).RecallReports)
-}
-
 // P780: a member would otherwise learn when each patient withdrew.
 func TestARecallOfReportsEndsNoStreamThatHasNoneOnIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		member := func(context.Context, *wire.Request) error { return nil }
 		b := broadcasterTo(t, member, member, member, member)
-		ctx, withdraw := context.WithCancel(t.Context())
-		time.AfterFunc(time.Second, withdraw)
-		if err := b.Deliver(ctx, 1, []byte{1}, owed); !errors.Is(err, ErrHeld) {
-			t.Errorf("a report that every member has gives %v", err)
-		}
+		var withdrawn atomic.Bool
+		go b.Deliver(t.Context(), 1, []byte{1}, owed, until(&withdrawn))
+		time.Sleep(time.Second)
+		withdrawn.Store(true)
 		b.RecallReports()
 		synctest.Wait()
 		if !b.present().routes[0].isOpen() {
@@ -46,6 +39,7 @@ func TestAMemberThatWithholdsItsAnswersSeesNothingOfARecall(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			const members, reports = 12, 40
 			var all, pieces atomic.Int64
+			var withdrawn atomic.Bool
 			curious := func(stream context.Context, request *wire.Request) error {
 				if request.GetFragment() != nil {
 					pieces.Add(1)
@@ -61,9 +55,10 @@ func TestAMemberThatWithholdsItsAnswersSeesNothingOfARecall(t *testing.T) {
 			}
 			synctest.Wait()
 			for tally := range uint64(reports) {
-				ht.WantError(t, b.Deliver(t.Context(), tally, make([]byte, 100_000), func() bool { return false }), "")
+				ht.WantError(t, b.Deliver(t.Context(), tally, make([]byte, 100_000), notOwed, until(&withdrawn)), "")
 			}
 			before := all.Load()
+			withdrawn.Store(true)
 			b.RecallReports()
 			time.Sleep(2 * reports * time.Hour)
 			if before == all.Load() || all.Load()-pieces.Load() != reports || (pieces.Load() == reports) != inFragments {
@@ -73,27 +68,7 @@ func TestAMemberThatWithholdsItsAnswersSeesNothingOfARecall(t *testing.T) {
 	}
 }
 
-// Whatever f members say, a report that the others lack has yet to leave.
-func TestARecallStopsAReportThatIsOneShortOfAQuorum(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var ended atomic.Int64
-		slow := func(stream context.Context, request *wire.Request) error {
-			defer ended.Add(1)
-			return hang(stream, request)
-		}
-		b := broadcasterTo(t, acknowledge, acknowledge, refuse(wire.Reason_REASON_BAD_PROOF), slow)
-		ctx, withdraw := context.WithTimeout(t.Context(), time.Minute) // in which the first two are asked again
-		defer withdraw()
-		ht.WantError(t, b.Deliver(ctx, 1, []byte{1}, owed), "deadline")
-		b.RecallReports()
-		synctest.Wait()
-		if ended.Load() != 1 {
-			t.Error("the report is still on its way")
-		}
-	})
-}
-
-func testRecall(t *testing.T, recall func(*Broadcaster)) {
+func TestARecallStopsOnlyTheReportsThatWereGivenUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const withdrawn, wanted = 0, 1
 		var copies [2]atomic.Int64
@@ -106,13 +81,13 @@ func testRecall(t *testing.T, recall func(*Broadcaster)) {
 		b := broadcasterTo(t, member, member, member, member)
 		ctx, withdraw := context.WithCancel(t.Context())
 		for tally := range uint64(40) {
-			go b.Deliver(ctx, tally, bytes.Repeat([]byte{withdrawn}, 50_000), owed)
+			go b.Deliver(ctx, tally, bytes.Repeat([]byte{withdrawn}, 50_000), owed, Consent{})
 		}
-		go b.Deliver(t.Context(), 40, bytes.Repeat([]byte{wanted}, 50_000), owed)
+		go b.Deliver(t.Context(), 40, bytes.Repeat([]byte{wanted}, 50_000), owed, Consent{})
 		time.Sleep(time.Second)
 		left := copies[withdrawn].Load()
 		withdraw()
-		recall(b)
+		b.Recall()
 		close(mended)
 		time.Sleep(time.Minute)
 		if got := copies[withdrawn].Load(); got != left || left == 4*40 {

@@ -49,7 +49,7 @@ func (b *Broadcaster) followMembers() {
 			next.routes = append(next.routes, before.routeTo(m))
 			continue
 		}
-		next.routes = append(next.routes, newRoute(func(ctx context.Context) (stream, error) { return b.open(ctx, m) }))
+		next.routes = append(next.routes, newRoute(b.sending, func(ctx context.Context) (stream, error) { return b.open(ctx, m) }))
 	}
 	if !b.whole {
 		next.code = fragments.CodeFor(len(next.members))
@@ -61,6 +61,7 @@ func (b *Broadcaster) followMembers() {
 func (b *Broadcaster) Run(ctx context.Context) {
 	var routes sync.WaitGroup
 	defer routes.Wait()
+	routes.Go(func() { b.watchConsent(ctx) })
 	for running := map[*route]context.CancelFunc{}; ; b.followMembers() {
 		present := b.present()
 		for r, stop := range running {

@@ -76,6 +76,9 @@ func (r *registrar) apply(ctx context.Context, cfg *settings.Config) ([]*standin
 	if err != nil {
 		return nil, fmt.Errorf("nothing was posted: %w", err)
 	}
+	if err := r.postMemo(ctx, r.draft, false); err != nil {
+		return nil, fmt.Errorf("noting on the ledger which challenges the hospital has left: %w", err)
+	}
 	// Frozen records cannot change, so their policies need not wait until large files have been read.
 	if _, err := r.postPolicies(ctx, slices.DeleteFunc(standings, func(st *standing) bool { return !st.open })); err != nil {
 		return nil, err

@@ -18,10 +18,11 @@ var errUnsurveyed = errors.New("the records have yet to be held against the new 
 type gate struct {
 	found    Seats
 	holdings []holding
+	memo     memo
 
-	listed    []settings.Listing
-	withdrawn []string
-	mistake   string // why the latest settings cannot be used, or ""
+	listed []settings.Listing
+	draft
+	mistake string // why the latest settings cannot be used, or ""
 
 	refusals map[string]string // by panel, so that none is logged twice
 }
@@ -62,7 +63,7 @@ func (k *Keeper) refusesAny() bool {
 
 // admit returns a seat with the policy and the withdrawals of the moment, or why it is ruled out. It asks no member and reads no file.
 func (k *Keeper) admit(l settings.Listing, seat Seat, all []holding) (_ *Seat, err error) {
-	if err := l.Allow(seat.Form.Spec); err != nil {
+	if err := cmp.Or(l.Allow(seat.Form.Spec), k.memo.checkList(k.registrar.site, k.withdrawn, k.replaces)); err != nil {
 		return nil, err
 	}
 	// A report cannot be taken back, so it waits for the checks that only a survey can make. A first one also waits until that has looked for teams that are not on the list.

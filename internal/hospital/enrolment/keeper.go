@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"reflect"
 	"slices"
 	"sync"
@@ -42,6 +43,7 @@ type Keeper struct {
 	duties     *wait.Latest[*duties.State]
 	configPath string
 	surveyDue  chan struct{} // is nudged when the gate first refuses a seat
+	memoDue    chan struct{}
 	settled    atomic.Bool   // every listed set is enrolled and in order
 	heeded     atomic.Uint64 // the seats allow for every recovery up to this height
 
@@ -60,8 +62,8 @@ type Keeper struct {
 func NewKeeper(s *site.Site, m *history.Memory, cfg *settings.Config, owed *wait.Latest[*duties.State], log *slog.Logger, fail func(error)) *Keeper {
 	listed, _ := settings.Listings(cfg.Joined())
 	return &Keeper{
-		Seats: new(wait.Latest[Seats]), log: log, fail: fail, duties: owed, configPath: cfg.Path, surveyDue: make(chan struct{}, 1),
-		registrar: newRegistrar(s, m, cfg), asked: map[string]bool{}, said: map[string]string{}, joined: cfg.Joined(), gate: gate{listed: listed},
+		Seats: new(wait.Latest[Seats]), log: log, fail: fail, duties: owed, configPath: cfg.Path, surveyDue: make(chan struct{}, 1), memoDue: make(chan struct{}, 1),
+		registrar: newRegistrar(s, m, cfg), asked: map[string]bool{}, said: map[string]string{}, joined: cfg.Joined(), gate: gate{listed: listed, draft: draft{}.telling(listed)},
 	}
 }
 
@@ -158,6 +160,11 @@ func (k *Keeper) readSettings() ([]settings.Listing, error) {
 		if joined := cfg.Joined(); !reflect.DeepEqual(joined, k.joined) {
 			k.joined, changed = joined, true
 			k.listed, _ = settings.Listings(joined) // they were checked as they were read
+			earlier := k.leaves
+			k.draft = k.draft.telling(k.listed)
+			if !maps.Equal(earlier, k.leaves) {
+				wait.Nudge(k.memoDue)
+			}
 		}
 		withdrawn, err = cfg.ReadWithdrawn()
 		err = errors.Join(err, k.registrar.noteRetired(k.listed))
@@ -170,8 +177,8 @@ func (k *Keeper) readSettings() ([]settings.Listing, error) {
 		}
 		return k.listed, err
 	}
-	if changed || k.mistake != "" || !slices.Equal(withdrawn, k.withdrawn) {
-		k.withdrawn, k.mistake = withdrawn, ""
+	if changed || k.mistake != "" || !slices.Equal(withdrawn, k.withdrawn) || cfg.WithdrawnReplaces != k.replaces {
+		k.withdrawn, k.replaces, k.mistake = withdrawn, cfg.WithdrawnReplaces, ""
 		k.setSeats()
 	}
 	return k.listed, nil
@@ -239,7 +246,10 @@ func (k *Keeper) publish(standings []*standing) {
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.found, k.holdings = found, holdingsOf(standings)
+	if k.found == nil || (found.allowWithdrawals() && !k.found.allowWithdrawals()) {
+		wait.Nudge(k.memoDue)
+	}
+	k.found, k.holdings, k.memo = found, holdingsOf(standings), k.registrar.memo
 	k.setSeats()
 }
 

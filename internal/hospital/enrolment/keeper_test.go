@@ -26,7 +26,7 @@ import (
 
 // keeperOf returns a keeper on an empty data folder.
 func keeperOf(t *testing.T, cfg *settings.Config) *Keeper {
-	s := &site.Site{Data: t.TempDir(), Trust: lt.New(4).Trust}
+	s := &site.Site{Key: ht.Key, Data: t.TempDir(), Trust: lt.New(4).Trust}
 	s.Client = lt.Must(client.New(s.Trust, ht.Key, link.Routes{}))
 	s.Verifier = s.Client.Verifier()
 	t.Cleanup(s.Close)

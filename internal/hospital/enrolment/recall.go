@@ -15,7 +15,7 @@ import (
 
 // A node finds a withdrawal only at its next look, and reports that are queued on its line go on leaving until then.
 // So a command asks for a recall with a file in the data folder. The node renames that before it reads the settings, and removes it
-// once it has called back what they rule out. Neither step is synced, since a node that starts has nothing to call back.
+// once all that they rule out has been stopped or has reached a quorum. Neither step is synced, since a node that starts has nothing to call back.
 const (
 	recallAsked = "recall"
 	recallBegun = "recall.begun"
@@ -37,7 +37,7 @@ func awaitRecall(ctx context.Context, data string, patience time.Duration) error
 	}
 	for (mayExist(recallAsked) || mayExist(recallBegun)) && durable.IsLocked(data) {
 		if !wait.For(ctx, lookEvery/10) {
-			return errors.New("it gave no answer")
+			return errors.New("one is still on its way, or the node gave no answer")
 		}
 	}
 	return nil

@@ -28,8 +28,9 @@ type registrar struct {
 	// onCommand means that the operator has just asked for this. Without that, no new records and no policy are posted.
 	onCommand bool
 	// tell is given the exposure of each set, before it is enrolled.
-	tell      func(*Exposure)
-	withdrawn []string // the patients who have, if it is on command
+	tell  func(*Exposure)
+	draft      // of the settings, if it is on command
+	memo  memo // as the last survey found it
 
 	files    map[string]recordsFile         // by panel
 	samples  sync.Map                       // the files of the listed challenges' public samples, by hash
@@ -63,8 +64,9 @@ func openRegistrar(cfg *settings.Config, tell func(*Exposure)) (*registrar, erro
 		return nil, err
 	}
 	r := newRegistrar(s, m, cfg)
-	r.onCommand, r.tell, r.withdrawn, r.loader = true, tell, withdrawn, r.loader.ForEnrolling()
+	r.onCommand, r.tell, r.loader = true, tell, r.loader.ForEnrolling()
 	listed, _ := settings.Listings(cfg.Joined()) // the site has checked them
+	r.draft = draft{withdrawn: withdrawn, replaces: cfg.WithdrawnReplaces}.telling(listed)
 	if err := r.noteRetired(listed); err != nil {
 		s.Close()
 		return nil, err

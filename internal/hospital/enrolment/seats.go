@@ -103,3 +103,13 @@ func (s Seats) TestSets() (sets []*recordset.Set) {
 	}
 	return sets
 }
+
+// allowWithdrawals reports whether the terms and the size of any set that is ready let a patient withdraw. Those are public.
+func (s Seats) allowWithdrawals() bool {
+	for _, seat := range s {
+		if seat.Frozen && seat.Set.MostWithdrawn() > 0 {
+			return true
+		}
+	}
+	return false
+}

@@ -27,6 +27,9 @@ func (r *registrar) stand(ctx context.Context, listed []settings.Listing) ([]*st
 	if err := r.memory.Check(ctx, self, record, listed); err != nil {
 		return nil, nil, err
 	}
+	if err := r.heedMemo(record); err != nil {
+		return nil, nil, err
+	}
 	var standings []*standing
 	for _, duty := range record.Duties {
 		st := &standing{Listing: settings.Listing{Challenge: ledger.ChallengeOf(duty.Panel), Panel: duty.Panel}, duty: duty, problem: errNotListed}
@@ -91,7 +94,7 @@ func (r *registrar) survey(ctx context.Context, listed []settings.Listing, hurry
 			st.problem = cmp.Or(r.checkEnrolled(ctx, st, standings), st.problem)
 		}
 		if r.onCommand && (st.problem == nil || st.problem == errUnenrolled) {
-			st.problem = cmp.Or(st.checkPolicy(), st.problem)
+			st.problem = cmp.Or(st.checkPolicy(), r.memo.checkList(r.site, r.withdrawn, r.replaces), st.problem)
 		}
 		if st.IsScored() && (st.problem == nil || (st.problem == errUnenrolled && st.enrolment == nil)) {
 			st.problem = cmp.Or(r.checkApproval(ctx, st, standings, hurry), st.problem)

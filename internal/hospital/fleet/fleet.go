@@ -193,7 +193,7 @@ func (t *ticket) run(ctx context.Context) *ticket {
 	}
 	f.log.Warn("a worker's job goes to another machine", "worker", t.on.address, "tally", job.Form.Tally.Number, "reason", err)
 	job.Coordinator.Reach(worker.Waiting)
-	return f.queue(job, !errors.Is(err, errLinkLost))
+	return f.queue(job, !errors.Is(err, errLinkLost) && !errors.Is(err, worker.ErrLineDown))
 }
 
 func (t *ticket) SetAside() { t.fleet.change(t.freePlace) }

@@ -32,6 +32,9 @@ type Config struct {
 
 	// Withdrawn is the file in which "tallyboard hospital withdraw" lists the patients who have withdrawn. Back it up too.
 	Withdrawn string `toml:"withdrawn,omitempty"`
+	// WithdrawnReplaces names a list that is lost for good, as the node's refusal does, and lets the hospital report with today's. It is off because any
+	// patient who was only on that list is then counted again. Set it only if none of those is in a listed set. See journal/2027-01-09-a-memo-on-the-ledger.md.
+	WithdrawnReplaces string `toml:"withdrawn_replaces,omitempty"`
 
 	// Cores is how many cores run models, and how many proofs are made at once beside them.
 	// The default is all of them.

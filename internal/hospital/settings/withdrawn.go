@@ -17,7 +17,7 @@ import (
 )
 
 // The ids of the patients who have withdrawn are listed twice, one on each line: in a file that the settings name, and in the data folder.
-// The ledger must not learn of them, so it cannot give them back. This way neither a lost folder nor old settings bring a patient back.
+// The ledger must not learn of them, so it can show only that some are missing. This way neither a lost folder nor old settings bring a patient back.
 const withdrawnFile = "withdrawn.txt"
 
 // withdrawnList returns where the first list is. Settings from before the first withdrawal name none.
@@ -41,12 +41,12 @@ func (c *Config) ReadWithdrawn() (ids []string, _ error) {
 	return Distinct(ids), nil
 }
 
-// Distinct removes each of some texts that repeats an earlier one.
-func Distinct(texts []string) []string {
-	seen := map[string]bool{}
-	return slices.DeleteFunc(texts, func(text string) bool {
-		repeats := seen[text]
-		seen[text] = true
+// Distinct removes each of some values that repeats an earlier one.
+func Distinct[T comparable](values []T) []T {
+	seen := map[T]bool{}
+	return slices.DeleteFunc(values, func(value T) bool {
+		repeats := seen[value]
+		seen[value] = true
 		return repeats
 	})
 }

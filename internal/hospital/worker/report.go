@@ -2,7 +2,9 @@ package worker
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
+	"slices"
 
 	"github.com/tallyboard/tallyboard/internal/hospital/auditlog"
 )
@@ -17,14 +19,20 @@ func (t *task) handOver(ctx context.Context, draft *Draft) error {
 	return t.deliver(ctx, func(withdrawn []int) (*Report, error) { return t.encrypt(draft, withdrawn) })
 }
 
-// deliver finishes a report without the patients who have withdrawn, and does so again if another withdraws before it has left.
+// deliver finishes a report without the patients who have withdrawn, and does so again if another withdraws before any of it is sent.
+// A report that members may have seen spends the seed: they would otherwise tell from the next one's ciphertexts whether its counts had changed.
+// A proof of inference is bound to the seed, so that takes a new attempt.
 func (t *task) deliver(ctx context.Context, finish func(withdrawn []int) (*Report, error)) error {
 	for {
 		report, err := t.finishInTurn(ctx, finish)
 		if err == nil {
 			err = t.coordinator.(KeyHolder).Deliver(ctx, report)
 		}
-		if !errors.Is(err, ErrWithdrawal) {
+		if errors.Is(err, ErrWithdrawal) {
+			continue
+		}
+		rand.Read(t.seed[:])
+		if !errors.Is(err, ErrLineDown) || t.form.Tally.Proof != nil {
 			return err
 		}
 	}
@@ -49,7 +57,7 @@ func (t *task) encrypt(draft *Draft, withdrawn []int) (*Report, error) {
 	}
 	noise := t.coordinator.(KeyHolder).Noise(counts)
 	t.alterNoise(noise)
-	kept := &auditlog.Record{Tally: t.form.Tally.Number, Seed: t.seed[:], Apart: t.form.Tally.Proof != nil, Counts: t.form.Plaintext(counts, noise), Withdrawn: withdrawn}
+	kept := &auditlog.Record{Tally: t.form.Tally.Number, Seed: slices.Clone(t.seed[:]), Apart: t.form.Tally.Proof != nil, Counts: t.form.Plaintext(counts, noise), Withdrawn: withdrawn}
 	encrypted, err := t.set.Encrypt(&t.form, kept.Counts, t.seed)
 	return &Report{Encrypted: encrypted, Inference: draft.Inference, Coin: draft.Coin, Withdrawn: withdrawn, Kept: kept}, err
 }

@@ -244,7 +244,7 @@ func (t *task) keepsFailing() bool {
 
 // failedHere is for an error that needs no sandbox: in admitting a model, in proving it, or in a report that the members refuse.
 func (t *task) failedHere(ctx context.Context, err error) error {
-	if err == nil || ctx.Err() != nil || errors.Is(err, schedule.ErrChangedTier) || !t.keepsFailing() {
+	if err == nil || ctx.Err() != nil || errors.Is(err, schedule.ErrChangedTier) || errors.Is(err, ErrLineDown) || !t.keepsFailing() {
 		return err
 	}
 	t.claim(false)

@@ -38,7 +38,7 @@ type KeyHolder interface {
 	// Withdrawn returns the places of the records whose patients have withdrawn by now, rising.
 	Withdrawn() []int
 	// Deliver signs a report, logs it and sends it. It returns once the ledger no longer asks for it, or the members refuse it,
-	// or with [ErrWithdrawal].
+	// or with [ErrWithdrawal] or [ErrLineDown].
 	Deliver(ctx context.Context, report *Report) error
 	// Noise draws the noise for the true counts. It is empty if the tally has none.
 	Noise(counts []uint64) []uint64
@@ -51,8 +51,11 @@ type KeyHolder interface {
 // ErrNoCoin means that the members have answered for other results, so every record must be proved.
 var ErrNoCoin = errors.New("there is no coin for these results")
 
-// ErrWithdrawal means that a report does not leave out just the patients who have withdrawn by now, and is still owed.
+// ErrWithdrawal means that a report does not leave out just the patients who have withdrawn by now, and that none of it has been sent.
 var ErrWithdrawal = errors.New("a patient has withdrawn")
+
+// ErrLineDown means that a report was given up on its way, whether or not anyone has withdrawn. Members may have seen it.
+var ErrLineDown = errors.New("the report was not getting through to enough members")
 
 // A Draft is all of a score's report that is the same whoever has withdrawn, and so all that takes long.
 type Draft struct {

@@ -58,7 +58,7 @@ func (t *task) persist(ctx context.Context, modelMemory schedule.Room, attempt f
 			return
 		}
 		t.startOver(err)
-		if errors.Is(err, schedule.ErrChangedTier) || errors.Is(err, sandbox.ErrStarved) {
+		if errors.Is(err, schedule.ErrChangedTier) || errors.Is(err, sandbox.ErrStarved) || errors.Is(err, ErrLineDown) {
 			modelMemory = t.queue()
 			continue
 		}

@@ -3,10 +3,12 @@ package worker
 import (
 	"bytes"
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/inference"
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
@@ -18,7 +20,6 @@ import (
 	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
 	"github.com/tallyboard/tallyboard/internal/hospital/recordset/recordsettest"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/ledger/binning/binningtest"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
@@ -33,10 +34,14 @@ type withdrawing struct {
 	withdrawn []int
 	reports   []*Report
 	form      *ledger.Form
+	stopped   error // why the first report goes no further
 }
 
 func (c *withdrawing) Model(context.Context) ([]byte, error) {
-	c.fetches, c.withdrawn = c.fetches+1, []int{2}
+	c.fetches++
+	if c.withdrawn == nil {
+		c.withdrawn = []int{2}
+	}
 	return c.file, nil
 }
 
@@ -46,28 +51,36 @@ func (c *withdrawing) Noise(counts []uint64) []uint64 { return c.form.Noise(ht.K
 func (c *withdrawing) Deliver(_ context.Context, report *Report) error {
 	c.reports, c.withdrawn = append(c.reports, report), []int{0, 2}
 	if !slices.Equal(report.Withdrawn, c.withdrawn) {
-		return ErrWithdrawal
+		return c.stopped
 	}
 	return nil
 }
 
 // P780.
-func TestAReportLeavesOutLateWithdrawalsWithoutAnotherRun(t *testing.T) { reportAroundWithdrawals(t) }
+func TestAReportLeavesOutLateWithdrawalsWithoutAnotherRun(t *testing.T) {
+	reportAroundWithdrawals(t, ErrWithdrawal)
+}
 
+// P982.
 func TestAReportThatIsMadeAgainRepeatsNoCiphertext(t *testing.T) {
-	if bugtest.StillOpen(t, "P982") {
-		return
-	}
-	reports := reportAroundWithdrawals(t)
-	for piece := range slices.Chunk(reports[0].Encrypted, 32) {
-		if len(piece) == 32 && bytes.Contains(reports[1].Encrypted, piece) {
-			t.Fatal("a member that gets both reports can tell that their hospital did not restart")
+	for _, reports := range reportAroundWithdrawals(t, ErrLineDown) {
+		for piece := range slices.Chunk(reports[0].Encrypted, 32) {
+			if len(piece) == 32 && bytes.Contains(reports[1].Encrypted, piece) {
+				t.Fatal("a member that gets both reports can tell that their hospital did not restart")
+			}
 		}
 	}
 }
 
-// reportAroundWithdrawals checks the two reports that a withdrawing hospital makes on a model, proved and unproved. It returns the proved ones.
-func reportAroundWithdrawals(t *testing.T) (proved []*Report) {
+func TestALineThatStaysDownIsNotBlamedOnTheModel(t *testing.T) {
+	k := &task{failures: failures{count: 1000, lasted: time.Hour}}
+	if err := k.failedHere(t.Context(), ErrLineDown); err != ErrLineDown {
+		t.Errorf("it gives %v", err)
+	}
+}
+
+// reportAroundWithdrawals checks and returns the two reports that a withdrawing hospital makes on a model, proved and unproved.
+func reportAroundWithdrawals(t *testing.T, stopped error) (pairs [][]*Report) {
 	spec := lt.Must((&challenge.File{
 		Name: "sepsis", OrganiserKey: strings.Repeat("00", 32), Features: []string{"x"}, Label: "y", Classes: []string{"well", "ill"},
 		Noise: challenge.NoNoise(), DefaultScale: &challenge.Scale{Max: 1},
@@ -91,9 +104,13 @@ func reportAroundWithdrawals(t *testing.T) (proved []*Report) {
 		submission := &wire.Signed{Payload: wire.Encode(&wire.Submission{Model: wire.Hash(file), Bins: entry.Bins})}
 		form := ledger.Form{Consortium: ht.Consortium, Spec: spec, Enrolment: e, Key: key}
 		form.Tally = &wire.Tally{Id: wire.Hash(nil), Submission: submission, Proof: due, Sampling: &wire.Sampling{Stride: 1, RareStride: 1}, NoiseWidth: 63, ReportFormat: 2}
-		c := &withdrawing{file: file, form: &form}
+		c := &withdrawing{file: file, form: &form, stopped: stopped}
 		k := w.newTask(Job{Coordinator: c, Form: form, Set: set})
-		if err := k.score(t.Context(), k.queue()); err != nil || c.fetches != 1 || len(c.reports) != 2 {
+		err, attempts := k.score(t.Context(), k.queue()), 1
+		if due != nil && errors.Is(err, ErrLineDown) {
+			err, attempts = k.score(t.Context(), k.queue()), 2
+		}
+		if err != nil || c.fetches != attempts || len(c.reports) != 2 {
 			t.Fatalf("it fetched the model %d times for %d reports: %v", c.fetches, len(c.reports), err)
 		}
 		for i, r := range c.reports {
@@ -107,7 +124,7 @@ func reportAroundWithdrawals(t *testing.T) (proved []*Report) {
 			if due != nil {
 				errs[0] = proving.Check([]proving.Sent{{Form: &form, Model: entry.Proved, Features: features, Report: report, Row: row}})[0].Inference
 			}
-			if remaining != uint64(2-i) || errs[0] != nil || !bytes.Equal(r.Inference, c.reports[0].Inference) {
+			if remaining != uint64(2-i) || errs[0] != nil || (attempts == 1 && !bytes.Equal(r.Inference, c.reports[0].Inference)) {
 				t.Errorf("report %d counts %d records, or has a new proof of inference, or fails: %v", i, remaining, errs[0])
 			}
 		}
@@ -115,9 +132,7 @@ func reportAroundWithdrawals(t *testing.T) (proved []*Report) {
 			t.Error("a second task has the first one's seed")
 		}
 		lastSeed = c.reports[0].Kept.Seed
-		if due != nil {
-			proved = c.reports
-		}
+		pairs = append(pairs, c.reports)
 	}
-	return proved
+	return pairs
 }

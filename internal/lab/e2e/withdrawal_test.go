@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -75,6 +76,13 @@ func TestAPatientWithdrawsAndScoringGoesOn(t *testing.T) {
 			c.awaitLog(n, "the patients who have withdrawn")
 			ok(t, os.Rename(list+".away", list))
 			c.scoreOver(6, waiting)
+
+			// K2: nor does a restore of the whole machine.
+			n.Kill()
+			ok(t, errors.Join(os.RemoveAll(n.Data()), os.Remove(list), os.WriteFile(n.Config(), oldSettings, 0o600), n.Start()))
+			c.awaitLog(n, "3 patients had withdrawn from this hospital")
+			c.succeed("sepsis", withdraw("701", "sepsis-0-5", "700")...)
+			c.scoreOver(6, c.submit(k.linear(6)))
 			c.expect("keep to the privacy budget", "audit")
 		})
 	}

@@ -1,0 +1,68 @@
+package delivery
+
+import (
+	"context"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+)
+
+// watchEvery is how soon a change of consent is found while requests lie in the kernel's buffers, as on a line that is cut.
+const watchEvery = 20 * time.Millisecond
+
+// Consent is what the hospital's operator and patients allow of one request. Its functions outlive the request's sender.
+type Consent struct {
+	// Holds reads the settings anew, and reports whether they allow the request. It is asked just before each copy or fragment is handed to a stream.
+	// It must also see to it that [Broadcaster.Recall] follows a change.
+	Holds func() bool
+	// IsCurrent reports whether a report leaves out just the patients who have withdrawn by now. It is nil if none ever can.
+	IsCurrent func() bool
+}
+
+// watchConsent keeps asking for consent while an honest member may not have got something that was handed to its stream.
+func (b *Broadcaster) watchConsent(ctx context.Context) {
+	for {
+		select {
+		case <-b.sending:
+		case <-ctx.Done():
+			return
+		}
+		for wait.For(ctx, watchEvery) {
+			var waiting []func() bool
+			routes := b.present().routes
+			for _, r := range routes {
+				if holds := r.unansweredConsent(); holds != nil {
+					waiting = append(waiting, holds)
+				}
+			}
+			if len(waiting) <= identity.Faulty(len(routes)) {
+				break
+			}
+			waiting[0]()
+		}
+	}
+}
+
+// unansweredConsent returns the [Consent.Holds] of any parcel that the member has yet to answer, or nil.
+func (r *route) unansweredConsent() func() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, p := range r.sent {
+		if p.holds != nil {
+			return p.holds
+		}
+	}
+	return nil
+}
+
+// mayLeave is the last check of a parcel. No route's lock may be held.
+func (p parcel) mayLeave() bool {
+	if p.holds != nil && !p.holds() {
+		return false
+	}
+	if p.departure != nil {
+		p.departure.recall() // for a withdrawal that has only now been read
+	}
+	return true
+}

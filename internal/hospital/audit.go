@@ -50,6 +50,21 @@ func Audit(ctx context.Context, cfg *settings.Config, submissionID []byte) (*Fin
 	}
 	defer r.close()
 	defer progress.Begin(ctx, "running the model again", 0).End()
+	finding, err := r.audit(ctx, submissionID)
+	for _, set := range r.sets {
+		r.otherPixels = site.MayBeOfVersion1Images(set.Spec)
+	}
+	if !errors.Is(err, ErrNotTrue) || !r.otherPixels {
+		return finding, err
+	}
+	clear(r.sets)
+	if finding, again := r.audit(ctx, submissionID); again == nil {
+		return finding, nil
+	}
+	return nil, err
+}
+
+func (r *recounter) audit(ctx context.Context, submissionID []byte) (*Finding, error) {
 	form, err := r.readForm(ctx, submissionID)
 	if err != nil {
 		return nil, err
@@ -60,7 +75,7 @@ func Audit(ctx context.Context, cfg *settings.Config, submissionID []byte) (*Fin
 		return nil, fmt.Errorf("no sealed cohort of this submission has %s in it, so there is no report to audit", r.site.Name)
 	}
 	hash := t.Seal.Reports[place]
-	kept, err := auditlog.Find(cfg.Data, hash)
+	kept, err := auditlog.Find(r.cfg.Data, hash)
 	if err != nil {
 		return nil, err
 	}
@@ -130,6 +145,8 @@ type recounter struct {
 	pool     *sandbox.Pool
 	prover   *prover.Shared
 	sets     map[string]*recordset.Set // by panel
+	// otherPixels reads large JPEG files with the decoder that the node does not use today. Version 2 changed it for sets that version 1 had scored.
+	otherPixels bool
 }
 
 func openRecounter(cfg *settings.Config) (*recounter, error) {
@@ -179,9 +196,6 @@ func (r *recounter) enrolledSet(ctx context.Context, form *ledger.Form) (*record
 
 func (r *recounter) load(ctx context.Context, form *ledger.Form) (*recordset.Set, error) {
 	panel := form.Tally.Panel
-	if set := r.sets[panel]; set != nil {
-		return set, nil
-	}
 	listed, err := settings.Listings(r.cfg.Joined())
 	if err != nil {
 		return nil, err
@@ -190,8 +204,18 @@ func (r *recounter) load(ctx context.Context, form *ledger.Form) (*recordset.Set
 	if i < 0 {
 		return nil, fmt.Errorf("the settings do not list %s; add it with the records that were enrolled", panel)
 	}
+	if err := listed[i].Limits.AllowUnproved(form.Spec); err != nil && form.Tally.Proof == nil {
+		return nil, err
+	}
+	if set := r.sets[panel]; set != nil {
+		return set, nil
+	}
+	firstPixels, err := r.site.KeepsFirstPixels(ctx, panel, form.Spec)
+	if err != nil {
+		return nil, err
+	}
 	path := listed[i].Path
-	set, err := r.loader.WithIDColumn(listed[i].Limits.IDColumn).LoadEnrolled(ctx, path, panel, form.Spec, form.Enrolment.Commitment)
+	set, err := r.loader.WithIDColumn(listed[i].Limits.IDColumn).WithFirstPixels(firstPixels != r.otherPixels).LoadEnrolled(ctx, path, panel, form.Spec, form.Enrolment.Commitment)
 	if err != nil {
 		return nil, err
 	}

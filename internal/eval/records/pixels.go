@@ -39,7 +39,7 @@ func decode(data []byte, schema Schema) (im image, err error) {
 	case isJPEG:
 		im.file = new(sha256.Sum256(data))
 		planes, err = jpegPlanes(data, size)
-		if schema.Version1 && (err != nil || !schema.IsStored()) {
+		if schema.FirstPixels || (schema.Version1 && (err != nil || !schema.IsStored())) {
 			planes, err = standardPlanes(data, size, stdjpeg.DecodeConfig, stdjpeg.Decode)
 		}
 	default:

@@ -50,6 +50,8 @@ type Schema struct {
 	// Version1 is for a set that version 1 enrolled, and gives the values that it committed to. Only a column spelt exactly
 	// as [IDColumn] has ids, a word for a gap is one even if it resembles a category, and JPEG files that are not stored have Go's pixels.
 	Version1 bool
+	// FirstPixels gives Go's pixels to stored JPEG files too, as version 1 did.
+	FirstPixels bool
 	// KeepSource fills [Set.Source].
 	KeepSource bool
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/tallyboard/tallyboard/internal/hospital/recordset"
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 )
@@ -69,6 +70,9 @@ func (k *Keeper) admit(l settings.Listing, seat Seat, all []holding) (_ *Seat, e
 	// A report cannot be taken back, so it waits for the checks that only a survey can make. A first one also waits until that has looked for teams that are not on the list.
 	if l.Limits.TakesBack(seat.surveyedUnder) || (l.NeedsApproval && !seat.vetted && !k.hasReported(l.Challenge)) {
 		return nil, errUnsurveyed
+	}
+	if seat.Set.IsDamaged() {
+		return nil, recordset.ErrDamaged
 	}
 	seat.Policy = l.Policy
 	seat.Withdrawn, err = holding{Listing: l, terms: seat.Form.Spec, set: seat.Set}.leaveOut(k.withdrawn, all)

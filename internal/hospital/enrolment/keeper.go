@@ -149,6 +149,9 @@ func isAwaited(duty *wire.Duty) bool { return len(duty.Owed) > 0 || duty.IdleMs 
 func (k *Keeper) readSettings() ([]settings.Listing, error) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	if seats, _ := k.Seats.Get(); seats.anyIsDamaged() {
+		k.setSeats()
+	}
 	if k.configPath == "" {
 		return k.listed, nil
 	}

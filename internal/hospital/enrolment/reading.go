@@ -71,7 +71,14 @@ func (r *registrar) read(ctx context.Context, readings []*reading) {
 				return
 			}
 			defer progress.Begin(ctx, "reading and committing to "+st.Path, 0).End()
-			loader := r.loader.WithIDColumn(st.Limits.IDColumn)
+			firstPixels := false
+			if !r.onCommand && !st.Retired { // only a run depends on them
+				firstPixels, next.err = r.site.KeepsFirstPixels(ctx, st.Panel, next.spec)
+			}
+			if next.err != nil {
+				return
+			}
+			loader := r.loader.WithIDColumn(st.Limits.IDColumn).WithFirstPixels(firstPixels)
 			if next.file.hasLooseIDs {
 				loader = loader.WithLooseIDs()
 			}

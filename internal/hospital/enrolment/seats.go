@@ -113,3 +113,12 @@ func (s Seats) allowWithdrawals() bool {
 	}
 	return false
 }
+
+func (s Seats) anyIsDamaged() bool {
+	for _, seat := range s {
+		if seat.Set.IsDamaged() {
+			return true
+		}
+	}
+	return false
+}

@@ -121,7 +121,7 @@ type recordsFile struct {
 
 // isStale reports whether a set must be read again. The enrolled records, once read, are kept whatever becomes of their files.
 func (f recordsFile) isStale(st *standing) bool {
-	if f.idColumn != st.Limits.IDColumn || (st.Limits.Refused.LookAlikeRecords && !f.hasLooseIDs) {
+	if f.set.IsDamaged() || f.idColumn != st.Limits.IDColumn || (st.Limits.Refused.LookAlikeRecords && !f.hasLooseIDs) {
 		return true
 	}
 	if f.set.Matches(st.enrolment) {

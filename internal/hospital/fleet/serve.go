@@ -137,9 +137,9 @@ func (s *server) keepOnly(ids []string) []string {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	before := len(s.sets)
-	maps.DeleteFunc(s.sets, func(id string, _ *recordset.Set) bool { return !slices.Contains(ids, id) })
+	maps.DeleteFunc(s.sets, func(id string, set *recordset.Set) bool { return !slices.Contains(ids, id) || set.IsDamaged() })
 	if len(s.sets) < before {
-		s.Log.Info("dropped test sets that the node no longer lists", "sets", before-len(s.sets))
+		s.Log.Info("dropped test sets that the node no longer lists, or that this machine's disk has damaged", "sets", before-len(s.sets))
 		go debug.FreeOSMemory() // a set's files go when it is collected
 	}
 	return slices.Collect(maps.Keys(s.sets))

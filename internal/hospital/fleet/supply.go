@@ -64,14 +64,14 @@ func (f *Fleet) supply(m *machine, c call) error {
 // send logs its outcome.
 func (f *Fleet) send(s *session, set *recordset.Set, copied *recordset.Copy) {
 	defer runtime.KeepAlive(set)
-	if err := s.sendFiles(copied); err == nil {
+	if err := s.sendFiles(set, copied); err == nil {
 		f.log.Info("a worker has a test set", "worker", s.address, "panel", copied.Panel)
 	} else if s.ctx.Err() == nil {
 		f.log.Warn("a worker could not take a test set", "worker", s.address, "panel", copied.Panel, "reason", err)
 	}
 }
 
-func (s *session) sendFiles(copied *recordset.Copy) error {
+func (s *session) sendFiles(set *recordset.Set, copied *recordset.Copy) error {
 	ctx, end := context.WithCancel(s.ctx)
 	defer end()
 	c, err := s.dial(ctx)
@@ -92,6 +92,9 @@ func (s *session) sendFiles(copied *recordset.Copy) error {
 				return err
 			}
 		}
+	}
+	if err := set.Verify(); err != nil {
+		return err
 	}
 	_, err = c.ask(ww.Done())
 	return err

@@ -216,5 +216,5 @@ func (c *Copy) Open() (*Set, error) {
 		return nil, err
 	}
 	runtime.AddCleanup(s, func(features *sandbox.Features) { features.Close() }, s.Features)
-	return s, nil
+	return s, s.takeChecksums()
 }

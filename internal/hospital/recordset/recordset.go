@@ -46,23 +46,25 @@ type Set struct {
 	anchorSeed  [32]byte
 	statement   *tally.Statement // about the class counts
 
-	idColumn string           // that its loader was given, which an enrolled set's ids need not come from
-	rival    *rivalIDs        // or nil
-	looseIDs records.LooseIDs // if its loader keeps those; they may be from a column that was passed over at its enrolment
-	compared *sync.Map        // the outcome of each comparison with another set
-	copied   *lazyCopy
+	idColumn  string           // that its loader was given, which an enrolled set's ids need not come from
+	rival     *rivalIDs        // or nil
+	looseIDs  records.LooseIDs // if its loader keeps those; they may be from a column that was passed over at its enrolment
+	compared  *sync.Map        // the outcome of each comparison with another set
+	copied    *lazyCopy
+	checksums *checksums // nil if no report is computed from it
 }
 
 // A Loader has what it takes to read a hospital's records.
 type Loader struct {
-	key        *identity.Key
-	consortium []byte
-	cores      int
-	scratch    string        // the folder for decoded copies of large images and tables
-	inMemory   *atomic.Int64 // the bytes of the hospital's tables that are not there
-	idColumn   string
-	enrolling  bool
-	loosens    bool
+	key         *identity.Key
+	consortium  []byte
+	cores       int
+	scratch     string        // the folder for decoded copies of large images and tables
+	inMemory    *atomic.Int64 // the bytes of the hospital's tables that are not there
+	idColumn    string
+	enrolling   bool
+	loosens     bool
+	firstPixels bool
 }
 
 // NewLoader returns a loader that keeps large sets in the scratch folder. All of one hospital's loaders share inMemory.
@@ -73,6 +75,12 @@ func NewLoader(key *identity.Key, consortium []byte, cores int, scratch string, 
 // WithIDColumn returns a loader that takes the ids from a column which the files must have. An empty name means "id", if there is one.
 func (l Loader) WithIDColumn(name string) Loader {
 	l.idColumn = name
+	return l
+}
+
+// WithFirstPixels returns a loader that sets [records.Schema.FirstPixels] so.
+func (l Loader) WithFirstPixels(first bool) Loader {
+	l.firstPixels = first
 	return l
 }
 
@@ -98,6 +106,7 @@ func (l Loader) Load(ctx context.Context, path, panel string, spec *wire.Challen
 // The earlier reading passes over the loader's column of ids, which [Set.Locate] allows for.
 func (l Loader) LoadEnrolled(ctx context.Context, path, panel string, spec *wire.ChallengeSpec, commitment []byte) (*Set, error) {
 	today := challenge.SchemaOn(panel, spec)
+	today.FirstPixels = l.firstPixels
 	earlier := today
 	today.IDColumn, earlier.Version1 = l.idColumn, true
 	s, err := l.read(path, panel, spec, today)
@@ -181,6 +190,12 @@ func (l Loader) prepare(ctx context.Context, path string, s *Set) (_ *Set, err e
 		return nil, err
 	}
 	runtime.AddCleanup(s, func(features *sandbox.Features) { features.Close() }, s.Features)
+	if l.enrolling {
+		return s, nil
+	}
+	if err := s.takeChecksums(); err != nil {
+		return nil, err
+	}
 	return s, nil
 }
 

@@ -75,7 +75,12 @@ const UnprovedRisk = "such a model runs in ONNX Runtime, and one that finds a fl
 
 // Allow says why the hospital stays out of a challenge's scores, even if it has enrolled. A new set needs [Limits.AllowBudget] too.
 func (l Limits) Allow(spec *wire.ChallengeSpec) error {
-	return errors.Join(l.allowNoise(spec), l.allowModels(spec), l.allowMemory(spec))
+	return errors.Join(l.allowNoise(spec), l.AllowUnproved(spec))
+}
+
+// AllowUnproved says why the hospital runs none of a challenge's unproved models, even for itself.
+func (l Limits) AllowUnproved(spec *wire.ChallengeSpec) error {
+	return errors.Join(l.allowModels(spec), l.allowMemory(spec))
 }
 
 func (l Limits) allowMemory(spec *wire.ChallengeSpec) error {

@@ -31,6 +31,9 @@ func (t *task) train(ctx context.Context, modelMemory schedule.Room) error {
 	}
 	t.coordinator.Reach(Running)
 	sum, err := t.sumRound(ctx, plan)
+	if err == nil {
+		err = t.set.Verify()
+	}
 	if err != nil {
 		return err
 	}

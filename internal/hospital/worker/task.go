@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -110,6 +111,9 @@ func (t *task) score(ctx context.Context, modelMemory schedule.Room) error {
 	}
 	defer outbox.Release()
 	draft, err := t.compute(ctx, m)
+	if ctx.Err() == nil && !errors.Is(err, schedule.ErrChangedTier) {
+		err = cmp.Or(t.set.Verify(), err)
+	}
 	if err != nil {
 		return err
 	}

@@ -369,7 +369,7 @@ func (s *scene) testSubmit(t *testing.T) {
 		if ok && must(identity.Verify[wire.Submission](s.Trust.ID, sent.Submission)).Day == tomorrow {
 			redated.Store(true)
 		}
-		if !redated.Load() {
+		if ok && !redated.Load() {
 			return ledger.WrongDay(tomorrow)
 		}
 		return nil

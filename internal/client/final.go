@@ -65,7 +65,7 @@ func (c *Client) Choose(ctx context.Context, submission *Status) error {
 		}
 		submission = first
 	}
-	for waits := 0; ; waits++ {
+	for waits, isLatest := 0, false; ; waits++ {
 		team, err := c.Team(ctx, c.key.Public())
 		if err != nil {
 			return err
@@ -73,14 +73,33 @@ func (c *Client) Choose(ctx context.Context, submission *Status) error {
 		switch entrant := ledger.EntrantOf(team, submission.Challenge); {
 		case entrant.GetAsked() != 0: // the next block takes it, unless that closes the challenge
 			wait.For(ctx, backoff(waits))
-		case entrant.GetChosen() == submission.Tally:
-			return c.stillCounts(ctx, submission)
+		case entrant.GetChosen() != submission.Tally:
+			err, isLatest = c.askFor(ctx, submission, entrant.GetRevision()+1), true
+		case !isLatest:
+			err, isLatest = c.voidChoices(ctx, submission, entrant.GetRevision()+1), true
 		default:
-			if err := c.askFor(ctx, submission, entrant.GetRevision()+1); err != nil {
-				return err
-			}
+			return c.stillCounts(ctx, submission)
+		}
+		if err != nil {
+			return err
 		}
 	}
+}
+
+// voidChoices keeps the ledger's choice from being undone by an earlier call's, which may be on its way with the next revision.
+func (c *Client) voidChoices(ctx context.Context, chosen *Status, revision uint32) error {
+	place, err := c.nextPlace(ctx, c.key, ledger.SubjectOf(&wire.Entry{Step: new(wire.Entry_Choose)}), lookUp)
+	if err != nil {
+		return err
+	}
+	if place.sequence != 0 {
+		return place.useUp(ctx)
+	}
+	// Version 2 of the rules has no sequence numbers, so the same choice takes that revision.
+	if err := c.askFor(ctx, chosen, revision); wire.ReasonOf(err) != wire.Reason_REASON_CLOSED {
+		return err
+	}
+	return nil
 }
 
 // stillCounts refuses a choice that the ledger holds, and that can no longer give a score. The ledger would refuse it if it were new.

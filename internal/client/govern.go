@@ -87,25 +87,27 @@ func (c *Client) enact(ctx context.Context, entry *wire.Entry, query *wire.Query
 
 // enactAs is enact for an entry that another key signs.
 func (c *Client) enactAs(ctx context.Context, author *identity.Key, entry *wire.Entry, query *wire.Query, done func(*ledger.View) bool) error {
-	if err := c.CatchUp(ctx); err != nil {
-		return err
-	}
 	life := lifetime{client: c}
 	for failures, replays := 0, 0; ; failures++ {
-		entry.ExpiresMs = life.expiry()
+		place, err := c.nextPlace(ctx, author, ledger.SubjectOf(entry), lookUp)
+		if err != nil {
+			return err
+		}
+		entry.ExpiresMs, entry.Sequence = life.expiry(), place.sequence
 		sent := proto.CloneOf(entry)
 		carrier, err := c.post(ctx, author, sent)
 		refusal, _ := err.(*wire.Refusal)
-		if err != nil && !mayHaveCounted(refusal) {
+		if err != nil && (refusal == nil || isFlaw(refusal)) {
 			return err
 		}
-		view, err := c.Read(ctx, query)
-		if err != nil || done(view) {
-			return err
+		isDone, doubt := place.outcome(ctx, ledger.CanBeUndone(entry), query, done)
+		if doubt != nil || isDone {
+			return unsettled(err, doubt)
 		}
 		switch {
 		case refusal == nil:
 			carrier.bench(0)
+		case refusal.Message == ledger.OutOfSequence:
 		case refusal.Reason != wire.Reason_REASON_REPLAYED:
 			return refusal
 		case refusal.Message == ledger.EntryExpired:
@@ -120,16 +122,6 @@ func (c *Client) enactAs(ctx context.Context, author *identity.Key, entry *wire.
 		}
 		wait.For(ctx, backoff(failures))
 	}
-}
-
-// mayHaveCounted reports whether the members could refuse an entry so though it got in, through one that kept quiet about it.
-// The entry itself may have taken the last place, or the challenge may have closed since.
-func mayHaveCounted(refusal *wire.Refusal) bool {
-	switch refusal.GetReason() {
-	case wire.Reason_REASON_REPLAYED, wire.Reason_REASON_CONFLICT, wire.Reason_REASON_QUOTA, wire.Reason_REASON_CLOSED:
-		return true
-	}
-	return false
 }
 
 // Approve adds the approval of the client's member to a motion, and returns its ballot so far.

@@ -62,5 +62,8 @@ func (c *Client) Terms(ctx context.Context, name string) (*wire.ChallengeSpec, e
 	if err != nil && ctx.Err() == nil { // those members may be behind
 		challenge, _, err = c.Challenge(ctx, name)
 	}
+	if err == nil {
+		c.terms.Store(name, challenge.Spec)
+	}
 	return challenge.GetSpec(), err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -104,45 +105,85 @@ func (c *Client) Send(ctx context.Context, team *identity.Key, challenge string,
 	id := ledger.SubmissionID(c.trust.ID, team.Public(), submission)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	// What is signed depends on nothing that is read, so this can go on meanwhile.
+	// Nothing that is signed needs a confirmed read, so this can go on meanwhile.
 	present := sync.OnceValues(func() (uint64, error) {
 		err := c.CatchUp(ctx)
 		return c.Height(), err
 	})
 	c.FindNear(ctx)
 	go present()
+	status, err := c.save(ctx, team, id, submission, model)
+	if err != nil {
+		return nil, err
+	}
+	if status.InferenceDue {
+		c.HoldModel(model)
+	}
+	if height, err := present(); err != nil || status.Height < height {
+		// A state proof of any age proves that it is saved, but not how far it has come.
+		return c.Status(ctx, status.ID)
+	}
+	if status.at.generation != string(c.Generation().ID()) {
+		return c.Status(ctx, status.ID) // one of the two is from before a recovery
+	}
+	c.advance(status.at)
+	return status, nil
+}
+
+// save signs a submission as often as it takes to have it saved, or refused for good.
+func (c *Client) save(ctx context.Context, team *identity.Key, id []byte, submission *wire.Submission, model []byte) (*Status, error) {
+	spec, err := c.anyTerms(ctx, submission.Challenge)
+	if err != nil {
+		return nil, err
+	}
+	if earlier, err := c.withSameBoardBins(ctx, team, spec, submission); earlier != nil || err != nil {
+		return earlier, err
+	}
+	subject := ledger.SubjectOfSubmission(spec, id)
 	life, u := lifetime{client: c}, c.newUpload(ctx, team, model, submission.Model)
-	for failures := 0; ; failures++ {
-		submission.ExpiresMs = life.expiry() + int64(len(model)/slowestBytesPerMs)
-		status, err := c.submit(ctx, id, &wire.SubmitRequest{Submission: team.Sign(c.trust.ID, submission), Model: model}, u)
-		if refusal, _ := err.(*wire.Refusal); refusal.GetReason() == wire.Reason_REASON_WRONG_DAY {
+	place, err := c.nextPlace(ctx, team, subject, lookUpFact) // an old number is only refused
+	days := []uint32{submission.Day}                          // for which it has been signed
+	for failures := 0; err == nil; failures++ {
+		submission.ExpiresMs, submission.Sequence = life.expiry()+int64(len(model)/slowestBytesPerMs), place.sequence
+		status, verdict := c.submit(ctx, id, &wire.SubmitRequest{Submission: team.Sign(c.trust.ID, submission), Model: model}, u)
+		refusal, _ := verdict.(*wire.Refusal)
+		if refusal == nil || isFlaw(refusal) {
+			return status, verdict
+		}
+		switch {
+		case refusal.Message == ledger.OutOfSequence:
+		case refusal.Reason == wire.Reason_REASON_WRONG_DAY:
 			// Our clock is off, or it is midnight and the members' clocks differ for a moment.
 			if refusal.Day == submission.Day {
 				if err := life.lapsed(submission.ExpiresMs); err != nil {
-					return nil, err
+					return place.abandon(ctx, id, err)
 				}
 			}
-			submission.Day = refusal.Day
-			_ = c.CatchUp(ctx) // for the ledger's time; the next try reports any trouble
+			submission.Day, days = refusal.Day, append(days, refusal.Day)
 			wait.For(ctx, backoff(failures))
-			continue
+		case slices.ContainsFunc(days, place.mayHaveQuota):
+			return place.abandon(ctx, id, refusal)
+		default:
+			return nil, refusal
 		}
-		if err != nil {
-			return nil, err
-		}
-		if status.InferenceDue {
-			c.HoldModel(model)
-		}
-		if height, err := present(); err != nil || status.Height < height {
-			// A state proof of any age proves that it is saved, but not how far it has come.
-			return c.Status(ctx, id)
-		}
-		if status.at.generation != string(c.Generation().ID()) {
-			return c.Status(ctx, id) // one of the two is from before a recovery
-		}
-		c.advance(status.at)
-		return status, nil
+		place, err = c.nextPlace(ctx, team, subject, lookUp)
 	}
+	return nil, err
+}
+
+// abandon makes a submission void and returns its refusal, unless it has been saved meanwhile.
+func (p *place) abandon(ctx context.Context, id []byte, refusal error) (*Status, error) {
+	if !p.canCount() {
+		return nil, refusal
+	}
+	if err := p.useUp(ctx); err != nil {
+		return nil, unsettled(refusal, err)
+	}
+	status, err := p.client.Status(ctx, id)
+	if wire.ReasonOf(err) == wire.Reason_REASON_NOT_FOUND {
+		return nil, refusal
+	}
+	return status, unsettled(refusal, err)
 }
 
 func (c *Client) submit(ctx context.Context, id []byte, request *wire.SubmitRequest, u *upload) (*Status, error) {

@@ -61,13 +61,24 @@ func jobOf(s *ledger.JobStatus) *Job {
 func aboutJob(id []byte) *wire.Query { return &wire.Query{About: &wire.Query_Job{Job: id}} }
 
 // Train starts a training job for the team that has the client's key. Sending the same job again
-// is safe, and returns it as it stands.
+// is safe, under a later key too, and returns it as it stands.
 func (c *Client) Train(ctx context.Context, spec *wire.JobSpec) (*Job, error) {
 	if c.key == nil {
 		return nil, errNoKey
 	}
+	team, err := c.Team(ctx, c.key.Public())
+	if err != nil {
+		return nil, err
+	}
+	if bytes.Equal(team.GetCard().GetKey(), c.key.Public()) {
+		for _, key := range team.FormerKeys {
+			if job, err := c.Job(ctx, ledger.JobID(c.trust.ID, key, spec)); wire.ReasonOf(err) != wire.Reason_REASON_NOT_FOUND {
+				return job, err
+			}
+		}
+	}
 	id := ledger.JobID(c.trust.ID, c.key.Public(), spec)
-	err := c.enact(ctx, &wire.Entry{Step: &wire.Entry_Train{Train: spec}}, aboutJob(id), func(v *ledger.View) bool {
+	err = c.enact(ctx, &wire.Entry{Step: &wire.Entry_Train{Train: spec}}, aboutJob(id), func(v *ledger.View) bool {
 		job, _ := v.Job(id)
 		return job != nil
 	})
@@ -170,10 +181,19 @@ func (c *Client) JobReceipt(ctx context.Context, id []byte, file io.Writer) (*jo
 // SetPolicy replaces the policy on a training panel of the hospital that has the client's key.
 func (c *Client) SetPolicy(ctx context.Context, hospital, panel string, policy *wire.Policy) error {
 	query := &wire.Query{About: &wire.Query_Hospital{Hospital: hospital}}
-	for {
+	for sent := false; ; sent = true {
 		posted, err := lookUp(ctx, c, query, func(v *ledger.View) (*wire.Consent, error) { return v.Consent(panel, hospital) })
-		if err != nil || bytes.Equal(wire.Encode(posted.Policy), wire.Encode(policy)) {
+		if err != nil {
 			return err
+		}
+		if bytes.Equal(wire.Encode(posted.Policy), wire.Encode(policy)) {
+			if sent {
+				return nil
+			}
+			if err := c.VoidRequestsOn(ctx, panel); err != nil {
+				return err
+			}
+			continue
 		}
 		next := &wire.Consent{Panel: panel, Revision: posted.Revision + 1, Policy: policy}
 		err = c.enact(ctx, &wire.Entry{Step: &wire.Entry_Consent{Consent: next}}, query, func(v *ledger.View) bool {

@@ -32,6 +32,8 @@
 // timetable.go opens and closes challenges, and amend.go changes them. After the close, final.go starts a tally for each team's
 // chosen submission, and jointseal.go seals those together.
 //
+// sequence.go orders each key's requests, and deadlines.go says when time alone changes the verdict on one.
+//
 // reuse.go lets a later challenge use the same records, and history.go keeps the cohorts of them all.
 //
 // reconfiguration.go and recount.go change the members, revoke.go ends the keys of hospitals and teams, restore.go records where the ledger may have forked, and

@@ -18,6 +18,7 @@ import "github.com/tallyboard/tallyboard/internal/protocol/wire"
 //	job         Job, JobStatus
 //	motion      Ballot, Roster
 //	lie         Lie
+//	sequence    NextSequence, Team
 //
 // That something does not exist is an answer too, and no error.
 func (v *View) Answer(query *wire.Query) error {
@@ -72,6 +73,9 @@ func (v *View) answer(query *wire.Query) (err error) {
 		rosters.get(v, only)
 	case *wire.Query_Lie:
 		lies.get(v, numberID(about.Lie))
+	case *wire.Query_Sequence:
+		v.nextSequence(about.Sequence.GetKey(), about.Sequence.GetSubject())
+		_, err = v.Team(about.Sequence.GetKey())
 	default:
 		err = wire.Refuse(wire.Reason_REASON_MALFORMED, "this query is empty")
 	}

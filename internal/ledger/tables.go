@@ -28,6 +28,7 @@ var (
 	ballots          = newTable[wire.Ballot]("ballot/")           // by the motion's id
 	backlogs         = newTable[wire.Backlog]("backlog/")         // by the member's id
 	allowances       = newTable[wire.Allowance]("allowance/")     // by public key, or by a member's and then a team's
+	sequences        = newTable[wire.Sequence]("sequence/")       // by public key and subject
 	hospitals        = newTable[wire.Hospital]("hospital/")       // by name
 	teams            = newTable[wire.Team]("team/")               // by name
 	codes            = newTable[wire.Code]("code/")               // by public key

@@ -25,6 +25,8 @@ const (
 	// 64 of the largest. Teams are many, so each has less, which is room for some 300 choices.
 	dailyBytes     = 16 << 20
 	dailyTeamBytes = 64 << 10
+	// dailySkipBytes lets a team, a hospital or a code void some 1,600 refused requests. It is apart, so that a key can void one that was over its allowance.
+	dailySkipBytes = 256 << 10
 
 	// dailyLoneOffers bounds the offers that one member brings in and no honest one need have vouched for. With a team's
 	// key, a liar could make those up for ever. A member that has reached it still joins the offers that others bring in.
@@ -42,15 +44,20 @@ func errPadded(what string) error {
 
 // withinAllowance runs the rule for an entry, and charges its author if it is of a kind that could be repeated for ever.
 func (s *step) withinAllowance(author []byte, entry *wire.Entry, size int, rule func() error) error {
-	most := dailyBytes
+	account, most := author, dailyBytes
 	switch entry.Step.(type) {
 	case *wire.Entry_Approve, *wire.Entry_Withdraw, *wire.Entry_Enrol, *wire.Entry_Consent:
 	case *wire.Entry_Choose:
 		most = dailyTeamBytes
+	case *wire.Entry_Skip:
+		account = slices.Concat(author, []byte("skips"))
+		if identity.MemberByKey(s.roster, author) == nil && !s.organises(author, entry.GetSkip()) {
+			most = dailySkipBytes
+		}
 	default:
 		return rule()
 	}
-	allowance := s.allowanceOf(author)
+	allowance := s.allowanceOf(account)
 	used := int(allowance.Bytes) + size
 	if used > most {
 		return wire.Refuse(wire.Reason_REASON_QUOTA, "this key has put its %d KiB for today on the ledger; it can go on at %s", most>>10, DayEnd(allowance.Day).Format(quotaTimeFormat))
@@ -59,7 +66,7 @@ func (s *step) withinAllowance(author []byte, entry *wire.Entry, size int, rule 
 		return err
 	}
 	allowance.Bytes = uint32(used)
-	allowances.put(s.View, bytesID(author), allowance)
+	allowances.put(s.View, bytesID(account), allowance)
 	return nil
 }
 

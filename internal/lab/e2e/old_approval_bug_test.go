@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/client"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/lab/rogue"
 	"github.com/tallyboard/tallyboard/internal/ledger"
@@ -16,9 +15,6 @@ import (
 
 // The members are down for eight days. The second approval races their first block.
 func TestAnApprovalLapsesWhileTheLedgerIsStopped(t *testing.T) {
-	if bugtest.StillOpen(t, "X1221") {
-		return
-	}
 	c := startRogues(t, setup{tasks: []*task{newTask("sepsis", 5)}})
 	motion := &wire.Motion{To: &wire.Motion_AmendChallenge{AmendChallenge: &wire.Amendment{Challenge: "sepsis", Revision: 1, Title: new("Sepsis, corrected")}}}
 	operator, err := client.New(c.Trust, c.keyOf(c.Members[0]), link.Routes{})

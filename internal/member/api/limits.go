@@ -43,9 +43,10 @@ type limits struct {
 	cold    *fair.Turns // for reading the archive, whose storage may hang
 
 	// Each of these is by the key that signed the thing, whoever brings it.
-	posts *fair.Rates // entries by members and organisers
-	beats *fair.Rates // entries by hospitals
-	asks  *fair.Rates // requests to join, by the member whose code they bear; each 64 KiB of a sample counts as one more
+	posts   *fair.Rates // entries by members and organisers
+	wakings *fair.Rates // blocks that are made only to bring the ledger's time up to date, for all callers together
+	beats   *fair.Rates // entries by hospitals
+	asks    *fair.Rates // requests to join, by the member whose code they bear; each 64 KiB of a sample counts as one more
 
 	// For all uploads together, in bytes. On a fast network they would otherwise take a core, and fill the heap with garbage.
 	uploaded *fair.Rates
@@ -97,9 +98,10 @@ func newLimits(peers, cores int) *limits {
 		ranking: fair.NewTurns(1),
 		cold:    fair.NewTurns(2),
 
-		posts: fair.NewRates(50, 2000),
-		beats: fair.NewRates(4, 20),
-		asks:  fair.NewRates(4, 200),
+		posts:   fair.NewRates(50, 2000),
+		wakings: fair.NewRates(1, 4),
+		beats:   fair.NewRates(4, 20),
+		asks:    fair.NewRates(4, 200),
 
 		uploaded: fair.NewRates(64<<20, 8<<20),
 		probes:   fair.NewRates(512<<10, 32<<20),

@@ -230,7 +230,7 @@ func (x Encoder_Pooling) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Encoder_Pooling.Descriptor instead.
 func (Encoder_Pooling) EnumDescriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{18, 0}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{19, 0}
 }
 
 type Loss_Rule int32
@@ -288,7 +288,7 @@ func (x Loss_Rule) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Loss_Rule.Descriptor instead.
 func (Loss_Rule) EnumDescriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{23, 0}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{24, 0}
 }
 
 // Signed is the envelope of every entry, report and share.
@@ -750,6 +750,8 @@ type Entry struct {
 	ExpiresMs int64 `protobuf:"varint,13,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
 	// With a vouch, a dealing, working or unreachable: the id of the ledger's generation in which it was made. Empty before any recovery.
 	Generation []byte `protobuf:"bytes,3600,opt,name=generation,proto3" json:"generation,omitempty"`
+	// If set, it counts only as its author's request of this number, from 1, on its subject.
+	Sequence uint64 `protobuf:"varint,3000,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Types that are valid to be assigned to Step:
 	//
 	//	*Entry_Approve
@@ -777,6 +779,7 @@ type Entry struct {
 	//	*Entry_TwoCommitments
 	//	*Entry_FalseCoinShare
 	//	*Entry_NoteRestore
+	//	*Entry_Skip
 	Step          isEntry_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -831,6 +834,13 @@ func (x *Entry) GetGeneration() []byte {
 		return x.Generation
 	}
 	return nil
+}
+
+func (x *Entry) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
 }
 
 func (x *Entry) GetStep() isEntry_Step {
@@ -1065,6 +1075,15 @@ func (x *Entry) GetNoteRestore() *RestoreNote {
 	return nil
 }
 
+func (x *Entry) GetSkip() *Subject {
+	if x != nil {
+		if x, ok := x.Step.(*Entry_Skip); ok {
+			return x.Skip
+		}
+	}
+	return nil
+}
+
 type isEntry_Step interface {
 	isEntry_Step()
 }
@@ -1169,6 +1188,10 @@ type Entry_NoteRestore struct {
 	NoteRestore *RestoreNote `protobuf:"bytes,80,opt,name=note_restore,json=noteRestore,proto3,oneof"` // by a member
 }
 
+type Entry_Skip struct {
+	Skip *Subject `protobuf:"bytes,3001,opt,name=skip,proto3,oneof"` // by whoever may make requests: uses up a sequence number, and so voids all that bears it
+}
+
 func (*Entry_Approve) isEntry_Step() {}
 
 func (*Entry_Withdraw) isEntry_Step() {}
@@ -1219,6 +1242,61 @@ func (*Entry_FalseCoinShare) isEntry_Step() {}
 
 func (*Entry_NoteRestore) isEntry_Step() {}
 
+func (*Entry_Skip) isEntry_Step() {}
+
+// Subject is what a key's requests are about. Those that could undo each other have the same one.
+type Subject struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Organises     string                 `protobuf:"bytes,2,opt,name=organises,proto3" json:"organises,omitempty"` // the challenge, if the key speaks as its organiser
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Subject) Reset() {
+	*x = Subject{}
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Subject) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Subject) ProtoMessage() {}
+
+func (x *Subject) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Subject.ProtoReflect.Descriptor instead.
+func (*Subject) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Subject) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Subject) GetOrganises() string {
+	if x != nil {
+		return x.Organises
+	}
+	return ""
+}
+
 // Approval is what a member gives to a motion, or takes back.
 type Approval struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1230,7 +1308,7 @@ type Approval struct {
 
 func (x *Approval) Reset() {
 	*x = Approval{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[7]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1242,7 +1320,7 @@ func (x *Approval) String() string {
 func (*Approval) ProtoMessage() {}
 
 func (x *Approval) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[7]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1255,7 +1333,7 @@ func (x *Approval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Approval.ProtoReflect.Descriptor instead.
 func (*Approval) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{7}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Approval) GetMotion() *Motion {
@@ -1291,7 +1369,7 @@ type Motion struct {
 
 func (x *Motion) Reset() {
 	*x = Motion{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[8]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1381,7 @@ func (x *Motion) String() string {
 func (*Motion) ProtoMessage() {}
 
 func (x *Motion) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[8]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1394,7 @@ func (x *Motion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Motion.ProtoReflect.Descriptor instead.
 func (*Motion) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{8}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Motion) GetTo() isMotion_To {
@@ -1446,7 +1524,7 @@ type SetAside struct {
 
 func (x *SetAside) Reset() {
 	*x = SetAside{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[9]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1536,7 @@ func (x *SetAside) String() string {
 func (*SetAside) ProtoMessage() {}
 
 func (x *SetAside) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[9]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1549,7 @@ func (x *SetAside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAside.ProtoReflect.Descriptor instead.
 func (*SetAside) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{9}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SetAside) GetSubmission() []byte {
@@ -1496,7 +1574,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[10]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1586,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[10]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1599,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{10}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{11}
 }
 
 // Amendment changes a challenge before its close. What it leaves unset stays as it is.
@@ -1543,7 +1621,7 @@ type Amendment struct {
 
 func (x *Amendment) Reset() {
 	*x = Amendment{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[11]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1633,7 @@ func (x *Amendment) String() string {
 func (*Amendment) ProtoMessage() {}
 
 func (x *Amendment) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[11]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1646,7 @@ func (x *Amendment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amendment.ProtoReflect.Descriptor instead.
 func (*Amendment) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{11}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Amendment) GetChallenge() string {
@@ -1645,7 +1723,7 @@ type RulesSwitch struct {
 
 func (x *RulesSwitch) Reset() {
 	*x = RulesSwitch{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[12]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1735,7 @@ func (x *RulesSwitch) String() string {
 func (*RulesSwitch) ProtoMessage() {}
 
 func (x *RulesSwitch) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[12]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1748,7 @@ func (x *RulesSwitch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RulesSwitch.ProtoReflect.Descriptor instead.
 func (*RulesSwitch) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{12}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RulesSwitch) GetVersion() uint32 {
@@ -1698,7 +1776,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[13]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1788,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[13]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1801,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{13}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Revocation) GetKey() []byte {
@@ -1753,7 +1831,7 @@ type DoubleSigning struct {
 
 func (x *DoubleSigning) Reset() {
 	*x = DoubleSigning{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[14]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1765,7 +1843,7 @@ func (x *DoubleSigning) String() string {
 func (*DoubleSigning) ProtoMessage() {}
 
 func (x *DoubleSigning) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[14]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1778,7 +1856,7 @@ func (x *DoubleSigning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DoubleSigning.ProtoReflect.Descriptor instead.
 func (*DoubleSigning) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{14}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DoubleSigning) GetMember() uint32 {
@@ -1819,7 +1897,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[15]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +1909,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[15]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +1922,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{15}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Statement) GetText() []byte {
@@ -1876,7 +1954,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[16]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +1966,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[16]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +1979,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{16}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Vote) GetStep() uint32 {
@@ -1993,7 +2071,7 @@ type ChallengeSpec struct {
 
 func (x *ChallengeSpec) Reset() {
 	*x = ChallengeSpec{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[17]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2005,7 +2083,7 @@ func (x *ChallengeSpec) String() string {
 func (*ChallengeSpec) ProtoMessage() {}
 
 func (x *ChallengeSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[17]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2018,7 +2096,7 @@ func (x *ChallengeSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChallengeSpec.ProtoReflect.Descriptor instead.
 func (*ChallengeSpec) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{17}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ChallengeSpec) GetName() string {
@@ -2290,7 +2368,7 @@ type Encoder struct {
 
 func (x *Encoder) Reset() {
 	*x = Encoder{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[18]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2302,7 +2380,7 @@ func (x *Encoder) String() string {
 func (*Encoder) ProtoMessage() {}
 
 func (x *Encoder) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[18]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2315,7 +2393,7 @@ func (x *Encoder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Encoder.ProtoReflect.Descriptor instead.
 func (*Encoder) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{18}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Encoder) GetName() string {
@@ -2382,7 +2460,7 @@ type Input struct {
 
 func (x *Input) Reset() {
 	*x = Input{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2394,7 +2472,7 @@ func (x *Input) String() string {
 func (*Input) ProtoMessage() {}
 
 func (x *Input) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[19]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2407,7 +2485,7 @@ func (x *Input) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Input.ProtoReflect.Descriptor instead.
 func (*Input) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{19}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Input) GetName() string {
@@ -2468,7 +2546,7 @@ type Mask struct {
 
 func (x *Mask) Reset() {
 	*x = Mask{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2480,7 +2558,7 @@ func (x *Mask) String() string {
 func (*Mask) ProtoMessage() {}
 
 func (x *Mask) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[20]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2493,7 +2571,7 @@ func (x *Mask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mask.ProtoReflect.Descriptor instead.
 func (*Mask) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{20}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Mask) GetInput() string {
@@ -2549,7 +2627,7 @@ type Region struct {
 
 func (x *Region) Reset() {
 	*x = Region{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2561,7 +2639,7 @@ func (x *Region) String() string {
 func (*Region) ProtoMessage() {}
 
 func (x *Region) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[21]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2574,7 +2652,7 @@ func (x *Region) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Region.ProtoReflect.Descriptor instead.
 func (*Region) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{21}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Region) GetName() string {
@@ -2629,7 +2707,7 @@ type Target struct {
 
 func (x *Target) Reset() {
 	*x = Target{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2641,7 +2719,7 @@ func (x *Target) String() string {
 func (*Target) ProtoMessage() {}
 
 func (x *Target) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[22]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2654,7 +2732,7 @@ func (x *Target) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Target.ProtoReflect.Descriptor instead.
 func (*Target) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{22}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Target) GetLabel() string {
@@ -2798,7 +2876,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2810,7 +2888,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[23]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2823,7 +2901,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{23}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Loss) GetRule() Loss_Rule {
@@ -2878,7 +2956,7 @@ type Noise struct {
 
 func (x *Noise) Reset() {
 	*x = Noise{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2890,7 +2968,7 @@ func (x *Noise) String() string {
 func (*Noise) ProtoMessage() {}
 
 func (x *Noise) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[24]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2903,7 +2981,7 @@ func (x *Noise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Noise.ProtoReflect.Descriptor instead.
 func (*Noise) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{24}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Noise) GetBudget() uint64 {
@@ -2969,7 +3047,7 @@ type Scale struct {
 
 func (x *Scale) Reset() {
 	*x = Scale{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2981,7 +3059,7 @@ func (x *Scale) String() string {
 func (*Scale) ProtoMessage() {}
 
 func (x *Scale) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[25]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2994,7 +3072,7 @@ func (x *Scale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scale.ProtoReflect.Descriptor instead.
 func (*Scale) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{25}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Scale) GetDecimals() int32 {
@@ -3039,7 +3117,7 @@ type Column struct {
 
 func (x *Column) Reset() {
 	*x = Column{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3051,7 +3129,7 @@ func (x *Column) String() string {
 func (*Column) ProtoMessage() {}
 
 func (x *Column) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[26]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3064,7 +3142,7 @@ func (x *Column) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Column.ProtoReflect.Descriptor instead.
 func (*Column) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{26}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Column) GetName() string {
@@ -3114,7 +3192,7 @@ type Grouping struct {
 
 func (x *Grouping) Reset() {
 	*x = Grouping{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3126,7 +3204,7 @@ func (x *Grouping) String() string {
 func (*Grouping) ProtoMessage() {}
 
 func (x *Grouping) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[27]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3139,7 +3217,7 @@ func (x *Grouping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grouping.ProtoReflect.Descriptor instead.
 func (*Grouping) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{27}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Grouping) GetColumn() string {
@@ -3176,7 +3254,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3188,7 +3266,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[28]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3201,7 +3279,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{28}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Sample) GetName() string {
@@ -3243,7 +3321,7 @@ type SamplePart struct {
 
 func (x *SamplePart) Reset() {
 	*x = SamplePart{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3255,7 +3333,7 @@ func (x *SamplePart) String() string {
 func (*SamplePart) ProtoMessage() {}
 
 func (x *SamplePart) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[29]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3268,7 +3346,7 @@ func (x *SamplePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SamplePart.ProtoReflect.Descriptor instead.
 func (*SamplePart) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{29}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SamplePart) GetChallenge() string {
@@ -3302,7 +3380,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3314,7 +3392,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[30]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3327,7 +3405,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{30}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Tick) GetSeenHeight() uint64 {
@@ -3348,7 +3426,7 @@ type RestoreNote struct {
 
 func (x *RestoreNote) Reset() {
 	*x = RestoreNote{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3360,7 +3438,7 @@ func (x *RestoreNote) String() string {
 func (*RestoreNote) ProtoMessage() {}
 
 func (x *RestoreNote) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[31]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3373,7 +3451,7 @@ func (x *RestoreNote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreNote.ProtoReflect.Descriptor instead.
 func (*RestoreNote) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{31}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RestoreNote) GetHeight() uint64 {
@@ -3401,7 +3479,7 @@ type Choose struct {
 
 func (x *Choose) Reset() {
 	*x = Choose{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3413,7 +3491,7 @@ func (x *Choose) String() string {
 func (*Choose) ProtoMessage() {}
 
 func (x *Choose) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[32]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3426,7 +3504,7 @@ func (x *Choose) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Choose.ProtoReflect.Descriptor instead.
 func (*Choose) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{32}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Choose) GetSubmission() []byte {
@@ -3454,7 +3532,7 @@ type Shortlist struct {
 
 func (x *Shortlist) Reset() {
 	*x = Shortlist{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3466,7 +3544,7 @@ func (x *Shortlist) String() string {
 func (*Shortlist) ProtoMessage() {}
 
 func (x *Shortlist) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[33]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3479,7 +3557,7 @@ func (x *Shortlist) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shortlist.ProtoReflect.Descriptor instead.
 func (*Shortlist) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{33}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Shortlist) GetChallenge() string {
@@ -3511,7 +3589,7 @@ type Dealing struct {
 
 func (x *Dealing) Reset() {
 	*x = Dealing{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3523,7 +3601,7 @@ func (x *Dealing) String() string {
 func (*Dealing) ProtoMessage() {}
 
 func (x *Dealing) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[34]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3536,7 +3614,7 @@ func (x *Dealing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dealing.ProtoReflect.Descriptor instead.
 func (*Dealing) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{34}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Dealing) GetCeremony() uint32 {
@@ -3605,7 +3683,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3617,7 +3695,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[35]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3630,7 +3708,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{35}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Vouch) GetOffers() []*OfferRef {
@@ -3707,7 +3785,7 @@ type OfferRef struct {
 
 func (x *OfferRef) Reset() {
 	*x = OfferRef{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3719,7 +3797,7 @@ func (x *OfferRef) String() string {
 func (*OfferRef) ProtoMessage() {}
 
 func (x *OfferRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[36]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3732,7 +3810,7 @@ func (x *OfferRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferRef.ProtoReflect.Descriptor instead.
 func (*OfferRef) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{36}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *OfferRef) GetSubmission() *Signed {
@@ -3763,7 +3841,7 @@ type ProofDue struct {
 
 func (x *ProofDue) Reset() {
 	*x = ProofDue{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3775,7 +3853,7 @@ func (x *ProofDue) String() string {
 func (*ProofDue) ProtoMessage() {}
 
 func (x *ProofDue) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[37]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3788,7 +3866,7 @@ func (x *ProofDue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofDue.ProtoReflect.Descriptor instead.
 func (*ProofDue) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{37}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ProofDue) GetIntegerModel() []byte {
@@ -3837,7 +3915,7 @@ type Sampling struct {
 
 func (x *Sampling) Reset() {
 	*x = Sampling{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3849,7 +3927,7 @@ func (x *Sampling) String() string {
 func (*Sampling) ProtoMessage() {}
 
 func (x *Sampling) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[38]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3862,7 +3940,7 @@ func (x *Sampling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sampling.ProtoReflect.Descriptor instead.
 func (*Sampling) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{38}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Sampling) GetStride() uint32 {
@@ -3893,7 +3971,7 @@ type ResultCommitment struct {
 
 func (x *ResultCommitment) Reset() {
 	*x = ResultCommitment{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3905,7 +3983,7 @@ func (x *ResultCommitment) String() string {
 func (*ResultCommitment) ProtoMessage() {}
 
 func (x *ResultCommitment) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[39]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3918,7 +3996,7 @@ func (x *ResultCommitment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultCommitment.ProtoReflect.Descriptor instead.
 func (*ResultCommitment) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{39}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ResultCommitment) GetTally() uint64 {
@@ -3975,7 +4053,7 @@ type CoinAnswer struct {
 
 func (x *CoinAnswer) Reset() {
 	*x = CoinAnswer{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3987,7 +4065,7 @@ func (x *CoinAnswer) String() string {
 func (*CoinAnswer) ProtoMessage() {}
 
 func (x *CoinAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[40]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4000,7 +4078,7 @@ func (x *CoinAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoinAnswer.ProtoReflect.Descriptor instead.
 func (*CoinAnswer) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{40}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CoinAnswer) GetRoot() []byte {
@@ -4072,7 +4150,7 @@ type Coin struct {
 
 func (x *Coin) Reset() {
 	*x = Coin{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[41]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4084,7 +4162,7 @@ func (x *Coin) String() string {
 func (*Coin) ProtoMessage() {}
 
 func (x *Coin) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[41]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4097,7 +4175,7 @@ func (x *Coin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coin.ProtoReflect.Descriptor instead.
 func (*Coin) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{41}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Coin) GetSharing() uint32 {
@@ -4139,7 +4217,7 @@ type TwoCommitments struct {
 
 func (x *TwoCommitments) Reset() {
 	*x = TwoCommitments{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[42]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4151,7 +4229,7 @@ func (x *TwoCommitments) String() string {
 func (*TwoCommitments) ProtoMessage() {}
 
 func (x *TwoCommitments) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[42]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4164,7 +4242,7 @@ func (x *TwoCommitments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TwoCommitments.ProtoReflect.Descriptor instead.
 func (*TwoCommitments) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{42}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *TwoCommitments) GetFirst() *Signed {
@@ -4195,7 +4273,7 @@ type ReportRef struct {
 
 func (x *ReportRef) Reset() {
 	*x = ReportRef{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4207,7 +4285,7 @@ func (x *ReportRef) String() string {
 func (*ReportRef) ProtoMessage() {}
 
 func (x *ReportRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[43]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4220,7 +4298,7 @@ func (x *ReportRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRef.ProtoReflect.Descriptor instead.
 func (*ReportRef) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{43}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ReportRef) GetTally() uint64 {
@@ -4276,7 +4354,7 @@ type ShareRef struct {
 
 func (x *ShareRef) Reset() {
 	*x = ShareRef{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4288,7 +4366,7 @@ func (x *ShareRef) String() string {
 func (*ShareRef) ProtoMessage() {}
 
 func (x *ShareRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[44]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4301,7 +4379,7 @@ func (x *ShareRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRef.ProtoReflect.Descriptor instead.
 func (*ShareRef) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{44}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ShareRef) GetTally() uint64 {
@@ -4340,7 +4418,7 @@ type Decryption struct {
 
 func (x *Decryption) Reset() {
 	*x = Decryption{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4352,7 +4430,7 @@ func (x *Decryption) String() string {
 func (*Decryption) ProtoMessage() {}
 
 func (x *Decryption) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[45]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4365,7 +4443,7 @@ func (x *Decryption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decryption.ProtoReflect.Descriptor instead.
 func (*Decryption) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{45}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Decryption) GetTally() uint64 {
@@ -4427,7 +4505,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4439,7 +4517,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[46]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4452,7 +4530,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{46}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Enrol) GetPanel() string {
@@ -4525,7 +4603,7 @@ type Working struct {
 
 func (x *Working) Reset() {
 	*x = Working{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4537,7 +4615,7 @@ func (x *Working) String() string {
 func (*Working) ProtoMessage() {}
 
 func (x *Working) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4550,7 +4628,7 @@ func (x *Working) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Working.ProtoReflect.Descriptor instead.
 func (*Working) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{47}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Working) GetSeenHeight() uint64 {
@@ -4599,7 +4677,7 @@ type Unreachable struct {
 
 func (x *Unreachable) Reset() {
 	*x = Unreachable{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4611,7 +4689,7 @@ func (x *Unreachable) String() string {
 func (*Unreachable) ProtoMessage() {}
 
 func (x *Unreachable) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4624,7 +4702,7 @@ func (x *Unreachable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unreachable.ProtoReflect.Descriptor instead.
 func (*Unreachable) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{48}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Unreachable) GetHospitals() []string {
@@ -4652,7 +4730,7 @@ type Invite struct {
 
 func (x *Invite) Reset() {
 	*x = Invite{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4664,7 +4742,7 @@ func (x *Invite) String() string {
 func (*Invite) ProtoMessage() {}
 
 func (x *Invite) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4677,7 +4755,7 @@ func (x *Invite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invite.ProtoReflect.Descriptor instead.
 func (*Invite) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{49}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Invite) GetChallenge() string {
@@ -4714,7 +4792,7 @@ type IssueCodes struct {
 
 func (x *IssueCodes) Reset() {
 	*x = IssueCodes{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4726,7 +4804,7 @@ func (x *IssueCodes) String() string {
 func (*IssueCodes) ProtoMessage() {}
 
 func (x *IssueCodes) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4739,7 +4817,7 @@ func (x *IssueCodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueCodes.ProtoReflect.Descriptor instead.
 func (*IssueCodes) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{50}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *IssueCodes) GetChallenge() string {
@@ -4785,7 +4863,7 @@ type WithdrawCodes struct {
 
 func (x *WithdrawCodes) Reset() {
 	*x = WithdrawCodes{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4797,7 +4875,7 @@ func (x *WithdrawCodes) String() string {
 func (*WithdrawCodes) ProtoMessage() {}
 
 func (x *WithdrawCodes) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4810,7 +4888,7 @@ func (x *WithdrawCodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawCodes.ProtoReflect.Descriptor instead.
 func (*WithdrawCodes) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{51}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *WithdrawCodes) GetChallenge() string {
@@ -4872,7 +4950,7 @@ type Redemption struct {
 
 func (x *Redemption) Reset() {
 	*x = Redemption{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4884,7 +4962,7 @@ func (x *Redemption) String() string {
 func (*Redemption) ProtoMessage() {}
 
 func (x *Redemption) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4897,7 +4975,7 @@ func (x *Redemption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redemption.ProtoReflect.Descriptor instead.
 func (*Redemption) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{52}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Redemption) GetCode() []byte {
@@ -4923,7 +5001,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[53]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4935,7 +5013,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[53]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4948,7 +5026,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{53}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Open) GetChallenge() string {
@@ -4970,6 +5048,7 @@ type Submission struct {
 	// The file's size, so that a hospital can fetch many small models at once. It may be left out.
 	ModelBytes    uint32 `protobuf:"varint,5,opt,name=model_bytes,json=modelBytes,proto3" json:"model_bytes,omitempty"`
 	ExpiresMs     int64  `protobuf:"varint,6,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"` // as in an Entry
+	Sequence      uint64 `protobuf:"varint,3000,opt,name=sequence,proto3" json:"sequence,omitempty"`                 // likewise
 	Bins          *Bins  `protobuf:"bytes,90,opt,name=bins,proto3" json:"bins,omitempty"`                            // needed if the challenge has bins; empty to waive them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4977,7 +5056,7 @@ type Submission struct {
 
 func (x *Submission) Reset() {
 	*x = Submission{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[54]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4989,7 +5068,7 @@ func (x *Submission) String() string {
 func (*Submission) ProtoMessage() {}
 
 func (x *Submission) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[54]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5002,7 +5081,7 @@ func (x *Submission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submission.ProtoReflect.Descriptor instead.
 func (*Submission) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{54}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Submission) GetChallenge() string {
@@ -5047,6 +5126,13 @@ func (x *Submission) GetExpiresMs() int64 {
 	return 0
 }
 
+func (x *Submission) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
 func (x *Submission) GetBins() *Bins {
 	if x != nil {
 		return x.Bins
@@ -5074,7 +5160,7 @@ type Bins struct {
 
 func (x *Bins) Reset() {
 	*x = Bins{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[55]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5086,7 +5172,7 @@ func (x *Bins) String() string {
 func (*Bins) ProtoMessage() {}
 
 func (x *Bins) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[55]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5099,7 +5185,7 @@ func (x *Bins) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bins.ProtoReflect.Descriptor instead.
 func (*Bins) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{55}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Bins) GetEdges() []float32 {
@@ -5163,7 +5249,7 @@ type Consent struct {
 
 func (x *Consent) Reset() {
 	*x = Consent{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[56]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5175,7 +5261,7 @@ func (x *Consent) String() string {
 func (*Consent) ProtoMessage() {}
 
 func (x *Consent) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[56]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5188,7 +5274,7 @@ func (x *Consent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consent.ProtoReflect.Descriptor instead.
 func (*Consent) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{56}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Consent) GetPanel() string {
@@ -5227,7 +5313,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[57]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5239,7 +5325,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[57]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5252,7 +5338,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{57}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Policy) GetAnyTeam() bool {
@@ -5325,7 +5411,7 @@ type JobSpec struct {
 
 func (x *JobSpec) Reset() {
 	*x = JobSpec{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[58]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5337,7 +5423,7 @@ func (x *JobSpec) String() string {
 func (*JobSpec) ProtoMessage() {}
 
 func (x *JobSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[58]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5350,7 +5436,7 @@ func (x *JobSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobSpec.ProtoReflect.Descriptor instead.
 func (*JobSpec) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{58}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *JobSpec) GetChallenge() string {
@@ -5467,7 +5553,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[59]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5479,7 +5565,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[59]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5492,7 +5578,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{59}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Stop) GetJob() []byte {
@@ -5519,7 +5605,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[60]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5531,7 +5617,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[60]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5544,7 +5630,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{60}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Report) GetTally() uint64 {
@@ -5618,7 +5704,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[61]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5630,7 +5716,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[61]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5643,7 +5729,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{61}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Share) GetTally() uint64 {
@@ -5700,7 +5786,7 @@ type ShareSet struct {
 
 func (x *ShareSet) Reset() {
 	*x = ShareSet{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[62]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5712,7 +5798,7 @@ func (x *ShareSet) String() string {
 func (*ShareSet) ProtoMessage() {}
 
 func (x *ShareSet) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[62]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5725,7 +5811,7 @@ func (x *ShareSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareSet.ProtoReflect.Descriptor instead.
 func (*ShareSet) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{62}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ShareSet) GetShares() []*Signed {
@@ -5789,14 +5875,15 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\fendorsements\x18\x02 \x03(\v2\x1a.tallyboard.v1.EndorsementR\fendorsements\"C\n" +
 	"\vEndorsement\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xa7\v\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xf3\v\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1d\n" +
 	"\n" +
 	"expires_ms\x18\r \x01(\x03R\texpiresMs\x12\x1f\n" +
 	"\n" +
 	"generation\x18\x90\x1c \x01(\fR\n" +
-	"generation\x123\n" +
+	"generation\x12\x1b\n" +
+	"\bsequence\x18\xb8\x17 \x01(\x04R\bsequence\x123\n" +
 	"\aapprove\x18\x02 \x01(\v2\x17.tallyboard.v1.ApprovalH\x00R\aapprove\x125\n" +
 	"\bwithdraw\x18\f \x01(\v2\x17.tallyboard.v1.ApprovalH\x00R\bwithdraw\x122\n" +
 	"\adealing\x18\x03 \x01(\v2\x16.tallyboard.v1.DealingH\x00R\adealing\x12,\n" +
@@ -5824,8 +5911,12 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\vunreachable\x18d \x01(\v2\x1a.tallyboard.v1.UnreachableH\x00R\vunreachable\x12H\n" +
 	"\x0ftwo_commitments\x18F \x01(\v2\x1d.tallyboard.v1.TwoCommitmentsH\x00R\x0etwoCommitments\x12A\n" +
 	"\x10false_coin_share\x18G \x01(\v2\x15.tallyboard.v1.SignedH\x00R\x0efalseCoinShare\x12?\n" +
-	"\fnote_restore\x18P \x01(\v2\x1a.tallyboard.v1.RestoreNoteH\x00R\vnoteRestoreB\x06\n" +
-	"\x04step\"M\n" +
+	"\fnote_restore\x18P \x01(\v2\x1a.tallyboard.v1.RestoreNoteH\x00R\vnoteRestore\x12-\n" +
+	"\x04skip\x18\xb9\x17 \x01(\v2\x16.tallyboard.v1.SubjectH\x00R\x04skipB\x06\n" +
+	"\x04step\"7\n" +
+	"\aSubject\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1c\n" +
+	"\torganises\x18\x02 \x01(\tR\torganises\"M\n" +
 	"\bApproval\x12-\n" +
 	"\x06motion\x18\x01 \x01(\v2\x15.tallyboard.v1.MotionR\x06motion\x12\x12\n" +
 	"\x04turn\x18\x02 \x01(\x04R\x04turn\"\xc6\x03\n" +
@@ -6169,7 +6260,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\fR\x04code\x12'\n" +
 	"\x04team\x18\x02 \x01(\v2\x13.tallyboard.v1.CardR\x04team\"$\n" +
 	"\x04Open\x12\x1c\n" +
-	"\tchallenge\x18\x01 \x01(\tR\tchallenge\"\xd1\x01\n" +
+	"\tchallenge\x18\x01 \x01(\tR\tchallenge\"\xee\x01\n" +
 	"\n" +
 	"Submission\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\tR\tchallenge\x12\x14\n" +
@@ -6179,7 +6270,8 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\vmodel_bytes\x18\x05 \x01(\rR\n" +
 	"modelBytes\x12\x1d\n" +
 	"\n" +
-	"expires_ms\x18\x06 \x01(\x03R\texpiresMs\x12'\n" +
+	"expires_ms\x18\x06 \x01(\x03R\texpiresMs\x12\x1b\n" +
+	"\bsequence\x18\xb8\x17 \x01(\x04R\bsequence\x12'\n" +
 	"\x04bins\x18Z \x01(\v2\x13.tallyboard.v1.BinsR\x04bins\"\xca\x01\n" +
 	"\x04Bins\x12\x14\n" +
 	"\x05edges\x18\x01 \x03(\x02R\x05edges\x12\x14\n" +
@@ -6278,7 +6370,7 @@ func file_tallyboard_v1_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_tallyboard_v1_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
+var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
 var file_tallyboard_v1_entry_proto_goTypes = []any{
 	(Grounds)(0),             // 0: tallyboard.v1.Grounds
 	(Inference)(0),           // 1: tallyboard.v1.Inference
@@ -6292,62 +6384,63 @@ var file_tallyboard_v1_entry_proto_goTypes = []any{
 	(*Handover)(nil),         // 9: tallyboard.v1.Handover
 	(*Endorsement)(nil),      // 10: tallyboard.v1.Endorsement
 	(*Entry)(nil),            // 11: tallyboard.v1.Entry
-	(*Approval)(nil),         // 12: tallyboard.v1.Approval
-	(*Motion)(nil),           // 13: tallyboard.v1.Motion
-	(*SetAside)(nil),         // 14: tallyboard.v1.SetAside
-	(*Empty)(nil),            // 15: tallyboard.v1.Empty
-	(*Amendment)(nil),        // 16: tallyboard.v1.Amendment
-	(*RulesSwitch)(nil),      // 17: tallyboard.v1.RulesSwitch
-	(*Revocation)(nil),       // 18: tallyboard.v1.Revocation
-	(*DoubleSigning)(nil),    // 19: tallyboard.v1.DoubleSigning
-	(*Statement)(nil),        // 20: tallyboard.v1.Statement
-	(*Vote)(nil),             // 21: tallyboard.v1.Vote
-	(*ChallengeSpec)(nil),    // 22: tallyboard.v1.ChallengeSpec
-	(*Encoder)(nil),          // 23: tallyboard.v1.Encoder
-	(*Input)(nil),            // 24: tallyboard.v1.Input
-	(*Mask)(nil),             // 25: tallyboard.v1.Mask
-	(*Region)(nil),           // 26: tallyboard.v1.Region
-	(*Target)(nil),           // 27: tallyboard.v1.Target
-	(*Loss)(nil),             // 28: tallyboard.v1.Loss
-	(*Noise)(nil),            // 29: tallyboard.v1.Noise
-	(*Scale)(nil),            // 30: tallyboard.v1.Scale
-	(*Column)(nil),           // 31: tallyboard.v1.Column
-	(*Grouping)(nil),         // 32: tallyboard.v1.Grouping
-	(*Sample)(nil),           // 33: tallyboard.v1.Sample
-	(*SamplePart)(nil),       // 34: tallyboard.v1.SamplePart
-	(*Tick)(nil),             // 35: tallyboard.v1.Tick
-	(*RestoreNote)(nil),      // 36: tallyboard.v1.RestoreNote
-	(*Choose)(nil),           // 37: tallyboard.v1.Choose
-	(*Shortlist)(nil),        // 38: tallyboard.v1.Shortlist
-	(*Dealing)(nil),          // 39: tallyboard.v1.Dealing
-	(*Vouch)(nil),            // 40: tallyboard.v1.Vouch
-	(*OfferRef)(nil),         // 41: tallyboard.v1.OfferRef
-	(*ProofDue)(nil),         // 42: tallyboard.v1.ProofDue
-	(*Sampling)(nil),         // 43: tallyboard.v1.Sampling
-	(*ResultCommitment)(nil), // 44: tallyboard.v1.ResultCommitment
-	(*CoinAnswer)(nil),       // 45: tallyboard.v1.CoinAnswer
-	(*Coin)(nil),             // 46: tallyboard.v1.Coin
-	(*TwoCommitments)(nil),   // 47: tallyboard.v1.TwoCommitments
-	(*ReportRef)(nil),        // 48: tallyboard.v1.ReportRef
-	(*ShareRef)(nil),         // 49: tallyboard.v1.ShareRef
-	(*Decryption)(nil),       // 50: tallyboard.v1.Decryption
-	(*Enrol)(nil),            // 51: tallyboard.v1.Enrol
-	(*Working)(nil),          // 52: tallyboard.v1.Working
-	(*Unreachable)(nil),      // 53: tallyboard.v1.Unreachable
-	(*Invite)(nil),           // 54: tallyboard.v1.Invite
-	(*IssueCodes)(nil),       // 55: tallyboard.v1.IssueCodes
-	(*WithdrawCodes)(nil),    // 56: tallyboard.v1.WithdrawCodes
-	(*Redemption)(nil),       // 57: tallyboard.v1.Redemption
-	(*Open)(nil),             // 58: tallyboard.v1.Open
-	(*Submission)(nil),       // 59: tallyboard.v1.Submission
-	(*Bins)(nil),             // 60: tallyboard.v1.Bins
-	(*Consent)(nil),          // 61: tallyboard.v1.Consent
-	(*Policy)(nil),           // 62: tallyboard.v1.Policy
-	(*JobSpec)(nil),          // 63: tallyboard.v1.JobSpec
-	(*Stop)(nil),             // 64: tallyboard.v1.Stop
-	(*Report)(nil),           // 65: tallyboard.v1.Report
-	(*Share)(nil),            // 66: tallyboard.v1.Share
-	(*ShareSet)(nil),         // 67: tallyboard.v1.ShareSet
+	(*Subject)(nil),          // 12: tallyboard.v1.Subject
+	(*Approval)(nil),         // 13: tallyboard.v1.Approval
+	(*Motion)(nil),           // 14: tallyboard.v1.Motion
+	(*SetAside)(nil),         // 15: tallyboard.v1.SetAside
+	(*Empty)(nil),            // 16: tallyboard.v1.Empty
+	(*Amendment)(nil),        // 17: tallyboard.v1.Amendment
+	(*RulesSwitch)(nil),      // 18: tallyboard.v1.RulesSwitch
+	(*Revocation)(nil),       // 19: tallyboard.v1.Revocation
+	(*DoubleSigning)(nil),    // 20: tallyboard.v1.DoubleSigning
+	(*Statement)(nil),        // 21: tallyboard.v1.Statement
+	(*Vote)(nil),             // 22: tallyboard.v1.Vote
+	(*ChallengeSpec)(nil),    // 23: tallyboard.v1.ChallengeSpec
+	(*Encoder)(nil),          // 24: tallyboard.v1.Encoder
+	(*Input)(nil),            // 25: tallyboard.v1.Input
+	(*Mask)(nil),             // 26: tallyboard.v1.Mask
+	(*Region)(nil),           // 27: tallyboard.v1.Region
+	(*Target)(nil),           // 28: tallyboard.v1.Target
+	(*Loss)(nil),             // 29: tallyboard.v1.Loss
+	(*Noise)(nil),            // 30: tallyboard.v1.Noise
+	(*Scale)(nil),            // 31: tallyboard.v1.Scale
+	(*Column)(nil),           // 32: tallyboard.v1.Column
+	(*Grouping)(nil),         // 33: tallyboard.v1.Grouping
+	(*Sample)(nil),           // 34: tallyboard.v1.Sample
+	(*SamplePart)(nil),       // 35: tallyboard.v1.SamplePart
+	(*Tick)(nil),             // 36: tallyboard.v1.Tick
+	(*RestoreNote)(nil),      // 37: tallyboard.v1.RestoreNote
+	(*Choose)(nil),           // 38: tallyboard.v1.Choose
+	(*Shortlist)(nil),        // 39: tallyboard.v1.Shortlist
+	(*Dealing)(nil),          // 40: tallyboard.v1.Dealing
+	(*Vouch)(nil),            // 41: tallyboard.v1.Vouch
+	(*OfferRef)(nil),         // 42: tallyboard.v1.OfferRef
+	(*ProofDue)(nil),         // 43: tallyboard.v1.ProofDue
+	(*Sampling)(nil),         // 44: tallyboard.v1.Sampling
+	(*ResultCommitment)(nil), // 45: tallyboard.v1.ResultCommitment
+	(*CoinAnswer)(nil),       // 46: tallyboard.v1.CoinAnswer
+	(*Coin)(nil),             // 47: tallyboard.v1.Coin
+	(*TwoCommitments)(nil),   // 48: tallyboard.v1.TwoCommitments
+	(*ReportRef)(nil),        // 49: tallyboard.v1.ReportRef
+	(*ShareRef)(nil),         // 50: tallyboard.v1.ShareRef
+	(*Decryption)(nil),       // 51: tallyboard.v1.Decryption
+	(*Enrol)(nil),            // 52: tallyboard.v1.Enrol
+	(*Working)(nil),          // 53: tallyboard.v1.Working
+	(*Unreachable)(nil),      // 54: tallyboard.v1.Unreachable
+	(*Invite)(nil),           // 55: tallyboard.v1.Invite
+	(*IssueCodes)(nil),       // 56: tallyboard.v1.IssueCodes
+	(*WithdrawCodes)(nil),    // 57: tallyboard.v1.WithdrawCodes
+	(*Redemption)(nil),       // 58: tallyboard.v1.Redemption
+	(*Open)(nil),             // 59: tallyboard.v1.Open
+	(*Submission)(nil),       // 60: tallyboard.v1.Submission
+	(*Bins)(nil),             // 61: tallyboard.v1.Bins
+	(*Consent)(nil),          // 62: tallyboard.v1.Consent
+	(*Policy)(nil),           // 63: tallyboard.v1.Policy
+	(*JobSpec)(nil),          // 64: tallyboard.v1.JobSpec
+	(*Stop)(nil),             // 65: tallyboard.v1.Stop
+	(*Report)(nil),           // 66: tallyboard.v1.Report
+	(*Share)(nil),            // 67: tallyboard.v1.Share
+	(*ShareSet)(nil),         // 68: tallyboard.v1.ShareSet
 }
 var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	6,  // 0: tallyboard.v1.Genesis.members:type_name -> tallyboard.v1.Card
@@ -6356,82 +6449,83 @@ var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	6,  // 3: tallyboard.v1.Change.add:type_name -> tallyboard.v1.Card
 	8,  // 4: tallyboard.v1.Handover.change:type_name -> tallyboard.v1.Change
 	10, // 5: tallyboard.v1.Handover.endorsements:type_name -> tallyboard.v1.Endorsement
-	12, // 6: tallyboard.v1.Entry.approve:type_name -> tallyboard.v1.Approval
-	12, // 7: tallyboard.v1.Entry.withdraw:type_name -> tallyboard.v1.Approval
-	39, // 8: tallyboard.v1.Entry.dealing:type_name -> tallyboard.v1.Dealing
-	40, // 9: tallyboard.v1.Entry.vouch:type_name -> tallyboard.v1.Vouch
-	51, // 10: tallyboard.v1.Entry.enrol:type_name -> tallyboard.v1.Enrol
-	52, // 11: tallyboard.v1.Entry.working:type_name -> tallyboard.v1.Working
-	54, // 12: tallyboard.v1.Entry.invite:type_name -> tallyboard.v1.Invite
-	55, // 13: tallyboard.v1.Entry.issue_codes:type_name -> tallyboard.v1.IssueCodes
-	56, // 14: tallyboard.v1.Entry.withdraw_codes:type_name -> tallyboard.v1.WithdrawCodes
+	13, // 6: tallyboard.v1.Entry.approve:type_name -> tallyboard.v1.Approval
+	13, // 7: tallyboard.v1.Entry.withdraw:type_name -> tallyboard.v1.Approval
+	40, // 8: tallyboard.v1.Entry.dealing:type_name -> tallyboard.v1.Dealing
+	41, // 9: tallyboard.v1.Entry.vouch:type_name -> tallyboard.v1.Vouch
+	52, // 10: tallyboard.v1.Entry.enrol:type_name -> tallyboard.v1.Enrol
+	53, // 11: tallyboard.v1.Entry.working:type_name -> tallyboard.v1.Working
+	55, // 12: tallyboard.v1.Entry.invite:type_name -> tallyboard.v1.Invite
+	56, // 13: tallyboard.v1.Entry.issue_codes:type_name -> tallyboard.v1.IssueCodes
+	57, // 14: tallyboard.v1.Entry.withdraw_codes:type_name -> tallyboard.v1.WithdrawCodes
 	5,  // 15: tallyboard.v1.Entry.redeem:type_name -> tallyboard.v1.Signed
-	58, // 16: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
-	61, // 17: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
-	63, // 18: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
-	64, // 19: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
-	19, // 20: tallyboard.v1.Entry.expose:type_name -> tallyboard.v1.DoubleSigning
-	15, // 21: tallyboard.v1.Entry.renounce:type_name -> tallyboard.v1.Empty
-	35, // 22: tallyboard.v1.Entry.tick:type_name -> tallyboard.v1.Tick
-	34, // 23: tallyboard.v1.Entry.sample_part:type_name -> tallyboard.v1.SamplePart
-	37, // 24: tallyboard.v1.Entry.choose:type_name -> tallyboard.v1.Choose
-	38, // 25: tallyboard.v1.Entry.shortlist:type_name -> tallyboard.v1.Shortlist
-	53, // 26: tallyboard.v1.Entry.unreachable:type_name -> tallyboard.v1.Unreachable
-	47, // 27: tallyboard.v1.Entry.two_commitments:type_name -> tallyboard.v1.TwoCommitments
+	59, // 16: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
+	62, // 17: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
+	64, // 18: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
+	65, // 19: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
+	20, // 20: tallyboard.v1.Entry.expose:type_name -> tallyboard.v1.DoubleSigning
+	16, // 21: tallyboard.v1.Entry.renounce:type_name -> tallyboard.v1.Empty
+	36, // 22: tallyboard.v1.Entry.tick:type_name -> tallyboard.v1.Tick
+	35, // 23: tallyboard.v1.Entry.sample_part:type_name -> tallyboard.v1.SamplePart
+	38, // 24: tallyboard.v1.Entry.choose:type_name -> tallyboard.v1.Choose
+	39, // 25: tallyboard.v1.Entry.shortlist:type_name -> tallyboard.v1.Shortlist
+	54, // 26: tallyboard.v1.Entry.unreachable:type_name -> tallyboard.v1.Unreachable
+	48, // 27: tallyboard.v1.Entry.two_commitments:type_name -> tallyboard.v1.TwoCommitments
 	5,  // 28: tallyboard.v1.Entry.false_coin_share:type_name -> tallyboard.v1.Signed
-	36, // 29: tallyboard.v1.Entry.note_restore:type_name -> tallyboard.v1.RestoreNote
-	13, // 30: tallyboard.v1.Approval.motion:type_name -> tallyboard.v1.Motion
-	6,  // 31: tallyboard.v1.Motion.admit_hospital:type_name -> tallyboard.v1.Card
-	22, // 32: tallyboard.v1.Motion.admit_challenge:type_name -> tallyboard.v1.ChallengeSpec
-	8,  // 33: tallyboard.v1.Motion.change_roster:type_name -> tallyboard.v1.Change
-	18, // 34: tallyboard.v1.Motion.revoke:type_name -> tallyboard.v1.Revocation
-	14, // 35: tallyboard.v1.Motion.set_aside:type_name -> tallyboard.v1.SetAside
-	17, // 36: tallyboard.v1.Motion.switch_rules:type_name -> tallyboard.v1.RulesSwitch
-	16, // 37: tallyboard.v1.Motion.amend_challenge:type_name -> tallyboard.v1.Amendment
-	0,  // 38: tallyboard.v1.SetAside.grounds:type_name -> tallyboard.v1.Grounds
-	20, // 39: tallyboard.v1.DoubleSigning.first:type_name -> tallyboard.v1.Statement
-	20, // 40: tallyboard.v1.DoubleSigning.second:type_name -> tallyboard.v1.Statement
-	31, // 41: tallyboard.v1.ChallengeSpec.columns:type_name -> tallyboard.v1.Column
-	24, // 42: tallyboard.v1.ChallengeSpec.inputs:type_name -> tallyboard.v1.Input
-	23, // 43: tallyboard.v1.ChallengeSpec.encoder:type_name -> tallyboard.v1.Encoder
-	27, // 44: tallyboard.v1.ChallengeSpec.targets:type_name -> tallyboard.v1.Target
-	1,  // 45: tallyboard.v1.ChallengeSpec.inference:type_name -> tallyboard.v1.Inference
-	30, // 46: tallyboard.v1.ChallengeSpec.scales:type_name -> tallyboard.v1.Scale
-	33, // 47: tallyboard.v1.ChallengeSpec.sample:type_name -> tallyboard.v1.Sample
-	32, // 48: tallyboard.v1.ChallengeSpec.groupings:type_name -> tallyboard.v1.Grouping
-	29, // 49: tallyboard.v1.ChallengeSpec.noise:type_name -> tallyboard.v1.Noise
-	3,  // 50: tallyboard.v1.Encoder.pooling:type_name -> tallyboard.v1.Encoder.Pooling
-	26, // 51: tallyboard.v1.Mask.regions:type_name -> tallyboard.v1.Region
-	30, // 52: tallyboard.v1.Target.error_scale:type_name -> tallyboard.v1.Scale
-	28, // 53: tallyboard.v1.Target.loss:type_name -> tallyboard.v1.Loss
-	25, // 54: tallyboard.v1.Target.mask:type_name -> tallyboard.v1.Mask
-	4,  // 55: tallyboard.v1.Loss.rule:type_name -> tallyboard.v1.Loss.Rule
-	41, // 56: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.OfferRef
-	48, // 57: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
-	48, // 58: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
-	50, // 59: tallyboard.v1.Vouch.decryptions:type_name -> tallyboard.v1.Decryption
-	49, // 60: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
-	5,  // 61: tallyboard.v1.Vouch.commitments:type_name -> tallyboard.v1.Signed
-	5,  // 62: tallyboard.v1.OfferRef.submission:type_name -> tallyboard.v1.Signed
-	42, // 63: tallyboard.v1.OfferRef.proof:type_name -> tallyboard.v1.ProofDue
-	5,  // 64: tallyboard.v1.TwoCommitments.first:type_name -> tallyboard.v1.Signed
-	5,  // 65: tallyboard.v1.TwoCommitments.second:type_name -> tallyboard.v1.Signed
-	61, // 66: tallyboard.v1.Enrol.consent:type_name -> tallyboard.v1.Consent
-	6,  // 67: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
-	6,  // 68: tallyboard.v1.Invite.more_teams:type_name -> tallyboard.v1.Card
-	6,  // 69: tallyboard.v1.Redemption.team:type_name -> tallyboard.v1.Card
-	60, // 70: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
-	60, // 71: tallyboard.v1.Bins.final:type_name -> tallyboard.v1.Bins
-	60, // 72: tallyboard.v1.Bins.second:type_name -> tallyboard.v1.Bins
-	62, // 73: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
-	2,  // 74: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
-	46, // 75: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
-	5,  // 76: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
-	77, // [77:77] is the sub-list for method output_type
-	77, // [77:77] is the sub-list for method input_type
-	77, // [77:77] is the sub-list for extension type_name
-	77, // [77:77] is the sub-list for extension extendee
-	0,  // [0:77] is the sub-list for field type_name
+	37, // 29: tallyboard.v1.Entry.note_restore:type_name -> tallyboard.v1.RestoreNote
+	12, // 30: tallyboard.v1.Entry.skip:type_name -> tallyboard.v1.Subject
+	14, // 31: tallyboard.v1.Approval.motion:type_name -> tallyboard.v1.Motion
+	6,  // 32: tallyboard.v1.Motion.admit_hospital:type_name -> tallyboard.v1.Card
+	23, // 33: tallyboard.v1.Motion.admit_challenge:type_name -> tallyboard.v1.ChallengeSpec
+	8,  // 34: tallyboard.v1.Motion.change_roster:type_name -> tallyboard.v1.Change
+	19, // 35: tallyboard.v1.Motion.revoke:type_name -> tallyboard.v1.Revocation
+	15, // 36: tallyboard.v1.Motion.set_aside:type_name -> tallyboard.v1.SetAside
+	18, // 37: tallyboard.v1.Motion.switch_rules:type_name -> tallyboard.v1.RulesSwitch
+	17, // 38: tallyboard.v1.Motion.amend_challenge:type_name -> tallyboard.v1.Amendment
+	0,  // 39: tallyboard.v1.SetAside.grounds:type_name -> tallyboard.v1.Grounds
+	21, // 40: tallyboard.v1.DoubleSigning.first:type_name -> tallyboard.v1.Statement
+	21, // 41: tallyboard.v1.DoubleSigning.second:type_name -> tallyboard.v1.Statement
+	32, // 42: tallyboard.v1.ChallengeSpec.columns:type_name -> tallyboard.v1.Column
+	25, // 43: tallyboard.v1.ChallengeSpec.inputs:type_name -> tallyboard.v1.Input
+	24, // 44: tallyboard.v1.ChallengeSpec.encoder:type_name -> tallyboard.v1.Encoder
+	28, // 45: tallyboard.v1.ChallengeSpec.targets:type_name -> tallyboard.v1.Target
+	1,  // 46: tallyboard.v1.ChallengeSpec.inference:type_name -> tallyboard.v1.Inference
+	31, // 47: tallyboard.v1.ChallengeSpec.scales:type_name -> tallyboard.v1.Scale
+	34, // 48: tallyboard.v1.ChallengeSpec.sample:type_name -> tallyboard.v1.Sample
+	33, // 49: tallyboard.v1.ChallengeSpec.groupings:type_name -> tallyboard.v1.Grouping
+	30, // 50: tallyboard.v1.ChallengeSpec.noise:type_name -> tallyboard.v1.Noise
+	3,  // 51: tallyboard.v1.Encoder.pooling:type_name -> tallyboard.v1.Encoder.Pooling
+	27, // 52: tallyboard.v1.Mask.regions:type_name -> tallyboard.v1.Region
+	31, // 53: tallyboard.v1.Target.error_scale:type_name -> tallyboard.v1.Scale
+	29, // 54: tallyboard.v1.Target.loss:type_name -> tallyboard.v1.Loss
+	26, // 55: tallyboard.v1.Target.mask:type_name -> tallyboard.v1.Mask
+	4,  // 56: tallyboard.v1.Loss.rule:type_name -> tallyboard.v1.Loss.Rule
+	42, // 57: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.OfferRef
+	49, // 58: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
+	49, // 59: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
+	51, // 60: tallyboard.v1.Vouch.decryptions:type_name -> tallyboard.v1.Decryption
+	50, // 61: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
+	5,  // 62: tallyboard.v1.Vouch.commitments:type_name -> tallyboard.v1.Signed
+	5,  // 63: tallyboard.v1.OfferRef.submission:type_name -> tallyboard.v1.Signed
+	43, // 64: tallyboard.v1.OfferRef.proof:type_name -> tallyboard.v1.ProofDue
+	5,  // 65: tallyboard.v1.TwoCommitments.first:type_name -> tallyboard.v1.Signed
+	5,  // 66: tallyboard.v1.TwoCommitments.second:type_name -> tallyboard.v1.Signed
+	62, // 67: tallyboard.v1.Enrol.consent:type_name -> tallyboard.v1.Consent
+	6,  // 68: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
+	6,  // 69: tallyboard.v1.Invite.more_teams:type_name -> tallyboard.v1.Card
+	6,  // 70: tallyboard.v1.Redemption.team:type_name -> tallyboard.v1.Card
+	61, // 71: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
+	61, // 72: tallyboard.v1.Bins.final:type_name -> tallyboard.v1.Bins
+	61, // 73: tallyboard.v1.Bins.second:type_name -> tallyboard.v1.Bins
+	63, // 74: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
+	2,  // 75: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
+	47, // 76: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
+	5,  // 77: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
+	78, // [78:78] is the sub-list for method output_type
+	78, // [78:78] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_entry_proto_init() }
@@ -6465,8 +6559,9 @@ func file_tallyboard_v1_entry_proto_init() {
 		(*Entry_TwoCommitments)(nil),
 		(*Entry_FalseCoinShare)(nil),
 		(*Entry_NoteRestore)(nil),
+		(*Entry_Skip)(nil),
 	}
-	file_tallyboard_v1_entry_proto_msgTypes[8].OneofWrappers = []any{
+	file_tallyboard_v1_entry_proto_msgTypes[9].OneofWrappers = []any{
 		(*Motion_AdmitHospital)(nil),
 		(*Motion_AdmitChallenge)(nil),
 		(*Motion_ChangeRoster)(nil),
@@ -6475,12 +6570,12 @@ func file_tallyboard_v1_entry_proto_init() {
 		(*Motion_SwitchRules)(nil),
 		(*Motion_AmendChallenge)(nil),
 	}
-	file_tallyboard_v1_entry_proto_msgTypes[11].OneofWrappers = []any{}
-	file_tallyboard_v1_entry_proto_msgTypes[34].OneofWrappers = []any{
+	file_tallyboard_v1_entry_proto_msgTypes[12].OneofWrappers = []any{}
+	file_tallyboard_v1_entry_proto_msgTypes[35].OneofWrappers = []any{
 		(*Dealing_Deal)(nil),
 		(*Dealing_Ready)(nil),
 	}
-	file_tallyboard_v1_entry_proto_msgTypes[51].OneofWrappers = []any{
+	file_tallyboard_v1_entry_proto_msgTypes[52].OneofWrappers = []any{
 		(*WithdrawCodes_Key)(nil),
 		(*WithdrawCodes_Below)(nil),
 	}
@@ -6490,7 +6585,7 @@ func file_tallyboard_v1_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyboard_v1_entry_proto_rawDesc), len(file_tallyboard_v1_entry_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   63,
+			NumMessages:   64,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,128 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// A place is the sequence number that a request is signed with. Until the ledger has used it up, a member may hold that request,
+// or one of an earlier call that timed out, and bring it in. So the caller is told nothing that either could make untrue.
+type place struct {
+	client   *Client
+	author   *identity.Key
+	subject  *wire.Subject
+	sequence uint64     // 0 under rules that have none
+	team     *wire.Team // the author's as of then, if it is one
+}
+
+// A viewer is lookUp or lookUpFact.
+type viewer func(context.Context, *Client, *wire.Query, func(*ledger.View) (*place, error)) (*place, error)
+
+// nextPlace returns that of a key's next request on a subject.
+func (c *Client) nextPlace(ctx context.Context, author *identity.Key, subject *wire.Subject, look viewer) (*place, error) {
+	if author == nil {
+		return nil, errNoKey
+	}
+	if !c.sequenced.Load() { // members of version 2 would refuse the query
+		if err := c.CatchUp(ctx); err != nil || !c.sequenced.Load() {
+			return &place{client: c}, err
+		}
+	}
+	query := &wire.Query{About: &wire.Query_Sequence{Sequence: &wire.SequenceQuery{Key: author.Public(), Subject: subject}}}
+	return look(ctx, c, query, func(v *ledger.View) (*place, error) {
+		team, _ := v.Team(author.Public())
+		sequence, err := v.NextSequence(author.Public(), subject)
+		return &place{c, author, subject, sequence, team}, err
+	})
+}
+
+// outcome reports whether what a request asks for is so. If it is not, the request is void. If it is, no earlier one can undo it.
+func (p *place) outcome(ctx context.Context, canBeUndone bool, query *wire.Query, done func(*ledger.View) bool) (bool, error) {
+	if !canBeUndone {
+		view, err := p.client.Read(ctx, query)
+		if err != nil || done(view) {
+			return err == nil, err
+		}
+	}
+	if err := p.useUp(ctx); err != nil {
+		return false, err
+	}
+	view, err := p.client.Read(ctx, query)
+	return err == nil && done(view), err
+}
+
+// useUp returns once a proved read shows that nothing which bears the number can count any more.
+func (p *place) useUp(ctx context.Context) error {
+	if !p.canCount() {
+		return nil
+	}
+	var (
+		carrier *member
+		refusal *wire.Refusal
+	)
+	for tries := 0; ; tries++ {
+		next, err := p.client.nextPlace(ctx, p.author, p.subject, lookUp)
+		switch {
+		case err != nil || next.sequence != p.sequence:
+			return err
+		case refusal != nil:
+			return fmt.Errorf("%w, since what this key has signed cannot be made void: %v", ErrNoAnswer, refusal)
+		case carrier != nil:
+			carrier.bench(0)
+			wait.For(ctx, backoff(tries))
+		}
+		carrier, err = p.client.post(ctx, p.author, &wire.Entry{Sequence: p.sequence, Step: &wire.Entry_Skip{Skip: p.subject}})
+		refusal, _ = err.(*wire.Refusal)
+		if err != nil && refusal == nil {
+			return err
+		}
+	}
+}
+
+// canCount reports whether the number is one that the ledger would take.
+func (p *place) canCount() bool { return p.sequence != 0 && p.sequence != ledger.NoSequence }
+
+// mayHaveQuota is false if the author had used up a day's quota, so that no submission for that day can ever be saved.
+func (p *place) mayHaveQuota(day uint32) bool {
+	return p.team == nil || ledger.QuotaLeft(p.team, day) > 0
+}
+
+// isFlaw reports whether a refusal shows that the request has not counted, and that no later state of this ledger would take it.
+func isFlaw(refusal *wire.Refusal) bool {
+	switch refusal.Reason {
+	case wire.Reason_REASON_MALFORMED, wire.Reason_REASON_BAD_SIGNATURE, wire.Reason_REASON_BAD_PROOF, wire.Reason_REASON_FORK:
+		return true
+	}
+	return false
+}
+
+// unsettled adds the words of any refusal to the error that kept it from being final. It does not wrap that refusal, which a caller would rely on.
+func unsettled(refusal, err error) error {
+	if refusal == nil || err == nil || wire.ReasonOf(err) != wire.Reason_REASON_UNSPECIFIED {
+		return err
+	}
+	return fmt.Errorf("this may yet take effect, though members refuse it for now (%v): %w", refusal, err)
+}
+
+// anyTerms is [Client.Terms] for what no amendment changes, so that each challenge is read once.
+func (c *Client) anyTerms(ctx context.Context, challenge string) (*wire.ChallengeSpec, error) {
+	if spec, known := c.terms.Load(challenge); known {
+		return spec.(*wire.ChallengeSpec), nil
+	}
+	return c.Terms(ctx, challenge)
+}
+
+// VoidRequestsOn ends every enrolment and policy for a panel that the client's hospital has signed, and that the ledger has not taken.
+// Call it before telling anyone that the ledger needs no change.
+func (c *Client) VoidRequestsOn(ctx context.Context, panel string) error {
+	place, err := c.nextPlace(ctx, c.key, ledger.SubjectOfPanel(panel), lookUp)
+	if err != nil {
+		return err
+	}
+	return place.useUp(ctx)
+}

@@ -51,6 +51,7 @@ func (n *Node) openEngine(settings *config.Config, genesis *types.GenesisDoc, lo
 	executor := state.NewBlockExecutor(states, log, calls.Consensus(), n.waiting, state.EmptyEvidencePool{}, n.blocks,
 		state.BlockExecutorWithBlockTimeTolerance(settings.Consensus.BlockTimeTolerance))
 	n.consensus = cmtconsensus.NewState(settings.Consensus, s.Copy(), executor, n.blocks, n.waiting, &n.conflicts, cmtconsensus.StateMetrics(n.metrics))
+	n.consensus.SetTimeoutTicker(steady(cmtconsensus.NewTimeoutTicker(), settings.Consensus))
 	n.consensus.SetLogger(log)
 	n.consensus.SetPrivValidator(n.pacer)
 	const awaitsBlockSync = false // see decided.go

@@ -42,6 +42,7 @@ type reactor struct {
 	conflicts *conflicts             // is given each precommit
 	tamper    Tamper                 // or nil
 	voters    func(height int64) int // how many members vote
+	first     int64                  // the height of this generation's first block
 	decided   atomic.Int64           // the last block that this member has run
 
 	mu     sync.Mutex // held while early messages are handed over, so that later ones cannot pass them
@@ -52,6 +53,7 @@ type reactor struct {
 func (n *Node) wrapReactor(tamper Tamper) *reactor {
 	r := newReactor(n.inner, int64(n.app.machine.Head().Height), func() bool { return len(n.app.links()) <= mostPeers })
 	r.voters, r.conflicts, r.tamper = n.app.votersAt, &n.conflicts, tamper
+	r.first = n.consensus.GetState().InitialHeight
 	n.app.committed = r.committed
 	return r
 }
@@ -76,6 +78,7 @@ func (r *reactor) GetChannels() []*p2p.ChannelDescriptor {
 
 // InitPeer is for CometBFT, which from then on sends to the peer through what it returns.
 func (r *reactor) InitPeer(peer p2p.Peer) p2p.Peer {
+	limitRate(peer)
 	if r.tamper != nil {
 		peer = tamperedPeer{peer, r.tamper}
 	}
@@ -84,6 +87,11 @@ func (r *reactor) InitPeer(peer p2p.Peer) p2p.Peer {
 
 // Receive is for CometBFT.
 func (r *reactor) Receive(e p2p.Envelope) {
+	awaitRate(e)
+	// Consensus has no votes for the block before a generation's first, and would panic on adding one, before it checks the signature.
+	if m, ok := e.Message.(*cmtproto.Vote); ok && m.GetVote().GetHeight() < r.first {
+		return
+	}
 	// Gossip could never mark a vote as sent in a list that is too short, and would send it again without a pause.
 	if m, ok := e.Message.(*cmtproto.ProposalPOL); ok && m.ProposalPol.Bits != int64(r.voters(m.Height)) {
 		return

@@ -31,7 +31,7 @@ func TestAListOfVotesOfTheWrongLengthIsDropped(t *testing.T) {
 		inner := new(countingReactor)
 		r := newReactor(inner, 0, func() bool { return true })
 		r.voters = func(int64) int { return 4 }
-		r.Receive(p2p.Envelope{Message: &cmtwire.ProposalPOL{ProposalPol: bits.BitArray{Bits: length, Elems: []uint64{0}}}})
+		r.Receive(p2p.Envelope{Src: idlePeer{}, Message: &cmtwire.ProposalPOL{ProposalPol: bits.BitArray{Bits: length, Elems: []uint64{0}}}})
 		if inner.received != want {
 			t.Errorf("of a list of %d, consensus got %d", length, inner.received)
 		}

@@ -46,6 +46,7 @@ func TestASkipCountsOnlyInItsTurnAndFromAKeyThatMayAsk(t *testing.T) {
 func TestAnApprovalJustAfterAnOutageHasItsWholeWeek(t *testing.T) {
 	c, sixDaysMs := lt.New(4), (6 * 24 * time.Hour).Milliseconds()
 	motion := c.HospitalMotion("new")
+	c.ClockMs = c.At.TimeMs + sixDaysMs
 	c.Accept(c.Approve(0, motion))
 	for i, want := range []int{1, 1, 0} {
 		c.BlockAt(c.At.TimeMs+sixDaysMs, c.NextProposer())

@@ -11,7 +11,7 @@ One member approved a motion. Two days later all members stopped, for six days. 
 The first block after a stop has the time of the stop. An approval that was given in such a block was also dated as early, and lapsed too soon.
 
 ## Fix
-The lapse of each approval on a ballot is a deadline for the next, as in [H4](H4-a-job-after-the-close.md). An earlier try, `6b11038d`, was taken back because nothing woke the ledger; a member now does. Under rules 3 an approval gets the time of the next block.
+The lapse of each approval on a ballot is a deadline for the next, as in [H4](H4-a-job-after-the-close.md). An earlier try, `6b11038d`, was taken back because nothing woke the ledger; a member now does. Under rules 3 an approval in such a block is dated by its expiry, and no later than the next block.
 
 ## Cost
 Two blocks more for such an approval.

@@ -100,7 +100,7 @@ func (st *standing) mayEnrol(all []*standing) error {
 	return cmp.Or(st.fitsWith(all), st.keepsSubgroups(all), st.avoidsLikeIDs(all))
 }
 
-// avoidsLikeIDs holds a new set against ids in other spellings, and against those that version 1 passed over. Sets that are enrolled already stay as they were judged.
+// avoidsLikeIDs holds a new set against its own rows under other ids, against ids in other spellings, and against those that version 1 passed over. Sets that are enrolled already stay as they were judged.
 func (st *standing) avoidsLikeIDs(all []*standing) error {
 	const overrule = "or if these really are other patients, set allow_look_alike_records = true"
 	if st.Limits.AllowLookAlikeRecords {
@@ -108,6 +108,9 @@ func (st *standing) avoidsLikeIDs(all []*standing) error {
 	}
 	if n := st.set.RespeltIDs(); n > 0 {
 		return fmt.Errorf("%s has %d ids that repeat another row's, apart from case, spaces or a decimal comma; keep one row for each patient, %s", st.Path, n, overrule)
+	}
+	if n := st.set.Doubles(); n > 0 {
+		return fmt.Errorf("%s has %d records with the same features as another, which is more than chance explains; keep one row for each patient, %s", st.Path, n, overrule)
 	}
 	for _, other := range all {
 		if other == st || other.set == nil || other.neverOpens || ledger.MayShareRecords(st.Panel, st.set.Spec, other.Panel, other.set.Spec) {

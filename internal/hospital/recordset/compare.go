@@ -30,6 +30,11 @@ func (s *Set) HasPatientsOf(other *Set) bool {
 // RespeltIDs returns how many ids are another row's, apart from case, spaces and decimal commas. It needs [Loader.WithLooseIDs].
 func (s *Set) RespeltIDs() int { return s.looseIDs.Repeats() }
 
+// Doubles is [records.Set.Doubles].
+func (s *Set) Doubles() int {
+	return compare(s, s, "doubles", func(_, own *records.Set) int { return own.Doubles() })
+}
+
 // SharedIDs returns how many ids are in other's file too, apart from the same, even in a column that was passed over when that was enrolled.
 func (s *Set) SharedIDs(other *Set) int {
 	return compare(s, other, "loose ids", func(_, _ *records.Set) int { return s.looseIDs.Shared(other.looseIDs) })

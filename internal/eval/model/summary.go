@@ -28,6 +28,9 @@ func (m *Model) Summary() ([]byte, error) {
 	return json.Marshal(s)
 }
 
+// mostSurcharge is how many times a model's cost its surcharge can be, with room to spare.
+const mostSurcharge = 64
+
 var errBadSummary = errors.New("a model's summary does not fit its task")
 
 // FromSummary returns a model as [Model.OnlyToRun] does. The file may have taken over the process that
@@ -35,7 +38,7 @@ var errBadSummary = errors.New("a model's summary does not fit its task")
 func FromSummary(encoded, runnable []byte, task Task) (*Model, error) {
 	m := new(Model)
 	s := summary{Model: m}
-	isPossible := json.Unmarshal(encoded, &s) == nil && len(m.Outputs.Masks) == len(task.Masks) && max(m.Cost, m.Loading) <= saturated &&
+	isPossible := json.Unmarshal(encoded, &s) == nil && len(m.Outputs.Masks) == len(task.Masks) && max(m.Cost, m.Loading) <= saturated && m.Surcharge/mostSurcharge <= m.Cost &&
 		!slices.ContainsFunc(m.Inputs, func(in Input) bool { return in.From < 0 || in.From >= len(task.inputs()) }) &&
 		slices.Min(s.Bytes[:]) >= 0 && slices.Max(s.Bytes[:]) <= saturated
 	if !isPossible {

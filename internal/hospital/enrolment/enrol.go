@@ -9,6 +9,8 @@ import (
 	"path"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
 )
@@ -72,7 +74,7 @@ func (r *registrar) apply(ctx context.Context, cfg *settings.Config) ([]*standin
 	if err != nil {
 		return nil, err
 	}
-	standings, _, err := r.stand(ctx, listed)
+	standings, err := r.standForGood(ctx, listed)
 	if err != nil {
 		return nil, fmt.Errorf("nothing was posted: %w", err)
 	}
@@ -95,6 +97,32 @@ func (r *registrar) apply(ctx context.Context, cfg *settings.Config) ([]*standin
 		return r.survey(ctx, listed, false)
 	}
 	return standings, nil
+}
+
+// standForGood is [registrar.stand] once nothing that an earlier command signed, and then gave up on, can still take effect.
+func (r *registrar) standForGood(ctx context.Context, listed []settings.Listing) ([]*standing, error) {
+	const panelsAtOnce = 16
+	standings, self, err := r.stand(ctx, listed)
+	if err != nil || !self.Since(3) {
+		return standings, err
+	}
+	var voiding errgroup.Group
+	voiding.SetLimit(panelsAtOnce)
+	for _, st := range standings {
+		if st.enrolment == nil && !st.Retired { // the command then succeeds only by an enrolment of its own
+			continue
+		}
+		voiding.Go(func() error {
+			ctx, cancel := r.site.Limit(ctx, 1)
+			defer cancel()
+			return r.site.Client.VoidRequestsOn(ctx, st.Panel)
+		})
+	}
+	if err := voiding.Wait(); err != nil {
+		return nil, err
+	}
+	standings, _, err = r.stand(ctx, listed)
+	return standings, err
 }
 
 func (st *standing) describe() Enrolment {

@@ -100,6 +100,9 @@ func (t *task) proveFor(ctx context.Context, form *ledger.Form) (_ *Draft, err e
 		return err
 	})
 	cores.release()
+	if err == nil {
+		err = t.set.Verify() // a second commitment, to the true results, would go on record as a lie
+	}
 	if err != nil {
 		return nil, err
 	}

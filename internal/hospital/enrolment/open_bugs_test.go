@@ -1,0 +1,69 @@
+package enrolment
+
+import (
+	"errors"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	ht "github.com/tallyboard/tallyboard/internal/hospital/hospitaltest"
+	"github.com/tallyboard/tallyboard/internal/hospital/settings"
+	"github.com/tallyboard/tallyboard/internal/host/bugtest"
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/ledger/privacy"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// leastNoise returns the standard deviation with which a part of the default budget can measure a count that one record moves by 1.
+func leastNoise(part float64) float64 {
+	rho := float64(lt.Must(privacy.Budget(settings.DefaultMaxEpsilon, settings.DefaultMaxDelta))) / 1e9
+	return 1 / math.Sqrt(2*rho*part)
+}
+
+func TestOneTeamInTwentyCannotMeasureAModelOnThePatientsWhoWithdrew(t *testing.T) {
+	if bugtest.StillOpen(t, "K10") {
+		return
+	}
+	if within := math.Sqrt2 * leastNoise(1.0/20/2) / ledger.MaxWithdrawals; within < 0.25 {
+		t.Errorf("scores from before and after give their accuracy within %.2f", within)
+	}
+}
+
+func TestTheDefaultBudgetLetsNobodyGuessOutcomesMuchBetterThanChance(t *testing.T) {
+	if bugtest.StillOpen(t, "K11") {
+		return
+	}
+	if right := math.Erfc(-0.5/leastNoise(1)/math.Sqrt2) / 2; right > 0.6 {
+		t.Errorf("teams together can guess %.0f%% of outcomes", 100*right)
+	}
+}
+
+func TestAStolenKeyDoesNotGiveAHospitalsPastNoise(t *testing.T) {
+	if bugtest.StillOpen(t, "K13") {
+		return
+	}
+	form := &ledger.Form{Consortium: ht.Consortium, Spec: ht.Spec("sepsis"), Tally: &wire.Tally{Id: wire.Hash(nil), NoiseWidth: 63, ReportFormat: 2}}
+	form.Spec.Noise = new(wire.Noise)
+	counts := make([]uint64, ledger.ShapeOf(form.Spec, form.Tally).BeforeLanes())
+	stolen := lt.Must(identity.ReadKey(offline(t, "").Key))
+	if guessed := form.Noise(stolen, counts); len(guessed) > 0 && slices.Equal(guessed, form.Noise(ht.Key, counts)) {
+		t.Error("the key and a right guess at the counts give the noise")
+	}
+}
+
+func TestAWithdrawalOutlastsAMachineThatIsLostAtOnce(t *testing.T) {
+	if bugtest.StillOpen(t, "F140") {
+		return
+	}
+	cfg := offline(t, "")
+	backup := lt.Must(os.ReadFile(cfg.Path))
+	lt.Must(Withdraw(t.Context(), cfg, []string{"a"}))
+	lt.Must(0, errors.Join(os.RemoveAll(cfg.Data), os.Remove(filepath.Join(filepath.Dir(cfg.Path), "north.withdrawn.txt")), os.WriteFile(cfg.Path, backup, 0o600)))
+	if ids, err := lt.Must(settings.ReadConfig(cfg.Path)).ReadWithdrawn(); len(ids) == 0 && err == nil {
+		t.Error("no memo was posted, and nothing here shows that a patient had withdrawn")
+	}
+}

@@ -27,6 +27,7 @@ The next report has a new seed, as after a restart. It runs only on sets whose p
 
 **What it costs.** The command takes as long as the slowest report on its way, or 11 to 15 s on a dead line, and says so if that is over its `--timeout`.
 A line that dies under a proved report for over 10 s costs that proof again, with or without a withdrawal. An unproved model or a gradient does not run again.
+The next report waits for a quorum to be in reach, for 10 s at first and up to five minutes, or a long outage would cost one proof after another.
 
 **Found on the way.** Two more things showed a withdrawal. A report that a quorum had was made again if the ledger took over 4 s to count it.
 And a new attempt after a refusal kept its seed, so its ciphertexts changed only if a patient had withdrawn.

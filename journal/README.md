@@ -209,3 +209,6 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [outside-third-whole-run](2027-01-09-outside-third-whole-run.md) | the whole outside check after the fixes to recovery, and the cause of its one failure |
 | [drawn-faults-on-version-2](2027-01-09-drawn-faults-on-version-2.md) | fresh and saved fault workloads after the fixes to recovery, and the cause of each failure |
 | [sequence-numbers](2027-01-09-sequence-numbers.md) | why each request has a number for its key and subject, and a refusal takes a block |
+| [a-withdrawal-waits](2027-01-08-a-withdrawal-waits.md) | why a withdrawal breaks off no report, and when one is given up |
+| [one-gate](2027-01-09-one-gate.md) | where a hospital's consent is checked, and which lines must be written as false |
+| [a-memo-on-the-ledger](2027-01-09-a-memo-on-the-ledger.md) | how a restored hospital finds that it has forgotten a withdrawal |

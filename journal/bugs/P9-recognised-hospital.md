@@ -31,7 +31,8 @@ Tests that changed:
 A hospital whose patients differ much from the sample's must now say so before it can enrol.
 
 ## What was tried and failed
-Nothing, for the reason above.
+Nothing was built, for the reason above. Mapping each column by rank onto the sample's values was worked through. It leaves the dependence between columns as it was, so a model can still tell a hospital by that.
+It also changes the records, so a score would no longer be the model's on the hospital's patients. Training has the same guard, and the same gap: see [J2](J2-a-job-publishes-a-hospitals-outcomes.md).
 
 ## Attempts to break the fix
 The refusal shut out honest hospitals in two ways, and missed a quirk in a third of the records: [P21](P21-refused-by-luck.md) and [P22](P22-sample-on-a-slow-link.md). Hospitals that differ mildly in 30 columns pass.

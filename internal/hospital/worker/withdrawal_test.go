@@ -81,13 +81,7 @@ func TestALineThatStaysDownIsNotBlamedOnTheModel(t *testing.T) {
 
 // reportAroundWithdrawals checks and returns the two reports that a withdrawing hospital makes on a model, proved and unproved.
 func reportAroundWithdrawals(t *testing.T, stopped error) (pairs [][]*Report) {
-	spec := lt.Must((&challenge.File{
-		Name: "sepsis", OrganiserKey: strings.Repeat("00", 32), Features: []string{"x"}, Label: "y", Classes: []string{"well", "ill"},
-		Noise: challenge.NoNoise(), DefaultScale: &challenge.Scale{Max: 1},
-	}).Spec())
-	b := onnx.NewBuilder()
-	b.Output(b.Op("Sigmoid", []string{b.Input("x", onnx.DataType_FLOAT, 1)}), onnx.DataType_FLOAT, 1)
-	spec.Noise = &wire.Noise{Withdrawals: 3}
+	spec, b := riskOfX()
 	entry, key := lt.Must(prepare.InBins(spec, b.Model().Bytes(), binningtest.Fixed(spec.Targets))), tallytest.New(4, 3).Key
 	set := lt.Must(recordsettest.Loader(ht.Key).Load(t.Context(), ht.WriteFile(t, "records.csv", "x,y\n0,well\n1,ill\n0.5,ill\n"), ledger.TestPanel(spec.Name), spec))
 	enrol := lt.Must(set.Enrolment(key, 0))
@@ -135,4 +129,16 @@ func reportAroundWithdrawals(t *testing.T, stopped error) (pairs [][]*Report) {
 		pairs = append(pairs, c.reports)
 	}
 	return pairs
+}
+
+// riskOfX returns terms with one feature, and a model for them.
+func riskOfX() (*wire.ChallengeSpec, *onnx.Builder) {
+	spec := lt.Must((&challenge.File{
+		Name: "sepsis", OrganiserKey: strings.Repeat("00", 32), Features: []string{"x"}, Label: "y", Classes: []string{"well", "ill"},
+		Noise: challenge.NoNoise(), DefaultScale: &challenge.Scale{Max: 1},
+	}).Spec())
+	b := onnx.NewBuilder()
+	b.Output(b.Op("Sigmoid", []string{b.Input("x", onnx.DataType_FLOAT, 1)}), onnx.DataType_FLOAT, 1)
+	spec.Noise = &wire.Noise{Withdrawals: 3}
+	return spec, b
 }

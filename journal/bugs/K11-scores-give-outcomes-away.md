@@ -1,0 +1,18 @@
+# K11: scores give much away at the default budget
+
+**Status:** open. At the default privacy budget, teams who work together can guess about 77% of known patients' outcomes, so set a lower `max_epsilon` if that is too much.
+
+**Found by:** a review of the known limits.
+
+## How it showed
+At ε = 8, teams together guessed up to 77% of known patients' outcomes. Without noise, one read whole records.
+
+## Cause
+That is what the budget allows: Gaussian noise of a cost ρ lets one outcome be guessed with a chance of Φ(√(ρ/2)).
+
+## Fix
+None keeps the scores as sharp. A chance of 60% takes ρ = 0.13 in place of about 1, so nearly three times the noise or an eighth of the scores. A hospital can insist on that with `max_epsilon`, and exact counts need its consent.
+A lower default would shut every hospital out of the challenges that the template makes, and was not built.
+
+## Tests
+`enrolment.TestTheDefaultBudgetLetsNobodyGuessOutcomesMuchBetterThanChance` works the bound out, and is expected to fail.

@@ -1,0 +1,23 @@
+# K9: the same patient can be enrolled twice under other ids
+
+**Status:** open. A few patients who appear under two ids, in one set or in two, are not found and lose twice the privacy, so give each patient one id in every file.
+
+**Found by:** a review of the known limits.
+
+## How it showed
+A table with every row twice, numbered afresh, was enrolled. Each patient then spent the budget twice.
+
+## Cause
+Only pairs of sets were compared by their features.
+
+## Fix
+In part. `Set.Doubles` refuses a new set in which more rows occur two or three times than any independent draw explains. It raised no alarm on 2,000 drawn sets of every coarseness.
+It needs about 7√n doubled rows beside n single ones. Fewer cannot be told from different patients with the same features, by these counts. Nor can patients whose two sets share no id and no column, or whom a hospital enrolled under an earlier name.
+
+## Cost
+One more pass over a new set. `allow_look_alike_records` overrules it.
+
+## Tests
+`enrolment.TestATableThatWasExportedTwiceIsRefused` and `records.TestDoublesAreFoundAndChanceIsNotTakenForThem`. `enrolment.TestAFewPatientsUnderTwoIDsAreRefused` is expected to fail.
+
+**Upgrade:** A new set in which many rows repeat under other ids needs `allow_look_alike_records = true`.

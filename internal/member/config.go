@@ -1,9 +1,11 @@
 package member
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"path/filepath"
 
 	"github.com/tallyboard/tallyboard/internal/host/config"
@@ -11,6 +13,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/heap"
 	"github.com/tallyboard/tallyboard/internal/host/original"
 	"github.com/tallyboard/tallyboard/internal/member/blobs"
+	"github.com/tallyboard/tallyboard/internal/member/consensus"
 	"github.com/tallyboard/tallyboard/internal/member/web"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
@@ -29,6 +32,9 @@ type Config struct {
 	// syncs to. The gain was not measured; by estimate, a year at a deadline's rate is 1.8 million scores, and terabytes. It is off because it needs
 	// storage that the operator has mounted and marked. Set it before closed challenges fill the data disk. See journal/2027-01-04-archive.md.
 	Archive string `toml:"archive,omitempty"`
+	// Witness is a folder for one small file, by which the member notices that Data has gone back to a snapshot. It should be on a disk
+	// that is never restored with Data. The default is the folder "witness" beside the key.
+	Witness string `toml:"witness,omitempty"`
 
 	// MemoryMiB is the most memory that others can make the node take. The sizes of its pools, and how often it collects garbage, follow from that.
 	// The default is half of the machine's or of its cgroup's, and the least is 1024.
@@ -72,6 +78,9 @@ func ReadConfig(path string) (*Config, error) {
 	config.Resolve(path, &c.Key, &c.Trust, &c.Data)
 	if c.Archive != "" {
 		config.Resolve(path, &c.Archive)
+	}
+	if c.Witness != "" {
+		config.Resolve(path, &c.Witness)
 	}
 	if c.Web.Certificate != "" && c.Web.Key != "" {
 		config.Resolve(path, &c.Web.Certificate, &c.Web.Key)
@@ -124,4 +133,18 @@ func (c *Config) lockFolder() (io.Closer, error) {
 		return nil, err
 	}
 	return durable.Lock(c.Data)
+}
+
+// openWitness returns nil if the settings name no folder and the default cannot be written, as under a service file of version 2.
+func (c *Config) openWitness(key *identity.Key, trust *identity.Trust, log *slog.Logger) (*consensus.Witness, error) {
+	folder := cmp.Or(c.Witness, filepath.Join(filepath.Dir(c.Key), "witness"))
+	witness, err := consensus.OpenWitness(filepath.Join(folder, fmt.Sprintf("%.8x-%.8x", key.Public(), trust.ID)))
+	switch {
+	case err == nil:
+		return witness, nil
+	case c.Witness != "":
+		return nil, fmt.Errorf("opening the witness; check the setting witness: %w", err)
+	}
+	log.Warn("this member has no witness, so only others can tell it that its disk has gone back to a snapshot; set witness to a folder on another disk", "error", err)
+	return nil, nil
 }

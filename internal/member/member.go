@@ -63,6 +63,11 @@ func Run(ctx context.Context, c *Config, log *slog.Logger, options ...Option) er
 		return err
 	}
 	defer lock.Close()
+	witness, err := c.openWitness(key, trust, log)
+	if err != nil {
+		return err
+	}
+	defer witness.Close()
 	health := &monitor.Health{Folder: c.Data}
 	stopMonitor, err := monitor.Serve(c.Monitor, health, log)
 	if err != nil {
@@ -71,7 +76,7 @@ func Run(ctx context.Context, c *Config, log *slog.Logger, options ...Option) er
 	defer stopMonitor()
 	ticket := new(recovery.Ticket)
 	for {
-		m := &member{ticket: ticket, config: c, key: key, log: log, calls: joined(options), ownClock: ownClock(options), tamper: tampering(options), health: health, replication: newReplication(log)}
+		m := &member{ticket: ticket, witness: witness, config: c, key: key, log: log, calls: joined(options), ownClock: ownClock(options), tamper: tampering(options), health: health, replication: newReplication(log)}
 		m.life, m.fail = context.WithCancelCause(ctx)
 		health.Ask(func(context.Context) error { return recovery.ErrStarting })
 		health.AskWhole(m.replication.check)
@@ -108,6 +113,7 @@ type member struct {
 	health      *monitor.Health
 	replication *replication
 	ticket      *recovery.Ticket
+	witness     *consensus.Witness // or nil
 
 	// life ends when the member stops, and fail ends it with a cause.
 	life context.Context
@@ -175,6 +181,7 @@ func (m *member) openReplica(db *statedb.DB, trust *identity.Trust) (err error) 
 	if err != nil {
 		return err
 	}
+	m.signer.Tell(m.witness)
 	m.submitter = submitter.New(m.key, trust.ID, m.mesh, func(entry []byte) error { return m.recovery.Node().Offer(entry) })
 	caught := func(d *wire.DoubleSigning) { m.doubleSigns.Store(d.Member, d) }
 	m.clock = clock.New(m.ownClock, func() (*wire.Roster, uint32) { return m.replica.Roster(), m.replica.Self() })
@@ -242,7 +249,7 @@ func (m *member) serve(start func(...func(context.Context))) error {
 	}
 	defer stopPages()
 
-	start(m.membership.AwaitRelease, m.recovery.Introduce, m.recovery.Watch)
+	start(m.membership.AwaitRelease, m.recovery.Introduce, m.recovery.Remind, m.recovery.Watch)
 	if err := m.recovery.FetchLastVotes(m.life); err != nil {
 		m.fail(err)
 		return err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
@@ -35,6 +36,14 @@ func Found(c *Config) error {
 		return err
 	}
 	defer lock.Close()
+	witness, err := c.openWitness(key, trust, slog.New(slog.DiscardHandler))
+	if err != nil {
+		return err
+	}
+	defer witness.Close()
+	if witness.KnowsOfVotes() {
+		return errors.New(`this member has voted, so the consortium has been founded; start the member with "tallyboard member run"`)
+	}
 	return recovery.Found(c.Data)
 }
 

@@ -188,6 +188,7 @@ func (f *Follower) accept(ctx context.Context, stateProof *wire.StateProof, heig
 	if err := f.site.Client.Follow(ctx, at); err != nil {
 		return 0, err
 	}
+	f.site.Certificate.Store(stateProof.Certificate)
 	for number, t := range next.Owed {
 		if known.Owed[number] == nil {
 			f.heard.Add(string(t.Id), struct{}{})

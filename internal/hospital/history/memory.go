@@ -35,6 +35,8 @@ type Memory struct {
 	height     uint64 // that the folder had seen at this start
 	ownsFolder bool   // this is the node, and not a command beside it
 	checked    atomic.Bool
+
+	keptCertificate *wire.Certificate // the one on disk; only Guard uses it
 }
 
 // Open reads the data folder, before the site has asked the members anything. Only the node owns the folder.

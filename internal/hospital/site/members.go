@@ -14,6 +14,7 @@ import (
 type Member struct {
 	Card     *wire.Card
 	Hospital wireconnect.HospitalServiceClient
+	Recovery wireconnect.RecoveryServiceClient
 	Link     *link.Link
 }
 
@@ -26,7 +27,8 @@ func (s *Site) Members() (members []*Member, changed <-chan struct{}) {
 	for _, way := range s.Client.Ways() {
 		l := way.Charged.Link
 		if s.members[l] == nil {
-			s.members[l] = &Member{Card: way.Card, Link: l, Hospital: wireconnect.NewHospitalServiceClient(way.Charged, l.URL, link.Calling(link.MaxRequest))}
+			s.members[l] = &Member{Card: way.Card, Link: l, Hospital: wireconnect.NewHospitalServiceClient(way.Charged, l.URL, link.Calling(link.MaxRequest)),
+				Recovery: wireconnect.NewRecoveryServiceClient(way.Charged, l.URL, link.Calling(link.MaxRequest))}
 		}
 		members = append(members, s.members[l])
 	}

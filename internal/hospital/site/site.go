@@ -38,9 +38,12 @@ type Site struct {
 	KeptTrust string               // the path of a copy with the handovers that the hospital has seen
 	Verifier  *checkpoint.Verifier // the client's
 	Client    *client.Client
+	// Certificate is that of the newest duties, or nil.
+	Certificate atomic.Pointer[wire.Certificate]
 
 	patience time.Duration
 	refused  atomic.Bool
+	troubled chan struct{} // holds a token once a call has failed
 
 	mu      sync.Mutex
 	members map[*link.Link]*Member // those that it has met
@@ -54,7 +57,7 @@ func Open(cfg *settings.Config) (_ *Site, err error) {
 	if err := version.CheckFolder(cfg.Data, version.HospitalData); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	s := &Site{Name: cfg.Name, Data: cfg.Data, patience: cmp.Or(cfg.Patience, AskTimeout), members: map[*link.Link]*Member{}, KeptTrust: filepath.Join(cfg.Data, identity.KeptTrust)}
+	s := &Site{Name: cfg.Name, Data: cfg.Data, patience: cmp.Or(cfg.Patience, AskTimeout), troubled: make(chan struct{}, 1), members: map[*link.Link]*Member{}, KeptTrust: filepath.Join(cfg.Data, identity.KeptTrust)}
 	s.Key, err = identity.ReadKey(cfg.Key)
 	if err != nil {
 		return nil, err
@@ -118,7 +121,16 @@ func (s *Site) NoticeRefusal(err error) {
 	if IsTooOld(err) || wire.ReasonOf(err) == wire.Reason_REASON_FORK || link.Refusal(err).GetReason() == wire.Reason_REASON_FORK {
 		s.refused.Store(true)
 	}
+	if err != nil {
+		select {
+		case s.troubled <- struct{}{}:
+		default:
+		}
+	}
 }
+
+// Troubled gives one receiver a token after [Site.NoticeRefusal] has had any error.
+func (s *Site) Troubled() <-chan struct{} { return s.troubled }
 
 // IsTooOld reports whether err says that the ledger has rules which this program does not know.
 func IsTooOld(err error) bool {

@@ -11,7 +11,6 @@ import (
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/client"
-	"github.com/tallyboard/tallyboard/internal/host/original"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
 	"github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/member"
@@ -149,16 +148,13 @@ func TestAMemberWithAnotherHistorySaysSoAndIsNotReady(t *testing.T) {
 	each(c.Hospitals, (*local.Node).Stop)
 	c.awaitRest()
 	others, survivor := c.Members[:3], c.Members[3]
-	each(others, (*local.Node).Stop)
-	for _, n := range others {
-		ok(t, os.CopyFS(n.Data()+"-snapshot", os.DirFS(n.Data())))
-	}
-	c.restart(others...)
+	goBack := c.takeSnapshots(others...)
 	c.grow(3)
+	first := c.Client.Seen()
+	c.awaitReady(survivor)
 	each(c.Members, (*local.Node).Kill)
-	for _, n := range others {
-		ok(t, errors.Join(os.RemoveAll(n.Data()), os.Rename(n.Data()+"-snapshot", n.Data()), original.Stamp(n.Data())))
-	}
+	goBack()
+	loseWitness(t, others...)
 	c.restart(others...)
 	c.forgetHistory()
 	c.grow(10)
@@ -169,6 +165,18 @@ func TestAMemberWithAnotherHistorySaysSoAndIsNotReady(t *testing.T) {
 	if _, err := c.doors(nil)[3].Read(c.ctx, &wire.ReadRequest{Query: &wire.Query{About: &wire.Query_Lie{}}}); err == nil {
 		t.Error("it answers")
 	}
+
+	// P80. The others stop too, and the operators can still keep the first history.
+	each(others, c.awaitStopped)
+	if c.inviteWithin(watchFor) == nil {
+		t.Fatal("the others go on")
+	}
+	each(others, (*local.Node).Kill)
+	each(others, c.wipe)
+	c.recover()
+	c.forgetHistory()
+	c.Client.Remember(first)
+	c.grow(1)
 }
 
 // forgetHistory gives the organiser a client that has seen nothing.

@@ -21,12 +21,15 @@ func TestHospitalsThatLoseTheirFoldersInAForkSpendNoBudgetAgain(t *testing.T) {
 	spendBudgetAndGoBack(t, func(*local.Node) {})
 }
 
-// A snapshot of a file system keeps even the times at which its files were made, so the members' folders pass for the originals.
+// A snapshot of a whole machine keeps even the times at which its files were made, and takes its witness back, so the members' folders pass for the originals.
 func TestHospitalsThatLoseTheirFoldersSpendNoBudgetAgainAfterSnapshotsAreRestored(t *testing.T) {
 	if bugtest.StillOpen(t, "P80") {
 		return
 	}
-	spendBudgetAndGoBack(t, func(member *local.Node) { ok(t, original.Stamp(member.Data())) })
+	spendBudgetAndGoBack(t, func(member *local.Node) {
+		ok(t, original.Stamp(member.Data()))
+		loseWitness(t, member)
+	})
 }
 
 func spendBudgetAndGoBack(t *testing.T, restored func(member *local.Node)) {

@@ -143,6 +143,8 @@ func sizesOf(procedure string) callSizes {
 		return callSizes{request: ledger.MaxEntryBytes}
 	case wireconnect.RecoveryServiceIntroduceProcedure, wireconnect.RecoveryServiceRecoverProcedure:
 		return callSizes{request: recovery.MaxIntroductionBytes}
+	case wireconnect.RecoveryServiceRemindProcedure:
+		return callSizes{request: recovery.MaxReminderBytes}
 	case link.RequestsStream:
 		return callSizes{message: wire.MaxReportBytes} // the intake bounds how many are held
 	case link.FragmentsStream:

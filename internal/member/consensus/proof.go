@@ -72,6 +72,16 @@ func Prove(trust *identity.Trust, generation checkpoint.Generation, decision *wi
 	return p, nil
 }
 
+// Contradicts reports whether a decision, which may be false, is for another block than a database has at that height.
+func Contradicts(db *statedb.DB, decision *wire.Decision) bool {
+	commit, err := decodeCommit(decision.GetCommit())
+	if err != nil {
+		return false
+	}
+	own := blocksIn(db).LoadSeenCommit(commit.Height)
+	return own != nil && !bytes.Equal(own.BlockID.Hash, commit.BlockID.Hash)
+}
+
 func votersOf(members []*wire.Member) *types.ValidatorSet {
 	var voters []*types.Validator
 	for _, member := range members {

@@ -33,6 +33,7 @@ type Signer struct {
 	chain string
 	heard *lastVotes // from every member
 
+	witness    *Witness // or nil
 	generation checkpoint.Generation
 	// voters returns how many members vote at a height. [Start] sets it to follow the ledger.
 	voters func(height int64) int
@@ -108,11 +109,18 @@ func after(decided uint64) position { return position{Height: int64(decided) + 1
 func (s *Signer) store(values statedb.Values) (err error) {
 	s.mu.Lock()
 	values[signerKey], err = json.Marshal(s.last)
+	stored := s.testimony()
 	s.mu.Unlock()
 	if err != nil {
 		return err
 	}
-	return s.db.PutAll(values)
+	if err := s.db.PutAll(values); err != nil {
+		return err
+	}
+	if !s.witness.isAheadOf(stored) {
+		s.witness.set(stored)
+	}
+	return nil
 }
 
 // Spend makes the signer sign nothing more at or below a height that is known to be decided.

@@ -5,8 +5,12 @@ import (
 	"github.com/cometbft/cometbft/types"
 )
 
-// Withhold makes the node follow the ledger and sign nothing, until [Signer.Resume]. Call it before Start.
-func (s *Signer) Withhold() { s.withholding = true }
+// Withhold makes the node follow the ledger and sign nothing, until [Signer.Resume].
+func (s *Signer) Withhold() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.withholding = true
+}
 
 // Resume casts the votes that were last withheld. CometBFT asks for each only once, and their round
 // may be waiting for them. That is safe: the others cannot tell them from votes that the network delayed.

@@ -83,3 +83,7 @@ func (p peer) GetStanding(context.Context, *wire.Empty) (*wire.Standing, error) 
 	}
 	return nil, errors.New("this peer cannot be reached")
 }
+
+func (peer) Remind(context.Context, *wire.Certificate) (*wire.Empty, error) {
+	return new(wire.Empty), nil
+}

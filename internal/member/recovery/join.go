@@ -61,13 +61,19 @@ func (r *Recovery) setIntact(intact bool) {
 func (r *Recovery) inspectFolder() error {
 	generation := r.Replica.Generation()
 	if r.Ticket.isIn(generation.Plan()) {
+		r.Signer.ResetWitness()
 		if err := markIntact(r.Dir, r.Replica.DB, generation.ID()); err != nil {
 			return err
 		}
 		r.Ticket.renew()
 	}
 	intactIn, err := r.Replica.DB.Value(intactKey)
-	r.setIntact(original.Is(r.Dir) && bytes.Equal(intactIn, generation.ID()))
+	// Its signature must not go out even for a moment, so the witness is heard first.
+	if err == nil && original.Is(r.Dir) && r.Signer.IsBehindWitness() {
+		r.Log.Warn(goneBack, "because", "its witness knows of later votes, or is damaged")
+		err = original.Unstamp(r.Dir)
+	}
+	r.setIntact(err == nil && original.Is(r.Dir) && bytes.Equal(intactIn, generation.ID()) && !r.isForked())
 	return err
 }
 
@@ -77,6 +83,10 @@ func (r *Recovery) inspectFolder() error {
 // None of them can be at a later height.
 func (r *Recovery) Join(ctx context.Context) error {
 	for !r.Intact() {
+		if r.isForked() {
+			<-ctx.Done() // as it does once operators have signed a recovery
+			return ctx.Err()
+		}
 		if err := errors.Join(r.awaitHeight(ctx, r.decided), ctx.Err()); err != nil {
 			return err
 		}
@@ -84,15 +94,28 @@ func (r *Recovery) Join(ctx context.Context) error {
 		if !ordered {
 			continue
 		}
-		if err := r.Signer.VoteAbove(height); err != nil {
+		if err := r.joinAbove(height); err != nil {
 			return err
 		}
-		if err := markIntact(r.Dir, r.Replica.DB, r.Replica.Generation().ID()); err != nil {
-			return err
-		}
-		r.setIntact(true)
-		r.Log.Info("this member has joined the ledger", "height", height)
 	}
+	return nil
+}
+
+func (r *Recovery) joinAbove(height uint64) error {
+	r.judging.Lock()
+	defer r.judging.Unlock()
+	if r.isForked() {
+		return nil
+	}
+	if err := r.Signer.VoteAbove(height); err != nil {
+		return err
+	}
+	r.Signer.ResetWitness()
+	if err := markIntact(r.Dir, r.Replica.DB, r.Replica.Generation().ID()); err != nil {
+		return err
+	}
+	r.setIntact(true)
+	r.Log.Info("this member has joined the ledger", "height", height)
 	return nil
 }
 

@@ -39,8 +39,12 @@ func (r *Recovery) Recover(ctx context.Context, request *wire.RecoverRequest) (*
 	if err != nil {
 		return nil, wire.Refuse(wire.Reason_REASON_CONFLICT, "%v", err)
 	}
-	if request.NothingLost && r.proved() > plan.Base.Height {
-		return nil, wire.Refuse(wire.Reason_REASON_CONFLICT, "blocks are lost: the ledger had come to height %d, and these folders end at %d", r.proved(), plan.Base.Height)
+	if request.NothingLost && r.isForked() {
+		return nil, wire.Refuse(wire.Reason_REASON_CONFLICT, "blocks are lost: the ledger has forked, and only one of its histories can be kept")
+	}
+	decided := max(r.proved(), r.remindedOf(), plan.Base.Height)
+	if request.NothingLost && decided > plan.Base.Height {
+		return nil, wire.Refuse(wire.Reason_REASON_CONFLICT, "blocks are lost: the ledger had come to height %d, and these folders end at %d", decided, plan.Base.Height)
 	}
 	plan.NothingLost = request.NothingLost
 	if request.Sign != "" {
@@ -48,7 +52,7 @@ func (r *Recovery) Recover(ctx context.Context, request *wire.RecoverRequest) (*
 			return nil, err
 		}
 	}
-	status := &wire.RecoveryStatus{Plan: plan, Roster: s.roster, Generation: uint32(len(s.own.Recoveries)) + 1, Decided: max(r.proved(), plan.Base.Height)}
+	status := &wire.RecoveryStatus{Plan: plan, Roster: s.roster, Generation: uint32(len(s.own.Recoveries)) + 1, Decided: decided}
 	status.MayHaveLost = append(slices.Clone(checkpoint.Generation(s.own.Recoveries)), &wire.Recovery{Plan: plan}).MayHaveLost(r.Replica.Faulty())
 	for _, e := range s.endorsements(plan) {
 		status.Signers = append(status.Signers, e.Member)

@@ -9,6 +9,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/original"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/member/consensus"
 	"github.com/tallyboard/tallyboard/internal/member/membership"
 	"github.com/tallyboard/tallyboard/internal/member/membertest"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
@@ -50,7 +51,7 @@ func (d *disaster) start(dir string, r *replica.Replica, ticket *Ticket) *Recove
 		return d.members[id].Standing()
 	}}
 	tracker := lt.Must(membership.Open(membership.Config{Dir: dir, Key: r.Key, Replica: r, Peers: peers, Log: log}))
-	return lt.Must(New(Config{Dir: dir, Replica: r, Peers: peers, Membership: tracker, Log: log, Ticket: ticket}))
+	return lt.Must(New(Config{Dir: dir, Replica: r, Peers: peers, Signer: lt.Must(consensus.OpenSigner(r.DB, r.Key, r.Trust)), Membership: tracker, Log: log, Ticket: ticket}))
 }
 
 // startAgain keeps a member's database, beside the other files of a folder.

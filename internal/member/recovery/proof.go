@@ -53,9 +53,9 @@ func (r *Recovery) NewestDecision() (*wire.Decision, error) {
 	return s.own, nil
 }
 
-// believe keeps a peer's block if it proves a height that is new to this member. A false one is that peer's lie, and no error.
+// believe keeps a peer's block if it proves a height that is new to this member, and heeds its certificate. A false one is that peer's lie, and no error.
 func (r *Recovery) believe(answer *wire.LastVotes) error {
-	trust, err := r.Membership.Trust().Extend(r.Replica.Membership().Handovers)
+	trust, err := r.trust()
 	if err != nil {
 		return err
 	}
@@ -63,28 +63,43 @@ func (r *Recovery) believe(answer *wire.LastVotes) error {
 	if newer, err := trust.Extend(answer.Handovers); err == nil {
 		trust = newer
 	}
-	r.shown.mu.Lock()
-	defer r.shown.mu.Unlock()
-	r.takeProof(trust, answer.Last)
-	return nil
+	if _, err := r.heedCertificate(answer.Certificate); err != nil || r.isForked() {
+		return err
+	}
+	return r.takeProof(trust, answer.Last)
 }
 
-// takeProof needs shown.mu.
-func (r *Recovery) takeProof(trust *identity.Trust, decision *wire.Decision) {
+// trust returns the trust file, with every handover that this member knows of.
+func (r *Recovery) trust() (*identity.Trust, error) {
+	return r.Membership.Trust().Extend(r.Replica.Membership().Handovers)
+}
+
+func (r *Recovery) takeProof(trust *identity.Trust, decision *wire.Decision) error {
+	r.shown.mu.Lock()
+	defer r.shown.mu.Unlock()
 	s, head, roster, above := &r.shown, r.Replica.Head(), r.Replica.Roster(), r.Height()
 	if s.proof != nil {
 		above = max(above, s.proof.Height)
+	}
+	contradicts := consensus.Contradicts(r.Replica.DB, decision)
+	if contradicts {
+		above = 0
 	}
 	proof, err := consensus.Prove(trust, r.Replica.Generation(), decision, above)
 	switch {
 	case err != nil:
 	case proof.ByFormer && roster.Epoch == trust.Epoch() && proof.Height >= roster.SinceHeight+consensus.Lag:
 		// The member that left votes no longer, and its key may have leaked.
-	case head.Height > 0 && proof.TimeMs < head.TimeMs:
-		// Time rises with height in any one history. To go over to the other would lose what was saved in this one.
+	case contradicts || (head.Height > 0 && proof.TimeMs < head.TimeMs):
+		// Time rises with height in any one history. Only the present members' votes show a fork, since the keys of others may have leaked.
+		if !proof.ByFormer && !r.wasRestoredByVersion1() {
+			return r.haltAtFork(min(proof.Height, head.Height), nil)
+		}
 	default:
 		s.proof = proof
+		r.Signer.Spend(proof.Height)
 	}
+	return nil
 }
 
 // FollowProofs runs the block that this member was shown once its turn has come, since no honest member may hold it.
@@ -121,7 +136,6 @@ func (r *Recovery) askClaimant(ctx context.Context) bool {
 		if err := r.believe(answer); err != nil {
 			r.Fail(err)
 		}
-		r.Signer.Spend(r.proved())
 		r.Replica.Expect(r.proved())
 		return true
 	}

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -101,14 +102,16 @@ func tryListingVotesForOthers(t *testing.T) (moved bool) {
 	return moved
 }
 
-// The members went on from their backups. A folder from before the disaster must not take one of them back.
-func TestALongerHistoryThatWasLeftIsNotBelieved(t *testing.T) {
+// The members went on from snapshots, with no signature. A folder from before must not take one of them back, nor be passed over.
+func TestALongerHistoryThatWasLeftStopsTheMember(t *testing.T) {
 	c := lt.New(4)
 	lost := survivor(t, c, 10)
 	c.BlockAt(c.At.TimeMs+time.Hour.Milliseconds(), 0)
 	s := newStart(t, decided(t, c), t.TempDir())
-	lt.Must(0, s.hearFrom(lost, &wire.LastVotes{Height: c.At.Height}))
-	if s.prevote(c.At.Height+1) == nil {
+	if err := s.hearFrom(lost); !errors.Is(err, ErrStartAgain) || !s.isForked() || s.prevote(c.At.Height+1) != nil {
+		t.Errorf("it goes on, or gives %v", err)
+	}
+	if s.proved() > 0 {
 		t.Error("it waits for the history that it has left")
 	}
 }

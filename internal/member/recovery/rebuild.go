@@ -56,6 +56,11 @@ func (r *Recovery) Rebuild(ctx context.Context) error {
 		r.Log.Warn("no member gave some recent blobs; going on without them, and asking again in the background", "tallies", missing)
 	}
 	r.Log.Info("the recent blobs are back", "tallies", held, "took", time.Since(began).Round(time.Millisecond))
+	r.judging.Lock()
+	defer r.judging.Unlock()
+	if !r.Intact() {
+		return ErrStartAgain // it has been shown to be old meanwhile
+	}
 	// If a crash brings the file back, the next start only reads the blobs again.
 	if err := os.Remove(r.path(rebuildFile)); err != nil {
 		return err

@@ -224,6 +224,12 @@ func (s *restoration) from(ctx context.Context, source mesh.Source, kind snapsho
 	if err != nil {
 		return err
 	}
+	// This member may be the last that holds blocks which the source has forgotten.
+	stall.Reset(partTimeout)
+	if err := remind(ctx, source, s.Replica.Certificate()); err != nil {
+		return err
+	}
+	stall.Stop()
 	if at.TimeMs < s.Replica.Head().TimeMs {
 		return errors.New("its snapshot is of a history that this member has left")
 	}
@@ -279,6 +285,9 @@ func (s *restoration) fill(db *statedb.DB, at *wire.Checkpoint, checked []*wire.
 	if err == nil {
 		err = db.Put(intactKey, intactIn)
 	}
+	if reminder := s.reminder.Load(); err == nil && reminder != nil {
+		err = db.Put(s.inGeneration(reminderKey), wire.Encode(reminder))
+	}
 	if err == nil && len(s.generation) > 0 {
 		err = consensus.BeginGeneration(db, s.generation)
 	}
@@ -314,7 +323,7 @@ func checkTurns(db *statedb.DB, at *wire.Checkpoint, bootstrapState *wire.Bootst
 // isCertified reports whether f+1 present members have signed a snapshot's checkpoint. A quorum of any
 // roster would not do, since the keys of a retired one may have leaked.
 func (r *Recovery) isCertified(first *wire.SnapshotPart) bool {
-	members, signers := r.Membership.Trust().Latest().Members, 0
+	members, signers := r.roster().Members, 0
 	if len(first.Endorsements) > len(members) || !bytes.Equal(first.Checkpoint.GetConsortium(), r.Membership.Trust().ID) {
 		return false
 	}

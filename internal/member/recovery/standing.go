@@ -138,6 +138,9 @@ func list(names []string) string { return strings.Join(names, ", ") }
 
 // Problem says why the ledger needs its operators, and what they should run. It is empty if this member knows of no reason.
 func (r *Recovery) Problem() string {
+	if r.isForked() {
+		return r.forkProblem()
+	}
 	if problem, _ := r.problem.Load().(string); problem != "" {
 		return problem
 	}

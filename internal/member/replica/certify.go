@@ -20,6 +20,9 @@ import (
 // a certificate only while it is within that many blocks of a quorum.
 const window = 32
 
+// restAfter is how long a certificate waits to be stored with the next block.
+const restAfter = 500 * time.Millisecond
+
 // endorsement is a member's signature on a checkpoint, which may be one that this member has not
 // reached. It is checked only if a certificate needs it.
 type endorsement struct {
@@ -75,10 +78,20 @@ func (r *Replica) announce() *wire.GossipMessage {
 }
 
 // Run repeats this member's latest signature until ctx ends, for peers that have restarted or missed it.
+// It also stores the last certificate once the ledger has come to rest.
 func (r *Replica) Run(ctx context.Context) {
-	for tick := time.Tick(time.Second); ; {
+	rest := time.NewTimer(restAfter)
+	defer rest.Stop()
+	for tick, certified := time.Tick(time.Second), r.Certified(); ; {
 		select {
 		case <-tick:
+		case <-certified:
+			certified = r.Certified()
+			rest.Reset(restAfter)
+			continue
+		case <-rest.C:
+			_ = r.StoreCertificate() // a failed write ends the process, unless the database is closed
+			continue
 		case <-ctx.Done():
 			return
 		}
@@ -94,7 +107,7 @@ func (r *Replica) Endorsed(from uint32, signed *wire.SignedCheckpoint) {
 	if signed.GetCheckpoint() == nil || proto.Size(signed.Checkpoint) > ledger.MaxStatementBytes {
 		return
 	}
-	differs := r.isOfOtherHistory(signed.Checkpoint)
+	differs := r.IsOfOtherHistory(signed.Checkpoint)
 	if differs {
 		r.showDifference(from, signed.Checkpoint)
 	}
@@ -114,7 +127,7 @@ func (r *Replica) Endorsed(from uint32, signed *wire.SignedCheckpoint) {
 type sighting struct {
 	at       time.Time
 	height   uint64
-	differed time.Time // see isOfOtherHistory
+	differed time.Time // see IsOfOtherHistory
 }
 
 // Heard returns when a peer last sent its signature, and the height that it claimed. Both are zero if it never has.

@@ -13,8 +13,8 @@ import (
 // differsFor is how long a peer counts as holding another history after it last showed one.
 const differsFor = 5 * time.Second
 
-// isOfOtherHistory reports whether a peer's checkpoint cannot be in this member's history, now or later.
-func (r *Replica) isOfOtherHistory(at *wire.Checkpoint) bool {
+// IsOfOtherHistory reports whether a peer's checkpoint cannot be in this member's history, now or later.
+func (r *Replica) IsOfOtherHistory(at *wire.Checkpoint) bool {
 	if !bytes.Equal(at.GetGeneration(), r.generation.At(at.GetHeight()).ID()) {
 		return true
 	}

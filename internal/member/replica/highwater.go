@@ -22,6 +22,9 @@ func (r *Replica) raiseHighWaterMark(height uint64) error {
 func (r *Replica) loadHighWaterMark() error {
 	stored, err := r.DB.Value(highWaterMarkKey)
 	r.highWaterMark, _ = binary.Uvarint(stored)
-	r.floor = r.highWaterMark
+	r.floor, r.markAtStart = r.highWaterMark, r.highWaterMark
 	return err
 }
+
+// MayHaveSigned returns a height beyond which this member has signed no checkpoint, unless its disk has gone back in time.
+func (r *Replica) MayHaveSigned() uint64 { return max(r.markAtStart, r.Head().Height) }

@@ -238,7 +238,7 @@ func (r *Replica) Pinged(from uint32, ping *wire.ReadIndex) {
 // Ponged takes a peer's answer to a poll.
 func (r *Replica) Ponged(from uint32, pong *wire.ReadIndex) {
 	p := r.pollThatLacks(from, pong.GetNonce())
-	if p == nil || !bytes.Equal(pong.GetGeneration(), r.generation.ID()) || r.isOfOtherHistory(pong.GetHead()) {
+	if p == nil || !bytes.Equal(pong.GetGeneration(), r.generation.ID()) || r.IsOfOtherHistory(pong.GetHead()) {
 		return
 	}
 	answer := &wire.SignedHeight{Member: from, Height: pong.GetHeight(), Holds: pong.GetHolds(), Signature: pong.GetSignature()}

@@ -42,12 +42,45 @@ func (r *Replica) wayBack() (statedb.Values, error) {
 		undo = appendField(appendField(undo, w.Key), old)
 	}
 	values := statedb.Values{undoKey(r.outcome.Checkpoint.Height): undo}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.certified != nil {
-		values[certificateKey] = wire.Encode(&wire.Certificate{Checkpoint: r.certified.at, Endorsements: r.certified.certificate.Endorsements})
+	if newest := r.newestCertificate(); newest != nil {
+		values[certificateKey] = wire.Encode(newest)
 	}
 	return values, nil
+}
+
+// newestCertificate returns the last that this start has made, without its handovers, or nil.
+func (r *Replica) newestCertificate() *wire.Certificate {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.certified == nil {
+		return nil
+	}
+	return &wire.Certificate{Checkpoint: r.certified.at, Endorsements: r.certified.certificate.Endorsements}
+}
+
+// StoreCertificate syncs the newest certificate. It would otherwise wait for the next block, which on a quiet ledger is minutes away.
+func (r *Replica) StoreCertificate() error {
+	r.storing.Lock()
+	defer r.storing.Unlock()
+	newest := r.newestCertificate()
+	if stored, _ := r.storedCertificate(); newest.GetCheckpoint().GetHeight() <= stored.GetCheckpoint().GetHeight() {
+		return nil
+	}
+	return KeepCertificate(r.DB, newest)
+}
+
+// Certificate returns the newest of this member's history, which may be from before this start, or nil.
+func (r *Replica) Certificate() *wire.Certificate {
+	certificate := r.newestCertificate()
+	if certificate == nil {
+		certificate, _ = r.storedCertificate() // the database reports its own damage
+	}
+	if len(certificate.GetEndorsements()) == 0 {
+		return nil
+	}
+	at, handovers := certificate.Checkpoint, r.Membership().Handovers
+	certificate.Handovers, certificate.Recoveries = handovers[:min(len(handovers), int(at.Roster))], r.generation.At(at.Height)
+	return certificate
 }
 
 // appendField keeps nil, which is a key that was absent, apart from an empty value.

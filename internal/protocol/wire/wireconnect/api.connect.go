@@ -112,6 +112,8 @@ const (
 	// RecoveryServiceIntroduceProcedure is the fully-qualified name of the RecoveryService's Introduce
 	// RPC.
 	RecoveryServiceIntroduceProcedure = "/tallyboard.v1.RecoveryService/Introduce"
+	// RecoveryServiceRemindProcedure is the fully-qualified name of the RecoveryService's Remind RPC.
+	RecoveryServiceRemindProcedure = "/tallyboard.v1.RecoveryService/Remind"
 	// RecoveryServiceGetSnapshotProcedure is the fully-qualified name of the RecoveryService's
 	// GetSnapshot RPC.
 	RecoveryServiceGetSnapshotProcedure = "/tallyboard.v1.RecoveryService/GetSnapshot"
@@ -1019,6 +1021,9 @@ type RecoveryServiceClient interface {
 	PrepareBackup(context.Context, *wire.Empty) (*wire.Empty, error)
 	// Introduce tells a member that is starting of handovers that it may have lost. Anyone may call it, since they prove themselves.
 	Introduce(context.Context, *wire.Handovers) (*wire.Empty, error)
+	// Remind shows a member a certificate, in case it has gone back to a snapshot of its disk. Anyone may call it, since that proves itself.
+	// It is refused with REASON_FORK if the member holds another block at that height.
+	Remind(context.Context, *wire.Certificate) (*wire.Empty, error)
 	// GetSnapshot sends the latest state, in order of key.
 	GetSnapshot(context.Context, *wire.Empty) (*connect.ServerStreamForClient[wire.SnapshotPart], error)
 	// GetCertifiedSnapshot sends a slightly older state with a quorum's signatures, for when no f+1 members hold the same one.
@@ -1074,6 +1079,12 @@ func NewRecoveryServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(recoveryServiceMethods.ByName("Introduce")),
 			connect.WithClientOptions(opts...),
 		),
+		remind: connect.NewClient[wire.Certificate, wire.Empty](
+			httpClient,
+			baseURL+RecoveryServiceRemindProcedure,
+			connect.WithSchema(recoveryServiceMethods.ByName("Remind")),
+			connect.WithClientOptions(opts...),
+		),
 		getSnapshot: connect.NewClient[wire.Empty, wire.SnapshotPart](
 			httpClient,
 			baseURL+RecoveryServiceGetSnapshotProcedure,
@@ -1120,6 +1131,7 @@ type recoveryServiceClient struct {
 	recover              *connect.Client[wire.RecoverRequest, wire.RecoveryStatus]
 	prepareBackup        *connect.Client[wire.Empty, wire.Empty]
 	introduce            *connect.Client[wire.Handovers, wire.Empty]
+	remind               *connect.Client[wire.Certificate, wire.Empty]
 	getSnapshot          *connect.Client[wire.Empty, wire.SnapshotPart]
 	getCertifiedSnapshot *connect.Client[wire.Empty, wire.SnapshotPart]
 	getBootstrapState    *connect.Client[wire.Moment, wire.BootstrapState]
@@ -1167,6 +1179,15 @@ func (c *recoveryServiceClient) PrepareBackup(ctx context.Context, req *wire.Emp
 // Introduce calls tallyboard.v1.RecoveryService.Introduce.
 func (c *recoveryServiceClient) Introduce(ctx context.Context, req *wire.Handovers) (*wire.Empty, error) {
 	response, err := c.introduce.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Remind calls tallyboard.v1.RecoveryService.Remind.
+func (c *recoveryServiceClient) Remind(ctx context.Context, req *wire.Certificate) (*wire.Empty, error) {
+	response, err := c.remind.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1232,6 +1253,9 @@ type RecoveryServiceHandler interface {
 	PrepareBackup(context.Context, *wire.Empty) (*wire.Empty, error)
 	// Introduce tells a member that is starting of handovers that it may have lost. Anyone may call it, since they prove themselves.
 	Introduce(context.Context, *wire.Handovers) (*wire.Empty, error)
+	// Remind shows a member a certificate, in case it has gone back to a snapshot of its disk. Anyone may call it, since that proves itself.
+	// It is refused with REASON_FORK if the member holds another block at that height.
+	Remind(context.Context, *wire.Certificate) (*wire.Empty, error)
 	// GetSnapshot sends the latest state, in order of key.
 	GetSnapshot(context.Context, *wire.Empty, *connect.ServerStream[wire.SnapshotPart]) error
 	// GetCertifiedSnapshot sends a slightly older state with a quorum's signatures, for when no f+1 members hold the same one.
@@ -1283,6 +1307,12 @@ func NewRecoveryServiceHandler(svc RecoveryServiceHandler, opts ...connect.Handl
 		connect.WithSchema(recoveryServiceMethods.ByName("Introduce")),
 		connect.WithHandlerOptions(opts...),
 	)
+	recoveryServiceRemindHandler := connect.NewUnaryHandlerSimple(
+		RecoveryServiceRemindProcedure,
+		svc.Remind,
+		connect.WithSchema(recoveryServiceMethods.ByName("Remind")),
+		connect.WithHandlerOptions(opts...),
+	)
 	recoveryServiceGetSnapshotHandler := connect.NewServerStreamHandlerSimple(
 		RecoveryServiceGetSnapshotProcedure,
 		svc.GetSnapshot,
@@ -1331,6 +1361,8 @@ func NewRecoveryServiceHandler(svc RecoveryServiceHandler, opts ...connect.Handl
 			recoveryServicePrepareBackupHandler.ServeHTTP(w, r)
 		case RecoveryServiceIntroduceProcedure:
 			recoveryServiceIntroduceHandler.ServeHTTP(w, r)
+		case RecoveryServiceRemindProcedure:
+			recoveryServiceRemindHandler.ServeHTTP(w, r)
 		case RecoveryServiceGetSnapshotProcedure:
 			recoveryServiceGetSnapshotHandler.ServeHTTP(w, r)
 		case RecoveryServiceGetCertifiedSnapshotProcedure:
@@ -1370,6 +1402,10 @@ func (UnimplementedRecoveryServiceHandler) PrepareBackup(context.Context, *wire.
 
 func (UnimplementedRecoveryServiceHandler) Introduce(context.Context, *wire.Handovers) (*wire.Empty, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.RecoveryService.Introduce is not implemented"))
+}
+
+func (UnimplementedRecoveryServiceHandler) Remind(context.Context, *wire.Certificate) (*wire.Empty, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.RecoveryService.Remind is not implemented"))
 }
 
 func (UnimplementedRecoveryServiceHandler) GetSnapshot(context.Context, *wire.Empty, *connect.ServerStream[wire.SnapshotPart]) error {

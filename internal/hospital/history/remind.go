@@ -1,0 +1,110 @@
+package history
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallyboard/tallyboard/internal/hospital/site"
+	"github.com/tallyboard/tallyboard/internal/host/durable"
+	"github.com/tallyboard/tallyboard/internal/host/wait"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// If the members all go back to snapshots, hospitals may alone remember the later blocks. So a hospital shows the members its newest
+// certificate at each start, and whenever it has lost touch with the ledger. They then decide nothing in the place of those blocks.
+
+const (
+	// certificateFile is never believed by the hospital itself, and the members check it. So losing it costs only that reminder.
+	certificateFile = "certificate"
+
+	remindAfter = 250 * time.Millisecond
+	remindEvery = 2 * time.Second
+)
+
+// recallCertificate takes the one on disk, until the ledger gives a newer.
+func (m *Memory) recallCertificate() {
+	stored, _ := os.ReadFile(filepath.Join(m.site.Data, certificateFile))
+	if certificate, err := wire.Decode[wire.Certificate](stored); err == nil && certificate.Checkpoint != nil {
+		m.keptCertificate = certificate
+		m.site.Certificate.CompareAndSwap(nil, certificate)
+	}
+}
+
+func (m *Memory) keepCertificate() error {
+	newest := m.site.Certificate.Load()
+	if newest == m.keptCertificate {
+		return nil
+	}
+	if err := durable.WriteFile(filepath.Join(m.site.Data, certificateFile), wire.Encode(newest), 0o600); err != nil {
+		return err
+	}
+	m.keptCertificate = newest
+	return nil
+}
+
+// remindWhenOutOfTouch runs until ctx ends.
+func (m *Memory) remindWhenOutOfTouch(ctx context.Context) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	var calling sync.Map // the members that a call is still trying to reach
+	for height := m.site.Client.Height(); ctx.Err() == nil; wait.For(ctx, remindAfter) {
+		if m.site.Client.Height() == height {
+			m.remindAll(ctx, &calls, &calling)
+			wait.For(ctx, remindEvery)
+		}
+		select {
+		case <-m.site.Troubled():
+		case <-ctx.Done():
+		}
+		height = m.site.Client.Height()
+	}
+}
+
+// remindOfFork is for a hospital that is about to stop. One honest member that hears it tells the rest.
+func (m *Memory) remindOfFork(ctx context.Context) {
+	ctx, cancel := m.site.Limit(ctx, 1)
+	defer cancel()
+	members, _ := m.site.Members()
+	_, _ = link.Gather(ctx, members, len(members)-m.site.Faulty(), nil, func(ctx context.Context, member *site.Member) (struct{}, error) {
+		m.remind(ctx, member)
+		return struct{}{}, nil
+	}) // its next start tries again
+}
+
+func (m *Memory) remindAll(ctx context.Context, calls *sync.WaitGroup, calling *sync.Map) {
+	members, _ := m.site.Members()
+	for _, member := range members {
+		if _, busy := calling.LoadOrStore(member, true); !busy {
+			calls.Go(func() {
+				defer calling.Delete(member)
+				m.remind(ctx, member)
+			})
+		}
+	}
+}
+
+// remind tries until the member has the certificate, or the ledger has gone on from it.
+func (m *Memory) remind(ctx context.Context, member *site.Member) {
+	newest, height := m.site.Certificate.Load(), m.site.Client.Height()
+	if newest == nil {
+		return
+	}
+	handovers := m.site.Verifier.Trust().Genesis.Handovers // all of them, since the member may have forgotten any
+	whole := &wire.Certificate{Checkpoint: newest.Checkpoint, Endorsements: newest.Endorsements, Recoveries: newest.Recoveries,
+		Handovers: handovers[:min(len(handovers), int(newest.Checkpoint.Roster))]}
+	for failures := 0; m.site.Client.Height() == height; failures++ {
+		asking, cancel := m.site.Limit(ctx, 1)
+		_, err := member.Recovery.Remind(asking, whole)
+		cancel()
+		// A member of version 2 refuses the call.
+		if err == nil || link.Refusal(err) != nil || connect.CodeOf(err) == connect.CodeUnimplemented || !wait.For(ctx, wait.Backoff(failures, remindAfter, time.Second)) {
+			return
+		}
+	}
+}

@@ -81,7 +81,7 @@ func (m *member) copyEverything(ctx context.Context) error {
 			return err
 		case missing == 0 && blocks == nil:
 			return nil
-		case mayJoinWithGaps(m.config, blocks):
+		case mayJoinWithGaps(m.config, blocks) && blobs.Exhausted():
 			m.log.Warn("joining with gaps, as join_with_gaps allows", "tallies", missing, "blocks", blocks)
 			return nil
 		case time.Since(warned) >= 5*time.Second:

@@ -80,12 +80,12 @@ func (c *Config) dialSelf(key *identity.Key, trust *identity.Trust) (*link.Link,
 }
 
 // Backup copies the data of the member that has these settings to a new folder, whether it runs or not.
-func Backup(ctx context.Context, c *Config, to string) (*backup.Manifest, error) {
+func Backup(ctx context.Context, c *Config, to string, withoutArchive bool) (*backup.Manifest, error) {
 	key, trust, err := c.readIdentity()
 	if err != nil {
 		return nil, err
 	}
-	source := backup.Source{Key: key, Trust: trust, Data: c.Data, Archive: c.archiveOf(key.Public()), Database: recovery.StateDir(c.Data)}
+	source := backup.Source{Key: key, Trust: trust, Data: c.Data, Archive: c.archiveOf(key.Public()), WithoutArchive: withoutArchive, Database: recovery.StateDir(c.Data)}
 	if _, err := os.Stat(source.Database); err != nil {
 		return nil, fmt.Errorf("finding the ledger; run this on the member's machine, as its user: %w", err)
 	}
@@ -99,8 +99,13 @@ func Backup(ctx context.Context, c *Config, to string) (*backup.Manifest, error)
 	defer l.CloseIdleConnections()
 	// Two backups would share the one prepared copy. The member itself takes no turn in this folder.
 	defer durable.TakeTurn(filepath.Join(c.Data, blobs.Folders[0]))()
-	_, unprepared := wireconnect.NewRecoveryServiceClient(l, l.URL, link.Calling(link.MaxRequest)).PrepareBackup(ctx, new(wire.Empty))
+	running := wireconnect.NewRecoveryServiceClient(l, l.URL, link.Calling(link.MaxRequest))
+	_, unprepared := running.PrepareBackup(ctx, new(wire.Empty))
 	if unprepared == nil {
+		source.Mend = func(gaps *wire.Gaps) error {
+			_, err := running.Mend(ctx, gaps)
+			return err
+		}
 		source.Database = recovery.PreparedDir(c.Data)
 		defer os.RemoveAll(source.Database)
 		return backup.Take(ctx, source, to)

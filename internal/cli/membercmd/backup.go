@@ -16,16 +16,17 @@ import (
 func (a *app) memberBackup() *cobra.Command {
 	cmd := &cobra.Command{Use: "backup FOLDER", Short: "Copy the data of a member, running or stopped, to a new folder", Args: cobra.ExactArgs(1)}
 	cmd.Long = `Copy the data of a member, running or stopped, to a new folder, as it was at one block. Run it on the member's
-machine, as its user. The copy is read back in full. It has neither the key, the settings nor the archive.
+machine, as its user. The copy is read back in full. It has the archive's evidence, but not the key or the settings.
 
 To restore it, stop the member, and put a copy of FOLDER in the place of its data folder.`
 	config := cli.ConfigFlag(cmd, "member")
+	withoutArchive := cmd.Flags().Bool("without-archive", false, "leave out the archive's evidence, which you copy yourself; the backup then counts as incomplete")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		cfg, err := member.ReadConfig(*config)
 		if err != nil {
 			return err
 		}
-		return a.printBackup(member.Backup(cmd.Context(), cfg, args[0]))
+		return a.printBackup(member.Backup(cmd.Context(), cfg, args[0], *withoutArchive))
 	}
 	return cmd
 }
@@ -49,10 +50,12 @@ func (a *app) printBackup(m *backup.Manifest, err error) error {
 	}{m.Summary, a.FailureOf(incomplete)}
 	return errors.Join(incomplete, a.Print(result, func(w io.Writer) {
 		fmt.Fprintf(w, "consortium\t%s\nlast block\t%d, at %s\ntallies\t%d\n", m.Consortium, m.Height, m.Time.Format(time.RFC3339), m.Tallies)
-		if m.Archived > 0 {
-			fmt.Fprintf(w, "archived\t%d, whose evidence is in the archive and not here; copy the archive too\n", m.Archived)
+		if m.Archived > 0 && m.WithArchive {
+			fmt.Fprintf(w, "archived\t%d, whose evidence is here too\n", m.Archived)
 		}
-		if incomplete == nil {
+		if incomplete == nil && m.Checksum == "" {
+			fmt.Fprintln(w, "\nThe backup's files are unchanged. Version 2 took it, and did not check that it can bring the ledger back alone, so take a new one.")
+		} else if incomplete == nil {
 			fmt.Fprintln(w, "\nThe backup is sound.")
 		}
 	}))

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/tallyboard/tallyboard/internal/lab/local"
@@ -61,6 +62,12 @@ func TestAClosedChallengeIsServedFromTheArchive(t *testing.T) {
 	if summary := c.backUp(c.Members[0], "backup"); summary.Tallies != 4 || summary.Archived != 3 {
 		t.Errorf("a backup has %+v", summary)
 	}
+	// K4: a sound backup has the archived evidence itself.
+	if packs, _ := filepath.Glob(filepath.Join(c.Dir, "backup", "evidence", strings.Repeat("?", 64))); len(packs) != 4 {
+		t.Errorf("a sound backup has the evidence of %d tallies", len(packs))
+	}
+	c.fail("lacks the archived evidence of 3", "member", "backup", "without", "--without-archive", "--config", c.Members[0].Config())
+	c.fail("lacks the archived evidence of 3", "member", "check-backup", "without")
 
 	// One archive is gone, one is cut short, and one has rotted. The fourth is then the only whole copy.
 	each(c.Members, (*local.Node).Kill)

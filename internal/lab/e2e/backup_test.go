@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -67,12 +68,25 @@ func TestABackupSaysWhatIsWrongWithIt(t *testing.T) {
 	c.scoreOver(5, c.submit(k.linear(0)))
 	n := c.Members[0]
 	c.awaitReady(n)
+	flip := func(path string) error {
+		data, err := os.ReadFile(path)
+		ok(t, err)
+		data[len(data)/4] ^= 1
+		return os.WriteFile(path, data, 0o600)
+	}
 	c.backUp(n, "running")
 	l := c.doors(c.keyOf(c.Members[1]))[0].link
 	_, err := wireconnect.NewRecoveryServiceClient(l, l.URL).PrepareBackup(c.ctx, new(wire.Empty))
 	if link.Refusal(err).GetReason() != wire.Reason_REASON_NOT_ALLOWED {
 		t.Errorf("another member's call gave %v", err)
 	}
+
+	// O7: what a backup finds at a running member is mended.
+	models, _ := filepath.Glob(filepath.Join(n.Data(), "models", strings.Repeat("?", 64)))
+	ok(t, flip(models[0]))
+	c.fail("lacks some blobs", "member", "backup", "damaged", "--config", n.Config())
+	c.backUp(n, "mended")
+
 	each(c.Members, (*local.Node).Kill)
 	c.backUp(n, "stopped")
 	c.fail("replaces nothing", "member", "backup", "stopped", "--config", n.Config())
@@ -80,12 +94,6 @@ func TestABackupSaysWhatIsWrongWithIt(t *testing.T) {
 
 	packs, _ := filepath.Glob(filepath.Join(n.Data(), "evidence", strings.Repeat("?", 64)))
 	pack := filepath.Join("evidence", filepath.Base(packs[0]))
-	flip := func(path string) error {
-		data, err := os.ReadFile(path)
-		ok(t, err)
-		data[len(data)/4] ^= 1
-		return os.WriteFile(path, data, 0o600)
-	}
 	for words, spoil := range map[string]func(folder string) error{
 		"has changed": func(folder string) error { return flip(filepath.Join(folder, pack)) },
 		"is missing":  func(folder string) error { return os.RemoveAll(filepath.Join(folder, "ledger")) },
@@ -105,4 +113,35 @@ func TestABackupSaysWhatIsWrongWithIt(t *testing.T) {
 	ok(t, flip(packs[0]))
 	c.fail("lacks some blobs of 1 of its 1 tallies", "member", "backup", "lacking", "--config", n.Config())
 	c.fail("lacks some blobs", "member", "check-backup", "lacking")
+}
+
+// O1. It has no votes for the early blocks, and no block comes between its start and the backup.
+func TestTheBackupOfAMemberThatHasJustCaughtUpRestores(t *testing.T) {
+	k := newTask("sepsis", 5)
+	c := start(t, setup{tasks: []*task{k}})
+	saved := c.submit(k.linear(0))
+	c.scoreOver(5, saved)
+	each(c.Hospitals, (*local.Node).Stop)
+	n := c.Members[0]
+	n.Stop()
+	c.grow(140)
+	c.awaitRest()
+	c.restart(n)
+	c.awaitLog(n, "the snapshot is restored")
+	c.await(func() error {
+		ok(t, os.RemoveAll(filepath.Join(c.Dir, "last")))
+		if out, code := c.run("member", "backup", "last", "--config", n.Config()); code != 0 {
+			return errors.New(out)
+		}
+		return nil
+	})
+	each(c.Members, (*local.Node).Kill)
+	for _, n := range c.Members {
+		ok(t, os.RemoveAll(n.Data()))
+	}
+	ok(t, os.Rename(filepath.Join(c.Dir, "last"), n.Data()))
+	c.restart(c.Members...)
+	c.recoverAll()
+	c.scoreOver(5, saved)
+	c.audit()
 }

@@ -141,7 +141,7 @@ func sizesOf(procedure string) callSizes {
 		return callSizes{request: inbox.MaxBytes}
 	case wireconnect.PublicServicePostProcedure:
 		return callSizes{request: ledger.MaxEntryBytes}
-	case wireconnect.RecoveryServiceIntroduceProcedure, wireconnect.RecoveryServiceRecoverProcedure:
+	case wireconnect.RecoveryServiceIntroduceProcedure, wireconnect.RecoveryServiceRecoverProcedure, wireconnect.RecoveryServiceMendProcedure:
 		return callSizes{request: recovery.MaxIntroductionBytes}
 	case wireconnect.RecoveryServiceRemindProcedure:
 		return callSizes{request: recovery.MaxReminderBytes}

@@ -8,6 +8,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/host/original"
@@ -40,8 +42,12 @@ const filesAtOnce = 8
 type Source struct {
 	Key   *identity.Key
 	Trust *identity.Trust
-	// Archive is its own subfolder, or empty. It is read, and not copied.
+	// Archive is its own subfolder, or empty.
 	Data, Archive string
+	// WithoutArchive leaves the archive's evidence out of the backup, which is then incomplete.
+	WithoutArchive bool
+	// Mend, unless it is nil, is told of whatever could not be read back.
+	Mend func(*wire.Gaps) error
 	// Database is a folder with its database, to which nothing writes.
 	Database string
 }
@@ -63,7 +69,13 @@ func Take(ctx context.Context, from Source, to string) (*Manifest, error) {
 	if err := from.copyTo(ctx, draft); err != nil {
 		return nil, err
 	}
-	m, err := from.inspect(ctx, draft)
+	m, gaps, err := from.inspect(ctx, draft)
+	if from.Mend != nil && proto.Size(gaps) > 0 {
+		// The member's own error names its folder, and not the draft. A backup that lacks only blobs is kept in any case.
+		if unmended := from.Mend(gaps); err != nil {
+			err = cmp.Or(unmended, err)
+		}
+	}
 	if err != nil {
 		return nil, fmt.Errorf("reading the copy back: %w", err)
 	}
@@ -77,6 +89,16 @@ func Take(ctx context.Context, from Source, to string) (*Manifest, error) {
 }
 
 func (s Source) copyTo(ctx context.Context, draft string) error {
+	bytes := bytesIn(s.Database, s.Data)
+	for _, name := range blobs.Folders {
+		bytes += bytesIn(filepath.Join(s.Data, name))
+	}
+	if !s.WithoutArchive {
+		bytes += bytesIn(s.Archive)
+	}
+	if err := checkRoom(draft, bytes); err != nil {
+		return err
+	}
 	if err := copyFiles(ctx, s.Database, recovery.StateDir(draft), false); err != nil {
 		return err
 	}
@@ -114,6 +136,14 @@ func copyFiles(ctx context.Context, from, to string, inUse bool) error {
 				return err
 			}
 			defer file.Close()
+			// The member may have taken room meanwhile.
+			info, err := file.Stat()
+			if err == nil {
+				err = checkRoom(to, uint64(info.Size()))
+			}
+			if err != nil {
+				return err
+			}
 			return durable.Write(filepath.Join(to, entry.Name()), 0o600, func(w io.Writer) error {
 				_, err := io.Copy(w, file)
 				return err
@@ -123,35 +153,63 @@ func copyFiles(ctx context.Context, from, to string, inUse bool) error {
 	return errors.Join(work.Wait(), ctx.Err())
 }
 
-// inspect hashes a copy's blocks and state, and reads every blob that its ledger names.
-func (s Source) inspect(ctx context.Context, draft string) (*Manifest, error) {
+// inspect hashes a copy's blocks and state, and reads every blob that its ledger names. It also returns what it could not read.
+func (s Source) inspect(ctx context.Context, draft string) (*Manifest, *wire.Gaps, error) {
 	defer progress.Begin(ctx, "reading the copy back", 0).End()
+	unread := &wire.Gaps{Database: true}
 	db, err := statedb.Open(recovery.StateDir(draft))
 	if err != nil {
-		return nil, err
+		return nil, unread, err
 	}
 	defer db.Wait()
 	defer db.Close()
 	if db.LostWrites() {
-		return nil, errors.New("the ledger's database is damaged, and may have lost its newest blocks; check the disk, start the member so that it fetches them, and take the backup then")
+		return nil, unread, errors.New("the ledger's database is damaged, and may have lost its newest blocks; check the disk, start the member so that it fetches them, and take the backup then")
 	}
 	r, err := replica.Open(replica.Config{DB: db, Key: s.Key, Trust: s.Trust, Peers: nobody{}})
 	if err != nil {
-		return nil, err
+		return nil, unread, err
 	}
 	defer r.Close()
 	m := &Manifest{Summary: Summary{Consortium: s.Trust.Genesis.Name, Height: r.Head().Height, Time: time.UnixMilli(r.Head().TimeMs).UTC()}}
 	m.AllBlocks, err = r.Check(ctx)
 	if err != nil {
+		return nil, unread, err
+	}
+	m.Uncertified, m.WithArchive = !recovery.ServesAlone(r), !s.WithoutArchive
+	gaps, err := s.countBlobs(ctx, blobs.Config{Dir: draft, Archive: s.Archive, Replica: r, Log: slog.New(slog.DiscardHandler), Fail: func(error) {}, Replicated: func(error) {}}, m)
+	return m, gaps, err
+}
+
+// countBlobs first brings the archive's evidence into the copy, where it is as it was before the member moved it.
+func (s Source) countBlobs(ctx context.Context, config blobs.Config, m *Manifest) (gaps *wire.Gaps, _ error) {
+	keeper, err := blobs.Open(ctx, config)
+	if err != nil {
 		return nil, err
 	}
-	keeper, err := blobs.Open(ctx, blobs.Config{Dir: draft, Archive: s.Archive, Replica: r, Log: slog.New(slog.DiscardHandler), Replicated: func(error) {}})
+	var archived uint64
+	err = keeper.EachArchived(ctx, func(refs []blobs.Ref) error {
+		archived++
+		if s.WithoutArchive {
+			return nil
+		}
+		return errors.Join(keeper.Unarchive(refs), checkRoom(config.Dir, 0))
+	})
+	keeper.Close()
+	if err != nil {
+		return nil, err
+	}
+	if !s.WithoutArchive {
+		config.Archive = ""
+	}
+	keeper, err = blobs.Open(ctx, config)
 	if err != nil {
 		return nil, err
 	}
 	defer keeper.Close()
-	m.Census, err = keeper.Count(ctx)
-	return m, err
+	m.Census, gaps, err = keeper.Count(ctx)
+	m.Archived = archived
+	return gaps, errors.Join(err, keeper.ForgetScrubs())
 }
 
 type nobody struct{}

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -31,11 +32,15 @@ type Summary struct {
 	Height     uint64    `json:"height"`
 	Time       time.Time `json:"time"` // of the last block
 	AllBlocks  bool      `json:"all_blocks"`
+	// Uncertified means that no other member would take its state, if it were the only one left.
+	Uncertified bool `json:"uncertified,omitempty"`
+	// WithArchive means that it has its own copy of whatever was archived.
+	WithArchive bool `json:"with_archive,omitempty"`
 	blobs.Census
 }
 
-// Incomplete returns an error if the member lacked a part of the record. Such a backup still serves for the rest.
-func (s Summary) Incomplete() error {
+// Incomplete returns an error unless the backup alone can bring back the whole record. Any other still serves for what it has.
+func (s Summary) Incomplete() (err error) {
 	var lacks []string
 	if !s.AllBlocks {
 		lacks = append(lacks, "some early blocks")
@@ -43,16 +48,55 @@ func (s Summary) Incomplete() error {
 	if s.Lacking > 0 {
 		lacks = append(lacks, fmt.Sprintf("some blobs of %d of its %d tallies", s.Lacking, s.Tallies))
 	}
-	if lacks == nil {
-		return nil
+	if s.LiesLacking > 0 {
+		lacks = append(lacks, fmt.Sprintf("the evidence of %d lies", s.LiesLacking))
 	}
-	return fmt.Errorf("the backup can be used, but lacks %s, as the member did; take another once the member's /health/whole answers 200", strings.Join(lacks, " and "))
+	if lacks != nil {
+		err = fmt.Errorf("the backup can be used, but lacks %s, as the member did; take another once the member's /health/whole answers 200", strings.Join(lacks, " and "))
+	}
+	if s.Uncertified {
+		err = errors.Join(err, errors.New("the backup lacks a quorum's signatures, so a recovery needs a copy of it at more than f members; take another once the member's /health/ready answers 200"))
+	}
+	if s.Archived > 0 && !s.WithArchive {
+		err = errors.Join(err, fmt.Errorf("the backup lacks the archived evidence of %d tallies; keep a copy of the archive with it, or take another that has it", s.Archived))
+	}
+	return err
 }
 
 // A Manifest is kept in the backup that it describes. It shows damage, and not tampering.
 type Manifest struct {
 	Summary
 	SHA256 map[string]string `json:"sha256"` // of each other file, by its path
+	// Checksum is of the rest of the manifest. Version 2 wrote none.
+	Checksum string `json:"checksum,omitempty"`
+}
+
+// seal sets the checksum, and returns the manifest's file.
+func (m *Manifest) seal() ([]byte, error) {
+	m.Checksum = ""
+	rest, err := json.Marshal(m)
+	if err != nil {
+		return nil, err
+	}
+	m.Checksum = fmt.Sprintf("%x", sha256.Sum256(rest))
+	return json.MarshalIndent(m, "", "\t")
+}
+
+// parseManifest returns nil for a text that is not as it was written.
+func parseManifest(text []byte) *Manifest {
+	m, decoder := new(Manifest), json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields() // or damage to the checksum's name would pass for version 2
+	if decoder.Decode(m) != nil || !json.Valid(text) || len(m.SHA256) == 0 {
+		return nil
+	}
+	if m.Checksum == "" && !m.WithArchive {
+		return m
+	}
+	written, err := m.seal()
+	if err != nil || !bytes.Equal(text, written) {
+		return nil
+	}
+	return m
 }
 
 func (m *Manifest) write(ctx context.Context, folder string) (err error) {
@@ -60,7 +104,7 @@ func (m *Manifest) write(ctx context.Context, folder string) (err error) {
 	if err != nil {
 		return err
 	}
-	text, err := json.MarshalIndent(m, "", "\t")
+	text, err := m.seal()
 	if err != nil {
 		return err
 	}
@@ -69,14 +113,14 @@ func (m *Manifest) write(ctx context.Context, folder string) (err error) {
 
 // Check returns a backup's manifest, if it has exactly the files that were read back when it was taken.
 func Check(ctx context.Context, folder string) (*Manifest, error) {
-	m := new(Manifest)
 	text, err := os.ReadFile(filepath.Join(folder, manifestFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf(`%s has no %s; name a folder that "tallyboard member backup" made`, folder, manifestFile)
 	} else if err != nil {
 		return nil, err
 	}
-	if err := json.Unmarshal(text, m); err != nil || len(m.SHA256) == 0 {
+	m := parseManifest(text)
+	if m == nil {
 		return nil, fmt.Errorf("the %s in %s is damaged; use another backup", manifestFile, folder)
 	}
 	found, err := hashFiles(ctx, folder)

@@ -147,6 +147,11 @@ func SealedReports(t *wire.Tally) (reports []Ref) {
 }
 
 func (k *Keeper) keepLie(ctx context.Context, number uint64) error {
+	evidence, err := k.evidenceOfLie(number)
+	return errors.Join(err, k.keep(ctx, evidence...))
+}
+
+func (k *Keeper) evidenceOfLie(number uint64) ([]Ref, error) {
 	var (
 		lie *wire.Lie
 		t   *wire.Tally
@@ -160,9 +165,9 @@ func (k *Keeper) keepLie(ctx context.Context, number uint64) error {
 		return err
 	})
 	if t == nil {
-		return err
+		return nil, err
 	}
-	return k.keep(ctx, Evidence(t.Id, lie.Evidence))
+	return []Ref{Evidence(t.Id, lie.Evidence)}, nil
 }
 
 // keepOffer fetches a model that is not saved yet, if this member's vouch for it is on the ledger.

@@ -11,8 +11,9 @@ import (
 // A Copy fetches every blob that the ledger named when it was made, for a newcomer that is to stand in for
 // another member's disk. It trusts no saved progress. It is for one goroutine.
 type Copy struct {
-	keeper *Keeper
-	wants  []want // not yet seen on this disk
+	keeper    *Keeper
+	wants     []want // not yet seen on this disk
+	exhausted bool
 }
 
 // NewCopy returns a copy that has fetched nothing yet.
@@ -38,19 +39,23 @@ func (k *Keeper) NewCopy() (*Copy, error) {
 // Pass tries once for whatever is still missing, and returns how many tallies and lies lack a blob after that.
 func (c *Copy) Pass(ctx context.Context) (missing int, _ error) {
 	var (
-		mu     sync.Mutex
-		failed []want
+		mu         sync.Mutex
+		failed     []want
+		unanswered bool
 	)
 	c.keeper.satisfyAll(ctx, c.wants, repairsAtOnce, func(w want, _ bool, err error) {
 		if err != nil {
 			mu.Lock()
 			defer mu.Unlock()
-			failed = append(failed, w)
+			failed, unanswered = append(failed, w), unanswered || errors.Is(err, errUnanswered)
 		}
 	})
 	if ctx.Err() != nil {
 		return len(c.wants), ctx.Err() // some were not tried
 	}
-	c.wants = failed
+	c.wants, c.exhausted = failed, len(failed) == 0 || (len(failed) == len(c.wants) && !unanswered)
 	return len(failed), nil
 }
+
+// Exhausted reports whether nothing is missing, or the last pass brought nothing and a quorum has said that it lacks the rest.
+func (c *Copy) Exhausted() bool { return c.exhausted }

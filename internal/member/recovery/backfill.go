@@ -3,14 +3,19 @@ package recovery
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"slices"
+	"strings"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/tallyboard/tallyboard/internal/host/wait"
 	"github.com/tallyboard/tallyboard/internal/member/mesh"
 	"github.com/tallyboard/tallyboard/internal/member/statedb"
+	"github.com/tallyboard/tallyboard/internal/protocol/link"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -20,7 +25,7 @@ const scrubEvery = 6 * time.Hour
 // ErrBlocksUnread is the reason why a member that has just started is not known to hold every block.
 var ErrBlocksUnread = errors.New("it has not yet read or fetched every block")
 
-// ErrBlocksLacking takes its place once the member has asked each peer in vain.
+// ErrBlocksLacking takes its place once each peer has said that it lacks some block, or is down. A slow one has done neither.
 var ErrBlocksLacking = errors.New("it has not yet read or fetched every block, and no peer has given some of them")
 
 // KeepBlocks fetches the blocks from before a snapshot, and then scrubs the database at intervals until ctx ends.
@@ -52,12 +57,15 @@ func (r *Recovery) backfill(ctx context.Context) {
 	}
 	// A liar could send a block now and then for days, so each peer has a time, which grows if all need more.
 	for ok, allowed := true, time.Minute; ok; ok, allowed = wait.For(ctx, 5*time.Second), min(2*allowed, 24*time.Hour) {
-		sources := r.Peers.Sources(r.Replica.Roster())
+		sources, verdict := r.Peers.Sources(r.Replica.Roster()), ErrBlocksLacking
 		for i := range max(len(sources), 1) { // a consortium's only member has no sources, and is done if it has no gaps
 			ctx, cancel := context.WithTimeout(ctx, allowed)
 			inTurn := slices.Concat(sources[i:], sources[:i])
-			err := r.Replica.Backfill(func(from, to uint64) ([][]byte, error) { return fetchPage(ctx, inTurn, from, to) })
+			err := r.Replica.Backfill(func(from, to uint64) ([][]byte, error) { return r.fetchPage(ctx, inTurn, allowed/6, from, to) })
 			cancel()
+			if errors.Is(err, errMayYetCome) {
+				verdict = ErrBlocksUnread
+			}
 			if err != nil {
 				r.Log.Debug("fetching early blocks", "error", err)
 				continue
@@ -67,23 +75,33 @@ func (r *Recovery) backfill(ctx context.Context) {
 			}
 			return
 		}
-		r.Replicated(ErrBlocksLacking)
+		r.Replicated(verdict)
 	}
 }
 
+var errMayYetCome = errors.New("a member that is running has not said that it lacks them")
+
 // fetchPage returns a page from the first source that has it. Each may have gaps of its own.
-func fetchPage(ctx context.Context, sources []mesh.Source, from, to uint64) (_ [][]byte, err error) {
-	ctx, cancel := context.WithTimeout(ctx, partTimeout)
+func (r *Recovery) fetchPage(ctx context.Context, sources []mesh.Source, allowed time.Duration, from, to uint64) ([][]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, allowed)
 	defer cancel()
-	err = errors.New("there is no other member")
+	failures := errors.New("no member gave the blocks")
 	for _, source := range sources {
-		var page *wire.Blocks
-		page, err = source.GetBlocks(ctx, &wire.BlocksRequest{From: from, To: to})
+		page, err := source.GetBlocks(ctx, &wire.BlocksRequest{From: from, To: to})
 		if err == nil {
 			return page.Blocks, nil
 		}
+		if heard, _ := r.Replica.Heard(source.ID); time.Since(heard) < allowed && !isDenial(err) {
+			err = fmt.Errorf("%w: %w", errMayYetCome, err)
+		}
+		failures = errors.Join(failures, err)
 	}
-	return nil, err
+	return nil, failures
+}
+
+// isDenial reports whether a peer has itself said that it cannot give something, other than for being busy or not yet started.
+func isDenial(err error) bool {
+	return connect.IsWireError(err) && connect.CodeOf(err) == connect.CodeUnavailable && link.RetryAfter(err) == 0 && !strings.Contains(err.Error(), ErrStarting.Error())
 }
 
 // inherit copies the blocks that this member held before its snapshots. A state that it cannot

@@ -9,11 +9,15 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/tallyboard/tallyboard/internal/host/original"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/member/membertest"
+	"github.com/tallyboard/tallyboard/internal/member/mesh"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire/wireconnect"
 )
 
 // X191: it waited for a peer to say that it lacked nothing.
@@ -46,6 +50,50 @@ func TestAMemberSaysWhenItHasAskedEveryPeerInVain(t *testing.T) {
 	r.backfill(ctx)
 	if err := context.Cause(ctx); !errors.Is(err, ErrBlocksLacking) {
 		t.Errorf("it said %v", err)
+	}
+}
+
+type failingSource struct {
+	wireconnect.PublicServiceClient
+	err error
+}
+
+func (s failingSource) GetBlocks(context.Context, *wire.BlocksRequest) (*wire.Blocks, error) {
+	return nil, s.err
+}
+
+func (s failingSource) Sources(*wire.Roster) []mesh.Source {
+	return []mesh.Source{{ID: 0, PublicServiceClient: s}, {ID: 2, PublicServiceClient: failingSource{err: connect.NewWireError(connect.CodeUnavailable, replica.ErrGap)}}}
+}
+
+// L260
+func TestBlocksAreNotLackingWhileARunningPeerIsOnlySlow(t *testing.T) {
+	c := lt.New(4)
+	source, _ := membertest.Replica(t, c, 0)
+	for name, test := range map[string]struct {
+		answer  error
+		running bool
+		want    error
+	}{
+		"is slow":     {context.DeadlineExceeded, true, ErrBlocksUnread},
+		"is starting": {connect.NewWireError(connect.CodeUnavailable, ErrStarting), true, ErrBlocksUnread},
+		"lacks them":  {connect.NewWireError(connect.CodeUnavailable, replica.ErrGap), true, ErrBlocksLacking},
+		"is down":     {context.DeadlineExceeded, false, ErrBlocksLacking},
+	} {
+		ctx, stop := context.WithCancelCause(t.Context())
+		r := &Recovery{Config: Config{Dir: t.TempDir(), Peers: failingSource{err: test.answer}, Log: slog.New(slog.DiscardHandler), Replicated: stop}}
+		restoreInto(r.path(restoredDir, stateDir), source)
+		db := lt.Must(OpenLedger(r.Dir))
+		r.Replica = lt.Must(replica.Open(replica.Config{DB: db, Key: c.Member(1), Trust: c.Trust, Peers: membertest.NoPeers{}}))
+		if test.running {
+			r.Replica.Endorsed(0, &wire.SignedCheckpoint{Checkpoint: c.At})
+		}
+		r.backfill(ctx)
+		if err := context.Cause(ctx); err != test.want {
+			t.Errorf("beside a peer that %s, it said that %v", name, err)
+		}
+		r.Replica.Close()
+		db.Close()
 	}
 }
 

@@ -29,10 +29,11 @@ func (r *Recovery) Recover(ctx context.Context, request *wire.RecoverRequest) (*
 		}
 		delete(s.standings, s.roster.Members[i].Id)
 	}
-	if s.standings[r.Replica.Self()] == nil {
+	if s.standings[r.Replica.Self()] == nil || identity.MemberByID(s.roster, r.Replica.Self()) == nil {
 		return nil, wire.Refuse(wire.Reason_REASON_NOT_ALLOWED, "this member has no part in that plan; run this at one that is in office, and is not left out")
 	}
-	if voters := s.names(s.canVote); len(voters) >= s.quorum() {
+	needed := s.bottleneck()
+	if voters := needed.names(s.canVote); len(voters) >= needed.quorum() {
 		return nil, wire.Refuse(wire.Reason_REASON_REPLAYED, "there is nothing to recover: %s can vote, and are a quorum", list(voters))
 	}
 	plan, err := r.plan(s)

@@ -3,6 +3,7 @@ package recovery
 import (
 	"errors"
 	"log/slog"
+	"slices"
 	"strings"
 	"testing"
 
@@ -26,8 +27,10 @@ type disaster struct {
 }
 
 // newDisaster takes a letter for each member: i for an intact folder, c for a copy, and - for one that is away.
-func newDisaster(t *testing.T, folders string) *disaster {
-	d := &disaster{Consortium: lt.New(4), t: t, members: make([]*Recovery, 4)}
+func newDisaster(t *testing.T, folders string) *disaster { return disasterOf(t, lt.New(4), folders) }
+
+func disasterOf(t *testing.T, c *lt.Consortium, folders string) *disaster {
+	d := &disaster{Consortium: c, t: t, members: make([]*Recovery, len(folders))}
 	for id, folder := range folders {
 		if folder == '-' {
 			continue
@@ -260,5 +263,50 @@ func TestANewGenerationProvesNothingBeforeItsFirstBlock(t *testing.T) {
 	d.runBlock(0)
 	if proof, err := prove(); len(proof.GetCertificate().GetRecoveries()) != 1 {
 		t.Errorf("the first block's proof has no recovery: %v", err)
+	}
+}
+
+// O3. The block after a handover is still the former members' to decide. Each member is intact, on a copy or away, in every combination.
+func TestALedgerCanBeRecoveredAroundAHandoverExactlyWhenItCannotGoOn(t *testing.T) {
+	for name, test := range map[string]struct {
+		change          func(*lt.Consortium) *wire.Change
+		former, present []int
+	}{
+		"a replacement": {func(c *lt.Consortium) *wire.Change { return c.Replacement(3, 4) }, []int{0, 1, 2, 3}, []int{0, 1, 2, 4}},
+		"an addition":   {func(c *lt.Consortium) *wire.Change { return c.Addition(1) }, []int{0, 1, 2, 3}, []int{0, 1, 2, 3, 4}},
+		"a removal":     {func(c *lt.Consortium) *wire.Change { return c.Removal(4) }, []int{0, 1, 2, 3, 4}, []int{0, 1, 2, 3}},
+	} {
+		c := lt.New(len(test.former))
+		c.ChangeUntilHandover(test.change(c))
+		for blocks := range 2 {
+			d := disasterOf(t, c, "iiiii")
+			all := slices.Clone(d.members)
+			for combination := range 81 {
+				folders := "i"
+				for id, left := 1, combination; id < 5; id, left = id+1, left/3 {
+					folders += string("ic-"[left%3])
+					all[id].setIntact(left%3 == 0)
+					d.members[id] = all[id]
+					if left%3 == 2 {
+						d.members[id] = nil
+					}
+				}
+				isQuorum := func(ids []int, kinds string) bool {
+					return len(slices.DeleteFunc(slices.Clone(ids), func(id int) bool { return !strings.Contains(kinds, folders[id:id+1]) })) >= identity.Quorum(len(ids))
+				}
+				goesOnWith := func(kinds string) bool {
+					return isQuorum(test.present, kinds) && (blocks > 0 || isQuorum(test.former, kinds))
+				}
+				_, err := all[0].Recover(t.Context(), new(wire.RecoverRequest))
+				if want := !goesOnWith("i") && isQuorum(test.present, "ic"); (err == nil) != want {
+					t.Errorf("%d blocks after %s, with the folders %s, recovering gives %v", blocks, name, folders, err)
+				}
+				problem := all[0].survey(t.Context(), all[0].roster()).problem()
+				if (goesOnWith("i") && problem != "") || (!goesOnWith("i-") && !strings.Contains(problem, "member recover")) {
+					t.Errorf("%d blocks after %s, with the folders %s, the problem is %q", blocks, name, folders, problem)
+				}
+			}
+			c.Block()
+		}
 	}
 }

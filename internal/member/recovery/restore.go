@@ -323,8 +323,12 @@ func checkTurns(db *statedb.DB, at *wire.Checkpoint, bootstrapState *wire.Bootst
 // isCertified reports whether f+1 present members have signed a snapshot's checkpoint. A quorum of any
 // roster would not do, since the keys of a retired one may have leaked.
 func (r *Recovery) isCertified(first *wire.SnapshotPart) bool {
-	members, signers := r.roster().Members, 0
-	if len(first.Endorsements) > len(members) || !bytes.Equal(first.Checkpoint.GetConsortium(), r.Membership.Trust().ID) {
+	return bytes.Equal(first.Checkpoint.GetConsortium(), r.Membership.Trust().ID) && isSignedByAnHonest(r.roster(), first)
+}
+
+func isSignedByAnHonest(roster *wire.Roster, first *wire.SnapshotPart) bool {
+	members, signers := roster.Members, 0
+	if len(first.Endorsements) > len(members) {
 		return false
 	}
 	for _, member := range members {

@@ -44,6 +44,7 @@ func (r *Recovery) Standing() *wire.Standing {
 // A survey is how the members stand, by their own word.
 type survey struct {
 	roster    *wire.Roster
+	former    *wire.Roster // those before a handover, if they must still decide the next block; or nil
 	own       *wire.Standing
 	standings map[uint32]*wire.Standing // of those who answered, and of this member if it is on the roster
 	strangers int                       // how many do not know this member, and say that the ledger needs its operators
@@ -57,7 +58,14 @@ func (r *Recovery) survey(ctx context.Context, roster *wire.Roster) *survey {
 		mu     sync.Mutex
 		asking sync.WaitGroup
 	)
-	for _, source := range r.Peers.Sources(roster) {
+	asked := roster
+	if own := r.Replica.Roster(); own.Epoch == roster.Epoch {
+		deciders := consensus.VotersAt(own, r.Replica.Generation().BaseHeight(), r.Replica.Head().Height+1)
+		if !slices.Equal(deciders, own.Members) {
+			s.former, asked = &wire.Roster{Members: deciders}, &wire.Roster{Members: slices.Concat(deciders, roster.Members)}
+		}
+	}
+	for _, source := range r.Peers.Sources(asked) {
 		asking.Go(func() {
 			standing, err := source.GetStanding(ctx, new(wire.Empty))
 			mu.Lock()
@@ -73,7 +81,7 @@ func (r *Recovery) survey(ctx context.Context, roster *wire.Roster) *survey {
 	}
 	asking.Wait()
 	s.own = r.Standing()
-	if self := identity.MemberByKey(roster, r.Replica.Key.Public()); self != nil {
+	if self := identity.MemberByKey(asked, r.Replica.Key.Public()); self != nil {
 		s.standings[self.Id] = s.own
 	}
 	return s
@@ -102,8 +110,23 @@ func (s *survey) isGoingOver(other *wire.Standing) bool {
 	return len(other.GetRecoveries()) < len(s.own.Recoveries) && proto.Equal(other.GetHead(), plan.GetBase()) && hasTicket(plan, other.GetTicket())
 }
 
+// bottleneck returns the survey as it is of the members whom the ledger waits for. Just after a handover it needs
+// a quorum of the former ones for one more block, and then a quorum of the present ones. Count who can vote only on this.
+func (s *survey) bottleneck() *survey {
+	ahead := s.names(func(other *wire.Standing) bool { return other.GetHead().GetHeight() > s.own.Head.Height })
+	if s.former == nil || len(ahead) > identity.Faulty(len(s.roster.Members)) {
+		return s
+	}
+	former := &survey{roster: s.former, own: s.own, standings: s.standings, strangers: s.strangers}
+	if len(former.names(former.canVote)) < former.quorum() {
+		return former
+	}
+	return s
+}
+
 // problem says why the ledger needs its operators, or is empty. Members that are merely down are not its business.
 func (s *survey) problem() string {
+	s = s.bottleneck()
 	votes := func(other *wire.Standing) bool { return s.canVote(other) || s.isGoingOver(other) }
 	var (
 		voters  = s.names(votes)

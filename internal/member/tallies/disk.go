@@ -5,8 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sys/unix"
-
+	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
 	"github.com/tallyboard/tallyboard/internal/protocol/link"
@@ -17,8 +16,6 @@ import (
 // no new work, from teams or from peers, that would leave it too little to finish what is saved and to go on with the ledger.
 
 const (
-	// The reserve is this part of the disk, and at most mostReserve.
-	reservePart, mostReserve = 10, 8 << 30
 	// These are about what a report takes for each ciphertext, and for a proof of inference.
 	ciphertextBytes, inferenceBytes = 96, 48 << 10
 	// Jobs must fit so many times over, so that they leave as much for submissions as they take.
@@ -27,7 +24,7 @@ const (
 
 // CheckDisk returns nil if the disk can take so many bytes beside its reserve, and otherwise tells the caller to try again.
 func (w *Worker) CheckDisk(bytes uint64) error {
-	size, free, needed := measureDisk(w.Blobs.Dir, bytes)
+	size, free, needed := durable.MeasureDisk(w.Blobs.Dir, bytes)
 	if free >= needed {
 		return nil
 	}
@@ -35,16 +32,6 @@ func (w *Worker) CheckDisk(bytes uint64) error {
 		w.Log.Warn("the disk is nearly full, so this member takes no new submissions; make room, or set archive", "free_bytes", free, "needed_bytes", needed)
 	})
 	return link.Busy(fmt.Sprintf("this member's disk is nearly full, with %d of %d MiB free, so it takes nothing new until its operators make room", free>>20, size>>20), longestRetry)
-}
-
-// measureDisk also returns what must be free for the disk to take so many bytes.
-func measureDisk(folder string, bytes uint64) (size, free, needed uint64) {
-	var disk unix.Statfs_t
-	if err := unix.Statfs(folder, &disk); err != nil || disk.Blocks == 0 {
-		return 0, 0, 0 // a file system that gives no size is not held to one
-	}
-	size = disk.Blocks * uint64(disk.Bsize)
-	return size, disk.Bavail * uint64(disk.Bsize), min(size/reservePart, mostReserve) + bytes
 }
 
 // diskWarningEvery keeps teams that try again from filling the log.
@@ -131,7 +118,7 @@ func (w *Worker) roomForJobs(v *ledger.View) (kept uint64, unvouched [][]byte, _
 		if bytes == 0 {
 			continue
 		}
-		if _, free, needed := measureDisk(w.Blobs.Dir, jobRoom*(kept+bytes)); free >= needed {
+		if _, free, needed := durable.MeasureDisk(w.Blobs.Dir, jobRoom*(kept+bytes)); free >= needed {
 			kept, unvouched = kept+bytes, append(unvouched, agenda.Jobs[i])
 		}
 	}

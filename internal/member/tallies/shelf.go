@@ -138,7 +138,7 @@ func (s *shelf) moveToDisk() {
 
 // write leaves the disk's reserve alone, since the member needs that to finish what is saved, and stops if it cannot write.
 func (s *shelf) write(thing shelved) (err error) {
-	if _, free, needed := measureDisk(s.folder, uint64(thing.size)); free < needed {
+	if _, free, needed := durable.MeasureDisk(s.folder, uint64(thing.size)); free < needed {
 		return errShelf
 	}
 	if s.file == nil {

@@ -109,6 +109,8 @@ const (
 	// RecoveryServicePrepareBackupProcedure is the fully-qualified name of the RecoveryService's
 	// PrepareBackup RPC.
 	RecoveryServicePrepareBackupProcedure = "/tallyboard.v1.RecoveryService/PrepareBackup"
+	// RecoveryServiceMendProcedure is the fully-qualified name of the RecoveryService's Mend RPC.
+	RecoveryServiceMendProcedure = "/tallyboard.v1.RecoveryService/Mend"
 	// RecoveryServiceIntroduceProcedure is the fully-qualified name of the RecoveryService's Introduce
 	// RPC.
 	RecoveryServiceIntroduceProcedure = "/tallyboard.v1.RecoveryService/Introduce"
@@ -1019,6 +1021,8 @@ type RecoveryServiceClient interface {
 	Recover(context.Context, *wire.RecoverRequest) (*wire.RecoveryStatus, error)
 	// PrepareBackup is for this member's own operator. It leaves a consistent copy of the database in the data folder.
 	PrepareBackup(context.Context, *wire.Empty) (*wire.Empty, error)
+	// Mend is for this member's own operator. It looks again at what a backup could not read, and fetches what is damaged.
+	Mend(context.Context, *wire.Gaps) (*wire.Empty, error)
 	// Introduce tells a member that is starting of handovers that it may have lost. Anyone may call it, since they prove themselves.
 	Introduce(context.Context, *wire.Handovers) (*wire.Empty, error)
 	// Remind shows a member a certificate, in case it has gone back to a snapshot of its disk. Anyone may call it, since that proves itself.
@@ -1071,6 +1075,12 @@ func NewRecoveryServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			httpClient,
 			baseURL+RecoveryServicePrepareBackupProcedure,
 			connect.WithSchema(recoveryServiceMethods.ByName("PrepareBackup")),
+			connect.WithClientOptions(opts...),
+		),
+		mend: connect.NewClient[wire.Gaps, wire.Empty](
+			httpClient,
+			baseURL+RecoveryServiceMendProcedure,
+			connect.WithSchema(recoveryServiceMethods.ByName("Mend")),
 			connect.WithClientOptions(opts...),
 		),
 		introduce: connect.NewClient[wire.Handovers, wire.Empty](
@@ -1130,6 +1140,7 @@ type recoveryServiceClient struct {
 	getStanding          *connect.Client[wire.Empty, wire.Standing]
 	recover              *connect.Client[wire.RecoverRequest, wire.RecoveryStatus]
 	prepareBackup        *connect.Client[wire.Empty, wire.Empty]
+	mend                 *connect.Client[wire.Gaps, wire.Empty]
 	introduce            *connect.Client[wire.Handovers, wire.Empty]
 	remind               *connect.Client[wire.Certificate, wire.Empty]
 	getSnapshot          *connect.Client[wire.Empty, wire.SnapshotPart]
@@ -1170,6 +1181,15 @@ func (c *recoveryServiceClient) Recover(ctx context.Context, req *wire.RecoverRe
 // PrepareBackup calls tallyboard.v1.RecoveryService.PrepareBackup.
 func (c *recoveryServiceClient) PrepareBackup(ctx context.Context, req *wire.Empty) (*wire.Empty, error) {
 	response, err := c.prepareBackup.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Mend calls tallyboard.v1.RecoveryService.Mend.
+func (c *recoveryServiceClient) Mend(ctx context.Context, req *wire.Gaps) (*wire.Empty, error) {
+	response, err := c.mend.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1251,6 +1271,8 @@ type RecoveryServiceHandler interface {
 	Recover(context.Context, *wire.RecoverRequest) (*wire.RecoveryStatus, error)
 	// PrepareBackup is for this member's own operator. It leaves a consistent copy of the database in the data folder.
 	PrepareBackup(context.Context, *wire.Empty) (*wire.Empty, error)
+	// Mend is for this member's own operator. It looks again at what a backup could not read, and fetches what is damaged.
+	Mend(context.Context, *wire.Gaps) (*wire.Empty, error)
 	// Introduce tells a member that is starting of handovers that it may have lost. Anyone may call it, since they prove themselves.
 	Introduce(context.Context, *wire.Handovers) (*wire.Empty, error)
 	// Remind shows a member a certificate, in case it has gone back to a snapshot of its disk. Anyone may call it, since that proves itself.
@@ -1299,6 +1321,12 @@ func NewRecoveryServiceHandler(svc RecoveryServiceHandler, opts ...connect.Handl
 		RecoveryServicePrepareBackupProcedure,
 		svc.PrepareBackup,
 		connect.WithSchema(recoveryServiceMethods.ByName("PrepareBackup")),
+		connect.WithHandlerOptions(opts...),
+	)
+	recoveryServiceMendHandler := connect.NewUnaryHandlerSimple(
+		RecoveryServiceMendProcedure,
+		svc.Mend,
+		connect.WithSchema(recoveryServiceMethods.ByName("Mend")),
 		connect.WithHandlerOptions(opts...),
 	)
 	recoveryServiceIntroduceHandler := connect.NewUnaryHandlerSimple(
@@ -1359,6 +1387,8 @@ func NewRecoveryServiceHandler(svc RecoveryServiceHandler, opts ...connect.Handl
 			recoveryServiceRecoverHandler.ServeHTTP(w, r)
 		case RecoveryServicePrepareBackupProcedure:
 			recoveryServicePrepareBackupHandler.ServeHTTP(w, r)
+		case RecoveryServiceMendProcedure:
+			recoveryServiceMendHandler.ServeHTTP(w, r)
 		case RecoveryServiceIntroduceProcedure:
 			recoveryServiceIntroduceHandler.ServeHTTP(w, r)
 		case RecoveryServiceRemindProcedure:
@@ -1398,6 +1428,10 @@ func (UnimplementedRecoveryServiceHandler) Recover(context.Context, *wire.Recove
 
 func (UnimplementedRecoveryServiceHandler) PrepareBackup(context.Context, *wire.Empty) (*wire.Empty, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.RecoveryService.PrepareBackup is not implemented"))
+}
+
+func (UnimplementedRecoveryServiceHandler) Mend(context.Context, *wire.Gaps) (*wire.Empty, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyboard.v1.RecoveryService.Mend is not implemented"))
 }
 
 func (UnimplementedRecoveryServiceHandler) Introduce(context.Context, *wire.Handovers) (*wire.Empty, error) {

@@ -1,0 +1,96 @@
+package backup
+
+import (
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/host/durable"
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/member/blobs"
+	"github.com/tallyboard/tallyboard/internal/member/consensus/consensustest"
+	"github.com/tallyboard/tallyboard/internal/member/membertest"
+	"github.com/tallyboard/tallyboard/internal/member/recovery"
+	"github.com/tallyboard/tallyboard/internal/member/replica"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+)
+
+func sourceOf(t *testing.T, r *replica.Replica) Source {
+	s := Source{Key: r.Key, Trust: r.Trust, Data: t.TempDir()}
+	s.Database = recovery.PreparedDir(s.Data)
+	lt.Must(0, r.DB.CopyTo(s.Database))
+	for _, name := range blobs.Folders {
+		lt.Must(0, os.Mkdir(filepath.Join(s.Data, name), 0o700))
+	}
+	return s
+}
+
+// O1. Like one that came from a snapshot, this member has the votes for its last block only.
+func TestABackupThatNoOtherMemberWouldBelieveIsNotSound(t *testing.T) {
+	c := lt.New(4)
+	r, _ := membertest.Replica(t, c, 0)
+	keys := []*identity.Key{c.Member(0), c.Member(1), c.Member(2), c.Member(3)}
+	lt.Must(0, consensustest.Decide(r.DB, c.Trust, keys, c.At))
+	for _, sound := range []bool{false, true} {
+		m := lt.Must(Take(t.Context(), sourceOf(t, r), filepath.Join(t.TempDir(), "backup")))
+		if err := m.Incomplete(); (err == nil) != sound {
+			t.Errorf("the last certificate is stored: %t, and the backup gives %v", sound, err)
+		}
+		lt.Must(0, r.StoreCertificate())
+	}
+}
+
+// O11
+func TestABackupTakesNothingFromADisksReserve(t *testing.T) {
+	r, _ := membertest.Replica(t, lt.New(4), 0)
+	source := sourceOf(t, r)
+	lt.Must(0, os.WriteFile(filepath.Join(source.Data, "models", "large"), make([]byte, 2<<20), 0o600))
+	defer func() { measureDisk = durable.MeasureDisk }()
+	for name, atFirst := range map[string]uint64{"is nearly full": 1 << 20, "fills up meanwhile": 1 << 30} {
+		measureDisk = func(folder string, bytes uint64) (size, free, needed uint64) {
+			if filepath.Base(folder) == "models" {
+				return 1 << 40, 1 << 20, bytes
+			}
+			return 1 << 40, atFirst, bytes
+		}
+		to := t.TempDir()
+		_, err := Take(t.Context(), source, filepath.Join(to, "backup"))
+		if err == nil || !strings.Contains(err.Error(), "make room") || len(lt.Must(os.ReadDir(to))) > 0 {
+			t.Errorf("on a disk that %s, a backup gives %v, or leaves something", name, err)
+		}
+	}
+}
+
+// O9
+func TestEveryChangedBitOfAManifestIsFound(t *testing.T) {
+	m := &Manifest{Summary: Summary{Consortium: "a", Height: 7, Time: time.Unix(1e9, 0).UTC(), Census: blobs.Census{Lacking: 1}}, SHA256: map[string]string{"b": "c"}}
+	if parseManifest(lt.Must(json.Marshal(m))) == nil {
+		t.Error("a manifest of version 2 is refused")
+	}
+	text := lt.Must(m.seal())
+	for bit := range 8 * len(text) {
+		text[bit/8] ^= 1 << (bit % 8)
+		if parseManifest(text) != nil {
+			t.Fatalf("this passes:\n%s", text)
+		}
+		text[bit/8] ^= 1 << (bit % 8)
+	}
+	if parseManifest(text) == nil {
+		t.Error("an unchanged one is refused")
+	}
+}
+
+// A start reads only the newest blobs if its folder says that a scrub has ended.
+func TestABackupCarriesNoScrubOfItsMembersDisk(t *testing.T) {
+	r, _ := membertest.Replica(t, lt.New(4), 0)
+	source, to := sourceOf(t, r), filepath.Join(t.TempDir(), "backup")
+	lt.Must(0, os.WriteFile(filepath.Join(source.Data, "evidence", "progress"), nil, 0o600))
+	lt.Must(Take(t.Context(), source, to))
+	if _, err := os.Stat(filepath.Join(to, "evidence", "progress")); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("looking for it gives %v", err)
+	}
+}

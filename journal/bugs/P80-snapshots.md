@@ -1,31 +1,31 @@
-# P80: snapshots of whole disks hide a fork from a hospital that has lost its memory
+# P80: snapshots of whole machines fork the ledger until someone remembers better
 
-**Status:** open. No program can tell a restored snapshot from a loss of power, so its operator must say so by deleting the file `original`.
+**Status:** open. If more than f members go back to snapshots together with their witnesses, they fork the ledger until a member or hospital that saw a later block reaches them, so keep the witness on another disk.
 
-**Found by:** the work on the fix of P60.
+**Found by:** the work on the fix of P60, and later an independent test on real disk images.
 
 ## How it showed
-It is what is left of [P60](P60-lost-folder-in-a-fork.md). The members go back to folders that pass for their originals, every hospital loses its own, and the same records give a 17th score of 16.
-A hospital that goes back to a snapshot from before the fork does the same, however the members were restored.
+Members went back to snapshots, which passed for the originals. Two shown scores vanished with no signature, and a new audit passed. That happened even beside a survivor that answered after 200 ms, and beside running hospitals.
+If every hospital had lost its folder too, the same records gave a 17th score of 16.
 
 ## Cause
-A snapshot keeps every bit of a file system, with the times at which its files were made.
+A snapshot keeps every bit of a file system. A member listened for a forgotten vote only for 200 ms of its start, passed over a block of a history that it had left, and took no proof from hospitals.
 
 ## Fix
-None is possible. Take two worlds. In one, the members lose power at a moment T, a hospital loses its folder, and all start again a day later. In the other, snapshots are taken at T, the day's scores
-are published, the hospital loses its folder, and the snapshots are restored. Every disk, key and clock that a running node can read is then the same in both, so each node acts alike in both.
-D6 has the hospital report in the first. Only someone who saw the lost day can tell them apart. The guide has the operator who restores a snapshot delete `original`, and P60's fix then applies.
+[Rollbacks](../2027-01-09-rollbacks.md) has the design. A witness outside the data folder shows a member its own rollback before it votes. Failing that, members and hospitals bring their certificates unasked, at any time.
+A member signs nothing below one. If it has decided otherwise, it stops, passes the proof on, and goes on only through a signed recovery.
 
-## Tests
-`e2e.TestHospitalsThatLoseTheirFoldersSpendNoBudgetAgainAfterSnapshotsAreRestored` was seen to fail, and is marked. It stamps each restored folder, as a snapshot would leave it.
+## What no program can do
+Take two worlds. In one, a quorum of members loses power at a moment T, and starts again while everyone else is out of reach. In the other, snapshots of their machines, witnesses included, are taken at T,
+scores are published, and the snapshots are restored while everyone else is out of reach. Everything that those members can read is the same in both, and they must go on in the first. So they fork in the second,
+until one that saw a lost block is back. If none ever is, nothing shows it. A hospital has no witness, so one that goes back to a snapshot is such a one that has forgotten.
 
 ## Cost
-None.
+Each precommit waits for one more sync. A start at which no f+1 peers are current waits up to 3 s for a peer that neither answers nor refuses. `--nothing-lost` is refused once a later certificate has been shown.
 
-## What was tried and failed
-These were worked through, and not built. Noise that is derived from the tally helps only if the same model comes again, and the team chooses the model.
-To take every stop of the whole ledger for a restore would end challenges after each loss of power.
+**Upgrade:** a member writes a folder `witness` beside its key. Install the new systemd unit, or set `witness` to a folder that it can write, best on another disk.
 
-## Attempts to break the fix
-The argument was read, and holds for members' snapshots, given D6. It did not cover a hospital's snapshot beside members whose restore is noted, but the same kind of argument does: that hospital
-sees just what one on its own folder sees after a restore that lost nothing, and D79 has that one go on. An old disk or folder that a node left for a copy also passes for the original when it comes back, which the guide now says.
+## Tests
+`recovery/rollback_test.go`, `e2e.TestWitnessesOrHospitalsStopALedgerThatHasGoneBackToSnapshots`, and `e2e.TestAMemberWithAnotherHistorySaysSoAndIsNotReady`, which now also requires that the others stop, and that the first history can be kept.
+`recovery.TestALongerHistoryThatWasLeftIsNotBelieved` required a member to vote on after proof of a fork. `TestALongerHistoryThatWasLeftStopsTheMember` has its place.
+`e2e.TestHospitalsThatLoseTheirFoldersSpendNoBudgetAgainAfterSnapshotsAreRestored` stays marked, and now takes the witnesses away too.

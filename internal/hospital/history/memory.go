@@ -65,16 +65,41 @@ func (m *Memory) recall() {
 }
 
 // reportedSinceKept reports whether a report is newer than the file of what was seen, as it can be if the node was killed.
+// The files' times follow a clock that can be set back, but a folder of version 2 has nothing else.
 func (m *Memory) reportedSinceKept() bool {
+	if covered, err := os.ReadFile(filepath.Join(m.site.Data, coveredFile)); err == nil && !bytes.Equal(covered, m.lengthOfLog()) {
+		return true
+	}
 	seen, noSeen := os.Stat(m.keptSeen)
 	reports, noReports := os.Stat(auditlog.Path(m.site.Data))
 	return noSeen == nil && noReports == nil && reports.ModTime().After(seen.ModTime())
 }
 
+// coveredFile holds the length that the audit log had when the file of what was seen was last brought up to date.
+const coveredFile = "seen-covers"
+
+func (m *Memory) lengthOfLog() []byte {
+	var size int64
+	if log, err := os.Stat(auditlog.Path(m.site.Data)); err == nil {
+		size = log.Size()
+	}
+	return fmt.Appendln(nil, size)
+}
+
+func (m *Memory) noteCovered(length []byte) error {
+	if covered, _ := os.ReadFile(filepath.Join(m.site.Data, coveredFile)); bytes.Equal(covered, length) {
+		return nil
+	}
+	return m.write(length, coveredFile)
+}
+
 // keepSeen brings that file up to date. If nothing new was seen, only its time changes, and a loss of power may undo that.
 func (m *Memory) keepSeen() error {
-	began := time.Now()
-	if err := m.site.Client.SyncSeen(m.keptSeen); err != nil || !m.reportedSinceKept() {
+	began, length := time.Now(), m.lengthOfLog()
+	if err := m.site.Client.SyncSeen(m.keptSeen); err != nil {
+		return err
+	}
+	if err := m.noteCovered(length); err != nil || !m.reportedSinceKept() {
 		return err
 	}
 	return os.Chtimes(m.keptSeen, began, began)
@@ -88,7 +113,7 @@ func (m *Memory) Check(ctx context.Context, self *ledger.View, record *wire.Hosp
 	if m.checked.Load() {
 		return nil
 	}
-	restore, err := m.lastRestore(ctx)
+	restore, err := m.lastRestore(ctx, record)
 	if err != nil {
 		return fmt.Errorf("asking whether the ledger has been recovered: %w", err)
 	}
@@ -111,11 +136,12 @@ func (m *Memory) Check(ctx context.Context, self *ledger.View, record *wire.Hosp
 	return nil
 }
 
-// lastRestore returns the last recovery, as a quorum has signed it, or a restore that version 1 put on the ledger. It is nil if there is neither.
-func (m *Memory) lastRestore(ctx context.Context) (*wire.Restore, error) {
-	ctx, cancel := context.WithTimeout(ctx, site.AskTimeout)
+// lastRestore returns the last recovery that may have lost something, or a restore that version 1 put on the ledger, with the challenges
+// that are in doubt. It is nil if there is neither.
+func (m *Memory) lastRestore(ctx context.Context, record *wire.Hospital) (*wire.Restore, error) {
+	asking, cancel := context.WithTimeout(ctx, site.AskTimeout)
 	defer cancel()
-	view, err := m.site.Client.Consortium(ctx)
+	view, err := m.site.Client.Consortium(asking)
 	if err != nil {
 		return nil, err
 	}
@@ -123,7 +149,14 @@ func (m *Memory) lastRestore(ctx context.Context) (*wire.Restore, error) {
 	if !bytes.Equal(generation.ID(), view.At().Generation) {
 		return nil, errors.New("the ledger has just been recovered")
 	}
-	return view.Restore(generation.Plan())
+	restore, noRestore := view.Restore(untilLastDoubt(generation, m.site.Client.Trust()).Plan())
+	byVersion1, noRecord := view.Restore(nil)
+	if err := errors.Join(noRestore, noRecord); err != nil || m.hasSeenBeyond(restore) || byVersion1 != nil || !areAllSaidToLoseNothing(generation) {
+		return restore, err
+	}
+	accepted, err := m.reportedOnSince(ctx, record, restore.Height)
+	restore.Challenges = slices.DeleteFunc(restore.Challenges, func(name string) bool { return slices.Contains(accepted, name) })
+	return restore, err
 }
 
 func (m *Memory) hasSeenBeyond(restore *wire.Restore) bool {

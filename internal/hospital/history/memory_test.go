@@ -33,3 +33,24 @@ func TestAFolderIsReliedOnOnlyIfItsSeenWasKeptAfterItsLastReport(t *testing.T) {
 		t.Errorf("the folder of a node that was stopped is not relied on; the error is %v", err)
 	}
 }
+
+// V9
+func TestAKilledHospitalRecallsItsLastReportThoughTheClockWentBack(t *testing.T) {
+	dir, trust, height := t.TempDir(), lt.New(4).Trust, uint64(7)
+	start := func() *Memory {
+		s := &site.Site{Data: dir, Client: lt.Must(client.New(trust, ht.Key, link.Routes{}))}
+		t.Cleanup(s.Close)
+		return lt.Must(Open(s, true))
+	}
+	m := start()
+	m.site.Client.Remember(link.Seen{Height: height, History: []byte{1}})
+	reports, earlier := lt.Must(auditlog.Open(dir, func() link.Seen { return link.Seen{Height: height + 2, History: []byte{2}} })), time.Now().Add(-time.Hour)
+	lt.Must(0, errors.Join(original.Stamp(dir), m.keepSeen(), reports.Keep([]byte{3}, auditlog.Record{}), reports.Close(), os.Chtimes(auditlog.Path(dir), earlier, earlier)))
+	if m := start(); m.height != height+2 {
+		t.Errorf("it has seen only height %d", m.height)
+	}
+	lt.Must(0, errors.Join(os.Truncate(auditlog.Path(dir), 20), os.Chtimes(auditlog.Path(dir), earlier, earlier)))
+	if start().checked.Load() {
+		t.Error("a folder whose last report is cut short is relied on")
+	}
+}

@@ -93,6 +93,10 @@ func (m *Memory) retireAfterFork() error {
 	if err != nil || (len(served) == 0 && noEarlier != nil) {
 		return err
 	}
+	// Its last report is of the history that it has left.
+	if err := m.noteCovered(m.lengthOfLog()); err != nil {
+		return err
+	}
 	return durable.WriteFile(m.keptSeen, fmt.Appendln(nil, link.Seen{History: []byte{0}}), 0o600) // nothing yet, so that this is done once
 }
 

@@ -1,13 +1,19 @@
 package e2e
 
 import (
+	"context"
 	"errors"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
+	"github.com/tallyboard/tallyboard/internal/host/original"
 	"github.com/tallyboard/tallyboard/internal/lab/local"
+	"github.com/tallyboard/tallyboard/internal/member"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -25,14 +31,11 @@ func TestAWipedMemberNeitherVotesNorAnswersUntilItHasTheBlobs(t *testing.T) {
 
 		// The ledger needs the victim, and the only member that still has the evidence is paused.
 		victim, keeper, d := c.Members[3], c.Members[0], c.doors(nil)[3]
+		c.wipeAndJoinWithoutEvidence(victim)
 		keeper.Pause()
 		for _, n := range c.Members[1:3] {
 			c.loseEvidence(n)
 		}
-		victim.Kill()
-		// This is its folder once it has joined, which it cannot do while the keeper is paused.
-		ok(t, errors.Join(os.RemoveAll(filepath.Join(victim.Data(), "evidence")), os.RemoveAll(filepath.Join(victim.Data(), "models")),
-			os.WriteFile(filepath.Join(victim.Data(), "rebuilding"), nil, 0o600)))
 		invited := make(chan error, 1)
 		go func() { invited <- c.Client.Invite(c.ctx, k.file.Name, identity.NewKey().TeamCard("guest")) }()
 		ok(t, victim.Start())
@@ -126,4 +129,32 @@ func (c *cluster) loseEvidence(n *local.Node) {
 	for _, pack := range packs {
 		ok(c.t, os.Remove(pack))
 	}
+}
+
+// wipeAndJoinWithoutEvidence empties a member's folder, and runs it until it has joined, while each of its calls for evidence hangs.
+func (c *cluster) wipeAndJoinWithoutEvidence(n *local.Node) {
+	n.Kill()
+	ok(c.t, os.RemoveAll(n.Data()))
+	cfg, err := member.ReadConfig(n.Config())
+	ok(c.t, err)
+	hang := connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
+		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+			if _, forEvidence := request.Any().(*wire.EvidenceRequest); forEvidence && request.Spec().IsClient {
+				<-ctx.Done()
+			}
+			return next(ctx, request)
+		}
+	})
+	ctx, stop := context.WithCancel(c.ctx)
+	defer stop()
+	stopped := make(chan error, 1)
+	go func() { stopped <- member.Run(ctx, cfg, slog.New(slog.DiscardHandler), member.WithInterceptors(hang)) }()
+	c.await(func() error {
+		if !original.Is(n.Data()) {
+			return errors.New("it has not joined")
+		}
+		return nil
+	})
+	stop()
+	ok(c.t, <-stopped)
 }

@@ -149,7 +149,6 @@ func GenerateChanging(seed int64) *Workload {
 		outage := Fault{Who: Member, Count: w.AllMembers(), Do: pick(rng, Kill, Pause, Cut, Wipe, Wipe)}
 		if outage.Do == Wipe { // one more than the smallest roster can bear, which leaves a copy of everything
 			outage.Count = (w.FewestMembers()-1)/3 + 1
-			w.spareHospitalsDisks()
 		}
 		w.Faults = append(w.Faults, timed(rng, outage))
 	}
@@ -174,13 +173,4 @@ func GenerateChanging(seed int64) *Workload {
 	}
 	slices.SortStableFunc(w.Faults, func(a, b Fault) int { return int(10 * (a.At - b.At)) })
 	return w
-}
-
-// spareHospitalsDisks kills the hospitals that would have lost theirs. After a recovery such a one rightly retires its records (promise 291).
-func (w *Workload) spareHospitalsDisks() {
-	for i, f := range w.Faults {
-		if f.Who.IsHospital() && (f.Do == Wipe || f.Do == Rollback) {
-			w.Faults[i].Do = Kill
-		}
-	}
 }

@@ -24,14 +24,18 @@ func PlanID(plan *wire.RecoveryPlan) []byte { return wire.Digest("recovery", wir
 // an honest one among any 2f+1 intact folders. A folder that entered a generation is intact again, so every plan with this base counts.
 func (g Generation) MayHaveLost(faulty int) bool {
 	return !g.Plan().GetNothingLost() && slices.ContainsFunc(g, func(r *wire.Recovery) bool {
-		intact := 0
-		for _, attendee := range r.Plan.Attendees {
-			if attendee.Intact {
-				intact++
-			}
-		}
-		return r.Plan.Base.Height == g.BaseHeight() && intact <= 2*faulty
+		return r.Plan.Base.Height == g.BaseHeight() && IntactFolders(r.Plan) <= 2*faulty
 	})
+}
+
+// IntactFolders counts those of the members that a plan heard.
+func IntactFolders(plan *wire.RecoveryPlan) (intact int) {
+	for _, attendee := range plan.Attendees {
+		if attendee.Intact {
+			intact++
+		}
+	}
+	return intact
 }
 
 // Plan returns the plan that started g, or nil for generation 0.

@@ -1,0 +1,47 @@
+package history
+
+import (
+	"context"
+	"slices"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// A recovery that lost nothing should retire nothing. But operators can be wrong about that, and a budget would then be spent twice.
+// So their word counts only beside another sign: more than f members had kept their folders, or this hospital has reported since.
+
+// untilLastDoubt returns a generation without its last recoveries, as far back as intact folders bear out that those lost nothing.
+func untilLastDoubt(g checkpoint.Generation, trust *identity.Trust) checkpoint.Generation {
+	for g.Plan().GetNothingLost() && checkpoint.IntactFolders(g.Plan()) > identity.Faulty(len(trust.RosterAt(g.Plan().Base.Roster).Members)) {
+		g = g[:len(g)-1]
+	}
+	return g
+}
+
+func areAllSaidToLoseNothing(g checkpoint.Generation) bool {
+	return !slices.ContainsFunc(g, func(r *wire.Recovery) bool { return !r.Plan.NothingLost })
+}
+
+// reportedOnSince returns the challenges in which the hospital has reported on a tally that was saved after a height.
+func (m *Memory) reportedOnSince(ctx context.Context, record *wire.Hospital, height uint64) (challenges []string, _ error) {
+	for _, duty := range record.Duties {
+		if duty.Delivered == 0 {
+			continue
+		}
+		view, err := m.site.Read(ctx, &wire.Query{About: &wire.Query_Tally{Tally: duty.Delivered}})
+		if err != nil {
+			return nil, err
+		}
+		t, err := view.Tally(duty.Delivered)
+		if err != nil {
+			return nil, err
+		}
+		if t.Saved.GetHeight() > height {
+			challenges = append(challenges, ledger.ChallengeOf(duty.Panel))
+		}
+	}
+	return challenges, nil
+}

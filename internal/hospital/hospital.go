@@ -17,7 +17,6 @@ import (
 	"github.com/tallyboard/tallyboard/internal/hospital/settings"
 	"github.com/tallyboard/tallyboard/internal/hospital/site"
 	"github.com/tallyboard/tallyboard/internal/hospital/worker"
-	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/host/monitor"
 	"github.com/tallyboard/tallyboard/internal/protocol/version"
 )
@@ -31,9 +30,11 @@ func Run(ctx context.Context, cfg *settings.Config, log *slog.Logger, with ...Op
 	for _, apply := range with {
 		apply(&o)
 	}
-	if err := version.MarkFolder(cfg.Data, version.HospitalData); err != nil {
+	lock, err := version.LockFolder(cfg.Data, version.HospitalData)
+	if err != nil {
 		return err
 	}
+	defer lock.Close()
 	s, err := site.Open(cfg)
 	if err != nil {
 		return err
@@ -43,11 +44,6 @@ func Run(ctx context.Context, cfg *settings.Config, log *slog.Logger, with ...Op
 	if err != nil {
 		return err
 	}
-	lock, err := durable.Lock(cfg.Data)
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
 	health := &monitor.Health{Folder: cfg.Data}
 	stopMonitor, err := monitor.Serve(cfg.Monitor, health, log)
 	if err != nil {

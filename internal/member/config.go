@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 
 	"github.com/tallyboard/tallyboard/internal/host/config"
-	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/host/heap"
 	"github.com/tallyboard/tallyboard/internal/host/original"
 	"github.com/tallyboard/tallyboard/internal/member/blobs"
@@ -129,10 +128,7 @@ func (c *Config) readIdentity() (*identity.Key, *identity.Trust, error) {
 // lockFolder makes the data folder if there is none, and keeps other processes out of it.
 func (c *Config) lockFolder() (io.Closer, error) {
 	original.Use(c.Key) // it may vote from now on, so no later "member init" may found
-	if err := version.MarkFolder(c.Data, version.MemberData); err != nil {
-		return nil, err
-	}
-	return durable.Lock(c.Data)
+	return version.LockFolder(c.Data, version.MemberData)
 }
 
 // openWitness returns nil if the settings name no folder and the default cannot be written, as under a service file of version 2.

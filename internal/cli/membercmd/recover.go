@@ -126,6 +126,8 @@ func (p *recoveryPlan) risk(intact int, decided uint64) string {
 	faulty := identity.Faulty(len(p.Members))
 	after := "whatever was saved or published after " + p.Time.Format(time.RFC3339)
 	switch {
+	case decided > p.Height && len(p.NotHeard) > 0:
+		return fmt.Sprintf("%s is lost, which %s may still hold: the ledger had come to height %d at least", after, strings.Join(p.NotHeard, ", "), decided)
 	case decided > p.Height:
 		return fmt.Sprintf("%s is lost: the ledger had come to height %d at least, and no member gives those blocks", after, decided)
 	case intact > 2*faulty:

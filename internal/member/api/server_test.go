@@ -23,6 +23,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/member/blobs"
+	"github.com/tallyboard/tallyboard/internal/member/consensus"
 	"github.com/tallyboard/tallyboard/internal/member/membership"
 	"github.com/tallyboard/tallyboard/internal/member/membertest"
 	"github.com/tallyboard/tallyboard/internal/member/mesh"
@@ -70,7 +71,7 @@ func rigAt(t testing.TB, c *lt.Consortium, listener net.Listener) rig {
 	}))
 	config.Membership = lt.Must(membership.Open(membership.Config{Dir: dir, Key: c.Member(0), Replica: m.Replica, Peers: mesh.New(c.Member(0), link.Routes{}, nil)}))
 	lt.Must(0, original.Stamp(dir))
-	config.Recovery = lt.Must(recovery.New(recovery.Config{Dir: dir, Replica: m.Replica, Ticket: new(recovery.Ticket)}))
+	config.Recovery = lt.Must(recovery.New(recovery.Config{Dir: dir, Replica: m.Replica, Signer: lt.Must(consensus.OpenSigner(m.Replica.DB, m.Replica.Key, m.Replica.Trust)), Ticket: new(recovery.Ticket)}))
 	config.Recovery.CatchUp(t.Context())
 	m.Go(config.Tallies.RunVerifiers, config.Tallies.Run)
 

@@ -641,8 +641,8 @@ def part_of_the_budget(noise):
 def noise_is_as_stated(h):
     for score in h.scores.values():
         privacy, noisy = score["privacy"], bool(h.challenges[score["challenge"]]["noise"])
-        width, cohort = privacy.get("width", 0), len(score["hospitals"])
-        variance = cohort * (width / 1024) ** 2 + 1 / 12 if privacy.get("study") else cohort * 4 * width * (width + 1) / 3
+        tables = score["comparison"]["tables"] if "comparison" in score and score["figures_version"] > 2 else [{}]
+        variance = max(variance_of_agreements(h.challenges[score["challenge"]], score, table) for table in tables) + privacy.get("study", 0) / 12
         yield (privacy["kind"] == "noisy") == noisy and math.isclose(privacy["sigma"] ** 2, variance), f"tally {score['tally']} states {privacy}"
     z = np.concatenate([[]] + [noise / spread(h, score) for score, _, noise, doubtful in noisy_scores(h) if not doubtful])
     if len(z) >= 200:
@@ -668,8 +668,11 @@ def steps_of_a_pair(score):
 
 
 def variance_of_agreements(terms, score, table):
-    """A table of two classes without a loss gives half of its cost to its sums."""
-    return (score["privacy"]["sigma"] ** 2 - score["privacy"].get("study", 0) / 12) * (2 if len(table.get("agreement", [])) == 2 and not terms["has_loss"] else 1)
+    """A table of two classes without a loss gives half of its cost to its sums, and so has the least width with twice the tally's variance."""
+    def variance(width: int) -> float:
+        return len(score["hospitals"]) * ((width / 1024) ** 2 if score["privacy"].get("study") else 4 * width * (width + 1) / 3)
+    stated, times = score["privacy"].get("width", 0), 2 if len(table.get("agreement", [])) == 2 and not terms["has_loss"] else 1
+    return next(variance(width) for width in range(stated, 2 * stated + 1) if variance(width) >= times * variance(stated))
 
 
 def cost_of_a_pair(terms, score):

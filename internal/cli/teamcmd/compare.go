@@ -51,23 +51,41 @@ func (a *app) preparePair(ctx context.Context, c *cli.Connection, name string, f
 
 // writeComparison takes the place of a score's figures.
 func writeComparison(w io.Writer, s *score.Score) {
-	writeDifferences(w, "METRIC", s.Comparison.Compared)
+	writeDifferences(w, "METRIC", s.Comparison.Compared, s.CouldMove)
 	if tables := s.Comparison.Tables; len(tables) > 1 {
 		for _, t := range tables {
-			writeDifferences(w, t.Name, t.Compared)
+			writeDifferences(w, t.Name, t.Compared, t.CouldMove)
 		}
 	}
 	for _, g := range s.Subgroups {
-		writeDifferences(w, g.Column+": "+g.Value, g.Comparison.Compared)
+		writeDifferences(w, g.Column+": "+g.Value, g.Comparison.Compared, g.CouldMove)
+	}
+	if s.Warning != "" {
+		cli.Wrap(w, "", s.Warning)
 	}
 	fmt.Fprintln(w)
 	cli.Wrap(w, "", score.ComparisonWords+" "+s.Proof.Words)
 }
 
-func writeDifferences(w io.Writer, heading string, c metrics.Compared) {
-	fmt.Fprintf(w, "\n%s\tFIRST\tSECOND\tDIFFERENCE\t95%% INTERVAL\n", heading)
+// writeDifferences has a further column if it is told how far misreported records could move them.
+func writeDifferences(w io.Writer, heading string, c metrics.Compared, couldMove map[string]float64) {
+	own := func(value *float64, ends metrics.Interval) string {
+		if ends == (metrics.Interval{}) {
+			return figure(value)
+		}
+		return fmt.Sprintf("%s (%.4f to %.4f)", figure(value), ends[0], ends[1])
+	}
+	fmt.Fprintf(w, "\n%s\tFIRST\tSECOND\tDIFFERENCE\t95%% INTERVAL", heading)
+	if len(couldMove) > 0 {
+		fmt.Fprint(w, "\tIF MISREPORTED")
+	}
+	fmt.Fprintln(w)
 	for _, d := range c.Differences {
-		fmt.Fprintf(w, "%s\t%s\t%s\t%+.4f\t%+.4f to %+.4f\n", d.Title(), figure(d.First), figure(d.Second), d.Difference, d.Interval[0], d.Interval[1])
+		fmt.Fprintf(w, "%s\t%s\t%s\t%+.4f\t%+.4f to %+.4f", d.Title(), own(d.First, d.FirstInterval), own(d.Second, d.SecondInterval), d.Difference, d.Interval[0], d.Interval[1])
+		if most, isBounded := couldMove[d.Metric]; isBounded {
+			fmt.Fprintf(w, "\t±%.4f", most)
+		}
+		fmt.Fprintln(w)
 	}
 	if c.LeftOut != nil {
 		fmt.Fprintf(w, "Left out, for want of bins, or for too few records beside any noise: %s.\n", strings.Join(c.LeftOut, ", "))

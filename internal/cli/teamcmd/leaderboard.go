@@ -123,6 +123,7 @@ func writeLeaderboard(w io.Writer, b *board.Board) {
 		if reasons != nil {
 			cli.Wrap(w, "", "A score with no rank has none because "+strings.Join(reasons, ", or because ")+".")
 		}
+		writeErrata(w, group.Scores, append([]string{b.RankBy}, others...))
 		if baseline := group.Scores[0].Baseline(b.RankBy); baseline != nil {
 			fmt.Fprintf(w, "A model that ignores the patient gets %s.\n", figure(baseline))
 		}
@@ -132,4 +133,15 @@ func writeLeaderboard(w io.Writer, b *board.Board) {
 	}
 	fmt.Fprintln(w, "\nA quorum of members signed these scores. \"tallyboard receipt SUBMISSION\" checks the proofs behind one.")
 	writeNotProved(w)
+}
+
+// writeErrata says what is now known to be wrong with the named figures of any older scores.
+func writeErrata(w io.Writer, scores []board.Ranked, names []string) {
+	for _, s := range scores {
+		for _, name := range names {
+			if erratum := s.Errata[name]; erratum != "" && !s.IsPair() {
+				cli.Wrap(w, "", fmt.Sprintf("Submission %d keeps its %s of version %d, but %s.", s.Tally, name, s.FiguresVersion, erratum))
+			}
+		}
+	}
 }

@@ -45,8 +45,8 @@ func writeScore(w io.Writer, s *score.Score) {
 	if s.Privacy.HasNoise() {
 		fmt.Fprintln(w, "These counts have noise, and one that fell below 0 is shown as 0.")
 	}
-	if warning := s.NoiseWarning(); warning != "" {
-		cli.Wrap(w, "", warning)
+	if s.Warning != "" {
+		cli.Wrap(w, "", s.Warning)
 	}
 	writeSubgroups(w, s)
 	fmt.Fprintln(w)

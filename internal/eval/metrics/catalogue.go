@@ -23,6 +23,9 @@ type Metric struct {
 	// IsNew means that a score of version 1 lacks it, though later ones in the same challenge have it.
 	IsNew bool `json:"-"`
 
+	// hasCorners means that its slopes jump, as the operating point passes from one bin to the next.
+	hasCorners bool
+
 	least     float64 // its least possible value
 	rooted    bool    // its formula gives its square
 	unbounded bool    // it has no greatest value, though it has no unit
@@ -170,11 +173,11 @@ var All = []Metric{
 	}, {
 		Name: "partial_auroc", Title: "partial AUROC", Ranks: true, source: riskHistogram, askedBy: hasSpecificity,
 		Meaning: "The area under the ROC curve from the challenge's specificity up, scaled so that 0.5 is chance and 1 is perfect.",
-		formula: partialAUROC, field: func(m *Metrics) **float64 { return &m.PartialAUROC },
+		formula: partialAUROC, hasCorners: true, field: func(m *Metrics) **float64 { return &m.PartialAUROC },
 	}, {
 		Name: "sensitivity_at_specificity", Title: "sensitivity at the set specificity", Ranks: true, source: riskHistogram, askedBy: hasSpecificity,
 		Meaning: "The share of patients with the condition who are found, at the risk where the model has the challenge's specificity.",
-		formula: sensitivityAtSpecificity, field: func(m *Metrics) **float64 { return &m.SensitivityAtSpecificity },
+		formula: sensitivityAtSpecificity, hasCorners: true, field: func(m *Metrics) **float64 { return &m.SensitivityAtSpecificity },
 	}, {
 		Name: "average_precision", Title: "average precision", Ranks: true, source: riskHistogram,
 		Meaning: "The area under the precision-recall curve: chance is the share of patients with the condition.",

@@ -30,6 +30,8 @@ type Counts struct {
 	unfitted bool
 	// Signed is set if the counts have noise. Every figure then comes from it.
 	Signed *Noisy
+	// Version2 asks for the intervals and bounds of that version of the figures, which its scores keep, and not for the newest.
+	Version2 bool
 }
 
 // Split divides a score's decrypted counts into its tables: first for all the records, and then for each subgroup.
@@ -155,19 +157,20 @@ func (c Counts) samples() map[source]samples {
 			of = c.errorTable
 		}
 		s := samples{of(), of()}
-		if c.Signed == nil {
+		if c.Signed == nil || (from == survivalTable && !c.Version2) {
 			pad(s.padded)
 		}
 		return map[source]samples{from: s}
 	}
 	var from map[source]samples
 	if c.Signed != nil {
-		from = c.Signed.samples(c.Bins)
+		from = c.Signed.samples(c.Bins, !c.Version2)
 	} else {
 		from = exactSamples(c.Matrix, c.Histogram, c.Bins)
 	}
 	for _, s := range from {
 		s.seen.terms, s.padded.terms = c.Target, c.Target
+		s.seen.version2, s.padded.version2 = c.Version2, c.Version2
 	}
 	if c.AgainstRest { // the target's own matrix says which class is predicted
 		return map[source]samples{riskHistogram: from[riskHistogram]}
@@ -182,7 +185,7 @@ func (c Counts) values() (t *table) {
 	} else {
 		t = tableOf(c.Histogram, c.Bins)
 	}
-	t.target, t.terms = c.Target, c.Target
+	t.target, t.terms, t.version2 = c.Target, c.Target, c.Version2
 	return t
 }
 

@@ -33,6 +33,7 @@ func (p *PairedTable) addClasses(noise float64) {
 			continue
 		}
 		balanced.add(recall, 1/classes)
+		balanced.perRecord = max(balanced.perRecord, recall.perRecord/classes)
 		balanced.sampling = math.Sqrt(square(balanced.sampling) + square(recall.sampling/classes))
 	}
 	p.estimates["accuracy"], p.estimates["balanced_accuracy"] = pairedShares(all, classes*noise), balanced
@@ -50,10 +51,40 @@ func pairedShares(agreement []int64, noise float64) *paired {
 	centre := (first - second) / padded
 	// Noise can hide disagreements. Those that their difference shows are certain.
 	disagreeing := (max(first+second, math.Abs(first-second)) + 2) / padded
-	return &paired{
+	p := &paired{
 		first: (first + both) / records, second: (second + both) / records, centre: centre,
 		sampling: root((disagreeing - square(centre)) / padded), noise: math.Sqrt(noise*(2+float64(4*square(centre)))) / records,
 	}
+	ofShare := func(share float64) float64 { return math.Sqrt(2*noise*(square(share)+square(1-share))) / records }
+	p.addEach(1, records, math.Sqrt(4*noise), ofShare)
+	return p
+}
+
+// addEach completes an estimate of two means from 0 to span, over some records whose number has so much noise. It takes the noise in a mean, as shares of the span.
+// A pair's counts need not show how either model's values vary, so each is taken to vary as much as a proportion does.
+func (p *paired) addEach(span, records, ofRecords float64, noise func(share float64) float64) {
+	p.span, p.perRecord = span, span/(records-float64(swampedWithin*ofRecords))
+	for i, share := range []float64{clip(p.first/span, 0), clip(p.second/span, 0)} {
+		reach := float64(z * noise(share))
+		share, p.each[i].noise = min(max(0.5, share-reach), share+reach), span*noise(share)
+		ends := wilson(share*records, records)
+		p.each[i].sampling, p.each[i].tolerated = span*max(share-ends[0], ends[1]-share)/z, span*MostNoise
+	}
+}
+
+// truths returns a table whose rows hold the records of each true class, if the target has classes.
+func (p *PairedTable) truths() *table {
+	t := newTable(p.table.Rows, 1)
+	t.terms = p.table.Target
+	if p.table.Kind == target.Region {
+		t.target = t.terms
+	}
+	for class, row := range slices.Concat(p.byClass, p.Agreement) { // of which a joint table has one
+		for _, count := range row {
+			t.add(p.table.Row(class), 0, float64(count))
+		}
+	}
+	return t
 }
 
 // moments are sums over some records of two models' losses, as shares of the greatest, and of the square of their difference.
@@ -123,11 +154,19 @@ func (p *PairedTable) addLoss(l counts.Layout, c counts.Compared, m moments) {
 	case target.Region:
 		e.rounding = c.Most / float64(t.Loss.Steps)
 	}
+	e.addEach(c.Most, n, m.ofRecords, func(share float64) float64 { // a withdrawn record leaves a half in a sum, or nothing
+		return math.Sqrt(square(m.sigma)+square(max(share, 0.5-share)*m.ofRecords)) / n
+	})
+	for i, value := range []float64{e.first, e.second} {
+		if !e.onlyDifference {
+			e.each[i].tolerated = Find(c.Figure).tolerating(p.truths(), value, 0).tolerated
+		}
+	}
 	p.estimates[c.Figure] = e
 }
 
 // pairedAUROC takes an exact joint table of so many bins for each model. It has DeLong's (1988) variance, or is nil without two records of each class.
-func pairedAUROC(joint [][]uint64, bins int) *paired {
+func pairedAUROC(joint [][]uint64, bins int, version2 bool) *paired {
 	alone := [2]*table{newTable(2, bins), newTable(2, bins)}
 	for class, cells := range joint {
 		for column, count := range cells {
@@ -148,8 +187,12 @@ func pairedAUROC(joint [][]uint64, bins int) *paired {
 		for column, count := range cells {
 			variance += float64(count) * square(first[column/bins]-second[column%bins]-p.centre) / (n * (n - 1))
 		}
+		if !version2 { // a handful of records may well lack one on which the models differ
+			variance += 1 / (n * n * n)
+		}
 	}
 	p.sampling = math.Sqrt(variance)
+	p.addEach(1, slices.Min(alone[0].rows), 0, func(float64) float64 { return 0 }) // by Birnbaum and Klose's (1957) bound
 	return p
 }
 

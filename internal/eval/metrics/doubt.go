@@ -10,12 +10,16 @@ const MostNoise, mostNoiseShare = 0.04, 0.1
 const (
 	TooNoisy  = "noise could put it far off"
 	noBins    = "the submission brought no bins"
+	tooFew    = "it rests on too few records"
 	noDivisor = "the figure has nothing to divide by"
 )
 
 // A doubt is the standard deviation that noise gives a figure, and the greatest at which the figure is shown.
-// pooled is the part of it that only ever lowers the figure.
-type doubt struct{ deviation, tolerated, pooled float64 }
+type doubt struct {
+	deviation, tolerated float64
+	pooled               float64   // the part of the deviation that only ever lowers the figure
+	ends                 *Interval // that its interval must hold if it is shown by itself: see [Metric.widened]
+}
 
 // doubtOf takes a formula's value and slope on a table with noise.
 func (m Metric) doubtOf(t *table, value float64, slope slope) doubt {
@@ -73,6 +77,9 @@ func (all *Metrics) withhold(m *Metric, d doubt) {
 		all.Intervals[m.Name] = Interval{max(ends[0]-more, m.least), ends[1] + more}
 		if ends[1] <= 1 { // as it is for all that have no unit, but a Brier score over classes
 			all.Intervals[m.Name] = Interval{m.clip(ends[0] - more), m.clip(ends[1] + more)}
+		}
+		if d.ends != nil {
+			all.Intervals[m.Name] = all.Intervals[m.Name].holding(*d.ends)
 		}
 	}
 }

@@ -40,7 +40,7 @@ func averagePrecision(t *table) (float64, slope) {
 // topBin returns the bin with which all higher ones are pooled for a precision, so that the records which are flagged can be
 // told from none at every edge. Otherwise empty bins would give the ratio of two draws of noise, which can be anything.
 func topBin(t *table) int {
-	top, flagged := len(t.columns)-1, 0.0
+	top, flagged := len(t.columns)-1-t.pooled, 0.0
 	for bin := top; bin > 0 && t.noise.variance > 0; bin-- {
 		flagged += t.columns[bin]
 		if math.IsNaN(t.divisor(flagged, float64(2*(len(t.columns)-bin)))) {

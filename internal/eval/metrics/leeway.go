@@ -16,29 +16,23 @@ import (
 // most[c] is how many could be misreported if all of them were of class c. A liar may mix classes, but then
 // the fractions of these allowances that it uses add up to at most 1. Each result is an upper bound.
 func (m *Metrics) Leeway(matrix [][]uint64, most []uint64) map[string]float64 {
-	var (
-		classes           = len(matrix)
-		actual, predicted = make([]float64, classes), make([]float64, classes)
-		records, right    float64
-	)
-	for label, row := range matrix {
-		for class, count := range row {
-			actual[label] += float64(count)
-			predicted[class] += float64(count)
-			records += float64(count)
-		}
-		right += float64(row[label])
-	}
-	moved := float64(slices.Max(most))
+	t := tableOf(matrix, nil)
+	return m.leewayOn(sizesOf(t, t.total), most)
+}
+
+func (m *Metrics) leewayOn(sizes classSizes, most []uint64) map[string]float64 {
+	t, actual, predicted := sizes.seen, sizes.actual, sizes.predicted
+	classes, moved := len(actual), float64(slices.Max(most))
 	// ofClass is the largest share of any one class that could be misreported, and smallest the rarest class's size.
-	present, ofClass, smallest := 0.0, 0.0, records
+	present, ofClass, smallest := 0.0, 0.0, sizes.records
 	for label, size := range actual {
-		if size > 0 {
+		if size > 0 || t.noise.variance > 0 {
 			present, ofClass, smallest = present+1, max(ofClass, float64(most[label])/size), min(smallest, size)
 		}
 	}
-	share := moved / records
-	kappa, mcc := agreementLeeway(actual, predicted, right/records, share)
+	share, ofRows := moved/sizes.records, t.overstated(t.rows, t.drawsInRow)
+	kappa, _ := agreementLeeway(t.rows, t.columns, t.right()/t.total, share*ofRows)
+	_, mcc := agreementLeeway(t.rows, t.columns, t.right()/t.total, share*max(ofRows, t.overstated(t.columns, t.drawsInColumn)))
 	bounds := map[string]float64{
 		"accuracy": share, "brier": share, "calibration_error": 2 * share,
 		"balanced_accuracy": ofClass / present, "auroc": ofClass,
@@ -77,14 +71,16 @@ func (t *Scored) Leeway(most []uint64) map[string]float64 {
 	if t.AgainstRest {
 		most = []uint64{slices.Max(most), most[t.Positive]}
 	}
-	if t.HasClasses() {
-		return t.withAskedLeeway(t.rough.Leeway(t.Matrix, most), most)
-	}
 	bounds, leeway := t.numberLeeway, map[string]float64{}
-	if t.Kind == target.Survival {
+	switch {
+	case t.HasClasses() && t.Version2:
+		return t.withAskedLeeway(t.rough.Leeway(t.Matrix, most), most)
+	case t.HasClasses():
+		return t.withAskedLeeway(t.rough.leewayOn(sizesOf(t.truths(), t.fewestRecords(false)), most), most)
+	case t.Kind == target.Survival:
 		bounds = survivalLeeway
-	} else if t.Loss != nil {
-		bounds = t.clippedLeeway
+	case t.Loss != nil || (!t.Version2 && (t.Errors != nil || t.Signed != nil)):
+		bounds = t.errorLeeway
 	}
 	for name, bound := range bounds(t.values(), float64(most[0])) {
 		for _, name := range []string{name, target.ClippedPrefix + name} {
@@ -100,21 +96,28 @@ func (t *Scored) Leeway(most []uint64) map[string]float64 {
 func (t *Scored) withAskedLeeway(leeway map[string]float64, most []uint64) map[string]float64 {
 	truths, bounds := t.truths(), map[string]float64{}
 	shareOf := func(moved uint64, records float64) float64 { return min(float64(moved)/max(records, 1), 1) }
-	share := shareOf(slices.Max(most), truths.total)
+	sizes, inSums := sizesOf(truths, t.fewestRecords(false)), t.fewestRecords(true)
+	if t.Version2 {
+		sizes, inSums = classSizes{actual: truths.rows, records: truths.total}, truths.total
+	}
+	share := shareOf(slices.Max(most), sizes.records)
 	for _, l := range loss.Of(t.Target) {
-		bounds[l.Figure] = share * l.Most
+		bounds[l.Figure] = shareOf(slices.Max(most), inSums) * l.Most
 	}
 	if hasSpecificity(t.Target) {
-		bounds["sensitivity_at_specificity"], bounds["partial_auroc"] = t.samples()[riskHistogram].seen.operatingLeeway(shareOf(most[0], truths.rows[0]), shareOf(most[1], truths.rows[1]))
+		bounds["sensitivity_at_specificity"], bounds["partial_auroc"] = t.samples()[riskHistogram].seen.operatingLeeway(shareOf(most[0], sizes.actual[0]), shareOf(most[1], sizes.actual[1]))
 	}
 	if t.GetOrdered() { // both mean distances can change by the greatest one for each record
 		seen, _ := truths.mean(squaredDistance)
 		byChance, _, _ := truths.distanceByChance()
 		change := share * squaredDistance(0, t.Rows-1)
+		if !t.Version2 {
+			change *= truths.overstated(truths.rows, truths.drawsInRow)
+		}
 		bounds["quadratic_kappa"] = min((math.Abs(seen)+change)/max(byChance-change, 0)-math.Abs(seen)/byChance, 2)
 	}
 	for name, bound := range bounds {
-		if t.rough.Named(name) != nil {
+		if t.rough.Named(name) != nil && defined(bound) != nil {
 			leeway[name] = bound
 		}
 	}
@@ -139,18 +142,44 @@ func survivalLeeway(t *table, moved float64) map[string]float64 {
 	for row := range t.rows {
 		most = max(most, r.belowSlope(row, 0))
 	}
+	if !t.version2 { // noise can have added to all the pairs, and taken as great a share of that record's
+		most /= square(max(1-float64(swampedWithin*math.Sqrt(t.noiseVariance(r.belowSlope))), 0))
+	}
 	return map[string]float64{"c_index": clip(moved*most, 0)}
 }
 
-// clippedLeeway moves each misreported record's error across its whole range.
-func (t *Scored) clippedLeeway(truths *table, moved float64) map[string]float64 {
-	if t.rough.ClippedRMSE == nil {
+// errorLeeway moves each misreported record's error across its whole range. A hospital commits to a record's error apart from its
+// prediction, so that of a record which is not sampled need not suit its truth.
+func (t *Scored) errorLeeway(truths *table, moved float64) map[string]float64 {
+	rmse := t.rough.Named(t.Figure("rmse"))
+	if rmse == nil {
 		return nil
 	}
-	change, seen := min(moved/truths.inAll(), 1)*t.Loss.Clip, square(*t.rough.ClippedRMSE)
-	squares := float64(change * t.Loss.Clip)
-	spread, _ := variance(truths)
-	return map[string]float64{"mae": change, "mean_error": 2 * change, "r2": squares / spread, "rmse": changeOfRoot(seen, squares)}
+	most, records, seen := t.greatestError(), truths.inAll(), square(*rmse)
+	if !t.Version2 {
+		records = t.fewestRecords(true)
+	}
+	change := min(moved/records, 1) * most
+	squares := float64(change * most)
+	if !t.Version2 && t.Signed != nil { // a root changes most where it is least
+		seen = max(seen-float64(2*swampedWithin*t.doubts[t.Figure("rmse")].deviation**rmse), squares)
+	}
+	r2 := squares / truths.leastVariance()
+	if ends := t.rough.Intervals[t.Figure("r2")]; !t.Version2 && t.Errors != nil && ends[0] <= r2 { // near 0, it also rests on the bins: see [Counts.allowInR2]
+		r2 += ends[1] - ends[0]
+	}
+	return map[string]float64{"mae": change, "mean_error": 2 * change, "r2": r2, "rmse": changeOfRoot(seen, squares)}
+}
+
+// greatestError returns the most that one of a number counts as.
+func (c Counts) greatestError() float64 {
+	switch {
+	case c.Loss != nil:
+		return c.Loss.Clip
+	case c.ErrorScale != nil:
+		return scale.Value(c.ErrorScale, c.ErrorScale.High) - scale.Value(c.ErrorScale, c.ErrorScale.Low)
+	}
+	return float64(c.Grid[len(c.Grid)-1]) - float64(c.Grid[0])
 }
 
 // changeOfRoot returns the most by which a mean square's root changes, if that changes by up to so much.
@@ -158,7 +187,8 @@ func changeOfRoot(seen, change float64) float64 {
 	return max(root(seen+change)-root(seen), root(seen)-root(seen-change))
 }
 
-// numberLeeway moves each misreported record between the predictions that are best and worst for its truth.
+// numberLeeway is for exact counts on a grid of version 1, and in version 2 for any errors without a loss.
+// It moves each misreported record between the predictions that are best and worst for its truth.
 // For the squared error, that is worth most in the outer rows, so it takes the records of those first.
 func (c Counts) numberLeeway(t *table, moved float64) map[string]float64 {
 	lowest, highest, share := t.risk(0), t.risk(len(t.columns)-1), min(moved/t.inAll(), 1)

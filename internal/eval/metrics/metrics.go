@@ -7,7 +7,7 @@
 //
 // A figure with nothing to divide by is nil, and null in JSON, where scikit-learn would warn and give 0 or NaN. So is one that
 // noise could put far off, and [Metrics.LeftOut] then says so. The ledger holds only counts: anyone can derive these again.
-// A change to any figure takes a new version of them, with the old formulas frozen, as in package verify/v1/figures.
+// A change to any figure takes a new version of them, and older scores keep theirs: see [Counts.Version2] and package verify/v1/figures.
 package metrics
 
 import (
@@ -141,15 +141,24 @@ func compute(from map[source]samples) (m Metrics, doubts map[string]doubt) {
 			}
 			doubts[metric.Name] = metric.doubtOf(s.seen, value, slope)
 		}
+		hasRange := slope != nil && !s.seen.version2 && (isNoisy || metric.bendsInSample(s.seen, value, slope))
+		if hasRange && isNoisy {
+			doubts[metric.Name] = metric.widened(doubts[metric.Name], s, value)
+		}
 		value = metric.finish(value)
 		*metric.field(&m) = &value
 		switch {
 		case metric.plain() == "r2" && s.seen.errors != nil:
 			m.Intervals[metric.Name] = countedR2Interval(value, m.Intervals[strings.Replace(metric.Name, "r2", "rmse", 1)], s.seen)
+		case hasRange && metric.hasCorners:
+			m.Intervals[metric.Name] = Interval{value, value}
 		case slope != nil:
 			m.Intervals[metric.Name] = metric.interval(value, s)
 		}
-		if metric.enclose != nil {
+		if hasRange {
+			m.addRange(metric, s, doubts[metric.Name])
+		}
+		if metric.enclose != nil && *metric.field(&m) != nil {
 			m.addEnclosure(metric, s.seen)
 		}
 	}

@@ -366,6 +366,7 @@ func TestCoverageOfTimesAndNumbers(t *testing.T) {
 			if c.isTime {
 				like, names = c.records(r, 2000).chosen(8, 16), []string{"c_index"}
 			}
+			like.Version2 = true // whose intervals are of the figure on the grid. Later ones are held to the exact truths, in package score.
 			truth := must(c.records(r, 1_000_000).countIn(like).Metrics())
 			for _, size := range []struct {
 				records            int

@@ -1,6 +1,7 @@
 package metrics
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -41,6 +42,9 @@ func Score(counts ...Counts) (Tables, error) {
 				doubts = map[string]doubt{}
 			}
 			c.addSums(&rough, doubts)
+		}
+		if !c.Version2 {
+			c.allowForGrid(&rough)
 		}
 		tables[i] = Scored{c, rough.withheld(doubts), c.survivalCurves(), c.observedPoints(), rough, doubts}
 	}
@@ -191,6 +195,18 @@ func doubtOfMean(name string, shares []share) (mean doubt) {
 		mean.pooled += float64(s.weight * d.pooled)
 	}
 	mean.deviation = max(mean.deviation, mean.pooled)
+	if len(shares) < 2 || shares[0].Signed == nil || shares[0].Version2 || !Find(name).hasCorners {
+		return mean
+	}
+	// Beside a corner, noise moves a figure mostly one way, so it does not average out either.
+	mean.deviation, mean.ends = 0, new(Interval)
+	for _, s := range shares {
+		d := s.doubts[name]
+		mean.deviation += float64(s.weight * d.deviation)
+		for side, end := range cmp.Or(d.ends, new(s.rough.Intervals[name])) {
+			mean.ends[side] += float64(s.weight * end)
+		}
+	}
 	return mean
 }
 

@@ -14,12 +14,18 @@ import (
 // A Difference is one figure of two models on the same records.
 type Difference struct {
 	Metric string `json:"metric"`
-	// First and Second are nil where a pair's counts show only the difference.
-	First  *float64 `json:"first"`
-	Second *float64 `json:"second"`
+	// First and Second are nil where a pair's counts show only the difference, or for the reason in LeftOut, whose words follow "because".
+	First   *float64 `json:"first"`
+	Second  *float64 `json:"second"`
+	LeftOut string   `json:"left_out,omitempty"`
+	// Each has an interval of its own from version 3 on.
+	FirstInterval  Interval `json:"first_interval,omitzero"`
+	SecondInterval Interval `json:"second_interval,omitzero"`
 	// Difference is the first less the second. Its interval allows for their being paired, and includes any noise.
 	Difference float64  `json:"difference"`
 	Interval   Interval `json:"interval"`
+
+	perRecord, span float64 // as in [paired]
 }
 
 // Title returns that of its metric.
@@ -49,7 +55,12 @@ type PairedTable struct {
 	Agreement [][]int64 `json:"agreement,omitempty"`
 	// With noise, Sums are those of each loss: the first's, the second's and their difference squared. The last counts the records.
 	Sums []Sum `json:"sums,omitempty"`
+	// These are left for the caller to fill in, the first from [Comparison.Leeway].
+	CouldMove map[string]float64 `json:"could_move,omitempty"`
+	Errata    Errata             `json:"-"`
 
+	version2  bool      // as in [Counts]
+	byClass   [][]int64 // the agreements of its target
 	table     target.Table
 	records   float64
 	estimates map[string]*paired // nil for a figure that is left out
@@ -61,13 +72,17 @@ type paired struct {
 	onlyDifference        bool
 	// These are the standard deviations that the sample and the noise give it, and the most that rounding can have moved it.
 	sampling, noise, rounding float64
+	// each is the same for either model's own figure, with the most noise at which that is shown.
+	each [2]struct{ sampling, noise, tolerated float64 }
+	// perRecord is the most by which one record can move either model's figure, and span the most that all can.
+	perRecord, span float64
 }
 
-// Compare reads the exact counts of a pair: for all the records, and then for each subgroup.
-func Compare(l counts.Layout, decrypted []uint64) (all []*Comparison, _ error) {
+// Compare reads the exact counts of a pair: for all the records, and then for each subgroup. For version2, see [Counts].
+func Compare(l counts.Layout, decrypted []uint64, version2 bool) (all []*Comparison, _ error) {
 	parts, err := l.Split(decrypted)
 	for _, part := range parts {
-		all = append(all, compare(l, func(t int, p *PairedTable) {
+		all = append(all, compare(l, version2, func(t int, p *PairedTable) {
 			for _, row := range part[t].Matrix {
 				p.Agreement = append(p.Agreement, []int64{int64(row[0]), int64(row[1]), int64(row[2]), int64(row[3])})
 			}
@@ -78,7 +93,7 @@ func Compare(l counts.Layout, decrypted []uint64) (all []*Comparison, _ error) {
 			if p.table.Alone.Kind == target.Risk {
 				p.estimates["auroc"] = nil
 				if !lacksBins(l) {
-					p.estimates["auroc"] = pairedAUROC(part[t].Histogram, p.table.Alone.Columns)
+					p.estimates["auroc"] = pairedAUROC(part[t].Histogram, p.table.Alone.Columns, version2)
 				}
 			}
 		}))
@@ -87,13 +102,13 @@ func Compare(l counts.Layout, decrypted []uint64) (all []*Comparison, _ error) {
 }
 
 // CompareNoisy is to [Compare] what [SplitNoisy] is to [Split].
-func CompareNoisy(l counts.Layout, signed []int64, width privacy.Width, hospitals int, records uint64) (all []*Comparison, _ error) {
+func CompareNoisy(l counts.Layout, signed []int64, width privacy.Width, hospitals int, records uint64, version2 bool) (all []*Comparison, _ error) {
 	widths, sums := l.NoiseWidths(width), l.Sums()
 	if len(signed) != len(widths) {
 		return nil, fmt.Errorf("a pair in this challenge has %d counts with noise, not %d", len(widths), len(signed))
 	}
 	for part := range 1 + l.Subgroups() {
-		all = append(all, compare(l, func(t int, p *PairedTable) {
+		all = append(all, compare(l, version2, func(t int, p *PairedTable) {
 			if from, to := l.NoisedAgreements(part, t); from < to {
 				p.Agreement = slices.Collect(slices.Chunk(signed[from:to], counts.Agreements))
 				p.addClasses(square(widths[from].Sigma(hospitals)))
@@ -117,14 +132,17 @@ func CompareNoisy(l counts.Layout, signed []int64, width privacy.Width, hospital
 }
 
 // compare has each table filled in, and then takes the means.
-func compare(l counts.Layout, fill func(table int, p *PairedTable)) *Comparison {
+func compare(l counts.Layout, version2 bool, fill func(table int, p *PairedTable)) *Comparison {
 	c := new(Comparison)
 	for t, table := range l.Tables {
 		if table.Kind == target.Idle {
 			continue
 		}
-		p := PairedTable{Name: table.Name(), table: table, estimates: map[string]*paired{}}
+		p := PairedTable{Name: table.Name(), version2: version2, table: table, estimates: map[string]*paired{}}
 		place := slices.IndexFunc(c.Tables, func(other PairedTable) bool { return other.table.Of == table.Of })
+		if place >= 0 {
+			p.byClass = c.Tables[place].Agreement
+		}
 		if table.Kind == target.Gap && place >= 0 { // a loss over classes is shown with those
 			p.Agreement, p.estimates = c.Tables[place].Agreement, c.Tables[place].estimates
 		} else {
@@ -150,7 +168,7 @@ func comparedOver(tables ...PairedTable) Compared {
 		case mean == nil:
 			c.LeftOut = append(c.LeftOut, m.Name)
 		default:
-			c.Differences = append(c.Differences, mean.shown(m))
+			c.Differences = append(c.Differences, mean.shown(m, own[0].version2))
 		}
 	}
 	return c
@@ -168,29 +186,67 @@ func meanOfPaired(tables []PairedTable, name string) *paired {
 			return nil
 		}
 		mean.add(p, weight)
-		mean.sampling += float64(weight * p.sampling)
+		mean.sampling, mean.perRecord = mean.sampling+float64(weight*p.sampling), mean.perRecord+float64(weight*p.perRecord)
 	}
 	return mean
 }
 
-// add takes all but the sampling error.
+// add takes all but the difference's sampling error, and what one record can do.
 func (p *paired) add(q *paired, weight float64) {
 	p.first, p.second, p.centre = p.first+float64(weight*q.first), p.second+float64(weight*q.second), p.centre+float64(weight*q.centre)
 	p.noise, p.rounding = math.Sqrt(square(p.noise)+square(weight*q.noise)), p.rounding+float64(weight*q.rounding)
-	p.onlyDifference = p.onlyDifference || q.onlyDifference
+	p.onlyDifference, p.span = p.onlyDifference || q.onlyDifference, p.span+float64(weight*q.span)
+	for i, own := range q.each {
+		sum := &p.each[i]
+		sum.sampling, sum.tolerated = sum.sampling+float64(weight*own.sampling), sum.tolerated+float64(weight*own.tolerated)
+		sum.noise = math.Sqrt(square(sum.noise) + square(weight*own.noise))
+	}
 }
 
-func (p *paired) shown(m Metric) Difference {
+func (p *paired) shown(m Metric, version2 bool) Difference {
 	most := m.clip(math.Inf(1))
 	if m.Name == "brier" && p.onlyDifference {
 		most = loss.MostBrierOverClasses
 	}
 	within := func(x float64) float64 { return min(max(x, -most), most) }
 	reach := float64(z*math.Sqrt(square(p.sampling)+square(p.noise))) + p.rounding
-	d := Difference{Metric: m.Name, Difference: within(p.first - p.second)}
+	d := Difference{Metric: m.Name, Difference: within(p.first - p.second), perRecord: p.perRecord, span: p.span}
 	d.Interval = Interval{min(within(p.centre-reach), d.Difference), max(within(p.centre+reach), d.Difference)}
-	if !p.onlyDifference {
-		d.First, d.Second = new(m.clip(p.first)), new(m.clip(p.second))
+	var nearness float64 // to being left out, of the model that is nearer
+	for _, own := range p.each {
+		if own.noise > 0 && !version2 {
+			nearness = max(nearness, own.noise/max(own.tolerated, 0))
+		}
+	}
+	if !(nearness <= 1) {
+		d.LeftOut = TooNoisy
+	}
+	if p.onlyDifference || d.LeftOut != "" {
+		return d
+	}
+	d.First, d.Second = new(m.clip(p.first)), new(m.clip(p.second))
+	around := func(value float64, model int) Interval {
+		reach := float64(z*math.Sqrt(square(p.each[model].sampling)+square(p.each[model].noise*nearLimit(nearness, 1)))) + p.rounding
+		return m.around(value, reach, reach)
+	}
+	if !version2 {
+		d.FirstInterval, d.SecondInterval = around(*d.First, 0), around(*d.Second, 1)
 	}
 	return d
+}
+
+// Leeway returns, by name, how far so many records could move each difference, whether they are misreported or missing: in each table,
+// and in the whole. Each model's own figure could move by half of that. Version 2 gives no such bounds.
+func (c *Comparison) Leeway(records uint64) (each []map[string]float64, overall map[string]float64) {
+	of := func(compared Compared) (leeway map[string]float64) {
+		for i := 0; i < len(compared.Differences) && !c.Tables[0].version2; i++ {
+			d := compared.Differences[i]
+			leeway = with(leeway, d.Metric, 2*min(float64(records)*d.perRecord, d.span))
+		}
+		return leeway
+	}
+	for _, t := range c.Tables {
+		each = append(each, of(t.Compared))
+	}
+	return each, of(c.Compared)
 }

@@ -83,7 +83,7 @@ func TestAPairedIntervalCoversTheTrueDifferenceInALoss(t *testing.T) {
 			kinds[i], outcomes[i] = int(one(r.Float32() < bins.Risks[bin])), uint16(8*bin+min(max(bin+r.IntN(3)-1, 0), 7))
 		}
 		if spec.Noise == nil {
-			return must(Compare(l, must(l.CountOutcomes(kinds, outcomes))))[0]
+			return must(Compare(l, must(l.CountOutcomes(kinds, outcomes)), false))[0]
 		}
 		l.Withdrawn = r.Perm(int(l.Withdrawals))
 		width, signed := ledger.SizeNoise(spec, 5).Width, []int64{}
@@ -91,7 +91,7 @@ func TestAPairedIntervalCoversTheTrueDifferenceInALoss(t *testing.T) {
 		for i, count := range l.Remaining(must(l.CountOutcomes(kinds, outcomes))) {
 			signed = append(signed, int64(count)+int64(math.Round(widths[i].Sigma(1)*r.NormFloat64())))
 		}
-		return must(CompareNoisy(l, signed, width, 1, uint64(records)))[0]
+		return must(CompareNoisy(l, signed, width, 1, uint64(records), true))[0]
 	}
 	for _, terms := range []*wire.Loss{nil, {Rule: wire.Loss_RULE_LOG_LOSS, Clip: 0.001, Weights: []float64{1, 3}, Steps: 1000, Parts: 9}, {Rule: wire.Loss_RULE_COST, Weights: []float64{0, 1, 5, 0}, Steps: 1000, Parts: 1}} {
 		spec := &wire.ChallengeSpec{Targets: []*wire.Target{target.Numbered(2, 8)}, MinHospitals: 5}

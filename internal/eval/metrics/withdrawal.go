@@ -27,19 +27,25 @@ func (tables Tables) LeewayOfMissing(records uint64) (each []map[string]float64,
 func (t *Scored) leewayOfMissing(records uint64) map[string]float64 {
 	leeway := t.Leeway([]uint64{2 * records})
 	for name, bound := range t.Leeway([]uint64{records}) {
-		if ofShares[name] {
+		if ofShares[name] || (name == "clipped_rmse" && !t.Version2) {
 			leeway[name] = bound
 		}
 	}
-	if t.hasSums() && t.Signed.Records > 0 {
+	switch {
+	case t.Version2 && t.hasSums() && t.Signed.Records > 0:
 		t.addLeewayOfSums(leeway, min(float64(records)/float64(max(t.Signed.Records-t.Signed.Withdrawable, 1)), 1))
+	case !t.Version2 && t.Kind == target.Region:
+		t.addLeewayOfSums(leeway, min(float64(records)/t.fewestRecords(true), 1))
 	}
 	if bound, found := leeway["clipped_r2"]; found && t.Kind == target.Number {
 		// A missing record also changes the spread of the truths, by its own distance and by moving their mean.
 		truths := t.values()
-		spread, _ := variance(truths)
+		spread, inAll := truths.leastVariance(), truths.total
+		if !t.Version2 {
+			inAll = t.fewestRecords(false)
+		}
 		span := float64(t.Grid[len(t.Grid)-1] - t.Grid[0])
-		change := float64(records) / truths.total * t.Loss.Clip * (t.Loss.Clip + 2*span) / spread
+		change := float64(records) / inAll * t.Loss.Clip * (t.Loss.Clip + 2*span) / spread
 		leeway["clipped_r2"] = (bound + math.Abs(1-*t.rough.Named("clipped_r2"))*change) / (1 - change)
 		if !(change >= 0 && change < 1) {
 			delete(leeway, "clipped_r2")

@@ -153,6 +153,7 @@ type division struct {
 }
 
 type subgroupRow struct {
+	Errata    metrics.Errata
 	Value     string
 	Records   uint64
 	Estimates []estimate
@@ -167,7 +168,7 @@ func divisions(s *score.Score, headline []estimate) (all []division) {
 	}
 	for i, whisker := range whiskers(ranking) {
 		g := s.Subgroups[i]
-		row := subgroupRow{Value: g.Value, Records: g.Records, Whisker: whisker}
+		row := subgroupRow{Value: g.Value, Records: g.Records, Whisker: whisker, Errata: g.Errata}
 		for _, e := range headline {
 			row.Estimates = append(row.Estimates, estimateOf(&g.Metrics, e.Metric))
 		}

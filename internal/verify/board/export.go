@@ -56,7 +56,7 @@ func (b *Board) header(shown []metrics.Metric) []string {
 		}
 	}
 	header = append(header, "figures_version", "rank_bound", "unbinned_"+b.RankBy+"_low", "unbinned_"+b.RankBy+"_high")
-	return append(header, "tied_from", "tied_to", "team_tied_from", "team_tied_to", "calibration_slope", "calibration_slope_low", "calibration_slope_high")
+	return append(header, "tied_from", "tied_to", "team_tied_from", "team_tied_to", "calibration_slope", "calibration_slope_low", "calibration_slope_high", "erratum")
 }
 
 // cells returns a score's line, from the team on.
@@ -89,7 +89,8 @@ func (b *Board) cells(shown []metrics.Metric, s Ranked, rescoredAs uint64) []str
 	cells = append(cells, strconv.Itoa(int(s.FiguresVersion)), optional(s.RankBound))
 	cells = append(cells, endCells(s.Metrics.Enclosures, b.RankBy)...)
 	cells = append(cells, unlessZero(s.Tied[0]), unlessZero(s.Tied[1]), unlessZero(s.TeamTied[0]), unlessZero(s.TeamTied[1]))
-	return append(cells, figureCells(&s.Metrics, "calibration_slope")...)
+	cells = append(cells, figureCells(&s.Metrics, "calibration_slope")...)
+	return append(cells, s.Erratum)
 }
 
 func unlessZero[N int | uint64](number N) string {

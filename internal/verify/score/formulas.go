@@ -21,6 +21,9 @@ func applyFormulas(spec *wire.ChallengeSpec, row *wire.Row, counts []metrics.Cou
 		return nil, nil, err
 	}
 	if row.Figures > 1 {
+		for i := range counts {
+			counts[i].Version2 = row.Figures == 2
+		}
 		tables, err := metrics.Score(counts...)
 		return tables, tables, err
 	}

@@ -25,6 +25,7 @@ const (
 type Privacy struct {
 	Kind string `json:"kind"`
 	// Sigma is the standard deviation of the noise in each count of the histogram, or of the matrix if there is none.
+	// In a comparison it is the greatest in any of its agreements, which before version 3 could have 1.41 times as much.
 	Sigma float64 `json:"sigma"`
 	Budget
 	// Width and Coin are what the noise was made with: see docs/reference/protocol.md.
@@ -32,6 +33,8 @@ type Privacy struct {
 	Coin  string `json:"coin,omitempty"`
 	// Study means that the noise is Gaussian, and Width is its sigma at each hospital, in 1,024ths of a record.
 	Study bool `json:"study,omitempty"`
+
+	widest privacy.Width // that any count has, if that is not the tally's own
 }
 
 // Budget is the privacy that all scores on a set of records keep to together, and how much of it has been used.
@@ -76,13 +79,26 @@ func PrivacyOf(spec *wire.ChallengeSpec, row *wire.Row) Privacy {
 	if spec.Noise == nil {
 		return Privacy{Kind: ExactCounts}
 	}
-	return Privacy{
+	p := Privacy{
 		Kind: NoisyCounts, Sigma: ledger.WidthOf(spec, row.NoiseWidth).Sigma(len(row.Cohort)), Budget: BudgetOf(spec, row.Spent),
 		Width: row.NoiseWidth, Study: spec.Noise.Study, Coin: hex.EncodeToString(row.Coin),
 	}
+	if !row.Bins.GetPair() {
+		return p
+	}
+	layout := ledger.PairLayout(spec)
+	for _, width := range layout.NoiseWidths(p.Noise())[:layout.Noised()-len(layout.Sums())] {
+		if width > max(p.widest, p.Noise()) {
+			p.widest = width
+		}
+	}
+	if p.widest > 0 && row.Figures > 2 {
+		p.Sigma = p.widest.Sigma(len(row.Cohort))
+	}
+	return p
 }
 
-// Noise returns what each hospital added to each count.
+// Noise returns the tally's width, from which that of each count and sum follows.
 func (p Privacy) Noise() privacy.Width { return counts.Layout{Study: p.Study}.Width(p.Width) }
 
 // HasNoise reports whether the counts have noise.
@@ -102,8 +118,8 @@ func (s *Score) ClassNoise() float64 {
 
 // NoiseWarning says which figures noise or bins have put in doubt, and is empty if there are none. Say this wherever the figures are shown.
 func (s *Score) NoiseWarning() string {
-	if s.Comparison != nil { // which names what it leaves out
-		return ""
+	if s.Comparison != nil {
+		return s.swampedPair()
 	}
 	sentences := []string{s.largeNoise()}
 	var reasons []string
@@ -134,6 +150,27 @@ func (s *Score) NoiseWarning() string {
 		sentences = append(sentences, fmt.Sprintf("The counts are too coarse to show this model closely, so rely on the interval of each of these, and not on its value: %s.", strings.Join(blurred, ", ")))
 	}
 	return strings.TrimSpace(strings.Join(sentences, " "))
+}
+
+// swampedPair names the figures of a comparison that noise swamps, in a sentence, or is empty.
+func (s *Score) swampedPair() string {
+	swamped := func(c metrics.Compared) (titles []string) {
+		for _, d := range c.Differences {
+			if d.LeftOut != "" {
+				titles = append(titles, d.Title())
+			}
+		}
+		return titles
+	}
+	const advice = "each model's own figure is left out, and only the interval of the difference should be relied on"
+	if titles := swamped(s.Comparison.Compared); titles != nil {
+		return fmt.Sprintf("The noise is large for so few records, so for each of these, %s: %s.", advice, strings.Join(titles, ", "))
+	}
+	if slices.ContainsFunc(s.Subgroups, func(g Subgroup) bool { return swamped(g.Comparison.Compared) != nil }) ||
+		slices.ContainsFunc(s.Comparison.Tables, func(t metrics.PairedTable) bool { return swamped(t.Compared) != nil }) {
+		return fmt.Sprintf("Where noise swamps a single target or subgroup, %s.", advice)
+	}
+	return ""
 }
 
 // warnedOf counts the figures that are left out, but for the calibration slope. Noise takes that long before any other, which is no cause for a warning.

@@ -38,8 +38,11 @@ type Score struct {
 
 	// Privacy says whether the counts are exact or have noise.
 	Privacy Privacy `json:"privacy"`
-	// Warning is [Score.NoiseWarning], for those who read the JSON.
+	// Warning is [Score.NoiseWarning] and then Erratum, for those who read the JSON.
 	Warning string `json:"warning,omitempty"`
+	// AllErrata lists those of the whole, of each table and of each subgroup. Erratum has them in words, to be said wherever the figures are shown.
+	AllErrata []Erratum `json:"errata,omitempty"`
+	Erratum   string    `json:"erratum,omitempty"`
 
 	// Entered is set for a score in a final: the tally of the submission that its team sent there.
 	Entered uint64 `json:"entered,omitempty"`
@@ -71,12 +74,20 @@ type Score struct {
 
 // Of returns the score in a row of a board, given the panel that it was scored on.
 func Of(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row) (*Score, error) {
-	return read(spec, panel, row, spec.Groupings)
+	return withErrata(spec, panel, row, spec.Groupings)
 }
 
 // Overall is [Of] without the subgroups, each of which costs as much time as the rest.
 func Overall(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row) (*Score, error) {
-	return read(spec, panel, row, nil)
+	return withErrata(spec, panel, row, nil)
+}
+
+func withErrata(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row, groupings []*wire.Grouping) (*Score, error) {
+	s, err := read(spec, panel, row, groupings)
+	if err != nil {
+		return nil, err
+	}
+	return s, s.addErrata(spec, panel, row, groupings)
 }
 
 func read(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row, groupings []*wire.Grouping) (*Score, error) {
@@ -190,7 +201,7 @@ func (s *Score) WhyUnranked(name string) string {
 
 // ForRanking is [Of] for one who needs only the score's place on its board. It keeps no counts and no figures.
 func ForRanking(spec *wire.ChallengeSpec, panel *wire.Panel, row *wire.Row) (*Score, error) {
-	s, err := Overall(spec, panel, row)
+	s, err := read(spec, panel, row, nil)
 	if err == nil {
 		s.Submission, s.Model, s.Title, s.Warning, s.Proof, s.Withdrawals, s.Bins, s.Result = "", "", "", "", Proof{}, nil, nil, Result{}
 		s.SecondBins = nil

@@ -3,8 +3,6 @@ package score
 import (
 	"fmt"
 
-	"github.com/tallyboard/tallyboard/internal/eval/metrics"
-	"github.com/tallyboard/tallyboard/internal/ledger/target"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -17,6 +15,14 @@ type Withdrawals struct {
 	OneCouldMove map[string]float64 `json:"one_hospital_could_move,omitempty"`
 }
 
+// byOne returns OneCouldMove, or nil if the terms allow no withdrawal.
+func (w *Withdrawals) byOne() map[string]float64 {
+	if w == nil {
+		return nil
+	}
+	return w.OneCouldMove
+}
+
 // addWithdrawals completes a score that has its proof.
 func (s *Score) addWithdrawals(spec *wire.ChallengeSpec) {
 	each := uint64(spec.Noise.GetWithdrawals())
@@ -24,9 +30,7 @@ func (s *Score) addWithdrawals(spec *wire.ChallengeSpec) {
 		return
 	}
 	w := &Withdrawals{PerHospital: each, InAll: min(each*uint64(len(s.Hospitals)), s.Records)}
-	_, byOne := s.scored.LeewayOfMissing(each)
-	_, byAll := s.scored.LeewayOfMissing(w.InAll)
-	s.Withdrawals, w.OneCouldMove = w, ofThoseGiven(byOne, &s.Metrics)
+	s.Withdrawals, w.OneCouldMove = w, s.leewayOfMissing(each)[0]
 	if s.InferenceProved {
 		s.addLeewayOfMissing(w.InAll, s.Proof.Extent == Exact)
 		for i := range s.Subgroups {
@@ -35,28 +39,32 @@ func (s *Score) addWithdrawals(spec *wire.ChallengeSpec) {
 	}
 	s.Proof.Words += fmt.Sprintf(" Each hospital may then leave out up to %d records, for patients who have withdrawn, which is %s in all (%s). Only their total shows, with noise.",
 		each, grouped(w.InAll), percent(float64(w.InAll)/float64(s.Records)))
-	one, found := w.OneCouldMove[spec.RankBy]
-	if all, foundToo := byAll[spec.RankBy]; found && foundToo {
-		s.Proof.Words += fmt.Sprintf(" By choosing those, one hospital could move %s by %.4f, and all together by %.4f.", metrics.Find(spec.RankBy).TitleIn(target.Tables(spec.Targets)), one, all)
+	name, title := s.headline(spec)
+	one, found := w.OneCouldMove[name]
+	if all, foundToo := s.leewayOfMissing(w.InAll)[0][name]; found && foundToo {
+		s.Proof.Words += fmt.Sprintf(" By choosing those, one hospital could move %s by %.4f, and all together by %.4f.", title, roundedUp(one), roundedUp(all))
 	}
+}
+
+// leewayOfMissing returns how far so many missing records could move each figure, in the order of [Result.statedBounds].
+func (r *Result) leewayOfMissing(records uint64) []map[string]float64 {
+	if r.Comparison != nil {
+		return r.given(r.Comparison.Leeway(records))
+	}
+	return r.given(r.scored.LeewayOfMissing(records))
 }
 
 // addLeewayOfMissing adds to what misreported records could do, of which an exact proof leaves none.
 func (r *Result) addLeewayOfMissing(records uint64, isExact bool) {
-	together := func(misreported, missing map[string]float64, figures *metrics.Metrics) map[string]float64 {
-		both := ofThoseGiven(missing, figures)
-		for name := range both {
-			bound, isBounded := misreported[name]
-			both[name] += bound
+	missing := r.leewayOfMissing(records)
+	for i, stated := range r.statedBounds() {
+		for name := range missing[i] {
+			misreported, isBounded := (*stated)[name]
+			missing[i][name] += misreported
 			if !isBounded && !isExact {
-				delete(both, name)
+				delete(missing[i], name)
 			}
 		}
-		return both
+		*stated = missing[i]
 	}
-	each, overall := r.scored.LeewayOfMissing(records)
-	for i := range r.Tables {
-		r.Tables[i].CouldMove = together(r.Tables[i].CouldMove, each[i], &r.Tables[i].Metrics)
-	}
-	r.CouldMove = together(r.CouldMove, overall, &r.Metrics)
 }

@@ -139,7 +139,7 @@ function describe(form, proved) {
     ["Hospitals", subject.hospitals.toSorted().join(", ")],
   ];
   if (score) facts.push(["Inference", score.proof.words + (proved.inference_checked ? " The proofs were checked here." : score.inference_proved ? " That is on a quorum’s word." : "")]);
-  if (score) facts.push(...figuresOf(score));
+  if (score) facts.push(["Warning", score.warning], ...figuresOf(score));
   // With one table, its figures are those above.
   for (const table of score?.tables?.length > 1 ? score.tables : []) {
     facts.push([table.name, figuresOf(table).map((figure) => figure.join(" ")).join("; ")]);

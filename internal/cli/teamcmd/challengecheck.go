@@ -69,6 +69,9 @@ Run it before you send the file, since its noise and its proofs cannot be change
 		if spec.Sample == nil && spec.Targets[0].Bins > 0 {
 			a.Note("warning: with no sample, each team must fit its model's bins to records of its own, and cannot submit without them. Even 200 public records prevent that.")
 		}
+		if spec.Sample == nil && strings.TrimPrefix(spec.RankBy, target.ClippedPrefix) == "r2" {
+			a.Note("warning: scores leave R² out, and get no rank by it, if a step of a number's grid is over half the truths' standard deviation. Give a sample, or a min and a max that are close to the truths.")
+		}
 		if !cmd.Flags().Changed("prevalence") {
 			p.Prevalence = file.Prevalence(spec)
 		}

@@ -48,6 +48,7 @@ func scoredWith(spec *wire.ChallengeSpec, typical []metrics.Counts, width privac
 	typical = slices.Clone(typical)
 	for i, c := range typical {
 		typical[i].Signed = &metrics.Noisy{Matrix: c.Signed.Matrix, Histogram: c.Signed.Histogram, Records: c.Signed.Records, Sigma: width.Sigma(hospitals)}
+		typical[i].Version2 = width == 0 // whose intervals are then of the sample alone, with no allowance for the grid
 		if losses := loss.Of(c.Target); losses != nil && (width > 0 || c.Kind == target.Region || target.HasLossOverClasses(c.Target)) && !c.AgainstRest {
 			typical[i].Signed.Sums = c.ExpectedSums(width.ForSums(len(losses), uint64(c.Loss.Steps), int(c.Loss.Parts)).Sigma(hospitals))
 			if spec.Noise.GetWithdrawals() > 0 {

@@ -246,7 +246,7 @@ func (tables Tables) NoiseError(name string) *float64 {
 	var variance float64
 	for _, s := range shares {
 		deviation := new(s.doubts[name].deviation)
-		if !s.isSummed(name) {
+		if !s.isSummed(name) && !Find(name).hasCorners {
 			deviation = s.NoiseError(name)
 		}
 		if deviation == nil {

@@ -314,3 +314,24 @@ func TestTheTestOfCoverageHasEveryFigure(t *testing.T) {
 		t.Errorf("no kind of patient has a true %s", m.Name)
 	}
 }
+
+// BenchmarkRead reads a score as a member does to rank it.
+func BenchmarkRead(b *testing.B) {
+	for _, k := range cohortKinds() {
+		for _, noise := range []trialNoise{trialNoises[0], trialNoises[2]} {
+			p, random := populationOf(k, noise, false, 50_000), rand.New(rand.NewPCG(1, 1))
+			if p == nil {
+				continue
+			}
+			counted, added := p.countsOf(random.Perm(50_000)), p.noise(random)
+			var row *wire.Row
+			p.scoreOf(50_000, counted, added, func(own *wire.Row) { row = own })
+			panel := &wire.Panel{Seats: slices.Repeat([]*wire.Seat{{Records: 10_000}}, trialHospitals)}
+			b.Run(k.name+"/"+noise.name, func(b *testing.B) {
+				for b.Loop() {
+					must(read(p.spec, panel, row, nil))
+				}
+			})
+		}
+	}
+}

@@ -1,0 +1,57 @@
+package score
+
+import (
+	"encoding/json"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+func TestAnOlderScoreKeepsItsFiguresAndHasErrata(t *testing.T) {
+	const records = 5000
+	for _, c := range []struct {
+		kind         string
+		noise        int
+		isPair       bool
+		figure, want string
+	}{
+		{"a rule", 3, false, "partial_auroc", "it would now be left out, because noise"},
+		{"a coarse grid", 0, false, "r2", "grid is too coarse"},
+		{"a grid of version 1", 0, false, "mae", "its interval would now be"},
+		{"whole numbers", 0, false, "rmse", "could move it by"},
+		{"common", 3, true, "sigma", "it is really up to 50.3"},
+		{"common", 4, true, "brier", "each model's own figure would now be left out"},
+		{"common", 0, true, "accuracy", "could move the difference by"},
+		{"masks", 0, false, "dice", "one hospital"},
+		{"rare and summed", 0, false, "", ""},
+	} {
+		kinds, random := cohortKinds(), rand.New(rand.NewPCG(8, 8))
+		p := populationOf(kinds[slices.IndexFunc(kinds, func(k cohortKind) bool { return k.name == c.kind })], trialNoises[c.noise], c.isPair, records)
+		counted, noise := p.countsOf(random.Perm(records)), p.noise(random)
+		scoreIn := func(figures uint32) *Score {
+			return p.scoreOf(records, counted, noise, func(row *wire.Row) { row.Figures, row.Sampling = figures, &wire.Sampling{Stride: 2, RareStride: 2} })
+		}
+		for c.figure == "partial_auroc" && scoreIn(2).Metric(c.figure) == nil {
+			noise = p.noise(random)
+		}
+		old := scoreIn(2)
+		says := func(e Erratum) bool { return e.Figure == c.figure && strings.Contains(e.Words, c.want) }
+		var read Score
+		must(0, json.Unmarshal(must(json.Marshal(old)), &read))
+		if c.want == "" && (read.AllErrata != nil || read.Warning != "") {
+			t.Errorf("%s: a sound score has the errata %v, and the warning %q", c.kind, read.AllErrata, read.Warning)
+		}
+		if c.want != "" && (!slices.ContainsFunc(read.AllErrata, says) || read.Erratum == "" || !strings.HasSuffix(read.Warning, read.Erratum)) {
+			t.Errorf("%s: got the errata %v, and the warning %q", c.kind, read.AllErrata, read.Warning)
+		}
+		if _, isKept := figuresIn(&old.Result)[c.figure]; !isKept && c.figure != "sigma" && c.figure != "" {
+			t.Errorf("%s: the older score has lost its %s", c.kind, c.figure)
+		}
+		if newest := scoreIn(3); newest.AllErrata != nil || newest.Erratum != "" {
+			t.Errorf("%s: a new score has the errata %v", c.kind, newest.AllErrata)
+		}
+	}
+}

@@ -213,3 +213,4 @@ Each bug has a file in [bugs](bugs). After its status, a `**Found by:**` line sa
 | [one-gate](2027-01-09-one-gate.md) | where a hospital's consent is checked, and which lines must be written as false |
 | [a-memo-on-the-ledger](2027-01-09-a-memo-on-the-ledger.md) | how a restored hospital finds that it has forgotten a withdrawal |
 | [rollbacks](2027-01-09-rollbacks.md) | a witness off the disk, certificates that anyone may bring, and a halt at a proved fork |
+| [ranges](2027-01-09-ranges.md) | why slopes at the noisy counts let wrong figures through, what replaced them, and the allowance for the grid |

@@ -58,6 +58,9 @@ func TestAuditPassesOnlyATrueReport(t *testing.T) {
 	cfg := &settings.Config{Challenges: []settings.Challenge{{Name: "first", Records: ht.WriteFile(t, "records.csv", "x,y\n0.01,well\n0.81,well\n0.81,ill\n-1,well\n")}}}
 	r := &recounter{loader: recordsettest.Loader(ht.Key), cfg: cfg, pool: lt.Must(worker.NewPool(cfg)), sets: map[string]*recordset.Set{}}
 	defer r.pool.Close()
+	_, refused := r.load(t.Context(), form)
+	ht.WantError(t, refused, "allow_unproved_models")
+	cfg.AllowUnprovedModels = true
 	counts := lt.Must(r.recount(t.Context(), lt.Must(r.load(t.Context(), form)), form, b.Model().Bytes())).Counts
 	matrix, histogram, lanes := []uint64{1, 2, 0, 1}, []uint64{1, 2, 0, 1}, []uint64{2, 0}
 	if want := slices.Concat(matrix, histogram, lanes); !slices.Equal(counts, want) {

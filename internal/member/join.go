@@ -16,10 +16,13 @@ import (
 // join lets a handover that waits for this member go ahead, once it holds every blob and every block. The members
 // that leave take their copies with them, so a few quick changes could otherwise leave a saved blob on no disk.
 func (m *member) join(ctx context.Context) {
+	var copiedFor *wire.Dealing
 	for wait.For(ctx, 100*time.Millisecond) {
 		advanced := m.replica.Advanced()
 		ready, err := m.readyEntry()
-		if ready != nil {
+		// The ledger asks again until all answer within seconds of each other, which reading every blob again would prevent.
+		stillWhole := copiedFor != nil && copiedFor.Ceremony == ready.GetDealing().GetCeremony() && (m.config.JoinWithGaps || m.replication.check(ctx) == nil)
+		if ready != nil && !stillWhole {
 			err = m.copyEverything(ctx)
 		}
 		switch {
@@ -28,6 +31,7 @@ func (m *member) join(ctx context.Context) {
 			m.log.Warn("getting ready for the handover", "error", err)
 			wait.For(ctx, time.Second)
 		case ready != nil:
+			copiedFor = ready.GetDealing()
 			_ = m.submitter.Post(ready).Wait(ctx) // the state shows whether it counted
 		default:
 			select {

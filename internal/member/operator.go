@@ -99,6 +99,7 @@ func Backup(ctx context.Context, c *Config, to string, withoutArchive bool) (*ba
 	defer l.CloseIdleConnections()
 	// Two backups would share the one prepared copy. The member itself takes no turn in this folder.
 	defer durable.TakeTurn(filepath.Join(c.Data, blobs.Folders[0]))()
+	source.Rebuilding = recovery.IsRebuilding(c.Data)
 	running := wireconnect.NewRecoveryServiceClient(l, l.URL, link.Calling(link.MaxRequest))
 	_, unprepared := running.PrepareBackup(ctx, new(wire.Empty))
 	if unprepared == nil {

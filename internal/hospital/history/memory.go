@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -57,17 +58,26 @@ func (m *Memory) recall() {
 	reliable := original.Is(m.site.Data) && exists(m.keptSeen)
 	if reliable && m.reportedSinceKept() { // a copy's times of change say nothing, and its last report may be of a history that it has left
 		var seen link.Seen
-		seen, reliable = auditlog.SeenAtLastReport(m.site.Data)
+		seen, reliable = m.seenAtLastReport()
 		m.site.Client.Remember(seen)
 	}
 	m.height = m.site.Client.Height()
 	m.checked.Store(reliable)
 }
 
+// seenAtLastReport passes over a torn line only if the log still has all that the file of what was seen covers.
+func (m *Memory) seenAtLastReport() (_ link.Seen, found bool) {
+	if covered, known := m.covered(); known && covered < m.lengthOfLog() {
+		seen, err := auditlog.SeenAfter(m.site.Data, covered)
+		return seen, err == nil
+	}
+	return auditlog.SeenAtLastReport(m.site.Data)
+}
+
 // reportedSinceKept reports whether a report is newer than the file of what was seen, as it can be if the node was killed.
 // The files' times follow a clock that can be set back, but a folder of version 2 has nothing else.
 func (m *Memory) reportedSinceKept() bool {
-	if covered, err := os.ReadFile(filepath.Join(m.site.Data, coveredFile)); err == nil && !bytes.Equal(covered, m.lengthOfLog()) {
+	if covered, known := m.covered(); known && covered != m.lengthOfLog() {
 		return true
 	}
 	seen, noSeen := os.Stat(m.keptSeen)
@@ -78,19 +88,26 @@ func (m *Memory) reportedSinceKept() bool {
 // coveredFile holds the length that the audit log had when the file of what was seen was last brought up to date.
 const coveredFile = "seen-covers"
 
-func (m *Memory) lengthOfLog() []byte {
-	var size int64
-	if log, err := os.Stat(auditlog.Path(m.site.Data)); err == nil {
-		size = log.Size()
+func (m *Memory) lengthOfLog() int64 {
+	log, err := os.Stat(auditlog.Path(m.site.Data))
+	if err != nil {
+		return 0
 	}
-	return fmt.Appendln(nil, size)
+	return log.Size()
 }
 
-func (m *Memory) noteCovered(length []byte) error {
-	if covered, _ := os.ReadFile(filepath.Join(m.site.Data, coveredFile)); bytes.Equal(covered, length) {
+// covered takes a damaged file for one that covers nothing.
+func (m *Memory) covered() (length int64, known bool) {
+	text, err := os.ReadFile(filepath.Join(m.site.Data, coveredFile))
+	length, _ = strconv.ParseInt(string(bytes.TrimSpace(text)), 10, 64)
+	return length, err == nil
+}
+
+func (m *Memory) noteCovered(length int64) error {
+	if covered, known := m.covered(); known && covered == length {
 		return nil
 	}
-	return m.write(length, coveredFile)
+	return m.write(fmt.Appendln(nil, length), coveredFile)
 }
 
 // keepSeen brings that file up to date. If nothing new was seen, only its time changes, and a loss of power may undo that.

@@ -49,7 +49,15 @@ func TestAKilledHospitalRecallsItsLastReportThoughTheClockWentBack(t *testing.T)
 	if m := start(); m.height != height+2 {
 		t.Errorf("it has seen only height %d", m.height)
 	}
-	lt.Must(0, errors.Join(os.Truncate(auditlog.Path(dir), 20), os.Chtimes(auditlog.Path(dir), earlier, earlier)))
+
+	// F43: a full disk leaves half a line, whose report was never sent.
+	whole := lt.Must(os.ReadFile(auditlog.Path(dir)))
+	lt.Must(0, os.WriteFile(auditlog.Path(dir), append(whole, whole[:20]...), 0o600))
+	m = start()
+	if m.height != height+2 || !m.checked.Load() {
+		t.Errorf("after a torn line it has seen height %d, and relies on its folder: %t", m.height, m.checked.Load())
+	}
+	lt.Must(0, errors.Join(m.keepSeen(), os.Truncate(auditlog.Path(dir), 20), os.Chtimes(auditlog.Path(dir), earlier, earlier)))
 	if start().checked.Load() {
 		t.Error("a folder whose last report is cut short is relied on")
 	}

@@ -113,6 +113,11 @@ func TestABackupSaysWhatIsWrongWithIt(t *testing.T) {
 	ok(t, flip(packs[0]))
 	c.fail("lacks some blobs of 1 of its 1 tallies", "member", "backup", "lacking", "--config", n.Config())
 	c.fail("lacks some blobs", "member", "check-backup", "lacking")
+
+	// F42: a member that has yet to fetch the ledger lacks nothing that its own names.
+	c.wipe(n)
+	c.awaitLog(n, "old or empty")
+	c.fail("a rebuild had yet to fetch", "member", "backup", "empty", "--config", n.Config())
 }
 
 // O1. It has no votes for the early blocks, and no block comes between its start and the backup.

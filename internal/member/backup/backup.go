@@ -28,6 +28,7 @@ import (
 	"github.com/tallyboard/tallyboard/internal/host/original"
 	"github.com/tallyboard/tallyboard/internal/host/progress"
 	"github.com/tallyboard/tallyboard/internal/member/blobs"
+	"github.com/tallyboard/tallyboard/internal/member/blobs/packs"
 	"github.com/tallyboard/tallyboard/internal/member/recovery"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
 	"github.com/tallyboard/tallyboard/internal/member/statedb"
@@ -46,6 +47,8 @@ type Source struct {
 	Data, Archive string
 	// WithoutArchive leaves the archive's evidence out of the backup, which is then incomplete.
 	WithoutArchive bool
+	// Rebuilding means that it had yet to catch up, just before Database was made.
+	Rebuilding bool
 	// Mend, unless it is nil, is told of whatever could not be read back.
 	Mend func(*wire.Gaps) error
 	// Database is a folder with its database, to which nothing writes.
@@ -145,12 +148,20 @@ func copyFiles(ctx context.Context, from, to string, inUse bool) error {
 				return err
 			}
 			return durable.Write(filepath.Join(to, entry.Name()), 0o600, func(w io.Writer) error {
-				_, err := io.Copy(w, file)
-				return err
+				return copyContent(w, file, info.Size(), inUse && slices.Contains(blobs.Folders, filepath.Base(to)))
 			})
 		})
 	}
 	return errors.Join(work.Wait(), ctx.Err())
+}
+
+// copyContent reads a pack as its store does. The member may have mended a bad sector's blobs further on, and the census finds any that it has not.
+func copyContent(to io.Writer, from io.ReaderAt, size int64, isPack bool) error {
+	if isPack {
+		from = packs.PastBadSectors(from)
+	}
+	_, err := io.Copy(to, io.NewSectionReader(from, 0, size))
+	return err
 }
 
 // inspect hashes a copy's blocks and state, and reads every blob that its ledger names. It also returns what it could not read.
@@ -176,7 +187,7 @@ func (s Source) inspect(ctx context.Context, draft string) (*Manifest, *wire.Gap
 	if err != nil {
 		return nil, unread, err
 	}
-	m.Uncertified, m.WithArchive = !recovery.ServesAlone(r), !s.WithoutArchive
+	m.Rebuilding, m.Uncertified, m.WithArchive = s.Rebuilding, !recovery.ServesAlone(r), !s.WithoutArchive
 	gaps, err := s.countBlobs(ctx, blobs.Config{Dir: draft, Archive: s.Archive, Replica: r, Log: slog.New(slog.DiscardHandler), Fail: func(error) {}, Replicated: func(error) {}}, m)
 	return m, gaps, err
 }

@@ -3,9 +3,11 @@ package backup
 import (
 	"encoding/json"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -16,7 +18,9 @@ import (
 	"github.com/tallyboard/tallyboard/internal/member/membertest"
 	"github.com/tallyboard/tallyboard/internal/member/recovery"
 	"github.com/tallyboard/tallyboard/internal/member/replica"
+	"github.com/tallyboard/tallyboard/internal/protocol/checkpoint"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
 func sourceOf(t *testing.T, r *replica.Replica) Source {
@@ -92,5 +96,47 @@ func TestABackupCarriesNoScrubOfItsMembersDisk(t *testing.T) {
 	lt.Must(Take(t.Context(), source, to))
 	if _, err := os.Stat(filepath.Join(to, "evidence", "progress")); !errors.Is(err, os.ErrNotExist) {
 		t.Errorf("looking for it gives %v", err)
+	}
+}
+
+// F49. The last certificate on its disk is the former members'.
+func TestABackupThatEndsAtARemovalIsSound(t *testing.T) {
+	c := lt.NewUnder(2, 10)
+	change := c.Removal(0, 1, 2, 3, 4, 5)
+	c.Accept(lt.Each(c.Quorum(), func(m uint32) []byte { return c.Approve(m, lt.ChangeMotion(change)) })...)
+	c.Reshare()
+	r, _ := membertest.Replica(t, c, 6)
+	var keys []*identity.Key
+	for _, id := range c.Everyone() {
+		keys = append(keys, c.Member(id))
+		r.Endorsed(id, &wire.SignedCheckpoint{Checkpoint: c.At, Signature: checkpoint.Sign(c.Member(id), c.At)})
+	}
+	lt.Must(0, consensustest.Decide(r.DB, c.Trust, keys, c.At))
+	lt.Must(r.Execute(c.Block(lt.Each(c.Quorum(), func(m uint32) []byte { return c.HandOver(m, change) })...).Block))
+	lt.Must(0, r.Commit())
+	if err := lt.Must(Take(t.Context(), sourceOf(t, r), filepath.Join(t.TempDir(), "backup"))).Incomplete(); err != nil || len(r.Roster().Members) != 4 {
+		t.Errorf("with %d members, it gives %v", len(r.Roster().Members), err)
+	}
+}
+
+// A badSector fails any read that touches the second 4 KiB.
+type badSector struct{ io.ReaderAt }
+
+func (b badSector) ReadAt(p []byte, offset int64) (int, error) {
+	if offset < 8192 && offset+int64(len(p)) > 4096 {
+		return 0, syscall.EIO
+	}
+	return b.ReaderAt.ReadAt(p, offset)
+}
+
+// F47
+func TestOnlyAPackIsCopiedPastABadSector(t *testing.T) {
+	sector := strings.Repeat("x", 4096)
+	file, copied := badSector{strings.NewReader(sector + sector + "end")}, new(strings.Builder)
+	if err := copyContent(copied, file, 8195, true); err != nil || copied.String() != sector+string(make([]byte, 4096))+"end" {
+		t.Errorf("a pack's copy has %d bytes, and gives %v", copied.Len(), err)
+	}
+	if err := copyContent(io.Discard, file, 8195, false); !errors.Is(err, syscall.EIO) {
+		t.Errorf("another file gives %v", err)
 	}
 }

@@ -32,6 +32,8 @@ type Summary struct {
 	Height     uint64    `json:"height"`
 	Time       time.Time `json:"time"` // of the last block
 	AllBlocks  bool      `json:"all_blocks"`
+	// Rebuilding means that the member had yet to catch up from an old or empty folder.
+	Rebuilding bool `json:"rebuilding,omitempty"`
 	// Uncertified means that no other member would take its state, if it were the only one left.
 	Uncertified bool `json:"uncertified,omitempty"`
 	// WithArchive means that it has its own copy of whatever was archived.
@@ -42,6 +44,9 @@ type Summary struct {
 // Incomplete returns an error unless the backup alone can bring back the whole record. Any other still serves for what it has.
 func (s Summary) Incomplete() (err error) {
 	var lacks []string
+	if s.Rebuilding {
+		lacks = append(lacks, "whatever a rebuild had yet to fetch")
+	}
 	if !s.AllBlocks {
 		lacks = append(lacks, "some early blocks")
 	}

@@ -19,8 +19,8 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
-// scrubEvery is the pause between two readings of the whole database.
-const scrubEvery = 6 * time.Hour
+// scrubEvery is the pause between two readings of the whole database, and rescrubAfter that after one which failed.
+const scrubEvery, rescrubAfter = 6 * time.Hour, 10 * time.Second
 
 // ErrBlocksUnread is the reason why a member that has just started is not known to hold every block.
 var ErrBlocksUnread = errors.New("it has not yet read or fetched every block")
@@ -32,10 +32,22 @@ var ErrBlocksLacking = errors.New("it has not yet read or fetched every block, a
 // The member counts as fully replicated only while no read of the database has found it damaged.
 func (r *Recovery) KeepBlocks(ctx context.Context) {
 	r.backfill(ctx)
+	r.keepScrubbing(ctx, r.Replica.Scrub, rescrubAfter)
+}
+
+func (r *Recovery) keepScrubbing(ctx context.Context, scrub func(context.Context) error, retryAfter time.Duration) {
 	for ctx.Err() == nil {
-		err := r.Replica.Scrub(ctx)
+		err := scrub(ctx)
 		if ctx.Err() != nil {
 			return
+		}
+		// A read can fail only for a moment.
+		if err != nil && !wait.Closed(r.Replica.DB.Damaged()) {
+			err = fmt.Errorf("the ledger's database cannot be read (%w), and is tried again; if that lasts, check the disk, and start this member on an empty data folder", err)
+			r.Replicated(err)
+			r.Log.Error(err.Error())
+			wait.For(ctx, retryAfter)
+			continue
 		}
 		r.Replicated(err)
 		if err != nil {

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -119,5 +120,23 @@ func TestAFolderWhoseLedgerWasDeletedIsNoOriginal(t *testing.T) {
 		if isOriginalOnceOpened() {
 			t.Errorf("it still passes for one that has kept its memory; the empty folder was left: %v", leavesFolder)
 		}
+	}
+}
+
+// F46
+func TestAScrubIsTriedAgainAfterAFailedRead(t *testing.T) {
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	var verdicts []error
+	r := &Recovery{Config: Config{Log: slog.New(slog.DiscardHandler), Replicated: func(err error) {
+		verdicts = append(verdicts, err)
+		if err == nil {
+			stop()
+		}
+	}}}
+	r.Replica, _ = membertest.Replica(t, lt.Found(4, 3), 0)
+	r.keepScrubbing(ctx, func(context.Context) error { return []error{syscall.EIO, nil}[len(verdicts)] }, time.Millisecond)
+	if len(verdicts) != 2 || !errors.Is(verdicts[0], syscall.EIO) {
+		t.Errorf("it said %v", verdicts)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/host/durable"
@@ -31,8 +32,11 @@ func (r *Recovery) beginRebuild() error {
 	return durable.WriteFile(r.path(rebuildFile), nil, 0o600)
 }
 
-func (r *Recovery) mustRebuild() bool {
-	_, err := os.Stat(r.path(rebuildFile))
+func (r *Recovery) mustRebuild() bool { return IsRebuilding(r.Dir) }
+
+// IsRebuilding reports whether a member has found a data folder old or empty, and has yet to catch up on it.
+func IsRebuilding(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, rebuildFile))
 	return !errors.Is(err, fs.ErrNotExist)
 }
 

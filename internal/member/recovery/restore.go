@@ -328,7 +328,7 @@ func (r *Recovery) isCertified(first *wire.SnapshotPart) bool {
 
 func isSignedByAnHonest(roster *wire.Roster, first *wire.SnapshotPart) bool {
 	members, signers := roster.Members, 0
-	if len(first.Endorsements) > len(members) {
+	if len(first.Endorsements) > identity.MaxMembers {
 		return false
 	}
 	for _, member := range members {

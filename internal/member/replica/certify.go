@@ -156,7 +156,7 @@ func (r *Replica) endorse(from uint32, e *endorsement) {
 		return
 	}
 	s := r.recent[i]
-	s.certificate = r.certify(s)
+	s.certificate = r.certify(s, s.membership.Roster.Members)
 	if s.certificate == nil || !s.snapshot.Retain() {
 		return
 	}
@@ -220,9 +220,9 @@ func (r *Replica) endorsementAt(member uint32, height uint64) *endorsement {
 	return nil
 }
 
-// certify returns a certificate for a state, or nil if too few members have signed it.
-func (r *Replica) certify(s *state) *wire.Certificate {
-	at, members := s.at, s.membership.Roster.Members
+// certify returns a certificate for a state, or nil if too few members have signed it. It takes the first of the roster's members that have.
+func (r *Replica) certify(s *state, members []*wire.Member) *wire.Certificate {
+	at := s.at
 	// A proof of the base names no recovery, so a hospital that has lost its memory would go on as if there had been none.
 	if len(r.generation) > 0 && at.Height <= r.generation.BaseHeight() {
 		return nil

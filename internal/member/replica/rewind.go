@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/crypto/merkle"
 	"github.com/tallyboard/tallyboard/internal/member/statedb"
+	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
@@ -55,7 +57,18 @@ func (r *Replica) newestCertificate() *wire.Certificate {
 	if r.certified == nil {
 		return nil
 	}
-	return &wire.Certificate{Checkpoint: r.certified.at, Endorsements: r.certified.certificate.Endorsements}
+	s, signed := r.certified, r.certified.certificate.Endorsements
+	// This may be the last certificate on a disk that ends at the handover, and then only those who stay are believed.
+	if leavers := identity.Leavers(s.membership.Reconfiguration.GetChange()); len(leavers) > 0 {
+		members := slices.Clone(s.membership.Roster.Members)
+		slices.SortStableFunc(members, func(a, b *wire.Member) int {
+			return slices.Index(leavers, a.Card.Name) - slices.Index(leavers, b.Card.Name)
+		})
+		if staying := r.certify(s, members); staying != nil {
+			signed = slices.SortedFunc(slices.Values(staying.Endorsements), func(a, b *wire.Endorsement) int { return cmp.Compare(a.Member, b.Member) })
+		}
+	}
+	return &wire.Certificate{Checkpoint: s.at, Endorsements: signed}
 }
 
 // StoreCertificate syncs the newest certificate. It would otherwise wait for the next block, which on a quiet ledger is minutes away.

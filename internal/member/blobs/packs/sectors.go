@@ -18,6 +18,9 @@ type pastBadSectors struct {
 	err  error // the last that it passed over
 }
 
+// PastBadSectors reads a pack's file as a store does, with zeros for any sector that gives an error.
+func PastBadSectors(file io.ReaderAt) io.ReaderAt { return &pastBadSectors{file: file} }
+
 func (r *pastBadSectors) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := r.file.ReadAt(p, offset)
 	if !isBadSector(err) {

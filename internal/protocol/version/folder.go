@@ -3,7 +3,6 @@ package version
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -23,21 +22,6 @@ func MarkFolder(dir string, known uint32) error {
 		return err
 	}
 	return durable.WriteFile(filepath.Join(dir, markFile), fmt.Appendln(nil, known), 0o600)
-}
-
-// LockFolder is [durable.Lock] and then [MarkFolder], so that a second process changes nothing in a running node's folder.
-func LockFolder(dir string, known uint32) (io.Closer, error) {
-	if err := CheckFolder(dir, known); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	lock, err := durable.Lock(dir)
-	if err != nil {
-		return nil, err
-	}
-	if err := MarkFolder(dir, known); err != nil {
-		return nil, errors.Join(err, lock.Close())
-	}
-	return lock, nil
 }
 
 const markFile = "VERSION"

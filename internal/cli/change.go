@@ -9,20 +9,21 @@ import (
 
 // DescribeChange says in a few words what a change of roster does.
 func DescribeChange(change *wire.Change) string {
+	var exposes string
+	if len(change.Exposed) > 0 {
+		exposes = ", which exposes " + strings.Join(change.Exposed, " and ")
+	}
 	switch {
 	case change.Admit != nil:
 		return change.Admit.Name + " for " + change.Retire
 	case len(change.Remove) > 0:
-		return "removing " + strings.Join(change.Remove, ", ")
+		return "removing " + strings.Join(change.Remove, ", ") + exposes
 	case len(change.Add) > 0:
 		var names []string
 		for _, card := range change.Add {
 			names = append(names, card.Name)
 		}
-		if len(change.Exposed) > 0 {
-			names = append(names, "which exposes "+strings.Join(change.Exposed, " and "))
-		}
-		return "adding " + strings.Join(names, ", ")
+		return "adding " + strings.Join(names, ", ") + exposes
 	}
 	return fmt.Sprint("fresh shares at threshold ", change.Threshold)
 }

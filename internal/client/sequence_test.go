@@ -49,8 +49,20 @@ func (w *withholding) Post(_ context.Context, signed *wire.Signed) (*wire.Moment
 }
 
 func (w *withholding) Submit(ctx context.Context, sent *wire.SubmitRequest) (*wire.StateProof, error) {
-	var request *ledger.Request
-	err := w.take("submission", func() (err error) {
+	var (
+		request *ledger.Request
+		err     error
+	)
+	// The client's first try is for this machine's day, and would never count.
+	w.alone(func() {
+		if today := ledger.Day(w.c.At.TimeMs); must(wire.Decode[wire.Submission](sent.Submission.Payload)).Day != today {
+			err = ledger.WrongDay(today)
+		}
+	})
+	if err != nil {
+		return nil, link.Send(err)
+	}
+	err = w.take("submission", func() (err error) {
 		request, err = w.c.View().CheckSubmission(sent.Submission)
 		w.c.Block(w.c.Vouches(w.c.Quorum(), &wire.Vouch{Offers: []*wire.OfferRef{{Submission: sent.Submission}}, ClockMs: w.c.At.TimeMs})...)
 		return err
@@ -171,7 +183,7 @@ func TestNoKindOfRequestCountsAfterItWasRefused(t *testing.T) {
 		"stop":           {"bob", func(ctx ctx, cl *client.Client) error { return cl.StopJob(ctx, job) }},
 		"renounce":       {"ada", func(ctx ctx, cl *client.Client) error { return cl.Renounce(ctx) }},
 	}
-	byNodes := []string{"dealing", "vouch", "working", "hand_over", "expose", "tick", "unreachable", "two_commitments", "false_coin_share", "note_restore", "skip"}
+	byNodes := []string{"dealing", "vouch", "working", "hand_over", "expose", "tick", "unreachable", "two_commitments", "false_coin_share", "note_restore", "merits", "skip"}
 	steps := new(wire.Entry).ProtoReflect().Descriptor().Oneofs().Get(0).Fields()
 	for i := range steps.Len() {
 		if kind := string(steps.Get(i).Name()); requests[kind].call == nil && !slices.Contains(byNodes, kind) {
@@ -301,5 +313,13 @@ func TestAModelWithItsScoresOwnBinsCountsOnce(t *testing.T) {
 		if got := must(cl.Send(t.Context(), key, "sepsis", []byte("model"), with(test.final), "")).Tally; got != test.want {
 			t.Errorf("sending %d is submission %d, not %d", i+1, got, test.want)
 		}
+	}
+}
+
+// F8. This machine's clock is a day ahead of the ledger's.
+func TestTheDayOfAQuotaIsTheLedgers(t *testing.T) {
+	at := &wire.Checkpoint{Rules: 3, TimeMs: time.Now().Add(-24 * time.Hour).UnixMilli()}
+	if got := client.Today(ledger.NewView(at, nil)); got != ledger.Day(at.TimeMs) {
+		t.Errorf("the day is %d, and the ledger's %d", got, ledger.Day(at.TimeMs))
 	}
 }

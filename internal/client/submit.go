@@ -285,7 +285,7 @@ func statusOf(v *ledger.View, t *wire.Tally) (*Status, error) {
 		Stage:        s.Stage,
 		WaitsFor:     s.WaitsFor,
 		Held:         s.Held,
-		Allowance:    s.Allowance(today(v)),
+		Allowance:    s.Allowance(Today(v)),
 		Entered:      t.Entered,
 		Rescores:     t.Rescores,
 		RescoredAs:   s.RescoredAs,

@@ -57,6 +57,7 @@ func RowOf(t *wire.Tally) (*wire.Row, error) {
 		Sampling:    SamplingOfScore(t),
 		Seats:       t.GetSeal().GetSeats(),
 		WithoutCoin: t.GetSeal().GetWithoutCoin(),
+		Dropouts:    t.GetSeal().GetDropouts(),
 
 		NoiseWidth: t.NoiseWidth,
 		Spent:      t.GetSeal().GetSpent(),

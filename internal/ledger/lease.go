@@ -68,8 +68,8 @@ func (s *step) absent(hospital *wire.Hospital, duty *wire.Duty) bool {
 
 // runLeases adds this block to every lease under which a tally waits. One that has run out keeps its value,
 // so a hospital that is away costs one wait, and not one for each score.
-func (s *step) runLeases() {
-	running := s.runClaims()
+func (s *step) runLeases(sinceLastBlockMs int64) {
+	running, waited := s.runClaims(), false
 	isRunning := func(number uint64) bool { return running[number] }
 	for _, name := range s.agenda.Owing {
 		hospital := hospitals.must(s.View, name)
@@ -89,6 +89,7 @@ func (s *step) runLeases() {
 		}
 		if len(awaited) > 0 {
 			s.run(silenceOf(hospital), silenceMs)
+			waited = true
 		}
 		for _, duty := range due {
 			s.run(leaseOfDuty(duty), leaseMs(duty.Panel, s.specOf(duty.Panel))+graceMs(due))
@@ -99,6 +100,20 @@ func (s *step) runLeases() {
 			}
 		}
 	}
+	// While a lease runs the ledger never rests, so a gap is an outage.
+	if waited && sinceLastBlockMs > shortestOutageMs && s.Since(3) {
+		for _, number := range s.agenda.Collecting {
+			progresses.edit(s.View, numberID(number)).OutageMs += sinceLastBlockMs - maxBlockMs
+		}
+	}
+}
+
+// shortestOutageMs is longer than a slow block, which should not write to every tally.
+const shortestOutageMs = 2_000
+
+// ageMs returns how long the ledger has run since it began a tally that is collecting.
+func (v *View) ageMs(t *wire.Tally) int64 {
+	return v.at.TimeMs - t.Saved.TimeMs - progresses.get(v, numberID(t.Number)).GetOutageMs()
 }
 
 // awaits reports whether a tally waits for a hospital that owes it a report, and is not absent.

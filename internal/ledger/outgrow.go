@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -9,8 +10,8 @@ import (
 )
 
 // Old shares cannot be taken back, so a key keeps its least threshold. A roster outgrows the key if it allows for that many liars.
-// The rules refuse such growth while a challenge takes reports under the key, unless the quorum names that challenge,
-// and open no challenge on the key meanwhile.
+// The rules refuse such growth unless the quorum names each challenge that has opened under the key, since its reports are kept for good.
+// They open no challenge on the key meanwhile. Version 2 asked only for those that were still running.
 
 // outgrows reports whether a change, which may be nil, adds so many members that their f could use the key of an epoch.
 func (s *step) outgrows(change *wire.Change, epoch uint32) bool {
@@ -18,9 +19,14 @@ func (s *step) outgrows(change *wire.Change, epoch uint32) bool {
 }
 
 // mostMembers returns the size of the largest roster that does not outgrow the key of an epoch.
-func (s *step) mostMembers(epoch uint32) (members int) {
+func (s *step) mostMembers(epoch uint32) int {
 	least, err := s.LeastThreshold(epoch)
 	rethrow(err)
+	return mostMembersAt(least)
+}
+
+// mostMembersAt returns the size of the largest roster whose f is under a threshold.
+func mostMembersAt(least int) (members int) {
 	for identity.Faulty(members+1) < least {
 		members++
 	}
@@ -39,13 +45,50 @@ func (s *step) isRunning(name string) bool {
 		})
 }
 
-// checkGrowth wants a change to name exactly the running challenges whose keys it outgrows.
-func (s *step) checkGrowth(change *wire.Change) error {
+// ExposedHistory is what a change names if it exposes no challenge, and yet lets f members sign for an earlier roster.
+const ExposedHistory = "@history"
+
+// undercuts reports whether a change, which may be nil, deals shares of which the present roster's f are enough. They count
+// from then on, though the change may wait for long, or be overruled.
+func (s *step) undercuts(change *wire.Change) bool {
+	return s.Since(3) && len(change.GetRemove()) > 0 && int(change.Threshold) <= s.faulty
+}
+
+// mostMembersForHistory returns the size of the largest roster whose f make no quorum of any roster so far.
+// Such a quorum can sign a false history for whoever has a trust file from its time or before.
+func (s *step) mostMembersForHistory() int {
+	size := len(s.roster.Members)
+	least := size
+	for epoch := s.roster.Epoch; epoch > 0; epoch-- {
+		change := handovers.must(s.View, numberID(epoch-1)).Change
+		size += len(change.Remove) - len(change.Add)
+		least = min(least, size)
+	}
+	return mostMembersAt(identity.Quorum(least))
+}
+
+// checkExposure wants a change to name exactly what it puts within the reach of f members.
+func (s *step) checkExposure(change *wire.Change) error {
 	var exposed []string
-	most := len(s.roster.Members) + len(change.Add)
+	size := len(s.roster.Members) + len(change.Add)
+	most := size
 	for _, name := range slices.Sorted(slices.Values(directories.get(s.View, only).GetChallenges())) {
-		if epoch := challenges.must(s.View, name).KeyEpoch; s.outgrows(change, epoch) && s.isRunning(name) {
-			exposed, most = append(exposed, name), min(most, s.mostMembers(epoch))
+		switch challenge := challenges.must(s.View, name); {
+		case !challenge.Open:
+		case s.outgrows(change, challenge.KeyEpoch) && (s.Since(3) || s.isRunning(name)):
+			exposed, most = append(exposed, name), min(most, s.mostMembers(challenge.KeyEpoch))
+		case s.undercuts(change):
+			exposed = append(exposed, name)
+		}
+	}
+	var harms []string
+	if len(exposed) > 0 {
+		harms = append(harms, fmt.Sprintf("decrypt the reports on %s with their old shares", strings.Join(exposed, ", ")))
+	}
+	if s.Since(3) && len(change.Add) > 0 && size > s.mostMembersForHistory() {
+		harms, most = append(harms, "sign a false history for whoever has an earlier trust file"), min(most, s.mostMembersForHistory())
+		if len(exposed) == 0 {
+			exposed = []string{ExposedHistory}
 		}
 	}
 	switch {
@@ -53,18 +96,23 @@ func (s *step) checkGrowth(change *wire.Change) error {
 		return nil
 	case len(exposed) == 0:
 		return wire.Refuse(wire.Reason_REASON_CONFLICT, "this change exposes no running challenge; leave out --expose")
+	case s.undercuts(change):
+		return wire.Refuse(wire.Reason_REASON_NOT_ALLOWED,
+			"while this waits, and for good if it is overruled, the %d members who may lie would be enough to decrypt the reports on %s; "+
+				"remove fewer at a time, or if the hospitals trust those who stay, add --expose %s",
+			s.faulty, strings.Join(exposed, ", "), strings.Join(exposed, ","))
 	}
 	return wire.Refuse(wire.Reason_REASON_NOT_ALLOWED,
-		"with over %d members, those who may lie would be enough to decrypt the reports on %s with their old shares; "+
-			"grow no further until that has ended, or if its hospitals still trust the earlier members, add --expose %s",
-		most, strings.Join(exposed, ", "), strings.Join(exposed, ","))
+		"with over %d members, those who may lie would be enough to %s; "+
+			"grow no further, or if the hospitals and teams still trust the earlier members, add --expose %s",
+		most, strings.Join(harms, ", and to "), strings.Join(exposed, ","))
 }
 
-// endOutgrown ends for good the challenges that a change has passed over as not running. A hospital's return, a revocation or
+// endOutgrown ends for good the challenges that a change outgrows, and that are not running. A hospital's return, a revocation or
 // a team's new key would otherwise have them scored again, under the outgrown key.
 func (s *step) endOutgrown(change *wire.Change) {
 	for _, name := range directories.get(s.View, only).GetChallenges() {
-		if challenge := challenges.must(s.View, name); challenge.Open && s.outgrows(change, challenge.KeyEpoch) && !slices.Contains(change.Exposed, name) {
+		if challenge := challenges.must(s.View, name); challenge.Open && s.outgrows(change, challenge.KeyEpoch) && !s.isRunning(name) {
 			challenge.Ended = true
 		}
 	}
@@ -72,5 +120,7 @@ func (s *step) endOutgrown(change *wire.Change) {
 
 // awaitsNewKey reports whether a challenge must not open yet, since the members have changed (the no-dealer rule) or are outgrowing their key.
 func (s *step) awaitsNewKey(challenge *wire.Challenge) bool {
-	return s.roster.KeyIsInherited || s.outgrows(reconfigurations.get(s.View, only).GetChange(), challenge.KeyEpoch)
+	change := reconfigurations.get(s.View, only).GetChange()
+	wasUndercut := s.Since(3) && len(s.roster.Members) > s.mostMembers(challenge.KeyEpoch)
+	return s.roster.KeyIsInherited || s.outgrows(change, challenge.KeyEpoch) || s.undercuts(change) || wasUndercut
 }

@@ -35,7 +35,10 @@ func TestNoLiarsOfALargerRosterCanUseAnOpenChallengesKey(t *testing.T) {
 }
 
 func TestGrowthWaitsForTheLastScoreOfAClosedChallenge(t *testing.T) {
-	s := newStage(5, closesInAnHour)
+	s := &stage{Consortium: lt.NewUnder(2, 4)}
+	spec := s.Spec("sepsis")
+	closesInAnHour(spec)
+	s.Launch(spec, equalSets(5, 100), "ada")
 	s.save("ada")
 	s.close()
 	if tryAdding(s.Consortium, 6) == nil {
@@ -45,6 +48,65 @@ func TestGrowthWaitsForTheLastScoreOfAClosedChallenge(t *testing.T) {
 	if err := tryAdding(s.Consortium, 6); err != nil {
 		t.Error(err)
 	}
+	s.SwitchRules(3)
+	if tryAdding(s.Consortium, 6) == nil || tryAdding(s.Consortium, 6, "sepsis") != nil {
+		t.Error("under version 3, its stored reports must be named")
+	}
+}
+
+// P480. Each walk takes whatever changes the rules accept by default, and overrules some. The test keeps its own list of thresholds.
+func TestNoChangeThatIsAcceptedByDefaultPutsAThresholdWithinF(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes seconds")
+	}
+	type step struct {
+		size      int
+		overruled bool
+	}
+	for _, walk := range [][]step{{{size: 4}, {size: 7}, {size: 10}}, {{size: 10}, {4, true}}, {{size: 7}, {4, true}, {size: 10}}, {{size: 7}, {size: 4}, {size: 10}}} {
+		for _, hasReports := range []bool{true, false} {
+			s := &stage{Consortium: lt.New(walk[0].size)}
+			if spec := s.Spec("sepsis"); hasReports {
+				closesInAnHour(spec)
+				s.Launch(spec, equalSets(5, 10), "ada")
+				s.Pretend("ada", "sepsis", "model")
+				s.close()
+			}
+			least := len(s.Quorum())
+			for _, next := range walk[1:] {
+				change := s.Removal(s.Everyone()[min(next.size, len(s.Everyone())):]...)
+				if more := next.size - len(s.Everyone()); more > 0 {
+					change = s.Addition(more)
+				}
+				switch approvals := lt.Each(s.Quorum(), func(m uint32) []byte { return s.Approve(m, lt.ChangeMotion(change)) }); {
+				case ledger.Try(s.Store, s.At, approvals[0]) != nil:
+					continue
+				case next.overruled:
+					s.Accept(approvals...)
+					s.Change(&wire.Change{Roster: change.Roster, Threshold: s.Roster().Threshold})
+				default:
+					s.Change(change)
+				}
+				if hasReports || !next.overruled {
+					least = min(least, int(change.Threshold))
+				}
+				if least <= s.Faulty() {
+					t.Errorf("%v, with reports: %t; %d members could decrypt or sign, and %d may lie", walk, hasReports, least, s.Faulty())
+				}
+			}
+		}
+	}
+}
+
+func TestNoChallengeOpensOnAKeyThatARemovalHasUndercut(t *testing.T) {
+	c := lt.New(10)
+	c.Pass(lt.ChallengeMotion(c.Spec("sepsis")))
+	for _, change := range []*wire.Change{c.Removal(4, 5, 6, 7, 8, 9), {Threshold: 7}} {
+		c.Accept(lt.Each(c.Quorum(), func(m uint32) []byte { return c.Approve(m, lt.ChangeMotion(change)) })...)
+		if err := c.Block(c.Open("sepsis")).Verdicts[0]; wire.ReasonOf(err) != wire.Reason_REASON_NOT_OPEN {
+			t.Errorf("while the change to a threshold of %d is under way: %v", change.Threshold, err)
+		}
+	}
 }
 
 func TestNoChallengeOpensOnAKeyThatIsBeingOutgrown(t *testing.T) {
@@ -53,7 +115,7 @@ func TestNoChallengeOpensOnAKeyThatIsBeingOutgrown(t *testing.T) {
 	timed.OpensMs = c.At.TimeMs + time.Hour.Milliseconds()
 	c.Pass(lt.ChallengeMotion(c.Spec("sepsis")))
 	c.Pass(lt.ChallengeMotion(timed))
-	c.Accept(lt.Each(c.Quorum(), func(m uint32) []byte { return c.Approve(m, lt.ChangeMotion(c.Addition(6))) })...)
+	c.Accept(lt.Each(c.Quorum(), func(m uint32) []byte { return c.Approve(m, lt.ChangeMotion(c.Exposing(c.Addition(6)))) })...)
 	err := c.BlockAt(timed.OpensMs, c.NextProposer(), c.Open("sepsis")).Verdicts[0]
 	if wire.ReasonOf(err) != wire.Reason_REASON_NOT_OPEN || lt.Must(c.View().Challenge("stroke")).Open {
 		t.Errorf("a challenge has opened on the founders' key: %v", err)
@@ -88,10 +150,7 @@ func TestNoSecondScoreIsReportedUnderAKeyThatWasOutgrownAfterTheClose(t *testing
 	s.serve(nil, firstSeats(9)...)
 	s.close()
 	s.wait(10*time.Second, nil)
-	if tryAdding(s.Consortium, 6) != nil {
-		return
-	}
-	s.Change(s.Addition(6))
+	s.Change(s.Exposing(s.Addition(6)))
 	s.Accept(s.signOfLife(9, 0))
 	s.report(first, 9)
 	s.wait(10*time.Second, nil, 9)

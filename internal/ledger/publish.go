@@ -61,8 +61,8 @@ func (s *step) vouchDecryption(member uint32, decryption *wire.Decryption) bool 
 		} else {
 			s.addRow(t)
 		}
-		if IsFirstScore(t) {
-			s.noteMerit(t, slices.Sorted(slices.Values(claim.Merits))[len(claim.Merits)/2])
+		if s.takesMerit(t) {
+			s.noteMerit(t, median(claim.Merits))
 		}
 	}
 	return true

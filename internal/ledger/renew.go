@@ -25,7 +25,7 @@ func (s *step) earnedMs(hospital *wire.Hospital, waiting, done *wire.Tally) uint
 	}
 	stallMs := s.specOf(waiting.Panel).StallMs
 	switch {
-	case s.at.TimeMs-waiting.Saved.TimeMs <= lagStalls*int64(stallMs) || !s.isMostlyReported(waiting):
+	case s.ageMs(waiting) <= lagStalls*int64(stallMs) || !s.isMostlyReported(waiting):
 		return math.MaxUint32
 	case len(DutyOn(hospital, waiting.Panel).Owed) > longestLag:
 		return 0
@@ -41,7 +41,7 @@ func (s *step) isProgress(duty *wire.Duty, done *wire.Tally) bool {
 	if oldest != nil && duty.Missed {
 		return done.Number <= oldest.Number
 	}
-	return oldest == nil || done.Saved.TimeMs-oldest.Saved.TimeMs <= int64(s.specOf(duty.Panel).StallMs)
+	return oldest == nil || s.ageMs(oldest)-s.ageMs(done) <= int64(s.specOf(duty.Panel).StallMs)
 }
 
 // renew credits a report or a claim to a hospital's own leases. Work for one panel excuses the wait on another, but brings
@@ -78,7 +78,7 @@ func (s *step) delivered(hospital *wire.Hospital, duty *wire.Duty, t *wire.Tally
 // The lease itself never shrinks, which could keep an honest hospital with long runs out for good.
 func (s *step) countLateness(duty *wire.Duty, t *wire.Tally) *wire.Duty {
 	// A second score waits for any time, so only its age can show that a report was in time.
-	isInTime := t.Seal == nil && (t.Rescores == 0 || s.at.TimeMs-t.Saved.TimeMs < int64(s.specOf(t.Panel).StallMs))
+	isInTime := t.Seal == nil && (t.Rescores == 0 || s.ageMs(t) < int64(s.specOf(t.Panel).StallMs))
 	switch {
 	case !s.isProgress(duty, t):
 	case !leaseOfDuty(duty).hasRunOut(leaseMs(duty.Panel, s.specOf(duty.Panel)), s.faulty):
@@ -96,7 +96,7 @@ func (s *step) countLateness(duty *wire.Duty, t *wire.Tally) *wire.Duty {
 func (s *step) forgetWait(duty *wire.Duty) {
 	var waitedMs int64
 	if oldest := s.oldestDue(duty); oldest != nil {
-		waitedMs = s.at.TimeMs - oldest.Saved.TimeMs
+		waitedMs = s.ageMs(oldest)
 	}
 	if waitedMs < int64(duty.IdleMs) && !Stalled(duty, s.specOf(duty.Panel), s.faulty) {
 		leaseOfDuty(duty).giveBack(duty.IdleMs - uint32(waitedMs))

@@ -98,6 +98,8 @@ func TestAChangeOfSizeWaitsForEveryNewcomerOrAQuorumOfThoseWhoStay(t *testing.T)
 			}
 			c.Accept(c.Entry(lt.MemberName(member), word))
 		}
+		c.Block() // which asks them all again
+		c.Reshare()
 		c.Accept(c.HandOver(1, change))
 	}
 }
@@ -239,17 +241,7 @@ func TestReceiptsAndTheAuditOutlastChangesOfSize(t *testing.T) {
 				t.Errorf("among %d, receipt %d: %v", len(c.Everyone()), i, err)
 			}
 		}
-		store, record, outcome := new(merkle.Memory), audit.NewRecord(), lt.Must(ledger.Genesis(c.Trust))
-		for _, block := range c.Blocks {
-			store.Apply(outcome.Writes)
-			lt.Must(0, record.Observe(outcome.Checkpoint, outcome.Writes))
-			outcome = lt.Must(ledger.Apply(store, outcome.Checkpoint, block))
-		}
-		for _, check := range record.Check() {
-			if len(check.Findings) > 0 {
-				t.Errorf("among %d, %s: %q", len(c.Everyone()), check.Name, check.Findings)
-			}
-		}
+		wantCleanAudit(t, c)
 	}
 	check()
 	c.Change(c.Replacement(1, 4))
@@ -263,6 +255,53 @@ func TestReceiptsAndTheAuditOutlastChangesOfSize(t *testing.T) {
 	for height, want := range map[uint64][]uint32{heights[1] - 1: {0, 1, 2, 3}, heights[1]: {0, 2, 3, 4}, heights[2]: {0, 2, 3, 4, 5, 6, 7}, heights[3] - 1: {4, 5, 6, 7}, heights[3]: {4, 6, 7, 8}} {
 		if got := identity.InOffice(roster, height); !slices.EqualFunc(got, want, func(m *wire.Member, id uint32) bool { return m.Id == id }) {
 			t.Errorf("at height %d, %d are in office, and they are not %v", height, len(got), want)
+		}
+	}
+}
+
+func wantCleanAudit(t *testing.T, c *lt.Consortium) {
+	t.Helper()
+	store, record, outcome := new(merkle.Memory), audit.NewRecord(), lt.Must(ledger.Genesis(c.Trust))
+	for _, block := range c.Blocks {
+		store.Apply(outcome.Writes)
+		lt.Must(0, record.Observe(outcome.Checkpoint, outcome.Writes))
+		outcome = lt.Must(ledger.Apply(store, outcome.Checkpoint, block))
+	}
+	for _, check := range record.Check() {
+		if len(check.Findings) > 0 {
+			t.Errorf("among %d, %s: %q", len(c.Everyone()), check.Name, check.Findings)
+		}
+	}
+}
+
+// O10
+func TestAChangeTakesEffectOnNoOldWordOfReadiness(t *testing.T) {
+	for name, test := range map[string]struct {
+		c      *lt.Consortium
+		change func(*lt.Consortium) *wire.Change
+		asked  []uint32
+	}{
+		"a removal":   {openAmongSeven().Clone(), func(c *lt.Consortium) *wire.Change { return c.Removal(4, 5, 6) }, []uint32{0, 1, 2}},
+		"an addition": {openAmongFour().Clone(), func(c *lt.Consortium) *wire.Change { return c.Addition(3) }, []uint32{4, 5, 6}},
+	} {
+		c, change := test.c, test.change(test.c)
+		c.Accept(lt.Each(c.Quorum(), func(m uint32) []byte { return c.Approve(m, lt.ChangeMotion(change)) })...)
+		c.Accept(lt.Each(c.Quorum(), c.Dealing)...)
+		var said [][]byte
+		// The first block after an idle minute bears the time before that, and a liar repeats every earlier word.
+		isReadyWith := func(running ...uint32) bool {
+			for _, idleMs := range []int64{60_000, 100, 100} {
+				said = append(said, lt.Each(running, c.Dealing)...)
+				c.Block(said...)
+				c.BlockAt(c.At.TimeMs+idleMs, c.NextProposer())
+			}
+			return lt.Must(c.View().Reconfiguration()).Ready
+		}
+		if isReadyWith(test.asked[:2]...) || isReadyWith(test.asked[1:]...) || isReadyWith(test.asked[:2]...) {
+			t.Errorf("%s is ready, though only two of the three have ever run together", name)
+		}
+		if !isReadyWith(test.asked...) {
+			t.Errorf("%s is not ready, though all three are running", name)
 		}
 	}
 }

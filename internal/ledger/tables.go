@@ -20,6 +20,7 @@ var (
 	exposures        = newTable[wire.Exposure]("exposure/") // by the member's id
 	directories      = newTable[wire.Directory]("directory")
 	restores         = newTable[wire.Restores]("restores")
+	oldScores        = newTable[wire.OldScores]("old-scores")
 	agendas          = newTable[wire.Agenda]("agenda")
 	ceremonies       = newTable[wire.Ceremony]("ceremony/")       // by number
 	sealedShares     = newTable[wire.SealedShares]("sealed/")     // by ceremony and dealer
@@ -42,6 +43,8 @@ var (
 	commitments      = newTable[wire.Commitments]("commitments/") // by the tally's number
 	queued           = newTable[wire.Queued]("queued/")           // by the tally's number
 	queuedBest       = newTable[wire.Queued]("queued-best/")      // likewise
+	queuedProbes     = newTable[wire.Queued]("queued-probe/")     // likewise
+	cohortBests      = newTable[wire.CohortBests]("bests/")       // by panel and team
 	standings        = newTable[wire.StandingCohort]("standing/") // by panel
 	jobs             = newTable[wire.Job]("job/")                 // by id
 	consents         = newTable[wire.Consent]("consent/")         // by panel and hospital

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/tallyboard/tallyboard/internal/host/durable"
 	"github.com/tallyboard/tallyboard/internal/member/backup"
@@ -30,6 +31,10 @@ func Found(c *Config) error {
 	}
 	if trust.Epoch() > 0 || identity.MemberByKey(trust.Latest(), key.Public()) == nil {
 		return errors.New(`only the members in a new trust file found a consortium; this one joins by itself, with "tallyboard member run"`)
+	}
+	// That is the first block's time, and the ledger's would stand still until the clocks had reached it.
+	if founded := time.UnixMilli(trust.Genesis.FoundedMs); time.Until(founded) > time.Minute {
+		return fmt.Errorf(`the trust file is dated %s, which is yet to come by this machine's clock; set whichever clock is wrong, and if that was the founder's, run "tallyboard consortium create" again`, founded.UTC().Format(time.DateTime+" MST"))
 	}
 	lock, err := c.lockFolder()
 	if err != nil {

@@ -1,26 +1,24 @@
-# P480: an open challenge keeps the threshold that it opened with
+# P480: after a change of members, f of them could decrypt stored reports or sign a false history
 
-**Status:** fixed by default: growth that would do this to a running challenge is refused, unless a quorum names the challenge.
+**Status:** fixed
 
-**Found by:** working out what old shares can do, when members could first be added.
+**Found by:** working out what old shares can do, and then a review of promises that had been eased.
+
+**Upgrade:** Under rules 3, growth from four members beyond nine takes `--expose` even after every challenge has ended, and so does a removal from ten to four in one step.
 
 ## How it showed
-A challenge opens among four members, so three of them can decrypt. The consortium grows to twelve, which allows for three liars. The key is reshared
-at a threshold of nine, but each founder's first share still follows from the ledger and its identity key. Three founders in league can therefore read that
-challenge's reports, later ones included. They could before the growth too, so no hospital that had enrolled has less than it was told.
+A challenge opens among four members, so three can decrypt. Each founder's first share follows from the ledger and its identity key for ever. Once the challenge had ended, the consortium could grow to ten with no warning, and three may then lie. Those three can also sign a history that the first trust file accepts. A removal from ten to four dealt shares at a threshold of three, which counted even if it was overruled.
+
+## Cause
+The first fix refused growth only while a challenge ran, and looked at neither removals nor signatures.
 
 ## Fix
-The rules refuse an addition whose f reaches the least threshold of a running challenge's key. So four members can become nine at any time, and ten once their challenges have ended.
-A quorum can override that by naming each such challenge, which then stands in the signed handover. No challenge opens on the old key while such an addition is under way.
+Shares and old trust files cannot be taken back, so rules 3 refuse each such change. A quorum can override that with `--expose`, naming every challenge that ever opened under such a key, or `@history` if there is none. The names stand in the signed handover. No challenge opens on a key that f members could use.
 
-The ledger also keeps each key's least threshold, receipts and `challenge show` state it, and a hospital refuses to enrol where that is no more than f.
+The ledger keeps each key's least threshold, receipts and `challenge show` state it, and a hospital refuses to enrol where that is no more than f.
 
-## What it does not do
-The key keeps its threshold. Three founders can always read what was stored under it, which no design undoes. A challenge that has ended can still get a second score, if a hospital returns.
-A removal deals shares to those who stay before it takes effect, and they keep those if it is overruled. From ten members to four, three of those four can then decrypt among ten.
-To move an open challenge to a new key would lift the wait, and is not built: see [growing and shrinking](../2027-01-08-growing-and-shrinking.md#old-shares).
+## Cost
+By default a consortium that ever had four members never has over nine, and ten become four in two changes. Growth that has already happened is not undone.
 
 ## Tests
-`ledger.TestNoLiarsOfALargerRosterCanUseAnOpenChallengesKey` wanted the growth to pass and the key to be safe. It now wants the growth refused, and the key safe at the largest size allowed.
-`TestGrowthWaitsForTheLastScoreOfAClosedChallenge` and `TestNoChallengeOpensOnAKeyThatIsBeingOutgrown` are new, and the mixed simulation checks every open challenge's key at each addition.
-`e2e.TestAConsortiumGrowsInOneStepAndComesBackFromABackup` has both refusals.
+`ledger.TestNoChangeThatIsAcceptedByDefaultPutsAThresholdWithinF`, `TestNoChallengeOpensOnAKeyThatARemovalHasUndercut` and `TestNoLiarsOfALargerRosterCanUseAnOpenChallengesKey`.

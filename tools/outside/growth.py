@@ -120,7 +120,7 @@ def removal_with_stayers_down(c, clients, rng):
         c.history.write("removal waits", members=len(show(clients).get("members", [])), of=12)
         for end in ends:
             end()
-    change_size(c, clients, rng, stayers, ["remove", *leavers], bring_back)
+    change_size(c, clients, rng, stayers, ["remove", *leavers, "--expose=" + ",".join(c.challenges)], bring_back)
     newcomers_are_needed(c, clients, rng)
     verify_old_receipts(clients)
 

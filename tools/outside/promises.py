@@ -599,7 +599,9 @@ def second_scores(h):
         yield sound and (cohort >= h.everyone(score) or (revoked(h) | gone) & set(h.panel(score)) or h.stay_out(score["challenge"])), name
         if sound and score["records"] < earlier["records"]:
             narrower[score["team"], score["challenge"], cohort] += 1
-            yield narrower[score["team"], score["challenge"], cohort] == 1, f"{name}, with fewer records, which only a team's best may have"
+            wider = {frozenset(s["hospitals"]) for s in h.last_scores.values()
+                     if not s["final"] and (s["team"], s["challenge"]) == (score["team"], score["challenge"]) and s["records"] > score["records"]}
+            yield narrower[score["team"], score["challenge"], cohort] <= len(wider), f"{name}, with fewer records, which only a team's best in each group may have"
 
 
 @promise("114", "Once hospitals are back or revoked, nothing stays ranked apart.")

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -217,7 +218,10 @@ func (a *app) asMember(cmd *cobra.Command, run func(ctx context.Context, c *cli.
 func (a *app) approve(ctx context.Context, c *cli.Connection, approvals []*approval, outcome string, withdraw bool) error {
 	speak, doing, next := c.Approve, "approving", "other members must run this command too"
 	if withdraw {
-		speak, doing, next = c.Withdraw, "withdrawing from", "this member's is withdrawn"
+		speak = func(ctx context.Context, motion *wire.Motion) (*wire.Ballot, error) {
+			return withdrawGiven(ctx, c, motion)
+		}
+		doing, next = "withdrawing from", "this member's is withdrawn"
 	}
 	var work errgroup.Group
 	work.SetLimit(cli.PostsAtOnce)
@@ -253,6 +257,24 @@ func (a *app) approve(ctx context.Context, c *cli.Connection, approvals []*appro
 			fmt.Fprintf(w, "%s\t%s\t%s\n", p.Name, p.Fingerprint, state)
 		}
 	})
+}
+
+// withdrawGiven fails if the member had no approval to take back. With other flags a command names another motion, and the one that was meant would still stand.
+func withdrawGiven(ctx context.Context, c *cli.Connection, motion *wire.Motion) (*wire.Ballot, error) {
+	view, err := c.Read(ctx, &wire.Query{About: &wire.Query_Motion{Motion: ledger.MotionID(motion)}})
+	if err != nil {
+		return nil, err
+	}
+	before, err := view.Ballot(ledger.MotionID(motion))
+	if err != nil {
+		return nil, err
+	}
+	after, err := c.Withdraw(ctx, motion) // in any case, since one may be on its way
+	if self := identity.MemberByKey(c.Trust().Latest(), c.Key.Public()); err == nil && !slices.Contains(before.Approvals, self.GetId()) {
+		return nil, wire.Refuse(wire.Reason_REASON_NOT_FOUND, "this member has no approval of exactly this motion, and none that is on its way can count now; "+
+			"unless it was withdrawn already, give the same arguments and flags as in approving")
+	}
+	return after, err
 }
 
 // checkStillAdmitted refuses a motion that admitted what has since ended for good. Its ballot stays passed all the same.

@@ -28,13 +28,13 @@ func (a *app) memberAdd() *cobra.Command {
 Each newcomer runs "member init --join" and "member run". Once a quorum has approved the same cards, the members
 reshare their keys with them and hand over, while scoring goes on. The quorum and the threshold rise with their number.
 
-Old shares cannot be taken back, so a challenge that is open keeps the threshold that it opened with. While it runs, the
-consortium cannot grow so far that as many members may lie: from four, not beyond nine.`,
+Old shares cannot be taken back, so a challenge keeps the threshold that it opened with, and an old trust file its quorum.
+The consortium cannot grow so far that as many members may lie: from four, not beyond nine.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	// This lets a consortium grow at once. It is off because f members could then read single hospitals' reports. Give it if those
 	// hospitals still trust the earlier members. See journal/bugs/P480-an-outgrown-key.md.
-	exposed := cmd.Flags().StringSlice("expose", nil, "grow all the same, though the earlier members who may now lie could decrypt these running `CHALLENGES`")
+	exposed := cmd.Flags().StringSlice("expose", nil, "grow all the same, though the earlier members who may now lie could decrypt these `CHALLENGES`, or forge a history")
 	return a.approving(cmd, changePassed, func(ctx context.Context, c *cli.Connection, paths []string) ([]*approval, error) {
 		cards, err := cli.ReadCards(paths, identity.CheckMemberCard)
 		if err != nil {
@@ -58,8 +58,11 @@ goes on. Leave those who go running: each stops by itself.
 The threshold falls with their number, for every report since the founding and not only for later ones.`,
 		Args: cobra.MinimumNArgs(1),
 	}
+	// This lets ten members become four in one change, and not two. It is off because f members could read single hospitals' reports
+	// until it takes effect. Give it if the hospitals trust those who stay. See journal/bugs/P480-an-outgrown-key.md.
+	exposed := cmd.Flags().StringSlice("expose", nil, "remove so many at once, though the members who may lie until then could decrypt these `CHALLENGES`")
 	return a.approving(cmd, changePassed, func(ctx context.Context, c *cli.Connection, names []string) ([]*approval, error) {
-		change := &wire.Change{Remove: slices.Sorted(slices.Values(names))}
+		change := &wire.Change{Remove: slices.Sorted(slices.Values(names)), Exposed: slices.Compact(slices.Sorted(slices.Values(*exposed)))}
 		return changeRoster(ctx, c, cli.DescribeChange(change), change)
 	})
 }

@@ -19,6 +19,7 @@ func (a *app) memberSetAside() *cobra.Command {
 		Short: "Approve leaving submissions unscored, for good; it takes f+1 members",
 		Long: `Approve leaving submissions unscored, for good. Give each by its number or its id. One that is
 sealed can no longer be set aside. It stays on the ledger, and its team does not get the quota back.
+Its finalist is set aside with it, unless that is sealed.
 
 Members must give the same reason, which is public:
 

@@ -121,7 +121,7 @@ func readTeam(ctx context.Context, c *cli.Connection, latest int) (*teamInfo, er
 	if err != nil {
 		return nil, err
 	}
-	today := max(team.Day, ledger.Day(time.Now().UnixMilli()))
+	today := client.Today(view)
 	info := &teamInfo{
 		Team: team.Card.Name, Handle: team.Handle, Revoked: party.Revoked, Challenges: team.Challenges, Allowances: map[string]ledger.Allowance{},
 		QuotaResets: ledger.DayEnd(today), Submissions: []*client.Status{}, NotProved: receipt.NotProved,

@@ -183,6 +183,6 @@ func rowOf(t *wire.Tally) *wire.Row {
 		Tally: t.Number, Entered: t.Entered, Rescores: t.Rescores, Id: t.Id, Team: t.Team, Title: submission.Title, Model: submission.Model,
 		SavedMs: t.Saved.GetTimeMs(), PublishedMs: dated.GetTimeMs(), Cohort: t.Seal.GetCohort(), Counts: t.Result.Counts,
 		Bins: submission.Bins, Sampling: cmp.Or(t.Seal.GetSampling(), t.Sampling), Seats: t.Seal.GetSeats(), WithoutCoin: t.Seal.GetWithoutCoin(),
-		NoiseWidth: t.NoiseWidth, Spent: t.Seal.GetSpent(), Coin: t.Result.Coin, Figures: t.Figures,
+		NoiseWidth: t.NoiseWidth, Spent: t.Seal.GetSpent(), Coin: t.Result.Coin, Figures: t.Figures, Dropouts: t.Seal.GetDropouts(),
 	}
 }

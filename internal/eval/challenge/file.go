@@ -216,7 +216,7 @@ func (f *File) Spec() (_ *wire.ChallengeSpec, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("the sample: %w", err)
 	}
-	if err := ledger.CheckSpec(spec); err != nil {
+	if err := cmp.Or(ledger.CheckSpec(spec), ledger.CheckSpecSize(spec)); err != nil {
 		return nil, err
 	}
 	return spec, nil

@@ -1,6 +1,7 @@
 package challenge
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -102,4 +103,18 @@ func FuzzRead(f *testing.F) {
 			t.Errorf("%v\ncame back as %v, %v", spec, again, err)
 		}
 	})
+}
+
+// T5
+func TestTermsThatNoEntryHasRoomForAreRefused(t *testing.T) {
+	for length, fits := range map[int]bool{20: true, 55: false} {
+		var names []string
+		for i := range 5000 {
+			names = append(names, fmt.Sprintf(`"f%0*d"`, length-1, i))
+		}
+		_, err := read(t, strings.Replace(Template, `"age", "length_of_stay", "prior_admissions"`, strings.Join(names, ","), 1)+"inference = 'off'")
+		if (err == nil) != fits || (err != nil && !strings.Contains(err.Error(), "shorten")) {
+			t.Errorf("with names of %d characters: %v", length, err)
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package mixed
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 
@@ -45,6 +46,33 @@ func (w *world) isBest(first *wire.Tally) bool {
 	return *realFlag || w.bests(first.Panel)[first.Team].GetNumber() == first.Number
 }
 
+// ledItsTeam reports whether a submission was its team's best in one of the board's groups, before a height.
+// Real figures over different cohorts cannot be compared, though these merits can.
+func (w *world) ledItsTeam(first *wire.Tally, height uint64) bool {
+	own := slices.DeleteFunc(w.scoresOn(first.Panel), func(t *wire.Tally) bool {
+		return t.Team != first.Team || t.Result == nil || t.Result.At.Height > height || ledger.IsPair(t)
+	})
+	return *realFlag || slices.ContainsFunc(own, func(t *wire.Tally) bool {
+		return cmp.Or(t.Rescores, t.Number) == first.Number && !slices.ContainsFunc(own, func(other *wire.Tally) bool {
+			if (other.Proof == nil) != (t.Proof == nil) {
+				return t.Proof == nil
+			}
+			return slices.Equal(other.Seal.Cohort, t.Seal.Cohort) && meritOf(cmp.Or(other.Rescores, other.Number)) > meritOf(first.Number)
+		})
+	})
+}
+
+// isBestBeyondDoubt reports whether a submission is its team's best, and has more records in one of its scores than any other of the team's cohorts.
+func (w *world) isBestBeyondDoubt(first *wire.Tally) bool {
+	panel, scores := lt.Must(w.view.Panel(first.Panel)), w.scoresOn(first.Panel)
+	return w.isBest(first) && slices.ContainsFunc(scores, func(t *wire.Tally) bool {
+		return cmp.Or(t.Rescores, t.Number) == first.Number && t.Seal != nil && !slices.ContainsFunc(scores, func(other *wire.Tally) bool {
+			seats := other.Seal.GetCohort()
+			return other.Team == first.Team && !slices.Equal(seats, t.Seal.Cohort) && recordsOf(panel, seats) >= recordsOf(panel, t.Seal.Cohort)
+		})
+	})
+}
+
 // checkSecondScore wants a new cohort, and one with fewer records only for a team's best, where a hospital is gone or revoked.
 func (w *world) checkSecondScore(t *wire.Tally) {
 	panel := lt.Must(w.view.Panel(t.Panel))
@@ -54,7 +82,7 @@ func (w *world) checkSecondScore(t *wire.Tally) {
 		}
 		isNarrower := recordsOf(panel, t.Seal.Cohort) < recordsOf(panel, earlier.Seal.Cohort)
 		switch {
-		case isNarrower && w.isBest(w.tally(t.Rescores)) && len(panel.Gone)+len(panel.Revoked) > 0:
+		case isNarrower && w.ledItsTeam(w.tally(t.Rescores), t.Seal.At.Height) && len(panel.Gone)+len(panel.Revoked) > 0:
 			w.events["best scores that followed their board to fewer records"]++
 		case isNarrower || slices.Equal(t.Seal.Cohort, earlier.Seal.Cohort):
 			w.fail("a second score has an earlier one's cohort, or fewer records", "tally %d on %v, after %v", t.Number, t.Seal.Cohort, earlier.Seal.Cohort)

@@ -29,7 +29,7 @@ func (w *world) resize(underWay *wire.Reconfiguration) {
 		w.move(lt.ChangeMotion(w.Exposing(w.Addition(more))))
 	case more < 0:
 		w.events["removals"]++
-		w.move(lt.ChangeMotion(w.Removal(members[:-more]...)))
+		w.move(lt.ChangeMotion(w.Exposing(w.Removal(members[:-more]...))))
 	default:
 		w.move(lt.ChangeMotion(w.Replacement(members[0], uint32(len(identity.PastAndPresent(w.Roster()))))))
 	}

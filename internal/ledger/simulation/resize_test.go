@@ -25,7 +25,7 @@ func (w *world) resize() *wire.Change {
 				leavers = append(leavers, id)
 			}
 		}
-		return w.Removal(leavers...)
+		return w.Exposing(w.Removal(leavers...))
 	}
 	w.events["additions"]++
 	change := w.Exposing(w.Addition(size - len(members)))

@@ -551,7 +551,7 @@ type Change struct {
 	Admit         *Card    `protobuf:"bytes,4,opt,name=admit,proto3" json:"admit,omitempty"`
 	Add           []*Card  `protobuf:"bytes,2150,rep,name=add,proto3" json:"add,omitempty"`         // by rising name
 	Remove        []string `protobuf:"bytes,2151,rep,name=remove,proto3" json:"remove,omitempty"`   // rising
-	Exposed       []string `protobuf:"bytes,2152,rep,name=exposed,proto3" json:"exposed,omitempty"` // rising: the running challenges whose keys no more members could use than may then lie
+	Exposed       []string `protobuf:"bytes,2152,rep,name=exposed,proto3" json:"exposed,omitempty"` // rising: the challenges whose keys no more members could use than may then lie, or else "@history"
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -779,6 +779,7 @@ type Entry struct {
 	//	*Entry_TwoCommitments
 	//	*Entry_FalseCoinShare
 	//	*Entry_NoteRestore
+	//	*Entry_Merits
 	//	*Entry_Skip
 	Step          isEntry_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
@@ -1075,6 +1076,15 @@ func (x *Entry) GetNoteRestore() *RestoreNote {
 	return nil
 }
 
+func (x *Entry) GetMerits() *Merits {
+	if x != nil {
+		if x, ok := x.Step.(*Entry_Merits); ok {
+			return x.Merits
+		}
+	}
+	return nil
+}
+
 func (x *Entry) GetSkip() *Subject {
 	if x != nil {
 		if x, ok := x.Step.(*Entry_Skip); ok {
@@ -1188,6 +1198,10 @@ type Entry_NoteRestore struct {
 	NoteRestore *RestoreNote `protobuf:"bytes,80,opt,name=note_restore,json=noteRestore,proto3,oneof"` // by a member
 }
 
+type Entry_Merits struct {
+	Merits *Merits `protobuf:"bytes,3002,opt,name=merits,proto3,oneof"` // by a member
+}
+
 type Entry_Skip struct {
 	Skip *Subject `protobuf:"bytes,3001,opt,name=skip,proto3,oneof"` // by whoever may make requests: uses up a sequence number, and so voids all that bears it
 }
@@ -1241,6 +1255,8 @@ func (*Entry_TwoCommitments) isEntry_Step() {}
 func (*Entry_FalseCoinShare) isEntry_Step() {}
 
 func (*Entry_NoteRestore) isEntry_Step() {}
+
+func (*Entry_Merits) isEntry_Step() {}
 
 func (*Entry_Skip) isEntry_Step() {}
 
@@ -3576,8 +3592,9 @@ func (x *Shortlist) GetTeams() []string {
 
 // Dealing is a member's message in key generation.
 type Dealing struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Ceremony uint32                 `protobuf:"varint,1,opt,name=ceremony,proto3" json:"ceremony,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Ceremony   uint32                 `protobuf:"varint,1,opt,name=ceremony,proto3" json:"ceremony,omitempty"`
+	AskedAgain uint32                 `protobuf:"varint,3000,opt,name=asked_again,json=askedAgain,proto3" json:"asked_again,omitempty"` // with ready: as in the reconfiguration
 	// Types that are valid to be assigned to Message:
 	//
 	//	*Dealing_Deal
@@ -3620,6 +3637,13 @@ func (*Dealing) Descriptor() ([]byte, []int) {
 func (x *Dealing) GetCeremony() uint32 {
 	if x != nil {
 		return x.Ceremony
+	}
+	return 0
+}
+
+func (x *Dealing) GetAskedAgain() uint32 {
+	if x != nil {
+		return x.AskedAgain
 	}
 	return 0
 }
@@ -4488,6 +4512,59 @@ func (x *Decryption) GetMerit() int64 {
 	return 0
 }
 
+// Merits states, as a Decryption does, those of scores from before version 3 of the rules.
+type Merits struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Newest        uint64                 `protobuf:"varint,1,opt,name=newest,proto3" json:"newest,omitempty"`          // the tally of the first, after which they count down
+	Merits        []int64                `protobuf:"zigzag64,2,rep,packed,name=merits,proto3" json:"merits,omitempty"` // 0 for a tally that is no such score
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Merits) Reset() {
+	*x = Merits{}
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Merits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Merits) ProtoMessage() {}
+
+func (x *Merits) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Merits.ProtoReflect.Descriptor instead.
+func (*Merits) Descriptor() ([]byte, []int) {
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *Merits) GetNewest() uint64 {
+	if x != nil {
+		return x.Newest
+	}
+	return 0
+}
+
+func (x *Merits) GetMerits() []int64 {
+	if x != nil {
+		return x.Merits
+	}
+	return nil
+}
+
 // Enrol commits a hospital to a set of records.
 type Enrol struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -4505,7 +4582,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4517,7 +4594,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[47]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4530,7 +4607,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{47}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Enrol) GetPanel() string {
@@ -4603,7 +4680,7 @@ type Working struct {
 
 func (x *Working) Reset() {
 	*x = Working{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4615,7 +4692,7 @@ func (x *Working) String() string {
 func (*Working) ProtoMessage() {}
 
 func (x *Working) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[48]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4628,7 +4705,7 @@ func (x *Working) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Working.ProtoReflect.Descriptor instead.
 func (*Working) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{48}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Working) GetSeenHeight() uint64 {
@@ -4677,7 +4754,7 @@ type Unreachable struct {
 
 func (x *Unreachable) Reset() {
 	*x = Unreachable{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4689,7 +4766,7 @@ func (x *Unreachable) String() string {
 func (*Unreachable) ProtoMessage() {}
 
 func (x *Unreachable) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[49]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4702,7 +4779,7 @@ func (x *Unreachable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unreachable.ProtoReflect.Descriptor instead.
 func (*Unreachable) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{49}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Unreachable) GetHospitals() []string {
@@ -4730,7 +4807,7 @@ type Invite struct {
 
 func (x *Invite) Reset() {
 	*x = Invite{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4742,7 +4819,7 @@ func (x *Invite) String() string {
 func (*Invite) ProtoMessage() {}
 
 func (x *Invite) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[50]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4755,7 +4832,7 @@ func (x *Invite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invite.ProtoReflect.Descriptor instead.
 func (*Invite) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{50}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Invite) GetChallenge() string {
@@ -4792,7 +4869,7 @@ type IssueCodes struct {
 
 func (x *IssueCodes) Reset() {
 	*x = IssueCodes{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4804,7 +4881,7 @@ func (x *IssueCodes) String() string {
 func (*IssueCodes) ProtoMessage() {}
 
 func (x *IssueCodes) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[51]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4817,7 +4894,7 @@ func (x *IssueCodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueCodes.ProtoReflect.Descriptor instead.
 func (*IssueCodes) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{51}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *IssueCodes) GetChallenge() string {
@@ -4863,7 +4940,7 @@ type WithdrawCodes struct {
 
 func (x *WithdrawCodes) Reset() {
 	*x = WithdrawCodes{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4875,7 +4952,7 @@ func (x *WithdrawCodes) String() string {
 func (*WithdrawCodes) ProtoMessage() {}
 
 func (x *WithdrawCodes) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[52]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4888,7 +4965,7 @@ func (x *WithdrawCodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawCodes.ProtoReflect.Descriptor instead.
 func (*WithdrawCodes) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{52}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *WithdrawCodes) GetChallenge() string {
@@ -4950,7 +5027,7 @@ type Redemption struct {
 
 func (x *Redemption) Reset() {
 	*x = Redemption{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[53]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4962,7 +5039,7 @@ func (x *Redemption) String() string {
 func (*Redemption) ProtoMessage() {}
 
 func (x *Redemption) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[53]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4975,7 +5052,7 @@ func (x *Redemption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redemption.ProtoReflect.Descriptor instead.
 func (*Redemption) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{53}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Redemption) GetCode() []byte {
@@ -5001,7 +5078,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[54]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5013,7 +5090,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[54]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5026,7 +5103,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{54}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Open) GetChallenge() string {
@@ -5056,7 +5133,7 @@ type Submission struct {
 
 func (x *Submission) Reset() {
 	*x = Submission{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[55]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5068,7 +5145,7 @@ func (x *Submission) String() string {
 func (*Submission) ProtoMessage() {}
 
 func (x *Submission) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[55]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5081,7 +5158,7 @@ func (x *Submission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submission.ProtoReflect.Descriptor instead.
 func (*Submission) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{55}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Submission) GetChallenge() string {
@@ -5160,7 +5237,7 @@ type Bins struct {
 
 func (x *Bins) Reset() {
 	*x = Bins{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[56]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5172,7 +5249,7 @@ func (x *Bins) String() string {
 func (*Bins) ProtoMessage() {}
 
 func (x *Bins) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[56]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5185,7 +5262,7 @@ func (x *Bins) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bins.ProtoReflect.Descriptor instead.
 func (*Bins) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{56}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Bins) GetEdges() []float32 {
@@ -5249,7 +5326,7 @@ type Consent struct {
 
 func (x *Consent) Reset() {
 	*x = Consent{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[57]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5261,7 +5338,7 @@ func (x *Consent) String() string {
 func (*Consent) ProtoMessage() {}
 
 func (x *Consent) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[57]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5274,7 +5351,7 @@ func (x *Consent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consent.ProtoReflect.Descriptor instead.
 func (*Consent) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{57}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Consent) GetPanel() string {
@@ -5313,7 +5390,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[58]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5325,7 +5402,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[58]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5338,7 +5415,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{58}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Policy) GetAnyTeam() bool {
@@ -5411,7 +5488,7 @@ type JobSpec struct {
 
 func (x *JobSpec) Reset() {
 	*x = JobSpec{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[59]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5423,7 +5500,7 @@ func (x *JobSpec) String() string {
 func (*JobSpec) ProtoMessage() {}
 
 func (x *JobSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[59]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5436,7 +5513,7 @@ func (x *JobSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobSpec.ProtoReflect.Descriptor instead.
 func (*JobSpec) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{59}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *JobSpec) GetChallenge() string {
@@ -5553,7 +5630,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[60]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5565,7 +5642,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[60]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5578,7 +5655,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{60}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Stop) GetJob() []byte {
@@ -5605,7 +5682,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[61]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5617,7 +5694,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[61]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5630,7 +5707,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{61}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Report) GetTally() uint64 {
@@ -5704,7 +5781,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[62]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5716,7 +5793,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[62]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5729,7 +5806,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{62}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Share) GetTally() uint64 {
@@ -5786,7 +5863,7 @@ type ShareSet struct {
 
 func (x *ShareSet) Reset() {
 	*x = ShareSet{}
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[63]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5798,7 +5875,7 @@ func (x *ShareSet) String() string {
 func (*ShareSet) ProtoMessage() {}
 
 func (x *ShareSet) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyboard_v1_entry_proto_msgTypes[63]
+	mi := &file_tallyboard_v1_entry_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5811,7 +5888,7 @@ func (x *ShareSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareSet.ProtoReflect.Descriptor instead.
 func (*ShareSet) Descriptor() ([]byte, []int) {
-	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{63}
+	return file_tallyboard_v1_entry_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ShareSet) GetShares() []*Signed {
@@ -5875,7 +5952,7 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\fendorsements\x18\x02 \x03(\v2\x1a.tallyboard.v1.EndorsementR\fendorsements\"C\n" +
 	"\vEndorsement\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xf3\v\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xa5\f\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1d\n" +
 	"\n" +
@@ -5911,7 +5988,8 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\vunreachable\x18d \x01(\v2\x1a.tallyboard.v1.UnreachableH\x00R\vunreachable\x12H\n" +
 	"\x0ftwo_commitments\x18F \x01(\v2\x1d.tallyboard.v1.TwoCommitmentsH\x00R\x0etwoCommitments\x12A\n" +
 	"\x10false_coin_share\x18G \x01(\v2\x15.tallyboard.v1.SignedH\x00R\x0efalseCoinShare\x12?\n" +
-	"\fnote_restore\x18P \x01(\v2\x1a.tallyboard.v1.RestoreNoteH\x00R\vnoteRestore\x12-\n" +
+	"\fnote_restore\x18P \x01(\v2\x1a.tallyboard.v1.RestoreNoteH\x00R\vnoteRestore\x120\n" +
+	"\x06merits\x18\xba\x17 \x01(\v2\x15.tallyboard.v1.MeritsH\x00R\x06merits\x12-\n" +
 	"\x04skip\x18\xb9\x17 \x01(\v2\x16.tallyboard.v1.SubjectH\x00R\x04skipB\x06\n" +
 	"\x04step\"7\n" +
 	"\aSubject\x12\x0e\n" +
@@ -6135,9 +6213,11 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\brevision\x18\x02 \x01(\rR\brevision\"?\n" +
 	"\tShortlist\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\tR\tchallenge\x12\x14\n" +
-	"\x05teams\x18\x02 \x03(\tR\x05teams\"^\n" +
+	"\x05teams\x18\x02 \x03(\tR\x05teams\"\x80\x01\n" +
 	"\aDealing\x12\x1a\n" +
-	"\bceremony\x18\x01 \x01(\rR\bceremony\x12\x14\n" +
+	"\bceremony\x18\x01 \x01(\rR\bceremony\x12 \n" +
+	"\vasked_again\x18\xb8\x17 \x01(\rR\n" +
+	"askedAgain\x12\x14\n" +
 	"\x04deal\x18\x02 \x01(\fH\x00R\x04deal\x12\x16\n" +
 	"\x05ready\x18\x04 \x01(\bH\x00R\x05readyB\t\n" +
 	"\amessage\"\xa4\x03\n" +
@@ -6214,7 +6294,10 @@ const file_tallyboard_v1_entry_proto_rawDesc = "" +
 	"\tshare_set\x18\x03 \x01(\fR\bshareSet\x12\x18\n" +
 	"\asharing\x18\x04 \x01(\rR\asharing\x12\x12\n" +
 	"\x04coin\x18P \x01(\fR\x04coin\x12\x15\n" +
-	"\x05merit\x18\xf0\x15 \x01(\x12R\x05merit\"\x98\x02\n" +
+	"\x05merit\x18\xf0\x15 \x01(\x12R\x05merit\"8\n" +
+	"\x06Merits\x12\x16\n" +
+	"\x06newest\x18\x01 \x01(\x04R\x06newest\x12\x16\n" +
+	"\x06merits\x18\x02 \x03(\x12R\x06merits\"\x98\x02\n" +
 	"\x05Enrol\x12\x14\n" +
 	"\x05panel\x18\x01 \x01(\tR\x05panel\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\rR\brevision\x12\x1e\n" +
@@ -6370,7 +6453,7 @@ func file_tallyboard_v1_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_tallyboard_v1_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
+var file_tallyboard_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
 var file_tallyboard_v1_entry_proto_goTypes = []any{
 	(Grounds)(0),             // 0: tallyboard.v1.Grounds
 	(Inference)(0),           // 1: tallyboard.v1.Inference
@@ -6424,23 +6507,24 @@ var file_tallyboard_v1_entry_proto_goTypes = []any{
 	(*ReportRef)(nil),        // 49: tallyboard.v1.ReportRef
 	(*ShareRef)(nil),         // 50: tallyboard.v1.ShareRef
 	(*Decryption)(nil),       // 51: tallyboard.v1.Decryption
-	(*Enrol)(nil),            // 52: tallyboard.v1.Enrol
-	(*Working)(nil),          // 53: tallyboard.v1.Working
-	(*Unreachable)(nil),      // 54: tallyboard.v1.Unreachable
-	(*Invite)(nil),           // 55: tallyboard.v1.Invite
-	(*IssueCodes)(nil),       // 56: tallyboard.v1.IssueCodes
-	(*WithdrawCodes)(nil),    // 57: tallyboard.v1.WithdrawCodes
-	(*Redemption)(nil),       // 58: tallyboard.v1.Redemption
-	(*Open)(nil),             // 59: tallyboard.v1.Open
-	(*Submission)(nil),       // 60: tallyboard.v1.Submission
-	(*Bins)(nil),             // 61: tallyboard.v1.Bins
-	(*Consent)(nil),          // 62: tallyboard.v1.Consent
-	(*Policy)(nil),           // 63: tallyboard.v1.Policy
-	(*JobSpec)(nil),          // 64: tallyboard.v1.JobSpec
-	(*Stop)(nil),             // 65: tallyboard.v1.Stop
-	(*Report)(nil),           // 66: tallyboard.v1.Report
-	(*Share)(nil),            // 67: tallyboard.v1.Share
-	(*ShareSet)(nil),         // 68: tallyboard.v1.ShareSet
+	(*Merits)(nil),           // 52: tallyboard.v1.Merits
+	(*Enrol)(nil),            // 53: tallyboard.v1.Enrol
+	(*Working)(nil),          // 54: tallyboard.v1.Working
+	(*Unreachable)(nil),      // 55: tallyboard.v1.Unreachable
+	(*Invite)(nil),           // 56: tallyboard.v1.Invite
+	(*IssueCodes)(nil),       // 57: tallyboard.v1.IssueCodes
+	(*WithdrawCodes)(nil),    // 58: tallyboard.v1.WithdrawCodes
+	(*Redemption)(nil),       // 59: tallyboard.v1.Redemption
+	(*Open)(nil),             // 60: tallyboard.v1.Open
+	(*Submission)(nil),       // 61: tallyboard.v1.Submission
+	(*Bins)(nil),             // 62: tallyboard.v1.Bins
+	(*Consent)(nil),          // 63: tallyboard.v1.Consent
+	(*Policy)(nil),           // 64: tallyboard.v1.Policy
+	(*JobSpec)(nil),          // 65: tallyboard.v1.JobSpec
+	(*Stop)(nil),             // 66: tallyboard.v1.Stop
+	(*Report)(nil),           // 67: tallyboard.v1.Report
+	(*Share)(nil),            // 68: tallyboard.v1.Share
+	(*ShareSet)(nil),         // 69: tallyboard.v1.ShareSet
 }
 var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	6,  // 0: tallyboard.v1.Genesis.members:type_name -> tallyboard.v1.Card
@@ -6453,79 +6537,80 @@ var file_tallyboard_v1_entry_proto_depIdxs = []int32{
 	13, // 7: tallyboard.v1.Entry.withdraw:type_name -> tallyboard.v1.Approval
 	40, // 8: tallyboard.v1.Entry.dealing:type_name -> tallyboard.v1.Dealing
 	41, // 9: tallyboard.v1.Entry.vouch:type_name -> tallyboard.v1.Vouch
-	52, // 10: tallyboard.v1.Entry.enrol:type_name -> tallyboard.v1.Enrol
-	53, // 11: tallyboard.v1.Entry.working:type_name -> tallyboard.v1.Working
-	55, // 12: tallyboard.v1.Entry.invite:type_name -> tallyboard.v1.Invite
-	56, // 13: tallyboard.v1.Entry.issue_codes:type_name -> tallyboard.v1.IssueCodes
-	57, // 14: tallyboard.v1.Entry.withdraw_codes:type_name -> tallyboard.v1.WithdrawCodes
+	53, // 10: tallyboard.v1.Entry.enrol:type_name -> tallyboard.v1.Enrol
+	54, // 11: tallyboard.v1.Entry.working:type_name -> tallyboard.v1.Working
+	56, // 12: tallyboard.v1.Entry.invite:type_name -> tallyboard.v1.Invite
+	57, // 13: tallyboard.v1.Entry.issue_codes:type_name -> tallyboard.v1.IssueCodes
+	58, // 14: tallyboard.v1.Entry.withdraw_codes:type_name -> tallyboard.v1.WithdrawCodes
 	5,  // 15: tallyboard.v1.Entry.redeem:type_name -> tallyboard.v1.Signed
-	59, // 16: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
-	62, // 17: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
-	64, // 18: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
-	65, // 19: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
+	60, // 16: tallyboard.v1.Entry.open:type_name -> tallyboard.v1.Open
+	63, // 17: tallyboard.v1.Entry.consent:type_name -> tallyboard.v1.Consent
+	65, // 18: tallyboard.v1.Entry.train:type_name -> tallyboard.v1.JobSpec
+	66, // 19: tallyboard.v1.Entry.stop:type_name -> tallyboard.v1.Stop
 	20, // 20: tallyboard.v1.Entry.expose:type_name -> tallyboard.v1.DoubleSigning
 	16, // 21: tallyboard.v1.Entry.renounce:type_name -> tallyboard.v1.Empty
 	36, // 22: tallyboard.v1.Entry.tick:type_name -> tallyboard.v1.Tick
 	35, // 23: tallyboard.v1.Entry.sample_part:type_name -> tallyboard.v1.SamplePart
 	38, // 24: tallyboard.v1.Entry.choose:type_name -> tallyboard.v1.Choose
 	39, // 25: tallyboard.v1.Entry.shortlist:type_name -> tallyboard.v1.Shortlist
-	54, // 26: tallyboard.v1.Entry.unreachable:type_name -> tallyboard.v1.Unreachable
+	55, // 26: tallyboard.v1.Entry.unreachable:type_name -> tallyboard.v1.Unreachable
 	48, // 27: tallyboard.v1.Entry.two_commitments:type_name -> tallyboard.v1.TwoCommitments
 	5,  // 28: tallyboard.v1.Entry.false_coin_share:type_name -> tallyboard.v1.Signed
 	37, // 29: tallyboard.v1.Entry.note_restore:type_name -> tallyboard.v1.RestoreNote
-	12, // 30: tallyboard.v1.Entry.skip:type_name -> tallyboard.v1.Subject
-	14, // 31: tallyboard.v1.Approval.motion:type_name -> tallyboard.v1.Motion
-	6,  // 32: tallyboard.v1.Motion.admit_hospital:type_name -> tallyboard.v1.Card
-	23, // 33: tallyboard.v1.Motion.admit_challenge:type_name -> tallyboard.v1.ChallengeSpec
-	8,  // 34: tallyboard.v1.Motion.change_roster:type_name -> tallyboard.v1.Change
-	19, // 35: tallyboard.v1.Motion.revoke:type_name -> tallyboard.v1.Revocation
-	15, // 36: tallyboard.v1.Motion.set_aside:type_name -> tallyboard.v1.SetAside
-	18, // 37: tallyboard.v1.Motion.switch_rules:type_name -> tallyboard.v1.RulesSwitch
-	17, // 38: tallyboard.v1.Motion.amend_challenge:type_name -> tallyboard.v1.Amendment
-	0,  // 39: tallyboard.v1.SetAside.grounds:type_name -> tallyboard.v1.Grounds
-	21, // 40: tallyboard.v1.DoubleSigning.first:type_name -> tallyboard.v1.Statement
-	21, // 41: tallyboard.v1.DoubleSigning.second:type_name -> tallyboard.v1.Statement
-	32, // 42: tallyboard.v1.ChallengeSpec.columns:type_name -> tallyboard.v1.Column
-	25, // 43: tallyboard.v1.ChallengeSpec.inputs:type_name -> tallyboard.v1.Input
-	24, // 44: tallyboard.v1.ChallengeSpec.encoder:type_name -> tallyboard.v1.Encoder
-	28, // 45: tallyboard.v1.ChallengeSpec.targets:type_name -> tallyboard.v1.Target
-	1,  // 46: tallyboard.v1.ChallengeSpec.inference:type_name -> tallyboard.v1.Inference
-	31, // 47: tallyboard.v1.ChallengeSpec.scales:type_name -> tallyboard.v1.Scale
-	34, // 48: tallyboard.v1.ChallengeSpec.sample:type_name -> tallyboard.v1.Sample
-	33, // 49: tallyboard.v1.ChallengeSpec.groupings:type_name -> tallyboard.v1.Grouping
-	30, // 50: tallyboard.v1.ChallengeSpec.noise:type_name -> tallyboard.v1.Noise
-	3,  // 51: tallyboard.v1.Encoder.pooling:type_name -> tallyboard.v1.Encoder.Pooling
-	27, // 52: tallyboard.v1.Mask.regions:type_name -> tallyboard.v1.Region
-	31, // 53: tallyboard.v1.Target.error_scale:type_name -> tallyboard.v1.Scale
-	29, // 54: tallyboard.v1.Target.loss:type_name -> tallyboard.v1.Loss
-	26, // 55: tallyboard.v1.Target.mask:type_name -> tallyboard.v1.Mask
-	4,  // 56: tallyboard.v1.Loss.rule:type_name -> tallyboard.v1.Loss.Rule
-	42, // 57: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.OfferRef
-	49, // 58: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
-	49, // 59: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
-	51, // 60: tallyboard.v1.Vouch.decryptions:type_name -> tallyboard.v1.Decryption
-	50, // 61: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
-	5,  // 62: tallyboard.v1.Vouch.commitments:type_name -> tallyboard.v1.Signed
-	5,  // 63: tallyboard.v1.OfferRef.submission:type_name -> tallyboard.v1.Signed
-	43, // 64: tallyboard.v1.OfferRef.proof:type_name -> tallyboard.v1.ProofDue
-	5,  // 65: tallyboard.v1.TwoCommitments.first:type_name -> tallyboard.v1.Signed
-	5,  // 66: tallyboard.v1.TwoCommitments.second:type_name -> tallyboard.v1.Signed
-	62, // 67: tallyboard.v1.Enrol.consent:type_name -> tallyboard.v1.Consent
-	6,  // 68: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
-	6,  // 69: tallyboard.v1.Invite.more_teams:type_name -> tallyboard.v1.Card
-	6,  // 70: tallyboard.v1.Redemption.team:type_name -> tallyboard.v1.Card
-	61, // 71: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
-	61, // 72: tallyboard.v1.Bins.final:type_name -> tallyboard.v1.Bins
-	61, // 73: tallyboard.v1.Bins.second:type_name -> tallyboard.v1.Bins
-	63, // 74: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
-	2,  // 75: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
-	47, // 76: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
-	5,  // 77: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
-	78, // [78:78] is the sub-list for method output_type
-	78, // [78:78] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	52, // 30: tallyboard.v1.Entry.merits:type_name -> tallyboard.v1.Merits
+	12, // 31: tallyboard.v1.Entry.skip:type_name -> tallyboard.v1.Subject
+	14, // 32: tallyboard.v1.Approval.motion:type_name -> tallyboard.v1.Motion
+	6,  // 33: tallyboard.v1.Motion.admit_hospital:type_name -> tallyboard.v1.Card
+	23, // 34: tallyboard.v1.Motion.admit_challenge:type_name -> tallyboard.v1.ChallengeSpec
+	8,  // 35: tallyboard.v1.Motion.change_roster:type_name -> tallyboard.v1.Change
+	19, // 36: tallyboard.v1.Motion.revoke:type_name -> tallyboard.v1.Revocation
+	15, // 37: tallyboard.v1.Motion.set_aside:type_name -> tallyboard.v1.SetAside
+	18, // 38: tallyboard.v1.Motion.switch_rules:type_name -> tallyboard.v1.RulesSwitch
+	17, // 39: tallyboard.v1.Motion.amend_challenge:type_name -> tallyboard.v1.Amendment
+	0,  // 40: tallyboard.v1.SetAside.grounds:type_name -> tallyboard.v1.Grounds
+	21, // 41: tallyboard.v1.DoubleSigning.first:type_name -> tallyboard.v1.Statement
+	21, // 42: tallyboard.v1.DoubleSigning.second:type_name -> tallyboard.v1.Statement
+	32, // 43: tallyboard.v1.ChallengeSpec.columns:type_name -> tallyboard.v1.Column
+	25, // 44: tallyboard.v1.ChallengeSpec.inputs:type_name -> tallyboard.v1.Input
+	24, // 45: tallyboard.v1.ChallengeSpec.encoder:type_name -> tallyboard.v1.Encoder
+	28, // 46: tallyboard.v1.ChallengeSpec.targets:type_name -> tallyboard.v1.Target
+	1,  // 47: tallyboard.v1.ChallengeSpec.inference:type_name -> tallyboard.v1.Inference
+	31, // 48: tallyboard.v1.ChallengeSpec.scales:type_name -> tallyboard.v1.Scale
+	34, // 49: tallyboard.v1.ChallengeSpec.sample:type_name -> tallyboard.v1.Sample
+	33, // 50: tallyboard.v1.ChallengeSpec.groupings:type_name -> tallyboard.v1.Grouping
+	30, // 51: tallyboard.v1.ChallengeSpec.noise:type_name -> tallyboard.v1.Noise
+	3,  // 52: tallyboard.v1.Encoder.pooling:type_name -> tallyboard.v1.Encoder.Pooling
+	27, // 53: tallyboard.v1.Mask.regions:type_name -> tallyboard.v1.Region
+	31, // 54: tallyboard.v1.Target.error_scale:type_name -> tallyboard.v1.Scale
+	29, // 55: tallyboard.v1.Target.loss:type_name -> tallyboard.v1.Loss
+	26, // 56: tallyboard.v1.Target.mask:type_name -> tallyboard.v1.Mask
+	4,  // 57: tallyboard.v1.Loss.rule:type_name -> tallyboard.v1.Loss.Rule
+	42, // 58: tallyboard.v1.Vouch.offers:type_name -> tallyboard.v1.OfferRef
+	49, // 59: tallyboard.v1.Vouch.reports:type_name -> tallyboard.v1.ReportRef
+	49, // 60: tallyboard.v1.Vouch.false_reports:type_name -> tallyboard.v1.ReportRef
+	51, // 61: tallyboard.v1.Vouch.decryptions:type_name -> tallyboard.v1.Decryption
+	50, // 62: tallyboard.v1.Vouch.false_shares:type_name -> tallyboard.v1.ShareRef
+	5,  // 63: tallyboard.v1.Vouch.commitments:type_name -> tallyboard.v1.Signed
+	5,  // 64: tallyboard.v1.OfferRef.submission:type_name -> tallyboard.v1.Signed
+	43, // 65: tallyboard.v1.OfferRef.proof:type_name -> tallyboard.v1.ProofDue
+	5,  // 66: tallyboard.v1.TwoCommitments.first:type_name -> tallyboard.v1.Signed
+	5,  // 67: tallyboard.v1.TwoCommitments.second:type_name -> tallyboard.v1.Signed
+	63, // 68: tallyboard.v1.Enrol.consent:type_name -> tallyboard.v1.Consent
+	6,  // 69: tallyboard.v1.Invite.team:type_name -> tallyboard.v1.Card
+	6,  // 70: tallyboard.v1.Invite.more_teams:type_name -> tallyboard.v1.Card
+	6,  // 71: tallyboard.v1.Redemption.team:type_name -> tallyboard.v1.Card
+	62, // 72: tallyboard.v1.Submission.bins:type_name -> tallyboard.v1.Bins
+	62, // 73: tallyboard.v1.Bins.final:type_name -> tallyboard.v1.Bins
+	62, // 74: tallyboard.v1.Bins.second:type_name -> tallyboard.v1.Bins
+	64, // 75: tallyboard.v1.Consent.policy:type_name -> tallyboard.v1.Policy
+	2,  // 76: tallyboard.v1.JobSpec.architecture:type_name -> tallyboard.v1.Architecture
+	47, // 77: tallyboard.v1.Report.coin:type_name -> tallyboard.v1.Coin
+	5,  // 78: tallyboard.v1.ShareSet.shares:type_name -> tallyboard.v1.Signed
+	79, // [79:79] is the sub-list for method output_type
+	79, // [79:79] is the sub-list for method input_type
+	79, // [79:79] is the sub-list for extension type_name
+	79, // [79:79] is the sub-list for extension extendee
+	0,  // [0:79] is the sub-list for field type_name
 }
 
 func init() { file_tallyboard_v1_entry_proto_init() }
@@ -6559,6 +6644,7 @@ func file_tallyboard_v1_entry_proto_init() {
 		(*Entry_TwoCommitments)(nil),
 		(*Entry_FalseCoinShare)(nil),
 		(*Entry_NoteRestore)(nil),
+		(*Entry_Merits)(nil),
 		(*Entry_Skip)(nil),
 	}
 	file_tallyboard_v1_entry_proto_msgTypes[9].OneofWrappers = []any{
@@ -6575,7 +6661,7 @@ func file_tallyboard_v1_entry_proto_init() {
 		(*Dealing_Deal)(nil),
 		(*Dealing_Ready)(nil),
 	}
-	file_tallyboard_v1_entry_proto_msgTypes[52].OneofWrappers = []any{
+	file_tallyboard_v1_entry_proto_msgTypes[53].OneofWrappers = []any{
 		(*WithdrawCodes_Key)(nil),
 		(*WithdrawCodes_Below)(nil),
 	}
@@ -6585,7 +6671,7 @@ func file_tallyboard_v1_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyboard_v1_entry_proto_rawDesc), len(file_tallyboard_v1_entry_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   64,
+			NumMessages:   65,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -65,7 +65,9 @@ func leadOf(scores []*score.Score, lasting time.Duration) *score.Score {
 		most = max(most, len(c.teams))
 	}
 	contenders = slices.DeleteFunc(contenders, func(c contender) bool {
-		return len(c.teams) < most && 100*len(c.teams) < enoughTeamsPercent*len(teams)
+		// The ledger says how many teams it will never score over this cohort. They hold up no other's rank.
+		dropouts := int(c.scores[len(c.scores)-1].Dropouts)
+		return len(c.teams) < most && 100*len(c.teams) < enoughTeamsPercent*(len(teams)-dropouts)
 	})
 	slices.SortStableFunc(contenders, func(a, b contender) int { return cmp.Compare(b.scores[0].Records, a.scores[0].Records) })
 	lead := contenders[0]

@@ -181,3 +181,20 @@ func TestAnAmendmentBetweenItsPartsDoesNotSpoilAJobsReceipt(t *testing.T) {
 		t.Errorf("with a change that no amendment can make, got %v", failure)
 	}
 }
+
+// F6
+func TestAJobsReceiptSaysIfFewerMembersCanDecrypt(t *testing.T) {
+	c := ledgertest.New(4)
+	c.LaunchTraining(c.Spec("sepsis"), 5, &wire.Policy{AnyTeam: true, ExactSums: true}, "ada")
+	id := c.Start("ada", ledgertest.JobSpec("sepsis", 2, 0))
+	for _, hasGrown := range []bool{false, true} {
+		if hasGrown {
+			c.Change(c.Addition(3))
+		}
+		c.PlayRounds(id, 1)
+		steps := ledgertest.Must(jobreceipt.Verify(c.Trust, bytes.NewReader(jobFile(jobParts(c, id)...)))).Steps
+		if bytes.Contains(fmt.Append(nil, steps), []byte("or only 3 of a smaller roster")) != hasGrown {
+			t.Errorf("among %d members, it says %v", len(c.Everyone()), steps)
+		}
+	}
+}

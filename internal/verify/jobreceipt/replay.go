@@ -136,15 +136,18 @@ func (r *Replay) NextID() []byte { return ledger.RoundID(r.Job.Id, r.round, r.st
 // Round checks the next round's receipt in full, and takes its sum into the weights.
 // After an error it can be called again, with another.
 func (r *Replay) Round(data []byte) error {
-	t, cohort, err := r.rounds.VerifyRound(data, r.roster, r.JobStatus, r.round, r.state.Weights)
+	checked, err := r.rounds.VerifyRound(data, r.roster, r.JobStatus, r.round, r.state.Weights)
 	if failed, ok := errors.AsType[*receipt.Failure](err); ok {
 		return r.fail(fmt.Sprintf("round %d, %s", r.round, failed.Step), failed.Err)
 	}
-	next, err := r.Plan.Advance(r.state, r.round, t.Result.Counts, cohort)
+	next, err := r.Plan.Advance(r.state, r.round, checked.Tally.Result.Counts, checked.Records)
 	if err != nil {
 		return r.fail("weights", err)
 	}
-	for _, seat := range t.Seal.Cohort {
+	if checked.Caution != nil && !slices.Contains(r.passed, *checked.Caution) {
+		r.passed = append(r.passed, *checked.Caution)
+	}
+	for _, seat := range checked.Tally.Seal.Cohort {
 		r.seats[seat] = r.round > 0
 	}
 	r.state, r.round = next, r.round+1

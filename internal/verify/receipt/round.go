@@ -10,10 +10,16 @@ import (
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
 
+// A Round is one of a job's that has been checked.
+type Round struct {
+	Tally   *wire.Tally
+	Records []uint64 // of each hospital in its cohort
+	Caution *Step    // if fewer members than its threshold can use its key
+}
+
 // VerifyRound checks the receipt for a round of a job as fully as that for a score, given the
-// roster that vouched for the job, and the weights that the round must start from. It returns the round's
-// tally, and the number of records of each hospital in its cohort. Its error is a [*Failure].
-func (v *Verifier) VerifyRound(data []byte, roster uint32, job *ledger.JobStatus, round uint32, weights []int64) (*wire.Tally, []uint64, error) {
+// roster that vouched for the job, and the weights that the round must start from. Its error is a [*Failure].
+func (v *Verifier) VerifyRound(data []byte, roster uint32, job *ledger.JobStatus, round uint32, weights []int64) (*Round, error) {
 	c := v.newCheck(bytes.NewReader(data), Options{})
 	place := func() (string, error) {
 		if c.roster.Epoch < roster {
@@ -30,7 +36,11 @@ func (v *Verifier) VerifyRound(data []byte, roster uint32, job *ledger.JobStatus
 		return "", ledger.CheckAdmittedSpec(c.spec)
 	}
 	if _, err := c.take(c.steps(step{"place", place})); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	return c.Tally, ledger.CohortRecords(c.panel, c.Tally), nil
+	checked := &Round{Tally: c.Tally, Records: ledger.CohortRecords(c.panel, c.Tally)}
+	if c.least < c.key.Threshold() {
+		checked.Caution = &Step{Name: "key", Detail: "the key " + c.whoCanDecrypt()}
+	}
+	return checked, nil
 }

@@ -1,0 +1,272 @@
+package ledger_test
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyboard/tallyboard/internal/ledger"
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/verify/board"
+	"github.com/tallyboard/tallyboard/internal/verify/score"
+)
+
+// A race is a stage on whose hospitals every model does better or worse, by far more than the models differ.
+type race struct {
+	*stage
+	ease   []uint64          // by seat, what it adds to a model's accuracy, in thousandths
+	skill  map[uint64]uint64 // likewise, by submission
+	away   []uint32
+	scores []*score.Score
+}
+
+const racePatients = 2000
+
+func newRace(ease []uint64) *race { return newRaceOn(lt.New(4), ease) }
+
+func newRaceOn(c *lt.Consortium, ease []uint64) *race {
+	r := &race{stage: &stage{Consortium: c}, ease: ease, skill: map[uint64]uint64{}}
+	spec := r.Spec("sepsis")
+	spec.ClosesMs = lt.Founded.Add(6 * time.Hour).UnixMilli()
+	r.Launch(spec, equalSets(len(ease), racePatients), "ada", "bob", "eve")
+	return r
+}
+
+func (r *race) submit(team string, skill uint64) uint64 {
+	number := r.save(team)
+	r.skill[number] = skill
+	r.settle()
+	return number
+}
+
+func (r *race) present() []uint32 { return firstSeats(uint32(len(r.ease)), r.away...) }
+
+// settle has the hospitals that are present do all that they are asked, until the ledger is at rest.
+func (r *race) settle() {
+	for before := ""; before != string(r.At.Root); {
+		before = string(r.At.Root)
+		r.BlockAt(r.At.TimeMs+500, r.NextProposer())
+		for _, number := range lt.Must(r.View().Agenda()).Collecting {
+			if progress := lt.Must(r.View().Progress(number)); slices.ContainsFunc(r.present(), func(seat uint32) bool { return ledger.Counted(progress, seat) == nil }) {
+				r.report(number, slices.DeleteFunc(r.present(), func(seat uint32) bool { return ledger.Counted(progress, seat) != nil })...)
+			}
+		}
+		for _, number := range lt.Must(r.View().Agenda()).Decrypting {
+			r.publish(r.Tally(number))
+		}
+	}
+}
+
+func (r *race) publish(t *wire.Tally) {
+	status, row := r.status(t.Number), lt.Must(ledger.RowOf(t))
+	var right, half uint64
+	for _, seat := range t.Seal.Cohort {
+		right, half = right+500+r.ease[seat]+r.skill[cmp.Or(t.Rescores, t.Number)], half+racePatients/2
+	}
+	row.Counts = []uint64{right, half - right, half - right, right}
+	d := &wire.Decryption{Tally: t.Number, Counts: row.Counts, ShareSet: wire.Hash(nil), Sharing: ledger.Sharing(lt.Must(r.View().Terms(t)).Key)}
+	if r.At.Rules > 1 {
+		d.Merit = board.Merit(lt.Must(score.Of(status.Spec, status.Panel, row)), "accuracy")
+	}
+	r.Accept(r.Vouches(r.Quorum(), &wire.Vouch{Decryptions: []*wire.Decryption{d}})...)
+	r.scores = append(r.scores, lt.Must(score.Of(status.Spec, status.Panel, lt.Must(ledger.RowOf(r.Tally(t.Number))))))
+}
+
+// comeBack brings back the hospitals that are away.
+func (r *race) comeBack() {
+	r.Block(lt.Each(r.away, func(seat uint32) []byte { return r.Working(lt.HospitalName(seat)) })...)
+	r.away = nil
+	r.settle()
+}
+
+func (r *race) rest(d time.Duration) {
+	r.BlockAt(r.At.TimeMs+d.Milliseconds(), r.NextProposer())
+	r.settle()
+}
+
+// first returns the board's first group, and the submission that ranks each team there.
+func (r *race) first() (board.Group, map[string]uint64) {
+	group, by := board.New(lt.Must(r.View().Challenge("sepsis")).Spec, r.scores, false).Groups[0], map[string]uint64{}
+	for _, s := range slices.Backward(group.Scores) {
+		by[s.Team] = cmp.Or(s.Rescores, s.Tally)
+	}
+	return group, by
+}
+
+// G3. The oracle knows only each model's skill.
+func TestFaultsDoNotChangeTheModelThatRanksATeam(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes seconds")
+	}
+	for seed := range uint64(16) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random, ease := rand.New(rand.NewPCG(seed, 3)), make([]uint64, 11+seed%2*5)
+			for seat := range ease {
+				ease[seat] = random.Uint64N(2) * 400
+			}
+			r, want := newRace(ease), map[string]uint64{}
+			submit := func(team string, skill int) {
+				if number := r.submit(team, uint64(skill)); want[team] == 0 || uint64(skill) > r.skill[want[team]] {
+					want[team] = number
+				}
+			}
+			for _, skill := range random.Perm(15) {
+				submit([]string{"ada", "bob", "eve"}[random.IntN(3)], skill+1)
+				switch event := random.IntN(4); {
+				case event == 0:
+					r.rest(6 * time.Minute)
+				case event == 1:
+					r.comeBack()
+				case r.away == nil:
+					r.away = []uint32{random.Uint32N(uint32(len(ease)))}
+				}
+			}
+			r.comeBack()
+			r.revoke(random.Uint32N(uint32(len(ease))))
+			submit("ada", 0)
+			if _, got := r.first(); fmt.Sprint(got) != fmt.Sprint(want) {
+				t.Errorf("the teams are ranked by %v, and their best are %v", got, want)
+			}
+		})
+	}
+}
+
+// F48. Under version 2 the weak model's first score is over the easier hospitals, and passes for the team's best.
+func TestATeamsBestFromBeforeTheSwitchStaysItsBest(t *testing.T) {
+	for rules := uint32(1); rules <= 2; rules++ {
+		r := newRaceOn(lt.NewUnder(rules, 4), append(slices.Repeat([]uint64{400}, 10), 0))
+		strong := r.submit("ada", 30)
+		r.submit("bob", 20)
+		r.away = []uint32{10}
+		r.submit("ada", 10)
+		r.comeBack()
+		r.SwitchRules(3)
+		r.submit("ada", 5)
+		r.StateMerits(func(t *wire.Tally) int64 {
+			return board.Merit(r.scores[slices.IndexFunc(r.scores, func(s *score.Score) bool { return s.Tally == t.Number })], "accuracy")
+		})
+		r.revoke(10)
+		r.submit("eve", 1)
+		if group, by := r.first(); by["ada"] != strong || len(by) != 3 {
+			t.Errorf("from version %d, the first group has %v, over %v", rules, by, group.Hospitals)
+		}
+	}
+}
+
+// G2
+func TestATeamThatWillNotBeScoredAgainHoldsUpNoRank(t *testing.T) {
+	for name, dropOut := range map[string]func(*race, uint64){
+		"it renounces its key": func(r *race, _ uint64) { r.Accept(renouncing(r.Consortium, "ada")) },
+		"it is revoked, and the hospital is then gone": func(r *race, _ uint64) {
+			revokeParty(r.Consortium, "ada")
+			r.rest(6 * time.Minute)
+		},
+		"its second score is set aside": func(r *race, first uint64) {
+			r.Accept(r.Working("h9"))
+			r.Pass(lt.SetAsideMotion(ledger.RescoreID(r.Tally(first).Id), wire.Grounds_GROUNDS_REQUESTED))
+		},
+	} {
+		r := newRace(make([]uint64, 10))
+		r.away = []uint32{9}
+		first := r.submit("ada", 30)
+		r.submit("bob", 20)
+		r.submit("eve", 10)
+		dropOut(r, first)
+		r.comeBack()
+		if group, by := r.first(); len(group.Hospitals) != 10 || len(by) != 2 {
+			t.Errorf("%s: the first group has %v, over %v", name, by, group.Hospitals)
+		}
+	}
+}
+
+func TestTheBoardOfAChallengeThatIsOverFollowsNoHospitalThatLeavesOrJoins(t *testing.T) {
+	for name, change := range map[string]func(*race){
+		"one is switched off for good": func(r *race) { r.rest(6 * time.Minute) },
+		"five join": func(r *race) {
+			for seat := uint32(10); seat < 15; seat++ {
+				r.Pass(r.HospitalMotion(lt.HospitalName(seat)))
+				r.Accept(r.Enrol(lt.HospitalName(seat), "sepsis", racePatients, 0))
+				r.ease = append(r.ease, 0)
+			}
+			r.comeBack()
+		},
+	} {
+		r := newRace(make([]uint64, 10))
+		r.submit("ada", 30)
+		r.submit("bob", 20)
+		r.rest(6*time.Hour - time.Minute)
+		r.away = []uint32{9}
+		r.submit("bob", 10)
+		r.rest(time.Minute)
+		change(r)
+		if group, by := r.first(); len(group.Hospitals) != 10 || len(by) != 2 {
+			t.Errorf("%s: the first group has %v, over %v", name, by, group.Hospitals)
+		}
+	}
+}
+
+// G5
+func TestASetAsideReachesWhatCameOfItsSubmission(t *testing.T) {
+	for _, test := range []struct {
+		named   string
+		grounds wire.Grounds
+		reaches bool
+	}{
+		{"submission", wire.Grounds_GROUNDS_HOSTILE, true}, {"submission", wire.Grounds_GROUNDS_OVERRUN, true},
+		{"finalist", wire.Grounds_GROUNDS_HOSTILE, true}, {"finalist", wire.Grounds_GROUNDS_REQUESTED, false},
+		{"second score", wire.Grounds_GROUNDS_HOSTILE, true}, {"second score", wire.Grounds_GROUNDS_OVERRUN, false},
+	} {
+		for _, early := range []bool{false, test.named != "finalist"} {
+			s := newStage(10, func(spec *wire.ChallengeSpec) { closesInAnHour(spec); spec.FinalPatienceMs = spec.StallMs })
+			first := s.Tally(s.saveWithout(10, 9))
+			named, other := first.Id, ledger.FinalistID(first.Id)
+			switch test.named {
+			case "finalist":
+				named, other = other, named
+			case "second score":
+				s.wait(time.Minute, s.sealed(first.Number))
+				s.PretendToPublish(first.Number)
+				s.Accept(s.Working("h9"))
+				named = ledger.RescoreID(first.Id)
+			}
+			if !early {
+				s.close()
+			}
+			s.Pass(lt.SetAsideMotion(named, test.grounds))
+			s.close()
+			if reached := lt.Must(s.View().Submission(other)).Grounds == test.grounds; reached != test.reaches {
+				t.Errorf("%+v, before the close: %t; it reached the other tally: %t", test, early, reached)
+			}
+			wantCleanAudit(t, s.Consortium)
+		}
+	}
+}
+
+// G4. The first hospital gives signs of life, as one that works for another challenge does, and never reports.
+func TestProbesThatNeverEndHoldUpNoOtherSecondScore(t *testing.T) {
+	s := newStage(16, nil)
+	scoreWithout := func(seats ...uint32) uint64 {
+		number := s.save("ada")
+		s.report(number, firstSeats(16, seats...)...)
+		s.wait(2*time.Minute, s.sealed(number), 0)
+		s.serve(nil, firstSeats(16, seats...)...)
+		return number
+	}
+	standing := s.Tally(scoreWithout(0)).Seal.Cohort
+	s.BlockAt(s.At.TimeMs+(6*time.Minute).Milliseconds(), s.NextProposer(), s.Working("h0"))
+	for range 6 {
+		scoreWithout(0)
+	}
+	narrow := scoreWithout(0, standing[0])
+	s.Accept(s.Working(lt.HospitalName(standing[0])))
+	s.wait(5*time.Second, nil, firstSeats(16)...)
+	s.serve(nil, firstSeats(16, 0)...)
+	if again := s.status(narrow).RescoredAs; again == 0 || len(s.Tally(again).Seal.GetCohort()) <= len(s.Tally(narrow).Seal.Cohort) {
+		t.Errorf("a score over %v has no wider one", s.Tally(narrow).Seal.Cohort)
+	}
+}

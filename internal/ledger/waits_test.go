@@ -1,0 +1,73 @@
+package ledger_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
+	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+)
+
+// H1. The last hospital needs 0.6 of the stall time for each model.
+func TestAnOutageOfTheLedgerMakesNoHospitalLag(t *testing.T) {
+	s := newStage(10, shortTimers)
+	var saved []uint64
+	for range 5 {
+		saved = append(saved, s.save("ada"))
+	}
+	s.BlockAt(s.At.TimeMs+time.Hour.Milliseconds(), s.NextProposer())
+	countReports(s.Consortium, firstSeats(9), saved...)
+	for _, number := range saved {
+		s.wait(time.Duration(s.status(number).Spec.StallMs)*time.Millisecond*6/10, nil, 9)
+		s.report(number, 9)
+		if cohort := s.Tally(number).Seal.GetCohort(); len(cohort) != 10 {
+			t.Errorf("submission %d is over %v", number, cohort)
+		}
+	}
+}
+
+// G1. Six hospitals have sets for the first final, and seven for the later one, on which they report first.
+func TestALaterFinalOnTheSameRecordsLeavesTheFirstItsCohort(t *testing.T) {
+	for name, test := range map[string]struct {
+		shortlist uint32
+		reporting uint32
+	}{"a shortlist": {1, 6}, "the same close": {0, 6}, "two are late for the first": {0, 4}} {
+		c := lt.New(4)
+		first, later := c.Spec("first"), c.Spec("later")
+		first.FinalShortlist, later.SameRecordsAs = test.shortlist, "first"
+		for seat := range uint32(7) {
+			c.Pass(c.HospitalMotion(lt.HospitalName(seat)))
+		}
+		for i, spec := range []*wire.ChallengeSpec{first, later} {
+			closesInAnHour(spec)
+			spec.FinalPatienceMs = spec.StallMs
+			c.Pass(lt.ChallengeMotion(spec))
+			for seat := range uint32(6 + i) {
+				c.Accept(c.Enrol(lt.HospitalName(seat), spec.Name, 10, 0), c.EnrolFinal(lt.HospitalName(seat), spec.Name, 10))
+			}
+			c.Accept(c.Invite(spec.Name, "ada"), c.Open(spec.Name))
+			countReports(c, firstSeats(6), c.Save("ada", spec.Name, "model"))
+		}
+		c.BlockAt(first.ClosesMs, c.NextProposer())
+		finalist := func(challenge string) uint64 { return lt.Must(c.View().Final(challenge)).Tallies[0] }
+		countReports(c, firstSeats(7), finalist("later"))
+		if why := whyItWaits(c, finalist("later")); !strings.Contains(why, "the final of first") {
+			t.Errorf("%s: the later finalist's status is %q", name, why)
+		}
+		if test.shortlist > 0 {
+			c.Accept(c.Shortlist("first", "ada"))
+		}
+		countReports(c, firstSeats(test.reporting), finalist("first"))
+		if test.reporting < 6 {
+			runFor(c, 70_000)
+		}
+		if c.Tally(finalist("later")).Seal == nil {
+			t.Errorf("%s: the later final still waits: %s", name, whyItWaits(c, finalist("later")))
+		}
+		countReports(c, firstSeats(6), finalist("first"))
+		if cohort := c.Tally(finalist("first")).Seal.GetCohort(); len(cohort) != 6 {
+			t.Errorf("%s: the first final is over %v", name, cohort)
+		}
+	}
+}

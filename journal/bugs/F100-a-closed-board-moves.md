@@ -1,0 +1,20 @@
+# F100: the winner of a challenge that was over could change
+
+**Status:** fixed
+
+**Found by:** a lead from an independent reading of the ledger's rules, and then a test on the rules alone.
+
+## How it showed
+After the close, one hospital was switched off while a second score was queued. Every team's best was scored again without it, and that group went first. Five latecomers did the same.
+
+## Cause
+A board followed its standing cohort for ever.
+
+## Fix
+Under rules 3, once a closed challenge has every team's best over one cohort, a change of cohort only widens the scores that had left a hospital out.
+
+## Cost
+None.
+
+## Tests
+`ledger.TestTheBoardOfAChallengeThatIsOverFollowsNoHospitalThatLeavesOrJoins`.

@@ -124,6 +124,7 @@ func TestAWithdrawalStopsEveryReportOfWhichNothingWasSent(t *testing.T) {
 			senders.Go(func() {
 				errs[i] = b.Deliver(t.Context(), uint64(i), slices.Repeat([]byte{byte(i)}, 50_000), notOwed, until(&withdrawn))
 			})
+			synctest.Wait() // or each member could be sent other ones first, and all would have begun
 		}
 		time.Sleep(time.Second)
 		var hadBegun [40]bool
@@ -137,7 +138,7 @@ func TestAWithdrawalStopsEveryReportOfWhichNothingWasSent(t *testing.T) {
 		}
 		senders.Wait()
 		if !slices.Contains(hadBegun[:], true) || !slices.Contains(hadBegun[:], false) {
-			t.Error("all or none had begun to leave, so the test shows nothing")
+			t.Errorf("every report had begun to leave: %t, so the test shows nothing", hadBegun[0])
 		}
 		for i, err := range errs {
 			if got := copies[i].Load(); (hadBegun[i] && (got != 4 || err != nil)) || (!hadBegun[i] && (got != 0 || !errors.Is(err, ErrRecalled))) {

@@ -1,6 +1,6 @@
 # W461: a library ranked a heap by the last bit of its risk, and an AUROC differed by 0.08
 
-**Status:** fixed. The figure is exactly that of the model that was submitted and is exported. It can still differ from the library's by as much as before; Python warns of that for a fitted model.
+**Status:** fixed
 
 **Found by:** an attempt to break the fixes of W430, W431 and W402.
 
@@ -54,3 +54,8 @@ The other ten such votes passed. The check was kept, since it stops misses of up
 ## How it was closed
 What was left after the above: Boosting that was fitted on few records can rank heaps of records by the last bit of a 64-bit risk. Since pass 4 Python refuses such a fitted model, by limits that are measured, but a file has no such check.
 It was closed by [scoring the step model that the team submits](../2027-01-08-the-team-submits-the-step-model.md).
+
+That left a fitted model with only a warning. Python refuses it again, now against the form that is scored. See [the one check](../2027-01-09-one-check-of-a-conversion.md).
+`test_boosting_that_ranks_by_its_last_bits_is_sent_only_by_force_and_scored_as_exported` wants that refusal. A file has no 64-bit risks to be compared with, and digits that a scale drops are no part of any record that is scored.
+
+**Upgrade:** Python raises `ConversionError`, where it used to warn, if rounding changes the order of a model's predictions.

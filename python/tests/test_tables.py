@@ -424,13 +424,15 @@ def test_a_vote_with_a_flat_curve_is_scored_as_exported(
         require_scored_as_exported(up, model)
 
 
-def test_boosting_that_ranks_by_its_last_bits_is_told_so_and_scored_as_exported(tmp_path: Path) -> None:
+def test_boosting_that_ranks_by_its_last_bits_is_sent_only_by_force_and_scored_as_exported(tmp_path: Path) -> None:
     """W461."""
     table, model = real_table("flchain"), GradientBoostingClassifier(random_state=0)
     table = drawn(table[(table.label == 0) | (np.arange(len(table)) % 5 == 0)], 506, 1500)
     with fitted_on_the_sample(tmp_path, model, table, 60) as up:
+        with pytest.raises(tallyboard.ConversionError, match="differ so little"):
+            up.teams[0].submit(model)
         with pytest.warns(tallyboard.TallyboardWarning, match="differ so little"):
-            require_scored_as_exported(up, model)
+            require_scored_as_exported(up, model, force=True)
         example = table.drop(columns="label")[:1].to_numpy("float32")
         require_scored_as_exported(up, to_onnx(model, example, options={"zipmap": False}, target_opset=17))
 

@@ -67,11 +67,8 @@ func (m *Model) samplesOn(set *records.Set, predict func(*records.Set) ([]float3
 	for head, t := range tables {
 		switch {
 		case !t.HasBins():
-		case m.ranks(head):
-			samples[head] = binning.Sample{Axis: m.Integer.Axis(head, t), Keys: scores[head]}
-			if t.Kind == target.Risk && m.Integer.Links[head].Curve == stepmodel.Held {
-				samples[head] = samples[head].WithTiesRejoined()
-			}
+		case m.Ranks(head):
+			samples[head] = m.SampleOfScores(head, t, scores[head])
 		default:
 			samples[head] = binning.SampleOf(t, []float32{0, 1})
 		}
@@ -79,8 +76,17 @@ func (m *Model) samplesOn(set *records.Set, predict func(*records.Set) ([]float3
 	return samples, nil
 }
 
-// ranks reports whether a head has integer scores that stand for more than a class.
-func (m *Model) ranks(head int) bool { return m.Integer != nil && m.Integer.Links[head].Slope != 0 }
+// SampleOfScores returns the integer scores of a head that ranks, as its bins are fitted to them.
+func (m *Model) SampleOfScores(head int, t target.Table, scores []int64) binning.Sample {
+	sample := binning.Sample{Axis: m.Integer.Axis(head, t), Keys: scores}
+	if t.Kind == target.Risk && m.Integer.Links[head].Curve == stepmodel.Held {
+		return sample.WithTiesRejoined()
+	}
+	return sample
+}
+
+// Ranks reports whether a head has integer scores that stand for more than a class.
+func (m *Model) Ranks(head int) bool { return m.Integer != nil && m.Integer.Links[head].Slope != 0 }
 
 // SamplesOf takes the model's predictions, one record after another, each with one for every table that has bins.
 func (m *Model) SamplesOf(predictions []float32) Samples {
@@ -95,7 +101,7 @@ func (m *Model) SamplesOf(predictions []float32) Samples {
 			own = append(own, predictions[i])
 		}
 		axis := binning.Floats
-		if m.ranks(head) {
+		if m.Ranks(head) {
 			axis = m.Integer.Axis(head, t)
 		}
 		samples[head], first = axis.SampleOf(t, own), first+1

@@ -9,6 +9,7 @@ from typing import Any
 
 import numpy as np
 import onnx
+import pandas as pd
 from onnx import helper, numpy_helper
 
 # scikit-learn gives a risk of exactly one half to the first class, and a whole plateau of a curve can be there.
@@ -91,9 +92,47 @@ def _convert_splines(scope: Any, operator: Any, container: Any) -> None:
         if step.extrapolation == "linear":
             powers.append(w.op("Relu", w.op("Mul", w.op("Sub", feature, knots[[0, -1]]), [-1.0, 1.0])))
             gains.append(basis(knots[[0, -1]], nu=1) * [[-1], [1]])
-        gained = w.op("MatMul", w.op("Concat", *powers, axis=1), np.vstack(gains)[:, kept])
-        parts.append(w.op("Add", gained, basis(knots[0])[kept]))
+        first = basis(knots[0])[kept]
+        matrix = np.vstack(gains)[:, kept]
+        if degree == 1 and step.extrapolation == "linear":
+            # scikit-learn 1.9 extrapolates from the second knot, in all features but the first. So it is asked.
+            values = _transformed(step, column, [knots[0] - lengths[0], *knots, knots[-1] + lengths[-1]])
+            slopes = (values[[0, -1]] - values[[1, -2]]) / lengths[[0, -1], None]
+            first, matrix = values[1], np.vstack([np.diff(values[1:-1], axis=0), slopes])
+        gained = w.op("MatMul", w.op("Concat", *powers, axis=1), matrix)
+        parts.append(w.op("Add", gained, first))
     w.op("Concat", *parts, output=operator.output_full_names[0], axis=1)
+
+
+def _transformed(step: Any, column: int, values: list[float]) -> Any:
+    """Returns one feature's splines at some values."""
+    records, names = np.tile(np.c_[values], step.n_features_in_), getattr(step, "feature_names_in_", None)
+    splines = step.transform(records if names is None else pd.DataFrame(records, columns=names))
+    dense = np.asarray(splines.toarray() if hasattr(splines, "toarray") else splines)
+    return np.split(dense, step.n_features_in_, axis=1)[column]
+
+
+def temper_margin(model: onnx.ModelProto) -> None:
+    """Has a linear classifier of two classes take a logarithm of its margin before the logistic function.
+
+    In 32 bits, that function gives one risk to all margins beyond about 16. This keeps the order up to about 10¹².
+    An integer model needs none of it, since its bins cut the margin itself.
+    """
+    graph = model.graph
+    at, node = [(i, node) for i, node in enumerate(graph.node) if node.op_type == "LinearClassifier"][-1]
+    next(a for a in node.attribute if a.name == "post_transform").s = b"NONE"
+    risks = node.output[1]
+    margins, signs, one, quarter = (f"{risks}_{name}" for name in ("margins", "signs", "one", "quarter"))
+    graph.initializer.extend(
+        numpy_helper.from_array(np.array(v, np.float32), n) for n, v in [(one, 1), (quarter, 0.25)]
+    )
+    node.output[1] = last = margins
+    steps = [("Abs", []), ("Add", [one]), ("Log", []), ("Mul", [quarter]), ("Mul", [signs]), ("Sigmoid", [])]
+    graph.node.insert(at + 1, helper.make_node("Sign", [margins], [signs]))
+    for i, (kind, others) in enumerate(steps):
+        output = risks if kind == "Sigmoid" else f"{risks}_step_{i}"
+        graph.node.insert(at + 2 + i, helper.make_node(kind, [last, *others], [output]))
+        last = output
 
 
 def interpolate_isotonic(model: onnx.ModelProto) -> None:

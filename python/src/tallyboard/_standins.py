@@ -121,6 +121,10 @@ def predict_numbers(model: Any, records: Any, is_time: bool) -> Any:
     return np.column_stack([each[:, 1] for each in risks]) if isinstance(risks, list) else risks
 
 
+def has_only_margins(model: Any) -> bool:
+    return hasattr(model, "decision_function") and not hasattr(model, "predict_proba")
+
+
 def as_classifier(model: Any) -> Any:
     """Returns a logistic regression in place of a linear classifier whose own converter gives wrong risks, or none.
 
@@ -129,12 +133,18 @@ def as_classifier(model: Any) -> Any:
     """
     from sklearn.linear_model import LogisticRegression
 
-    is_margin = library(model) == "sklearn" and hasattr(model, "coef_") and not hasattr(model, "predict_proba")
-    if (not is_margin or hasattr(model, "kernel")) and type(model).__name__ != "LinearDiscriminantAnalysis":
+    kind, parts, is_margin = type(model).__name__, [model], has_only_margins(model)
+    if kind == "OneVsRestClassifier" or (kind == "OneVsOneClassifier" and len(model.classes_) == 2):
+        parts = list(model.estimators_)
+    is_linear = all(library(part) == "sklearn" and hasattr(part, "coef_") for part in parts)
+    is_by_pairs = hasattr(model, "kernel") and len(model.classes_) > 2
+    if not (is_margin and is_linear and not is_by_pairs) and kind != "LinearDiscriminantAnalysis":
         return model
-    weights, standin = np.atleast_2d(model.coef_), LogisticRegression()
+    rows = [np.atleast_2d(p.coef_.toarray() if hasattr(p.coef_, "toarray") else p.coef_) for p in parts]
+    intercepts = np.concatenate([np.resize(p.intercept_, len(own)) for p, own in zip(parts, rows, strict=True)])
+    weights, standin = np.vstack(rows), LogisticRegression()
     size = max(np.linalg.norm(weights, axis=1).max(), 1) if is_margin else 1
-    standin.coef_, standin.intercept_ = weights / size, np.resize(model.intercept_, len(weights)) / size
+    standin.coef_, standin.intercept_ = weights / size, intercepts / size
     standin.classes_, standin.n_features_in_ = model.classes_, weights.shape[1]
     return standin
 

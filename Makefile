@@ -144,6 +144,11 @@ lint-python: venv
 test-python: package
 	$(WITH_PACKAGE) $(VENV)/bin/python -m pytest -q --timeout $(PYTHON_SECONDS) --session-timeout $(GO_SECONDS) python
 
+# Every estimator of scikit-learn, XGBoost and LightGBM, through real nodes. It takes about an hour.
+.PHONY: test-estimators
+test-estimators: package
+	$(WITH_PACKAGE) $(VENV)/bin/python -m pytest -q python -m sweep
+
 # A challenge on real data, from enrolment to the final ranking, with every count checked. It takes over a minute.
 example: package
 	$(WITH_PACKAGE) $(RUN_EXAMPLE) examples/support/run.py
@@ -178,9 +183,10 @@ example-views: transformers
 example-notes: transformers
 	PYTHONPATH=$(abspath $(PACKAGE)):examples $(TORCH_VENV)/bin/python examples/notes/discharge.py
 
+# transformers needs an older tokenizers than pip gives by itself.
 transformers: package
 	$(PYTHON) -m venv $(TORCH_VENV)
-	$(TORCH_VENV)/bin/pip install --quiet --disable-pip-version-check -r tools/requirements.txt torch==2.16.0 torchvision==0.29.2 onnxscript==0.7.2 transformers==5.27.1 monai==1.6.2
+	$(TORCH_VENV)/bin/pip install --quiet --disable-pip-version-check $$(grep -v '^#\|^tokenizers' tools/requirements.txt) torch==2.16.0 torchvision==0.29.2 onnxscript==0.7.2 transformers==5.27.1 monai==1.6.2
 
 # Today's networks in the sandbox, held against ONNX Runtime alone for their results and their time.
 networks: transformers

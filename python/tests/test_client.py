@@ -50,6 +50,8 @@ def test_a_file_is_scored_once_and_its_receipt_is_checked(two: Consortium, monke
     with pytest.raises(tallyboard.BadReceipt, match="short receipt"):
         team.verify(short)
     assert team.verify(short, allow_short=True).metrics == score.metrics
+    words = repr(team.verify(short, allow_short=True))
+    assert "on the members' word" in words and "in full" not in words and "in full" in repr(score)
 
     assert team.verify(score.receipt).raw == score.raw
     forged = bytearray(score.receipt.read_bytes())

@@ -1,6 +1,7 @@
 """A frozen encoder of images, from the hospitals' embeddings to a proved score on real nodes."""
 
 import hashlib
+import json
 import subprocess
 import sys
 from pathlib import Path
@@ -67,3 +68,21 @@ def test_a_head_is_proved_on_the_pinned_encoders_embeddings(tmp_path: Path) -> N
     encoder.write_bytes(encoder.read_bytes().replace(b"means", b"other"))
     with pytest.raises(tallyboard.BadModel, match="pins mean colour"):
         encoders.embed(table, "photo", challenge=challenge, encoder=encoder)
+
+
+def test_a_note_is_cut_and_not_padded_with_the_tokenizers_that_pip_gives(tmp_path: Path) -> None:
+    words = {"type": "WordLevel", "unk_token": "?", "vocab": {"?": 0, "short": 1, "of": 2, "breath": 3}}
+    padding = {"strategy": {"Fixed": 8}, "direction": "Right", "pad_id": 0, "pad_type_id": 0, "pad_token": "?"}
+    parts = {"version": "1.0", "added_tokens": [], "pre_tokenizer": {"type": "Whitespace"}}
+    Path("tokenizer.json").write_text(json.dumps(parts | {"model": words, "padding": padding}))
+    graph = "m (int64[1, n] input_ids) => (float[1, n, 2] y) <float[4, 2] v = {9, 9, 1, 0, 0, 1, 2, 2}>"
+    text = f'<ir_version: 8, opset_import: ["": 17]> {graph} {{ y = Gather(v, input_ids) }}'
+    onnx.save(onnx.parser.parse_model(text), "m.onnx")
+    model, tokens = (hashlib.sha256(Path(name).read_bytes()).hexdigest() for name in ("m.onnx", "tokenizer.json"))
+    terms = (
+        f'name = "m"\nsha256 = "{model}"\ntokenizer_sha256 = "{tokens}"\nwidth = 2\npooling = "mean"\nmax_tokens = 4'
+    )
+    Path("c.toml").write_text(f'name = "c"\nlabel = "y"\nclasses = ["no", "yes"]\nnoise = "off"\n[encoder]\n{terms}')
+    notes = pd.DataFrame({"note": ["short of of breath at rest", "short"]})
+    embedded = encoders.embed(notes, "note", challenge="c.toml", encoder="m.onnx", tokenizer="tokenizer.json")
+    np.testing.assert_allclose(embedded, [[0.6, 0.8], [1.0, 0.0]], atol=1e-4)

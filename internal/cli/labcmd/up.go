@@ -30,7 +30,7 @@ with its own key, folder and log. Run it again on the same folder to carry on wh
 By default there are two challenges on synthetic records, with sample data and sample models:
 "diagnosis" has noise, and "mortality" has exact counts.
 For a challenge of your own, give its file and a folder with a .csv, .parquet or .npz file for each hospital,
-or a folder of images.
+or a folder of images, or a folder or .zip file of patients with named inputs.
 Training sets go in its subfolder "training", and the test sets of a final in "final", under the same names.
 Hospitals here enrol any records, even with no ids or no public sample, and join any training job. They allow any
 privacy budget, exact counts and unproved models where the challenge asks for them. Real ones refuse those by default,

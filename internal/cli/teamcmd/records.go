@@ -38,17 +38,29 @@ The file does not leave this machine.`,
 
 // challengeCells is for the Python package's converters, so that they have no reader of tables of their own.
 func (a *app) challengeCells() *cobra.Command {
-	return &cobra.Command{
+	var ofFiles bool
+	cmd := &cobra.Command{
 		Use:    "cells FILE COLUMN... --json",
 		Short:  "Show the cells of a CSV file, of which these columns hold free text",
 		Hidden: true,
 		Args:   cobra.MinimumNArgs(2),
-		RunE: func(_ *cobra.Command, args []string) error {
-			header, rows, err := records.Cells(args[0], args[1:])
+		RunE: func(_ *cobra.Command, args []string) (err error) {
+			var table struct {
+				Columns   []string   `json:"columns"`
+				Rows      [][]string `json:"rows"`
+				Separator string     `json:"separator,omitempty"`
+			}
+			if ofFiles {
+				table.Columns, table.Rows, table.Separator, err = records.CellsOfFiles(args[0], args[1:])
+			} else {
+				table.Columns, table.Rows, err = records.Cells(args[0], args[1:])
+			}
 			if err != nil {
 				return err
 			}
-			return a.Print(map[string]any{"columns": header, "rows": rows}, func(w io.Writer) { fmt.Fprintf(w, "%q\n%q\n", header, rows) })
+			return a.Print(table, func(w io.Writer) { fmt.Fprintf(w, "%q\n%q\n", table.Columns, table.Rows) })
 		},
 	}
+	cmd.Flags().BoolVar(&ofFiles, "files", false, "the columns name files")
+	return cmd
 }

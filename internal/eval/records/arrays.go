@@ -2,6 +2,7 @@ package records
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -96,14 +97,23 @@ func (p *patient) readInput(folder fs.FS, cell string, in bundle.Input) (shape [
 	return shape, nil
 }
 
+// readMask takes a picture's grey levels for its labels. If they are not labels, those of a palette or of one bit are for show, and it takes the indices.
 func (p *patient) readMask(folder fs.FS, cell string, t segment.Target, sides []int, spacing []float64) error {
-	if _, err := p.readFiles(folder, filesIn(cell), bundle.Input{Least: sides, Most: sides}); err != nil {
+	start, known := len(p.truths), false
+	_, err := p.readFiles(folder, filesIn(cell), bundle.Input{Least: sides, Most: sides})
+	if err == nil {
+		p.truths, known = t.AppendTruth(p.truths, sides, spacing, p.values)
+	} else if !errors.Is(err, errColour) && !errors.Is(err, errClear) {
 		return err
 	}
-	var known bool
-	p.truths, known = t.AppendTruth(p.truths, sides, spacing, p.values)
+	if known {
+		return nil
+	}
+	if indices := indicesIn(folder, filesIn(cell), sides); indices != nil {
+		p.truths, known = t.AppendTruth(p.truths[:start], sides, spacing, indices)
+	}
 	if !known {
-		return fmt.Errorf("a voxel has none of the labels %v", t.Labels)
+		return cmp.Or(err, fmt.Errorf("a voxel has none of the labels %v", t.Labels))
 	}
 	return nil
 }
@@ -135,7 +145,9 @@ func (p *patient) readFiles(folder fs.FS, names []string, in bundle.Input) (shap
 	}
 	for _, name := range names {
 		err := errNeedsConverting
-		if isArrayFile(name) {
+		if channels := channelsByName(name); channels > 0 {
+			err = p.appendPictures(folder, name, channels, in, len(names) == 1, join)
+		} else if isArrayFile(name) {
 			err = p.appendArray(folder, name, join)
 		} else if isImageFile(name) {
 			err = p.appendImage(folder, name, in, len(names) == 1, join)
@@ -150,19 +162,15 @@ func (p *patient) readFiles(folder fs.FS, names []string, in bundle.Input) (shap
 	return shape, nil
 }
 
-// appendImage takes a lone image for the whole of an input that has just the sides of one, and otherwise for one item.
 func (p *patient) appendImage(folder fs.FS, name string, in bundle.Input, isAlone bool, join func(shape []int) error) error {
-	shape, least := in.Most[1:], in.Least[1:]
-	if len(in.Most) == 2 || (isAlone && len(in.Most) == 3 && in.Least[0] == in.Most[0]) {
-		shape, least = in.Most, in.Least
-	}
+	shape, least := pictureSides(in, isAlone)
 	if len(shape) < 2 || len(shape) > 3 || !slices.Equal(shape, least) {
 		return fmt.Errorf("a PNG or JPEG file cannot stand for an input of shape %s; give it as .npy", in.Sides())
 	}
 	if err := join(shape); err != nil {
 		return err
 	}
-	data, err := readWhole(folder, name, 8*int64(bundle.Values(shape))+4<<20) // the widest values, and room for metadata
+	data, err := readWhole(folder, name, imageFileBytes(bundle.Values(shape)))
 	p.read += len(data)
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package records
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -35,6 +36,24 @@ func TestCellsAreTheSameHoweverTheTableWasSaved(t *testing.T) {
 	} {
 		if _, _, err := read(text); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("%q gives %v", text, err)
+		}
+	}
+}
+
+func TestANoteOfTwoLinesIsToldFromRowsBetweenStrayMarks(t *testing.T) {
+	for text, isNote := range map[string]bool{
+		"id,died,note\n2,yes,\"IMPRESSION:\nNo consolidation, effusion, or pneumothorax.\"\n": true,
+		"id,note,died\nP2,\"Chest pain, resolved.\n\nHome today, no follow-up.\",yes\n":       true,
+		"id,age,note,died\n2,60,\"Seen today, stable\nAspirin, statin, ramipril\",yes\n":      true,
+		"id,note\n2,\"Plan:\nAspirin 75 mg, daily \ufffd\"\n":                                 true,
+		"id,died,note\n2,yes,\"\n3,no,\"\n":                                                   false,
+		"id,note,died\nP2,\"tall,yes\nP3,,no\nunknown,6 ft 2\",not known\n":                   false,
+		"note,ward,died\n\",north,yes\n\",south,no\n":                                         false,
+		"id,age,note\n2,60,\"\n3,NA,\"\n":                                                     false,
+	} {
+		_, rows, err := Cells(tempFile(t, "notes.csv", []byte(text)), []string{"note"})
+		if (isNote && len(rows) != 1) || (!isNote && !errors.Is(err, errSwallowed)) {
+			t.Errorf("%q gives %q and %v", text, rows, err)
 		}
 	}
 }

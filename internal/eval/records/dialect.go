@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 
 	"golang.org/x/text/runes"
 	"golang.org/x/text/transform"
@@ -77,7 +78,7 @@ func readHeaderLine(r *csv.Reader) ([]string, error) {
 	}
 }
 
-var errSwallowed = errors.New(`a cell begins with a quotation mark, and takes in whole rows up to the next one; remove those marks, or save the file with its cells quoted`)
+var errSwallowed = errors.New(`a cell begins with a quotation mark, and takes in whole rows up to the next one; remove those marks, or if it is one text, put it on one line`)
 
 // swallowsRows reports whether a cell is really some rows between two stray quotation marks in one column, such as ditto marks.
 func swallowsRows(cells []string, separator rune) bool {
@@ -87,11 +88,37 @@ func swallowsRows(cells []string, separator rune) bool {
 		}
 		mark := string(separator)
 		rows := strings.Split(strings.Repeat(mark, place)+cell+strings.Repeat(mark, len(cells)-1-place), "\n")
-		if !slices.ContainsFunc(rows, func(row string) bool { return row != "" && strings.Count(row, mark) != len(cells)-1 }) && strings.Contains(cell, mark) {
+		if !slices.ContainsFunc(rows, func(row string) bool { return row != "" && strings.Count(row, mark) != len(cells)-1 }) && strings.Contains(cell, mark) && !isProse(rows, cells, place, mark) {
 			return true
 		}
 	}
 	return false
+}
+
+// isProse reports whether the lines of a cell only happen to have as many separators as rows would.
+// It holds each piece against the real cell of the column that it would be in. At least half must be unlike theirs, and more than are like them.
+func isProse(rows, cells []string, place int, mark string) bool {
+	hasDigit := func(text string) bool { return strings.ContainsFunc(text, unicode.IsDigit) }
+	var pieces, like, unlike int
+	for r, row := range rows {
+		for i, piece := range strings.Split(row, mark) {
+			if row == "" || i == place || (r == 0 && i < place) || (r == len(rows)-1 && i > place) {
+				continue
+			}
+			text, real := strings.TrimSpace(piece), strings.TrimSpace(cells[i])
+			pieces++
+			switch {
+			case text == real || meansMissing(text):
+				like++
+			case meansMissing(real):
+			case (hasDigit(real) && !hasDigit(text)) || (strings.Contains(text, " ") && !strings.Contains(real, " ")):
+				unlike++
+			case hasDigit(real):
+				like++
+			}
+		}
+	}
+	return 2*unlike >= pieces && unlike > like
 }
 
 // textOf reads a file from its start, and if asked, takes carriage returns for the ends of lines.

@@ -12,10 +12,15 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/tallyboard/tallyboard/internal/eval/bundle"
 )
 
 // maxValues bounds an array, since a small compressed file can claim any size.
 const maxValues = 1 << 40
+
+// maxFortranBytes bounds an array that must be held whole before its first record can be read.
+const maxFortranBytes = 128 << 20
 
 var (
 	errDamagedArray = errors.New("the array is damaged")
@@ -50,10 +55,46 @@ func openArray(entry *zip.File, name string) (*array, error) {
 // readHeader begins to read an .npy file. Errors call it the array with this name.
 func readHeader(r *bufio.Reader, name string) (*array, error) {
 	a, err := readAnyHeader(r, name)
-	if err == nil && a.fortran {
-		return nil, fmt.Errorf("the array %s is in Fortran order, and must be in C order; convert it with numpy.ascontiguousarray", name)
+	if err != nil || !a.fortran {
+		return a, err
 	}
-	return a, err
+	if bundle.Values(a.shape) > maxFortranBytes/len(a.value) {
+		return nil, fmt.Errorf("the array %s is in Fortran order, and one of over %d MiB must be in C order; convert it with numpy.ascontiguousarray", name, maxFortranBytes>>20)
+	}
+	long := slices.DeleteFunc(slices.Clone(a.shape), func(side int) bool { return side == 1 }) // a header may list thousands
+	a.r, a.fortran = bufio.NewReader(&inCOrder{source: a.r, shape: long, size: len(a.value)}), false
+	return a, nil
+}
+
+// inCOrder reads an array that is in Fortran order. Each record is spread over all of it, so the first read takes in the whole.
+type inCOrder struct {
+	source io.Reader
+	shape  []int
+	size   int // of a value
+	whole  []byte
+	given  int // bytes so far
+}
+
+func (c *inCOrder) Read(into []byte) (n int, err error) {
+	values := bundle.Values(c.shape)
+	if c.whole == nil {
+		c.whole, err = io.ReadAll(io.LimitReader(c.source, int64(values*c.size)))
+	}
+	switch {
+	case err != nil || len(c.whole) < values*c.size:
+		return 0, errDamagedArray
+	case c.given == len(c.whole):
+		return c.source.Read(into) // for its end, and any checksum
+	}
+	for n < len(into) && c.given < len(c.whole) {
+		place, rest := 0, c.given/c.size
+		for _, side := range slices.Backward(c.shape) {
+			place, rest = place*side+rest%side, rest/side
+		}
+		copied := copy(into[n:], c.whole[place*c.size:][c.given%c.size:c.size])
+		n, c.given = n+copied, c.given+copied
+	}
+	return n, nil
 }
 
 // readAnyHeader is [readHeader] for a caller that takes the whole array at once, and so in either order.

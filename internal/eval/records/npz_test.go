@@ -23,7 +23,12 @@ func TestImages(t *testing.T) {
 	if mustLoad(t, "testdata/floats.npz", imageSchema).Commitment([32]byte{}) != set.Commitment([32]byte{}) {
 		t.Error("the same images differ by their type")
 	}
-	for name, want := range map[string]string{"channels-last": "transpose", "fortran": "in C order", "short": "one value for each"} {
+	for i, value := range mustLoad(t, "testdata/fortran.npz", imageSchema).Features {
+		if 10*value != set.Features[i] {
+			t.Errorf("in Fortran order, value %d is %v", i, value)
+		}
+	}
+	for name, want := range map[string]string{"channels-last": "transpose", "short": "one value for each"} {
 		if _, err := Load("testdata/"+name+".npz", imageSchema); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: %v", name, err)
 		}

@@ -47,13 +47,14 @@ func ReadRehearsal(challengeFile, recordsFolder string) (*Rehearsal, error) {
 	for _, entry := range entries {
 		extension := filepath.Ext(entry.Name())
 		isImages := entry.IsDir() && len(file.Shape)+len(file.Inputs) > 0 && entry.Name() != "final" && entry.Name() != "training"
-		if isImages || records.IsTable(entry.Name()) {
+		isArchive := len(file.Inputs) > 0 && strings.EqualFold(extension, ".zip")
+		if isImages || isArchive || records.IsTable(entry.Name()) {
 			r.hospitals = append(r.hospitals, strings.TrimSuffix(entry.Name(), extension))
 			r.names = append(r.names, entry.Name())
 		}
 	}
 	if least := max(int(file.MinHospitals), ledger.MinHospitals); len(r.names) < least {
-		return nil, fmt.Errorf("a score takes %d hospitals, so %s needs that many .csv, .parquet or .npz files, or folders of images, not %d", least, recordsFolder, len(r.names))
+		return nil, fmt.Errorf("a score takes %d hospitals, so %s needs that many .csv, .parquet or .npz files, or folders of images, or .zip files of patients, not %d", least, recordsFolder, len(r.names))
 	}
 	// The consortium's own organiser takes the place of the file's.
 	file.Organiser, file.OrganiserKey = "", hex.EncodeToString(identity.NewKey().Public())

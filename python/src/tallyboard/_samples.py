@@ -5,13 +5,14 @@ import shutil
 import tempfile
 import unicodedata
 from collections.abc import Iterable, Mapping, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 import pandas as pd
 
-from tallyboard import _formats, _program
+from tallyboard import _formats, _program, _scans
 from tallyboard._scans import Values
 from tallyboard.errors import SetupError
 from tallyboard.results import Challenge
@@ -34,10 +35,19 @@ def from_program(table: str, path: Path, challenge: Challenge) -> pd.DataFrame:
         return pd.concat([pd.DataFrame({"images": list(arrays[name])}), records], axis=1)
 
 
-def cells(path: Path, names: Sequence[str]) -> pd.DataFrame:
-    """Returns the text of a CSV file, however it was saved. The names are of columns that hold notes or paths."""
-    table = _program.run(["challenge", "cells", "--", str(path), *names])
-    return pd.DataFrame(table["rows"] or [], columns=table["columns"], dtype=str)
+def cells(path: Path, names: Sequence[str], *, of_files: bool = False) -> tuple[pd.DataFrame, str]:
+    """Returns the text of a CSV file, however it was saved, and the separator with which to write it again.
+
+    The names are of columns that hold notes, or files' names.
+    """
+    table = _program.run(["challenge", "cells", f"--files={of_files}", "--", str(path), *names])
+    return pd.DataFrame(table["rows"] or [], columns=table["columns"], dtype=str), table.get("separator", ",")
+
+
+def csv_of_cells(table: pd.DataFrame, separator: str = ",") -> bytes:
+    """Puts back any bytes of another encoding, for which the program gave private code points."""
+    strays = {0x10FE00 + byte: 0xDC00 + byte for byte in range(128, 256)}
+    return table.to_csv(index=False, sep=separator).translate(strays).encode(errors="surrogateescape")
 
 
 def _with_arrays(records: pd.DataFrame, path: Path, challenge: Challenge) -> pd.DataFrame:
@@ -46,18 +56,47 @@ def _with_arrays(records: pd.DataFrame, path: Path, challenge: Challenge) -> pd.
         if not path.is_dir():
             shutil.unpack_archive(path, unpacked, "zip")
             path = min(Path(unpacked).rglob("labels.csv"), key=lambda table: len(table.parts)).parent
-        sides = {name: len(given["shape"]) for name, given in challenge.inputs.items()}
-        sides |= {t.label: t.mask["axes"] for t in challenge.targets if t.mask and t.label in records}
-        arrays = {name: [_joined(path, str(cell), sides[name]) for cell in records[name]] for name in sides}
+        inputs = challenge.inputs.items()
+        arrays = {name: [_input(_files(path, cell), terms) for cell in records[name]] for name, terms in inputs}
+        for t in challenge.targets:
+            if t.mask and t.label in records:
+                arrays[t.label] = [_mask(_files(path, cell), t.mask) for cell in records[t.label]]
     return with_columns(records, {name: pd.Series(cells, dtype=object) for name, cells in arrays.items()})
 
 
-def _joined(folder: Path, cell: str, sides: int) -> Values | None:
-    files = [folder / name.strip().replace("\\", "/") for name in cell.split("|")]
-    if not all(file.resolve().is_relative_to(folder.resolve()) and file.is_file() for file in files):
+def _files(folder: Path, cell: Any) -> list[Path]:
+    files = [folder / name.strip().replace("\\", "/") for name in str(cell).split("|")]
+    return files if all(file.resolve().is_relative_to(folder.resolve()) and file.is_file() for file in files) else []
+
+
+def _input(files: list[Path], terms: Mapping[str, Any]) -> Values | None:
+    """Is the twin of readFiles in package records. test_pictures.py holds the two to one set of files."""
+    shape, least, items = terms["shape"], terms.get("min_shape") or terms["shape"], []
+    for file in files:
+        scan = _formats.read(file)
+        values, channels = scan.values, _scans.channels(scan)
+        channels = next((n for n, ending in _scans.ENDINGS.items() if file.name.endswith(ending)), None) or channels
+        if channels and len(shape) in (2, 3, 4):
+            pictures = values.reshape(-1, channels, *values.shape[-2:])
+            is_whole = len(shape) == 3 and len(files) == len(pictures) == 1 and least[0] == shape[0]
+            wanted = shape[-3] if is_whole or len(shape) == 4 else 1
+            are_slices = len(shape) == 4 and len(files) == 1 and not least[0] <= len(pictures) <= shape[0]
+            if wanted in (1, 3) and not are_slices:
+                values = pictures.repeat(3 // channels, axis=1)[:, :wanted]
+                values = values.reshape(-1, *values.shape[1 - len(shape) :])
+        items.append(np.array(values, ndmin=len(shape)))
+    return np.concatenate(items) if items else None
+
+
+def _mask(files: list[Path], terms: Mapping[str, Any]) -> Values | None:
+    """Is the twin of readMask there: a picture's grey levels come before its indices, if they are labels."""
+    if not files:
         return None
-    items = [_formats.read(file).values for file in files]
-    return np.concatenate([np.array(item, ndmin=sides) for item in items])
+    with suppress(SetupError):  # as for a background that is transparent
+        scans = [_formats.read(file) for file in files]
+        if all(_scans.channels(scan) == 1 and np.isin(scan.values, terms["labels"]).all() for scan in scans):
+            return np.concatenate([np.array(scan.values, ndmin=terms["axes"]) for scan in scans])
+    return np.concatenate([np.array(_formats.read(f, is_mask=True).values, ndmin=terms["axes"]) for f in files])
 
 
 def _fold(name: str) -> str:

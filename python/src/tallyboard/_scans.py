@@ -18,6 +18,9 @@ PICTURE = "a picture"
 STACK = "several files"
 FRAMES = "multi-frame DICOM"
 
+ENDINGS = {1: ".grey-picture.npy", 3: ".colour-picture.npy", None: ".npy"}
+"""Of an array's file, by its pictures' channels. By them the program tells colours from views."""
+
 # Positions are stored as short decimals, so two that agree can differ by this share of a voxel.
 _SLACK = 0.02
 # A mask's voxel is its input's if they are nearer than this share of a voxel.

@@ -73,12 +73,16 @@ def _tokens(notes: "pd.Series[Any]", path: Path | str | None, terms: dict[str, A
     if odd := [row for row, text in enumerate(texts, 1) if not isinstance(text, str)]:
         raise SetupError(f"row {odd[0]} of the column {notes.name} is not text")
     try:
-        from tokenizers import Tokenizer
+        import tokenizers
     except ImportError as error:
         raise SetupError('notes need the package tokenizers; run "pip install tokenizers"') from error
-    reader = Tokenizer.from_buffer(file)
-    reader.no_padding()
-    reader.enable_truncation(terms["max_tokens"])
+    reader = tokenizers.Tokenizer.from_str(file.decode())
+    if tokenizers.__version__.startswith("0."):
+        reader.no_padding()
+        reader.enable_truncation(terms["max_tokens"])
+    else:
+        reader.padding, reader.truncation = None, tokenizers.Truncation(terms["max_tokens"])
+        reader = reader.compile()
     encoded = reader.encode_batch(texts)
     parts = {"input_ids": "ids", "attention_mask": "attention_mask", "token_type_ids": "type_ids"}
     return pd.DataFrame({name: [np.array(getattr(each, part)) for each in encoded] for name, part in parts.items()})
@@ -99,11 +103,11 @@ def _main() -> None:
     try:
         if given.out.exists():
             raise SetupError(f"{given.out} exists; name a new file")
-        table = _samples.cells(given.table, [given.column])
+        table, _ = _samples.cells(given.table, [given.column])
         if not given.tokenizer and given.column in table:
             table[given.column] = [str(given.table.parent / name) for name in table[given.column]]
         files = {name: getattr(given, name) for name in ("challenge", "encoder", "tokenizer", "trust")}
-        embed(table, given.column, **files).to_csv(given.out, index=False)
+        given.out.write_bytes(_samples.csv_of_cells(embed(table, given.column, **files)))
     except (TallyboardError, OSError, ValueError) as error:
         sys.exit(f"error: {error}")
 

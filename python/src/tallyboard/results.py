@@ -306,6 +306,8 @@ class Score(Result):
     not_proved: tuple[str, ...]
     receipt: Path
     raw: Json
+    short: bool = False
+    """Whether the receipt is a short one, which takes the hospitals' proofs on the members' word."""
 
     @classmethod
     def from_json(cls, checked: Json, receipt: Path) -> Self:
@@ -330,6 +332,7 @@ class Score(Result):
             inference_checked=checked["inference_checked"],
             not_proved=tuple(checked["not_proved"]),
             receipt=receipt,
+            short=checked.get("short", False),
             raw=raw,
         )
 
@@ -357,6 +360,8 @@ class Score(Result):
             lines.append(f"It is scored again as number {self.rescored_as}, to be ranked with the others.")
         unchecked = self.inference_proved and not self.inference_checked
         extent = "but for its proofs of inference, which need the model" if unchecked else "in full"
+        if self.short:
+            extent = "as far as a short one goes: the hospitals' proofs were taken on the members' word"
         lines.append(str(self.privacy))
         lines.append(self.proof.words)
         lines.append(f"The receipt is in {self.receipt}, and was checked {extent}.")

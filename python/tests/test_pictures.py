@@ -1,0 +1,141 @@
+"""The program and Python, held to one set of files: named directly, after the converter, and in a team's sample."""
+
+import itertools
+import json
+from pathlib import Path
+from types import SimpleNamespace
+from typing import Any
+
+import numpy as np
+import onnx
+import pandas as pd
+import pytest
+from PIL import Image
+
+import tallyboard
+from tallyboard import _program, _samples, patients
+
+from test_geometry import dicom
+
+INDICES, LEVELS = np.arange(12, dtype="uint8").reshape(3, 4) % 4, np.array([200, 10, 120, 60], "uint8")
+COLOURS = np.column_stack([LEVELS, LEVELS[::-1], LEVELS // 2])
+
+
+def paletted(colours: Any, indices: Any = INDICES) -> Any:
+    image = Image.fromarray(indices)
+    image.putpalette(np.ravel(colours).tolist())
+    return image
+
+
+@pytest.fixture(autouse=True)
+def files() -> None:
+    grey, colour = Image.fromarray(LEVELS[INDICES]), Image.fromarray(COLOURS[INDICES])
+    images = {f"{mode}.png": grey.convert(mode) for mode in ("L", "1", "LA", "RGB", "RGBA")}
+    images |= {"P.png": paletted(LEVELS.repeat(3)), "colours.png": paletted(COLOURS), "colour.png": colour}
+    images |= {"L.jpg": grey, "CMYK.jpg": colour.convert("CMYK"), "clear.png": Image.merge("LA", [grey, grey])}
+    images |= {"labels.png": Image.fromarray(INDICES), "shrunk.png": paletted(np.repeat([3, 2, 1, 0], 3), 3 - INDICES)}
+    Path("set").mkdir()
+    for name, image in images.items():
+        image.save(f"set/{name}")
+    _program.run(["keygen", "organiser", "organiser"])
+
+
+def challenge(terms: str, graph: str) -> None:
+    Path("c.toml").write_text(f'name = "c"\norganiser = "organiser.card"\nnoise = "off"\n{terms}')
+    onnx.save(onnx.parser.parse_model(f'<ir_version: 8, opset_import: ["": 17]> {graph}'), "m.onnx")
+
+
+def answer(command: str, folder: str) -> Any:
+    try:
+        return _program.run(["model", command, "m.onnx", "--challenge=c.toml", f"--sample={folder}"])
+    except tallyboard.TallyboardError as error:
+        assert "row 1" in str(error)
+        return None
+
+
+@pytest.mark.parametrize(
+    ("least", "shape"),
+    [([3, 4],) * 2, ([1, 3, 4],) * 2, ([3, 3, 4],) * 2]
+    + [([1, *one], [4, *one]) for one in ([3, 4], [1, 3, 4], [3, 3, 4])],
+    ids=str,
+)
+def test_a_model_gets_the_same_picture_by_every_way(least: list[int], shape: list[int]) -> None:
+    weights = np.arange(np.prod(shape)) + 1.0
+    validity = "" if least == shape else ", float[1, 4] x_valid"
+    challenge(
+        f'inputs = [{{ name = "x", shape = {shape}, min_shape = {least} }}]\n'
+        'targets = [{ label = "y", min = 0, max = 9, resolution = 1 }]',
+        f"m (float{[1, *shape]} x{validity}) => (float[1, 1] y) "
+        f"<float[{len(weights)}, 1] w = {{{json.dumps(weights.tolist())[1:-1]}}}>"
+        "{ f = Flatten(x) y = MatMul(f, w) }",
+    )
+    names = ["L", "1", "LA", "RGB", "RGBA", "P", "colours", "colour", "clear"]
+    stacks = ["L.png|P.png", "RGB.png|1.png|L.png", "colour.png|L.png"]
+    read = 0
+    for i, cell in enumerate([*(f"{name}.png" for name in names), "L.jpg", "CMYK.jpg", *stacks]):
+        Path("set/labels.csv").write_text(f"x,y\n{cell},1\n")
+        direct = answer("predict", "set")
+        try:
+            patients.convert("set/labels.csv", f"out{i}", ["x"])
+        except tallyboard.SetupError:
+            assert direct is None, cell
+            continue
+        assert answer("predict", f"out{i}") == direct, cell
+        terms: Any = SimpleNamespace(inputs={"x": {"shape": shape, "min_shape": least}}, targets=[])
+        for folder in (Path("set"), Path(f"out{i}")) if direct else ():
+            (values,) = _samples._with_arrays(pd.read_csv(folder / "labels.csv"), folder, terms).x
+            assert [[patients.pad(values, terms.inputs["x"])[0].ravel() @ weights]] == direct["rows"], cell
+            read += 1
+    assert read >= 14
+
+
+def test_a_mask_has_the_same_labels_by_every_way() -> None:
+    challenge(
+        'inputs = [{ name = "x", shape = [3, 4] }]\n'
+        'targets = [{ label = "y", mask = { input = "x", axes = 2, labels = [0, 1, 2, 3] } }]',
+        "m (float[1, 3, 4] x) => (int32[1, 3, 4] y) { y = Cast<to = 6>(x) }",
+    )
+    masks = dict.fromkeys(["labels", "P", "colours", "shrunk"], INDICES) | {"1": np.array(Image.open("set/1.png")) + 0}
+    for (name, labels), is_converted in itertools.product(masks.items(), [False, True]):
+        np.save("set/x.npy", labels)
+        Path("set/labels.csv").write_text(f"x,y\nx.npy,{name}.png\n")
+        if is_converted and name == "shrunk":  # only the challenge's labels can tell
+            with pytest.raises(tallyboard.SetupError, match="indices or its grey levels"):
+                patients.convert("set/labels.csv", name, ["x"], {"y": "x"})
+            continue
+        if is_converted:
+            patients.convert("set/labels.csv", name, ["x"], {"y": "x"})
+        assert answer("check", name if is_converted else "set")["trial"]["metrics"]["dice"] == 1, name
+        assert np.array_equal(_samples._mask([Path(f"set/{name}.png")], {"axes": 2, "labels": range(4)}), labels)  # type: ignore[arg-type]
+
+
+def test_a_dicom_palette_gives_an_input_its_colours_and_a_mask_its_indices() -> None:
+    tags: dict[str, Any] = {}
+    for colour, levels in zip(["Red", "Green", "Blue"], COLOURS.T, strict=True):
+        tags[f"{colour}PaletteColorLookupTableDescriptor"] = [4, 0, 8]
+        tags[f"{colour}PaletteColorLookupTableData"] = levels.tobytes()
+    dicom("set/palette", INDICES, None, "PALETTE COLOR", **tags)
+    assert np.array_equal(patients.read("set/palette").values, np.moveaxis(COLOURS[INDICES], 2, 0))
+    assert np.array_equal(patients.read("set/palette", is_mask=True).values, INDICES)
+
+
+@pytest.mark.parametrize(
+    "table",
+    [
+        b"age,x,y\n50.5,NA,1\n60,L.png,2\n",
+        b"age;code;x;y\n50,5;428.0;;1\n60;V1;L.png;2\n",
+        b"age,w\xe4rd,x,y\n50.5,s\xfcd,,1\n60,n,L.png,2\n",
+        b"age;code;x;y\n1.250;428.0;;1\n60;V1;L.png;2\n",
+    ],
+)
+def test_a_table_is_read_or_refused_alike_after_the_converter(table: bytes) -> None:
+    challenge(
+        'features = ["age"]\ninputs = [{ name = "x", shape = [3, 4], missing = true }]\n'
+        'targets = [{ label = "y", min = 0, max = 9, resolution = 1 }]',
+        "m (float[1, 1] features) => (float[1, 1] y) { y = Identity(features) }",
+    )
+    Path("set/labels.csv").write_bytes(table)
+    patients.convert("set/labels.csv", "out", ["x"])
+    expected = None if b"1.250" in table else {"columns": ["y"], "rows": [[50.5], [60]]}
+    assert answer("predict", "out") == answer("predict", "set") == expected
+    assert (b"s\xfcd" in Path("out/labels.csv").read_bytes()) == (b"s\xfcd" in table)

@@ -141,6 +141,9 @@ func (t *Team) prepare(ctx context.Context, e Entry) (*prepare.Model, *wire.Bins
 
 // fit returns bins that suit the entry's risks, or else its integer model on the challenge's sample.
 func (t *Team) fit(ctx context.Context, m *prepare.Model, e Entry) (*wire.Bins, error) {
+	if err := t.client.RequireKnownTerms(ctx, m); err != nil {
+		return nil, err
+	}
 	switch err := cmp.Or(checkOrder(m, e.Outputs), m.CheckRisks(e.Risks)); {
 	case err != nil:
 		return nil, badModel(err)

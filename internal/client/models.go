@@ -3,13 +3,17 @@ package client
 import (
 	"bytes"
 	"context"
+	"encoding/hex"
+	"slices"
 	"sync"
 
+	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/eval/proving"
 	"github.com/tallyboard/tallyboard/internal/eval/quantize"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	"github.com/tallyboard/tallyboard/internal/protocol/identity"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
+	"github.com/tallyboard/tallyboard/internal/verify/score"
 )
 
 // HoldModel lets the client check the proofs of inference in a model's receipts, which takes its weights.
@@ -23,12 +27,29 @@ func (c *Client) HeldModel(spec *wire.ChallengeSpec, hash []byte) []byte {
 		return file.([]byte)
 	}
 	for source, file := range c.models.Range {
-		convert, _ := c.converted.LoadOrStore(source.(string)+spec.GetName(), sync.OnceValue(func() []byte { return quantize.IntegerFile(spec, file.([]byte)) }))
-		if integer := convert.(func() []byte)(); integer != nil && bytes.Equal(wire.Hash(integer), hash) {
-			return integer
+		convert, _ := c.converted.LoadOrStore(source.(string)+spec.GetName(), sync.OnceValue(func() [][]byte { return quantize.IntegerFiles(spec, file.([]byte)) }))
+		for _, integer := range convert.(func() [][]byte)() {
+			if bytes.Equal(wire.Hash(integer), hash) {
+				return integer
+			}
 		}
 	}
 	return nil
+}
+
+// RequireKnownTerms refuses an integer model that does not say what it was made for, unless this very challenge has scored it.
+func (c *Client) RequireKnownTerms(ctx context.Context, m *prepare.Model) error {
+	if m.Doubt == nil {
+		return nil
+	}
+	b, err := c.Leaderboard(ctx, m.Spec.Name)
+	if err != nil {
+		return err
+	}
+	if hash := hex.EncodeToString(wire.Hash(m.File)); slices.ContainsFunc(b.Scores, func(s *score.Score) bool { return s.Model == hash }) {
+		return nil
+	}
+	return wire.Refuse(wire.Reason_REASON_BAD_MODEL, "%v, and has no score in %s; give its ONNX file, or the fitted model", m.Doubt, m.Spec.Name)
 }
 
 // IntegerModel returns the integer model that was proved for a submission, given that or its ONNX file, and the challenge's terms.

@@ -100,6 +100,7 @@ func (a *app) integerModel(cmd *cobra.Command, r *cli.Remote, nameOrFile string,
 	if m.Integer == nil {
 		return nil, nil, wire.Refuse(wire.Reason_REASON_BAD_MODEL, "the model has no integer form, and would be scored as it is: %v", m.Why)
 	}
+	a.warnOfDoubt(m)
 	entry, err := prepare.InBins(spec, m.File, given.Bins)
 	if err != nil {
 		return nil, nil, err

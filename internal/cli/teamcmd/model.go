@@ -17,6 +17,7 @@ import (
 
 	"github.com/tallyboard/tallyboard/internal/cli"
 	"github.com/tallyboard/tallyboard/internal/eval/challenge"
+	"github.com/tallyboard/tallyboard/internal/eval/prepare"
 	"github.com/tallyboard/tallyboard/internal/eval/trial"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -69,6 +70,7 @@ The model does not leave this machine, and no quota is used.`,
 		if err != nil {
 			return wire.Refuse(wire.Reason_REASON_BAD_MODEL, "%s would be refused: %v", args[0], err)
 		}
+		a.warnOfDoubt(m)
 		report := &modelReport{
 			Challenge: spec.Name, Model: hex.EncodeToString(wire.Hash(m.File)),
 			Bytes: len(file), MaxBytes: spec.MaxModelBytes, MaxCost: spec.MaxModelCost,
@@ -99,6 +101,13 @@ The model does not leave this machine, and no quota is used.`,
 	return cmd
 }
 
+// warnOfDoubt is for commands that send nothing, and may have no ledger to ask.
+func (a *app) warnOfDoubt(m *prepare.Model) {
+	if m.Doubt != nil {
+		a.Note("warning: %v. It is right only in the challenge from which it was kept.", m.Doubt)
+	}
+}
+
 // challengeFlags adds the flags by which [app.findSpec] finds a challenge.
 func challengeFlags(cmd *cobra.Command, nameOrFile *string) *cli.Remote {
 	r := new(cli.Remote)
@@ -117,8 +126,8 @@ func (a *app) findSpec(cmd *cobra.Command, r *cli.Remote, nameOrFile, samplePath
 		if err == nil {
 			s, err = loadSample(cmd.Context(), nil, spec, cmp.Or(samplePath, sampleBeside(nameOrFile, spec)))
 		}
-		if err == nil && samplePath != "" && len(spec.Targets) > 1 {
-			s.public, _ = challenge.LoadSample(sampleBeside(nameOrFile, spec), spec) // if there is none, the team's own will do
+		if beside := sampleBeside(nameOrFile, spec); err == nil && samplePath != "" && beside != "" && mayBeMisordered(spec) {
+			s.public, err = challenge.LoadSample(beside, spec)
 		}
 		return spec, s, err
 	}
@@ -138,8 +147,8 @@ func (a *app) findSpec(cmd *cobra.Command, r *cli.Remote, nameOrFile, samplePath
 
 // sampleBeside returns the path of the sample that "challenge download" saves beside a challenge's file, if it is there.
 func sampleBeside(file string, spec *wire.ChallengeSpec) string {
-	path := filepath.Join(filepath.Dir(file), spec.Sample.GetName())
-	if data, err := os.ReadFile(path); err != nil || !bytes.Equal(wire.Hash(data), spec.Sample.GetHash()) {
+	path := filepath.Join(filepath.Dir(file), spec.GetSample().GetName())
+	if data, err := os.ReadFile(path); err != nil || !bytes.Equal(wire.Hash(data), spec.GetSample().GetHash()) {
 		return ""
 	}
 	return path

@@ -70,6 +70,13 @@ func readJob(ctx context.Context, c *cli.Connection, path string) (*training.Pla
 	if err == nil {
 		err = prepare.CheckJob(plan, challenge.Spec)
 	}
+	var public sample
+	if err == nil {
+		public, err = loadSample(ctx, c, challenge.Spec, "")
+	}
+	if err == nil && public.set != nil {
+		err = prepare.CheckScaling(plan, public.set)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}

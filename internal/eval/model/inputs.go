@@ -94,8 +94,25 @@ func (g *graph) addInputs(declared []*onnx.Value, task Task) (inputs []Input) {
 	return inputs
 }
 
-// allowForPadding refuses a model that cannot tell padding from values. It was most likely made for a patient's own
-// sides, and its last step or its mean would then be wrong with no sign of it. One validity will do, since arrays often share their sides.
+// CheckPadding refuses a model that cannot tell some array's padding from its values. It was most likely made for a patient's own
+// sides, and its last step or its mean would then be wrong with no sign of it. No challenge can promise that two arrays share their sides.
+// The team's program asks this before it sends. Admission asks less, since hospitals must still run what version 2 saved.
+func (m *Model) CheckPadding() error {
+	for _, in := range m.Inputs {
+		isItsValidity := func(other Input) bool { return other.IsValidity && other.From == in.From }
+		if m.Bundle != nil && m.Bundle[in.From].Varies() && !slices.ContainsFunc(m.Inputs, isItsValidity) {
+			return cannotTellPadding(m.Bundle[in.From])
+		}
+	}
+	return nil
+}
+
+func cannotTellPadding(array bundle.Input) error {
+	return fmt.Errorf("the input %q is padded with zeros to %v, and the model cannot tell where; give it one more input, named %q and of shape %v, "+
+		"which is 1 at the patient's own places and 0 on the padding", array.Name, shapeFor(array.Most), array.ValidName(), shapeFor(array.ValidShape()))
+}
+
+// allowForPadding counts the memory that padding takes, and refuses a model that has a padded array and no validity at all.
 func (g *graph) allowForPadding(offered []bundle.Input, inputs []Input) {
 	canTell := slices.ContainsFunc(inputs, func(in Input) bool { return in.IsValidity })
 	for _, in := range inputs {
@@ -105,8 +122,7 @@ func (g *graph) allowForPadding(offered []bundle.Input, inputs []Input) {
 		}
 		g.usage.unpaddedBytes += 8 * shapeFor(array.Most).elements()
 		if !canTell {
-			g.found.add(fmt.Errorf("the input %q is padded with zeros to %v, and the model cannot tell where; give it one more input, named %q and of shape %v, "+
-				"which is 1 at the patient's own places and 0 on the padding", array.Name, shapeFor(array.Most), array.ValidName(), shapeFor(array.ValidShape())))
+			g.found.add(cannotTellPadding(array))
 		}
 	}
 }

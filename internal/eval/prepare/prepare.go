@@ -32,6 +32,8 @@ type Model struct {
 	Why     error
 	// ProofCost is the most that one record's proof can cost, in any bins.
 	ProofCost uint32
+	// Doubt is [stepmodel.ErrUnknownTerms] for a kept file that may be another challenge's. Whoever sends it must settle that first.
+	Doubt error
 
 	// inPair gives it bins as for noise, since it has few and needs none for average precision.
 	inPair bool
@@ -49,10 +51,17 @@ func Convert(spec *wire.ChallengeSpec, file []byte) (_ *Model, err error) {
 		if err != nil {
 			return nil, err
 		}
+		m.Doubt = integer.CheckTerms(spec)
+		if errors.Is(m.Doubt, stepmodel.ErrOtherTerms) {
+			return nil, m.Doubt
+		}
 		return m, m.adopt(integer)
 	}
 	m.Original, err = model.Admit(file, model.TaskOf(spec))
 	if err != nil {
+		return nil, err
+	}
+	if err := m.Original.CheckPadding(); err != nil {
 		return nil, err
 	}
 	integer, err := quantize.For(spec, m.Original, file)

@@ -23,9 +23,14 @@ func For(spec *wire.ChallengeSpec, admitted *model.Model, file []byte) (*stepmod
 	if err != nil {
 		return nil, err
 	}
-	// The integer model is then no easier to guess than the file, and the same file is always the same submission.
-	copy(integer.Salt[:], wire.Digest("salt of an integer model", file))
+	integer.Salt = saltOf(file)
+	integer.Bind(spec)
 	return integer, nil
+}
+
+// saltOf makes the integer model no easier to guess than the file, and the same file always the same submission.
+func saltOf(file []byte) [wire.HashSize]byte {
+	return [wire.HashSize]byte(wire.Digest("salt of an integer model", file))
 }
 
 // Submitted returns the integer model of an ONNX file, if that has this hash. Otherwise it returns the file as it is.
@@ -34,14 +39,17 @@ func Submitted(spec *wire.ChallengeSpec, hash, file []byte) []byte {
 	if file == nil || bytes.Equal(wire.Hash(file), hash) {
 		return file
 	}
-	if integer := IntegerFile(spec, file); bytes.Equal(wire.Hash(integer), hash) {
-		return integer
+	for _, integer := range IntegerFiles(spec, file) {
+		if bytes.Equal(wire.Hash(integer), hash) {
+			return integer
+		}
 	}
 	return file
 }
 
-// IntegerFile returns the file of an ONNX file's integer model, or nil if it has none.
-func IntegerFile(spec *wire.ChallengeSpec, file []byte) []byte {
+// IntegerFiles returns the file of an ONNX file's integer model, and the same as version 2 wrote it, with no terms in its salt.
+// It is nil if there is no integer model.
+func IntegerFiles(spec *wire.ChallengeSpec, file []byte) [][]byte {
 	admitted, err := model.Admit(file, model.TaskOf(spec))
 	if err != nil {
 		return nil
@@ -50,5 +58,7 @@ func IntegerFile(spec *wire.ChallengeSpec, file []byte) []byte {
 	if err != nil {
 		return nil
 	}
-	return integer.Bytes()
+	unbound := *integer
+	unbound.Salt = saltOf(file)
+	return [][]byte{integer.Bytes(), unbound.Bytes()}
 }

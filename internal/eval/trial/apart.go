@@ -17,6 +17,8 @@ const (
 	// A prediction that changes by less than this share of the predictions' range has not moved. A library's last bits
 	// can part records that the model's own formula ties, such as those with 0.1 + 0.2 points and with 0.3.
 	unchanged = 1e-3
+	// The runtime's logistic function gives 0 for a risk under about this, which an integer model still ranks.
+	leastRisk = 2e-7
 )
 
 // farApart says if the model that is scored, before its bins, is far from the team's own in one table.
@@ -32,6 +34,9 @@ func farApart(table target.Table, own, scored answers) error {
 	for i, mine := range own.risks {
 		size := math.Abs(float64(mine))
 		least := unchanged * max(cmp.Or(float64(sorted[records-1-records/100]-sorted[records/100]), size), size/100)
+		if table.Kind == target.Risk && mine == 0 {
+			least = max(least, leastRisk)
+		}
 		if !table.HasBins() {
 			moved += one(own.classes[i] != scored.classes[i])
 		} else if math.Abs(float64(mine-scored.risks[i])) > least {

@@ -17,7 +17,7 @@ import (
 // misordered says if a model's outputs seem to be for the challenge's labels in another order, whatever the team says.
 // Such a model is admitted and gets a poor score. The sign is a cycle of labels, each far better predicted by the next one's output.
 func misordered(layout counts.Layout, rows []int, own answers) error {
-	if len(layout.Tables) < 2 || len(rows) == 0 {
+	if len(rows) == 0 {
 		return nil
 	}
 	better := map[int]int{}
@@ -25,6 +25,9 @@ func misordered(layout counts.Layout, rows []int, own answers) error {
 		other, found := betterOutput(layout, rows, own, t)
 		if !found {
 			other, found = betterInRanks(layout, rows, own, t)
+		}
+		if !found {
+			other, found = betterInClasses(layout, rows, own, t)
 		}
 		if found {
 			better[t] = other
@@ -45,7 +48,55 @@ func misordered(layout counts.Layout, rows []int, own answers) error {
 			}
 		}
 	}
+	for t, table := range layout.Tables {
+		if table.Kind != target.Survival {
+			continue
+		}
+		truths, ranks := rankedTruths(layout, rows, t), standardRanks(widen(own.in(layout, t).risks))
+		if _, isSure := gainOver(len(ranks), func(r int) float64 { return -truths[r] * ranks[r] }); isSure {
+			return fmt.Errorf("by the sample, its risk of %s is worse than chance. A risk must be higher for an earlier event, so negate a predicted time", table.Name())
+		}
+	}
 	return nil
+}
+
+// gainOver adds up what each of some records gains, and reports whether that is beyond chance.
+func gainOver(records int, gain func(record int) float64) (sum float64, isSure bool) {
+	var squares float64
+	for r := range records {
+		sum, squares = sum+gain(r), squares+gain(r)*gain(r)
+	}
+	return sum, sum > confirming*math.Sqrt(squares)
+}
+
+// betterInClasses is [betterOutput] for two targets with as many classes, where one has no risk. It goes by how often the class is right.
+func betterInClasses(layout counts.Layout, rows []int, own answers, t int) (best int, found bool) {
+	table, truths, mine, toBeat := layout.Tables[t], everyNth(rows, t, len(layout.Tables)), own.in(layout, t).classes, 0.0
+	for output, other := range layout.Tables {
+		if (table.Kind != target.Class && other.Kind != target.Class) || table.AgainstRest || other.AgainstRest || len(table.Classes) != len(other.Classes) {
+			continue
+		}
+		theirs := own.in(layout, output).classes
+		sum, isSure := gainOver(len(truths), func(r int) float64 { return one(theirs[r] == truths[r]) - one(mine[r] == truths[r]) })
+		if isSure && sum > toBeat {
+			best, found, toBeat = output, true, sum
+		}
+	}
+	return best, found
+}
+
+// rankedTruths returns what the output for a table should rise with.
+func rankedTruths(layout counts.Layout, rows []int, t int) (truths []float64) {
+	rows = everyNth(rows, t, len(layout.Tables))
+	hazards := cumulativeHazards(rows)
+	for _, row := range rows {
+		truth := float64(row)
+		if layout.Tables[t].Kind == target.Survival {
+			truth = float64(row%2) - hazards[row/2]
+		}
+		truths = append(truths, truth)
+	}
+	return standardRanks(truths)
 }
 
 // Misordered says if some labelled records show that a model's outputs are in the wrong order. It is nil if the model cannot be run on them.
@@ -91,29 +142,16 @@ func betterInRanks(layout counts.Layout, rows []int, own answers, t int) (best i
 	if !isAlone(t) {
 		return 0, false
 	}
-	var truths []float64
-	rows = everyNth(rows, t, len(layout.Tables))
-	hazards := cumulativeHazards(rows)
-	for _, row := range rows {
-		truth := float64(row)
-		if layout.Tables[t].Kind == target.Survival {
-			truth = float64(row%2) - hazards[row/2]
-		}
-		truths = append(truths, truth)
-	}
-	truths = standardRanks(truths)
+	truths := rankedTruths(layout, rows, t)
 	ranks := func(output int) []float64 { return standardRanks(widen(own.in(layout, output).risks)) }
 	mine, toBeat := ranks(t), 0.0
 	for output, table := range layout.Tables {
 		if output == t || !isAlone(output) || (table.Kind == target.Risk && layout.Tables[t].Kind == target.Risk) {
 			continue
 		}
-		var sum, squares float64
-		for r, rank := range ranks(output) {
-			gain := truths[r] * (rank - mine[r])
-			sum, squares = sum+gain, squares+gain*gain
-		}
-		if sum > max(confirming*math.Sqrt(squares), toBeat) {
+		theirs := ranks(output)
+		sum, isSure := gainOver(len(truths), func(r int) float64 { return truths[r] * (theirs[r] - mine[r]) })
+		if isSure && sum > toBeat {
 			best, found, toBeat = output, true, sum
 		}
 	}

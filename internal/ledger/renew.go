@@ -14,6 +14,9 @@ const (
 	reportsPerStall = 4
 	// If it also owes more than longestLag, no pace will do: members would soon turn teams away.
 	longestLag = 1000
+	// A hospital that has fallen silent this often on a panel, and delivered nothing there, is not working for it. Other work is then
+	// no excuse for its second scores, which would wait for ever. A first score is sealed in the silence itself.
+	maxSilences = 2
 )
 
 // earnedMs returns what a hospital's progress on done gives back to the lease under which it owes waiting, which may be nil.
@@ -49,7 +52,8 @@ func (s *step) isProgress(duty *wire.Duty, done *wire.Tally) bool {
 func (s *step) renew(hospital *wire.Hospital, done *wire.Tally, revived *wire.Duty) {
 	wasClaimed := Overruns(DutyOn(hospital, done.Panel), done.Number)
 	for _, duty := range hospital.Duties {
-		if !s.isProgress(duty, done) || (duty != revived && Stalled(duty, s.specOf(duty.Panel), s.faulty)) {
+		isNeglected := duty.Silences == maxSilences && duty.Panel != done.Panel && len(duty.Owed) > 0 && s.oldestDue(duty) == nil
+		if isNeglected || !s.isProgress(duty, done) || (duty != revived && Stalled(duty, s.specOf(duty.Panel), s.faulty)) {
 			continue
 		}
 		duty.IdleProposers, duty.Barred = nil, false
@@ -63,7 +67,7 @@ func (s *step) renew(hospital *wire.Hospital, done *wire.Tally, revived *wire.Du
 // delivered credits a hospital with a good report on t.
 func (s *step) delivered(hospital *wire.Hospital, duty *wire.Duty, t *wire.Tally) {
 	s.heardFrom(hospital)
-	duty.Delivered, duty.LateVouchers = max(duty.Delivered, t.Number), nil
+	duty.Delivered, duty.LateVouchers, duty.Silences = max(duty.Delivered, t.Number), nil, 0
 	for _, other := range hospital.Duties {
 		other.Missed = other.Missed && !s.isProgress(other, t)
 	}

@@ -60,6 +60,11 @@ func (s *step) working(hospital *wire.Hospital, working *wire.Working) error {
 
 // heardFrom ends a hospital's silence, and voids what members have said of it.
 func (s *step) heardFrom(hospital *wire.Hospital) {
+	for _, duty := range hospital.Duties {
+		if s.Since(3) && len(duty.Owed) > 0 && !isFinal(duty.Panel) && isSilent(hospital, s.specOf(duty.Panel), s.faulty) {
+			duty.Silences = min(duty.Silences+1, maxSilences)
+		}
+	}
 	hospital.SilentMs, hospital.SilentProposers = 0, nil
 	hospital.AliveHeight, hospital.LostBy, hospital.Unreachable = s.at.Height, nil, false
 	for _, duty := range hospital.Duties {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tallyboard/tallyboard/internal/crypto/tally"
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -84,9 +83,6 @@ func widenedStudy(t *testing.T) (*stage, uint64) {
 }
 
 func TestAStudysNoiseIsNarrowedWhenItsHospitalsReturn(t *testing.T) {
-	if bugtest.StillOpen(t, "S1000") {
-		return
-	}
 	s, number := widenedStudy(t)
 	wide := s.Tally(number)
 	s.report(number, firstSeats(10)...)

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyboard/tallyboard/internal/host/bugtest"
 	"github.com/tallyboard/tallyboard/internal/ledger/cohort"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
@@ -13,9 +12,6 @@ import (
 
 // Five hospitals of three cells are revoked one after another, and nothing is scored in between.
 func TestPatchesThatNoScoreHasUsedStandInNoCohortsWay(t *testing.T) {
-	if bugtest.StillOpen(t, "S1220") {
-		return
-	}
 	s := newStage(15, nil)
 	cells := func() []*wire.Cell { return lt.Must(s.View().Panel("sepsis/test")).Cells }
 	for range 2 {
@@ -35,11 +31,20 @@ func TestPatchesThatNoScoreHasUsedStandInNoCohortsWay(t *testing.T) {
 		sums = append(sums, sum)
 	}
 	if leak, err := cohort.Exposed(sums, 5); leak != nil || err != nil {
-		bugtest.SetUpFailed(t, "the sum over those who remain is not safe")
+		t.Fatal("the sum over those who remain is not safe")
 	}
+	var recovered *stage
 	for _, seat := range revoked {
+		recovered = &stage{Consortium: s.Clone()}
 		s.revoke(seat)
 		s.wait(4*time.Second, nil)
+	}
+	// Blocks that a recovery gave up may have had a sum that lacked those patches.
+	recovered.RecoveredAt = recovered.At.Height + 1
+	recovered.revoke(revoked[4])
+	recovered.wait(4*time.Second, nil)
+	if recovered.refusal("ada") == nil {
+		t.Error("patches from before a recovery were forgotten")
 	}
 	if err := s.refusal("ada"); err != nil {
 		t.Errorf("without %v, and with the patches %v: %v", revoked, lt.Must(s.View().Panel("sepsis/test")).Patches, err)

@@ -41,3 +41,17 @@ func TestVersion2KeepsItsFieldsWithHighNumbers(t *testing.T) {
 		}
 	}
 }
+
+func TestAFinalAfterTheSwitchHasTheNewFigures(t *testing.T) {
+	s := &stage{Consortium: lt.NewUnder(2, 4)}
+	spec := s.Spec("sepsis")
+	closesInAnHour(spec)
+	spec.FinalPatienceMs = spec.StallMs
+	s.Launch(spec, equalSets(5, 100), "ada")
+	first := s.save("ada")
+	s.SwitchRules(3)
+	s.close()
+	if before, after := s.Tally(first).Figures, s.Tally(first+1).Figures; before != 2 || after != 3 {
+		t.Errorf("the submission has figures of version %d, and its finalist %d", before, after)
+	}
+}

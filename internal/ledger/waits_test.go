@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyboard/tallyboard/internal/ledger"
 	lt "github.com/tallyboard/tallyboard/internal/ledger/ledgertest"
 	"github.com/tallyboard/tallyboard/internal/protocol/wire"
 )
@@ -68,6 +69,40 @@ func TestALaterFinalOnTheSameRecordsLeavesTheFirstItsCohort(t *testing.T) {
 		countReports(c, firstSeats(6), finalist("first"))
 		if cohort := c.Tally(finalist("first")).Seal.GetCohort(); len(cohort) != 6 {
 			t.Errorf("%s: the first final is over %v", name, cohort)
+		}
+	}
+}
+
+// G6. The last hospital has left sepsis, and is heard only when it reports in the other challenge.
+func TestAHospitalThatWorksOnlyElsewhereIsGoneInTheEnd(t *testing.T) {
+	s := newStage(10, func(spec *wire.ChallengeSpec) { spec.SilenceMs, spec.StallMs = 4000, 8000 })
+	s.Launch(s.Spec("other"), equalSets(10, 100), "eve")
+	before := s.Pretend("ada", "sepsis", "before")
+	for i := range 8 {
+		s.report(s.save("bob"), firstSeats(9)...)
+		for range 2 {
+			s.wait(10*time.Second, nil)
+			s.serve(nil, firstSeats(9)...)
+		}
+		s.Pretend("eve", "other", strings.Repeat("m", i+1))
+	}
+	if again := s.status(before).RescoredAs; again == 0 || s.Tally(again).Result == nil {
+		t.Error("after 20 stall times, a team's best has not followed the board")
+	}
+}
+
+// J7. Each hospital has agreed to six rounds of ada's, and then to one of bob's.
+func TestANewPolicyEndsOnlyTheJobsThatItCannotAllow(t *testing.T) {
+	for name, policy := range map[string]*wire.Policy{
+		"ada is not listed":    {Teams: []string{"bob"}, Budget: 4 * roundCost},
+		"ada's costs too much": {AnyTeam: true, Budget: 4 * roundCost},
+	} {
+		c := trainers().Clone()
+		large, small := c.Start("ada", titled("", 6)), c.Start("bob", titled("", 1))
+		c.Accept(c.Consent("h0", "sepsis", policy))
+		spent := ledger.DutyOn(lt.Must(c.View().Hospital("h0")), ledger.TrainingPanel("sepsis")).Spent
+		if c.Job(large).Seats[0] == 0 || c.Job(small).Seats[0] != 0 || spent != roundCost {
+			t.Errorf("%s: the jobs have the seats %v and %v", name, c.Job(large).Seats, c.Job(small).Seats)
 		}
 	}
 }

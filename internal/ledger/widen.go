@@ -19,7 +19,30 @@ func (s *step) widen(t *wire.Tally, hospitals int) {
 	s.forgetReports(t)
 }
 
-// An Attempt tells apart the times that a tally has asked for reports. It rises with each widening and each recovery.
+// maxNarrowings keeps hospitals that come and go from holding a score. They are counted in a tally's AskedAgain, modulo one more than this.
+const maxNarrowings = 2
+
+// mayBeNarrowed reports whether a tally is a study's, and began under rules that narrow noise.
+func (v *View) mayBeNarrowed(t *wire.Tally) bool {
+	return t.ReportFormat >= 3 && drawsOnPanel(t) && t.Entered == 0 && v.specOf(t.Panel).Noise.Study
+}
+
+// narrow begins a study's tally again, if its cohort has grown to need a tenth less noise than it was widened to. A study has no second try.
+func (s *step) narrow(t *wire.Tally, hospitals int) (narrowed bool) {
+	if t.Widenings == 0 || !s.mayBeNarrowed(t) || t.AskedAgain%(maxNarrowings+1) == maxNarrowings {
+		return false
+	}
+	width := uint32(SizeNoise(s.specOf(t.Panel), hospitals).Width)
+	if 10*uint64(width) > 9*uint64(t.NoiseWidth) {
+		return false
+	}
+	t.NoiseWidth = width
+	t.AskedAgain++
+	s.forgetReports(t)
+	return true
+}
+
+// An Attempt tells apart the times that a tally has asked for reports. It rises with each widening, each narrowing and each recovery.
 type Attempt uint64
 
 // AttemptOf returns the attempt that a tally is at, or that a report, a reference to one, or a duty names.
